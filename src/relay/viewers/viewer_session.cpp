@@ -76,4 +76,14 @@ SessionStatus ViewerSession::make_status(std::uint32_t directory_version) {
   return status;
 }
 
+void ViewerSession::add_to_audience(AudienceStatus& audience) const {
+  if (!sender) {
+    ++audience.standby_count;
+    return;
+  }
+  ++audience.viewer_count;
+  ++audience.viewer_count_by_layer_count[layer_count];
+  audience.max_frame_age = std::max(audience.max_frame_age, frame_age);
+}
+
 }  // namespace voxcast

@@ -1,7 +1,5 @@
 #pragma once
 
-#include <memory>
-
 #include "delivery/media_sender.h"
 #include "relay/viewers/join_policy.h"
 
@@ -18,6 +16,7 @@ struct ViewerSession {
   // Updates sender_status and loss_fraction, and returns the bytes sent since the last call.
   std::uint64_t sample_sender();
   SessionStatus make_status(std::uint32_t directory_version);
+  void add_to_audience(AudienceStatus& audience) const;
 
   ConnectionId connection = 0;
   TransportKind transport_kind = TransportKind::Datagram;
@@ -27,9 +26,8 @@ struct ViewerSession {
   // For each rate limit, the time until which admitted messages have used up the allowance.
   TimePoint feedback_limit_time = TimePoint::min();
   TimePoint control_limit_time = TimePoint::min();
-  std::unique_ptr<MediaSender> sender;
-  TimePoint timer_time = no_timeout;
-  StageId stage_id = 0;  // 0 unless the session is active or standby.
+  MediaSender* sender = nullptr;  // Owned by the FanOut.
+  StageId stage_id = 0;           // 0 unless the session is active or standby.
   std::optional<std::uint32_t> accepted_request_id;
   std::uint32_t newest_request_id = 0;
   ViewerAccess access;

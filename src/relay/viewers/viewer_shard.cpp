@@ -9,9 +9,6 @@ constexpr Duration maintenance_interval = 100ms;
 // Stalled viewers ping their relays 40 times a second and move to one that answers. A saturated
 // relay can afford neither the answers nor the viewers.
 constexpr Duration saturated_pong_interval = 250ms;
-// About 1 ms of work at full detail. Between batches, the driver reads its clock and its input, so
-// a new base layer does not wait behind the detail of every viewer.
-constexpr std::size_t sessions_per_batch = 16;
 // A report covers about a second, and a freeze lasts over 100 ms.
 constexpr std::uint16_t max_reported_freeze_count = 10;
 
@@ -40,19 +37,17 @@ ViewerShard::ViewerShard(Transport& transport, const AccessVerifier& verifier,
                          std::size_t shard_index, ReportCallback send_report)
     : transport_(transport),
       budget_(budget),
-      shard_index_(shard_index),
       send_report_(std::move(send_report)),
       join_policy_(verifier, budget, make_random(options, shard_index, "join")),
-      directory_(options.name, make_random(options, shard_index, "directory")) {}
+      directory_(options.name, make_random(options, shard_index, "directory")),
+      fan_out_(transport),
+      report_{.shard_index = shard_index} {}
 
 void ViewerShard::handle_update(TimePoint now, const ShardUpdate& update) {
   if (const auto* layer = std::get_if<ShardLayer>(&update)) {
-    prepare_store(now, layer->stage_id)
-        .add_layer(now, configuration_.clock->get_cluster_time(now), layer->layer);
-    stages_.at(layer->stage_id).has_new_base_layer |= layer->layer->layer_index == 0;
+    fan_out_.add_layer(now, configuration_.clock->get_cluster_time(now), *layer);
   } else if (const auto* audio = std::get_if<ShardAudio>(&update)) {
-    prepare_store(now, audio->stage_id)
-        .add_audio(now, configuration_.clock->get_cluster_time(now), audio->packet);
+    fan_out_.add_audio(now, configuration_.clock->get_cluster_time(now), *audio);
   } else {
     apply_configuration(std::get<ShardConfiguration>(update));
   }
@@ -72,9 +67,9 @@ void ViewerShard::handle_message(TimePoint now, ConnectionId connection, ByteSpa
   ViewerSession& session = match->second;
   const MessageType type = get_message_type(message);
   if (!session.admit_message(now, type)) {
-    ++counters_.rate_limited_message_count;
+    ++report_.sessions.rate_limited_message_count;
   } else if (type == MessageType::MediaFeedback) {
-    if (session.sender && session.sender->handle_feedback(now, message)) schedule_sender(session);
+    fan_out_.handle_feedback(now, connection, message);
   } else if (message.size() <= max_datagram_message_size) {
     handle_control_message(now, session, message);
   }
@@ -89,8 +84,7 @@ void ViewerShard::handle_timeout(TimePoint now) {
   if (now < due_time) return;
   governor_.record_timer_delay(now - due_time);
   last_timeout_time_ = now;
-  send_new_media(now);
-  send_paced_media(now);
+  fan_out_.handle_timeout(now);
   if (now >= maintenance_time_) run_maintenance(now);
 }
 
@@ -99,40 +93,7 @@ TimePoint ViewerShard::get_next_timeout() const {
 }
 
 TimePoint ViewerShard::get_due_time() const {
-  return std::min(
-      {new_media_time_, maintenance_time_, timers_.empty() ? no_timeout : timers_.top().first});
-}
-
-void ViewerShard::send_new_media(TimePoint now) {
-  for (auto& [stage_id, stage] : stages_) {
-    if (!std::exchange(stage.has_new_base_layer, false)) continue;
-    for (ViewerSession* session : stage.viewers) session->sender->send_base_layers(now);
-  }
-  bool has_unserved_viewers = false;
-  for (auto& [stage_id, stage] : stages_) {
-    const std::size_t batch_size = std::min(stage.unserved_viewer_count, sessions_per_batch);
-    for (std::size_t index = 0; index < batch_size; ++index) {
-      stage.next_viewer_index %= stage.viewers.size();
-      send_media(now, *stage.viewers[stage.next_viewer_index++]);
-    }
-    stage.unserved_viewer_count -= batch_size;
-    // Each frame starts with the same viewer, so that no viewer sees the pass's length as jitter.
-    if (stage.unserved_viewer_count == 0) stage.next_viewer_index = 0;
-    has_unserved_viewers |= stage.unserved_viewer_count > 0;
-  }
-  if (!has_unserved_viewers) new_media_time_ = no_timeout;
-}
-
-void ViewerShard::send_paced_media(TimePoint now) {
-  for (std::size_t index = 0;
-       index < sessions_per_batch && !timers_.empty() && timers_.top().first <= now; ++index) {
-    const auto [time, connection] = timers_.top();
-    timers_.pop();
-    const auto match = sessions_.find(connection);
-    if (match == sessions_.end() || match->second.timer_time != time) continue;
-    match->second.timer_time = no_timeout;
-    if (match->second.sender) send_media(now, match->second);
-  }
+  return std::min(fan_out_.get_next_timeout(), maintenance_time_);
 }
 
 void ViewerShard::apply_configuration(const ShardConfiguration& configuration) {
@@ -142,27 +103,21 @@ void ViewerShard::apply_configuration(const ShardConfiguration& configuration) {
       configuration.is_draining == previous.is_draining) {
     return;
   }
-  for (const ShardStage& stage : configuration.stages) stages_.try_emplace(stage.id);
+  for (const ShardStage& stage : configuration.stages) report_.audiences.try_emplace(stage.id);
   for (auto& [connection, session] : sessions_) {
     if (!session.accepted_request_id) continue;
     const ShardStage* stage = find_stage_configuration(session.stage_id);
     if (session.apply_stage_state(stage, configuration.is_draining)) send_status(session);
     if (stage != nullptr) continue;
-    detach_session(session);
-    session.sender.reset();
+    stop_stream(session);
+    session.stage_id = 0;
     budget_.release_session(std::exchange(session.access.reservation_id, 0));
   }
-  std::erase_if(
-      stages_, [&](const auto& entry) { return find_stage_configuration(entry.first) == nullptr; });
-}
-
-FrameStore& ViewerShard::prepare_store(TimePoint now, StageId stage_id) {
-  Stage& stage = stages_.at(stage_id);
-  if (!stage.viewers.empty()) {
-    stage.unserved_viewer_count = stage.viewers.size();
-    new_media_time_ = std::min(new_media_time_, now);
+  for (const ShardStage& stage : previous.stages) {
+    if (find_stage_configuration(stage.id) != nullptr) continue;
+    fan_out_.remove_stage(stage.id);
+    report_.audiences.erase(stage.id);
   }
-  return stage.store;
 }
 
 void ViewerShard::handle_control_message(TimePoint now, ViewerSession& session, ByteSpan message) {
@@ -181,7 +136,7 @@ void ViewerShard::handle_control_message(TimePoint now, ViewerSession& session, 
   } else if (const auto report = parse_message<PlaybackReport>(message); report && session.sender) {
     session.layer_count = std::min<int>(report->layer_count, max_layer_count);
     session.frame_age = std::min(report->frame_age, max_frame_age);
-    stages_.at(session.stage_id).freeze_count +=
+    report_.audiences.at(session.stage_id).freeze_count +=
         std::min(report->freeze_count, max_reported_freeze_count);
   }
 }
@@ -196,12 +151,12 @@ void ViewerShard::handle_join(TimePoint now, ViewerSession& session, const JoinR
     const JoinDecision decision =
         join_policy_.decide_join(now, configuration_, request, session.access);
     result = decision.result;
-    if (!session.sender || is_refusal(result)) count_join(counters_, result, request);
+    if (!session.sender || is_refusal(result)) count_join(report_.sessions, result, request);
     if (!is_refusal(result)) attach_session(now, session, request, decision.stage_id);
   }
   send_control_message(transport_, session.connection,
                        make_response(now, session, request, result));
-  if (session.sender) send_media(now, session);
+  fan_out_.send_pending(now, session.connection);
   if (session.access.ticket && !was_authenticated) send_directory(session);
 }
 
@@ -224,49 +179,35 @@ JoinResponse ViewerShard::make_response(TimePoint now, ViewerSession& session,
 
 void ViewerShard::attach_session(TimePoint now, ViewerSession& session, const JoinRequest& request,
                                  StageId stage_id) {
-  detach_session(session);
-  Stage& stage = stages_.at(stage_id);
   session.stage_id = stage_id;
   session.accepted_request_id = request.request_id;
-  const auto channel = static_cast<MediaChannel>(request.request_id);
   if (request.is_standby) {
-    session.sender.reset();
-  } else if (session.sender) {
-    session.sender->switch_stage(stage.store, channel);
+    stop_stream(session);
   } else {
     session.sender =
-        make_media_sender(transport_, session.connection, stage.store,
-                          {.transport_kind = session.transport_kind, .channel = channel});
+        &fan_out_.start_stream(session.connection, stage_id,
+                               {.transport_kind = session.transport_kind,
+                                .channel = static_cast<MediaChannel>(request.request_id)});
     session.sender->set_rate_limit(governor_.get_rate_limit_mbps());
-    session.sender_status = {};
   }
   session.apply_stage_state(find_stage_configuration(stage_id), configuration_.is_draining);
 
-  const bool raises_demand = stage.viewers.empty() && (session.sender || stage.standby_count == 0);
-  if (session.sender) {
-    stage.viewers.push_back(&session);
-  } else {
-    ++stage.standby_count;
-  }
+  const AudienceStatus& reported = report_.audiences.at(stage_id);
+  const bool raises_demand =
+      reported.viewer_count == 0 && (!request.is_standby || reported.standby_count == 0);
   if (raises_demand) send_report(now);
 }
 
-void ViewerShard::detach_session(ViewerSession& session) {
-  if (session.stage_id == 0) return;
-  Stage& stage = stages_.at(std::exchange(session.stage_id, 0));
-  if (session.sender) {
-    std::erase(stage.viewers, &session);
-    // The indices have moved, so an unfinished pass visits every viewer again.
-    if (stage.unserved_viewer_count > 0) stage.unserved_viewer_count = stage.viewers.size();
-  } else {
-    --stage.standby_count;
-  }
+void ViewerShard::stop_stream(ViewerSession& session) {
+  fan_out_.stop_stream(session.connection);
+  session.sender = nullptr;
+  session.sender_status = {};
 }
 
 void ViewerShard::erase_session(ConnectionId connection) {
   const auto entry = sessions_.extract(connection);
   if (!entry) return;
-  detach_session(entry.mapped());
+  fan_out_.stop_stream(connection);
   budget_.release_session(entry.mapped().access.reservation_id);
 }
 
@@ -292,19 +233,6 @@ void ViewerShard::send_directory(const ViewerSession& session) {
   }
 }
 
-void ViewerShard::send_media(TimePoint now, ViewerSession& session) {
-  session.sender->send_pending(now);
-  schedule_sender(session);
-}
-
-// A timer that is already pending and earlier stays: waking a sender early is harmless.
-void ViewerShard::schedule_sender(ViewerSession& session) {
-  const TimePoint timeout = session.sender->get_next_timeout();
-  if (timeout >= session.timer_time) return;
-  session.timer_time = timeout;
-  timers_.emplace(timeout, session.connection);
-}
-
 void ViewerShard::run_maintenance(TimePoint now) {
   const std::set<ReservationId> superseded_ids = budget_.get_superseded_ids();
   std::set<ConnectionId> expired_connections;
@@ -324,41 +252,33 @@ void ViewerShard::run_maintenance(TimePoint now) {
 
 void ViewerShard::update_rate_limits(TimePoint now) {
   EgressGovernor::Measurement measurement;
-  for (const auto& [stage_id, stage] : stages_) {
-    for (ViewerSession* session : stage.viewers) {
-      measurement.sent_size += session->sample_sender();
-      measurement.demands_mbps.push_back(session->sender_status.demand_mbps);
-      measurement.loss_fractions.push_back(session->loss_fraction);
-    }
+  for (auto& [connection, session] : sessions_) {
+    if (!session.sender) continue;
+    measurement.sent_size += session.sample_sender();
+    measurement.demands_mbps.push_back(session.sender_status.demand_mbps);
+    measurement.loss_fractions.push_back(session.loss_fraction);
   }
   measurement.egress_share_mbps = budget_.get_egress_share_mbps(measurement.demands_mbps.size());
-  counters_.sent_size += measurement.sent_size;
+  report_.sessions.sent_size += measurement.sent_size;
   governor_.update_rate_limit(now, measurement);
-  for (const auto& [stage_id, stage] : stages_) {
-    for (ViewerSession* session : stage.viewers) {
-      // At a limit of 0, a sender skips one base layer in three.
-      session->sender->set_rate_limit(
-          configuration_.is_saturated ? 0 : governor_.get_rate_limit_mbps());
-    }
+  for (auto& [connection, session] : sessions_) {
+    if (!session.sender) continue;
+    // At a limit of 0, a sender skips one base layer in three.
+    session.sender->set_rate_limit(configuration_.is_saturated ? 0
+                                                               : governor_.get_rate_limit_mbps());
   }
 }
 
 void ViewerShard::send_report(TimePoint now) {
-  ShardReport report{.shard_index = shard_index_,
-                     .sessions = counters_,
-                     .egress_mbps = governor_.get_egress_mbps(),
-                     .is_overloaded = governor_.is_overloaded()};
-  for (const auto& [stage_id, stage] : stages_) {
-    AudienceStatus& audience = report.audiences[stage_id];
-    audience.viewer_count = stage.viewers.size();
-    audience.standby_count = stage.standby_count;
-    audience.freeze_count = stage.freeze_count;
-    for (const ViewerSession* session : stage.viewers) {
-      ++audience.viewer_count_by_layer_count[session->layer_count];
-      audience.max_frame_age = std::max(audience.max_frame_age, session->frame_age);
-    }
+  report_.egress_mbps = governor_.get_egress_mbps();
+  report_.is_overloaded = governor_.is_overloaded();
+  for (auto& [stage_id, audience] : report_.audiences) {
+    audience = {.freeze_count = audience.freeze_count};
   }
-  send_report_(now, report);
+  for (const auto& [connection, session] : sessions_) {
+    if (session.stage_id != 0) session.add_to_audience(report_.audiences.at(session.stage_id));
+  }
+  send_report_(now, report_);
 }
 
 }  // namespace voxcast
