@@ -11,7 +11,7 @@
 #include "core/enum_names.h"
 #include "core/random.h"
 #include "formats/ply.h"
-#include "formats/vxc_conversion.h"
+#include "formats/ply_sequence_writer.h"
 #include "formats/vxc_grid.h"
 #include "measurement.h"
 #include "runtime/file.h"

@@ -16,11 +16,6 @@ Status run_decode(const VxcDecodeOptions& options) {
   const Result<std::uint64_t> frame_count = decode_with_progress_bar(options);
   VOXCAST_RETURN_IF_ERROR(frame_count);
   fmt::print(stderr, "Wrote {} frames to {}\n", *frame_count, options.output_directory.string());
-  const std::filesystem::path next_path =
-      options.output_directory / get_frame_file_name(*frame_count);
-  if (std::error_code ignored; std::filesystem::exists(next_path, ignored)) {
-    fmt::print(stderr, "{} and any later frames are from an earlier run\n", next_path.string());
-  }
   return {};
 }
 

@@ -8,6 +8,7 @@
 #include "codec/frame_decoder.h"
 #include "codec/voxelize.h"
 #include "formats/ply.h"
+#include "formats/ply_sequence_writer.h"
 #include "formats/vxc_file.h"
 #include "formats/vxc_grid.h"
 
@@ -110,7 +111,22 @@ class SequenceEncoder {
   VxcEncodeSummary summary_;
 };
 
-Result<std::uint64_t> decode_records(VxcReader& reader, const VxcDecodeOptions& options,
+// Returns the number of frames before the end or any damage; 0 for a pipe, which is read only once.
+std::uint64_t count_frames(const std::filesystem::path& path) {
+  if (std::error_code ignored; !std::filesystem::is_regular_file(path, ignored)) return 0;
+  std::ifstream input(path, std::ios::binary);
+  Result<VxcReader> reader = VxcReader::open(input);
+  std::uint64_t frame_count = 0;
+  while (reader) {
+    const Result<VxcRecord> record = reader->read_record();
+    if (!record || std::holds_alternative<VxcEnd>(*record)) break;
+    frame_count += std::holds_alternative<FrameLayers>(*record);
+  }
+  return frame_count;
+}
+
+Result<std::uint64_t> decode_records(VxcReader& reader, const PlySequenceWriter& writer,
+                                     const VxcDecodeOptions& options,
                                      const ProgressCallback& report_progress) {
   std::error_code size_error;  // A pipe has no size; its progress stays at 0.
   const auto file_size =
@@ -131,9 +147,7 @@ Result<std::uint64_t> decode_records(VxcReader& reader, const VxcDecodeOptions& 
                         fmt::format("{}: after {} frames: {}", options.input_path.string(),
                                     frame_count, status.error().message));
     }
-    VOXCAST_RETURN_IF_ERROR(
-        write_file(options.output_directory / get_frame_file_name(frame_count++),
-                   serialize_ply(points), {.is_durable = false}));
+    VOXCAST_RETURN_IF_ERROR(writer.write_frame(frame_count++, points));
     report_progress(reader.get_offset() / file_size);
   }
 }
@@ -166,10 +180,6 @@ Result<VxcEncodeSummary> encode_ply_files(const VxcEncodeOptions& options,
   return summary;
 }
 
-std::string get_frame_file_name(std::uint64_t frame_index) {
-  return fmt::format("frame_{:08}.ply", frame_index);
-}
-
 Result<std::uint64_t> decode_vxc_file(const VxcDecodeOptions& options,
                                       const ProgressCallback& report_progress) {
   std::ifstream input(options.input_path, std::ios::binary);
@@ -178,10 +188,12 @@ Result<std::uint64_t> decode_vxc_file(const VxcDecodeOptions& options,
                         {ErrorCode::Io, std::generic_category().message(errno)});
   Result<VxcReader> reader = VxcReader::open(input);
   if (!reader) return prepend_path(options.input_path, reader.error());
-  std::error_code error;
-  std::filesystem::create_directories(options.output_directory, error);
-  if (error) return prepend_path(options.output_directory, {ErrorCode::Io, error.message()});
-  return decode_records(*reader, options, report_progress);
+  const Result<PlySequenceWriter> writer = PlySequenceWriter::open(options.output_directory);
+  VOXCAST_RETURN_IF_ERROR(writer);
+  if (!writer->check_no_frame_remains(0)) {
+    VOXCAST_RETURN_IF_ERROR(writer->check_no_frame_remains(count_frames(options.input_path)));
+  }
+  return decode_records(*reader, *writer, options, report_progress);
 }
 
 }  // namespace voxcast

@@ -38,10 +38,8 @@ struct VxcDecodeOptions {
   int layer_limit = max_layer_count;
 };
 
-// Returns the name of a frame's PLY file. Name order is frame order.
-std::string get_frame_file_name(std::uint64_t frame_index);
-
-// Returns the number of frames written. After an error, the frames before the damage remain.
+// Returns the number of frames written. After an error, the frames before the damage remain. Frames
+// of an earlier run are replaced; if there are more of them, nothing is written.
 Result<std::uint64_t> decode_vxc_file(const VxcDecodeOptions& options,
                                       const ProgressCallback& report_progress);
 

@@ -4,6 +4,7 @@
 
 #include "codec/round_trip.h"
 #include "formats/ply.h"
+#include "formats/ply_sequence_writer.h"
 #include "runtime/file.h"
 #include "runtime/temporary_directory.h"
 

@@ -56,6 +56,20 @@ def test_non_finite_points_are_reported_and_a_truncated_file_fails(small_ply, tm
     assert "truncated" in result.stderr
 
 
+def test_decode_never_mixes_its_frames_with_those_of_a_longer_sequence(small_ply, tmp_path):
+    run_voxcast("encode", small_ply, small_ply, "-o", tmp_path / "long.vxc")
+    small_ply.write_text(small_ply.read_text().replace("1 2 3", "7 8 9"))
+    run_voxcast("encode", small_ply, "-o", tmp_path / "short.vxc")
+    output_directory = tmp_path / "out"
+    for name in ("short.vxc", "long.vxc", "long.vxc"):
+        assert run_voxcast("decode", tmp_path / name, "-o", output_directory).returncode == 0
+    result = run_voxcast("decode", tmp_path / "short.vxc", "-o", output_directory)
+    assert result.returncode == 1
+    assert "frame_00000001.ply" in result.stderr
+    frames = [read_positions(path) for path in output_directory.iterdir()]
+    assert frames == 2 * [[(-40, 5, 6), (1, 2, 3)]]
+
+
 def test_only_a_terminal_gets_a_progress_bar(small_ply, tmp_path):
     arguments = ("encode", small_ply, "-o", tmp_path / "small.vxc")
     assert "%" not in run_voxcast(*arguments).stderr

@@ -1,10 +1,8 @@
 #include "node/replay/archive_export.h"
 
 #include "codec/frame_decoder.h"
-#include "formats/ply.h"
-#include "formats/vxc_conversion.h"
+#include "formats/ply_sequence_writer.h"
 #include "formats/vxc_file.h"
-#include "runtime/directory.h"
 
 namespace voxcast {
 namespace {
@@ -43,13 +41,10 @@ Result<std::uint64_t> export_vxc(ArchiveReader& reader, ReplayRange range,
 
 Result<std::uint64_t> export_ply(ArchiveReader& reader, const ReplayRange& range,
                                  const std::filesystem::path& output_directory) {
-  // The rest of a longer, earlier export would appear to continue this one.
-  if (std::error_code ignored;
-      std::filesystem::exists(output_directory / get_frame_file_name(0), ignored)) {
-    return make_error(ErrorCode::InvalidInput, "output directory " + output_directory.string() +
-                                                   " already contains exported frames");
-  }
-  VOXCAST_RETURN_IF_ERROR(create_durable_directories(output_directory));
+  const Result<PlySequenceWriter> writer = PlySequenceWriter::open(output_directory);
+  VOXCAST_RETURN_IF_ERROR(writer);
+  // The frame count is not known until the export ends.
+  VOXCAST_RETURN_IF_ERROR(writer->check_no_frame_remains(0));
   FrameDecoder decoder;
   PointCloud points;
   std::uint64_t frame_count = 0;
@@ -62,8 +57,7 @@ Result<std::uint64_t> export_ply(ArchiveReader& reader, const ReplayRange& range
       // The frames before the range are the references of those in it.
       VOXCAST_RETURN_IF_ERROR(decoder.decode(make_frame_units(frame, Form::Delta), points));
       if (capture_time < range.start_time) continue;
-      VOXCAST_RETURN_IF_ERROR(write_file(output_directory / get_frame_file_name(frame_count++),
-                                         serialize_ply(points), {.is_durable = false}));
+      VOXCAST_RETURN_IF_ERROR(writer->write_frame(frame_count++, points));
     }
     return {};
   };
