@@ -5,13 +5,19 @@
 namespace voxcast {
 namespace {
 
-std::string get_web_url(const RelayConfig& relay) {
+std::string get_web_url(const NodeConfig& node) {
+  const RelayConfig& relay = node.relay;
   if (!relay.web_url.empty() || !relay.web_listen) return relay.web_url;
-  return (relay.web_certificate.empty() ? "http://" : "https://") +
-         format_address(*relay.web_listen);
+  Address address = *relay.web_listen;
+  if (is_wildcard_address(address)) address.host = node.get_advertised_address().host;
+  return (relay.web_certificate.empty() ? "http://" : "https://") + format_address(address);
 }
 
 }  // namespace
+
+bool is_wildcard_address(const Address& address) {
+  return address.host == "0.0.0.0" || address.host == "::";
+}
 
 std::vector<Address*> NodeConfig::get_listeners() {
   if (role == Role::Control) return {&listen, &control.peer_listen};
@@ -44,7 +50,7 @@ NodeRecord make_node_record(const NodeConfig& node) {
                     .role = node.role,
                     .region = node.region,
                     .address = node.get_advertised_address()};
-  if (node.role == Role::Relay) record.web_url = get_web_url(node.relay);
+  if (node.role == Role::Relay) record.web_url = get_web_url(node);
   if (node.role == Role::Rig) {
     record.stage = node.rig.stage;
     record.has_images = node.rig.images != "none";

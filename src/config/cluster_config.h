@@ -82,4 +82,7 @@ NodeRecord make_node_record(const NodeConfig& node);
 // The membership that a new cluster starts with.
 Membership make_initial_membership(const ClusterConfig& config);
 
+// True for an address that listens on every interface. No peer can connect to it.
+bool is_wildcard_address(const Address& address);
+
 }  // namespace voxcast

@@ -81,8 +81,7 @@ void visit_node_fields(ConfigFieldVisitor& visitor, NodeConfig& node) {
   visitor.visit_text("region", node.region, {});
   visit_required_address(visitor, "listen", node.listen);
   visitor.visit_address("advertise", node.advertise);
-  // No peer can connect to a wildcard address.
-  if (node.listen.host == "0.0.0.0" || node.listen.host == "::") visitor.require_key("advertise");
+  if (is_wildcard_address(node.listen)) visitor.require_key("advertise");
 
   if (node.role == Role::Control) visit_control_fields(visitor, node.control);
   if (node.role == Role::Rig) visit_rig_fields(visitor, node.rig);

@@ -36,6 +36,12 @@ TEST_F(ConfigFileTest, RoundTripsNamesAndPaths) {
   EXPECT_EQ(make_node_record(reloaded->nodes[0]).web_url, "https://[::1]:443");
 }
 
+TEST_F(ConfigFileTest, BrowsersReachAWildcardWebPortAtTheAdvertisedHost) {
+  const auto config =
+      load_text(relay_table + "advertise = 'edge.example:7400'\nweb_listen = '0.0.0.0:8400'");
+  EXPECT_EQ(make_node_record(config->nodes.at(0)).web_url, "http://edge.example:8400");
+}
+
 TEST_F(ConfigFileTest, AStageStartsOffAirByDefault) {
   EXPECT_EQ(load_text("[stages.main]\n")->stages.at(0).state, StageState::Rehearsal);
 }
