@@ -1,5 +1,6 @@
 #include "formats/rgbd_sequence.h"
 
+#include <array>
 #include <cmath>
 #include <map>
 
@@ -62,6 +63,23 @@ Result<std::vector<RgbdFrameFiles>> list_rgbd_frames(const fs::path& directory) 
     frames.push_back({time_s, depth_path, color->second});
   }
   return frames;
+}
+
+Result<std::optional<RgbdIntrinsics>> read_rgbd_intrinsics(const fs::path& directory) {
+  const fs::path path = directory / "intrinsics.txt";
+  const auto contents = read_text_file(path);
+  if (!contents && contents.error().code == ErrorCode::NotFound)
+    return {std::optional<RgbdIntrinsics>()};
+  VOXCAST_RETURN_IF_ERROR(contents);
+  std::string_view remaining = remove_byte_order_mark(*contents);
+  std::array<float, 4> values{};
+  for (float& value : values) value = parse_number_token<float>(take_token(remaining)).value_or(0);
+  const auto is_valid = [](float value) { return std::isfinite(value) && value > 0; };
+  if (!std::ranges::all_of(values, is_valid) || !take_token(remaining).empty()) {
+    return make_error(ErrorCode::InvalidInput,
+                      path.string() + ": expected four positive numbers, in pixels: fx fy cx cy");
+  }
+  return std::optional(RgbdIntrinsics{values[0], values[1], values[2], values[3]});
 }
 
 }  // namespace voxcast

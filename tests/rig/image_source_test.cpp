@@ -52,6 +52,21 @@ TEST(ImageSourceTest, RgbdDepthIsPairedWithTheNearestColor) {
               testing::ElementsAre(Color{1, 2, 3}));
 }
 
+TEST(ImageSourceTest, RgbdIntrinsicsComeFromTheirFileOrScaleWithTheImage) {
+  const TemporaryDirectory directory;
+  ASSERT_TRUE(write_file(directory / "depth.txt", as_byte_span("5 depth.png")));
+  ASSERT_TRUE(write_file(directory / "rgb.txt", as_byte_span("5 color.png")));
+  ASSERT_TRUE(write_file(directory / "depth.png", *encode_png(DepthRaster{2, 1, {0, 5000}})));
+  ASSERT_TRUE(write_file(directory / "color.png", *encode_png(ColorRaster{2, 1, {{}, {}}})));
+  const RecordingOptions options{.inputs = {directory.get_path()}};
+  EXPECT_NEAR((*open_recording_source(options))->read_image({})->calibration.center_x, 1, 0.01);
+  ASSERT_TRUE(
+      write_file(directory / "intrinsics.txt", as_byte_span("\xef\xbb\xbf 2 3 0.5 0.25\r\n")));
+  EXPECT_EQ((*open_recording_source(options))->read_image({})->calibration.center_x, 0.5F);
+  ASSERT_TRUE(write_file(directory / "intrinsics.txt", as_byte_span("2 3 0,5 0,25")));
+  EXPECT_THAT(open_recording_source(options).error().message, testing::HasSubstr("fx fy cx cy"));
+}
+
 TEST(ImageSourceTest, RealRgbdSequenceAppearsOnTheStage) {
   const std::filesystem::path path = "../shared/data/rgbd/freiburg3_sitting_xyz";
   if (!std::filesystem::exists(path)) GTEST_SKIP() << path << " is absent";

@@ -10,15 +10,15 @@
 namespace voxcast {
 namespace {
 
-// The TUM layout stores no calibration, so this is that of its freiburg3 sequences.
 // The camera looks at the stage from the audience: its y and z axes are the stage's, negated.
-constexpr CameraCalibration freiburg3_calibration{
-    .focal_x = 535.4F,
-    .focal_y = 539.2F,
-    .center_x = 320.1F,
-    .center_y = 247.6F,
-    .depth_unit_m = 1.0F / 5000,
-    .camera_to_stage = {1, 0, 0, 0, 0, -1, 0, 0, 0, 0, -1, 0}};
+constexpr CameraCalibration audience_view_calibration{
+    .depth_unit_m = 1.0F / 5000, .camera_to_stage = {1, 0, 0, 0, 0, -1, 0, 0, 0, 0, -1, 0}};
+
+// The TUM layout stores no intrinsics. These have the field of view of its freiburg3 sequences.
+RgbdIntrinsics make_default_intrinsics(const DepthRaster& depth) {
+  const float scale_x = depth.width / 640.0F, scale_y = depth.height / 480.0F;
+  return {535.4F * scale_x, 539.2F * scale_x, 320.1F * scale_x, 247.6F * scale_y};
+}
 
 // Removes points beyond twice the median depth, so that a distant wall does not shrink the subject.
 void remove_background(PointCloud& points) {
@@ -30,9 +30,10 @@ void remove_background(PointCloud& points) {
 
 class RgbdRecording : public Recording {
  public:
-  RgbdRecording(const RecordingOptions& options, std::vector<RgbdFrameFiles> frames)
+  RgbdRecording(const RecordingOptions& options, std::vector<RgbdFrameFiles> frames,
+                std::optional<RgbdIntrinsics> intrinsics)
       : frames_(std::move(frames)),
-        calibration_(freiburg3_calibration),
+        intrinsics_(intrinsics),
         last_frame_duration_s_(1 / options.frame_rate_hz) {}
 
   Status choose_placement(const RecordingOptions& options) {
@@ -72,7 +73,12 @@ class RgbdRecording : public Recording {
                                     files.depth_path.string(), depth->width, depth->height,
                                     files.color_path.string(), color->width, color->height));
     }
+    const RgbdIntrinsics intrinsics = intrinsics_.value_or(make_default_intrinsics(*depth));
     CameraCalibration calibration = calibration_;
+    calibration.focal_x = intrinsics.focal_x;
+    calibration.focal_y = intrinsics.focal_y;
+    calibration.center_x = intrinsics.center_x;
+    calibration.center_y = intrinsics.center_y;
     calibration.width = static_cast<std::uint16_t>(depth->width);
     calibration.height = static_cast<std::uint16_t>(depth->height);
     return make_rig_image(calibration, depth->pixels, color->pixels);
@@ -80,7 +86,8 @@ class RgbdRecording : public Recording {
 
  private:
   std::vector<RgbdFrameFiles> frames_;
-  CameraCalibration calibration_;
+  std::optional<RgbdIntrinsics> intrinsics_;
+  CameraCalibration calibration_ = audience_view_calibration;
   double last_frame_duration_s_;
 };
 
@@ -89,7 +96,9 @@ class RgbdRecording : public Recording {
 Result<std::unique_ptr<Recording>> open_rgbd_recording(const RecordingOptions& options) {
   auto frames = list_rgbd_frames(options.inputs.front());
   VOXCAST_RETURN_IF_ERROR(frames);
-  auto recording = std::make_unique<RgbdRecording>(options, *std::move(frames));
+  const auto intrinsics = read_rgbd_intrinsics(options.inputs.front());
+  VOXCAST_RETURN_IF_ERROR(intrinsics);
+  auto recording = std::make_unique<RgbdRecording>(options, *std::move(frames), *intrinsics);
   VOXCAST_RETURN_IF_ERROR(recording->choose_placement(options));
   return {std::move(recording)};
 }
