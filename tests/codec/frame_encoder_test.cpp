@@ -93,6 +93,15 @@ TEST(FrameEncoderTest, BaseLayerHoldsItsCapWithoutLosingAccuracyAtTheTop) {
   }
 }
 
+TEST(FrameEncoderTest, BaseLayerSpendsItsCapOnGeometryBeforeColor) {
+  const std::vector<Voxel> voxels = make_sheet(400);
+  const std::size_t cell_count = decode_frame(encode_frame(voxels), 1).size();
+  const FrameLayers layers = encode_frame(voxels, {.max_base_layer_size = cell_count / 2});
+  EXPECT_LE(count_bytes(layers, Form::Key, 1), cell_count / 2);
+  EXPECT_EQ(std::ranges::count(decode_frame(layers, 1), 4, &Point::size_log2), cell_count);
+  EXPECT_GE(expect_exact_geometry(decode_frame(layers), voxels), 38);
+}
+
 TEST(FrameEncoderTest, ConfettiStaysOutOfTheBaseLayerAndReturnsAtTheTop) {
   std::vector<Voxel> voxels = make_sheet(200, {3000, 3000, 3000});
   const std::size_t sheet_cell_count = decode_frame(encode_frame(voxels), 1).size();

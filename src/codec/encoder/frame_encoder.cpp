@@ -159,32 +159,45 @@ class FrameEncoder::Implementation {
         .has_isolated_voxels = !source.isolated_voxels.empty()};
   }
 
-  // To fit the cap, it first quantizes colors more coarsely and then refines fewer nodes.
+  // Geometry decides base quality, so colors yield their bytes first. If even the cells' geometry
+  // exceeds the cap, the layer keeps usable colors and refines fewer nodes.
   void encode_base_layer(EncodedLayer& layer) {
-    constexpr int coarsest_base = 8;
-    constexpr double min_node_size = 1;  // Bytes.
-    const double cap = static_cast<double>(options_.max_base_layer_size);
-    double node_count =
-        std::clamp(count_nodes_down_to(*frame_.source, cell_level + 1), 1.0, cap / min_node_size);
-    LayerEnd end = find_trunk_end(*frame_.source, node_count);
     EncodedSlice& slice = layer.slices.emplace_back();
-    Subtree& trunk = get_tree().trunk;
-    for (int& coarseness = frame_.header.base_coarseness;;) {
-      slice = make_empty_slice({});
-      write_frame_header(frame_.header, ByteWriter(slice.key_payload));
-      trunk_encoder_.start_trunk(frame_, trunk);
-      trunk_encoder_.encode_unit(0, end, {}, slice);
-      const double excess = slice.key_payload.size() / cap;
-      if (excess <= 1) break;
-      if (coarseness < coarsest_base) {
-        coarseness = std::min(coarseness + (excess > 1.25 ? 2 : 1), coarsest_base);
-      } else {
-        node_count = std::max(std::floor(0.95 * node_count / excess), 1.0);
-        end = find_trunk_end(*frame_.source, node_count);
-      }
-    }
-    slice.bounds = trunk_bounds_ = compute_bounds(trunk, frame_.header.grid);
+    double node_count = std::max(count_nodes_down_to(*frame_.source, cell_level + 1), 1.0);
+    if (!fit_base_colors(node_count, slice)) node_count = fit_base_node_count(node_count, slice);
+    slice.bounds = trunk_bounds_ = compute_bounds(get_tree().trunk, frame_.header.grid);
     layer_ends_ = plan_layers(*frame_.source, node_count);
+  }
+
+  // Raises base_coarseness until node_count nodes fit the cap. Returns false if they never do.
+  bool fit_base_colors(double node_count, EncodedSlice& slice) {
+    constexpr double min_occupancy_size = 0.5;  // Bytes per node.
+    if (node_count * min_occupancy_size > options_.max_base_layer_size) return false;
+    for (int& coarseness = frame_.header.base_coarseness;;) {
+      const double cap_ratio = write_base_unit(node_count, slice);
+      if (cap_ratio <= 1 || coarseness == max_base_coarseness) return cap_ratio <= 1;
+      coarseness = std::min(coarseness + (cap_ratio > 1.25 ? 2 : 1), max_base_coarseness);
+    }
+  }
+
+  // Returns the number of nodes that fit the cap, at most max_node_count.
+  double fit_base_node_count(double max_node_count, EncodedSlice& slice) {
+    constexpr int truncated_base_coarseness = 8;  // A node then takes over one byte.
+    frame_.header.base_coarseness = truncated_base_coarseness;
+    for (double node_count = std::min<double>(max_node_count, options_.max_base_layer_size);;) {
+      const double cap_ratio = write_base_unit(node_count, slice);
+      if (cap_ratio <= 1) return node_count;
+      node_count = std::max(std::floor(0.95 * node_count / cap_ratio), 1.0);
+    }
+  }
+
+  // Refines the first node_count nodes. Returns the size of the payload divided by the cap.
+  double write_base_unit(double node_count, EncodedSlice& slice) {
+    slice = make_empty_slice({});
+    write_frame_header(frame_.header, ByteWriter(slice.key_payload));
+    trunk_encoder_.start_trunk(frame_, get_tree().trunk);
+    trunk_encoder_.encode_unit(0, find_trunk_end(*frame_.source, node_count), {}, slice);
+    return static_cast<double>(slice.key_payload.size()) / options_.max_base_layer_size;
   }
 
   void encode_trunk_layer(EncodedLayer& layer) {

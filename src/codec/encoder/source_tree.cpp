@@ -1,5 +1,6 @@
 #include "codec/encoder/source_tree.h"
 
+#include "codec/encoder/isolated_cells.h"
 #include "codec/simd_targets.h"
 
 #undef HWY_TARGET_INCLUDE
@@ -98,52 +99,6 @@ HWY_AFTER_NAMESPACE();
 #if HWY_ONCE
 namespace voxcast::codec {
 namespace {
-
-// Returns the voxel count up to which a cell is sparse. It is relative to the typical cell, so that
-// a thinly sampled surface is not sparse.
-std::uint64_t compute_sparse_cell_limit(std::span<const Cell> cells) {
-  constexpr std::uint64_t max_limit = 32, typical_to_sparse_ratio = 6;
-  std::uint64_t voxel_count = 1, square_sum = 0;
-  for (const Cell& cell : cells) {
-    voxel_count += cell.voxel_count;
-    square_sum += std::uint64_t{cell.voxel_count} * cell.voxel_count;
-  }
-  return std::min(square_sum / voxel_count / typical_to_sparse_ratio, max_limit);
-}
-
-bool has_dense_neighbor(const Cell& cell, std::span<const Cell> cells, std::uint64_t sparse_limit) {
-  const Position position = from_morton_code(cell.code);
-  for (const Position step :
-       {make_position(1, 0, 0), make_position(0, 1, 0), make_position(0, 0, 1)}) {
-    for (const MortonCode code :
-         {to_morton_code(position - step), to_morton_code(position + step)}) {
-      const auto neighbor = std::ranges::lower_bound(cells, code, {}, &Cell::code);
-      if (neighbor != cells.end() && neighbor->code == code && neighbor->voxel_count > sparse_limit)
-        return true;
-    }
-  }
-  return false;
-}
-
-// Flags the sparse cells that are not part of a surface, if they are a large share of a base layer
-// that would exceed its cap.
-std::vector<bool> find_isolated_cells(std::span<const Cell> cells,
-                                      std::size_t max_base_layer_size) {
-  const auto is_worth_isolating = [&](std::size_t count) {
-    // An isolated cell takes about three bytes, and a cell on a surface about one.
-    return cells.size() + 2 * count > max_base_layer_size && 12 * count > cells.size();
-  };
-  const std::uint64_t limit = compute_sparse_cell_limit(cells);
-  const auto is_sparse = [limit](const Cell& cell) { return cell.voxel_count <= limit; };
-  std::vector<bool> flags(cells.size());
-  if (!is_worth_isolating(std::ranges::count_if(cells, is_sparse))) return flags;
-  std::size_t isolated_count = 0;
-  for (std::size_t index = 0; index < cells.size(); ++index) {
-    flags[index] = is_sparse(cells[index]) && !has_dense_neighbor(cells[index], cells, limit);
-    isolated_count += flags[index];
-  }
-  return is_worth_isolating(isolated_count) ? flags : std::vector<bool>(cells.size());
-}
 
 void reserve_level(SourceLevel& level, std::size_t node_count) {
   level.colors.reserve(node_count);

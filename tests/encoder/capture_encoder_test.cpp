@@ -1,0 +1,35 @@
+#include "encoder/capture_encoder.h"
+
+#include <gtest/gtest.h>
+
+#include "scenario/metrics/viewer_timeline.h"
+#include "scenario/quality/frame_measurement.h"
+
+namespace voxcast {
+namespace {
+
+// Returns the geometry error of the base layer against all samples of the scene's first frame.
+double measure_base_error_mm(const SceneGenerator& scene, std::span<const RigImage> images,
+                             int layer_limit) {
+  const FrameLayers layers = *CaptureEncoder({}, 1).encode_images(images, {{}, layer_limit});
+  const std::array rig_indices = {0, 1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11};
+  const auto measurement = measure_frame(std::span(layers).first(1), scene, 0, rig_indices);
+  return measurement->prefix_qualities.at(0).geometry_error_mm;
+}
+
+TEST(CaptureEncoderTest, BaseLayerHasBaseQualityWithCrowdsAndConfetti) {
+  for (const SceneSegment segment :
+       {SceneSegment{.motion = Motion::Dance, .performer_count = 20},
+        {.motion = Motion::SpinWithCloth, .performer_count = 8},
+        {.motion = Motion::Dance, .performer_count = 5, .particle_fraction = 0.5}}) {
+    const SceneGenerator scene({.segments = {segment}});
+    const std::vector<RigImage> images = scene.render_all_images(0);
+    for (const int layer_limit : {1, max_layer_count}) {
+      EXPECT_LE(measure_base_error_mm(scene, images, layer_limit), max_base_quality_error_mm)
+          << segment.performer_count << " performers, layer_limit " << layer_limit;
+    }
+  }
+}
+
+}  // namespace
+}  // namespace voxcast
