@@ -1,12 +1,7 @@
 #include "codec/encoder/isolated_cells.h"
 
-#include <numeric>
-
 namespace voxcast::codec {
 namespace {
-
-// A larger cluster is a surface, however thinly it is sampled.
-constexpr std::uint32_t max_isolated_cluster_size = 16;
 
 // Returns the voxel count up to which a cell is sparse, relative to the typical cell of a surface.
 double compute_sparse_cell_limit(std::span<const Cell> cells) {
@@ -21,26 +16,19 @@ double compute_sparse_cell_limit(std::span<const Cell> cells) {
   return std::min(weighted_sum / weight_sum / typical_to_sparse_ratio, max_limit);
 }
 
-// A cluster is a set of cells connected by faces. Returns, for each cell, the index of the cell that
-// represents its cluster.
-std::vector<std::uint32_t> find_clusters(std::span<const Cell> cells) {
-  std::vector<std::uint32_t> parents(cells.size());
-  std::iota(parents.begin(), parents.end(), 0);
-  const auto find_root = [&](std::size_t index) {
-    while (parents[index] != index) index = parents[index] = parents[parents[index]];
-    return index;
-  };
-  for (std::size_t index = 0; index < cells.size(); ++index) {
-    const Position position = from_morton_code(cells[index].code);
-    for (int axis = 0; axis < 3; ++axis) {
-      const MortonCode code = to_morton_code(position + slot_offsets[get_slot_bit(axis)]);
-      const auto neighbor = std::ranges::lower_bound(cells, code, {}, &Cell::code);
-      if (neighbor == cells.end() || neighbor->code != code) continue;
-      parents[find_root(neighbor - cells.begin())] = find_root(index);
+// Counts the voxels of cell and of its six face neighbors.
+std::uint64_t count_nearby_voxels(const Cell& cell, std::span<const Cell> cells) {
+  const Position position = from_morton_code(cell.code);
+  std::uint64_t voxel_count = cell.voxel_count;
+  for (int axis = 0; axis < 3; ++axis) {
+    const Position step = slot_offsets[get_slot_bit(axis)];
+    for (const Position neighbor : {position - step, position + step}) {
+      const MortonCode code = to_morton_code(neighbor);
+      const auto match = std::ranges::lower_bound(cells, code, {}, &Cell::code);
+      if (match != cells.end() && match->code == code) voxel_count += match->voxel_count;
     }
   }
-  for (std::size_t index = 0; index < cells.size(); ++index) parents[index] = find_root(index);
-  return parents;
+  return voxel_count;
 }
 
 }  // namespace
@@ -55,20 +43,9 @@ std::vector<bool> find_isolated_cells(std::span<const Cell> cells,
   const auto is_sparse = [limit](const Cell& cell) { return cell.voxel_count <= limit; };
   std::vector<bool> flags(cells.size());
   if (!is_worth_isolating(std::ranges::count_if(cells, is_sparse))) return flags;
-
-  struct Cluster {
-    std::uint32_t cell_count, voxel_count;
-  };
-  const std::vector<std::uint32_t> cluster_indices = find_clusters(cells);
-  std::vector<Cluster> clusters(cells.size());
-  for (std::size_t index = 0; index < cells.size(); ++index) {
-    ++clusters[cluster_indices[index]].cell_count;
-    clusters[cluster_indices[index]].voxel_count += cells[index].voxel_count;
-  }
   std::size_t isolated_count = 0;
   for (std::size_t index = 0; index < cells.size(); ++index) {
-    const auto [cell_count, voxel_count] = clusters[cluster_indices[index]];
-    flags[index] = cell_count <= max_isolated_cluster_size && voxel_count <= limit * cell_count;
+    flags[index] = is_sparse(cells[index]) && count_nearby_voxels(cells[index], cells) <= limit;
     isolated_count += flags[index];
   }
   return is_worth_isolating(isolated_count) ? flags : std::vector<bool>(cells.size());
