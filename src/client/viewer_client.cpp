@@ -194,15 +194,16 @@ void ViewerClient::handle_control_message(TimePoint now, RelayConnection& connec
                                           ByteSpan message) {
   RelayDirectory& directory = selector_.get_pool().get_directory();
   if (const auto pong = parse_message<ClockPong>(message)) {
-    clock_.add_sample(now, *pong);
-    connection.handle_pong(now, *pong);
-  } else if (const auto status = parse_message<SessionStatus>(message)) {
-    connection.handle_status(*status);
+    clock_.add_sample(now, pong->clock);
+    connection.handle_pong(now, pong->clock);
+    connection.handle_status(pong->status);
     if (&connection == selector_.get_primary() &&
-        (!directory.has_version(status->directory_version) ||
+        (!directory.has_version(pong->status.directory_version) ||
          connection.get_relay().name.empty())) {
       send_control_message(transport_, connection.get_id(), DirectoryRequest{});
     }
+  } else if (const auto status = parse_message<SessionStatus>(message)) {
+    connection.handle_status(*status);
   } else if (const auto response = parse_message<JoinResponse>(message)) {
     if (response->clock) clock_.add_sample(now, *response->clock);
     selector_.handle_response(now, connection, *response);

@@ -4,12 +4,12 @@
 
 namespace voxcast {
 
-void ClockEstimator::add_sample(TimePoint now, const ClockPong& pong) {
-  if (pong.request_send_time > now || pong.error_bound < 0us) return;
-  const Duration remote_time = pong.cluster_time.time_since_epoch();
+void ClockEstimator::add_sample(TimePoint now, const ClockSample& sample) {
+  if (sample.request_send_time > now || sample.error_bound < 0us) return;
+  const Duration remote_time = sample.cluster_time.time_since_epoch();
   Duration min_offset = remote_time - now.time_since_epoch();
-  Duration max_offset = remote_time - pong.request_send_time.time_since_epoch();
-  const bool is_reordered = has_estimate_ && pong.request_send_time < newest_request_time_;
+  Duration max_offset = remote_time - sample.request_send_time.time_since_epoch();
+  const bool is_reordered = has_estimate_ && sample.request_send_time < newest_request_time_;
 
   if (has_estimate_) {
     const Duration drift = get_max_drift(now);
@@ -24,10 +24,10 @@ void ClockEstimator::add_sample(TimePoint now, const ClockPong& pong) {
   }
   has_estimate_ = true;
   sample_time_ = now;
-  if (!is_reordered) newest_request_time_ = pong.request_send_time;
+  if (!is_reordered) newest_request_time_ = sample.request_send_time;
   min_offset_ = min_offset;
   max_offset_ = max_offset;
-  remote_error_bound_ = pong.error_bound;
+  remote_error_bound_ = sample.error_bound;
 }
 
 ClusterTime ClockEstimator::get_cluster_time(TimePoint now) const {

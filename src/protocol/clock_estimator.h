@@ -14,9 +14,9 @@ class ClockEstimator {
   // The largest frequency error between the two clocks for which the bounds hold.
   static constexpr std::int64_t max_drift_ppm = 500;
 
-  // Ignores a pong whose request_send_time is after now. A sample that contradicts the earlier
+  // Ignores a sample whose request_send_time is after now. A sample that contradicts the earlier
   // ones replaces them, since the timebase may step forward.
-  void add_sample(TimePoint now, const ClockPong& pong);
+  void add_sample(TimePoint now, const ClockSample& sample);
 
   bool has_estimate() const { return has_estimate_; }
 

@@ -8,7 +8,7 @@
 // request until it is answered; the relay never retransmits.
 namespace voxcast {
 
-inline constexpr std::uint32_t protocol_version = 1;
+inline constexpr std::uint32_t protocol_version = 2;
 
 // A viewer sends a ClockPing on every session, standby or not, at least this often.
 inline constexpr Duration viewer_keepalive_interval = 2s;
@@ -19,9 +19,8 @@ struct ClockPing {
   static auto get_fields(auto& self) { return std::tie(self.send_time); }
 };
 
-// Answers a ClockPing on an admitted or standby session, and is followed by a SessionStatus.
-struct ClockPong {
-  static constexpr MessageType type = MessageType::ClockPong;
+// The relay's reading of the cluster timebase, taken while it handled a request.
+struct ClockSample {
   TimePoint request_send_time;
   ClusterTime cluster_time;
   Duration error_bound{};  // Of cluster_time against the cluster timebase.
@@ -85,7 +84,7 @@ struct RelayContact {
   }
 };
 
-// Sent after each ClockPong, and at once when a field other than directory_version changes.
+// Part of each ClockPong and JoinResponse. Also sent alone when stage_state or a flag changes.
 struct SessionStatus {
   static constexpr MessageType type = MessageType::SessionStatus;
   std::uint32_t sequence_number = 0;  // Increases on a connection: ignore a lower one.
@@ -96,12 +95,25 @@ struct SessionStatus {
   bool is_source_idle = false;
   // The relay keeps sending but will exit soon: move to another relay, then close this session.
   bool is_draining = false;
+  // The relay sheds detail for lack of CPU or egress: prefer another relay, and send few pings.
+  bool is_overloaded = false;
+  // Of the stage's newest base layer on this relay; absent if none is younger than max_frame_age.
+  std::optional<ClusterTime> newest_capture_time;
   // Send a DirectoryRequest unless the RelayList and every StageList of this version have arrived.
   std::uint32_t directory_version = 0;
   static auto get_fields(auto& self) {
     return std::tie(self.sequence_number, self.stage_state, self.is_media_allowed,
-                    self.is_source_idle, self.is_draining, self.directory_version);
+                    self.is_source_idle, self.is_draining, self.is_overloaded,
+                    self.newest_capture_time, self.directory_version);
   }
+};
+
+// Answers a ClockPing.
+struct ClockPong {
+  static constexpr MessageType type = MessageType::ClockPong;
+  ClockSample clock;
+  SessionStatus status;
+  static auto get_fields(auto& self) { return std::tie(self.clock, self.status); }
 };
 
 // A refusal leaves the session as it was. The first response to valid credentials, even a refusal,
@@ -111,10 +123,10 @@ struct JoinResponse {
   std::uint32_t request_id = 0;
   JoinResult result = JoinResult::Admitted;
   StageName stage;
-  std::optional<ClockPong> clock;  // Absent only in a refusal.
-  SessionStatus status;            // Not meaningful in a refusal.
-  std::string resume_token;        // If Admitted. Every relay accepts it, even into its reserve.
-  Duration retry_delay{};          // In a temporary refusal.
+  std::optional<ClockSample> clock;  // Absent only in a refusal.
+  SessionStatus status;              // Not meaningful in a refusal.
+  std::string resume_token;          // If Admitted. Every relay accepts it, even into its reserve.
+  Duration retry_delay{};            // In a temporary refusal.
   std::optional<RelayContact> redirect;
   static auto get_fields(auto& self) {
     return std::tie(self.request_id, self.result, self.stage, self.clock, self.status,

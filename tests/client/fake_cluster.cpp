@@ -97,6 +97,7 @@ void FakeCluster::run_viewer() {
 }
 
 void FakeCluster::publish_frame(FakeRelay& relay, ClusterTime capture_time) {
+  relay.status.newest_capture_time = capture_time;
   for (const char* stage : {"main", "side"}) {
     for (std::uint8_t layer_index = 0; layer_index < layer_count; ++layer_index) {
       relay.stores[stage].add_layer(now, std::max(get_cluster_time(), capture_time),
@@ -202,8 +203,8 @@ void FakeCluster::handle_viewer_message(ConnectionId id, ByteSpan message) {
   if (!sessions_.contains(id)) return;
   Session& session = sessions_[id];
   if (const auto ping = parse_message<ClockPing>(message)) {
-    send_control_message(*this, id + 1, ClockPong{ping->send_time, get_cluster_time()});
-    send_control_message(*this, id + 1, session.relay->status);
+    send_control_message(*this, id + 1,
+                         ClockPong{{ping->send_time, get_cluster_time()}, session.relay->status});
   } else if (const auto request = parse_message<JoinRequest>(message)) {
     handle_join(id + 1, session, *request);
   } else if (parse_message<DirectoryRequest>(message)) {
@@ -228,7 +229,7 @@ void FakeCluster::handle_join(ConnectionId id, Session& session, const JoinReque
     response.result = JoinResult::InvalidTicket;
   if (response.result == JoinResult::Admitted) response.resume_token = "token";
   if (!is_refusal(response.result))
-    response.clock = ClockPong{request.send_time, get_cluster_time()};
+    response.clock = ClockSample{request.send_time, get_cluster_time()};
   send_control_message(*this, id, response);
   if (session.request_id == 0) send_directory(id, relay);
   if (std::exchange(session.request_id, request.request_id) == request.request_id) return;

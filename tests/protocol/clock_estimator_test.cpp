@@ -23,9 +23,9 @@ TEST(ClockEstimator, ErrorBoundHoldsUnderAsymmetryAndDrift) {
     TimePoint now;
     for (int index = 0; index < 1000; ++index) {
       const TimePoint remote_time = now + 2ms + from_milliseconds(random.draw_exponential(5));
-      const ClockPong pong{now, get_true_time(remote_time)};
+      const ClockSample sample{now, get_true_time(remote_time)};
       now = remote_time + 20ms + from_milliseconds(random.draw_exponential(100));
-      estimator.add_sample(now, pong);
+      estimator.add_sample(now, sample);
       now += from_seconds(random.draw_exponential(3));
       ASSERT_LE(std::chrono::abs(estimator.get_cluster_time(now) - get_true_time(now)),
                 estimator.get_error_bound(now));

@@ -27,7 +27,7 @@ void check_clock_estimator(ByteSpan input) {
   const TimePoint now(1h);
   ClockEstimator estimator;
   estimator.add_sample(now, {now - 10ms, ClusterTime(1000h)});
-  estimator.add_sample(now, *pong);
+  estimator.add_sample(now, pong->clock);
   if (estimator.get_error_bound(now) < 0us) std::abort();
   if (estimator.get_local_time(estimator.get_cluster_time(now)) != now) std::abort();
 }

@@ -104,6 +104,7 @@ class TestViewer : public ConnectionHandler {
     }
     if (auto parsed = parse_message<JoinResponse>(message)) response = parsed;
     if (auto parsed = parse_message<SessionStatus>(message)) status = *parsed;
+    if (auto parsed = parse_message<ClockPong>(message)) status = parsed->status;
     if (auto parsed = parse_message<RelayList>(message)) relay_list = *parsed;
     if (auto parsed = parse_message<StageList>(message)) stage_list = *parsed;
   }

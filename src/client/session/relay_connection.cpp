@@ -62,7 +62,7 @@ bool RelayConnection::handle_response(TimePoint now, const JoinResponse& respons
   return true;
 }
 
-void RelayConnection::handle_pong(TimePoint now, const ClockPong& pong) {
+void RelayConnection::handle_pong(TimePoint now, const ClockSample& pong) {
   if (pong.request_send_time > now || pong.request_send_time < answered_ping_time_) return;
   if (pong.request_send_time > unanswered_since_.value_or(now) + single_loss_duration)
     recovery_time_ = now;

@@ -21,7 +21,7 @@ class RelayConnection {
   void send_request(TimePoint now, JoinRequest request, PayloadMode payload_mode, Duration delay);
   // Returns false for a duplicate, or for the response to an earlier request.
   bool handle_response(TimePoint now, const JoinResponse& response);
-  void handle_pong(TimePoint now, const ClockPong& pong);
+  void handle_pong(TimePoint now, const ClockSample& pong);
   void handle_status(const SessionStatus& status);
   void set_identity(const RelayContact& contact);
   // Records a base layer. Returns false unless it is the newest from this relay.

@@ -21,6 +21,19 @@ void FanOut::add_audio(TimePoint now, ClusterTime cluster_now, const ShardAudio&
   schedule_pass(now, audio.stage_id).store.add_audio(now, cluster_now, audio.packet);
 }
 
+std::optional<ClusterTime> FanOut::get_newest_capture_time(TimePoint now, StageId stage_id) const {
+  const auto stage = stages_.find(stage_id);
+  if (stage == stages_.end()) return std::nullopt;
+  const RingBuffer<StoredFrame>& frames = stage->second.store.get_frames();
+  std::optional<ClusterTime> newest_time;
+  for (auto index = frames.get_begin_index(); index < frames.get_end_index(); ++index) {
+    const StoredFrame& frame = frames[index];
+    if (!frame.layers[0] || now - frame.local_capture_time > max_frame_age) continue;
+    newest_time = std::max(newest_time, std::optional(frame.frame_id.capture_time));
+  }
+  return newest_time;
+}
+
 MediaSender& FanOut::start_stream(ConnectionId connection, StageId stage_id,
                                   const MediaSenderOptions& options) {
   Stage& stage = stages_[stage_id];

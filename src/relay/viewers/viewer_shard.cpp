@@ -49,7 +49,7 @@ void ViewerShard::handle_update(TimePoint now, const ShardUpdate& update) {
   } else if (const auto* audio = std::get_if<ShardAudio>(&update)) {
     fan_out_.add_audio(now, configuration_.clock->get_cluster_time(now), *audio);
   } else {
-    apply_configuration(std::get<ShardConfiguration>(update));
+    apply_configuration(now, std::get<ShardConfiguration>(update));
   }
 }
 
@@ -96,7 +96,7 @@ TimePoint ViewerShard::get_due_time() const {
   return std::min(fan_out_.get_next_timeout(), maintenance_time_);
 }
 
-void ViewerShard::apply_configuration(const ShardConfiguration& configuration) {
+void ViewerShard::apply_configuration(TimePoint now, const ShardConfiguration& configuration) {
   const ShardConfiguration previous = std::exchange(configuration_, configuration);
   directory_.apply_configuration(configuration);
   if (configuration.stages == previous.stages &&
@@ -107,7 +107,7 @@ void ViewerShard::apply_configuration(const ShardConfiguration& configuration) {
   for (auto& [connection, session] : sessions_) {
     if (!session.accepted_request_id) continue;
     const ShardStage* stage = find_stage_configuration(session.stage_id);
-    if (session.apply_stage_state(stage, configuration.is_draining)) send_status(session);
+    if (session.apply_stage_state(stage, configuration.is_draining)) send_status(now, session);
     if (stage != nullptr) continue;
     stop_stream(session);
     session.stage_id = 0;
@@ -129,8 +129,9 @@ void ViewerShard::handle_control_message(TimePoint now, ViewerSession& session, 
   } else if (const auto ping = parse_message<ClockPing>(message)) {
     if (configuration_.is_saturated && now < session.pong_time + saturated_pong_interval) return;
     session.pong_time = now;
-    send_control_message(transport_, session.connection, make_pong(now, ping->send_time));
-    if (session.accepted_request_id) send_status(session);
+    send_control_message(
+        transport_, session.connection,
+        ClockPong{make_clock_sample(now, ping->send_time), make_status(now, session)});
   } else if (parse_message<DirectoryRequest>(message)) {
     send_directory(session);
   } else if (const auto report = parse_message<PlaybackReport>(message); report && session.sender) {
@@ -165,8 +166,8 @@ JoinResponse ViewerShard::make_response(TimePoint now, ViewerSession& session,
   JoinResponse response{.request_id = request.request_id, .result = result};
   if (!is_refusal(result)) {
     response.stage = find_stage_configuration(session.stage_id)->name;
-    response.clock = make_pong(now, request.send_time);
-    response.status = session.make_status(directory_.get_version());
+    response.clock = make_clock_sample(now, request.send_time);
+    response.status = make_status(now, session);
     if (session.sender) response.resume_token = join_policy_.issue_resume_token(session.access);
   } else if (!is_permanent_refusal(result)) {
     response.retry_delay = join_policy_.draw_retry_delay(configuration_);
@@ -216,14 +217,19 @@ const ShardStage* ViewerShard::find_stage_configuration(StageId stage_id) const 
   return match == configuration_.stages.end() ? nullptr : &*match;
 }
 
-ClockPong ViewerShard::make_pong(TimePoint now, TimePoint request_send_time) const {
+ClockSample ViewerShard::make_clock_sample(TimePoint now, TimePoint request_send_time) const {
   return {request_send_time, configuration_.clock->get_cluster_time(now),
           configuration_.clock->get_error_bound(now)};
 }
 
-void ViewerShard::send_status(ViewerSession& session) {
-  send_control_message(transport_, session.connection,
-                       session.make_status(directory_.get_version()));
+SessionStatus ViewerShard::make_status(TimePoint now, ViewerSession& session) const {
+  SessionStatus status = session.make_status(directory_.get_version());
+  status.newest_capture_time = fan_out_.get_newest_capture_time(now, session.stage_id);
+  return status;
+}
+
+void ViewerShard::send_status(TimePoint now, ViewerSession& session) {
+  send_control_message(transport_, session.connection, make_status(now, session));
 }
 
 void ViewerShard::send_directory(const ViewerSession& session) {

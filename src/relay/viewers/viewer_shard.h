@@ -32,7 +32,7 @@ class ViewerShard : public ConnectionHandler {
   TimePoint get_next_timeout() const override;
 
  private:
-  void apply_configuration(const ShardConfiguration& configuration);
+  void apply_configuration(TimePoint now, const ShardConfiguration& configuration);
   void handle_control_message(TimePoint now, ViewerSession& session, ByteSpan message);
   void handle_join(TimePoint now, ViewerSession& session, const JoinRequest& request);
   JoinResponse make_response(TimePoint now, ViewerSession& session, const JoinRequest& request,
@@ -42,8 +42,9 @@ class ViewerShard : public ConnectionHandler {
   void stop_stream(ViewerSession& session);
   void erase_session(ConnectionId connection);
   const ShardStage* find_stage_configuration(StageId stage_id) const;
-  ClockPong make_pong(TimePoint now, TimePoint request_send_time) const;
-  void send_status(ViewerSession& session);
+  ClockSample make_clock_sample(TimePoint now, TimePoint request_send_time) const;
+  SessionStatus make_status(TimePoint now, ViewerSession& session) const;
+  void send_status(TimePoint now, ViewerSession& session);
   void send_directory(const ViewerSession& session);
   TimePoint get_due_time() const;
   void run_maintenance(TimePoint now);

@@ -28,6 +28,20 @@ TEST_F(ViewerShardTest, JoinGivesAFrameTheClockAndTheDirectoryInOneRoundTrip) {
   EXPECT_EQ(viewer.stage_list.stages, (std::vector<StageListEntry>{{"main", StageState::Live}}));
 }
 
+TEST_F(ViewerShardTest, PongNamesTheNewestFrameUntilItExpires) {
+  start_cluster(1, 1);
+  TestViewer& viewer = add_viewer("relay-0");
+  network.run_for(1s);
+  kill_node("encoder-0");
+  network.run_for(100ms);
+  viewer.send_message(ClockPing{});
+  network.run_for(max_frame_age);
+  EXPECT_EQ(viewer.status.newest_capture_time, viewer.frames.rbegin()->first);
+  viewer.send_message(ClockPing{});
+  network.run_for(10ms);
+  EXPECT_FALSE(viewer.status.newest_capture_time);
+}
+
 TEST_F(ViewerShardTest, ServesEveryLayerToMoreViewersThanOneBatch) {
   start_cluster(1, 1);
   for (int index = 0; index < 40; ++index) add_viewer("relay-0");
@@ -49,7 +63,7 @@ TEST_F(ViewerShardTest, RefusesInvalidRequests) {
   EXPECT_EQ(join_relay("relay-0", {.stage = "main", .ticket = issue_ticket({"side"})}),
             JoinResult::StageNotAllowed);
   EXPECT_EQ(join_relay("relay-0", {.ticket = issue_ticket({"side"})}), JoinResult::UnknownStage);
-  EXPECT_EQ(join_relay("relay-0", {.version = 2, .ticket = issue_ticket()}),
+  EXPECT_EQ(join_relay("relay-0", {.version = protocol_version + 1, .ticket = issue_ticket()}),
             JoinResult::UnsupportedVersion);
   network.run_for(1s);
   for (std::size_t index = 1; index < viewers.size(); ++index) {
