@@ -1,5 +1,7 @@
 #include "scenario/metrics/fault_metrics.h"
 
+#include <set>
+
 namespace voxcast {
 namespace {
 
@@ -20,14 +22,33 @@ bool is_recovering_role(std::optional<Role> role) {
 bool can_affect_viewer(const ViewerTimeline& timeline, const FaultRecord& fault) {
   const Plan& plan = timeline.context.plan;
   const EventSpec& spec = plan.events[fault.event_index].spec;
-  if (spec.role != Role::Rig) {
-    return is_recovering_role(spec.role) || spec.kind == EventKind::BackboneLoss;
+  if (spec.kind == EventKind::BackboneLoss) {
+    return spec.region_index.value_or(timeline.plan.region_index) == timeline.plan.region_index;
   }
+  if (spec.role != Role::Rig) return spec.role == Role::Encoder || spec.role == Role::Relay;
   return std::ranges::any_of(fault.node_indices, [&](int node_index) {
     const int stage_index = plan.nodes[node_index].stage_index;
     return stage_index == timeline.plan.get_stage_index(fault.interval.begin) ||
            stage_index == timeline.plan.get_stage_index(fault.interval.end);
   });
+}
+
+// Returns whether an event that can withhold images is in effect on every rig of the viewer's stage.
+bool are_all_rigs_faulty(const ViewerTimeline& timeline, RunTime time) {
+  const Plan& plan = timeline.context.plan;
+  std::set<int> faulty_rigs;
+  for (const FaultRecord& fault : timeline.context.record.faults) {
+    const EventOccurrence& event = plan.events[fault.event_index];
+    if (event.spec.role != Role::Rig || event.spec.kind == EventKind::ClockStep ||
+        !event.interval.contains(time)) {
+      continue;
+    }
+    faulty_rigs.insert(fault.node_indices.begin(), fault.node_indices.end());
+  }
+  const int stage_index = timeline.plan.get_stage_index(time);
+  return std::ranges::count(faulty_rigs, stage_index, [&](int node_index) {
+           return plan.nodes[node_index].stage_index;
+         }) == plan.scale.rigs_per_stage;
 }
 
 // Uses the planned times, at which simultaneous faults are exactly equal.
@@ -36,9 +57,13 @@ std::vector<Fault> collect_faults(const ViewerTimeline& timeline) {
   std::vector<Fault> faults;
   for (const FaultRecord& fault : timeline.context.record.faults) {
     const EventOccurrence& event = timeline.context.plan.events[fault.event_index];
-    if (!can_affect_viewer(timeline, fault)) continue;
-    faults.push_back({event.interval.begin,
-                      is_recovering_role(event.spec.role) ? event.spec.role : std::nullopt});
+    const RunTime time = event.interval.begin;
+    if (is_recovering_role(event.spec.role)) {
+      faults.push_back({time, event.spec.role});
+    } else if (can_affect_viewer(timeline, fault) &&
+               (event.spec.role != Role::Rig || are_all_rigs_faulty(timeline, time))) {
+      faults.push_back({time});
+    }
   }
   for (const ViewerEvent& event : timeline.plan.events) {
     if (event.kind == AddressChange) faults.push_back({event.ramp.interval.begin, Role::Relay});

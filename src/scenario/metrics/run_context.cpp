@@ -7,8 +7,13 @@
 namespace voxcast {
 namespace {
 
-bool makes_unreachable(EventKind kind) {
-  return stops_node(kind) || kind == EventKind::Pause || kind == EventKind::Partition;
+// A partition from other roles, such as of relays from control nodes, leaves the show's path intact.
+bool makes_unreachable(const EventSpec& spec) {
+  if (spec.kind != EventKind::Partition) return stops_node(spec.kind) || spec.kind == EventKind::Pause;
+  const auto cuts_off = [&](Role role) { return includes_role(spec.peer_role, role); };
+  if (spec.role == Role::Encoder) return cuts_off(Role::Rig) || cuts_off(Role::Relay);
+  if (spec.role == Role::Relay) return cuts_off(Role::Encoder) || cuts_off(Role::Viewer);
+  return true;
 }
 
 }  // namespace
@@ -59,7 +64,7 @@ IntervalSet RunContext::find_outages(Role role) const {
     IntervalSet reachable = {Interval{}};
     for (const FaultRecord& fault : record.faults) {
       const EventOccurrence& event = plan.events[fault.event_index];
-      if (makes_unreachable(event.spec.kind) &&
+      if (makes_unreachable(event.spec) &&
           std::ranges::count(fault.node_indices, node_index) > 0) {
         remove_interval(reachable, event.interval);
       }

@@ -17,7 +17,8 @@ EmulatedSession::EmulatedSession(RunTime now, const Plan& plan, ViewerOptions op
       client_(transport, std::move(options)),
       next_audio_tick_(now),
       stage_indices_{viewer_.get_stage_index(now)},
-      audio_(now, viewer_.is_decoding, record.audio_gaps) {
+      audio_(now, viewer_.is_decoding, record.audio_gaps),
+      unanswered_request_time_(now) {
   record_.sessions.push_back({.interval = {now}});
   client_.start(clock_.get_local_time(now));
 }
@@ -172,10 +173,19 @@ void EmulatedSession::finish_decode(RunTime now) {
 void EmulatedSession::record_admission(RunTime now) {
   const ViewerStatistics& statistics = client_.get_statistics();
   SessionRecord& session = record_.sessions.back();
-  if (!session.response_time && (statistics.admission_time || statistics.refusal_count > 0 ||
-                                 statistics.state == ViewerState::Denied)) {
-    session.response_time = now;
-    session.max_response_delay = now - session.interval.begin;
+  const RunTime request_time = clock_.get_run_time(statistics.join_request_time);
+  if (!unanswered_request_time_ && !session.admission_time && request_time > last_response_time_) {
+    unanswered_request_time_ = request_time;
+  }
+  if (unanswered_request_time_) {
+    session.max_response_delay = std::max(session.max_response_delay, now - *unanswered_request_time_);
+  }
+  const bool has_new_refusal =
+      std::exchange(refusal_count_, statistics.refusal_count) != statistics.refusal_count;
+  if (has_new_refusal || statistics.admission_time || statistics.state == ViewerState::Denied) {
+    if (!session.response_time) session.response_time = now;
+    last_response_time_ = now;
+    unanswered_request_time_.reset();
   }
   if (!session.admission_time && statistics.admission_time) {
     session.admission_time = now;

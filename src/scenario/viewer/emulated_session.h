@@ -62,6 +62,9 @@ class EmulatedSession {
   std::vector<DisplayRecord> decoded_frames_;  // Those that the gate may still select.
   DisplayGate gate_;
   int relay_node_index_ = 0;
+  std::optional<RunTime> unanswered_request_time_;  // Of the first join request, or of a retry.
+  RunTime last_response_time_{};
+  std::uint32_t refusal_count_ = 0;
 };
 
 }  // namespace voxcast

@@ -141,6 +141,40 @@ TEST(Metrics, RecoveryStartsAtRevertIfWholeRoleIsDown) {
   EXPECT_EQ(run.get_metric(RecoveryMaxMs), 600);
 }
 
+TEST(Metrics, RecoveryStartsAtRevertOfAPartitionOnlyIfItCutsOffMedia) {
+  for (const auto& [peer_role, expected_ms] : {std::pair("control", 3600), {"encoder", 600}}) {
+    IdealRun run(
+        "[[events]]\nkind = 'partition'\nrole = 'relay'\nat_s = 5\nduration_s = 3\npeer_role = '" +
+        std::string(peer_role) + "'");
+    run.add_fault(0, {"relay-1", "relay-2", "relay-3"});
+    run.freeze_between(5100ms, 8600ms);
+    EXPECT_EQ(run.get_metric(RecoveryMaxMs), expected_ms) << peer_role;
+  }
+}
+
+TEST(Metrics, RigEventEndsRecoveryOnlyIfNoRigRemains) {
+  IdealRun run(
+      "scale.test.rigs_per_stage = 2\nevents = [{kind = 'crash', role = 'relay', at_s = 5}, "
+      "{kind = 'rig_outage', at_s = 5.01}, {kind = 'rig_outage', at_s = 5.02}]");
+  run.add_fault(0, {"relay-1"});
+  run.add_fault(1, {"rig-1"});
+  run.freeze_between(5100ms, 8s);
+  EXPECT_EQ(run.get_metric(RecoveryMaxMs), 3000);
+  run.add_fault(2, {"rig-2"});
+  EXPECT_EQ(run.get_metric(RecoveryMaxMs), 0);
+}
+
+TEST(Metrics, BaseRateCoversControlFaultsAndLossIntoOtherRegions) {
+  IdealRun run(
+      "regions = [{name = 'a'}, {name = 'b', viewer_fraction = 0}]\n"
+      "events = [{kind = 'crash', role = 'control', at_s = 5}, "
+      "{kind = 'backbone_loss', region = 'b', loss_percent = 50, at_s = 5}]");
+  run.add_fault(0, {"control-1"});
+  run.add_fault(1, {});
+  run.change_frames({5s, 6s}, [](DisplayRecord& frame) { frame.slices = {1}; });
+  EXPECT_EQ(run.get_metric(BaseLayerFpsMin), 15);
+}
+
 TEST(Metrics, BaseRateOmitsOnlyEventsThatCanAffectViewer) {
   IdealRun run(
       "events = [{kind = 'crash', role = 'relay', at_s = 5}, {kind = 'crash', role = 'archive', "
