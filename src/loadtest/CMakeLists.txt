@@ -1,9 +1,8 @@
-pkg_check_modules(fuse3 REQUIRED IMPORTED_TARGET fuse3>=3.12)
 voxcast_add_module(
   loadtest
   PUBLIC voxcast_scenario voxcast_node
   PRIVATE voxcast_formats voxcast_relay voxcast_rig voxcast_security voxcast_transport
-          Boost::headers fmt::fmt OpenSSL::Crypto PkgConfig::fuse3 PkgConfig::xxhash
+          Boost::headers fmt::fmt OpenSSL::Crypto PkgConfig::xxhash
           spdlog::spdlog TBB::tbb
   TEST Boost::headers)
 target_compile_definitions(

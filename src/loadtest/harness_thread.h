@@ -1,5 +1,6 @@
 #pragma once
 
+#include <future>
 #include <thread>
 
 #include "runtime/event_loop.h"
@@ -28,6 +29,16 @@ class HarnessThread {
   EventLoop& get_loop() { return loop_; }
   void start(const char* name, ThreadPriority priority);
   void stop();
+
+  // Calls function on the started thread, and waits for its result.
+  template <typename Function>
+  auto call_function(Function function) {
+    const auto task =
+        std::make_shared<std::packaged_task<decltype(function())()>>(std::move(function));
+    auto result = task->get_future();
+    loop_.post([task](TimePoint) { (*task)(); });
+    return result.get();
+  }
 
  private:
   EventLoop loop_;

@@ -15,10 +15,10 @@ Result<TemporaryRunDirectory> TemporaryRunDirectory::create() {
   }
   if (!::mkdtemp(path.data())) return make_errno_error("create " + path);
 
-  // Reads the path, waits for the end of its input, and retries while nodes or a mount remain.
+  // Reads the path, waits for the end of its input, and retries while nodes still write.
   constexpr const char* remover_script =
       "trap '' HUP INT TERM; IFS= read -r directory; read -r _; for _ in 1 2 3 4 5; do "
-      "rm -rf --one-file-system -- \"$directory\" 2>/dev/null && break; sleep 0.2; done";
+      "rm -rf -- \"$directory\" 2>/dev/null && break; sleep 0.2; done";
   TemporaryRunDirectory directory;
   directory.path_ = path;
   directory.remover_input_.reset(::popen(remover_script, "we"));

@@ -30,8 +30,6 @@ name = "viewers"
 """
 RELAY_FAULT = 'events = [{ at_s = 3, kind = "%s", role = "relay", select = "all" }]'
 
-requires_fuse = pytest.mark.skipif(not os.access("/dev/fuse", os.W_OK), reason="/dev/fuse is not writable")
-
 
 def write_scenario(directory, events=""):
     path = directory / "scenario.toml"
@@ -54,7 +52,6 @@ def find_processes(text):
     return subprocess.run(["pgrep", "-f", text], capture_output=True, text=True).stdout.split()
 
 
-@requires_fuse
 def test_no_fault_causes_a_wrong_frame_or_loses_an_archived_one(tmp_path):
     _, report = read_report(FAULT_SCENARIO, tmp_path)
     metrics, diagnostics = report["metrics"], report["diagnostics"]
@@ -87,14 +84,12 @@ def test_node_event_is_refused_for_an_existing_cluster(tmp_path):
     assert "--external-faults" in result.stderr
 
 
-@requires_fuse
 def test_killed_harness_leaves_nothing_behind(tmp_path):
     temporary_directory = tmp_path / "temporary"
     temporary_directory.mkdir()
     command = [PROGRAM, "loadtest", write_scenario(tmp_path, RELAY_FAULT % "power_loss")]
     with subprocess.Popen(command, env={**os.environ, "TMPDIR": str(temporary_directory)}) as harness:
         wait_until(lambda: find_processes(f"data-dir={temporary_directory}"))
-        assert str(temporary_directory) in Path("/proc/mounts").read_text()
         harness.kill()
     wait_until(lambda: not find_processes(str(temporary_directory)) and not os.listdir(temporary_directory))
 

@@ -129,14 +129,15 @@ Status ManagedCluster::launch_process(int node_index) {
   node.cpu_limiter.reset();
   processes_.kill_node(planned.name);
   std::vector<std::string> variables;
-  if (environment_) {
-    VOXCAST_RETURN_IF_ERROR(environment_->prepare_node_start(node_index));
-    variables = environment_->get_variables(node_index);
-  }
+  if (environment_) variables = environment_->get_variables(node_index);
   std::vector<std::string> command;
   if (planned.role == Role::Rig)
     command = {rig_player_command_name, "--feed", capture_.get_feed(node_index).get_path()};
-  VOXCAST_RETURN_IF_ERROR(processes_.start_node(planned.name, std::move(variables), command));
+  const auto start_process = [&] {
+    return processes_.start_node(planned.name, variables, command);
+  };
+  VOXCAST_RETURN_IF_ERROR(environment_ ? environment_->start_node(node_index, start_process)
+                                       : start_process());
 
   node.is_managed = true;
   node.group_id = *processes_.get_process_id(planned.name);

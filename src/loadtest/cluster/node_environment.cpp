@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include <fmt/format.h>
+#include <spdlog/spdlog.h>
 
 #include "runtime/clock.h"
 #include "runtime/directory.h"
@@ -24,7 +25,7 @@ bool has_event(const Plan& plan, Role role, std::initializer_list<EventKind> kin
 Result<NodeEnvironment> NodeEnvironment::create(const Plan& plan, const ClusterConfig& config) {
   NodeEnvironment environment(plan, config);
   VOXCAST_RETURN_IF_ERROR(create_durable_directories(config.data_directory));
-  VOXCAST_RETURN_IF_ERROR(environment.mount_disks());
+  VOXCAST_RETURN_IF_ERROR(environment.create_disks());
   for (int index = 0; index < std::ssize(plan.nodes); ++index) {
     if (!has_event(plan, plan.nodes[index].role, {EventKind::ClockStep})) continue;
     if (::access(VOXCAST_FAKETIME_LIBRARY, R_OK) != 0) {
@@ -36,22 +37,21 @@ Result<NodeEnvironment> NodeEnvironment::create(const Plan& plan, const ClusterC
   return environment;
 }
 
-Status NodeEnvironment::mount_disks() {
-  std::vector<NodeName> names;
-  for (const NodePlan& node : plan_->nodes) {
-    if (has_event(*plan_, node.role,
-                  {EventKind::PowerLoss, EventKind::DiskStall, EventKind::DiskFull})) {
-      names.push_back(node.name);
+Status NodeEnvironment::create_disks() {
+  for (int index = 0; index < std::ssize(plan_->nodes); ++index) {
+    const NodePlan& node = plan_->nodes[index];
+    const bool has_write_fault =
+        has_event(*plan_, node.role, {EventKind::DiskStall, EventKind::DiskFull});
+    if (!has_write_fault && !has_event(*plan_, node.role, {EventKind::PowerLoss})) continue;
+    auto disk = EmulatedDisk::create(get_data_directory(index));
+    if (disk) {
+      disks_[index] = std::move(*disk);
+    } else if (has_write_fault || node.role == Role::Archive || node.role == Role::Control) {
+      return disk.error();
+    } else {
+      // The other roles store only a cached membership, so they tolerate the harsher fault.
+      spdlog::warn("power_loss erases the whole disk of {}: {}", node.name, disk.error().message);
     }
-  }
-  if (names.empty()) return {};
-  auto mount = DiskMount::create(config_->path.parent_path() / "disks", names);
-  VOXCAST_RETURN_IF_ERROR(mount);
-  mount_ = std::move(*mount);
-  for (const NodeName& name : names) {
-    const std::filesystem::path link = config_->data_directory / name;
-    if (::symlink(mount_->get_disk_path(name).c_str(), link.c_str()) != 0)
-      return make_errno_error("create " + link.string());
   }
   return {};
 }
@@ -67,24 +67,30 @@ std::vector<std::string> NodeEnvironment::get_variables(int node_index) const {
 }
 
 void NodeEnvironment::handle_node_stop(int node_index, EventKind kind) {
-  if (EmulatedDisk* disk = find_disk(node_index)) {
-    disk->set_attached(false);
-    if (kind == EventKind::PowerLoss) disk->discard_unsynced_writes();
-    if (kind == EventKind::DiskLoss) disk->erase_contents();
-  } else if (kind == EventKind::DiskLoss) {
-    lost_real_disks_.insert(node_index);
-  }
+  pending_stops_.emplace(node_index, kind);
 }
 
-Status NodeEnvironment::prepare_node_start(int node_index) {
-  if (EmulatedDisk* disk = find_disk(node_index)) disk->set_attached(true);
-  if (lost_real_disks_.erase(node_index) == 0) return {};
+Status NodeEnvironment::start_node(int node_index, const std::function<Status()>& start_process) {
+  if (pending_stops_.erase({node_index, EventKind::DiskLoss}) > 0) {
+    VOXCAST_RETURN_IF_ERROR(replace_disk(node_index));
+  }
+  EmulatedDisk* disk = find_disk(node_index);
+  if (pending_stops_.erase({node_index, EventKind::PowerLoss}) > 0) {
+    VOXCAST_RETURN_IF_ERROR(disk ? disk->discard_unsynced_writes() : replace_disk(node_index));
+  }
+  return disk ? disk->attach_process(start_process) : start_process();
+}
+
+Status NodeEnvironment::replace_disk(int node_index) {
   // Deleting the files now would delay the next event.
-  const std::string directory = config_->data_directory / plan_->nodes[node_index].name;
+  const std::string directory = get_data_directory(node_index);
   const std::string destination =
       fmt::format("{}.lost-{}", directory, get_monotonic_time().time_since_epoch().count());
-  if (::rename(directory.c_str(), destination.c_str()) == 0 || errno == ENOENT) return {};
-  return make_errno_error("rename " + directory);
+  if (::rename(directory.c_str(), destination.c_str()) != 0 && errno != ENOENT) {
+    return make_errno_error("rename " + directory);
+  }
+  EmulatedDisk* disk = find_disk(node_index);
+  return disk ? disk->commit_entries() : Status();
 }
 
 void NodeEnvironment::set_disk_conditions(int node_index, bool is_stalled, bool is_full) {
@@ -98,7 +104,12 @@ Status NodeEnvironment::step_wall_clock(int node_index, Duration step) {
 }
 
 EmulatedDisk* NodeEnvironment::find_disk(int node_index) const {
-  return mount_ ? mount_->find_disk(plan_->nodes[node_index].name) : nullptr;
+  const auto disk = disks_.find(node_index);
+  return disk == disks_.end() ? nullptr : disk->second.get();
+}
+
+std::filesystem::path NodeEnvironment::get_data_directory(int node_index) const {
+  return config_->data_directory / plan_->nodes[node_index].name;
 }
 
 std::filesystem::path NodeEnvironment::get_clock_path(int node_index) const {

@@ -1,7 +1,9 @@
 #pragma once
 
+#include <set>
+
 #include "config/cluster_config.h"
-#include "loadtest/disk/disk_mount.h"
+#include "loadtest/disk/emulated_disk.h"
 #include "scenario/plan/plan.h"
 
 namespace voxcast {
@@ -18,22 +20,25 @@ class NodeEnvironment {
 
   // Call after SIGKILL was sent. kind is Crash, PowerLoss or DiskLoss.
   void handle_node_stop(int node_index, EventKind kind);
-  // Call when the previous process has exited.
-  Status prepare_node_start(int node_index);
+  // Applies the earlier stops to the node's disk, then calls start_process, possibly on another
+  // thread. The previous process must have exited.
+  Status start_node(int node_index, const std::function<Status()>& start_process);
 
   void set_disk_conditions(int node_index, bool is_stalled, bool is_full);
   Status step_wall_clock(int node_index, Duration step);
 
  private:
   NodeEnvironment(const Plan& plan, const ClusterConfig& config) : plan_(&plan), config_(&config) {}
-  Status mount_disks();
+  Status create_disks();
+  Status replace_disk(int node_index);
+  std::filesystem::path get_data_directory(int node_index) const;
   EmulatedDisk* find_disk(int node_index) const;
   std::filesystem::path get_clock_path(int node_index) const;
 
   const Plan* plan_;
   const ClusterConfig* config_;
-  std::unique_ptr<DiskMount> mount_;
-  std::set<int> lost_real_disks_;
+  std::map<int, std::unique_ptr<EmulatedDisk>> disks_;
+  std::set<std::pair<int, EventKind>> pending_stops_;  // Not yet applied to the node's disk.
   std::map<int, Duration> clock_offsets_;
 };
 

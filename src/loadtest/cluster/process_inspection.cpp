@@ -60,6 +60,10 @@ std::uint64_t get_written_size(pid_t process_id) {
   return read_counter(fmt::format("/proc/{}/io", process_id), "wchar:");
 }
 
+off_t get_descriptor_position(pid_t process_id, int descriptor) {
+  return read_counter(fmt::format("/proc/{}/fdinfo/{}", process_id, descriptor), "pos:");
+}
+
 std::uint64_t get_available_memory_size() {
   return read_counter("/proc/meminfo", "MemAvailable:") * kibibyte;
 }

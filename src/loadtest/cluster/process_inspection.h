@@ -20,6 +20,7 @@ std::uint64_t get_resident_size(pid_t process_id);
 
 // Returns the bytes passed to write() and its variants, which excludes send() on sockets.
 std::uint64_t get_written_size(pid_t process_id);
+off_t get_descriptor_position(pid_t process_id, int descriptor);
 
 // Returns the memory that can be allocated without swapping.
 std::uint64_t get_available_memory_size();

@@ -1,10 +1,9 @@
 #include <map>
 
 #include <spdlog/spdlog.h>
-#include <boost/asio/io_context.hpp>
-#include <boost/asio/posix/stream_descriptor.hpp>
 #include <boost/asio/steady_timer.hpp>
 
+#include "loadtest/descriptor_watcher.h"
 #include "loadtest/network/burst_socket.h"
 #include "loadtest/network/proxy.h"
 #include "runtime/clock.h"
@@ -19,11 +18,10 @@ class WatchedSocket {
  public:
   WatchedSocket(EventLoop& loop, BurstSocket socket, BurstSocket::Receiver receiver)
       : socket_(std::move(socket)),
-        watcher_(loop.get_io_context(), socket_.get_descriptor()),
-        receiver_(std::move(receiver)) {
-    wait_for_input();
-  }
-  ~WatchedSocket() { watcher_.release(); }
+        watcher_(loop, socket_.get_descriptor(), [this, receiver = std::move(receiver)] {
+          while (socket_.receive_bursts(receiver)) {
+          }
+        }) {}
 
   void send_burst(const DatagramBurst& burst) {
     socket_.queue_burst(burst);
@@ -31,18 +29,8 @@ class WatchedSocket {
   }
 
  private:
-  void wait_for_input() {
-    watcher_.async_wait(asio::posix::descriptor_base::wait_read, [this](const auto& error) {
-      if (error) return;
-      while (socket_.receive_bursts(receiver_)) {
-      }
-      wait_for_input();
-    });
-  }
-
   BurstSocket socket_;
-  asio::posix::stream_descriptor watcher_;
-  BurstSocket::Receiver receiver_;
+  DescriptorWatcher watcher_;
 };
 
 class UdpProxy : public Proxy {

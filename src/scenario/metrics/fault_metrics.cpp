@@ -33,7 +33,8 @@ bool can_affect_viewer(const ViewerTimeline& timeline, const FaultRecord& fault)
   });
 }
 
-// Returns whether an event that can withhold images is in effect on every rig of the viewer's stage.
+// Returns whether an event that can withhold images is in effect on every rig of the viewer's
+// stage.
 bool are_all_rigs_faulty(const ViewerTimeline& timeline, RunTime time) {
   const Plan& plan = timeline.context.plan;
   std::set<int> faulty_rigs;

@@ -7,9 +7,11 @@
 namespace voxcast {
 namespace {
 
-// A partition from other roles, such as of relays from control nodes, leaves the show's path intact.
+// A partition from other roles, such as of relays from control nodes, leaves the show's path
+// intact.
 bool makes_unreachable(const EventSpec& spec) {
-  if (spec.kind != EventKind::Partition) return stops_node(spec.kind) || spec.kind == EventKind::Pause;
+  if (spec.kind != EventKind::Partition)
+    return stops_node(spec.kind) || spec.kind == EventKind::Pause;
   const auto cuts_off = [&](Role role) { return includes_role(spec.peer_role, role); };
   if (spec.role == Role::Encoder) return cuts_off(Role::Rig) || cuts_off(Role::Relay);
   if (spec.role == Role::Relay) return cuts_off(Role::Encoder) || cuts_off(Role::Viewer);
@@ -64,8 +66,7 @@ IntervalSet RunContext::find_outages(Role role) const {
     IntervalSet reachable = {Interval{}};
     for (const FaultRecord& fault : record.faults) {
       const EventOccurrence& event = plan.events[fault.event_index];
-      if (makes_unreachable(event.spec) &&
-          std::ranges::count(fault.node_indices, node_index) > 0) {
+      if (makes_unreachable(event.spec) && std::ranges::count(fault.node_indices, node_index) > 0) {
         remove_interval(reachable, event.interval);
       }
     }

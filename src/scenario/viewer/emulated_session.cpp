@@ -178,7 +178,8 @@ void EmulatedSession::record_admission(RunTime now) {
     unanswered_request_time_ = request_time;
   }
   if (unanswered_request_time_) {
-    session.max_response_delay = std::max(session.max_response_delay, now - *unanswered_request_time_);
+    session.max_response_delay =
+        std::max(session.max_response_delay, now - *unanswered_request_time_);
   }
   const bool has_new_refusal =
       std::exchange(refusal_count_, statistics.refusal_count) != statistics.refusal_count;

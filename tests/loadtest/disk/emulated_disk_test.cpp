@@ -5,6 +5,7 @@
 #include <gtest/gtest.h>
 
 #include "core/time.h"
+#include "runtime/file.h"
 #include "runtime/temporary_directory.h"
 
 namespace voxcast {
@@ -12,97 +13,100 @@ namespace {
 
 class EmulatedDiskTest : public testing::Test {
  protected:
-  int write_text(const char* path, std::string_view text, off_t offset = 0) {
-    disk_.create_inode(path, S_IFREG);
-    return disk_.write_data(disk_.find_inode(path), offset, as_byte_span(text));
+  void SetUp() override {
+    auto disk = EmulatedDisk::create(root_);
+    ASSERT_TRUE(disk) << disk.error().message;
+    disk_ = std::move(*disk);
+    std::filesystem::create_directory(root_);
   }
 
-  int sync_path(const char* path) { return disk_.sync_inode(disk_.find_inode(path)); }
+  // Runs a shell command in the disk's directory. Returns whether it succeeded.
+  bool run_command(const std::string& command) {
+    return static_cast<bool>(disk_->attach_process([&]() -> Status {
+      if (std::system(("cd " + root_.string() + " && " + command).c_str()) == 0) return {};
+      return make_error(ErrorCode::Io, command);
+    }));
+  }
+
+  void run_until_power_loss(const std::string& command) {
+    ASSERT_TRUE(run_command(command));
+    ASSERT_TRUE(disk_->discard_unsynced_writes());
+  }
 
   std::optional<std::string> read_text(const char* path) {
-    const EmulatedDisk::SharedInode file = disk_.find_inode(path);
-    if (!file) return std::nullopt;
-    Bytes data(100);
-    data.resize(disk_.read_data(file, 0, data));
-    EXPECT_EQ(disk_.get_attributes(file).st_size, std::ssize(data));
-    return std::string(as_string_view(data));
-  }
-
-  void cycle_power() {
-    disk_.set_attached(false);
-    disk_.discard_unsynced_writes();
-    disk_.set_attached(true);
+    const Result<std::string> text = read_text_file(root_ / path);
+    return text ? std::optional(*text) : std::nullopt;
   }
 
   TemporaryDirectory directory_;
-  EmulatedDisk disk_{directory_.get_path()};
+  std::filesystem::path root_ = directory_.get_path() / "disk";
+  std::unique_ptr<EmulatedDisk> disk_;
 };
 
 TEST_F(EmulatedDiskTest, PowerLossUndoesUnsyncedOverwritesTruncationsAndAppends) {
-  write_text("log", "durable");
-  sync_path("log");
-  write_text("log", "XX", 1);
-  disk_.resize_file(disk_.find_inode("log"), 2);
-  write_text("log", "0123456789", 2);
+  ASSERT_TRUE(run_command(
+      "printf durable > log && sync log && printf XX | dd of=log bs=1 seek=1 conv=notrunc "
+      "status=none && truncate -s 2 log && printf 0123456789 >> log"));
   EXPECT_EQ(read_text("log"), "dX0123456789");
-  cycle_power();
+  ASSERT_TRUE(disk_->discard_unsynced_writes());
   EXPECT_EQ(read_text("log"), "durable");
 }
 
 TEST_F(EmulatedDiskTest, DirectorySyncKeepsTheNameButNotTheData) {
-  write_text("named", "data");
-  sync_path("");
-  write_text("unnamed", "data");
-  cycle_power();
+  run_until_power_loss("printf data > named && sync . && mkdir new && printf data > new/unnamed");
   EXPECT_EQ(read_text("named"), "");
-  EXPECT_EQ(read_text("unnamed"), std::nullopt);
+  EXPECT_FALSE(std::filesystem::exists(root_ / "new"));
 }
 
 TEST_F(EmulatedDiskTest, RenameSurvivesOnlyAfterASync) {
-  write_text("target", "old");
-  sync_path("target");
-  write_text("temporary", "new");
-  sync_path("temporary");
-  ASSERT_EQ(disk_.rename_entry("temporary", "target"), 0);
-  cycle_power();
+  run_until_power_loss(
+      "printf old > target && printf new > temporary && sync target temporary && "
+      "mv temporary target");
   EXPECT_EQ(read_text("target"), "old");
 
-  ASSERT_EQ(disk_.rename_entry("temporary", "target"), 0);
-  sync_path("");
-  cycle_power();
+  run_until_power_loss("mv temporary target && sync .");
   EXPECT_EQ(read_text("target"), "new");
   EXPECT_EQ(read_text("temporary"), std::nullopt);
 }
 
-TEST_F(EmulatedDiskTest, DiskLossRemovesSyncedFilesAndTheirBackingFiles) {
-  write_text("file", "data");
-  sync_path("file");
-  disk_.erase_contents();
-  EXPECT_EQ(read_text("file"), std::nullopt);
-  EXPECT_TRUE(std::filesystem::is_empty(directory_.get_path()));
+TEST_F(EmulatedDiskTest, PowerLossRestoresADirectoryWhoseRemovalWasNotSynced) {
+  run_until_power_loss("mkdir wal && printf data > wal/0 && sync wal/0 && rm -r wal");
+  EXPECT_EQ(read_text("wal/0"), "data");
 }
 
-TEST_F(EmulatedDiskTest, FullDiskRefusesWritesAndStillReads) {
-  write_text("file", "data");
-  disk_.set_conditions(false, true);
-  EXPECT_EQ(write_text("file", "more"), -ENOSPC);
-  EXPECT_EQ(disk_.create_inode("other", S_IFREG), -ENOSPC);
+TEST_F(EmulatedDiskTest, PowerLossDoesNotRestoreAReplacedDisk) {
+  ASSERT_TRUE(run_command("printf data > file && sync file"));
+  std::filesystem::remove_all(root_);
+  ASSERT_TRUE(disk_->commit_entries());
+  ASSERT_TRUE(disk_->discard_unsynced_writes());
+  EXPECT_EQ(read_text("file"), std::nullopt);
+}
+
+TEST_F(EmulatedDiskTest, FullDiskRefusesOnlyItsOwnWrites) {
+  ASSERT_TRUE(run_command("printf data > file"));
+  disk_->set_conditions(false, true);
+  EXPECT_TRUE(run_command("cat file | LC_ALL=C tee -a file 2>&1 | grep -q 'No space left'"));
+  EXPECT_TRUE(run_command("printf text > ../disk.log"));
   EXPECT_EQ(read_text("file"), "data");
 }
 
-TEST_F(EmulatedDiskTest, StallBlocksUntilRevertedOrDetached) {
-  disk_.set_conditions(true, false);
-  std::future<int> write =
-      std::async(std::launch::async, [&] { return write_text("file", "data"); });
-  EXPECT_EQ(write.wait_for(30ms), std::future_status::timeout);
-  disk_.set_conditions(false, false);
-  EXPECT_EQ(write.get(), 4);
+TEST_F(EmulatedDiskTest, StallBlocksWritesUntilReverted) {
+  disk_->set_conditions(true, false);
+  std::future<bool> write =
+      std::async(std::launch::async, [&] { return run_command("printf data > file"); });
+  EXPECT_EQ(write.wait_for(100ms), std::future_status::timeout);
+  disk_->set_conditions(false, false);
+  EXPECT_TRUE(write.get());
+  EXPECT_EQ(read_text("file"), "data");
+}
 
-  disk_.set_conditions(true, false);
-  std::future<int> sync = std::async(std::launch::async, [&] { return sync_path("file"); });
-  EXPECT_EQ(sync.wait_for(30ms), std::future_status::timeout);
-  disk_.set_attached(false);
-  EXPECT_EQ(sync.get(), -EIO);
+TEST_F(EmulatedDiskTest, StalledSyncOfAKilledProcessMakesNothingDurable) {
+  ASSERT_TRUE(run_command("printf data > file"));
+  disk_->set_conditions(true, false);
+  EXPECT_FALSE(run_command("timeout --foreground -s KILL 0.1 sync file"));
+  disk_->set_conditions(false, false);
+  ASSERT_TRUE(disk_->discard_unsynced_writes());
+  EXPECT_EQ(read_text("file"), std::nullopt);
 }
 
 }  // namespace
