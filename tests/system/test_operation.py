@@ -87,6 +87,23 @@ def test_going_off_air_fails_while_an_encoder_and_a_relay_are_unreachable(cluste
     wait_until(lambda: cluster.run_command("stage", "live", "main", check=False).returncode == 0)
 
 
+def test_a_silent_control_node_does_not_delay_going_off_air(cluster):
+    process_id = cluster.get_process_id("control-1")
+    viewer = cluster.start_command("watch", "--json")
+    wait_until(lambda: json.loads(viewer.stdout.readline())["frame_count"] > 0)
+    try:
+        os.kill(process_id, signal.SIGSTOP)
+        command = cluster.start_command("stage", "hold", "main")
+        # One line a second. The timeouts for the silent node would add up to 5.5 s.
+        states = [json.loads(viewer.stdout.readline())["stage_state"] for _ in range(3)]
+        assert command.wait(30) == 0
+    finally:
+        os.kill(process_id, signal.SIGCONT)
+        viewer.terminate()
+    assert states[-1] == "hold"
+    cluster.run_command("stage", "live", "main")
+
+
 def test_adds_and_removes_a_stage_and_its_rig_during_a_show(cluster):
     with cluster.config_path.open("a") as config:
         config.write(f"[nodes.side-rig]\nrole = 'rig'\nstage = 'side'\nlisten = '{cluster.host}:7999'\n")

@@ -88,26 +88,29 @@ Json summarize_stage(const StageRecord& stage, const Json& nodes) {
   return summary;
 }
 
-Task<Json> collect_cluster_status(OperatorClient& client) {
-  const Result<Membership> current = co_await client.fetch_membership();
-  Membership membership = current ? *current : make_initial_membership(client.get_config());
+Task<Json> collect_node_statuses(OperatorClient& client, std::vector<NodeRecord> nodes,
+                                 Quorum quorum) {
   // Comparing lengths first puts rig-2 before rig-10.
-  std::ranges::sort(membership.nodes, {}, [](const NodeRecord& node) {
+  std::ranges::sort(nodes, {}, [](const NodeRecord& node) {
     return std::tuple(node.role, node.name.size(), node.name);
   });
-
   std::vector<Task<Result<Json>>> requests;
-  for (const NodeRecord& node : membership.nodes)
+  for (const NodeRecord& node : nodes)
     requests.push_back(fetch_node_status(client.get_network(), node));
   std::vector<Result<Json>> statuses =
-      co_await gather_results(client.get_timer(), std::move(requests));
+      co_await gather_results(client.get_timer(), std::move(requests), quorum);
+  Json descriptions = Json::array();
+  for (std::size_t index = 0; index < statuses.size(); ++index)
+    descriptions.push_back(describe_node(nodes[index], std::move(statuses[index])));
+  co_return descriptions;
+}
 
-  Json nodes = Json::array();
+Task<Json> collect_cluster_status(OperatorClient& client) {
+  const Result<Membership> current = co_await client.fetch_membership();
+  const Membership membership = current ? *current : make_initial_membership(client.get_config());
+  Json nodes = co_await collect_node_statuses(client, membership.nodes);
   Json spare_viewer_count = 0;
-  for (std::size_t index = 0; index < statuses.size(); ++index) {
-    nodes.push_back(describe_node(membership.nodes[index], std::move(statuses[index])));
-    add_count(spare_viewer_count, nodes.back().value("spare_viewer_count", 0));
-  }
+  for (const Json& node : nodes) add_count(spare_viewer_count, node.value("spare_viewer_count", 0));
   Json stages = Json::array();
   for (const StageRecord& stage : membership.stages) {
     stages.push_back(summarize_stage(stage, nodes));

@@ -6,6 +6,10 @@
 
 namespace voxcast {
 
+// Asks nodes for their status, concurrently, and returns an array with one document for each.
+Task<nlohmann::json> collect_node_statuses(OperatorClient& client, std::vector<NodeRecord> nodes,
+                                           Quorum quorum = {});
+
 // Asks every node for its status, concurrently, and returns the document of `voxcast status
 // --json`. If no control node has a quorum, it asks the nodes of the configuration instead.
 Task<nlohmann::json> collect_cluster_status(OperatorClient& client);

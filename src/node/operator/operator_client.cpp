@@ -16,8 +16,7 @@ Result<std::unique_ptr<OperatorClient>> OperatorClient::create(const ClusterConf
   VOXCAST_RETURN_IF_ERROR(network);
   client->config_ = config;
   client->network_ = std::move(*network);
-  client->control_nodes_.emplace(*client->network_, config.get_advertised_addresses(Role::Control),
-                                 Role::Control);
+  client->control_addresses_ = config.get_advertised_addresses(Role::Control);
   client->loop_.add_state_machine(client->timer_);
   return client;
 }
@@ -29,18 +28,35 @@ Result<std::unique_ptr<OperatorClient>> OperatorClient::create(
   return create(*config);
 }
 
+Task<std::vector<Result<std::string>>> OperatorClient::call_nodes(std::vector<Address> addresses,
+                                                                  Role role, HttpCall call,
+                                                                  Quorum quorum) {
+  std::vector<Task<Result<std::string>>> calls;
+  for (const Address& address : addresses)
+    calls.push_back(call_node(*network_, address, role, call));
+  co_return co_await gather_results(timer_, std::move(calls), quorum);
+}
+
 Task<Result<Membership>> OperatorClient::fetch_membership() {
-  const Result<std::string> body =
-      co_await control_nodes_->call_any_node({control_routes::poll_membership});
-  VOXCAST_CO_RETURN_IF_ERROR(body);
-  const auto snapshot = parse_membership_json<MembershipSnapshot>(*body);
+  const std::vector<Address> addresses = control_addresses_;
+  if (addresses.empty())
+    co_return make_error(ErrorCode::Unavailable, "the cluster has no control node");
+  const auto answers = co_await call_nodes(addresses, Role::Control,
+                                           {control_routes::poll_membership}, first_answer_quorum);
+  const auto answer =
+      std::ranges::find_if(answers, [](const auto& body) { return body.has_value(); });
+  if (answer == answers.end()) co_return answers.back().error();
+  std::ranges::rotate_copy(addresses, addresses.begin() + (answer - answers.begin()),
+                           control_addresses_.begin());
+  const auto snapshot = parse_membership_json<MembershipSnapshot>(**answer);
   VOXCAST_CO_RETURN_IF_ERROR(snapshot);
   co_return snapshot->membership;
 }
 
 Task<Status> OperatorClient::change_membership(std::string target, std::string body) {
+  NodeGroupClient control_nodes(*network_, control_addresses_, Role::Control);
   VOXCAST_CO_RETURN_IF_ERROR(
-      co_await control_nodes_->call_any_node({std::move(target), std::move(body)}));
+      co_await control_nodes.call_any_node({std::move(target), std::move(body)}));
   co_return Status();
 }
 

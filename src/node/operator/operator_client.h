@@ -8,6 +8,9 @@
 
 namespace voxcast {
 
+// For a question that any node can answer, so that a silent machine does not delay the command.
+inline constexpr Quorum first_answer_quorum = {.success_count = 1, .grace_period = 50ms};
+
 // An operator command's connection to a cluster, with an event loop of its own.
 class OperatorClient {
  public:
@@ -18,6 +21,10 @@ class OperatorClient {
   EventLoop& get_loop() { return loop_; }
   Network& get_network() { return *network_; }
   TaskTimer& get_timer() { return timer_; }
+
+  // Sends call to every address at once, and returns the answers in the same order.
+  Task<std::vector<Result<std::string>>> call_nodes(std::vector<Address> addresses, Role role,
+                                                    HttpCall call, Quorum quorum = {});
 
   Task<Result<Membership>> fetch_membership();
   // target is one of control_routes.
@@ -37,7 +44,7 @@ class OperatorClient {
   ClusterConfig config_;
   EventLoop loop_;
   std::unique_ptr<Network> network_;
-  std::optional<NodeGroupClient> control_nodes_;
+  std::vector<Address> control_addresses_;  // Starting with the node that answered last.
   TaskTimer timer_;
 };
 

@@ -17,25 +17,26 @@ constexpr int max_confirmation_count = 60;
 
 // Returns a time during this call: going live then exposes no frame from before the command, and
 // withholds none from after it.
-Task<ClusterTime> fetch_cluster_time(OperatorClient& client) {
-  const nlohmann::json status = co_await collect_cluster_status(client);
+Task<ClusterTime> fetch_cluster_time(OperatorClient& client, const Membership& membership) {
+  const nlohmann::json nodes =
+      co_await collect_node_statuses(client, membership.nodes, first_answer_quorum);
   double seconds = 0;
-  for (const nlohmann::json& node : status["nodes"])
+  for (const nlohmann::json& node : nodes)
     seconds = std::max(seconds, node.value("cluster_time_seconds", 0.0));
   co_return ClusterTime(from_seconds(seconds));
 }
 
-Task<Status> put_stage(OperatorClient& client, StageRecord stage) {
+Task<Status> put_stage(OperatorClient& client, const Membership& membership, StageRecord stage) {
   stage.state_change_time =
-      std::max(stage.state_change_time + 1us, co_await fetch_cluster_time(client));
+      std::max(stage.state_change_time + 1us, co_await fetch_cluster_time(client, membership));
   co_return co_await client.change_membership(control_routes::put_stage,
                                               format_membership_json(stage));
 }
 
-std::vector<NodeName> list_nodes_in_other_state(const nlohmann::json& status,
+std::vector<NodeName> list_nodes_in_other_state(const nlohmann::json& nodes,
                                                 const StageRecord& expected) {
   std::vector<NodeName> names;
-  for (const nlohmann::json& node : status["nodes"]) {
+  for (const nlohmann::json& node : nodes) {
     for (const nlohmann::json& stage : node.value("stages", nlohmann::json::array())) {
       if (stage["name"] == expected.name && stage.contains("state") &&
           stage["state"] != std::string(get_stage_state_name(expected.state))) {
@@ -47,9 +48,9 @@ std::vector<NodeName> list_nodes_in_other_state(const nlohmann::json& status,
 }
 
 // An encoder and a relay that are partitioned off together can continue to serve viewers.
-Status check_no_unreachable_path(const nlohmann::json& status) {
+Status check_no_unreachable_path(const nlohmann::json& nodes) {
   std::map<Role, std::vector<NodeName>> names;
-  for (const nlohmann::json& node : status["nodes"]) {
+  for (const nlohmann::json& node : nodes) {
     if (!node["is_reachable"]) names[node["role"].get<Role>()].push_back(node["name"]);
   }
   if (!names.contains(Role::Encoder) || !names.contains(Role::Relay)) return {};
@@ -74,17 +75,17 @@ Task<Status> set_stage_state(OperatorClient& client, StageName name, StageState 
   // After a loss or rollback of etcd, the nodes may hold a later state than the stored one.
   bool is_changed = stage != *current;
   if (!is_changed) {
-    const nlohmann::json status = co_await collect_cluster_status(client);
-    is_changed = !list_nodes_in_other_state(status, stage).empty();
+    const nlohmann::json nodes = co_await collect_node_statuses(client, membership->nodes);
+    is_changed = !list_nodes_in_other_state(nodes, stage).empty();
   }
-  if (is_changed) VOXCAST_CO_RETURN_IF_ERROR(co_await put_stage(client, stage));
+  if (is_changed) VOXCAST_CO_RETURN_IF_ERROR(co_await put_stage(client, *membership, stage));
 
   std::vector<NodeName> pending_nodes;
   for (int attempt = 0; attempt < max_confirmation_count; ++attempt) {
-    const nlohmann::json status = co_await collect_cluster_status(client);
-    pending_nodes = list_nodes_in_other_state(status, stage);
+    const nlohmann::json nodes = co_await collect_node_statuses(client, membership->nodes);
+    pending_nodes = list_nodes_in_other_state(nodes, stage);
     if (pending_nodes.empty()) {
-      co_return state == StageState::Live ? Status() : check_no_unreachable_path(status);
+      co_return state == StageState::Live ? Status() : check_no_unreachable_path(nodes);
     }
     co_await client.get_timer().sleep_for(confirmation_interval);
   }
@@ -103,7 +104,7 @@ Task<Status> apply_stage_settings(OperatorClient& client, StageRecord stage) {
     stage.state_change_time = current->state_change_time;
     if (stage == *current) co_return Status();
   }
-  co_return co_await put_stage(client, stage);
+  co_return co_await put_stage(client, *membership, stage);
 }
 
 Task<Status> apply_configured_membership(OperatorClient& client) {

@@ -16,10 +16,7 @@ namespace {
 std::vector<Result<std::string>> call_archives(OperatorClient& client,
                                                const std::vector<Address>& addresses,
                                                const HttpCall& call) {
-  std::vector<Task<Result<std::string>>> calls;
-  for (const Address& address : addresses)
-    calls.push_back(call_node(client.get_network(), address, Role::Archive, call));
-  return client.run_task(gather_results(client.get_timer(), std::move(calls)));
+  return client.run_task(client.call_nodes(addresses, Role::Archive, call));
 }
 
 // A silent node would otherwise cost a timeout for each segment.

@@ -140,8 +140,7 @@ class HttpConnectionPool final : public HttpClient {
     for (auto [other, end] = connections_.equal_range(address); other != end;) {
       other = other->second->callback ? std::next(other) : remove_connection(other);
     }
-    callback(get_monotonic_time(),
-             make_error(error.code, format_address(address) + ": " + error.message));
+    callback(get_monotonic_time(), error);
   }
 
   Entry remove_connection(Entry entry) {
