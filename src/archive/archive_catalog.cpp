@@ -7,7 +7,7 @@
 namespace voxcast {
 
 Task<Result<std::vector<Show>>> ArchiveCatalog::list_shows() {
-  VOXCAST_CO_RETURN_IF_ERROR(co_await check_manifest_is_complete());
+  VOXCAST_CO_RETURN_IF_ERROR(co_await monitor_.check_completeness());
   const auto stages = co_await manifest_.list_stages();
   VOXCAST_CO_RETURN_IF_ERROR(stages);
   std::vector<Show> shows;
@@ -17,7 +17,7 @@ Task<Result<std::vector<Show>>> ArchiveCatalog::list_shows() {
 }
 
 Task<Result<std::vector<SegmentRecord>>> ArchiveCatalog::list_segments(SegmentKey first_key) {
-  VOXCAST_CO_RETURN_IF_ERROR(co_await check_manifest_is_complete());
+  VOXCAST_CO_RETURN_IF_ERROR(co_await monitor_.check_completeness());
   std::vector<SegmentRecord> records;
   while (records.empty()) {
     const auto first_index = co_await manifest_.find_first_interval(first_key);
@@ -32,22 +32,6 @@ Task<Result<std::vector<SegmentRecord>>> ArchiveCatalog::list_segments(SegmentKe
     first_key.interval_index = get_bucket_start(**first_index) + intervals_per_bucket;
   }
   co_return records;
-}
-
-// A reported segment has two commit records, so all nodes but one suffice.
-Task<Status> ArchiveCatalog::check_manifest_is_complete() {
-  const std::int64_t own_revision = own_marker_.revision;
-  auto markers = co_await manifest_.read_markers();
-  VOXCAST_CO_RETURN_IF_ERROR(markers);
-  const std::vector<NodeRecord> nodes = peers_.rank_peers({});
-  const std::size_t missing_count = std::ranges::count_if(
-      nodes, [&](const NodeRecord& node) { return !(*markers)[node.name].is_synchronized; });
-  const SyncMarker& stored = (*markers)[peers_.get_own_name()];
-  if (missing_count < archive_quorum_size && stored.is_synchronized &&
-      stored.revision >= own_revision)
-    co_return Status();
-  co_return make_error(ErrorCode::Unavailable,
-                       "the manifest is being rebuilt from the archive nodes' disks");
 }
 
 Task<Status> ArchiveCatalog::append_shows(StageName stage, std::vector<Show>& shows) {

@@ -47,12 +47,13 @@ ArchiveService::ArchiveService(HttpClient& client, KeyValueStore& store, Disk& d
                tasks_.start_task(serve_peer(std::move(call.target), std::move(call.body)),
                                  std::move(callback));
              }),
+      monitor_(manifest_, peers_, timer_),
       replica_(segment_store_, peers_),
       committer_(manifest_, replica_, peers_, timer_,
                  [this](const SegmentRecord& record) { handle_report(record); }),
-      repairer_(manifest_, segment_store_, replica_, committer_, peers_, timer_),
+      repairer_(manifest_, monitor_, segment_store_, replica_, committer_, peers_, timer_),
       scrubber_(manifest_, segment_store_, replica_, timer_),
-      catalog_(manifest_, peers_, repairer_.get_marker()),
+      catalog_(manifest_, monitor_),
       report_feed_(run_id) {}
 
 void ArchiveService::set_membership(const Membership& membership) {
@@ -61,6 +62,7 @@ void ArchiveService::set_membership(const Membership& membership) {
   // This node may have become a holder of another stage.
   if (peers_.rank_peers({}) != previous_peers) repairer_.request_full_sweep();
   if (std::exchange(has_started_, true)) return;
+  tasks_.start_task(monitor_.renew_periodically());
   tasks_.start_task(repairer_.sweep_periodically());
   tasks_.start_task(scrubber_.scrub_periodically());
 }

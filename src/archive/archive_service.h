@@ -43,6 +43,7 @@ class ArchiveService : public StateMachine {
   Manifest manifest_;
   SegmentStore segment_store_;
   ArchivePeers peers_;
+  ManifestMonitor monitor_;
   SegmentReplica replica_;
   SegmentCommitter committer_;
   ArchiveRepairer repairer_;

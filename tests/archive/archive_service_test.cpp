@@ -175,6 +175,43 @@ TEST(ArchiveService, DetectsAManifestRestoredFromABackup) {
   expect_complete_archive(archive);
 }
 
+// Node 0 misses the segments that the rollback removes, and the others cannot restore them yet.
+TEST(ArchiveService, DoesNotTrustTheMarkersOfARolledBackManifest) {
+  for (const bool restarts_after_rollback : {false, true}) {
+    VirtualArchive archive;
+    archive.record_for(2500ms);
+    const auto backup = std::pair(archive.store.entries, archive.store.revision);
+    archive.nodes[0].disk.is_full = true;
+    archive.record_for(4s);
+    archive.clock.advance_by(1s);
+    for (const int index : {1, 2}) archive.stop_node(archive.nodes[index]);
+    archive.clock.advance_by(100ms);
+    std::tie(archive.store.entries, archive.store.revision) = backup;
+    if (restarts_after_rollback) {
+      archive.stop_node(archive.nodes[0]);
+      archive.start_node(archive.nodes[0]);
+    }
+    archive.clock.advance_by(3s);
+    EXPECT_FALSE(archive.list_segments());
+
+    archive.start_node(archive.nodes[1]);
+    archive.clock.advance_by(2s);
+    EXPECT_EQ(archive.list_segments()->size(), 6U);
+  }
+}
+
+TEST(ArchiveService, KeepsListingWhileTwoRestartedNodesSweepTheirDisks) {
+  VirtualArchive archive;
+  archive.record_for(2500ms);
+  for (const int index : {0, 1}) {
+    archive.stop_node(archive.nodes[index]);
+    archive.nodes[index].disk.is_stalled = true;
+    archive.start_node(archive.nodes[index]);
+  }
+  archive.clock.advance_by(2s);
+  EXPECT_EQ(archive.list_segments()->size(), 2U);
+}
+
 TEST(ArchiveService, RepairsSegmentsWithTheFewestCopiesFirst) {
   VirtualArchive archive;
   archive.record_for(20500ms);

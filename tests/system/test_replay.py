@@ -1,3 +1,4 @@
+import itertools
 import json
 import os
 import shutil
@@ -117,6 +118,81 @@ def test_recovers_from_lost_old_and_damaged_disks_and_deletes_on_request(new_clu
     [show] = json.loads(cluster.run_command("replay", "--json").stdout)["shows"]
     cluster.run_command("replay", "delete", "--stage", "main", "--show", show["show"])
     wait_until(lambda: not any(path.exists() for path in segment_paths))
+
+
+class Machines:
+    """Three machines, each with a control and an archive node, that lose power separately."""
+
+    def __init__(self, cluster):
+        self.cluster = cluster
+        self.processes = {}
+        cluster.start_nodes("--rigs", 1, "--points", 5000, "--relays", 1)
+        nodes = cluster.get_status()["nodes"]
+        cluster.stop_nodes()
+        for node in nodes:
+            if node["role"] not in ["control", "archive"]:
+                cluster.start_command(node["role"], "--name", node["name"])
+
+    def start_machines(self, *numbers):
+        for number, role in itertools.product(numbers, ["control", "archive"]):
+            self.processes[number, role] = self.cluster.start_command(role, "--name", f"{role}-{number}")
+
+    def kill_machines(self, *numbers):
+        for key in itertools.product(numbers, ["control", "archive"]):
+            self.processes[key].kill()
+            self.processes[key].wait()
+
+    def copy_disk(self, number, source_directory, destination_directory):
+        for name in [f"control-{number}", f"archive-{number}"]:
+            shutil.rmtree(destination_directory / name, ignore_errors=True)
+            shutil.copytree(source_directory / name, destination_directory / name)
+
+
+def wait_for_control_nodes(cluster, *numbers):
+    wait_until(lambda: all(cluster.get_node(f"control-{number}").get("is_ready") for number in numbers))
+
+
+def test_an_old_disk_and_a_stale_member_do_not_outvote_the_newest(new_cluster, tmp_path):
+    cluster, machines = new_cluster, Machines(new_cluster)
+    data = cluster.directory / "data"
+    machines.copy_disk(2, data, tmp_path / "backup")
+    machines.start_machines(1, 2, 3)
+    wait_for_control_nodes(cluster, 1, 2, 3)
+    machines.kill_machines(1)
+    reports = wait_for_reports(cluster, 90)
+    cluster.run_command("stage", "hold", "main")
+    machines.kill_machines(2, 3)
+
+    machines.copy_disk(2, tmp_path / "backup", data)
+    machines.start_machines(1, 2)
+    wait_until(lambda: "waiting for all control nodes" in cluster.get_node("control-2").get("error", ""))
+    assert cluster.run_command("replay", "list", check=False).returncode == 1
+    machines.start_machines(3)
+    assert_replays(cluster, reports)
+    assert cluster.run_command("stage", "list").stdout.split() == ["hold", "main"]
+
+    # One member has a current log but cannot start.
+    wait_for_control_nodes(cluster, 1, 2, 3)
+    machines.kill_machines(1, 2, 3)
+    (data / "control-3/etcd/member/snap/db").write_bytes(b"x" * 65536)
+    machines.start_machines(1, 2, 3)
+    wait_for_control_nodes(cluster, 1, 2, 3)
+    assert_replays(cluster, reports)
+
+
+def test_recovery_from_a_stale_member_restores_the_manifest(new_cluster):
+    cluster, machines = new_cluster, Machines(new_cluster)
+    machines.start_machines(1, 2, 3)
+    wait_for_control_nodes(cluster, 1, 2, 3)
+    machines.kill_machines(1)
+    reports = wait_for_reports(cluster, 90)
+    machines.kill_machines(2, 3)
+
+    shutil.rmtree(cluster.directory / "data/control-2")
+    machines.start_machines(2)
+    cluster.start_command("control", "--name", "control-1", "--recover")
+    cluster.start_command("archive", "--name", "archive-1")
+    assert_replays(cluster, reports)
 
 
 def test_recovers_etcd_from_its_last_member(new_cluster):

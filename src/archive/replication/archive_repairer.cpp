@@ -9,10 +9,11 @@
 namespace voxcast {
 namespace {
 
-constexpr Duration check_interval = 1s;
+constexpr Duration check_interval = 100ms;
 // While nothing is known to be missing. A sweep costs about ten requests to etcd.
-constexpr int checks_per_sweep = 4;
-constexpr int checks_per_full_sweep = 600;
+constexpr Duration sweep_interval = 4s;
+constexpr Duration retry_interval = 1s;
+constexpr int sweeps_per_full_sweep = 150;
 // Overlaps transfers and fsyncs, and leaves disk queue space for the live recording.
 constexpr std::size_t batch_size = 6;
 
@@ -36,9 +37,11 @@ std::set<IntervalIndex> list_unreported_intervals(const StoredBucket& files,
 
 }  // namespace
 
-ArchiveRepairer::ArchiveRepairer(Manifest& manifest, SegmentStore& store, SegmentReplica& replica,
-                                 SegmentCommitter& committer, ArchivePeers& peers, TaskTimer& timer)
+ArchiveRepairer::ArchiveRepairer(Manifest& manifest, ManifestMonitor& monitor, SegmentStore& store,
+                                 SegmentReplica& replica, SegmentCommitter& committer,
+                                 ArchivePeers& peers, TaskTimer& timer)
     : manifest_(manifest),
+      monitor_(monitor),
       store_(store),
       replica_(replica),
       committer_(committer),
@@ -46,47 +49,33 @@ ArchiveRepairer::ArchiveRepairer(Manifest& manifest, SegmentStore& store, Segmen
       timer_(timer) {}
 
 Task<Status> ArchiveRepairer::sweep_periodically() {
-  for (std::uint64_t check_count = 1;; ++check_count) {
-    if (check_count % checks_per_full_sweep == 0) request_full_sweep();
-    const Status marker_status = co_await renew_marker();
-    const bool is_sweep_due = check_count % checks_per_sweep == 0 || is_full_sweep_requested_ ||
-                              !status_.is_caught_up || !marker_.is_synchronized;
-    status_.sweep_status = marker_status && is_sweep_due ? co_await sweep_archive() : marker_status;
+  while (monitor_.get_epoch() == 0) co_await timer_.sleep_for(check_interval);
+  for (std::uint64_t sweep_count = 1;; ++sweep_count) {
+    if (sweep_count % sweeps_per_full_sweep == 0) request_full_sweep();
+    const std::uint64_t epoch = monitor_.get_epoch();
+    status_.sweep_status = co_await sweep_archive(epoch);
     status_.is_caught_up = static_cast<bool>(status_.sweep_status);
-    co_await timer_.sleep_for(check_interval);
+    for (Duration remaining = status_.is_caught_up ? sweep_interval : retry_interval;
+         remaining > 0s && !is_full_sweep_requested_ && epoch == monitor_.get_epoch();
+         remaining -= check_interval) {
+      co_await timer_.sleep_for(check_interval);
+    }
   }
 }
 
-Task<Status> ArchiveRepairer::sweep_archive() {
-  if (std::exchange(is_full_sweep_requested_, false) || !marker_.is_synchronized)
+Task<Status> ArchiveRepairer::sweep_archive(std::uint64_t epoch) {
+  if (std::exchange(is_full_sweep_requested_, false) || !monitor_.is_synchronized())
     start_indexes_.clear();
 
   Pass pass{.max_copy_count = 1};
   VOXCAST_CO_RETURN_IF_ERROR(co_await sweep_stages(pass));
-  if (!marker_.is_synchronized) {
-    const auto marker =
-        co_await manifest_.swap_marker(peers_.get_own_name(), {true, marker_.revision});
-    VOXCAST_CO_RETURN_IF_ERROR(marker);
-    marker_ = *marker;
-  }
+  monitor_.mark_synchronized(epoch);
   if (pass.deferred_count > 0) {
     pass = {.max_copy_count = SIZE_MAX};
     VOXCAST_CO_RETURN_IF_ERROR(co_await sweep_stages(pass));
   }
   start_indexes_ = pass.next_start_indexes;
   co_return pass.repair_status;
-}
-
-// Each check rewrites the marker, so a manifest that was lost or rolled back has an earlier one.
-Task<Status> ArchiveRepairer::renew_marker() {
-  auto markers = co_await manifest_.read_markers();
-  VOXCAST_CO_RETURN_IF_ERROR(markers);
-  SyncMarker stored = (*markers)[peers_.get_own_name()];
-  if (stored.revision < marker_.revision) stored.is_synchronized = false;
-  const auto marker = co_await manifest_.swap_marker(peers_.get_own_name(), stored);
-  VOXCAST_CO_RETURN_IF_ERROR(marker);
-  marker_ = *marker;
-  co_return Status();
 }
 
 Task<Status> ArchiveRepairer::sweep_stages(Pass& pass) {

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "archive/replication/manifest_monitor.h"
 #include "archive/replication/segment_committer.h"
 
 namespace voxcast {
@@ -18,15 +19,15 @@ struct RepairStatus {
 // and removes the files of deleted shows.
 class ArchiveRepairer {
  public:
-  ArchiveRepairer(Manifest& manifest, SegmentStore& store, SegmentReplica& replica,
-                  SegmentCommitter& committer, ArchivePeers& peers, TaskTimer& timer);
+  ArchiveRepairer(Manifest& manifest, ManifestMonitor& monitor, SegmentStore& store,
+                  SegmentReplica& replica, SegmentCommitter& committer, ArchivePeers& peers,
+                  TaskTimer& timer);
 
   // Never returns.
   Task<Status> sweep_periodically();
   // Other sweeps cover only the newest buckets, and those from the first one that failed.
   void request_full_sweep() { is_full_sweep_requested_ = true; }
   const RepairStatus& get_status() const { return status_; }
-  const SyncMarker& get_marker() const { return marker_; }
 
  private:
   // The state of one pass over all stages.
@@ -37,8 +38,7 @@ class ArchiveRepairer {
     std::map<StageName, IntervalIndex> next_start_indexes;
   };
 
-  Task<Status> sweep_archive();
-  Task<Status> renew_marker();
+  Task<Status> sweep_archive(std::uint64_t epoch);
   Task<Status> sweep_stages(Pass& pass);
   Task<Status> sweep_stage(Pass& pass, StageName stage);
   Task<Status> sweep_bucket(Pass& pass, SegmentKey bucket_key);
@@ -50,12 +50,12 @@ class ArchiveRepairer {
   Task<Status> run_in_batches(std::vector<Task<Status>> tasks);
 
   Manifest& manifest_;
+  ManifestMonitor& monitor_;
   SegmentStore& store_;
   SegmentReplica& replica_;
   SegmentCommitter& committer_;
   ArchivePeers& peers_;
   TaskTimer& timer_;
-  SyncMarker marker_;
   bool is_full_sweep_requested_ = false;
   std::map<StageName, IntervalIndex> start_indexes_;
   RepairStatus status_;

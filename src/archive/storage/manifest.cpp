@@ -11,7 +11,7 @@ namespace {
 
 const std::string entry_prefix = std::string(control_routes::archive_key_prefix) + "segments/";
 const std::string tombstone_prefix = std::string(control_routes::archive_key_prefix) + "deleted/";
-const std::string marker_prefix = std::string(control_routes::archive_key_prefix) + "synchronized/";
+const std::string marker_prefix = control_routes::archive_marker_prefix;
 
 std::string format_flag(bool value) { return value ? "1" : "0"; }
 
@@ -108,9 +108,12 @@ Task<Result<std::optional<IntervalIndex>>> Manifest::find_first_interval(Segment
 
 Task<Result<std::optional<IntervalIndex>>> Manifest::find_last_interval(SegmentKey first_key,
                                                                         IntervalIndex last_index) {
+  // etcd loads every value of a descending range. Within a show, the last key usually exists.
+  const auto last = co_await find_interval({make_key(entry_prefix, {first_key.stage, last_index})});
+  if (!last || last->has_value()) co_return last;
   KeyRange range = make_entry_range(first_key, last_index);
   range.is_descending = true;
-  return find_interval(std::move(range));
+  co_return co_await find_interval(std::move(range));
 }
 
 Task<Status> Manifest::delete_show(Show show) {

@@ -18,5 +18,7 @@ inline constexpr const char* remove_stage = "/control/stages/remove";
 // For archive nodes: a serialized Transaction, whose keys all start with archive_key_prefix.
 inline constexpr const char* archive_transaction = "/control/archive-transaction";
 inline constexpr const char* archive_key_prefix = "/voxcast/archive/";
+// Without these keys, the archive nodes compare the manifest with their disks before they list it.
+inline constexpr const char* archive_marker_prefix = "/voxcast/archive/synchronized/";
 
 }  // namespace voxcast::control_routes

@@ -4,6 +4,7 @@
 
 #include "cluster/control/control_service.h"
 #include "cluster/control/etcd_store.h"
+#include "cluster/control/recovering_store.h"
 #include "node/control/etcd_supervisor.h"
 #include "runtime/port_allocator.h"
 
@@ -12,18 +13,18 @@ namespace {
 
 constexpr Duration member_api_timeout = 1500ms;
 
-void add_member_routes(Network& network, const Address& etcd_address, EtcdStore& store,
+void add_member_routes(Network& network, const Address& etcd_address, KeyValueStore& store,
                        const EtcdSupervisor& supervisor) {
-  network.add_route(etcd_state_route, {Role::Control},
-                    [&](TimePoint, const HttpRequest&, const HttpResponder& respond) {
-                      // A new linearizable read proves a quorum without the asking member, whose
-                      // etcd is stopped.
-                      store.execute_transaction(
-                          {.reads = {{"/voxcast"}}},
-                          [&supervisor, respond](TimePoint, const auto& result) {
-                            respond({.body = supervisor.format_state(result.has_value())});
-                          });
-                    });
+  network.add_route(
+      etcd_state_route, {Role::Control},
+      [&](TimePoint, const HttpRequest&, const HttpResponder& respond) {
+        // A new linearizable read proves a quorum without the asking member, whose
+        // etcd is stopped.
+        store.execute_transaction(
+            {.reads = {{"/voxcast"}}}, [&supervisor, respond](TimePoint, const auto& result) {
+              respond({.body = format_member_state(supervisor.get_state(result.has_value()))});
+            });
+      });
   network.add_route(etcd_member_route, {Role::Control},
                     [&](TimePoint, HttpRequest request, const HttpResponder& respond) {
                       network.send_request(
@@ -46,7 +47,8 @@ Status run_control_role(NodeProcess& process, bool forces_new_cluster) {
                                                    process.get_data_directory().string() +
                                                    ", which has no etcd data");
   }
-  EtcdStore store(network, *etcd_address);
+  EtcdStore etcd_store(network, *etcd_address);
+  RecoveringStore store(etcd_store, forces_new_cluster);
   ControlService service(store, {.store_id = std::to_string(generate_run_seed()),
                                  .membership = make_initial_membership(process.get_config())});
 
@@ -57,7 +59,8 @@ Status run_control_role(NodeProcess& process, bool forces_new_cluster) {
                       service.handle_request(std::move(request), std::move(responder));
                     });
   process.serve_status([&](TimePoint) {
-    const Status& status = service.get_store_status();
+    const Status& status = supervisor.get_member_status() ? service.get_store_status()
+                                                          : supervisor.get_member_status();
     return nlohmann::json{{"is_ready", static_cast<bool>(status)},
                           {"error", status ? "" : status.error().message}};
   });

@@ -5,22 +5,16 @@
 #include "cluster/control/json_types.h"
 
 namespace voxcast {
+
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(LogPosition, term, index)
+// With defaults, so that a member can join peers of an earlier release, which send fewer fields.
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(EtcdMemberState, name, run_id, cluster_token,
+                                                has_data, is_damaged, is_running, has_quorum,
+                                                log_position)
+
 namespace {
 
 using Json = nlohmann::json;
-
-// Lasts for several election timeouts. Bounded, since a peer that is still joining has no vote.
-constexpr int max_election_wait_count = 10;
-
-struct MemberState {
-  std::uint64_t run_id = 0;
-  std::uint64_t cluster_token = 0;
-  bool has_data = false;
-  bool is_running = false;
-  bool has_quorum = false;
-};
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(MemberState, run_id, cluster_token, has_data, is_running,
-                                   has_quorum)
 
 struct EtcdMember {
   std::string id;
@@ -37,11 +31,11 @@ Result<std::vector<EtcdMember>> parse_members(const Result<std::string>& body) {
   });
 }
 
-Task<Result<MemberState>> fetch_state(HttpClient& client, Address address) {
+Task<Result<EtcdMemberState>> fetch_state(HttpClient& client, Address address) {
   const Result<std::string> body =
       co_await call_node(client, address, Role::Control, {etcd_state_route});
   VOXCAST_CO_RETURN_IF_ERROR(body);
-  co_return convert_json(*body, [](const Json& json) { return json.get<MemberState>(); });
+  co_return convert_json(*body, [](const Json& json) { return json.get<EtcdMemberState>(); });
 }
 
 }  // namespace
@@ -50,59 +44,77 @@ std::string get_etcd_peer_url(const NodeConfig& node) {
   return "https://" + format_address(node.control.get_advertised_address());
 }
 
+std::string format_member_state(const EtcdMemberState& state) { return dump_json(state); }
+
 EtcdJoiner::EtcdJoiner(HttpClient& client, TaskTimer& timer, const ClusterConfig& config,
-                       NodeConfig node, std::uint64_t run_id)
-    : client_(client), timer_(timer), node_(std::move(node)), run_id_(run_id) {
+                       NodeConfig node)
+    : client_(client),
+      timer_(timer),
+      node_(std::move(node)),
+      initial_cluster_(node_.name + "=" + get_etcd_peer_url(node_)) {
   for (const NodeConfig& other : config.nodes) {
-    if (other.role == Role::Control && other.name != node_.name) peers_.push_back(other);
+    if (other.role != Role::Control || other.name == node_.name) continue;
+    peer_nodes_.push_back(other);
+    initial_cluster_ += "," + other.name + "=" + get_etcd_peer_url(other);
   }
 }
 
-Task<Result<EtcdStartPlan>> EtcdJoiner::plan_start(bool has_data) {
-  std::vector<Task<Result<MemberState>>> requests;
-  std::string initial_cluster = node_.name + "=" + get_etcd_peer_url(node_);
-  for (const NodeConfig& peer : peers_) {
+Task<Result<EtcdStartPlan>> EtcdJoiner::plan_start(EtcdMemberState member,
+                                                   bool forces_new_cluster) {
+  std::vector<Task<Result<EtcdMemberState>>> requests;
+  for (const NodeConfig& peer : peer_nodes_)
     requests.push_back(fetch_state(client_, peer.get_advertised_address()));
-    initial_cluster += "," + peer.name + "=" + get_etcd_peer_url(peer);
-  }
-  const std::vector<Result<MemberState>> states =
-      co_await gather_results(timer_, std::move(requests));
+  const auto answers = co_await gather_results(timer_, std::move(requests));
 
-  const int wait_count = std::exchange(election_wait_count_, 0);
-  std::uint64_t cluster_token = run_id_;
-  for (std::size_t index = 0; index < states.size(); ++index) {
-    if (!states[index]) continue;
-    if (states[index]->has_quorum)
-      co_return co_await replace_member(peers_[index].get_advertised_address());
-    cluster_token += states[index]->run_id;
+  std::vector<EtcdMemberState> peers;
+  for (std::size_t index = 0; index < answers.size(); ++index) {
+    if (!answers[index]) continue;
+    if (answers[index]->has_quorum)
+      co_return co_await replace_member(peer_nodes_[index].get_advertised_address());
+    peers.push_back(*answers[index]);
   }
-  // If this member was the leader, the others have no quorum until they have elected a new one.
-  const bool are_peers_running = std::ranges::all_of(
-      states, [](const Result<MemberState>& state) { return state && state->is_running; });
-  if (has_data && are_peers_running && wait_count < max_election_wait_count) {
-    election_wait_count_ = wait_count + 1;
-    co_return make_error(ErrorCode::Unavailable,
-                         "waiting until the other etcd members elect a leader");
-  }
-  if (has_data) co_return EtcdStartPlan{EtcdStartPlan::Mode::Resume, initial_cluster};
-
-  // A peer that has already bootstrapped with these same processes has data, and this token.
-  const bool is_new_cluster =
-      cluster_token_ == 0 && std::ranges::all_of(states, [&](const Result<MemberState>& state) {
-        return state && (state->cluster_token == 0 ? !state->has_data
-                                                   : state->cluster_token == cluster_token);
-      });
-  if (!is_new_cluster) {
-    co_return make_error(ErrorCode::Unavailable,
-                         "this etcd member has no data; waiting until the other control nodes have "
-                         "a quorum or all report that they have no data");
-  }
-  cluster_token_ = cluster_token;
-  co_return EtcdStartPlan{EtcdStartPlan::Mode::Bootstrap, initial_cluster};
+  if (forces_new_cluster) co_return plan_recovery(member, peers);
+  co_return member.has_data ? plan_resumption(member, peers) : plan_bootstrap(member, peers);
 }
 
-std::string EtcdJoiner::format_state(bool has_data, bool is_running, bool has_quorum) const {
-  return dump_json(MemberState{run_id_, cluster_token_, has_data, is_running, has_quorum});
+Result<EtcdStartPlan> EtcdJoiner::plan_recovery(const EtcdMemberState& member,
+                                                std::span<const EtcdMemberState> peers) const {
+  for (const EtcdMemberState& peer : peers) {
+    if (has_newer_data(peer, member)) {
+      return make_error(ErrorCode::Conflict,
+                        peer.name + " has newer etcd data; pass --recover to that node instead");
+    }
+  }
+  return EtcdStartPlan{EtcdStartPlan::Mode::Recover, initial_cluster_};
+}
+
+Result<EtcdStartPlan> EtcdJoiner::plan_resumption(const EtcdMemberState& member,
+                                                  std::span<const EtcdMemberState> peers) const {
+  if (peers.size() < peer_nodes_.size()) {
+    return make_error(ErrorCode::Unavailable,
+                      "etcd has no quorum; waiting for all control nodes, to find the newest data. "
+                      "If one is permanently lost, restart another with --recover");
+  }
+  if (!may_resume(member, peers))
+    return make_error(ErrorCode::Unavailable,
+                      "waiting until the other etcd members elect a leader");
+  return EtcdStartPlan{EtcdStartPlan::Mode::Resume, initial_cluster_};
+}
+
+Result<EtcdStartPlan> EtcdJoiner::plan_bootstrap(const EtcdMemberState& member,
+                                                 std::span<const EtcdMemberState> peers) const {
+  std::uint64_t cluster_token = member.run_id;
+  for (const EtcdMemberState& peer : peers) cluster_token += peer.run_id;
+  // A peer that has already bootstrapped with these same processes has data, and this token.
+  const auto is_new = [&](const EtcdMemberState& peer) {
+    return peer.cluster_token == 0 ? !peer.has_data : peer.cluster_token == cluster_token;
+  };
+  if (member.cluster_token != 0 || std::ranges::count_if(peers, is_new) < std::ssize(peer_nodes_)) {
+    return make_error(ErrorCode::Unavailable,
+                      "this etcd member has no data; waiting until the other control nodes have "
+                      "a quorum or all report that they have no data");
+  }
+  return EtcdStartPlan{EtcdStartPlan::Mode::Bootstrap, initial_cluster_, cluster_token};
 }
 
 Task<Result<EtcdStartPlan>> EtcdJoiner::replace_member(Address peer_address) {

@@ -3,6 +3,7 @@
 #include "cluster/http_call.h"
 #include "config/cluster_config.h"
 #include "core/task_timer.h"
+#include "node/control/etcd_resume_policy.h"
 
 namespace voxcast {
 
@@ -15,39 +16,43 @@ struct EtcdStartPlan {
     Bootstrap,  // Create a cluster together with the other members.
     Join,       // Start without data, under a new member id.
     Resume,     // Start from the data on disk.
+    Recover,    // Start from the data on disk, as the only member.
   };
   Mode mode = Mode::Resume;
-  std::string initial_cluster;  // The value of etcd's --initial-cluster.
+  std::string initial_cluster;      // The value of etcd's --initial-cluster.
+  std::uint64_t cluster_token = 0;  // For Bootstrap.
 };
 
 std::string get_etcd_peer_url(const NodeConfig& node);
+// Returns the body for etcd_state_route.
+std::string format_member_state(const EtcdMemberState& state);
 
 // Decides how a control node starts its etcd member. A member cannot tell that its own disk is old
 // or damaged, and Raft is unsafe if a voter forgets. So whenever the others have a quorum, the
-// member is removed and added under a new id, and catches up from them. It resumes from its own
-// disk only if they have none, and a new cluster forms only if every member's disk is empty.
+// member is removed and added under a new id, and catches up from them. If they have none, it
+// waits until both answer: see may_resume(). A new cluster forms only if every disk is empty.
 class EtcdJoiner {
  public:
-  EtcdJoiner(HttpClient& client, TaskTimer& timer, const ClusterConfig& config, NodeConfig node,
-             std::uint64_t run_id);
+  EtcdJoiner(HttpClient& client, TaskTimer& timer, const ClusterConfig& config, NodeConfig node);
 
-  // Fails if the member must wait for the others.
-  Task<Result<EtcdStartPlan>> plan_start(bool has_data);
-  // Returns the body for etcd_state_route.
-  std::string format_state(bool has_data, bool is_running, bool has_quorum) const;
-  // Identifies the processes that bootstrapped together; valid after a Bootstrap plan.
-  std::uint64_t get_cluster_token() const { return cluster_token_; }
+  // Fails if the member must wait for the others. With forces_new_cluster, the members that do not
+  // answer count as lost.
+  Task<Result<EtcdStartPlan>> plan_start(EtcdMemberState member, bool forces_new_cluster);
 
  private:
+  Result<EtcdStartPlan> plan_recovery(const EtcdMemberState& member,
+                                      std::span<const EtcdMemberState> peers) const;
+  Result<EtcdStartPlan> plan_resumption(const EtcdMemberState& member,
+                                        std::span<const EtcdMemberState> peers) const;
+  Result<EtcdStartPlan> plan_bootstrap(const EtcdMemberState& member,
+                                       std::span<const EtcdMemberState> peers) const;
   Task<Result<EtcdStartPlan>> replace_member(Address peer_address);
 
   HttpClient& client_;
   TaskTimer& timer_;
   NodeConfig node_;
-  std::vector<NodeConfig> peers_;
-  std::uint64_t run_id_;
-  std::uint64_t cluster_token_ = 0;
-  int election_wait_count_ = 0;  // Consecutive calls of plan_start() that waited for an election.
+  std::vector<NodeConfig> peer_nodes_;
+  std::string initial_cluster_;
 };
 
 }  // namespace voxcast

@@ -8,6 +8,7 @@
 
 #include "config/credential_directory.h"
 #include "node/provisioning.h"
+#include "runtime/clock.h"
 #include "runtime/directory.h"
 #include "runtime/file.h"
 
@@ -17,6 +18,9 @@ namespace {
 constexpr Duration check_interval = 100ms;
 constexpr Duration restart_delay = 500ms;
 constexpr Duration stop_timeout = 1s;
+// An earlier exit is a failed start. etcd checks its data before it serves.
+constexpr Duration max_start_duration = 30s;
+constexpr int max_failed_start_count = 3;
 
 }  // namespace
 
@@ -26,8 +30,7 @@ EtcdSupervisor::EtcdSupervisor(NodeProcess& process, Address client_address,
       client_address_(std::move(client_address)),
       forces_new_cluster_(forces_new_cluster),
       data_directory_(process.get_data_directory() / "etcd"),
-      joiner_(process.get_network(), timer_, process.get_config(), process.get_node(),
-              generate_run_seed()) {
+      joiner_(process.get_network(), timer_, process.get_config(), process.get_node()) {
   process_.get_loop().add_state_machine(timer_);
   tasks_.start_task(supervise_member());
 }
@@ -37,34 +40,62 @@ EtcdSupervisor::~EtcdSupervisor() { process_.get_loop().remove_state_machine(tim
 bool EtcdSupervisor::has_data() const {
   // An unreadable disk does not count as an empty one.
   std::error_code error;
-  return std::filesystem::exists(data_directory_ / "member" / "wal", error) || error;
+  return std::filesystem::exists(wal_directory_, error) || error;
+}
+
+EtcdMemberState EtcdSupervisor::get_state(bool has_quorum) const {
+  return {.name = process_.get_node().name,
+          .run_id = run_id_,
+          .cluster_token = cluster_token_,
+          .has_data = has_data(),
+          .is_damaged = failed_start_count_ >= max_failed_start_count,
+          .is_running = member_ != nullptr,
+          .has_quorum = has_quorum,
+          .log_position =
+              member_ && !has_quorum ? read_log_position(wal_directory_) : stopped_log_position_};
 }
 
 void EtcdSupervisor::stop_member() {
   is_stopping_ = true;
   if (!member_) return;
   member_->send_signal(SIGTERM);
-  process_.get_loop().run_until([this] { return !member_->is_running(); }, stop_timeout);
+  process_.get_loop().run_until([this] { return !member_; }, stop_timeout);
 }
 
 Task<Status> EtcdSupervisor::supervise_member() {
-  std::string last_message;
   while (!is_stopping_) {
-    const Status status = co_await start_member();
-    while (status && member_->is_running()) co_await timer_.sleep_for(check_interval);
-    const std::string message = status ? "etcd exited" : status.error().message;
-    if (std::exchange(last_message, message) != message) spdlog::warn("{}", message);
-    co_await timer_.sleep_for(status ? restart_delay : check_interval);
+    const Status start_status = co_await start_member();
+    const Status status = start_status ? co_await wait_for_exit() : start_status;
+    if (member_status_ || member_status_.error().message != status.error().message)
+      spdlog::warn("{}", status.error().message);
+    member_status_ = status;
+    co_await timer_.sleep_for(start_status ? restart_delay : check_interval);
   }
   co_return Status();
 }
 
+Task<Status> EtcdSupervisor::wait_for_exit() {
+  member_status_ = {};
+  const TimePoint start_time = get_monotonic_time();
+  while (member_->is_running()) {
+    if (get_monotonic_time() - start_time > max_start_duration) failed_start_count_ = 0;
+    co_await timer_.sleep_for(check_interval);
+  }
+  ++failed_start_count_;
+  member_.reset();
+  stopped_log_position_ = read_log_position(wal_directory_);
+  co_return make_error(ErrorCode::Unavailable, "etcd exited");
+}
+
 Task<Status> EtcdSupervisor::start_member() {
-  const Result<EtcdStartPlan> plan = co_await joiner_.plan_start(has_data());
+  const Result<EtcdStartPlan> plan =
+      co_await joiner_.plan_start(get_state(false), forces_new_cluster_);
   VOXCAST_CO_RETURN_IF_ERROR(plan);
+  if (plan->mode == EtcdStartPlan::Mode::Bootstrap) cluster_token_ = plan->cluster_token;
   if (plan->mode == EtcdStartPlan::Mode::Join) {
     spdlog::info("joining etcd under a new member id");
     VOXCAST_CO_RETURN_IF_ERROR(set_data_aside());
+    failed_start_count_ = 0;
   }
   // etcd does not make the entries of these directories durable itself.
   VOXCAST_CO_RETURN_IF_ERROR(create_durable_directories(data_directory_ / "member"));
@@ -103,7 +134,7 @@ std::vector<std::string> EtcdSupervisor::make_arguments(const EtcdStartPlan& pla
       "--listen-peer-urls=https://" + format_address(node.control.peer_listen),
       "--initial-advertise-peer-urls=" + get_etcd_peer_url(node),
       "--initial-cluster=" + plan.initial_cluster,
-      "--initial-cluster-token=" + std::to_string(joiner_.get_cluster_token()),
+      "--initial-cluster-token=" + std::to_string(plan.cluster_token),
       plan.mode == EtcdStartPlan::Mode::Bootstrap ? "--initial-cluster-state=new"
                                                   : "--initial-cluster-state=existing",
       // The strict check refuses to add a member for 5 s after any reconnection.
@@ -124,8 +155,7 @@ std::vector<std::string> EtcdSupervisor::make_arguments(const EtcdStartPlan& pla
     arguments.push_back(prefix + "cert-file=" + paths.get_certificate(node.name).string());
     arguments.push_back(prefix + "key-file=" + paths.get_private_key(node.name).string());
   }
-  if (forces_new_cluster_ && plan.mode == EtcdStartPlan::Mode::Resume)
-    arguments.emplace_back("--force-new-cluster");
+  if (plan.mode == EtcdStartPlan::Mode::Recover) arguments.emplace_back("--force-new-cluster");
   return arguments;
 }
 

@@ -15,16 +15,16 @@ class EtcdSupervisor {
   ~EtcdSupervisor();
 
   bool has_data() const;
-  // Returns the body for etcd_state_route.
-  std::string format_state(bool has_quorum) const {
-    return joiner_.format_state(has_data(), member_ && member_->is_running(), has_quorum);
-  }
+  EtcdMemberState get_state(bool has_quorum) const;
+  // Returns the reason if the member is not running.
+  const Status& get_member_status() const { return member_status_; }
   // Lets etcd hand over its leadership, and waits briefly for it to exit.
   void stop_member();
 
  private:
   Task<Status> supervise_member();
   Task<Status> start_member();
+  Task<Status> wait_for_exit();
   Status set_data_aside() const;
   std::vector<std::string> make_arguments(const EtcdStartPlan& plan) const;
 
@@ -33,9 +33,15 @@ class EtcdSupervisor {
   bool forces_new_cluster_;
   bool is_stopping_ = false;
   std::filesystem::path data_directory_;
+  std::filesystem::path wal_directory_ = data_directory_ / "member" / "wal";
+  std::uint64_t run_id_ = generate_run_seed();
+  std::uint64_t cluster_token_ = 0;
+  LogPosition stopped_log_position_ = read_log_position(wal_directory_);
+  int failed_start_count_ = 0;  // Consecutive.
+  Status member_status_;
   TaskTimer timer_;
   EtcdJoiner joiner_;
-  std::unique_ptr<ChildProcess> member_;
+  std::unique_ptr<ChildProcess> member_;  // Null once its exit has been handled.
   TaskGroup tasks_;
 };
 

@@ -1,0 +1,67 @@
+#include "archive/replication/manifest_monitor.h"
+
+#include <algorithm>
+
+namespace voxcast {
+namespace {
+
+constexpr Duration renewal_interval = 1s;
+// While listings are refused.
+constexpr Duration incomplete_renewal_interval = 200ms;
+
+}  // namespace
+
+Task<Status> ManifestMonitor::renew_periodically() {
+  while (true) {
+    std::ignore = co_await renew_marker();
+    co_await timer_.sleep_for(is_complete_ ? renewal_interval : incomplete_renewal_interval);
+  }
+}
+
+Task<Status> ManifestMonitor::check_completeness() {
+  const std::uint64_t epoch = epoch_;
+  const std::int64_t written_revision = last_revision_;
+  auto markers = co_await manifest_.read_markers();
+  VOXCAST_CO_RETURN_IF_ERROR(markers);
+  if (epoch == epoch_ && (*markers)[peers_.get_own_name()].revision >= written_revision &&
+      (is_complete_ || have_enough_nodes_synchronized(*markers)))
+    co_return Status();
+  co_return make_error(ErrorCode::Unavailable,
+                       "the archive nodes are comparing the manifest with their disks");
+}
+
+Task<Status> ManifestMonitor::renew_marker() {
+  auto markers = co_await manifest_.read_markers();
+  VOXCAST_CO_RETURN_IF_ERROR(markers);
+  const std::int64_t stored_revision = (*markers)[peers_.get_own_name()].revision;
+  const bool starts_epoch = stored_revision < last_revision_;
+  if (starts_epoch) {
+    first_revision_ = last_revision_ = INT64_MAX;
+    is_synchronized_ = is_complete_ = false;
+  } else {
+    is_complete_ |= have_enough_nodes_synchronized(*markers);
+  }
+  const auto marker =
+      co_await manifest_.swap_marker(peers_.get_own_name(), {is_synchronized_, stored_revision});
+  VOXCAST_CO_RETURN_IF_ERROR(marker);
+  last_revision_ = marker->revision;
+  if (starts_epoch) {
+    ++epoch_;
+    first_revision_ = last_revision_;
+    is_synchronized_ = false;  // A sweep of the previous epoch may have ended during the swap.
+  }
+  co_return Status();
+}
+
+bool ManifestMonitor::have_enough_nodes_synchronized(
+    const std::map<NodeName, SyncMarker>& markers) const {
+  const std::size_t missing_count =
+      std::ranges::count_if(peers_.rank_peers({}), [&](const NodeRecord& node) {
+        const auto marker = markers.find(node.name);
+        return marker == markers.end() || !marker->second.is_synchronized ||
+               marker->second.revision < first_revision_;
+      });
+  return missing_count < archive_quorum_size;
+}
+
+}  // namespace voxcast

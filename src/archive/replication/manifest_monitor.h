@@ -1,0 +1,45 @@
+#pragma once
+
+#include "archive/replication/archive_peers.h"
+#include "archive/storage/manifest.h"
+
+namespace voxcast {
+
+// Determines whether the manifest is complete: whether it lists every reported segment.
+//
+// Each node keeps rewriting its own SyncMarker, so a manifest that was lost or rolled back has an
+// earlier one. That starts a new epoch, as does the start of the node, which cannot know what
+// happened before. The manifest is complete once all nodes but one have compared it with their
+// disks and written their markers in this epoch, since a reported segment has two commit records.
+class ManifestMonitor {
+ public:
+  ManifestMonitor(Manifest& manifest, const ArchivePeers& peers, TaskTimer& timer)
+      : manifest_(manifest), peers_(peers), timer_(timer) {}
+
+  // Never returns.
+  Task<Status> renew_periodically();
+  // Fails with Unavailable unless the manifest is complete.
+  Task<Status> check_completeness();
+
+  // Returns 0 until this node has written its first marker.
+  std::uint64_t get_epoch() const { return epoch_; }
+  bool is_synchronized() const { return is_synchronized_; }
+  // Call after a sweep that began in epoch has found each of this node's commit records listed.
+  void mark_synchronized(std::uint64_t epoch) { is_synchronized_ |= epoch == epoch_; }
+
+ private:
+  Task<Status> renew_marker();
+  bool have_enough_nodes_synchronized(const std::map<NodeName, SyncMarker>& markers) const;
+
+  Manifest& manifest_;
+  const ArchivePeers& peers_;
+  TaskTimer& timer_;
+  std::uint64_t epoch_ = 0;
+  // Of the first and the last marker that this node wrote in this epoch.
+  std::int64_t first_revision_ = INT64_MAX;
+  std::int64_t last_revision_ = INT64_MAX;
+  bool is_synchronized_ = false;
+  bool is_complete_ = false;
+};
+
+}  // namespace voxcast

@@ -1,0 +1,20 @@
+#pragma once
+
+#include <compare>
+#include <cstdint>
+#include <filesystem>
+
+namespace voxcast {
+
+// The last entry of a Raft log. Raft's elections use the same order.
+struct LogPosition {
+  std::uint64_t term = 0;
+  std::uint64_t index = 0;
+  auto operator<=>(const LogPosition&) const = default;
+};
+
+// Returns the end of the readable part of an etcd member's write-ahead log. etcd itself answers no
+// request before it has had a quorum.
+LogPosition read_log_position(const std::filesystem::path& wal_directory);
+
+}  // namespace voxcast

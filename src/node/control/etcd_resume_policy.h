@@ -1,0 +1,31 @@
+#pragma once
+
+#include <span>
+
+#include "core/identity.h"
+#include "node/control/etcd_log.h"
+
+namespace voxcast {
+
+// What a control node reports to the others about its etcd member.
+struct EtcdMemberState {
+  NodeName name;
+  std::uint64_t run_id = 0;
+  std::uint64_t cluster_token = 0;  // Identifies the processes that bootstrapped together.
+  bool has_data = false;
+  bool is_damaged = false;  // etcd keeps failing to start from the data.
+  bool is_running = false;
+  bool has_quorum = false;
+  LogPosition log_position;  // Valid only without a quorum.
+};
+
+// Returns whether left's data is a better source for the cluster than right's.
+bool has_newer_data(const EtcdMemberState& left, const EtcdMemberState& right);
+
+// Decides whether a stopped member may vote with the data on its disk while the cluster has no
+// quorum. Any one disk may be an old copy, and another may have missed the latest commits, so only
+// the newest log of all three is sure to have every commit. That member resumes, with one other,
+// and Raft can elect only the newer of the two. peers must hold both other members.
+bool may_resume(const EtcdMemberState& member, std::span<const EtcdMemberState> peers);
+
+}  // namespace voxcast

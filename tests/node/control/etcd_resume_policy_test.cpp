@@ -1,0 +1,62 @@
+#include "node/control/etcd_resume_policy.h"
+
+#include <algorithm>
+#include <array>
+
+#include <gtest/gtest.h>
+
+namespace voxcast {
+namespace {
+
+using Members = std::array<EtcdMemberState, 3>;
+
+// Lets each stopped member decide in turn, and returns the names of those that then run.
+std::string start_members(Members& members) {
+  std::string names;
+  for (std::size_t index = 0; index < members.size(); ++index) {
+    EtcdMemberState& member = members[index];
+    const std::array peers = {members[(index + 1) % 3], members[(index + 2) % 3]};
+    member.is_running |= member.has_data && may_resume(member, peers);
+    if (member.is_running) names += member.name;
+  }
+  return names;
+}
+
+Members make_members(LogPosition first, LogPosition second, LogPosition third) {
+  return {{{.name = "a", .has_data = true, .log_position = first},
+           {.name = "b", .has_data = true, .log_position = second},
+           {.name = "c", .has_data = true, .log_position = third}}};
+}
+
+TEST(EtcdResumePolicy, AQuorumFormsAndEveryQuorumHasTheNewestLog) {
+  for (std::uint64_t digits = 0; digits < 27; ++digits) {
+    for (std::size_t running_index = 0; running_index <= 3; ++running_index) {
+      Members members = make_members({1, digits % 3}, {1, digits / 3 % 3}, {1, digits / 9});
+      if (running_index < members.size()) members[running_index].is_running = true;
+      EXPECT_GE(start_members(members).size(), 2U);
+      const EtcdMemberState newest = std::ranges::max(members, {}, &EtcdMemberState::log_position);
+      const auto is_stale_voter = [&](const EtcdMemberState& member) {
+        return member.is_running && member.log_position < newest.log_position;
+      };
+      EXPECT_LE(std::ranges::count_if(members, is_stale_voter), 1)
+          << "digits " << digits << ", running_index " << running_index;
+    }
+  }
+}
+
+TEST(EtcdResumePolicy, TheTermPrecedesTheIndex) {
+  Members members = make_members({1, 90}, {2, 10}, {2, 20});
+  EXPECT_EQ(start_members(members), "bc");
+}
+
+TEST(EtcdResumePolicy, TwoMembersResumeWithoutAnEmptyOrDamagedThird) {
+  Members with_empty_disk = make_members({1, 10}, {1, 20}, {});
+  with_empty_disk[2].has_data = false;
+  EXPECT_EQ(start_members(with_empty_disk), "ab");
+  Members with_damaged_disk = make_members({1, 10}, {1, 20}, {1, 30});
+  with_damaged_disk[2].is_damaged = true;
+  EXPECT_EQ(start_members(with_damaged_disk), "ab");
+}
+
+}  // namespace
+}  // namespace voxcast
