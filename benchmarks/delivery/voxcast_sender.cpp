@@ -24,14 +24,21 @@ struct SharedState {
   std::vector<FrameStore> stores;  // By region.
 };
 
+// A relay keeps the session of a viewer that left silently until the session expires.
+Interval get_sender_interval(const SessionPlan& plan) {
+  constexpr Duration session_timeout = 15s;
+  return {plan.interval.begin, plan.interval.end + (plan.is_leave_silent ? session_timeout : 0s)};
+}
+
 // Both ends of one viewer's session.
 class Session {
  public:
-  Session(SharedState& shared, int viewer_index, Interval interval)
+  Session(SharedState& shared, int viewer_index, const SessionPlan& plan)
       : shared_(shared),
         viewer_(shared.broadcast.plan.viewers[viewer_index]),
         record_(shared.record.viewers[viewer_index]),
-        interval_(interval),
+        interval_(plan.interval),
+        sender_interval_(get_sender_interval(plan)),
         sender_(make_media_sender(downlink_, 1, shared.stores[viewer_.region_index], {})) {
     const Duration round_trip_time =
         from_milliseconds(shared.broadcast.plan.links[viewer_.link_index].parameters.rtt_ms);
@@ -42,12 +49,13 @@ class Session {
   void handle_store_update(int region_index) {
     if (region_index != viewer_.region_index || !is_active()) return;
     sender_->send_pending(get_time());
-    schedule_timeout();
+    if (is_watching()) schedule_timeout();
   }
 
  private:
   TimePoint get_time() const { return TimePoint(shared_.callbacks.get_time()); }
-  bool is_active() const { return interval_.contains(shared_.callbacks.get_time()); }
+  bool is_active() const { return sender_interval_.contains(shared_.callbacks.get_time()); }
+  bool is_watching() const { return interval_.contains(shared_.callbacks.get_time()); }
 
   void receive_media(RunTime send_time, ByteSpan message) {
     const RunTime now = shared_.callbacks.get_time();
@@ -74,7 +82,7 @@ class Session {
     if (time >= timeout_) return;
     timeout_ = time;
     shared_.callbacks.schedule_callback(time.time_since_epoch(), [this] {
-      if (get_time() == timeout_ && is_active()) handle_timeout(get_time());
+      if (get_time() == timeout_ && is_watching()) handle_timeout(get_time());
     });
   }
 
@@ -130,6 +138,7 @@ class Session {
   const ViewerPlan& viewer_;
   ViewerRecord& record_;
   Interval interval_;
+  Interval sender_interval_;
   Duration clock_error_{};
   LinkTransport downlink_{shared_.callbacks, shared_.links[viewer_.link_index],
                           &EmulatedLink::send_downlink};
@@ -177,6 +186,29 @@ void schedule_media(SharedState& shared, int region_index, const std::function<v
   }
 }
 
+// Records, for each cohort, the largest ratio between the rates of two viewers on one link, over
+// the seconds in which all its viewers receive media.
+void measure_link_sharing(const Plan& plan, RunRecord& record) {
+  for (std::size_t first = 0; first < plan.viewers.size();) {
+    const ViewerPlan& viewer = plan.viewers[first];
+    const auto users =
+        std::span(record.viewers).subspan(first, plan.links[viewer.link_index].viewer_count);
+    first += users.size();
+    std::vector<double> sizes(users.size());
+    for (std::size_t second = 0; second < users.front().received_sizes.size(); ++second) {
+      const auto get_size = [&](const ViewerRecord& user) { return user.received_sizes[second]; };
+      if (std::ranges::count(users, 0, get_size) > 0) continue;
+      for (std::size_t index = 0; index < users.size(); ++index)
+        sizes[index] += get_size(users[index]);
+    }
+    const auto [min_size, max_size] = std::ranges::minmax(sizes);
+    if (users.size() < 2 || min_size == 0) continue;
+    double& max_ratio =
+        record.diagnostics["rate_ratio_max." + plan.scenario.cohorts[viewer.cohort_index].name];
+    max_ratio = std::max(max_ratio, max_size / min_size);
+  }
+}
+
 }  // namespace
 
 RunRecord run_voxcast(const Broadcast& broadcast, const HeadMotion& get_head_pose) {
@@ -189,7 +221,7 @@ RunRecord run_voxcast(const Broadcast& broadcast, const HeadMotion& get_head_pos
   std::deque<Session> sessions;
   for (int index = 0; index < std::ssize(plan.viewers); ++index) {
     for (const SessionPlan& session : plan.viewers[index].sessions)
-      sessions.emplace_back(shared, index, session.interval);
+      sessions.emplace_back(shared, index, session);
   }
   const std::function<void(int)> notify_sessions = [&](int region_index) {
     for (Session& session : sessions) session.handle_store_update(region_index);
@@ -197,6 +229,7 @@ RunRecord run_voxcast(const Broadcast& broadcast, const HeadMotion& get_head_pos
   for (int index = 0; index < std::ssize(shared.stores); ++index)
     schedule_media(shared, index, notify_sessions);
   shared.callbacks.run_until(plan.duration);
+  measure_link_sharing(plan, shared.record);
   return std::move(shared.record);
 }
 

@@ -3,6 +3,12 @@
 #include <algorithm>
 
 namespace voxcast {
+namespace {
+
+// A backlog of frames arrives at once, and one message for each would fill a slow uplink.
+constexpr Duration min_frame_feedback_interval = 8ms;
+
+}  // namespace
 
 MediaReceiver::MediaReceiver(Transport& transport, ConnectionId connection, MediaChannel channel,
                              PayloadMode payload_mode)
@@ -18,7 +24,9 @@ const ReceivedMedia& MediaReceiver::handle_message(TimePoint now, ByteSpan messa
   feedback_time_ = std::min(feedback_time_, arrival_log_.add_packet(now, *packet));
   const ReceivedMedia& media = assembler_.add_packet(*packet);
   const bool ends_frame = !media.layers.empty() && media.layers.back().is_last;
-  if (ends_frame || feedback_time_ <= now) send_feedback(now);
+  if (ends_frame)
+    feedback_time_ = std::min(feedback_time_, last_feedback_time_ + min_frame_feedback_interval);
+  if (feedback_time_ <= now) send_feedback(now);
   return media;
 }
 
@@ -39,6 +47,7 @@ void MediaReceiver::handle_timeout(TimePoint now) {
 }
 
 void MediaReceiver::send_feedback(TimePoint now) {
+  last_feedback_time_ = now;
   feedback_time_ = arrival_log_.fill_feedback(now, feedback_);
   serialize_media_feedback(feedback_, feedback_message_);
   transport_->send_bytes(connection_, feedback_message_);

@@ -30,6 +30,7 @@ class MediaReceiver {
   Transport* transport_;
   ConnectionId connection_;
   TimePoint feedback_time_ = no_timeout;
+  TimePoint last_feedback_time_ = TimePoint::min();
   ArrivalLog arrival_log_;
   BlockAssembler assembler_;
   MediaFeedback feedback_;

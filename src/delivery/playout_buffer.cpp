@@ -14,6 +14,8 @@ constexpr Duration max_display_interval = 82ms;
 // A frame displayed at this age is replaced before it is older than max_frame_age.
 constexpr Duration max_playout_delay = 335ms;
 constexpr Duration max_playout_advance = 35ms;  // Keeps the picture within 40 ms of the audio.
+// A longer gap has interrupted the audio too, so the picture need not wait for it.
+constexpr Duration min_interruption_gap = 150ms;
 // A complete frame is decoded this early, which absorbs a decode that takes longer than predicted.
 constexpr Duration decode_lead_time = 20ms;
 // Covers the error of the capturing rig's own clock estimate.
@@ -124,15 +126,24 @@ TimePoint PlayoutBuffer::get_expiry_time(const PendingFrame& pending) const {
          gate_margin - refresh_wait;
 }
 
+TimePoint PlayoutBuffer::get_nominal_playout_time(const PendingFrame& pending) const {
+  return std::min(to_local_time(pending.frame.frame_id.capture_time) + *playout_delay_.get_delay(),
+                  get_expiry_time(pending));
+}
+
 // After missing frames, as at a handover to a nearer relay, a frame that has already arrived is
-// displayed early. That divides the gap between two intervals.
+// displayed early. That divides the gap between several intervals.
 TimePoint PlayoutBuffer::get_playout_time(const PendingFrame& pending) const {
   const ClusterTime capture_time = pending.frame.frame_id.capture_time;
-  const TimePoint time =
-      std::min(to_local_time(capture_time) + *playout_delay_.get_delay(), get_expiry_time(pending));
+  const TimePoint time = get_nominal_playout_time(pending);
   const Duration capture_gap = capture_time - last_capture_time_.value_or(capture_time);
-  if (capture_gap < 2 * frame_interval_.get_interval()) return time;
-  return std::clamp(last_display_time_ + max_display_interval, time - max_playout_advance, time);
+  Duration max_advance = std::max(last_advance_ - max_playout_advance, Duration{});
+  if (capture_gap >= 2 * frame_interval_.get_interval()) {
+    const Duration lead_time =
+        capture_gap > min_interruption_gap ? time - pending.last_arrival_time : Duration{};
+    max_advance = std::max({max_advance, max_playout_advance, lead_time});
+  }
+  return std::clamp(last_display_time_ + max_display_interval, time - max_advance, time);
 }
 
 TimePoint PlayoutBuffer::get_latest_display_time(const PendingFrame& pending) const {
@@ -183,6 +194,7 @@ void PlayoutBuffer::prepare_job(TimePoint now, PendingFrame& pending) {
   const ClusterTime capture_time = pending.frame.frame_id.capture_time;
   const TimePoint local_capture_time = to_local_time(capture_time);
   job_.playout_time = get_playout_time(pending);
+  last_advance_ = get_nominal_playout_time(pending) - job_.playout_time;
 
   // A decoder that is behind gets less than a frame interval, so that it catches up (F3).
   const Duration interval = frame_interval_.get_interval();

@@ -64,6 +64,7 @@ class PlayoutBuffer {
 
   TimePoint to_local_time(ClusterTime time) const;
   TimePoint get_expiry_time(const PendingFrame& pending) const;
+  TimePoint get_nominal_playout_time(const PendingFrame& pending) const;
   TimePoint get_playout_time(const PendingFrame& pending) const;
   TimePoint get_latest_display_time(const PendingFrame& pending) const;
   PendingFrame* find_or_add_frame(const FrameId& frame_id);
@@ -86,6 +87,7 @@ class PlayoutBuffer {
   DecodedUnits reference_;                        // What the decoder holds.
   std::optional<ClusterTime> last_capture_time_;  // Of the last job.
   TimePoint last_display_time_;
+  Duration last_advance_{};  // Of the last job, ahead of its nominal playout time.
   std::optional<ReducedFrame> reduced_frame_;
   FrameIntervalEstimator frame_interval_;
   DecodeTimeModel decode_time_;

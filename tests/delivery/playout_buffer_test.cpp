@@ -56,6 +56,15 @@ TEST_F(PlayoutBufferTest, WaitsLongerForAnIncompleteFrameThanForACompleteOne) {
   EXPECT_FALSE(playout.get_report().reduced_frame);
 }
 
+TEST_F(PlayoutBufferTest, DisplaysTheFirstFrameAfterAnInterruptionOnArrival) {
+  add_layers(70, {0, 1}, 1, 20ms);
+  const TimePoint arrival_time(70 * test_frame_interval + 20ms);
+  ASSERT_GT(playout.get_playout_delay(), 90ms);
+  const DecodeJob* job = playout.start_decode(arrival_time);
+  ASSERT_NE(job, nullptr);
+  EXPECT_EQ(job->playout_time, arrival_time);
+}
+
 TEST_F(PlayoutBufferTest, OmitsAndReportsDeltasWhoseReferenceIsMissing) {
   add_layers(61, {0, 1});
   EXPECT_EQ(decode_next_frame(), 1u);

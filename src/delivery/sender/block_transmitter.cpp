@@ -15,8 +15,6 @@ constexpr std::size_t max_burst_count = 512;
 constexpr std::uint32_t extra_repair_allowance = 8;
 // A repair this small fits any buffer, so it does not wait for the pacer.
 constexpr std::uint32_t max_unpaced_repair_count = 6;
-// A repair has a chance if the last packet's jitter does not last; this window filters that out.
-constexpr Duration repair_delay_window = 100ms;
 
 }  // namespace
 
@@ -98,12 +96,11 @@ void BlockTransmitter::switch_channel(const FrameStore& store, MediaChannel chan
 }
 
 Duration BlockTransmitter::predict_delay(TimePoint now, double capacity) const {
-  if (!link_.has_capacity_sample()) return link_.get_last_delay();
-  const double seconds_per_byte = 1 / capacity;
-  const Duration path_delay = link_.get_path_delay();
+  const double seconds_per_byte = link_.has_capacity_sample() ? 1 / capacity : 0;
+  const Duration path_delay = get_delays().get_path_delay();
   TimePoint departure_time = acknowledged_packet_end_ == 0
                                  ? TimePoint::min()
-                                 : acknowledged_send_time_ + link_.get_last_delay();
+                                 : acknowledged_send_time_ + get_delays().get_last_delay();
   for (auto index = unacknowledged_burst_index_; index < bursts_.get_end_index(); ++index) {
     const Burst& burst = bursts_[index];
     const std::uint64_t acknowledged_count =
@@ -119,7 +116,7 @@ Duration BlockTransmitter::get_feedback_lateness(TimePoint now) const {
   if (!bursts_.contains(unacknowledged_burst_index_)) return {};
   const TimePoint expected_time =
       std::max(acknowledgment_time_,
-               bursts_[unacknowledged_burst_index_].send_time + link_.get_round_trip_time());
+               bursts_[unacknowledged_burst_index_].send_time + get_delays().get_round_trip_time());
   return std::max(now - expected_time - max_feedback_delay, Duration{});
 }
 
@@ -187,7 +184,7 @@ TimePoint BlockTransmitter::send_tail_probe(TimePoint now) {
   if (is_reliable_ || !bursts_.contains(unacknowledged_burst_index_)) return no_timeout;
   const FragmentRange last = bursts_.back().fragments;
   if (!is_block_live(now, last.block_index)) return no_timeout;
-  const Duration timeout = link_.get_round_trip_time() + 2 * max_feedback_delay;
+  const Duration timeout = get_delays().get_round_trip_time() + 2 * max_feedback_delay;
   if (now >= bursts_.back().send_time + timeout) {
     send_burst(now, {last.block_index, last.first_index + last.count - 1, 1});
     ++counters_.repair_packet_count;
@@ -266,7 +263,7 @@ void BlockTransmitter::repair_fragments(TimePoint now, const FragmentRange& frag
   if (!blocks_.contains(fragments.block_index)) return;
   BlockEntry& entry = blocks_[fragments.block_index];
   const TimePoint arrival_time =
-      now + link_.get_min_round_trip_time() / 2 + link_.get_min_delay(repair_delay_window);
+      now + get_delays().get_min_round_trip_time() / 2 + get_delays().get_recent_delay();
   if (arrival_time > entry.schedule.repair_deadline || fragments.count > entry.repair_allowance) {
     return abandon_fragments(fragments);
   }

@@ -65,6 +65,7 @@ class BlockTransmitter {
   std::size_t get_unsent_size() const;
 
   const LinkEstimator& get_link() const { return link_; }
+  const DelayEstimator& get_delays() const { return link_.get_delays(); }
   const TransmitCounters& get_counters() const { return counters_; }
   // The caller empties the list.
   std::vector<AbandonedLayer>& get_abandoned_layers() { return abandoned_layers_; }

@@ -14,6 +14,7 @@ constexpr Duration small_raise_delay = 1s;
 constexpr Duration large_raise_delay = 100ms;
 constexpr double large_raise_size_scale = 0.75;
 constexpr double large_raise_decode_scale = 0.87;
+constexpr double raise_level_smoothing = 0.07;  // Per frame.
 // Short trains can overestimate a link, so one rise multiplies the size by at most this.
 constexpr double max_size_growth = 2.5;
 constexpr double min_growth_size = 16'000;
@@ -66,6 +67,7 @@ void LevelSelector::apply_hysteresis(TimePoint now, const FrameCost& budget) {
     raise_start_time_.reset();
     return;
   }
+  raise_level_ += raise_level_smoothing * (target_level - raise_level_);
   raise_level_ = raise_start_time_ ? std::min(raise_level_, target_level) : target_level;
   if (!raise_start_time_) raise_start_time_ = now;
   const bool is_large = level_ < find_level({large_raise_size_scale * budget.size,

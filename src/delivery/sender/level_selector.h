@@ -55,7 +55,8 @@ class LevelSelector {
   int known_layer_count_ = 0;
   double level_ = 1;
   double ramp_level_ = 1;  // Follows level_ up by one layer per frame, which spreads the key forms.
-  // Since raise_start_time_, every frame's budget has allowed at least raise_level_.
+  // Since raise_start_time_, every frame's budget has allowed a higher level. raise_level_ follows
+  // that level down at once, and up slowly.
   std::optional<TimePoint> raise_start_time_;
   double raise_level_ = 0;
 };

@@ -16,22 +16,21 @@ constexpr std::size_t max_train_count = 32;
 // The recent capacity covers trains that took this long to arrive, or to be sent if that is fewer.
 constexpr Duration recent_window = 80ms;
 
+constexpr double sole_flow_busy_fraction = 0.85;
+
 // A link is fading while adjacent packets arrive below this fraction of its capacity.
 constexpr double fade_threshold = 0.9;
 constexpr Duration forecast_horizon = 50ms;    // Beyond one round trip: the next frame's transfer.
 constexpr double min_forecast_fraction = 0.2;  // The extrapolation of a step would be negative.
 constexpr Duration forecast_lifetime = 100ms;
 
-constexpr Duration min_queue_threshold = 15ms;
-// Adds about 3 ms on a wired link, and 70 ms under jitter with a 99th percentile of 120 ms.
-constexpr double threshold_seconds_per_compression = 0.2;
+// Gives about 3 ms on a wired link, and 70 ms under jitter with a 99th percentile of 120 ms.
+constexpr double jitter_seconds_per_compression = 0.2;
 constexpr double compression_smoothing = 0.03;
 
-constexpr Duration path_delay_window = 3s;
-constexpr Duration transit_sample_interval = 50ms;
-constexpr std::size_t max_transit_sample_count = 64;
-// The minimum transit time rises by one part in this many, which exceeds any clock's drift.
-constexpr int clock_drift_divisor = 2000;
+// A backlog that arrives faster was read from the socket buffer of a receiver that had been
+// suspended.
+constexpr double max_backlog_rate = to_bytes_per_second(100);
 
 double compute_rate(double size, double seconds) {
   return std::clamp(size / std::max(seconds, 1e-9), min_capacity, max_capacity);
@@ -44,8 +43,11 @@ void LinkEstimator::add_arrival(const PacketArrival& arrival, TimePoint send_tim
   const Duration interval(
       std::max(0, subtract_wrapped(arrival.receive_time_us, last_arrival_.receive_time_us)));
   receive_time_ += interval;
-  add_transit_sample({send_time, receive_time_ - send_time.time_since_epoch()});
-  if (train_id == last_train_id_) {
+  delays_.add_packet(send_time, receive_time_);
+  const std::uint32_t size = arrival.received_size - last_arrival_.received_size;
+  const bool shows_capacity =
+      !delays_.is_in_backlog() || size < max_backlog_rate * to_seconds(interval);
+  if (train_id == last_train_id_ && shows_capacity) {
     if (trains_.empty() || trains_.back().id != train_id) {
       if (trains_.size() == max_train_count) trains_.pop_front();
       trains_.push_back({.id = train_id,
@@ -53,7 +55,7 @@ void LinkEstimator::add_arrival(const PacketArrival& arrival, TimePoint send_tim
                          .first_receive_time = receive_time_ - interval,
                          .first_received_size = last_arrival_.received_size});
     }
-    trains_.back().size += arrival.received_size - last_arrival_.received_size;
+    trains_.back().size += size;
     trains_.back().seconds += to_seconds(interval);
   }
   last_arrival_ = arrival;
@@ -61,12 +63,8 @@ void LinkEstimator::add_arrival(const PacketArrival& arrival, TimePoint send_tim
 }
 
 void LinkEstimator::update_estimates(Duration round_trip_time, std::uint32_t packet_interval_ns) {
-  round_trip_time_ = round_trip_time;
-  min_round_trip_time_ = std::min(get_min_round_trip_time(), round_trip_time);
-  const Duration return_delay = round_trip_time - *min_round_trip_time_ - get_last_delay();
-  route_delay_ = std::clamp(return_delay, Duration{}, get_standing_delay());
-  const Duration lasting_delay = get_min_delay(path_delay_window);
-  path_delay_ = lasting_delay < max_frame_age ? std::max(lasting_delay, route_delay_) : Duration{};
+  delays_.update_estimates(round_trip_time,
+                           from_seconds(compression_ * jitter_seconds_per_compression));
   if (trains_.empty()) return;
   while (trains_.size() > min_train_count &&
          trains_.back().send_time - trains_.front().send_time > train_window) {
@@ -79,7 +77,8 @@ void LinkEstimator::update_estimates(Duration round_trip_time, std::uint32_t pac
   recent_capacity_ = std::min(
       capacity_, std::max(mean_capacity, std::exchange(last_mean_capacity_, mean_capacity)));
   compression_ += compression_smoothing * (compute_compression() - compression_);
-  const bool has_queue = get_standing_delay() - path_delay_ > get_queue_threshold();
+  const bool has_queue =
+      delays_.get_standing_delay() - delays_.get_path_delay() > delays_.get_queue_threshold();
   safe_capacity_ = std::clamp(recent_capacity_ * (has_queue ? get_busy_fraction() : 1),
                               min_capacity, forecast_capacity_);
 }
@@ -96,7 +95,7 @@ void LinkEstimator::update_forecast(std::uint32_t packet_interval_ns) {
   line_rates_.add_sample(line_rate);
   const double capacity = std::min(capacity_, line_rate);
   const double slope = std::min(capacity - instant_capacity_, 0.0) / to_seconds(elapsed);
-  const Duration horizon = get_min_round_trip_time() + forecast_horizon;
+  const Duration horizon = delays_.get_min_round_trip_time() + forecast_horizon;
   forecast_capacity_ = capacity > fade_threshold * capacity_
                            ? max_capacity
                            : std::max({capacity + slope * to_seconds(horizon),
@@ -105,54 +104,24 @@ void LinkEstimator::update_forecast(std::uint32_t packet_interval_ns) {
   instant_capacity_time_ = receive_time_;
 }
 
-Duration LinkEstimator::get_last_delay() const {
-  return last_transit_.transit_time - min_transit_time_;
-}
-
-Duration LinkEstimator::get_min_delay(Duration window) const {
-  Duration transit_time = last_transit_.transit_time;
-  for (auto index = transit_samples_.get_end_index();
-       index-- > transit_samples_.get_begin_index();) {
-    const TransitSample& sample = transit_samples_[index];
-    transit_time = std::min(transit_time, sample.transit_time);
-    if (last_transit_.send_time - sample.send_time >= window) break;
-  }
-  return std::max(transit_time - min_transit_time_, Duration{});
-}
-
-bool LinkEstimator::is_queue_draining() const {
-  constexpr std::size_t sample_distance = 4;
-  if (transit_samples_.size() <= sample_distance) return false;
-  const TransitSample& earlier =
-      transit_samples_[transit_samples_.get_end_index() - sample_distance];
-  return earlier.transit_time - transit_samples_.back().transit_time > min_queue_threshold;
-}
-
-Duration LinkEstimator::get_queue_threshold() const {
-  return min_queue_threshold + from_seconds(compression_ * threshold_seconds_per_compression);
-}
-
 double LinkEstimator::get_busy_fraction() const {
-  if (trains_.empty()) return 1;
-  const double receive_rate =
-      compute_rate(last_arrival_.received_size - trains_.front().first_received_size,
-                   to_seconds(receive_time_ - trains_.front().first_receive_time));
-  return std::min(receive_rate / get_line_rate(), 1.0);
+  return std::min(compute_receive_rate() / get_line_rate(), 1.0);
 }
 
-void LinkEstimator::add_transit_sample(TransitSample sample) {
-  const Duration drift = (sample.send_time - last_transit_.send_time) / clock_drift_divisor;
-  min_transit_time_ = transit_samples_.empty()
-                          ? sample.transit_time
-                          : std::min(sample.transit_time, min_transit_time_ + drift);
-  last_transit_ = sample;
-  if (transit_samples_.empty() ||
-      sample.send_time - transit_samples_.back().send_time >= transit_sample_interval) {
-    if (transit_samples_.size() == max_transit_sample_count) transit_samples_.pop_front();
-    transit_samples_.push_back(sample);
-  }
-  Duration& interval_minimum = transit_samples_.back().transit_time;
-  interval_minimum = std::min(interval_minimum, sample.transit_time);
+// Just after a drop, get_capacity() is still that of the faster link.
+bool LinkEstimator::is_sole_flow() const {
+  return compute_receive_rate() > sole_flow_busy_fraction * compute_line_rate(recent_capacity_);
+}
+
+// Batched delivery would make the rate of adjacent packets infinite, hence the bound.
+double LinkEstimator::compute_line_rate(double capacity) const {
+  return std::clamp(line_rates_.get_quantile(0.4), capacity, 4 * capacity);
+}
+
+double LinkEstimator::compute_receive_rate() const {
+  if (trains_.empty()) return max_capacity;
+  return compute_rate(last_arrival_.received_size - trains_.front().first_received_size,
+                      to_seconds(receive_time_ - trains_.front().first_receive_time));
 }
 
 // Weighted by size, since timestamp noise matters less in a long train.

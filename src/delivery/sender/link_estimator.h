@@ -7,6 +7,7 @@
 #include "core/time.h"
 #include "delivery/ring_buffer.h"
 #include "delivery/sample_window.h"
+#include "delivery/sender/delay_estimator.h"
 #include "delivery/wire/media_feedback.h"
 
 namespace voxcast {
@@ -28,15 +29,14 @@ class LinkEstimator {
   // Call after the arrivals of one feedback message.
   void update_estimates(Duration round_trip_time, std::uint32_t packet_interval_ns);
 
+  const DelayEstimator& get_delays() const { return delays_; }
+
   bool has_capacity_sample() const { return !trains_.empty(); }
   // The median over recent trains: jitter, which stretches or compresses a train, cancels out.
   double get_capacity() const { return capacity_; }
   // The rate at which the bottleneck forwards adjacent packets. It exceeds get_capacity() if other
-  // flows' packets fall inside the trains. Batched delivery would make it infinite, hence the
-  // bound.
-  double get_line_rate() const {
-    return std::clamp(line_rates_.get_quantile(0.4), capacity_, 4 * capacity_);
-  }
+  // flows' packets fall inside the trains.
+  double get_line_rate() const { return compute_line_rate(capacity_); }
   // The mean over the last few trains, at most get_capacity(): noisy, but quick to show a drop.
   double get_recent_capacity() const { return recent_capacity_; }
 
@@ -44,29 +44,10 @@ class LinkEstimator {
   // flows while a queue stands, and less a decline that is in progress.
   double get_safe_capacity() const { return safe_capacity_; }
 
-  Duration get_min_round_trip_time() const {
-    return min_round_trip_time_.value_or(round_trip_time_);
-  }
-  Duration get_round_trip_time() const { return round_trip_time_; }  // The last sample.
-
-  // Delays are one-way and exclude the path's minimum.
-  Duration get_last_delay() const;
-  // Returns the minimum delay of the packets sent within window of the last acknowledged one.
-  Duration get_min_delay(Duration window) const;
-  // The delay that has lasted longer than jitter does.
-  Duration get_standing_delay() const { return get_min_delay(200ms); }
-  // The delay that has lasted although the sender backs off from queues. It belongs to a longer
-  // route or to another flow, so sending less would not remove it.
-  Duration get_path_delay() const { return path_delay_; }
-
-  // A standing delay above this is a queue; below, it may be jitter.
-  Duration get_queue_threshold() const;
-  // True while the delay falls quickly, as it does after the link has stalled.
-  bool is_queue_draining() const;
-  // The part of the path delay that the return path has gained too: a longer route, not a queue.
-  Duration get_route_delay() const { return route_delay_; }
   // Returns the fraction of the line rate that this stream has recently received.
   double get_busy_fraction() const;
+  // True if this stream alone fills the link, so that any queue is its own.
+  bool is_sole_flow() const;
 
  private:
   struct Train {
@@ -77,13 +58,10 @@ class LinkEstimator {
     Duration first_receive_time{};
     std::uint32_t first_received_size = 0;
   };
-  struct TransitSample {
-    TimePoint send_time;
-    Duration transit_time{};  // Includes the offset between the two clocks.
-  };
 
-  void add_transit_sample(TransitSample sample);
   void update_forecast(std::uint32_t packet_interval_ns);
+  double compute_line_rate(double capacity) const;
+  double compute_receive_rate() const;
   double compute_compression() const;
   double compute_median_capacity() const;
   double compute_mean_capacity() const;
@@ -102,14 +80,7 @@ class LinkEstimator {
   PacketArrival last_arrival_;
   std::optional<std::uint32_t> last_train_id_;
   Duration receive_time_{};  // last_arrival_.receive_time_us without wraparound.
-
-  RingBuffer<TransitSample> transit_samples_;  // One per interval of send time: its minimum.
-  TransitSample last_transit_;
-  Duration min_transit_time_{};
-  Duration path_delay_{};
-  Duration route_delay_{};
-  Duration round_trip_time_ = 100ms;
-  std::optional<Duration> min_round_trip_time_;
+  DelayEstimator delays_;
 };
 
 }  // namespace voxcast

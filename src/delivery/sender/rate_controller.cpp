@@ -10,17 +10,19 @@ namespace {
 constexpr double max_share = 0.85;
 constexpr double min_share = 0.02;
 
-// A queue is shared with other flows if this stream receives less than this part of the line rate.
-constexpr double sole_flow_busy_fraction = 0.85;
 // A decrease keeps this fraction of the received rate, or less for a long queue. The constant term
 // favors the slower flows, so the shares of viewers on one link converge.
 constexpr double max_decrease_factor = 0.8;
 constexpr double min_decrease_factor = 0.65;
 constexpr double fairness_share = 0.03;
 constexpr Duration decrease_interval = 200ms;  // Beyond one round trip.
-// Per second. The increase accelerates, and restores any share within 6 s without a queue.
+// Per second. Until the first decrease, the share reaches max_share in 1 s. Later the increase
+// starts slowly and accelerates, which restores any share within 6 s without a queue.
+constexpr double initial_share_increase = 0.4;
 constexpr double min_share_increase = 0.015;
 constexpr double share_increase_growth = 0.01;
+// A longer time between two feedback messages is not evidence of spare capacity.
+constexpr Duration max_update_interval = 150ms;
 // A capacity that rises by this factor belongs to another bottleneck.
 constexpr double new_bottleneck_factor = 2.5;
 
@@ -31,9 +33,10 @@ constexpr double starvation_share = 0.25;
 constexpr double min_competing_share = 0.42;
 constexpr double max_competing_share = 0.66;
 constexpr Duration competition_duration = 30s;
-// Between these standing delays the minimum falls to zero, since frames would arrive too late.
-constexpr Duration full_competition_delay = 200ms;
-constexpr Duration max_competition_delay = 260ms;
+// The headroom is what a standing delay may grow by before frames are too late. The minimum share
+// falls to zero between these two values.
+constexpr Duration full_competition_headroom = 100ms;
+constexpr Duration saturation_headroom = 25ms;
 
 // A train shows the capacity only if it leaves faster than the bottleneck forwards it.
 constexpr double small_burst_pacing_gain = 1.1;
@@ -55,12 +58,12 @@ constexpr std::uint32_t small_burst_packet_count = 6;
 }  // namespace
 
 void RateController::update_rate(TimePoint now, const LinkEstimator& link,
-                                 const TransmitCounters& counters) {
+                                 const TransmitCounters& counters, Duration max_delay) {
   if (!update_time_) {
     interval_start_ = lossy_run_start_ = {now};
     update_time_ = decrease_time_ = now;
   }
-  update_share(now, link);
+  update_share(now, link, max_delay);
   update_ceiling(now, link, counters);
   update_time_ = now;
 }
@@ -76,41 +79,52 @@ Pacing RateController::get_pacing(const LinkEstimator& link) const {
           small_burst_packet_count};
 }
 
-void RateController::update_share(TimePoint now, const LinkEstimator& link) {
-  const double elapsed_seconds = to_seconds(now - *update_time_);
+void RateController::update_share(TimePoint now, const LinkEstimator& link, Duration max_delay) {
+  const DelayEstimator& delays = link.get_delays();
   const bool is_competing = now < competition_end_time_;
-  const Duration standing_delay = link.get_standing_delay() - link.get_route_delay();
+  const Duration standing_delay = delays.get_standing_delay() - delays.get_route_delay();
   const Duration queue_delay =
-      is_competing ? link.get_standing_delay() - link.get_path_delay() : standing_delay;
+      is_competing ? delays.get_standing_delay() - delays.get_path_delay() : standing_delay;
+  const Duration headroom = max_delay - delays.get_standing_delay();
+  const bool has_queue = standing_delay > delays.get_queue_threshold();
+  const bool has_shared_queue = has_queue && !delays.is_queue_draining() && !link.is_sole_flow();
+  is_link_saturated_ = has_shared_queue && headroom < saturation_headroom;
 
-  if (queue_delay < link.get_queue_threshold()) {
-    const double recovery_seconds = to_seconds(now - decrease_time_);
-    share_ += (min_share_increase + share_increase_growth * recovery_seconds * recovery_seconds) *
-              elapsed_seconds;
-    recent_decrease_count_ = std::max(recent_decrease_count_ - elapsed_seconds, 0.0);
-  } else if (now >= decrease_time_ + link.get_min_round_trip_time() + decrease_interval) {
+  if (queue_delay < delays.get_queue_threshold()) {
+    increase_share(std::min(now - *update_time_, max_update_interval));
+  } else if (has_shared_queue &&
+             now >= decrease_time_ + delays.get_min_round_trip_time() + decrease_interval) {
     decrease_share(now, link, queue_delay);
   }
-  if (link.get_capacity() > new_bottleneck_factor * shared_capacity_) share_ = max_share;
+  if (shared_capacity_ && link.get_capacity() > new_bottleneck_factor * *shared_capacity_) {
+    share_ = std::max(share_, initial_share);
+    shared_capacity_.reset();
+  }
   if (is_competing) {
-    const double delay_headroom =
-        std::clamp(to_seconds(max_competition_delay - standing_delay) /
-                       to_seconds(max_competition_delay - full_competition_delay),
-                   0.0, 1.0);
-    share_ =
-        std::clamp(share_, delay_headroom * min_competing_share,
-                   standing_delay > link.get_queue_threshold() ? max_competing_share : max_share);
+    const double fraction = to_seconds(headroom - saturation_headroom) /
+                            to_seconds(full_competition_headroom - saturation_headroom);
+    share_ = std::clamp(share_, std::clamp(fraction, 0.0, 1.0) * min_competing_share,
+                        has_queue ? max_competing_share : max_share);
   }
   share_ = std::clamp(share_, min_share, max_share);
 }
 
+void RateController::increase_share(Duration elapsed) {
+  const double seconds = to_seconds(elapsed);
+  recovery_seconds_ += seconds;
+  share_ +=
+      seconds * (shared_capacity_ ? min_share_increase + share_increase_growth * recovery_seconds_ *
+                                                             recovery_seconds_
+                                  : initial_share_increase);
+  recent_decrease_count_ = std::max(recent_decrease_count_ - seconds, 0.0);
+}
+
 void RateController::decrease_share(TimePoint now, const LinkEstimator& link,
                                     Duration queue_delay) {
-  const double busy_fraction = link.get_busy_fraction();
-  if (busy_fraction > sole_flow_busy_fraction || link.is_queue_draining()) return;
-  share_ =
-      busy_fraction * std::max(max_decrease_factor - to_seconds(queue_delay), min_decrease_factor) +
-      fairness_share;
+  const double factor =
+      std::max(max_decrease_factor - to_seconds(queue_delay), min_decrease_factor);
+  share_ = factor * link.get_busy_fraction() + fairness_share;
+  recovery_seconds_ = 0;
   decrease_time_ = now;
   shared_capacity_ = link.get_capacity();
   if (++recent_decrease_count_ >= starvation_decrease_count && share_ < starvation_share) {
@@ -139,8 +153,9 @@ void RateController::update_ceiling(TimePoint now, const LinkEstimator& link,
     return static_cast<double>(current.lost_packet_count - start.lost_packet_count) /
            static_cast<double>(current.reported_packet_count - start.reported_packet_count);
   };
-  const bool is_lossy = get_loss_since(interval_start_) >= min_interval_loss &&
-                        (!congestion_time_ || now > *congestion_time_ + link.get_round_trip_time());
+  const bool is_lossy =
+      get_loss_since(interval_start_) >= min_interval_loss &&
+      (!congestion_time_ || now > *congestion_time_ + link.get_delays().get_round_trip_time());
   interval_start_ = current;
   if (is_lossy && ++lossy_interval_count_ < congestive_interval_count) return;
 

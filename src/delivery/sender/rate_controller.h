@@ -11,28 +11,37 @@ namespace voxcast {
 // Rates are in wire bytes per second.
 class RateController {
  public:
-  // Call after each feedback message.
-  void update_rate(TimePoint now, const LinkEstimator& link, const TransmitCounters& counters);
+  // Call after each feedback message. A frame that is delayed by more than max_delay is too late.
+  void update_rate(TimePoint now, const LinkEstimator& link, const TransmitCounters& counters,
+                   Duration max_delay);
 
   double get_target_rate(const LinkEstimator& link) const;
   Pacing get_pacing(const LinkEstimator& link) const;
+  // True while a queue that other flows share is about to make frames too late.
+  bool is_link_saturated() const { return is_link_saturated_; }
 
  private:
+  // Trains do not show other viewers on the link, so a new stream leaves them room.
+  static constexpr double initial_share = 0.45;
+
   struct LossSnapshot {
     TimePoint time;
     std::uint64_t reported_packet_count = 0;
     std::uint64_t lost_packet_count = 0;
   };
 
-  void update_share(TimePoint now, const LinkEstimator& link);
+  void update_share(TimePoint now, const LinkEstimator& link, Duration max_delay);
+  void increase_share(Duration elapsed);
   void decrease_share(TimePoint now, const LinkEstimator& link, Duration queue_delay);
   void update_ceiling(TimePoint now, const LinkEstimator& link, const TransmitCounters& counters);
 
   std::optional<TimePoint> update_time_;
-  double share_ = 1;
+  double share_ = initial_share;
+  bool is_link_saturated_ = false;
+  double recovery_seconds_ = 0;  // Observed without a queue since decrease_time_.
   TimePoint decrease_time_;
-  double shared_capacity_ = 0;        // The capacity at decrease_time_.
-  double recent_decrease_count_ = 0;  // Falls by one in each second without a queue.
+  std::optional<double> shared_capacity_;  // The capacity at decrease_time_.
+  double recent_decrease_count_ = 0;       // Falls by one in each second without a queue.
 
   TimePoint competition_end_time_ = TimePoint::min();
 

@@ -71,16 +71,16 @@ void SenderBase::set_earliest_capture_time(ClusterTime capture_time) {
 
 MediaSenderStatus SenderBase::get_status() const {
   const TransmitCounters& counters = transmitter_.get_counters();
-  const LinkEstimator& link = transmitter_.get_link();
+  const DelayEstimator& delays = transmitter_.get_delays();
   return {.sent_size = counters.sent_size,
           .sent_packet_count = counters.sent_packet_count,
           .repair_packet_count = counters.repair_packet_count,
           .lost_packet_count = counters.lost_packet_count,
           .sent_frame_count = sent_frame_count_,
           .layer_count = last_layer_count_,
-          .capacity_mbps = to_megabits_per_second(link.get_capacity()),
-          .round_trip_time = link.get_min_round_trip_time() + link.get_path_delay(),
-          .queue_delay = link.get_standing_delay()};
+          .capacity_mbps = to_megabits_per_second(transmitter_.get_link().get_capacity()),
+          .round_trip_time = delays.get_min_round_trip_time() + delays.get_path_delay(),
+          .queue_delay = delays.get_standing_delay()};
 }
 
 void SenderBase::add_layer(const EncodedLayer& layer) {
@@ -118,7 +118,7 @@ bool SenderBase::is_socket_backed_up() const {
 Duration SenderBase::get_max_age() const {
   if (options_.mode == SenderMode::Backbone) return max_backbone_age;
   return max_frame_age -
-         std::min(transmitter_.get_link().get_min_round_trip_time(), max_frame_age / 2) / 2;
+         std::min(transmitter_.get_delays().get_min_round_trip_time(), max_frame_age / 2) / 2;
 }
 
 void SenderBase::restart_from_newest_frame() {

@@ -12,6 +12,7 @@ constexpr double fixed_overhead_rate = to_bytes_per_second(0.25);
 
 constexpr double audio_rate = to_bytes_per_second(0.12);
 constexpr double min_frame_fraction = 2.0 / 3;
+constexpr Duration capacity_probe_interval = 100ms;  // Beyond one round trip.
 
 // The cap on bytes in flight, as the time that a frame's last packet waits at the bottleneck. The
 // viewer's deadline sets it within this range, beyond one frame interval.
@@ -34,9 +35,11 @@ constexpr double max_scene_cut_scale = 4;
 // A base layer announces detail unless this many frames before it had none.
 constexpr std::uint64_t detail_history_frame_count = 4;
 
-// Leaves time to decode and display, and for a viewer's clock error of half a round trip.
-Duration get_max_arrival_age(const LinkEstimator& link) {
-  return max_frame_age - 45ms - link.get_min_round_trip_time() / 2;
+// Returns the longest delay after which a frame that is sent at this age can still be displayed.
+// The path takes half a round trip, and the viewer's clock error the other half.
+Duration get_max_delay(const DelayEstimator& delays, Duration age) {
+  constexpr Duration decode_and_display_time = 45ms;
+  return max_frame_age - decode_and_display_time - delays.get_min_round_trip_time() - age;
 }
 
 bool is_detail_arriving(const RingBuffer<StoredFrame>& frames, std::uint64_t frame_index) {
@@ -85,8 +88,8 @@ TimePoint ViewerSender::queue_frames(TimePoint now) {
     const StoredFrame& frame = store_->get_frames()[frame_index];
 
     if (frame.prefix_layer_count < get_target_layer_count(frame)) {
-      const Duration transit_time =
-          transmitter_.get_link().get_min_round_trip_time() / 2 + store_->get_frame_interval() / 2;
+      const Duration transit_time = transmitter_.get_delays().get_min_round_trip_time() / 2 +
+                                    store_->get_frame_interval() / 2;
       const TimePoint deadline =
           std::max(frame.arrival_time + min_detail_wait,
                    frame.local_capture_time + report_.deadline_age - transit_time);
@@ -98,7 +101,8 @@ TimePoint ViewerSender::queue_frames(TimePoint now) {
 }
 
 void ViewerSender::apply_feedback(TimePoint now, const MediaFeedback& feedback) {
-  rate_controller_.update_rate(now, transmitter_.get_link(), transmitter_.get_counters());
+  rate_controller_.update_rate(now, transmitter_.get_link(), transmitter_.get_counters(),
+                               get_max_delay(transmitter_.get_delays(), base_layer_age_));
   if (!feedback.viewer_report) return;
   const ViewerReport& report = *feedback.viewer_report;
   if (report.reduced_frame && report.reduced_frame != report_.reduced_frame) {
@@ -140,13 +144,14 @@ FrameCost ViewerSender::compute_budget(double rate_limit) const {
 // frame's lifetime. A packet in the bottleneck's buffer cannot be cancelled (F2).
 double ViewerSender::compute_size_limit(TimePoint now, const StoredFrame& frame) const {
   const LinkEstimator& link = transmitter_.get_link();
-  const Duration min_arrival_age =
-      now - frame.local_capture_time + link.get_min_round_trip_time() / 2;
-  const Duration usual_delay = link.get_path_delay() + store_->get_frame_interval();
+  const DelayEstimator& delays = link.get_delays();
+  const Duration age = now - frame.local_capture_time;
+  const Duration min_arrival_age = age + delays.get_min_round_trip_time() / 2;
+  const Duration usual_delay = delays.get_path_delay() + store_->get_frame_interval();
   const Duration max_delay =
       std::min(std::clamp(report_.deadline_age - deadline_margin - min_arrival_age,
                           usual_delay + min_queue_cap, usual_delay + max_queue_cap),
-               get_max_arrival_age(link) - min_arrival_age);
+               get_max_delay(delays, age));
 
   const double payload_rate = level_selector_.get_mean_size(level_selector_.get_level()) /
                               to_seconds(store_->get_frame_interval());
@@ -190,18 +195,28 @@ bool ViewerSender::can_arrive_in_time(TimePoint now, TimePoint local_capture_tim
                                       double size) const {
   const LinkEstimator& link = transmitter_.get_link();
   const Duration delay = transmitter_.predict_delay(now, link.get_capacity());
-  if (delay <= link.get_path_delay()) return true;  // Nothing of this stream is queued.
+  if (delay <= link.get_delays().get_path_delay())
+    return true;  // Nothing of this stream is queued.
   const Duration transfer_time = from_seconds(size / payload_fraction / link.get_capacity());
-  return now + link.get_min_round_trip_time() / 2 + delay + transfer_time <=
-         local_capture_time + get_max_arrival_age(link);
+  return delay + transfer_time <= get_max_delay(link.get_delays(), now - local_capture_time);
+}
+
+// Audio forms no trains. If it filled a low estimate of the capacity, nothing would ever raise it.
+bool ViewerSender::is_capacity_probe_due(TimePoint now) const {
+  const DelayEstimator& delays = transmitter_.get_delays();
+  return now > base_layer_send_time_ + delays.get_round_trip_time() + capacity_probe_interval &&
+         delays.get_last_delay() < get_max_delay(delays, base_layer_age_) &&
+         transmitter_.get_feedback_lateness(now) == 0ms;
 }
 
 // Call once per frame. A relay whose egress is below the sum of its base layers skips frames
-// evenly; otherwise its bottleneck would drop a packet from most frames of every viewer.
+// evenly; otherwise its bottleneck would drop a packet from most frames of every viewer. So does
+// the sender on a saturated link, whose queue the base layers alone might keep full.
 bool ViewerSender::consume_frame_credit() {
   const double base_rate = level_selector_.get_mean_size(1) / payload_fraction /
                            to_seconds(store_->get_frame_interval());
-  frame_credit_ += std::clamp((rate_limit_ - audio_rate) / base_rate, min_frame_fraction, 1.0);
+  const double rate_limit = rate_controller_.is_link_saturated() ? 0 : rate_limit_;
+  frame_credit_ += std::clamp((rate_limit - audio_rate) / base_rate, min_frame_fraction, 1.0);
   if (frame_credit_ < 1) return false;
   --frame_credit_;
   return true;
@@ -211,14 +226,18 @@ void ViewerSender::queue_base_layer(TimePoint now, std::uint64_t frame_index) {
   const StoredFrame& frame = store_->get_frames()[frame_index];
   if (frame.frame_id.capture_time <= newest_capture_time_ || !is_frame_sendable(now, frame)) return;
   newest_capture_time_ = frame.frame_id.capture_time;
+  base_layer_age_ = frame.arrival_time - frame.local_capture_time;
   update_level(now, frame_index);
 
-  if (!can_arrive_in_time(now, frame.local_capture_time, level_selector_.get_mean_size(1)) ||
-      !consume_frame_credit())
+  if (!can_arrive_in_time(now, frame.local_capture_time, level_selector_.get_mean_size(1)) &&
+      !is_capacity_probe_due(now))
     return;
+  if (!consume_frame_credit()) return;
+  base_layer_send_time_ = now;
 
   const EncodedLayer& layer = *frame.layers[0];
-  const bool has_detail = level_selector_.get_level() >= 2 && get_target_layer_count(frame) > 1 &&
+  const bool has_detail = !rate_controller_.is_link_saturated() &&
+                          level_selector_.get_level() >= 2 && get_target_layer_count(frame) > 1 &&
                           is_detail_arriving(store_->get_frames(), frame_index) &&
                           compute_size_limit(now, frame) >= level_selector_.get_mean_size(2);
   for (int slice_index = 0; slice_index < std::ssize(layer.slices); ++slice_index) {

@@ -34,6 +34,7 @@ class ViewerSender final : public SenderBase {
   int get_target_layer_count(const StoredFrame& frame) const;
   void update_level(TimePoint now, std::uint64_t frame_index);
 
+  bool is_capacity_probe_due(TimePoint now) const;
   bool consume_frame_credit();
   void queue_base_layer(TimePoint now, std::uint64_t frame_index);
   void queue_detail(TimePoint now, std::uint64_t frame_index);
@@ -47,6 +48,8 @@ class ViewerSender final : public SenderBase {
   double rate_limit_ = std::numeric_limits<double>::infinity();  // Wire bytes per second.
   double frame_credit_ = 0;
   ClusterTime newest_capture_time_ = ClusterTime::min();
+  Duration base_layer_age_{};  // Of the newest frame, when it was stored.
+  TimePoint base_layer_send_time_ = TimePoint::min();
   RingBuffer<std::uint64_t> frames_awaiting_detail_;
 };
 

@@ -68,6 +68,17 @@ TEST_F(ViewerSenderTest, LowersTheFrameRateOnALinkSlowerThanTheBaseLayer) {
   EXPECT_GT(run_for(5s).frame_rate_hz, 15);
 }
 
+TEST(ViewerSender, ResumesFramesAfterALinkWasSlowerThanTheAudio) {
+  for (const double rate_mbps : {0.02, 0.05, 0.08, 0.12}) {
+    TestSession session;
+    session.downlink.rate_mbps = rate_mbps;
+    session.run_for(10s);
+    session.downlink.rate_mbps = 50;
+    session.run_for(std::max(session.downlink.drain_time - session.now, 0us) + 1s);
+    EXPECT_GT(session.run_for(1s).frame_rate_hz, 27) << rate_mbps;
+  }
+}
+
 TEST_F(ViewerSenderTest, DoesNotOverestimateALinkThatDeliversInBatches) {
   downlink.rate_mbps = 8;
   downlink.batch_interval = 12ms;
