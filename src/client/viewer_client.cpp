@@ -136,7 +136,7 @@ NodeName ViewerClient::get_relay_name() const {
 void ViewerClient::handle_connected(TimePoint now, ConnectionId id, const PeerInfo&) {
   RelayConnection* connection = selector_.get_pool().find_connection(id);
   if (!connection) return;
-  selector_.handle_connected(now, *connection);
+  connection->handle_connected(now);
   update_sessions(now);
 }
 
@@ -148,10 +148,9 @@ void ViewerClient::handle_closed(TimePoint now, ConnectionId id, const Error& re
 }
 
 void ViewerClient::handle_message(TimePoint now, ConnectionId id, ByteSpan message) {
-  RelayConnection* connection = selector_.get_primary();
-  if (!connection || connection->get_id() != id)
-    connection = selector_.get_pool().find_connection(id);
+  RelayConnection* connection = selector_.get_pool().find_connection(id);
   if (!connection) return;
+  connection->record_receive_time(now);
   statistics_.received_size += message.size();
   if (is_media_message(get_message_type(message))) return handle_media(now, *connection, message);
   handle_control_message(now, *connection, message);
@@ -176,9 +175,7 @@ void ViewerClient::handle_media(TimePoint now, RelayConnection& connection, Byte
     statistics_.full_layer_count = layer.full_layer_count;
     has_new_frame |= layer.layer_index == 0 && connection.add_frame(layer.frame_id.capture_time);
   }
-  if (has_new_frame) {
-    selector_.handle_frame(now, connection, connection.get_newest_capture_time(), clock_);
-  }
+  if (has_new_frame) selector_.handle_frame(now, connection, clock_);
 }
 
 void ViewerClient::add_audio_packet(TimePoint now, const AudioPacket& packet) {
@@ -195,8 +192,7 @@ void ViewerClient::handle_control_message(TimePoint now, RelayConnection& connec
   RelayDirectory& directory = selector_.get_pool().get_directory();
   if (const auto pong = parse_message<ClockPong>(message)) {
     clock_.add_sample(now, pong->clock);
-    connection.handle_pong(now, pong->clock);
-    connection.handle_status(pong->status);
+    connection.handle_pong(now, *pong);
     if (&connection == selector_.get_primary() &&
         (!directory.has_version(pong->status.directory_version) ||
          connection.get_relay().name.empty())) {
@@ -210,6 +206,7 @@ void ViewerClient::handle_control_message(TimePoint now, RelayConnection& connec
   } else if (const auto relay_list = parse_message<RelayList>(message)) {
     connection.set_identity(relay_list->sender);
     directory.handle_relay_list(connection.get_relay().address, *relay_list);
+    directory.add_round_trip_time(connection.get_relay(), connection.get_min_round_trip_time());
   } else if (const auto stage_list = parse_message<StageList>(message)) {
     directory.handle_stage_list(*stage_list);
   }
@@ -218,16 +215,14 @@ void ViewerClient::handle_control_message(TimePoint now, RelayConnection& connec
 void ViewerClient::handle_timeout(TimePoint now) {
   last_timeout_time_ = now;
   if (now >= selector_.get_next_timeout()) update_sessions(now);
-  for (MediaReceiver* receiver : get_receivers()) {
-    if (receiver) receiver->handle_timeout(now);
-  }
+  visit_receivers([&](MediaReceiver& receiver) { receiver.handle_timeout(now); });
 }
 
 TimePoint ViewerClient::get_next_timeout() const {
   TimePoint timeout = selector_.get_next_timeout();
-  for (const MediaReceiver* receiver : get_receivers()) {
-    if (receiver) timeout = std::min(timeout, receiver->get_next_timeout());
-  }
+  visit_receivers([&](const MediaReceiver& receiver) {
+    timeout = std::min(timeout, receiver.get_next_timeout());
+  });
   // A job that is already due waits for poll_decode_job(), not for another timeout.
   const TimePoint decode_time = playout_.get_next_decode_time();
   return decode_time > last_timeout_time_ ? std::min(timeout, decode_time) : timeout;
@@ -271,16 +266,7 @@ void ViewerClient::send_viewer_report(TimePoint now) {
   ViewerReport report = playout_.get_report();
   report.bandwidth_limit_kbps = bandwidth_limit_kbps_;
   report.head_pose = head_pose_;
-  for (MediaReceiver* receiver : get_receivers()) {
-    if (receiver) receiver->set_viewer_report(now, report);
-  }
-}
-
-std::array<MediaReceiver*, 2> ViewerClient::get_receivers() const {
-  const auto get_receiver = [](const RelayConnection* connection) {
-    return connection ? connection->get_receiver() : nullptr;
-  };
-  return {get_receiver(selector_.get_primary()), get_receiver(selector_.get_candidate())};
+  visit_receivers([&](MediaReceiver& receiver) { receiver.set_viewer_report(now, report); });
 }
 
 }  // namespace voxcast

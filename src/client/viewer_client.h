@@ -79,8 +79,12 @@ class ViewerClient : public ConnectionHandler {
   void update_state(TimePoint now);
   void send_viewer_report(TimePoint now);
   void record_playback(TimePoint now, const ScheduledFrame& frame);
-  // Returns the receivers of the primary and of the candidate; each may be null.
-  std::array<MediaReceiver*, 2> get_receivers() const;
+  // Calls visit with the MediaReceiver of the primary and of each candidate.
+  void visit_receivers(auto visit) const {
+    for (const auto& connection : selector_.get_pool().get_connections()) {
+      if (MediaReceiver* receiver = connection->get_receiver()) visit(*receiver);
+    }
+  }
 
   Transport& transport_;
   ViewerOptions options_;

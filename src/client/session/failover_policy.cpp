@@ -5,148 +5,213 @@
 namespace voxcast {
 namespace {
 
-// One lost probe must leave a failover within 250 ms; a long outage needs only a few probes.
-constexpr Duration min_probe_interval = 25ms;
-constexpr Duration max_probe_interval = 400ms;
-// A candidate sends its newest frame at once, so this covers only a lost request or frame.
-constexpr Duration trial_timeout = 200ms;
-// The primary wins if the candidate delivers this many frames without ever leading by two.
-constexpr std::uint64_t trial_frame_count = 4;
-// By this time into a stall, a live standby in another region has answered.
-constexpr Duration search_delay = 300ms;
-constexpr Duration search_interval = 200ms;
-// A relay that answers but has no frames suggests a failure upstream, which new handshakes from
-// every viewer would not repair.
-constexpr Duration upstream_search_delay = 800ms;
-// Both searches slow down in a long stall, which their own handshakes could otherwise sustain.
-constexpr int max_search_backoff = 5;
-constexpr Duration handover_retry_interval = 2s;
-// A viewer that failed over to another region returns if it saves this much of a round trip.
+// A candidate sends its newest frame at once, so this covers lost frames and their repair.
+constexpr Duration trial_timeout = 300ms;
+// After a suspension any relay may be gone, and a probe would add a round trip to the freeze.
+constexpr int max_resume_trial_count = 3;
+
+// Relays that answer but have no fresh frames suggest a failure upstream or a saturated cluster.
+// Handshakes from every viewer would not repair the one, and would sustain the other.
+constexpr int min_answering_relay_count = 2;
+constexpr Duration min_slow_search_interval = 800ms;
+constexpr Duration max_slow_search_interval = 4s;
+// Each urgent search that the primary's return proves needless delays the next one.
+constexpr Duration search_delay_step = 150ms;
+constexpr Duration max_search_delay = 450ms;
+constexpr Duration search_delay_decay_per_frame = 500us;  // One step in 10 s.
+
+// Viewers leave a working primary one by one, so that the rest can stay once it has recovered.
+constexpr double min_handover_delay_s = 0.2;
+constexpr double max_handover_delay_s = 2;
+// After a session has been active, it is no handover target for this long.
+constexpr Duration handover_retry_interval = 4s;
+// A relay that saves this much of a round trip is in a nearer region.
 constexpr Duration min_round_trip_gain = 25ms;
 
-bool is_ready_standby(TimePoint now, const RelayConnection& connection) {
-  return connection.is_accepted() && !connection.get_receiver() && connection.is_responsive(now) &&
-         !connection.get_status().is_draining;
+bool is_nearer(const RelayConnection& connection, const RelayConnection& other) {
+  return connection.get_relay().region != other.get_relay().region &&
+         connection.get_round_trip_time() + min_round_trip_gain < other.get_min_round_trip_time();
 }
 
-bool is_improvement(const RelayConnection& standby, const RelayConnection& primary) {
-  if (primary.get_status().is_draining) return true;
-  if (standby.get_kind() != primary.get_kind())
-    return standby.get_kind() == TransportKind::Datagram;
-  return standby.get_relay().region != primary.get_relay().region &&
-         standby.get_round_trip_time() + min_round_trip_gain < primary.get_min_round_trip_time();
-}
-
-RelayConnection* select_handover_target(TimePoint now, const RelayConnection& primary,
-                                        const RelayPool& pool) {
-  RelayConnection* best = nullptr;
-  for (const auto& standby : pool.get_connections()) {
-    if (!is_ready_standby(now, *standby) || !is_improvement(*standby, primary)) continue;
-    if (!best || standby->get_min_round_trip_time() < best->get_min_round_trip_time())
-      best = standby.get();
+// Compares a session with a primary whose frames are fresh.
+bool is_improvement(const RelayConnection& session, const RelayConnection& primary) {
+  if (primary.get_status().is_draining || primary.is_unreachable(session)) return true;
+  if (session.get_status().is_overloaded) return false;
+  if (session.get_kind() != primary.get_kind()) {
+    return session.get_kind() == TransportKind::Datagram;
   }
-  return best;
+  if (session.get_relay().region == primary.get_relay().region) {
+    return primary.get_status().is_overloaded;
+  }
+  return is_nearer(session, primary);
 }
 
 }  // namespace
 
+FailoverPolicy::FailoverPolicy(const RelayPool& pool, const ViewerOptions& options)
+    : pool_(pool),
+      handover_delay_(from_seconds(Random(options.seed)
+                                       .derive_stream("handover")
+                                       .draw_uniform(min_handover_delay_s, max_handover_delay_s))) {
+}
+
 void FailoverPolicy::restart(TimePoint now) {
   monitor_.restart(now);
-  stall_start_time_.reset();
-  frame_arrival_time_ = now;
+  end_stall();
 }
 
 void FailoverPolicy::add_primary_frame(TimePoint now, ClusterTime capture_time,
                                        const ClockEstimator& clock) {
   monitor_.add_frame(now, capture_time, clock);
-  frame_arrival_time_ = now;
-  if (now < monitor_.get_overdue_time()) stall_start_time_.reset();
+  if (now >= monitor_.get_overdue_time()) return;
+  urgent_search_delay_ +=
+      has_searched_urgently_ ? search_delay_step : -search_delay_decay_per_frame;
+  urgent_search_delay_ = std::clamp(urgent_search_delay_, Duration{}, max_search_delay);
+  end_stall();
 }
 
-void FailoverPolicy::update_stall(TimePoint now, const RelayConnection& primary,
-                                  const RelayPool& pool) {
+void FailoverPolicy::end_stall() {
+  stall_start_time_.reset();
+  resume_time_.reset();
+  has_searched_urgently_ = false;
+}
+
+void FailoverPolicy::update_state(TimePoint now) {
+  const RelayConnection& primary = *pool_.get_primary();
+  const auto& connections = pool_.get_connections();
   const bool was_silence_announced = is_silence_announced_;
-  is_silence_announced_ = primary.reports_no_media(now) &&
-                          std::ranges::none_of(pool.get_connections(), [&](const auto& connection) {
+  is_silence_announced_ = primary.reports_no_media(now) && !primary.is_silent(now) &&
+                          std::ranges::none_of(connections, [&](const auto& connection) {
                             return connection->is_accepted() && connection->is_responsive(now) &&
                                    !connection->reports_no_media(now);
                           });
-  if (was_silence_announced && !primary.is_responsive(now)) {
-    stall_start_time_ = now - primary.get_unanswered_duration(now);
+  if (was_silence_announced && primary.is_silent(now)) {
+    monitor_.set_overdue(now);
   } else if (is_silence_announced_ || was_silence_announced) {
     restart(now);
   }
   if (!stall_start_time_ && now >= monitor_.get_overdue_time()) stall_start_time_ = now;
-}
 
-RelayConnection* FailoverPolicy::select_candidate(TimePoint now, const RelayConnection& primary,
-                                                  const RelayPool& pool) {
-  is_handover_ = !stall_start_time_;
-  if (!is_handover_) return select_failover_target(now, primary, pool);
-  if (now < next_handover_time_ && !primary.get_status().is_draining) return nullptr;
-  return select_handover_target(now, primary, pool);
-}
-
-RelayConnection* FailoverPolicy::select_failover_target(TimePoint now,
-                                                        const RelayConnection& primary,
-                                                        const RelayPool& pool) const {
-  // Standbys take turns within one stall, nearest first.
-  const auto get_rank = [&](const RelayConnection& standby) {
-    return std::pair(std::max(standby.get_activation_time(), *stall_start_time_),
-                     standby.get_min_round_trip_time());
-  };
-  RelayConnection* best = nullptr;
-  for (const auto& standby : pool.get_connections()) {
-    if (!is_ready_standby(now, *standby)) continue;
-    if (standby->reports_no_media(now) && primary.is_responsive(now)) continue;
-    if (standby->get_answered_ping_time() < monitor_.get_overdue_time()) continue;
-    // After an outage of the link, a healthy primary needs one frame interval to show itself.
-    if (now < standby->get_recovery_time() + monitor_.get_frame_interval() * 3 / 2) continue;
-    if (!best || get_rank(*standby) < get_rank(*best)) best = standby.get();
+  if (std::ranges::none_of(
+          connections, [&](const auto& standby) { return is_handover_target(now, *standby); })) {
+    handover_time_.reset();
+  } else if (!handover_time_) {
+    handover_time_ = now + handover_delay_;
   }
-  return best;
 }
 
-TrialOutcome FailoverPolicy::evaluate_trial(TimePoint now, const RelayConnection& primary,
-                                            const RelayConnection& candidate) {
-  next_handover_time_ = now + handover_retry_interval;
-  const bool is_usable = candidate.get_frame_count() > 0 || candidate.reports_no_media(now);
-  const bool is_two_frames_ahead =
-      candidate.get_previous_capture_time() > primary.get_newest_capture_time();
-  if (is_two_frames_ahead ||
-      (is_usable && (is_handover_ || (stall_start_time_ && !primary.is_responsive(now))))) {
-    return TrialOutcome::CandidateWins;
-  }
-  if (candidate.get_frame_count() >= trial_frame_count) {
-    monitor_.add_false_positive();
-    return TrialOutcome::PrimaryWins;
-  }
-  const Duration timeout =
-      trial_timeout + candidate.get_round_trip_time() +
-      monitor_.get_frame_interval() * static_cast<int>(candidate.get_frame_count());
-  return now - candidate.get_activation_time() < timeout ? TrialOutcome::Undecided
-                                                         : TrialOutcome::PrimaryWins;
+RelayConnection* FailoverPolicy::select_candidate(TimePoint now) const {
+  RelayConnection* best = pool_.select_connection(
+      [&](const RelayConnection& standby) { return is_eligible(now, standby); },
+      [&](const RelayConnection& standby) {
+        // Standbys take turns within one stall.
+        return std::tuple(std::max(standby.get_activation_time(), stall_start_time_.value_or(now)),
+                          standby.get_status().is_overloaded, standby.get_min_round_trip_time());
+      });
+  if (!best) return nullptr;
+  const int pending_count = pool_.count_connections([&](const RelayConnection& connection) {
+    return is_trial_pending(now, connection) && !is_nearer(*best, connection);
+  });
+  const int max_trial_count = is_untried_since_resume(*best) ? max_resume_trial_count : 1;
+  return pending_count < max_trial_count ? best : nullptr;
 }
 
-std::optional<Duration> FailoverPolicy::get_search_interval(TimePoint now,
-                                                            const RelayConnection& primary) const {
-  if (!stall_start_time_) return std::nullopt;
-  // Frames and pongs that are both late waited in the access link's queue.
-  const bool is_link_queued = now - frame_arrival_time_ < search_delay &&
-                              primary.get_answered_ping_time() < monitor_.get_overdue_time();
-  if (is_link_queued) return std::nullopt;
+bool FailoverPolicy::is_eligible(TimePoint now, const RelayConnection& standby) const {
+  if (!standby.is_connected() || standby.is_active() || now < standby.get_retry_time())
+    return false;
+  if (is_untried_since_resume(standby)) return true;
+  if (standby.is_silent(now) || !standby.is_responsive(now) || standby.get_status().is_draining) {
+    return false;
+  }
+  const RelayConnection* primary = pool_.get_primary();
+  if (!primary) return true;
+  if (is_stalled()) return is_failover_target(now, standby);
+  return is_handover_target(now, standby) &&
+         (primary->get_status().is_draining || now >= handover_time_.value_or(no_timeout));
+}
+
+bool FailoverPolicy::is_failover_target(TimePoint now, const RelayConnection& standby) const {
+  const RelayConnection& primary = *pool_.get_primary();
+  // A new session would lose a round trip by joining as a standby first.
+  if (!standby.is_accepted()) {
+    return standby.needs_request() && (primary.is_silent(now) || resume_time_.has_value());
+  }
+  const TimePoint unqueued_pong_time =
+      standby.get_answered_ping_time() + standby.get_min_round_trip_time();
+  if (unqueued_pong_time < monitor_.get_overdue_time()) return false;
+  // After an outage of the link, a healthy primary needs one frame interval to show itself.
+  if (now < standby.get_recovery_time() + monitor_.get_frame_interval() * 3 / 2) return false;
+  if (primary.is_silent(now)) return has_newer_frames(standby) || standby.reports_no_media(now);
+  return has_newer_frames(standby) &&
+         !(standby.get_status().is_overloaded && primary.get_status().is_overloaded);
+}
+
+bool FailoverPolicy::is_handover_target(TimePoint now, const RelayConnection& standby) const {
+  const RelayConnection& primary = *pool_.get_primary();
+  if (!standby.is_accepted() || standby.is_active()) return false;
+  if (primary.get_status().is_draining) return true;
+  const bool was_recently_active = standby.get_activation_time() != TimePoint::min() &&
+                                   now < standby.get_request_time() + handover_retry_interval;
+  return !was_recently_active && is_improvement(standby, primary);
+}
+
+TrialOutcome FailoverPolicy::evaluate_trial(TimePoint now, const RelayConnection& candidate) const {
+  if (!candidate.is_responsive(now)) return TrialOutcome::Lost;
+  const RelayConnection* primary = pool_.get_primary();
+  if (!primary) return candidate.is_accepted() ? TrialOutcome::Won : TrialOutcome::Undecided;
+
+  if (candidate.get_previous_capture_time() > primary->get_newest_capture_time()) {
+    return TrialOutcome::Won;  // It is two frames ahead.
+  }
+  if (!is_stalled() && !is_improvement(candidate, *primary)) return TrialOutcome::Lost;
+  const bool is_usable = candidate.has_frame() || candidate.reports_no_media(now);
+  if (is_usable && (!is_stalled() || primary->is_silent(now))) return TrialOutcome::Won;
+  const bool has_timed_out =
+      candidate.is_accepted() &&
+      now >= candidate.get_activation_time() + candidate.get_round_trip_time() + trial_timeout;
+  return has_timed_out ? TrialOutcome::Lost : TrialOutcome::Undecided;
+}
+
+bool FailoverPolicy::has_pending_trial(TimePoint now) const {
+  return std::ranges::any_of(pool_.get_connections(), [&](const auto& connection) {
+    return is_trial_pending(now, *connection);
+  });
+}
+
+bool FailoverPolicy::is_trial_pending(TimePoint now, const RelayConnection& connection) const {
+  return pool_.is_candidate(connection) && !connection.is_silent(now) &&
+         (!connection.is_accepted() || !is_stalled() || has_newer_frames(connection));
+}
+
+// One frame more may be only a lost packet, or another encoder's timestamp for the same capture.
+bool FailoverPolicy::has_newer_frames(const RelayConnection& connection) const {
+  const RelayConnection* primary = pool_.get_primary();
+  return !primary || connection.get_status().newest_capture_time >
+                         primary->get_newest_capture_time() + monitor_.get_frame_interval() * 3 / 2;
+}
+
+bool FailoverPolicy::is_untried_since_resume(const RelayConnection& standby) const {
+  return std::max(standby.get_open_time(), standby.get_activation_time()) < resume_time_;
+}
+
+std::optional<SearchRate> FailoverPolicy::select_search_rate(TimePoint now) {
+  if (!stall_start_time_ || has_pending_trial(now)) return std::nullopt;
+  const int answering_count = pool_.count_connections([&](const RelayConnection& connection) {
+    return connection.is_accepted() && !connection.is_silent(now) &&
+           connection.get_answered_ping_time() >= *stall_start_time_;
+  });
+  const RelayConnection& primary = *pool_.get_primary();
+  // An overloaded relay is more likely to be late than dead.
+  const Duration search_delay =
+      primary.get_status().is_overloaded ? max_search_delay : urgent_search_delay_;
+  if (primary.is_silent(now - search_delay) && answering_count < min_answering_relay_count) {
+    has_searched_urgently_ = true;
+    return urgent_search_rate;
+  }
   const Duration stall_duration = now - *stall_start_time_;
-  if (stall_duration >= search_delay && primary.get_unanswered_duration(now) >= search_delay) {
-    return std::clamp(stall_duration / 20, search_interval, max_search_backoff * search_interval);
-  }
-  if (stall_duration < upstream_search_delay) return std::nullopt;
-  return std::clamp(stall_duration / 2, upstream_search_delay,
-                    max_search_backoff * upstream_search_delay);
-}
-
-std::optional<Duration> FailoverPolicy::get_probe_interval(TimePoint now) const {
-  if (!stall_start_time_) return std::nullopt;
-  return std::clamp((now - *stall_start_time_) / 4, min_probe_interval, max_probe_interval);
+  if (stall_duration < min_slow_search_interval) return std::nullopt;
+  return SearchRate{
+      std::clamp(stall_duration / 2, min_slow_search_interval, max_slow_search_interval)};
 }
 
 }  // namespace voxcast

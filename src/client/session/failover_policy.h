@@ -1,53 +1,67 @@
 #pragma once
 
 #include "client/session/freshness_monitor.h"
-#include "client/session/relay_pool.h"
+#include "client/session/relay_search.h"
 
 namespace voxcast {
 
-enum class TrialOutcome : std::uint8_t { Undecided, CandidateWins, PrimaryWins };
+enum class TrialOutcome : std::uint8_t { Undecided, Won, Lost };
 
-// Decides when a viewer changes relay. A change is a trial: a standby becomes the candidate and
-// sends media beside the primary until one of them proves fresher, so a wrong guess loses no frame.
+// Decides which relay a viewer takes media from. A change is a trial: a standby becomes a candidate
+// and sends media beside the primary until one of them proves fresher, so a wrong guess loses no
+// frame. Without a primary, the first candidate that is admitted wins.
 //
 // Late frames alone start no trial, since the access link may be the cause. All relays share that
 // link's queue, so once a standby answers a ping, whatever the primary had sent by then has
-// arrived or is lost. Only a frame that was overdue when the ping was sent counts against it.
+// arrived or is lost. A frame counts against the primary only if it was overdue at the time when
+// the pong would have arrived through an empty queue.
 class FailoverPolicy {
  public:
+  FailoverPolicy(const RelayPool& pool, const ViewerOptions& options);
+
   // Starts the wait for a first frame from the primary.
   void restart(TimePoint now);
   void add_primary_frame(TimePoint now, ClusterTime capture_time, const ClockEstimator& clock);
-  // Starts or ends a stall: an interval in which a frame from the primary is overdue.
-  void update_stall(TimePoint now, const RelayConnection& primary, const RelayPool& pool);
+  // Starts or ends a stall: an interval in which a frame from the primary is overdue. Call before
+  // the queries below whenever there is a primary.
+  void update_state(TimePoint now);
+  // The viewer has resumed from a suspension into a stall, which then counts from now.
+  void handle_resume(TimePoint now) { stall_start_time_ = resume_time_ = now; }
 
+  std::optional<TimePoint> get_stall_start_time() const { return stall_start_time_; }
   bool is_stalled() const { return stall_start_time_.has_value(); }
-
-  // Returns the standby that a trial should start with now, or null.
-  RelayConnection* select_candidate(TimePoint now, const RelayConnection& primary,
-                                    const RelayPool& pool);
-  TrialOutcome evaluate_trial(TimePoint now, const RelayConnection& primary,
-                              const RelayConnection& candidate);
-
-  // Returns the interval at which to try further relays, or nothing if the standbys may suffice.
-  std::optional<Duration> get_search_interval(TimePoint now, const RelayConnection& primary) const;
-  // Returns the ping interval during a stall; otherwise nothing.
-  std::optional<Duration> get_probe_interval(TimePoint now) const;
+  // Returns a session that should be activated now, or null.
+  RelayConnection* select_candidate(TimePoint now) const;
+  TrialOutcome evaluate_trial(TimePoint now, const RelayConnection& candidate) const;
+  // True if a candidate is expected to be admitted, or to deliver a frame, in a moment.
+  bool has_pending_trial(TimePoint now) const;
+  // Returns nothing if the current sessions may suffice. Requires a primary.
+  std::optional<SearchRate> select_search_rate(TimePoint now);
   // Returns when the next stall starts unless a frame arrives; no_timeout during a stall.
   TimePoint get_next_timeout() const {
     return stall_start_time_ ? no_timeout : monitor_.get_overdue_time();
   }
 
  private:
-  RelayConnection* select_failover_target(TimePoint now, const RelayConnection& primary,
-                                          const RelayPool& pool) const;
+  void end_stall();
+  bool is_eligible(TimePoint now, const RelayConnection& standby) const;
+  bool is_failover_target(TimePoint now, const RelayConnection& standby) const;
+  bool is_handover_target(TimePoint now, const RelayConnection& standby) const;
+  bool is_trial_pending(TimePoint now, const RelayConnection& connection) const;
+  bool has_newer_frames(const RelayConnection& connection) const;
+  bool is_untried_since_resume(const RelayConnection& standby) const;
 
-  FreshnessMonitor monitor_;
   std::optional<TimePoint> stall_start_time_;
-  TimePoint frame_arrival_time_;
-  TimePoint next_handover_time_ = TimePoint::min();
+  FreshnessMonitor monitor_;
+  const RelayPool& pool_;
+  std::optional<TimePoint> resume_time_;  // Set until the stall ends.
   bool is_silence_announced_ = false;
-  bool is_handover_ = false;  // The trial is a planned move, which the first frame completes.
+
+  Duration handover_delay_;
+  std::optional<TimePoint> handover_time_;  // Set while a standby is better than the primary.
+
+  bool has_searched_urgently_ = false;  // In this stall.
+  Duration urgent_search_delay_{};
 };
 
 }  // namespace voxcast

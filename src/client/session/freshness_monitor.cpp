@@ -8,11 +8,7 @@ namespace {
 // Lets a relay subscribe to a stage that it did not carry.
 constexpr Duration first_frame_timeout = 400ms;
 // Exceeds the 40 ms for which relays wait before they change to the standby encoder's stream.
-constexpr Duration min_margin = 55ms;
-constexpr Duration extra_margin_step = 30ms;
-constexpr Duration max_extra_margin = 240ms;
-// Removes one extra_margin_step in two seconds.
-constexpr Duration extra_margin_decay_per_frame = 500us;
+constexpr Duration overdue_margin = 55ms;
 // The usual age rises slowly, so that a relay which falls behind does not become the norm.
 constexpr int age_rise_divisor = 64;
 constexpr int age_fall_divisor = 8;
@@ -31,14 +27,9 @@ void FreshnessMonitor::add_frame(TimePoint now, ClusterTime capture_time,
   if (!usual_age_) usual_age_ = age;
   *usual_age_ += (age - *usual_age_) / (age > *usual_age_ ? age_rise_divisor : age_fall_divisor);
   frame_interval_.add_frame(capture_time);
-  extra_margin_ -= std::min(extra_margin_, extra_margin_decay_per_frame);
-  const Duration overdue_age = std::min(*usual_age_ + min_margin + extra_margin_,
-                                        max_frame_age - clock.get_error_bound(now));
+  const Duration overdue_age =
+      std::min(*usual_age_ + overdue_margin, max_frame_age - clock.get_error_bound(now));
   overdue_time_ = local_capture_time + get_frame_interval() + overdue_age;
-}
-
-void FreshnessMonitor::add_false_positive() {
-  extra_margin_ = std::min(extra_margin_ + extra_margin_step, max_extra_margin);
 }
 
 }  // namespace voxcast

@@ -16,8 +16,8 @@ class FreshnessMonitor {
   void restart(TimePoint now);
   // Takes each new base layer.
   void add_frame(TimePoint now, ClusterTime capture_time, const ClockEstimator& clock);
-  // Widens the margin for a while, since another relay proved to be no fresher.
-  void add_false_positive();
+  // Ends the wait for the next frame, since the relay has stopped answering.
+  void set_overdue(TimePoint now) { overdue_time_ = now; }
 
   // Returns when the next frame counts as missing.
   TimePoint get_overdue_time() const { return overdue_time_; }
@@ -27,7 +27,6 @@ class FreshnessMonitor {
   TimePoint overdue_time_ = no_timeout;
   std::optional<Duration> usual_age_;
   FrameIntervalEstimator frame_interval_;
-  Duration extra_margin_{};
 };
 
 }  // namespace voxcast

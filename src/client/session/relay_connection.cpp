@@ -7,10 +7,15 @@ namespace {
 
 // Covers several retries, so that packet loss alone does not make a relay look dead.
 constexpr Duration response_timeout = 400ms;
+// Beyond a round trip; covers two lost probes, or the jitter of a broadband link.
+constexpr Duration silence_margin = 55ms;
+// Since the last message. Exceeds the 140 ms jitter of a busy Wi-Fi link plus a frame interval.
+constexpr Duration min_silence_duration = 175ms;
 // A longer run of lost pings is more than one lost probe.
 constexpr Duration single_loss_duration = 40ms;
 // The minimum round trip follows a lasting increase within about this many samples.
 constexpr int min_round_trip_rise_divisor = 16;
+constexpr int handshake_round_trip_count = 3;
 
 }  // namespace
 
@@ -26,26 +31,34 @@ RelayConnection::RelayConnection(Transport& transport, TimePoint now, const Know
 void RelayConnection::handle_connected(TimePoint now) {
   is_connected_ = true;
   unanswered_since_.reset();
-  // A handshake takes at least two round trips, and seconds if it spans an outage or a suspension.
-  round_trip_time_ = min_round_trip_time_ = std::min((now - open_time_) / 2, response_timeout);
+  round_trip_time_ = min_round_trip_time_ =
+      std::min((now - open_time_) / handshake_round_trip_count, response_timeout);
 }
 
-void RelayConnection::send_request(TimePoint now, JoinRequest request, PayloadMode payload_mode,
-                                   Duration delay) {
-  request.request_id = ++request_id_;
+void RelayConnection::handle_resume(TimePoint now) {
+  resume_time_ = now;
+  if (unanswered_since_) unanswered_since_ = now;
+}
+
+void RelayConnection::cancel_request() {
   receiver_.reset();
+  pending_request_.reset();
+  is_accepted_ = false;
+  newest_capture_time_ = previous_capture_time_ = ClusterTime::min();
+  set_retry_time(TimePoint::min());
+}
+
+void RelayConnection::send_request(TimePoint now, JoinRequest request, PayloadMode payload_mode) {
+  cancel_request();
+  request.request_id = ++request_id_;
   if (!request.is_standby) {
     activation_time_ = now;
     receiver_ = std::make_unique<MediaReceiver>(
         transport_, id_, static_cast<MediaChannel>(request_id_), payload_mode);
   }
   pending_request_ = std::move(request);
-  is_accepted_ = false;
-  newest_capture_time_ = previous_capture_time_ = ClusterTime::min();
-  frame_count_ = 0;
-  send_time_ = now;
-  request_time_ = now + delay;
-  send_due_messages(now, 0ms, 0ms);
+  request_time_ = now;
+  send_request_or_ping(now);
 }
 
 bool RelayConnection::handle_response(TimePoint now, const JoinResponse& response) {
@@ -53,22 +66,20 @@ bool RelayConnection::handle_response(TimePoint now, const JoinResponse& respons
   pending_request_.reset();
   unanswered_since_.reset();
   is_accepted_ = !is_refusal(response.result);
-  if (is_accepted_) {
-    handle_status(response.status);
-  } else {
-    receiver_.reset();
-  }
-  if (response.clock) handle_pong(now, *response.clock);
+  if (!is_accepted_) receiver_.reset();
+  if (response.clock) handle_pong(now, {*response.clock, response.status});
   return true;
 }
 
-void RelayConnection::handle_pong(TimePoint now, const ClockSample& pong) {
-  if (pong.request_send_time > now || pong.request_send_time < answered_ping_time_) return;
-  if (pong.request_send_time > unanswered_since_.value_or(now) + single_loss_duration)
-    recovery_time_ = now;
+void RelayConnection::handle_pong(TimePoint now, const ClockPong& pong) {
+  handle_status(pong.status);
+  const TimePoint ping_time = pong.clock.request_send_time;
+  if (ping_time > now || ping_time < std::max(answered_ping_time_, resume_time_)) return;
+  if (ping_time > unanswered_since_.value_or(now) + single_loss_duration) recovery_time_ = now;
   unanswered_since_.reset();
-  answered_ping_time_ = pong.request_send_time;
-  round_trip_time_ = now - pong.request_send_time;
+  answered_ping_time_ = ping_time;
+  // A ping that spans a stall of the link takes seconds.
+  round_trip_time_ = std::min(now - ping_time, response_timeout);
   if (pong_count_++ == 0 || round_trip_time_ < min_round_trip_time_) {
     min_round_trip_time_ = round_trip_time_;
   } else {
@@ -90,18 +101,22 @@ void RelayConnection::set_identity(const RelayContact& contact) {
 bool RelayConnection::add_frame(ClusterTime capture_time) {
   if (capture_time <= newest_capture_time_) return false;
   previous_capture_time_ = std::exchange(newest_capture_time_, capture_time);
-  ++frame_count_;
   return true;
 }
 
-TimePoint RelayConnection::send_due_messages(TimePoint now, Duration ping_interval,
-                                             Duration retry_interval) {
-  if (!pending_request_ && !is_accepted_) return no_timeout;
-  if (is_request_delayed(now)) return request_time_;
-  const bool is_waiting = pending_request_ || unanswered_since_;
-  const TimePoint due_time = send_time_ + (is_waiting ? retry_interval : ping_interval);
-  // A delayed request is first sent at request_time_, even if retry_interval is longer.
-  if (now < due_time && send_time_ >= request_time_) return due_time;
+TimePoint RelayConnection::send_due_messages(TimePoint now, const PingIntervals& intervals) {
+  if (!pending_request_ && !is_accepted_) {
+    return now < get_retry_time() ? get_retry_time() : no_timeout;
+  }
+  const auto get_due_time = [&] {
+    const bool is_waiting = pending_request_ || unanswered_since_;
+    return send_time_ + (is_waiting ? intervals.retry_interval : intervals.ping_interval);
+  };
+  if (now >= get_due_time()) send_request_or_ping(now);
+  return is_silent(now) ? get_due_time() : std::min(get_due_time(), get_silence_time());
+}
+
+void RelayConnection::send_request_or_ping(TimePoint now) {
   if (pending_request_) {
     pending_request_->send_time = now;
     send_control_message(transport_, id_, *pending_request_);
@@ -110,22 +125,23 @@ TimePoint RelayConnection::send_due_messages(TimePoint now, Duration ping_interv
   }
   send_time_ = now;
   if (!unanswered_since_) unanswered_since_ = now;
-  return now + retry_interval;
 }
 
-Duration RelayConnection::get_unanswered_duration(TimePoint now) const {
-  return now - unanswered_since_.value_or(now);
+TimePoint RelayConnection::get_silence_time() const {
+  if (!unanswered_since_) return no_timeout;
+  return std::max(*unanswered_since_ + round_trip_time_ + silence_margin,
+                  receive_time_ + min_silence_duration);
 }
 
 bool RelayConnection::is_responsive(TimePoint now) const {
-  return get_unanswered_duration(now) <
-         response_timeout + std::min(round_trip_time_, response_timeout);
+  return now - unanswered_since_.value_or(now) < response_timeout + round_trip_time_;
 }
 
-bool RelayConnection::is_suspect(TimePoint now) const {
-  // A first ping that spans a suspension inflates min_round_trip_time_ by seconds.
-  return get_unanswered_duration(now) >=
-         response_timeout / 2 + std::min(min_round_trip_time_, response_timeout);
+bool RelayConnection::is_unreachable(const RelayConnection& witness) const {
+  if (!unanswered_since_) return false;
+  // Pings that were lost in an outage of the access link do not count.
+  const TimePoint start_time = std::max(*unanswered_since_, witness.recovery_time_);
+  return witness.answered_ping_time_ >= start_time + response_timeout + round_trip_time_;
 }
 
 bool RelayConnection::reports_no_media(TimePoint now) const {

@@ -9,49 +9,67 @@
 
 namespace voxcast {
 
+struct PingIntervals {
+  Duration ping_interval{};   // After an answered request or ping.
+  Duration retry_interval{};  // After an unanswered one.
+};
+
 // A viewer's session with one relay, active or standby. It repeats its JoinRequest and its pings
-// until they are answered, and measures the round trip. RelayPool decides what it is used for.
+// until they are answered, and measures the round trip. RelaySelector decides what it is used for.
 class RelayConnection {
  public:
   RelayConnection(Transport& transport, TimePoint now, const KnownRelay& relay, TransportKind kind);
 
   void handle_connected(TimePoint now);
+  // The time for which the viewer was suspended does not count against the relay.
+  void handle_resume(TimePoint now);
+  // Call for every message from the relay.
+  void record_receive_time(TimePoint now) { receive_time_ = now; }
   // Replaces the earlier request. An active request gets a new MediaReceiver.
-  // It is first sent after delay.
-  void send_request(TimePoint now, JoinRequest request, PayloadMode payload_mode, Duration delay);
+  void send_request(TimePoint now, JoinRequest request, PayloadMode payload_mode);
+  // Discards the latest request and its result, including the retry time of a refusal.
+  void cancel_request();
   // Returns false for a duplicate, or for the response to an earlier request.
   bool handle_response(TimePoint now, const JoinResponse& response);
-  void handle_pong(TimePoint now, const ClockSample& pong);
+  void handle_pong(TimePoint now, const ClockPong& pong);
   void handle_status(const SessionStatus& status);
   void set_identity(const RelayContact& contact);
   // Records a base layer. Returns false unless it is the newest from this relay.
   bool add_frame(ClusterTime capture_time);
 
-  // Repeats an unanswered request or ping after retry_interval, and pings every ping_interval.
-  // Returns when the next message is due.
-  TimePoint send_due_messages(TimePoint now, Duration ping_interval, Duration retry_interval);
+  // Returns when a message is next due, is_silent() turns true or the retry time is reached.
+  TimePoint send_due_messages(TimePoint now, const PingIntervals& intervals);
 
   ConnectionId get_id() const { return id_; }
   const KnownRelay& get_relay() const { return relay_; }
   TransportKind get_kind() const { return kind_; }
-  TimePoint get_open_time() const { return open_time_; }
-  // Returns when media was last requested, or TimePoint::min().
-  TimePoint get_activation_time() const { return activation_time_; }
+  const SessionStatus& get_status() const { return status_; }
+  // Null unless the session is active.
+  MediaReceiver* get_receiver() const { return receiver_.get(); }
+
   bool is_connected() const { return is_connected_; }
   // True if the relay has accepted the latest request.
   bool is_accepted() const { return is_accepted_; }
-  // True if the relay has refused the latest request; the session then sends nothing.
-  bool is_refused() const { return is_connected_ && !is_accepted_ && !pending_request_; }
-  bool is_request_delayed(TimePoint now) const { return now < request_time_; }
-  const SessionStatus& get_status() const { return status_; }
-  // Null unless the latest request asks for media and was not refused.
-  MediaReceiver* get_receiver() const { return receiver_.get(); }
+  // True if the latest request asks for media and was not refused.
+  bool is_active() const { return receiver_ != nullptr; }
+  // True after the handshake or a refusal. The session sends nothing until the next request.
+  bool needs_request() const { return is_connected_ && !is_accepted_ && !pending_request_; }
 
-  // Returns for how long the handshake, a request or a ping has been unanswered.
-  Duration get_unanswered_duration(TimePoint now) const;
+  TimePoint get_open_time() const { return open_time_; }
+  // Each returns TimePoint::min() if there was no such request.
+  TimePoint get_request_time() const { return request_time_; }
+  TimePoint get_activation_time() const { return activation_time_; }
+  // After a refusal, the relay gets no request before this time.
+  TimePoint get_retry_time() const { return relay_.retry_time; }
+  void set_retry_time(TimePoint time) { relay_.retry_time = time; }
+
+  // True if an answer is overdue and no other message arrives either. Jitter or loss may be the
+  // cause, so this is a reason to try other relays, not to close the session.
+  bool is_silent(TimePoint now) const { return now >= get_silence_time(); }
+  // False once the handshake, a request or a ping has been unanswered through several retries.
   bool is_responsive(TimePoint now) const;
-  // Turns true before is_responsive() turns false: the relay may have restarted.
-  bool is_suspect(TimePoint now) const;
+  // True if this relay has stopped answering while witness shows that the access link works.
+  bool is_unreachable(const RelayConnection& witness) const;
   // True if the relay answers, and says that it has no frames to send.
   bool reports_no_media(TimePoint now) const;
 
@@ -66,26 +84,31 @@ class RelayConnection {
   // Since the latest request; ClusterTime::min() without such a frame.
   ClusterTime get_newest_capture_time() const { return newest_capture_time_; }
   ClusterTime get_previous_capture_time() const { return previous_capture_time_; }
-  std::uint64_t get_frame_count() const { return frame_count_; }
+  bool has_frame() const { return newest_capture_time_ != ClusterTime::min(); }
 
  private:
+  void send_request_or_ping(TimePoint now);
+  TimePoint get_silence_time() const;
+
   ConnectionId id_;
   std::unique_ptr<MediaReceiver> receiver_;
+  TimePoint receive_time_ = TimePoint::min();
   Transport& transport_;
   KnownRelay relay_;
   TransportKind kind_;
   TimePoint open_time_;
-  TimePoint activation_time_ = TimePoint::min();
   bool is_connected_ = false;
   bool is_accepted_ = false;
   std::uint32_t request_id_ = 0;
   TimePoint request_time_ = TimePoint::min();
+  TimePoint activation_time_ = TimePoint::min();
   std::optional<JoinRequest> pending_request_;
   SessionStatus status_;
 
   TimePoint send_time_;  // Of the last request or ping.
   std::optional<TimePoint> unanswered_since_;
   TimePoint answered_ping_time_ = TimePoint::min();
+  TimePoint resume_time_ = TimePoint::min();
   TimePoint recovery_time_ = TimePoint::min();
   Duration round_trip_time_{};
   Duration min_round_trip_time_{};
@@ -93,7 +116,6 @@ class RelayConnection {
 
   ClusterTime newest_capture_time_ = ClusterTime::min();
   ClusterTime previous_capture_time_ = ClusterTime::min();
-  std::uint64_t frame_count_ = 0;
 };
 
 }  // namespace voxcast

@@ -5,8 +5,8 @@
 namespace voxcast {
 namespace {
 
-// With half of all relays lost, the chance that none of this many is left is below 10^-7.
-constexpr std::size_t max_learned_relay_count = 24;
+// Three relay lists. With 3/4 of all relays lost, the chance that none of these is left is 10^-6.
+constexpr std::size_t max_learned_relay_count = 48;
 
 }  // namespace
 
@@ -80,9 +80,15 @@ KnownRelay* RelayDirectory::find_relay(const Address& address) {
   return relay == relays_.end() ? nullptr : &*relay;
 }
 
-bool RelayDirectory::has_relay_outside(const std::string& region) const {
+void RelayDirectory::add_round_trip_time(const KnownRelay& relay, Duration round_trip_time) {
+  if (round_trip_time >= home_round_trip_time_) return;
+  home_region_ = relay.region;
+  home_round_trip_time_ = round_trip_time;
+}
+
+bool RelayDirectory::has_remote_relay() const {
   return std::ranges::any_of(relays_, [&](const KnownRelay& relay) {
-    return !relay.name.empty() && relay.region != region;
+    return !relay.name.empty() && relay.region != home_region_;
   });
 }
 

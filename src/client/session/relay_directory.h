@@ -47,13 +47,20 @@ class RelayDirectory {
     return best;
   }
 
-  bool has_relay_outside(const std::string& region) const;
+  // The home region is that of the named relay with the shortest round trip so far.
+  void add_round_trip_time(const KnownRelay& relay, Duration round_trip_time);
+  bool is_in_home_region(const KnownRelay& relay) const {
+    return !relay.name.empty() && relay.region == home_region_;
+  }
+  bool has_remote_relay() const;
   const std::vector<StageListEntry>& get_stages() const { return stages_; }
 
  private:
   std::vector<KnownRelay> relays_;  // The initial addresses come first and are never evicted.
   std::size_t initial_relay_count_;
   bool uses_web_addresses_;
+  std::string home_region_;
+  Duration home_round_trip_time_ = Duration::max();
   std::optional<std::uint32_t> relay_list_version_;
   std::optional<std::uint32_t> stage_list_version_;
   std::vector<StageListEntry> stages_;

@@ -5,61 +5,64 @@
 
 #include "client/session/relay_connection.h"
 #include "client/viewer_types.h"
-#include "core/random.h"
 
 namespace voxcast {
 
-// Owns a viewer's connections and decides which relays to connect to: standbys while media flows,
-// and ever more relays while it does not. It never closes a connection that requests media.
+// Owns a viewer's connections. One active session is the primary, any other active session is a
+// candidate to replace it, and the rest are standbys.
 class RelayPool {
  public:
   RelayPool(Transport& transport, const ViewerOptions& options);
 
-  // Keeps one standby session in the viewer's region and one in another.
-  void maintain_standbys(TimePoint now, const RelayConnection& primary);
-  // Connects to one more relay about every interval, or to several if is_wide. Returns when to call
-  // again.
-  TimePoint search_relays(TimePoint now, Duration interval, bool is_wide);
-  // Starts a second handshake with the relay of every session.
-  void renew_sessions(TimePoint now);
-  // Lets search_relays() connect at once.
-  void skip_search_interval() { next_search_time_ = TimePoint::min(); }
-  // Returns false if the contact is unusable, backed off or connected already.
-  bool follow_redirect(TimePoint now, const RelayContact& contact, TransportKind kind);
-  // Destroys connection. Its relay is not contacted again before retry_time.
-  void close_connection(const RelayConnection& connection, TimePoint retry_time);
-  // kept_connection may be null.
-  void close_all_except(const RelayConnection* kept_connection);
+  // A full pool first closes another connection, never the primary.
+  void open_connection(TimePoint now, KnownRelay& relay, TransportKind kind);
+  // Destroys connection. Its relay is not contacted again before its retry time.
+  void close_connection(const RelayConnection& connection);
+  template <typename Predicate>
+  void close_connections_if(Predicate should_close) {
+    for (std::size_t index = connections_.size(); index-- > 0;) {
+      if (should_close(*connections_[index])) close_connection(*connections_[index]);
+    }
+  }
 
+  template <typename Predicate>
+  int count_connections(Predicate is_match) const {
+    int count = 0;
+    for (const auto& connection : connections_) count += is_match(*connection) ? 1 : 0;
+    return count;
+  }
+  // Returns the connection with the lowest get_rank() that satisfies is_match, or null. The oldest
+  // wins a tie.
+  template <typename Predicate, typename Projection>
+  RelayConnection* select_connection(Predicate is_match, Projection get_rank) const {
+    RelayConnection* best = nullptr;
+    for (const auto& connection : connections_) {
+      if (is_match(*connection) && (!best || get_rank(*connection) < get_rank(*best))) {
+        best = connection.get();
+      }
+    }
+    return best;
+  }
   RelayConnection* find_connection(ConnectionId id) const;
   const std::vector<std::unique_ptr<RelayConnection>>& get_connections() const {
     return connections_;
   }
+
+  // Null before the first admission, and after the primary has closed or refused the session.
+  RelayConnection* get_primary() const { return primary_; }
+  void set_primary(RelayConnection* connection) { primary_ = connection; }
+  bool is_candidate(const RelayConnection& connection) const {
+    return &connection != primary_ && connection.is_active();
+  }
+
   RelayDirectory& get_directory() { return directory_; }
   const RelayDirectory& get_directory() const { return directory_; }
 
  private:
-  void open_connection(TimePoint now, KnownRelay& relay, TransportKind kind);
-  void close_surplus_sessions(TimePoint now);
-  void open_search_connection(TimePoint now, TransportKind kind);
-  void balance_standbys(TimePoint now, const RelayConnection& primary, bool is_home_region,
-                        int target_count);
-  bool is_usable_standby(TimePoint now, const RelayConnection& connection,
-                         const RelayConnection& primary) const;
-  void probe_datagram_path(TimePoint now, const RelayConnection& primary);
-  bool has_live_connection(TimePoint now, const Address& address, TransportKind kind) const;
-
+  RelayConnection* primary_ = nullptr;
+  std::vector<std::unique_ptr<RelayConnection>> connections_;  // Oldest first.
   Transport& transport_;
   RelayDirectory directory_;
-  TransportKind preferred_kind_;
-  bool has_websocket_fallback_;
-  Random random_;
-  std::vector<std::unique_ptr<RelayConnection>> connections_;  // Oldest first.
-  std::optional<std::string> home_region_;                     // Of the first relay that admitted.
-  std::optional<TimePoint> healthy_since_;  // Since when the primary has answered every ping.
-  int search_attempt_count_ = 0;
-  TimePoint next_search_time_ = TimePoint::min();
-  TimePoint next_datagram_probe_time_ = TimePoint::min();
 };
 
 }  // namespace voxcast

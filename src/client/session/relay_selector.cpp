@@ -2,350 +2,241 @@
 
 #include <algorithm>
 
+#include "client/session/ping_schedule.h"
+
 namespace voxcast {
 namespace {
 
-// Frequent pings keep the clock error near half of the shortest round trip.
-constexpr Duration primary_ping_interval = 500ms;
-constexpr Duration urgent_ping_interval = 100ms;
-constexpr int initial_ping_count = 5;
-constexpr Duration standby_ping_interval = viewer_keepalive_interval * 3 / 4;
-constexpr Duration min_retry_interval = 50ms;
-constexpr Duration max_retry_interval = 200ms;
-// A joining viewer waits longer for a handshake, so that a crowd does not multiply its own load.
-constexpr Duration join_search_interval = 550ms;
-constexpr Duration resume_search_interval = 250ms;
+// A handshake takes less than this within a region. If the first relay and the next are dead, one
+// in another region must still answer within 1 s of the start.
+constexpr Duration join_search_interval = 300ms;
 // A timer that fires this late shows that the viewer was suspended.
-constexpr Duration sleep_threshold = 1s;
+constexpr Duration suspension_threshold = 1s;
 constexpr Duration closed_relay_backoff = 250ms;
-constexpr Duration permanent_refusal_backoff = 5s;
-// Relays tried in one join attempt. A viewer that was admitted before tries harder.
-constexpr int max_join_hop_count = 3;
-constexpr int max_resume_hop_count = 16;
-
-TimePoint get_retry_time(TimePoint now, const JoinResponse& refusal) {
-  if (is_permanent_refusal(refusal.result)) return now + permanent_refusal_backoff;
-  // A relay that redirects has capacity, in case the other one is dead.
-  if (refusal.result == JoinResult::Redirected) return now;
-  return now + std::max(refusal.retry_delay, closed_relay_backoff);
-}
-
-std::string describe_refusal(JoinResult result, const StageName& stage) {
-  switch (result) {
-    case JoinResult::Redirected:
-    case JoinResult::Full:
-      return "the show is full";
-    case JoinResult::SessionLimit:
-      return "the ticket is in use on its maximum number of devices";
-    case JoinResult::UnknownStage:
-      return "stage \"" + stage + "\" does not exist";
-    case JoinResult::InvalidTicket:
-      return "the ticket is invalid or has expired";
-    case JoinResult::StageNotAllowed:
-      return "the ticket does not allow stage \"" + stage + "\"";
-    case JoinResult::UnsupportedVersion:
-      return "the relay does not support protocol version " + std::to_string(protocol_version);
-    default:
-      return "the relay is starting or draining";
-  }
-}
-
-// Returns whether the relay has answered no ping that was sent within the last sleep_threshold.
-bool is_unconfirmed(TimePoint now, const RelayConnection& connection) {
-  return connection.get_answered_ping_time() < now - sleep_threshold;
-}
-
-RelayConnection* find_nearest_standby(const RelayPool& pool) {
-  RelayConnection* nearest = nullptr;
-  for (const auto& connection : pool.get_connections()) {
-    if (!connection->is_accepted() || connection->get_receiver()) continue;
-    if (!nearest || connection->get_min_round_trip_time() < nearest->get_min_round_trip_time())
-      nearest = connection.get();
-  }
-  return nearest;
-}
 
 }  // namespace
 
 RelaySelector::RelaySelector(Transport& transport, const ViewerOptions& options,
                              ViewerStatistics& statistics)
     : pool_(transport, options),
+      policy_(pool_, options),
+      search_(pool_, options),
+      standbys_(pool_, options),
+      admission_(options, statistics),
       options_(options),
       statistics_(statistics),
       stage_(options.stage) {}
 
-void RelaySelector::handle_connected(TimePoint now, RelayConnection& connection) {
-  connection.handle_connected(now);
-  // If a stalled primary has answered no ping during the whole handshake, joining as a standby
-  // first would only add a round trip.
-  const bool is_primary_silent =
-      primary_ && policy_.is_stalled() &&
-      primary_->get_unanswered_duration(now) >= now - connection.get_open_time();
-  // The new session also replaces a candidate whose last pong predates a suspension.
-  if (is_primary_silent && candidate_ && candidate_->get_pong_count() > 0 &&
-      is_unconfirmed(now, *candidate_))
-    send_request(now, *std::exchange(candidate_, nullptr), true);
-  if ((is_primary_silent || has_lost_primary(now)) && !candidate_) candidate_ = &connection;
-  send_request(now, connection, candidate_ != &connection);
-}
-
 void RelaySelector::handle_response(TimePoint now, RelayConnection& connection,
                                     const JoinResponse& response) {
+  const bool was_active = connection.is_active();
   if (!connection.handle_response(now, response) || response.result == JoinResult::Standby) return;
   if (!statistics_.first_response_time) statistics_.first_response_time = now;
   if (is_refusal(response.result)) {
-    handle_refusal(now, connection, response);
+    handle_refusal(now, connection, response, was_active);
   } else {
     handle_admission(now, connection, response);
   }
 }
 
-void RelaySelector::handle_admission(TimePoint now, RelayConnection& connection,
+void RelaySelector::handle_admission(TimePoint now, const RelayConnection& connection,
                                      const JoinResponse& response) {
   if (!statistics_.admission_time) {
-    statistics_.admission_time = now;
-    statistics_.join_request_time = attempt_start_time_.value_or(now);
+    // A wait for a dead relay or for blocked UDP is no sign of a crowd, but a refusal is.
+    const TimePoint start_time = now == statistics_.first_response_time
+                                     ? connection.get_open_time()
+                                     : admission_.get_first_attempt_time();
+    standbys_.defer_handshakes(now, now - start_time, connection.get_min_round_trip_time());
   }
+  admission_.handle_admission(now);
   if (!response.resume_token.empty()) resume_token_ = response.resume_token;
   stage_ = admitted_stage_ = response.stage;
-  consecutive_refusal_count_ = 0;
-  refusal_state_.reset();
-  if (!primary_ && candidate_ == &connection) {
-    last_error_.clear();
-    promote_candidate(now);
-  }
+  if (!get_primary()) last_error_.clear();
 }
 
 void RelaySelector::handle_refusal(TimePoint now, RelayConnection& connection,
-                                   const JoinResponse& response) {
+                                   const JoinResponse& response, bool was_active) {
+  connection.set_retry_time(now + get_retry_delay(response));
   // While the primary answers, another relay's refusal may only reflect its stale membership.
-  const bool is_decisive = !primary_ || &connection == primary_ || !primary_->is_responsive(now);
-  const bool is_switch_refused = !admitted_stage_.empty() && stage_ != admitted_stage_ &&
-                                 (response.result == JoinResult::UnknownStage ||
-                                  response.result == JoinResult::StageNotAllowed);
-  if (response.result == JoinResult::Unavailable && (!primary_ || policy_.is_stalled())) {
-    // The relay may be starting. Keeping the session saves the three round trips of a handshake.
-    last_error_ = describe_refusal(response.result, stage_);
-    if (&connection == candidate_) candidate_ = nullptr;
-    send_request(now, connection, true, std::max(response.retry_delay, min_retry_interval));
-    if (now == statistics_.first_response_time) pool_.skip_search_interval();
-  } else if (is_decisive && is_switch_refused) {
-    last_error_ = describe_refusal(response.result, stage_);
+  const RelayConnection* primary = get_primary();
+  if (primary && primary != &connection && primary->is_responsive(now)) return;
+
+  last_error_ = describe_refusal(response.result, stage_);
+  if (try_correct_request(now, response.result)) return;
+  if (primary == &connection) pool_.set_primary(nullptr);
+  if (was_active) continue_join_attempt(now, connection, response);
+}
+
+// Returns to the previous stage, or replaces an expired resume token with the ticket.
+bool RelaySelector::try_correct_request(TimePoint now, JoinResult result) {
+  const bool is_switching = !admitted_stage_.empty() && stage_ != admitted_stage_;
+  if (is_switching &&
+      (result == JoinResult::UnknownStage || result == JoinResult::StageNotAllowed)) {
     request_stage(now, admitted_stage_);
-  } else if (is_decisive && response.result == JoinResult::InvalidTicket &&
-             !resume_token_.empty()) {
-    resume_token_.clear();  // It has expired, but the ticket may still be valid.
-    request_stage(now, stage_);
-  } else if (is_decisive && (&connection == primary_ || &connection == candidate_)) {
-    if (primary_ && primary_ != &connection) close_connection(*primary_, now);
-    if (candidate_ && candidate_ != &connection)
-      return close_connection(connection, get_retry_time(now, response));
-    continue_join_attempt(now, connection, response);
-  } else {
-    if (response.redirect) pool_.get_directory().add_contact(*response.redirect);
-    close_connection(connection, get_retry_time(now, response));
+    return true;
   }
+  if (result != JoinResult::InvalidTicket || resume_token_.empty()) return false;
+  resume_token_.clear();
+  last_error_.clear();
+  request_stage(now, stage_);
+  return true;
 }
 
 // Moves on to another relay after a refusal, or ends the attempt.
 void RelaySelector::continue_join_attempt(TimePoint now, RelayConnection& connection,
                                           const JoinResponse& response) {
   const JoinResult result = response.result;
-  const TimePoint retry_time = get_retry_time(now, response);
-  last_error_ = describe_refusal(result, stage_);
-  primary_ = candidate_ = nullptr;
-  const int max_hop_count = statistics_.admission_time ? max_resume_hop_count : max_join_hop_count;
-  if (!is_permanent_refusal(result) && ++consecutive_refusal_count_ < max_hop_count) {
-    if (response.redirect &&
-        pool_.follow_redirect(now, *response.redirect, connection.get_kind())) {
-      ++statistics_.redirect_count;
-      // A new viewer learns of the refusal at once, while it tries the next relay.
-      if (result == JoinResult::Full && !statistics_.admission_time && !refusal_state_) {
-        refusal_state_ = ViewerState::Full;
-        ++statistics_.refusal_count;
-      }
-      return close_connection(connection, retry_time);
-    }
-    if (statistics_.admission_time) return close_connection(connection, retry_time);
+  const bool has_capacity = result == JoinResult::Redirected || result == JoinResult::Unavailable;
+  const bool may_continue = admission_.handle_refusal(result);
+  if (may_continue && response.redirect &&
+      search_.follow_redirect(now, *response.redirect, connection.get_kind())) {
+    admission_.handle_redirect(result);
+  } else if (result == JoinResult::Redirected) {
+    connection.set_retry_time(now);  // The next request allows no redirect.
+  } else if (!has_capacity && !(may_continue && statistics_.admission_time)) {
+    admission_.fail_attempt(now, result, connection.get_retry_time());
+    // The next attempt reuses this session, which saves a full relay the handshake.
+    pool_.close_connections_if([&](const RelayConnection& other) { return &other != &connection; });
+    search_.end_search();
   }
-  if (result == JoinResult::Redirected) return;  // The next request allows no redirect.
-  if (result == JoinResult::Unavailable) return close_connection(connection, retry_time);
-
-  const bool is_full = result == JoinResult::Full || result == JoinResult::SessionLimit;
-  enter_refusal_state(is_full ? ViewerState::Full : ViewerState::Denied);
-  next_attempt_time_ = std::max(retry_time, now + options_.retry_interval);
-  // The next attempt reuses this connection, which saves a full relay the handshake.
-  pool_.close_all_except(&connection);
-}
-
-void RelaySelector::enter_refusal_state(ViewerState state) {
-  if (state == ViewerState::Full) ++statistics_.refusal_count;
-  if (statistics_.admission_time && !refusal_state_) ++statistics_.eviction_count;
-  refusal_state_ = state;
-  consecutive_refusal_count_ = 0;
-  attempt_start_time_.reset();
 }
 
 void RelaySelector::handle_closed(TimePoint now, RelayConnection& connection, const Error& reason) {
-  if (!primary_ && !refusal_state_) last_error_ = reason.message;
-  close_connection(connection, now + closed_relay_backoff);
-  if (!primary_) pool_.skip_search_interval();
+  if (!get_primary() && !get_refusal_state()) last_error_ = reason.message;
+  connection.set_retry_time(now + closed_relay_backoff);
+  pool_.close_connection(connection);
+  if (!get_primary()) search_.skip_step_interval();
 }
 
 void RelaySelector::handle_frame(TimePoint now, const RelayConnection& connection,
-                                 ClusterTime capture_time, const ClockEstimator& clock) {
-  const ConnectionId id = connection.get_id();
-  if (&connection == candidate_) update_sessions(now);
-  if (primary_ && primary_->get_id() == id) policy_.add_primary_frame(now, capture_time, clock);
+                                 const ClockEstimator& clock) {
+  if (&connection != get_primary()) return update_sessions(now);
+  const bool was_stalled = policy_.is_stalled();
+  policy_.add_primary_frame(now, connection.get_newest_capture_time(), clock);
+  if (was_stalled && !policy_.is_stalled()) update_sessions(now);
 }
 
 void RelaySelector::switch_stage(TimePoint now, const StageName& stage) {
   last_error_.clear();
-  refusal_state_.reset();
-  next_attempt_time_ = now;
+  admission_.clear_refusal();
   request_stage(now, stage);
 }
 
 void RelaySelector::request_stage(TimePoint now, const StageName& stage) {
   stage_ = stage;
   policy_.restart(now);
-  if (primary_) candidate_ = nullptr;
-  for (const auto& connection : pool_.get_connections()) {
-    if (!connection->is_connected()) continue;
-    send_request(now, *connection, connection.get() != primary_ && connection.get() != candidate_);
-  }
+  for (const auto& connection : pool_.get_connections()) connection->cancel_request();
+  if (get_primary()) send_request(now, *get_primary(), SessionRole::Active);
 }
 
-void RelaySelector::send_request(TimePoint now, RelayConnection& connection, bool is_standby,
-                                 Duration delay) {
+void RelaySelector::send_request(TimePoint now, RelayConnection& connection, SessionRole role) {
+  const bool is_standby = role == SessionRole::Standby;
   connection.send_request(now,
                           {.stage = stage_,
                            .is_standby = is_standby,
                            .allows_redirect = !is_standby && !statistics_.first_response_time,
                            .ticket = resume_token_.empty() ? options_.ticket : "",
                            .resume_token = resume_token_},
-                          options_.payload_mode, delay);
-}
-
-bool RelaySelector::has_lost_primary(TimePoint now) const {
-  return !primary_ || (policy_.is_stalled() && primary_->is_suspect(now));
-}
-
-void RelaySelector::close_connection(const RelayConnection& connection, TimePoint retry_time) {
-  if (&connection == primary_) primary_ = nullptr;
-  if (&connection == candidate_) candidate_ = nullptr;
-  pool_.close_connection(connection, retry_time);
-}
-
-void RelaySelector::promote_candidate(TimePoint now) {
-  if (now != statistics_.admission_time) ++statistics_.failover_count;
-  if (primary_) send_request(now, *primary_, true);
-  primary_ = std::exchange(candidate_, nullptr);
-  policy_.restart(now);
+                          options_.payload_mode);
 }
 
 void RelaySelector::stop() {
   is_stopped_ = true;
-  primary_ = candidate_ = nullptr;
   next_update_time_ = no_timeout;
-  pool_.close_all_except(nullptr);
+  pool_.close_connections_if([](const RelayConnection&) { return true; });
 }
 
 void RelaySelector::update_sessions(TimePoint now) {
   if (is_stopped_) return;
-  if (!primary_ && candidate_ && candidate_->is_accepted()) promote_candidate(now);
-  const TimePoint policy_time = primary_ ? update_failover(now) : update_admission(now);
-  next_update_time_ = std::min(policy_time, send_due_messages(now));
+  if (now < admission_.get_next_attempt_time()) {
+    next_update_time_ = admission_.get_next_attempt_time();
+    statistics_.standby_count = 0;
+    return;
+  }
+  if (get_primary()) {
+    detect_stall(now);
+  } else {
+    admission_.start_attempt(now);
+  }
+  assign_roles(now);
+  const TimePoint search_time = update_connections(now);
+  next_update_time_ = std::min(search_time, send_due_messages(now));
+  statistics_.standby_count = pool_.count_connections([&](const RelayConnection& connection) {
+    return !connection.is_active() && connection.is_accepted() && connection.is_responsive(now);
+  });
 }
 
-TimePoint RelaySelector::update_admission(TimePoint now) {
-  if (now < next_attempt_time_) return next_attempt_time_;
-  if (!attempt_start_time_) attempt_start_time_ = now;
-  if (candidate_ && !candidate_->is_responsive(now)) close_connection(*candidate_, now);
-  if (!candidate_) activate_nearest_session(now);
-  const bool is_resuming = statistics_.admission_time.has_value();
-  // After a refusal, a viewer that was watching prepares further sessions while it waits.
-  if (candidate_ && (!is_resuming || consecutive_refusal_count_ == 0)) return no_timeout;
-  return pool_.search_relays(now, is_resuming ? resume_search_interval : join_search_interval,
-                             is_resuming);
+void RelaySelector::detect_stall(TimePoint now) {
+  policy_.update_state(now);
+  if (!policy_.is_stalled() || now - suspension_threshold <= next_update_time_) return;
+  // Relays may have failed, restarted or expired the sessions while the viewer was suspended.
+  for (const auto& connection : pool_.get_connections()) connection->handle_resume(now);
+  policy_.handle_resume(now);
+  search_.renew_sessions(now);
 }
 
-void RelaySelector::activate_nearest_session(TimePoint now) {
+void RelaySelector::assign_roles(TimePoint now) {
+  const auto has_outcome = [&](const RelayConnection& connection, TrialOutcome outcome) {
+    return pool_.is_candidate(connection) && policy_.evaluate_trial(now, connection) == outcome;
+  };
   for (const auto& connection : pool_.get_connections()) {
-    if (!connection->is_connected() || connection->is_suspect(now) ||
-        connection->is_request_delayed(now))
-      continue;
-    if (!candidate_ ||
-        connection->get_min_round_trip_time() < candidate_->get_min_round_trip_time()) {
-      candidate_ = connection.get();
+    if (has_outcome(*connection, TrialOutcome::Won)) promote_candidate(now, *connection);
+  }
+  for (const auto& connection : pool_.get_connections()) {
+    if (has_outcome(*connection, TrialOutcome::Lost)) {
+      send_request(now, *connection, SessionRole::Standby);
     }
   }
-  if (candidate_) send_request(now, *candidate_, false);
+  while (RelayConnection* candidate = policy_.select_candidate(now)) {
+    send_request(now, *candidate, SessionRole::Active);
+  }
+  for (const auto& connection : pool_.get_connections()) {
+    if (!connection->needs_request() || now < connection->get_retry_time()) continue;
+    send_request(now, *connection, SessionRole::Standby);
+  }
 }
 
-TimePoint RelaySelector::update_failover(TimePoint now) {
-  const bool was_suspended = now - sleep_threshold > next_update_time_;
-  // Probes back off with a stall's duration, which must exclude the suspension.
-  if (was_suspended && policy_.is_stalled()) policy_.restart(next_update_time_);
-  policy_.update_stall(now, *primary_, pool_);
-  // Relays may have restarted, or expired the sessions, while the viewer slept.
-  if (was_suspended && policy_.is_stalled()) {
-    pool_.renew_sessions(now);
-    // Waiting for a standby's pong would add a round trip to a freeze that has already started.
-    if (!candidate_) {
-      candidate_ = find_nearest_standby(pool_);
-      if (candidate_) send_request(now, *candidate_, false);
-    }
+void RelaySelector::promote_candidate(TimePoint now, RelayConnection& candidate) {
+  if (now != statistics_.admission_time) ++statistics_.failover_count;
+  if (get_primary()) send_request(now, *get_primary(), SessionRole::Standby);
+  pool_.set_primary(&candidate);
+  policy_.restart(now);
+}
+
+// Opens and closes connections. Returns when the next step of a search is due.
+TimePoint RelaySelector::update_connections(TimePoint now) {
+  if (!get_primary()) {
+    if (policy_.has_pending_trial(now)) return no_timeout;
+    if (statistics_.admission_time) return search_.open_due_connections(now, urgent_search_rate);
+    return search_.open_due_connections(
+        now, {join_search_interval, pool_.get_connections().empty() ? 1 : 2});
   }
-  if (candidate_ && is_unconfirmed(now, *candidate_) && policy_.is_stalled()) {
-    // An unconfirmed candidate is replaced by a standby that answered a later ping.
-    const RelayConnection* standby = policy_.select_candidate(now, *primary_, pool_);
-    if (standby && standby->get_answered_ping_time() > candidate_->get_activation_time())
-      send_request(now, *std::exchange(candidate_, nullptr), true);
+  if (!policy_.is_stalled()) {
+    admission_.clear_refusal();
+    search_.end_search();
+    standbys_.close_surplus_standbys(now);
   }
-  if (candidate_) {
-    const TrialOutcome outcome = policy_.evaluate_trial(now, *primary_, *candidate_);
-    if (outcome == TrialOutcome::CandidateWins) promote_candidate(now);
-    if (outcome == TrialOutcome::PrimaryWins)
-      send_request(now, *std::exchange(candidate_, nullptr), true);
-  }
-  if (!candidate_) {
-    candidate_ = policy_.select_candidate(now, *primary_, pool_);
-    if (candidate_) send_request(now, *candidate_, false);
-  }
-  if (const auto interval = policy_.get_search_interval(now, *primary_)) {
-    return pool_.search_relays(now, *interval, has_lost_primary(now) && !candidate_);
-  }
-  if (!policy_.is_stalled()) pool_.maintain_standbys(now, *primary_);
-  return no_timeout;
+  standbys_.replace_failed_standbys(now);
+  const std::optional<SearchRate> rate = policy_.select_search_rate(now);
+  return rate ? search_.open_due_connections(now, *rate) : no_timeout;
 }
 
 TimePoint RelaySelector::send_due_messages(TimePoint now) {
-  const auto probe_interval = primary_ ? policy_.get_probe_interval(now) : std::nullopt;
   TimePoint next_send_time = no_timeout;
-  statistics_.standby_count = 0;
   for (const auto& connection : pool_.get_connections()) {
-    Duration ping_interval = standby_ping_interval;
-    if (connection->get_receiver()) {
-      // While the source is idle, only pings show that the relay is alive.
-      const bool is_urgent = connection.get() == candidate_ ||
-                             connection->get_status().is_source_idle ||
-                             connection->get_pong_count() < initial_ping_count;
-      ping_interval = is_urgent ? urgent_ping_interval : primary_ping_interval;
-    } else if (connection->is_accepted() && connection->is_responsive(now)) {
-      ++statistics_.standby_count;
-    }
-    const Duration retry_interval = std::clamp(connection->get_round_trip_time() * 3 / 2,
-                                               min_retry_interval, max_retry_interval);
-    next_send_time = std::min(
-        next_send_time, connection->send_due_messages(now, probe_interval.value_or(ping_interval),
-                                                      probe_interval.value_or(retry_interval)));
+    const bool is_probed =
+        policy_.is_stalled() || (connection->is_active() && connection->is_silent(now));
+    const PingIntervals intervals =
+        is_probed ? get_probe_intervals(now, *connection,
+                                        policy_.get_stall_start_time().value_or(TimePoint::min()))
+                  : get_keepalive_intervals(*connection);
+    next_send_time = std::min(next_send_time, connection->send_due_messages(now, intervals));
   }
   return next_send_time;
 }
 
 TimePoint RelaySelector::get_next_timeout() const {
-  return primary_ ? std::min(next_update_time_, policy_.get_next_timeout()) : next_update_time_;
+  return std::min(next_update_time_, get_primary() ? policy_.get_next_timeout() : no_timeout);
 }
 
 }  // namespace voxcast

@@ -1,0 +1,96 @@
+#include "client/session/admission_tracker.h"
+
+#include <algorithm>
+#include <bit>
+
+namespace voxcast {
+namespace {
+
+// Relays tried in one join attempt. A viewer that was admitted before tries harder.
+constexpr int max_join_hop_count = 3;
+constexpr int max_resume_hop_count = 16;
+// Each hop costs a handshake, which a refused crowd would repeat every second. Only attempts 1, 2,
+// 4 and the multiples of this number go beyond the relay that the viewer has a session with.
+constexpr unsigned hop_attempt_interval = 8;
+
+constexpr Duration permanent_refusal_backoff = 5s;
+constexpr Duration min_retry_delay = 250ms;
+// A starting relay is ready within a few round trips, and may be the only one alive.
+constexpr Duration min_startup_retry_delay = 50ms;
+// A relay that redirects has capacity, in case the other one is dead.
+constexpr Duration redirect_timeout = 300ms;
+
+}  // namespace
+
+void AdmissionTracker::start_attempt(TimePoint now) {
+  if (std::exchange(is_attempt_running_, true)) return;
+  if (attempt_count_++ == 0) first_attempt_time_ = now;
+  if (!statistics_.admission_time) statistics_.join_request_time = now;
+}
+
+void AdmissionTracker::handle_admission(TimePoint now) {
+  if (!statistics_.admission_time) statistics_.admission_time = now;
+  is_attempt_running_ = false;
+  clear_refusal();
+}
+
+bool AdmissionTracker::handle_refusal(JoinResult result) {
+  if (is_permanent_refusal(result)) return false;
+  ++refusal_count_;
+  if (statistics_.admission_time) return refusal_count_ < max_resume_hop_count;
+  return refusal_count_ < max_join_hop_count &&
+         (std::has_single_bit(attempt_count_) || attempt_count_ % hop_attempt_interval == 0);
+}
+
+void AdmissionTracker::handle_redirect(JoinResult result) {
+  ++statistics_.redirect_count;
+  if (result != JoinResult::Full || statistics_.admission_time) return;
+  refusal_state_ = ViewerState::Full;
+  ++statistics_.refusal_count;
+}
+
+void AdmissionTracker::fail_attempt(TimePoint now, JoinResult result, TimePoint retry_time) {
+  const bool is_full = result == JoinResult::Full || result == JoinResult::SessionLimit;
+  if (is_full) ++statistics_.refusal_count;
+  if (statistics_.admission_time && !refusal_state_) ++statistics_.eviction_count;
+  refusal_state_ = is_full ? ViewerState::Full : ViewerState::Denied;
+  next_attempt_time_ = std::max(retry_time, now + options_.retry_interval);
+  is_attempt_running_ = false;
+  refusal_count_ = 0;
+}
+
+void AdmissionTracker::clear_refusal() {
+  refusal_state_.reset();
+  next_attempt_time_ = TimePoint::min();
+  refusal_count_ = 0;
+}
+
+Duration get_retry_delay(const JoinResponse& refusal) {
+  if (is_permanent_refusal(refusal.result)) return permanent_refusal_backoff;
+  if (refusal.result == JoinResult::Redirected) return redirect_timeout;
+  return std::max(refusal.retry_delay, refusal.result == JoinResult::Unavailable
+                                           ? min_startup_retry_delay
+                                           : min_retry_delay);
+}
+
+std::string describe_refusal(JoinResult result, const StageName& stage) {
+  switch (result) {
+    case JoinResult::Redirected:
+    case JoinResult::Full:
+      return "the show is full";
+    case JoinResult::SessionLimit:
+      return "the ticket is in use on its maximum number of devices";
+    case JoinResult::UnknownStage:
+      return "stage \"" + stage + "\" does not exist";
+    case JoinResult::InvalidTicket:
+      return "the ticket is invalid or has expired";
+    case JoinResult::StageNotAllowed:
+      return "the ticket does not allow stage \"" + stage + "\"";
+    case JoinResult::UnsupportedVersion:
+      return "the relay does not support protocol version " + std::to_string(protocol_version);
+    default:
+      return "the relay is starting or draining";
+  }
+}
+
+}  // namespace voxcast

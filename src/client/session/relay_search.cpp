@@ -1,0 +1,106 @@
+#include "client/session/relay_search.h"
+
+#include <algorithm>
+
+namespace voxcast {
+namespace {
+
+// Every session is probed during a stall, so a long search keeps only a few.
+constexpr int max_standby_count = 4;
+constexpr std::size_t renewed_session_count = 3;
+// Viewers that lost a relay together do not retry together.
+constexpr double step_interval_jitter = 0.2;
+// Handshakes that fail at once, as an ICMP error makes them, show only in the step count.
+constexpr int max_datagram_only_step_count = 3;
+
+}  // namespace
+
+RelaySearch::RelaySearch(RelayPool& pool, const ViewerOptions& options)
+    : pool_(pool), options_(options), random_(Random(options.seed).derive_stream("search")) {}
+
+TimePoint RelaySearch::open_due_connections(TimePoint now, const SearchRate& rate) {
+  if (now >= step_time_ + rate.step_interval) {
+    close_surplus_sessions(now);
+    const bool tries_websocket = options_.has_websocket_fallback && is_datagram_path_blocked(now);
+    for (int index = 0; index < rate.handshakes_per_step; ++index) {
+      open_next_connection(now, options_.transport_kind, rate);
+    }
+    if (tries_websocket) open_next_connection(now, TransportKind::WebSocket, rate);
+    ++step_count_;
+    step_time_ = now - from_seconds(to_seconds(rate.step_interval) *
+                                    random_.draw_uniform(0, step_interval_jitter));
+  }
+  return step_time_ + rate.step_interval;
+}
+
+void RelaySearch::end_search() {
+  step_count_ = 0;
+  skip_step_interval();
+}
+
+bool RelaySearch::follow_redirect(TimePoint now, const RelayContact& contact, TransportKind kind) {
+  KnownRelay* relay = pool_.get_directory().add_contact(contact);
+  if (!relay || relay->retry_time > now ||
+      has_live_connection(now, relay->address, kind, SearchRate().handshake_timeout)) {
+    return false;
+  }
+  pool_.open_connection(now, *relay, kind);
+  step_time_ = now;
+  return true;
+}
+
+void RelaySearch::renew_sessions(TimePoint now) {
+  const auto& connections = pool_.get_connections();
+  const std::size_t session_count = std::min(connections.size(), renewed_session_count);
+  for (std::size_t index = 0; index < session_count; ++index) {
+    KnownRelay relay = connections[index]->get_relay();
+    pool_.open_connection(now, relay, connections[index]->get_kind());
+  }
+}
+
+void RelaySearch::close_surplus_sessions(TimePoint now) {
+  const auto is_standby = [](const RelayConnection& connection) {
+    return connection.is_connected() && !connection.is_active();
+  };
+  const auto is_answering = [&](const RelayConnection& connection) {
+    return !connection.is_silent(now);
+  };
+  while (pool_.count_connections(is_standby) > max_standby_count) {
+    pool_.close_connection(*pool_.select_connection(is_standby, is_answering));
+  }
+}
+
+bool RelaySearch::is_datagram_path_blocked(TimePoint now) const {
+  const int answering_count = pool_.count_connections([&](const RelayConnection& connection) {
+    return connection.is_connected() && !connection.is_silent(now);
+  });
+  const int stalled_handshake_count =
+      pool_.count_connections([&](const RelayConnection& connection) {
+        return !connection.is_connected() && !connection.is_responsive(now);
+      });
+  return options_.transport_kind == TransportKind::Datagram && answering_count == 0 &&
+         (stalled_handshake_count > 0 || step_count_ >= max_datagram_only_step_count);
+}
+
+void RelaySearch::open_next_connection(TimePoint now, TransportKind kind, const SearchRate& rate) {
+  RelayDirectory& directory = pool_.get_directory();
+  const auto is_unconnected = [&](const KnownRelay& known) {
+    return !has_live_connection(now, known.address, kind, rate.handshake_timeout);
+  };
+  KnownRelay* relay = directory.select_relay(now, kind, [&](const KnownRelay& known) {
+    return step_count_ == 0 && directory.is_in_home_region(known) && is_unconnected(known);
+  });
+  if (!relay) relay = directory.select_relay(now, kind, is_unconnected);
+  if (relay) pool_.open_connection(now, *relay, kind);
+}
+
+bool RelaySearch::has_live_connection(TimePoint now, const Address& address, TransportKind kind,
+                                      Duration handshake_timeout) const {
+  return std::ranges::any_of(pool_.get_connections(), [&](const auto& connection) {
+    if (connection->get_kind() != kind || connection->get_relay().address != address) return false;
+    return connection->is_connected() ? !connection->is_silent(now)
+                                      : now - connection->get_open_time() < handshake_timeout;
+  });
+}
+
+}  // namespace voxcast
