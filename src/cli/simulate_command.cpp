@@ -6,6 +6,7 @@
 
 #include "cli/scenario_options.h"
 #include "scenario/report/report.h"
+#include "simulator/heap.h"
 #include "simulator/simulation.h"
 
 namespace voxcast {
@@ -25,6 +26,7 @@ int choose_thread_count(const Plan& plan) {
 }
 
 int run_simulate_command(const SimulateOptions& options) {
+  simulation::restart_with_tuned_allocator();
   const Result<Plan> plan = load_plan(options);
   if (!plan) {
     report_status(plan.error());

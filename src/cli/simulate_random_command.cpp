@@ -4,6 +4,7 @@
 #include <fmt/core.h>
 
 #include "cli/command.h"
+#include "simulator/heap.h"
 #include "simulator/scenario_check.h"
 #include "simulator/scenario_generator.h"
 
@@ -18,6 +19,7 @@ struct RandomOptions {
 };
 
 int run_random_scenarios(const RandomOptions& options) {
+  simulation::restart_with_tuned_allocator();
   ContentSampleCache cache;
   std::atomic<std::uint64_t> next_seed = options.first_seed;
   std::atomic<int> failure_count = 0;

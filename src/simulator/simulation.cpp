@@ -1,11 +1,10 @@
 #include "simulator/simulation.h"
 
-#include <malloc.h>
-
 #include <fmt/core.h>
 
 #include "scenario/check/archive_auditor.h"
 #include "scenario/faults/event_scheduler.h"
+#include "simulator/heap.h"
 #include "simulator/kernel/kernel.h"
 #include "simulator/roles/role_process.h"
 #include "simulator/simulated_audience.h"
@@ -18,11 +17,6 @@ using namespace simulation;
 
 // Covers an etcd election, the start of the timebase and the first subscriptions.
 constexpr Duration startup_duration = 5s;
-
-std::size_t get_heap_size() {
-  const struct mallinfo2 heap = mallinfo2();
-  return heap.uordblks + heap.hblkhd;
-}
 
 struct AuditorProcess : Process {
   AuditorProcess(Endpoint& endpoint, const Plan& plan)
@@ -104,14 +98,23 @@ class Simulation {
   // All nodes and viewers share one heap. Disks and the harness's own record are not their memory.
   void sample_memory(std::int64_t cycle_index) {
     if (cycle_index > 0 && cycle_index + 1 < plan_.scale.cycle_count) return;
-    const std::size_t stored_size = cluster_.get_stored_size() + audience_.get_stored_size() +
-                                    (auditor_ ? auditor_->get_checker().get_memory_size() : 0);
+    const std::size_t stored_size =
+        cluster_.get_stored_size() + audience_.get_stored_size() + get_auditor_size();
     std::vector<double>& peak_sizes = record_.peak_memory_sizes["simulation"];
     peak_sizes.resize(plan_.scale.cycle_count);
     peak_sizes[cycle_index] =
         std::max(peak_sizes[cycle_index],
                  static_cast<double>(get_heap_size()) - initial_heap_size_ - stored_size);
+    record_.diagnostics["first_cycle_heap_mib"] = peak_sizes.front() / (1 << 20);
     record_.diagnostics["last_cycle_heap_mib"] = peak_sizes.back() / (1 << 20);
+  }
+
+  std::size_t get_auditor_size() const {
+    if (!auditor_) return 0;
+    // The tree links, block headers and flags of the checker, and an entry in ArchiveClient's set.
+    constexpr std::size_t overhead_per_segment = 160;
+    const ArchiveChecker& checker = auditor_->get_checker();
+    return checker.get_memory_size() + checker.list_reported_keys().size() * overhead_per_segment;
   }
 
   void record_traffic() {

@@ -3,6 +3,7 @@
 #include <boost/container/small_vector.hpp>
 
 #include "core/bytes.h"
+#include "simulator/heap.h"
 
 namespace voxcast::simulation {
 
@@ -19,7 +20,10 @@ class SparseBytes {
   Position get_end() const { return {size_, static_cast<std::uint32_t>(runs_.size())}; }
   void append_bytes(ByteSpan bytes);
   std::size_t get_size() const { return size_; }
-  std::size_t get_memory_size() const { return runs_.capacity(); }
+  std::size_t get_allocated_size() const {
+    return runs_.capacity() > decltype(runs_)::static_capacity ? get_block_size(runs_.capacity())
+                                                               : 0;
+  }
   // Fills output with the bytes from begin up to a later Position.
   void copy_to(Position begin, MutableByteSpan output) const;
 

@@ -23,7 +23,7 @@ TEST(SparseBytes, RestoresAnyContents) {
     Bytes restored(sparse.get_size(), 0xff);
     sparse.copy_to({}, restored);
     ASSERT_EQ(restored, expected);
-    ASSERT_LT(sparse.get_memory_size(), 1000);
+    ASSERT_LT(sparse.get_allocated_size(), 1000);
   }
 }
 

@@ -41,11 +41,12 @@ void Kernel::run_until(RunTime end_time) {
   if (end_time <= now_) return;
   arrival_count_ = 0;
   end_time_ = end_time;
+  // A thread that ends returns its cached blocks to the heap, which keeps get_heap_size() exact.
   std::vector<std::jthread> threads;
-  for (std::size_t index = 1; index < shards_.size(); ++index) {
+  threads.reserve(shards_.size());
+  for (std::size_t index = 0; index < shards_.size(); ++index) {
     threads.emplace_back([&, index] { run_shard(index); });
   }
-  run_shard(0);
   threads.clear();
   now_ = end_time;
 }

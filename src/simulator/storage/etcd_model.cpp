@@ -1,5 +1,7 @@
 #include "simulator/storage/etcd_model.h"
 
+#include "simulator/heap.h"
+
 namespace voxcast::simulation {
 namespace {
 
@@ -31,6 +33,7 @@ void EtcdModel::set_member_running(int node_index, bool is_running) {
 }
 
 void EtcdModel::erase_member_disk(int node_index) {
+  stop_member(node_index);
   members_.at(node_index).has_data = false;
   if (std::ranges::any_of(members_, [](const auto& entry) { return entry.second.has_data; })) {
     return;
@@ -43,6 +46,11 @@ void EtcdModel::erase_member_disk(int node_index) {
 }
 
 void EtcdModel::update_leader() {
+  for (auto& [node_index, member] : members_) {
+    member.has_vote |= member.has_data && std::ranges::all_of(members_, [&](const auto& entry) {
+                         return are_connected(node_index, entry.first);
+                       });
+  }
   if (!leader_ || !has_quorum(*leader_)) {
     std::vector<int> candidates;
     for (const auto& [node_index, member] : members_) {
@@ -59,7 +67,8 @@ void EtcdModel::update_leader() {
 std::size_t EtcdModel::get_memory_size() const {
   std::size_t size = 0;
   for (const auto& entry : entries_) {
-    size += sizeof(entry) + 2 * entry.first.size() + entry.second.value.size();
+    size += get_map_node_size(entry) + 2 * get_string_block_size(entry.first) +
+            get_string_block_size(entry.second.value);
   }
   return size;
 }
@@ -72,9 +81,9 @@ bool EtcdModel::are_connected(int node_index, int other_node_index) const {
 
 bool EtcdModel::has_quorum(int node_index) const {
   const auto vote_count = std::ranges::count_if(members_, [&](const auto& entry) {
-    return entry.second.has_data && are_connected(node_index, entry.first);
+    return entry.second.has_vote && are_connected(node_index, entry.first);
   });
-  return members_.at(node_index).has_data && 2 * vote_count > std::ssize(members_);
+  return members_.at(node_index).has_vote && 2 * vote_count > std::ssize(members_);
 }
 
 void EtcdModel::accept_request(Request request) {
@@ -93,7 +102,7 @@ void EtcdModel::accept_request(Request request) {
 void EtcdModel::serve_requests() {
   if (!leader_ || get_time() < election_end_time_) return;
   for (auto& [node_index, member] : members_) {
-    member.has_data |= are_connected(node_index, *leader_);
+    if (are_connected(node_index, *leader_)) member.has_data = member.has_vote = true;
   }
   for (auto entry = requests_.begin(); entry != requests_.end();) {
     Request& request = entry->second;

@@ -17,6 +17,7 @@ class EtcdModel : public Host {
                           KeyValueStore::Callback callback);
 
   void set_member_running(int node_index, bool is_running);
+  void stop_member(int node_index) { members_.at(node_index).has_vote = false; }
   void erase_member_disk(int node_index);
   // Call after a change of the network's faults.
   void update_leader();
@@ -25,7 +26,9 @@ class EtcdModel : public Host {
  private:
   struct Member {
     bool is_running = false;
-    bool has_data = true;  // A member that lost its disk does not vote until it has caught up.
+    bool has_data = true;
+    // As with EtcdJoiner, a restarted member votes once it reaches a leader or both other members.
+    bool has_vote = true;
   };
   struct Request {
     Endpoint* member;

@@ -69,7 +69,8 @@ void SimulatedDisk::interrupt_changes() {
 std::size_t SimulatedDisk::get_memory_size() const {
   std::size_t size = 0;
   for (const auto& file : files_) {
-    size += sizeof(file) + file.first.size() + file.second.get_memory_size();
+    size += get_map_node_size(file) + get_string_block_size(file.first) +
+            file.second.get_allocated_size();
   }
   return size;
 }

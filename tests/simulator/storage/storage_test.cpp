@@ -90,5 +90,17 @@ TEST_F(EtcdModelTest, MemberWithEmptyDiskDoesNotVote) {
   EXPECT_TRUE(execute_transaction({}));
 }
 
+TEST_F(EtcdModelTest, RestartedMemberWaitsForBothOthers) {
+  etcd.set_member_running(1, false);
+  etcd.stop_member(2);
+  etcd.update_leader();
+  kernel.run_until(5s);
+  EXPECT_FALSE(execute_transaction({}));
+  etcd.stop_member(1);
+  etcd.set_member_running(1, true);
+  kernel.run_until(10s);
+  EXPECT_TRUE(execute_transaction({}));
+}
+
 }  // namespace
 }  // namespace voxcast::simulation
