@@ -36,7 +36,7 @@ limbs met that rule. Errors in mm; p is the performer count, and the percentage 
 | Rule | 20 p | 28 p | 3 p, 70% | 1 p, 60% of 1,000,000 | 1 p, 90% |
 |---|---|---|---|---|---|
 | Sparse, without a dense neighbor | 40.0 | 45.5 | 32.2 | 31.9 | 127 |
-| Connected clusters of at most 16 cells (CLUSTERHASH) | 31.8 | 32.1 | 32.2 | 126 | 140 |
+| Connected clusters of at most 16 cells (`0d2344e`) | 31.8 | 32.1 | 32.2 | 126 | 140 |
 | Chosen: the cell and its six neighbors together are sparse | 31.8 | 33.8 | 32.2 | 31.9 | 127 |
 
 Dense confetti percolates into large clusters. At 90%, the surface has about as few voxels a cell as the confetti;

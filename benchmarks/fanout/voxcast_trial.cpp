@@ -58,7 +58,7 @@ class FrameLayout {
 };
 
 struct IdlePipeline : StagePipeline {
-  void submit_frame(TimePoint, CapturedFrame, int) override {}
+  void submit_frame(CapturedFrame, const FrameParameters&) override {}
 };
 
 // An encoder node without rigs. It starts the cluster timebase at the monotonic time.

@@ -45,8 +45,8 @@ void run_pipeline(std::vector<CapturedFrame>& frames, int thread_count, int laye
   });
   for (std::size_t index = 0; index < frames.size(); ++index) {
     std::this_thread::sleep_for(get_due_time(index) - get_time());
-    frames[index].capture_time = get_time();
-    pipeline.submit_frame(std::move(frames[index]), layer_limit);
+    const ClusterTime capture_time = frames[index].capture_time = get_time();
+    pipeline.submit_frame(std::move(frames[index]), {capture_time, layer_limit});
   }
   for (CapturePipelineStatus status;
        status.error.empty() &&

@@ -1,2 +1,2 @@
 voxcast_add_module(encoder PUBLIC voxcast_relay voxcast_rig voxcast_fusion
-                   PRIVATE voxcast_runtime TBB::tbb TEST voxcast_scenario)
+                   PRIVATE voxcast_runtime TEST voxcast_scenario)

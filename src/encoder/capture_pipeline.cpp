@@ -1,16 +1,13 @@
 #include "encoder/capture_pipeline.h"
 
-#include <algorithm>
-#include <atomic>
-#include <mutex>
+#include <sched.h>
 
-#include <tbb/info.h>
-#include <tbb/parallel_for.h>
-#include <tbb/task_arena.h>
+#include <algorithm>
+#include <mutex>
 
 #include "encoder/capture_encoder.h"
 #include "encoder/latest_value_worker.h"
-#include "encoder/layer_limiter.h"
+#include "encoder/thread_pool_parallel_for.h"
 #include "fusion/rig_alignment.h"
 #include "runtime/clock.h"
 
@@ -19,12 +16,9 @@ namespace {
 
 constexpr Duration alignment_check_interval = 1s;
 
-ParallelFor make_arena_parallel_for(int thread_count) {
-  auto arena = std::make_shared<tbb::task_arena>(
-      std::clamp(thread_count, 1, tbb::info::default_concurrency()));
-  return [arena](int task_count, const std::function<void(int)>& task) {
-    arena->execute([&] { tbb::parallel_for(0, task_count, task, tbb::simple_partitioner()); });
-  };
+int count_available_cores() {
+  cpu_set_t cores;
+  return sched_getaffinity(0, sizeof(cores), &cores) == 0 ? CPU_COUNT(&cores) : CPU_SETSIZE;
 }
 
 }  // namespace
@@ -33,13 +27,12 @@ class CapturePipeline::Implementation {
  public:
   Implementation(const CapturePipelineOptions& options, LayerCallback emit_layer)
       : emit_layer_(std::move(emit_layer)),
-        encoder_(options.stage, options.stream_id, make_arena_parallel_for(options.thread_count)),
-        limiter_(from_seconds(1 / options.stage.frame_rate_hz)),
+        encoder_(options.stage, options.stream_id, make_thread_pool_parallel_for(std::min(options.thread_count, count_available_cores()))),
         encoding_worker_([this](const EncodingJob& job) { encode_frame(job); }),
         fusion_worker_([this](const FusionJob& job) { fuse_frame(job); }) {}
 
-  void submit_frame(CapturedFrame frame, int layer_limit) {
-    const bool has_dropped_frame = fusion_worker_.submit_value({std::move(frame), layer_limit});
+  void submit_frame(CapturedFrame frame, const FrameParameters& parameters) {
+    const bool has_dropped_frame = fusion_worker_.submit_value({std::move(frame), parameters});
     const std::lock_guard lock(mutex_);
     status_.dropped_frame_count += has_dropped_frame;
   }
@@ -57,26 +50,23 @@ class CapturePipeline::Implementation {
  private:
   struct FusionJob {
     CapturedFrame frame;
-    int requested_layer_count;
+    FrameParameters parameters;
   };
 
   struct EncodingJob {
     std::shared_ptr<const FusedFrame> frame;
     FrameParameters parameters;
-    int requested_layer_count;
     Duration fusion_duration;
   };
 
   void fuse_frame(const FusionJob& job) {
     const TimePoint start_time = get_monotonic_time();
-    const FrameParameters parameters{
-        .capture_time = job.frame.capture_time,
-        .layer_limit = std::min(job.requested_layer_count, layer_limit_.load())};
     const auto frame =
-        std::make_shared<const FusedFrame>(encoder_.fuse_images(job.frame.images, parameters));
+        std::make_shared<const FusedFrame>(encoder_.fuse_images(job.frame.images, job.parameters));
     const bool has_dropped_frame = encoding_worker_.submit_value(
-        {frame, parameters, job.requested_layer_count, get_monotonic_time() - start_time});
-    if (job.frame.capture_time >= next_alignment_check_time_) check_alignment(job.frame);
+        {frame, job.parameters, get_monotonic_time() - start_time});
+    // An overloaded encoder omits the alignment check along with the delta forms.
+    if (!job.parameters.key_only && job.frame.capture_time >= next_alignment_check_time_) check_alignment(job.frame);
 
     const std::lock_guard lock(mutex_);
     preview_frame_ = frame;
@@ -98,33 +88,16 @@ class CapturePipeline::Implementation {
 
   void encode_frame(const EncodingJob& job) {
     const TimePoint start_time = get_monotonic_time();
-    const auto min_completion_time =
-        std::chrono::round<Duration>(job.fusion_duration / max_fusion_load);
-    std::vector<Duration> completion_times;
-    int full_layer_count = 0;
-    FrameParameters parameters = job.parameters;
-    parameters.layer_limit = std::min(parameters.layer_limit, limiter_.get_layer_limit());
-    const Status result = encoder_.encode_frame(*job.frame, parameters, [&](SharedLayer layer) {
-      completion_times.push_back(std::max(get_monotonic_time() - start_time, min_completion_time));
-      full_layer_count = layer->full_layer_count;
-      emit_layer_(std::move(layer));
-    });
-    limiter_.record_frame(completion_times, full_layer_count);
-    layer_limit_ = limiter_.get_layer_limit();
+    const Status result = encoder_.encode_frame(*job.frame, job.parameters, emit_layer_);
 
     const std::lock_guard lock(mutex_);
     if (result) ++status_.encoded_frame_count;
-    if (std::ssize(completion_times) < std::min(job.requested_layer_count, full_layer_count)) {
-      ++status_.reduced_frame_count;
-    }
     status_.encode_duration = job.fusion_duration + (get_monotonic_time() - start_time);
     status_.error = result ? "" : result.error().message;
   }
 
   LayerCallback emit_layer_;
   CaptureEncoder encoder_;
-  LayerLimiter limiter_;  // Used by encoding_worker_.
-  std::atomic<int> layer_limit_ = max_layer_count;
   ClusterTime next_alignment_check_time_ = ClusterTime::min();  // Used by fusion_worker_.
 
   mutable std::mutex mutex_;  // Guards the following two.
@@ -140,8 +113,8 @@ CapturePipeline::CapturePipeline(CapturePipelineOptions options, LayerCallback e
     : implementation_(std::make_unique<Implementation>(options, std::move(emit_layer))) {}
 CapturePipeline::~CapturePipeline() = default;
 
-void CapturePipeline::submit_frame(CapturedFrame frame, int layer_limit) {
-  implementation_->submit_frame(std::move(frame), layer_limit);
+void CapturePipeline::submit_frame(CapturedFrame frame, const FrameParameters& parameters) {
+  implementation_->submit_frame(std::move(frame), parameters);
 }
 
 CapturePipelineStatus CapturePipeline::get_status() const { return implementation_->get_status(); }

@@ -20,7 +20,6 @@ struct CapturePipelineOptions {
 struct CapturePipelineStatus {
   std::uint64_t encoded_frame_count = 0;
   std::uint64_t dropped_frame_count = 0;   // Replaced by a newer frame before encoding started.
-  std::uint64_t reduced_frame_count = 0;   // Encoded without fine layers for lack of CPU.
   std::uint64_t outside_sample_count = 0;  // Dropped for lying outside the volume, in all frames.
   std::size_t sample_count = 0;            // Of the last frame, as are the next two.
   std::size_t voxel_count = 0;
@@ -30,17 +29,15 @@ struct CapturePipelineStatus {
 };
 
 // Runs one stage's CaptureEncoder on threads of its own, fusing a frame while it encodes the one
-// before. When either takes too long, it omits fine layers. Every method is thread-safe and returns
-// at once.
+// before. Every method is thread-safe and returns at once.
 class CapturePipeline {
  public:
   // emit_layer runs on a pipeline thread, and never after the destructor has returned.
   CapturePipeline(CapturePipelineOptions options, LayerCallback emit_layer);
   ~CapturePipeline();
 
-  // Encodes at most layer_limit layers of frame. Frames never queue: this one replaces a frame
-  // whose encoding has not started.
-  void submit_frame(CapturedFrame frame, int layer_limit);
+  // Frames never queue: this one replaces a frame whose encoding has not started.
+  void submit_frame(CapturedFrame frame, const FrameParameters& parameters);
 
   CapturePipelineStatus get_status() const;
   // Returns the frame fused last, or null before the first. For a picture:

@@ -45,9 +45,12 @@ void EncoderNode::set_membership(TimePoint now, const Membership& membership) {
 
 void EncoderNode::publish_layer(TimePoint now, const StageName& name, SharedLayer layer) {
   const auto match = running_stages_.find(name);
-  const ClusterTime capture_time = layer->frame_id.capture_time;
-  if (match == running_stages_.end() || !accept_capture_time(now, capture_time)) return;
+  if (match == running_stages_.end()) return;
   RunningStage& stage = match->second;
+  const ClusterTime capture_time = layer->frame_id.capture_time;
+  if (layer->layer_index + 1 == layer->layer_count)
+    stage.effort_controller.record_frame_end(now, capture_time);
+  if (!accept_capture_time(now, capture_time)) return;
   const ClusterTime cluster_now = timebase_.get_cluster_time(now);
   if (layer->layer_index == 0 && cluster_now - capture_time < max_frame_age) {
     stage.idle_time = now + from_seconds(idle_frame_count / stage.record.frame_rate_hz);
@@ -151,6 +154,8 @@ void EncoderNode::update_stage(TimePoint now, const StageRecord& record) {
     if (is_needed) stage.stop_time = now + stop_delay;
     is_streaming = stage.status.is_streaming = now < std::min(stage.idle_time, stage.stop_time);
     stage.rigs->set_misaligned_rigs(stage.pipeline->get_misaligned_rigs());
+    stage.effort_controller.record_socket_delay(now, stage.rigs->get_socket_delay());
+    stage.rigs->set_max_sample_count(stage.effort_controller.get_effort().max_sample_count);
     if (now >= stage.stop_time) running_stages_.erase(match);
   }
   publisher_.set_cluster_load(name, publisher_.sum_subscriber_load(name));
@@ -158,12 +163,10 @@ void EncoderNode::update_stage(TimePoint now, const StageRecord& record) {
 }
 
 void EncoderNode::start_stage(TimePoint now, const StageRecord& record) {
-  RunningStage& stage = running_stages_[record.name];
-  stage.record = record;
+  RunningStage& stage = running_stages_.try_emplace(record.name, record).first->second;
   stage.pipeline = make_pipeline_(record);
-  const auto submit_frame = [this, &stage](TimePoint now, CapturedFrame frame) {
-    const int layer_limit = get_layer_limit(publisher_.get_demand(stage.record.name));
-    stage.pipeline->submit_frame(now, std::move(frame), layer_limit);
+  const auto handle_frame = [this, &stage](TimePoint now, CapturedFrame frame) {
+    submit_frame(now, stage, std::move(frame));
   };
   const auto publish_audio = [this, &stage](TimePoint now, AudioPacket packet) {
     if (!accept_capture_time(now, packet.capture_time)) return;
@@ -174,9 +177,20 @@ void EncoderNode::start_stage(TimePoint now, const StageRecord& record) {
       std::make_unique<RigSubscriber>(transport_, timebase_,
                                       RigSubscriberOptions{.stage = record.name,
                                                            .frame_rate_hz = record.frame_rate_hz,
-                                                           .handle_frame = submit_frame,
+                                                           .handle_frame = handle_frame,
                                                            .handle_audio = publish_audio});
   stage.rigs->set_membership(now, membership_);
+}
+
+void EncoderNode::submit_frame(TimePoint now, RunningStage& stage, CapturedFrame frame) {
+  const EncodingEffort& effort = stage.effort_controller.get_effort();
+  const int requested_layer_count = get_layer_limit(publisher_.get_demand(stage.record.name));
+  const FrameParameters parameters{.capture_time = frame.capture_time,
+                                   .layer_limit = std::min(requested_layer_count, effort.layer_limit),
+                                   .key_only = effort.key_only};
+  stage.status.reduced_frame_count += effort != EncodingEffort{};
+  stage.effort_controller.record_frame_start(now, frame.capture_time, stage.rigs->get_socket_delay());
+  stage.pipeline->submit_frame(std::move(frame), parameters);
 }
 
 bool EncoderNode::accept_capture_time(TimePoint now, ClusterTime capture_time) {

@@ -4,6 +4,8 @@
 #include <map>
 
 #include "cluster/timebase.h"
+#include "codec/frame_encoder.h"
+#include "encoder/effort_controller.h"
 #include "relay/backbone_publisher.h"
 #include "rig/rig_subscriber.h"
 
@@ -15,7 +17,7 @@ namespace voxcast {
 class StagePipeline {
  public:
   virtual ~StagePipeline() = default;
-  virtual void submit_frame(TimePoint now, CapturedFrame frame, int layer_limit) = 0;
+  virtual void submit_frame(CapturedFrame frame, const FrameParameters& parameters) = 0;
   virtual std::vector<NodeName> get_misaligned_rigs() const { return {}; }
 };
 
@@ -36,6 +38,7 @@ struct EncoderStageStatus {
   bool is_streaming = false;
   Duration frame_age{};  // Of the newest base layer when it was published.
   std::uint64_t frame_count = 0;
+  std::uint64_t reduced_frame_count = 0;  // Started with less than the full EncodingEffort.
   std::vector<DownstreamStatus> subscribers;
   std::vector<RigStatus> rigs;
 };
@@ -73,6 +76,7 @@ class EncoderNode : public ConnectionHandler, private BackbonePublisher::Listene
  private:
   struct RunningStage {
     StageRecord record;
+    EffortController effort_controller{record.frame_rate_hz};
     std::unique_ptr<StagePipeline> pipeline;
     std::unique_ptr<RigSubscriber> rigs;
     TimePoint stop_time;  // Advances while the stage is assigned or has subscribers.
@@ -85,6 +89,7 @@ class EncoderNode : public ConnectionHandler, private BackbonePublisher::Listene
   bool is_assigned(const StageName& name) const;
   void update_stage(TimePoint now, const StageRecord& record);
   void start_stage(TimePoint now, const StageRecord& record);
+  void submit_frame(TimePoint now, RunningStage& stage, CapturedFrame frame);
   bool accept_capture_time(TimePoint now, ClusterTime capture_time);
 
   Transport& transport_;

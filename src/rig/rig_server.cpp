@@ -5,6 +5,7 @@
 
 #include "cluster/topology.h"
 #include "core/random.h"
+#include "rig/image_subsampling.h"
 #include "rig/rig_messages.h"
 
 namespace voxcast {
@@ -14,6 +15,16 @@ namespace {
 constexpr std::size_t min_queue_limit = 64 * 1024;
 // After a pause, audio older than this is skipped: it could not reach a viewer in time.
 constexpr Duration max_audio_backlog = 10 * audio_packet_duration;
+
+// Returns nothing if the serialized image has at most max_sample_count samples.
+std::optional<Bytes> limit_sample_count(ByteSpan serialized_image, std::uint32_t max_sample_count) {
+  if (serialized_image.size() <= max_sample_count) return std::nullopt;
+  const Result<RigImage> image = parse_rig_image(serialized_image);
+  if (!image || image->depths.size() <= max_sample_count) return std::nullopt;
+  Bytes result;
+  serialize_rig_image(subsample_rig_image(*image, max_sample_count), result);
+  return result;
+}
 
 }  // namespace
 
@@ -35,7 +46,7 @@ std::optional<ClusterTime> RigServer::publish_serialized_image(TimePoint now, Ti
   const ClusterTime capture_time = timebase_.get_cluster_time(now) - (now - captured_at);
   if (capture_time <= last_image_time_) return std::nullopt;
   last_image_time_ = capture_time;
-  send_image(capture_time, image);
+  send_image(now, capture_time, image);
   return capture_time;
 }
 
@@ -54,7 +65,7 @@ void RigServer::set_membership(TimePoint now, const Membership& membership) {
 
 void RigServer::start_drain(TimePoint /*now*/) {
   is_draining_ = true;
-  for (const ConnectionId connection : subscribers_) transport_.close_connection(connection);
+  for (const auto& [connection, max_sample_count] : subscribers_) transport_.close_connection(connection);
   subscribers_.clear();
 }
 
@@ -78,7 +89,7 @@ void RigServer::handle_message(TimePoint now, ConnectionId connection, ByteSpan 
   if (get_message_type(message) != MessageType::RigSubscribe) {
     timebase_.handle_message(now, connection, message);
   } else if (encoder_connections_.contains(connection) && !is_draining_) {
-    subscribers_.insert(connection);
+    subscribers_[connection] = parse_rig_subscribe_message(message);
     next_heartbeat_time_ = now;
   }
 }
@@ -93,7 +104,7 @@ void RigServer::handle_timeout(TimePoint now) {
   timebase_.handle_timeout(now);
   if (timebase_.is_synchronized()) read_sources(now);
   if (now >= next_heartbeat_time_) {
-    send_to_subscribers(make_empty_rig_message(MessageType::RigHeartbeat), {});
+    send_to_subscribers(make_rig_heartbeat_message(now), {});
     next_heartbeat_time_ = subscribers_.empty() ? no_timeout : now + rig_heartbeat_interval;
   }
 }
@@ -109,11 +120,11 @@ void RigServer::read_sources(TimePoint now) {
     next_read_time_ = std::min(next_read_time_, now + std::max(time - cluster_time, 1us));
   };
   if (options_.audio_source) schedule_read(read_audio_source(cluster_time));
-  if (options_.image_source) schedule_read(read_image_source(cluster_time));
+  if (options_.image_source) schedule_read(read_image_source(now, cluster_time));
 }
 
 // Frame times are multiples of the frame interval, so all rigs capture at the same instants.
-ClusterTime RigServer::read_image_source(ClusterTime cluster_time) {
+ClusterTime RigServer::read_image_source(TimePoint now, ClusterTime cluster_time) {
   const double interval_us = 1e6 / frame_rate_hz_;
   const double frame_index = std::floor(cluster_time.time_since_epoch().count() / interval_us);
   const auto get_frame_time = [&](double index) {
@@ -124,7 +135,7 @@ ClusterTime RigServer::read_image_source(ClusterTime cluster_time) {
     last_image_time_ = capture_time;
     const auto image = options_.image_source->read_image(capture_time);
     status_.source_error = image ? "" : image.error().message;
-    if (image) send_image(capture_time, serialize_image(*image));
+    if (image) send_image(now, capture_time, serialize_image(*image));
   }
   return get_frame_time(frame_index + 1);
 }
@@ -153,20 +164,29 @@ ByteSpan RigServer::serialize_image(const RigImage& image) {
   return image_buffer_;
 }
 
-void RigServer::send_image(ClusterTime capture_time, ByteSpan image) {
+void RigServer::send_image(TimePoint now, ClusterTime capture_time, ByteSpan image) {
   ++status_.image_count;
-  send_to_subscribers(make_rig_image_header(capture_time), image);
+  const Bytes header = make_rig_image_header(capture_time);
+  for (const auto& [connection, max_sample_count] : subscribers_) {
+    if (!admit_message(connection, image.size())) continue;
+    const std::optional<Bytes> subsample = limit_sample_count(image, max_sample_count);
+    const std::array<ByteSpan, 2> parts = {header, subsample ? *subsample : image};
+    transport_.send_bytes(connection, make_rig_heartbeat_message(now));
+    transport_.send_message(connection, parts);
+  }
 }
 
 void RigServer::send_to_subscribers(ByteSpan header, ByteSpan body) {
   const std::array parts = {header, body};
-  for (const ConnectionId connection : subscribers_) {
-    if (transport_.get_queued_size(connection) > std::max(min_queue_limit, body.size())) {
-      status_.skipped_message_count += body.empty() ? 0 : 1;
-    } else {
-      transport_.send_message(connection, parts);
-    }
+  for (const auto& [connection, max_sample_count] : subscribers_) {
+    if (admit_message(connection, body.size())) transport_.send_message(connection, parts);
   }
+}
+
+bool RigServer::admit_message(ConnectionId connection, std::size_t body_size) {
+  if (transport_.get_queued_size(connection) <= std::max(min_queue_limit, body_size)) return true;
+  status_.skipped_message_count += body_size > 0;
+  return false;
 }
 
 }  // namespace voxcast

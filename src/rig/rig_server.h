@@ -1,5 +1,6 @@
 #pragma once
 
+#include <map>
 #include <memory>
 #include <optional>
 #include <set>
@@ -66,18 +67,20 @@ class RigServer : public ConnectionHandler {
  private:
   void read_sources(TimePoint now);
   // Both publish what is due and return the time of the next read.
-  ClusterTime read_image_source(ClusterTime cluster_time);
+  ClusterTime read_image_source(TimePoint now, ClusterTime cluster_time);
   ClusterTime read_audio_source(ClusterTime cluster_time);
   ByteSpan serialize_image(const RigImage& image);
-  void send_image(ClusterTime capture_time, ByteSpan image);
+  void send_image(TimePoint now, ClusterTime capture_time, ByteSpan image);
   void send_to_subscribers(ByteSpan header, ByteSpan body);
+  // Returns false, and counts a skipped message, if the connection's socket is full.
+  bool admit_message(ConnectionId connection, std::size_t body_size);
 
   Transport& transport_;
   RigServerOptions options_;
   Timebase timebase_;
   double frame_rate_hz_ = StageRecord{}.frame_rate_hz;
   std::set<ConnectionId> encoder_connections_;
-  std::set<ConnectionId> subscribers_;
+  std::map<ConnectionId, std::uint32_t> subscribers_;  // With the max_sample_count of each.
   std::optional<AudioEncoder> audio_encoder_;
   ClusterTime last_image_time_ = ClusterTime::min();
   std::optional<ClusterTime> next_audio_time_;

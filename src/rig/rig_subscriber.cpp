@@ -16,6 +16,8 @@ constexpr Duration min_connect_timeout = 500ms;
 constexpr Duration max_connect_timeout = 1s;
 // A rig is reported late or ahead until it has had no such fault for this long.
 constexpr Duration fault_report_duration = 1s;
+// Lets the least transit time follow clock drift and a longer route: 3 ms a second at 30 fps.
+constexpr Duration max_drift_per_heartbeat = 100us;
 
 }  // namespace
 
@@ -58,6 +60,22 @@ void RigSubscriber::set_misaligned_rigs(std::vector<NodeName> rig_names) {
   misaligned_rigs_ = std::move(rig_names);
 }
 
+void RigSubscriber::set_max_sample_count(std::uint32_t max_sample_count) {
+  if (std::exchange(max_sample_count_, max_sample_count) == max_sample_count) return;
+  for (const Subscription& subscription : subscriptions_) {
+    if (subscription.is_connected) send_subscribe_message(subscription);
+  }
+}
+
+Duration RigSubscriber::get_socket_delay() const {
+  std::vector<Duration> delays;
+  for (const Subscription& subscription : subscriptions_) {
+    if (subscription.is_connected) delays.push_back(subscription.socket_delay);
+  }
+  std::ranges::sort(delays);
+  return delays.empty() ? 0us : delays[delays.size() / 2];
+}
+
 std::vector<RigStatus> RigSubscriber::get_status() const {
   std::vector<RigStatus> statuses;
   for (const Subscription& subscription : subscriptions_) {
@@ -74,7 +92,10 @@ bool RigSubscriber::handle_connected(TimePoint now, ConnectionId connection) {
   if (subscription == nullptr) return false;
   subscription->reconnect_time = now + silence_timeout;
   subscription->connect_timeout = {};
-  transport_.send_bytes(connection, make_empty_rig_message(MessageType::RigSubscribe));
+  subscription->is_connected = true;
+  subscription->min_transit_time.reset();
+  subscription->socket_delay = {};
+  send_subscribe_message(*subscription);
   return true;
 }
 
@@ -83,8 +104,10 @@ bool RigSubscriber::handle_message(TimePoint now, ConnectionId connection, ByteS
   if (subscription == nullptr) return false;
   subscription->reconnect_time = now + silence_timeout;
   if (!timebase_.is_synchronized()) return true;
-  if (get_message_type(message) == MessageType::RigImage) handle_image(now, *subscription, message);
-  if (get_message_type(message) == MessageType::RigAudio) handle_audio(now, *subscription, message);
+  const auto type = get_message_type(message);
+  if (type == MessageType::RigHeartbeat) handle_heartbeat(now, *subscription, message);
+  if (type == MessageType::RigImage) handle_image(now, *subscription, message);
+  if (type == MessageType::RigAudio) handle_audio(now, *subscription, message);
   return true;
 }
 
@@ -92,6 +115,7 @@ bool RigSubscriber::handle_closed(TimePoint now, ConnectionId connection) {
   Subscription* subscription = find_subscription(connection);
   if (subscription == nullptr) return false;
   subscription->connection = 0;
+  subscription->is_connected = false;
   subscription->reconnect_time = now + reconnect_delay;
   mark_dead(*subscription);
   emit_frames(now);
@@ -131,12 +155,28 @@ void RigSubscriber::open_connection(TimePoint now, Subscription& subscription) {
 void RigSubscriber::close_connection(Subscription& subscription) {
   if (subscription.connection != 0) transport_.close_connection(subscription.connection);
   subscription.connection = 0;
+  subscription.is_connected = false;
 }
 
 void RigSubscriber::mark_dead(Subscription& subscription) {
   subscription.status.health = RigHealth::Dead;
   subscription.data_expiry_time = no_timeout;
   matcher_.remove_rig(subscription.rig.name);
+}
+
+void RigSubscriber::send_subscribe_message(const Subscription& subscription) {
+  transport_.send_bytes(subscription.connection,
+                        make_rig_subscribe_message(max_sample_count_ / subscriptions_.size()));
+}
+
+void RigSubscriber::handle_heartbeat(TimePoint now, Subscription& subscription,
+                                     ByteSpan message) {
+  const std::optional<TimePoint> send_time = parse_rig_heartbeat_message(message);
+  if (!send_time) return;
+  const Duration transit_time = now - *send_time;
+  subscription.min_transit_time = std::min(
+      subscription.min_transit_time.value_or(transit_time) + max_drift_per_heartbeat, transit_time);
+  subscription.socket_delay = transit_time - *subscription.min_transit_time;
 }
 
 void RigSubscriber::handle_image(TimePoint now, Subscription& subscription, ByteSpan message) {

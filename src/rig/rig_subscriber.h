@@ -8,6 +8,7 @@
 #include "cluster/timebase.h"
 #include "core/audio_packet.h"
 #include "rig/frame_matcher.h"
+#include "rig/rig_messages.h"
 
 namespace voxcast {
 
@@ -51,6 +52,11 @@ class RigSubscriber : public StateMachine {
   void set_membership(TimePoint now, const Membership& membership);
   // Takes CapturePipelineStatus::misaligned_rigs.
   void set_misaligned_rigs(std::vector<NodeName> rig_names);
+  // Asks the rigs to subsample their images to at most max_sample_count samples in all.
+  void set_max_sample_count(std::uint32_t max_sample_count);
+  // Returns how long the latest image waited to be read, beyond the network's delay: the median
+  // over the rigs. Unlike the age of an image, it does not depend on the camera.
+  Duration get_socket_delay() const;
   // Sorted by name.
   std::vector<RigStatus> get_status() const;
 
@@ -68,6 +74,10 @@ class RigSubscriber : public StateMachine {
     Duration connect_timeout{};
     TimePoint data_expiry_time = no_timeout;  // Without an image or audio by then, the rig is dead.
     TimePoint fault_expiry_time;  // Until then, status.health keeps a Late or ClockAhead value.
+    bool is_connected = false;
+    // Of heartbeats. It includes the offset between the two monotonic clocks.
+    std::optional<Duration> min_transit_time;
+    Duration socket_delay{};  // The latest transit time, less min_transit_time.
     RigStatus status;
   };
 
@@ -75,6 +85,8 @@ class RigSubscriber : public StateMachine {
   void open_connection(TimePoint now, Subscription& subscription);
   void close_connection(Subscription& subscription);
   void mark_dead(Subscription& subscription);
+  void send_subscribe_message(const Subscription& subscription);
+  static void handle_heartbeat(TimePoint now, Subscription& subscription, ByteSpan message);
   void handle_image(TimePoint now, Subscription& subscription, ByteSpan message);
   void handle_audio(TimePoint now, Subscription& subscription, ByteSpan message);
   bool check_capture_time(TimePoint now, Subscription& subscription, ClusterTime capture_time);
@@ -87,6 +99,7 @@ class RigSubscriber : public StateMachine {
   FrameMatcher matcher_;
   std::vector<Subscription> subscriptions_;  // Sorted by rig name.
   std::vector<NodeName> misaligned_rigs_;
+  std::uint32_t max_sample_count_ = unlimited_sample_count;
 };
 
 }  // namespace voxcast

@@ -2,6 +2,7 @@
 
 #include <gtest/gtest.h>
 
+#include "rig/image_subsampling.h"
 #include "scenario/metrics/viewer_timeline.h"
 #include "scenario/quality/frame_measurement.h"
 
@@ -28,6 +29,16 @@ TEST(CaptureEncoderTest, BaseLayerHasBaseQualityWithCrowdsAndConfetti) {
       EXPECT_LE(measure_base_error_mm(scene, images, layer_limit), max_base_quality_error_mm)
           << segment.performer_count << " performers, layer_limit " << layer_limit;
     }
+  }
+}
+
+TEST(CaptureEncoderTest, BaseLayerHasBaseQualityWhenTheRigsSubsample) {
+  for (const auto& [performer_count, sample_count] : {std::pair(4, 12'000), {12, 48'000}}) {
+    const SceneGenerator scene(
+        {.segments = {{.motion = Motion::Dance, .performer_count = performer_count}}});
+    std::vector<RigImage> images = scene.render_all_images(0);
+    for (RigImage& image : images) image = subsample_rig_image(image, sample_count / images.size());
+    EXPECT_LE(measure_base_error_mm(scene, images, 1), max_base_quality_error_mm) << sample_count;
   }
 }
 

@@ -28,7 +28,7 @@ TEST(CapturePipelineTest, EncodesTheFusedFrameAndInspectsTheRigs) {
                            [&](const SharedLayer& layer) { layers.push_back(layer); });
   CapturedFrame frame = capture_frame(0);
   frame.images[4].calibration.camera_to_stage[3] += 10;
-  pipeline.submit_frame(frame, max_layer_count);
+  pipeline.submit_frame(frame, {});
   while (!pipeline.get_preview_frame() || pipeline.get_status().encoded_frame_count == 0) {
     std::this_thread::sleep_for(1ms);
   }
@@ -51,9 +51,9 @@ TEST(CapturePipelineTest, BusyPipelineKeepsOnlyTheNewestFrame) {
     layer_times.push_back(layer->frame_id.capture_time);
     may_continue.wait();
   });
-  pipeline.submit_frame(capture_frame(0), 1);
+  pipeline.submit_frame(capture_frame(0), {.layer_limit = 1});
   has_started.wait();
-  for (const int frame_index : {1, 2, 3}) pipeline.submit_frame(capture_frame(frame_index), 2);
+  for (const int frame_index : {1, 2, 3}) pipeline.submit_frame(capture_frame(frame_index), {ClusterTime(frame_index * 33ms), 2});
   while (pipeline.get_status().dropped_frame_count < 2) std::this_thread::sleep_for(1ms);
   may_continue.count_down();
   while (pipeline.get_status().encoded_frame_count < 2) std::this_thread::sleep_for(1ms);

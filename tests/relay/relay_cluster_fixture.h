@@ -130,7 +130,7 @@ class RelayClusterFixture : public testing::Test {
 
  private:
   struct NullPipeline : StagePipeline {
-    void submit_frame(TimePoint, CapturedFrame, int) override {}
+    void submit_frame(CapturedFrame, const FrameParameters&) override {}
   };
 
   void generate_frames(const NodeName& name, StreamId stream_id) {

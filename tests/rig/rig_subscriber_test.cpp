@@ -142,13 +142,43 @@ TEST_F(RigSubscriberTest, ReceivesContiguousAudioThroughAShortPause) {
             (std::ssize(encoder_.packets) - 1) * audio_packet_duration);
 }
 
+TEST_F(RigSubscriberTest, RigSubsamplesOnRequest) {
+  start_rig({});
+  network_.run_for(3s);
+  RigImage image{.calibration = {.width = 100, .height = 1}};
+  for (int column = 0; column < 100; ++column) image.append_sample(column, 0, 1000, {});
+  for (const std::uint32_t limit : {20U, unlimited_sample_count}) {
+    encoder_.subscriber.set_max_sample_count(limit);
+    network_.run_for(100ms);
+    ASSERT_TRUE(rig_->publish_image(rig_host_.get_time(), rig_host_.get_time(), image));
+    ASSERT_EQ(count_frames_during(100ms), 1U);
+    EXPECT_EQ(encoder_.frames[0].images[0].depths.size(), std::min(limit, 100U));
+  }
+}
+
+TEST_F(RigSubscriberTest, SocketDelayCountsABusyEncoderButNotASlowCamera) {
+  start_rig({});
+  network_.run_for(3s);
+  for (const Duration busy_duration : {0ms, 20ms}) {
+    encoder_host_.pause_for(busy_duration);
+    ASSERT_TRUE(rig_->publish_image(rig_host_.get_time(), rig_host_.get_time() - 200ms, {}));
+    network_.run_for(busy_duration + 2ms);
+    EXPECT_LT(std::chrono::abs(encoder_.subscriber.get_socket_delay() - busy_duration), 2ms);
+  }
+}
+
+TEST(RigMessagesTest, AcceptsTheMessagesOfEarlierReleases) {
+  EXPECT_EQ(parse_rig_subscribe_message(Bytes{0x80}), unlimited_sample_count);
+  EXPECT_FALSE(parse_rig_heartbeat_message(Bytes{0x81}));
+}
+
 TEST_F(RigSubscriberTest, OnlyAnEncoderMaySubscribe) {
   for (const Role role : {Role::Viewer, Role::Relay, Role::Encoder}) {
     const ConnectionId connection = 1000 + static_cast<int>(role);
     rig_->handle_connected(rig_host_.get_time(), connection,
                            {.kind = TransportKind::WebSocket, .role = role});
     rig_->handle_message(rig_host_.get_time(), connection,
-                         make_empty_rig_message(MessageType::RigSubscribe));
+                         make_rig_subscribe_message(unlimited_sample_count));
     EXPECT_EQ(rig_->get_status().subscriber_count, role == Role::Encoder ? 2U : 1U);
   }
 }

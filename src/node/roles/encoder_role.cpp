@@ -14,8 +14,8 @@ class ThreadedStagePipeline : public StagePipeline {
   explicit ThreadedStagePipeline(std::shared_ptr<CapturePipeline> pipeline)
       : pipeline_(std::move(pipeline)) {}
 
-  void submit_frame(TimePoint /*now*/, CapturedFrame frame, int layer_limit) override {
-    pipeline_->submit_frame(std::move(frame), layer_limit);
+  void submit_frame(CapturedFrame frame, const FrameParameters& parameters) override {
+    pipeline_->submit_frame(std::move(frame), parameters);
   }
   std::vector<NodeName> get_misaligned_rigs() const override {
     return pipeline_->get_status().misaligned_rigs;
@@ -49,7 +49,7 @@ Json describe_encoder_stage(const EncoderStageStatus& stage,
           {"encode_seconds", to_seconds(pipeline.encode_duration)},
           {"frames_total", stage.frame_count},
           {"dropped_frames_total", pipeline.dropped_frame_count},
-          {"reduced_frames_total", pipeline.reduced_frame_count},
+          {"reduced_frames_total", stage.reduced_frame_count},
           {"outside_samples_total", pipeline.outside_sample_count}};
 }
 

@@ -1,5 +1,5 @@
+#include "encoder/capture_encoder.h"
 #include "encoder/encoder_node.h"
-#include "encoder/layer_limiter.h"
 #include "scenario/quality/codec_cost_model.h"
 #include "simulator/roles/frame_tag.h"
 #include "simulator/roles/role_process.h"
@@ -9,9 +9,11 @@ namespace {
 
 // CPU time divided by elapsed time, for a CapturePipeline with its four threads.
 constexpr double pipeline_parallelism = 2.5;
+// How many times less CPU time a frame takes without fusion, and a layer without delta forms.
+constexpr int subsampling_speedup = 6, key_only_speedup = 2;
 
 // Stands in for CapturePipeline: emits zero-filled layers with the sizes of the real codec, after
-// the time that fusion and the codec would take, under the real overload policy.
+// the time that fusion and the codec would take.
 class CatalogPipeline : public StagePipeline {
  public:
   CatalogPipeline(SimulatedNode& node, EncoderNode& encoder, const StageRecord& stage,
@@ -19,18 +21,17 @@ class CatalogPipeline : public StagePipeline {
       : node_(node),
         encoder_(encoder),
         stage_name_(stage.name),
-        stream_id_(stream_id),
-        limiter_(from_seconds(1 / stage.frame_rate_hz)) {
+        stream_id_(stream_id) {
     const std::vector<StagePlan>& stages = node.environment.plan.stages;
     stage_index_ =
         static_cast<int>(std::ranges::find(stages, stage.name, &StagePlan::name) - stages.begin());
   }
 
-  void submit_frame(TimePoint /*now*/, CapturedFrame frame, int layer_limit) override {
+  void submit_frame(CapturedFrame frame, const FrameParameters& parameters) override {
     const int frame_index = get_tagged_frame_index(frame.images.front());
-    next_fusion_job_ = {frame.capture_time,
-                        &node_.environment.catalog.get_frame(stage_index_, frame_index),
-                        layer_limit};
+    const ContentSample& sample = node_.environment.catalog.get_frame(stage_index_, frame_index);
+    next_fusion_job_ = {frame.capture_time, &sample,
+                        std::min<int>(parameters.layer_limit, sample.layers.size()), parameters.key_only};
     if (!fusion_job_) start_next_fusion();
   }
 
@@ -39,11 +40,11 @@ class CatalogPipeline : public StagePipeline {
     ClusterTime capture_time;
     const ContentSample* sample = nullptr;
     int layer_count = 0;
-    Duration fusion_duration{};
+    bool key_only = false;
   };
 
-  // Runs task when cpu_time has been spent, and returns how long that takes.
-  Duration spend_cpu_time(Duration cpu_time, std::function<void()> task) {
+  // Runs task when cpu_time has been spent.
+  void spend_cpu_time(Duration cpu_time, std::function<void()> task) {
     node_.encode_cpu_time += cpu_time;
     Duration duration = from_seconds(to_seconds(cpu_time) / pipeline_parallelism);
     if (node_.core_limit) {
@@ -55,15 +56,14 @@ class CatalogPipeline : public StagePipeline {
                                  [task = std::move(task), lifetime = std::weak_ptr(lifetime_)] {
                                    if (!lifetime.expired()) task();
                                  });
-    return duration;
   }
 
   // Fusion overlaps the encoding of the previous frame.
   void start_next_fusion() {
     fusion_job_ = std::exchange(next_fusion_job_, std::nullopt);
     if (!fusion_job_) return;
-    fusion_job_->fusion_duration =
-        spend_cpu_time(estimate_fusion_time(fusion_job_->sample->rig_sample_count), [this] {
+    const int speedup = fusion_job_->layer_count <= max_unfused_layer_count ? subsampling_speedup : 1;
+    spend_cpu_time(estimate_fusion_time(fusion_job_->sample->rig_sample_count) / speedup, [this] {
           next_job_ = fusion_job_;
           start_next_fusion();
           if (!job_) start_next_job();
@@ -72,28 +72,20 @@ class CatalogPipeline : public StagePipeline {
 
   void start_next_job() {
     job_ = std::exchange(next_job_, std::nullopt);
-    if (!job_) return;
-    job_->layer_count = std::min({job_->layer_count, limiter_.get_layer_limit(),
-                                  static_cast<int>(job_->sample->layers.size())});
-    start_time_ = node_.machine.get_time();
-    completion_times_.clear();
-    encode_next_layer();
+    if (job_) encode_layer(0);
   }
 
-  void encode_next_layer() {
-    spend_cpu_time(estimate_encode_time(*job_->sample->layers[completion_times_.size()]),
-                   [this] { finish_layer(); });
+  void encode_layer(int layer_index) {
+    const int speedup = job_->key_only ? key_only_speedup : 1;
+    spend_cpu_time(estimate_encode_time(*job_->sample->layers[layer_index]) / speedup,
+                   [=, this] { finish_layer(layer_index); });
   }
 
-  void finish_layer() {
-    SharedLayer layer = make_layer(static_cast<int>(completion_times_.size()));
-    completion_times_.push_back(
-        std::max(node_.machine.get_time() - start_time_,
-                 std::chrono::round<Duration>(job_->fusion_duration / max_fusion_load)));
-    if (std::ssize(completion_times_) < job_->layer_count) {
-      encode_next_layer();
+  void finish_layer(int layer_index) {
+    SharedLayer layer = make_layer(layer_index);
+    if (layer_index + 1 < job_->layer_count) {
+      encode_layer(layer_index + 1);
     } else {
-      limiter_.record_frame(completion_times_, layer->full_layer_count);
       previous_job_ = *job_;
       start_next_job();
     }
@@ -106,7 +98,7 @@ class CatalogPipeline : public StagePipeline {
     layer->reference_time = previous_job_.capture_time;
     layer->layer_count = job_->layer_count;
     const std::size_t reference_slice_count =
-        layer_index < previous_job_.layer_count
+        !job_->key_only && layer_index < previous_job_.layer_count
             ? previous_job_.sample->layers[layer_index]->slices.size()
             : 0;
     for (EncodedSlice& slice : layer->slices) {
@@ -123,14 +115,11 @@ class CatalogPipeline : public StagePipeline {
   StageName stage_name_;
   int stage_index_;
   StreamId stream_id_;
-  LayerLimiter limiter_;
   Job previous_job_;
   std::optional<Job> fusion_job_;
   std::optional<Job> next_fusion_job_;
   std::optional<Job> job_;  // Being encoded.
   std::optional<Job> next_job_;
-  RunTime start_time_{};
-  std::vector<Duration> completion_times_;
   std::shared_ptr<bool> lifetime_ = std::make_shared<bool>();
 };
 

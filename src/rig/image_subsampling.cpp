@@ -1,0 +1,22 @@
+#include "rig/image_subsampling.h"
+
+namespace voxcast {
+
+RigImage subsample_rig_image(const RigImage& image, std::size_t max_sample_count) {
+  if (image.depths.size() <= max_sample_count) return image;
+  RigImage result{.calibration = image.calibration};
+  const std::size_t pair_count = max_sample_count / 2;
+  auto run = image.runs.begin();
+  std::size_t run_start = 0;  // The index of the first sample of run.
+  for (std::size_t pair = 0; pair < pair_count; ++pair) {
+    const std::size_t first_index = pair * image.depths.size() / pair_count;
+    for (const std::size_t index : {first_index, first_index + 1}) {
+      for (; index >= run_start + run->pixel_count; ++run) run_start += run->pixel_count;
+      result.append_sample(run->first_column + index - run_start, run->row, image.depths[index],
+                           image.colors[index]);
+    }
+  }
+  return result;
+}
+
+}  // namespace voxcast

@@ -1,0 +1,29 @@
+#include "rig/image_subsampling.h"
+
+#include <gmock/gmock.h>
+
+namespace voxcast {
+namespace {
+
+TEST(ImageSubsamplingTest, KeepsPairsOfOriginalSamplesUpToTheLimit) {
+  RigImage image{.calibration = {.width = 16, .height = 16}};
+  for (std::uint8_t pixel = 0; pixel < 100; ++pixel) {
+    if (pixel % 7 != 0) image.append_sample(pixel % 16, pixel / 16, 1000 + pixel, {pixel, 0, 0});
+  }
+  PointCloud all_points;
+  unproject_rig_image(image, all_points);
+  for (std::size_t limit = 0; limit < all_points.size(); ++limit) {
+    PointCloud points;
+    unproject_rig_image(subsample_rig_image(image, limit), points);
+    ASSERT_EQ(points.size(), limit / 2 * 2);
+    auto original = all_points.begin();
+    for (auto pair = points.begin(); pair != points.end(); pair += 2, original += 2) {
+      original = std::search(original, all_points.end(), pair, pair + 2);
+      ASSERT_NE(original, all_points.end()) << limit;
+    }
+  }
+  EXPECT_EQ(subsample_rig_image(image, all_points.size()), image);
+}
+
+}  // namespace
+}  // namespace voxcast
