@@ -24,21 +24,26 @@ class EffortController {
 
   const EncodingEffort& get_effort() const;
 
-  // socket_delay is RigSubscriber::get_socket_delay().
-  void record_frame_start(TimePoint now, ClusterTime capture_time, Duration socket_delay);
-  void record_frame_end(TimePoint now, ClusterTime capture_time);
-  // Call this periodically, since no frame starts while its images expire in the sockets.
-  void record_socket_delay(TimePoint now, Duration socket_delay);
+  // Returns the effort for the frame. socket_delay is RigSubscriber::get_socket_delay().
+  const EncodingEffort& start_frame(TimePoint now, ClusterTime capture_time, Duration socket_delay);
+  void finish_frame(TimePoint now, ClusterTime capture_time);
+  // Call this periodically, since a severe overload finishes few frames or none.
+  void check_backlog(TimePoint now, Duration socket_delay);
 
  private:
   void record_delay(TimePoint now, Duration delay);
+  bool is_overloaded(TimePoint now, Duration delay) const;
 
   Duration max_delay_;
   std::map<ClusterTime, TimePoint> arrival_times_;  // Of the frames in the pipeline.
   int level_ = 0;                                   // 0 is the full effort.
-  // The time with a delay above max_delay_, less the time without, since level_ last rose.
+
+  // The time with a delay above max_delay_, less the time without, since the effort last fell.
   Duration overload_duration_{};
-  std::optional<TimePoint> last_record_time_;
+  Duration initial_delay_{};  // When overload_duration_ was last 0.
+  Duration last_delay_{};
+  TimePoint last_record_time_;
+
   TimePoint next_probe_time_ = TimePoint::min();
   TimePoint probe_end_time_ = TimePoint::min();
 };

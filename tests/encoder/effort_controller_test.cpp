@@ -17,8 +17,8 @@ class EffortControllerTest : public testing::Test {
     for (const TimePoint end_time = now_ + duration; now_ < end_time; now_ += frame_interval) {
       const Duration delay = get_delay(controller_.get_effort());
       const ClusterTime capture_time(now_.time_since_epoch());
-      controller_.record_frame_start(now_ - delay / 2, capture_time, delay / 2);
-      controller_.record_frame_end(now_, capture_time);
+      controller_.start_frame(now_ - delay / 2, capture_time, delay / 2);
+      controller_.finish_frame(now_, capture_time);
       delayed_count += delay > 50ms;
     }
     return delayed_count;
@@ -59,13 +59,21 @@ TEST_F(EffortControllerTest, SevereOverloadSubsamplesQuicklyAndRecovers) {
   run_frames(500ms, get_delay);
   EXPECT_EQ(controller_.get_effort().layer_limit, 1);
   EXPECT_LE(run_frames(10s, get_delay), 24);
-  run_frames(2500ms, 10ms);
+  run_frames(3s, 10ms);
   EXPECT_TRUE(has_full_effort());
+}
+
+TEST_F(EffortControllerTest, ProbesWithOneFrameAtATime) {
+  while (has_full_effort()) run_frames(frame_interval, 60ms);
+  while (!has_full_effort()) run_frames(frame_interval, 10ms);
+  const ClusterTime capture_time(now_.time_since_epoch());
+  EXPECT_FALSE(controller_.start_frame(now_, capture_time, 0ms).key_only);
+  EXPECT_TRUE(controller_.start_frame(now_ + 33ms, capture_time + 33ms, 0ms).key_only);
 }
 
 TEST_F(EffortControllerTest, SocketBacklogLowersTheEffortWithoutAnyFrame) {
   for (const TimePoint end_time = now_ + 500ms; now_ < end_time; now_ += 50ms)
-    controller_.record_socket_delay(now_, 500ms);
+    controller_.check_backlog(now_, 500ms);
   EXPECT_LT(controller_.get_effort().max_sample_count, unlimited_sample_count);
 }
 

@@ -7,8 +7,8 @@
 namespace voxcast::simulation {
 namespace {
 
-// CPU time divided by elapsed time, for a CapturePipeline with its four threads.
-constexpr double pipeline_parallelism = 2.5;
+// CPU time divided by elapsed time, for a CapturePipeline with its eight threads.
+constexpr double pipeline_parallelism = 4;
 // How many times less CPU time a frame takes without fusion, and a layer without delta forms.
 constexpr int subsampling_speedup = 6, key_only_speedup = 2;
 
@@ -18,10 +18,7 @@ class CatalogPipeline : public StagePipeline {
  public:
   CatalogPipeline(SimulatedNode& node, EncoderNode& encoder, const StageRecord& stage,
                   StreamId stream_id)
-      : node_(node),
-        encoder_(encoder),
-        stage_name_(stage.name),
-        stream_id_(stream_id) {
+      : node_(node), encoder_(encoder), stage_name_(stage.name), stream_id_(stream_id) {
     const std::vector<StagePlan>& stages = node.environment.plan.stages;
     stage_index_ =
         static_cast<int>(std::ranges::find(stages, stage.name, &StagePlan::name) - stages.begin());
@@ -31,7 +28,8 @@ class CatalogPipeline : public StagePipeline {
     const int frame_index = get_tagged_frame_index(frame.images.front());
     const ContentSample& sample = node_.environment.catalog.get_frame(stage_index_, frame_index);
     next_fusion_job_ = {frame.capture_time, &sample,
-                        std::min<int>(parameters.layer_limit, sample.layers.size()), parameters.key_only};
+                        std::min<int>(parameters.layer_limit, sample.layers.size()),
+                        parameters.key_only};
     if (!fusion_job_) start_next_fusion();
   }
 
@@ -62,12 +60,13 @@ class CatalogPipeline : public StagePipeline {
   void start_next_fusion() {
     fusion_job_ = std::exchange(next_fusion_job_, std::nullopt);
     if (!fusion_job_) return;
-    const int speedup = fusion_job_->layer_count <= max_unfused_layer_count ? subsampling_speedup : 1;
+    const int speedup =
+        fusion_job_->layer_count <= max_unfused_layer_count ? subsampling_speedup : 1;
     spend_cpu_time(estimate_fusion_time(fusion_job_->sample->rig_sample_count) / speedup, [this] {
-          next_job_ = fusion_job_;
-          start_next_fusion();
-          if (!job_) start_next_job();
-        });
+      next_job_ = fusion_job_;
+      start_next_fusion();
+      if (!job_) start_next_job();
+    });
   }
 
   void start_next_job() {

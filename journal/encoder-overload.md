@@ -1,0 +1,45 @@
+# An encoder without enough CPU
+
+## Problem
+With every encoder limited to a fifth of its CPU time (`scenarios/encoder_overload.toml`, real processes), viewers
+froze for all 7 s. The simulator had passed such scenarios, because it does not charge for reading images. The
+limiter timed only the pipeline and could only remove layers. Images piled up in the sockets, and the encoder then
+worked on frames that were 400 ms old.
+
+## Costs
+One performer, 300,000 samples, whole process, on Zen 5, before the speed work in [capture-pipeline.md](capture-pipeline.md):
+
+| Effort | Cores |
+|---|---|
+| All layers | 1.02 |
+| 10 layers, key forms | About 0.7 |
+| 6 layers, or the base, from a subsample | 0.22; over half is TLS and parsing |
+| Base, rigs send 48,000 samples | 0.13 |
+| Base, rigs send 12,000 samples | 0.075 |
+
+Below 0.22, only the rigs can lower the cost. They send pairs of adjacent pixels, since fusion drops a lone pixel as an
+outlier. With 12,000 samples the base has 32.2 mm for one performer, 33.8 for six and 35.5 for eight; with 48,000 it
+has 34.1 mm for 24. A standby still takes full images: it can be promoted on the next frame, and it has something to shed.
+
+## The signal
+An image's age includes the camera's latency, so late cameras would look like overload. Each image now follows a
+heartbeat with the rig's monotonic time. Transit time above its minimum is queueing, whatever either clock's offset.
+The controller moved from the pipeline into `EncoderNode`, where it sees both delays and runs in virtual time.
+
+## Attempts
+Recovery in ms at a fifth of the CPU time, one run each:
+
+| Controller | Two encoders | One encoder | Three performers | 1,000,000 samples |
+|---|---|---|---|---|
+| Layer limiter (on a busier machine) | 7,230 | | | |
+| Six levels, one or two down for each 200 ms of delay | 2,432 | 2,243 | 2,185 | 1,174 |
+| Jump by the size of the delay; count unfinished frames; probe with one frame at a time | 785 | 741 | 441 | 1,800 |
+
+The second row failed on its own probes. Three frames at 4.5 times the capacity left a backlog that took 700 ms to drain.
+A quota with a burst allowance runs a small frame at full speed, so frame times reveal nothing about spare capacity, and
+probing cannot be avoided. Even one frame of 1,000,000 samples froze viewers for over 183 ms, hence the 2 s backoff after a
+deep overload. A delay that is falling does not count as severe: it is the backlog of a stall, and it drains by itself.
+
+## What still fails
+If every encoder is limited to a fifth and the primary then crashes, the standby has 0.044 cores, under the 0.075 that
+reading 12 sockets and audio and encoding a base take. Viewers freeze until the limit ends. At two fifths they do not.
