@@ -1,10 +1,9 @@
 voxcast_add_module(
   loadtest
-  PUBLIC voxcast_scenario voxcast_node
+  PUBLIC voxcast_scenario voxcast_node Boost::headers
   PRIVATE voxcast_formats voxcast_relay voxcast_rig voxcast_security voxcast_transport
-          Boost::headers fmt::fmt OpenSSL::Crypto PkgConfig::xxhash
-          spdlog::spdlog TBB::tbb
-  TEST Boost::headers)
+          fmt::fmt OpenSSL::Crypto PkgConfig::xxhash
+          spdlog::spdlog TBB::tbb)
 target_compile_definitions(
   voxcast_loadtest
   PRIVATE VOXCAST_FAKETIME_LIBRARY="/usr/lib/${CMAKE_LIBRARY_ARCHITECTURE}/faketime/libfaketimeMT.so.1")

@@ -2,6 +2,7 @@
 
 #include <malloc.h>
 #include <pthread.h>
+#include <sys/mman.h>
 #include <sys/resource.h>
 #include <unistd.h>
 
@@ -26,7 +27,13 @@ void prefault_thread_heap(std::size_t size) {
   ::mallopt(M_MMAP_THRESHOLD, glibc_heap_size / 2);
   ::mallopt(M_TRIM_THRESHOLD, -1);
   constexpr std::size_t block_size = 1 << 20;
-  const std::vector<Bytes> blocks(size / block_size, Bytes(block_size, 1));
+  for (std::vector<Bytes> blocks(size / block_size); Bytes & block : blocks) {
+    block.reserve(block_size);
+    // glibc aligns each heap of a thread to its size.
+    const auto heap_offset = reinterpret_cast<std::uintptr_t>(block.data()) % glibc_heap_size;
+    ::madvise(block.data() - heap_offset, glibc_heap_size, MADV_HUGEPAGE);
+    block.assign(block_size, 1);
+  }
 }
 
 void sleep_until(TimePoint time) { std::this_thread::sleep_for(time - get_monotonic_time()); }

@@ -14,8 +14,9 @@ enum class ThreadPriority : std::uint8_t { Normal, High, RealTime };
 // name has at most 15 characters.
 void configure_current_thread(const char* name, ThreadPriority priority);
 
-// Backs size bytes of this thread's heap with memory, and makes the process keep what it frees.
-// When the heaps of many threads grow at once, they queue for the kernel's address-space lock.
+// Backs size bytes of this thread's heap with huge pages, and makes the process keep what it
+// frees. When the heaps of many threads grow at once, they queue for the kernel's address-space
+// lock.
 void prefault_thread_heap(std::size_t size);
 
 void sleep_until(TimePoint time);

@@ -110,7 +110,7 @@ inline bool stops_node(EventKind kind) {
   return kind == EventKind::Crash || kind == EventKind::PowerLoss || kind == EventKind::DiskLoss;
 }
 
-enum class TargetSelection : std::uint8_t { All, Random, Busiest, Previous, Other };
+enum class TargetSelection : std::uint8_t { All, Random, Busiest, Previous, Other, Root };
 enum class TrafficDirection : std::uint8_t { Inbound, Outbound, Both };  // Relative to the target.
 enum class StageDestination : std::uint8_t { Random, LeastPopular };
 

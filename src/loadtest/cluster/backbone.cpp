@@ -1,5 +1,7 @@
 #include "loadtest/cluster/backbone.h"
 
+#include <ranges>
+
 #include <tbb/info.h>
 
 #include "loadtest/cluster/process_inspection.h"
@@ -7,7 +9,9 @@
 namespace voxcast {
 namespace {
 
-constexpr int cores_per_media_shard = 4;
+constexpr int cores_per_tcp_shard = 4;
+// Forwarding for this many takes about half a core at full detail.
+constexpr int relays_per_udp_shard = 32;
 // Not a divisor of the frame interval, so the probes sample every phase of it.
 constexpr Duration probe_interval = 7ms;
 
@@ -24,21 +28,26 @@ Result<std::unique_ptr<Backbone>> Backbone::start(const ClusterConfig& config,
                                                   NetworkState& network) {
   auto backbone = std::make_unique<Backbone>(network.get_plan());
   std::deque<Shard>& media_shards = backbone->media_shards_;
-  media_shards.resize(std::max(1, tbb::info::default_concurrency() / cores_per_media_shard));
+  const int tcp_shard_count = std::max(1, tbb::info::default_concurrency() / cores_per_tcp_shard);
+  const int udp_shard_count = network.get_plan().scale.relay_count / relays_per_udp_shard + 1;
+  media_shards.resize(tcp_shard_count + udp_shard_count);
+  for (Shard& shard : media_shards | std::views::drop(tcp_shard_count)) {
+    shard.thread.get_loop().add_state_machine(shard.udp_proxy.emplace(network));
+  }
   const auto identify_node = [&](Ipv4Endpoint client) {
     return directory.find_by_direct_ip(client.ip);
   };
 
   for (int index = 0; index < std::ssize(config.nodes); ++index) {
     const bool is_control = config.nodes[index].role == Role::Control;
-    Shard& shard =
-        is_control ? backbone->control_shard_ : media_shards[index % media_shards.size()];
+    Shard& shard = is_control ? backbone->control_shard_ : media_shards[index % tcp_shard_count];
     EventLoop& loop = shard.thread.get_loop();
     ProxyRoute route{index, directory.get_entry(index).advertised,
                      directory.get_entry(index).direct, identify_node};
     VOXCAST_RETURN_IF_ERROR(shard.add_proxy(create_tcp_proxy(loop, network, route)));
     if (!is_control) {
-      VOXCAST_RETURN_IF_ERROR(shard.add_proxy(create_udp_proxy(loop, network, route)));
+      Shard& udp_shard = media_shards[tcp_shard_count + index % udp_shard_count];
+      VOXCAST_RETURN_IF_ERROR(udp_shard.udp_proxy->add_route(route));
       continue;
     }
     route.advertised.port = config.nodes[index].control.peer_advertise->port;

@@ -4,7 +4,7 @@
 
 #include "loadtest/cluster/cluster_layout.h"
 #include "loadtest/harness_thread.h"
-#include "loadtest/network/proxy.h"
+#include "loadtest/network/udp_proxy.h"
 #include "loadtest/scheduling_delay.h"
 
 namespace voxcast {
@@ -38,6 +38,7 @@ class Backbone {
 
     HarnessThread thread;
     std::vector<std::unique_ptr<Proxy>> proxies;
+    std::optional<UdpProxy> udp_proxy;
     TickTimer timer{no_timeout, {}};
     TimePoint end_time;
   };

@@ -98,14 +98,14 @@ Result<NodeDirectory> NodeDirectory::create(const Plan& plan, const ClusterConfi
     directory.entries_.push_back(
         {*advertised, *direct, to_socket_address(*advertised), node->get_advertised_address()});
     directory.configured_indices_[node->get_advertised_address()] = index;
-    directory.advertised_indices_[to_socket_address(*advertised)] = index;
+    directory.advertised_indices_[*advertised] = index;
     directory.direct_indices_[*direct] = index;
   }
   return directory;
 }
 
 std::optional<int> NodeDirectory::find_by_advertised_address(const SocketAddress& address) const {
-  return find_index(advertised_indices_, address);
+  return find_index(advertised_indices_, to_ipv4_endpoint(address));
 }
 
 std::optional<int> NodeDirectory::find_by_configured_address(const Address& address) const {
@@ -117,9 +117,10 @@ std::optional<int> NodeDirectory::find_by_direct_endpoint(Ipv4Endpoint endpoint)
 }
 
 std::optional<int> NodeDirectory::find_by_direct_ip(std::uint32_t ip) const {
-  const auto match = direct_indices_.lower_bound({ip, 0});
-  if (match == direct_indices_.end() || match->first.ip != ip) return std::nullopt;
-  return match->second;
+  const auto match =
+      std::ranges::find(entries_, ip, [](const Entry& entry) { return entry.direct.ip; });
+  if (match == entries_.end()) return std::nullopt;
+  return match - entries_.begin();
 }
 
 }  // namespace voxcast

@@ -2,6 +2,8 @@
 
 #include <map>
 
+#include <boost/unordered/unordered_flat_map.hpp>
+
 #include "config/cluster_config.h"
 #include "loadtest/network/ipv4_endpoint.h"
 #include "scenario/plan/plan.h"
@@ -36,9 +38,9 @@ class NodeDirectory {
 
  private:
   std::vector<Entry> entries_;
-  std::map<SocketAddress, int> advertised_indices_;
+  boost::unordered_flat_map<Ipv4Endpoint, int> advertised_indices_;
   std::map<Address, int> configured_indices_;
-  std::map<Ipv4Endpoint, int> direct_indices_;
+  boost::unordered_flat_map<Ipv4Endpoint, int> direct_indices_;
 };
 
 }  // namespace voxcast

@@ -6,6 +6,11 @@
 
 namespace voxcast {
 
+Ipv4Endpoint to_ipv4_endpoint(const SocketAddress& address) {
+  const auto words = std::bit_cast<std::array<std::uint32_t, 4>>(address.ip);
+  return {ntohl(words.back()), address.port};
+}
+
 SocketAddress to_socket_address(Ipv4Endpoint endpoint) {
   return to_socket_address(std::bit_cast<sockaddr>(to_native_address(endpoint)));
 }

@@ -14,6 +14,11 @@ struct Ipv4Endpoint {
   auto operator<=>(const Ipv4Endpoint&) const = default;
 };
 
+// For boost::hash.
+inline std::size_t hash_value(Ipv4Endpoint endpoint) {
+  return std::uint64_t{endpoint.ip} << 16 | endpoint.port;
+}
+
 inline sockaddr_in to_native_address(Ipv4Endpoint endpoint) {
   return {.sin_family = AF_INET, .sin_port = htons(endpoint.port), .sin_addr{htonl(endpoint.ip)}};
 }
@@ -22,6 +27,7 @@ inline Ipv4Endpoint to_ipv4_endpoint(const sockaddr_in& address) {
   return {ntohl(address.sin_addr.s_addr), ntohs(address.sin_port)};
 }
 
+Ipv4Endpoint to_ipv4_endpoint(const SocketAddress& address);
 SocketAddress to_socket_address(Ipv4Endpoint endpoint);
 
 // Blocks while a DNS name is resolved.

@@ -19,15 +19,12 @@ struct ProxyRoute {
   std::function<std::optional<int>(Ipv4Endpoint client)> identify_client;
 };
 
-// Forwards one route with the plan's backbone delay and the faults of a NetworkState. Destroy it
-// after its loop has stopped.
+// Forwards the TCP connections of one route with the plan's backbone delay and the faults of a
+// NetworkState. Destroy it after its loop has stopped.
 class Proxy {
  public:
   virtual ~Proxy() = default;
 };
-
-Result<std::unique_ptr<Proxy>> create_udp_proxy(EventLoop& loop, NetworkState& network,
-                                                ProxyRoute route);
 
 // TCP needs acknowledgements, so a path that is blocked in one direction stalls both. A stalled
 // connection delivers neither data nor its end; after a power loss it is reset once the path works.

@@ -63,14 +63,14 @@ class LinkGroup {
   }
 
   void advance_to(RunTime now) {
-    context_.sockets.receive_bursts(
-        [this](int viewer_index, TimePoint send_time, const DatagramBurst& burst) {
-          dispatch_burst(viewer_index, send_time - context_.audience.time_zero, burst);
+    context_.sockets.receive_runs(
+        [this](int viewer_index, TimePoint send_time, const DatagramRun& run) {
+          dispatch_run(viewer_index, send_time - context_.audience.time_zero, run);
         });
     for (std::size_t index = 0; index < next_times_.size(); ++index) {
       if (next_times_[index] <= now) next_times_[index] = links_[index].advance_to(now);
     }
-    context_.sockets.flush_output();
+    send_due_packets(now);
   }
 
   std::vector<ViewerRecord> finish_viewers(RunTime end_time) {
@@ -80,15 +80,28 @@ class LinkGroup {
   }
 
  private:
-  void dispatch_burst(int viewer_index, RunTime send_time, const DatagramBurst& burst) {
+  void send_due_packets(RunTime now) {
+    const AudienceContext& audience = context_.audience;
+    while (const auto entry = context_.uplink_queue.pop_due_entry(now)) {
+      HeldPacket& packet = *entry->packet;
+      if (!audience.network.is_blocked(viewer_node_index, packet.node_index)) {
+        const Ipv4Endpoint destination = audience.directory.get_entry(packet.node_index).direct;
+        context_.sockets.queue_datagram(entry->binding, to_socket_address(destination),
+                                        packet.get_data());
+      }
+      context_.packet_pool.release_packet(packet);
+    }
+    context_.sockets.flush_output();
+  }
+
+  void dispatch_run(int viewer_index, RunTime send_time, const DatagramRun& run) {
     const std::optional<int> node_index =
-        context_.audience.directory.find_by_direct_endpoint(burst.remote);
+        context_.audience.directory.find_by_direct_endpoint(to_ipv4_endpoint(run.address));
     if (!node_index) return;
     const auto index = std::ranges::upper_bound(first_viewer_indices_, viewer_index) -
                        first_viewer_indices_.begin() - 1;
-    next_times_[index] =
-        std::min(next_times_[index],
-                 links_[index].handle_burst(send_time, viewer_index, *node_index, burst));
+    next_times_[index] = std::min(
+        next_times_[index], links_[index].handle_run(send_time, viewer_index, *node_index, run));
   }
 
   ViewerThreadContext& context_;

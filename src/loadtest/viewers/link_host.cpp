@@ -4,6 +4,17 @@
 #include "transport/datagram/datagram_endpoint.h"
 
 namespace voxcast {
+namespace {
+
+// The packet has waited for long enough to leave the cache.
+void prefetch_data(const HeldPacket& packet) {
+  constexpr std::size_t cache_line_size = 64;
+  for (std::size_t offset = 0; offset < packet.size; offset += cache_line_size) {
+    __builtin_prefetch(&packet.buffer[offset]);
+  }
+}
+
+}  // namespace
 
 // An EmulatedViewer with its DTLS endpoint, socket binding and decoder.
 class LinkHost::Viewer final : public ViewerEndpoint, public DatagramSink {
@@ -22,7 +33,6 @@ class LinkHost::Viewer final : public ViewerEndpoint, public DatagramSink {
     update_timeouts();
   }
 
-  const std::optional<ViewerSockets::Binding>& get_binding() const { return binding_; }
   RunTime get_next_time() const { return std::min(endpoint_timeout_, viewer_timeout_); }
 
   void handle_packet(RunTime now, const HeldPacket& packet) {
@@ -83,8 +93,8 @@ class LinkHost::Viewer final : public ViewerEndpoint, public DatagramSink {
   void send_datagram(const SocketAddress& destination, ByteSpan datagram) override {
     const std::optional<int> node_index =
         audience_.directory.find_by_advertised_address(destination);
-    if (node_index && !is_muted_)
-      link_.send_uplink(viewer_index_ - link_.first_viewer_index_, *node_index, datagram);
+    if (node_index && binding_ && !is_muted_)
+      link_.send_uplink(*binding_, viewer_index_, *node_index, datagram);
   }
 
  private:
@@ -125,10 +135,10 @@ LinkHost::LinkHost(ViewerThreadContext& context, int first_viewer_index)
     : context_(context),
       first_viewer_index_(first_viewer_index),
       region_index_(context.audience.plan.viewers[first_viewer_index].region_index),
+      random_(
+          Random(context.audience.plan.viewers[first_viewer_index].seed).derive_stream("backbone")),
       link_(context.audience.plan
-                .links[context.audience.plan.viewers[first_viewer_index].link_index]),
-      random_(Random(context.audience.plan.viewers[first_viewer_index].seed)
-                  .derive_stream("backbone")) {
+                .links[context.audience.plan.viewers[first_viewer_index].link_index]) {
   const Plan& plan = context.audience.plan;
   const LinkPlan& link = plan.links[plan.viewers[first_viewer_index].link_index];
   lookahead_ = std::max(get_min_one_way_delay(link) - viewer_tick_interval, 0us);
@@ -141,10 +151,9 @@ LinkHost::LinkHost(ViewerThreadContext& context, int first_viewer_index)
 
 LinkHost::~LinkHost() = default;
 
-RunTime LinkHost::handle_burst(RunTime send_time, int viewer_index, int node_index,
-                               const DatagramBurst& burst) {
+RunTime LinkHost::handle_run(RunTime send_time, int viewer_index, int node_index, DatagramRun run) {
   NetworkState& network = context_.audience.network;
-  network.add_sent_size(node_index, burst.data.size());
+  network.add_sent_size(node_index, run.bytes.size());
   if (network.is_blocked(node_index, viewer_node_index)) return infinite_run_time;
   const double loss_probability =
       network.get_faults().get_viewer_loss_probability(node_index, region_index_);
@@ -154,26 +163,31 @@ RunTime LinkHost::handle_burst(RunTime send_time, int viewer_index, int node_ind
   thread_local std::vector<std::pair<RunTime, ByteSpan>> departures;
   departures.clear();
   network.access_egress_queue(node_index, [&](EgressQueue& queue) {
-    burst.for_each_datagram([&](ByteSpan datagram) {
+    while (!run.bytes.empty()) {
+      const ByteSpan datagram = run.pop_datagram();
       if (const auto time = queue.enqueue_packet(send_time, datagram.size()))
         departures.emplace_back(*time, datagram);
-    });
+    }
   });
   for (const auto& [time, datagram] : departures) {
     if (random_.draw_bernoulli(loss_probability)) continue;
-    backbone_packets_.push_packet(context_.packet_pool.make_packet(
-        time + delay, node_index, viewer_index - first_viewer_index_, datagram));
+    backbone_packets_.push_packet(
+        context_.packet_pool.make_packet(time + delay, node_index, viewer_index, datagram));
   }
-  return backbone_packets_.get_next_time() + lookahead_;
+  return get_next_response_time();
 }
 
 RunTime LinkHost::advance_to(RunTime now) {
   while (backbone_packets_.get_next_time() <= now)
     pass_into_downlink(backbone_packets_.pop_packet());
-  const RunTime next_viewer_time = advance_viewers(now);
-  while (uplink_packets_.get_next_time() <= now) pass_to_socket(uplink_packets_.pop_packet());
-  return std::min(std::min(backbone_packets_.get_next_time(), next_viewer_time) + lookahead_,
-                  uplink_packets_.get_next_time());
+  const RunTime next_viewer_time =
+      advance_viewers(std::min(now + lookahead_, context_.audience.plan.duration));
+  return std::min(get_next_response_time(), next_viewer_time + lookahead_);
+}
+
+// A response to a packet that has not entered the link yet needs a whole round trip.
+RunTime LinkHost::get_next_response_time() const {
+  return backbone_packets_.get_next_time() + 2 * lookahead_;
 }
 
 void LinkHost::finish_viewers(RunTime end_time, std::vector<ViewerRecord>& records) {
@@ -182,34 +196,26 @@ void LinkHost::finish_viewers(RunTime end_time, std::vector<ViewerRecord>& recor
     records.push_back(viewer->finish_run(end_time));
 }
 
-void LinkHost::send_uplink(int viewer_offset, int node_index, ByteSpan datagram) {
+void LinkHost::send_uplink(ViewerSockets::Binding binding, int viewer_index, int node_index,
+                           ByteSpan datagram) {
   const LinkDelivery delivery = link_.send_uplink(viewer_time_, datagram.size());
+  const RunTime due_time = delivery.arrival_time + get_backbone_delay(node_index);
   for (int copy_index = 0; copy_index < delivery.copy_count; ++copy_index) {
-    uplink_packets_.push_packet(
-        context_.packet_pool.make_packet(delivery.arrival_time + get_backbone_delay(node_index),
-                                         node_index, viewer_offset, datagram));
+    context_.uplink_queue.push_packet(
+        context_.packet_pool.make_packet(due_time, node_index, viewer_index, datagram), binding);
   }
 }
 
-void LinkHost::pass_into_downlink(HeldPacket packet) {
+void LinkHost::pass_into_downlink(HeldPacket& packet) {
+  prefetch_data(packet);
   const LinkDelivery delivery = link_.send_downlink(packet.due_time, packet.size);
-  if (delivery.copy_count == 0) return context_.packet_pool.release_packet(std::move(packet));
+  if (delivery.copy_count == 0) return context_.packet_pool.release_packet(packet);
   packet.due_time = delivery.arrival_time;
+  downlink_packets_.push_packet(packet);
   if (delivery.copy_count > 1) {
     downlink_packets_.push_packet(context_.packet_pool.make_packet(
-        packet.due_time, packet.node_index, packet.viewer_offset, packet.get_data()));
+        packet.due_time, packet.node_index, packet.viewer_index, packet.get_data()));
   }
-  downlink_packets_.push_packet(std::move(packet));
-}
-
-void LinkHost::pass_to_socket(HeldPacket packet) {
-  const AudienceContext& audience = context_.audience;
-  const auto& binding = viewers_[packet.viewer_offset]->get_binding();
-  if (binding && !audience.network.is_blocked(viewer_node_index, packet.node_index)) {
-    context_.sockets.queue_datagram(
-        *binding, audience.directory.get_entry(packet.node_index).direct, packet.get_data());
-  }
-  context_.packet_pool.release_packet(std::move(packet));
 }
 
 RunTime LinkHost::advance_viewers(RunTime now) {
@@ -223,10 +229,10 @@ RunTime LinkHost::advance_viewers(RunTime now) {
       next_viewer.handle_timeout(viewer_time_);
       continue;
     }
-    HeldPacket packet = downlink_packets_.pop_packet();
-    viewers_[packet.viewer_offset]->handle_packet(viewer_time_, packet);
+    HeldPacket& packet = downlink_packets_.pop_packet();
+    viewers_[packet.viewer_index - first_viewer_index_]->handle_packet(viewer_time_, packet);
     context_.delivered_size += packet.size;
-    context_.packet_pool.release_packet(std::move(packet));
+    context_.packet_pool.release_packet(packet);
   }
 }
 

@@ -3,8 +3,7 @@
 #include "loadtest/cluster/cluster_layout.h"
 #include "loadtest/network/network_state.h"
 #include "loadtest/viewers/decoders.h"
-#include "loadtest/viewers/packet_queue.h"
-#include "loadtest/viewers/viewer_sockets.h"
+#include "loadtest/viewers/uplink_queue.h"
 #include "scenario/link/emulated_link.h"
 #include "transport/datagram/dtls_context.h"
 
@@ -28,6 +27,7 @@ struct ViewerThreadContext {
   std::shared_ptr<const DtlsContext> dtls_context;  // Not shared, since handshakes lock it.
   ViewerSockets sockets{audience.is_loopback};
   PacketPool packet_pool;
+  UplinkQueue uplink_queue;
   Status status;  // A failure makes the run invalid.
   std::uint64_t delivered_size = 0;
 };
@@ -37,16 +37,16 @@ inline constexpr Duration viewer_tick_interval = 1ms;
 
 // One access link with its viewers, between the real sockets and their DTLS endpoints. A viewer
 // handles each packet and timeout with the time at which it was due, so the thread's tick interval
-// does not distort what the viewer measures. Nothing that a viewer sends leaves the link sooner
-// than half a round trip later, so its events are handled up to that much late, several at a time.
+// does not distort what the viewer measures. Nothing crosses the link in less than half
+// a round trip, so a viewer's events can be handled up to that much early or late with the same
+// result. That batches them, and loading a viewer into the cache costs more than running it.
 class LinkHost {
  public:
   LinkHost(ViewerThreadContext& context, int first_viewer_index);
   ~LinkHost();
 
-  // Takes a burst that a node sent at send_time, and returns when advance_to() is needed.
-  RunTime handle_burst(RunTime send_time, int viewer_index, int node_index,
-                       const DatagramBurst& burst);
+  // Takes a run that a node sent at send_time, and returns when advance_to() is needed.
+  RunTime handle_run(RunTime send_time, int viewer_index, int node_index, DatagramRun run);
   // Handles everything that is due, and returns when to call it again.
   RunTime advance_to(RunTime now);
   void finish_viewers(RunTime end_time, std::vector<ViewerRecord>& records);
@@ -54,23 +54,23 @@ class LinkHost {
  private:
   class Viewer;
 
-  void send_uplink(int viewer_offset, int node_index, ByteSpan datagram);
-  void pass_into_downlink(HeldPacket packet);
-  void pass_to_socket(HeldPacket packet);
+  void send_uplink(ViewerSockets::Binding binding, int viewer_index, int node_index,
+                   ByteSpan datagram);
+  void pass_into_downlink(HeldPacket& packet);
   RunTime advance_viewers(RunTime now);
+  RunTime get_next_response_time() const;
   Duration get_backbone_delay(int node_index) const;
 
   ViewerThreadContext& context_;
   int first_viewer_index_;
   int region_index_;
-  EmulatedLink link_;
   Random random_;
   Duration lookahead_;
-  RunTime viewer_time_{};
   PacketQueue backbone_packets_;  // From the nodes to the link.
   PacketQueue downlink_packets_;
-  PacketQueue uplink_packets_;
+  RunTime viewer_time_{};
   std::vector<std::unique_ptr<Viewer>> viewers_;
+  EmulatedLink link_;
 };
 
 }  // namespace voxcast

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "cluster/topology.h"
 #include "scenario/plan/allocation.h"
 
 namespace voxcast {
@@ -14,7 +15,21 @@ bool is_network_fault(EventKind kind) {
 }
 
 bool selects_by_activity(const EventSpec& spec) {
-  return spec.select == TargetSelection::Busiest || spec.select == TargetSelection::Other;
+  return spec.select == TargetSelection::Busiest || spec.select == TargetSelection::Other ||
+         spec.select == TargetSelection::Root;
+}
+
+// Returns whether the relay's first parent for the first stage is an encoder.
+bool is_root_relay(const Plan& plan, int node_index) {
+  Membership membership{.stages = {{.name = plan.stages.front().name}}};
+  for (const NodePlan& node : plan.nodes) {
+    membership.nodes.push_back({.name = node.name,
+                                .role = node.role,
+                                .region = plan.scenario.regions[node.region_index].name});
+  }
+  const std::vector<UpstreamCandidate> parents = compute_upstream_candidates(
+      membership, plan.stages.front().name, plan.nodes[node_index].name);
+  return parents.front().role == Role::Encoder;
 }
 
 bool contains_node(const std::vector<int>& node_indices, int node_index) {
@@ -95,7 +110,8 @@ std::vector<int> EventScheduler::get_candidates(const EventSpec& spec) const {
   if (!spec.role) return {};
   std::vector<int> candidates = plan_.get_node_indices(*spec.role);
   std::erase_if(candidates, [&](int node_index) {
-    return spec.region_index && plan_.nodes[node_index].region_index != *spec.region_index;
+    return (spec.region_index && plan_.nodes[node_index].region_index != *spec.region_index) ||
+           (spec.select == TargetSelection::Root && !is_root_relay(plan_, node_index));
   });
   return candidates;
 }

@@ -9,7 +9,8 @@ constexpr std::string_view role_names[] = {"viewer", "rig",     "encoder",
                                            "relay",  "archive", "control"};
 constexpr std::string_view peer_group_names[] = {"viewer",  "rig",     "encoder", "relay",
                                                  "archive", "control", "servers", "all"};
-constexpr std::string_view selection_names[] = {"all", "random", "busiest", "previous", "other"};
+constexpr std::string_view selection_names[] = {"all",      "random", "busiest",
+                                                "previous", "other",  "root"};
 constexpr std::string_view direction_names[] = {"inbound", "outbound", "both"};
 constexpr std::string_view destination_names[] = {"random", "least_popular"};
 
@@ -61,6 +62,9 @@ void read_target(TableReader& reader, const Scenario& scenario, EventSpec& event
   if ((has_viewers && !accepts_viewers) || (type == TargetType::Viewers && !has_viewers) ||
       (type == TargetType::Rigs && event.role != Role::Rig)) {
     reader.reject_value("role", "this kind of event cannot address this role");
+  }
+  if (event.select == TargetSelection::Root && event.role != Role::Relay) {
+    reader.reject_value("select", "only role relay has roots");
   }
   if (event.cohort_index && !has_viewers) {
     reader.reject_value("cohort", "this event addresses nodes, not viewers");

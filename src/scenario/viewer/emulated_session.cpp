@@ -52,9 +52,11 @@ void EmulatedSession::handle_timeout(RunTime now) {
   run_decoder(now);
 }
 
+// Display and audio ticks need no timeout: they send nothing, and the next input catches up on
+// them.
 RunTime EmulatedSession::get_next_timeout() const {
-  return std::min({clock_.get_run_time(client_.get_next_timeout()), next_display_tick_,
-                   decode_ ? decode_->check_time : infinite_run_time});
+  return std::min(clock_.get_run_time(client_.get_next_timeout()),
+                  decode_ ? decode_->check_time : infinite_run_time);
 }
 
 void EmulatedSession::switch_stage(RunTime now, int stage_index) {

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "core/bytes.h"
+#include "core/time.h"
 #include "transport/socket_address.h"
 
 namespace voxcast {
@@ -13,6 +14,9 @@ struct DatagramRun {
   SocketAddress address;
   std::size_t segment_size = 0;
   ByteSpan bytes;
+  // In host byte order. Received only with IP_PKTINFO; 0 sends from the socket's own address.
+  std::uint32_t local_ipv4 = 0;
+  std::chrono::sys_time<Duration> kernel_timestamp{};  // Of the arrival; only with SO_TIMESTAMP.
 
   ByteSpan pop_datagram() {
     const ByteSpan datagram = bytes.first(std::min(bytes.size(), segment_size));

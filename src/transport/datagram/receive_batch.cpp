@@ -8,14 +8,25 @@
 namespace voxcast {
 namespace {
 
-std::size_t get_segment_size(const mmsghdr& message) {
-  const cmsghdr* const control = CMSG_FIRSTHDR(&message.msg_hdr);
-  if (!control || control->cmsg_level != SOL_UDP || control->cmsg_type != UDP_GRO) {
-    return message.msg_len;
+template <typename Value>
+Value read_control_value(const cmsghdr& control) {
+  Value value;
+  std::memcpy(&value, CMSG_DATA(&control), sizeof(value));
+  return value;
+}
+
+void read_control_messages(msghdr& message, DatagramRun& run) {
+  for (cmsghdr* control = CMSG_FIRSTHDR(&message); control;
+       control = CMSG_NXTHDR(&message, control)) {
+    if (control->cmsg_level == SOL_UDP && control->cmsg_type == UDP_GRO) {
+      run.segment_size = read_control_value<int>(*control);
+    } else if (control->cmsg_level == IPPROTO_IP && control->cmsg_type == IP_PKTINFO) {
+      run.local_ipv4 = ntohl(read_control_value<in_pktinfo>(*control).ipi_addr.s_addr);
+    } else if (control->cmsg_level == SOL_SOCKET && control->cmsg_type == SCM_TIMESTAMP) {
+      const auto time = read_control_value<timeval>(*control);
+      run.kernel_timestamp = std::chrono::sys_time<Duration>(time.tv_sec * 1s + time.tv_usec * 1us);
+    }
   }
-  int segment_size = 0;
-  std::memcpy(&segment_size, CMSG_DATA(control), sizeof(segment_size));
-  return segment_size;
 }
 
 }  // namespace
@@ -42,8 +53,9 @@ std::span<const DatagramRun> ReceiveBatch::receive_runs(int descriptor) {
   for (int index = 0; index < run_count; ++index) {
     const Slot& slot = slots_[index];
     runs_[index] = {to_socket_address(reinterpret_cast<const sockaddr&>(slot.address)),
-                    get_segment_size(messages_[index]),
+                    messages_[index].msg_len,
                     {slot.buffer, messages_[index].msg_len}};
+    read_control_messages(messages_[index].msg_hdr, runs_[index]);
     reset_message(index);
   }
   return std::span(runs_).first(run_count);

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <netinet/in.h>
+
 #include <memory>
 
 #include "transport/datagram/datagram_run.h"
@@ -22,7 +24,8 @@ class ReceiveBatch {
   struct Slot {
     sockaddr_storage address;
     iovec data;
-    alignas(cmsghdr) char control[CMSG_SPACE(sizeof(int))];
+    alignas(cmsghdr) char control[CMSG_SPACE(sizeof(int)) + CMSG_SPACE(sizeof(in_pktinfo)) +
+                                  CMSG_SPACE(sizeof(timeval))];
     std::uint8_t buffer[65536];
   };
 

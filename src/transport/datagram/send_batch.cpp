@@ -24,25 +24,35 @@ bool can_extend_run(const DatagramRun& run, const SocketAddress& destination, st
 struct MessageStorage {
   sockaddr_storage address;
   iovec data;
-  alignas(cmsghdr) char control[CMSG_SPACE(sizeof(std::uint16_t))];
+  alignas(cmsghdr) char control[CMSG_SPACE(sizeof(std::uint16_t)) + CMSG_SPACE(sizeof(in_pktinfo))];
 };
+
+template <typename Value>
+void append_control_message(msghdr& message, int level, int type, const Value& value) {
+  auto* const control =
+      reinterpret_cast<cmsghdr*>(static_cast<char*>(message.msg_control) + message.msg_controllen);
+  std::memset(control, 0, CMSG_SPACE(sizeof(value)));
+  control->cmsg_level = level;
+  control->cmsg_type = type;
+  control->cmsg_len = CMSG_LEN(sizeof(value));
+  std::memcpy(CMSG_DATA(control), &value, sizeof(value));
+  message.msg_controllen += CMSG_SPACE(sizeof(value));
+}
 
 msghdr make_message(const DatagramRun& run, MessageStorage& storage) {
   storage.data = {const_cast<std::uint8_t*>(run.bytes.data()), run.bytes.size()};
   msghdr message{.msg_name = &storage.address,
                  .msg_namelen = to_native_address(run.address, storage.address),
                  .msg_iov = &storage.data,
-                 .msg_iovlen = 1};
+                 .msg_iovlen = 1,
+                 .msg_control = storage.control};
   if (run.bytes.size() > run.segment_size) {
-    std::ranges::fill(storage.control, 0);
-    message.msg_control = storage.control;
-    message.msg_controllen = sizeof(storage.control);
-    const auto segment_size = static_cast<std::uint16_t>(run.segment_size);
-    cmsghdr* const control = CMSG_FIRSTHDR(&message);
-    control->cmsg_level = SOL_UDP;
-    control->cmsg_type = UDP_SEGMENT;
-    control->cmsg_len = CMSG_LEN(sizeof(segment_size));
-    std::memcpy(CMSG_DATA(control), &segment_size, sizeof(segment_size));
+    append_control_message(message, SOL_UDP, UDP_SEGMENT,
+                           static_cast<std::uint16_t>(run.segment_size));
+  }
+  if (run.local_ipv4 != 0) {
+    append_control_message(message, IPPROTO_IP, IP_PKTINFO,
+                           in_pktinfo{.ipi_spec_dst{htonl(run.local_ipv4)}});
   }
   return message;
 }
@@ -51,22 +61,24 @@ void send_without_gso(int descriptor, DatagramRun run) {
   while (!run.bytes.empty()) {
     MessageStorage storage;
     const msghdr message =
-        make_message({run.address, run.segment_size, run.pop_datagram()}, storage);
+        make_message({run.address, run.segment_size, run.pop_datagram(), run.local_ipv4}, storage);
     if (sendmsg(descriptor, &message, MSG_DONTWAIT) < 0) return;
   }
 }
 
 }  // namespace
 
-void SendBatch::add_datagram(const SocketAddress& destination, ByteSpan datagram) {
+void SendBatch::add_datagram(const SocketAddress& destination, ByteSpan datagram,
+                             std::uint32_t local_ipv4) {
   std::uint8_t* const position = buffer_.data() + size_;
   if (datagram.data() != position) std::memmove(position, datagram.data(), datagram.size());
   size_ += datagram.size();
-  if (!runs_.empty() && can_extend_run(runs_.back(), destination, datagram.size())) {
+  if (!runs_.empty() && runs_.back().local_ipv4 == local_ipv4 &&
+      can_extend_run(runs_.back(), destination, datagram.size())) {
     ByteSpan& bytes = runs_.back().bytes;
     bytes = {bytes.data(), bytes.size() + datagram.size()};
   } else {
-    runs_.push_back({destination, datagram.size(), {position, datagram.size()}});
+    runs_.push_back({destination, datagram.size(), {position, datagram.size()}, local_ipv4});
   }
 }
 

@@ -16,7 +16,8 @@ class SendBatch {
   // Returns max_datagram_size bytes. A datagram that was built there is added without a copy.
   MutableByteSpan get_free_space() { return {buffer_.data() + size_, max_datagram_size}; }
   // Requires !is_full(), and 1 to max_datagram_size bytes.
-  void add_datagram(const SocketAddress& destination, ByteSpan datagram);
+  void add_datagram(const SocketAddress& destination, ByteSpan datagram,
+                    std::uint32_t local_ipv4 = 0);
   bool is_full() const {
     return runs_.size() == max_run_count || size_ + max_datagram_size > buffer_.size();
   }

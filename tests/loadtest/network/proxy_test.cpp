@@ -6,7 +6,7 @@
 
 #include <gmock/gmock.h>
 
-#include "loadtest/network/burst_socket.h"
+#include "loadtest/network/udp_proxy.h"
 #include "loadtest/test_plan.h"
 #include "node/local/local_config.h"
 #include "runtime/clock.h"
@@ -44,29 +44,34 @@ class ProxyTest : public testing::Test {
 
 class UdpProxyTest : public ProxyTest {
  protected:
-  std::vector<std::string> receive_datagrams(BurstSocket& socket, std::size_t count,
+  std::vector<std::string> receive_datagrams(SocketGroup& socket, std::size_t count,
                                              Duration timeout = delivery_timeout) {
     std::vector<std::string> datagrams;
     for (const TimePoint deadline = get_monotonic_time() + timeout;
          datagrams.size() < count && get_monotonic_time() < deadline;) {
       loop_.run_for(1ms);
-      socket.receive_bursts([&](TimePoint, const DatagramBurst& burst) {
-        last_sender_ = burst.remote;
-        burst.for_each_datagram(
-            [&](ByteSpan data) { datagrams.emplace_back(as_string_view(data)); });
+      socket.receive_runs([&](SocketIndex, TimePoint, DatagramRun run) {
+        last_sender_ = to_ipv4_endpoint(run.address);
+        while (!run.bytes.empty()) datagrams.emplace_back(as_string_view(run.pop_datagram()));
       });
     }
     return datagrams;
   }
 
-  static void send_text(BurstSocket& socket, Ipv4Endpoint destination, std::string_view text) {
-    socket.queue_burst({.remote = destination, .data = as_byte_span(text), .datagram_size = 4});
-    socket.flush_output();
+  static void send_text(SocketGroup& socket, Ipv4Endpoint destination, std::string_view text) {
+    socket.send_run(0, {to_socket_address(destination), 4, as_byte_span(text)});
   }
 
-  std::unique_ptr<Proxy> proxy_ = *create_udp_proxy(loop_, network_, route_);
-  BurstSocket server_ = *BurstSocket::open(route_.target);
-  BurstSocket client_ = *BurstSocket::open({INADDR_LOOPBACK});
+  void SetUp() override {
+    ASSERT_TRUE(proxy_.add_route(route_));
+    ASSERT_TRUE(server_.open_socket(route_.target));
+    ASSERT_TRUE(client_.open_socket({INADDR_LOOPBACK}));
+    loop_.add_state_machine(proxy_);
+  }
+
+  UdpProxy proxy_{network_};
+  SocketGroup server_;
+  SocketGroup client_;
   Ipv4Endpoint last_sender_;
 };
 

@@ -9,18 +9,21 @@ namespace {
 
 class ViewerSocketsTest : public testing::Test {
  protected:
-  Ipv4Endpoint get_endpoint_seen_by_relay(ViewerSockets::Binding binding) {
-    sockets_.queue_datagram(binding, relay_.get_local_endpoint(), as_byte_span("join"));
+  void SetUp() override { ASSERT_TRUE(relay_.open_socket({INADDR_LOOPBACK})); }
+
+  SocketAddress get_endpoint_seen_by_relay(ViewerSockets::Binding binding) {
+    sockets_.queue_datagram(binding, relay_.get_local_address(0), as_byte_span("join"));
     sockets_.flush_output();
-    std::optional<Ipv4Endpoint> endpoint;
-    while (!endpoint && get_monotonic_time() < deadline_)
-      relay_.receive_bursts(
-          [&](TimePoint, const DatagramBurst& burst) { endpoint = burst.remote; });
+    std::optional<SocketAddress> endpoint;
+    while (!endpoint && get_monotonic_time() < deadline_) {
+      relay_.receive_runs(
+          [&](SocketIndex, TimePoint, const DatagramRun& run) { endpoint = run.address; });
+    }
     return endpoint.value();
   }
 
   ViewerSockets sockets_{true};
-  BurstSocket relay_ = *BurstSocket::open({INADDR_LOOPBACK});
+  SocketGroup relay_;
   TimePoint deadline_ = get_monotonic_time() + 20s;
 };
 
@@ -33,17 +36,18 @@ TEST_F(ViewerSocketsTest, ViewersOfOneSocketHaveDifferentAddresses) {
 
 TEST_F(ViewerSocketsTest, AddressChangeMakesTheOldPortUnreachable) {
   const ViewerSockets::Binding old_binding = *sockets_.bind_viewer(5, {});
-  relay_.queue_burst(
-      {.remote = get_endpoint_seen_by_relay(old_binding), .data = as_byte_span("old")});
-  relay_.queue_burst({.remote = get_endpoint_seen_by_relay(*sockets_.bind_viewer(5, old_binding)),
-                      .data = as_byte_span("new")});
+  relay_.queue_datagram(0, INADDR_ANY, get_endpoint_seen_by_relay(old_binding),
+                        as_byte_span("old"));
+  const ViewerSockets::Binding new_binding = *sockets_.bind_viewer(5, old_binding);
+  relay_.queue_datagram(0, INADDR_ANY, get_endpoint_seen_by_relay(new_binding),
+                        as_byte_span("new"));
   relay_.flush_output();
 
   std::string received;
   while (received.empty() && get_monotonic_time() < deadline_) {
-    sockets_.receive_bursts([&](int viewer_index, TimePoint, const DatagramBurst& burst) {
+    sockets_.receive_runs([&](int viewer_index, TimePoint, const DatagramRun& run) {
       EXPECT_EQ(viewer_index, 5);
-      received += as_string_view(burst.data);
+      received += as_string_view(run.bytes);
     });
   }
   EXPECT_EQ(received, "new");

@@ -1,8 +1,11 @@
 #include "scenario/faults/event_scheduler.h"
 
+#include <numeric>
+
 #include <fmt/core.h>
 #include <gmock/gmock.h>
 
+#include "cluster/topology.h"
 #include "scenario/plan_from_text.h"
 
 namespace voxcast {
@@ -11,10 +14,10 @@ namespace {
 using testing::ElementsAre;
 
 struct RecordingInjector : FaultInjector {
-  explicit RecordingInjector(const std::string& events)
-      : plan(make_plan_from_text(
-            "scale.test.relay_count = 4\nregions = [{name = 'near'}, {name = 'far'}]\nevents = [" +
-            events + "]")) {}
+  explicit RecordingInjector(const std::string& events, int relay_count = 4)
+      : plan(make_plan_from_text("scale.test.relay_count = " + std::to_string(relay_count) +
+                                 "\nregions = [{name = 'near'}, {name = 'far'}]\nevents = [" +
+                                 events + "]")) {}
 
   void run_until(RunTime end_time) {
     while (scheduler.get_next_time() <= end_time) {
@@ -62,6 +65,19 @@ TEST(EventScheduler, SelectsBusiestOtherAndPrevious) {
               ElementsAre("1 impair relay-4", "2 step -7 relay-3", "3 step 7 relay-3",
                           "4 crash relay-3", "5 power_loss relay-1", "5 power_loss relay-2"));
   EXPECT_EQ(injector.reader_count, 3);
+}
+
+TEST(EventScheduler, SelectsTheBusiestRoot) {
+  RecordingInjector injector("{at_s = 1, kind = 'crash', role = 'relay', select = 'root'}", 40);
+  injector.run_until(2s);
+  std::vector<int> far_relay_numbers(20);
+  std::iota(far_relay_numbers.begin(), far_relay_numbers.end(), 21);
+  std::ranges::sort(far_relay_numbers, {}, [](int number) {
+    return compute_rank("stage-1", fmt::format("relay-{}", number));
+  });
+  const int expected_number = std::max(far_relay_numbers[0], far_relay_numbers[1]);
+  ASSERT_NE(expected_number, 40) << "the busiest relay must not be a root";
+  EXPECT_THAT(injector.calls, ElementsAre(fmt::format("1 crash relay-{}", expected_number)));
 }
 
 TEST(EventScheduler, OverlappingFaultsEndWithTheLast) {
