@@ -16,10 +16,10 @@ Task<Result<std::vector<Show>>> ArchiveCatalog::list_shows() {
   co_return shows;
 }
 
-Task<Result<std::vector<SegmentRecord>>> ArchiveCatalog::list_segments(SegmentKey first_key) {
+Task<Result<std::vector<SegmentId>>> ArchiveCatalog::list_segments(SegmentKey first_key) {
   VOXCAST_CO_RETURN_IF_ERROR(co_await monitor_.check_completeness());
-  std::vector<SegmentRecord> records;
-  while (records.empty()) {
+  std::vector<SegmentId> ids;
+  while (ids.empty()) {
     const auto first_index = co_await manifest_.find_first_interval(first_key);
     VOXCAST_CO_RETURN_IF_ERROR(first_index);
     if (!first_index->has_value()) break;
@@ -27,11 +27,11 @@ Task<Result<std::vector<SegmentRecord>>> ArchiveCatalog::list_segments(SegmentKe
         co_await manifest_.read_bucket({first_key.stage, **first_index});
     VOXCAST_CO_RETURN_IF_ERROR(bucket);
     for (const auto& [index, entry] : bucket->entries) {
-      if (index >= **first_index && entry.is_reported) records.push_back(entry.record);
+      if (index >= **first_index && entry.is_reported) ids.push_back(entry.id);
     }
     first_key.interval_index = get_bucket_start(**first_index) + intervals_per_bucket;
   }
-  co_return records;
+  co_return ids;
 }
 
 Task<Status> ArchiveCatalog::append_shows(StageName stage, std::vector<Show>& shows) {

@@ -13,7 +13,7 @@ class ArchiveCatalog {
 
   Task<Result<std::vector<Show>>> list_shows();
   // See ArchiveClient::list_segments().
-  Task<Result<std::vector<SegmentRecord>>> list_segments(SegmentKey first_key);
+  Task<Result<std::vector<SegmentId>>> list_segments(SegmentKey first_key);
 
  private:
   Task<Status> append_shows(StageName stage, std::vector<Show>& shows);

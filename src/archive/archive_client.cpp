@@ -63,14 +63,14 @@ class ArchiveClient::Implementation {
     co_return parse_fields<Value>(co_await nodes_.call_any_node(std::move(call)));
   }
 
-  Task<Result<Segment>> fetch_segment(SegmentRecord record) {
+  Task<Result<Segment>> fetch_segment(SegmentId id) {
     const auto contents = co_await nodes_.call_any_node(
-        {archive_routes::read_segment, serialize_fields(record), archive_routes::transfer_timeout});
+        {archive_routes::read_segment, serialize_fields(id), archive_routes::transfer_timeout});
     VOXCAST_CO_RETURN_IF_ERROR(contents);
-    if (compute_archive_hash(*contents) == record.hash) co_return parse_segment(*contents);
+    if (compute_archive_hash(*contents) == id.hash) co_return parse_segment(*contents);
     co_return make_error(ErrorCode::Corrupt,
                          fmt::format("interval {} does not have the reported hash {:016x}",
-                                     record.key.interval_index, record.hash));
+                                     id.key.interval_index, id.hash));
   }
 
   // Answers as soon as one node has. A slower node's reports are kept for the next poll.
@@ -134,15 +134,19 @@ void ArchiveClient::list_shows(Callback<std::vector<Show>> callback) {
                               std::move(callback));
 }
 
-void ArchiveClient::list_segments(SegmentKey first_key,
-                                  Callback<std::vector<SegmentRecord>> callback) {
-  implementation_->start_task(implementation_->fetch_value<std::vector<SegmentRecord>>(
+void ArchiveClient::list_segments(SegmentKey first_key, Callback<std::vector<SegmentId>> callback) {
+  implementation_->start_task(implementation_->fetch_value<std::vector<SegmentId>>(
                                   {archive_routes::list_segments, serialize_fields(first_key)}),
                               std::move(callback));
 }
 
-void ArchiveClient::read_segment(SegmentRecord record, Callback<Segment> callback) {
-  implementation_->start_task(implementation_->fetch_segment(std::move(record)),
+void ArchiveClient::read_segment(SegmentId id, Callback<Segment> callback) {
+  implementation_->start_task(implementation_->fetch_segment(std::move(id)), std::move(callback));
+}
+
+void ArchiveClient::read_record(const SegmentId& id, Callback<SegmentRecord> callback) {
+  implementation_->start_task(implementation_->fetch_value<SegmentRecord>(
+                                  {archive_routes::read_record, serialize_fields(id)}),
                               std::move(callback));
 }
 

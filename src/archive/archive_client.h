@@ -24,9 +24,10 @@ class ArchiveClient {
   void list_shows(Callback<std::vector<Show>> callback);
   // Returns the next page of reported segments of first_key.stage, from first_key on, in order. An
   // empty page means that there is none.
-  void list_segments(SegmentKey first_key, Callback<std::vector<SegmentRecord>> callback);
-  // Returns the segment only if its bytes have record.hash.
-  void read_segment(SegmentRecord record, Callback<Segment> callback);
+  void list_segments(SegmentKey first_key, Callback<std::vector<SegmentId>> callback);
+  // Returns the segment only if its bytes have id.hash.
+  void read_segment(SegmentId id, Callback<Segment> callback);
+  void read_record(const SegmentId& id, Callback<SegmentRecord> callback);
   // Returns the segments, of all stages, reported archived since the previous call. The first call
   // returns the recent reports that the nodes remember. Call it again only after its callback.
   void poll_reports(Callback<std::vector<SegmentRecord>> callback);

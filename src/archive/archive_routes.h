@@ -10,17 +10,18 @@ inline constexpr const char* prefix = "/archive/";
 // For operators.
 inline constexpr const char* list_shows = "/archive/shows";        // Nothing -> Shows.
 inline constexpr const char* delete_show = "/archive/delete";      // Show -> nothing.
-inline constexpr const char* list_segments = "/archive/segments";  // SegmentKey -> SegmentRecords.
+inline constexpr const char* list_segments = "/archive/segments";  // SegmentKey -> SegmentIds.
 inline constexpr const char* poll_reports = "/archive/reports";    // ReportCursor -> ReportPage.
 
 // For operators and archive nodes.
-inline constexpr const char* read_segment = "/archive/read";  // SegmentRecord -> the segment file.
+inline constexpr const char* read_segment = "/archive/read";   // SegmentId -> the segment file.
+inline constexpr const char* read_record = "/archive/record";  // SegmentId -> SegmentRecord.
 
 // For archive nodes; see SegmentReplica.
 inline constexpr const char* find_candidate =
     "/archive/peer/candidate";  // SegmentKey -> optional SegmentRecord.
-inline constexpr const char* store_segment = "/archive/peer/store";    // SegmentRecord -> nothing.
-inline constexpr const char* commit_segment = "/archive/peer/commit";  // SegmentRecord -> nothing.
+inline constexpr const char* store_segment = "/archive/peer/store";    // SegmentId -> nothing.
+inline constexpr const char* commit_segment = "/archive/peer/commit";  // SegmentId -> nothing.
 inline constexpr const char* list_copies =
     "/archive/peer/copies";  // SegmentKey -> IntervalIndexes of its bucket.
 

@@ -44,8 +44,9 @@ ArchiveService::ArchiveService(HttpClient& client, KeyValueStore& store, Disk& d
       segment_store_(disk),
       peers_(client, timer_, std::move(name),
              [this](HttpCall call, auto callback) {
-               tasks_.start_task(serve_peer(std::move(call.target), std::move(call.body)),
-                                 std::move(callback));
+               tasks_.start_task(
+                   serve_request(Role::Archive, std::move(call.target), std::move(call.body)),
+                   std::move(callback));
              }),
       monitor_(manifest_, peers_, timer_),
       replica_(segment_store_, peers_),
@@ -90,18 +91,20 @@ ArchiveServiceStatus ArchiveService::get_status() const {
 
 Task<Result<std::string>> ArchiveService::serve_request(Role peer_role, std::string target,
                                                         std::string body) {
+  if (peer_role != Role::Operator && peer_role != Role::Archive)
+    co_return make_permission_error(peer_role, target);
+  if (target == archive_routes::read_segment)
+    co_return co_await invoke_method(replica_, &SegmentReplica::read_segment, body);
+  if (target == archive_routes::read_record)
+    co_return co_await invoke_method(replica_, &SegmentReplica::read_record, body);
   if (peer_role == Role::Operator) co_return co_await serve_operator(target, std::move(body));
-  if (peer_role == Role::Archive) co_return co_await serve_peer(target, std::move(body));
-  co_return make_permission_error(peer_role, target);
+  co_return co_await serve_peer(target, std::move(body));
 }
 
 Task<Result<std::string>> ArchiveService::serve_operator(std::string target, std::string body) {
   if (target == archive_routes::list_shows) co_return make_body(co_await catalog_.list_shows());
   if (target == archive_routes::list_segments) {
     co_return co_await invoke_method(catalog_, &ArchiveCatalog::list_segments, body);
-  }
-  if (target == archive_routes::read_segment) {
-    co_return co_await invoke_method(replica_, &SegmentReplica::read_segment, body);
   }
   if (target == archive_routes::poll_reports) {
     const Result<ReportCursor> cursor = parse_fields<ReportCursor>(body);
@@ -119,9 +122,6 @@ Task<Result<std::string>> ArchiveService::serve_operator(std::string target, std
 
 Task<Result<std::string>> ArchiveService::serve_peer(std::string target, std::string body) {
   const auto invoke_replica = [&](auto method) { return invoke_method(replica_, method, body); };
-  if (target == archive_routes::read_segment) {
-    co_return co_await invoke_replica(&SegmentReplica::read_segment);
-  }
   if (target == archive_routes::find_candidate) {
     co_return co_await invoke_replica(&SegmentReplica::find_candidate);
   }

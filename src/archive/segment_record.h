@@ -34,6 +34,14 @@ struct SegmentKey {
   static auto get_fields(auto& self) { return std::tie(self.stage, self.interval_index); }
 };
 
+// Names one segment. The manifest holds only this, which keeps etcd small.
+struct SegmentId {
+  SegmentKey key;
+  std::uint64_t hash = 0;  // XXH3 of the segment file.
+  bool operator==(const SegmentId&) const = default;
+  static auto get_fields(auto& self) { return std::tie(self.key, self.hash); }
+};
+
 struct FrameRecord {
   ClusterTime capture_time;
   std::uint64_t hash = 0;  // From compute_frame_hash().
@@ -45,12 +53,13 @@ struct FrameRecord {
   }
 };
 
-// Describes one segment. The manifest, commit records and archive reports all hold this.
+// Describes one segment. Commit records and archive reports hold this.
 struct SegmentRecord {
   SegmentKey key;
-  std::uint64_t hash = 0;  // XXH3 of the segment file.
+  std::uint64_t hash = 0;
   std::uint64_t size = 0;
   std::vector<FrameRecord> frames;
+  SegmentId get_id() const { return {key, hash}; }
   bool operator==(const SegmentRecord&) const = default;
   static auto get_fields(auto& self) {
     return std::tie(self.key, self.hash, self.size, self.frames);

@@ -50,25 +50,27 @@ void record_through_fault(VirtualArchive& archive, VirtualArchive::Node& node, F
 
 // Checks that no frame is missing, that no report has changed, and that each node alone has all.
 void expect_complete_archive(VirtualArchive& archive) {
-  std::vector<SegmentRecord> records;
+  std::vector<SegmentId> ids;
   while (true) {
-    const auto page =
-        archive.list_segments(records.empty() ? 0 : records.back().key.interval_index + 1);
+    const auto page = archive.list_segments(ids.empty() ? 0 : ids.back().key.interval_index + 1);
     ASSERT_TRUE(page) << page.error().message;
     if (page->empty()) break;
-    records.insert(records.end(), page->begin(), page->end());
+    ids.insert(ids.end(), page->begin(), page->end());
   }
-  ASSERT_EQ(records.size(), archive.recorded_count);
-  for (const SegmentRecord& report : archive.reports)
-    EXPECT_EQ(std::ranges::count(records, report), 1);
+  ASSERT_EQ(ids.size(), archive.recorded_count);
+  for (const SegmentRecord& report : archive.reports) {
+    EXPECT_EQ(std::ranges::count(ids, report.get_id()), 1);
+    EXPECT_TRUE(report == serialize_segment(cut_test_segments(report.key)[0]).record);
+  }
   for (const VirtualArchive::Node& node : archive.nodes) {
     std::set<std::string> stored;
     for (const auto& [path, contents] : node.disk.files) stored.insert(*contents);
-    for (const SegmentRecord& record : records) {
-      const SerializedSegment expected = serialize_segment(cut_test_segments(record.key)[0]);
-      ASSERT_TRUE(record == expected.record) << "gap in interval " << record.key.interval_index;
-      ASSERT_TRUE(stored.contains(expected.contents) && stored.contains(serialize_record(record)))
-          << node.name << " lacks interval " << record.key.interval_index;
+    for (const SegmentId& id : ids) {
+      const SerializedSegment expected = serialize_segment(cut_test_segments(id.key)[0]);
+      ASSERT_EQ(id.hash, expected.record.hash) << "gap in interval " << id.key.interval_index;
+      ASSERT_TRUE(stored.contains(expected.contents) &&
+                  stored.contains(serialize_record(expected.record)))
+          << node.name << " lacks interval " << id.key.interval_index;
     }
   }
 }
@@ -273,6 +275,15 @@ TEST(ArchiveService, RefusesOtherRoles) {
   for (const Role role : {Role::Viewer, Role::Rig, Role::Encoder, Role::Relay, Role::Control}) {
     EXPECT_EQ(request_status(archive, role, archive_routes::read_segment, record), 403);
   }
+}
+
+TEST(ArchiveCatalog, ListsAManifestEntryThatHoldsAWholeCommitRecord) {
+  VirtualArchive archive;
+  archive.follow_reports();
+  archive.record_for(1900ms);
+  archive.store.entries.lower_bound("/voxcast/archive/segments/")->second.value =
+      "1" + serialize_record(archive.reports.at(0));
+  EXPECT_TRUE(*archive.list_segments() == std::vector{archive.reports[0].get_id()});
 }
 
 TEST(ArchiveCatalog, SeeksInAThreeHourShowWithoutScanningIt) {

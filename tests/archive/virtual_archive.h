@@ -133,8 +133,8 @@ class VirtualArchive {
     });
   }
 
-  Result<std::vector<SegmentRecord>> list_segments(IntervalIndex first_index = 0) {
-    return clock.wait_for_callback<Result<std::vector<SegmentRecord>>>(
+  Result<std::vector<SegmentId>> list_segments(IntervalIndex first_index = 0) {
+    return clock.wait_for_callback<Result<std::vector<SegmentId>>>(
         [&](auto callback) { client.list_segments({stage, first_index}, callback); });
   }
 
@@ -145,7 +145,7 @@ class VirtualArchive {
 
   void expect_replay(const SegmentRecord& record) {
     const auto segment = clock.wait_for_callback<Result<Segment>>(
-        [&](auto callback) { client.read_segment(record, callback); });
+        [&](auto callback) { client.read_segment(record.get_id(), callback); });
     ASSERT_TRUE(segment) << segment.error().message;
     EXPECT_TRUE(serialize_segment(*segment).record == record);
   }

@@ -17,10 +17,10 @@ constexpr int sweeps_per_full_sweep = 150;
 // Overlaps transfers and fsyncs, and leaves disk queue space for the live recording.
 constexpr std::size_t batch_size = 6;
 
-bool has_copy(const StoredBucket& files, const SegmentRecord& record) {
-  const auto stored = files.find(record.key.interval_index);
+bool has_copy(const StoredBucket& files, const SegmentId& id) {
+  const auto stored = files.find(id.key.interval_index);
   return stored != files.end() && stored->second.has_commit_record &&
-         std::ranges::count(stored->second.segment_hashes, record.hash) > 0;
+         std::ranges::count(stored->second.segment_hashes, id.hash) > 0;
 }
 
 std::set<IntervalIndex> list_unreported_intervals(const StoredBucket& files,
@@ -127,10 +127,10 @@ Task<Status> ArchiveRepairer::sweep_bucket(Pass& pass, SegmentKey bucket_key) {
   std::vector<Task<Status>> tasks;
   std::optional<std::map<IntervalIndex, std::size_t>> copy_counts;
   for (const auto& [index, entry] : bucket->entries) {
-    if (!entry.is_reported || has_copy(*files, entry.record)) continue;
+    if (!entry.is_reported || has_copy(*files, entry.id)) continue;
     if (!copy_counts) copy_counts = co_await count_copies(bucket_key);
     if ((*copy_counts)[index] <= pass.max_copy_count) {
-      tasks.push_back(repair_segment(entry.record));
+      tasks.push_back(repair_segment(entry.id));
     } else {
       ++pass.deferred_count;
     }
@@ -164,9 +164,9 @@ Task<Status> ArchiveRepairer::reconcile_files(SegmentKey bucket_key, const Store
     const Result<SegmentRecord> record = co_await store_.read_commit_record(key);
     if (!record && record.error().code == ErrorCode::Corrupt) continue;
     VOXCAST_CO_RETURN_IF_ERROR(record);
-    if (is_listed && listed->second.record == *record) continue;
-    const auto entry =
-        co_await manifest_.swap_entry({*record, true, is_listed ? listed->second.revision : 0});
+    if (is_listed && listed->second.id == record->get_id()) continue;
+    const auto entry = co_await manifest_.swap_entry(
+        {record->get_id(), true, is_listed ? listed->second.revision : 0});
     VOXCAST_CO_RETURN_IF_ERROR(entry);
     bucket.entries[index] = *entry;
     ++status_.restored_count;
@@ -187,9 +187,9 @@ Task<std::map<IntervalIndex, std::size_t>> ArchiveRepairer::count_copies(Segment
   co_return copy_counts;
 }
 
-Task<Status> ArchiveRepairer::repair_segment(SegmentRecord record) {
+Task<Status> ArchiveRepairer::repair_segment(SegmentId id) {
   status_.is_caught_up = false;
-  VOXCAST_CO_RETURN_IF_ERROR(co_await replica_.repair_segment(std::move(record)));
+  VOXCAST_CO_RETURN_IF_ERROR(co_await replica_.repair_segment(std::move(id)));
   ++status_.repaired_count;
   co_return Status();
 }

@@ -45,7 +45,7 @@ class ArchiveRepairer {
   Task<Status> reconcile_files(SegmentKey bucket_key, const StoredBucket& files,
                                ManifestBucket& bucket);
   Task<std::map<IntervalIndex, std::size_t>> count_copies(SegmentKey bucket_key);
-  Task<Status> repair_segment(SegmentRecord record);
+  Task<Status> repair_segment(SegmentId id);
   Task<Status> finish_commit(SegmentKey key);
   Task<Status> run_in_batches(std::vector<Task<Status>> tasks);
 

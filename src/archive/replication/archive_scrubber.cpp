@@ -57,7 +57,7 @@ Task<Status> ArchiveScrubber::scrub_interval(SegmentKey key) {
   if (!entry->has_value())
     co_return make_error(ErrorCode::Unavailable, "the manifest does not list the damaged interval");
   ++status_.damaged_count;
-  co_return co_await replica_.repair_segment((*entry)->record);
+  co_return co_await replica_.repair_segment((*entry)->id);
 }
 
 }  // namespace voxcast

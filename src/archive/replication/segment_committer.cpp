@@ -54,12 +54,10 @@ Task<Status> SegmentCommitter::commit_interval(SegmentKey key) {
   VOXCAST_CO_RETURN_IF_ERROR(entry);
 
   if (!entry->is_reported) {
-    if (!co_await call_quorum(archive_routes::commit_segment, entry->record)) {
+    if (!co_await call_quorum(archive_routes::commit_segment, entry->id)) {
       // A holder has lost its copy since step 1.
-      VOXCAST_CO_RETURN_IF_ERROR(
-          co_await call_quorum(archive_routes::store_segment, entry->record));
-      VOXCAST_CO_RETURN_IF_ERROR(
-          co_await call_quorum(archive_routes::commit_segment, entry->record));
+      VOXCAST_CO_RETURN_IF_ERROR(co_await call_quorum(archive_routes::store_segment, entry->id));
+      VOXCAST_CO_RETURN_IF_ERROR(co_await call_quorum(archive_routes::commit_segment, entry->id));
     }
     entry->is_reported = true;
     entry = co_await manifest_.swap_entry(*entry);
@@ -67,7 +65,9 @@ Task<Status> SegmentCommitter::commit_interval(SegmentKey key) {
     if (!entry->is_reported)
       co_return make_error(ErrorCode::Conflict, "the manifest was replaced during a commit");
   }
-  handle_report_(entry->record);
+  const Result<SegmentRecord> record = co_await fetch_record(entry->id);
+  VOXCAST_CO_RETURN_IF_ERROR(record);
+  handle_report_(*record);
   co_return Status();
 }
 
@@ -111,14 +111,26 @@ Task<Result<ManifestEntry>> SegmentCommitter::propose_segment(SegmentKey key) {
         fmt::format("no holder has a candidate for interval {}", key.interval_index));
   }
   VOXCAST_CO_RETURN_IF_ERROR(
-      co_await call_quorum(archive_routes::store_segment, *survey.best_candidate));
-  co_return co_await manifest_.swap_entry({*survey.best_candidate});
+      co_await call_quorum(archive_routes::store_segment, survey.best_candidate->get_id()));
+  co_return co_await manifest_.swap_entry({survey.best_candidate->get_id()});
 }
 
-Task<Status> SegmentCommitter::call_quorum(const char* target, SegmentRecord record) {
+Task<Result<SegmentRecord>> SegmentCommitter::fetch_record(SegmentId id) {
+  Result<SegmentRecord> record = co_await replica_.read_record(id);
+  if (record) co_return record;
   const auto answers = co_await peers_.call_peers(
-      peers_.get_holders(record.key.stage),
-      {target, serialize_fields(record), archive_routes::transfer_timeout}, holder_quorum);
+      peers_.get_holders(id.key.stage), {archive_routes::read_record, serialize_fields(id)},
+      {.success_count = 1});
+  for (const Result<std::string>& answer : answers) {
+    if (!record) record = parse_fields<SegmentRecord>(answer);
+  }
+  co_return record;
+}
+
+Task<Status> SegmentCommitter::call_quorum(const char* target, SegmentId id) {
+  const auto answers = co_await peers_.call_peers(
+      peers_.get_holders(id.key.stage),
+      {target, serialize_fields(id), archive_routes::transfer_timeout}, holder_quorum);
   std::size_t success_count = 0;
   Error last_error =
       make_error(ErrorCode::Unavailable, "the cluster has fewer than two archive nodes");

@@ -37,7 +37,8 @@ class SegmentCommitter {
   Task<Status> wait_for_turn(SegmentKey key);
   Task<CandidateSurvey> survey_candidates(SegmentKey key);
   Task<Result<ManifestEntry>> propose_segment(SegmentKey key);
-  Task<Status> call_quorum(const char* target, SegmentRecord record);
+  Task<Result<SegmentRecord>> fetch_record(SegmentId id);
+  Task<Status> call_quorum(const char* target, SegmentId id);
 
   Manifest& manifest_;
   SegmentReplica& replica_;

@@ -19,7 +19,7 @@ Task<Status> SegmentReplica::save_candidate(SegmentKey key) {
   const auto candidate = candidates_.find(key);
   if (candidate == candidates_.end()) co_return Status();
   VOXCAST_CO_RETURN_IF_ERROR(
-      co_await store_.write_segment(candidate->second.record, candidate->second.contents));
+      co_await store_.write_segment(candidate->second.record.get_id(), candidate->second.contents));
   candidates_.erase(key);
   co_return Status();
 }
@@ -33,44 +33,59 @@ Task<Result<std::optional<SegmentRecord>>> SegmentReplica::find_candidate(Segmen
   VOXCAST_CO_RETURN_IF_ERROR(bucket);
   std::optional<SegmentRecord> best;
   for (const std::uint64_t hash : (*bucket)[key.interval_index].segment_hashes) {
-    const Result<SharedContents> contents = co_await store_.read_segment(key, hash);
-    const Result<Segment> segment = contents ? parse_segment(**contents) : contents.error();
-    if (!segment || segment->key != key) continue;
-    const SegmentRecord record = serialize_segment(*segment).record;
-    if (!best || is_less_complete(*best, record)) best = record;
+    const Result<SegmentRecord> record = co_await read_record({key, hash});
+    if (record && (!best || is_less_complete(*best, *record))) best = *record;
   }
   co_return best;
 }
 
-Task<Status> SegmentReplica::store_segment(SegmentRecord record) {
-  Result<SharedContents> contents = co_await read_segment(record);
-  VOXCAST_CO_RETURN_IF_ERROR(co_await check_no_conflict(record));
-  if (!contents) contents = co_await fetch_segment(record);
+Task<Status> SegmentReplica::store_segment(SegmentId id) {
+  Result<SharedContents> contents = co_await read_segment(id);
+  VOXCAST_CO_RETURN_IF_ERROR(co_await check_no_conflict(id));
+  if (!contents) contents = co_await fetch_segment(id);
   VOXCAST_CO_RETURN_IF_ERROR(contents);
   // Even an intact file is written again: a crash or an error may have preceded its fsync.
-  co_return co_await store_.write_segment(record, *contents);
+  co_return co_await store_.write_segment(id, *contents);
 }
 
-Task<Status> SegmentReplica::commit_segment(SegmentRecord record) {
-  VOXCAST_CO_RETURN_IF_ERROR(co_await check_no_conflict(record));
-  VOXCAST_CO_RETURN_IF_ERROR(co_await store_.read_segment(record.key, record.hash));
+Task<Status> SegmentReplica::commit_segment(SegmentId id) {
+  VOXCAST_CO_RETURN_IF_ERROR(co_await check_no_conflict(id));
+  VOXCAST_CO_RETURN_IF_ERROR(co_await store_.read_segment(id.key, id.hash));
   // A segment gets its name only after its fsync, and this write syncs the same directory.
-  co_return co_await store_.write_commit_record(record);
+  co_return co_await write_commit_record(id);
 }
 
-Task<Status> SegmentReplica::repair_segment(SegmentRecord record) {
-  VOXCAST_CO_RETURN_IF_ERROR(co_await store_segment(record));
-  co_return co_await store_.write_commit_record(record);
+Task<Status> SegmentReplica::repair_segment(SegmentId id) {
+  VOXCAST_CO_RETURN_IF_ERROR(co_await store_segment(id));
+  co_return co_await write_commit_record(id);
 }
 
-Task<Result<SharedContents>> SegmentReplica::read_segment(SegmentRecord record) {
-  const auto candidate = candidates_.find(record.key);
-  if (candidate != candidates_.end() && candidate->second.record.hash == record.hash)
+Task<Result<SharedContents>> SegmentReplica::read_segment(SegmentId id) {
+  const auto candidate = candidates_.find(id.key);
+  if (candidate != candidates_.end() && candidate->second.record.hash == id.hash)
     co_return candidate->second.contents;
-  Result<SharedContents> contents = co_await store_.read_segment(record.key, record.hash);
+  Result<SharedContents> contents = co_await store_.read_segment(id.key, id.hash);
   // Only the manifest may say that a segment does not exist.
   if (!contents) co_return make_error(ErrorCode::Unavailable, contents.error().message);
   co_return contents;
+}
+
+Task<Result<SegmentRecord>> SegmentReplica::read_record(SegmentId id) {
+  const auto candidate = candidates_.find(id.key);
+  if (candidate != candidates_.end() && candidate->second.record.hash == id.hash)
+    co_return candidate->second.record;
+  const Result<SegmentRecord> committed = co_await store_.read_commit_record(id.key);
+  if (committed && committed->hash == id.hash) co_return committed;
+
+  const Result<SharedContents> contents = co_await read_segment(id);
+  VOXCAST_CO_RETURN_IF_ERROR(contents);
+  const Result<Segment> segment = parse_segment(**contents);
+  VOXCAST_CO_RETURN_IF_ERROR(segment);
+  const SegmentRecord record = serialize_segment(*segment).record;
+  if (record.get_id() == id) co_return record;
+  co_return make_error(
+      ErrorCode::Corrupt,
+      fmt::format("the file of interval {} holds another segment", id.key.interval_index));
 }
 
 Task<Result<std::vector<IntervalIndex>>> SegmentReplica::list_copies(SegmentKey key) {
@@ -83,12 +98,18 @@ Task<Result<std::vector<IntervalIndex>>> SegmentReplica::list_copies(SegmentKey 
   co_return indexes;
 }
 
-Task<Status> SegmentReplica::check_no_conflict(SegmentRecord record) {
-  const Result<SegmentRecord> committed = co_await store_.read_commit_record(record.key);
-  if (committed && committed->hash != record.hash) {
+Task<Status> SegmentReplica::write_commit_record(SegmentId id) {
+  const Result<SegmentRecord> record = co_await read_record(id);
+  VOXCAST_CO_RETURN_IF_ERROR(record);
+  co_return co_await store_.write_commit_record(*record);
+}
+
+Task<Status> SegmentReplica::check_no_conflict(SegmentId id) {
+  const Result<SegmentRecord> committed = co_await store_.read_commit_record(id.key);
+  if (committed && committed->hash != id.hash) {
     co_return make_error(ErrorCode::Conflict,
                          fmt::format("interval {} is committed with hash {:016x}, not {:016x}",
-                                     record.key.interval_index, committed->hash, record.hash));
+                                     id.key.interval_index, committed->hash, id.hash));
   }
   if (committed || committed.error().code == ErrorCode::NotFound ||
       committed.error().code == ErrorCode::Corrupt)
@@ -96,22 +117,22 @@ Task<Status> SegmentReplica::check_no_conflict(SegmentRecord record) {
   co_return committed.error();
 }
 
-Task<Result<SharedContents>> SegmentReplica::fetch_segment(SegmentRecord record) {
-  std::vector<NodeRecord> sources = peers_.rank_peers(record.key.stage);
+Task<Result<SharedContents>> SegmentReplica::fetch_segment(SegmentId id) {
+  std::vector<NodeRecord> sources = peers_.rank_peers(id.key.stage);
   std::ranges::stable_partition(sources,
                                 [&](const NodeRecord& peer) { return peer.name == last_source_; });
   for (const NodeRecord& peer : sources) {
     if (peer.name == peers_.get_own_name()) continue;
     Result<std::string> body = co_await peers_.call_peer(
         peer,
-        {archive_routes::read_segment, serialize_fields(record), archive_routes::transfer_timeout});
-    if (!body || compute_archive_hash(*body) != record.hash) continue;
+        {archive_routes::read_segment, serialize_fields(id), archive_routes::transfer_timeout});
+    if (!body || compute_archive_hash(*body) != id.hash) continue;
     last_source_ = peer.name;
     co_return std::make_shared<const std::string>(std::move(*body));
   }
   co_return make_error(ErrorCode::Unavailable,
                        fmt::format("no reachable archive node has interval {} of stage \"{}\"",
-                                   record.key.interval_index, record.key.stage));
+                                   id.key.interval_index, id.key.stage));
 }
 
 }  // namespace voxcast

@@ -23,13 +23,15 @@ class SegmentReplica {
   Task<Result<std::optional<SegmentRecord>>> find_candidate(SegmentKey key);
   // Makes the segment durable here, fetching it if necessary. Fails with Conflict if this node has
   // committed another segment for the interval.
-  Task<Status> store_segment(SegmentRecord record);
+  Task<Status> store_segment(SegmentId id);
   // Writes the commit record of a stored segment that the manifest names.
-  Task<Status> commit_segment(SegmentRecord record);
+  Task<Status> commit_segment(SegmentId id);
   // Does both.
-  Task<Status> repair_segment(SegmentRecord record);
+  Task<Status> repair_segment(SegmentId id);
 
-  Task<Result<SharedContents>> read_segment(SegmentRecord record);
+  Task<Result<SharedContents>> read_segment(SegmentId id);
+  // Describes a segment that this node has, whether or not it has committed it.
+  Task<Result<SegmentRecord>> read_record(SegmentId id);
   // Returns the committed intervals in the bucket of key.
   Task<Result<std::vector<IntervalIndex>>> list_copies(SegmentKey key);
 
@@ -39,8 +41,9 @@ class SegmentReplica {
     SharedContents contents;
   };
 
-  Task<Status> check_no_conflict(SegmentRecord record);
-  Task<Result<SharedContents>> fetch_segment(SegmentRecord record);
+  Task<Status> write_commit_record(SegmentId id);
+  Task<Status> check_no_conflict(SegmentId id);
+  Task<Result<SharedContents>> fetch_segment(SegmentId id);
 
   SegmentStore& store_;
   ArchivePeers& peers_;

@@ -94,7 +94,9 @@ Status FileDisk::write_durably(const std::filesystem::path& path, const std::str
 // have created it without reaching the fsync.
 Status FileDisk::prepare_directory(const std::filesystem::path& directory) {
   const std::scoped_lock lock(directory_mutex_);
-  if (durable_directories_.contains(directory)) return {};
+  std::error_code error;
+  if (durable_directories_.contains(directory) && std::filesystem::exists(directory, error))
+    return {};
   VOXCAST_RETURN_IF_ERROR(create_durable_directories(directory));
   for (std::filesystem::path child = directory; child != root_; child = child.parent_path()) {
     VOXCAST_RETURN_IF_ERROR(sync_directory(child.parent_path()));

@@ -25,14 +25,19 @@ KeyRange make_entry_range(const SegmentKey& first_key, IntervalIndex last_index)
           .end = make_prefix_range(make_key(entry_prefix, {first_key.stage, last_index})).end};
 }
 
-// A value is the flag is_reported, then the serialized record.
+Result<SegmentId> parse_segment_id(const std::string& text) {
+  // Release 0.1 stored the whole commit record.
+  if (const Result<SegmentRecord> record = parse_record(text)) return record->get_id();
+  return parse_fields<SegmentId>(text);
+}
+
+// A value is the flag is_reported, then the SegmentId.
 Result<std::vector<ManifestEntry>> parse_entries(const std::vector<KeyValue>& values) {
   std::vector<ManifestEntry> entries;
   for (const auto& [key, value, revision] : values) {
-    Result<SegmentRecord> record =
-        parse_record(std::string_view(value).substr(value.empty() ? 0 : 1));
-    VOXCAST_RETURN_IF_ERROR(record);
-    entries.push_back({std::move(*record), value.starts_with(format_flag(true)), revision});
+    Result<SegmentId> id = parse_segment_id(value.substr(value.empty() ? 0 : 1));
+    VOXCAST_RETURN_IF_ERROR(id);
+    entries.push_back({std::move(*id), value.starts_with(format_flag(true)), revision});
   }
   return entries;
 }
@@ -52,10 +57,10 @@ Task<Result<std::optional<ManifestEntry>>> Manifest::read_entry(SegmentKey key) 
 }
 
 Task<Result<ManifestEntry>> Manifest::swap_entry(ManifestEntry entry) {
-  const std::string key = make_key(entry_prefix, entry.record.key);
+  const std::string key = make_key(entry_prefix, entry.id.key);
   const auto result = co_await store_.await_transaction(
       {.conditions = {{key, entry.revision}},
-       .puts = {{key, format_flag(entry.is_reported) + serialize_record(entry.record)}},
+       .puts = {{key, format_flag(entry.is_reported) + serialize_fields(entry.id)}},
        .reads = {{key}}});
   VOXCAST_CO_RETURN_IF_ERROR(result);
   auto entries = parse_entries(result->reads[0]);
@@ -74,8 +79,7 @@ Task<Result<ManifestBucket>> Manifest::read_bucket(SegmentKey key) {
   auto entries = parse_entries(result->reads[0]);
   VOXCAST_CO_RETURN_IF_ERROR(entries);
   ManifestBucket bucket;
-  for (ManifestEntry& entry : *entries)
-    bucket.entries.emplace(entry.record.key.interval_index, entry);
+  for (ManifestEntry& entry : *entries) bucket.entries.emplace(entry.id.key.interval_index, entry);
   for (const KeyValue& tombstone : result->reads[1]) {
     const Result<Show> show = parse_fields<Show>(tombstone.value);
     VOXCAST_CO_RETURN_IF_ERROR(show);
@@ -92,7 +96,7 @@ Task<Result<std::vector<StageName>>> Manifest::list_stages() {
     const auto entries = co_await read_entries(range);
     VOXCAST_CO_RETURN_IF_ERROR(entries);
     if (entries->empty()) co_return stages;
-    const SegmentKey& key = entries->front().record.key;
+    const SegmentKey& key = entries->front().id.key;
     stages.push_back(key.stage);
     range.begin = make_entry_range(key, max_interval_index).end;
   }
@@ -157,8 +161,7 @@ Task<Result<std::optional<IntervalIndex>>> Manifest::find_interval(KeyRange rang
   range.limit = 1;
   const auto entries = co_await read_entries(std::move(range));
   VOXCAST_CO_RETURN_IF_ERROR(entries);
-  co_return entries->empty() ? std::nullopt
-                             : std::optional(entries->front().record.key.interval_index);
+  co_return entries->empty() ? std::nullopt : std::optional(entries->front().id.key.interval_index);
 }
 
 }  // namespace voxcast

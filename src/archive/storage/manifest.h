@@ -8,7 +8,7 @@
 namespace voxcast {
 
 struct ManifestEntry {
-  SegmentRecord record;
+  SegmentId id;
   // Two nodes have a commit record, or the entry was restored from one.
   bool is_reported = false;
   std::int64_t revision = 0;  // 0 for an entry that is not in the manifest yet.

@@ -74,8 +74,8 @@ Task<Result<std::vector<std::string>>> SegmentStore::list_directory(std::string 
       [this, path](auto callback) { disk_.list_directory(path, std::move(callback)); });
 }
 
-Task<Status> SegmentStore::write_segment(SegmentRecord record, SharedContents contents) {
-  return write_file(get_segment_path(record.key, record.hash), std::move(contents));
+Task<Status> SegmentStore::write_segment(SegmentId id, SharedContents contents) {
+  return write_file(get_segment_path(id.key, id.hash), std::move(contents));
 }
 
 Task<Result<SharedContents>> SegmentStore::read_segment(SegmentKey key, std::uint64_t hash) {

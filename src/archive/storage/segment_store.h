@@ -22,7 +22,7 @@ class SegmentStore {
  public:
   explicit SegmentStore(Disk& disk) : disk_(disk) {}
 
-  Task<Status> write_segment(SegmentRecord record, SharedContents contents);
+  Task<Status> write_segment(SegmentId id, SharedContents contents);
   Task<Result<SharedContents>> read_segment(SegmentKey key, std::uint64_t hash);
   Task<Status> write_commit_record(SegmentRecord record);
   Task<Result<SegmentRecord>> read_commit_record(SegmentKey key);

@@ -102,7 +102,9 @@ Task<Status> EtcdSupervisor::start_member() {
   for (const std::filesystem::path& directory : {data_directory_, data_directory_ / "member"}) {
     chmod(directory.c_str(), 0700);
   }
-  auto member = ChildProcess::start_process({.arguments = make_arguments(*plan)});
+  // By default, Go's heap grows to twice the live data.
+  auto member =
+      ChildProcess::start_process({.arguments = make_arguments(*plan), .environment = {"GOGC=25"}});
   VOXCAST_CO_RETURN_IF_ERROR(member);
   member_ = std::move(*member);
   forces_new_cluster_ = false;
@@ -139,11 +141,11 @@ std::vector<std::string> EtcdSupervisor::make_arguments(const EtcdStartPlan& pla
                                                   : "--initial-cluster-state=existing",
       // The strict check refuses to add a member for 5 s after any reconnection.
       "--strict-reconfig-check=false", "--pre-vote=true", "--heartbeat-interval=50",
-      "--election-timeout=500", "--auto-compaction-retention=10m",
+      "--election-timeout=500", "--auto-compaction-retention=1m",
       // The manifest grows with the archive, and an exceeded quota would also block `stage hold`.
       "--quota-backend-bytes=-1",
       // Bounds the log that etcd keeps in memory and that a joining member replays.
-      "--snapshot-count=5000", "--logger=zap", "--log-level=error",
+      "--snapshot-count=1000", "--logger=zap", "--log-level=error",
       // The only client is this node, and the only peers are control nodes.
       "--trusted-ca-file=" + paths.get_certificate(node.name).string(),
       "--peer-trusted-ca-file=" + paths.get_ca_certificate().string(),

@@ -19,8 +19,8 @@ Result<std::uint64_t> export_vxc(ArchiveReader& reader, ReplayRange range,
   Result<VxcWriter> writer = VxcWriter::create(output_path);
   VOXCAST_RETURN_IF_ERROR(writer);
   std::uint64_t frame_count = 0;
-  const auto export_segment = [&](const SegmentRecord& record) -> Status {
-    const Result<Segment> segment = reader.read_segment(record);
+  const auto export_segment = [&](const SegmentId& id) -> Status {
+    const Result<Segment> segment = reader.read_segment(id);
     VOXCAST_RETURN_IF_ERROR(segment);
     for (const AudioPacket& packet : segment->audio_packets) {
       if (range.contains_time(packet.capture_time))
@@ -33,7 +33,7 @@ Result<std::uint64_t> export_vxc(ArchiveReader& reader, ReplayRange range,
     }
     return {};
   };
-  VOXCAST_RETURN_IF_ERROR(reader.visit_records(range, export_segment));
+  VOXCAST_RETURN_IF_ERROR(reader.visit_segments(range, export_segment));
   if (frame_count == 0) return make_empty_range_error();
   VOXCAST_RETURN_IF_ERROR(writer->finish());
   return frame_count;
@@ -48,8 +48,8 @@ Result<std::uint64_t> export_ply(ArchiveReader& reader, const ReplayRange& range
   FrameDecoder decoder;
   PointCloud points;
   std::uint64_t frame_count = 0;
-  const auto export_segment = [&](const SegmentRecord& record) -> Status {
-    const Result<Segment> segment = reader.read_segment(record);
+  const auto export_segment = [&](const SegmentId& id) -> Status {
+    const Result<Segment> segment = reader.read_segment(id);
     VOXCAST_RETURN_IF_ERROR(segment);
     for (const ArchivedFrame& frame : segment->frames) {
       const ClusterTime capture_time = frame[0]->frame_id.capture_time;
@@ -61,7 +61,7 @@ Result<std::uint64_t> export_ply(ArchiveReader& reader, const ReplayRange& range
     }
     return {};
   };
-  VOXCAST_RETURN_IF_ERROR(reader.visit_records(range, export_segment));
+  VOXCAST_RETURN_IF_ERROR(reader.visit_segments(range, export_segment));
   if (frame_count == 0) return make_empty_range_error();
   return frame_count;
 }

@@ -86,7 +86,8 @@ Result<std::vector<ReplayRange>> ArchiveReader::resolve_selection(
                                 shows->size()));
 }
 
-Status ArchiveReader::visit_records(const ReplayRange& range, const RecordVisitor& visit_record) {
+Status ArchiveReader::visit_segments(const ReplayRange& range,
+                                     const SegmentVisitor& visit_segment) {
   Status status = make_error(
       ErrorCode::NotFound,
       fmt::format("stage {:?} has no recording in the range that starts at capture time {} us",
@@ -94,23 +95,27 @@ Status ArchiveReader::visit_records(const ReplayRange& range, const RecordVisito
   SegmentKey next_key{range.stage, get_interval_index(range.start_time)};
   while (true) {
     const auto page =
-        call_with_retries<std::vector<SegmentRecord>>(&ArchiveClient::list_segments, next_key);
+        call_with_retries<std::vector<SegmentId>>(&ArchiveClient::list_segments, next_key);
     VOXCAST_RETURN_IF_ERROR(page);
     if (page->empty()) return status;
-    for (const SegmentRecord& record : *page) {
-      const IntervalIndex index = record.key.interval_index;
+    for (const SegmentId& id : *page) {
+      const IntervalIndex index = id.key.interval_index;
       const bool starts_next_show =
           index >= next_key.interval_index + max_intervals_between_segments;
       if (starts_next_show || get_interval_start(index) >= range.end_time) return status;
-      status = visit_record(record);
+      status = visit_segment(id);
       VOXCAST_RETURN_IF_ERROR(status);
       next_key.interval_index = index + 1;
     }
   }
 }
 
-Result<Segment> ArchiveReader::read_segment(const SegmentRecord& record) {
-  return call_with_retries<Segment>(&ArchiveClient::read_segment, record);
+Result<Segment> ArchiveReader::read_segment(const SegmentId& id) {
+  return call_with_retries<Segment>(&ArchiveClient::read_segment, id);
+}
+
+Result<SegmentRecord> ArchiveReader::read_record(const SegmentId& id) {
+  return call_with_retries<SegmentRecord>(&ArchiveClient::read_record, id);
 }
 
 Status ArchiveReader::follow_reports(Duration duration, const RecordVisitor& visit_record) {

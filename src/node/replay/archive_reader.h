@@ -26,6 +26,7 @@ struct ReplayRange {
 // Blocking access to the archive. Each call retries for a few seconds, which outlasts an election.
 class ArchiveReader {
  public:
+  using SegmentVisitor = std::function<Status(const SegmentId& id)>;
   using RecordVisitor = std::function<Status(const SegmentRecord& record)>;
 
   explicit ArchiveReader(OperatorClient& client);
@@ -35,9 +36,10 @@ class ArchiveReader {
   // Returns a range for each selected show, oldest first; at least one. With a stage and
   // a capture time, it does not list the shows, so its time is independent of their length.
   Result<std::vector<ReplayRange>> resolve_selection(const ReplaySelection& selection);
-  // Holds one page of records at a time. Fails with NotFound if the range has no segment.
-  Status visit_records(const ReplayRange& range, const RecordVisitor& visit_record);
-  Result<Segment> read_segment(const SegmentRecord& record);
+  // Holds one page of the manifest at a time. Fails with NotFound if the range has no segment.
+  Status visit_segments(const ReplayRange& range, const SegmentVisitor& visit_segment);
+  Result<Segment> read_segment(const SegmentId& id);
+  Result<SegmentRecord> read_record(const SegmentId& id);
   // Calls visit_record for each new report until duration is over.
   Status follow_reports(Duration duration, const RecordVisitor& visit_record);
   Status delete_show(const StageName& stage, IntervalIndex show_id);

@@ -29,9 +29,10 @@ std::vector<Address> list_reachable_addresses(ArchiveReader& reader) {
   return addresses;
 }
 
-Status verify_frames(const SegmentRecord& record, const Result<Segment>& segment) {
+Status verify_frames(const Result<SegmentRecord>& record, const Result<Segment>& segment) {
+  VOXCAST_RETURN_IF_ERROR(record);
   VOXCAST_RETURN_IF_ERROR(segment);
-  if (!std::ranges::equal(segment->frames, record.frames, {}, compute_frame_hash,
+  if (!std::ranges::equal(segment->frames, record->frames, {}, compute_frame_hash,
                           &FrameRecord::hash)) {
     return make_error(ErrorCode::Corrupt, "the frames do not have their reported hashes");
   }
@@ -49,28 +50,27 @@ Result<ArchiveVerification> verify_archive(ArchiveReader& reader,
   const std::vector<Address> addresses = list_reachable_addresses(reader);
   const std::size_t due_copy_count = std::min(archive_copy_count, reader.get_addresses().size());
   ArchiveVerification verification;
-  const auto verify_record = [&](const SegmentRecord& record) -> Status {
+  const auto verify_segment = [&](const SegmentId& id) -> Status {
     auto copies = call_archives(
         reader.get_client(), addresses,
-        {archive_routes::read_segment, serialize_fields(record), archive_routes::transfer_timeout});
-    std::erase_if(copies, [&](const auto& copy) {
-      return !copy || compute_archive_hash(*copy) != record.hash;
-    });
+        {archive_routes::read_segment, serialize_fields(id), archive_routes::transfer_timeout});
+    std::erase_if(
+        copies, [&](const auto& copy) { return !copy || compute_archive_hash(*copy) != id.hash; });
     const Result<Segment> segment =
-        copies.empty() ? reader.read_segment(record) : parse_segment(*copies[0]);
+        copies.empty() ? reader.read_segment(id) : parse_segment(*copies[0]);
+    const Result<SegmentRecord> record = reader.read_record(id);
     if (const Status status = verify_frames(record, segment); !status) {
-      verification.failures.push_back(fmt::format("stage {:?}, interval {}: {}", record.key.stage,
-                                                  record.key.interval_index,
-                                                  status.error().message));
+      verification.failures.push_back(fmt::format("stage {:?}, interval {}: {}", id.key.stage,
+                                                  id.key.interval_index, status.error().message));
     }
     ++verification.segment_count;
-    verification.frame_count += record.frames.size();
+    verification.frame_count += record ? record->frames.size() : 0;
     verification.audio_packet_count += segment ? segment->audio_packets.size() : 0;
     verification.under_replicated_segment_count += copies.size() < due_copy_count;
     return {};
   };
   for (const ReplayRange& range : ranges)
-    VOXCAST_RETURN_IF_ERROR(reader.visit_records(range, verify_record));
+    VOXCAST_RETURN_IF_ERROR(reader.visit_segments(range, verify_segment));
   return verification;
 }
 

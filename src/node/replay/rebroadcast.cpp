@@ -19,8 +19,8 @@ Status feed_player(OperatorClient& client, const ReplayRange& range, bool includ
                    SegmentPlayer& player) {
   ArchiveReader reader(client);
   bool is_interrupted = false;
-  Status status = reader.visit_records(range, [&](const SegmentRecord& record) -> Status {
-    Result<Segment> segment = reader.read_segment(record);
+  Status status = reader.visit_segments(range, [&](const SegmentId& id) -> Status {
+    Result<Segment> segment = reader.read_segment(id);
     VOXCAST_RETURN_IF_ERROR(segment);
     if (includes_off_air) segment->off_air_times.clear();
     is_interrupted = !player.add_segment(std::move(*segment));
