@@ -98,6 +98,7 @@ class Simulation {
   // All nodes and viewers share one heap. Disks and the harness's own record are not their memory.
   void sample_memory(std::int64_t cycle_index) {
     if (cycle_index > 0 && cycle_index + 1 < plan_.scale.cycle_count) return;
+    kernel_.stop_threads();  // Returns their cached blocks to the heap.
     const std::size_t stored_size =
         cluster_.get_stored_size() + audience_.get_stored_size() + get_auditor_size();
     std::vector<double>& peak_sizes = record_.peak_memory_sizes["simulation"];

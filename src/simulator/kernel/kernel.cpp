@@ -1,7 +1,6 @@
 #include "simulator/kernel/kernel.h"
 
 #include <algorithm>
-#include <thread>
 
 namespace voxcast::simulation {
 
@@ -15,7 +14,8 @@ constexpr int max_yield_count = 2000;
 
 }  // namespace
 
-Kernel::Kernel(RunTime start_time, int thread_count) : now_(start_time), shards_(thread_count) {
+Kernel::Kernel(RunTime start_time, int thread_count)
+    : now_(start_time), shards_(thread_count), run_barrier_(thread_count + 1) {
   for (Shard& shard : shards_) {
     for (std::vector<Outbox>& outboxes : shard.outboxes) {
       outboxes = std::vector<Outbox>(thread_count);
@@ -41,14 +41,26 @@ void Kernel::run_until(RunTime end_time) {
   if (end_time <= now_) return;
   arrival_count_ = 0;
   end_time_ = end_time;
-  // A thread that ends returns its cached blocks to the heap, which keeps get_heap_size() exact.
-  std::vector<std::jthread> threads;
-  threads.reserve(shards_.size());
-  for (std::size_t index = 0; index < shards_.size(); ++index) {
-    threads.emplace_back([&, index] { run_shard(index); });
-  }
-  threads.clear();
+  while (threads_.size() < shards_.size())
+    threads_.emplace_back([this, index = threads_.size()] { run_thread(index); });
+  run_barrier_.arrive_and_wait();
+  run_barrier_.arrive_and_wait();
   now_ = end_time;
+}
+
+// A thread ends when it is released with no time to simulate.
+void Kernel::stop_threads() {
+  if (!threads_.empty()) run_barrier_.arrive_and_wait();
+  threads_.clear();
+}
+
+void Kernel::run_thread(std::size_t shard_index) {
+  while (true) {
+    run_barrier_.arrive_and_wait();
+    if (now_ == end_time_) return;
+    run_shard(shard_index);
+    run_barrier_.arrive_and_wait();
+  }
 }
 
 void Kernel::run_shard(std::size_t shard_index) {

@@ -2,6 +2,8 @@
 
 #include <array>
 #include <atomic>
+#include <barrier>
+#include <thread>
 #include <vector>
 
 #include "simulator/kernel/host.h"
@@ -15,10 +17,13 @@ namespace voxcast::simulation {
 class Kernel {
  public:
   Kernel(RunTime start_time, int thread_count);
+  ~Kernel() { stop_threads(); }
 
   RunTime get_time() const { return now_; }
   // Executes every event before end_time. Between calls, the caller may use any host.
   void run_until(RunTime end_time);
+  // The next run_until() starts new threads.
+  void stop_threads();
 
  private:
   friend class Host;
@@ -43,6 +48,7 @@ class Kernel {
 
   int add_host(Host& host);
   void transfer_event(int source_index, int destination_index, ScheduledEvent event);
+  void run_thread(std::size_t shard_index);
   void run_shard(std::size_t shard_index);
   // Returns false as soon as arrival_count_ has reached stop_count.
   bool run_due_hosts(Shard& shard, RunTime due_limit, RunTime window_end, std::int64_t stop_count);
@@ -56,6 +62,8 @@ class Kernel {
   RunTime end_time_{};  // Of the current run_until().
   std::vector<Shard> shards_;
   int host_count_ = 0;
+  std::vector<std::jthread> threads_;
+  std::barrier<> run_barrier_;  // The threads and their caller meet before and after each run.
   // Windows finished in this call of run_until(), summed over the shards.
   alignas(cache_line_size) std::atomic<std::int64_t> arrival_count_ = 0;
 };
