@@ -6,9 +6,10 @@ namespace voxcast {
 namespace {
 
 constexpr std::size_t max_pending_frame_count = 64;  // max_frame_age at 120 fps, with slack.
-// The display gate's own margin, and a decoded frame's wait for the next refresh.
+// The display gate's own margin, and a decoded frame's wait for the next refresh at 60 Hz, with 3
+// ms for a decode that takes longer than predicted.
 constexpr Duration gate_margin = 30ms;
-constexpr Duration refresh_wait = 12ms;
+constexpr Duration refresh_wait = 20ms;
 // On a display of 60 Hz or more, keeps the interval between displayed frames within 100 ms.
 constexpr Duration max_display_interval = 82ms;
 // A frame displayed at this age is replaced before it is older than max_frame_age.
@@ -108,8 +109,9 @@ std::optional<Duration> PlayoutBuffer::get_playout_delay() const {
 }
 
 ViewerReport PlayoutBuffer::get_report() const {
-  const Duration deadline_age = playout_delay_.get_delay().value_or(max_frame_age) +
-                                max_playout_lateness - decode_time_.predict_duration(job_cost_);
+  const Duration max_display_age = std::min(
+      playout_delay_.get_delay().value_or(max_frame_age) + max_playout_lateness, get_expiry_age());
+  const Duration deadline_age = max_display_age - decode_time_.predict_duration(job_cost_);
   return {.deadline_age = std::clamp(deadline_age, Duration{}, max_frame_age),
           .decode_rate = static_cast<std::uint32_t>(decode_probe_.get_rate_factor() *
                                                     decode_time_.get_decode_rate()),
@@ -120,10 +122,13 @@ TimePoint PlayoutBuffer::to_local_time(ClusterTime time) const {
   return TimePoint(time.time_since_epoch() - clock_offset_);
 }
 
-// Returns the last time at which a decode can end and the frame still be displayed for certain.
+// Returns the highest age at which a decode can end and the frame still be displayed for certain.
+Duration PlayoutBuffer::get_expiry_age() const {
+  return max_frame_age - clock_error_ - gate_margin - refresh_wait;
+}
+
 TimePoint PlayoutBuffer::get_expiry_time(const PendingFrame& pending) const {
-  return to_local_time(pending.frame.frame_id.capture_time) + max_frame_age - clock_error_ -
-         gate_margin - refresh_wait;
+  return to_local_time(pending.frame.frame_id.capture_time) + get_expiry_age();
 }
 
 TimePoint PlayoutBuffer::get_nominal_playout_time(const PendingFrame& pending) const {
@@ -215,7 +220,7 @@ void PlayoutBuffer::prepare_job(TimePoint now, PendingFrame& pending) {
   const Duration transfer_time = arrival_time - std::min(pending.first_detail_time, arrival_time);
   playout_delay_.add_frame(
       arrival_time - local_capture_time + decode_time_.predict_duration(job_cost_), transfer_time,
-      round_trip_time_, std::min(get_expiry_time(pending) - local_capture_time, max_playout_delay));
+      round_trip_time_, std::min(get_expiry_age(), max_playout_delay));
   // Only a repair that came too late calls for a lasting margin. A frame that is still arriving is
   // just large, as at a scene cut, and one without any detail was cut off upstream.
   const bool awaits_repair =

@@ -63,6 +63,7 @@ class PlayoutBuffer {
   };
 
   TimePoint to_local_time(ClusterTime time) const;
+  Duration get_expiry_age() const;
   TimePoint get_expiry_time(const PendingFrame& pending) const;
   TimePoint get_nominal_playout_time(const PendingFrame& pending) const;
   TimePoint get_playout_time(const PendingFrame& pending) const;

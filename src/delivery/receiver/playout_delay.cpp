@@ -20,6 +20,7 @@ constexpr std::size_t startup_frame_count = 45;
 // arrive, and the repair then waits behind that frame.
 constexpr double repair_overhead_ms = 35;
 constexpr double repair_wait_factor = 1.5;  // Times the transfer time of a frame.
+constexpr double free_transfer_ms = 0;
 // Each run of incomplete frames adds a margin, which decays in about a minute.
 constexpr double extra_margin_step_ms = 15;
 constexpr double max_extra_margin_ms = 60;
@@ -64,9 +65,10 @@ Duration PlayoutDelay::compute_target(Duration round_trip_time) const {
   const double min_age_ms = base_ages_ms_.get_quantile(0.05);
   const double jitter_peak_ms =
       jitter_peak_factor * (base_ages_ms_.get_quantile(0.75) - min_age_ms);
-  const double repair_ms = to_milliseconds(round_trip_time) + repair_overhead_ms +
-                           repair_wait_factor * transfer_times_ms_.get_quantile(0.5) +
-                           extra_margin_ms_;
+  const double repair_ms =
+      to_milliseconds(round_trip_time) + repair_overhead_ms +
+      repair_wait_factor * std::max(transfer_times_ms_.get_quantile(0.5) - free_transfer_ms, 0.0) +
+      extra_margin_ms_;
   const double target_ms =
       std::max(ready_ages_ms_.get_quantile(0.75) + repair_ms, min_age_ms + jitter_peak_ms) -
       lateness_ms;

@@ -110,7 +110,9 @@ double LinkEstimator::get_busy_fraction() const {
 
 // Just after a drop, get_capacity() is still that of the faster link.
 bool LinkEstimator::is_sole_flow() const {
-  return compute_receive_rate() > sole_flow_busy_fraction * compute_line_rate(recent_capacity_);
+  return compute_receive_rate() >
+         sole_flow_busy_fraction *
+             std::min(compute_line_rate(recent_capacity_), forecast_capacity_);
 }
 
 // Batched delivery would make the rate of adjacent packets infinite, hence the bound.

@@ -16,27 +16,30 @@ constexpr double max_decrease_factor = 0.8;
 constexpr double min_decrease_factor = 0.65;
 constexpr double fairness_share = 0.03;
 constexpr Duration decrease_interval = 200ms;  // Beyond one round trip.
-// Per second. Until the first decrease, the share reaches max_share in 1 s. Later the increase
-// starts slowly and accelerates, which restores any share within 6 s without a queue.
-constexpr double initial_share_increase = 0.4;
-constexpr double min_share_increase = 0.015;
+
+// Trains do not show other viewers on the link, so a new stream leaves them room. Its share then
+// rises per second by startup_increase_mbps within the range below: a fast link can have more
+// viewers.
+constexpr double startup_share = 0.25;
+constexpr double startup_increase_mbps = 5;
+constexpr double min_startup_increase = 0.15;
+constexpr double max_startup_increase = 0.4;
+// Per second, after a decrease. It accelerates, and restores any share within 6 s without a queue.
+constexpr double min_share_increase = 0.05;
 constexpr double share_increase_growth = 0.01;
 // A longer time between two feedback messages is not evidence of spare capacity.
 constexpr Duration max_update_interval = 150ms;
-// A capacity that rises by this factor belongs to another bottleneck.
+// A line rate that rises by this factor belongs to another bottleneck, for which the startup
+// repeats.
 constexpr double new_bottleneck_factor = 2.5;
+constexpr double new_bottleneck_share = 0.45;
 
-// A download takes whatever this stream yields. Once repeated decreases have led to a low share,
-// the stream keeps between half and twice the rate of one such flow for competition_duration.
-constexpr double starvation_decrease_count = 6;
-constexpr double starvation_share = 0.25;
-constexpr double min_competing_share = 0.42;
-constexpr double max_competing_share = 0.66;
-constexpr Duration competition_duration = 30s;
-// The headroom is what a standing delay may grow by before frames are too late. The minimum share
-// falls to zero between these two values.
-constexpr Duration full_competition_headroom = 100ms;
-constexpr Duration saturation_headroom = 25ms;
+// The headroom is what the standing delay may grow by before frames are too late. A download takes
+// whatever this stream yields, so a decrease stops at protected_share, or at proportionally less
+// below this headroom.
+constexpr double protected_share = 0.25;
+constexpr Duration protected_share_headroom = 180ms;
+constexpr Duration saturation_headroom = 45ms;
 
 // A train shows the capacity only if it leaves faster than the bottleneck forwards it.
 constexpr double small_burst_pacing_gain = 1.1;
@@ -57,6 +60,8 @@ constexpr std::uint32_t small_burst_packet_count = 6;
 
 }  // namespace
 
+RateController::RateController() : share_(startup_share) {}
+
 void RateController::update_rate(TimePoint now, const LinkEstimator& link,
                                  const TransmitCounters& counters, Duration max_delay) {
   if (!update_time_) {
@@ -66,6 +71,11 @@ void RateController::update_rate(TimePoint now, const LinkEstimator& link,
   update_share(now, link, max_delay);
   update_ceiling(now, link, counters);
   update_time_ = now;
+}
+
+void RateController::handle_relay_limit(double rate_limit) {
+  if (rate_limit < max_share * ceiling_)
+    ceiling_ = congestion_rate_ = std::numeric_limits<double>::infinity();
 }
 
 double RateController::get_target_rate(const LinkEstimator& link) const {
@@ -81,56 +91,46 @@ Pacing RateController::get_pacing(const LinkEstimator& link) const {
 
 void RateController::update_share(TimePoint now, const LinkEstimator& link, Duration max_delay) {
   const DelayEstimator& delays = link.get_delays();
-  const bool is_competing = now < competition_end_time_;
-  const Duration standing_delay = delays.get_standing_delay() - delays.get_route_delay();
-  const Duration queue_delay =
-      is_competing ? delays.get_standing_delay() - delays.get_path_delay() : standing_delay;
+  const Duration queue_delay = delays.get_standing_delay() - delays.get_route_delay();
   const Duration headroom = max_delay - delays.get_standing_delay();
-  const bool has_queue = standing_delay > delays.get_queue_threshold();
+  const bool has_queue = queue_delay > delays.get_queue_threshold();
   const bool has_shared_queue = has_queue && !delays.is_queue_draining() && !link.is_sole_flow();
   is_link_saturated_ = has_shared_queue && headroom < saturation_headroom;
 
-  if (queue_delay < delays.get_queue_threshold()) {
-    increase_share(std::min(now - *update_time_, max_update_interval));
+  if (!has_queue) {
+    increase_share(std::min(now - *update_time_, max_update_interval), link);
   } else if (has_shared_queue &&
-             now >= decrease_time_ + delays.get_min_round_trip_time() + decrease_interval) {
-    decrease_share(now, link, queue_delay);
+             now >= decrease_time_ + delays.get_round_trip_time() + decrease_interval) {
+    decrease_share(link, queue_delay, headroom);
+    decrease_time_ = now;
   }
-  if (shared_capacity_ && link.get_capacity() > new_bottleneck_factor * *shared_capacity_) {
-    share_ = std::max(share_, initial_share);
-    shared_capacity_.reset();
-  }
-  if (is_competing) {
-    const double fraction = to_seconds(headroom - saturation_headroom) /
-                            to_seconds(full_competition_headroom - saturation_headroom);
-    share_ = std::clamp(share_, std::clamp(fraction, 0.0, 1.0) * min_competing_share,
-                        has_queue ? max_competing_share : max_share);
+  if (shared_line_rate_ && link.get_line_rate() > new_bottleneck_factor * *shared_line_rate_) {
+    share_ = std::max(share_, new_bottleneck_share);
+    shared_line_rate_.reset();
   }
   share_ = std::clamp(share_, min_share, max_share);
 }
 
-void RateController::increase_share(Duration elapsed) {
-  const double seconds = to_seconds(elapsed);
-  recovery_seconds_ += seconds;
-  share_ +=
-      seconds * (shared_capacity_ ? min_share_increase + share_increase_growth * recovery_seconds_ *
-                                                             recovery_seconds_
-                                  : initial_share_increase);
-  recent_decrease_count_ = std::max(recent_decrease_count_ - seconds, 0.0);
+void RateController::increase_share(Duration elapsed, const LinkEstimator& link) {
+  recovery_seconds_ += to_seconds(elapsed);
+  const double increase =
+      shared_line_rate_
+          ? min_share_increase + share_increase_growth * recovery_seconds_ * recovery_seconds_
+          : std::clamp(to_bytes_per_second(startup_increase_mbps) / link.get_capacity(),
+                       min_startup_increase, max_startup_increase);
+  share_ += increase * to_seconds(elapsed);
 }
 
-void RateController::decrease_share(TimePoint now, const LinkEstimator& link,
-                                    Duration queue_delay) {
+void RateController::decrease_share(const LinkEstimator& link, Duration queue_delay,
+                                    Duration headroom) {
   const double factor =
       std::max(max_decrease_factor - to_seconds(queue_delay), min_decrease_factor);
-  share_ = factor * link.get_busy_fraction() + fairness_share;
+  const double lower_bound =
+      protected_share * std::min(to_seconds(headroom) / to_seconds(protected_share_headroom), 1.0);
+  share_ =
+      std::min(share_, std::max(factor * link.get_busy_fraction() + fairness_share, lower_bound));
   recovery_seconds_ = 0;
-  decrease_time_ = now;
-  shared_capacity_ = link.get_capacity();
-  if (++recent_decrease_count_ >= starvation_decrease_count && share_ < starvation_share) {
-    competition_end_time_ = now + competition_duration;
-    recent_decrease_count_ = 0;
-  }
+  shared_line_rate_ = link.get_line_rate();
 }
 
 void RateController::update_ceiling(TimePoint now, const LinkEstimator& link,

@@ -11,9 +11,14 @@ namespace voxcast {
 // Rates are in wire bytes per second.
 class RateController {
  public:
+  RateController();
+
   // Call after each feedback message. A frame that is delayed by more than max_delay is too late.
   void update_rate(TimePoint now, const LinkEstimator& link, const TransmitCounters& counters,
                    Duration max_delay);
+  // A relay that limits its viewers below the ceiling has probably caused the loss at its own
+  // egress. The ceiling is then removed, so that it does not outlast the relay's limit.
+  void handle_relay_limit(double rate_limit);
 
   double get_target_rate(const LinkEstimator& link) const;
   Pacing get_pacing(const LinkEstimator& link) const;
@@ -21,9 +26,6 @@ class RateController {
   bool is_link_saturated() const { return is_link_saturated_; }
 
  private:
-  // Trains do not show other viewers on the link, so a new stream leaves them room.
-  static constexpr double initial_share = 0.45;
-
   struct LossSnapshot {
     TimePoint time;
     std::uint64_t reported_packet_count = 0;
@@ -31,19 +33,16 @@ class RateController {
   };
 
   void update_share(TimePoint now, const LinkEstimator& link, Duration max_delay);
-  void increase_share(Duration elapsed);
-  void decrease_share(TimePoint now, const LinkEstimator& link, Duration queue_delay);
+  void increase_share(Duration elapsed, const LinkEstimator& link);
+  void decrease_share(const LinkEstimator& link, Duration queue_delay, Duration headroom);
   void update_ceiling(TimePoint now, const LinkEstimator& link, const TransmitCounters& counters);
 
   std::optional<TimePoint> update_time_;
-  double share_ = initial_share;
+  double share_;
   bool is_link_saturated_ = false;
   double recovery_seconds_ = 0;  // Observed without a queue since decrease_time_.
   TimePoint decrease_time_;
-  std::optional<double> shared_capacity_;  // The capacity at decrease_time_.
-  double recent_decrease_count_ = 0;       // Falls by one in each second without a queue.
-
-  TimePoint competition_end_time_ = TimePoint::min();
+  std::optional<double> shared_line_rate_;  // At decrease_time_.
 
   LossSnapshot interval_start_;
   LossSnapshot lossy_run_start_;

@@ -1,14 +1,15 @@
 #include "delivery/sender/reference_tracker.h"
 
 #include <bit>
+#include <utility>
 
 namespace voxcast {
 namespace {
 
 constexpr std::size_t max_tracked_frame_count = 64;
 
-constexpr double loss_count_decay = 0.98;  // Per frame.
-constexpr double max_reliable_loss_count = 2.5;
+constexpr double loss_count_decay = 0.99;  // Per frame.
+constexpr double max_reliable_loss_count = 3.0;
 
 }  // namespace
 
@@ -27,9 +28,12 @@ void ReferenceTracker::reduce_frame(const ReducedFrame& frame) {
   auto index = frames_.get_end_index();
   while (frames_.contains(index - 1) && frames_[index - 1].capture_time > frame.capture_time)
     --index;
+  if (frames_.contains(index - 1) && !std::exchange(frames_[index - 1].is_reduced, true))
+    ++recent_loss_count_;
   int intact_layer_count = frame.intact_layer_count;
   for (; frames_.contains(index) && intact_layer_count < max_layer_count; ++index) {
     intact_layer_count += std::countr_zero(frames_[index].delta_layer_mask >> intact_layer_count);
+    frames_[index].is_reduced |= intact_layer_count < max_layer_count;
   }
   for (int layer_index = intact_layer_count; layer_index < max_layer_count; ++layer_index) {
     reference_.slices[layer_index] = 0;

@@ -18,8 +18,6 @@ class ReferenceTracker {
 
   const DecodedUnits& get_reference() const { return reference_; }
 
-  // Call for each loss that cannot be repaired in time.
-  void add_unrepaired_loss() { ++recent_loss_count_; }
   // True while chains break so often that key forms, which confine a loss to its frame, do better.
   bool is_chain_unreliable() const;
 
@@ -27,11 +25,13 @@ class ReferenceTracker {
   struct SentFrame {
     ClusterTime capture_time;
     std::uint32_t delta_layer_mask = 0;
+    bool is_reduced = false;
   };
 
   RingBuffer<SentFrame> frames_;
   DecodedUnits reference_;
-  double recent_loss_count_ = 0;
+  double recent_loss_count_ =
+      0;  // Of frames that were reduced although their references were intact.
 };
 
 }  // namespace voxcast

@@ -13,6 +13,8 @@ constexpr double fixed_overhead_rate = to_bytes_per_second(0.25);
 constexpr double audio_rate = to_bytes_per_second(0.12);
 constexpr double min_frame_fraction = 2.0 / 3;
 constexpr Duration capacity_probe_interval = 100ms;  // Beyond one round trip.
+// A burst of losses shows when a later frame arrives, and its report may be lost too.
+constexpr Duration loss_detection_time = 100ms;
 
 // The cap on bytes in flight, as the time that a frame's last packet waits at the bottleneck. The
 // viewer's deadline sets it within this range, beyond one frame interval.
@@ -20,9 +22,10 @@ constexpr Duration min_queue_cap = 27ms;
 constexpr Duration max_queue_cap = 77ms;
 constexpr Duration deadline_margin = 15ms;
 // While feedback is overdue, the link is assumed to have dropped to this rate, and its queue to
-// grow by at least this fraction of the time.
+// grow by at least the stream's fraction of the capacity, within the range below.
 constexpr double silent_link_rate = to_bytes_per_second(9);
-constexpr double min_silent_queue_growth = 0.5;
+constexpr double min_silent_queue_growth = 0.1;
+constexpr double max_silent_queue_growth = 0.5;
 
 // Fractions of the frame interval that the viewer's decoder may use: on average, and for one frame.
 constexpr double mean_decode_load = 0.86;
@@ -54,6 +57,7 @@ bool is_detail_arriving(const RingBuffer<StoredFrame>& frames, std::uint64_t fra
 
 void ViewerSender::set_rate_limit(double rate_limit_mbps) {
   rate_limit_ = to_bytes_per_second(rate_limit_mbps);
+  rate_controller_.handle_relay_limit(rate_limit_);
 }
 
 MediaSenderStatus ViewerSender::get_status() const {
@@ -114,7 +118,6 @@ void ViewerSender::apply_feedback(TimePoint now, const MediaFeedback& feedback) 
 
 void ViewerSender::handle_abandoned_layer(const AbandonedLayer& layer) {
   if (!store_->get_frames().contains(layer.frame_index)) return;
-  reference_tracker_.add_unrepaired_loss();
   reference_tracker_.reduce_frame({store_->get_frames()[layer.frame_index].frame_id.capture_time,
                                    static_cast<std::uint8_t>(layer.layer_index)});
 }
@@ -128,13 +131,22 @@ Duration ViewerSender::get_repair_age(bool is_urgent) const {
   return report_.deadline_age + (is_urgent ? store_->get_frame_interval() : Duration{});
 }
 
+// On a lossy path that is too long for repairs, a copy of the base layer follows the detail.
+bool ViewerSender::needs_redundant_base_layer() const {
+  const DelayEstimator& delays = transmitter_.get_delays();
+  return reference_tracker_.is_chain_unreliable() &&
+         get_max_delay(delays, base_layer_age_) <
+             delays.get_min_round_trip_time() + loss_detection_time;
+}
+
 FrameCost ViewerSender::compute_budget(double rate_limit) const {
   double rate = std::min(rate_limit, rate_controller_.get_target_rate(transmitter_.get_link()));
   if (report_.bandwidth_limit_kbps > 0)
     rate = std::min(rate, to_bytes_per_second(report_.bandwidth_limit_kbps / 1000.0));
   const Duration interval = store_->get_frame_interval();
   return {
-      .size = std::max(rate - fixed_overhead_rate, 0.0) * payload_fraction * to_seconds(interval),
+      .size = std::max(rate - fixed_overhead_rate, 0.0) * payload_fraction * to_seconds(interval) -
+              (needs_redundant_base_layer() ? level_selector_.get_mean_size(1) : 0),
       .decode_cost = report_.decode_rate == 0
                          ? std::numeric_limits<double>::infinity()
                          : report_.decode_rate * to_milliseconds(interval) * mean_decode_load};
@@ -147,6 +159,7 @@ double ViewerSender::compute_size_limit(TimePoint now, const StoredFrame& frame)
   const DelayEstimator& delays = link.get_delays();
   const Duration age = now - frame.local_capture_time;
   const Duration min_arrival_age = age + delays.get_min_round_trip_time() / 2;
+  const double capacity = link.get_safe_capacity();
   const Duration usual_delay = delays.get_path_delay() + store_->get_frame_interval();
   const Duration max_delay =
       std::min(std::clamp(report_.deadline_age - deadline_margin - min_arrival_age,
@@ -155,12 +168,15 @@ double ViewerSender::compute_size_limit(TimePoint now, const StoredFrame& frame)
 
   const double payload_rate = level_selector_.get_mean_size(level_selector_.get_level()) /
                               to_seconds(store_->get_frame_interval());
+  const double silent_queue_growth =
+      std::max(payload_rate / silent_link_rate - 1,
+               std::clamp(payload_rate / link.get_capacity(), min_silent_queue_growth,
+                          max_silent_queue_growth));
   const double available_seconds =
-      to_seconds(max_delay - transmitter_.predict_delay(now, link.get_safe_capacity())) -
-      to_seconds(transmitter_.get_feedback_lateness(now)) *
-          std::max(payload_rate / silent_link_rate - 1, min_silent_queue_growth);
-  return payload_fraction * (available_seconds * link.get_safe_capacity() -
-                             static_cast<double>(transmitter_.get_unsent_size()));
+      to_seconds(max_delay - transmitter_.predict_delay(now, capacity)) -
+      to_seconds(transmitter_.get_feedback_lateness(now)) * silent_queue_growth;
+  return payload_fraction *
+         (available_seconds * capacity - static_cast<double>(transmitter_.get_unsent_size()));
 }
 
 int ViewerSender::get_target_layer_count(const StoredFrame& frame) const {
@@ -282,6 +298,7 @@ void ViewerSender::queue_detail(TimePoint now, std::uint64_t frame_index) {
   }
   if (units.slices[1] == 0) return;
   queue_block(frame_index, true);
+  if (needs_redundant_base_layer()) transmitter_.repeat_urgent_block(frame_index);
   reference_tracker_.add_frame(units, delta_layer_mask);
 }
 
