@@ -34,17 +34,6 @@ void BlockTransmitter::add_block(OutgoingBlock block, const BlockSchedule& sched
   queues_[schedule.is_urgent ? Urgent : Detail].push_back(fragments);
 }
 
-void BlockTransmitter::repeat_urgent_block(std::uint64_t frame_index) {
-  if (is_reliable_) return;
-  for (auto index = blocks_.get_end_index(); index-- > blocks_.get_begin_index();) {
-    const BlockEntry& entry = blocks_[index];
-    if (!entry.schedule.is_urgent || entry.schedule.frame_index != frame_index) continue;
-    queues_[Detail].push_back({index, 0, entry.block.get_fragment_count()});
-    counters_.repair_packet_count += entry.block.get_fragment_count();
-    return;
-  }
-}
-
 TimePoint BlockTransmitter::send_due_packets(TimePoint now, const Pacing& pacing) {
   const TimePoint next_burst_time = send_queued_bursts(now, pacing, Detail);
   evict_history(now);

@@ -47,8 +47,6 @@ class BlockTransmitter {
                    const FrameStore& store, MediaChannel channel);
 
   void add_block(OutgoingBlock block, const BlockSchedule& schedule);
-  // Sends the frame's urgent block a second time, after all that is queued.
-  void repeat_urgent_block(std::uint64_t frame_index);
   // Returns when to call it again.
   TimePoint send_due_packets(TimePoint now, const Pacing& pacing);
   void send_urgent_packets(TimePoint now) { send_queued_bursts(now, {}, Urgent); }

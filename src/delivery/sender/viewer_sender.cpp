@@ -13,8 +13,6 @@ constexpr double fixed_overhead_rate = to_bytes_per_second(0.25);
 constexpr double audio_rate = to_bytes_per_second(0.12);
 constexpr double min_frame_fraction = 2.0 / 3;
 constexpr Duration capacity_probe_interval = 100ms;  // Beyond one round trip.
-// A burst of losses shows when a later frame arrives, and its report may be lost too.
-constexpr Duration loss_detection_time = 100ms;
 
 // The cap on bytes in flight, as the time that a frame's last packet waits at the bottleneck. The
 // viewer's deadline sets it within this range, beyond one frame interval.
@@ -131,22 +129,13 @@ Duration ViewerSender::get_repair_age(bool is_urgent) const {
   return report_.deadline_age + (is_urgent ? store_->get_frame_interval() : Duration{});
 }
 
-// On a lossy path that is too long for repairs, a copy of the base layer follows the detail.
-bool ViewerSender::needs_redundant_base_layer() const {
-  const DelayEstimator& delays = transmitter_.get_delays();
-  return reference_tracker_.is_chain_unreliable() &&
-         get_max_delay(delays, base_layer_age_) <
-             delays.get_min_round_trip_time() + loss_detection_time;
-}
-
 FrameCost ViewerSender::compute_budget(double rate_limit) const {
   double rate = std::min(rate_limit, rate_controller_.get_target_rate(transmitter_.get_link()));
   if (report_.bandwidth_limit_kbps > 0)
     rate = std::min(rate, to_bytes_per_second(report_.bandwidth_limit_kbps / 1000.0));
   const Duration interval = store_->get_frame_interval();
   return {
-      .size = std::max(rate - fixed_overhead_rate, 0.0) * payload_fraction * to_seconds(interval) -
-              (needs_redundant_base_layer() ? level_selector_.get_mean_size(1) : 0),
+      .size = std::max(rate - fixed_overhead_rate, 0.0) * payload_fraction * to_seconds(interval),
       .decode_cost = report_.decode_rate == 0
                          ? std::numeric_limits<double>::infinity()
                          : report_.decode_rate * to_milliseconds(interval) * mean_decode_load};
@@ -298,7 +287,6 @@ void ViewerSender::queue_detail(TimePoint now, std::uint64_t frame_index) {
   }
   if (units.slices[1] == 0) return;
   queue_block(frame_index, true);
-  if (needs_redundant_base_layer()) transmitter_.repeat_urgent_block(frame_index);
   reference_tracker_.add_frame(units, delta_layer_mask);
 }
 

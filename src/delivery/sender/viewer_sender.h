@@ -29,7 +29,6 @@ class ViewerSender final : public SenderBase {
   Pacing get_pacing() const override;
   Duration get_repair_age(bool is_urgent) const override;
 
-  bool needs_redundant_base_layer() const;
   FrameCost compute_budget(double rate_limit) const;
   double compute_size_limit(TimePoint now, const StoredFrame& frame) const;
   int get_target_layer_count(const StoredFrame& frame) const;
