@@ -11,9 +11,10 @@ namespace {
 
 using NodeList = std::vector<const NodeRecord*>;
 
-// Each tier is this many times the size of the one above. Being below max_child_count, it lets most
-// relays keep their first choice of parent, so one change of membership moves few of them.
-constexpr std::size_t tier_growth_factor = 6;
+// Each tier is this many times the size of the one above, so a parent has twice as many children on
+// average. That is below max_child_count, so most relays keep their first choice of parent, and one
+// change of membership moves few of them.
+constexpr std::size_t tier_growth_factor = 4;
 // Fallbacks of each kind. More would only add handshakes while every encoder is down.
 constexpr std::size_t max_fallback_count = 4;
 
@@ -45,21 +46,23 @@ std::map<StageName, NodeList> assign_encoders(const Membership& membership) {
 }
 
 // The relays of one region in rank order, cut into tiers. Relays are identified by their index.
+//
+// Half of each tier are first parents (slot 0) and the others are second parents (slot 1). The two
+// paths to a relay therefore share no relay, and second paths avoid the relays that send the most.
 class RegionTree {
  public:
-  explicit RegionTree(std::vector<std::uint64_t> ranks)
-      : ranks_(std::move(ranks)), relays_(ranks_.size()) {
-    for (std::size_t index = 0; index < std::min(roots_per_region, relays_.size()); ++index) {
-      relays_[index].root_index = index;
-    }
-    std::size_t upper_begin = 0;
-    for (std::size_t begin = roots_per_region; begin < relays_.size();) {
-      const std::size_t end =
-          std::min(relays_.size(), begin + (begin - upper_begin) * tier_growth_factor);
-      for (std::size_t index = begin; index < end; ++index) {
-        choose_parents(index, upper_begin, begin);
+  explicit RegionTree(const std::vector<std::uint64_t>& ranks) {
+    Tier upper_tier;
+    Tier tier;
+    std::size_t slot_size = roots_per_region / slot_count;
+    for (const std::uint64_t rank : ranks) {
+      if (tier[0].size() == slot_size && tier[1].size() == slot_size) {
+        upper_tier = std::exchange(tier, {});
+        slot_size *= tier_growth_factor;
       }
-      upper_begin = std::exchange(begin, end);
+      const std::size_t slot = rank % slot_count;
+      tier[tier[slot].size() < slot_size ? slot : 1 - slot].push_back(relays_.size());
+      relays_.push_back({.rank = rank, .parents = choose_parents(rank, upper_tier)});
     }
   }
 
@@ -69,34 +72,29 @@ class RegionTree {
   }
 
  private:
+  static constexpr std::size_t slot_count = 2;
+  using Tier = std::array<std::vector<std::size_t>, slot_count>;
+
   struct Relay {
+    std::uint64_t rank = 0;
     std::vector<std::size_t> parents;
-    std::size_t root_index = 0;  // Where its chain of first parents ends.
-    std::array<std::size_t, 2> child_counts{};
+    std::size_t child_count = 0;
   };
 
-  void choose_parents(std::size_t index, std::size_t upper_begin, std::size_t upper_end) {
-    std::vector<std::size_t>& parents = relays_[index].parents;
-    parents.resize(upper_end - upper_begin);
-    std::iota(parents.begin(), parents.end(), upper_begin);
-    std::ranges::sort(parents, {},
-                      [&](std::size_t parent) { return mix_bits(ranks_[index] ^ ranks_[parent]); });
-    // Equal subtrees under the roots leave a disjoint second parent for every relay below.
-    const std::size_t capacity = upper_begin == 0 ? tier_growth_factor : max_child_count;
-    for (std::size_t slot = 0; slot < 2; ++slot) {
-      // Chains of first parents that end at different roots share no relay.
-      const auto first = parents.begin() + static_cast<std::ptrdiff_t>(slot);
-      const auto best = std::ranges::min_element(first, parents.end(), {}, [&](std::size_t parent) {
-        return std::pair(relays_[parent].child_counts[slot] >= capacity,
-                         slot == 1 && relays_[parent].root_index == relays_[index].root_index);
+  std::vector<std::size_t> choose_parents(std::uint64_t rank, Tier upper_tier) {
+    if (upper_tier[0].empty()) return {};
+    for (std::vector<std::size_t>& candidates : upper_tier) {
+      std::ranges::sort(candidates, {}, [&](std::size_t index) {
+        return std::pair(relays_[index].child_count >= max_child_count,
+                         mix_bits(rank ^ relays_[index].rank));
       });
-      std::rotate(first, best, best + 1);
-      ++relays_[*first].child_counts[slot];
-      relays_[index].root_index = relays_[parents[0]].root_index;
+      ++relays_[candidates.front()].child_count;
     }
+    std::vector<std::size_t> parents = std::move(upper_tier[0]);
+    parents.insert(parents.begin() + 1, upper_tier[1].begin(), upper_tier[1].end());
+    return parents;
   }
 
-  std::vector<std::uint64_t> ranks_;
   std::vector<Relay> relays_;
 };
 
@@ -120,7 +118,12 @@ class CandidateList {
   void add_encoders(const Membership& membership, const StageName& stage,
                     std::uint32_t fallback_priority, const NodeList& alternative_relays) {
     std::map<StageName, NodeList> assignment = assign_encoders(membership);
-    add_nodes(assignment[stage], fallback_priority);
+    // The relays next in rank take the roots' place, and a handshake costs three round trips.
+    const bool is_next_root = fallback_priority > 0 && fallback_priority < 2 * roots_per_region;
+    for (const NodeRecord* encoder : assignment[stage]) {
+      add_node(*encoder, fallback_priority);
+      candidates_.back().is_preconnected = is_next_root;
+    }
     const NodeList encoders = rank_nodes(membership, Role::Encoder, stage);
     NodeList spare_encoders = encoders;
     for (const auto& [name, assigned] : assignment) {

@@ -11,8 +11,8 @@ namespace voxcast {
 
 inline constexpr std::size_t encoders_per_stage = 2;
 inline constexpr std::size_t roots_per_region = 2;
-// A relay is the first parent of at most this many relays, and the second of as many.
-inline constexpr std::size_t max_child_count = 8;
+// A relay is the first or the second parent of at most this many relays, and never both.
+inline constexpr std::size_t max_child_count = 10;
 
 // Both return nullptr if the name is not listed.
 const NodeRecord* find_node(const Membership& membership, std::string_view name);
@@ -33,6 +33,7 @@ struct UpstreamCandidate {
   Role role = Role::Relay;
   Address address;
   std::uint32_t fallback_priority = 0;  // As in SubscribeRequest.
+  bool is_preconnected = false;         // A distant fallback, to which an idle connection is kept.
   bool operator==(const UpstreamCandidate&) const = default;
 };
 

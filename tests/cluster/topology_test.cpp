@@ -37,10 +37,10 @@ ParentMap compute_parents(const Membership& membership, const StageName& stage =
   return parents;
 }
 
-// Returns the relays on the chain of first parents that starts at name.
-std::set<NodeName> collect_path(const ParentMap& parents, NodeName name) {
+// Returns the relays on the chain of first (slot 0) or second parents above name.
+std::set<NodeName> collect_path(const ParentMap& parents, NodeName name, int slot) {
   std::set<NodeName> path;
-  for (; parents.contains(name); name = parents.at(name)[0]) path.insert(name);
+  while (parents.contains(name = parents.at(name)[slot])) path.insert(name);
   return path;
 }
 
@@ -52,13 +52,14 @@ TEST(Topology, FanOutIsBoundedAndPathsAreDisjoint) {
       std::map<NodeName, std::array<std::size_t, 2>> child_counts;
       for (const auto& [name, own_parents] : parents) {
         for (const int slot : {0, 1}) ++child_counts[own_parents[slot]][slot];
-        for (const NodeName& relay : collect_path(parents, own_parents[0])) {
-          EXPECT_FALSE(collect_path(parents, own_parents[1]).contains(relay)) << name;
+        for (const NodeName& relay : collect_path(parents, name, 0)) {
+          EXPECT_FALSE(collect_path(parents, name, 1).contains(relay)) << name;
         }
       }
       for (const auto& [name, counts] : child_counts) {
         const std::size_t limit = parents.contains(name) ? max_child_count : 2 * roots_per_region;
         EXPECT_LE(std::max(counts[0], counts[1]), limit) << name;
+        EXPECT_EQ(std::min(counts[0], counts[1]), 0U) << name;
       }
     }
   }
@@ -74,6 +75,7 @@ TEST(Topology, EveryCandidateRelayHasABetterRank) {
   }
 }
 
+// A relay that joins makes the same moves in reverse.
 TEST(Topology, RemovingARelayMovesFewOthers) {
   const Membership membership = make_membership(2, 200);
   const ParentMap parents = compute_parents(membership);
@@ -84,7 +86,10 @@ TEST(Topology, RemovingARelayMovesFewOthers) {
     std::erase(reduced.nodes, *find_node(membership, removed_name));
     int& moved_count = moved_counts.emplace_back();
     for (const auto& [name, new_parents] : compute_parents(reduced)) {
+      if (new_parents == parents.at(name)) continue;
       moved_count += new_parents[0] != parents.at(name)[0] ? 1 : 0;
+      EXPECT_EQ(find_node(membership, name)->region, "near");
+      EXPECT_GT(compute_rank("stage-0", name), compute_rank("stage-0", removed_name));
     }
   }
   EXPECT_LE(std::accumulate(moved_counts.begin(), moved_counts.end(), 0.0) / 100, 4);
