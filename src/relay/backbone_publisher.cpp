@@ -61,6 +61,7 @@ void BackbonePublisher::set_cluster_load(const StageName& name,
 
 void BackbonePublisher::publish_layer(TimePoint now, ClusterTime cluster_now, const StageName& name,
                                       SharedLayer layer) {
+  if (layer->layer_index >= layer_limit_) return;
   Stage& stage = stages_.at(name);
   if (stage.store.add_layer(now, cluster_now, std::move(layer))) send_media(now, stage);
 }
@@ -201,7 +202,7 @@ void BackbonePublisher::update_subscription(const Stage& stage, Subscription& su
                          .request_sequence_number = subscription.request.sequence_number,
                          .is_accepted = subscription.status.is_accepted,
                          .is_draining = is_draining_ || subscription.is_displaced,
-                         .is_overloaded = is_overloaded_,
+                         .is_overloaded = layer_limit_ < max_layer_count,
                          .source_state = stage.source_state,
                          .stage_state = stage.state,
                          .cluster_load = stage.cluster_load};

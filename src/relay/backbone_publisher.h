@@ -42,7 +42,8 @@ class BackbonePublisher : public StateMachine {
                      SharedLayer layer);
   void publish_audio(TimePoint now, ClusterTime cluster_now, const StageName& name,
                      AudioPacket packet);
-  void set_overloaded(bool is_overloaded) { is_overloaded_ = is_overloaded; }
+  // Drops the other layers, and tells subscribers that this node lacks CPU.
+  void set_layer_limit(int layer_limit) { layer_limit_ = layer_limit; }
   void start_drain();
 
   // These ignore every connection but an incoming one from a relay or an archive node.
@@ -97,7 +98,7 @@ class BackbonePublisher : public StateMachine {
   std::map<StageName, Stage> stages_;
   std::map<ConnectionId, Subscription> subscriptions_;
   bool is_draining_ = false;
-  bool is_overloaded_ = false;
+  int layer_limit_ = max_layer_count;
   TimePoint send_time_ = no_timeout;
   TimePoint expiry_check_time_ = no_timeout;
 };

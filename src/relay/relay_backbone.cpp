@@ -58,6 +58,10 @@ void RelayBackbone::set_membership(TimePoint now, const Membership& membership) 
 void RelayBackbone::handle_report(TimePoint now, const ShardReport& report) {
   reports_[report.shard_index] = report;
   level_update_time_ = now;
+  // Shard 0 shares this thread.
+  if (report.shard_index != 0) return;
+  publisher_.set_layer_limit(report.layer_limit);
+  for (auto& [name, stage] : stages_) stage.subscriber->set_layer_limit(now, report.layer_limit);
 }
 
 void RelayBackbone::start_drain(TimePoint now) {
@@ -73,7 +77,7 @@ bool RelayBackbone::is_drained() const {
 RelayStatus RelayBackbone::get_status() const {
   RelayStatus status{.is_synchronized = timebase_.is_synchronized(),
                      .is_draining = is_draining_,
-                     .is_overloaded = ingress_governor_.is_limiting(),
+
                      .admission = budget_.get_status()};
   for (const auto& [shard_index, report] : reports_) {
     status.is_overloaded |= report.is_overloaded;
@@ -119,7 +123,6 @@ void RelayBackbone::handle_timeout(TimePoint now) {
   publisher_.handle_timeout(now);
   if (now >= load_update_time_) {
     load_update_time_ = now + load_update_interval;
-    update_layer_limit(now);
     propagate_load(now);
   }
   if (now >= level_update_time_) {
@@ -190,7 +193,7 @@ void RelayBackbone::update_level(TimePoint now, const StageName& name, Stage& st
 void RelayBackbone::propagate_state(TimePoint now) {
   ShardConfiguration configuration{.clock = timebase_.get_clock(),
                                    .is_draining = is_draining_,
-                                   .is_saturated = ingress_governor_.is_saturated(),
+
                                    .membership = membership_};
   for (auto& [name, stage] : stages_) {
     StageSubscriber& subscriber = *stage.subscriber;
@@ -203,28 +206,6 @@ void RelayBackbone::propagate_state(TimePoint now) {
   if (configuration == sent_configuration_) return;
   sent_configuration_ = std::move(configuration);
   broadcast_update_(now, sent_configuration_);
-}
-
-// A delay that the round trips to all upstream nodes share is this relay's own.
-void RelayBackbone::update_layer_limit(TimePoint now) {
-  Duration input_delay = Duration::max();
-  int full_layer_count = 0;
-  for (const auto& [name, stage] : stages_) {
-    const std::optional<Duration> delay = stage.subscriber->get_queue_delay(now);
-    if (!delay) continue;
-    input_delay = std::min(input_delay, *delay);
-    full_layer_count = std::max(full_layer_count, stage.subscriber->get_full_layer_count());
-  }
-  if (full_layer_count == 0) {
-    // Silence keeps the limit, unless there is no viewer left to protect.
-    if (budget_.get_status().viewer_count > 0) return;
-    input_delay = 0us;
-  }
-  ingress_governor_.update_layer_limit(now, input_delay, full_layer_count);
-  if (ingress_governor_.is_saturated() != sent_configuration_.is_saturated) propagate_state(now);
-  publisher_.set_overloaded(ingress_governor_.is_limiting());
-  for (auto& [name, stage] : stages_)
-    stage.subscriber->set_layer_limit(now, ingress_governor_.get_layer_limit());
 }
 
 // Passes admission loads up each stage's tree, and their sum down it.
@@ -240,8 +221,9 @@ void RelayBackbone::propagate_load(TimePoint now) {
   budget_.set_cluster_full(cluster_load && cluster_load->spare_count <= cluster_load->excess_count);
   const std::size_t withheld_count =
       reserve_tracker_.compute_withheld_count(now, own_load, cluster_load);
-  budget_.set_withheld_count(ingress_governor_.is_saturated() ? own_load.spare_count
-                                                              : withheld_count);
+  const bool is_saturated =
+      std::ranges::any_of(reports_, [](const auto& entry) { return entry.second.is_saturated; });
+  budget_.set_withheld_count(is_saturated ? own_load.spare_count : withheld_count);
 }
 
 AudienceStatus RelayBackbone::sum_audience(StageId stage_id) const {

@@ -4,7 +4,6 @@
 #include <map>
 
 #include "relay/backbone_publisher.h"
-#include "relay/ingress_governor.h"
 #include "relay/relay_options.h"
 #include "relay/reserve_tracker.h"
 #include "relay/shard_messages.h"
@@ -51,14 +50,12 @@ class RelayBackbone : public ConnectionHandler, private BackbonePublisher::Liste
   Stage make_stage(TimePoint now, const StageName& name);
   void update_level(TimePoint now, const StageName& name, Stage& stage);
   void propagate_state(TimePoint now);
-  void update_layer_limit(TimePoint now);
   void propagate_load(TimePoint now);
   AudienceStatus sum_audience(StageId stage_id) const;
 
   Transport& transport_;
   AdmissionBudget& budget_;
   ReserveTracker reserve_tracker_;
-  IngressGovernor ingress_governor_;
   NodeName name_;
   UpdateCallback broadcast_update_;
   Timebase timebase_;

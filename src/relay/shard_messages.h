@@ -28,7 +28,6 @@ struct ShardStage {
 struct ShardConfiguration {
   std::optional<TimebaseClock> clock;
   bool is_draining = false;
-  bool is_saturated = false;       // As in IngressGovernor.
   std::vector<ShardStage> stages;  // Sorted by name.
   std::shared_ptr<const Membership> membership;
   bool operator==(const ShardConfiguration&) const = default;
@@ -47,13 +46,15 @@ struct ShardAudio {
 // Every shard must get every update, in order.
 using ShardUpdate = std::variant<ShardConfiguration, ShardLayer, ShardAudio>;
 
-// Sent a few times a second while a shard has sessions, and at once when a stage's demand rises.
+// Sent a few times a second, and at once when a stage's demand rises or layer_limit changes.
 struct ShardReport {
   std::size_t shard_index = 0;
   std::map<StageId, AudienceStatus> audiences;
   SessionCounters sessions;
   double egress_mbps = 0;
   bool is_overloaded = false;
+  int layer_limit = max_layer_count;  // Both as in CpuGovernor.
+  bool is_saturated = false;
 };
 
 }  // namespace voxcast

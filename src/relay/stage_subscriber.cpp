@@ -8,11 +8,8 @@
 namespace voxcast {
 namespace {
 
-constexpr Duration update_interval = 50ms;
-constexpr Duration idle_update_interval = 100ms;
-// A link stops counting as a path after this many frame intervals without a fresh frame. By then an
-// encoder has reported that its rigs have stopped, if that is the cause.
-constexpr int missed_frame_limit = 6;
+constexpr Duration update_interval = 100ms;
+constexpr Duration search_update_interval = 25ms;
 // A frame that arrives this long after another link's copy does not count as fresh.
 constexpr Duration max_path_lag = 150ms;
 // A timer this late means that the process was stalled, and that frames may be waiting in its
@@ -160,13 +157,13 @@ void StageSubscriber::handle_timeout(TimePoint now) {
   }
   if (merger_.is_active_path_overdue(now)) fail_over(now);
   if (now >= merger_.get_next_timeout()) merger_.handle_timeout(now);
-  if (now >= next_update_time_) update_links(now);
+  if (now >= get_update_time()) update_links(now);
   for (const auto& link : links_) link->handle_timeout(now);
 }
 
 TimePoint StageSubscriber::get_next_timeout() const {
   if (deferred_timeout_) return *deferred_timeout_;
-  TimePoint timeout = std::min(next_update_time_, merger_.get_next_timeout());
+  TimePoint timeout = std::min(get_update_time(), merger_.get_next_timeout());
   for (const auto& link : links_) timeout = std::min(timeout, link->get_next_timeout());
   return timeout;
 }
@@ -174,15 +171,6 @@ TimePoint StageSubscriber::get_next_timeout() const {
 std::optional<AdmissionLoad> StageSubscriber::get_cluster_load() const {
   const UpstreamLink* link = selector_.get_active_link();
   return link != nullptr ? link->get_cluster_load() : std::nullopt;
-}
-
-std::optional<Duration> StageSubscriber::get_queue_delay(TimePoint now) const {
-  std::optional<Duration> delay;
-  for (const auto& link : links_) {
-    if (link->get_level() == SubscriptionLevel::None || !link->is_responsive(now)) continue;
-    delay = std::min(delay.value_or(Duration::max()), link->get_queue_delay());
-  }
-  return delay;
 }
 
 SubscriberStatus StageSubscriber::get_status() const {
@@ -198,6 +186,12 @@ SubscriberStatus StageSubscriber::get_status() const {
          .is_delivering = health == LinkHealth::Delivering || health == LinkHealth::Draining});
   }
   return status;
+}
+
+TimePoint StageSubscriber::get_update_time() const {
+  TimePoint time = next_update_time_;
+  for (const auto& link : links_) time = std::min(time, link->get_request_time());
+  return time;
 }
 
 // A starting node connects to its parents while it waits for the timebase.
@@ -228,10 +222,9 @@ void StageSubscriber::handle_layer(TimePoint now, UpstreamLink& link, const Shar
   if (layer->layer_index + 1 == layer->full_layer_count) ++score.complete_frame_count;
   if (layer->layer_index != 0) return;
 
-  full_layer_count_ = layer->full_layer_count;
   score.full_layer_count += std::min(layer->full_layer_count, request_.layer_limit);
   if (lag < MediaMerger::overdue_delay) ++score.timely_frame_count;
-  if (lag < max_path_lag) link.record_fresh_frame(now + missed_frame_limit * frame_interval_);
+  if (lag < max_path_lag) link.record_fresh_frame(now, frame_interval_);
   if (!status_.newest_frame_id ||
       capture_time > status_.newest_frame_id->capture_time + frame_interval_ / 2) {
     status_.newest_frame_id = layer->frame_id;
@@ -243,10 +236,9 @@ void StageSubscriber::handle_layer(TimePoint now, UpstreamLink& link, const Shar
 // Moves to the first link, in order of preference, that delivered the overdue frame.
 void StageSubscriber::fail_over(TimePoint now) {
   merger_.handle_path_change(now);
-  const TimePoint min_expiry_time =
-      now - MediaMerger::overdue_delay + (missed_frame_limit - 1) * frame_interval_;
+  const TimePoint min_frame_time = now - MediaMerger::overdue_delay - frame_interval_;
   for (const auto& link : links_) {
-    if (link.get() == selector_.get_active_link() || !link->is_delivering(min_expiry_time))
+    if (link.get() == selector_.get_active_link() || link->get_fresh_frame_time() <= min_frame_time)
       continue;
     selector_.fail_over(now, *link);
     ++status_.failover_count;
@@ -256,24 +248,30 @@ void StageSubscriber::fail_over(TimePoint now) {
 }
 
 void StageSubscriber::update_links(TimePoint now) {
-  const bool is_subscribed = request_.level != SubscriptionLevel::None;
-  next_update_time_ = now + (is_subscribed ? update_interval : idle_update_interval);
   request_.is_only_source = std::ranges::none_of(
       links_, [&](const auto& link) { return link->is_delivering(now) && !link->is_draining(); });
-  const std::vector<UpstreamLink*> needed_links = search_links(now);
-  selector_.update_selection(now, needed_links);
+  std::vector<UpstreamLink*> kept_links = search_links(now);
+  const std::size_t needed_link_count = kept_links.size();
+  selector_.update_selection(now, kept_links);
+  for (const UpstreamCandidate& candidate : candidates_) {
+    if (!candidate.is_preconnected) continue;
+    UpstreamLink* link = &find_or_add_link(now, candidate);
+    if (std::ranges::count(kept_links, link) == 0) kept_links.push_back(link);
+  }
   std::ranges::sort(links_, {},
-                    [&](const auto& link) { return std::ranges::find(needed_links, link.get()); });
-  links_.resize(needed_links.size());
-  send_requests(now);
+                    [&](const auto& link) { return std::ranges::find(kept_links, link.get()); });
+  links_.resize(kept_links.size());
+  send_requests(now, needed_link_count);
   status_.source_state = compute_source_state(now);
+  const bool is_searching = status_.source_state == SourceState::Disconnected;
+  next_update_time_ = now + (is_searching ? search_update_interval : update_interval);
 }
 
 // Returns the links to keep, in order of preference. Failed links ahead of the working ones stay
 // subscribed, which is how their recovery is noticed.
 std::vector<UpstreamLink*> StageSubscriber::search_links(TimePoint now) {
   const bool has_frames = has_delivering_link(now);
-  for (const auto& link : links_) link->update_health(now, has_frames);
+  for (const auto& link : links_) link->update_health(now, get_usable_level(), has_frames);
 
   std::vector<UpstreamLink*> needed_links;
   PathSearch search(get_usable_level(), has_frames);
@@ -305,18 +303,24 @@ UpstreamLink& StageSubscriber::find_or_add_link(TimePoint now, const UpstreamCan
   return *links_.emplace_back(std::make_unique<UpstreamLink>(now, transport_, candidate));
 }
 
-void StageSubscriber::send_requests(TimePoint now) {
+// The links after the needed ones are only preconnected.
+void StageSubscriber::send_requests(TimePoint now, std::size_t needed_link_count) {
   const UpstreamLink* active_link = selector_.get_active_link();
-  for (const auto& link : links_) {
+  // With only the base layer left to shed, the second path is half of the node's input.
+  const bool sheds_second_path = request_.layer_limit == 1 && active_link != nullptr &&
+                                 active_link->get_health() == LinkHealth::Delivering;
+  for (std::size_t index = 0; index < links_.size(); ++index) {
+    const std::unique_ptr<UpstreamLink>& link = links_[index];
     SubscribeRequest request = request_;
-    request.level = get_usable_level();
+    request.level = index < needed_link_count ? get_usable_level() : SubscriptionLevel::None;
     // Each relay must count once in the sum of each encoder.
     if (link.get() != active_link && !(link->is_encoder() && active_link->is_encoder())) {
       request.subtree_load = {};
     }
     if (link.get() != active_link && link.get() != selector_.get_trial_link()) {
-      request.level = std::min(
-          request.level, link->is_draining() ? SubscriptionLevel::None : SubscriptionLevel::Base);
+      const bool is_unused = link->is_draining() || sheds_second_path;
+      request.level =
+          std::min(request.level, is_unused ? SubscriptionLevel::None : SubscriptionLevel::Base);
     }
     link->maintain_subscription(now, std::move(request));
   }
@@ -330,8 +334,11 @@ SourceState StageSubscriber::compute_source_state(TimePoint now) const {
   if (request_.level == SubscriptionLevel::None) return SourceState::Idle;
   if (!timebase_.is_synchronized()) return SourceState::Disconnected;
   if (has_delivering_link(now)) return SourceState::Streaming;
-  const bool has_idle_link =
-      std::ranges::count(links_, LinkHealth::Idle, &UpstreamLink::get_health) > 0;
+  // A subscription that is only starting must not make the children search for other parents.
+  const bool has_idle_link = std::ranges::any_of(links_, [&](const auto& link) {
+    return link->get_health() == LinkHealth::Idle ||
+           (link->get_health() == LinkHealth::Pending && status_.source_state == SourceState::Idle);
+  });
   return has_idle_link ? SourceState::Idle : SourceState::Disconnected;
 }
 

@@ -46,12 +46,10 @@ class StageSubscriber : public StateMachine {
   const StageStateVersion& get_stage_state() const { return request_.stage_state; }
   SourceState get_source_state() const { return status_.source_state; }
   std::optional<AdmissionLoad> get_cluster_load() const;
-  // The delay that all subscribed links have in common; absent if none is responsive.
-  std::optional<Duration> get_queue_delay(TimePoint now) const;
-  int get_full_layer_count() const { return full_layer_count_; }
   SubscriberStatus get_status() const;
 
  private:
+  TimePoint get_update_time() const;
   SubscriptionLevel get_usable_level() const;
   UpstreamLink* find_link(ConnectionId connection) const;
   void handle_layer(TimePoint now, UpstreamLink& link, const SharedLayer& layer);
@@ -60,7 +58,7 @@ class StageSubscriber : public StateMachine {
   void update_links(TimePoint now);
   std::vector<UpstreamLink*> search_links(TimePoint now);
   UpstreamLink& find_or_add_link(TimePoint now, const UpstreamCandidate& candidate);
-  void send_requests(TimePoint now);
+  void send_requests(TimePoint now, std::size_t needed_link_count);
   bool has_delivering_link(TimePoint now) const;
   SourceState compute_source_state(TimePoint now) const;
 
@@ -69,7 +67,6 @@ class StageSubscriber : public StateMachine {
   NodeName node_name_;
   SubscribeRequest request_;  // The fields that all links share.
   Duration frame_interval_{};
-  int full_layer_count_ = 0;  // Of the last frame.
   std::vector<UpstreamCandidate> candidates_;
   std::vector<std::unique_ptr<UpstreamLink>> links_;
   MediaMerger merger_;

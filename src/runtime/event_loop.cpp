@@ -86,6 +86,9 @@ struct EventLoop::Implementation {
   asio::executor_work_guard<asio::io_context::executor_type> work{context.get_executor()};
   asio::steady_timer wake_timer{context};
   TimePoint wake_time = no_timeout;
+  TimePoint start_time = get_monotonic_time();
+  Duration idle_time{};
+  bool has_ready_io = false;  // The last batch ended at its time limit.
   bool is_stop_requested = false;
   std::vector<StateMachine*> state_machines{&timers};  // A removed entry is null for an iteration.
   std::vector<Flushable*> flushables;
@@ -122,13 +125,15 @@ struct EventLoop::Implementation {
     for (const StateMachine* state_machine : state_machines) {
       if (state_machine) deadline = std::min(deadline, state_machine->get_next_timeout());
     }
-    if (const TimePoint now = get_monotonic_time(); deadline > now) {
+    if (const TimePoint now = get_monotonic_time(); deadline > now && !has_ready_io) {
       set_wake_time(now, deadline);
       context.run_one();
+      idle_time += std::min(get_monotonic_time(), deadline) - now;
     }
     const TimePoint batch_end = get_monotonic_time() + max_batch_duration;
-    while (context.poll_one() > 0 && get_monotonic_time() < batch_end) {
-    }
+    do {
+      has_ready_io = context.poll_one() > 0;
+    } while (has_ready_io && get_monotonic_time() < batch_end);
   }
 
   bool run_until(const std::function<bool()>& is_done, TimePoint deadline) {
@@ -160,6 +165,10 @@ void EventLoop::run_for(Duration duration) {
 
 void EventLoop::stop() {
   post([this](TimePoint) { implementation_->is_stop_requested = true; });
+}
+
+Duration EventLoop::get_busy_time() const {
+  return get_monotonic_time() - implementation_->start_time - implementation_->idle_time;
 }
 
 void EventLoop::post(Task task) {

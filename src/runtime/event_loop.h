@@ -39,6 +39,9 @@ class EventLoop {
   // Ends the current or the next run, after the tasks that were posted before this call.
   void stop();
 
+  // Returns the total time for which the loop has had work, whether it ran or waited for a CPU.
+  Duration get_busy_time() const;
+
   // Tasks run in the order of the calls, never during the call.
   void post(Task task);
   TimerId start_timer(Duration delay, Task task);

@@ -124,6 +124,8 @@ class SocketNetwork final : public Network {
     return connection >= first_websocket_connection ? websockets_->get_queued_size(connection) : 0;
   }
 
+  Duration get_busy_time() const override { return loop_.get_busy_time(); }
+
   void send_request(const Address& address, Role expected_role, HttpRequest request,
                     Duration timeout, Callback callback) override {
     http_client_->send_request(address, expected_role, std::move(request), timeout,

@@ -48,6 +48,9 @@ class Transport {
   virtual void close_connection(ConnectionId connection) = 0;
   // Returns the bytes of a WebSocket connection not yet written to its socket; 0 for Datagram.
   virtual std::size_t get_queued_size(ConnectionId connection) const = 0;
+  // Returns the total time for which the thread that drives this transport has had work, whether it
+  // ran or waited for a CPU. Only the transports of nodes measure it.
+  virtual Duration get_busy_time() const { return {}; }
 
   void send_bytes(ConnectionId connection, ByteSpan message) {
     send_message(connection, {&message, 1});

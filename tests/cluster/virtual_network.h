@@ -27,6 +27,11 @@ class VirtualNetwork {
       peers_.clear();
     }
     void pause_for(Duration duration) { resume_time_ = network_.time_ + duration; }
+    // Reports a saturated event loop, without delaying anything.
+    void report_busy_for(Duration duration) {
+      busy_start_time_ = network_.time_;
+      busy_end_time_ = network_.time_ + duration;
+    }
     std::size_t get_connection_count() const { return peers_.size(); }
 
     ConnectionId open_connection(TimePoint, const Address& address, TransportKind kind,
@@ -68,6 +73,9 @@ class VirtualNetwork {
     }
 
     std::size_t get_queued_size(ConnectionId) const override { return 0; }
+    Duration get_busy_time() const override {
+      return std::clamp(network_.time_, busy_start_time_, busy_end_time_) - busy_start_time_;
+    }
 
     NodeRecord record;
     Duration clock_offset{};
@@ -118,6 +126,8 @@ class VirtualNetwork {
     std::map<ConnectionId, Host*> peers_;  // Both ends use the same identifier.
     std::set<ConnectionId> reported_connections_;
     Duration resume_time_{};
+    Duration busy_start_time_{};
+    Duration busy_end_time_{};
     Duration timer_time_{};
   };
 

@@ -46,6 +46,69 @@ TEST_F(RelayBackboneTest, CarriesAStageOnlyAboveItsViewers) {
   EXPECT_EQ(count_carrying_relays(0, SubscriptionLevel::Base), 0);
 }
 
+TEST_F(RelayBackboneTest, CarriesEachOfEightStagesExactlyOnThePathsToItsViewers) {
+  for (int index = 1; index < 8; ++index)
+    membership.stages.push_back({.name = "side-" + std::to_string(index)});
+  start_cluster(4, 14);
+  std::set<std::pair<NodeName, StageName>> expected;
+  for (int index = 0; index < 6; ++index) {
+    const StageName& stage = membership.stages[index].name;
+    std::vector<NodeName> names = {"relay-" + std::to_string(index)};
+    add_viewer(names[0], stage);
+    while (!names.empty()) {
+      const NodeName name = names.back();
+      names.pop_back();
+      if (!relays.contains(name)) continue;
+      expected.emplace(name, stage);
+      const auto candidates = compute_upstream_candidates(membership, stage, name);
+      names.insert(names.end(), {candidates[0].name, candidates[1].name});
+    }
+  }
+  network.run_for(500ms);
+  std::set<std::pair<NodeName, StageName>> carried;
+  for (const auto& [name, relay] : relays) {
+    for (const RelayStageStatus& stage : relay->get_status().stages) {
+      if (stage.subscriber.frame_count > 0) carried.emplace(name, stage.name);
+    }
+  }
+  EXPECT_EQ(carried, expected);
+}
+
+TEST_F(RelayBackboneTest, LosesNoFrameWhenEveryFirstParentDies) {
+  start_cluster(2, 30);
+  std::set<NodeName> first_parents;
+  for (const auto& [name, relay] : relays) first_parents.insert(get_parent_name(name));
+  std::erase_if(first_parents, [&](const NodeName& name) { return encoders.contains(name); });
+  for (const auto& [name, relay] : relays) {
+    if (!first_parents.contains(name)) add_viewer(name);
+  }
+  wait_until_stable(500ms);
+  for (const NodeName& name : first_parents) kill_node(name);
+  network.run_for(1s);
+  for (const auto& viewer : viewers) EXPECT_LT(viewer->compute_max_freeze_ms(), 67);
+}
+
+TEST_F(RelayBackboneTest, ReachesAThirdParentSoonAfterBothDie) {
+  start_cluster(2, 12);
+  const NodeName leaf = get_ranked_name(Role::Relay, 11);
+  const TestViewer& viewer = add_viewer(leaf);
+  wait_until_stable(1s);
+  const auto candidates = compute_upstream_candidates(membership, "main", leaf);
+  for (const int slot : {0, 1}) kill_node(candidates[slot].name);
+  network.run_for(1s);
+  EXPECT_LT(viewer.compute_max_freeze_ms(), 140);
+}
+
+TEST_F(RelayBackboneTest, FarRegionReplacesBothRootsInOneRoundTrip) {
+  start_cluster(2, 0, 12);
+  network.run_for(2s);
+  for (int index = 2; index < 12; ++index) add_viewer(get_ranked_name(Role::Relay, index));
+  wait_until_stable(1s);
+  for (int index = 0; index < 2; ++index) kill_node(get_ranked_name(Role::Relay, index));
+  network.run_for(2s);
+  for (const auto& viewer : viewers) EXPECT_LT(viewer->compute_max_freeze_ms(), 220);
+}
+
 TEST_F(RelayBackboneTest, BoundsEncoderFanOutWhenBothRootsDie) {
   start_cluster(2, 16);
   for (int index = 2; index < 16; ++index) add_viewer(get_ranked_name(Role::Relay, index));
@@ -82,23 +145,25 @@ TEST_P(MassFailureTest, SlowTreeRepairsOnceAfterHalfOfTheRelaysDie) {
 
 INSTANTIATE_TEST_SUITE_P(Seeds, MassFailureTest, testing::Range(0, 3));
 
-TEST_F(RelayBackboneTest, ShedsLayersAndRefusesViewersWhileItsInputQueues) {
+TEST_F(RelayBackboneTest, ShedsLayersAndRefusesOnlyNewViewersWhileItsLoopIsSaturated) {
   start_cluster(2, 1);
+  fine_layer_size = 10'000;
   TestViewer& viewer = add_viewer("relay-0");
+  const std::string resume_token = add_viewer("relay-0").response->resume_token;
   wait_until_stable();
-  const Duration start_time = network.get_time();
-  network.get_delay = [&](const NodeRecord& source, const NodeRecord&) -> Duration {
-    return source.role == Role::Encoder ? 1ms + (network.get_time() - start_time) / 10 : 1ms;
-  };
-  network.run_for(1500ms);
-  EXPECT_EQ(viewer.frames.rbegin()->second.layer_count, 1);
+  network.get_host("relay-0").report_busy_for(2s);
+  wait_until_stable(300ms);
+  const auto& encoder = network.get_host(get_parent_name("relay-0"));
+  const std::size_t earlier_sent_size = encoder.sent_size;
+  network.run_for(1s);
+  EXPECT_LT(encoder.sent_size - earlier_sent_size, fine_layer_size);
+  EXPECT_EQ(viewer.compute_mean_layer_count(), 1);
+  EXPECT_GE(viewer.frames.size(), 20U);
+  EXPECT_TRUE(viewer.status.is_overloaded);
   EXPECT_TRUE(relays["relay-0"]->get_status().is_overloaded);
-  viewer.message_counts.clear();
-  for (int index = 0; index < 10; ++index) viewer.send_message(ClockPing{});
-  network.run_for(3ms);
-  EXPECT_LE(viewer.message_counts[MessageType::ClockPong], 1);
   EXPECT_EQ(request_join(connect_peer("relay-0"), {.ticket = issue_ticket()}), JoinResult::Full);
-  network.get_delay = VirtualNetwork::get_region_delay;
+  EXPECT_EQ(request_join(connect_peer("relay-0"), {.resume_token = resume_token}),
+            JoinResult::Admitted);
   wait_until_stable(6s);
   network.run_for(1s);
   EXPECT_GT(viewer.compute_mean_layer_count(), full_layer_count - 0.2);

@@ -27,6 +27,18 @@ struct OneShotMachine : StateMachine, EventLoop::Flushable {
   int flushed_timeout_count = 0;
 };
 
+TEST(EventLoopTest, CountsABlockedTimerTaskAsBusyAndTheWaitForItAsIdle) {
+  const TimePoint start_time = get_monotonic_time();
+  EventLoop loop;
+  loop.start_timer(500ms, [&](TimePoint) {
+    std::this_thread::sleep_for(20ms);
+    loop.stop();
+  });
+  loop.run();
+  EXPECT_GE(loop.get_busy_time(), 20ms);
+  EXPECT_LT(loop.get_busy_time(), get_monotonic_time() - start_time - 10ms);
+}
+
 TEST(EventLoopTest, RunsTasksFromAnotherThreadInOrderBeforeItStops) {
   EventLoop loop;
   std::vector<int> order;

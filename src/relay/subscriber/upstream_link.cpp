@@ -5,20 +5,28 @@
 namespace voxcast {
 namespace {
 
-// Each answer is also a sample of the input queue, which must be noticed within a few frames.
-constexpr Duration request_interval = 50ms;
+constexpr Duration request_interval = 250ms;
 constexpr Duration idle_request_interval = 1s;
-// With each sample, so that a longer route stops looking like a queue.
-constexpr Duration min_round_trip_increment = 100us;
+constexpr Duration retry_delay = 50ms;  // Beyond a round trip.
+constexpr Duration max_round_trip_time = 400ms;
+// A link stops counting as a path after this many frame intervals without a fresh frame. By then an
+// encoder has reported that its rigs have stopped, if that is the cause.
+constexpr int missed_frame_limit = 6;
+// A relay whose frames stop is probed with requests, and stops counting once they go unanswered.
+constexpr int probe_frame_count = 2;
+constexpr Duration probe_interval = 15ms;
+constexpr Duration probe_timeout = 25ms;  // Beyond a round trip.
 // After several unanswered requests, the publisher has restarted or cannot hear this node. Media is
 // no answer: without feedback it continues, but with neither detail nor repair.
-constexpr Duration response_timeout = 450ms;
+constexpr Duration response_timeout = 350ms;  // Beyond a round trip.
 // Handshakes alternate between the timeouts: the short one finds a restarted node quickly, and the
 // long one suffices for three round trips on any backbone path.
 constexpr std::array<Duration, 2> handshake_timeouts = {1200ms, 500ms};
 constexpr Duration reconnect_delay = 100ms;
 // The search moves on after this long without progress; the link itself keeps trying.
 constexpr Duration pending_timeout = 250ms;
+// Likewise for the handshake with a relay: all but the last candidates are in the same region.
+constexpr Duration relay_handshake_timeout = 50ms;
 // An encoder that starts a stage has to connect to its rigs before it has frames.
 constexpr Duration startup_timeout = 1500ms;
 
@@ -28,42 +36,50 @@ UpstreamLink::UpstreamLink(TimePoint now, Transport& transport, UpstreamCandidat
     : transport_(transport),
       candidate_(std::move(candidate)),
       reconnect_time_(now),
-      pending_expiry_time_(now + pending_timeout),
+      pending_expiry_time_(now + (is_encoder() ? pending_timeout : relay_handshake_timeout)),
       startup_expiry_time_(now + startup_timeout) {}
 
 void UpstreamLink::maintain_subscription(TimePoint now, SubscribeRequest request) {
-  if (now >= (receiver_ ? get_silence_deadline() : reconnect_time_)) {
-    reset_connection();
-    connection_ = transport_.open_connection(now, candidate_.address, TransportKind::Datagram,
-                                             candidate_.role);
-    open_time_ = now;
-    reconnect_time_ =
-        now + handshake_timeouts[connect_attempt_count_++ % handshake_timeouts.size()];
-  }
+  maintain_connection(now);
   if (request_.level == SubscriptionLevel::None && request.level != request_.level && receiver_) {
-    status_time_ = now;  // The publisher had no reason to send.
     pending_expiry_time_ = now + pending_timeout + handshake_duration_;
     startup_expiry_time_ = now + startup_timeout;
   }
-  if (request.level != request_.level || request.stage_state != request_.stage_state ||
-      request.is_only_source != request_.is_only_source ||
-      request.layer_limit != request_.layer_limit) {
-    request_time_.reset();
-  }
+  const bool has_changed = request.level != request_.level ||
+                           request.stage_state != request_.stage_state ||
+                           request.is_only_source != request_.is_only_source ||
+                           request.layer_limit != request_.layer_limit;
   request.sequence_number = request_.sequence_number;
   request.fallback_priority = candidate_.fallback_priority;
   request_ = std::move(request);
 
-  const Duration interval =
-      unanswered_requests_.empty() ? get_request_interval() : request_interval;
-  if (!receiver_ || (request_time_ && now - *request_time_ < interval)) return;
+  if (!receiver_ || (!has_changed && now < get_request_time())) return;
   ++request_.sequence_number;
   send_control_message(transport_, connection_, request_);
   request_time_ = now;
-  unanswered_requests_[request_.sequence_number] = now;
+  if (!first_unanswered_request_) first_unanswered_request_ = {request_.sequence_number, now};
 }
 
-void UpstreamLink::update_health(TimePoint now, bool is_any_link_delivering) {
+TimePoint UpstreamLink::get_request_time() const {
+  if (!receiver_) return no_timeout;
+  TimePoint time =
+      request_time_ +
+      (request_.level == SubscriptionLevel::None ? idle_request_interval : request_interval);
+  if (first_unanswered_request_) {
+    time =
+        std::max(request_time_, first_unanswered_request_->time + round_trip_time_) + retry_delay;
+  }
+  const TimePoint probe_time = std::max(probe_start_time_, request_time_ + probe_interval);
+  return is_delivering(probe_time) ? std::min(time, probe_time) : time;
+}
+
+void UpstreamLink::update_health(TimePoint now, SubscriptionLevel level,
+                                 bool is_any_link_delivering) {
+  if (first_unanswered_request_ &&
+      now - round_trip_time_ - probe_timeout >=
+          std::max(probe_start_time_, first_unanswered_request_->time)) {
+    delivery_expiry_time_ = TimePoint::min();
+  }
   const bool has_status = is_responsive(now);
   const bool is_idle = has_status && (status_->source_state == SourceState::Idle ||
                                       request_.level == SubscriptionLevel::None);
@@ -74,6 +90,8 @@ void UpstreamLink::update_health(TimePoint now, bool is_any_link_delivering) {
   } else if (has_status &&
              (!status_->is_accepted || status_->source_state == SourceState::Disconnected)) {
     health_ = LinkHealth::Failed;
+  } else if (has_status && request_.level == SubscriptionLevel::None && level != request_.level) {
+    health_ = LinkHealth::Pending;  // It has not been asked for frames yet.
   } else if (is_idle && !is_any_link_delivering) {
     health_ = LinkHealth::Idle;
     pending_expiry_time_ = now + pending_timeout;  // For when frames start.
@@ -86,8 +104,8 @@ void UpstreamLink::update_health(TimePoint now, bool is_any_link_delivering) {
 void UpstreamLink::handle_connected(TimePoint now) {
   receiver_.emplace(transport_, connection_, MediaChannel{0});
   connect_attempt_count_ = 0;
+  request_time_ = now - idle_request_interval;  // The first request is due.
   handshake_duration_ = std::min(now - open_time_, handshake_timeouts[1]);
-  status_time_ = now;
   pending_expiry_time_ = now + pending_timeout + handshake_duration_;
 }
 
@@ -99,9 +117,15 @@ void UpstreamLink::handle_closed(TimePoint now) {
 }
 
 bool UpstreamLink::handle_status(TimePoint now, const PublisherStatus& status) {
-  status_time_ = now;
+  if (first_unanswered_request_ &&
+      status.request_sequence_number >= first_unanswered_request_->sequence_number) {
+    round_trip_time_ = std::min(now - first_unanswered_request_->time, max_round_trip_time);
+    first_unanswered_request_.reset();
+    if (status.request_sequence_number < request_.sequence_number) {
+      first_unanswered_request_ = {request_.sequence_number, request_time_};
+    }
+  }
   if (status_ && status.sequence_number < status_->sequence_number) return false;
-  record_answer(now, status.request_sequence_number);
   const std::optional<PublisherStatus> previous = std::exchange(status_, status);
   return !previous || previous->is_accepted != status.is_accepted ||
          previous->source_state != status.source_state ||
@@ -112,33 +136,36 @@ const ReceivedMedia& UpstreamLink::handle_media(TimePoint now, ByteSpan message)
   return receiver_->handle_message(now, message);
 }
 
+void UpstreamLink::record_fresh_frame(TimePoint now, Duration frame_interval) {
+  fresh_frame_time_ = now;
+  delivery_expiry_time_ = now + missed_frame_limit * frame_interval;
+  // Replacing an encoder starts another one, which a short stall does not justify.
+  if (!is_encoder()) probe_start_time_ = now + probe_frame_count * frame_interval;
+}
+
 void UpstreamLink::handle_timeout(TimePoint now) {
   if (now >= get_next_timeout()) receiver_->handle_timeout(now);
 }
 
-Duration UpstreamLink::get_request_interval() const {
-  return request_.level == SubscriptionLevel::None ? idle_request_interval : request_interval;
+void UpstreamLink::maintain_connection(TimePoint now) {
+  if (now < (receiver_ ? get_silence_deadline() : reconnect_time_)) return;
+  reset_connection();
+  connection_ =
+      transport_.open_connection(now, candidate_.address, TransportKind::Datagram, candidate_.role);
+  open_time_ = now;
+  reconnect_time_ = now + handshake_timeouts[connect_attempt_count_++ % handshake_timeouts.size()];
 }
 
 TimePoint UpstreamLink::get_silence_deadline() const {
-  return status_time_ + get_request_interval() + response_timeout;
-}
-
-void UpstreamLink::record_answer(TimePoint now, std::uint32_t sequence_number) {
-  const auto request = unanswered_requests_.find(sequence_number);
-  if (request == unanswered_requests_.end()) return;
-  const Duration round_trip_time = now - request->second;
-  unanswered_requests_.erase(unanswered_requests_.begin(), std::next(request));
-  min_round_trip_time_ = std::min(round_trip_time, min_round_trip_time_ + min_round_trip_increment);
-  queue_delays_ = {queue_delays_[1], round_trip_time - min_round_trip_time_};
+  if (!first_unanswered_request_) return no_timeout;
+  return first_unanswered_request_->time + round_trip_time_ + response_timeout;
 }
 
 void UpstreamLink::reset_connection() {
-  unanswered_requests_.clear();
   transport_.close_connection(std::exchange(connection_, 0));
   receiver_.reset();
   status_.reset();
-  request_time_.reset();
+  first_unanswered_request_.reset();
 }
 
 }  // namespace voxcast

@@ -1,7 +1,5 @@
 #pragma once
 
-#include <algorithm>
-#include <map>
 #include <optional>
 
 #include "cluster/topology.h"
@@ -34,9 +32,11 @@ class UpstreamLink {
   UpstreamLink(const UpstreamLink&) = delete;
   ~UpstreamLink() { transport_.close_connection(connection_); }
 
-  // Call at least every 100 ms. Sends request if it has changed or is due again.
+  // Call every 100 ms and at get_request_time(). Sends request if it has changed or is due again.
   void maintain_subscription(TimePoint now, SubscribeRequest request);
-  void update_health(TimePoint now, bool is_any_link_delivering);
+  TimePoint get_request_time() const;
+  // level is what the node needs from its links as a whole.
+  void update_health(TimePoint now, SubscriptionLevel level, bool is_any_link_delivering);
   void set_fallback_priority(std::uint32_t priority) { candidate_.fallback_priority = priority; }
 
   void handle_connected(TimePoint now);
@@ -45,7 +45,7 @@ class UpstreamLink {
   bool handle_status(TimePoint now, const PublisherStatus& status);
   // Requires a connection. The result is valid until the next call.
   const ReceivedMedia& handle_media(TimePoint now, ByteSpan message);
-  void record_fresh_frame(TimePoint expiry_time) { delivery_expiry_time_ = expiry_time; }
+  void record_fresh_frame(TimePoint now, Duration frame_interval);
   void handle_timeout(TimePoint now);
   TimePoint get_next_timeout() const {
     return receiver_ ? receiver_->get_next_timeout() : no_timeout;
@@ -58,6 +58,7 @@ class UpstreamLink {
   // As of the last update_health().
   LinkHealth get_health() const { return health_; }
   bool is_delivering(TimePoint now) const { return now < delivery_expiry_time_; }
+  TimePoint get_fresh_frame_time() const { return fresh_frame_time_; }
   bool is_responsive(TimePoint now) const { return status_ && now < get_silence_deadline(); }
   // True while a publisher without frames may still be starting the stage.
   bool is_starting(TimePoint now) const { return now < startup_expiry_time_; }
@@ -66,14 +67,16 @@ class UpstreamLink {
   std::optional<AdmissionLoad> get_cluster_load() const {
     return status_ ? status_->cluster_load : std::nullopt;
   }
-  // The smaller excess of the last two round trips over the usual one.
-  Duration get_queue_delay() const { return std::ranges::min(queue_delays_); }
   LinkScore& get_score() { return score_; }
 
  private:
-  Duration get_request_interval() const;
+  struct SentRequest {
+    std::uint32_t sequence_number = 0;
+    TimePoint time;
+  };
+
+  void maintain_connection(TimePoint now);
   TimePoint get_silence_deadline() const;
-  void record_answer(TimePoint now, std::uint32_t sequence_number);
   void reset_connection();
 
   Transport& transport_;
@@ -84,15 +87,15 @@ class UpstreamLink {
   TimePoint open_time_;
   TimePoint reconnect_time_;  // Applies while not connected.
   Duration handshake_duration_{};
-  TimePoint status_time_;
+  Duration round_trip_time_{};
   SubscribeRequest request_;
-  std::optional<TimePoint> request_time_;
-  std::map<std::uint32_t, TimePoint> unanswered_requests_;  // Send times by sequence number.
-  Duration min_round_trip_time_ = 1h;
-  std::array<Duration, 2> queue_delays_{};
+  TimePoint request_time_;
+  std::optional<SentRequest> first_unanswered_request_;
   std::optional<PublisherStatus> status_;
   TimePoint pending_expiry_time_;
   TimePoint startup_expiry_time_;
+  TimePoint fresh_frame_time_ = TimePoint::min();
+  TimePoint probe_start_time_ = no_timeout;
   TimePoint delivery_expiry_time_ = TimePoint::min();
   LinkHealth health_ = LinkHealth::Pending;
   LinkScore score_;

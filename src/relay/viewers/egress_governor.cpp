@@ -1,6 +1,7 @@
 #include "relay/viewers/egress_governor.h"
 
 #include <algorithm>
+#include <numeric>
 #include <utility>
 
 namespace voxcast {
@@ -8,12 +9,11 @@ namespace {
 
 // Leaves room for control messages, repairs and the variation between frames.
 constexpr double target_utilization = 0.92;
-// A timer a whole frame late means that base layers are queuing behind other work.
-constexpr Duration max_timer_delay = 30ms;
-// A single stall says nothing about capacity.
-constexpr int min_congested_interval_count = 3;
-constexpr double decrease_factor = 0.7;
-constexpr double increase_factor = 1.04;  // Doubles in under 2 s.
+// The end of an outage that viewers share shows as loss in one interval.
+constexpr int min_congested_interval_count = 2;
+constexpr double decrease_factor = 0.85;  // Of the rate that was delivered.
+// The increase accelerates: the budget regains the delivered rate in 1 s, and is tenfold after 4 s.
+constexpr double increase_fraction_growth = 0.003;
 constexpr double min_budget_per_viewer_mbps = 0.5;
 
 // Heavy loss for so many viewers at once is not on their own links.
@@ -23,7 +23,7 @@ bool has_shared_loss(const std::vector<double>& loss_fractions) {
   const auto affected_count = std::ranges::count_if(
       loss_fractions, [](double fraction) { return fraction > heavy_loss_fraction; });
   return loss_fractions.size() >= min_viewer_count &&
-         3 * affected_count >= 2 * std::ssize(loss_fractions);
+         2 * affected_count > std::ssize(loss_fractions);
 }
 
 }  // namespace
@@ -46,15 +46,7 @@ void EgressGovernor::update_rate_limit(TimePoint now, const Measurement& measure
     egress_mbps_ =
         8e-6 * static_cast<double>(measurement.sent_size) / to_seconds(now - *previous_time);
   }
-  const bool is_congested = std::exchange(max_timer_delay_, 0us) > max_timer_delay ||
-                            has_shared_loss(measurement.loss_fractions);
-  congested_interval_count_ = is_congested ? congested_interval_count_ + 1 : 0;
-  if (congested_interval_count_ >= min_congested_interval_count) {
-    measured_budget_mbps_ = decrease_factor * std::min(measured_budget_mbps_, egress_mbps_);
-    congested_interval_count_ = 1;  // Gives the decrease time to take effect.
-  } else if (!is_congested) {
-    measured_budget_mbps_ *= increase_factor;
-  }
+  update_measured_budget(measurement);
   const auto viewer_count = static_cast<double>(measurement.demands_mbps.size());
   measured_budget_mbps_ =
       std::max(measured_budget_mbps_, min_budget_per_viewer_mbps * viewer_count);
@@ -67,6 +59,22 @@ void EgressGovernor::update_rate_limit(TimePoint now, const Measurement& measure
       measurement.demands_mbps, std::min(configured_budget_mbps, measured_budget_mbps_));
   is_overloaded_ = std::ranges::any_of(
       measurement.demands_mbps, [&](double demand_mbps) { return demand_mbps > rate_limit_mbps_; });
+}
+
+void EgressGovernor::update_measured_budget(const Measurement& measurement) {
+  const std::vector<double>& loss_fractions = measurement.loss_fractions;
+  if (!has_shared_loss(loss_fractions)) {
+    congested_interval_count_ = 0;
+    increase_fraction_ += increase_fraction_growth;
+    measured_budget_mbps_ *= 1 + increase_fraction_;
+  } else if (++congested_interval_count_ >= min_congested_interval_count) {
+    const double mean_loss = std::reduce(loss_fractions.begin(), loss_fractions.end()) /
+                             static_cast<double>(loss_fractions.size());
+    measured_budget_mbps_ =
+        decrease_factor * std::min(measured_budget_mbps_, (1 - mean_loss) * egress_mbps_);
+    increase_fraction_ = 0;
+    congested_interval_count_ = -1;  // The next interval still reports earlier loss.
+  }
 }
 
 }  // namespace voxcast

@@ -13,32 +13,35 @@ namespace voxcast {
 double compute_fair_rate_limit(std::vector<double> demands_mbps, double budget_mbps);
 
 // Sets one rate limit for all viewers of a shard, so that overload lowers detail from the top.
-// The budget is the configured egress, or less while late timers show that the shard lacks CPU, or
-// loss for most viewers shows that the real egress is lower.
+// The budget is the configured egress, or less while loss for most viewers shows that the real
+// egress is lower.
 class EgressGovernor {
  public:
   struct Measurement {
     std::vector<double> demands_mbps;    // One for each viewer.
-    std::vector<double> loss_fractions;  // Likewise, over about half a second.
+    std::vector<double> loss_fractions;  // One for each viewer, since the last update.
     std::uint64_t sent_size = 0;         // Since the last update.
     double egress_share_mbps = 0;
   };
 
-  void record_timer_delay(Duration delay) { max_timer_delay_ = std::max(max_timer_delay_, delay); }
   // Call about every 100 ms.
   void update_rate_limit(TimePoint now, const Measurement& measurement);
 
   double get_rate_limit_mbps() const { return rate_limit_mbps_; }
   double get_egress_mbps() const { return egress_mbps_; }
   bool is_overloaded() const { return is_overloaded_; }
+  // True if the cause is an egress below the configured one.
+  bool is_congested() const { return is_overloaded_ && measured_budget_mbps_ != unlimited; }
 
  private:
   static constexpr double unlimited = std::numeric_limits<double>::infinity();
 
+  void update_measured_budget(const Measurement& measurement);
+
   std::optional<TimePoint> update_time_;
-  Duration max_timer_delay_{};
   int congested_interval_count_ = 0;
   double measured_budget_mbps_ = unlimited;
+  double increase_fraction_ = 0;
   double rate_limit_mbps_ = unlimited;
   double egress_mbps_ = 0;
   bool is_overloaded_ = false;

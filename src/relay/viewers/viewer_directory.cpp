@@ -65,10 +65,13 @@ std::vector<StageList> ViewerDirectory::make_stage_lists(const Ticket& ticket) c
   return lists;
 }
 
-std::optional<RelayContact> ViewerDirectory::draw_redirect() {
-  const std::vector<RelayContact>& relays = has_local_relay() ? local_relays_ : remote_relays_;
-  if (relays.empty()) return std::nullopt;
-  return relays[random_.draw_index(relays.size())];
+std::optional<RelayContact> ViewerDirectory::draw_redirect(bool allows_other_region) {
+  const std::size_t local_count = local_relays_.size();
+  const std::size_t count =
+      local_count + (allows_other_region || local_count == 0 ? remote_relays_.size() : 0);
+  if (count == 0) return std::nullopt;
+  const std::size_t index = random_.draw_index(count);
+  return index < local_count ? local_relays_[index] : remote_relays_[index - local_count];
 }
 
 void ViewerDirectory::apply_membership(const Membership& membership) {

@@ -20,8 +20,8 @@ class ViewerDirectory {
   // Each message fits one datagram.
   RelayList draw_relay_list();
   std::vector<StageList> make_stage_lists(const Ticket& ticket) const;
-  // Returns a relay of the same region or, if there is none, of another.
-  std::optional<RelayContact> draw_redirect();
+  // Returns a relay of the same region, unless there is none or allows_other_region is true.
+  std::optional<RelayContact> draw_redirect(bool allows_other_region);
   bool has_local_relay() const { return !local_relays_.empty(); }
 
  private:

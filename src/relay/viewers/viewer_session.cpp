@@ -10,8 +10,6 @@ namespace {
 constexpr Duration silence_timeout = 15s;
 // For a connection that has not presented valid credentials.
 constexpr Duration authentication_timeout = 5s;
-// One sample covers only a few packets at the base layer's rate.
-constexpr double loss_smoothing_factor = 0.3;
 
 struct MessageRateLimit {
   Duration interval;
@@ -65,8 +63,7 @@ std::uint64_t ViewerSession::sample_sender() {
       static_cast<double>(sender_status.sent_packet_count - previous.sent_packet_count);
   const auto lost_count =
       static_cast<double>(sender_status.lost_packet_count - previous.lost_packet_count);
-  loss_fraction += loss_smoothing_factor *
-                   (lost_count / std::max({sent_count, lost_count, 1.0}) - loss_fraction);
+  loss_fraction = lost_count / std::max({sent_count, lost_count, 1.0});
   return sender_status.sent_size - previous.sent_size;
 }
 

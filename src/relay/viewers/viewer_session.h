@@ -22,7 +22,6 @@ struct ViewerSession {
   TransportKind transport_kind = TransportKind::Datagram;
   TimePoint connect_time;
   TimePoint receive_time;
-  TimePoint pong_time = TimePoint::min();
   // For each rate limit, the time until which admitted messages have used up the allowance.
   TimePoint feedback_limit_time = TimePoint::min();
   TimePoint control_limit_time = TimePoint::min();
@@ -30,6 +29,7 @@ struct ViewerSession {
   StageId stage_id = 0;           // 0 unless the session is active or standby.
   std::optional<std::uint32_t> accepted_request_id;
   std::uint32_t newest_request_id = 0;
+  bool was_redirected = false;
   ViewerAccess access;
   SessionStatus status;
   MediaSenderStatus sender_status;

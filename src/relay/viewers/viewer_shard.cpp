@@ -6,9 +6,6 @@ namespace voxcast {
 namespace {
 
 constexpr Duration maintenance_interval = 100ms;
-// Stalled viewers ping their relays 40 times a second and move to one that answers. A saturated
-// relay can afford neither the answers nor the viewers.
-constexpr Duration saturated_pong_interval = 250ms;
 // A report covers about a second, and a freeze lasts over 100 ms.
 constexpr std::uint16_t max_reported_freeze_count = 10;
 
@@ -46,10 +43,12 @@ ViewerShard::ViewerShard(Transport& transport, const AccessVerifier& verifier,
 void ViewerShard::handle_update(TimePoint now, const ShardUpdate& update) {
   if (const auto* layer = std::get_if<ShardLayer>(&update)) {
     fan_out_.add_layer(now, configuration_.clock->get_cluster_time(now), *layer);
+    full_layer_count_ = layer->layer->full_layer_count;
   } else if (const auto* audio = std::get_if<ShardAudio>(&update)) {
     fan_out_.add_audio(now, configuration_.clock->get_cluster_time(now), *audio);
   } else {
     apply_configuration(now, std::get<ShardConfiguration>(update));
+    maintenance_time_ = std::min(maintenance_time_, now + maintenance_interval);
   }
 }
 
@@ -58,7 +57,6 @@ void ViewerShard::handle_connected(TimePoint now, ConnectionId connection, const
                            .transport_kind = peer.kind,
                            .connect_time = now,
                            .receive_time = now};
-  maintenance_time_ = std::min(maintenance_time_, now + maintenance_interval);
 }
 
 void ViewerShard::handle_message(TimePoint now, ConnectionId connection, ByteSpan message) {
@@ -80,20 +78,15 @@ void ViewerShard::handle_closed(TimePoint, ConnectionId connection, const Error&
 }
 
 void ViewerShard::handle_timeout(TimePoint now) {
-  const TimePoint due_time = get_due_time();
-  if (now < due_time) return;
-  governor_.record_timer_delay(now - due_time);
+  update_layer_limit(now);
   last_timeout_time_ = now;
   fan_out_.handle_timeout(now);
   if (now >= maintenance_time_) run_maintenance(now);
 }
 
 TimePoint ViewerShard::get_next_timeout() const {
-  return std::max(get_due_time(), last_timeout_time_ + 1us);
-}
-
-TimePoint ViewerShard::get_due_time() const {
-  return std::min(fan_out_.get_next_timeout(), maintenance_time_);
+  return std::max(std::min(fan_out_.get_next_timeout(), maintenance_time_),
+                  last_timeout_time_ + 1us);
 }
 
 void ViewerShard::apply_configuration(TimePoint now, const ShardConfiguration& configuration) {
@@ -127,8 +120,6 @@ void ViewerShard::handle_control_message(TimePoint now, ViewerSession& session, 
   } else if (!session.access.ticket) {
     return;
   } else if (const auto ping = parse_message<ClockPing>(message)) {
-    if (configuration_.is_saturated && now < session.pong_time + saturated_pong_interval) return;
-    session.pong_time = now;
     send_control_message(
         transport_, session.connection,
         ClockPong{make_clock_sample(now, ping->send_time), make_status(now, session)});
@@ -172,7 +163,8 @@ JoinResponse ViewerShard::make_response(TimePoint now, ViewerSession& session,
   } else if (!is_permanent_refusal(result)) {
     response.retry_delay = join_policy_.draw_retry_delay(configuration_);
     if (join_policy_.should_redirect(result, request, session.access)) {
-      response.redirect = directory_.draw_redirect();
+      // A viewer that is refused again may be in a region that is full.
+      response.redirect = directory_.draw_redirect(std::exchange(session.was_redirected, true));
     }
   }
   return response;
@@ -189,8 +181,8 @@ void ViewerShard::attach_session(TimePoint now, ViewerSession& session, const Jo
         &fan_out_.start_stream(session.connection, stage_id,
                                {.transport_kind = session.transport_kind,
                                 .channel = static_cast<MediaChannel>(request.request_id)});
-    session.sender->set_rate_limit(governor_.get_rate_limit_mbps());
   }
+  apply_limits(session);
   session.apply_stage_state(find_stage_configuration(stage_id), configuration_.is_draining);
 
   const AudienceStatus& reported = report_.audiences.at(stage_id);
@@ -225,6 +217,7 @@ ClockSample ViewerShard::make_clock_sample(TimePoint now, TimePoint request_send
 SessionStatus ViewerShard::make_status(TimePoint now, ViewerSession& session) const {
   SessionStatus status = session.make_status(directory_.get_version());
   status.newest_capture_time = fan_out_.get_newest_capture_time(now, session.stage_id);
+  status.is_overloaded = cpu_governor_.is_limiting() || egress_governor_.is_congested();
   return status;
 }
 
@@ -251,12 +244,12 @@ void ViewerShard::run_maintenance(TimePoint now) {
     transport_.close_connection(connection);
     erase_session(connection);
   }
-  update_rate_limits(now);
+  update_rate_limit(now);
   send_report(now);
-  maintenance_time_ = sessions_.empty() ? no_timeout : now + maintenance_interval;
+  maintenance_time_ = now + maintenance_interval;
 }
 
-void ViewerShard::update_rate_limits(TimePoint now) {
+void ViewerShard::update_rate_limit(TimePoint now) {
   EgressGovernor::Measurement measurement;
   for (auto& [connection, session] : sessions_) {
     if (!session.sender) continue;
@@ -266,18 +259,36 @@ void ViewerShard::update_rate_limits(TimePoint now) {
   }
   measurement.egress_share_mbps = budget_.get_egress_share_mbps(measurement.demands_mbps.size());
   report_.sessions.sent_size += measurement.sent_size;
-  governor_.update_rate_limit(now, measurement);
+  egress_governor_.update_rate_limit(now, measurement);
+  for (auto& [connection, session] : sessions_) apply_limits(session);
+}
+
+void ViewerShard::update_layer_limit(TimePoint now) {
+  const bool was_limiting = cpu_governor_.is_limiting();
+  cpu_governor_.update_layer_limit(now, transport_.get_busy_time(), full_layer_count_);
+  if (cpu_governor_.get_layer_limit() == report_.layer_limit) return;
   for (auto& [connection, session] : sessions_) {
-    if (!session.sender) continue;
-    // At a limit of 0, a sender skips one base layer in three.
-    session.sender->set_rate_limit(configuration_.is_saturated ? 0
-                                                               : governor_.get_rate_limit_mbps());
+    apply_limits(session);
+    // Viewers probe a stalled relay until they learn of its overload, and pongs would come late.
+    if (session.accepted_request_id && cpu_governor_.is_limiting() != was_limiting)
+      send_status(now, session);
   }
+  send_report(now);
+}
+
+void ViewerShard::apply_limits(ViewerSession& session) {
+  if (!session.sender) return;
+  session.sender->set_layer_limit(cpu_governor_.get_layer_limit());
+  // At a limit of 0, a sender skips one base layer in three.
+  session.sender->set_rate_limit(
+      cpu_governor_.is_skipping_frames() ? 0 : egress_governor_.get_rate_limit_mbps());
 }
 
 void ViewerShard::send_report(TimePoint now) {
-  report_.egress_mbps = governor_.get_egress_mbps();
-  report_.is_overloaded = governor_.is_overloaded();
+  report_.egress_mbps = egress_governor_.get_egress_mbps();
+  report_.is_overloaded = egress_governor_.is_overloaded() || cpu_governor_.is_limiting();
+  report_.layer_limit = cpu_governor_.get_layer_limit();
+  report_.is_saturated = cpu_governor_.is_saturated();
   for (auto& [stage_id, audience] : report_.audiences) {
     audience = {.freeze_count = audience.freeze_count};
   }

@@ -4,6 +4,7 @@
 #include <unordered_map>
 
 #include "relay/shard_messages.h"
+#include "relay/viewers/cpu_governor.h"
 #include "relay/viewers/egress_governor.h"
 #include "relay/viewers/fan_out.h"
 #include "relay/viewers/join_policy.h"
@@ -46,9 +47,10 @@ class ViewerShard : public ConnectionHandler {
   SessionStatus make_status(TimePoint now, ViewerSession& session) const;
   void send_status(TimePoint now, ViewerSession& session);
   void send_directory(const ViewerSession& session);
-  TimePoint get_due_time() const;
   void run_maintenance(TimePoint now);
-  void update_rate_limits(TimePoint now);
+  void update_layer_limit(TimePoint now);
+  void update_rate_limit(TimePoint now);
+  void apply_limits(ViewerSession& session);
   void send_report(TimePoint now);
 
   Transport& transport_;
@@ -56,10 +58,12 @@ class ViewerShard : public ConnectionHandler {
   ReportCallback send_report_;
   JoinPolicy join_policy_;
   ViewerDirectory directory_;
-  EgressGovernor governor_;
+  EgressGovernor egress_governor_;
+  CpuGovernor cpu_governor_;
   ShardConfiguration configuration_;
   FanOut fan_out_;
   std::unordered_map<ConnectionId, ViewerSession> sessions_;
+  int full_layer_count_ = 0;  // Of the last frame.
   TimePoint last_timeout_time_ = TimePoint::min();
   TimePoint maintenance_time_ = no_timeout;
   ShardReport report_;  // Its counters are current; the rest is as last sent.

@@ -30,8 +30,7 @@ void Machine::queue_input(std::unique_ptr<Input> input) {
 void Machine::update_alarm() {
   if (is_paused_) return set_alarm(infinite_run_time);
   const RunTime time = backlog_.empty() ? get_next_timeout() : get_time();
-  const RunTime alarm_time =
-      is_blocked() ? std::max(time, std::chrono::ceil<RunTime>(busy_until_)) : time;
+  const RunTime alarm_time = throttle_.get_ready_time(std::max(time, get_time()));
   if (alarm_time > get_time() || !backlog_.empty()) immediate_timeout_count_ = 0;
   if (immediate_timeout_count_ < max_immediate_timeout_count) return set_alarm(alarm_time);
   if (!busy_loop_time_) busy_loop_time_ = get_time();
@@ -44,15 +43,8 @@ void Machine::set_paused(bool is_paused) {
 }
 
 void Machine::set_packet_cost(std::chrono::nanoseconds packet_cost) {
-  packet_cost_ = packet_cost;
-  busy_until_ = get_time();
+  throttle_.set_packet_cost(get_time(), packet_cost);
   update_alarm();
-}
-
-RunTime Machine::spend_packet_time() {
-  if (packet_cost_ == 0ns) return get_time();
-  busy_until_ = std::max<std::chrono::nanoseconds>(busy_until_, get_time()) + packet_cost_;
-  return std::chrono::ceil<RunTime>(busy_until_);
 }
 
 void Machine::handle_alarm() {

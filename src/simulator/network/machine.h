@@ -5,6 +5,7 @@
 
 #include "scenario/link/emulated_link.h"
 #include "scenario/local_clock.h"
+#include "simulator/network/cpu_throttle.h"
 #include "simulator/network/packet.h"
 
 namespace voxcast::simulation {
@@ -27,10 +28,10 @@ class Machine : public Host {
   void update_alarm();
 
   void set_paused(bool is_paused);
-  // Makes each packet that is sent or received take packet_cost of CPU time.
+  // These three are those of CpuThrottle. Packets count when sent and when received.
   void set_packet_cost(std::chrono::nanoseconds packet_cost);
-  // Accounts for one packet, and returns when the CPU is done with it.
-  RunTime spend_packet_time();
+  RunTime spend_packet_time() { return throttle_.spend_packet_time(get_time()); }
+  Duration get_busy_time() const { return throttle_.get_busy_time(get_time()); }
   // Returns when a state machine first kept asking for a timeout that was already due.
   std::optional<RunTime> get_busy_loop_time() const { return busy_loop_time_; }
 
@@ -41,13 +42,14 @@ class Machine : public Host {
  private:
   void handle_alarm() override;
   void deliver_backlog();
-  bool is_blocked() const { return is_paused_ || busy_until_ > get_time(); }
+  bool is_blocked() const {
+    return is_paused_ || throttle_.get_ready_time(get_time()) > get_time();
+  }
   RunTime get_next_timeout() const;
 
   boost::container::small_vector<Endpoint*, 1> endpoints_;
   bool is_paused_ = false;
-  std::chrono::nanoseconds packet_cost_{};
-  std::chrono::nanoseconds busy_until_ = std::chrono::nanoseconds::min();
+  CpuThrottle throttle_;
   int immediate_timeout_count_ = 0;
   std::deque<std::unique_ptr<Input>> backlog_;
   std::size_t backlog_size_ = 0;

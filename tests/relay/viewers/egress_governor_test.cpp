@@ -13,9 +13,8 @@ TEST(FairRateLimit, LowersOnlyTheLargestDemands) {
 // 100 viewers that each want 20 Mbit/s.
 class EgressGovernorTest : public testing::Test {
  protected:
-  void run_interval(Duration timer_delay) {
+  void run_interval() {
     now += 100ms;
-    governor.record_timer_delay(timer_delay);
     governor.update_rate_limit(now,
                                {.demands_mbps = std::vector<double>(100, 20),
                                 .loss_fractions = loss_fractions,
@@ -29,9 +28,10 @@ class EgressGovernorTest : public testing::Test {
   EgressGovernor governor;
 };
 
-TEST_F(EgressGovernorTest, IgnoresASingleStall) {
-  for (const Duration timer_delay : {0ms, 4000ms, 0ms}) {
-    run_interval(timer_delay);
+TEST_F(EgressGovernorTest, IgnoresLossInASingleInterval) {
+  for (const double loss_fraction : {0.0, 0.9, 0.0}) {
+    std::ranges::fill(loss_fractions, loss_fraction);
+    run_interval();
     EXPECT_FALSE(governor.is_overloaded());
   }
 }
@@ -39,19 +39,20 @@ TEST_F(EgressGovernorTest, IgnoresASingleStall) {
 TEST_F(EgressGovernorTest, ReactsToLossOnlyIfMostViewersShareIt) {
   for (const int lossy_viewer_count : {50, 90}) {
     std::fill_n(loss_fractions.begin(), lossy_viewer_count, 0.3);
-    for (int index = 0; index < 5; ++index) run_interval(1ms);
+    for (int index = 0; index < 5; ++index) run_interval();
     EXPECT_EQ(governor.is_overloaded(), lossy_viewer_count == 90);
   }
 }
 
-TEST_F(EgressGovernorTest, FindsTheRateThatTheCpuSustainsAndRecovers) {
+TEST_F(EgressGovernorTest, FindsAHiddenEgressLimitAndRecovers) {
   double total_mbps = 0;
   for (int index = 0; index < 110; ++index) {
-    run_interval(get_total_mbps() > 500 ? 80ms : 1ms);
+    std::ranges::fill(loss_fractions, std::max(1 - 500 / get_total_mbps(), 0.0));
+    run_interval();
     if (index >= 10) total_mbps += get_total_mbps();
   }
-  EXPECT_NEAR(total_mbps / 100, 450, 50);
-  for (int index = 0; index < 50; ++index) run_interval(1ms);
+  EXPECT_NEAR(total_mbps / 100, 500, 25);
+  for (int index = 0; index < 50; ++index) run_interval();
   EXPECT_FALSE(governor.is_overloaded());
 }
 

@@ -55,9 +55,11 @@ TEST_F(SimulatedNetwork, PausedOrSlowMachineHandlesInputLater) {
   machines[1].set_paused(false);
   machines[0].set_packet_cost(5ms);
   encoder.send_text("b");
+  kernel.run_until(2001ms);
   encoder.send_text("c");
   kernel.run_until(3s);
-  EXPECT_THAT(relay.log, ElementsAre("60 connected", "2000 a", "2015 b", "2020 c"));
+  // "c" waits for the cost of "b" and of the transport's tick at 2 s.
+  EXPECT_THAT(relay.log, ElementsAre("60 connected", "2000 a", "2010 b", "2020 c"));
 }
 
 TEST_F(SimulatedNetwork, NewAddressReceivesOnlyAfterValidation) {

@@ -1,0 +1,41 @@
+#pragma once
+
+#include <algorithm>
+#include <optional>
+
+#include "codec/encoded_frame.h"
+
+namespace voxcast {
+
+// Limits the layers that one thread of a relay handles while its event loop is never idle. The
+// limit falls within a few frames, and returns within about 3 s.
+class CpuGovernor {
+ public:
+  // Call at least every 100 ms. busy_time is Transport::get_busy_time(), and layer_count is the
+  // number of layers at full detail.
+  void update_layer_limit(TimePoint now, Duration busy_time, int layer_count);
+
+  int get_layer_limit() const { return std::max(level_, 1); }
+  bool is_limiting() const { return level_ < max_layer_count; }
+  // True if so little detail is left to shed that new viewers would endanger the base layer.
+  bool is_saturated() const;
+  // True if even the base layer of every frame is too much.
+  bool is_skipping_frames() const { return level_ < 1; }
+
+ private:
+  struct Sample {
+    TimePoint time;
+    Duration busy_time;
+  };
+
+  void update_shed_layer_count(TimePoint now, double utilization, int layer_count);
+
+  std::optional<Sample> last_sample_;
+  Duration overload_duration_{};  // Up to that sample.
+  int shed_layer_count_ = 0;      // The estimate of the layers that the CPU does not sustain.
+  Duration increase_interval_{};
+  TimePoint next_increase_time_;
+  int level_ = max_layer_count;  // The layer limit, without its lower bound.
+};
+
+}  // namespace voxcast
