@@ -1,5 +1,7 @@
 #pragma once
 
+#include <algorithm>
+
 #include "core/time.h"
 
 // Common to both kinds of transport.
@@ -14,9 +16,19 @@ inline constexpr int keepalive_tick_count = 3;
 // Ten times what a viewer sends for feedback, clock pings and head poses.
 inline constexpr int max_viewer_messages_per_tick = 2000;
 
-// DTLS specifies 1 s, which is a viewer's whole budget for joining. A spurious retransmission
-// costs one small datagram each way and no public-key operation.
-inline constexpr Duration initial_retransmission_interval = 60ms;
-inline constexpr Duration retransmission_interval_increment = 20ms;
+// Returns the time until a client repeats a DTLS flight that has been unanswered for flight_age.
+// handshake_count includes the client's other outgoing handshakes.
+constexpr Duration get_retransmission_interval(Duration flight_age, std::size_t handshake_count) {
+  // DTLS specifies 1 s, which is a viewer's whole budget for joining. A spurious retransmission
+  // costs one small datagram each way and no public-key operation.
+  constexpr Duration min_interval = 50ms;
+  constexpr Duration max_interval = 250ms;
+  // The backoff starts late, since a loss burst drops a number of packets, however far apart.
+  constexpr int backoff_divisor = 12;
+  // All handshakes together then take about 0.25 Mbit/s of a viewer's uplink.
+  constexpr Duration interval_per_handshake = 8ms;
+  const Duration shared_interval = interval_per_handshake * static_cast<int>(handshake_count);
+  return std::clamp(std::max(flight_age / backoff_divisor, shared_interval), min_interval, max_interval);
+}
 
 }  // namespace voxcast

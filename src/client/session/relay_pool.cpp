@@ -5,7 +5,7 @@
 namespace voxcast {
 namespace {
 
-// The retransmissions of this many handshakes take about 0.3 Mbit/s of the uplink.
+// Keeps each handshake of an urgent search for about a second.
 constexpr std::size_t max_connection_count = 28;
 
 }  // namespace

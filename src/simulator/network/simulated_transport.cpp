@@ -15,11 +15,6 @@ struct HandshakeStep {
 constexpr HandshakeStep handshake_steps[] = {{180, 90}, {210, 900}, {200, 80}};
 constexpr int last_handshake_step = std::size(handshake_steps) - 1;
 
-Duration get_handshake_timeout(TransportKind kind, int attempt_index) {
-  if (kind == TransportKind::WebSocket) return tcp_connect_timeout * (1 << attempt_index);
-  return initial_retransmission_interval + attempt_index * retransmission_interval_increment;
-}
-
 std::unique_ptr<Packet> make_reply(const Packet& request, PacketType type) {
   auto reply = std::make_unique<Packet>();
   reply->destination = request.source;
@@ -59,7 +54,7 @@ ConnectionId SimulatedTransport::open_connection(TimePoint /*now*/, const Addres
                         listener->second->identity.role == expected_role;
   const ConnectionId id = ++last_id_;
   connections_[id] = {.id = id, .peer = has_peer ? listener->second : nullptr, .kind = kind};
-  if (has_peer) send_handshake_request(id, 0, 0);
+  if (has_peer) send_handshake_request(id, 0, 0ms);
   endpoint_.schedule_task(transport_handshake_timeout, [this, id] {
     const Connection* connection = find_connection(id);
     if (connection && !connection->is_connected) {
@@ -206,15 +201,20 @@ void SimulatedTransport::handle_packet(const Packet& packet) {
   }
 }
 
-void SimulatedTransport::send_handshake_request(ConnectionId id, int step, int attempt_index) {
+void SimulatedTransport::send_handshake_request(ConnectionId id, int step, Duration flight_age) {
   const Connection* connection = find_connection(id);
   if (!connection || connection->handshake_step != step) return;
   std::unique_ptr<Packet> packet = make_packet(*connection, PacketType::HandshakeRequest);
   packet->handshake_step = step;
   packet->datagrams.front().size = handshake_steps[step].request_size;
   endpoint_.send_packet(std::move(packet));
-  endpoint_.schedule_task(get_handshake_timeout(connection->kind, attempt_index),
-                          [=, this] { send_handshake_request(id, step, attempt_index + 1); });
+  const std::size_t handshake_count = std::ranges::count_if(
+      connections_, [](const auto& entry) { return !entry.second.is_connected; });
+  const Duration timeout = connection->kind == TransportKind::WebSocket
+                               ? tcp_connect_timeout + flight_age  // Doubles.
+                               : get_retransmission_interval(flight_age, handshake_count);
+  endpoint_.schedule_task(timeout,
+                          [=, this] { send_handshake_request(id, step, flight_age + timeout); });
 }
 
 void SimulatedTransport::handle_handshake_request(const Packet& packet) {
@@ -242,7 +242,7 @@ void SimulatedTransport::handle_handshake_request(const Packet& packet) {
 void SimulatedTransport::handle_handshake_response(Connection& connection, const Packet& packet) {
   if (packet.handshake_step != connection.handshake_step) return;
   if (++connection.handshake_step <= last_handshake_step) {
-    return send_handshake_request(connection.id, connection.handshake_step, 0);
+    return send_handshake_request(connection.id, connection.handshake_step, 0ms);
   }
   connection.peer_id = packet.source_connection;
   connection.is_connected = true;

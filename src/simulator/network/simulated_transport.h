@@ -55,7 +55,7 @@ class SimulatedTransport : public ViewerEndpoint {
   bool is_stream_blocked(const Connection& connection) const;
   void retransmit_stream(ConnectionId id, Duration timeout);
 
-  void send_handshake_request(ConnectionId id, int step, int attempt_index);
+  void send_handshake_request(ConnectionId id, int step, Duration flight_age);
   void handle_handshake_request(const Packet& packet);
   void handle_handshake_response(Connection& connection, const Packet& packet);
   void report_connected(const Connection& connection, bool is_outgoing);

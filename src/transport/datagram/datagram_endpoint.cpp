@@ -100,7 +100,7 @@ class DtlsSrtpEndpoint final : public DatagramEndpoint {
   void handle_timeout(TimePoint now) override {
     std::vector<ConnectionId> ended_connections;
     for (const auto& [connection, connector] : connectors_) {
-      connector->handle_timeout(now);
+      connector->handle_timeout(now, connectors_.size());
       if (connector->has_ended()) ended_connections.push_back(connection);
     }
     for (const ConnectionId connection : ended_connections)

@@ -29,8 +29,8 @@ void DtlsConnector::start_handshake(TimePoint now,
 
 void DtlsConnector::advance_handshake(TimePoint now) {
   status_ = handshake_.advance(sink_, candidates_.front());
-  retransmission_interval_ = initial_retransmission_interval;
-  retransmission_time_ = now + retransmission_interval_;
+  flight_start_time_ = now;
+  retransmission_time_ = now + get_retransmission_interval(0ms, 1);
 }
 
 void DtlsConnector::handle_datagram(TimePoint now, const SocketAddress& source,
@@ -44,15 +44,14 @@ void DtlsConnector::handle_datagram(TimePoint now, const SocketAddress& source,
   advance_handshake(now);
 }
 
-void DtlsConnector::handle_timeout(TimePoint now) {
+void DtlsConnector::handle_timeout(TimePoint now, std::size_t handshake_count) {
   if (has_ended()) return;
   if (now >= deadline_) {
     status_ = make_error(ErrorCode::Timeout, fmt::format("no DTLS handshake within {} s",
                                                          to_seconds(transport_handshake_timeout)));
   } else if (now >= retransmission_time_) {
     for (const SocketAddress& candidate : candidates_) handshake_.send_flight(sink_, candidate);
-    retransmission_interval_ += retransmission_interval_increment;
-    retransmission_time_ = now + retransmission_interval_;
+    retransmission_time_ = now + get_retransmission_interval(now - flight_start_time_, handshake_count);
   }
 }
 

@@ -1,11 +1,12 @@
 #pragma once
 
+#include "core/time.h"
 #include "transport/datagram/dtls_handshake.h"
 
 namespace voxcast {
 
 // The client side of one handshake, with its retransmission timer and its deadline.
-class DtlsConnector : public StateMachine {
+class DtlsConnector {
  public:
   DtlsConnector(TimePoint now, const DtlsContext& context, DatagramSink& sink, Address address,
                 Role expected_role);
@@ -14,8 +15,9 @@ class DtlsConnector : public StateMachine {
   void start_handshake(TimePoint now, const Result<std::vector<SocketAddress>>& candidates);
   void handle_datagram(TimePoint now, const SocketAddress& source, const DatagramHeader& header,
                        ByteSpan datagram);
-  void handle_timeout(TimePoint now) override;
-  TimePoint get_next_timeout() const override;
+  // handshake_count includes the endpoint's other outgoing handshakes.
+  void handle_timeout(TimePoint now, std::size_t handshake_count);
+  TimePoint get_next_timeout() const;
 
   const Address& get_address() const { return address_; }
   DatagramSessionId get_session_id() const { return handshake_.get_session_id(); }
@@ -33,7 +35,7 @@ class DtlsConnector : public StateMachine {
   Status status_;
   TimePoint deadline_;
   TimePoint retransmission_time_ = no_timeout;
-  Duration retransmission_interval_{};
+  TimePoint flight_start_time_;
 };
 
 }  // namespace voxcast
