@@ -40,10 +40,7 @@ bool is_improvement(const RelayConnection& session, const RelayConnection& prima
   if (session.get_kind() != primary.get_kind()) {
     return session.get_kind() == TransportKind::Datagram;
   }
-  if (session.get_relay().region == primary.get_relay().region) {
-    return primary.get_status().is_overloaded;
-  }
-  return is_nearer(session, primary);
+  return primary.get_status().is_overloaded || is_nearer(session, primary);
 }
 
 }  // namespace
@@ -63,17 +60,17 @@ void FailoverPolicy::restart(TimePoint now) {
 void FailoverPolicy::add_primary_frame(TimePoint now, ClusterTime capture_time,
                                        const ClockEstimator& clock) {
   monitor_.add_frame(now, capture_time, clock);
+  pool_.get_primary()->set_jitter_margin(monitor_.get_jitter_margin());
   if (now >= monitor_.get_overdue_time()) return;
-  urgent_search_delay_ +=
-      has_searched_urgently_ ? search_delay_step : -search_delay_decay_per_frame;
-  urgent_search_delay_ = std::clamp(urgent_search_delay_, Duration{}, max_search_delay);
+  search_delay_ += was_primary_lost_ ? search_delay_step : -search_delay_decay_per_frame;
+  search_delay_ = std::clamp(search_delay_, Duration{}, max_search_delay);
   end_stall();
 }
 
 void FailoverPolicy::end_stall() {
   stall_start_time_.reset();
   resume_time_.reset();
-  has_searched_urgently_ = false;
+  was_primary_lost_ = false;
 }
 
 void FailoverPolicy::update_state(TimePoint now) {
@@ -91,6 +88,7 @@ void FailoverPolicy::update_state(TimePoint now) {
     restart(now);
   }
   if (!stall_start_time_ && now >= monitor_.get_overdue_time()) stall_start_time_ = now;
+  was_primary_lost_ |= is_stalled() && is_primary_lost(now);
 
   if (std::ranges::none_of(
           connections, [&](const auto& standby) { return is_handover_target(now, *standby); })) {
@@ -150,6 +148,8 @@ bool FailoverPolicy::is_handover_target(TimePoint now, const RelayConnection& st
   const RelayConnection& primary = *pool_.get_primary();
   if (!standby.is_accepted() || standby.is_active()) return false;
   if (primary.get_status().is_draining) return true;
+  // Only a stall makes a viewer leave an overloaded relay for a farther one.
+  if (primary.get_status().is_overloaded && is_nearer(primary, standby)) return false;
   const bool was_recently_active = standby.get_activation_time() != TimePoint::min() &&
                                    now < standby.get_request_time() + handover_retry_interval;
   return !was_recently_active && is_improvement(standby, primary);
@@ -165,7 +165,7 @@ TrialOutcome FailoverPolicy::evaluate_trial(TimePoint now, const RelayConnection
   }
   if (!is_stalled() && !is_improvement(candidate, *primary)) return TrialOutcome::Lost;
   const bool is_usable = candidate.has_frame() || candidate.reports_no_media(now);
-  if (is_usable && (!is_stalled() || primary->is_silent(now))) return TrialOutcome::Won;
+  if (is_usable && (!is_stalled() || !primary->is_responsive(now))) return TrialOutcome::Won;
   const bool has_timed_out =
       candidate.is_accepted() &&
       now >= candidate.get_activation_time() + candidate.get_round_trip_time() + trial_timeout;
@@ -194,18 +194,21 @@ bool FailoverPolicy::is_untried_since_resume(const RelayConnection& standby) con
   return std::max(standby.get_open_time(), standby.get_activation_time()) < resume_time_;
 }
 
-std::optional<SearchRate> FailoverPolicy::select_search_rate(TimePoint now) {
+bool FailoverPolicy::is_primary_lost(TimePoint now) const {
+  // If several relays are overloaded, a silent one is more likely to be late than dead.
+  const int overloaded_count = pool_.count_connections(
+      [](const RelayConnection& connection) { return connection.get_status().is_overloaded; });
+  return pool_.get_primary()->is_silent(now -
+                                        (overloaded_count > 1 ? max_search_delay : search_delay_));
+}
+
+std::optional<SearchRate> FailoverPolicy::select_search_rate(TimePoint now) const {
   if (!stall_start_time_ || has_pending_trial(now)) return std::nullopt;
   const int answering_count = pool_.count_connections([&](const RelayConnection& connection) {
     return connection.is_accepted() && !connection.is_silent(now) &&
            connection.get_answered_ping_time() >= *stall_start_time_;
   });
-  const RelayConnection& primary = *pool_.get_primary();
-  // An overloaded relay is more likely to be late than dead.
-  const Duration search_delay =
-      primary.get_status().is_overloaded ? max_search_delay : urgent_search_delay_;
-  if (primary.is_silent(now - search_delay) && answering_count < min_answering_relay_count) {
-    has_searched_urgently_ = true;
+  if (is_primary_lost(now) && answering_count < min_answering_relay_count) {
     return urgent_search_rate;
   }
   const Duration stall_duration = now - *stall_start_time_;

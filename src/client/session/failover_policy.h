@@ -36,7 +36,7 @@ class FailoverPolicy {
   // True if a candidate is expected to be admitted, or to deliver a frame, in a moment.
   bool has_pending_trial(TimePoint now) const;
   // Returns nothing if the current sessions may suffice. Requires a primary.
-  std::optional<SearchRate> select_search_rate(TimePoint now);
+  std::optional<SearchRate> select_search_rate(TimePoint now) const;
   // Returns when the next stall starts unless a frame arrives; no_timeout during a stall.
   TimePoint get_next_timeout() const {
     return stall_start_time_ ? no_timeout : monitor_.get_overdue_time();
@@ -44,6 +44,7 @@ class FailoverPolicy {
 
  private:
   void end_stall();
+  bool is_primary_lost(TimePoint now) const;
   bool is_eligible(TimePoint now, const RelayConnection& standby) const;
   bool is_failover_target(TimePoint now, const RelayConnection& standby) const;
   bool is_handover_target(TimePoint now, const RelayConnection& standby) const;
@@ -60,8 +61,8 @@ class FailoverPolicy {
   Duration handover_delay_;
   std::optional<TimePoint> handover_time_;  // Set while a standby is better than the primary.
 
-  bool has_searched_urgently_ = false;  // In this stall.
-  Duration urgent_search_delay_{};
+  Duration search_delay_{};        // From the silence of the primary to an urgent search.
+  bool was_primary_lost_ = false;  // In this stall.
 };
 
 }  // namespace voxcast

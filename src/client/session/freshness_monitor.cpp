@@ -7,8 +7,10 @@ namespace {
 
 // Lets a relay subscribe to a stage that it did not carry.
 constexpr Duration first_frame_timeout = 400ms;
-// Exceeds the 40 ms for which relays wait before they change to the standby encoder's stream.
-constexpr Duration overdue_margin = 55ms;
+// Exceeds the 99th percentile of a broadband link's jitter.
+constexpr Duration min_jitter_margin = 25ms;
+// The margin holds the peak lateness, and decays with a time constant of this many frames.
+constexpr int jitter_decay_divisor = 256;
 // The usual age rises slowly, so that a relay which falls behind does not become the norm.
 constexpr int age_rise_divisor = 64;
 constexpr int age_fall_divisor = 8;
@@ -26,9 +28,11 @@ void FreshnessMonitor::add_frame(TimePoint now, ClusterTime capture_time,
   const Duration age = std::min(now - local_capture_time, max_frame_age);
   if (!usual_age_) usual_age_ = age;
   *usual_age_ += (age - *usual_age_) / (age > *usual_age_ ? age_rise_divisor : age_fall_divisor);
+  jitter_margin_ = std::max(jitter_margin_ - jitter_margin_ / jitter_decay_divisor,
+                            std::clamp(age - *usual_age_, min_jitter_margin, max_jitter_margin));
   frame_interval_.add_frame(capture_time);
   const Duration overdue_age =
-      std::min(*usual_age_ + overdue_margin, max_frame_age - clock.get_error_bound(now));
+      std::min(*usual_age_ + jitter_margin_, max_frame_age - clock.get_error_bound(now));
   overdue_time_ = local_capture_time + get_frame_interval() + overdue_age;
 }
 

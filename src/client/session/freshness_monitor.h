@@ -8,8 +8,12 @@
 
 namespace voxcast {
 
-// Learns the usual age and interval of the frames from one relay, and says when the next frame is
-// overdue.
+// How much later than usual a frame or an answer may arrive, until the jitter is known to be lower.
+// It leaves a failover within 250 ms.
+inline constexpr Duration max_jitter_margin = 55ms;
+
+// Learns the usual age, jitter and interval of the frames from one relay, and says when the next
+// frame is overdue.
 class FreshnessMonitor {
  public:
   // Starts the wait for a first frame: after an admission, a stage switch or an announced pause.
@@ -21,11 +25,13 @@ class FreshnessMonitor {
 
   // Returns when the next frame counts as missing.
   TimePoint get_overdue_time() const { return overdue_time_; }
+  Duration get_jitter_margin() const { return jitter_margin_; }
   Duration get_frame_interval() const { return frame_interval_.get_interval(); }
 
  private:
   TimePoint overdue_time_ = no_timeout;
   std::optional<Duration> usual_age_;
+  Duration jitter_margin_ = max_jitter_margin;
   FrameIntervalEstimator frame_interval_;
 };
 

@@ -7,10 +7,10 @@ namespace {
 
 // Covers several retries, so that packet loss alone does not make a relay look dead.
 constexpr Duration response_timeout = 400ms;
-// Beyond a round trip; covers two lost probes, or the jitter of a broadband link.
-constexpr Duration silence_margin = 55ms;
-// Since the last message. Exceeds the 140 ms jitter of a busy Wi-Fi link plus a frame interval.
-constexpr Duration min_silence_duration = 175ms;
+// Jitter is heavy-tailed, so a gap between two messages may be several times the jitter margin.
+constexpr int message_gap_factor = 4;
+// Exceeds the 140 ms jitter of a busy Wi-Fi link plus a frame interval.
+constexpr Duration max_message_gap = 175ms;
 // A longer run of lost pings is more than one lost probe.
 constexpr Duration single_loss_duration = 40ms;
 // The minimum round trip follows a lasting increase within about this many samples.
@@ -129,8 +129,8 @@ void RelayConnection::send_request_or_ping(TimePoint now) {
 
 TimePoint RelayConnection::get_silence_time() const {
   if (!unanswered_since_) return no_timeout;
-  return std::max(*unanswered_since_ + round_trip_time_ + silence_margin,
-                  receive_time_ + min_silence_duration);
+  return std::max(*unanswered_since_ + round_trip_time_ + jitter_margin_,
+                  receive_time_ + std::min(message_gap_factor * jitter_margin_, max_message_gap));
 }
 
 bool RelayConnection::is_responsive(TimePoint now) const {

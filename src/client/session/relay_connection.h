@@ -3,6 +3,7 @@
 #include <memory>
 #include <optional>
 
+#include "client/session/freshness_monitor.h"
 #include "client/session/relay_directory.h"
 #include "delivery/media_receiver.h"
 #include "protocol/viewer_messages.h"
@@ -66,6 +67,7 @@ class RelayConnection {
   // True if an answer is overdue and no other message arrives either. Jitter or loss may be the
   // cause, so this is a reason to try other relays, not to close the session.
   bool is_silent(TimePoint now) const { return now >= get_silence_time(); }
+  void set_jitter_margin(Duration margin) { jitter_margin_ = margin; }
   // False once the handshake, a request or a ping has been unanswered through several retries.
   bool is_responsive(TimePoint now) const;
   // True if this relay has stopped answering while witness shows that the access link works.
@@ -112,6 +114,7 @@ class RelayConnection {
   TimePoint recovery_time_ = TimePoint::min();
   Duration round_trip_time_{};
   Duration min_round_trip_time_{};
+  Duration jitter_margin_ = max_jitter_margin;
   int pong_count_ = 0;
 
   ClusterTime newest_capture_time_ = ClusterTime::min();
