@@ -49,14 +49,17 @@ void Endpoint::stop_process() {
 }
 
 void Endpoint::send_packet(std::unique_ptr<Packet> packet) {
+  if (const auto time = route_datagram(*packet->destination, packet->datagrams.front().size))
+    post_packet(std::move(packet), *time);
+}
+
+void Endpoint::post_packet(std::unique_ptr<Packet> packet, RunTime time) {
   Endpoint& peer = *packet->destination;
-  const std::optional<RunTime> time = route_datagram(peer, packet->datagrams.front().size);
-  if (!time) return;
   packet->source = this;
   packet->source_port = port;
   packet->needs_downlink = peer.identity.role == Role::Viewer;
-  packet->datagrams.front().time = *time;
-  machine.post_event(peer.machine, *time + peer.machine.get_lookahead(), std::move(packet));
+  packet->datagrams.front().time = time;
+  machine.post_event(peer.machine, time + peer.machine.get_lookahead(), std::move(packet));
 }
 
 std::optional<RunTime> Endpoint::route_datagram(const Endpoint& peer, std::size_t size) {

@@ -61,6 +61,8 @@ class Endpoint {
   // The first step of that. Returns when a datagram reaches peer's machine, or nothing if it is
   // lost.
   std::optional<RunTime> route_datagram(const Endpoint& peer, std::size_t size);
+  // The second step: time is the result of the first.
+  void post_packet(std::unique_ptr<Packet> packet, RunTime time);
   // Returns the packet sent last while datagrams may still be added to it; otherwise null.
   Packet* get_open_burst() const { return dynamic_cast<Packet*>(machine.get_pending_output()); }
   bool can_reach(const Endpoint& peer) const;

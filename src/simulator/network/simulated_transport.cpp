@@ -76,7 +76,7 @@ void SimulatedTransport::send_message(ConnectionId id, std::span<const ByteSpan>
       const bool is_media = is_media_message(get_message_type(parts[0]));
       (is_media ? endpoint_.counters.backbone_size : endpoint_.counters.control_size) += size;
     }
-    if (try_extend_burst(*connection, parts, size)) return;
+    return send_datagram(*connection, parts, size);
   }
   std::unique_ptr<Packet> packet = make_packet(*connection, PacketType::Message);
   packet->datagrams.front().size = size;
@@ -84,21 +84,33 @@ void SimulatedTransport::send_message(ConnectionId id, std::span<const ByteSpan>
   send_packet(*connection, std::move(packet));
 }
 
-bool SimulatedTransport::try_extend_burst(const Connection& connection,
-                                          std::span<const ByteSpan> parts, std::uint32_t size) {
+void SimulatedTransport::send_datagram(Connection& connection, std::span<const ByteSpan> parts,
+                                       std::uint32_t size) {
+  connection.last_send_time = endpoint_.machine.get_time();
+  const std::optional<RunTime> time = endpoint_.route_datagram(*connection.peer, size);
+  if (!time) return;
+  Packet* burst = find_open_burst(connection, *time);
+  if (burst) {
+    burst->datagrams.push_back({*time, size, burst->messages.get_end()});
+  } else {
+    std::unique_ptr<Packet> packet = make_packet(connection, PacketType::Message);
+    packet->datagrams.front().size = size;
+    burst = packet.get();
+    endpoint_.post_packet(std::move(packet), *time);
+  }
+  for (const ByteSpan part : parts) burst->messages.append_bytes(part);
+}
+
+Packet* SimulatedTransport::find_open_burst(const Connection& connection, RunTime time) const {
   Packet* burst = endpoint_.get_open_burst();
-  // A burst crosses an access link at once, so its length bounds how far it can overtake another.
+  // A burst crosses an access link at once, so its duration bounds how long it can delay another.
   if (!burst || burst->source_connection != connection.id || burst->type != PacketType::Message ||
       burst->destination_port != connection.peer_port || endpoint_.identity.role == Role::Viewer ||
       burst->datagrams.size() == Packet::max_burst_length ||
-      burst->datagrams.back().time - burst->datagrams.front().time > min_host_delay) {
-    return false;
+      time - burst->datagrams.front().time > min_host_delay) {
+    return nullptr;
   }
-  if (const std::optional<RunTime> time = endpoint_.route_datagram(*connection.peer, size)) {
-    burst->datagrams.push_back({*time, size, burst->messages.get_end()});
-    for (const ByteSpan part : parts) burst->messages.append_bytes(part);
-  }
-  return true;
+  return burst;
 }
 
 void SimulatedTransport::close_connection(ConnectionId id) {

@@ -50,8 +50,8 @@ class SimulatedTransport : public ViewerEndpoint {
   void fail_connection(ConnectionId id, ErrorCode code, std::string_view reason);
   static std::unique_ptr<Packet> make_packet(const Connection& connection, PacketType type);
   void send_packet(Connection& connection, std::unique_ptr<Packet> packet);
-  bool try_extend_burst(const Connection& connection, std::span<const ByteSpan> parts,
-                        std::uint32_t size);
+  void send_datagram(Connection& connection, std::span<const ByteSpan> parts, std::uint32_t size);
+  Packet* find_open_burst(const Connection& connection, RunTime time) const;
   bool is_stream_blocked(const Connection& connection) const;
   void retransmit_stream(ConnectionId id, Duration timeout);
 

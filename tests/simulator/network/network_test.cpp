@@ -62,6 +62,23 @@ TEST_F(SimulatedNetwork, PausedOrSlowMachineHandlesInputLater) {
   EXPECT_THAT(relay.log, ElementsAre("60 connected", "2000 a", "2010 b", "2020 c"));
 }
 
+TEST_F(SimulatedNetwork, ThrottledSenderDoesNotDelayAnotherOnTheSameLink) {
+  LoggingProcess& other_relay = add_process("relay-2");
+  LoggingProcess& viewer = add_process("viewer");
+  viewer.connect_to(relay, TransportKind::Datagram);
+  viewer.connect_to(other_relay, TransportKind::Datagram);
+  kernel.run_until(1099ms);
+  viewer.log.clear();
+  relay.endpoint.machine.set_packet_cost(201ms);
+  kernel.run_until(1100ms - 5us);  // One packet before the throttle's check.
+  relay.send_text("before");
+  relay.send_text("after");
+  kernel.run_until(1200ms);
+  other_relay.send_text("other");
+  kernel.run_until(2s);
+  EXPECT_THAT(viewer.log, ElementsAre("1110 before", "1210 other", "1310 after"));
+}
+
 TEST_F(SimulatedNetwork, NewAddressReceivesOnlyAfterValidation) {
   LoggingProcess& viewer = add_process("viewer");
   viewer.connect_to(relay, TransportKind::Datagram);
