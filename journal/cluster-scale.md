@@ -49,6 +49,14 @@ their relay.
 
 **Power loss** (question 2): no mismatch after one archive machine lost power, or all three, twice.
 
+## Questions for a second run on several machines
+
+The failover policy, the relay's load shedding and the tree have all been replaced since that run, which
+had a third of the points and did not fail a root relay. Do P1 to P5 hold for 20,000 sessions with 300,000
+points and the loss of a root, and is every join answered within 1 s? One machine cannot answer this: relays
+alone need 24 cores for 20,000 viewers and 13 more for 200 processes. Twenty 8-core machines with 1,000
+viewers each are about half busy; ten collapsed.
+
 ## Open
 
 - The slowest answer to a join is 1.6 to 3.8 s whenever the cluster is nearly full. We guessed that the

@@ -20,13 +20,23 @@ thread because that takes milliseconds.
 
 ## Disk faults
 
-`LD_PRELOAD` cannot intercept etcd, because Go makes its own system calls. Device-mapper targets need
-root. A FUSE file system with two undo logs, one for file data and one for directory entries, serves
-both etcd and the archive. Any fsync commits all directory entries, as ext4's journal does. Strict
+| Option | Outcome |
+|---|---|
+| `LD_PRELOAD` | Not built: Go makes its own system calls, so it misses etcd |
+| Device-mapper targets | Not built: they need root |
+| A FUSE file system with undo logs | Built, and removed in 34be32e. An ordinary container has no `/dev/fuse`, so the concert scenario could not run there |
+| A seccomp filter that passes seven write and sync calls to the harness | Chosen. It needs no privileges, and Docker's default profile (`profiles/seccomp/default.json` in moby/moby) allows the `seccomp` call. It was not run under Docker |
+
+With seccomp the nodes use the real file system, and reads cost nothing extra. The harness saves the
+bytes that a write will replace, and at each fsync it makes a hard link to every new file, so that it can
+undo a removal or a rename without reading paths from the node's memory. Copying files at each fsync was
+the first plan; it doubles the disk use and races with a write that has been resumed but not finished.
+
+Any fsync commits all directory entries, as ext4's journal does. Strict
 POSIX semantics would be a stronger test of the archive, and a missing directory fsync is therefore
 caught only if no other fsync follows it.
 
-**Does it catch a missing fsync?** With both `fsync` calls in `runtime/file.cpp` replaced by 0,
+**Does it catch a missing fsync?** On the FUSE disk, with both `fsync` calls in `runtime/file.cpp` replaced by 0,
 `tests/system/load_test_faults.toml` failed with `archive_mismatch_count` 354; the real build gives 0.
 That count was too high: all four readers of the final replay kept retrying lost segments until the
 timeout, so intact ones counted as missing too. An unavailable segment now goes to the back of the

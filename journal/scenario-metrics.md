@@ -21,7 +21,7 @@ metrics. An engine supplies a transport, a decoder and a `FaultInjector`.
 | Which seconds does a long gap spoil? | Each in which the picture has stood for over 100 ms | Counting only the second in which it ends would miss its start |
 | Nine ticks at 90 Hz with 80 ppm drift are 100.008 ms | Gaps are rounded to 0.1 ms | Otherwise the drift's sign decides whether two dropped frames are allowed |
 | Age in a good second | On screen, at every tick | The stricter reading |
-| Which node events excuse a low base rate? | All but those of archives and other stages' rigs | The harness does not know the relay tree. This is the lenient reading; `recovery_max_ms` covers those 2 s |
+| Which node events excuse a low base rate? | All but those of archives, control nodes and other stages' rigs | The harness does not know the relay tree. This is the lenient reading; `recovery_max_ms` covers those 2 s |
 | Order | The timestamp and the true capture must both advance | Timestamps alone missed a capture shown twice ([random-scenarios.md](random-scenarios.md)) |
 | A join or switch that never shows a frame | Counts with the time waited, from 1 s on | Dropping it would improve the percentile |
 | `recovery_max_ms` without a fault | 0, not skipped | Lets all files share one block of required criteria |
@@ -32,3 +32,7 @@ metrics. An engine supplies a transport, a decoder and a `FaultInjector`.
 - `viewers_per_link` was accepted only inside `link`. The first file that used it put it in the cohort; both work now.
 - A `backbone_loss` event that named a role acted as a full partition of that role. Found by reading the code.
 - The value for "never" was larger than the largest time that the record's serializer accepts. Its round-trip test caught it.
+- A later line-by-line comparison with the format found four lenient readings. A partition of all relays from etcd counted
+  as "no relay is reachable", which made every recovery during it 0. Any rig event, or loss into any region, counted as
+  "the next fault" and hid the freeze of a crash just before it. Control faults and loss into other regions excused a low
+  base rate. Refused retries were not timed. The first three have tests in `evaluation_test.cpp`.
