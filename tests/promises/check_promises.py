@@ -7,40 +7,48 @@ import sys
 from pathlib import Path
 
 import checks
-from fault_cluster import enter_network_namespace
+from fault_cluster import enter_cluster_network
 from mutations import check_mutations
-from record_run import PROFILES, RunRecorder, load_record
+from record_run import RunRecorder, load_record
+from sequences import PROFILES
+from timeline import get_capture_time, list_admitted_viewers, list_gaps
 
 MAX_PRINTED_VIOLATION_COUNT = 10
+SMALL_EDGE_LENGTH, FULL_EDGE_LENGTH = 161, 549  # 25,921 and 301,401 points.
 
 
 def print_summary(record):
-    viewers = checks.list_admitted_viewers(record)
-    ages = [frame["time"] - checks.get_capture_time(frame) for _, viewer in viewers for frame in viewer["frame"]]
-    comparisons = collections.Counter(is_equal for _, _, is_equal in checks.compare_frames(record))
-    print(f"{record['profile']}, seed {record['seed']}: {len(record['faults'])} faults", end=", ")
+    viewers = list_admitted_viewers(record)
+    frames = [frame for viewer in viewers for frame in viewer["frame"]]
+    ages = [frame["time"] - get_capture_time(frame) for frame in frames]
+    print(f"{record['profile']}, seed {record['seed']}, {record['voxel_count']} points: {len(record['faults'])} faults", end=", ")
     print(f"{len(record['off_air'])} off-air intervals, {len(viewers)} of {len(record['viewers'])} viewers admitted")
-    print(f"{len(ages)} frames displayed: {comparisons[True]} equal the archive's, {comparisons[False]} differ")
-    print(f"{len(record['reports'])} frames reported archived; maximum frame age {max(ages):.3f} s")
-    for name, _ in viewers:
-        start, end = max(checks.list_gaps(record, name), key=lambda gap: gap[1] - gap[0])
-        print(f"  longest gap {end - start:.3f} s: {checks.describe_interval(record, name, start, end)}")
+    print(f"{len(frames)} frames displayed at ages of {min(ages):.3f} to {max(ages):.3f} s", end="; ")
+    print(f"{sum(map(len, record['reports'].values()))} reported archived")
+    print("frames by layer count:", dict(sorted(collections.Counter(frame["layer_count"] for frame in frames).items())))
+    for transport in sorted({viewer["transport"] for viewer in viewers}):
+        gaps = [(viewer, *gap) for viewer in viewers if viewer["transport"] == transport for gap in list_gaps(record, viewer)]
+        print("longest:", checks.describe_gap(record, *max(gaps, key=lambda gap: gap[2] - gap[1])))
 
 
 def main():
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("output_directory", type=Path, help="receives the record; must not exist")
-    parser.add_argument("--profile", choices=PROFILES, default="relays")
+    parser.add_argument("--profile", choices=PROFILES, default="failover")
     parser.add_argument("--seed", type=int, default=1)
     parser.add_argument("--duration", type=float, default=60, help="seconds during which faults start")
+    parser.add_argument("--full-size", action="store_true", help="use 300,000 points a frame instead of 26,000")
+    parser.add_argument("--no-browser", action="store_true", help="record only C API viewers")
     parser.add_argument("--check-only", action="store_true", help="check the existing record in output_directory")
     arguments = parser.parse_args()
     output_directory = arguments.output_directory.resolve()
     if not arguments.check_only:
         if output_directory.exists():
             parser.error(f"output_directory {output_directory} exists")
-        enter_network_namespace()
-        RunRecorder(output_directory, arguments.profile, arguments.seed).record_run(arguments.duration)
+        enter_cluster_network()
+        edge_length = FULL_EDGE_LENGTH if arguments.full_size else SMALL_EDGE_LENGTH
+        recorder = RunRecorder(output_directory, arguments.profile, arguments.seed, edge_length)
+        recorder.record_run(arguments.duration, has_browser=not arguments.no_browser)
 
     record = load_record(output_directory)
     print_summary(record)

@@ -4,186 +4,241 @@ import bisect
 import collections
 from itertools import pairwise
 
+from source_pattern import COMPARISON_FIELDS, FRAME_COUNT
+from timeline import (
+    MAX_RECOVERY_S,
+    describe_interval,
+    get_capture_time,
+    list_admitted_viewers,
+    list_faults,
+    list_gaps,
+    list_playback_intervals,
+    list_stage_intervals,
+    list_viewer_faults,
+)
+
+FRAME_RATE_HZ = 30
 MAX_FRAME_AGE_S = 0.4
-MAX_RECOVERY_S = 2
 MAX_DRAIN_FREEZE_S = 0.1
-MIN_FRAMES_PER_SECOND = 27
+MIN_STEADY_FRAME_RATE_HZ = 27
+MIN_BASE_FRAME_RATE_HZ = 15
 MAX_CONCEALMENT_S = 0.15  # 120 ms of concealment, then a fade; see docs/audio.md.
 MAX_ENCODER_SKEW_US = 25_000  # Between two encoders' timestamps of one capture; see docs/watching.md.
+# A standby or overloaded encoder subsamples its input and emits at most 6 layers; see docs/capture.md.
+MAX_SUBSAMPLED_LAYER_COUNT, MAX_SUBSAMPLED_MISSING_FRACTION = 6, 0.15
+MAX_COLOR_MEAN_SQUARE_ERROR = 64  # The colors of an adjacent frame give at least 85.
 
 
-def get_capture_time(event):
-    return event["capture_time_us"] / 1e6
+def is_source_frame(record, frame):
+    missing_fraction = MAX_SUBSAMPLED_MISSING_FRACTION if frame["layer_count"] <= MAX_SUBSAMPLED_LAYER_COUNT else 0
+    return (
+        frame["wrong_point_count"] == 0
+        and frame["missing_voxel_count"] <= missing_fraction * record["voxel_count"]
+        and frame["color_mean_square_error"] <= MAX_COLOR_MEAN_SQUARE_ERROR
+    )
 
 
-def list_admitted_viewers(record):
-    return [(name, viewer) for name, viewer in record["viewers"].items() if viewer["frame"]]
+def describe_frame(frame):
+    return ", ".join(f"{key} {frame[key]}" for key in ["capture_time_us", "layer_count", *COMPARISON_FIELDS])
 
 
-def list_live_faults(record, start, end):
-    """Returns the encoder and relay faults that overlap [start, end], including their recovery time."""
-    faults = [fault for fault in record["faults"] if not fault["machine"].startswith("store")]
-    return [fault for fault in faults if fault["start"] <= end and start <= fault["end"] + MAX_RECOVERY_S]
+def describe_gap(record, viewer, start, end):
+    return f"{describe_interval(record, viewer, start, end)}: gap of {end - start:.3f} s"
 
 
-def describe_interval(record, name, start, end):
-    """Names the concurrent faults, and the time for which the recorder itself was not scheduled."""
-    faults = [fault for fault in record["faults"] if fault["start"] <= end and start <= fault["end"] + MAX_RECOVERY_S]
-    stalls = record["viewers"].get(name, {}).get("stall", [])
-    stall_s = sum(max(0, min(end, stall["time"]) - max(start, stall["time"] - stall["duration"])) for stall in stalls)
-    context = [f"{fault['fault']} {fault['machine']}" for fault in faults] + [f"recorder stall {stall_s:.3f} s"]
-    return f"{name} at {start - record['start']:.3f} s ({', '.join(context)})"
+def list_native_viewers(record):
+    """Omits the browser, whose frame rate depends on software rendering."""
+    return [viewer for viewer in list_admitted_viewers(record) if viewer["transport"] != "browser"]
 
 
-def list_on_air_intervals(record, name):
-    bounds = [max(record["start"], record["viewers"][name]["frame"][0]["time"])]
-    for interval in [] if name.endswith("crew") else record["off_air"]:
-        bounds += [interval["request_time"], max(bounds[0], interval["live_time"])]
-    return [(start, end) for start, end in zip(bounds[::2], [*bounds[1::2], record["end"]]) if start < end]
+def list_loopback_viewers(record):
+    return [viewer for viewer in list_native_viewers(record) if viewer["link"] == "loopback"]
 
 
-def list_gaps(record, name):
-    """Yields each on-air interval without a new frame."""
-    times = [frame["time"] for frame in record["viewers"][name]["frame"]]
-    for start, end in list_on_air_intervals(record, name):
-        yield from pairwise([start, *(time for time in times if start < time < end), end])
-
-
-def compare_frames(record):
-    """Yields (name, frame, is_equal) for each displayed frame whose layers the archive has."""
-    layer_counts = {frame["capture_time_us"]: frame["layer_count"] for frame in record["archived_frames"]}
-    for name, viewer in record["viewers"].items():
-        for frame in viewer["frame"]:
-            if frame["layer_count"] <= layer_counts.get(frame["capture_time_us"], -1):
-                expected = record["checksums"].get(f"{frame['capture_time_us']}/{frame['layer_count']}")
-                yield name, frame, frame["checksum"] == expected
+def get_final_replays(record):
+    return {replay["stage"]: replay for replay in record["replays"] if replay["label"] == "replay"}
 
 
 def check_p1_points(record):
-    for name, frame, is_equal in compare_frames(record):
-        if not is_equal and record["encoder_count"] == 1:
-            context = describe_interval(record, name, frame["time"], frame["time"])
-            yield f"{context}: the points of {frame['layer_count']} layers differ from the archive's"
+    for viewer in record["viewers"]:
+        for frame in viewer["frame"]:
+            if not is_source_frame(record, frame):
+                yield f"{describe_interval(record, viewer, frame['time'], frame['time'])}: {describe_frame(frame)}"
 
 
 def check_p2_order(record):
-    for name, viewer in record["viewers"].items():
+    for viewer in record["viewers"]:
         for previous, frame in pairwise(viewer["frame"]):
             if frame["capture_time_us"] <= previous["capture_time_us"]:
-                yield f"{name}: capture_time_us {frame['capture_time_us']} follows {previous['capture_time_us']}"
+                yield f"{viewer['name']}: capture_time_us {frame['capture_time_us']} follows {previous['capture_time_us']}"
+
+
+def check_p2_content(record):
+    """The content advances with the timestamps, so no old frame is displayed under a new capture time."""
+    for viewer in record["viewers"]:
+        for previous, frame in pairwise(viewer["frame"]):
+            frame_count = round((get_capture_time(frame) - get_capture_time(previous)) * FRAME_RATE_HZ)
+            if frame_count == 0 or (previous["frame_index"] + frame_count) % FRAME_COUNT != frame["frame_index"]:
+                yield f"{viewer['name']}: {describe_frame(frame)} follows {describe_frame(previous)}"
 
 
 def check_p2_age(record):
-    """Uses the wall clock, at which a new cluster's timebase starts, instead of the client's estimate."""
-    for name, viewer in record["viewers"].items():
+    for viewer in record["viewers"]:
         for frame in viewer["frame"]:
             capture_time = get_capture_time(frame)
             if not frame["time"] - MAX_FRAME_AGE_S <= capture_time <= frame["return_time"]:
-                context = describe_interval(record, name, capture_time, frame["time"])
+                context = describe_interval(record, viewer, frame["time"], frame["time"])
                 yield f"{context}: age {frame['time'] - capture_time:.3f} s"
 
 
 def check_p3_recovery(record):
-    for name, _ in list_admitted_viewers(record):
-        for start, end in list_gaps(record, name):
+    for viewer in list_admitted_viewers(record):
+        for start, end in list_gaps(record, viewer):
             if end - start > MAX_RECOVERY_S:
-                yield f"{describe_interval(record, name, start, end)}: no frame for {end - start:.3f} s"
+                yield describe_gap(record, viewer, start, end)
+
+
+def check_audio_recovery(record):
+    for viewer in list_native_viewers(record):
+        for start, end in list_gaps(record, viewer, "audio"):
+            if end - start > MAX_RECOVERY_S:
+                yield describe_gap(record, viewer, start, end)
 
 
 def check_p4_replays(record):
+    """Includes the replays of a restored backup."""
     for replay in record["replays"]:
         hashes = dict(replay["hashes"])
-        reports = record["reports"][: replay["report_count"]]
+        reports = record["reports"][replay["stage"]][: replay["report_count"]]
         if mismatch_count := sum(hashes.get(report["capture_time_us"]) != report["hash"] for report in reports):
-            context = describe_interval(record, "replay", replay["time"], replay["end"])
-            yield f"{context}: {mismatch_count} reported frames are missing or changed. {replay['error'].strip()}"
+            context = describe_interval(record, {"name": replay["label"]}, replay["start"], replay["end"])
+            yield f"{context}: {mismatch_count} of {len(reports)} reported frames are missing or changed. {replay['error']}"
     for verification in record["verifications"]:
-        yield from verification["failures"]
+        yield from map(str, verification["failures"])
+
+
+def check_archived_points(record):
+    for frame in record["archive_samples"]:
+        if not is_source_frame(record, frame) or frame["stage"] != f"stage-{frame['stage_index']}":
+            yield f"{frame['stage']}: {describe_frame(frame)}"
+
+
+def check_archive_gaps(record):
+    """The archive has every frame that was displayed while no encoder or relay had a fault."""
+    frames = [frame for viewer in record["viewers"] for frame in viewer["frame"]]
+    for stage, replay in get_final_replays(record).items():
+        archived = [time_us for time_us, _ in replay["hashes"]] + [float("inf")]
+        for time_us in sorted({frame["capture_time_us"] for frame in frames if stage == f"stage-{frame['stage_index']}"}):
+            time = time_us / 1e6
+            is_missing = archived[bisect.bisect(archived, time_us - MAX_ENCODER_SKEW_US)] > time_us + MAX_ENCODER_SKEW_US
+            if is_missing and record["start"] < time < record["end"]:
+                # A crash of the whole cluster loses the segment that was being recorded.
+                faults = list_faults(record, time, time + MAX_RECOVERY_S, "rig")
+                if not faults + list_faults(record, time, time + MAX_FRAME_AGE_S, ("encoder", "relay")):
+                    yield f"{describe_interval(record, {'name': stage}, time, time)}: capture_time_us {time_us} is missing"
 
 
 def check_p5_admission(record):
     """An admitted viewer is never refused, although relays are full or its ticket has expired."""
-    for name, viewer in record["viewers"].items():
+    for viewer in record["viewers"]:
         refusals = [event for event in viewer["state"] if event["state"] in ["full", "denied"]]
         if not viewer["frame"] and not (refusals and record["profile"] == "overload"):
-            yield f"{name}: no frame, and no refusal under overload"
+            yield f"{viewer['name']}: no frame, and no refusal under overload"
         for event in refusals:
             if viewer["frame"] and event["time"] > viewer["frame"][0]["time"]:
-                yield f"{describe_interval(record, name, event['time'], event['time'])}: state {event['state']}"
+                context = describe_interval(record, viewer, event["time"], event["time"])
+                yield f"{context}: state {event['state']}, {event['error']}"
 
 
-def check_p5_frame_rate(record):
-    """Omits the browser, whose frame rate depends on software rendering."""
-    for name, viewer in list_admitted_viewers(record):
+def check_p5_base_layer(record):
+    """Applies on every link and during faults, except for 2 s after a fault starts or ends, or a stage switch."""
+    for viewer in list_native_viewers(record):
+        times = [frame["time"] for frame in viewer["frame"]]
+        faults = list_viewer_faults(record, viewer, record["start"], record["end"])
+        event_times = [fault[key] for fault in faults for key in ["start", "end"]]
+        event_times += [event["time"] for event in viewer["switch_stage"]]
+        for start, end in list_playback_intervals(record, viewer):
+            for second in range(int(start) + 1, int(end) - 1):
+                frame_count = bisect.bisect(times, second + 2) - bisect.bisect(times, second)
+                is_excluded = any(second - MAX_RECOVERY_S < time < second + 2 for time in event_times)
+                if frame_count < 2 * MIN_BASE_FRAME_RATE_HZ and not is_excluded:
+                    yield f"{describe_interval(record, viewer, second, second + 2)}: {frame_count} frames in 2 s"
+
+
+def check_steady_frame_rate(record):
+    """A refused stage switch must not lower the rate."""
+    for viewer in list_loopback_viewers(record):
         frame_counts = collections.Counter(int(get_capture_time(frame)) for frame in viewer["frame"])
-        for start, end in list_on_air_intervals(record, name) if "browser" not in name else []:
+        switch_times = [start for start, _, _ in list_stage_intervals(record, viewer)]
+        for start, end in list_playback_intervals(record, viewer):
             for second in range(int(start) + 1, int(end - MAX_FRAME_AGE_S)):
-                is_steady = not list_live_faults(record, second, second + 1 + MAX_FRAME_AGE_S)
-                if is_steady and frame_counts[second] < MIN_FRAMES_PER_SECOND:
-                    yield f"{describe_interval(record, name, second, second + 1)}: {frame_counts[second]} frames"
+                window_end = second + 1 + MAX_FRAME_AGE_S
+                is_switching = any(second - 1 < time < window_end for time in switch_times)
+                is_steady = not is_switching and not list_viewer_faults(record, viewer, second, window_end)
+                if is_steady and frame_counts[second] < MIN_STEADY_FRAME_RATE_HZ:
+                    yield f"{describe_interval(record, viewer, second, second + 1)}: {frame_counts[second]} frames"
+
+
+def check_ticket_stages(record):
+    for viewer in record["viewers"]:
+        for event in viewer["frame"] + viewer["audio"]:
+            if event["stage_index"] not in viewer["stage_indexes"]:
+                context = describe_interval(record, viewer, event["time"], event["time"])
+                yield f"{context}: {event['kind']} of stage-{event['stage_index']}"
+
+
+def check_stage_switches(record):
+    """After 2 s of playback, only the last allowed stage that the viewer requested is displayed or heard."""
+    for viewer in list_admitted_viewers(record):
+        playback_intervals = list(list_playback_intervals(record, viewer))
+        for request_time, next_request_time, stage_index in list_stage_intervals(record, viewer):
+            times = [event["time"] for event in viewer["frame"] + viewer["audio"] if event["stage_index"] != stage_index]
+            for start, end in playback_intervals:
+                start, end = max(start, request_time), min(end, next_request_time)
+                if event_count := sum(start + MAX_RECOVERY_S < time < end for time in times):
+                    yield f"{describe_interval(record, viewer, start, end)}: {event_count} events not of stage-{stage_index}"
 
 
 def check_off_air(record):
-    for name, viewer in record["viewers"].items():
-        for interval in [] if name.endswith("crew") else record["off_air"]:
+    for viewer in record["viewers"]:
+        for interval in [] if viewer["is_crew"] else record["off_air"]:
             for kind, start in [("frame", interval["start"]), ("audio", interval["start"] + MAX_CONCEALMENT_S)]:
-                if leak_count := sum(start < get_capture_time(event) < interval["end"] for event in viewer[kind]):
-                    yield f"{describe_interval(record, name, start, interval['end'])}: {leak_count} {kind} events"
+                events = [event for event in viewer[kind] if event["stage_index"] == interval["stage_index"]]
+                if leak_count := sum(start < get_capture_time(event) < interval["end"] for event in events):
+                    yield f"{describe_interval(record, viewer, start, interval['end'])}: {leak_count} {kind} events"
 
 
 def check_live_start(record):
     """The audience receives what is captured once `stage live` has returned."""
     live_times = {interval["live_time"] for interval in record["off_air"]}
-    for name, _ in list_admitted_viewers(record):
-        for start, end in list_gaps(record, name):
-            if start in live_times and end - start > MAX_FRAME_AGE_S and not list_live_faults(record, start, end):
-                yield f"{describe_interval(record, name, start, end)}: first frame after {end - start:.3f} s"
+    for viewer in list_admitted_viewers(record):
+        for start, end in list_gaps(record, viewer) if viewer["link"] == "loopback" else []:
+            if start in live_times and end - start > MAX_FRAME_AGE_S and not list_viewer_faults(record, viewer, start, end):
+                yield describe_gap(record, viewer, start, end)
 
 
 def check_drain(record):
-    for name, viewer in list_admitted_viewers(record):
+    for viewer in list_loopback_viewers(record):
         frame_times = {frame["time"] for frame in viewer["frame"]}
-        for start, end in list_gaps(record, name) if "browser" not in name else []:
+        for start, end in list_gaps(record, viewer):
             if end - start > MAX_DRAIN_FREEZE_S and start in frame_times:
-                if {fault["fault"] for fault in list_live_faults(record, start, end)} == {"drain"}:
-                    yield f"{describe_interval(record, name, start, end)}: no frame for {end - start:.3f} s"
-
-
-def check_audio_recovery(record):
-    for name, viewer in list_admitted_viewers(record):
-        for start, end in list_on_air_intervals(record, name) if "browser" not in name else []:
-            times = [event["time"] for event in viewer["audio"] if start < event["time"] < end]
-            for previous, current in pairwise([start, *times, end]):
-                if current - previous > MAX_RECOVERY_S:
-                    yield f"{describe_interval(record, name, previous, current)}: silence of {current - previous:.3f} s"
-
-
-def check_archive_gaps(record):
-    """The archive has every frame that was displayed while at most a storage machine had a fault."""
-    archived = [time_us for time_us, _ in record["replays"][-1]["hashes"]] + [float("inf")]
-    displayed = {frame["capture_time_us"] for viewer in record["viewers"].values() for frame in viewer["frame"]}
-    for time_us in sorted(displayed):
-        time = time_us / 1e6
-        is_missing = archived[bisect.bisect(archived, time_us - MAX_ENCODER_SKEW_US)] > time_us + MAX_ENCODER_SKEW_US
-        if is_missing and time > record["start"] and not list_live_faults(record, time, time + MAX_FRAME_AGE_S):
-            yield f"{describe_interval(record, 'archive', time, time)}: capture_time_us {time_us} is missing"
+                if {fault["fault"] for fault in list_viewer_faults(record, viewer, start, end)} == {"drain"}:
+                    yield describe_gap(record, viewer, start, end)
 
 
 def check_coverage(record):
-    """Fails a run in which a node did not recover, or another check had no input."""
+    """Fails a run in which a node did not recover, a client exited, or another check had no input."""
     yield from record["errors"]
-    viewers = record["viewers"].values()
-    equal_count = sum(is_equal for _, _, is_equal in compare_frames(record))
-    if 2 * equal_count <= sum(len(viewer["frame"]) for viewer in viewers):
-        yield f"only {equal_count} displayed frames, at most half, equal the archive's"
-    if not (record["faults"] and record["off_air"] and record["verifications"]):
-        yield "the run lacks a fault, an off-air interval or a verification"
-    if record["profile"] == "overload" and all(viewer["frame"] for viewer in viewers):
+    for key in ["faults", "off_air", "verifications", "archive_samples"]:
+        if not record[key]:
+            yield f"the record has no {key}"
+    if record["profile"] == "overload" and all(viewer["frame"] for viewer in record["viewers"]):
         yield "no viewer was refused"
-    reported = {report["capture_time_us"] for report in record["reports"]}
-    times = [time_us for time_us, _ in record["replays"][-1]["hashes"] if time_us / 1e6 < record["end"] - 3]
-    if unreported_count := len(set(times) - reported):
-        yield f"`replay follow` omitted {unreported_count} archived frames"
+    for stage, replay in get_final_replays(record).items():
+        reported = {report["capture_time_us"] for report in record["reports"][stage]}
+        archived = {time_us for time_us, _ in replay["hashes"] if record["start"] < time_us / 1e6 < record["end"] - 3}
+        if archived - reported:
+            yield f"`replay follow` omitted {len(archived - reported)} archived frames of {stage}"
 
 
 CHECKS = [function for name, function in list(globals().items()) if name.startswith("check_")]

@@ -1,4 +1,4 @@
-"""A `voxcast up` cluster with one IP address for each machine, and the faults that a machine can have."""
+"""A cluster deployed as in docs/deployment.md, with one IP address for each machine, and its faults."""
 
 import contextlib
 import json
@@ -6,6 +6,7 @@ import os
 import shutil
 import signal
 import subprocess
+import threading
 import time
 from ctypes import CDLL
 from pathlib import Path
@@ -15,21 +16,34 @@ BUILD_DIRECTORY = Path(os.environ.get("VOXCAST_BUILD_DIRECTORY", REPOSITORY / "b
 PROGRAM = BUILD_DIRECTORY / "bin/voxcast"
 CLONE_NEWNET = 0x40000000
 DISCARD_TABLE = 7
-ETCD_PORT_INDEX, WEB_PORT_INDEX = 8, 9
-PARTITION_SELECTORS = {"partition": ["from", "to"], "drop_inbound": ["to"], "drop_outbound": ["from"]}
-PROCESS_FAULTS = ["crash", "pause", "drain", *PARTITION_SELECTORS]
+ETCD_PORT_INDEX, WEB_PORT_INDEX = 1, 2
+SERVER_NETWORK = "192.0.2.0/25"
+PARTITION_SELECTORS = {
+    "partition": ["from {}", "to {}"],
+    "drop_inbound": ["to {}"],
+    "drop_outbound": ["from {}"],
+    "drop_from_servers": [f"from {SERVER_NETWORK} to {{}}"],
+    "drop_to_servers": [f"from {{}} to {SERVER_NETWORK}"],
+}
+OUTAGE_FAULTS = ["crash", "silent_crash", "pause", *PARTITION_SELECTORS]
+PROCESS_FAULTS = [*OUTAGE_FAULTS, "drain", "cpu_starvation"]
 DISK_FAULTS = ["empty_disk", "old_disk", "corrupt_disk"]
+STARVATION_STOP_S, STARVATION_RUN_S = 0.095, 0.002  # Like a CPU quota of 2% with the default period.
 
 
 def run_ip(arguments):
     subprocess.run(["ip", *arguments.split()], check=True)
 
 
-def enter_network_namespace():
-    """Moves this process to a private network, in which DISCARD_TABLE drops packets without an error."""
+def unshare_network():
     if CDLL(None).unshare(CLONE_NEWNET) != 0:
         raise PermissionError("creating a network namespace requires root")
     run_ip("link set lo up")
+
+
+def enter_cluster_network():
+    """Moves this process to a private network, in which DISCARD_TABLE drops packets without an error."""
+    unshare_network()
     run_ip("address add 192.0.2.250/24 dev lo")
     run_ip("link add discard up arp off type veth peer name discard-peer")
     run_ip("link set discard-peer up")
@@ -48,82 +62,85 @@ def wait_until(condition, description, timeout_s=60):
 
 
 class FaultCluster:
-    def __init__(self, directory, encoder_count, relay_count, egress_mbps):
+    def __init__(self, directory, profile):
         self.directory = directory
-        self.machines = {"stage": ["rig-1", "rig-2", "rig-3"]}
-        for role, count in [("encoder", encoder_count), ("relay", relay_count)]:
-            self.machines |= {f"{role}-{number}": [f"{role}-{number}"] for number in range(1, count + 1)}
-        self.machines |= {f"store-{number}": [f"archive-{number}", f"control-{number}"] for number in [1, 2, 3]}
-        self.hosts = {machine: f"192.0.2.{number}" for number, machine in enumerate(self.machines, 1)}
+        self.stages = [f"stage-{index}" for index in range(profile.stage_count)]
+        counts = {"control": 3, "archive": 3, "rig": profile.stage_count}
+        counts |= {"encoder": profile.encoder_count, "relay": profile.relay_count}
+        self.nodes = [f"{role}-{index}" for role, count in counts.items() for index in range(count)]
+        self.hosts = {node: f"192.0.2.{self.nodes.index(node.replace('control', 'archive'))}" for node in self.nodes}
+        self.regions = [self.list_nodes("relay")[index :: profile.region_count] for index in range(profile.region_count)]
         self.environment = {**os.environ, "VOXCAST_CONFIG": str(directory / "voxcast.toml")}
-        self.supervisor = None
-        directory.mkdir(parents=True)
-        (directory / "voxcast.toml").write_text(self.format_config(egress_mbps))
+        self.processes = {}
+        (directory / "logs").mkdir(parents=True)
+        (directory / "voxcast.toml").write_text(self.format_config(profile))
+        self.run_command("init", "--directory", directory).check_returncode()
 
-    def get_address(self, machine, port_index=0):
-        """`voxcast up` requires distinct port numbers, even on different hosts."""
-        return f"{self.hosts[machine]}:{7400 + 10 * list(self.machines).index(machine) + port_index}"
+    def get_address(self, node, port_index=0):
+        return f"{self.hosts[node]}:{7400 + 10 * self.nodes.index(node) + port_index}"
 
-    def format_config(self, egress_mbps):
-        text = "[stages.main]\ninitial_state = 'live'\n"
-        for machine, names in self.machines.items():
-            for node_index, name in enumerate(names):
-                role, number = name.split("-")
-                text += f"[nodes.{name}]\nrole = '{role}'\nlisten = '{self.get_address(machine, node_index)}'\n"
-                text += {
-                    "control": f"peer_listen = '{self.get_address(machine, ETCD_PORT_INDEX)}'\n",
-                    "rig": f"stage = 'main'\ncamera_count = 3\ncamera_index = {int(number) - 1}\n"
-                    f"points_per_frame = 20000\naudio = '{'generated' if number == '1' else 'none'}'\n",
-                    "relay": f"web_listen = '{self.get_address(machine, WEB_PORT_INDEX)}'\negress_mbps = {egress_mbps}\n",
-                }.get(role, "")
+    def format_config(self, profile):
+        text = "".join(f"[stages.{stage}]\n" for stage in self.stages)
+        for node in self.nodes:
+            role, index = node.split("-")
+            text += f"[nodes.{node}]\nrole = '{role}'\nlisten = '{self.get_address(node)}'\n"
+            text += {
+                "control": f"peer_listen = '{self.get_address(node, ETCD_PORT_INDEX)}'\n",
+                "rig": f"stage = 'stage-{index}'\nimages = 'recording'\nimages_path = 'input/stage-{index}'\n"
+                f"audio = 'file'\naudio_path = 'input/stage-{index}.wav'\n",
+                "relay": f"web_listen = '{self.get_address(node, WEB_PORT_INDEX)}'\negress_mbps = {profile.egress_mbps}\n"
+                f"region = 'region-{int(index) % profile.region_count}'\nthread_count = {1 + int(index) // 2 % 2}\n",
+            }.get(role, "")
         return text
 
     def __enter__(self):
-        command = [PROGRAM, "up", "--directory", self.directory]
-        with (self.directory / "supervisor.log").open("w") as log:
-            self.supervisor = subprocess.Popen(command, stdout=subprocess.PIPE, stderr=log, text=True)
-        if not any("Ctrl-C" in line for line in self.supervisor.stdout):
-            raise RuntimeError(f"voxcast up exited; see {log.name}")
+        self.start_nodes(self.nodes)
         return self
 
     def __exit__(self, *exception):
-        self.supervisor.send_signal(signal.SIGINT)
-        self.supervisor.wait(30)
+        self.stop_nodes(list(self.processes))
+
+    def start_nodes(self, nodes):
+        for node in nodes:
+            with (self.directory / f"logs/{node}.log").open("a") as log:
+                command = [PROGRAM, node.split("-")[0], "--name", node]
+                options = {"env": self.environment, "stdout": log, "stderr": log, "process_group": 0}
+                self.processes[node] = subprocess.Popen(command, stdin=subprocess.DEVNULL, **options)
+
+    def stop_nodes(self, nodes, signal_number=signal.SIGKILL):
+        self.signal_nodes(nodes, signal_number)
+        for node in nodes:
+            self.processes[node].wait(30)
+            del self.processes[node]
+
+    def signal_nodes(self, nodes, signal_number):
+        # A control node stops its own etcd member after SIGTERM.
+        send_signal = os.kill if signal_number == signal.SIGTERM else os.killpg
+        for node in nodes:
+            send_signal(self.processes[node].pid, signal_number)
 
     def run_command(self, *arguments):
         command = [PROGRAM, *map(str, arguments)]
         return subprocess.run(command, env=self.environment, capture_output=True, text=True, timeout=120)
 
-    def list_machines(self, *prefixes):
-        return [machine for machine in self.machines if machine.startswith(prefixes)]
+    def list_nodes(self, *roles):
+        return [node for node in self.nodes if node.startswith(roles)]
 
-    def get_process_ids(self, machine):
-        children = Path(f"/proc/{self.supervisor.pid}/task/{self.supervisor.pid}/children").read_text().split()
-        process_ids = set()
-        for child in children:
-            with contextlib.suppress(FileNotFoundError, ProcessLookupError):
-                if set(Path(f"/proc/{child}/cmdline").read_text().split("\0")) & set(self.machines[machine]):
-                    process_ids.add(int(child))
-        return process_ids
+    def wait_until_ready(self, nodes):
+        def are_ready():
+            statuses = json.loads(self.run_command("status", "--json").stdout or "{}").get("nodes", [])
+            return set(nodes) <= {status["name"] for status in statuses if status.get("is_ready")}
 
-    def signal_machine(self, machine, signal_number):
-        # A control node stops its own etcd member after SIGTERM.
-        send_signal = os.kill if signal_number == signal.SIGTERM else os.killpg
-        for process_id in self.get_process_ids(machine):
-            send_signal(process_id, signal_number)
+        wait_until(are_ready, f"readiness of {nodes}")
 
-    def is_ready(self, machine):
-        nodes = json.loads(self.run_command("status", "--json").stdout)["nodes"]
-        return all(node.get("is_ready") for node in nodes if node["name"] in self.machines[machine])
+    def save_disk_snapshot(self, node):
+        self.signal_nodes([node], signal.SIGSTOP)
+        time.sleep(0.01)  # Lets system calls in progress complete.
+        shutil.copytree(self.directory / "data" / node, self.directory / "snapshots" / node)
+        self.signal_nodes([node], signal.SIGCONT)
 
-    def save_disk_snapshot(self, machine):
-        self.signal_machine(machine, signal.SIGSTOP)
-        for name in self.machines[machine]:
-            shutil.copytree(self.directory / "data" / name, self.directory / "snapshots" / name)
-        self.signal_machine(machine, signal.SIGCONT)
-
-    def damage_disk(self, name, fault):
-        data_directory = self.directory / "data" / name
+    def damage_disk(self, node, fault):
+        data_directory = self.directory / "data" / node
         if fault == "corrupt_disk":
             for path in sorted([*data_directory.rglob("*.vxs"), *data_directory.rglob("*.commit")])[::3]:
                 contents = bytearray(path.read_bytes())
@@ -132,30 +149,47 @@ class FaultCluster:
             return
         shutil.rmtree(data_directory)
         if fault == "old_disk":
-            shutil.copytree(self.directory / "snapshots" / name, data_directory)
+            shutil.copytree(self.directory / "snapshots" / node, data_directory)
 
     @contextlib.contextmanager
-    def inject_fault(self, machine, fault):
-        """A pause or partition lasts for the with block. The supervisor restarts a node that exits."""
+    def drop_packets(self, nodes, selectors):
+        rules = {selector.format(self.hosts[node]) for node in nodes for selector in selectors}
+        for rule in rules:
+            run_ip(f"rule add preference 10 {rule} lookup {DISCARD_TABLE}")
+        yield
+        for rule in rules:
+            run_ip(f"rule delete preference 10 {rule} lookup {DISCARD_TABLE}")
+
+    @contextlib.contextmanager
+    def pause_nodes(self, nodes, stop_duration_s):
+        """Lets the nodes run briefly after each stop_duration_s; None stops them for the whole with block."""
+
+        def throttle_nodes():
+            while not is_reverted.wait(STARVATION_RUN_S):
+                self.signal_nodes(nodes, signal.SIGSTOP)
+                is_reverted.wait(stop_duration_s)
+                self.signal_nodes(nodes, signal.SIGCONT)
+
+        is_reverted = threading.Event()
+        thread = threading.Thread(target=throttle_nodes, daemon=True)
+        thread.start()
+        yield
+        is_reverted.set()
+        thread.join()
+
+    @contextlib.contextmanager
+    def restart_nodes(self, nodes, fault):
+        with self.drop_packets(nodes, PARTITION_SELECTORS["partition"] if fault == "silent_crash" else []):
+            self.stop_nodes(nodes, signal.SIGTERM if fault == "drain" else signal.SIGKILL)
+            yield
+            for node in nodes if fault in DISK_FAULTS else []:
+                self.damage_disk(node, fault)
+        self.start_nodes(nodes)
+
+    def inject_fault(self, nodes, fault):
+        """Returns a context manager; the fault lasts for its with block."""
         if fault in PARTITION_SELECTORS:
-            host, selectors = self.hosts[machine], PARTITION_SELECTORS[fault]
-            rules = [f"preference 10 {selector} {host} lookup {DISCARD_TABLE}" for selector in selectors]
-            for rule in rules:
-                run_ip(f"rule add {rule}")
-            yield
-            for rule in rules:
-                run_ip(f"rule delete {rule}")
-        elif fault == "pause":
-            self.signal_machine(machine, signal.SIGSTOP)
-            yield
-            self.signal_machine(machine, signal.SIGCONT)
-        else:
-            process_ids = self.get_process_ids(machine)
-            if fault in DISK_FAULTS:
-                self.signal_machine(machine, signal.SIGSTOP)
-                time.sleep(0.1)  # Lets system calls in progress complete.
-                for name in self.machines[machine]:
-                    self.damage_disk(name, fault)
-            self.signal_machine(machine, signal.SIGTERM if fault == "drain" else signal.SIGKILL)
-            yield
-            wait_until(lambda: not process_ids & self.get_process_ids(machine), f"the exit of {machine}")
+            return self.drop_packets(nodes, PARTITION_SELECTORS[fault])
+        if fault in ["pause", "cpu_starvation"]:
+            return self.pause_nodes(nodes, None if fault == "pause" else STARVATION_STOP_S)
+        return self.restart_nodes(nodes, fault)

@@ -1,32 +1,49 @@
 """Inserts one violation at a time into a real record, to show that each check can fail."""
 
-import copy
+import pickle
 
 import checks
+from timeline import get_capture_time, list_admitted_viewers
 
 
-def get_viewer(record, suffix):
-    return next(viewer for name, viewer in checks.list_admitted_viewers(record) if name.endswith(suffix))
+def get_viewer(record):
+    return record["viewers"][0]
+
+
+def get_frame(record):
+    return get_viewer(record)["frame"][-1]
 
 
 def remove_events(record, kind, duration_s):
-    viewer, start = get_viewer(record, "crew"), record["start"] + 2
+    """Removes events of the last 3 s, which have no fault. Returns the start of the gap."""
+    viewer, start = get_viewer(record), int(record["end"]) - 2
     viewer[kind] = [event for event in viewer[kind] if not start < event["time"] < start + duration_s]
+    record["faults"] = []
+    return start
 
 
-def change_points(record):
-    record["encoder_count"] = 1
-    next(frame for _, frame, is_equal in checks.compare_frames(record) if is_equal)["checksum"] ^= 1
+def add_wrong_point(record):
+    get_frame(record)["wrong_point_count"] += 1
+
+
+def remove_voxel(record):
+    get_frame(record).update(layer_count=12, missing_voxel_count=1)
+
+
+def change_colors(record):
+    get_frame(record)["color_mean_square_error"] = 85
 
 
 def repeat_frame(record):
-    frames = get_viewer(record, "crew")["frame"]
-    frames.append(frames[-1])
+    get_viewer(record)["frame"].append(get_frame(record))
+
+
+def show_old_content(record):
+    get_frame(record)["frame_index"] -= 1
 
 
 def delay_frame(record):
-    frame = get_viewer(record, "crew")["frame"][-1]
-    frame["time"] = checks.get_capture_time(frame) + 0.401
+    get_frame(record)["time"] = get_capture_time(get_frame(record)) + 0.401
 
 
 def freeze_viewer(record):
@@ -38,61 +55,99 @@ def mute_viewer(record):
 
 
 def change_reported_hash(record):
-    record["reports"][0]["hash"] = "0"
+    record["reports"]["stage-0"][0]["hash"] = "0"
 
 
-def refuse_admitted_viewer(record):
-    get_viewer(record, "crew")["state"].append({"time": record["end"], "state": "full"})
+def truncate_restored_show(record):
+    del record["replays"][-1]["hashes"][30:]
 
 
-def lower_frame_rate(record):
-    record["faults"] = []
-    remove_events(record, "frame", 0.3)
-
-
-def leak_frame(record):
-    get_viewer(record, "audience")["frame"][0]["capture_time_us"] = record["off_air"][0]["end"] * 1e6 - 1000
-
-
-def leak_audio(record):
-    get_viewer(record, "audience")["audio"][0]["capture_time_us"] = record["off_air"][0]["end"] * 1e6 - 1000
-
-
-def delay_live_start(record):
-    record["faults"] = []
-    viewer, start = get_viewer(record, "audience"), record["off_air"][0]["live_time"]
-    viewer["frame"] = [frame for frame in viewer["frame"] if not start < frame["time"] < start + 0.401]
-
-
-def freeze_during_drain(record):
-    record["faults"] = [{"machine": "relay-1", "fault": "drain", "start": record["start"], "end": record["start"] + 3}]
-    remove_events(record, "frame", 0.101)
+def change_archived_point(record):
+    record["archive_samples"][0]["wrong_point_count"] += 1
 
 
 def remove_archived_frames(record):
     record["faults"] = []
-    hashes = record["replays"][-1]["hashes"]
-    hashes[:] = [entry for entry in hashes if not 2 < entry[0] / 1e6 - record["start"] < 3]
+    hashes = checks.get_final_replays(record)[f"stage-{get_frame(record)['stage_index']}"]["hashes"]
+    hashes[:] = [entry for entry in hashes if not 0.5 < record["end"] - entry[0] / 1e6 < 0.6]
+
+
+def refuse_admitted_viewer(record):
+    get_viewer(record)["state"].append({"time": record["end"], "state": "full", "error": ""})
+
+
+def starve_base_layer(record):
+    remove_events(record, "frame", 1.1)
+
+
+def lower_frame_rate(record):
+    remove_events(record, "frame", 0.6)
+
+
+def leak_other_stage(record):
+    get_frame(record)["stage_index"] = max(get_viewer(record)["stage_indexes"]) + 3
+
+
+def ignore_stage_switch(record):
+    get_viewer(record)["stage_indexes"].append(9)
+    get_viewer(record)["switch_stage"].append({"time": record["end"] - 2.1, "stage_index": 9})
+
+
+def add_off_air_interval(record, start, end):
+    interval = {"request_time": start, "start": start, "end": end, "live_time": end}
+    record["off_air"].append(interval | {"stage_index": get_frame(record)["stage_index"]})
+    get_viewer(record)["is_crew"] = False
+
+
+def leak_frame(record):
+    record["off_air"] = []
+    capture_time = get_capture_time(get_frame(record))
+    add_off_air_interval(record, capture_time - 0.001, capture_time + 0.001)
+
+
+def leak_audio(record):
+    record["off_air"] = []
+    capture_time = get_capture_time(get_viewer(record)["audio"][-1])
+    add_off_air_interval(record, capture_time - 0.151, capture_time + 0.001)
+    get_viewer(record)["frame"] = []
+
+
+def delay_live_start(record):
+    start = remove_events(record, "frame", 0.401)
+    add_off_air_interval(record, start - 0.1, start)
+
+
+def freeze_during_drain(record):
+    start = remove_events(record, "frame", 0.101)
+    record["faults"] = [{"targets": ["relay-0"], "fault": "drain", "is_outage": False, "start": start, "end": start + 1}]
 
 
 def remove_reports(record):
-    record["reports"] = []
+    record["reports"]["stage-0"] = []
 
 
 MUTATIONS = {
-    change_points: checks.check_p1_points,
+    add_wrong_point: checks.check_p1_points,
+    remove_voxel: checks.check_p1_points,
+    change_colors: checks.check_p1_points,
     repeat_frame: checks.check_p2_order,
+    show_old_content: checks.check_p2_content,
     delay_frame: checks.check_p2_age,
     freeze_viewer: checks.check_p3_recovery,
     mute_viewer: checks.check_audio_recovery,
     change_reported_hash: checks.check_p4_replays,
+    truncate_restored_show: checks.check_p4_replays,
+    change_archived_point: checks.check_archived_points,
+    remove_archived_frames: checks.check_archive_gaps,
     refuse_admitted_viewer: checks.check_p5_admission,
-    lower_frame_rate: checks.check_p5_frame_rate,
+    starve_base_layer: checks.check_p5_base_layer,
+    lower_frame_rate: checks.check_steady_frame_rate,
+    leak_other_stage: checks.check_ticket_stages,
+    ignore_stage_switch: checks.check_stage_switches,
     leak_frame: checks.check_off_air,
     leak_audio: checks.check_off_air,
     delay_live_start: checks.check_live_start,
     freeze_during_drain: checks.check_drain,
-    remove_archived_frames: checks.check_archive_gaps,
     remove_reports: checks.check_coverage,
 }
 
@@ -100,8 +155,10 @@ MUTATIONS = {
 def check_mutations(record):
     """Yields a message for each mutation that causes no new violation."""
     assert set(MUTATIONS.values()) == set(checks.CHECKS), "each check requires a mutation"
+    record = record | {"viewers": list_admitted_viewers(record)[:1]}
+    serialized_record = pickle.dumps(record)  # Ten times faster than copy.deepcopy().
     for mutate_record, check in MUTATIONS.items():
-        mutated_record = copy.deepcopy(record)
+        mutated_record = pickle.loads(serialized_record)
         mutate_record(mutated_record)
         if not set(check(mutated_record)) - set(check(record)):
             yield f"{check.__name__} does not detect {mutate_record.__name__}"

@@ -1,185 +1,179 @@
-"""Runs viewers, stage changes and two concurrent fault sequences, and records what the clients receive."""
+"""Runs a cluster, its viewers and a profile's sequences, and records what the clients receive."""
 
 import contextlib
-import itertools
 import json
-import os
 import random
 import shutil
+import signal
 import subprocess
-import sys
-import tempfile
 import time
-import zlib
 from concurrent.futures import ThreadPoolExecutor
-from pathlib import Path
 
-from fault_cluster import BUILD_DIRECTORY, DISK_FAULTS, PROCESS_FAULTS, PROGRAM, WEB_PORT_INDEX, FaultCluster, wait_until
+from archive_reader import compare_archived_frame, export_hashes, parse_json_lines
+from audience import Viewer
+from fault_cluster import PROGRAM, FaultCluster, wait_until
+from sequences import COMMON_SEQUENCES, PROFILES
+from source_pattern import SourcePattern, compile_pattern, write_tone
 
-SOURCE_DIRECTORY = Path(__file__).resolve().parent
-# The C API does not name a frame's encoder, so only a profile with one encoder can check P1 exactly.
-PROFILES = {
-    "relays": {"encoder_count": 1, "relay_count": 4, "egress_mbps": 1000, "viewer_count": 8},
-    "encoders": {"encoder_count": 2, "relay_count": 3, "egress_mbps": 1000, "viewer_count": 6},
-    "overload": {"encoder_count": 1, "relay_count": 3, "egress_mbps": 7, "viewer_count": 14},
-}
-TICKET_LIFETIME_S = 15  # Most failovers then happen with an expired ticket.
-EXPORT_DURATION_S = 10  # Bounds the size of the temporary PLY files.
-
-
-def parse_json_lines(text):
-    return [json.loads(line) for line in text.splitlines()]
-
-
-def cycle_shuffled(generator, values):
-    return itertools.cycle(generator.sample(values, len(values)))
+FULL_LAYER_COUNT = 12
+ARCHIVE_SAMPLE_COUNT = 10
+EVENT_KINDS = ["frame", "audio", "state", "stall", "switch_stage"]
 
 
 class RunRecorder:
-    def __init__(self, output_directory, profile_name, seed):
-        self.output_directory = output_directory
-        self.seed = seed
-        layout = dict(PROFILES[profile_name])
-        self.record = {"profile": profile_name, "seed": seed, **layout}
-        self.record |= {"faults": [], "off_air": [], "replays": [], "verifications": [], "errors": []}
-        self.viewer_count = layout.pop("viewer_count")
-        self.cluster = FaultCluster(output_directory / "cluster", **layout)
+    def __init__(self, output_directory, profile_name, seed, edge_length):
+        self.output_directory, self.profile, self.seed = output_directory, PROFILES[profile_name], seed
+        self.cluster = FaultCluster(output_directory / "cluster", self.profile)
+        self.pattern_path = compile_pattern(output_directory / "source_pattern.so")
+        self.pattern = SourcePattern(self.pattern_path, edge_length)
+        self.record = {"profile": profile_name, "seed": seed, "voxel_count": edge_length**2}
+        self.record |= {key: [] for key in ["viewers", "faults", "off_air", "replays", "verifications", "errors"]}
         self.clients = contextlib.ExitStack()
+        self.native_viewers = []
+        for stage_index, stage in enumerate(self.cluster.stages):
+            self.pattern.write_frames(self.cluster.directory / "input" / stage, stage_index)
+            write_tone(self.cluster.directory / f"input/{stage}.wav", stage_index)
 
     def start_client(self, name, *command):
         with (self.output_directory / f"{name}.jsonl").open("w") as output:
-            process = subprocess.Popen(command, stdout=output, env=self.cluster.environment)
-        self.clients.callback(process.wait, 30)
-        self.clients.callback(process.terminate)
+            options = {"stdin": subprocess.PIPE, "stdout": output, "env": self.cluster.environment, "text": True}
+            process = subprocess.Popen(list(map(str, command)), **options)
+        self.clients.callback(self.stop_client, name, process)
+        return process
 
-    def issue_ticket(self, *options):
-        return self.cluster.run_command("ticket", "--stage", "main", *options).stdout.strip()
+    def stop_client(self, name, process):
+        if process.poll() is not None:
+            self.record["errors"].append(f"{name} exited with status {process.returncode}")
+        process.terminate()
+        process.send_signal(signal.SIGCONT)
+        process.wait(30)
 
-    def start_clients(self):
-        self.start_client("reports", PROGRAM, "replay", "follow", "--json")
-        relays = [self.cluster.get_address(machine) for machine in self.cluster.list_machines("relay")]
-        chromium_path = os.environ.get("CHROMIUM_PATH", shutil.which("chromium"))
-        url = f"http://{self.cluster.get_address('relay-1', WEB_PORT_INDEX)}/#ticket={self.issue_ticket()}"
-        self.start_client("viewer-browser", "node", SOURCE_DIRECTORY / "record_browser.mjs", chromium_path, url)
-        wait_until(lambda: '"frame"' in (self.output_directory / "viewer-browser.jsonl").read_text(), "a browser frame")
-        recorder = [sys.executable, SOURCE_DIRECTORY / "record_viewer.py", BUILD_DIRECTORY / "lib/libvoxcast.so"]
-        ca_path = self.cluster.directory / "credentials/ca.crt"
-        for index in range(self.viewer_count):
-            is_crew = index % 2 == 1
-            transport = "websocket" if index % 5 == 4 else "auto"
-            ticket = self.issue_ticket("--valid-for", TICKET_LIFETIME_S, *["--crew"] * is_crew)
-            name = f"viewer-{index}-{transport}-{'crew' if is_crew else 'audience'}"
-            self.start_client(name, *recorder, relays[index % len(relays)], ca_path, ticket, transport)
-
-    def is_running(self):
-        return time.time() < self.record["end"]
+    def start_clients(self, has_browser):
+        for stage in self.cluster.stages:
+            self.start_client(f"reports-{stage}", PROGRAM, "replay", "follow", "--stage", stage, "--json")
+        browsers = [Viewer(self, self.profile.viewer_count + 2, is_browser=True)] if has_browser else []
+        for browser in browsers:
+            path = self.output_directory / f"{browser.name}.jsonl"
+            wait_until(lambda: '"frame"' in path.read_text(), "a browser frame")
+        self.native_viewers = [Viewer(self, index) for index in range(self.profile.viewer_count)]
+        self.record["viewers"] = [viewer.get_properties() for viewer in self.native_viewers + browsers]
 
     @contextlib.contextmanager
-    def record_fault(self, machine, fault):
-        start_time = time.time()
-        with self.cluster.inject_fault(machine, fault):
+    def record_fault(self, nodes, fault, is_outage=False):
+        """is_outage says that no frame can reach the viewers until the fault is reverted."""
+        entry = {"targets": nodes, "fault": fault, "is_outage": is_outage, "start": time.time()}
+        with self.cluster.inject_fault(nodes, fault):
             yield
-        self.record["faults"].append({"machine": machine, "fault": fault, "start": start_time, "end": time.time()})
-        wait_until(lambda: self.cluster.is_ready(machine), f"readiness of {machine} after {fault}")
+        if nodes == self.cluster.nodes:
+            self.cluster.wait_until_ready(self.cluster.list_nodes("rig"))  # P3 does not cover a rig's start.
+        self.record["faults"].append(entry | {"end": time.time()})
+        self.cluster.wait_until_ready(nodes)
 
-    def run_live_faults(self, generator):
-        roles = ["encoder", "encoder", "relay"] if self.record["encoder_count"] > 1 else ["relay"]
-        faults = cycle_shuffled(generator, [*PROCESS_FAULTS, "empty_disk"])
-        while self.is_running():
-            with self.record_fault(generator.choice(self.cluster.list_machines(generator.choice(roles))), next(faults)):
-                time.sleep(generator.choice([0.3, 2.5, 3, 6]))
-            time.sleep(generator.uniform(0.5, 3))
+    @contextlib.contextmanager
+    def record_viewer_fault(self, viewer, fault, is_outage):
+        entry = {"targets": [viewer.name], "fault": fault, "is_outage": is_outage, "start": time.time()}
+        yield
+        self.record["faults"].append(entry | {"end": time.time()})
 
-    def run_storage_faults(self, generator):
-        machines = self.cluster.list_machines("store")
-        for machine in machines:
-            self.cluster.save_disk_snapshot(machine)
-        faults = cycle_shuffled(generator, PROCESS_FAULTS + DISK_FAULTS)
-        while self.is_running():
-            time.sleep(generator.uniform(1, 2))
-            with self.record_fault(generator.choice(machines), next(faults)):
-                self.record_replay()
-                time.sleep(generator.uniform(0, 3))
-            wait_until(self.verify_three_copies, "three copies of every segment")
+    def set_stage_state(self, stage_index, state):
+        """Returns the time at which the command succeeded."""
+        arguments = ["stage", state, self.cluster.stages[stage_index]]
+        wait_until(lambda: self.cluster.run_command(*arguments).returncode == 0, f"success of {arguments}")
+        return time.time()
 
-    def run_stage_changes(self, generator):
-        def set_state(state):
-            wait_until(lambda: self.cluster.run_command("stage", state, "main").returncode == 0, f"state {state}")
-            return time.time()
+    def count_reports(self, stage):
+        return (self.output_directory / f"reports-{stage}.jsonl").read_text().count("\n")
 
-        while self.is_running():
-            time.sleep(generator.uniform(6, 12))
-            interval = {"request_time": time.time(), "start": set_state(generator.choice(["hold", "rehearsal"]))}
-            time.sleep(generator.uniform(0.5, 4))
-            self.record["off_air"].append(interval | {"end": time.time(), "live_time": set_state("live")})
-
-    def record_replay(self):
-        report_count = (self.output_directory / "reports.jsonl").read_text().count("\n")
-        replay = {"time": time.time(), "report_count": report_count}
-        result = self.cluster.run_command("replay", "frames", "--json")
-        frames = self.record["archived_frames"] = parse_json_lines(result.stdout)
-        hashes = [[frame["capture_time_us"], frame["hash"]] for frame in frames]
-        self.record["replays"].append(replay | {"end": time.time(), "hashes": hashes, "error": result.stderr})
+    def record_replay(self, stage):
+        replay = {"label": "replay", "stage": stage, "start": time.time(), "report_count": self.count_reports(stage)}
+        self.record["replays"].append(replay | export_hashes(self.cluster, stage) | {"end": time.time()})
 
     def verify_three_copies(self):
         results = parse_json_lines(self.cluster.run_command("replay", "verify", "--json").stdout)
         self.record["verifications"] += results
-        return results and results[0]["under_replicated_segment_count"] == 0
+        return results and all(result["under_replicated_segment_count"] == 0 for result in results)
 
-    def export_archive(self):
-        """Returns the capture times of the frames in each exported file."""
-        exports = {}
-        capture_times = [capture_time_us for capture_time_us, _ in self.record["replays"][-1]["hashes"]]
-        for index, group in itertools.groupby(capture_times, lambda time_us: time_us // (EXPORT_DURATION_S * 10**6)):
-            path = self.output_directory / f"{index}.vxc"
-            times = exports[path] = list(group)
-            selection = ["--stage", "main", "--at", times[0], "--duration", (times[-1] - times[0] + 10) / 1e6]
-            self.cluster.run_command("replay", "export", *selection, "-o", path).check_returncode()
-        return exports
+    def run_sequence(self, sequence):
+        try:
+            for _ in sequence(self, random.Random(f"{self.seed}/{sequence.__name__}")):
+                if time.time() > self.record["end"]:
+                    return
+        except (OSError, subprocess.SubprocessError) as error:
+            self.record["errors"].append(f"{sequence.__name__} at {time.time() - self.record['start']:.1f} s: {error}")
 
-    def decode_archive(self, exports):
-        """Returns the checksum of each archived frame at each displayed layer count."""
-        events = itertools.chain(*load_viewers(self.output_directory).values())
-        displayed = {(event["capture_time_us"], event["layer_count"]) for event in events if event["kind"] == "frame"}
-        checksums = {}
-        for path, times in exports.items():
-            for layer_count in {count for time_us, count in displayed if times[0] <= time_us <= times[-1]}:
-                with tempfile.TemporaryDirectory() as directory:
-                    self.cluster.run_command("decode", path, "-o", directory, "--layers", layer_count)
-                    for time_us, ply_path in zip(times, sorted(Path(directory).iterdir()), strict=True):
-                        points = ply_path.read_bytes().partition(b"end_header\n")[2]
-                        checksums[f"{time_us}/{layer_count}"] = zlib.crc32(points)
-        return checksums
+    def back_up_archive(self):
+        """Copies one node's directory during the show. Returns each stage's count of reports that the copy must hold."""
+        report_counts = {stage: self.count_reports(stage) for stage in self.cluster.stages}
+        wait_until(self.verify_three_copies, "three copies of every segment")
+        source = self.cluster.directory / f"data/archive-{self.seed % 3}"
+        with contextlib.suppress(shutil.Error):  # As with rsync, temporary files may vanish; the others are copied.
+            shutil.copytree(source, self.cluster.directory / "backup")
+        return report_counts
 
-    def record_run(self, duration_s):
+    def record_restore(self, report_counts):
+        """Restores the backup on empty disks. A replay may say "unavailable" at first, but never omit a frame."""
+        shutil.rmtree(self.cluster.directory / "data")
+        for node in random.Random(self.seed).sample(self.cluster.list_nodes("archive"), 2):
+            shutil.copytree(self.cluster.directory / "backup", self.cluster.directory / "data" / node)
         with self.cluster:
-            with self.clients:
-                self.start_clients()
+            self.cluster.wait_until_ready(self.cluster.list_nodes("control"))
+            for stage, report_count in report_counts.items():
+                replay = {"label": "restore", "stage": stage, "start": time.time(), "report_count": report_count}
+
+                def is_available():
+                    replay.update(export_hashes(self.cluster, stage), end=time.time())
+                    return "unavailable" not in replay["error"]
+
+                wait_until(is_available, f"a replay of the restored {stage}")
+                self.record["replays"].append(replay)
+
+    def record_final_archive(self):
+        for stage in self.cluster.stages:
+            self.record_replay(stage)
+        reports = [report for reports in load_reports(self.output_directory).values() for report in reports]
+        complete_reports = [report for report in reports if report["layer_count"] == FULL_LAYER_COUNT]
+        samples = random.Random(self.seed).sample(complete_reports, min(ARCHIVE_SAMPLE_COUNT, len(complete_reports)))
+        self.record["archive_samples"] = [compare_archived_frame(self.cluster, self.pattern, item) for item in samples]
+
+    def record_show(self, duration_s):
+        self.record |= {"start": time.time(), "end": time.time() + duration_s}
+        sequences = self.profile.sequences + COMMON_SEQUENCES
+        with ThreadPoolExecutor(len(sequences)) as executor:
+            list(executor.map(self.run_sequence, sequences))
+        time.sleep(3)  # Exceeds the P3 limit, so that the last fault is checked too.
+        self.record["end"] = time.time()
+
+    def record_run(self, duration_s, has_browser):
+        try:
+            with self.cluster, self.clients:
+                self.cluster.wait_until_ready(self.cluster.nodes)
+                for stage_index in range(self.profile.stage_count):
+                    self.set_stage_state(stage_index, "live")
+                time.sleep(2)  # The snapshots then hold segments, and stages that are live.
+                for node in self.cluster.list_nodes("control", "archive", "encoder", "relay"):
+                    self.cluster.save_disk_snapshot(node)
+                self.start_clients(has_browser)
                 time.sleep(4)  # Lets the viewers join and open their standby sessions.
-                self.record |= {"start": time.time(), "end": time.time() + duration_s}
-                with ThreadPoolExecutor(3) as executor:
-                    sequences = [self.run_live_faults, self.run_storage_faults, self.run_stage_changes]
-                    futures = [executor.submit(run, random.Random(f"{self.seed}/{run.__name__}")) for run in sequences]
-                self.record["errors"] += [repr(future.exception()) for future in futures if future.exception()]
-                time.sleep(3)  # Exceeds the P3 limit, so that the last fault is checked too.
-                self.record["end"] = time.time()
-            time.sleep(3)  # Lets the archive report the last displayed frames.
-            self.record_replay()
-            exports = self.export_archive()
-        self.record["checksums"] = self.decode_archive(exports)
-        (self.output_directory / "run.json").write_text(json.dumps(self.record))
+                self.record_show(duration_s)
+                report_counts = self.back_up_archive()
+                time.sleep(3)  # Lets the archive report the last displayed frames.
+                self.clients.close()
+                self.record_final_archive()
+            self.record_restore(report_counts)
+        finally:
+            (self.output_directory / "run.json").write_text(json.dumps(self.record))
+        for name in ["input", "snapshots", "backup", "data"]:
+            shutil.rmtree(self.cluster.directory / name)
 
 
-def load_viewers(directory):
-    return {path.stem: parse_json_lines(path.read_text()) for path in sorted(directory.glob("viewer-*.jsonl"))}
+def load_reports(directory):
+    paths = sorted(directory.glob("reports-*.jsonl"))
+    return {path.stem.removeprefix("reports-"): parse_json_lines(path.read_text()) for path in paths}
 
 
 def load_record(directory):
-    record = json.loads((directory / "run.json").read_text())
-    record["reports"] = parse_json_lines((directory / "reports.jsonl").read_text())
-    kinds = ["frame", "audio", "state", "stall"]
-    record["viewers"] = {
-        name: {kind: [event for event in events if event["kind"] == kind] for kind in kinds}
-        for name, events in load_viewers(directory).items()
-    }
+    record = json.loads((directory / "run.json").read_text()) | {"reports": load_reports(directory)}
+    for viewer in record["viewers"]:
+        events = parse_json_lines((directory / f"{viewer['name']}.jsonl").read_text())
+        viewer |= {kind: [event for event in events if event["kind"] == kind] for kind in EVENT_KINDS}
     return record

@@ -1,15 +1,18 @@
 """Prints, as JSON lines, what one viewer receives through the C API. Times are Unix seconds.
 
-Usage: record_viewer.py LIBRARY RELAY_ADDRESSES CA_PATH TICKET TRANSPORT
+Usage: record_viewer.py OPTIONS_JSON
+Each line of standard input is a JSON array of a command and its value; see apply_commands().
 """
 
 import ctypes
 import json
+import os
 import sys
+import threading
 import time
-import zlib
-from ctypes import byref, c_char, c_char_p, c_float, c_int, c_int64, c_uint32, c_void_p
-from pathlib import Path
+from ctypes import byref, c_char, c_char_p, c_double, c_float, c_int, c_int64, c_uint32, c_void_p
+
+from source_pattern import SourcePattern, identify_tone
 
 STATE_NAMES = ["connecting", "playing", "full", "interrupted", "off_air", "ended", "denied"]
 TICK_INTERVAL_S = 0.01
@@ -44,17 +47,21 @@ class ViewerStatus(ctypes.Structure):
 
 
 def print_event(kind, event_time, **fields):
-    print(json.dumps({"kind": kind, "time": event_time, **fields}), flush=True)
+    os.write(sys.stdout.fileno(), json.dumps({"kind": kind, "time": event_time, **fields}).encode() + b"\n")
 
 
-def compute_checksum(frame):
-    """Returns the CRC-32 of the points in the layout of an exported PLY file, which omits size_log2."""
-    points = bytearray(ctypes.string_at(frame.points, 16 * frame.point_count))
-    del points[15::16]
-    return zlib.crc32(points)
+def apply_commands(library, viewer):
+    for command, value in map(json.loads, sys.stdin):
+        if command == "switch_stage":
+            print_event(command, time.time(), stage_index=value)
+            library.voxcast_viewer_switch_stage(viewer, f"stage-{value}".encode())
+        elif command == "set_head_pose":
+            library.voxcast_viewer_set_head_pose(viewer, value and (c_float * len(value))(*value))
+        else:
+            library.voxcast_viewer_set_bandwidth_limit(viewer, c_double(value))
 
 
-def record_events(library, viewer):
+def record_events(library, viewer, pattern):
     frame, status, samples = Frame(), ViewerStatus(), (c_float * (2 * AUDIO_FRAMES_PER_TICK))()
     previous_status = None
     tick_time = time.time()
@@ -65,11 +72,12 @@ def record_events(library, viewer):
             print_event("stall", now, duration=now - tick_time)
             tick_time = now
         if library.voxcast_viewer_get_frame(viewer, c_int64(0), byref(frame)):
-            fields = {"layer_count": frame.layer_count, "checksum": compute_checksum(frame)}
+            fields = pattern.compare_frame(c_void_p(frame.points), frame.point_count)
+            fields |= {"layer_count": frame.layer_count, "point_count": frame.point_count, "age_us": frame.age_us}
             print_event("frame", now, return_time=time.time(), capture_time_us=frame.capture_time_us, **fields)
         audio_time_us = library.voxcast_viewer_pull_audio(viewer, c_int64(0), samples, c_int64(AUDIO_FRAMES_PER_TICK))
-        if any(samples):
-            print_event("audio", now, capture_time_us=audio_time_us)
+        if (stage_index := identify_tone(samples[::2])) is not None:
+            print_event("audio", now, capture_time_us=audio_time_us, stage_index=stage_index)
         library.voxcast_viewer_get_status(viewer, byref(status))
         if (status.state, status.relay) != previous_status:
             previous_status = (status.state, status.relay)
@@ -80,16 +88,17 @@ def record_events(library, viewer):
 
 
 def main():
-    library_path, relays, ca_path, ticket, transport = sys.argv[1:]
-    library = ctypes.CDLL(library_path)
+    arguments = json.loads(sys.argv[1])
+    library = ctypes.CDLL(arguments["library_path"])
     library.voxcast_get_last_error.restype = c_char_p
     library.voxcast_viewer_pull_audio.restype = c_int64
-    options = ViewerOptions(relays.encode(), Path(ca_path).read_bytes(), ticket.encode())
-    options.transport = ["auto", "udp", "websocket"].index(transport)
+    options = ViewerOptions(*(arguments[key].encode() for key in ["relay", "ca_certificate", "ticket", "stage"]))
+    options.transport = ["auto", "udp", "websocket"].index(arguments["transport"])
     viewer = c_void_p()
     if library.voxcast_viewer_connect(byref(options), byref(viewer)) != 0:
         sys.exit(library.voxcast_get_last_error().decode())
-    record_events(library, viewer)
+    threading.Thread(target=apply_commands, args=(library, viewer), daemon=True).start()
+    record_events(library, viewer, SourcePattern(arguments["pattern_path"], arguments["edge_length"]))
 
 
 if __name__ == "__main__":

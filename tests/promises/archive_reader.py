@@ -1,0 +1,55 @@
+"""Reads the archive through `voxcast replay`, and hashes the exported bytes itself (docs/bitstream.md)."""
+
+import ctypes
+import json
+import struct
+import tempfile
+from pathlib import Path
+
+FILE_HEADER_SIZE, RECORD_SIZE_SIZE, RECORD_CHECKSUM_SIZE = 8, 4, 8
+FRAME_RECORD_TYPE, CAPTURE_TIME_OFFSET = 1, 9
+
+compute_xxh3 = ctypes.CDLL("libxxhash.so.0").XXH3_64bits
+compute_xxh3.argtypes, compute_xxh3.restype = [ctypes.c_char_p, ctypes.c_size_t], ctypes.c_uint64
+
+
+def parse_json_lines(text):
+    return [json.loads(line) for line in text.split("\n")[:-1]]
+
+
+def parse_signed_varint(data):
+    value = 0
+    for index, byte in enumerate(data):
+        value |= (byte & 0x7F) << (7 * index)
+        if byte < 0x80:
+            break
+    return (value >> 1) ^ -(value & 1)
+
+
+def hash_frame_records(contents):
+    """Yields (capture_time_us, hash) for each frame of a .vxc file."""
+    offset = FILE_HEADER_SIZE
+    while offset < len(contents):
+        (size,) = struct.unpack_from("<I", contents, offset)
+        body = contents[offset + RECORD_SIZE_SIZE : offset + RECORD_SIZE_SIZE + size]
+        offset += RECORD_SIZE_SIZE + size + RECORD_CHECKSUM_SIZE
+        if body[0] == FRAME_RECORD_TYPE:
+            yield parse_signed_varint(body[CAPTURE_TIME_OFFSET:]), f"{compute_xxh3(body[1:], size - 1):016x}"
+
+
+def export_hashes(cluster, stage):
+    with tempfile.TemporaryDirectory() as directory:
+        path = Path(directory) / "show.vxc"
+        result = cluster.run_command("replay", "export", "--stage", stage, "-o", path)
+        if result.returncode != 0:
+            return {"hashes": [], "error": result.stderr.strip()}
+        return {"hashes": list(hash_frame_records(path.read_bytes())), "error": ""}
+
+
+def compare_archived_frame(cluster, pattern, report):
+    """Seeks to the frame of a `replay follow` line, and compares its points with the rig's input."""
+    with tempfile.TemporaryDirectory() as directory:
+        selection = ["--stage", report["stage"], "--at", report["capture_time_us"], "--duration", 0.001]
+        cluster.run_command("replay", "export", *selection, "-o", directory).check_returncode()
+        (path,) = Path(directory).iterdir()
+        return report | pattern.compare_ply_file(path)

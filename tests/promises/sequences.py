@@ -1,0 +1,137 @@
+"""Seeded sequences of faults and user actions, and the profiles that run several of them at once.
+
+A sequence is a generator that yields whenever the run may end.
+"""
+
+import dataclasses
+import itertools
+import math
+import signal
+import time
+
+from fault_cluster import DISK_FAULTS, OUTAGE_FAULTS, PROCESS_FAULTS, wait_until
+
+# Include durations beyond a relay's 15 s session timeout and the transport's 30 s idle timeout.
+OUTAGE_DURATIONS_S = [0.3, 1, 2.5, 4, 7, 17, 33]
+LINK_FAULTS = {
+    "rate_drop": {"downlink_mbps": 5},
+    "uplink_outage": {"uplink_mbps": 0},
+    "link_outage": {"downlink_mbps": 0, "uplink_mbps": 0},
+}
+
+
+def cycle_shuffled(generator, values):
+    return itertools.cycle(generator.sample(values, len(values)))
+
+
+def fail_single_nodes(recorder, generator):
+    for fault in cycle_shuffled(generator, [*PROCESS_FAULTS, "empty_disk", "old_disk"]):
+        node = generator.choice(recorder.cluster.list_nodes(generator.choice(["encoder", "relay"])))
+        with recorder.record_fault([node], fault):
+            time.sleep(generator.choice([0.3, 2.5, 3, 6]))
+        yield time.sleep(generator.uniform(0.5, 3))
+
+
+def fail_regions(recorder, generator):
+    cluster = recorder.cluster
+    for fault in cycle_shuffled(generator, OUTAGE_FAULTS):
+        nodes = generator.choice([*cluster.regions, [generator.choice(cluster.list_nodes("encoder"))]])
+        with recorder.record_fault(nodes, fault):
+            time.sleep(generator.choice([0.3, 3, 6]))
+        yield time.sleep(generator.uniform(2, 4))
+
+
+def fail_whole_roles(recorder, generator):
+    cluster = recorder.cluster
+    roles = [["encoder"], ["relay"], ["relay"], ["encoder", "relay"]]
+    groups = cycle_shuffled(generator, [*(cluster.list_nodes(*names) for names in roles), cluster.nodes])
+    faults = cycle_shuffled(generator, [*OUTAGE_FAULTS, "old_disk"])
+    for nodes, fault, duration_s in zip(groups, faults, cycle_shuffled(generator, OUTAGE_DURATIONS_S)):
+        with recorder.record_fault(nodes, "crash" if nodes == cluster.nodes else fault, is_outage=True):
+            time.sleep(duration_s)
+        yield time.sleep(generator.uniform(4, 6))
+
+
+def fail_storage(recorder, generator):
+    for fault in cycle_shuffled(generator, [*PROCESS_FAULTS, *DISK_FAULTS, *DISK_FAULTS, "etcd_outage"]):
+        time.sleep(generator.uniform(1, 2))
+        if fault == "etcd_outage":
+            with recorder.record_fault(recorder.cluster.list_nodes("control"), "silent_crash"):
+                time.sleep(8)
+        else:
+            index = generator.randrange(3)
+            with recorder.record_fault([f"archive-{index}", f"control-{index}"], fault):
+                recorder.record_replay(generator.choice(recorder.cluster.stages))
+                time.sleep(generator.uniform(0, 3))
+        yield wait_until(recorder.verify_three_copies, "three copies of every segment")
+
+
+def change_stage_states(recorder, generator):
+    while True:
+        yield time.sleep(generator.uniform(8, 16))
+        stage_index = generator.randrange(recorder.profile.stage_count)
+        interval = {"stage_index": stage_index, "request_time": time.time()}
+        interval["start"] = recorder.set_stage_state(stage_index, generator.choice(["hold", "rehearsal"]))
+        time.sleep(generator.uniform(0.5, 4))
+        interval |= {"end": time.time(), "live_time": recorder.set_stage_state(stage_index, "live")}
+        recorder.record["off_air"].append(interval)
+
+
+def suspend_viewers(recorder, generator):
+    for duration_s in cycle_shuffled(generator, OUTAGE_DURATIONS_S):
+        viewer = generator.choice(recorder.native_viewers[2:])  # The mutations need two viewers without faults.
+        with recorder.record_viewer_fault(viewer, "suspension", is_outage=True):
+            viewer.process.send_signal(signal.SIGSTOP)
+            time.sleep(min(duration_s, max(0, recorder.record["end"] - time.time())))
+            viewer.process.send_signal(signal.SIGCONT)
+        yield time.sleep(generator.uniform(0.5, 3))
+
+
+def change_links(recorder, generator):
+    for fault in cycle_shuffled(generator, list(LINK_FAULTS)):
+        viewer = generator.choice([viewer for viewer in recorder.native_viewers if viewer.link != "loopback"])
+        # TCP cannot deliver without acknowledgments; over UDP, the base layer continues without feedback.
+        is_outage = fault == "link_outage" or (fault == "uplink_outage" and viewer.transport == "websocket")
+        with recorder.record_viewer_fault(viewer, fault, is_outage):
+            viewer.set_link(**LINK_FAULTS[fault])
+            time.sleep(generator.choice([0.3, 1.5, 6]))
+            viewer.set_link()
+        yield time.sleep(generator.uniform(0.5, 2))
+
+
+def change_views(recorder, generator):
+    while True:
+        viewer, angle_rad = generator.choice(recorder.native_viewers[2:]), generator.uniform(-2, 2)
+        pose = [0, 1.5, generator.uniform(0.3, 8), math.sin(angle_rad), 0, -math.cos(angle_rad), 1, 800]
+        viewer.send_command("set_head_pose", generator.choice([pose, pose, None]))
+        viewer.send_command("set_bandwidth_limit", generator.choice([0, 0, 0, 0.01, 3]))
+        yield time.sleep(generator.uniform(0, 0.3))
+
+
+def switch_stages(recorder, generator):
+    """Also requests stages that the ticket does not allow, and one that does not exist."""
+    for viewer in cycle_shuffled(generator, recorder.native_viewers[2:]):
+        viewer.send_command("switch_stage", generator.randrange(recorder.profile.stage_count + 1))
+        yield time.sleep(generator.uniform(0.3, 0.6))
+
+
+@dataclasses.dataclass
+class Profile:
+    sequences: list
+    stage_count: int = 1
+    region_count: int = 2
+    encoder_count: int = 2
+    relay_count: int = 4
+    egress_mbps: int = 1000
+    viewer_count: int = 10
+    has_links: bool = False
+
+
+COMMON_SEQUENCES = [change_stage_states, suspend_viewers, change_views]
+PROFILES = {
+    "failover": Profile([fail_single_nodes, fail_storage], viewer_count=6),
+    "links": Profile([fail_single_nodes, fail_storage, change_links], has_links=True),
+    "stages": Profile([fail_regions, fail_storage, switch_stages], stage_count=3, encoder_count=4, relay_count=6),
+    "outages": Profile([fail_whole_roles], has_links=True),
+    "overload": Profile([fail_single_nodes, fail_storage], region_count=1, relay_count=3, egress_mbps=7, viewer_count=14),
+}

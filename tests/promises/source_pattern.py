@@ -1,0 +1,69 @@
+"""Rig input that identifies itself: the frames of source_pattern.c, and one tone for each stage."""
+
+import ctypes
+import math
+import struct
+import subprocess
+import wave
+from itertools import pairwise
+from pathlib import Path
+
+FRAME_COUNT = 32
+POINT_SIZE = 16
+SAMPLE_RATE_HZ = 48000
+TONE_SPACING_HZ = 1000
+TONE_AMPLITUDE = 0.5
+COMPARISON_FIELDS = ["stage_index", "frame_index", "wrong_point_count", "missing_voxel_count", "color_mean_square_error"]
+PLY_PROPERTIES = ["float x", "float y", "float z", "uchar red", "uchar green", "uchar blue", "uchar size_log2"]
+COMPILE_COMMANDS = {
+    ".so": "cc -shared -fPIC",
+    ".wasm": "clang-19 --target=wasm32 -mbulk-memory -nostdlib -Wl,--no-entry,--export-all",
+}
+
+
+def compile_pattern(output_path):
+    command = COMPILE_COMMANDS[output_path.suffix].split()
+    subprocess.run([*command, "-O3", Path(__file__).with_suffix(".c"), "-o", output_path], check=True)
+    return output_path
+
+
+class SourcePattern:
+    def __init__(self, library_path, edge_length):
+        self.library = ctypes.CDLL(library_path)
+        self.edge_length = edge_length
+
+    def write_frames(self, directory, stage_index):
+        directory.mkdir(parents=True)
+        header = ["ply", "format binary_little_endian 1.0", f"element vertex {self.edge_length**2}"]
+        header += [*(f"property {name}" for name in PLY_PROPERTIES), "end_header\n"]
+        points = ctypes.create_string_buffer(POINT_SIZE * self.edge_length**2)
+        for frame_index in range(FRAME_COUNT):
+            self.library.generate_frame(self.edge_length, stage_index, frame_index, points)
+            (directory / f"{frame_index}.ply").write_bytes("\n".join(header).encode() + points.raw)
+
+    def compare_frame(self, points, point_count):
+        result = (ctypes.c_int * len(COMPARISON_FIELDS))()
+        self.library.compare_frame(self.edge_length, points, point_count, result)
+        return dict(zip(COMPARISON_FIELDS, result))
+
+    def compare_ply_file(self, path):
+        """An exported file omits size_log2, so it must have every layer."""
+        body = path.read_bytes().partition(b"end_header\n")[2]
+        points = [point + b"\0" for (point,) in struct.iter_unpack(f"{POINT_SIZE - 1}s", body)]
+        return self.compare_frame(b"".join(points), len(points))
+
+
+def write_tone(path, stage_index):
+    step_rad = 2 * math.pi * TONE_SPACING_HZ * (stage_index + 1) / SAMPLE_RATE_HZ
+    samples = [int(32767 * TONE_AMPLITUDE * math.sin(step_rad * index)) for index in range(SAMPLE_RATE_HZ)]
+    with wave.open(str(path), "wb") as output:
+        output.setparams((1, 2, SAMPLE_RATE_HZ, len(samples), "NONE", ""))
+        output.writeframes(struct.pack(f"<{len(samples)}h", *samples))
+
+
+def identify_tone(samples):
+    """Returns the index of the stage whose tone the mono samples hold, or None."""
+    crossing_count = sum((previous < 0) != (sample < 0) for previous, sample in pairwise(samples))
+    multiple = crossing_count / 2 * SAMPLE_RATE_HZ / len(samples) / TONE_SPACING_HZ
+    is_audible = min(max(samples[:48]), max(samples[-48:])) > TONE_AMPLITUDE / 10
+    return round(multiple) - 1 if is_audible and multiple > 0.5 and abs(multiple - round(multiple)) < 0.06 else None
