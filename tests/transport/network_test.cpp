@@ -1,3 +1,5 @@
+#include <thread>
+
 #include "transport/network_fixture.h"
 
 namespace voxcast {
@@ -34,6 +36,21 @@ TEST_P(NetworkTest, NodeConnectsFromItsListenIpWithItsRole) {
   EXPECT_EQ(peer.role, Role::Archive);
   EXPECT_EQ(peer.name, "archive-1");
   EXPECT_EQ(peer.address.host, "127.0.0.9");
+}
+
+TEST_F(NetworkFixture, SaturatedLoopDefersOnlyTheHandshakesOfViewers) {
+  // The timer is due again before its task returns, so the loop is never idle.
+  const EventLoop::TimerId timer =
+      loop.start_periodic_timer(1ms, [](TimePoint) { std::this_thread::sleep_for(2ms); });
+  ASSERT_TRUE(wait_until([&] { return get_monotonic_time() - loop.get_idle_end_time() > 150ms; }));
+  viewer.network->open_connection(get_monotonic_time(), relay.get_address(),
+                                  TransportKind::Datagram, Role::Relay);
+  Process archive(loop, {cluster.create_credentials(Role::Archive)});
+  ASSERT_TRUE(connect_to_relay(archive, TransportKind::Datagram));
+  loop.run_for(20ms);
+  EXPECT_THAT(viewer.peers, IsEmpty());
+  loop.cancel_timer(timer);
+  EXPECT_TRUE(wait_until([&] { return !viewer.peers.empty(); }));
 }
 
 TEST_P(NetworkTest, ResolvesAHostName) {

@@ -1,9 +1,22 @@
 #include "transport/datagram/udp_transport.h"
 
 #include "runtime/clock.h"
+#include "transport/datagram/datagram_header.h"
 #include "transport/resolver.h"
 
 namespace voxcast {
+namespace {
+
+// By then a relay has shed all detail, and the client has sent the datagram again.
+constexpr Duration max_busy_duration_for_handshakes = 150ms;
+
+bool is_viewer_handshake(ByteSpan datagram) {
+  const std::optional<DatagramHeader> header = parse_datagram_header(datagram);
+  return header && header->type == DatagramType::Handshake &&
+         (header->session_id & node_session_flag) == 0;
+}
+
+}  // namespace
 
 UdpTransport::UdpTransport(EventLoop& loop, std::shared_ptr<const DtlsContext> context,
                            const DatagramEndpointOptions& options,
@@ -19,6 +32,10 @@ UdpTransport::~UdpTransport() { loop_.remove_state_machine(*endpoint_); }
 
 Status UdpTransport::bind_socket(const SocketAddress& address, const UdpSocketOptions& options) {
   const auto receiver = [this](TimePoint now, const SocketAddress& source, ByteSpan datagram) {
+    // One handshake costs as much as a base layer for dozens of established sessions.
+    const bool is_saturated =
+        accepts_connections_ && now - loop_.get_idle_end_time() > max_busy_duration_for_handshakes;
+    if (is_saturated && is_viewer_handshake(datagram)) return;
     if (has_handler_) endpoint_->handle_datagram(now, source, datagram);
   };
   auto socket = UdpSocket::open(loop_, address, receiver, options);
