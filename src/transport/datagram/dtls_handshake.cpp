@@ -5,8 +5,8 @@
 
 #include <algorithm>
 #include <limits>
-#include <mutex>
 
+#include "security/handshake_library.h"
 #include "security/tls_context.h"
 
 namespace voxcast {
@@ -14,18 +14,6 @@ namespace {
 
 // Three suffice unless a certificate has dozens of alternative names.
 constexpr std::uint64_t max_handshake_datagram_count = 12;
-
-// Handshakes in one OpenSSL 3.0 library context contend for its locks. The contexts are never
-// freed, because every thread that used one refers to it until the thread exits.
-OSSL_LIB_CTX* select_library_context() {
-  static std::mutex mutex;
-  static std::array<OSSL_LIB_CTX*, 32> libraries{OSSL_LIB_CTX_get0_global_default()};
-  static std::size_t next_index = 0;
-  const std::scoped_lock lock(mutex);
-  OSSL_LIB_CTX*& library = libraries[next_index++ % libraries.size()];
-  if (!library) library = OSSL_LIB_CTX_new();
-  return library;
-}
 
 DtlsHandshake& get_handshake(BIO* bio) { return *static_cast<DtlsHandshake*>(BIO_get_data(bio)); }
 
@@ -63,7 +51,7 @@ class DtlsContext {
 };
 
 Result<std::shared_ptr<const DtlsContext>> create_dtls_context(const Credentials& credentials) {
-  auto context = create_cluster_context(DTLS_method(), credentials, select_library_context());
+  auto context = create_cluster_context(DTLS_method(), credentials, select_handshake_library());
   VOXCAST_RETURN_IF_ERROR(context);
   // One choice of each algorithm keeps every flight within one datagram.
   if (!SSL_CTX_set_min_proto_version(context->get(), DTLS1_2_VERSION) ||
