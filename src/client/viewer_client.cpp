@@ -37,7 +37,7 @@ ScheduledFrame describe_decode_job(const DecodeJob& job) {
 ViewerClient::ViewerClient(Transport& transport, ViewerOptions options)
     : transport_(transport),
       options_(std::move(options)),
-      selector_(transport, options_, statistics_) {}
+      selector_(transport, options_, playout_, statistics_) {}
 
 void ViewerClient::start(TimePoint now) { update_sessions(now); }
 

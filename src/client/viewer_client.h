@@ -89,9 +89,9 @@ class ViewerClient : public ConnectionHandler {
   Transport& transport_;
   ViewerOptions options_;
   ViewerStatistics statistics_;
+  PlayoutBuffer playout_;
   RelaySelector selector_;
   ClockEstimator clock_;
-  PlayoutBuffer playout_;
   RingBuffer<AudioPacket> audio_packets_;
   SampleWindow<Duration, 64> audio_ages_;  // On arrival.
   std::optional<Duration> audio_output_delay_;

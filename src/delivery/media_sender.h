@@ -5,6 +5,7 @@
 
 #include "delivery/frame_store.h"
 #include "delivery/wire/media_packet.h"
+#include "protocol/viewer_messages.h"
 #include "transport/transport.h"
 
 namespace voxcast {
@@ -20,6 +21,7 @@ struct MediaSenderOptions {
   MediaChannel channel = 0;
   int layer_limit = max_layer_count;                       // 1 sends only the base layer and audio.
   ClusterTime earliest_capture_time = ClusterTime::min();  // Nothing older is ever sent.
+  std::optional<ResumePoint> resume_point;                 // Viewer mode.
 };
 
 // Counters run from construction.
@@ -39,7 +41,7 @@ struct MediaSenderStatus {
 };
 
 // The sending end of one subscription: chooses, paces and repairs what a FrameStore holds. It
-// starts with the newest stored frame. See docs/delivery.md.
+// starts at its resume point, or with the newest stored frame. See docs/delivery.md.
 class MediaSender {
  public:
   virtual ~MediaSender() = default;

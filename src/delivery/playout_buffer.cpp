@@ -14,11 +14,20 @@ constexpr Duration refresh_wait = 20ms;
 constexpr Duration max_display_interval = 82ms;
 // A frame displayed at this age is replaced before it is older than max_frame_age.
 constexpr Duration max_playout_delay = 335ms;
-constexpr Duration max_playout_advance = 35ms;  // Keeps the picture within 40 ms of the audio.
+constexpr Duration max_playout_advance = 35ms;     // Keeps the picture within 40 ms of the audio.
+constexpr Duration max_smoothing_lateness = 28ms;  // The same, with the wait for a refresh.
+// Beyond one frame interval and this tolerance, time without a frame delays playout by a multiple.
+constexpr Duration silence_tolerance = 5ms;
+constexpr int silence_gain = 2;
+// The playout delay allows for this much decoding even in a light scene, so a cut to a heavy one
+// hardly changes it.
+constexpr Duration min_decode_allowance = 20ms;
 // A longer gap has interrupted the audio too, so the picture need not wait for it.
 constexpr Duration min_interruption_gap = 150ms;
 // A complete frame is decoded this early, which absorbs a decode that takes longer than predicted.
 constexpr Duration decode_lead_time = 20ms;
+// After a longer interruption, the link may have changed.
+constexpr Duration max_resume_age = 1500ms;
 // Covers the error of the capturing rig's own clock estimate.
 constexpr Duration future_tolerance = 50ms;
 
@@ -39,6 +48,7 @@ void PlayoutBuffer::add_layer(TimePoint now, const ReceivedLayer& layer) {
   if (layer.layer_index == 0) {
     if (layer.units.front().form != Form::Key) return;
     playout_delay_.add_base_arrival(age);
+    base_arrival_time_ = now;
   }
   if (last_capture_time_ && capture_time <= *last_capture_time_) return;
   PendingFrame* pending = find_or_add_frame(layer.frame_id);
@@ -118,6 +128,21 @@ ViewerReport PlayoutBuffer::get_report() const {
           .reduced_frame = reduced_frame_};
 }
 
+std::optional<ResumePoint> PlayoutBuffer::get_resume_point(TimePoint arrival_time) const {
+  if (!last_capture_time_ || arrival_time - to_local_time(*last_capture_time_) > max_resume_age)
+    return std::nullopt;
+  ClusterTime newest_time = *last_capture_time_;
+  for (const PendingFrame& pending : pending_frames_) {
+    if (pending.has_base_layer()) newest_time = pending.frame.frame_id.capture_time;
+  }
+  const Duration missed_duration = arrival_time - to_local_time(newest_time) -
+                                   *playout_delay_.get_delay() - frame_interval_.get_interval();
+  return ResumePoint{
+      .first_capture_time =
+          newest_time + std::max(missed_duration, frame_interval_.get_interval() / 2),
+      .layer_count = static_cast<std::uint8_t>(layer_counts_.get_quantile(0.5))};
+}
+
 TimePoint PlayoutBuffer::to_local_time(ClusterTime time) const {
   return TimePoint(time.time_since_epoch() - clock_offset_);
 }
@@ -155,6 +180,20 @@ TimePoint PlayoutBuffer::get_latest_display_time(const PendingFrame& pending) co
   const TimePoint playout_time = get_playout_time(pending);
   return std::clamp(last_display_time_ + max_display_interval, playout_time,
                     std::min(playout_time + max_playout_lateness, get_expiry_time(pending)));
+}
+
+// While no frames arrive, the buffered ones are displayed late, which shortens the freeze that may
+// follow. After a late frame, the next one waits for a later refresh, so that both are displayed.
+TimePoint PlayoutBuffer::get_smoothed_playout_time(TimePoint now,
+                                                   const PendingFrame& pending) const {
+  const TimePoint playout_time = get_playout_time(pending);
+  const Duration silence =
+      now - base_arrival_time_ - frame_interval_.get_interval() - silence_tolerance;
+  const Duration max_lateness =
+      std::min(max_smoothing_lateness, get_latest_display_time(pending) - playout_time);
+  return std::clamp(std::max(playout_time + silence_gain * silence,
+                             last_display_time_ + frame_interval_.get_interval() / 2),
+                    playout_time, playout_time + max_lateness);
 }
 
 // Returns null if a frame of another stream with the same capture time has its base layer.
@@ -198,12 +237,11 @@ void PlayoutBuffer::update_next_decode_time() {
 void PlayoutBuffer::prepare_job(TimePoint now, PendingFrame& pending) {
   const ClusterTime capture_time = pending.frame.frame_id.capture_time;
   const TimePoint local_capture_time = to_local_time(capture_time);
-  job_.playout_time = get_playout_time(pending);
-  last_advance_ = get_nominal_playout_time(pending) - job_.playout_time;
+  job_.playout_time = get_smoothed_playout_time(now, pending);
 
   // A decoder that is behind gets less than a frame interval, so that it catches up (F3).
   const Duration interval = frame_interval_.get_interval();
-  const Duration slack = job_.playout_time + max_playout_lateness - now;
+  const Duration slack = get_playout_time(pending) + max_playout_lateness - now;
   const Duration time_limit =
       slack < -2 * interval ? interval / 2 : std::max(slack + 1ms, interval);
   const int intact_layer_count = select_units(
@@ -219,14 +257,17 @@ void PlayoutBuffer::prepare_job(TimePoint now, PendingFrame& pending) {
   const TimePoint arrival_time = pending.is_complete() ? pending.last_arrival_time : now;
   const Duration transfer_time = arrival_time - std::min(pending.first_detail_time, arrival_time);
   playout_delay_.add_frame(
-      arrival_time - local_capture_time + decode_time_.predict_duration(job_cost_), transfer_time,
-      round_trip_time_, std::min(get_expiry_age(), max_playout_delay));
+      arrival_time - local_capture_time +
+          std::max(decode_time_.predict_duration(job_cost_), min_decode_allowance),
+      transfer_time, round_trip_time_, std::min(get_expiry_age(), max_playout_delay));
   // Only a repair that came too late calls for a lasting margin. A frame that is still arriving is
   // just large, as at a scene cut, and one without any detail was cut off upstream.
   const bool awaits_repair =
       pending.count_prefix_layers() > 1 && now - pending.last_arrival_time > round_trip_time_;
   if (!pending.is_complete() && awaits_repair) playout_delay_.add_missed_deadline();
   frame_interval_.add_frame(capture_time);
+  last_advance_ = get_nominal_playout_time(pending) - job_.playout_time;
+  layer_counts_.add_sample(intact_layer_count);
   last_capture_time_ = capture_time;
   job_storage_ = std::move(pending.storage);
   is_decoding_ = true;

@@ -10,6 +10,7 @@
 #include "delivery/receiver/playout_delay.h"
 #include "delivery/receiver/received_media.h"
 #include "delivery/viewer_report.h"
+#include "protocol/viewer_messages.h"
 
 namespace voxcast {
 
@@ -44,6 +45,8 @@ class PlayoutBuffer {
   // Returns the time from capture to playout, which audio follows; nothing before the first frame.
   std::optional<Duration> get_playout_delay() const;
   ViewerReport get_report() const;
+  // For a relay whose media will arrive from arrival_time on. Nothing unless playback was recent.
+  std::optional<ResumePoint> get_resume_point(TimePoint arrival_time) const;
 
  private:
   struct PendingFrame {
@@ -68,6 +71,7 @@ class PlayoutBuffer {
   TimePoint get_nominal_playout_time(const PendingFrame& pending) const;
   TimePoint get_playout_time(const PendingFrame& pending) const;
   TimePoint get_latest_display_time(const PendingFrame& pending) const;
+  TimePoint get_smoothed_playout_time(TimePoint now, const PendingFrame& pending) const;
   PendingFrame* find_or_add_frame(const FrameId& frame_id);
   void update_next_decode_time();
   void prepare_job(TimePoint now, PendingFrame& pending);
@@ -77,6 +81,7 @@ class PlayoutBuffer {
   Duration clock_error_{};
   Duration round_trip_time_{};
   std::vector<PendingFrame> pending_frames_;  // In increasing capture time.
+  TimePoint base_arrival_time_;               // Of the last base layer.
   TimePoint next_decode_time_ = no_timeout;
 
   bool is_decoding_ = false;
@@ -88,7 +93,8 @@ class PlayoutBuffer {
   DecodedUnits reference_;                        // What the decoder holds.
   std::optional<ClusterTime> last_capture_time_;  // Of the last job.
   TimePoint last_display_time_;
-  Duration last_advance_{};  // Of the last job, ahead of its nominal playout time.
+  Duration last_advance_{};            // Of the last job, ahead of its nominal playout time.
+  SampleWindow<int, 9> layer_counts_;  // Of the last jobs.
   std::optional<ReducedFrame> reduced_frame_;
   FrameIntervalEstimator frame_interval_;
   DecodeTimeModel decode_time_;

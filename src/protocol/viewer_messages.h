@@ -29,6 +29,16 @@ struct ClockSample {
   }
 };
 
+// Where the playback of a viewer that changes relay stands.
+struct ResumePoint {
+  // The relay starts with the base layers from this time on, which the viewer can still display.
+  ClusterTime first_capture_time;
+  // The relay starts with nearly this many layers, instead of probing the link from the base layer
+  // up.
+  std::uint8_t layer_count = 0;
+  static auto get_fields(auto& self) { return std::tie(self.first_capture_time, self.layer_count); }
+};
+
 // States what a session should be, and is idempotent. It joins, opens a standby session, activates
 // one, returns an active session to standby, or switches stage.
 struct JoinRequest {
@@ -47,9 +57,10 @@ struct JoinRequest {
   // needed once the connection has been admitted, or has presented a resume token.
   std::string ticket;
   std::string resume_token;
+  std::optional<ResumePoint> resume_point;
   static auto get_fields(auto& self) {
     return std::tie(self.version, self.request_id, self.send_time, self.stage, self.is_standby,
-                    self.allows_redirect, self.ticket, self.resume_token);
+                    self.allows_redirect, self.ticket, self.resume_token, self.resume_point);
   }
 };
 

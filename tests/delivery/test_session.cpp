@@ -44,6 +44,16 @@ void TestSession::switch_channel(MediaChannel channel) {
   playout_.clear_frames();
 }
 
+void TestSession::replace_sender() {
+  constexpr MediaChannel channel = 100;
+  sender = make_media_sender(
+      sender_transport, 1, store,
+      {.channel = channel,
+       .resume_point = playout_.get_resume_point(now + receiver_clock_offset + downlink.delay)});
+  receiver_ = MediaReceiver(receiver_transport_, 1, channel);
+  sender->send_pending(now);
+}
+
 PlaybackSummary TestSession::run_for(Duration duration) {
   const std::size_t first_index = played_frames.size();
   const std::size_t initial_sent_size = downlink.sent_size;

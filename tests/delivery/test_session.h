@@ -54,6 +54,8 @@ class TestSession {
 
   PlaybackSummary run_for(Duration duration);
   void switch_channel(MediaChannel channel);
+  // Continues with a new sender at the playout buffer's resume point, as after a failover.
+  void replace_sender();
   ClusterTime get_cluster_time() const { return test_start_time + now.time_since_epoch(); }
 
   TimePoint now;

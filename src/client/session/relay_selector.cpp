@@ -17,13 +17,14 @@ constexpr Duration closed_relay_backoff = 250ms;
 }  // namespace
 
 RelaySelector::RelaySelector(Transport& transport, const ViewerOptions& options,
-                             ViewerStatistics& statistics)
+                             const PlayoutBuffer& playout, ViewerStatistics& statistics)
     : pool_(transport, options),
       policy_(pool_, options),
       search_(pool_, options),
       standbys_(pool_, options),
       admission_(options, statistics),
       options_(options),
+      playout_(playout),
       statistics_(statistics),
       stage_(options.stage) {}
 
@@ -129,15 +130,30 @@ void RelaySelector::request_stage(TimePoint now, const StageName& stage) {
   if (get_primary()) send_request(now, *get_primary(), SessionRole::Active);
 }
 
+std::optional<ResumePoint> RelaySelector::get_resume_point(
+    TimePoint now, const RelayConnection& connection) const {
+  std::optional<ResumePoint> point =
+      playout_.get_resume_point(now + connection.get_min_round_trip_time());
+  // The link may not carry the detail of two relays at once.
+  const int sender_count = pool_.count_connections([&](const RelayConnection& other) {
+    return &other == pool_.get_primary() ? !policy_.is_stalled()
+                                         : other.is_active() && !other.is_silent(now);
+  });
+  if (point && sender_count > 0) point->layer_count = 0;
+  return point;
+}
+
 void RelaySelector::send_request(TimePoint now, RelayConnection& connection, SessionRole role) {
   const bool is_standby = role == SessionRole::Standby;
-  connection.send_request(now,
-                          {.stage = stage_,
-                           .is_standby = is_standby,
-                           .allows_redirect = !is_standby && !statistics_.first_response_time,
-                           .ticket = resume_token_.empty() ? options_.ticket : "",
-                           .resume_token = resume_token_},
-                          options_.payload_mode);
+  connection.send_request(
+      now,
+      {.stage = stage_,
+       .is_standby = is_standby,
+       .allows_redirect = !is_standby && !statistics_.first_response_time,
+       .ticket = resume_token_.empty() ? options_.ticket : "",
+       .resume_token = resume_token_,
+       .resume_point = is_standby ? std::nullopt : get_resume_point(now, connection)},
+      options_.payload_mode);
 }
 
 void RelaySelector::stop() {

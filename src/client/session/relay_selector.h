@@ -3,6 +3,7 @@
 #include "client/session/admission_tracker.h"
 #include "client/session/failover_policy.h"
 #include "client/session/standby_manager.h"
+#include "delivery/playout_buffer.h"
 
 namespace voxcast {
 
@@ -11,7 +12,8 @@ namespace voxcast {
 class RelaySelector {
  public:
   // Updates the admission and failover counters of statistics.
-  RelaySelector(Transport& transport, const ViewerOptions& options, ViewerStatistics& statistics);
+  RelaySelector(Transport& transport, const ViewerOptions& options, const PlayoutBuffer& playout,
+                ViewerStatistics& statistics);
 
   // These three may destroy connection.
   void handle_response(TimePoint now, RelayConnection& connection, const JoinResponse& response);
@@ -46,6 +48,8 @@ class RelaySelector {
   void continue_join_attempt(TimePoint now, RelayConnection& connection,
                              const JoinResponse& response);
   void request_stage(TimePoint now, const StageName& stage);
+  std::optional<ResumePoint> get_resume_point(TimePoint now,
+                                              const RelayConnection& connection) const;
   void send_request(TimePoint now, RelayConnection& connection, SessionRole role);
 
   void detect_stall(TimePoint now);
@@ -61,6 +65,7 @@ class RelaySelector {
   StandbyManager standbys_;
   AdmissionTracker admission_;
   const ViewerOptions& options_;
+  const PlayoutBuffer& playout_;
   ViewerStatistics& statistics_;
   StageName stage_;
   StageName admitted_stage_;

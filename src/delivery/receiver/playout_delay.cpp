@@ -17,10 +17,11 @@ constexpr Duration max_startup_step = 8ms;
 constexpr std::size_t startup_frame_count = 45;
 
 // Beyond one round trip: the loss of a frame's last packet shows only when the next frame starts to
-// arrive, and the repair then waits behind that frame.
+// arrive. On a busy link the repair also waits behind frames, for a multiple of the part of their
+// transfer time that exceeds free_transfer_ms.
 constexpr double repair_overhead_ms = 35;
-constexpr double repair_wait_factor = 1.5;  // Times the transfer time of a frame.
-constexpr double free_transfer_ms = 0;
+constexpr double repair_wait_factor = 3;
+constexpr double free_transfer_ms = 12;
 // Each run of incomplete frames adds a margin, which decays in about a minute.
 constexpr double extra_margin_step_ms = 15;
 constexpr double max_extra_margin_ms = 60;

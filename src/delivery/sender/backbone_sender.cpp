@@ -13,7 +13,7 @@ constexpr Duration base_only_backlog = 250ms;
 
 }  // namespace
 
-void BackboneSender::reset_frames() { newest_frame_index_.reset(); }
+void BackboneSender::reset_frames(int /*resumed_layer_count*/) { newest_frame_index_.reset(); }
 
 TimePoint BackboneSender::queue_frames(TimePoint now) {
   const RingBuffer<StoredFrame>& frames = store_->get_frames();

@@ -13,7 +13,7 @@ class BackboneSender final : public SenderBase {
   void set_rate_limit(double /*rate_limit_mbps*/) override {}
 
  private:
-  void reset_frames() override;
+  void reset_frames(int resumed_layer_count) override;
   TimePoint queue_frames(TimePoint now) override;
   Pacing get_pacing() const override;
   Duration get_repair_age(bool /*is_urgent*/) const override { return max_backbone_age; }

@@ -53,6 +53,7 @@ class BlockTransmitter {
   // Returns false, with no effect, if feedback is of another channel or reports an unsent packet.
   bool handle_feedback(TimePoint now, const MediaFeedback& feedback);
 
+  void set_initial_capacity(double capacity) { link_.set_initial_capacity(capacity); }
   void drop_blocks_before(ClusterTime capture_time);
   // Drops every block and restarts the counters of the wire format.
   void switch_channel(const FrameStore& store, MediaChannel channel);

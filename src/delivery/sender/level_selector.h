@@ -28,6 +28,8 @@ class LevelSelector {
   void add_frame(const StoredFrame& frame, const ViewFilter& view_filter, double scale);
   // Call once per frame.
   void update_level(TimePoint now, const FrameCost& budget, bool needs_key_forms);
+  // Lets the next update choose the highest level that fits its budget.
+  void skip_ramp() { level_ = ramp_level_ = std::max(known_layer_count_, 1); }
 
   double get_level() const { return ramp_level_; }
   // A key form is larger than a delta but decodes faster, so a viewer that is limited by its

@@ -16,6 +16,8 @@ constexpr std::size_t max_train_count = 32;
 // The recent capacity covers trains that took this long to arrive, or to be sent if that is fewer.
 constexpr Duration recent_window = 80ms;
 
+// A queue that has stood for this window has kept the link busy, with this flow or with others.
+constexpr Duration sole_flow_window = 90ms;
 constexpr double sole_flow_busy_fraction = 0.85;
 
 // A link is fading while adjacent packets arrive below this fraction of its capacity.
@@ -50,13 +52,12 @@ void LinkEstimator::add_arrival(const PacketArrival& arrival, TimePoint send_tim
   if (train_id == last_train_id_ && shows_capacity) {
     if (trains_.empty() || trains_.back().id != train_id) {
       if (trains_.size() == max_train_count) trains_.pop_front();
-      trains_.push_back({.id = train_id,
-                         .send_time = send_time,
-                         .first_receive_time = receive_time_ - interval,
-                         .first_received_size = last_arrival_.received_size});
+      trains_.push_back({.id = train_id, .send_time = send_time});
     }
     trains_.back().size += size;
     trains_.back().seconds += to_seconds(interval);
+    trains_.back().end_receive_time = receive_time_;
+    trains_.back().end_received_size = arrival.received_size;
   }
   last_arrival_ = arrival;
   last_train_id_ = train_id;
@@ -105,12 +106,12 @@ void LinkEstimator::update_forecast(std::uint32_t packet_interval_ns) {
 }
 
 double LinkEstimator::get_busy_fraction() const {
-  return std::min(compute_receive_rate() / get_line_rate(), 1.0);
+  return std::min(compute_receive_rate(train_window) / get_line_rate(), 1.0);
 }
 
 // Just after a drop, get_capacity() is still that of the faster link.
 bool LinkEstimator::is_sole_flow() const {
-  return compute_receive_rate() >
+  return compute_receive_rate(sole_flow_window) >
          sole_flow_busy_fraction *
              std::min(compute_line_rate(recent_capacity_), forecast_capacity_);
 }
@@ -120,10 +121,16 @@ double LinkEstimator::compute_line_rate(double capacity) const {
   return std::clamp(line_rates_.get_quantile(0.4), capacity, 4 * capacity);
 }
 
-double LinkEstimator::compute_receive_rate() const {
-  if (trains_.empty()) return max_capacity;
-  return compute_rate(last_arrival_.received_size - trains_.front().first_received_size,
-                      to_seconds(receive_time_ - trains_.front().first_receive_time));
+// Measures from the end of the last train that was sent at least window before the newest one.
+double LinkEstimator::compute_receive_rate(Duration window) const {
+  if (trains_.size() < 2) return max_capacity;
+  auto index = trains_.get_end_index() - 2;
+  while (index > trains_.get_begin_index() &&
+         trains_.back().send_time - trains_[index].send_time < window)
+    --index;
+  const Train& train = trains_[index];
+  return compute_rate(last_arrival_.received_size - train.end_received_size,
+                      to_seconds(receive_time_ - train.end_receive_time));
 }
 
 // Weighted by size, since timestamp noise matters less in a long train.

@@ -24,6 +24,10 @@ constexpr double to_megabits_per_second(double bytes_per_second) {
 // bottleneck's, however little of it the stream uses. Rates are in wire bytes per second.
 class LinkEstimator {
  public:
+  // Raises the capacity that is assumed before the first train.
+  void set_initial_capacity(double capacity) {
+    capacity_ = recent_capacity_ = safe_capacity_ = std::max(capacity_, capacity);
+  }
   // Call in sequence order. Packets with the same train_id were sent without an idle time.
   void add_arrival(const PacketArrival& arrival, TimePoint send_time, std::uint32_t train_id);
   // Call after the arrivals of one feedback message.
@@ -55,13 +59,13 @@ class LinkEstimator {
     double size = 0;
     double seconds = 0;
     TimePoint send_time;
-    Duration first_receive_time{};
-    std::uint32_t first_received_size = 0;
+    Duration end_receive_time{};
+    std::uint32_t end_received_size = 0;
   };
 
   void update_forecast(std::uint32_t packet_interval_ns);
   double compute_line_rate(double capacity) const;
-  double compute_receive_rate() const;
+  double compute_receive_rate(Duration window) const;
   double compute_compression() const;
   double compute_median_capacity() const;
   double compute_mean_capacity() const;

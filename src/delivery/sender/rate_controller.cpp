@@ -62,6 +62,11 @@ constexpr std::uint32_t small_burst_packet_count = 6;
 
 RateController::RateController() : share_(startup_share) {}
 
+double RateController::set_initial_rate(double rate) {
+  initial_rate_ = rate;
+  return rate / max_share;
+}
+
 void RateController::update_rate(TimePoint now, const LinkEstimator& link,
                                  const TransmitCounters& counters, Duration max_delay) {
   if (!update_time_) {
@@ -79,7 +84,7 @@ void RateController::handle_relay_limit(double rate_limit) {
 }
 
 double RateController::get_target_rate(const LinkEstimator& link) const {
-  return std::min(share_ * link.get_line_rate(),
+  return std::min(std::max(share_ * link.get_line_rate(), initial_rate_),
                   max_share * std::min(link.get_capacity(), ceiling_));
 }
 
@@ -97,6 +102,7 @@ void RateController::update_share(TimePoint now, const LinkEstimator& link, Dura
   const bool has_shared_queue = has_queue && !delays.is_queue_draining() && !link.is_sole_flow();
   is_link_saturated_ = has_shared_queue && headroom < saturation_headroom;
 
+  share_ = std::max(share_, initial_rate_ / link.get_line_rate());
   if (!has_queue) {
     increase_share(std::min(now - *update_time_, max_update_interval), link);
   } else if (has_shared_queue &&
@@ -129,7 +135,7 @@ void RateController::decrease_share(const LinkEstimator& link, Duration queue_de
       protected_share * std::min(to_seconds(headroom) / to_seconds(protected_share_headroom), 1.0);
   share_ =
       std::min(share_, std::max(factor * link.get_busy_fraction() + fairness_share, lower_bound));
-  recovery_seconds_ = 0;
+  initial_rate_ = recovery_seconds_ = 0;
   shared_line_rate_ = link.get_line_rate();
 }
 

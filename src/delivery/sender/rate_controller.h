@@ -13,6 +13,8 @@ class RateController {
  public:
   RateController();
 
+  // Starts at a rate that the link has recently carried. Returns the capacity that this implies.
+  double set_initial_rate(double rate);
   // Call after each feedback message. A frame that is delayed by more than max_delay is too late.
   void update_rate(TimePoint now, const LinkEstimator& link, const TransmitCounters& counters,
                    Duration max_delay);
@@ -39,6 +41,7 @@ class RateController {
 
   std::optional<TimePoint> update_time_;
   double share_;
+  double initial_rate_ = 0;  // Until the first decrease.
   bool is_link_saturated_ = false;
   double recovery_seconds_ = 0;  // Observed without a queue since decrease_time_.
   TimePoint decrease_time_;

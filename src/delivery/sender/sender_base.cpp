@@ -1,6 +1,7 @@
 #include "delivery/sender/sender_base.h"
 
 #include <algorithm>
+#include <utility>
 
 namespace voxcast {
 namespace {
@@ -10,6 +11,20 @@ namespace {
 constexpr Duration max_viewer_audio_wait = 40ms;
 // Bounds the memory that a WebSocket peer which stops reading can hold.
 constexpr std::size_t max_socket_queue_size = 256 << 10;
+
+// Among the frames with a base layer, returns the first to arrive of those captured from min_time
+// on, or else the newest. Returns the end index if there is none.
+std::uint64_t find_first_frame(const RingBuffer<StoredFrame>& frames, ClusterTime min_time) {
+  std::uint64_t newest_index = frames.get_end_index();
+  for (auto index = frames.get_begin_index(); index < frames.get_end_index(); ++index) {
+    if (!frames[index].layers[0]) continue;
+    const ClusterTime capture_time = frames[index].frame_id.capture_time;
+    if (capture_time >= min_time) return index;
+    if (!frames.contains(newest_index) || capture_time > frames[newest_index].frame_id.capture_time)
+      newest_index = index;
+  }
+  return newest_index;
+}
 
 }  // namespace
 
@@ -23,7 +38,7 @@ SenderBase::SenderBase(Transport& transport, ConnectionId connection, const Fram
 
 bool SenderBase::prepare_to_send(TimePoint now) {
   if (options_.earliest_capture_time == ClusterTime::max()) return false;
-  if (needs_restart_) restart_from_newest_frame();
+  if (needs_restart_) restart_stream();
   process_abandoned_layers();
   const RingBuffer<StoredAudio>& audio = store_->get_audio();
   audio_index_ = std::max(audio_index_, audio.get_begin_index());
@@ -121,30 +136,27 @@ Duration SenderBase::get_max_age() const {
          std::min(transmitter_.get_delays().get_min_round_trip_time(), max_frame_age / 2) / 2;
 }
 
-void SenderBase::restart_from_newest_frame() {
+void SenderBase::restart_stream() {
   needs_restart_ = false;
+  const std::optional<ResumePoint> resume_point =
+      std::exchange(options_.resume_point, std::nullopt);
   const RingBuffer<StoredFrame>& frames = store_->get_frames();
-  std::uint64_t newest_index = frames.get_end_index();
-  ClusterTime newest_time = ClusterTime::max();
-  for (auto index = frames.get_begin_index(); index < frames.get_end_index(); ++index) {
-    const ClusterTime capture_time = frames[index].frame_id.capture_time;
-    if (frames[index].layers[0] && (!frames.contains(newest_index) || capture_time > newest_time)) {
-      newest_index = index;
-      newest_time = capture_time;
-    }
-  }
+  first_frame_index_ = find_first_frame(
+      frames, resume_point ? resume_point->first_capture_time : ClusterTime::max());
+
   const RingBuffer<StoredAudio>& audio = store_->get_audio();
   audio_index_ = audio.get_end_index();
-  while (audio.contains(audio_index_ - 1) &&
-         audio[audio_index_ - 1].packet.capture_time >= newest_time)
+  while (frames.contains(first_frame_index_) && audio.contains(audio_index_ - 1) &&
+         audio[audio_index_ - 1].packet.capture_time >=
+             frames[first_frame_index_].frame_id.capture_time)
     --audio_index_;
 
   const RingBuffer<LayerArrival>& arrivals = store_->get_layer_arrivals();
   arrival_index_ = arrivals.get_begin_index();
-  while (arrivals.contains(arrival_index_) && arrivals[arrival_index_].frame_index != newest_index)
+  while (arrivals.contains(arrival_index_) &&
+         arrivals[arrival_index_].frame_index != first_frame_index_)
     ++arrival_index_;
-  first_frame_index_ = newest_index;
-  reset_frames();
+  reset_frames(resume_point ? resume_point->layer_count : 0);
 }
 
 const LayerArrival* SenderBase::poll_layer_arrival() {

@@ -23,8 +23,8 @@ class SenderBase : public MediaSender {
   MediaSenderStatus get_status() const override;
 
  protected:
-  // Discards all state that refers to frames: the sender restarts from the newest stored one.
-  virtual void reset_frames() = 0;
+  // Discards all state that refers to frames. resumed_layer_count is 0 without a resume point.
+  virtual void reset_frames(int resumed_layer_count) = 0;
   // Passes the units that are due to queue_block(). Returns when to call it again.
   virtual TimePoint queue_frames(TimePoint now) = 0;
   virtual void queue_base_layers(TimePoint /*now*/) {}
@@ -57,7 +57,7 @@ class SenderBase : public MediaSender {
   bool prepare_to_send(TimePoint now);
   Duration get_max_age() const;
   bool is_socket_backed_up() const;
-  void restart_from_newest_frame();
+  void restart_stream();
   void process_abandoned_layers();
   TimePoint queue_overdue_audio(TimePoint now);
   void add_pending_audio(BlockSchedule& schedule);

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <cmath>
+#include <utility>
 
 namespace voxcast {
 namespace {
@@ -62,15 +63,14 @@ MediaSenderStatus ViewerSender::get_status() const {
   MediaSenderStatus status = SenderBase::get_status();
   const double level =
       level_selector_.find_level(compute_budget(std::numeric_limits<double>::infinity()), 1);
-  const double payload_rate =
-      level_selector_.get_mean_size(level) / to_seconds(store_->get_frame_interval());
-  status.demand_mbps =
-      to_megabits_per_second(payload_rate / payload_fraction + fixed_overhead_rate);
+  status.demand_mbps = to_megabits_per_second(compute_wire_rate(level));
   status.deadline_age = report_.deadline_age;
   return status;
 }
 
-void ViewerSender::reset_frames() {
+void ViewerSender::reset_frames(int resumed_layer_count) {
+  resumed_layer_count_ = resumed_layer_count;
+  first_detail_index_ = std::max<std::uint64_t>(store_->get_frames().get_end_index(), 1) - 1;
   frames_awaiting_detail_.clear();
   reference_tracker_ = {};
   newest_capture_time_ = ClusterTime::min();
@@ -190,8 +190,26 @@ void ViewerSender::update_level(TimePoint now, std::uint64_t frame_index) {
                             is_scene_cut(point_count, sample_point_count)
                                 ? std::min(point_count / sample_point_count, max_scene_cut_scale)
                                 : 1);
+  if (resumed_layer_count_ > 0) resume_level(std::exchange(resumed_layer_count_, 0));
   level_selector_.update_level(now, compute_budget(rate_limit_),
                                reference_tracker_.is_chain_unreliable());
+}
+
+void ViewerSender::resume_level(int layer_count) {
+  // One frame may be far from the mean, as under a strobe.
+  const RingBuffer<StoredFrame>& frames = store_->get_frames();
+  for (auto index = frames.get_begin_index(); index < frames.get_end_index(); ++index)
+    level_selector_.add_frame(frames[index], view_filter_, 1);
+  // The top layer may have had only some of its slices.
+  const double rate = compute_wire_rate(layer_count - 0.5);
+  transmitter_.set_initial_capacity(rate_controller_.set_initial_rate(rate));
+  level_selector_.skip_ramp();
+}
+
+double ViewerSender::compute_wire_rate(double level) const {
+  return level_selector_.get_mean_size(level) / to_seconds(store_->get_frame_interval()) /
+             payload_fraction +
+         fixed_overhead_rate;
 }
 
 // On a link that is slower than the base layer, skipping frames lets the others arrive in time. The
@@ -241,7 +259,8 @@ void ViewerSender::queue_base_layer(TimePoint now, std::uint64_t frame_index) {
   base_layer_send_time_ = now;
 
   const EncodedLayer& layer = *frame.layers[0];
-  const bool has_detail = !rate_controller_.is_link_saturated() &&
+  const bool has_detail = frame_index >= first_detail_index_ &&
+                          !rate_controller_.is_link_saturated() &&
                           level_selector_.get_level() >= 2 && get_target_layer_count(frame) > 1 &&
                           is_detail_arriving(store_->get_frames(), frame_index) &&
                           compute_size_limit(now, frame) >= level_selector_.get_mean_size(2);

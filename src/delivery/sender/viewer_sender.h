@@ -20,7 +20,7 @@ class ViewerSender final : public SenderBase {
   MediaSenderStatus get_status() const override;
 
  private:
-  void reset_frames() override;
+  void reset_frames(int resumed_layer_count) override;
   TimePoint queue_frames(TimePoint now) override;
   void queue_base_layers(TimePoint now) override;
   void apply_feedback(TimePoint now, const MediaFeedback& feedback) override;
@@ -33,6 +33,8 @@ class ViewerSender final : public SenderBase {
   double compute_size_limit(TimePoint now, const StoredFrame& frame) const;
   int get_target_layer_count(const StoredFrame& frame) const;
   void update_level(TimePoint now, std::uint64_t frame_index);
+  void resume_level(int layer_count);
+  double compute_wire_rate(double level) const;
 
   bool is_capacity_probe_due(TimePoint now) const;
   bool consume_frame_credit();
@@ -50,6 +52,8 @@ class ViewerSender final : public SenderBase {
   ClusterTime newest_capture_time_ = ClusterTime::min();
   Duration base_layer_age_{};  // Of the newest frame, when it was stored.
   TimePoint base_layer_send_time_ = TimePoint::min();
+  int resumed_layer_count_ = 0;           // Until the first frame.
+  std::uint64_t first_detail_index_ = 0;  // Earlier frames only fill the gap of a failover.
   RingBuffer<std::uint64_t> frames_awaiting_detail_;
 };
 

@@ -180,7 +180,8 @@ void ViewerShard::attach_session(TimePoint now, ViewerSession& session, const Jo
     session.sender =
         &fan_out_.start_stream(session.connection, stage_id,
                                {.transport_kind = session.transport_kind,
-                                .channel = static_cast<MediaChannel>(request.request_id)});
+                                .channel = static_cast<MediaChannel>(request.request_id),
+                                .resume_point = request.resume_point});
   }
   apply_limits(session);
   session.apply_stage_state(find_stage_configuration(stage_id), configuration_.is_draining);

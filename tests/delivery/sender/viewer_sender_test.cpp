@@ -176,6 +176,25 @@ TEST_F(ViewerSenderTest, SendsKeyFormsOnTheFirstFrameOfANewStream) {
   EXPECT_EQ(first[1].key_unit_count, 1);
 }
 
+TEST_F(ViewerSenderTest, ResumesWithTheMissedBaseLayersAndThePreviousDetail) {
+  run_for(2s);
+  downlink.loss_probability = 1;
+  run_for(70ms);
+  downlink.loss_probability = 0;
+  const std::size_t first_index = played_frames.size();
+  replace_sender();
+  run_for(500ms);
+  const auto frames = std::span(played_frames).subspan(first_index - 1);
+  for (std::size_t index = 1; index < frames.size(); ++index) {
+    EXPECT_EQ(frames[index].frame_id.capture_time - frames[index - 1].frame_id.capture_time,
+              test_frame_interval);
+  }
+  EXPECT_LE(std::ranges::count_if(
+                frames,
+                [](const PlayedFrame& frame) { return frame.layer_count < test_layer_count - 1; }),
+            2);
+}
+
 TEST_F(ViewerSenderTest, KeepsItsLevelThroughAStageSwitch) {
   run_for(2s);
   store = {};
