@@ -96,8 +96,12 @@ enum class SourceState : std::uint8_t {
   Disconnected,  // No path to an encoder works.
   Idle,          // A path works, but nothing is being captured or nothing was requested.
   Streaming,
+  Isolated,  // Disconnected, and no upstream node answers: the fault is probably local.
 };
-constexpr SourceState get_max_value(SourceState) { return SourceState::Streaming; }
+constexpr SourceState get_max_value(SourceState) { return SourceState::Isolated; }
+constexpr bool is_disconnected(SourceState state) {
+  return state == SourceState::Disconnected || state == SourceState::Isolated;
+}
 
 // Answers each SubscribeRequest, and is sent at once when a field changes.
 struct PublisherStatus {

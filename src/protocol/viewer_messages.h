@@ -104,6 +104,8 @@ struct SessionStatus {
   bool is_media_allowed = true;
   // The relay reaches an encoder, but that has no frames: another relay is unlikely to have any.
   bool is_source_idle = false;
+  // No upstream node answers this relay: another relay is likely to have frames.
+  bool is_isolated = false;
   // The relay keeps sending but will exit soon: move to another relay, then close this session.
   bool is_draining = false;
   // The relay sheds detail for lack of CPU or egress: prefer another relay, and send few pings.
@@ -114,7 +116,7 @@ struct SessionStatus {
   std::uint32_t directory_version = 0;
   static auto get_fields(auto& self) {
     return std::tie(self.sequence_number, self.stage_state, self.is_media_allowed,
-                    self.is_source_idle, self.is_draining, self.is_overloaded,
+                    self.is_source_idle, self.is_isolated, self.is_draining, self.is_overloaded,
                     self.newest_capture_time, self.directory_version);
   }
 };

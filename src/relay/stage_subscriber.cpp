@@ -263,7 +263,7 @@ void StageSubscriber::update_links(TimePoint now) {
   links_.resize(kept_links.size());
   send_requests(now, needed_link_count);
   status_.source_state = compute_source_state(now);
-  const bool is_searching = status_.source_state == SourceState::Disconnected;
+  const bool is_searching = is_disconnected(status_.source_state);
   next_update_time_ = now + (is_searching ? search_update_interval : update_interval);
 }
 
@@ -339,7 +339,10 @@ SourceState StageSubscriber::compute_source_state(TimePoint now) const {
     return link->get_health() == LinkHealth::Idle ||
            (link->get_health() == LinkHealth::Pending && status_.source_state == SourceState::Idle);
   });
-  return has_idle_link ? SourceState::Idle : SourceState::Disconnected;
+  if (has_idle_link) return SourceState::Idle;
+  const bool has_responsive_link =
+      std::ranges::any_of(links_, [&](const auto& link) { return link->is_responsive(now); });
+  return has_responsive_link ? SourceState::Disconnected : SourceState::Isolated;
 }
 
 }  // namespace voxcast

@@ -141,6 +141,18 @@ TEST_F(StageSubscriberTest, RootCutFromTheEncodersUsesAnotherRegion) {
   expect_full_detail(viewer);
 }
 
+TEST_F(StageSubscriberTest, OnlyARelayWithoutAnAnsweringParentIsIsolated) {
+  TestViewer& leaf_viewer = start_show(1, 15);
+  kill_node("encoder-0");
+  network.run_for(1s);
+  EXPECT_FALSE(leaf_viewer.status.is_isolated);
+  for (const NodeRecord& node : membership.nodes) {
+    if (node.role == Role::Relay && node.name != leaf_name) kill_node(node.name);
+  }
+  network.run_for(1s);
+  EXPECT_TRUE(leaf_viewer.status.is_isolated);
+}
+
 TEST_F(StageSubscriberTest, KeepsTheTreeWhileTheRigsAreOff) {
   TestViewer& viewer = start_show(2, 15);
   for (auto& [name, behavior] : encoder_behaviors) behavior.has_rigs = false;

@@ -13,8 +13,9 @@ constexpr int max_resume_trial_count = 3;
 // Relays that answer but have no fresh frames suggest a failure upstream or a saturated cluster.
 // Handshakes from every viewer would not repair the one, and would sustain the other.
 constexpr int min_answering_relay_count = 2;
-constexpr Duration min_slow_search_interval = 800ms;
-constexpr Duration max_slow_search_interval = 4s;
+constexpr SearchRate slow_search_rate{.step_interval = 800ms};
+constexpr int search_backoff_divisor = 3;
+constexpr Duration max_search_step_interval = 4s;
 // Each urgent search that the primary's return proves needless delays the next one.
 constexpr Duration search_delay_step = 150ms;
 constexpr Duration max_search_delay = 450ms;
@@ -27,6 +28,12 @@ constexpr double max_handover_delay_s = 2;
 constexpr Duration handover_retry_interval = 4s;
 // A relay that saves this much of a round trip is in a nearer region.
 constexpr Duration min_round_trip_gain = 25ms;
+
+SearchRate apply_backoff(SearchRate rate, Duration stall_duration) {
+  rate.step_interval = std::clamp(stall_duration / search_backoff_divisor, rate.step_interval,
+                                  max_search_step_interval);
+  return rate;
+}
 
 bool is_nearer(const RelayConnection& connection, const RelayConnection& other) {
   return connection.get_relay().region != other.get_relay().region &&
@@ -139,7 +146,7 @@ bool FailoverPolicy::is_failover_target(TimePoint now, const RelayConnection& st
   if (unqueued_pong_time < monitor_.get_overdue_time()) return false;
   // After an outage of the link, a healthy primary needs one frame interval to show itself.
   if (now < standby.get_recovery_time() + monitor_.get_frame_interval() * 3 / 2) return false;
-  if (primary.is_silent(now)) return has_newer_frames(standby) || standby.reports_no_media(now);
+  if (is_primary_lost(now)) return has_newer_frames(standby) || standby.reports_no_media(now);
   return has_newer_frames(standby) &&
          !(standby.get_status().is_overloaded && primary.get_status().is_overloaded);
 }
@@ -195,26 +202,31 @@ bool FailoverPolicy::is_untried_since_resume(const RelayConnection& standby) con
 }
 
 bool FailoverPolicy::is_primary_lost(TimePoint now) const {
+  const RelayConnection& primary = *pool_.get_primary();
+  if (primary.get_status().is_isolated) return true;
   // If several relays are overloaded, a silent one is more likely to be late than dead.
   const int overloaded_count = pool_.count_connections(
       [](const RelayConnection& connection) { return connection.get_status().is_overloaded; });
-  return pool_.get_primary()->is_silent(now -
-                                        (overloaded_count > 1 ? max_search_delay : search_delay_));
+  return primary.is_silent(now - (overloaded_count > 1 ? max_search_delay : search_delay_));
 }
 
 std::optional<SearchRate> FailoverPolicy::select_search_rate(TimePoint now) const {
   if (!stall_start_time_ || has_pending_trial(now)) return std::nullopt;
-  const int answering_count = pool_.count_connections([&](const RelayConnection& connection) {
-    return connection.is_accepted() && !connection.is_silent(now) &&
-           connection.get_answered_ping_time() >= *stall_start_time_;
-  });
-  if (is_primary_lost(now) && answering_count < min_answering_relay_count) {
-    return urgent_search_rate;
-  }
   const Duration stall_duration = now - *stall_start_time_;
-  if (stall_duration < min_slow_search_interval) return std::nullopt;
-  return SearchRate{
-      std::clamp(stall_duration / 2, min_slow_search_interval, max_slow_search_interval)};
+  const auto count_answering_relays = [&](bool is_isolated) {
+    return pool_.count_connections([&](const RelayConnection& connection) {
+      return connection.is_accepted() && !connection.is_silent(now) &&
+             connection.get_answered_ping_time() >= *stall_start_time_ &&
+             connection.get_status().is_isolated == is_isolated;
+    });
+  };
+  if (!is_primary_lost(now) || count_answering_relays(false) >= min_answering_relay_count) {
+    if (stall_duration < slow_search_rate.step_interval) return std::nullopt;
+    return apply_backoff(slow_search_rate, stall_duration);
+  }
+  // Unlike dead relays, isolated ones pay for each handshake.
+  return count_answering_relays(true) > 0 ? apply_backoff(urgent_search_rate, stall_duration)
+                                          : urgent_search_rate;
 }
 
 }  // namespace voxcast

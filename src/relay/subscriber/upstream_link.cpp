@@ -87,8 +87,7 @@ void UpstreamLink::update_health(TimePoint now, SubscriptionLevel level,
     health_ = is_delivering(now) ? LinkHealth::Draining : LinkHealth::Failed;
   } else if (is_delivering(now)) {
     health_ = LinkHealth::Delivering;
-  } else if (has_status &&
-             (!status_->is_accepted || status_->source_state == SourceState::Disconnected)) {
+  } else if (has_status && (!status_->is_accepted || is_disconnected(status_->source_state))) {
     health_ = LinkHealth::Failed;
   } else if (has_status && request_.level == SubscriptionLevel::None && level != request_.level) {
     health_ = LinkHealth::Pending;  // It has not been asked for frames yet.

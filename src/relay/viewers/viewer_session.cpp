@@ -48,6 +48,7 @@ bool ViewerSession::apply_stage_state(const ShardStage* stage, bool is_draining)
   status.is_media_allowed = status.stage_state == StageState::Live ||
                             (is_crew && status.stage_state != StageState::Ended);
   status.is_source_idle = stage != nullptr && stage->source_state == SourceState::Idle;
+  status.is_isolated = stage != nullptr && stage->source_state == SourceState::Isolated;
   status.is_draining = is_draining;
   if (sender && !status.is_media_allowed) {
     sender->set_earliest_capture_time(ClusterTime::max());

@@ -91,6 +91,54 @@ TEST_P(FailoverTest, ResumesWithinTwoSecondsWhenOneRelayOfADeadClusterRestarts) 
   EXPECT_EQ(get_statistics().eviction_count, 0U);
 }
 
+TEST_P(FailoverTest, FindsTheOneOfFortyRelaysThatRestartsAfterALongOutage) {
+  FakeCluster large_cluster(20, 20, GetParam());
+  large_cluster.start_viewer();
+  large_cluster.run_for(1s);
+  for (FakeRelay& relay : large_cluster.relays) {
+    relay.is_silent = true;
+    relay.has_source = false;
+  }
+  large_cluster.run_for(20s + GetParam() * 300ms);
+  FakeRelay& restarted = large_cluster.relays[3 + GetParam() * 6];
+  large_cluster.restart_relay(restarted);
+  restarted.has_source = true;
+  EXPECT_LE(large_cluster.measure_freeze(3s), 2s);
+}
+
+TEST_P(FailoverTest, LosingTheNearbyStandbyTooFreezesAtMost250Ms) {
+  cluster.run_for(6s);
+  cluster.relays[0].is_silent = cluster.relays[1].is_silent = true;
+  EXPECT_LE(measure_freeze_ms(1s), 250);
+}
+
+TEST_P(FailoverTest, SearchesAtOnceWhenItsRelaysAreIsolated) {
+  for (const int index : {0, 1, 4}) {
+    cluster.relays[index].has_source = false;
+    cluster.relays[index].status.is_isolated = true;
+  }
+  EXPECT_LE(measure_freeze_ms(2s), 300);
+}
+
+TEST_P(FailoverTest, OverloadedRelayIsLeftWithoutAFreeze) {
+  cluster.relays[0].status.is_overloaded = true;
+  EXPECT_LE(measure_freeze_ms(3500ms), 100);
+  EXPECT_EQ(cluster.client->get_relay_name(), "relay-1");
+}
+
+TEST_P(FailoverTest, StallsInAnOverloadedClusterCauseNoTrialOrHandshake) {
+  for (FakeRelay& relay : cluster.relays) {
+    relay.status.is_overloaded = true;
+    cluster.broadcast_status(relay);
+  }
+  for (int step = 0; step < 10; ++step) {
+    cluster.run_for(400ms);
+    cluster.relays[0].is_silent = step % 2 == 0;
+  }
+  EXPECT_EQ(cluster.handshake_count, 3);
+  EXPECT_EQ(cluster.activation_count, 1);
+}
+
 TEST_P(FailoverTest, ExpiredTicketDoesNotPreventFailover) {
   cluster.is_ticket_expired = true;
   for (const int index : {0, 1, 4}) cluster.relays[index].is_silent = true;

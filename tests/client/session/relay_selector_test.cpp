@@ -60,6 +60,35 @@ TEST(AdmissionTest, RedirectCycleEndsInStateFull) {
   EXPECT_EQ(cluster.handshake_count, 3);
 }
 
+TEST(AdmissionTest, RefusedViewerFollowsRedirectsLessAndLessOften) {
+  FakeCluster cluster(5, 0);
+  for (std::size_t index = 0; index < 5; ++index) {
+    cluster.relays[index].join_result = JoinResult::Full;
+    cluster.relays[index].redirect = cluster.relays[(index + 1) % 5].contact;
+  }
+  cluster.start_viewer();
+  cluster.run_for(10s);
+  const int earlier_handshake_count = cluster.handshake_count;
+  cluster.run_for(9s);
+  EXPECT_EQ(cluster.handshake_count - earlier_handshake_count, 2);
+}
+
+TEST(AdmissionTest, RedirectedCrowdSpreadsItsStandbyHandshakes) {
+  constexpr int viewer_count = 20;
+  int early_viewer_count = 0;
+  for (int seed = 0; seed < viewer_count; ++seed) {
+    FakeCluster cluster(3, 1, seed);
+    cluster.relays[0].join_result = JoinResult::Redirected;
+    cluster.relays[0].redirect = cluster.relays[1].contact;
+    cluster.start_viewer();
+    cluster.run_for(1s);
+    early_viewer_count += cluster.handshake_count > 2 ? 1 : 0;
+    cluster.run_for(6s);
+    EXPECT_EQ(cluster.client->get_statistics().standby_count, 2U);
+  }
+  EXPECT_LE(early_viewer_count, viewer_count / 3);
+}
+
 TEST(AdmissionTest, CountsAnEvictionWhenEveryRelayRefusesAnAdmittedViewer) {
   FakeCluster cluster(3, 0);
   cluster.start_viewer();

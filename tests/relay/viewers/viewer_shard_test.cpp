@@ -35,8 +35,9 @@ TEST_F(ViewerShardTest, PongNamesTheNewestFrameUntilItExpires) {
   kill_node("encoder-0");
   network.run_for(100ms);
   viewer.send_message(ClockPing{});
-  network.run_for(max_frame_age);
+  network.run_for(10ms);
   EXPECT_EQ(viewer.status.newest_capture_time, viewer.frames.rbegin()->first);
+  network.run_for(max_frame_age);
   viewer.send_message(ClockPing{});
   network.run_for(10ms);
   EXPECT_FALSE(viewer.status.newest_capture_time);
