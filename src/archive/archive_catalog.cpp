@@ -36,20 +36,17 @@ Task<Result<std::vector<SegmentId>>> ArchiveCatalog::list_segments(SegmentKey fi
 
 Task<Status> ArchiveCatalog::append_shows(StageName stage, std::vector<Show>& shows) {
   for (IntervalIndex next_index = 0;;) {
-    auto index = co_await manifest_.find_first_interval({stage, next_index});
+    const auto index = co_await manifest_.find_first_interval({stage, next_index});
     VOXCAST_CO_RETURN_IF_ERROR(index);
     if (!index->has_value()) co_return Status();
     // A show in progress may have gained a segment since its end was read.
     const bool continues_show =
         next_index > 0 && **index < next_index + max_intervals_between_segments;
     Show& show = continues_show ? shows.back() : shows.emplace_back(Show{stage, **index});
-    while (index->has_value()) {
-      show.last_interval_index = **index;
-      next_index = show.last_interval_index + 1;
-      index = co_await manifest_.find_last_interval(
-          {stage, next_index}, show.last_interval_index + max_intervals_between_segments);
-      VOXCAST_CO_RETURN_IF_ERROR(index);
-    }
+    const Result<IntervalIndex> last_index = co_await manifest_.find_show_end({stage, **index});
+    VOXCAST_CO_RETURN_IF_ERROR(last_index);
+    show.last_interval_index = *last_index;
+    next_index = *last_index + 1;
   }
 }
 

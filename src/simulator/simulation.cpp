@@ -67,7 +67,8 @@ class Simulation {
   void advance_to(RunTime end_time) {
     while (scheduler_.get_next_time() < end_time) {
       kernel_.run_until(scheduler_.get_next_time());
-      scheduler_.advance_to(kernel_.get_time());
+      // On this thread, the blocks of a stopped process would stay cached and count as allocated.
+      std::jthread([this] { scheduler_.advance_to(kernel_.get_time()); }).join();
     }
     kernel_.run_until(end_time);
   }

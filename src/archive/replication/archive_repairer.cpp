@@ -119,9 +119,9 @@ Task<Status> ArchiveRepairer::sweep_stage(Pass& pass, StageName stage) {
 Task<Status> ArchiveRepairer::sweep_bucket(Pass& pass, SegmentKey bucket_key) {
   const Result<StoredBucket> files = co_await store_.list_bucket(bucket_key);
   VOXCAST_CO_RETURN_IF_ERROR(files);
-  Result<ManifestBucket> bucket = co_await manifest_.read_bucket(bucket_key);
+  Result<ManifestBucket> bucket = co_await restore_bucket(bucket_key, *files);
   VOXCAST_CO_RETURN_IF_ERROR(bucket);
-  VOXCAST_CO_RETURN_IF_ERROR(co_await reconcile_files(bucket_key, *files, *bucket));
+  VOXCAST_CO_RETURN_IF_ERROR(co_await remove_deleted_files(bucket_key.stage, *files, *bucket));
   if (!peers_.is_holder(bucket_key.stage)) co_return Status();
 
   std::vector<Task<Status>> tasks;
@@ -145,31 +145,44 @@ Task<Status> ArchiveRepairer::sweep_bucket(Pass& pass, SegmentKey bucket_key) {
   co_return Status();
 }
 
-// Removes the files of deleted shows, and restores the entries that the manifest has lost.
-Task<Status> ArchiveRepairer::reconcile_files(SegmentKey bucket_key, const StoredBucket& files,
-                                              ManifestBucket& bucket) {
-  for (const auto& [index, stored] : files) {
-    const SegmentKey key{bucket_key.stage, index};
-    if (bucket.is_deleted(index)) {
-      // A commit that was under way during the deletion may have added an entry since.
-      if (bucket.entries.erase(index) > 0)
-        VOXCAST_CO_RETURN_IF_ERROR(co_await manifest_.delete_show({key.stage, index, index}));
-      VOXCAST_CO_RETURN_IF_ERROR(co_await store_.remove_interval(key, stored));
-      continue;
-    }
-    const auto listed = bucket.entries.find(index);
-    const bool is_listed = listed != bucket.entries.end();
-    if (!stored.has_commit_record || (is_listed && listed->second.is_reported)) continue;
+// Returns the manifest's bucket, after adding the entries that it has lost.
+Task<Result<ManifestBucket>> ArchiveRepairer::restore_bucket(SegmentKey bucket_key,
+                                                             const StoredBucket& files) {
+  while (true) {
+    Result<ManifestBucket> bucket = co_await manifest_.read_bucket(bucket_key);
+    VOXCAST_CO_RETURN_IF_ERROR(bucket);
+    const auto entries = co_await find_lost_entries(bucket_key.stage, files, *bucket);
+    VOXCAST_CO_RETURN_IF_ERROR(entries);
+    if (entries->empty()) co_return bucket;
+    const Result<bool> has_swapped = co_await manifest_.swap_entries(*entries);
+    VOXCAST_CO_RETURN_IF_ERROR(has_swapped);
+    if (*has_swapped) status_.restored_count += entries->size();
+  }
+}
 
-    const Result<SegmentRecord> record = co_await store_.read_commit_record(key);
+Task<Result<std::vector<ManifestEntry>>> ArchiveRepairer::find_lost_entries(
+    StageName stage, const StoredBucket& files, const ManifestBucket& bucket) {
+  std::vector<ManifestEntry> entries;
+  for (const auto& [index, stored] : files) {
+    const auto listed = bucket.entries.find(index);
+    const ManifestEntry entry = listed == bucket.entries.end() ? ManifestEntry() : listed->second;
+    if (!stored.has_commit_record || entry.is_reported || bucket.is_deleted(index)) continue;
+    const Result<SegmentRecord> record = co_await store_.read_commit_record({stage, index});
     if (!record && record.error().code == ErrorCode::Corrupt) continue;
     VOXCAST_CO_RETURN_IF_ERROR(record);
-    if (is_listed && listed->second.id == record->get_id()) continue;
-    const auto entry = co_await manifest_.swap_entry(
-        {record->get_id(), true, is_listed ? listed->second.revision : 0});
-    VOXCAST_CO_RETURN_IF_ERROR(entry);
-    bucket.entries[index] = *entry;
-    ++status_.restored_count;
+    if (entry.id != record->get_id()) entries.push_back({record->get_id(), true, entry.revision});
+  }
+  co_return entries;
+}
+
+Task<Status> ArchiveRepairer::remove_deleted_files(StageName stage, const StoredBucket& files,
+                                                   ManifestBucket& bucket) {
+  for (const auto& [index, stored] : files) {
+    if (!bucket.is_deleted(index)) continue;
+    // A commit that was under way during the deletion may have added an entry since.
+    if (bucket.entries.erase(index) > 0)
+      VOXCAST_CO_RETURN_IF_ERROR(co_await manifest_.delete_show({stage, index, index}));
+    VOXCAST_CO_RETURN_IF_ERROR(co_await store_.remove_interval({stage, index}, stored));
   }
   co_return Status();
 }

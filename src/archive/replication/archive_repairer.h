@@ -42,8 +42,12 @@ class ArchiveRepairer {
   Task<Status> sweep_stages(Pass& pass);
   Task<Status> sweep_stage(Pass& pass, StageName stage);
   Task<Status> sweep_bucket(Pass& pass, SegmentKey bucket_key);
-  Task<Status> reconcile_files(SegmentKey bucket_key, const StoredBucket& files,
-                               ManifestBucket& bucket);
+  Task<Result<ManifestBucket>> restore_bucket(SegmentKey bucket_key, const StoredBucket& files);
+  Task<Result<std::vector<ManifestEntry>>> find_lost_entries(StageName stage,
+                                                             const StoredBucket& files,
+                                                             const ManifestBucket& bucket);
+  Task<Status> remove_deleted_files(StageName stage, const StoredBucket& files,
+                                    ManifestBucket& bucket);
   Task<std::map<IntervalIndex, std::size_t>> count_copies(SegmentKey bucket_key);
   Task<Status> repair_segment(SegmentId id);
   Task<Status> finish_commit(SegmentKey key);

@@ -17,6 +17,8 @@ constexpr Duration manifest_poll_interval = 100ms;
 constexpr Quorum holder_quorum = {archive_quorum_size, 50ms};
 constexpr Duration retry_interval = 250ms;
 constexpr int max_attempt_count = 20;
+// During an outage each attempt ends in a timeout and costs a new connection.
+constexpr int max_running_retry_count = 4;
 
 }  // namespace
 
@@ -39,7 +41,10 @@ Task<Status> SegmentCommitter::commit_candidate(SerializedSegment candidate) {
   if (!status) save_tasks_.start_task(replica_.save_candidate(key));
   for (int attempt = 1; !status && attempt < max_attempt_count; ++attempt) {
     co_await timer_.sleep_for(retry_interval);
+    if (running_retry_count_ == max_running_retry_count) continue;
+    ++running_retry_count_;
     status = co_await commit_interval(key);
+    --running_retry_count_;
   }
   if (!status) std::ignore = co_await replica_.save_candidate(key);
   replica_.remove_candidate(key);

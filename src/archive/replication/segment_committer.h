@@ -46,6 +46,7 @@ class SegmentCommitter {
   TaskTimer& timer_;
   ReportCallback handle_report_;
   std::set<SegmentKey> active_keys_;
+  int running_retry_count_ = 0;
   TaskGroup save_tasks_;
 };
 

@@ -1,6 +1,7 @@
 #include "archive/storage/manifest.h"
 
 #include <algorithm>
+#include <span>
 
 #include "archive/archive_fields.h"
 #include "archive/storage/archive_names.h"
@@ -12,6 +13,9 @@ namespace {
 const std::string entry_prefix = std::string(control_routes::archive_key_prefix) + "segments/";
 const std::string tombstone_prefix = std::string(control_routes::archive_key_prefix) + "deleted/";
 const std::string marker_prefix = control_routes::archive_marker_prefix;
+
+// One transaction then crosses over five hours of a show.
+constexpr IntervalIndex max_skip_step_count = 64;
 
 std::string format_flag(bool value) { return value ? "1" : "0"; }
 
@@ -32,6 +36,16 @@ Result<SegmentId> parse_segment_id(const std::string& text) {
 }
 
 // A value is the flag is_reported, then the SegmentId.
+Transaction make_swap(std::span<const ManifestEntry> entries) {
+  Transaction transaction;
+  for (const ManifestEntry& entry : entries) {
+    const std::string key = make_key(entry_prefix, entry.id.key);
+    transaction.conditions.push_back({key, entry.revision});
+    transaction.puts.push_back({key, format_flag(entry.is_reported) + serialize_fields(entry.id)});
+  }
+  return transaction;
+}
+
 Result<std::vector<ManifestEntry>> parse_entries(const std::vector<KeyValue>& values) {
   std::vector<ManifestEntry> entries;
   for (const auto& [key, value, revision] : values) {
@@ -58,16 +72,21 @@ Task<Result<std::optional<ManifestEntry>>> Manifest::read_entry(SegmentKey key) 
 
 Task<Result<ManifestEntry>> Manifest::swap_entry(ManifestEntry entry) {
   const std::string key = make_key(entry_prefix, entry.id.key);
-  const auto result = co_await store_.await_transaction(
-      {.conditions = {{key, entry.revision}},
-       .puts = {{key, format_flag(entry.is_reported) + serialize_fields(entry.id)}},
-       .reads = {{key}}});
+  Transaction transaction = make_swap({&entry, 1});
+  transaction.reads = {{key}};
+  const auto result = co_await store_.await_transaction(std::move(transaction));
   VOXCAST_CO_RETURN_IF_ERROR(result);
   auto entries = parse_entries(result->reads[0]);
   VOXCAST_CO_RETURN_IF_ERROR(entries);
   if (entries->empty())
     co_return make_error(ErrorCode::Conflict, "manifest entry " + key + " was removed");
   co_return std::move(entries->front());
+}
+
+Task<Result<bool>> Manifest::swap_entries(std::vector<ManifestEntry> entries) {
+  const auto result = co_await store_.await_transaction(make_swap(entries));
+  VOXCAST_CO_RETURN_IF_ERROR(result);
+  co_return result->has_succeeded;
 }
 
 Task<Result<ManifestBucket>> Manifest::read_bucket(SegmentKey key) {
@@ -110,14 +129,32 @@ Task<Result<std::optional<IntervalIndex>>> Manifest::find_first_interval(Segment
   co_return co_await find_interval(make_entry_range(first_key, max_interval_index));
 }
 
-Task<Result<std::optional<IntervalIndex>>> Manifest::find_last_interval(SegmentKey first_key,
-                                                                        IntervalIndex last_index) {
-  // etcd loads every value of a descending range. Within a show, the last key usually exists.
-  const auto last = co_await find_interval({make_key(entry_prefix, {first_key.stage, last_index})});
-  if (!last || last->has_value()) co_return last;
-  KeyRange range = make_entry_range(first_key, last_index);
-  range.is_descending = true;
-  co_return co_await find_interval(std::move(range));
+Task<Result<IntervalIndex>> Manifest::find_show_end(SegmentKey key) {
+  while (true) {
+    const Result<IntervalIndex> index = co_await skip_within_show(key);
+    VOXCAST_CO_RETURN_IF_ERROR(index);
+    KeyRange range =
+        make_entry_range({key.stage, *index + 1}, *index + max_intervals_between_segments);
+    range.is_descending = true;
+    const auto later_index = co_await find_interval(std::move(range));
+    VOXCAST_CO_RETURN_IF_ERROR(later_index);
+    if (!later_index->has_value()) co_return index;
+    key.interval_index = **later_index;
+  }
+}
+
+// Advances in steps of the largest gap within a show, for as long as each step finds an entry.
+Task<Result<IntervalIndex>> Manifest::skip_within_show(SegmentKey key) {
+  Transaction transaction;
+  for (IntervalIndex count = 1; count <= max_skip_step_count; ++count) {
+    transaction.reads.push_back({make_key(
+        entry_prefix, {key.stage, key.interval_index + count * max_intervals_between_segments})});
+  }
+  const auto result = co_await store_.await_transaction(std::move(transaction));
+  VOXCAST_CO_RETURN_IF_ERROR(result);
+  const auto step_count =
+      std::ranges::find_if(result->reads, std::ranges::empty) - result->reads.begin();
+  co_return key.interval_index + step_count* max_intervals_between_segments;
 }
 
 Task<Status> Manifest::delete_show(Show show) {

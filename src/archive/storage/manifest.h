@@ -35,14 +35,15 @@ class Manifest {
   Task<Result<std::optional<ManifestEntry>>> read_entry(SegmentKey key);
   // Writes entry if the stored one still has entry.revision. Returns the stored one in any case.
   Task<Result<ManifestEntry>> swap_entry(ManifestEntry entry);
+  // Writes all entries, at most a bucket, or returns false if any stored one has another revision.
+  Task<Result<bool>> swap_entries(std::vector<ManifestEntry> entries);
   Task<Result<ManifestBucket>> read_bucket(SegmentKey key);
 
   Task<Result<std::vector<StageName>>> list_stages();
   // Returns the first interval of first_key.stage that has an entry, from first_key on.
   Task<Result<std::optional<IntervalIndex>>> find_first_interval(SegmentKey first_key);
-  // Returns the last interval that has an entry, from first_key up to and including last_index.
-  Task<Result<std::optional<IntervalIndex>>> find_last_interval(SegmentKey first_key,
-                                                                IntervalIndex last_index);
+  // Returns the last interval of the show that has an entry for key.
+  Task<Result<IntervalIndex>> find_show_end(SegmentKey key);
   // Removes the show's entries and leaves a tombstone, which makes each node remove its files.
   Task<Status> delete_show(Show show);
 
@@ -53,6 +54,7 @@ class Manifest {
  private:
   Task<Result<std::vector<ManifestEntry>>> read_entries(KeyRange range);
   Task<Result<std::optional<IntervalIndex>>> find_interval(KeyRange range);
+  Task<Result<IntervalIndex>> skip_within_show(SegmentKey key);
 
   KeyValueStore& store_;
 };
