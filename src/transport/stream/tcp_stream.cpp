@@ -75,6 +75,13 @@ class AsioTcpStream final : public TcpStream, public std::enable_shared_from_thi
     set_socket_option(socket_.native_handle(), IPPROTO_TCP, TCP_NOTSENT_LOWAT, size);
   }
 
+  void set_max_record_size(int size) override {
+    if (!tls_) return;
+    SSL_set_max_send_fragment(tls_->native_handle(), size);
+    // With partial writes, each record would take a system call.
+    SSL_clear_mode(tls_->native_handle(), SSL_MODE_ENABLE_PARTIAL_WRITE);
+  }
+
   void set_deadline(Duration timeout) override {
     deadline_timer_.expires_after(timeout);
     deadline_timer_.async_wait([weak_self = weak_from_this(), timeout](error_code error) {

@@ -26,6 +26,8 @@ struct PeerLimits {
 // A viewer's kernel backlog is 26 ms at 5 Mbit/s; a node's is about one rig image.
 constexpr PeerLimits viewer_limits{max_viewer_message_size, max_viewer_queued_size, 16 << 10};
 constexpr PeerLimits node_limits{max_websocket_message_size, max_node_queued_size, 128 << 10};
+// About one TCP segment, so that the arrival times of media packets show the link's capacity.
+constexpr int viewer_record_size = 1400;
 // The time for queued messages and the close frame to leave.
 constexpr Duration close_timeout = 2s;
 
@@ -169,6 +171,8 @@ class BeastWebSocketTransport final : public WebSocketTransport {
     connection->is_established = true;
     connection->stream->set_deadline(transport_idle_timeout);
     connection->stream->set_kernel_backlog_limit(connection->get_limits().kernel_backlog_size);
+    if (connection->peer.role == Role::Viewer)
+      connection->stream->set_max_record_size(viewer_record_size);
     connection->socket.binary(true);
     connection->socket.auto_fragment(false);
     connection->socket.read_message_max(connection->get_limits().message_size);
