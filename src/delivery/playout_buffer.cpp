@@ -15,7 +15,7 @@ constexpr Duration max_display_interval = 82ms;
 // A frame displayed at this age is replaced before it is older than max_frame_age.
 constexpr Duration max_playout_delay = 335ms;
 constexpr Duration max_playout_advance = 35ms;     // Keeps the picture within 40 ms of the audio.
-constexpr Duration max_smoothing_lateness = 28ms;  // The same, with the wait for a refresh.
+constexpr Duration max_smoothing_lateness = 25ms;  // The same, with the wait for a refresh.
 // Beyond one frame interval and this tolerance, time without a frame delays playout by a multiple.
 constexpr Duration silence_tolerance = 5ms;
 constexpr int silence_gain = 2;
@@ -47,7 +47,7 @@ void PlayoutBuffer::add_layer(TimePoint now, const ReceivedLayer& layer) {
   if (age > max_frame_age || age < -(clock_error_ + future_tolerance)) return;
   if (layer.layer_index == 0) {
     if (layer.units.front().form != Form::Key) return;
-    playout_delay_.add_base_arrival(age);
+    playout_delay_.add_base_arrival(now, age);
     base_arrival_time_ = now;
   }
   if (last_capture_time_ && capture_time <= *last_capture_time_) return;

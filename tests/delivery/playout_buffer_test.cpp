@@ -65,6 +65,14 @@ TEST_F(PlayoutBufferTest, DisplaysTheFirstFrameAfterAnInterruptionOnArrival) {
   EXPECT_EQ(job->playout_time, arrival_time);
 }
 
+TEST_F(PlayoutBufferTest, RaisesTheDelayWithinFourFramesOnALongerPath) {
+  for (int frame_index = 60; frame_index < 64; ++frame_index) {
+    EXPECT_LT(playout.get_playout_delay(), 150ms);
+    add_layers(frame_index, {0, 1}, 1, 250ms);
+  }
+  EXPECT_EQ(playout.get_playout_delay(), 250ms);
+}
+
 TEST_F(PlayoutBufferTest, OmitsAndReportsDeltasWhoseReferenceIsMissing) {
   add_layers(61, {0, 1});
   EXPECT_EQ(decode_next_frame(), 1u);

@@ -16,7 +16,7 @@ inline constexpr Duration max_playout_lateness = 40ms;
 class PlayoutDelay {
  public:
   // Call when a base layer arrives, even one that is too late to decode.
-  void add_base_arrival(Duration age);
+  void add_base_arrival(TimePoint now, Duration age);
   // Call once per decoded frame, with the age at which all its layers could have been decoded,
   // and the time that its detail took to arrive.
   void add_frame(Duration ready_age, Duration transfer_time, Duration round_trip_time,
@@ -36,10 +36,12 @@ class PlayoutDelay {
   Duration compute_target(Duration round_trip_time) const;
 
   SampleWindow<float, window_frame_count> base_ages_ms_;
+  SampleWindow<float, 64> recent_base_ages_ms_;
   SampleWindow<float, 64> ready_ages_ms_;
   SampleWindow<float, 64> transfer_times_ms_;
   double extra_margin_ms_ = 0;
   int frames_since_miss_ = 0;
+  std::optional<TimePoint> late_since_;  // Every base layer since then missed its playout time.
   Duration min_delay_{};
   std::optional<Duration> delay_;
 };

@@ -247,10 +247,14 @@ bool ViewerSender::consume_frame_credit() {
 
 void ViewerSender::queue_base_layer(TimePoint now, std::uint64_t frame_index) {
   const StoredFrame& frame = store_->get_frames()[frame_index];
-  if (frame.frame_id.capture_time <= newest_capture_time_ || !is_frame_sendable(now, frame)) return;
-  newest_capture_time_ = frame.frame_id.capture_time;
-  base_layer_age_ = frame.arrival_time - frame.local_capture_time;
-  update_level(now, frame_index);
+  if (!is_frame_sendable(now, frame)) return;
+  // A frame that was repaired upstream may still be displayed, but deltas no longer refer to it.
+  const bool is_newest = frame.frame_id.capture_time > newest_capture_time_;
+  if (is_newest) {
+    newest_capture_time_ = frame.frame_id.capture_time;
+    base_layer_age_ = frame.arrival_time - frame.local_capture_time;
+    update_level(now, frame_index);
+  }
 
   if (!can_arrive_in_time(now, frame.local_capture_time, level_selector_.get_mean_size(1)) &&
       !is_capacity_probe_due(now))
@@ -259,7 +263,7 @@ void ViewerSender::queue_base_layer(TimePoint now, std::uint64_t frame_index) {
   base_layer_send_time_ = now;
 
   const EncodedLayer& layer = *frame.layers[0];
-  const bool has_detail = frame_index >= first_detail_index_ &&
+  const bool has_detail = is_newest && frame_index >= first_detail_index_ &&
                           !rate_controller_.is_link_saturated() &&
                           level_selector_.get_level() >= 2 && get_target_layer_count(frame) > 1 &&
                           is_detail_arriving(store_->get_frames(), frame_index) &&
