@@ -122,6 +122,14 @@ SubscriptionLevel BackbonePublisher::get_demand(const StageName& name) const {
   return demand;
 }
 
+int BackbonePublisher::count_requested_layers(const StageName& name) const {
+  int layer_count = 0;
+  for (const Subscription* subscription : stages_.at(name).subscriptions) {
+    layer_count = std::max(layer_count, subscription->get_layer_count());
+  }
+  return layer_count;
+}
+
 bool BackbonePublisher::has_demand() const {
   return std::ranges::any_of(subscriptions_, [](const auto& entry) {
     return entry.second.get_level() != SubscriptionLevel::None;
@@ -218,8 +226,7 @@ void BackbonePublisher::update_subscription(const Stage& stage, Subscription& su
         make_media_sender(transport_, subscription.connection, stage.store,
                           {.mode = SenderMode::Backbone, .transport_kind = subscription.peer.kind});
   }
-  subscription.sender->set_layer_limit(
-      std::clamp<int>(subscription.request.layer_limit, 1, get_layer_limit(level)));
+  subscription.sender->set_layer_limit(subscription.get_layer_count());
   subscription.sender->set_earliest_capture_time(get_earliest_capture_time(
       stage.state, subscription.peer.role, subscription.request.stage_state));
 }

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <map>
 #include <memory>
 
@@ -55,6 +56,8 @@ class BackbonePublisher : public StateMachine {
 
   // The highest level among the stage's accepted subscribers.
   SubscriptionLevel get_demand(const StageName& name) const;
+  // The most layers that any of them takes.
+  int count_requested_layers(const StageName& name) const;
   bool has_demand() const;
   AdmissionLoad sum_subscriber_load(const StageName& name) const;
   const StageStateVersion& get_stage_state(const StageName& name) const;
@@ -74,6 +77,9 @@ class BackbonePublisher : public StateMachine {
 
     SubscriptionLevel get_level() const {
       return status.is_accepted ? request.level : SubscriptionLevel::None;
+    }
+    int get_layer_count() const {
+      return std::clamp<int>(request.layer_limit, 1, get_layer_limit(get_level()));
     }
   };
   struct Stage {

@@ -5,6 +5,8 @@ namespace {
 
 // Keeps a stage through a short gap in demand, such as a viewer that reconnects.
 constexpr Duration downgrade_delay = 2s;
+// Keeps most layers through a short loss of detail, such as an encoder's failover.
+constexpr Duration layer_decrease_interval = 250ms;
 constexpr Duration load_update_interval = 50ms;
 
 void add_audience(AudienceStatus& total, const AudienceStatus& part) {
@@ -13,6 +15,7 @@ void add_audience(AudienceStatus& total, const AudienceStatus& part) {
   std::ranges::transform(total.viewer_count_by_layer_count, part.viewer_count_by_layer_count,
                          total.viewer_count_by_layer_count.begin(), std::plus());
   total.max_frame_age = std::max(total.max_frame_age, part.max_frame_age);
+  total.usable_layer_count = std::max(total.usable_layer_count, part.usable_layer_count);
   total.freeze_count += part.freeze_count;
 }
 
@@ -60,8 +63,8 @@ void RelayBackbone::handle_report(TimePoint now, const ShardReport& report) {
   level_update_time_ = now;
   // Shard 0 shares this thread.
   if (report.shard_index != 0) return;
-  publisher_.set_layer_limit(report.layer_limit);
-  for (auto& [name, stage] : stages_) stage.subscriber->set_layer_limit(now, report.layer_limit);
+  cpu_layer_limit_ = report.layer_limit;
+  publisher_.set_layer_limit(cpu_layer_limit_);
 }
 
 void RelayBackbone::start_drain(TimePoint now) {
@@ -178,6 +181,11 @@ void RelayBackbone::update_level(TimePoint now, const StageName& name, Stage& st
   SubscriptionLevel demand = publisher_.get_demand(name);
   if (audience.standby_count > 0) demand = std::max(demand, SubscriptionLevel::Base);
   if (audience.viewer_count > 0) demand = SubscriptionLevel::AllLayers;
+  update_layer_limit(
+      now, stage,
+      demand == SubscriptionLevel::AllLayers
+          ? std::max(audience.usable_layer_count, publisher_.count_requested_layers(name))
+          : max_layer_count);
 
   if (demand < stage.level && now < stage.downgrade_time) {
     stage.downgrade_time = std::min(stage.downgrade_time, now + downgrade_delay);
@@ -187,6 +195,14 @@ void RelayBackbone::update_level(TimePoint now, const StageName& name, Stage& st
   stage.level = demand;
   stage.downgrade_time = no_timeout;
   stage.subscriber->set_level(now, demand);
+}
+
+void RelayBackbone::update_layer_limit(TimePoint now, Stage& stage, int usable_layer_count) const {
+  if (usable_layer_count >= stage.needed_layer_count || now >= stage.layer_decrease_time) {
+    stage.needed_layer_count = std::max(usable_layer_count, stage.needed_layer_count - 1);
+    stage.layer_decrease_time = now + layer_decrease_interval;
+  }
+  stage.subscriber->set_layer_limit(now, std::min(stage.needed_layer_count, cpu_layer_limit_));
 }
 
 // Passes each stage's state between its subscriber, the publisher and the shards.

@@ -43,12 +43,15 @@ class RelayBackbone : public ConnectionHandler, private BackbonePublisher::Liste
     std::unique_ptr<StageSubscriber> subscriber;
     SubscriptionLevel level = SubscriptionLevel::None;
     TimePoint downgrade_time = no_timeout;
+    int needed_layer_count = max_layer_count;
+    TimePoint layer_decrease_time;
   };
 
   bool accept_subscription(const PeerInfo& peer, const SubscribeRequest& request) override;
   void handle_subscription_change(TimePoint now, const StageName& name) override;
   Stage make_stage(TimePoint now, const StageName& name);
   void update_level(TimePoint now, const StageName& name, Stage& stage);
+  void update_layer_limit(TimePoint now, Stage& stage, int usable_layer_count) const;
   void propagate_state(TimePoint now);
   void propagate_load(TimePoint now);
   AudienceStatus sum_audience(StageId stage_id) const;
@@ -63,6 +66,7 @@ class RelayBackbone : public ConnectionHandler, private BackbonePublisher::Liste
   std::map<StageName, Stage> stages_;
   StageId next_stage_id_ = 1;
   std::shared_ptr<const Membership> membership_;
+  int cpu_layer_limit_ = max_layer_count;
   bool is_draining_ = false;
   ShardConfiguration sent_configuration_;
   std::map<std::size_t, ShardReport> reports_;

@@ -43,6 +43,7 @@ struct AudienceStatus {
   std::array<std::size_t, max_layer_count + 1> viewer_count_by_layer_count{};
   Duration max_frame_age{};  // On screen, among the viewers' latest reports.
   std::uint64_t freeze_count = 0;
+  int usable_layer_count = 0;  // No viewer can be sent more for now.
 };
 
 struct RelayStageStatus {

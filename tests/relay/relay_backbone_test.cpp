@@ -169,6 +169,26 @@ TEST_F(RelayBackboneTest, ShedsLayersAndRefusesOnlyNewViewersWhileItsLoopIsSatur
   EXPECT_GT(viewer.compute_mean_layer_count(), full_layer_count - 0.2);
 }
 
+TEST_F(RelayBackboneTest, TreeCarriesOnlyTheLayersThatTheEgressCanUse) {
+  admission = {.egress_mbps = 3};
+  full_layer_count = 12;
+  fine_layer_size = 4000;
+  start_cluster(1, 3);
+  const NodeName leaf = get_ranked_name(Role::Relay, 2);
+  const TestViewer& viewer = add_viewer(leaf);
+  wait_until_stable(5s);
+  const auto count_encoder_layers = [&] {
+    const std::size_t earlier_size = network.get_host("encoder-0").sent_size;
+    network.run_for(30 * frame_interval);
+    return (network.get_host("encoder-0").sent_size - earlier_size) / (30 * fine_layer_size) + 1;
+  };
+  EXPECT_LE(count_encoder_layers(), 6U);
+  EXPECT_GE(viewer.compute_mean_layer_count(), 2.9);
+  connect_peer(leaf, Role::Archive)
+      .send_message(SubscribeRequest{.stage = "main", .level = SubscriptionLevel::AllLayers});
+  EXPECT_GE(count_encoder_layers(), 12U);
+}
+
 TEST_F(RelayBackboneTest, ServesOnlyRelaysAndArchives) {
   start_cluster(1, 1);
   for (const char* server : {"relay-0", "encoder-0"}) {

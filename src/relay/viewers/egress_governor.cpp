@@ -12,8 +12,9 @@ constexpr double target_utilization = 0.92;
 // The end of an outage that viewers share shows as loss in one interval.
 constexpr int min_congested_interval_count = 2;
 constexpr double decrease_factor = 0.85;  // Of the rate that was delivered.
-// The increase accelerates: the budget regains the delivered rate in 1 s, and is tenfold after 4 s.
-constexpr double increase_fraction_growth = 0.003;
+// The increase accelerates: the budget regains the delivered rate in 1 s, and is tenfold after 3 s.
+constexpr double initial_increase_fraction = 0.007;
+constexpr double increase_fraction_growth = 1.15;
 constexpr double min_budget_per_viewer_mbps = 0.5;
 
 // Heavy loss for so many viewers at once is not on their own links.
@@ -65,14 +66,14 @@ void EgressGovernor::update_measured_budget(const Measurement& measurement) {
   const std::vector<double>& loss_fractions = measurement.loss_fractions;
   if (!has_shared_loss(loss_fractions)) {
     congested_interval_count_ = 0;
-    increase_fraction_ += increase_fraction_growth;
+    increase_fraction_ = std::min(increase_fraction_ * increase_fraction_growth, 1.0);
     measured_budget_mbps_ *= 1 + increase_fraction_;
   } else if (++congested_interval_count_ >= min_congested_interval_count) {
     const double mean_loss = std::reduce(loss_fractions.begin(), loss_fractions.end()) /
                              static_cast<double>(loss_fractions.size());
     measured_budget_mbps_ =
         decrease_factor * std::min(measured_budget_mbps_, (1 - mean_loss) * egress_mbps_);
-    increase_fraction_ = 0;
+    increase_fraction_ = initial_increase_fraction;
     congested_interval_count_ = -1;  // The next interval still reports earlier loss.
   }
 }

@@ -10,6 +10,8 @@ namespace {
 constexpr Duration silence_timeout = 15s;
 // For a connection that has not presented valid credentials.
 constexpr Duration authentication_timeout = 5s;
+// A viewer's rate can double without waiting for the relay to subscribe to more.
+constexpr int spare_layer_count = 2;
 
 struct MessageRateLimit {
   Duration interval;
@@ -74,7 +76,7 @@ SessionStatus ViewerSession::make_status(std::uint32_t directory_version) {
   return status;
 }
 
-void ViewerSession::add_to_audience(AudienceStatus& audience) const {
+void ViewerSession::add_to_audience(AudienceStatus& audience, bool is_egress_limited) const {
   if (!sender) {
     ++audience.standby_count;
     return;
@@ -82,6 +84,9 @@ void ViewerSession::add_to_audience(AudienceStatus& audience) const {
   ++audience.viewer_count;
   ++audience.viewer_count_by_layer_count[layer_count];
   audience.max_frame_age = std::max(audience.max_frame_age, frame_age);
+  audience.usable_layer_count =
+      std::max(audience.usable_layer_count,
+               is_egress_limited ? sender_status.layer_count + spare_layer_count : max_layer_count);
 }
 
 }  // namespace voxcast

@@ -16,7 +16,7 @@ struct ViewerSession {
   // Updates sender_status and loss_fraction, and returns the bytes sent since the last call.
   std::uint64_t sample_sender();
   SessionStatus make_status(std::uint32_t directory_version);
-  void add_to_audience(AudienceStatus& audience) const;
+  void add_to_audience(AudienceStatus& audience, bool is_egress_limited) const;
 
   ConnectionId connection = 0;
   TransportKind transport_kind = TransportKind::Datagram;

@@ -294,7 +294,9 @@ void ViewerShard::send_report(TimePoint now) {
     audience = {.freeze_count = audience.freeze_count};
   }
   for (const auto& [connection, session] : sessions_) {
-    if (session.stage_id != 0) session.add_to_audience(report_.audiences.at(session.stage_id));
+    if (session.stage_id != 0)
+      session.add_to_audience(report_.audiences.at(session.stage_id),
+                              egress_governor_.is_overloaded());
   }
   send_report_(now, report_);
 }
