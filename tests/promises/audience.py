@@ -4,12 +4,10 @@ import json
 import os
 import shutil
 import sys
-from pathlib import Path
 
-from fault_cluster import BUILD_DIRECTORY, WEB_PORT_INDEX
+from fault_cluster import SOURCE_DIRECTORY, WEB_PORT_INDEX
 from source_pattern import compile_pattern
 
-SOURCE_DIRECTORY = Path(__file__).resolve().parent
 TICKET_LIFETIME_S = 15  # Most failovers and stage switches then happen with an expired ticket.
 LINK_FIELDS = ["downlink_mbps", "uplink_mbps", "delay_s", "jitter_s", "loss", "buffer_kib"]
 LINKS = {
@@ -45,22 +43,19 @@ class Viewer:
 
     def issue_ticket(self, lifetime_s):
         options = [f"--stage=stage-{index}" for index in self.stage_indexes] + ["--crew"] * self.is_crew
-        return self.recorder.cluster.run_command("ticket", "--valid-for", lifetime_s, *options).stdout.strip()
+        return self.recorder.cluster.issue_ticket("--valid-for", lifetime_s, *options)
 
     def build_native_command(self):
         cluster = self.recorder.cluster
         relays = cluster.list_nodes("relay")
         options = {
-            "library_path": BUILD_DIRECTORY / "lib/libvoxcast.so",
             "pattern_path": self.recorder.pattern_path,
             "edge_length": self.recorder.pattern.edge_length,
-            "relay": cluster.get_address(relays[self.index % len(relays)]),
-            "ca_certificate": (cluster.directory / "credentials/ca.crt").read_text(),
             "ticket": self.issue_ticket(TICKET_LIFETIME_S),
             "stage": f"stage-{self.stage_indexes[0]}",
             "transport": self.transport,
         }
-        return [sys.executable, SOURCE_DIRECTORY / "record_viewer.py", json.dumps(options, default=str)]
+        return cluster.build_viewer_command("record_viewer.py", relays[self.index % len(relays)], **options)
 
     def build_browser_command(self):
         address = self.recorder.cluster.get_address("relay-0", WEB_PORT_INDEX)

@@ -11,16 +11,16 @@ from fault_cluster import enter_cluster_network
 from mutations import check_mutations
 from record_run import RunRecorder, load_record
 from sequences import PROFILES
-from timeline import get_capture_time, list_admitted_viewers, list_gaps
+from timeline import list_admitted_viewers, list_gaps
 
-MAX_PRINTED_VIOLATION_COUNT = 10
+MAX_PRINTED_VIOLATION_COUNT = 6
 SMALL_EDGE_LENGTH, FULL_EDGE_LENGTH = 161, 549  # 25,921 and 301,401 points.
 
 
 def print_summary(record):
     viewers = list_admitted_viewers(record)
     frames = [frame for viewer in viewers for frame in viewer["frame"]]
-    ages = [frame["time"] - get_capture_time(frame) for frame in frames]
+    ages = [frame["time"] - frame["capture_time"] for frame in frames]
     print(f"{record['profile']}, seed {record['seed']}, {record['voxel_count']} points: {len(record['faults'])} faults", end=", ")
     print(f"{len(record['off_air'])} off-air intervals, {len(viewers)} of {len(record['viewers'])} viewers admitted")
     print(f"{len(frames)} frames displayed at ages of {min(ages):.3f} to {max(ages):.3f} s", end="; ")

@@ -7,8 +7,8 @@ from itertools import pairwise
 from source_pattern import COMPARISON_FIELDS, FRAME_COUNT
 from timeline import (
     MAX_RECOVERY_S,
+    convert_capture_time,
     describe_interval,
-    get_capture_time,
     list_admitted_viewers,
     list_faults,
     list_gaps,
@@ -26,15 +26,17 @@ MAX_CONCEALMENT_S = 0.15  # 120 ms of concealment, then a fade; see docs/audio.m
 MAX_ENCODER_SKEW_US = 25_000  # Between two encoders' timestamps of one capture; see docs/watching.md.
 # A standby or overloaded encoder subsamples its input and emits at most 6 layers; see docs/capture.md.
 MAX_SUBSAMPLED_LAYER_COUNT, MAX_SUBSAMPLED_MISSING_FRACTION = 6, 0.15
-MAX_COLOR_MEAN_SQUARE_ERROR = 64  # The colors of an adjacent frame give at least 85.
+MAX_COLOR_MEAN_SQUARE_ERROR = 32
+MAX_BASE_COLOR_MEAN_SQUARE_ERROR = 128  # At the lowest effort, a base cube's color is the mean of about 5 samples.
 
 
 def is_source_frame(record, frame):
     missing_fraction = MAX_SUBSAMPLED_MISSING_FRACTION if frame["layer_count"] <= MAX_SUBSAMPLED_LAYER_COUNT else 0
+    max_color_error = MAX_BASE_COLOR_MEAN_SQUARE_ERROR if frame["layer_count"] == 1 else MAX_COLOR_MEAN_SQUARE_ERROR
     return (
         frame["wrong_point_count"] == 0
         and frame["missing_voxel_count"] <= missing_fraction * record["voxel_count"]
-        and frame["color_mean_square_error"] <= MAX_COLOR_MEAN_SQUARE_ERROR
+        and frame["color_mean_square_error"] <= max_color_error
     )
 
 
@@ -77,7 +79,7 @@ def check_p2_content(record):
     """The content advances with the timestamps, so no old frame is displayed under a new capture time."""
     for viewer in record["viewers"]:
         for previous, frame in pairwise(viewer["frame"]):
-            frame_count = round((get_capture_time(frame) - get_capture_time(previous)) * FRAME_RATE_HZ)
+            frame_count = round((frame["capture_time_us"] - previous["capture_time_us"]) * FRAME_RATE_HZ / 1e6)
             if frame_count == 0 or (previous["frame_index"] + frame_count) % FRAME_COUNT != frame["frame_index"]:
                 yield f"{viewer['name']}: {describe_frame(frame)} follows {describe_frame(previous)}"
 
@@ -85,7 +87,7 @@ def check_p2_content(record):
 def check_p2_age(record):
     for viewer in record["viewers"]:
         for frame in viewer["frame"]:
-            capture_time = get_capture_time(frame)
+            capture_time = frame["capture_time"]
             if not frame["time"] - MAX_FRAME_AGE_S <= capture_time <= frame["return_time"]:
                 context = describe_interval(record, viewer, frame["time"], frame["time"])
                 yield f"{context}: age {frame['time'] - capture_time:.3f} s"
@@ -129,7 +131,7 @@ def check_archive_gaps(record):
     for stage, replay in get_final_replays(record).items():
         archived = [time_us for time_us, _ in replay["hashes"]] + [float("inf")]
         for time_us in sorted({frame["capture_time_us"] for frame in frames if stage == f"stage-{frame['stage_index']}"}):
-            time = time_us / 1e6
+            time = convert_capture_time(record, time_us)
             is_missing = archived[bisect.bisect(archived, time_us - MAX_ENCODER_SKEW_US)] > time_us + MAX_ENCODER_SKEW_US
             if is_missing and record["start"] < time < record["end"]:
                 # A crash of the whole cluster loses the segment that was being recorded.
@@ -168,7 +170,7 @@ def check_p5_base_layer(record):
 def check_steady_frame_rate(record):
     """A refused stage switch must not lower the rate."""
     for viewer in list_loopback_viewers(record):
-        frame_counts = collections.Counter(int(get_capture_time(frame)) for frame in viewer["frame"])
+        frame_counts = collections.Counter(int(frame["capture_time"]) for frame in viewer["frame"])
         switch_times = [start for start, _, _ in list_stage_intervals(record, viewer)]
         for start, end in list_playback_intervals(record, viewer):
             for second in range(int(start) + 1, int(end - MAX_FRAME_AGE_S)):
@@ -204,7 +206,7 @@ def check_off_air(record):
         for interval in [] if viewer["is_crew"] else record["off_air"]:
             for kind, start in [("frame", interval["start"]), ("audio", interval["start"] + MAX_CONCEALMENT_S)]:
                 events = [event for event in viewer[kind] if event["stage_index"] == interval["stage_index"]]
-                if leak_count := sum(start < get_capture_time(event) < interval["end"] for event in events):
+                if leak_count := sum(start < event["capture_time"] < interval["end"] for event in events):
                     yield f"{describe_interval(record, viewer, start, interval['end'])}: {leak_count} {kind} events"
 
 
@@ -236,7 +238,8 @@ def check_coverage(record):
         yield "no viewer was refused"
     for stage, replay in get_final_replays(record).items():
         reported = {report["capture_time_us"] for report in record["reports"][stage]}
-        archived = {time_us for time_us, _ in replay["hashes"] if record["start"] < time_us / 1e6 < record["end"] - 3}
+        times = {time_us: convert_capture_time(record, time_us) for time_us, _ in replay["hashes"]}
+        archived = {time_us for time_us, time in times.items() if record["start"] < time < record["end"] - 3}
         if archived - reported:
             yield f"`replay follow` omitted {len(archived - reported)} archived frames of {stage}"
 

@@ -6,14 +6,17 @@ import os
 import shutil
 import signal
 import subprocess
+import sys
 import threading
 import time
 from ctypes import CDLL
 from pathlib import Path
 
-REPOSITORY = Path(__file__).resolve().parents[2]
+SOURCE_DIRECTORY = Path(__file__).resolve().parent
+REPOSITORY = SOURCE_DIRECTORY.parents[1]
 BUILD_DIRECTORY = Path(os.environ.get("VOXCAST_BUILD_DIRECTORY", REPOSITORY / "build/release")).resolve()
 PROGRAM = BUILD_DIRECTORY / "bin/voxcast"
+PROBE_NODE = "rig-probe"  # Runs record_timebase.py, as the only rig of stage-probe.
 CLONE_NEWNET = 0x40000000
 DISCARD_TABLE = 7
 ETCD_PORT_INDEX, WEB_PORT_INDEX = 1, 2
@@ -67,7 +70,7 @@ class FaultCluster:
         self.stages = [f"stage-{index}" for index in range(profile.stage_count)]
         counts = {"control": 3, "archive": 3, "rig": profile.stage_count}
         counts |= {"encoder": profile.encoder_count, "relay": profile.relay_count}
-        self.nodes = [f"{role}-{index}" for role, count in counts.items() for index in range(count)]
+        self.nodes = [f"{role}-{index}" for role, count in counts.items() for index in range(count)] + [PROBE_NODE]
         self.hosts = {node: f"192.0.2.{self.nodes.index(node.replace('control', 'archive'))}" for node in self.nodes}
         self.regions = [self.list_nodes("relay")[index :: profile.region_count] for index in range(profile.region_count)]
         self.environment = {**os.environ, "VOXCAST_CONFIG": str(directory / "voxcast.toml")}
@@ -79,19 +82,26 @@ class FaultCluster:
     def get_address(self, node, port_index=0):
         return f"{self.hosts[node]}:{7400 + 10 * self.nodes.index(node) + port_index}"
 
+    def get_role_settings(self, node, profile):
+        match node.split("-"):
+            case ["control", _]:
+                return {"peer_listen": self.get_address(node, ETCD_PORT_INDEX)}
+            case ["rig", "probe"]:
+                return {"stage": "stage-probe", "images": "camera"}
+            case ["rig", index]:
+                settings = {"stage": f"stage-{index}", "images": "recording", "images_path": f"input/stage-{index}"}
+                return settings | {"audio": "file", "audio_path": f"input/stage-{index}.wav"}
+            case ["relay", index]:
+                settings = {"web_listen": self.get_address(node, WEB_PORT_INDEX), "egress_mbps": profile.egress_mbps}
+                return settings | {"region": f"region-{int(index) % profile.region_count}", "thread_count": 1 + int(index) // 2 % 2}
+        return {}
+
     def format_config(self, profile):
-        text = "".join(f"[stages.{stage}]\n" for stage in self.stages)
+        lines = [f"[stages.{stage}]" for stage in [*self.stages, "stage-probe"]]
         for node in self.nodes:
-            role, index = node.split("-")
-            text += f"[nodes.{node}]\nrole = '{role}'\nlisten = '{self.get_address(node)}'\n"
-            text += {
-                "control": f"peer_listen = '{self.get_address(node, ETCD_PORT_INDEX)}'\n",
-                "rig": f"stage = 'stage-{index}'\nimages = 'recording'\nimages_path = 'input/stage-{index}'\n"
-                f"audio = 'file'\naudio_path = 'input/stage-{index}.wav'\n",
-                "relay": f"web_listen = '{self.get_address(node, WEB_PORT_INDEX)}'\negress_mbps = {profile.egress_mbps}\n"
-                f"region = 'region-{int(index) % profile.region_count}'\nthread_count = {1 + int(index) // 2 % 2}\n",
-            }.get(role, "")
-        return text
+            settings = {"role": node.split("-")[0], "listen": self.get_address(node)} | self.get_role_settings(node, profile)
+            lines += [f"[nodes.{node}]", *(f"{key} = {value!r}" for key, value in settings.items())]
+        return "\n".join(lines)
 
     def __enter__(self):
         self.start_nodes(self.nodes)
@@ -100,10 +110,24 @@ class FaultCluster:
     def __exit__(self, *exception):
         self.stop_nodes(list(self.processes))
 
+    def issue_ticket(self, *options):
+        return self.run_command("ticket", *options).stdout.strip()
+
+    def build_viewer_command(self, script_name, relay, **options):
+        options |= {"library_path": BUILD_DIRECTORY / "lib/libvoxcast.so", "relay": self.get_address(relay)}
+        options["ca_certificate"] = (self.directory / "credentials/ca.crt").read_text()
+        return [sys.executable, SOURCE_DIRECTORY / script_name, json.dumps(options, default=str)]
+
+    def build_node_command(self, node):
+        if node != PROBE_NODE:
+            return [PROGRAM, node.split("-")[0], "--name", node]
+        options = {"ticket": self.issue_ticket("--stage=stage-probe", "--crew"), "stage": "stage-probe", "transport": "udp"}
+        return self.build_viewer_command("record_timebase.py", "relay-0", **options)
+
     def start_nodes(self, nodes):
         for node in nodes:
-            with (self.directory / f"logs/{node}.log").open("a") as log:
-                command = [PROGRAM, node.split("-")[0], "--name", node]
+            command, log_path = self.build_node_command(node), self.directory / f"logs/{node}.log"
+            with log_path.open("a") as log:
                 options = {"env": self.environment, "stdout": log, "stderr": log, "process_group": 0}
                 self.processes[node] = subprocess.Popen(command, stdin=subprocess.DEVNULL, **options)
 

@@ -3,7 +3,7 @@
 import pickle
 
 import checks
-from timeline import get_capture_time, list_admitted_viewers
+from timeline import list_admitted_viewers
 
 
 def get_viewer(record):
@@ -43,7 +43,7 @@ def show_old_content(record):
 
 
 def delay_frame(record):
-    get_frame(record)["time"] = get_capture_time(get_frame(record)) + 0.401
+    get_frame(record)["time"] = get_frame(record)["capture_time"] + 0.401
 
 
 def freeze_viewer(record):
@@ -101,13 +101,13 @@ def add_off_air_interval(record, start, end):
 
 def leak_frame(record):
     record["off_air"] = []
-    capture_time = get_capture_time(get_frame(record))
+    capture_time = get_frame(record)["capture_time"]
     add_off_air_interval(record, capture_time - 0.001, capture_time + 0.001)
 
 
 def leak_audio(record):
     record["off_air"] = []
-    capture_time = get_capture_time(get_viewer(record)["audio"][-1])
+    capture_time = get_viewer(record)["audio"][-1]["capture_time"]
     add_off_air_interval(record, capture_time - 0.151, capture_time + 0.001)
     get_viewer(record)["frame"] = []
 

@@ -11,9 +11,10 @@ from concurrent.futures import ThreadPoolExecutor
 
 from archive_reader import compare_archived_frame, export_hashes, parse_json_lines
 from audience import Viewer
-from fault_cluster import PROGRAM, FaultCluster, wait_until
+from fault_cluster import PROBE_NODE, PROGRAM, FaultCluster, wait_until
 from sequences import COMMON_SEQUENCES, PROFILES
 from source_pattern import SourcePattern, compile_pattern, write_tone
+from timeline import convert_capture_time
 
 FULL_LAYER_COUNT = 12
 ARCHIVE_SAMPLE_COUNT = 10
@@ -173,7 +174,13 @@ def load_reports(directory):
 
 def load_record(directory):
     record = json.loads((directory / "run.json").read_text()) | {"reports": load_reports(directory)}
+    lines = (directory / f"cluster/logs/{PROBE_NODE}.log").read_text().splitlines()
+    exposures = [json.loads(line) for line in lines if '"exposure"' in line]
+    record["exposures"] = [(exposure["capture_time_us"], exposure["time"]) for exposure in exposures]
     for viewer in record["viewers"]:
         events = parse_json_lines((directory / f"{viewer['name']}.jsonl").read_text())
+        for event in events:
+            if "capture_time_us" in event:
+                event["capture_time"] = convert_capture_time(record, event["capture_time_us"])
         viewer |= {kind: [event for event in events if event["kind"] == kind] for kind in EVENT_KINDS}
     return record

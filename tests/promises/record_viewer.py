@@ -87,8 +87,7 @@ def record_events(library, viewer, pattern):
         time.sleep(max(0, tick_time - time.time()))
 
 
-def main():
-    arguments = json.loads(sys.argv[1])
+def connect_viewer(arguments):
     library = ctypes.CDLL(arguments["library_path"])
     library.voxcast_get_last_error.restype = c_char_p
     library.voxcast_viewer_pull_audio.restype = c_int64
@@ -97,6 +96,12 @@ def main():
     viewer = c_void_p()
     if library.voxcast_viewer_connect(byref(options), byref(viewer)) != 0:
         sys.exit(library.voxcast_get_last_error().decode())
+    return library, viewer
+
+
+def main():
+    arguments = json.loads(sys.argv[1])
+    library, viewer = connect_viewer(arguments)
     threading.Thread(target=apply_commands, args=(library, viewer), daemon=True).start()
     record_events(library, viewer, SourcePattern(arguments["pattern_path"], arguments["edge_length"]))
 

@@ -56,7 +56,7 @@ def fail_storage(recorder, generator):
     for fault in cycle_shuffled(generator, [*PROCESS_FAULTS, *DISK_FAULTS, *DISK_FAULTS, "etcd_outage"]):
         time.sleep(generator.uniform(1, 2))
         if fault == "etcd_outage":
-            with recorder.record_fault(recorder.cluster.list_nodes("control"), "silent_crash"):
+            with recorder.record_fault(recorder.cluster.list_nodes("control"), generator.choice(["crash", "pause"])):
                 time.sleep(8)
         else:
             index = generator.randrange(3)

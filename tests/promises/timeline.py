@@ -1,13 +1,17 @@
 """Derives from a record when each viewer is entitled to frames, and of which stage."""
 
+import bisect
 from itertools import pairwise
 
 MAX_RECOVERY_S = 2
 
 
-def get_capture_time(event):
-    """A new cluster's timebase starts at the wall clock, so this does not depend on a client's estimate."""
-    return event["capture_time_us"] / 1e6
+def convert_capture_time(record, capture_time_us):
+    """Returns the wall clock time of a capture. The timebase steps ahead when a whole cluster restarts."""
+    index = bisect.bisect(record["exposures"], (capture_time_us,))
+    neighbors = record["exposures"][max(0, index - 1) : index + 1]
+    time_us, wall_time = min(neighbors, key=lambda exposure: abs(exposure[0] - capture_time_us))
+    return wall_time + (capture_time_us - time_us) / 1e6
 
 
 def list_admitted_viewers(record):
