@@ -52,7 +52,8 @@ Result<std::unique_ptr<Backbone>> Backbone::start(const ClusterConfig& config,
     }
     route.advertised.port = config.nodes[index].control.peer_advertise->port;
     route.target.port = config.nodes[index].control.peer_listen.port;
-    route.identify_client = std::bind_front(&Backbone::identify_etcd_member, backbone.get());
+    route.identify_client =
+        std::bind_front(&Backbone::identify_etcd_member, backbone.get(), route.advertised);
     VOXCAST_RETURN_IF_ERROR(shard.add_proxy(create_tcp_proxy(loop, network, route)));
   }
   for (Shard& shard : media_shards) shard.thread.start("backbone", ThreadPriority::RealTime);
@@ -81,16 +82,23 @@ DelayHistogram Backbone::stop() {
 }
 
 // etcd cannot bind the source address of its connections, so its members all appear as 127.0.0.1.
-std::optional<int> Backbone::identify_etcd_member(Ipv4Endpoint client) const {
-  const std::optional<ino_t> inode = find_tcp_socket_inode(client);
+std::optional<int> Backbone::identify_etcd_member(Ipv4Endpoint server, Ipv4Endpoint client) {
+  const std::optional<ino_t> inode = find_tcp_socket_inode(client, server);
   if (!inode) return std::nullopt;
-  for (const int node_index : plan_.get_node_indices(Role::Control)) {
-    if (process_group_ids_[node_index] == 0) continue;
-    for (const pid_t process_id : list_process_group(process_group_ids_[node_index])) {
+  const auto find_owner = [&]() -> std::optional<int> {
+    for (const auto& [process_id, node_index] : control_node_indices_) {
       if (has_socket(process_id, *inode)) return node_index;
     }
+    return std::nullopt;
+  };
+  if (const std::optional<int> node_index = find_owner()) return node_index;
+  control_node_indices_.clear();
+  for (const int node_index : plan_.get_node_indices(Role::Control)) {
+    if (process_group_ids_[node_index] == 0) continue;
+    for (const pid_t process_id : list_process_group(process_group_ids_[node_index]))
+      control_node_indices_[process_id] = node_index;
   }
-  return std::nullopt;
+  return find_owner();
 }
 
 }  // namespace voxcast

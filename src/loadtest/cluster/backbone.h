@@ -43,12 +43,13 @@ class Backbone {
     TimePoint end_time;
   };
 
-  std::optional<int> identify_etcd_member(Ipv4Endpoint client) const;
+  std::optional<int> identify_etcd_member(Ipv4Endpoint server, Ipv4Endpoint client);
 
   const Plan& plan_;
   std::vector<std::atomic<pid_t>> process_group_ids_;
   std::deque<Shard> media_shards_;
-  Shard control_shard_;  // Separate, because identify_etcd_member() takes milliseconds.
+  std::map<pid_t, int> control_node_indices_;  // By process. Only control_shard_ uses it.
+  Shard control_shard_;  // Separate, because identify_etcd_member() searches /proc.
 };
 
 }  // namespace voxcast

@@ -1,17 +1,27 @@
 #include "loadtest/cluster/process_inspection.h"
 
+#include <linux/inet_diag.h>
+#include <linux/netlink.h>
+#include <linux/sock_diag.h>
 #include <unistd.h>
 
-#include <cstdio>
 #include <filesystem>
 #include <fstream>
 
 #include <fmt/format.h>
 
+#include "runtime/file_descriptor.h"
+
 namespace voxcast {
 namespace {
 
 constexpr std::uint64_t kibibyte = 1024;
+
+template <typename Body>
+struct NetlinkMessage {
+  nlmsghdr header;
+  Body body;
+};
 
 // Returns the number that follows the word label in a file.
 std::uint64_t read_counter(const std::string& path, std::string_view label) {
@@ -68,17 +78,28 @@ std::uint64_t get_available_memory_size() {
   return read_counter("/proc/meminfo", "MemAvailable:") * kibibyte;
 }
 
-std::optional<ino_t> find_tcp_socket_inode(Ipv4Endpoint local_endpoint) {
-  std::ifstream file("/proc/net/tcp");
-  for (std::string line; std::getline(file, line);) {
-    unsigned ip = 0;
-    unsigned port = 0;
-    unsigned long long inode = 0;
-    // Columns: slot, local, remote, state, queues, timer, retransmits, uid, timeout, inode.
-    std::sscanf(line.c_str(), "%*s %X:%X %*s %*s %*s %*s %*s %*s %*s %llu", &ip, &port, &inode);
-    if (inode != 0 && ntohl(ip) == local_endpoint.ip && port == local_endpoint.port) return inode;
+// Reading /proc/net/tcp instead would visit the kernel's whole hash table, in 10 ms or more.
+std::optional<ino_t> find_tcp_socket_inode(Ipv4Endpoint local_endpoint,
+                                           Ipv4Endpoint remote_endpoint) {
+  const NetlinkMessage<inet_diag_req_v2> request{
+      {.nlmsg_len = sizeof(request),
+       .nlmsg_type = SOCK_DIAG_BY_FAMILY,
+       .nlmsg_flags = NLM_F_REQUEST},
+      {.sdiag_family = AF_INET,
+       .sdiag_protocol = IPPROTO_TCP,
+       .id = {.idiag_sport = htons(local_endpoint.port),
+              .idiag_dport = htons(remote_endpoint.port),
+              .idiag_src = {htonl(local_endpoint.ip)},
+              .idiag_dst = {htonl(remote_endpoint.ip)},
+              .idiag_cookie = {INET_DIAG_NOCOOKIE, INET_DIAG_NOCOOKIE}}}};
+  NetlinkMessage<inet_diag_msg> response{};
+  const FileDescriptor socket(::socket(AF_NETLINK, SOCK_DGRAM | SOCK_CLOEXEC, NETLINK_SOCK_DIAG));
+  if (::send(socket.get(), &request, sizeof(request), 0) < 0 ||
+      ::recv(socket.get(), &response, sizeof(response), 0) < 0 ||
+      response.header.nlmsg_type != SOCK_DIAG_BY_FAMILY) {
+    return std::nullopt;
   }
-  return std::nullopt;
+  return response.body.idiag_inode;
 }
 
 bool has_socket(pid_t process_id, ino_t socket_inode) {

@@ -25,7 +25,8 @@ off_t get_descriptor_position(pid_t process_id, int descriptor);
 // Returns the memory that can be allocated without swapping.
 std::uint64_t get_available_memory_size();
 
-std::optional<ino_t> find_tcp_socket_inode(Ipv4Endpoint local_endpoint);
+std::optional<ino_t> find_tcp_socket_inode(Ipv4Endpoint local_endpoint,
+                                           Ipv4Endpoint remote_endpoint);
 bool has_socket(pid_t process_id, ino_t socket_inode);
 
 }  // namespace voxcast
