@@ -37,9 +37,24 @@ Recovery in ms at a fifth of the CPU time, one run each:
 
 The second row failed on its own probes. Three frames at 4.5 times the capacity left a backlog that took 700 ms to drain.
 A quota with a burst allowance runs a small frame at full speed, so frame times reveal nothing about spare capacity, and
-probing cannot be avoided. Even one frame of 1,000,000 samples froze viewers for over 183 ms, hence the 2 s backoff after a
-deep overload. A delay that is falling does not count as severe: it is the backlog of a stall, and it drains by itself.
+probing cannot be avoided. A delay that is falling does not count as severe: it is the backlog of a stall, and it drains by itself.
+
+The third row still had faults, found with other scenarios:
+
+| Fault | Fix | Result |
+|---|---|---|
+| The step from 48,000 samples to 1,000,000 left a backlog of 470 ms. A 2 s wait before it only moved that freeze, and made a 0.3 s stall cost 2.3 s of base layers | The sample limit grows by 25% for each timely frame | Scene growing to 1,000,000 samples at a fifth: 6 to 27.5 fps |
+| 12,000 samples miss base quality above seven performers | The limit is 10 samples for each point of the last base layer | Eight performers at a fifth: 32 mm, 27.5 fps |
+| One slow frame stayed in the pipeline and was counted against each lower level | A step down forgets pending frames, and an unfinished frame counts only after a delay | A cold start with eight performers reaches level 2, not the base |
+| Frames kept the socket delay of their arrival after the backlog had drained | Use the current socket delay | Four stalls of 0.3 s change no level |
+
+## Reconnecting to rigs
+Random scenario 5996 took 450 ms after a cut to reconnect, waiting for a connect timeout. Attempts now start every
+200 ms beside the pending ones. Without a slowdown after five, a standby with 0.06 cores spent all its time on
+handshakes and never finished one.
 
 ## What still fails
-If every encoder is limited to a fifth and the primary then crashes, the standby has 0.044 cores, under the 0.075 that
-reading 12 sockets and audio and encoding a base take. Viewers freeze until the limit ends. At two fifths they do not.
+If every encoder is limited to a fifth and the primary then crashes, the standby has 0.044 cores. That is all that
+reading 12 sockets and audio and encoding a base take, so its backlog barely drains: recovery took 2.5 and 3.6 s, with
+14.5 and 2.5 fps. At 0.3 it recovers in 0.7 s. Two more mechanisms might close the gap and were not built: rigs that
+send 20 fps, which must agree on the frames to skip, and reconnecting to discard the backlog.

@@ -33,8 +33,9 @@ Status CaptureEncoder::encode_images(std::span<const RigImage> images,
 
 const FusedFrame& CaptureEncoder::fuse_images(std::span<const RigImage> images,
                                               const FrameParameters& parameters) {
-  fused_frame_ =
-      parameters.layer_limit <= max_unfused_layer_count ? &fuser_.subsample_images(images) : &fuser_.fuse_images(images);
+  fused_frame_ = parameters.layer_limit <= max_unfused_layer_count
+                     ? &fuser_.subsample_images(images)
+                     : &fuser_.fuse_images(images);
   return *fused_frame_;
 }
 

@@ -27,7 +27,9 @@ class CapturePipeline::Implementation {
  public:
   Implementation(const CapturePipelineOptions& options, LayerCallback emit_layer)
       : emit_layer_(std::move(emit_layer)),
-        encoder_(options.stage, options.stream_id, make_thread_pool_parallel_for(std::min(options.thread_count, count_available_cores()))),
+        encoder_(
+            options.stage, options.stream_id,
+            make_thread_pool_parallel_for(std::min(options.thread_count, count_available_cores()))),
         encoding_worker_([this](const EncodingJob& job) { encode_frame(job); }),
         fusion_worker_([this](const FusionJob& job) { fuse_frame(job); }) {}
 
@@ -63,10 +65,11 @@ class CapturePipeline::Implementation {
     const TimePoint start_time = get_monotonic_time();
     const auto frame =
         std::make_shared<const FusedFrame>(encoder_.fuse_images(job.frame.images, job.parameters));
-    const bool has_dropped_frame = encoding_worker_.submit_value(
-        {frame, job.parameters, get_monotonic_time() - start_time});
+    const bool has_dropped_frame =
+        encoding_worker_.submit_value({frame, job.parameters, get_monotonic_time() - start_time});
     // An overloaded encoder omits the alignment check along with the delta forms.
-    if (!job.parameters.key_only && job.frame.capture_time >= next_alignment_check_time_) check_alignment(job.frame);
+    if (!job.parameters.key_only && job.frame.capture_time >= next_alignment_check_time_)
+      check_alignment(job.frame);
 
     const std::lock_guard lock(mutex_);
     preview_frame_ = frame;

@@ -38,7 +38,7 @@ struct EncoderStageStatus {
   bool is_streaming = false;
   Duration frame_age{};  // Of the newest base layer when it was published.
   std::uint64_t frame_count = 0;
-  std::uint64_t reduced_frame_count = 0;  // Started with less than the full EncodingEffort.
+  std::uint64_t reduced_frame_count = 0;  // Started with a lowered effort, for lack of CPU.
   std::vector<DownstreamStatus> subscribers;
   std::vector<RigStatus> rigs;
 };

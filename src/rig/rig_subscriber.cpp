@@ -11,9 +11,10 @@ namespace {
 // After a network cut, a new connection recovers sooner than TCP's retransmission backoff.
 constexpr Duration silence_timeout = 3 * rig_heartbeat_interval;
 constexpr Duration reconnect_delay = 100ms;
-// The timeout doubles after each failure, so that a starved rig can still finish a handshake.
-constexpr Duration min_connect_timeout = 500ms;
-constexpr Duration max_connect_timeout = 1s;
+// TCP repeats a lost SYN only after a second, so further attempts start beside a pending one. Once
+// max_attempt_count are pending they slow down, so that a starved node can finish a handshake.
+constexpr Duration attempt_interval = 200ms, slow_attempt_interval = 1s;
+constexpr std::size_t max_attempt_count = 5;
 // A rig is reported late or ahead until it has had no such fault for this long.
 constexpr Duration fault_report_duration = 1s;
 // Lets the least transit time follow clock drift and a longer route: 3 ms a second at 30 fps.
@@ -34,7 +35,7 @@ RigSubscriber::RigSubscriber(Transport& transport, const Timebase& timebase,
       matcher_(options_.frame_rate_hz, options_.max_rig_wait) {}
 
 RigSubscriber::~RigSubscriber() {
-  for (Subscription& subscription : subscriptions_) close_connection(subscription);
+  for (Subscription& subscription : subscriptions_) close_connections(subscription);
 }
 
 void RigSubscriber::set_membership(TimePoint now, const Membership& membership) {
@@ -51,7 +52,7 @@ void RigSubscriber::set_membership(TimePoint now, const Membership& membership) 
     }
   }
   for (Subscription& subscription : previous) {
-    close_connection(subscription);
+    close_connections(subscription);
     mark_dead(subscription);
   }
 }
@@ -61,16 +62,17 @@ void RigSubscriber::set_misaligned_rigs(std::vector<NodeName> rig_names) {
 }
 
 void RigSubscriber::set_max_sample_count(std::uint32_t max_sample_count) {
-  if (std::exchange(max_sample_count_, max_sample_count) == max_sample_count) return;
+  if (std::abs(std::int64_t{max_sample_count} - max_sample_count_) <= max_sample_count / 10) return;
+  max_sample_count_ = max_sample_count;
   for (const Subscription& subscription : subscriptions_) {
-    if (subscription.is_connected) send_subscribe_message(subscription);
+    if (subscription.connection != 0) send_subscribe_message(subscription);
   }
 }
 
 Duration RigSubscriber::get_socket_delay() const {
   std::vector<Duration> delays;
   for (const Subscription& subscription : subscriptions_) {
-    if (subscription.is_connected) delays.push_back(subscription.socket_delay);
+    if (subscription.connection != 0) delays.push_back(subscription.socket_delay);
   }
   std::ranges::sort(delays);
   return delays.empty() ? 0us : delays[delays.size() / 2];
@@ -91,8 +93,9 @@ bool RigSubscriber::handle_connected(TimePoint now, ConnectionId connection) {
   Subscription* subscription = find_subscription(connection);
   if (subscription == nullptr) return false;
   subscription->reconnect_time = now + silence_timeout;
-  subscription->connect_timeout = {};
-  subscription->is_connected = true;
+  std::erase(subscription->attempts, connection);
+  close_connections(*subscription);
+  subscription->connection = connection;
   subscription->min_transit_time.reset();
   subscription->socket_delay = {};
   send_subscribe_message(*subscription);
@@ -102,7 +105,9 @@ bool RigSubscriber::handle_connected(TimePoint now, ConnectionId connection) {
 bool RigSubscriber::handle_message(TimePoint now, ConnectionId connection, ByteSpan message) {
   Subscription* subscription = find_subscription(connection);
   if (subscription == nullptr) return false;
-  subscription->reconnect_time = now + silence_timeout;
+  // An encoder with a backlog may take longer than silence_timeout to read one image.
+  subscription->reconnect_time =
+      now + silence_timeout + std::min(2 * subscription->socket_delay, silence_timeout);
   if (!timebase_.is_synchronized()) return true;
   const auto type = get_message_type(message);
   if (type == MessageType::RigHeartbeat) handle_heartbeat(now, *subscription, message);
@@ -115,7 +120,7 @@ bool RigSubscriber::handle_closed(TimePoint now, ConnectionId connection) {
   Subscription* subscription = find_subscription(connection);
   if (subscription == nullptr) return false;
   subscription->connection = 0;
-  subscription->is_connected = false;
+  std::erase(subscription->attempts, connection);
   subscription->reconnect_time = now + reconnect_delay;
   mark_dead(*subscription);
   emit_frames(now);
@@ -139,23 +144,31 @@ TimePoint RigSubscriber::get_next_timeout() const {
 }
 
 RigSubscriber::Subscription* RigSubscriber::find_subscription(ConnectionId connection) {
-  const auto match = std::ranges::find(subscriptions_, connection, &Subscription::connection);
+  const auto match = std::ranges::find_if(subscriptions_, [&](const Subscription& subscription) {
+    return subscription.connection == connection ||
+           std::ranges::count(subscription.attempts, connection) > 0;
+  });
   return match == subscriptions_.end() ? nullptr : &*match;
 }
 
 void RigSubscriber::open_connection(TimePoint now, Subscription& subscription) {
-  close_connection(subscription);
-  subscription.connection = transport_.open_connection(now, subscription.rig.address,
-                                                       TransportKind::WebSocket, Role::Rig);
-  subscription.connect_timeout =
-      std::clamp(2 * subscription.connect_timeout, min_connect_timeout, max_connect_timeout);
-  subscription.reconnect_time = now + subscription.connect_timeout;
+  if (subscription.connection != 0) close_connections(subscription);
+  std::vector<ConnectionId>& attempts = subscription.attempts;
+  if (attempts.size() == max_attempt_count) {
+    transport_.close_connection(attempts.front());
+    attempts.erase(attempts.begin());
+  }
+  attempts.push_back(transport_.open_connection(now, subscription.rig.address,
+                                                TransportKind::WebSocket, Role::Rig));
+  subscription.reconnect_time =
+      now + (attempts.size() < max_attempt_count ? attempt_interval : slow_attempt_interval);
 }
 
-void RigSubscriber::close_connection(Subscription& subscription) {
+void RigSubscriber::close_connections(Subscription& subscription) {
+  for (const ConnectionId attempt : std::exchange(subscription.attempts, {}))
+    transport_.close_connection(attempt);
   if (subscription.connection != 0) transport_.close_connection(subscription.connection);
   subscription.connection = 0;
-  subscription.is_connected = false;
 }
 
 void RigSubscriber::mark_dead(Subscription& subscription) {
@@ -169,8 +182,7 @@ void RigSubscriber::send_subscribe_message(const Subscription& subscription) {
                         make_rig_subscribe_message(max_sample_count_ / subscriptions_.size()));
 }
 
-void RigSubscriber::handle_heartbeat(TimePoint now, Subscription& subscription,
-                                     ByteSpan message) {
+void RigSubscriber::handle_heartbeat(TimePoint now, Subscription& subscription, ByteSpan message) {
   const std::optional<TimePoint> send_time = parse_rig_heartbeat_message(message);
   if (!send_time) return;
   const Duration transit_time = now - *send_time;

@@ -52,7 +52,8 @@ class RigSubscriber : public StateMachine {
   void set_membership(TimePoint now, const Membership& membership);
   // Takes CapturePipelineStatus::misaligned_rigs.
   void set_misaligned_rigs(std::vector<NodeName> rig_names);
-  // Asks the rigs to subsample their images to at most max_sample_count samples in all.
+  // Asks the rigs to subsample their images to max_sample_count samples in all. A change of
+  // under 10% is not worth the messages.
   void set_max_sample_count(std::uint32_t max_sample_count);
   // Returns how long the latest image waited to be read, beyond the network's delay: the median
   // over the rigs. Unlike the age of an image, it does not depend on the camera.
@@ -69,12 +70,11 @@ class RigSubscriber : public StateMachine {
  private:
   struct Subscription {
     NodeRecord rig;
-    ConnectionId connection = 0;
+    ConnectionId connection = 0;         // 0 until an attempt succeeds.
+    std::vector<ConnectionId> attempts;  // Connections that are being opened, oldest first.
     TimePoint reconnect_time;
-    Duration connect_timeout{};
     TimePoint data_expiry_time = no_timeout;  // Without an image or audio by then, the rig is dead.
     TimePoint fault_expiry_time;  // Until then, status.health keeps a Late or ClockAhead value.
-    bool is_connected = false;
     // Of heartbeats. It includes the offset between the two monotonic clocks.
     std::optional<Duration> min_transit_time;
     Duration socket_delay{};  // The latest transit time, less min_transit_time.
@@ -83,7 +83,7 @@ class RigSubscriber : public StateMachine {
 
   Subscription* find_subscription(ConnectionId connection);
   void open_connection(TimePoint now, Subscription& subscription);
-  void close_connection(Subscription& subscription);
+  void close_connections(Subscription& subscription);
   void mark_dead(Subscription& subscription);
   void send_subscribe_message(const Subscription& subscription);
   static void handle_heartbeat(TimePoint now, Subscription& subscription, ByteSpan message);

@@ -33,7 +33,7 @@ TEST(CaptureEncoderTest, BaseLayerHasBaseQualityWithCrowdsAndConfetti) {
 }
 
 TEST(CaptureEncoderTest, BaseLayerHasBaseQualityWhenTheRigsSubsample) {
-  for (const auto& [performer_count, sample_count] : {std::pair(4, 12'000), {12, 48'000}}) {
+  for (const auto& [performer_count, sample_count] : {std::pair(1, 5'000), {12, 50'000}}) {
     const SceneGenerator scene(
         {.segments = {{.motion = Motion::Dance, .performer_count = performer_count}}});
     std::vector<RigImage> images = scene.render_all_images(0);

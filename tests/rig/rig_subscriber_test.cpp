@@ -103,6 +103,15 @@ TEST_F(RigSubscriberTest, ReportsACutOffRigAndReconnects) {
   EXPECT_EQ(get_rig_status().health, RigHealth::Healthy);
 }
 
+TEST_F(RigSubscriberTest, ReconnectsPromptlyAfterAShortCut) {
+  for (Duration cut_duration = 650ms; cut_duration < 1300ms; cut_duration += 100ms) {
+    network_.isolate_host("rig");
+    network_.run_for(cut_duration);
+    network_.heal_partitions();
+    EXPECT_GT(count_frames_during(320ms), 0U) << to_milliseconds(cut_duration);
+  }
+}
+
 TEST_F(RigSubscriberTest, StampsAPublishedImageOnTheClusterTimebase) {
   start_rig({});
   EXPECT_FALSE(rig_->publish_image(rig_host_.get_time(), rig_host_.get_time(), {}));
