@@ -164,7 +164,7 @@ std::vector<UpstreamCandidate> compute_relay_candidates(const Membership& member
   ranks.push_back(compute_rank(stage, self.name));
 
   const std::size_t index = local_relays.size();
-  const RegionTree tree(std::move(ranks));
+  const RegionTree tree(ranks);
   NodeList parents;
   for (const std::size_t parent : tree.get_parents(index)) parents.push_back(local_relays[parent]);
 

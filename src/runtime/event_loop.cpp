@@ -87,7 +87,6 @@ struct EventLoop::Implementation {
   asio::steady_timer wake_timer{context};
   TimePoint wake_time = no_timeout;
   TimePoint start_time = get_monotonic_time();
-  TimePoint idle_end_time = start_time;
   Duration idle_time{};
   bool has_ready_io = false;  // The last batch ended at its time limit.
   bool is_stop_requested = false;
@@ -129,8 +128,7 @@ struct EventLoop::Implementation {
     if (const TimePoint now = get_monotonic_time(); deadline > now && !has_ready_io) {
       set_wake_time(now, deadline);
       context.run_one();
-      idle_end_time = std::min(get_monotonic_time(), deadline);
-      idle_time += idle_end_time - now;
+      idle_time += std::min(get_monotonic_time(), deadline) - now;
     }
     const TimePoint batch_end = get_monotonic_time() + max_batch_duration;
     do {
@@ -172,8 +170,6 @@ void EventLoop::stop() {
 Duration EventLoop::get_busy_time() const {
   return get_monotonic_time() - implementation_->start_time - implementation_->idle_time;
 }
-
-TimePoint EventLoop::get_idle_end_time() const { return implementation_->idle_end_time; }
 
 void EventLoop::post(Task task) {
   asio::post(implementation_->context, [task = std::move(task)] { task(get_monotonic_time()); });

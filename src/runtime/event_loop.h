@@ -41,8 +41,6 @@ class EventLoop {
 
   // Returns the total time for which the loop has had work, whether it ran or waited for a CPU.
   Duration get_busy_time() const;
-  // Returns when the loop last had no work.
-  TimePoint get_idle_end_time() const;
 
   // Tasks run in the order of the calls, never during the call.
   void post(Task task);

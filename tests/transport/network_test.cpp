@@ -39,18 +39,24 @@ TEST_P(NetworkTest, NodeConnectsFromItsListenIpWithItsRole) {
 }
 
 TEST_F(NetworkFixture, SaturatedLoopDefersOnlyTheHandshakesOfViewers) {
+  ASSERT_TRUE(connect_to_relay(viewer, TransportKind::Datagram));
   // The timer is due again before its task returns, so the loop is never idle.
   const EventLoop::TimerId timer =
       loop.start_periodic_timer(1ms, [](TimePoint) { std::this_thread::sleep_for(2ms); });
-  ASSERT_TRUE(wait_until([&] { return get_monotonic_time() - loop.get_idle_end_time() > 150ms; }));
+  // Each message ends a sample of the utilization.
+  for (std::size_t count = 1; count <= 2; ++count) {
+    loop.run_for(160ms);
+    viewer.send_text("feedback");
+    ASSERT_TRUE(wait_until([&] { return relay.messages.size() == count; }));
+  }
   viewer.network->open_connection(get_monotonic_time(), relay.get_address(),
                                   TransportKind::Datagram, Role::Relay);
   Process archive(loop, {cluster.create_credentials(Role::Archive)});
   ASSERT_TRUE(connect_to_relay(archive, TransportKind::Datagram));
   loop.run_for(20ms);
-  EXPECT_THAT(viewer.peers, IsEmpty());
+  EXPECT_EQ(viewer.peers.size(), 1U);
   loop.cancel_timer(timer);
-  EXPECT_TRUE(wait_until([&] { return !viewer.peers.empty(); }));
+  EXPECT_TRUE(wait_until([&] { return viewer.peers.size() == 2; }));
 }
 
 TEST_P(NetworkTest, ResolvesAHostName) {

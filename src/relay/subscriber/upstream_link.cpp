@@ -19,6 +19,8 @@ constexpr Duration probe_timeout = 25ms;  // Beyond a round trip.
 // After several unanswered requests, the publisher has restarted or cannot hear this node. Media is
 // no answer: without feedback it continues, but with neither detail nor repair.
 constexpr Duration response_timeout = 350ms;  // Beyond a round trip.
+// In a node that has shed all detail, the answers may be waiting in its own socket.
+constexpr Duration saturated_response_timeout = 1500ms;
 // Handshakes alternate between the timeouts: the short one finds a restarted node quickly, and the
 // long one suffices for three round trips on any backbone path.
 constexpr std::array<Duration, 2> handshake_timeouts = {1200ms, 500ms};
@@ -157,7 +159,8 @@ void UpstreamLink::maintain_connection(TimePoint now) {
 
 TimePoint UpstreamLink::get_silence_deadline() const {
   if (!first_unanswered_request_) return no_timeout;
-  return first_unanswered_request_->time + round_trip_time_ + response_timeout;
+  return first_unanswered_request_->time + round_trip_time_ +
+         (request_.layer_limit == 1 ? saturated_response_timeout : response_timeout);
 }
 
 void UpstreamLink::reset_connection() {

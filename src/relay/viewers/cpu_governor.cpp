@@ -21,12 +21,12 @@ constexpr int saturated_level = 2;
 
 }  // namespace
 
+CpuGovernor::CpuGovernor() : meter_(min_sample_duration) {}
+
 void CpuGovernor::update_layer_limit(TimePoint now, Duration busy_time, int layer_count) {
-  if (!last_sample_ || layer_count == 0) last_sample_ = {now, busy_time};
-  const Duration duration = now - last_sample_->time;
-  if (duration < min_sample_duration) return;
-  const double utilization = to_seconds(busy_time - last_sample_->busy_time) / to_seconds(duration);
-  last_sample_ = {now, busy_time};
+  const auto sample = meter_.poll_sample(now, [&] { return busy_time; });
+  if (!sample || layer_count == 0) return;
+  const auto [duration, utilization] = *sample;
 
   update_shed_layer_count(now, utilization, layer_count);
   overload_duration_ = utilization >= overload_utilization ? overload_duration_ + duration : 0us;

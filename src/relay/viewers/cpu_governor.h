@@ -1,9 +1,9 @@
 #pragma once
 
 #include <algorithm>
-#include <optional>
 
 #include "codec/encoded_frame.h"
+#include "transport/utilization_meter.h"
 
 namespace voxcast {
 
@@ -11,6 +11,8 @@ namespace voxcast {
 // limit falls within a few frames, and returns within about 3 s.
 class CpuGovernor {
  public:
+  CpuGovernor();
+
   // Call at least every 100 ms. busy_time is Transport::get_busy_time(), and layer_count is the
   // number of layers at full detail.
   void update_layer_limit(TimePoint now, Duration busy_time, int layer_count);
@@ -23,15 +25,10 @@ class CpuGovernor {
   bool is_skipping_frames() const { return level_ < 1; }
 
  private:
-  struct Sample {
-    TimePoint time;
-    Duration busy_time;
-  };
-
   void update_shed_layer_count(TimePoint now, double utilization, int layer_count);
 
-  std::optional<Sample> last_sample_;
-  Duration overload_duration_{};  // Up to that sample.
+  UtilizationMeter meter_;
+  Duration overload_duration_{};  // Up to the last sample.
   int shed_layer_count_ = 0;      // The estimate of the layers that the CPU does not sustain.
   Duration increase_interval_{};
   TimePoint next_increase_time_;
