@@ -105,16 +105,17 @@ void EffortController::record_delay(TimePoint now, Duration delay) {
 
 void EffortController::lower_effort(TimePoint now, Duration delay) {
   const int step_count = static_cast<int>(std::min<std::int64_t>(delay / max_delay_, max_level));
+  const bool is_probing = now < probe_end_time_;
   if (socket_delay_ <= max_delay_) {
-    level_ = std::min(level_ + step_count, std::max(level_ + 1, unfused_level));
+    level_ = std::max(level_ + 1, is_probing ? 0 : std::min(level_ + step_count, unfused_level));
   } else {
     const bool is_fusing = requested_layer_count_ > max_unfused_layer_count;
     level_ = (is_fusing ? level_ : std::max(level_, unfused_level)) + step_count;
   }
   level_ = std::min(level_, max_level);
   samples_per_base_point_ = min_samples_per_base_point;
-  next_probe_time_ = std::max(
-      next_probe_time_, now + (now < probe_end_time_ ? failed_probe_backoff : probe_interval));
+  next_probe_time_ =
+      std::max(next_probe_time_, now + (is_probing ? failed_probe_backoff : probe_interval));
   probe_end_time_ = now;
   // The frames in the pipeline say nothing about the new level.
   start_times_.clear();

@@ -110,6 +110,13 @@ TEST_F(EffortControllerTest, SampleCountReturnsGraduallyAndWithoutBackoff) {
   EXPECT_TRUE(has_full_effort());
 }
 
+TEST_F(EffortControllerTest, FailedProbeReturnsToThePreviousLevel) {
+  while (has_full_effort()) run_frames(frame_interval, 60ms);
+  while (!has_full_effort()) run_frames(frame_interval, 10ms);
+  while (has_full_effort()) run_frames(frame_interval, 100ms);
+  EXPECT_EQ(controller_.start_frame(now_, {}).layer_limit, max_layer_count);
+}
+
 TEST_F(EffortControllerTest, SocketBacklogLowersTheEffortWithoutAnyFrame) {
   for (const TimePoint end_time = now_ + 500ms; now_ < end_time; now_ += 50ms)
     controller_.check_backlog(now_, 500ms);
