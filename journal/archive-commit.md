@@ -22,7 +22,15 @@ and the directory's fsync; a commit rereads and hashes the segment; and only the
 
 That moves the question to the manifest. Each node rewrites a marker in etcd every second. A marker that is missing,
 or older than the one it wrote, means loss or rollback: the node uploads its commit records, and listings are refused
-until all nodes but one have.
+until the nodes have.
+
+The first version had three holes, found in a review. A restarted node did not know what it had written. A node that
+did detect a rollback believed the others' markers, which were rolled back too. And "all nodes but one" was met at once by
+two empty disks. Now a start counts as a possible rollback, only markers written since then count, and the last node is
+waited for until a timeout. A node remembers its verdict, so restarting the others does not interrupt its listings.
+`--recover` deletes the markers before etcd answers, since it can lose less than one marker interval.
+
+Restoring one entry in each transaction took 99 s for a 3-hour show on a busy machine; a bucket in each takes 8.9 s.
 
 ## Off-air frames
 The archive records rehearsals, so the first design of `replay broadcast` would have shown them to the audience.

@@ -22,9 +22,33 @@ its disk when it has the choice: if the others prove a quorum with a new lineari
 under a new id. The cost is a snapshot transfer at each restart, and a moment with two members. If one of those two
 loses its disk at that moment, etcd needs `voxcast control --recover`; the archive is unaffected.
 
-When no quorum exists, as after a power cut, members resume from their disks, since nothing could vouch for them. One
-old disk plus one absent member can then roll the store back. The archive detects that through its markers and
-rebuilds the lost entries (archive-commit.md).
+## Restarting without a quorum
+At first, members without a quorum resumed from their disks, since nothing could vouch for them, and the archive's markers
+were to detect a rollback. A review found this sequence: machine 1 stops; 2 and 3 report segments and put a stage on hold;
+both stop; 1 returns, and 2 with an old disk. They elect a leader, the stage is live again, and the archive nodes,
+restarted too, have no memory of their markers and say that the segments do not exist.
+
+| Option | Result |
+|---|---|
+| Let two members resume if their disks agree | Impossible. A backup taken while the cluster was stopped gives exactly the disks of a harmless restart |
+| Wait for all three, then let all resume | The two stale members can still elect one of themselves |
+| Wait for all three, then `--force-new-cluster` on the newest | As we understand etcd, that drops entries past the member's own commit index, which can lag. Not tried |
+| Remove a silent member after a few seconds, so that the other two hold every commit | Lets two restart alone, but a short partition followed by one death then needs an operator. Not built |
+| Wait for all three; the newest log and one other resume, and the third joins (chosen) | Raft can only elect the newer of two |
+
+The price is availability under two faults: if one control node is down and a second restarts, reports and replay wait for
+the first, or for `--recover`. etcd serves no request before it has had a quorum, so the control node reads the last term and
+index from the write-ahead log itself. A member whose etcd exits three times in a row ranks last; otherwise one damaged
+disk with a current log would block the restart. Two bad disks out of three can still roll the store back.
+
+`tests/system/test_replay.py` runs the sequence above. In 40 random rounds of up to six kills, pauses, wiped and old disks on
+real control nodes, a quorum returned at most 2.1 s after the last node did.
+
+Wrong guess: in one run of `scenarios/control_faults.toml`, nothing was reported for 55 s. We suspected the new rule, and then
+the archive's retries, which are now bounded. The likely cause was the load test. It read `/proc/net/tcp` (14 ms on that
+machine) for every connection between members, on the one thread that proxies them, and members keep dialing a stopped peer.
+With one member down, that thread used 54% of a core on a smaller machine: 24% with an exact socket lookup, and 13% when it also remembers the
+process ids. The stall itself was never reproduced.
 
 ## First start
 A `--bootstrap` flag left in a unit file would let a wiped member vote under its old id. Instead the three processes

@@ -39,7 +39,7 @@ CommandRunner add_role_command(CLI::App& command) {
       ->required();
   if (role == Role::Control) {
     command.add_flag("--recover", options->forces_new_cluster,
-                     "Rebuild etcd from this member's data, after most members have lost theirs");
+                     "Rebuild etcd from this member's data, after a permanent loss of its quorum");
   }
   return [options] { return report_status(run_node(*options, role)); };
 }

@@ -158,6 +158,22 @@ TEST(ArchiveService, NeverSaysAbsentWhileTheManifestIsIncomplete) {
   EXPECT_EQ(archive.list_segments()->size(), 3U);
 }
 
+TEST(ArchiveService, WaitsForTheSlowSweepOfTheOnlyDiskWithData) {
+  VirtualArchive archive;
+  archive.record_for(3500ms);
+  for (VirtualArchive::Node& node : archive.nodes) archive.stop_node(node);
+  archive.store.entries.clear();
+  for (const int index : {0, 1}) archive.nodes[index].disk.files.clear();
+  archive.nodes[2].disk.is_stalled = true;
+  for (VirtualArchive::Node& node : archive.nodes) archive.start_node(node);
+  archive.clock.advance_by(10s);
+  EXPECT_FALSE(archive.list_segments());
+
+  archive.nodes[2].disk.is_stalled = false;
+  archive.clock.advance_by(2s);
+  EXPECT_EQ(archive.list_segments()->size(), 3U);
+}
+
 TEST(ArchiveService, ListsOneShowWhileASegmentIsCommitted) {
   for (Duration delay{}; delay < 200ms; delay += 4ms) {
     VirtualArchive archive;

@@ -1,20 +1,23 @@
 #include "archive/replication/manifest_monitor.h"
 
-#include <algorithm>
-
 namespace voxcast {
 namespace {
 
 constexpr Duration renewal_interval = 1s;
 // While listings are refused.
 constexpr Duration incomplete_renewal_interval = 200ms;
+// For the last node: to write any marker, and then to sweep its disk.
+constexpr Duration silent_node_timeout = 2s;
+constexpr Duration sweeping_node_timeout = 30s;
 
 }  // namespace
 
 Task<Status> ManifestMonitor::renew_periodically() {
   while (true) {
     std::ignore = co_await renew_marker();
-    co_await timer_.sleep_for(is_complete_ ? renewal_interval : incomplete_renewal_interval);
+    const Duration interval = is_complete_ ? renewal_interval : incomplete_renewal_interval;
+    co_await timer_.sleep_for(interval);
+    waited_duration_ += interval;
   }
 }
 
@@ -47,6 +50,7 @@ Task<Status> ManifestMonitor::renew_marker() {
   last_revision_ = marker->revision;
   if (starts_epoch) {
     ++epoch_;
+    waited_duration_ = {};
     first_revision_ = last_revision_;
     is_synchronized_ = false;  // A sweep of the previous epoch may have ended during the swap.
   }
@@ -55,12 +59,14 @@ Task<Status> ManifestMonitor::renew_marker() {
 
 bool ManifestMonitor::have_enough_nodes_synchronized(
     const std::map<NodeName, SyncMarker>& markers) const {
-  const std::size_t missing_count =
-      std::ranges::count_if(peers_.rank_peers({}), [&](const NodeRecord& node) {
-        const auto marker = markers.find(node.name);
-        return marker == markers.end() || !marker->second.is_synchronized ||
-               marker->second.revision < first_revision_;
-      });
+  std::size_t missing_count = 0;
+  for (const NodeRecord& node : peers_.rank_peers({})) {
+    const auto marker = markers.find(node.name);
+    const bool is_silent = marker == markers.end() || marker->second.revision < first_revision_;
+    if (!is_silent && marker->second.is_synchronized) continue;
+    if (waited_duration_ < (is_silent ? silent_node_timeout : sweeping_node_timeout)) return false;
+    ++missing_count;
+  }
   return missing_count < archive_quorum_size;
 }
 

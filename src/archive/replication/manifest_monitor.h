@@ -9,8 +9,9 @@ namespace voxcast {
 //
 // Each node keeps rewriting its own SyncMarker, so a manifest that was lost or rolled back has an
 // earlier one. That starts a new epoch, as does the start of the node, which cannot know what
-// happened before. The manifest is complete once all nodes but one have compared it with their
-// disks and written their markers in this epoch, since a reported segment has two commit records.
+// happened before. The manifest is complete once the nodes have compared it with their disks and
+// written their markers in this epoch. A reported segment has two commit records, so one node is
+// only waited for until a timeout; that wait covers another node's lost disk.
 class ManifestMonitor {
  public:
   ManifestMonitor(Manifest& manifest, const ArchivePeers& peers, TaskTimer& timer)
@@ -38,6 +39,7 @@ class ManifestMonitor {
   // Of the first and the last marker that this node wrote in this epoch.
   std::int64_t first_revision_ = INT64_MAX;
   std::int64_t last_revision_ = INT64_MAX;
+  Duration waited_duration_{};  // Since the start of the epoch.
   bool is_synchronized_ = false;
   bool is_complete_ = false;
 };

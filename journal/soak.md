@@ -1,0 +1,44 @@
+# Flat memory and frame age
+
+**Problem.** A real 30-minute soak ended with one process at 1.60 times its first minute's memory, and with a frame age of
+260 to 328 ms after 230 in the first minute. A simulated 3-hour soak doubled its heap.
+
+## Real processes
+
+A 6-minute rerun on cores of its own, sampling each process, showed etcd growing most. The median age by minute was 178, 181, 180,
+192, 165 and 165 ms, so the step did not recur: the first run had shared its cores with other tests.
+
+To compare settings quickly, one etcd member was given the writes of a 3-hour show at full speed. Its database file is
+mapped, so it counts as resident too. About 19 MiB of program text comes on top.
+
+| `GOGC` | Snapshot count; compaction | Manifest entry, bytes | Heap at 1, 30 and 180 minutes, MiB | Database at 180 |
+|---|---|---|---|---|
+| 100 | 5,000; 10 min | 600 | 13, 24, 29 | 21 |
+| 20 | 5,000; 10 min | 600 | 8, 16, 19 | 22 |
+| 20 | 500; 1 min | 600 | 8, 13, 17 | 21 |
+| 20 | 500; 1 min | 50 until reported, then 600 | 8, 13, 16 | 14 |
+| 20 | 500; 1 min | 50 | 8, 11, 15 | 3 |
+
+The guess was that the Raft log and missing compaction were the cause. They explain about 3 MiB; most of the growth was
+the manifest itself, whose entries listed each frame's hash. Entries now hold only the segment's hash, and the frame
+lists are read from the archive nodes' commit records. etcd runs with `GOGC=25`, a snapshot every 1,000 entries and
+compaction each minute. Its key index and database still grow, by about 2.5 MiB for each recorded hour of a stage. Merging a finished
+bucket into one entry would remove that too, at the price of a second kind of entry in the commit protocol; it was not built.
+
+## Simulation
+
+A sampling heap profiler, comparing the first and last cycle by call stack, found no leak in the product. The measurement
+was wrong:
+
+- It subtracted the simulated files and records, but not their tree nodes and block headers.
+- It counted blocks in the allocator's per-thread caches. With larger caches ([simulator.md](simulator.md)), a half-hour
+  run showed a ratio of 3.35, because stopped processes were freed on the main thread. With that fixed it showed 1.12.
+
+What does grow is bounded. Each archive node remembers its last 1,024 reports (0.9 MiB), and a viewer's `BlockAssembler`
+keeps its largest set of slots for each connection that has carried media (about 20 KiB for a viewer). With 10
+viewers the reports alone are a third of the first minute's heap.
+
+## Gaps in the concert's archive
+
+`archived_frame_fraction` was sometimes 0.998, and the archive's disk loss was suspected. In two runs, the commit records
+lacked the show's first frame and one to four frames at the cut to three performers, and nothing near any fault.
