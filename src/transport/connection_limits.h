@@ -22,13 +22,15 @@ constexpr Duration get_retransmission_interval(Duration flight_age, std::size_t 
   // DTLS specifies 1 s, which is a viewer's whole budget for joining. A spurious retransmission
   // costs one small datagram each way and no public-key operation.
   constexpr Duration min_interval = 50ms;
-  constexpr Duration max_interval = 250ms;
+  constexpr Duration max_interval = 400ms;
   // The backoff starts late, since a loss burst drops a number of packets, however far apart.
   constexpr int backoff_divisor = 12;
-  // All handshakes together then take about 0.25 Mbit/s of a viewer's uplink.
-  constexpr Duration interval_per_handshake = 8ms;
-  const Duration shared_interval = interval_per_handshake * static_cast<int>(handshake_count);
-  return std::clamp(std::max(flight_age / backoff_divisor, shared_interval), min_interval, max_interval);
+  // A search for a relay takes about 50 kbit/s. A stalled uplink queues its handshakes, and they
+  // then delay the recovery by the time that they take to drain.
+  constexpr int unthrottled_handshake_count = 3;
+  constexpr Duration delay_per_handshake = 40ms;
+  const int excess_count = std::max(static_cast<int>(handshake_count) - unthrottled_handshake_count, 0);
+  return std::min(std::max(min_interval, flight_age / backoff_divisor) + excess_count * delay_per_handshake, max_interval);
 }
 
 }  // namespace voxcast

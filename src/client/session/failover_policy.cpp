@@ -12,7 +12,7 @@ constexpr int max_resume_trial_count = 3;
 
 // Relays that answer but have no fresh frames suggest a failure upstream or a saturated cluster.
 // Handshakes from every viewer would not repair the one, and would sustain the other.
-constexpr int min_answering_relay_count = 2;
+constexpr int min_healthy_relay_count = 2;
 constexpr SearchRate slow_search_rate{.step_interval = 800ms};
 constexpr int search_backoff_divisor = 3;
 constexpr Duration max_search_step_interval = 4s;
@@ -163,10 +163,15 @@ bool FailoverPolicy::is_handover_target(TimePoint now, const RelayConnection& st
 }
 
 TrialOutcome FailoverPolicy::evaluate_trial(TimePoint now, const RelayConnection& candidate) const {
-  if (!candidate.is_responsive(now)) return TrialOutcome::Lost;
   const RelayConnection* primary = pool_.get_primary();
   if (!primary) return candidate.is_accepted() ? TrialOutcome::Won : TrialOutcome::Undecided;
 
+  // In a stall, the request may only be waiting in the queue of the access link.
+  if (!is_stalled() && !candidate.is_responsive(now)) return TrialOutcome::Lost;
+  if (candidate.get_relay().address == primary->get_relay().address) {
+    // A relay closes a viewer's active session when it admits another.
+    return candidate.is_accepted() ? TrialOutcome::Won : TrialOutcome::Undecided;
+  }
   if (candidate.get_previous_capture_time() > primary->get_newest_capture_time()) {
     return TrialOutcome::Won;  // It is two frames ahead.
   }
@@ -213,19 +218,18 @@ bool FailoverPolicy::is_primary_lost(TimePoint now) const {
 std::optional<SearchRate> FailoverPolicy::select_search_rate(TimePoint now) const {
   if (!stall_start_time_ || has_pending_trial(now)) return std::nullopt;
   const Duration stall_duration = now - *stall_start_time_;
-  const auto count_answering_relays = [&](bool is_isolated) {
-    return pool_.count_connections([&](const RelayConnection& connection) {
-      return connection.is_accepted() && !connection.is_silent(now) &&
-             connection.get_answered_ping_time() >= *stall_start_time_ &&
-             connection.get_status().is_isolated == is_isolated;
-    });
+  const auto is_answering = [&](const RelayConnection& connection) {
+    return connection.get_receive_time() >= *stall_start_time_ && !connection.is_silent(now);
   };
-  if (!is_primary_lost(now) || count_answering_relays(false) >= min_answering_relay_count) {
+  const int healthy_count = pool_.count_connections([&](const RelayConnection& connection) {
+    return is_answering(connection) && connection.is_accepted() && !connection.get_status().is_isolated;
+  });
+  if (!is_primary_lost(now) || healthy_count >= min_healthy_relay_count) {
     if (stall_duration < slow_search_rate.step_interval) return std::nullopt;
     return apply_backoff(slow_search_rate, stall_duration);
   }
-  // Unlike dead relays, isolated ones pay for each handshake.
-  return count_answering_relays(true) > 0 ? apply_backoff(urgent_search_rate, stall_duration)
+  // Unlike dead relays, those that are isolated, full or starting pay for each handshake.
+  return pool_.count_connections(is_answering) > 0 ? apply_backoff(urgent_search_rate, stall_duration)
                                           : urgent_search_rate;
 }
 

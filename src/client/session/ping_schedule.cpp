@@ -16,7 +16,7 @@ constexpr Duration max_retry_interval = 200ms;
 // One lost probe must leave a failover within 250 ms; a long outage needs only a few probes.
 constexpr Duration min_probe_interval = 25ms;
 constexpr Duration max_probe_interval = 250ms;
-// The intervals are these fractions of the time waited. Retries to a silent relay back off more
+// The intervals are these fractions of the time waited. Retries on a silent active session back off more
 // slowly, because a loss burst drops a number of packets, however far apart they are.
 constexpr int probe_backoff_divisor = 4;
 constexpr int retry_backoff_divisor = 16;
@@ -45,9 +45,8 @@ PingIntervals get_probe_intervals(TimePoint now, const RelayConnection& connecti
     return std::clamp(std::max(wait_duration / divisor, queue_delay), min_probe_interval,
                       max_probe_interval);
   };
-  return {
-      compute_interval(probe_backoff_divisor),
-      compute_interval(connection.is_silent(now) ? retry_backoff_divisor : probe_backoff_divisor)};
+  const bool is_urgent = connection.is_active() && connection.is_silent(now);
+  return {compute_interval(probe_backoff_divisor), compute_interval(is_urgent ? retry_backoff_divisor : probe_backoff_divisor)};
 }
 
 }  // namespace voxcast

@@ -57,7 +57,8 @@ class RelayConnection {
   bool needs_request() const { return is_connected_ && !is_accepted_ && !pending_request_; }
 
   TimePoint get_open_time() const { return open_time_; }
-  // Each returns TimePoint::min() if there was no such request.
+  // Each returns TimePoint::min() if there was no such message.
+  TimePoint get_receive_time() const { return receive_time_; }
   TimePoint get_request_time() const { return request_time_; }
   TimePoint get_activation_time() const { return activation_time_; }
   // After a refusal, the relay gets no request before this time.

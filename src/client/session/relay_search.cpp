@@ -8,6 +8,8 @@ namespace {
 // Every session is probed during a stall, so a long search keeps only a few.
 constexpr int max_standby_count = 4;
 constexpr std::size_t renewed_session_count = 3;
+// With this many handshakes pending, a second one with the same relay would only fill the uplink.
+constexpr int max_duplicating_handshake_count = 6;
 // Viewers that lost a relay together do not retry together.
 constexpr double step_interval_jitter = 0.2;
 // Handshakes that fail at once, as an ICMP error makes them, show only in the step count.
@@ -84,8 +86,13 @@ bool RelaySearch::is_datagram_path_blocked(TimePoint now) const {
 
 void RelaySearch::open_next_connection(TimePoint now, TransportKind kind, const SearchRate& rate) {
   RelayDirectory& directory = pool_.get_directory();
+  const int handshake_count = pool_.count_connections([&](const RelayConnection& connection) {
+    return !connection.is_connected() && connection.get_kind() == kind;
+  });
+  const Duration handshake_timeout =
+      handshake_count < max_duplicating_handshake_count ? rate.handshake_timeout : Duration::max();
   const auto is_unconnected = [&](const KnownRelay& known) {
-    return !has_live_connection(now, known.address, kind, rate.handshake_timeout);
+    return !has_live_connection(now, known.address, kind, handshake_timeout);
   };
   KnownRelay* relay = directory.select_relay(now, kind, [&](const KnownRelay& known) {
     return step_count_ == 0 && directory.is_in_home_region(known) && is_unconnected(known);

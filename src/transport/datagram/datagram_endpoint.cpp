@@ -118,7 +118,7 @@ class DtlsSrtpEndpoint final : public DatagramEndpoint {
     TimePoint timeout = next_tick_time_;
     if (acceptor_) timeout = std::min(timeout, acceptor_->get_next_timeout());
     for (const auto& [connection, connector] : connectors_) {
-      timeout = std::min(timeout, connector->get_next_timeout());
+      timeout = std::min(timeout, connector->get_next_timeout(connectors_.size()));
     }
     return timeout;
   }

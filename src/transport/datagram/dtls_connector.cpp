@@ -29,8 +29,7 @@ void DtlsConnector::start_handshake(TimePoint now,
 
 void DtlsConnector::advance_handshake(TimePoint now) {
   status_ = handshake_.advance(sink_, candidates_.front());
-  flight_start_time_ = now;
-  retransmission_time_ = now + get_retransmission_interval(0ms, 1);
+  flight_start_time_ = send_time_ = now;
 }
 
 void DtlsConnector::handle_datagram(TimePoint now, const SocketAddress& source,
@@ -49,14 +48,16 @@ void DtlsConnector::handle_timeout(TimePoint now, std::size_t handshake_count) {
   if (now >= deadline_) {
     status_ = make_error(ErrorCode::Timeout, fmt::format("no DTLS handshake within {} s",
                                                          to_seconds(transport_handshake_timeout)));
-  } else if (now >= retransmission_time_) {
+  } else if (now >= get_next_timeout(handshake_count)) {
     for (const SocketAddress& candidate : candidates_) handshake_.send_flight(sink_, candidate);
-    retransmission_time_ = now + get_retransmission_interval(now - flight_start_time_, handshake_count);
+    send_time_ = now;
   }
 }
 
-TimePoint DtlsConnector::get_next_timeout() const {
-  return std::min(deadline_, retransmission_time_);
+TimePoint DtlsConnector::get_next_timeout(std::size_t handshake_count) const {
+  if (candidates_.empty()) return deadline_;
+  const Duration flight_age = send_time_ - flight_start_time_;
+  return std::min(deadline_, send_time_ + get_retransmission_interval(flight_age, handshake_count));
 }
 
 Result<SrtpSessionParameters> DtlsConnector::get_result() const {

@@ -17,7 +17,7 @@ class DtlsConnector {
                        ByteSpan datagram);
   // handshake_count includes the endpoint's other outgoing handshakes.
   void handle_timeout(TimePoint now, std::size_t handshake_count);
-  TimePoint get_next_timeout() const;
+  TimePoint get_next_timeout(std::size_t handshake_count) const;
 
   const Address& get_address() const { return address_; }
   DatagramSessionId get_session_id() const { return handshake_.get_session_id(); }
@@ -34,7 +34,7 @@ class DtlsConnector {
   DtlsHandshake handshake_;
   Status status_;
   TimePoint deadline_;
-  TimePoint retransmission_time_ = no_timeout;
+  TimePoint send_time_;  // Of the last transmission of the current flight.
   TimePoint flight_start_time_;
 };
 
