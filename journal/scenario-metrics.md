@@ -36,3 +36,16 @@ metrics. An engine supplies a transport, a decoder and a `FaultInjector`.
   as "no relay is reachable", which made every recovery during it 0. Any rig event, or loss into any region, counted as
   "the next fault" and hid the freeze of a crash just before it. Control faults and loss into other regions excused a low
   base rate. Refused retries were not timed. The first three have tests in `evaluation_test.cpp`.
+
+## Recovery across a viewer's pause
+
+In generated scenario 6242, every relay restarts while a cohort is suspended. The viewers resume 1.81 s later, start
+handshakes in the same millisecond and show a frame after 324 ms, four round trips. `recovery_max_ms` gave 2,132 ms, since it
+counted the suspension, although the format excludes `viewer_pause` intervals from playback metrics. No client could always
+pass that reading.
+
+The recovery clock now stops during a pause, for the duration and for the 2 s in which a freeze must start, and a pause no
+longer counts as the next fault. This is not stricter in every case: a freeze of 1.9 s after a pause of 1.8 s gave 3.7 s and
+now gives 1.9 s. It does fail two cases that passed: a freeze of 1.5 s before a pause and 1.9 s after it, and a slow resume
+from a long pause with a fault early in it. The change was checked against the format independently of its author.
+[random-scenarios.md](random-scenarios.md) has results under both readings.

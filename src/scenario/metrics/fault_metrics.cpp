@@ -68,8 +68,7 @@ std::vector<Fault> collect_faults(const ViewerTimeline& timeline) {
   }
   for (const ViewerEvent& event : timeline.plan.events) {
     if (event.kind == AddressChange) faults.push_back({event.ramp.interval.begin, Role::Relay});
-    if (event.kind == LinkOutage || event.kind == LinkStall || event.kind == Partition ||
-        event.kind == ViewerPause) {
+    if (event.kind == LinkOutage || event.kind == LinkStall || event.kind == Partition) {
       faults.push_back({event.ramp.interval.begin});
     }
   }
@@ -90,11 +89,29 @@ std::vector<Interval> collect_freezes(const ViewerTimeline& timeline) {
   return freezes;
 }
 
+// Playback metrics exclude the viewer's pauses, so a recovery is timed in the intervals between
+// them.
+IntervalSet get_unpaused_intervals(const ViewerPlan& viewer) {
+  IntervalSet intervals = {Interval{}};
+  for (const ViewerEvent& event : viewer.events) {
+    if (event.kind == EventKind::ViewerPause) remove_interval(intervals, event.ramp.interval);
+  }
+  return intervals;
+}
+
+Duration compute_overlap(const IntervalSet& intervals, Interval window) {
+  Duration total{};
+  for (const Interval& overlap : intersect_intervals(intervals, window))
+    total += overlap.get_length();
+  return total;
+}
+
 }  // namespace
 
 std::vector<Recovery> measure_recoveries(const ViewerTimeline& timeline) {
   const std::vector<Fault> faults = collect_faults(timeline);
   const std::vector<Interval> freezes = collect_freezes(timeline);
+  const IntervalSet unpaused = get_unpaused_intervals(timeline.plan);
   std::vector<Recovery> recoveries;
   for (const Fault& fault : faults) {
     if (!fault.recovering_role) continue;
@@ -102,13 +119,15 @@ std::vector<Recovery> measure_recoveries(const ViewerTimeline& timeline) {
     for (const Role role : {*fault.recovering_role, Role::Encoder, Role::Relay}) {
       origin = timeline.context.get_reachable_time(role, origin);
     }
-    Interval window{fault.time, origin + freeze_attribution_window};
+    Interval window{fault.time};
     const auto next_fault = std::ranges::upper_bound(faults, fault.time, {}, &Fault::time);
-    if (next_fault != faults.end()) window.end = std::min(window.end, next_fault->time);
+    if (next_fault != faults.end()) window.end = next_fault->time;
     Recovery& recovery = recoveries.emplace_back(fault.time);
-    const auto later_freeze = std::ranges::lower_bound(freezes, window.end, {}, &Interval::begin);
-    if (later_freeze != freezes.begin() && window.contains(later_freeze[-1].begin)) {
-      recovery.duration = std::max(0us, later_freeze[-1].end - origin);
+    for (const Interval& freeze : freezes) {
+      if (window.contains(freeze.begin) &&
+          compute_overlap(unpaused, {origin, freeze.begin}) < freeze_attribution_window) {
+        recovery.duration = compute_overlap(unpaused, {origin, freeze.end});
+      }
     }
   }
   return recoveries;

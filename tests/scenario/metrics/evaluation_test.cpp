@@ -117,6 +117,31 @@ TEST(Metrics, FreezeOpenAtEndCountsButPauseDoesNot) {
   EXPECT_EQ(run.get_metric(FreezeMaxMs), 3000);
 }
 
+TEST(Metrics, RecoveryAddsTheTimeBeforeAndAfterAViewerPause) {
+  IdealRun run(R"(events = [{kind = 'crash', role = 'relay', at_s = 5},
+                            {kind = 'viewer_pause', at_s = 6.5, duration_s = 4}])");
+  run.add_fault(0, {"relay-1"});
+  run.freeze_between(5100ms, 12400ms);
+  EXPECT_EQ(run.get_metric(RecoveryMaxMs), 3400);
+}
+
+TEST(Metrics, RecoveryFromAFaultDuringAViewerPauseStartsAtTheResume) {
+  IdealRun run(R"(events = [{kind = 'viewer_pause', at_s = 4, duration_s = 10},
+                            {kind = 'crash', role = 'relay', at_s = 5}])");
+  run.add_fault(1, {"relay-1"});
+  run.freeze_between(4s, 16100ms);
+  EXPECT_EQ(run.get_metric(RecoveryMaxMs), 2100);
+}
+
+TEST(Metrics, RecoveryAfterARoleOutageOmitsOnlyThePauseAfterTheRevert) {
+  IdealRun run(R"(events = [
+    {kind = 'crash', role = 'encoder', select = 'all', at_s = 5, duration_s = 3},
+    {kind = 'viewer_pause', at_s = 6, duration_s = 3}])");
+  run.add_fault(0, {"encoder-1", "encoder-2"});
+  run.freeze_between(5100ms, 10200ms);
+  EXPECT_EQ(run.get_metric(RecoveryMaxMs), 1200);
+}
+
 TEST(Metrics, RecoveryEndsWithLastFreezeThatStartsWithinTwoSeconds) {
   IdealRun run("events = [{kind = 'crash', role = 'relay', at_s = 5}]");
   run.add_fault(0, {"relay-1"});
