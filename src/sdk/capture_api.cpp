@@ -4,6 +4,8 @@
 #include <thread>
 
 #include <fmt/format.h>
+#include <spdlog/sinks/stdout_sinks.h>
+#include <spdlog/spdlog.h>
 
 #include "client/native/atomic_snapshot.h"
 #include "config/config_file.h"
@@ -72,9 +74,17 @@ struct voxcast_rig {
   std::thread thread_;
 };
 
+// spdlog's initial logger, which has no name, writes to the application's stdout.
+static void redirect_default_log_to_stderr() {
+  if (!spdlog::default_logger()->name().empty()) return;
+  spdlog::set_default_logger(std::make_shared<spdlog::logger>(
+      "voxcast", std::make_shared<spdlog::sinks::stderr_sink_mt>()));
+}
+
 voxcast_result voxcast_rig_open(const char* config_path, const char* node_name, voxcast_rig** rig) {
   *rig = nullptr;
   return run_api_call([&]() -> Status {
+    redirect_default_log_to_stderr();
     if (!config_path || !node_name)
       return make_error(ErrorCode::InvalidInput, "config_path and node_name must not be null");
     const Result<ClusterConfig> config = load_config(config_path);

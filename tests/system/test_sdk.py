@@ -88,7 +88,7 @@ def test_c_rig_reaches_a_viewer_at_its_calibrated_position(prefix, cluster, tmp_
     cluster.run_command("init", "--directory", cluster.directory)
     cluster.run_command("stage", "add", "studio")
     cluster.run_command("stage", "live", "studio")
-    rig = subprocess.Popen([prefix / "examples/example_rig", cluster.config_path, "camera-1"])
+    rig = subprocess.Popen([prefix / "examples/example_rig", cluster.config_path, "camera-1"], stdout=subprocess.PIPE)
     cluster.processes.append(rig)
 
     ply_path = tmp_path / "flag.ply"
@@ -101,7 +101,8 @@ def test_c_rig_reaches_a_viewer_at_its_calibrated_position(prefix, cluster, tmp_
     assert (x, y, z) == pytest.approx((0, 1.2, 0), abs=0.08)
     assert (red, blue) == pytest.approx((240, 30), abs=15)
     rig.send_signal(signal.SIGINT)
-    assert rig.wait(30) == 0
+    assert rig.communicate(timeout=30)[0] == b"", "the library must not log to stdout"
+    assert rig.returncode == 0
 
 
 class Stage(ctypes.Structure):
