@@ -22,15 +22,16 @@ constexpr Duration get_retransmission_interval(Duration flight_age, std::size_t 
   // DTLS specifies 1 s, which is a viewer's whole budget for joining. A spurious retransmission
   // costs one small datagram each way and no public-key operation.
   constexpr Duration min_interval = 50ms;
-  constexpr Duration max_interval = 400ms;
+  constexpr Duration max_interval = 600ms;
   // The backoff starts late, since a loss burst drops a number of packets, however far apart.
   constexpr int backoff_divisor = 12;
-  // A search for a relay takes about 50 kbit/s. A stalled uplink queues its handshakes, and they
-  // then delay the recovery by the time that they take to drain.
-  constexpr int unthrottled_handshake_count = 3;
-  constexpr Duration delay_per_handshake = 40ms;
-  const int excess_count = std::max(static_cast<int>(handshake_count) - unthrottled_handshake_count, 0);
-  return std::min(std::max(min_interval, flight_age / backoff_divisor) + excess_count * delay_per_handshake, max_interval);
+  // A larger number backs off exponentially. A stalled uplink queues their flights, which then
+  // delay the recovery by the time that they take to drain.
+  constexpr std::size_t max_eager_handshake_count = 3;
+  constexpr Duration initial_backoff = 100ms;
+  return std::clamp(handshake_count <= max_eager_handshake_count ? flight_age / backoff_divisor
+                                                                 : initial_backoff + flight_age,
+                    min_interval, max_interval);
 }
 
 }  // namespace voxcast

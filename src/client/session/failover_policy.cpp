@@ -5,8 +5,9 @@
 namespace voxcast {
 namespace {
 
-// A candidate sends its newest frame at once, so this covers lost frames and their repair.
-constexpr Duration trial_timeout = 300ms;
+// A candidate sends its newest frame at once, so this covers lost frames and their repair. It is
+// measured from the admission to the last answered ping, so an outage of the link does not count.
+constexpr Duration trial_timeout = 200ms;
 // After a suspension any relay may be gone, and a probe would add a round trip to the freeze.
 constexpr int max_resume_trial_count = 3;
 
@@ -180,7 +181,7 @@ TrialOutcome FailoverPolicy::evaluate_trial(TimePoint now, const RelayConnection
   if (is_usable && (!is_stalled() || !primary->is_responsive(now))) return TrialOutcome::Won;
   const bool has_timed_out =
       candidate.is_accepted() &&
-      now >= candidate.get_activation_time() + candidate.get_round_trip_time() + trial_timeout;
+      candidate.get_answered_ping_time() >= candidate.get_response_time() + trial_timeout;
   return has_timed_out ? TrialOutcome::Lost : TrialOutcome::Undecided;
 }
 
@@ -222,15 +223,17 @@ std::optional<SearchRate> FailoverPolicy::select_search_rate(TimePoint now) cons
     return connection.get_receive_time() >= *stall_start_time_ && !connection.is_silent(now);
   };
   const int healthy_count = pool_.count_connections([&](const RelayConnection& connection) {
-    return is_answering(connection) && connection.is_accepted() && !connection.get_status().is_isolated;
+    return is_answering(connection) && connection.is_accepted() &&
+           !connection.get_status().is_isolated;
   });
   if (!is_primary_lost(now) || healthy_count >= min_healthy_relay_count) {
     if (stall_duration < slow_search_rate.step_interval) return std::nullopt;
     return apply_backoff(slow_search_rate, stall_duration);
   }
   // Unlike dead relays, those that are isolated, full or starting pay for each handshake.
-  return pool_.count_connections(is_answering) > 0 ? apply_backoff(urgent_search_rate, stall_duration)
-                                          : urgent_search_rate;
+  return pool_.count_connections(is_answering) > 0
+             ? apply_backoff(urgent_search_rate, stall_duration)
+             : urgent_search_rate;
 }
 
 }  // namespace voxcast

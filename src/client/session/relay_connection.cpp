@@ -65,6 +65,7 @@ bool RelayConnection::handle_response(TimePoint now, const JoinResponse& respons
   if (!pending_request_ || response.request_id != request_id_) return false;
   pending_request_.reset();
   unanswered_since_.reset();
+  response_time_ = now;
   is_accepted_ = !is_refusal(response.result);
   if (!is_accepted_) receiver_.reset();
   if (response.clock) handle_pong(now, {*response.clock, response.status});

@@ -60,6 +60,7 @@ class RelayConnection {
   // Each returns TimePoint::min() if there was no such message.
   TimePoint get_receive_time() const { return receive_time_; }
   TimePoint get_request_time() const { return request_time_; }
+  TimePoint get_response_time() const { return response_time_; }
   TimePoint get_activation_time() const { return activation_time_; }
   // After a refusal, the relay gets no request before this time.
   TimePoint get_retry_time() const { return relay_.retry_time; }
@@ -104,6 +105,7 @@ class RelayConnection {
   bool is_accepted_ = false;
   std::uint32_t request_id_ = 0;
   TimePoint request_time_ = TimePoint::min();
+  TimePoint response_time_ = TimePoint::min();
   TimePoint activation_time_ = TimePoint::min();
   std::optional<JoinRequest> pending_request_;
   SessionStatus status_;
