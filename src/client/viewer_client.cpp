@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "audio/playout/audio_player.h"
+#include "protocol/version_check.h"
 
 namespace voxcast {
 namespace {
@@ -200,7 +201,7 @@ void ViewerClient::handle_control_message(TimePoint now, RelayConnection& connec
     }
   } else if (const auto status = parse_message<SessionStatus>(message)) {
     connection.handle_status(*status);
-  } else if (const auto response = parse_message<JoinResponse>(message)) {
+  } else if (const auto response = parse_join_response(message)) {
     if (response->clock) clock_.add_sample(now, *response->clock);
     selector_.handle_response(now, connection, *response);
   } else if (const auto relay_list = parse_message<RelayList>(message)) {

@@ -2,7 +2,7 @@
 
 #include "cluster/virtual_network.h"
 #include "delivery/media_receiver.h"
-#include "protocol/viewer_messages.h"
+#include "protocol/version_check.h"
 #include "security/access_verifier.h"
 
 namespace voxcast {
@@ -102,7 +102,7 @@ class TestViewer : public ConnectionHandler {
       record_media(now, receiver_->handle_message(now, message));
       return;
     }
-    if (auto parsed = parse_message<JoinResponse>(message)) response = parsed;
+    if (auto parsed = parse_join_response(message)) response = parsed;
     if (auto parsed = parse_message<SessionStatus>(message)) status = *parsed;
     if (auto parsed = parse_message<ClockPong>(message)) status = parsed->status;
     if (auto parsed = parse_message<RelayList>(message)) relay_list = *parsed;

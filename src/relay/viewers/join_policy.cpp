@@ -21,7 +21,6 @@ const ShardStage* find_requested_stage(const ShardConfiguration& configuration,
 
 JoinDecision JoinPolicy::decide_join(TimePoint now, const ShardConfiguration& configuration,
                                      const JoinRequest& request, ViewerAccess& access) {
-  if (request.version != protocol_version) return {JoinResult::UnsupportedVersion};
   // A draining relay still serves its own sessions, which may be returning to standby.
   if (!configuration.clock ||
       (configuration.is_draining && !(request.is_standby && access.reservation_id != 0))) {

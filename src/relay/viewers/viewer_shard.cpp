@@ -2,6 +2,8 @@
 
 #include <utility>
 
+#include "protocol/version_check.h"
+
 namespace voxcast {
 namespace {
 
@@ -114,7 +116,10 @@ void ViewerShard::apply_configuration(TimePoint now, const ShardConfiguration& c
 }
 
 void ViewerShard::handle_control_message(TimePoint now, ViewerSession& session, ByteSpan message) {
-  if (auto request = parse_message<JoinRequest>(message)) {
+  if (const std::optional<Bytes> refusal = make_version_refusal(message)) {
+    ++report_.sessions.unauthorized_count;
+    transport_.send_bytes(session.connection, *refusal);
+  } else if (auto request = parse_message<JoinRequest>(message)) {
     request->allows_redirect &= directory_.has_local_relay();
     handle_join(now, session, *request);
   } else if (!session.access.ticket) {
