@@ -84,12 +84,14 @@ void FailoverPolicy::end_stall() {
 void FailoverPolicy::update_state(TimePoint now) {
   const RelayConnection& primary = *pool_.get_primary();
   const auto& connections = pool_.get_connections();
-  const bool was_silence_announced = is_silence_announced_;
-  is_silence_announced_ = primary.reports_no_media(now) && !primary.is_silent(now) &&
-                          std::ranges::none_of(connections, [&](const auto& connection) {
-                            return connection->is_accepted() && connection->is_responsive(now) &&
-                                   !connection->reports_no_media(now);
-                          });
+  // A candidate counts too, while its request is pending.
+  const bool has_relay_with_media = std::ranges::any_of(connections, [&](const auto& connection) {
+    return connection->get_pong_count() > 0 && connection->is_responsive(now) &&
+           has_media(connection->get_status());
+  });
+  const bool was_silence_announced =
+      std::exchange(is_silence_announced_, primary.reports_no_media(now) &&
+                                               !primary.is_silent(now) && !has_relay_with_media);
   if (was_silence_announced && primary.is_silent(now)) {
     monitor_.set_overdue(now);
   } else if (is_silence_announced_ || was_silence_announced) {

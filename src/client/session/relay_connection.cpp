@@ -146,8 +146,7 @@ bool RelayConnection::is_unreachable(const RelayConnection& witness) const {
 }
 
 bool RelayConnection::reports_no_media(TimePoint now) const {
-  return is_accepted_ && is_responsive(now) &&
-         (!status_.is_media_allowed || status_.is_source_idle);
+  return is_accepted_ && is_responsive(now) && !has_media(status_);
 }
 
 }  // namespace voxcast

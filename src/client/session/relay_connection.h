@@ -10,6 +10,10 @@
 
 namespace voxcast {
 
+inline bool has_media(const SessionStatus& status) {
+  return status.is_media_allowed && !status.is_source_idle;
+}
+
 struct PingIntervals {
   Duration ping_interval{};   // After an answered request or ping.
   Duration retry_interval{};  // After an unanswered one.

@@ -125,7 +125,8 @@ void RelaySelector::switch_stage(TimePoint now, const StageName& stage) {
 
 void RelaySelector::request_stage(TimePoint now, const StageName& stage) {
   stage_ = stage;
-  policy_.restart(now);
+  // A primary that already owes a frame gets no more time for it.
+  if (get_primary() && get_primary()->has_frame() && !policy_.is_stalled()) policy_.restart(now);
   for (const auto& connection : pool_.get_connections()) connection->cancel_request();
   if (get_primary()) send_request(now, *get_primary(), SessionRole::Active);
 }

@@ -120,6 +120,24 @@ TEST_P(FailoverTest, SearchesAtOnceWhenItsRelaysAreIsolated) {
   EXPECT_LE(measure_freeze_ms(2s), 300);
 }
 
+TEST_P(FailoverTest, LeavesRelaysThatWronglyReportAnIdleSource) {
+  for (const int index : {0, 1, 2, 3}) {
+    cluster.relays[index].has_source = false;
+    cluster.relays[index].status.is_source_idle = true;
+    cluster.broadcast_status(cluster.relays[index]);
+  }
+  EXPECT_LE(measure_freeze_ms(2s), 1000);
+}
+
+TEST_P(FailoverTest, RepeatedStageSwitchesDoNotPostponeAFailover) {
+  cluster.relays[0].has_source = false;
+  for (const char* stage : {"side", "main", "side"}) {
+    cluster.client->switch_stage(cluster.now, stage);
+    cluster.run_for(300ms);
+  }
+  EXPECT_EQ(get_statistics().failover_count, 1U);
+}
+
 TEST_P(FailoverTest, OverloadedRelayIsLeftWithoutAFreeze) {
   cluster.relays[0].status.is_overloaded = true;
   EXPECT_LE(measure_freeze_ms(3500ms), 100);
