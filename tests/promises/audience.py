@@ -3,6 +3,7 @@
 import json
 import os
 import shutil
+import signal
 import sys
 
 from fault_cluster import SOURCE_DIRECTORY, WEB_PORT_INDEX
@@ -36,6 +37,7 @@ class Viewer:
         if LINKS[self.link]:
             self.set_link()
             command = [sys.executable, SOURCE_DIRECTORY / "access_link.py", index, self.link_path, *command]
+        self.is_suspended = False
         self.process = recorder.start_client(self.name, *command)
 
     def get_properties(self):
@@ -71,5 +73,10 @@ class Viewer:
         temporary_path.write_text(json.dumps(settings))
         temporary_path.replace(self.link_path)
 
+    def set_suspended(self, is_suspended):
+        self.is_suspended = is_suspended
+        self.process.send_signal(signal.SIGSTOP if is_suspended else signal.SIGCONT)
+
     def send_command(self, command, value):
-        print(json.dumps([command, value]), file=self.process.stdin, flush=True)
+        if not self.is_suspended:  # A suspended application makes no calls.
+            print(json.dumps([command, value]), file=self.process.stdin, flush=True)

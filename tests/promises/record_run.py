@@ -82,6 +82,12 @@ class RunRecorder:
         wait_until(lambda: self.cluster.run_command(*arguments).returncode == 0, f"success of {arguments}")
         return time.time()
 
+    @contextlib.contextmanager
+    def record_off_air(self, stage_index, state):
+        interval = {"stage_index": stage_index, "request_time": time.time(), "start": self.set_stage_state(stage_index, state)}
+        yield
+        self.record["off_air"].append(interval | {"end": time.time(), "live_time": self.set_stage_state(stage_index, "live")})
+
     def count_reports(self, stage):
         return (self.output_directory / f"reports-{stage}.jsonl").read_text().count("\n")
 

@@ -3,16 +3,17 @@
 A sequence is a generator that yields whenever the run may end.
 """
 
+import contextlib
 import dataclasses
 import itertools
 import math
-import signal
 import time
 
 from fault_cluster import DISK_FAULTS, OUTAGE_FAULTS, PROCESS_FAULTS, wait_until
 
 # Include durations beyond a relay's 15 s session timeout and the transport's 30 s idle timeout.
 OUTAGE_DURATIONS_S = [0.3, 1, 2.5, 4, 7, 17, 33]
+OFF_AIR_STATES = ["hold", "rehearsal"]
 LINK_FAULTS = {
     "rate_drop": {"downlink_mbps": 5},
     "uplink_outage": {"uplink_mbps": 0},
@@ -69,21 +70,33 @@ def fail_storage(recorder, generator):
 def change_stage_states(recorder, generator):
     while True:
         yield time.sleep(generator.uniform(8, 16))
-        stage_index = generator.randrange(recorder.profile.stage_count)
-        interval = {"stage_index": stage_index, "request_time": time.time()}
-        interval["start"] = recorder.set_stage_state(stage_index, generator.choice(["hold", "rehearsal"]))
-        time.sleep(generator.uniform(0.5, 4))
-        interval |= {"end": time.time(), "live_time": recorder.set_stage_state(stage_index, "live")}
-        recorder.record["off_air"].append(interval)
+        with recorder.record_off_air(generator.randrange(recorder.profile.stage_count), generator.choice(OFF_AIR_STATES)):
+            time.sleep(generator.uniform(0.5, 4))
+
+
+def restart_while_off_air(recorder, generator):
+    """One role misses the change of state. Then etcd stops, and the other role restarts from its own disks."""
+    cluster = recorder.cluster
+    for stale_role, restarted_role in cycle_shuffled(generator, [("encoder", "relay"), ("relay", "encoder")]):
+        with contextlib.ExitStack() as stale_fault:
+            fault = generator.choice(["pause", "partition", "silent_crash"])
+            stale_fault.enter_context(recorder.record_fault(cluster.list_nodes(stale_role), fault, is_outage=True))
+            with recorder.record_off_air(0, generator.choice(OFF_AIR_STATES)):
+                with recorder.record_fault(cluster.list_nodes("control"), "crash"):
+                    with recorder.record_fault(cluster.list_nodes(restarted_role), "crash", is_outage=True):
+                        time.sleep(0.1)
+                    stale_fault.close()
+                    time.sleep(3)
+        yield time.sleep(generator.uniform(4, 6))
 
 
 def suspend_viewers(recorder, generator):
     for duration_s in cycle_shuffled(generator, OUTAGE_DURATIONS_S):
         viewer = generator.choice(recorder.native_viewers[2:])  # The mutations need two viewers without faults.
         with recorder.record_viewer_fault(viewer, "suspension", is_outage=True):
-            viewer.process.send_signal(signal.SIGSTOP)
+            viewer.set_suspended(True)
             time.sleep(min(duration_s, max(0, recorder.record["end"] - time.time())))
-            viewer.process.send_signal(signal.SIGCONT)
+            viewer.set_suspended(False)
         yield time.sleep(generator.uniform(0.5, 3))
 
 
@@ -127,11 +140,15 @@ class Profile:
     has_links: bool = False
 
 
-COMMON_SEQUENCES = [change_stage_states, suspend_viewers, change_views]
+COMMON_SEQUENCES = [suspend_viewers, change_views]
+SINGLE_FAULT_SEQUENCES = [fail_single_nodes, fail_storage, change_stage_states]
 PROFILES = {
-    "failover": Profile([fail_single_nodes, fail_storage], viewer_count=6),
-    "links": Profile([fail_single_nodes, fail_storage, change_links], has_links=True),
-    "stages": Profile([fail_regions, fail_storage, switch_stages], stage_count=3, encoder_count=4, relay_count=6),
-    "outages": Profile([fail_whole_roles], has_links=True),
-    "overload": Profile([fail_single_nodes, fail_storage], region_count=1, relay_count=3, egress_mbps=7, viewer_count=14),
+    "failover": Profile(SINGLE_FAULT_SEQUENCES, viewer_count=6),
+    "links": Profile([*SINGLE_FAULT_SEQUENCES, change_links], has_links=True),
+    "overload": Profile(SINGLE_FAULT_SEQUENCES, region_count=1, relay_count=3, egress_mbps=7, viewer_count=14),
+    "stages": Profile(
+        [fail_regions, fail_storage, change_stage_states, switch_stages], stage_count=3, encoder_count=4, relay_count=6
+    ),
+    "outages": Profile([fail_whole_roles, change_stage_states], has_links=True),
+    "off_air": Profile([restart_while_off_air], viewer_count=6),
 }
