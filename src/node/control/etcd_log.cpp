@@ -47,8 +47,9 @@ bool read_record(std::istream& file, Bytes& record) {
   return !file.ignore(static_cast<std::streamsize>(-size % frame_alignment)).fail();
 }
 
-LogPosition read_file_position(const std::filesystem::path& path, LogPosition position) {
-  std::ifstream file(path, std::ios::binary);
+}  // namespace
+
+LogPosition read_log_file(std::istream& file, LogPosition position) {
   for (Bytes bytes; read_record(file, bytes);) {
     const Message record = parse_message(bytes);
     const std::uint64_t type = record.numbers[1];
@@ -62,8 +63,6 @@ LogPosition read_file_position(const std::filesystem::path& path, LogPosition po
   return position;
 }
 
-}  // namespace
-
 LogPosition read_log_position(const std::filesystem::path& wal_directory) {
   std::set<std::filesystem::path> paths;
   std::error_code error;
@@ -74,7 +73,10 @@ LogPosition read_log_position(const std::filesystem::path& wal_directory) {
     if (paths.size() > 2) paths.erase(paths.begin());
   }
   LogPosition position;
-  for (const std::filesystem::path& path : paths) position = read_file_position(path, position);
+  for (const std::filesystem::path& path : paths) {
+    std::ifstream file(path, std::ios::binary);
+    position = read_log_file(file, position);
+  }
   return position;
 }
 

@@ -3,6 +3,7 @@
 #include <compare>
 #include <cstdint>
 #include <filesystem>
+#include <istream>
 
 namespace voxcast {
 
@@ -16,5 +17,7 @@ struct LogPosition {
 // Returns the end of the readable part of an etcd member's write-ahead log. etcd itself answers no
 // request before it has had a quorum.
 LogPosition read_log_position(const std::filesystem::path& wal_directory);
+// Returns the position after one file of the log, given the position before it.
+LogPosition read_log_file(std::istream& file, LogPosition position);
 
 }  // namespace voxcast

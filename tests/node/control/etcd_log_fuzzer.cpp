@@ -1,0 +1,9 @@
+#include <sstream>
+
+#include "node/control/etcd_log.h"
+
+extern "C" int LLVMFuzzerTestOneInput(const std::uint8_t* data, std::size_t size) {
+  std::istringstream file(std::string(data, data + size));
+  voxcast::read_log_file(file, {});
+  return 0;
+}

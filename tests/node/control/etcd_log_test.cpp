@@ -1,0 +1,35 @@
+#include "node/control/etcd_log.h"
+
+#include <sstream>
+
+#include <gtest/gtest.h>
+
+#include "runtime/file.h"
+
+namespace voxcast {
+namespace {
+
+// Written by etcd 3.4, which reported this raftTerm and raftIndex. It includes two snapshots.
+const std::filesystem::path fixture_directory = "tests/node/control/fixtures";
+constexpr LogPosition fixture_position{.term = 2, .index = 13};
+
+TEST(EtcdLog, ReadsThePositionThatEtcdReports) {
+  EXPECT_EQ(read_log_position(fixture_directory), fixture_position);
+  EXPECT_EQ(read_log_position(fixture_directory / "missing"), LogPosition());
+}
+
+TEST(EtcdLog, ATruncatedLogEndsAtItsLastWholeEntry) {
+  const std::string contents =
+      *read_text_file(fixture_directory / "0000000000000000-0000000000000000.wal");
+  LogPosition previous_position;
+  for (std::size_t size = 0; size <= contents.size(); ++size) {
+    std::istringstream file(contents.substr(0, size));
+    const LogPosition position = read_log_file(file, {});
+    ASSERT_LE(position.index - previous_position.index, 1U) << "size " << size;
+    previous_position = position;
+  }
+  EXPECT_EQ(previous_position, fixture_position);
+}
+
+}  // namespace
+}  // namespace voxcast
