@@ -12,6 +12,9 @@ constexpr double pipeline_parallelism = 4;
 // How many times less CPU time a frame takes without fusion, and a layer without delta forms.
 constexpr int subsampling_speedup = 6, key_only_speedup = 2;
 
+// Under cpu_limit a job runs in slices, so that it speeds up when the limit is reverted.
+constexpr Duration throttled_slice_duration = 10ms;
+
 // Stands in for CapturePipeline: emits zero-filled layers with the sizes of the real codec, after
 // the time that fusion and the codec would take.
 class CatalogPipeline : public StagePipeline {
@@ -43,17 +46,21 @@ class CatalogPipeline : public StagePipeline {
 
   // Runs task when cpu_time has been spent.
   void spend_cpu_time(Duration cpu_time, std::function<void()> task) {
-    node_.encode_cpu_time += cpu_time;
-    Duration duration = from_seconds(to_seconds(cpu_time) / pipeline_parallelism);
+    double core_count = pipeline_parallelism;
+    Duration slice = cpu_time;
     if (node_.core_limit) {
-      const int running_job_count = fusion_job_ && job_ ? 2 : 1;
-      duration = std::max(
-          duration, running_job_count * from_seconds(to_seconds(cpu_time) / *node_.core_limit));
+      core_count = std::min(core_count, *node_.core_limit / (fusion_job_ && job_ ? 2 : 1));
+      slice =
+          std::min(slice, from_seconds(core_count * to_seconds(throttled_slice_duration)) + 1us);
     }
-    node_.endpoint.schedule_task(duration,
-                                 [task = std::move(task), lifetime = std::weak_ptr(lifetime_)] {
-                                   if (!lifetime.expired()) task();
-                                 });
+    node_.encode_cpu_time += slice;
+    node_.endpoint.schedule_task(
+        from_seconds(to_seconds(slice) / core_count),
+        [=, this, task = std::move(task), lifetime = std::weak_ptr(lifetime_)] {
+          if (lifetime.expired()) return;
+          if (slice < cpu_time) return spend_cpu_time(cpu_time - slice, task);
+          task();
+        });
   }
 
   // Fusion overlaps the encoding of the previous frame.
