@@ -3,6 +3,7 @@ import json
 import os
 import shutil
 import signal
+import time
 
 from local_cluster import SMALL_SCENE, read_json_lines, wait_until
 
@@ -76,6 +77,17 @@ def test_rebroadcasts_only_what_was_on_air(cluster):
     off_air = ["--stage", "main", "--at", int(hold_time_s + 1) * 10**6, "--duration", 1]
     wait_until(lambda: run_replay(cluster, "frames", *off_air))
     assert "off air" in cluster.run_command("replay", "broadcast", *off_air, "--to", "encore", check=False).stderr
+
+
+def test_a_follower_outlasts_a_restart_of_the_cluster(new_cluster):
+    new_cluster.start_nodes(*SMALL_SCENE)
+    follower = new_cluster.start_command("replay", "follow", "--json")
+    assert follower.stdout.readline()
+    new_cluster.stop_nodes()
+    time.sleep(6)  # Longer than the retries of one request.
+    new_cluster.start_nodes()
+    restart_time_s = wait_until(lambda: new_cluster.get_node("encoder-1").get("cluster_time_seconds"))
+    assert any(json.loads(line)["capture_time_us"] > restart_time_s * 10**6 for line in follower.stdout)
 
 
 def test_recovers_from_lost_old_and_damaged_disks_and_deletes_on_request(new_cluster, tmp_path):

@@ -120,14 +120,18 @@ Result<SegmentRecord> ArchiveReader::read_record(const SegmentId& id) {
 
 Status ArchiveReader::follow_reports(Duration duration, const RecordVisitor& visit_record) {
   const TimePoint deadline = get_monotonic_time() + duration;
-  while (get_monotonic_time() < deadline) {
+  Status status;
+  for (bool is_first_poll = true; get_monotonic_time() < deadline; is_first_poll = false) {
     const auto records =
         call_with_retries<std::vector<SegmentRecord>>(&ArchiveClient::poll_reports);
-    VOXCAST_RETURN_IF_ERROR(records);
+    status = records ? Status() : records.error();
+    // A follower outlasts an outage of the archive, but does not wait for one that never answered.
+    if (!status && !is_first_poll && status.error().code == ErrorCode::Unavailable) continue;
+    VOXCAST_RETURN_IF_ERROR(status);
     for (const SegmentRecord& record : *records) VOXCAST_RETURN_IF_ERROR(visit_record(record));
     client_.get_loop().run_for(poll_interval);
   }
-  return {};
+  return status;
 }
 
 Status ArchiveReader::delete_show(const StageName& stage, IntervalIndex show_id) {
