@@ -101,13 +101,15 @@ void copy_native_vertices(PlyRecordReader& reader, const PlyElement& element,
 
 // PLY does not define the range of a color. Tools write floating-point colors in 0..1 or 0..255,
 // and integers wider than a byte in 0..255 or 0..65535.
-void assign_scaled_colors(std::span<const RawColor> colors, PlyType type, PointCloud& points) {
+void assign_scaled_colors(std::span<const RawColor> colors, PlyType type, PlyCloud& cloud) {
   float max_value = 0;
   for (const RawColor& color : colors) {
     for (const float value : color) {
       if (std::isfinite(value)) max_value = std::max(max_value, value);
     }
   }
+  if (get_ply_type_size(type) > 1)
+    max_value = cloud.color_maxima[type] = std::max(cloud.color_maxima[type], max_value);
   // Twice the nominal maximum, so that a value just out of range does not darken the whole cloud.
   float scale = 1;
   if ((type == PlyType::Float32 || type == PlyType::Float64) && max_value < 2) scale = 255;
@@ -118,7 +120,7 @@ void assign_scaled_colors(std::span<const RawColor> colors, PlyType type, PointC
   };
   for (std::size_t index = 0; index < colors.size(); ++index) {
     const auto [red, green, blue] = colors[index];
-    points[index].color = {convert_value(red), convert_value(green), convert_value(blue)};
+    cloud.points[index].color = {convert_value(red), convert_value(green), convert_value(blue)};
   }
 }
 
@@ -144,7 +146,7 @@ Status convert_vertices(PlyRecordReader& reader, const PlyElement& element,
                            [&](std::size_t index) { return static_cast<float>(values[index]); });
   }
   if (layout.colors) {
-    assign_scaled_colors(colors, element.properties[layout.colors->front()].type, cloud.points);
+    assign_scaled_colors(colors, element.properties[layout.colors->front()].type, cloud);
   }
   return {};
 }
@@ -190,12 +192,12 @@ Status check_vertex_element(const std::vector<PlyElement>& elements) {
 
 }  // namespace
 
-Result<PlyCloud> parse_ply(ByteSpan contents) {
+Result<PlyCloud> parse_ply(ByteSpan contents, const PlyColorMaxima& sequence_maxima) {
   const auto header = parse_ply_header(as_string_view(contents));
   VOXCAST_RETURN_IF_ERROR(header);
   VOXCAST_RETURN_IF_ERROR(check_vertex_element(header->elements));
   PlyRecordReader reader(*header);
-  PlyCloud cloud;
+  PlyCloud cloud{.color_maxima = sequence_maxima};
   for (const PlyElement& element : header->elements) {
     VOXCAST_RETURN_IF_ERROR(reader.check_element_size(element));
     VOXCAST_RETURN_IF_ERROR(element.name == "vertex"
@@ -206,10 +208,11 @@ Result<PlyCloud> parse_ply(ByteSpan contents) {
   return cloud;
 }
 
-Result<PlyCloud> read_ply_file(const std::filesystem::path& path) {
+Result<PlyCloud> read_ply_file(const std::filesystem::path& path,
+                               const PlyColorMaxima& sequence_maxima) {
   const auto contents = read_file(path);
   VOXCAST_RETURN_IF_ERROR(contents);
-  auto cloud = parse_ply(*contents);
+  auto cloud = parse_ply(*contents, sequence_maxima);
   if (!cloud) return make_error(cloud.error().code, path.string() + ": " + cloud.error().message);
   return cloud;
 }

@@ -7,7 +7,7 @@
 
 #include "codec/frame_decoder.h"
 #include "codec/voxelize.h"
-#include "formats/ply.h"
+#include "formats/ply_sequence.h"
 #include "formats/ply_sequence_writer.h"
 #include "formats/vxc_file.h"
 #include "formats/vxc_grid.h"
@@ -42,10 +42,10 @@ Status check_options(const VxcEncodeOptions& options,
   return {};
 }
 
-Result<double> estimate_voxel_size(std::span<const std::filesystem::path> paths) {
+Result<double> estimate_voxel_size(const PlySequence& sequence) {
   VoxelSizeEstimator estimator;
-  for (const std::filesystem::path& path : paths) {
-    const Result<PlyCloud> cloud = read_ply_file(path);
+  for (std::size_t index = 0; index < sequence.get_paths().size(); ++index) {
+    const Result<PlyCloud> cloud = sequence.read_frame(index);
     VOXCAST_RETURN_IF_ERROR(cloud);
     estimator.add_cloud(cloud->points);
   }
@@ -156,23 +156,24 @@ Result<std::uint64_t> decode_records(VxcReader& reader, const PlySequenceWriter&
 
 Result<VxcEncodeSummary> encode_ply_files(const VxcEncodeOptions& options,
                                           const ProgressCallback& report_progress) {
-  const auto paths = list_ply_files(options.inputs);
-  VOXCAST_RETURN_IF_ERROR(paths);
-  VOXCAST_RETURN_IF_ERROR(check_options(options, *paths));
+  const Result<PlySequence> sequence = PlySequence::open(options.inputs);
+  VOXCAST_RETURN_IF_ERROR(sequence);
+  const std::vector<std::filesystem::path>& paths = sequence->get_paths();
+  VOXCAST_RETURN_IF_ERROR(check_options(options, paths));
   Result<VxcWriter> writer = VxcWriter::create(options.output_path);
   VOXCAST_RETURN_IF_ERROR(writer);
   const Result<double> voxel_size =
-      options.voxel_size ? *options.voxel_size : estimate_voxel_size(*paths);
+      options.voxel_size ? *options.voxel_size : estimate_voxel_size(*sequence);
   VOXCAST_RETURN_IF_ERROR(voxel_size);
 
   SequenceEncoder encoder(options, *voxel_size);
-  for (const std::filesystem::path& path : *paths) {
-    const Result<PlyCloud> cloud = read_ply_file(path);
+  for (std::size_t index = 0; index < paths.size(); ++index) {
+    const Result<PlyCloud> cloud = sequence->read_frame(index);
     VOXCAST_RETURN_IF_ERROR(cloud);
     const Result<FrameLayers> layers = encoder.encode_cloud(*cloud);
-    if (!layers) return prepend_path(path, layers.error());
+    if (!layers) return prepend_path(paths[index], layers.error());
     VOXCAST_RETURN_IF_ERROR(writer->write_frame(*layers));
-    report_progress(static_cast<double>(encoder.get_summary().frame_count) / paths->size());
+    report_progress(static_cast<double>(encoder.get_summary().frame_count) / paths.size());
   }
   VOXCAST_RETURN_IF_ERROR(writer->finish());
   VxcEncodeSummary summary = encoder.get_summary();

@@ -70,6 +70,17 @@ def test_decode_never_mixes_its_frames_with_those_of_a_longer_sequence(small_ply
     assert frames == 2 * [[(-40, 5, 6), (1, 2, 3)]]
 
 
+def test_a_sequence_with_16_bit_colors_fades_to_black(tmp_path):
+    properties = "".join(f"property ushort {name}\n" for name in "x y z red green blue".split())
+    header = f"ply\nformat ascii 1.0\nelement vertex 1\n{properties}end_header\n"
+    for index, level in enumerate([200, 30000, 400]):
+        (tmp_path / f"{index}.ply").write_text(f"{header}1 2 3 {level} {level} {level}\n")
+    run_voxcast("encode", tmp_path, "--quality", "100", "-o", tmp_path / "fade.vxc")
+    run_voxcast("decode", tmp_path / "fade.vxc", "-o", tmp_path / "out")
+    levels = [path.read_bytes()[-1] for path in sorted((tmp_path / "out").iterdir())]
+    assert levels == pytest.approx([1, 117, 2], abs=2)
+
+
 def test_only_a_terminal_gets_a_progress_bar(small_ply, tmp_path):
     arguments = ("encode", small_ply, "-o", tmp_path / "small.vxc")
     assert "%" not in run_voxcast(*arguments).stderr

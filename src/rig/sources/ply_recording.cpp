@@ -1,6 +1,6 @@
 #include <fmt/core.h>
 
-#include "formats/ply.h"
+#include "formats/ply_sequence.h"
 #include "rig/sources/point_cloud_image.h"
 #include "rig/sources/recording.h"
 
@@ -9,12 +9,13 @@ namespace {
 
 class PlyRecording : public Recording {
  public:
-  PlyRecording(RecordingOptions options, std::vector<std::filesystem::path> paths)
-      : options_(std::move(options)), paths_(std::move(paths)) {}
+  PlyRecording(RecordingOptions options, PlySequence sequence)
+      : options_(std::move(options)), sequence_(std::move(sequence)) {}
 
   Status choose_placement() {
     const auto placement = place_recording(
-        paths_.size(), [&](std::size_t index) { return load_points(index); }, options_);
+        sequence_.get_paths().size(), [&](std::size_t index) { return load_points(index); },
+        options_);
     VOXCAST_RETURN_IF_ERROR(placement);
     placement_ = *placement;
     return {};
@@ -22,7 +23,7 @@ class PlyRecording : public Recording {
 
   std::vector<double> get_frame_times_s() const override {
     std::vector<double> times_s;
-    for (std::size_t index = 0; index <= paths_.size(); ++index) {
+    for (std::size_t index = 0; index <= sequence_.get_paths().size(); ++index) {
       times_s.push_back(index / options_.frame_rate_hz);
     }
     return times_s;
@@ -36,28 +37,28 @@ class PlyRecording : public Recording {
 
  private:
   Result<PointCloud> load_points(std::size_t frame_index) const {
-    auto cloud = read_ply_file(paths_[frame_index]);
+    auto cloud = sequence_.read_frame(frame_index);
     VOXCAST_RETURN_IF_ERROR(cloud);
     if (cloud->points.size() > max_rig_image_sample_count) {
-      return make_error(
-          ErrorCode::LimitExceeded,
-          fmt::format("{}: {} points exceed a rig's limit of {}", paths_[frame_index].string(),
-                      cloud->points.size(), max_rig_image_sample_count));
+      return make_error(ErrorCode::LimitExceeded,
+                        fmt::format("{}: {} points exceed a rig's limit of {}",
+                                    sequence_.get_paths()[frame_index].string(),
+                                    cloud->points.size(), max_rig_image_sample_count));
     }
     return std::move(cloud->points);
   }
 
   RecordingOptions options_;
-  std::vector<std::filesystem::path> paths_;
+  PlySequence sequence_;
   StagePlacement placement_;
 };
 
 }  // namespace
 
 Result<std::unique_ptr<Recording>> open_ply_recording(const RecordingOptions& options) {
-  auto paths = list_ply_files(options.inputs);
-  VOXCAST_RETURN_IF_ERROR(paths);
-  auto recording = std::make_unique<PlyRecording>(options, *std::move(paths));
+  auto sequence = PlySequence::open(options.inputs);
+  VOXCAST_RETURN_IF_ERROR(sequence);
+  auto recording = std::make_unique<PlyRecording>(options, *std::move(sequence));
   VOXCAST_RETURN_IF_ERROR(recording->choose_placement());
   return {std::move(recording)};
 }
