@@ -25,6 +25,8 @@ constexpr double fade_threshold = 0.9;
 constexpr Duration forecast_horizon = 50ms;    // Beyond one round trip: the next frame's transfer.
 constexpr double min_forecast_fraction = 0.2;  // The extrapolation of a step would be negative.
 constexpr Duration forecast_lifetime = 100ms;
+// Two equal samples do not prove that a fade has ended.
+constexpr Duration forecast_recovery_duration = 150ms;
 
 // Gives about 3 ms on a wired link, and 70 ms under jitter with a 99th percentile of 120 ms.
 constexpr double jitter_seconds_per_compression = 0.2;
@@ -97,10 +99,13 @@ void LinkEstimator::update_forecast(std::uint32_t packet_interval_ns) {
   const double capacity = std::min(capacity_, line_rate);
   const double slope = std::min(capacity - instant_capacity_, 0.0) / to_seconds(elapsed);
   const Duration horizon = delays_.get_min_round_trip_time() + forecast_horizon;
-  forecast_capacity_ = capacity > fade_threshold * capacity_
-                           ? max_capacity
-                           : std::max({capacity + slope * to_seconds(horizon),
-                                       min_forecast_fraction * capacity, min_capacity});
+  const double extrapolated_capacity = std::min(
+      capacity + slope * to_seconds(horizon),
+      forecast_capacity_ + capacity * to_seconds(elapsed) / to_seconds(forecast_recovery_duration));
+  forecast_capacity_ =
+      capacity > fade_threshold * capacity_
+          ? max_capacity
+          : std::max({extrapolated_capacity, min_forecast_fraction * capacity, min_capacity});
   instant_capacity_ = capacity;
   instant_capacity_time_ = receive_time_;
 }

@@ -34,6 +34,13 @@ constexpr Duration max_update_interval = 150ms;
 constexpr double new_bottleneck_factor = 2.5;
 constexpr double new_bottleneck_share = 0.45;
 
+// A share that the content does not use is untested, and every viewer on a link gets a heavier
+// scene at once. So the rate exceeds the recent demand by little. These are fractions of the
+// capacity.
+constexpr double min_untested_share = 0.4;
+constexpr double demand_margin_share = 0.1;
+constexpr double demand_increase_share = 0.25;  // Per second.
+
 // The headroom is what the standing delay may grow by before frames are too late. A download takes
 // whatever this stream yields, so a decrease stops at protected_share, or at proportionally less
 // below this headroom.
@@ -83,9 +90,18 @@ void RateController::handle_relay_limit(double rate_limit) {
     ceiling_ = congestion_rate_ = std::numeric_limits<double>::infinity();
 }
 
+void RateController::update_demand(double demand, Duration frame_interval,
+                                   const LinkEstimator& link) {
+  demand_ = std::min(
+      demand, demand_ + demand_increase_share * link.get_capacity() * to_seconds(frame_interval));
+}
+
 double RateController::get_target_rate(const LinkEstimator& link) const {
-  return std::min(std::max(share_ * link.get_line_rate(), initial_rate_),
-                  max_share * std::min(link.get_capacity(), ceiling_));
+  const double capacity = link.get_capacity();
+  return std::min(
+      {std::max(share_ * link.get_line_rate(), initial_rate_),
+       std::max(demand_ + demand_margin_share * capacity, min_untested_share * capacity),
+       max_share * std::min(capacity, ceiling_)});
 }
 
 Pacing RateController::get_pacing(const LinkEstimator& link) const {

@@ -18,6 +18,8 @@ class RateController {
   // Call after each feedback message. A frame that is delayed by more than max_delay is too late.
   void update_rate(TimePoint now, const LinkEstimator& link, const TransmitCounters& counters,
                    Duration max_delay);
+  // Call once per frame, with the rate that the stream would have on an unlimited link.
+  void update_demand(double demand, Duration frame_interval, const LinkEstimator& link);
   // A relay that limits its viewers below the ceiling has probably caused the loss at its own
   // egress. The ceiling is then removed, so that it does not outlast the relay's limit.
   void handle_relay_limit(double rate_limit);
@@ -41,7 +43,8 @@ class RateController {
 
   std::optional<TimePoint> update_time_;
   double share_;
-  double initial_rate_ = 0;  // Until the first decrease.
+  double initial_rate_ = 0;                                  // Until the first decrease.
+  double demand_ = std::numeric_limits<double>::infinity();  // Falls at once, and rises slowly.
   bool is_link_saturated_ = false;
   double recovery_seconds_ = 0;  // Observed without a queue since decrease_time_.
   TimePoint decrease_time_;

@@ -191,6 +191,10 @@ void ViewerSender::update_level(TimePoint now, std::uint64_t frame_index) {
                                 ? std::min(point_count / sample_point_count, max_scene_cut_scale)
                                 : 1);
   if (resumed_layer_count_ > 0) resume_level(std::exchange(resumed_layer_count_, 0));
+  if (frames[sample_index].prefix_layer_count > 1) {
+    rate_controller_.update_demand(std::min(compute_wire_rate(max_layer_count), rate_limit_),
+                                   store_->get_frame_interval(), transmitter_.get_link());
+  }
   level_selector_.update_level(now, compute_budget(rate_limit_),
                                reference_tracker_.is_chain_unreliable());
 }
