@@ -8,6 +8,9 @@ namespace {
 // A candidate sends its newest frame at once, so this covers lost frames and their repair. It is
 // measured from the admission to the last answered ping, so an outage of the link does not count.
 constexpr Duration trial_timeout = 200ms;
+// If the primary has the missing frames, they were probably lost on the link and are being
+// repaired.
+constexpr Duration repair_timeout = 100ms;
 // After a suspension any relay may be gone, and a probe would add a round trip to the freeze.
 constexpr int max_resume_trial_count = 3;
 
@@ -149,9 +152,20 @@ bool FailoverPolicy::is_failover_target(TimePoint now, const RelayConnection& st
   if (unqueued_pong_time < monitor_.get_overdue_time()) return false;
   // After an outage of the link, a healthy primary needs one frame interval to show itself.
   if (now < standby.get_recovery_time() + monitor_.get_frame_interval() * 3 / 2) return false;
-  if (is_primary_lost(now)) return has_newer_frames(standby) || standby.reports_no_media(now);
-  return has_newer_frames(standby) &&
-         !(standby.get_status().is_overloaded && primary.get_status().is_overloaded);
+  if (has_newer_frames(primary) && now < monitor_.get_overdue_time() + repair_timeout) return false;
+  if (standby.reports_no_media(now) && is_primary_lost(now)) return true;
+  return has_newer_frames(standby) && !is_equally_overloaded(now, standby);
+}
+
+// A move between two overloaded relays only adds to their load.
+bool FailoverPolicy::is_equally_overloaded(TimePoint now, const RelayConnection& standby) const {
+  return standby.get_status().is_overloaded && pool_.get_primary()->get_status().is_overloaded &&
+         !is_primary_lost(now);
+}
+
+bool FailoverPolicy::should_probe(TimePoint now, const RelayConnection& connection) const {
+  if (connection.is_active() && connection.is_silent(now)) return true;
+  return pool_.get_primary() && is_stalled() && !is_equally_overloaded(now, connection);
 }
 
 bool FailoverPolicy::is_handover_target(TimePoint now, const RelayConnection& standby) const {
@@ -211,11 +225,8 @@ bool FailoverPolicy::is_untried_since_resume(const RelayConnection& standby) con
 
 bool FailoverPolicy::is_primary_lost(TimePoint now) const {
   const RelayConnection& primary = *pool_.get_primary();
-  if (primary.get_status().is_isolated) return true;
-  // If several relays are overloaded, a silent one is more likely to be late than dead.
-  const int overloaded_count = pool_.count_connections(
-      [](const RelayConnection& connection) { return connection.get_status().is_overloaded; });
-  return primary.is_silent(now - (overloaded_count > 1 ? max_search_delay : search_delay_));
+  if (pool_.is_cluster_overloaded()) return primary.is_silent(now - max_search_delay);
+  return primary.get_status().is_isolated || primary.is_silent(now - search_delay_);
 }
 
 std::optional<SearchRate> FailoverPolicy::select_search_rate(TimePoint now) const {

@@ -35,6 +35,8 @@ class FailoverPolicy {
   TrialOutcome evaluate_trial(TimePoint now, const RelayConnection& candidate) const;
   // True if a candidate is expected to be admitted, or to deliver a frame, in a moment.
   bool has_pending_trial(TimePoint now) const;
+  // True if the next answer from connection could end a freeze.
+  bool should_probe(TimePoint now, const RelayConnection& connection) const;
   // Returns nothing if the current sessions may suffice. Requires a primary.
   std::optional<SearchRate> select_search_rate(TimePoint now) const;
   // Returns when the next stall starts unless a frame arrives; no_timeout during a stall.
@@ -46,6 +48,7 @@ class FailoverPolicy {
   void end_stall();
   bool is_primary_lost(TimePoint now) const;
   bool is_eligible(TimePoint now, const RelayConnection& standby) const;
+  bool is_equally_overloaded(TimePoint now, const RelayConnection& standby) const;
   bool is_failover_target(TimePoint now, const RelayConnection& standby) const;
   bool is_handover_target(TimePoint now, const RelayConnection& standby) const;
   bool is_trial_pending(TimePoint now, const RelayConnection& connection) const;

@@ -16,8 +16,8 @@ constexpr Duration max_retry_interval = 200ms;
 // One lost probe must leave a failover within 250 ms; a long outage needs only a few probes.
 constexpr Duration min_probe_interval = 25ms;
 constexpr Duration max_probe_interval = 250ms;
-// The intervals are these fractions of the time waited. Retries on a silent active session back off more
-// slowly, because a loss burst drops a number of packets, however far apart they are.
+// The intervals are these fractions of the time waited. Retries on a silent active session back off
+// more slowly, because a loss burst drops a number of packets, however far apart they are.
 constexpr int probe_backoff_divisor = 4;
 constexpr int retry_backoff_divisor = 16;
 
@@ -26,27 +26,30 @@ constexpr int retry_backoff_divisor = 16;
 PingIntervals get_keepalive_intervals(const RelayConnection& connection) {
   const Duration retry_interval =
       std::clamp(connection.get_round_trip_time() * 3 / 2, min_retry_interval, max_retry_interval);
-  if (!connection.is_active()) return {standby_ping_interval, retry_interval};
+  const Duration ping_interval =
+      connection.is_active() ? active_ping_interval : standby_ping_interval;
+  if (connection.get_status().is_overloaded) return {ping_interval, ping_interval};
   // While the source is idle, only pings show that the relay is alive.
   const bool is_urgent =
-      connection.get_status().is_source_idle || connection.get_pong_count() < initial_ping_count;
-  return {is_urgent ? urgent_ping_interval : active_ping_interval, retry_interval};
+      connection.is_active() &&
+      (connection.get_status().is_source_idle || connection.get_pong_count() < initial_ping_count);
+  return {is_urgent ? urgent_ping_interval : ping_interval, retry_interval};
 }
 
 PingIntervals get_probe_intervals(TimePoint now, const RelayConnection& connection,
                                   TimePoint start_time) {
   const Duration wait_duration = now - std::max(start_time, connection.get_request_time());
-  // Probes must not lengthen a queue, whether it is in the access link or in the relay.
-  const Duration queue_delay =
+  // Few probes are in flight, so that they do not lengthen a queue in the access link or the relay.
+  const Duration min_interval =
       connection.get_status().is_overloaded
           ? max_probe_interval
-          : connection.get_round_trip_time() - connection.get_min_round_trip_time();
+          : std::max(min_probe_interval, connection.get_round_trip_time() / 2);
   const auto compute_interval = [&](int divisor) {
-    return std::clamp(std::max(wait_duration / divisor, queue_delay), min_probe_interval,
-                      max_probe_interval);
+    return std::clamp(wait_duration / divisor, min_interval, max_probe_interval);
   };
   const bool is_urgent = connection.is_active() && connection.is_silent(now);
-  return {compute_interval(probe_backoff_divisor), compute_interval(is_urgent ? retry_backoff_divisor : probe_backoff_divisor)};
+  return {compute_interval(probe_backoff_divisor),
+          compute_interval(is_urgent ? retry_backoff_divisor : probe_backoff_divisor)};
 }
 
 }  // namespace voxcast

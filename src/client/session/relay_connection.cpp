@@ -7,6 +7,8 @@ namespace {
 
 // Covers several retries, so that packet loss alone does not make a relay look dead.
 constexpr Duration response_timeout = 400ms;
+// A relay that has just lost most of its CPU needs this long to drain its input queue.
+constexpr Duration overloaded_response_timeout = 2500ms;
 // Jitter is heavy-tailed, so a gap between two messages may be several times the jitter margin.
 constexpr int message_gap_factor = 4;
 // Exceeds the 140 ms jitter of a busy Wi-Fi link plus a frame interval.
@@ -142,7 +144,8 @@ bool RelayConnection::is_unreachable(const RelayConnection& witness) const {
   if (!unanswered_since_) return false;
   // Pings that were lost in an outage of the access link do not count.
   const TimePoint start_time = std::max(*unanswered_since_, witness.recovery_time_);
-  return witness.answered_ping_time_ >= start_time + response_timeout + round_trip_time_;
+  const Duration timeout = status_.is_overloaded ? overloaded_response_timeout : response_timeout;
+  return witness.answered_ping_time_ >= start_time + timeout + round_trip_time_;
 }
 
 bool RelayConnection::reports_no_media(TimePoint now) const {

@@ -241,12 +241,11 @@ TimePoint RelaySelector::update_connections(TimePoint now) {
 TimePoint RelaySelector::send_due_messages(TimePoint now) {
   TimePoint next_send_time = no_timeout;
   for (const auto& connection : pool_.get_connections()) {
-    const bool is_probed =
-        policy_.is_stalled() || (connection->is_active() && connection->is_silent(now));
     const PingIntervals intervals =
-        is_probed ? get_probe_intervals(now, *connection,
-                                        policy_.get_stall_start_time().value_or(TimePoint::min()))
-                  : get_keepalive_intervals(*connection);
+        policy_.should_probe(now, *connection)
+            ? get_probe_intervals(now, *connection,
+                                  policy_.get_stall_start_time().value_or(TimePoint::min()))
+            : get_keepalive_intervals(*connection);
     next_send_time = std::min(next_send_time, connection->send_due_messages(now, intervals));
   }
   return next_send_time;
