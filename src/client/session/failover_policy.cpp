@@ -11,6 +11,8 @@ constexpr Duration trial_timeout = 200ms;
 // If the primary has the missing frames, they were probably lost on the link and are being
 // repaired.
 constexpr Duration repair_timeout = 100ms;
+// An overloaded relay has usually shed enough detail by then.
+constexpr Duration overload_hold_duration = 900ms;
 // After a suspension any relay may be gone, and a probe would add a round trip to the freeze.
 constexpr int max_resume_trial_count = 3;
 
@@ -160,7 +162,7 @@ bool FailoverPolicy::is_failover_target(TimePoint now, const RelayConnection& st
 // A move between two overloaded relays only adds to their load.
 bool FailoverPolicy::is_equally_overloaded(TimePoint now, const RelayConnection& standby) const {
   return standby.get_status().is_overloaded && pool_.get_primary()->get_status().is_overloaded &&
-         !is_primary_lost(now);
+         !is_primary_lost(now) && now < *stall_start_time_ + overload_hold_duration;
 }
 
 bool FailoverPolicy::should_probe(TimePoint now, const RelayConnection& connection) const {
