@@ -11,6 +11,9 @@ constexpr Duration reordering_tolerance = 12ms;
 constexpr Duration reordering_memory = 5s;
 // A gap is repeated for this long, which outlasts a burst of lost feedback.
 constexpr Duration gap_repeat_duration = 250ms;
+// Feedback is deferred only for a steady stream. This many messages are prompt at the start, after
+// a large block, and after frames have failed to trigger deferred feedback.
+constexpr int prompt_feedback_count = 12;
 
 constexpr int ignored_interval_count = 2;  // On a slow link, jitter can change twice in 12 packets.
 // Packets that arrive this much further apart than lately are reported at once, unless they still
@@ -30,7 +33,10 @@ TimePoint ArrivalLog::add_packet(TimePoint now, const MediaPacket& packet) {
     return no_timeout;
   }
 
-  TimePoint feedback_time = now + max_feedback_delay;
+  if (packet.fragment_count > max_small_block_fragment_count) feedback_count_ = 0;
+  if (arrivals_.empty()) first_arrival_time_ = now;
+  TimePoint feedback_time =
+      now + (is_feedback_deferred() ? max_sparse_feedback_delay : max_feedback_delay);
   if (skipped_count > 0) {
     feedback_time = now < reordering_expiry_time_ ? now + reordering_tolerance : now;
     if (gaps_.size() == max_feedback_gap_count) gaps_.erase(gaps_.begin());
@@ -63,6 +69,10 @@ TimePoint ArrivalLog::fill_feedback(TimePoint now, MediaFeedback& feedback) {
     reported_intervals_ns_.add_sample(feedback.packet_interval_ns);
     packet_interval_count_ = 0;
   }
+  reported_size_ = received_size_;
+  feedback_count_ = now >= first_arrival_time_ + max_sparse_feedback_delay
+                        ? 0
+                        : std::min(feedback_count_ + 1, prompt_feedback_count);
   feedback.arrivals = arrivals_;
   arrivals_.clear();
   is_run_end_recorded_ = false;
@@ -74,6 +84,11 @@ TimePoint ArrivalLog::fill_feedback(TimePoint now, MediaFeedback& feedback) {
     feedback.gaps.push_back(gap.range);
   }
   return gaps_.empty() ? no_timeout : now + max_feedback_delay;
+}
+
+bool ArrivalLog::is_feedback_deferred() const {
+  return feedback_count_ == prompt_feedback_count &&
+         received_size_ - reported_size_ < min_feedback_size;
 }
 
 bool ArrivalLog::has_link_slowed() const {

@@ -21,14 +21,18 @@ class ArrivalLog {
     TimePoint report_time;
   };
 
+  bool is_feedback_deferred() const;
   bool has_link_slowed() const;
   std::uint32_t compute_packet_interval_ns() const;
   void remove_from_gap(std::uint32_t sequence_number);
 
   std::uint32_t next_sequence_number_ = initial_sequence_number;
   std::uint32_t received_size_ = 0;
+  std::uint32_t reported_size_ = 0;  // received_size_ at the last feedback.
+  int feedback_count_ = 0;           // Since the stream was last unsteady; saturates.
   std::uint16_t run_block_id_ = 0;
   bool is_run_end_recorded_ = false;  // arrivals_.back() ends the current run and may be replaced.
+  TimePoint first_arrival_time_;      // Of arrivals_.
   TimePoint last_arrival_time_;
   std::array<Duration, 12> packet_intervals_{};  // The most recent ones, as a ring.
   std::size_t packet_interval_count_ = 0;        // Since the last report of their mean.

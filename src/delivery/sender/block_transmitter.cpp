@@ -113,11 +113,18 @@ Duration BlockTransmitter::predict_delay(TimePoint now, double capacity) const {
 }
 
 Duration BlockTransmitter::get_feedback_lateness(TimePoint now) const {
-  if (!bursts_.contains(unacknowledged_burst_index_)) return {};
-  const TimePoint expected_time =
-      std::max(acknowledgment_time_,
-               bursts_[unacknowledged_burst_index_].send_time + get_delays().get_round_trip_time());
-  return std::max(now - expected_time - max_feedback_delay, Duration{});
+  TimePoint due_time = now;
+  std::size_t size = 0;
+  for (auto index = unacknowledged_burst_index_;
+       bursts_.contains(index) && size < min_feedback_size; ++index) {
+    size += bursts_[index].size;
+    const TimePoint earliest_time = std::max(
+        acknowledgment_time_, bursts_[index].send_time + get_delays().get_round_trip_time());
+    due_time =
+        std::min(due_time, earliest_time + (size < min_feedback_size ? max_sparse_feedback_delay
+                                                                     : max_feedback_delay));
+  }
+  return now - due_time;
 }
 
 std::size_t BlockTransmitter::get_unsent_size() const {

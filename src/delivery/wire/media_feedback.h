@@ -10,8 +10,13 @@
 // A MessageType::MediaFeedback message. Every 32-bit counter in it wraps.
 namespace voxcast {
 
-// A receiver reports each packet within this time, and at once at the end of a frame or at a gap.
+// A receiver reports a gap at once. Otherwise it reports at the end of a frame, or within
+// max_feedback_delay, once min_feedback_size wire bytes are unreported. Fewer bytes add little to
+// any queue, so they may wait for max_sparse_feedback_delay: a slow stream has one message for
+// several frames.
+inline constexpr std::size_t min_feedback_size = 20'000;
 inline constexpr Duration max_feedback_delay = 40ms;
+inline constexpr Duration max_sparse_feedback_delay = 130ms;
 // Together these keep the largest message within one datagram.
 inline constexpr std::size_t max_feedback_arrival_count = 28;
 inline constexpr std::size_t max_feedback_gap_count = 64;

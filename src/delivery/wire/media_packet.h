@@ -18,6 +18,8 @@ inline constexpr std::size_t media_header_size = 12;
 inline constexpr std::size_t fragment_size = max_datagram_message_size - media_header_size;
 // Holds both forms of the largest layer of a 1,000,000-point frame several times over.
 inline constexpr std::size_t max_fragment_count = 8192;
+// A stream of blocks up to this size, 2.9 Mbit/s at 30 fps, fits any supported link and buffer.
+inline constexpr std::size_t max_small_block_fragment_count = 10;
 
 // SRTP, UDP and IPv4 bytes around each message. Every rate in this module includes them.
 inline constexpr std::size_t wire_overhead_size = datagram_overhead_size + 28;

@@ -22,6 +22,17 @@ TEST_F(ViewerSenderTest, FollowsTheDeltaChainAtFullDetailWithOneFeedbackPerFrame
   EXPECT_GE(received_audio.size(), 168u);
 }
 
+TEST_F(ViewerSenderTest, NeedsOneFeedbackMessageForSeveralFramesOfASlowStream) {
+  sender->set_rate_limit(1.8);
+  run_for(2s);
+  const std::size_t initial_feedback_count = uplink.sent_message_count;
+  const PlaybackSummary summary = run_for(2s);
+  EXPECT_NEAR(summary.frame_rate_hz, 30, 0.6);
+  EXPECT_GE(summary.min_layer_count, 2);
+  EXPECT_LE(uplink.sent_message_count - initial_feedback_count, 21u);
+  EXPECT_EQ(sender->get_status().repair_packet_count, 0u);
+}
+
 TEST(ViewerSender, UsesThreeQuartersOfASteadyLinkAndHoldsItsLevel) {
   for (const double rate_mbps : {5.0, 7.0, 9.0, 11.0, 14.0}) {
     TestSession session;
