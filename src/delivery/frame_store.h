@@ -7,6 +7,7 @@
 #include "core/audio_packet.h"
 #include "delivery/frame_interval_estimator.h"
 #include "delivery/ring_buffer.h"
+#include "delivery/sender/outgoing_block.h"
 
 namespace voxcast {
 
@@ -45,6 +46,15 @@ class FrameStore {
   const RingBuffer<StoredAudio>& get_audio() const { return audio_; }
   Duration get_frame_interval() const { return frame_interval_.get_interval(); }
 
+  bool has_content(const BlockContent& content) const {
+    return (!content.frame_index || frames_.contains(*content.frame_index)) &&
+           (content.audio_count == 0 || audio_.contains(content.first_audio_index));
+  }
+  // Requires has_content(content). The result is valid until the next call or addition.
+  OutgoingBlock& get_block(const BlockContent& content) const {
+    return block_cache_.get_block(*this, content);
+  }
+
  private:
   std::uint64_t find_or_add_frame(TimePoint now, Duration age, const FrameId& frame_id);
 
@@ -52,6 +62,7 @@ class FrameStore {
   RingBuffer<LayerArrival> layer_arrivals_;
   RingBuffer<StoredAudio> audio_;
   FrameIntervalEstimator frame_interval_;
+  mutable BlockCache block_cache_;
 };
 
 // Backbone links carry and repair a frame for longer than max_frame_age, since an archive can still

@@ -10,9 +10,13 @@
 
 namespace voxcast {
 
+// Audio reaches a relay well before the frame captured with it, so toward a viewer it can wait for
+// the next base layer and needs no packet of its own.
+inline constexpr Duration max_viewer_audio_wait = 40ms;
+
 enum class SenderMode : std::uint8_t {
   Viewer,    // One form of the units that the viewer's link and decoder can take in time.
-  Backbone,  // Both forms of every slice, each layer as soon as it is stored.
+  Backbone,  // Both forms of every slice.
 };
 
 struct MediaSenderOptions {
@@ -56,6 +60,9 @@ class MediaSender {
   virtual bool handle_feedback(TimePoint now, ByteSpan message) = 0;
   // Changes only in send_pending() and handle_feedback(), and then exceeds their now.
   virtual TimePoint get_next_timeout() const = 0;
+  // After send_pending(): a detail layer needs no further call unless it completes this many layers
+  // of its frame. In viewer mode, audio needs one within max_viewer_audio_wait.
+  virtual int get_awaited_layer_count() const = 0;
 
   // Drops all that is unsent, keeps the link's estimates, and continues from store on channel.
   virtual void switch_stage(const FrameStore& store, MediaChannel channel) = 0;

@@ -18,6 +18,8 @@ constexpr ConnectionId first_websocket_connection = ConnectionId{2} << 60;
 
 // A free TCP port may be in use for UDP.
 constexpr int max_port_attempt_count = 16;
+// A listener receives feedback and requests, never media.
+constexpr Duration listener_polling_interval = 4ms;
 
 class SocketNetwork final : public Network {
  public:
@@ -46,7 +48,8 @@ class SocketNetwork final : public Network {
       VOXCAST_RETURN_IF_ERROR(server);
       server_ = *std::move(server);
       listen_address_ = {address->ip, server_->get_port()};
-      Status status = accepted_udp_.bind_socket(listen_address_);
+      Status status = accepted_udp_.bind_socket(listen_address_,
+                                                {.polling_interval = listener_polling_interval});
       if (status || address->port != 0 || attempt_count == max_port_attempt_count) return status;
     }
   }
@@ -69,7 +72,8 @@ class SocketNetwork final : public Network {
       std::span<EventLoop> loops) override {
     accepted_udp_.share_port();
     web_server_.reset();
-    const UdpSocketOptions socket_options{.shard_count = static_cast<std::uint32_t>(loops.size())};
+    const UdpSocketOptions socket_options{.shard_count = static_cast<std::uint32_t>(loops.size()),
+                                          .polling_interval = listener_polling_interval};
     std::vector<std::unique_ptr<Network>> shards;
     for (EventLoop& loop : loops) {
       const auto dtls_context = create_dtls_context(credentials_);

@@ -83,7 +83,7 @@ void BlockAssembler::advance_window(std::uint16_t block_id) {
 BlockAssembler::Block& BlockAssembler::add_block(const MediaPacket& packet) {
   const std::size_t size = packet.fragment_count * fragment_size;
   const std::size_t storage_size =
-      payload_mode_ == PayloadMode::Keep ? size : std::min(size, max_block_header_size);
+      payload_mode_ == PayloadMode::Keep ? size : std::min(size, max_viewer_header_size);
   while (active_block_count_ == max_active_block_count ||
          total_storage_size_ + storage_size > max_total_storage_size) {
     finish_block(*std::ranges::max_element(blocks_, {}, [&](const Block& block) {
@@ -100,7 +100,7 @@ BlockAssembler::Block& BlockAssembler::add_block(const MediaPacket& packet) {
   block.storage_size = storage_size;
   block.required_size = sizeof(std::uint16_t);
   block.prefix_fragment_count = block.consumed_size = 0;
-  block.consumed_layer_count = block.consumed_unit_count = 0;
+  block.consumed_layer_count = block.consumed_unit_count = block.consumed_bounds_count = 0;
   ++active_block_count_;
   total_storage_size_ += storage_size;
   return block;
@@ -149,6 +149,10 @@ void BlockAssembler::consume_prefix(Block& block, std::size_t prefix_size) {
         unit.payload = {block.storage.get() + block.consumed_size, size};
       block.consumed_size += size;
     }
+    const auto bounds = std::span(header.bounds)
+                            .subspan(block.consumed_bounds_count,
+                                     header.bounds.empty() ? 0 : units.front().slice_count);
+    block.consumed_bounds_count += bounds.size();
     block.consumed_unit_count += layer.unit_count;
     ++block.consumed_layer_count;
     media_.layers.push_back(
@@ -160,7 +164,7 @@ void BlockAssembler::consume_prefix(Block& block, std::size_t prefix_size) {
          .is_last = header.is_last && block.consumed_layer_count == header.layers.size(),
          .voxel_size = layer.voxel_size,
          .units = units,
-         .bounds = header.bounds,
+         .bounds = bounds,
          .storage = payload_mode_ == PayloadMode::Keep ? block.storage : nullptr});
   }
 }

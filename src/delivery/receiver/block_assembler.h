@@ -37,6 +37,7 @@ class BlockAssembler {
     std::size_t consumed_size = 0;  // 0 until the header is parsed.
     std::size_t consumed_layer_count = 0;
     std::size_t consumed_unit_count = 0;
+    std::size_t consumed_bounds_count = 0;
     BlockHeader header;
   };
 

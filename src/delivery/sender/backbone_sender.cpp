@@ -1,5 +1,7 @@
 #include "delivery/sender/backbone_sender.h"
 
+#include <utility>
+
 #include "codec/frame_units.h"
 
 namespace voxcast {
@@ -7,13 +9,18 @@ namespace {
 
 // Spreads a large frame over a few milliseconds, so that it fits the receiver's socket buffer.
 constexpr double backbone_pacing_rate = to_bytes_per_second(1000);
+// Between two blocks of a frame, unless the second is its last. Each block wakes the receiver.
+constexpr Duration min_block_interval = 3ms;
 // As the backlog grows from the first value to the second, the layers shrink to the base.
 constexpr Duration full_detail_backlog = 120ms;
 constexpr Duration base_only_backlog = 250ms;
 
 }  // namespace
 
-void BackboneSender::reset_frames(int /*resumed_layer_count*/) { newest_frame_index_.reset(); }
+void BackboneSender::reset_frames(int /*resumed_layer_count*/) {
+  newest_frame_index_.reset();
+  open_block_.reset();
+}
 
 TimePoint BackboneSender::queue_frames(TimePoint now) {
   const RingBuffer<StoredFrame>& frames = store_->get_frames();
@@ -27,38 +34,56 @@ TimePoint BackboneSender::queue_frames(TimePoint now) {
       newest_frame_index_ = arrival->frame_index;
     }
     if (arrival->layer_index < std::min(applied_layer_limit_, options_.layer_limit))
-      queue_layer(now, *arrival);
+      add_layer(now, *arrival);
   }
   // A raised limit applies to the newest frame too, which shortens a subscriber's failover.
   for (int index = std::max(applied_layer_limit_, 0);
        index < std::min(options_.layer_limit, max_layer_count); ++index) {
-    if (frames[*newest_frame_index_].layers[index]) queue_layer(now, {*newest_frame_index_, index});
+    if (frames[*newest_frame_index_].layers[index]) add_layer(now, {*newest_frame_index_, index});
   }
   applied_layer_limit_ = options_.layer_limit;
-  return no_timeout;
+  if (open_block_ && now >= close_time_) queue_open_block(now);
+  return open_block_ ? close_time_ : no_timeout;
 }
 
 Pacing BackboneSender::get_pacing() const { return {backbone_pacing_rate, max_burst_packet_count}; }
 
-void BackboneSender::queue_layer(TimePoint now, const LayerArrival& arrival) {
-  const StoredFrame& frame = store_->get_frames()[arrival.frame_index];
-  if (!is_frame_sendable(now, frame)) return;
-  const EncodedLayer& layer = *frame.layers[arrival.layer_index];
+bool BackboneSender::is_layer_within_backlog_limit(TimePoint now, const EncodedLayer& layer) const {
   const Duration backlog =
       transmitter_.predict_delay(now, transmitter_.get_link().get_recent_capacity()) +
       transmitter_.get_feedback_lateness(now);
   const double layer_fraction =
       to_seconds(base_only_backlog - backlog) / to_seconds(base_only_backlog - full_detail_backlog);
-  if (layer.layer_index > 0 && layer.layer_index >= layer_fraction * layer.layer_count) return;
+  return layer.layer_index == 0 || layer.layer_index < layer_fraction * layer.layer_count;
+}
 
-  for (int slice_index = 0; slice_index < std::ssize(layer.slices); ++slice_index) {
-    add_unit(make_frame_unit(layer, slice_index, Form::Key));
-    if (!layer.slices[slice_index].delta_payload.empty())
-      add_unit(make_frame_unit(layer, slice_index, Form::Delta));
+void BackboneSender::add_layer(TimePoint now, const LayerArrival& arrival) {
+  const EncodedLayer& layer =
+      *store_->get_frames()[arrival.frame_index].layers[arrival.layer_index];
+  if (!is_layer_within_backlog_limit(now, layer)) return;
+  if (open_block_ && (open_block_->frame_index != arrival.frame_index ||
+                      open_block_->layer_end != layer.layer_index))
+    queue_open_block(now);
+  if (!open_block_) {
+    open_block_ = {.frame_index = arrival.frame_index, .has_bounds = true};
+    // The other layers of a block from upstream are stored before any timeout.
+    close_time_ = std::max(close_time_, now + 1us);
   }
-  add_layer(layer);
-  queue_block(arrival.frame_index,
-              layer.layer_index + 1 == std::min<int>(layer.layer_count, options_.layer_limit));
+  for (int slice_index = 0; slice_index < std::ssize(layer.slices); ++slice_index) {
+    for (const Form form : {Form::Key, Form::Delta})
+      open_block_->add_unit(make_frame_unit(layer, slice_index, form));
+  }
+  open_block_->is_last =
+      open_block_->layer_end == std::min<int>(layer.layer_count, options_.layer_limit);
+  if (open_block_->is_urgent() || open_block_->is_last) queue_open_block(now);
+}
+
+void BackboneSender::queue_open_block(TimePoint now) {
+  const BlockContent content = *std::exchange(open_block_, std::nullopt);
+  close_time_ = now + min_block_interval;
+  if (store_->has_content(content) &&
+      is_frame_sendable(now, store_->get_frames()[*content.frame_index]))
+    queue_block(content);
 }
 
 }  // namespace voxcast

@@ -4,13 +4,15 @@
 
 namespace voxcast {
 
-// Sends both forms of every slice to a relay or an archive, one block per layer as soon as the
-// layer is stored. While the link or the receiver falls behind, it omits layers from the top down.
+// Sends both forms of every slice to a relay or an archive: the base layer at once, and the layers
+// that are stored within a few milliseconds as one block. While the link or the receiver falls
+// behind, it omits layers from the top down.
 class BackboneSender final : public SenderBase {
  public:
   using SenderBase::SenderBase;
 
   void set_rate_limit(double /*rate_limit_mbps*/) override {}
+  int get_awaited_layer_count() const override { return 0; }
 
  private:
   void reset_frames(int resumed_layer_count) override;
@@ -18,10 +20,14 @@ class BackboneSender final : public SenderBase {
   Pacing get_pacing() const override;
   Duration get_repair_age(bool /*is_urgent*/) const override { return max_backbone_age; }
 
-  void queue_layer(TimePoint now, const LayerArrival& arrival);
+  bool is_layer_within_backlog_limit(TimePoint now, const EncodedLayer& layer) const;
+  void add_layer(TimePoint now, const LayerArrival& arrival);
+  void queue_open_block(TimePoint now);
 
   std::optional<std::uint64_t> newest_frame_index_;
   int applied_layer_limit_ = 0;
+  std::optional<BlockContent> open_block_;  // Takes further layers until close_time_.
+  TimePoint close_time_ = TimePoint::min();
 };
 
 }  // namespace voxcast

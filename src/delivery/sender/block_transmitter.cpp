@@ -15,6 +15,9 @@ constexpr std::size_t max_burst_count = 512;
 constexpr std::uint32_t extra_repair_allowance = 8;
 // A repair this small fits any buffer, so it does not wait for the pacer.
 constexpr std::uint32_t max_unpaced_repair_count = 6;
+// More loss counts as recent for longer.
+constexpr Duration loss_memory_per_packet = 300ms;
+constexpr Duration max_loss_memory = 20s;
 
 }  // namespace
 
@@ -27,11 +30,12 @@ BlockTransmitter::BlockTransmitter(Transport& transport, ConnectionId connection
       store_(&store),
       channel_(channel) {}
 
-void BlockTransmitter::add_block(OutgoingBlock block, const BlockSchedule& schedule) {
-  const FragmentRange fragments{blocks_.get_end_index(), 0, block.get_fragment_count()};
-  blocks_.push_back({std::move(block), schedule, fragments.count + extra_repair_allowance});
+void BlockTransmitter::add_block(const BlockContent& content, const BlockSchedule& schedule) {
+  const FragmentRange fragments{blocks_.get_end_index(), 0,
+                                store_->get_block(content).get_fragment_count()};
+  blocks_.push_back({schedule, fragments.count + extra_repair_allowance, content});
   if (fragments.count > max_fragment_count) return abandon_fragments(fragments);
-  queues_[schedule.is_urgent ? Urgent : Detail].push_back(fragments);
+  queues_[content.is_urgent() ? Urgent : Detail].push_back(fragments);
 }
 
 TimePoint BlockTransmitter::send_due_packets(TimePoint now, const Pacing& pacing) {
@@ -81,6 +85,18 @@ void BlockTransmitter::drop_blocks_before(ClusterTime capture_time) {
   for (auto index = blocks_.get_begin_index(); index < blocks_.get_end_index(); ++index) {
     BlockSchedule& schedule = blocks_[index].schedule;
     if (schedule.capture_time < capture_time) schedule.expiry_time = TimePoint::min();
+  }
+}
+
+void BlockTransmitter::drop_unsent_layers(int layer_limit) {
+  RingBuffer<FragmentRange>& queue = queues_[Detail];
+  for (std::size_t count = queue.size(); count > 0; --count, queue.pop_front()) {
+    const std::optional<AbandonedLayer> layer = find_layer(queue.front());
+    if (layer && layer->layer_index >= layer_limit) {
+      abandoned_layers_.push_back(*layer);
+    } else {
+      queue.push_back(queue.front());
+    }
   }
 }
 
@@ -139,34 +155,37 @@ std::size_t BlockTransmitter::get_unsent_size() const {
 
 bool BlockTransmitter::is_block_live(TimePoint now, std::uint64_t block_index) const {
   if (!blocks_.contains(block_index)) return false;
-  const BlockSchedule& schedule = blocks_[block_index].schedule;
-  return now <= schedule.expiry_time &&
-         (!schedule.frame_index || store_->get_frames().contains(*schedule.frame_index));
+  const BlockEntry& entry = blocks_[block_index];
+  return now <= entry.schedule.expiry_time && store_->has_content(entry.content);
+}
+
+// Returns the lowest layer that needs the fragments; nothing for audio or an evicted frame.
+std::optional<AbandonedLayer> BlockTransmitter::find_layer(const FragmentRange& fragments) const {
+  if (!blocks_.contains(fragments.block_index)) return std::nullopt;
+  const BlockContent& content = blocks_[fragments.block_index].content;
+  if (!content.frame_index || !store_->has_content(content)) return std::nullopt;
+  return AbandonedLayer{*content.frame_index,
+                        store_->get_block(content).get_layer_index(fragments.first_index)};
 }
 
 void BlockTransmitter::abandon_fragments(const FragmentRange& fragments) {
-  if (!blocks_.contains(fragments.block_index)) return;
-  const BlockEntry& entry = blocks_[fragments.block_index];
-  if (!entry.schedule.frame_index) return;
-  abandoned_layers_.push_back(
-      {*entry.schedule.frame_index, entry.block.get_layer_index(fragments.first_index)});
+  if (const auto layer = find_layer(fragments)) abandoned_layers_.push_back(*layer);
 }
 
 std::uint32_t BlockTransmitter::send_burst(TimePoint now, const FragmentRange& fragments) {
-  const OutgoingBlock& block = blocks_[fragments.block_index].block;
+  OutgoingBlock& block = store_->get_block(blocks_[fragments.block_index].content);
   MediaPacket packet{
       .channel = channel_,
       .sequence_number = static_cast<std::uint32_t>(initial_sequence_number + sent_packet_end_),
       .block_id = static_cast<std::uint16_t>(initial_block_id + fragments.block_index),
       .fragment_index = static_cast<std::uint16_t>(fragments.first_index),
       .fragment_count = static_cast<std::uint16_t>(block.get_fragment_count())};
-  std::size_t size = fragments.count * packet_overhead_size;
+  std::size_t size = fragments.count * wire_overhead_size;
   for (std::uint32_t offset = 0; offset < fragments.count; ++offset) {
-    const auto header = serialize_media_header(packet);
-    message_parts_.clear();
-    message_parts_.emplace_back(header);
-    size += block.append_fragment(packet.fragment_index, message_parts_);
-    transport_->send_message(connection_, message_parts_);
+    const MutableByteSpan message = block.get_message(packet.fragment_index);
+    std::ranges::copy(serialize_media_header(packet), message.begin());
+    transport_->send_bytes(connection_, message);
+    size += message.size();
     ++packet.sequence_number;
     ++packet.fragment_index;
   }
@@ -251,6 +270,10 @@ void BlockTransmitter::process_gap(TimePoint now, const SequenceGap& gap) {
   if (gap_begin == gap_end) return;
   gap_packet_end_ = gap_end;
   counters_.lost_packet_count += gap_end - gap_begin;
+  loss_expiry_time_ =
+      std::min(std::max(loss_expiry_time_, now) +
+                   static_cast<std::int64_t>(gap_end - gap_begin) * loss_memory_per_packet,
+               now + max_loss_memory);
 
   auto index = unacknowledged_burst_index_;
   while (index > bursts_.get_begin_index() && bursts_[index - 1].get_end_packet_index() > gap_begin)
@@ -276,7 +299,7 @@ void BlockTransmitter::repair_fragments(TimePoint now, const FragmentRange& frag
   }
   entry.repair_allowance -= fragments.count;
   counters_.repair_packet_count += fragments.count;
-  const bool is_urgent = entry.schedule.is_urgent || fragments.count <= max_unpaced_repair_count;
+  const bool is_urgent = entry.content.is_urgent() || fragments.count <= max_unpaced_repair_count;
   queues_[is_urgent ? Urgent : Repair].push_back(fragments);
 }
 

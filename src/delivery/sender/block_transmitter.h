@@ -5,16 +5,13 @@
 
 #include "delivery/frame_store.h"
 #include "delivery/sender/link_estimator.h"
-#include "delivery/sender/outgoing_block.h"
 
 namespace voxcast {
 
 struct BlockSchedule {
-  std::optional<std::uint64_t> frame_index;  // In the FrameStore; absent for audio alone.
-  ClusterTime capture_time;                  // Of the oldest content.
-  bool is_urgent = false;                    // Base layer or audio: sent first and without pacing.
-  TimePoint expiry_time;                     // Nothing of the block is sent later.
-  TimePoint repair_deadline;                 // A repair must be able to arrive by this time.
+  ClusterTime capture_time;   // Of the oldest content.
+  TimePoint expiry_time;      // Nothing of the block is sent later.
+  TimePoint repair_deadline;  // A repair must be able to arrive by this time.
 };
 
 // Part of a frame that will not reach the receiver in time.
@@ -46,7 +43,8 @@ class BlockTransmitter {
   BlockTransmitter(Transport& transport, ConnectionId connection, TransportKind transport_kind,
                    const FrameStore& store, MediaChannel channel);
 
-  void add_block(OutgoingBlock block, const BlockSchedule& schedule);
+  // An urgent block is sent first and without pacing.
+  void add_block(const BlockContent& content, const BlockSchedule& schedule);
   // Returns when to call it again.
   TimePoint send_due_packets(TimePoint now, const Pacing& pacing);
   void send_urgent_packets(TimePoint now) { send_queued_bursts(now, {}, Urgent); }
@@ -55,6 +53,8 @@ class BlockTransmitter {
 
   void set_initial_capacity(double capacity) { link_.set_initial_capacity(capacity); }
   void drop_blocks_before(ClusterTime capture_time);
+  // Drops the unsent rest of each block whose layers below layer_limit have been sent.
+  void drop_unsent_layers(int layer_limit);
   // Drops every block and restarts the counters of the wire format.
   void switch_channel(const FrameStore& store, MediaChannel channel);
 
@@ -64,6 +64,7 @@ class BlockTransmitter {
   // Returns for how long feedback has been overdue.
   Duration get_feedback_lateness(TimePoint now) const;
   std::size_t get_unsent_size() const;
+  bool has_recent_loss(TimePoint now) const { return now < loss_expiry_time_; }
 
   const LinkEstimator& get_link() const { return link_; }
   const DelayEstimator& get_delays() const { return link_.get_delays(); }
@@ -73,9 +74,9 @@ class BlockTransmitter {
 
  private:
   struct BlockEntry {
-    OutgoingBlock block;
     BlockSchedule schedule;
     std::uint32_t repair_allowance = 0;  // Packets that may still be retransmitted.
+    BlockContent content;
   };
   struct FragmentRange {
     std::uint64_t block_index = 0;
@@ -94,6 +95,7 @@ class BlockTransmitter {
   enum Priority { Urgent, Repair, Detail, PriorityCount };
 
   bool is_block_live(TimePoint now, std::uint64_t block_index) const;
+  std::optional<AbandonedLayer> find_layer(const FragmentRange& fragments) const;
   void abandon_fragments(const FragmentRange& fragments);
   std::uint32_t send_burst(TimePoint now, const FragmentRange& fragments);
   TimePoint send_queued_bursts(TimePoint now, const Pacing& pacing, Priority last_priority);
@@ -121,12 +123,12 @@ class BlockTransmitter {
   std::uint64_t gap_packet_end_ = 0;  // Gaps below it have been processed.
   TimePoint acknowledged_send_time_;
   TimePoint acknowledgment_time_ = TimePoint::min();
+  TimePoint loss_expiry_time_ = TimePoint::min();
   std::uint32_t train_id_ = 0;
 
   LinkEstimator link_;
   TransmitCounters counters_;
   std::vector<AbandonedLayer> abandoned_layers_;
-  std::vector<ByteSpan> message_parts_;
 };
 
 }  // namespace voxcast

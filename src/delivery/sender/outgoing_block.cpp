@@ -2,39 +2,100 @@
 
 #include <algorithm>
 
-namespace voxcast {
+#include "codec/frame_units.h"
+#include "delivery/frame_store.h"
 
-OutgoingBlock::OutgoingBlock(ByteSpan prefix, std::span<const FrameUnit> units)
-    : prefix_(std::make_unique_for_overwrite<std::uint8_t[]>(prefix.size())) {
-  auto end_offset = static_cast<std::uint32_t>(prefix.size());
-  parts_.reserve(units.size() + 1);
-  parts_.push_back({std::ranges::copy(prefix, prefix_.get()).out, end_offset,
-                    units.empty() ? std::uint8_t{0} : units.front().layer_index});
-  for (const FrameUnit& unit : units) {
-    end_offset += static_cast<std::uint32_t>(unit.payload.size());
-    parts_.push_back({unit.payload.data() + unit.payload.size(), end_offset, unit.layer_index});
+namespace voxcast {
+namespace {
+
+// At 20 Mbit/s, this many blocks about fill an L2 cache. A miss costs one copy of what is sent.
+constexpr std::size_t max_cached_block_count = 8;
+
+}  // namespace
+
+void OutgoingBlock::assign_content(const FrameStore& store, const BlockContent& content) {
+  content_ = content;
+  header_.clear();
+  header_.is_last = content.is_last;
+  parts_.assign(1, {.layer_index = content.layer_begin});
+  for (std::size_t offset = 0; offset < content.audio_count; ++offset) {
+    const AudioPacket& packet = store.get_audio()[content.first_audio_index + offset].packet;
+    header_.audio.push_back({packet.source_id, packet.capture_time});
+    add_payload(packet.payload, content.layer_begin);
   }
+  for (int index = content.layer_begin; index < content.layer_end; ++index) {
+    add_layer(*store.get_frames()[*content.frame_index].layers[index]);
+  }
+  serialize_block_header(header_, serialized_header_);
+  parts_.front().bytes = serialized_header_;
+
+  std::size_t size = 0;
+  for (Part& part : parts_) part.end_offset = size += part.bytes.size();
+  has_fragment_.assign((size + fragment_size - 1) / fragment_size, false);
+  messages_.resize(std::max(messages_.size(), has_fragment_.size() * max_datagram_message_size));
 }
 
 int OutgoingBlock::get_layer_index(std::uint32_t fragment_index) const {
   return find_part(fragment_index * fragment_size)->layer_index;
 }
 
-std::size_t OutgoingBlock::append_fragment(std::uint32_t fragment_index,
-                                           std::vector<ByteSpan>& output) const {
+MutableByteSpan OutgoingBlock::get_message(std::uint32_t fragment_index) {
   const std::size_t begin_offset = fragment_index * fragment_size;
-  const std::size_t end_offset = std::min(begin_offset + fragment_size, get_size());
+  const std::size_t end_offset = std::min(begin_offset + fragment_size, parts_.back().end_offset);
+  const MutableByteSpan message(&messages_[fragment_index * max_datagram_message_size],
+                                media_header_size + end_offset - begin_offset);
+  if (has_fragment_[fragment_index]) return message;
+
+  has_fragment_[fragment_index] = true;
+  std::uint8_t* output = &message[media_header_size];
   auto part = find_part(begin_offset);
   for (std::size_t offset = begin_offset; offset < end_offset; offset = (part++)->end_offset) {
-    output.emplace_back(part->data_end - (part->end_offset - offset),
-                        std::min<std::size_t>(part->end_offset, end_offset) - offset);
+    const ByteSpan remainder = part->bytes.last(part->end_offset - offset);
+    output =
+        std::copy_n(remainder.begin(), std::min(remainder.size(), end_offset - offset), output);
   }
-  return end_offset - begin_offset;
+  return message;
+}
+
+void OutgoingBlock::add_layer(const EncodedLayer& layer) {
+  header_.frame_id = layer.frame_id;
+  header_.reference_time = layer.reference_time;
+  header_.layer_count = layer.layer_count;
+  header_.full_layer_count = layer.full_layer_count;
+  header_.layers.push_back({layer.voxel_size});
+  const auto add_unit = [&](int slice_index, Form form, const DecodedSlices& slices) {
+    if ((slices[layer.layer_index] >> slice_index & 1) == 0) return;
+    add_payload(header_.units.emplace_back(make_frame_unit(layer, slice_index, form)).payload,
+                layer.layer_index);
+    ++header_.layers.back().unit_count;
+  };
+  for (int index = 0; index < std::ssize(layer.slices); ++index) {
+    add_unit(index, Form::Key, content_.key_slices);
+    add_unit(index, Form::Delta, content_.delta_slices);
+    if (content_.has_bounds) header_.bounds.push_back(layer.slices[index].bounds);
+  }
+}
+
+void OutgoingBlock::add_payload(ByteSpan payload, std::uint8_t layer_index) {
+  header_.payload_sizes.push_back(static_cast<std::uint32_t>(payload.size()));
+  parts_.push_back({.bytes = payload, .layer_index = layer_index});
 }
 
 std::vector<OutgoingBlock::Part>::const_iterator OutgoingBlock::find_part(
     std::size_t offset) const {
   return std::ranges::upper_bound(parts_, offset, {}, &Part::end_offset);
+}
+
+OutgoingBlock& BlockCache::get_block(const FrameStore& store, const BlockContent& content) {
+  auto block = std::ranges::find(blocks_, content, &OutgoingBlock::get_content);
+  if (block == blocks_.end()) {
+    if (blocks_.size() < max_cached_block_count)
+      blocks_.push_back(std::make_unique<OutgoingBlock>());
+    block = blocks_.end() - 1;
+    (*block)->assign_content(store, content);
+  }
+  std::rotate(blocks_.begin(), block, block + 1);
+  return *blocks_.front();
 }
 
 }  // namespace voxcast

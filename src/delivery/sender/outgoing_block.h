@@ -1,41 +1,83 @@
 #pragma once
 
 #include <memory>
+#include <optional>
 #include <vector>
 
-#include "codec/encoded_frame.h"
+#include "delivery/wire/block_header.h"
 #include "delivery/wire/media_packet.h"
 
 namespace voxcast {
 
-// The bytes of a block: a copied prefix (header and audio), then payloads that stay in the
-// FrameStore.
+class FrameStore;
+
+// Names what a block carries, by indices into a FrameStore. It determines the block's bytes.
+struct BlockContent {
+  // Call in increasing layer order, for consecutive layers.
+  void add_unit(const FrameUnit& unit) {
+    if (layer_end == 0) layer_begin = unit.layer_index;
+    layer_end = unit.layer_index + 1;
+    (unit.form == Form::Key ? key_slices : delta_slices)[unit.layer_index] |= 1U
+                                                                              << unit.slice_index;
+  }
+  // True for a base layer and for audio alone.
+  bool is_urgent() const { return layer_begin == 0; }
+
+  std::optional<std::uint64_t> frame_index;  // Absent for audio alone.
+  std::uint8_t layer_begin = 0;
+  std::uint8_t layer_end = 0;
+  bool is_last = false;  // No block with higher layers of this frame follows.
+  bool has_bounds = false;
+  std::uint8_t audio_count = 0;
+  std::uint64_t first_audio_index = 0;
+  DecodedSlices key_slices{};
+  DecodedSlices delta_slices{};
+  bool operator==(const BlockContent&) const = default;
+};
+
+// The media messages of one block, for all senders that chose its content. Each fragment is copied
+// from the FrameStore when it is first needed, so the store must still hold the content then.
 class OutgoingBlock {
  public:
-  OutgoingBlock() = default;
-  OutgoingBlock(ByteSpan prefix, std::span<const FrameUnit> units);
+  // Keeps the allocations of the previous content.
+  void assign_content(const FrameStore& store, const BlockContent& content);
 
+  const BlockContent& get_content() const { return content_; }
   std::uint32_t get_fragment_count() const {
-    return static_cast<std::uint32_t>((get_size() + fragment_size - 1) / fragment_size);
+    return static_cast<std::uint32_t>(has_fragment_.size());
   }
   // Returns the lowest layer that a receiver cannot use without this fragment.
   int get_layer_index(std::uint32_t fragment_index) const;
-
-  // Appends the pieces of a fragment to output, without copying them, and returns its size.
-  std::size_t append_fragment(std::uint32_t fragment_index, std::vector<ByteSpan>& output) const;
+  // The caller overwrites the first media_header_size bytes with its own header.
+  MutableByteSpan get_message(std::uint32_t fragment_index);
 
  private:
   struct Part {
-    const std::uint8_t* data_end = nullptr;
-    std::uint32_t end_offset = 0;
+    ByteSpan bytes;
+    std::size_t end_offset = 0;
     std::uint8_t layer_index = 0;
   };
 
-  std::size_t get_size() const { return parts_.back().end_offset; }
+  void add_layer(const EncodedLayer& layer);
+  void add_payload(ByteSpan payload, std::uint8_t layer_index);
   std::vector<Part>::const_iterator find_part(std::size_t offset) const;
 
-  std::unique_ptr<std::uint8_t[]> prefix_;
+  BlockContent content_;
+  BlockHeader header_;
+  Bytes serialized_header_;
   std::vector<Part> parts_;
+  std::vector<bool> has_fragment_;
+  Bytes messages_;  // One for each fragment, max_datagram_message_size bytes apart.
+};
+
+// The most recently used blocks of one FrameStore. Most viewers of a frame get one of a few.
+class BlockCache {
+ public:
+  // The result is valid until the next call.
+  OutgoingBlock& get_block(const FrameStore& store, const BlockContent& content);
+
+ private:
+  std::vector<std::unique_ptr<OutgoingBlock>> blocks_;  // The most recently used is first.
 };
 
 }  // namespace voxcast

@@ -6,9 +6,6 @@
 namespace voxcast {
 namespace {
 
-// Audio reaches a relay well before the frame captured with it, so toward a viewer it can wait for
-// the next base layer and needs no packet of its own.
-constexpr Duration max_viewer_audio_wait = 40ms;
 // Bounds the memory that a WebSocket peer which stops reading can hold.
 constexpr std::size_t max_socket_queue_size = 256 << 10;
 
@@ -84,6 +81,11 @@ void SenderBase::set_earliest_capture_time(ClusterTime capture_time) {
   if (capture_time == ClusterTime::max()) needs_restart_ = true;
 }
 
+void SenderBase::set_layer_limit(int layer_limit) {
+  if (layer_limit < options_.layer_limit) transmitter_.drop_unsent_layers(layer_limit);
+  options_.layer_limit = layer_limit;
+}
+
 MediaSenderStatus SenderBase::get_status() const {
   const TransmitCounters& counters = transmitter_.get_counters();
   const DelayEstimator& delays = transmitter_.get_delays();
@@ -98,26 +100,11 @@ MediaSenderStatus SenderBase::get_status() const {
           .queue_delay = delays.get_standing_delay()};
 }
 
-void SenderBase::add_layer(const EncodedLayer& layer) {
-  const auto unit_count =
-      std::ranges::count(header_.units, layer.layer_index, &FrameUnit::layer_index);
-  header_.layers.push_back({layer.voxel_size, static_cast<std::uint8_t>(unit_count)});
-  header_.frame_id = layer.frame_id;
-  header_.reference_time = layer.reference_time;
-  header_.layer_count = layer.layer_count;
-  header_.full_layer_count = layer.full_layer_count;
-  if (options_.mode != SenderMode::Backbone) return;
-  for (const EncodedSlice& slice : layer.slices) header_.bounds.push_back(slice.bounds);
-}
-
-void SenderBase::queue_block(std::uint64_t frame_index, bool is_last) {
-  const StoredFrame& frame = store_->get_frames()[frame_index];
-  const bool has_base_layer = header_.units.front().layer_index == 0;
-  if (has_base_layer) ++sent_frame_count_;
-  if (is_last) last_layer_count_ = header_.units.back().layer_index + 1;
-  header_.is_last = is_last;
-  finish_block({frame_index, frame.frame_id.capture_time, has_base_layer},
-               frame.local_capture_time);
+void SenderBase::queue_block(const BlockContent& content) {
+  const StoredFrame& frame = store_->get_frames()[*content.frame_index];
+  if (content.layer_begin == 0) ++sent_frame_count_;
+  if (content.is_last) last_layer_count_ = content.layer_end;
+  schedule_block(content, frame.frame_id.capture_time, frame.local_capture_time);
 }
 
 bool SenderBase::is_frame_sendable(TimePoint now, const StoredFrame& frame) const {
@@ -188,38 +175,37 @@ TimePoint SenderBase::queue_overdue_audio(TimePoint now) {
         !can_arrive_in_time(now, oldest.local_capture_time, max_audio_payload_size)) {
       ++audio_index_;
     } else {
-      finish_block({.capture_time = ClusterTime::max(), .is_urgent = true},
-                   oldest.local_capture_time);
+      schedule_block({}, ClusterTime::max(), oldest.local_capture_time);
     }
   }
   return no_timeout;
 }
 
-void SenderBase::add_pending_audio(BlockSchedule& schedule) {
+// Returns the oldest capture time that it added.
+ClusterTime SenderBase::add_pending_audio(BlockContent& content) {
   const RingBuffer<StoredAudio>& audio = store_->get_audio();
-  while (audio.contains(audio_index_) && header_.audio.size() < max_block_audio_count) {
-    const AudioPacket& packet = audio[audio_index_++].packet;
-    if (packet.capture_time < options_.earliest_capture_time) continue;
-    schedule.capture_time = std::min(schedule.capture_time, packet.capture_time);
-    header_.audio.push_back({packet.source_id, packet.capture_time});
-    header_.payload_sizes.push_back(static_cast<std::uint32_t>(packet.payload.size()));
-    audio_payloads_.insert(audio_payloads_.end(), packet.payload.begin(), packet.payload.end());
+  ClusterTime oldest_time = ClusterTime::max();
+  for (; audio.contains(audio_index_) && content.audio_count < max_block_audio_count;
+       ++audio_index_) {
+    const ClusterTime capture_time = audio[audio_index_].packet.capture_time;
+    if (capture_time >= options_.earliest_capture_time) {
+      if (content.audio_count++ == 0) content.first_audio_index = audio_index_;
+      oldest_time = std::min(oldest_time, capture_time);
+    } else if (content.audio_count > 0) {
+      break;  // A block has consecutive packets.
+    }
   }
+  return oldest_time;
 }
 
-void SenderBase::finish_block(BlockSchedule schedule, TimePoint local_capture_time) {
-  if (schedule.is_urgent) add_pending_audio(schedule);
-  for (const FrameUnit& unit : header_.units) {
-    header_.payload_sizes.push_back(static_cast<std::uint32_t>(unit.payload.size()));
-  }
-  if (header_.payload_sizes.empty()) return;
-  serialize_block_header(header_, block_prefix_);
-  block_prefix_.insert(block_prefix_.end(), audio_payloads_.begin(), audio_payloads_.end());
-  schedule.expiry_time = local_capture_time + get_max_age();
-  schedule.repair_deadline = local_capture_time + get_repair_age(schedule.is_urgent);
-  transmitter_.add_block(OutgoingBlock(block_prefix_, header_.units), schedule);
-  header_.clear();
-  audio_payloads_.clear();
+void SenderBase::schedule_block(BlockContent content, ClusterTime capture_time,
+                                TimePoint local_capture_time) {
+  if (content.is_urgent()) capture_time = std::min(capture_time, add_pending_audio(content));
+  if (!content.frame_index && content.audio_count == 0) return;
+  transmitter_.add_block(
+      content, {.capture_time = capture_time,
+                .expiry_time = local_capture_time + get_max_age(),
+                .repair_deadline = local_capture_time + get_repair_age(content.is_urgent())});
 }
 
 }  // namespace voxcast

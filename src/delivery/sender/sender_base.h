@@ -2,7 +2,6 @@
 
 #include "delivery/media_sender.h"
 #include "delivery/sender/block_transmitter.h"
-#include "delivery/wire/block_header.h"
 
 namespace voxcast {
 
@@ -19,7 +18,7 @@ class SenderBase : public MediaSender {
   TimePoint get_next_timeout() const final { return next_timeout_; }
   void switch_stage(const FrameStore& store, MediaChannel channel) final;
   void set_earliest_capture_time(ClusterTime capture_time) final;
-  void set_layer_limit(int layer_limit) final { options_.layer_limit = layer_limit; }
+  void set_layer_limit(int layer_limit) final;
   MediaSenderStatus get_status() const override;
 
  protected:
@@ -39,10 +38,8 @@ class SenderBase : public MediaSender {
   // Returns the age after which a receiver has no use for a repair.
   virtual Duration get_repair_age(bool is_urgent) const = 0;
 
-  // A block is built by add_unit() for each unit of a layer, then add_layer(), and so on.
-  void add_unit(const FrameUnit& unit) { header_.units.push_back(unit); }
-  void add_layer(const EncodedLayer& layer);
-  void queue_block(std::uint64_t frame_index, bool is_last);
+  // Adds the pending audio to a base layer.
+  void queue_block(const BlockContent& content);
 
   bool is_frame_sendable(TimePoint now, const StoredFrame& frame) const;
   // Returns each stored layer once, in arrival order; null if there is none left.
@@ -60,8 +57,8 @@ class SenderBase : public MediaSender {
   void restart_stream();
   void process_abandoned_layers();
   TimePoint queue_overdue_audio(TimePoint now);
-  void add_pending_audio(BlockSchedule& schedule);
-  void finish_block(BlockSchedule schedule, TimePoint local_capture_time);
+  ClusterTime add_pending_audio(BlockContent& content);
+  void schedule_block(BlockContent content, ClusterTime capture_time, TimePoint local_capture_time);
 
   Transport* transport_;
   ConnectionId connection_;
@@ -73,11 +70,7 @@ class SenderBase : public MediaSender {
   std::uint64_t sent_frame_count_ = 0;
   int last_layer_count_ = 0;
 
-  // Reused, to avoid allocations.
-  BlockHeader header_;
-  Bytes audio_payloads_;
-  Bytes block_prefix_;
-  MediaFeedback feedback_;
+  MediaFeedback feedback_;  // Reused, to avoid allocations.
 };
 
 }  // namespace voxcast

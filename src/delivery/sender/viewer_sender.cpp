@@ -30,6 +30,9 @@ constexpr double max_silent_queue_growth = 0.5;
 constexpr double mean_decode_load = 0.86;
 constexpr double peak_decode_load = 1.15;
 
+// The base layer of a small frame waits this long for its detail, which halves the cost of sending
+// it.
+constexpr Duration max_base_layer_wait = 4ms;
 // Detail waits at least this long for its layers, since a viewer's deadline adapts to their delay.
 constexpr Duration min_detail_wait = 60ms;
 // The costs of a nearly empty frame are mostly overhead, and do not scale.
@@ -50,6 +53,13 @@ bool is_detail_arriving(const RingBuffer<StoredFrame>& frames, std::uint64_t fra
       return true;
   }
   return false;
+}
+
+// units is a BlockContent or DecodedUnits.
+void add_base_units(const StoredFrame& frame, auto& units) {
+  for (int slice_index = 0; slice_index < std::ssize(frame.layers[0]->slices); ++slice_index) {
+    units.add_unit(make_frame_unit(*frame.layers[0], slice_index, Form::Key));
+  }
 }
 
 }  // namespace
@@ -76,20 +86,41 @@ void ViewerSender::reset_frames(int resumed_layer_count) {
   newest_capture_time_ = ClusterTime::min();
 }
 
+int ViewerSender::get_awaited_layer_count() const {
+  // A frame that waits has a timeout, unless media is suspended.
+  if (frames_awaiting_detail_.empty() || get_next_timeout() == no_timeout)
+    return std::numeric_limits<int>::max();
+  return get_target_layer_count(store_->get_frames()[frames_awaiting_detail_.front().index]);
+}
+
 void ViewerSender::queue_base_layers(TimePoint now) {
   while (const LayerArrival* arrival = poll_layer_arrival()) {
-    if (arrival->layer_index == 0) queue_base_layer(now, arrival->frame_index);
+    if (arrival->layer_index == 0) start_frame(now, arrival->frame_index);
   }
 }
 
 TimePoint ViewerSender::queue_frames(TimePoint now) {
   queue_base_layers(now);
-  for (; !frames_awaiting_detail_.empty(); frames_awaiting_detail_.pop_front()) {
-    const std::uint64_t frame_index = frames_awaiting_detail_.front();
-    if (!store_->get_frames().contains(frame_index)) continue;
-    const StoredFrame& frame = store_->get_frames()[frame_index];
+  TimePoint timeout = no_timeout;
+  while (timeout == no_timeout && !frames_awaiting_detail_.empty())
+    timeout = queue_waiting_frame(now);
+  return timeout;
+}
 
+// Queues what is due of the first frame that awaits detail. Returns until when it waits for more
+// layers, or no_timeout after removing it.
+TimePoint ViewerSender::queue_waiting_frame(TimePoint now) {
+  WaitingFrame& waiting = frames_awaiting_detail_.front();
+  const RingBuffer<StoredFrame>& frames = store_->get_frames();
+  if (frames.contains(waiting.index) && is_frame_sendable(now, frames[waiting.index])) {
+    const StoredFrame& frame = frames[waiting.index];
     if (frame.prefix_layer_count < get_target_layer_count(frame)) {
+      if (!waiting.is_base_layer_queued) {
+        if (now < frame.arrival_time + max_base_layer_wait)
+          return frame.arrival_time + max_base_layer_wait;
+        queue_base_layer(waiting.index, false);
+        waiting.is_base_layer_queued = true;
+      }
       const Duration transit_time = transmitter_.get_delays().get_min_round_trip_time() / 2 +
                                     store_->get_frame_interval() / 2;
       const TimePoint deadline =
@@ -97,8 +128,9 @@ TimePoint ViewerSender::queue_frames(TimePoint now) {
                    frame.local_capture_time + report_.deadline_age - transit_time);
       if (now < deadline) return deadline;
     }
-    if (is_frame_sendable(now, frame)) queue_detail(now, frame_index);
+    queue_remaining_layers(now, waiting);
   }
+  frames_awaiting_detail_.pop_front();
   return no_timeout;
 }
 
@@ -249,7 +281,7 @@ bool ViewerSender::consume_frame_credit() {
   return true;
 }
 
-void ViewerSender::queue_base_layer(TimePoint now, std::uint64_t frame_index) {
+void ViewerSender::start_frame(TimePoint now, std::uint64_t frame_index) {
   const StoredFrame& frame = store_->get_frames()[frame_index];
   if (!is_frame_sendable(now, frame)) return;
   // A frame that was repaired upstream may still be displayed, but deltas no longer refer to it.
@@ -266,34 +298,45 @@ void ViewerSender::queue_base_layer(TimePoint now, std::uint64_t frame_index) {
   if (!consume_frame_credit()) return;
   base_layer_send_time_ = now;
 
-  const EncodedLayer& layer = *frame.layers[0];
   const bool has_detail = is_newest && frame_index >= first_detail_index_ &&
                           !rate_controller_.is_link_saturated() &&
                           level_selector_.get_level() >= 2 && get_target_layer_count(frame) > 1 &&
                           is_detail_arriving(store_->get_frames(), frame_index) &&
                           compute_size_limit(now, frame) >= level_selector_.get_mean_size(2);
-  for (int slice_index = 0; slice_index < std::ssize(layer.slices); ++slice_index) {
-    add_unit(make_frame_unit(layer, slice_index, Form::Key));
-  }
-  add_layer(layer);
-  queue_block(frame_index, !has_detail);
-  if (has_detail) frames_awaiting_detail_.push_back(frame_index);
+  const bool is_one_block = has_detail && can_merge_base_layer(now);
+  if (!is_one_block) queue_base_layer(frame_index, !has_detail);
+  if (has_detail) frames_awaiting_detail_.push_back({frame_index, !is_one_block});
 }
 
-void ViewerSender::queue_detail(TimePoint now, std::uint64_t frame_index) {
-  const StoredFrame& frame = store_->get_frames()[frame_index];
+// A base layer that travels with its detail loses its priority at a full bottleneck, so any sign of
+// one rules that out. Before the first capacity sample, it is the first picture of a join or a
+// failover.
+bool ViewerSender::can_merge_base_layer(TimePoint now) const {
+  return level_selector_.get_mean_size(level_selector_.get_level()) <
+             max_small_block_fragment_count * fragment_size &&
+         frames_awaiting_detail_.empty() && transmitter_.get_link().has_capacity_sample() &&
+         !transmitter_.has_recent_loss(now) && transmitter_.get_feedback_lateness(now) == 0ms;
+}
+
+void ViewerSender::queue_base_layer(std::uint64_t frame_index, bool is_last) {
+  BlockContent content{.frame_index = frame_index, .is_last = is_last};
+  add_base_units(store_->get_frames()[frame_index], content);
+  queue_block(content);
+}
+
+void ViewerSender::queue_remaining_layers(TimePoint now, const WaitingFrame& waiting) {
+  const StoredFrame& frame = store_->get_frames()[waiting.index];
   FrameCost remaining{compute_size_limit(now, frame), compute_budget(rate_limit_).decode_cost *
                                                           peak_decode_load / mean_decode_load};
+  BlockContent content{.frame_index = waiting.index, .is_last = true};
+  if (!waiting.is_base_layer_queued) add_base_units(frame, content);
   DecodedUnits units{.frame_id = frame.frame_id};
-  for (int slice_index = 0; slice_index < std::ssize(frame.layers[0]->slices); ++slice_index) {
-    units.add_unit(make_frame_unit(*frame.layers[0], slice_index, Form::Key));
-  }
+  add_base_units(frame, units);
   std::uint32_t delta_layer_mask = 0;
   const int layer_count = std::min(get_target_layer_count(frame), frame.prefix_layer_count);
   for (int layer_index = 1; layer_index < layer_count; ++layer_index) {
     const EncodedLayer& layer = *frame.layers[layer_index];
-    SliceMask slices = select_slices(layer);
-    for (; slices != 0; slices &= slices - 1) {
+    for (SliceMask slices = select_slices(layer); slices != 0; slices &= slices - 1) {
       FrameUnit unit = make_frame_unit(layer, std::countr_zero(slices),
                                        level_selector_.get_preferred_form(layer_index));
       if (!is_unit_decodable(unit, layer.reference_time, units,
@@ -305,15 +348,13 @@ void ViewerSender::queue_detail(TimePoint now, std::uint64_t frame_index) {
       remaining.decode_cost -= get_decode_cost(unit.point_count, unit.form);
       // The base layer announced layer 1, and the viewer would wait for it.
       if (layer_index > 1 && (remaining.size < 0 || remaining.decode_cost < 0)) break;
-      add_unit(unit);
+      content.add_unit(unit);
       units.add_unit(unit);
       if (unit.form == Form::Delta) delta_layer_mask |= 1U << layer_index;
     }
-    if (units.slices[layer_index] == 0) break;
-    add_layer(layer);
   }
-  if (units.slices[1] == 0) return;
-  queue_block(frame_index, true);
+  if (content.layer_end == 0) return;
+  queue_block(content);
   reference_tracker_.add_frame(units, delta_layer_mask);
 }
 

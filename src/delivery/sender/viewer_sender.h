@@ -10,16 +10,23 @@
 namespace voxcast {
 
 // Sends each frame to a viewer as two blocks: the base layer as soon as it is stored, and the
-// detail once the layers of the viewer's level are. The level follows the link and the decoder
-// slowly; a limit on the queue at the bottleneck cuts single frames at once.
+// detail once the layers of the viewer's level are. A small frame is one block. The level follows
+// the link and the decoder slowly; a limit on the queue at the bottleneck cuts single frames at
+// once.
 class ViewerSender final : public SenderBase {
  public:
   using SenderBase::SenderBase;
 
   void set_rate_limit(double rate_limit_mbps) override;
+  int get_awaited_layer_count() const override;
   MediaSenderStatus get_status() const override;
 
  private:
+  struct WaitingFrame {
+    std::uint64_t index = 0;
+    bool is_base_layer_queued = false;
+  };
+
   void reset_frames(int resumed_layer_count) override;
   TimePoint queue_frames(TimePoint now) override;
   void queue_base_layers(TimePoint now) override;
@@ -38,8 +45,11 @@ class ViewerSender final : public SenderBase {
 
   bool is_capacity_probe_due(TimePoint now) const;
   bool consume_frame_credit();
-  void queue_base_layer(TimePoint now, std::uint64_t frame_index);
-  void queue_detail(TimePoint now, std::uint64_t frame_index);
+  void start_frame(TimePoint now, std::uint64_t frame_index);
+  bool can_merge_base_layer(TimePoint now) const;
+  void queue_base_layer(std::uint64_t frame_index, bool is_last);
+  TimePoint queue_waiting_frame(TimePoint now);
+  void queue_remaining_layers(TimePoint now, const WaitingFrame& waiting);
   SliceMask select_slices(const EncodedLayer& layer) const;
 
   RateController rate_controller_;
@@ -54,7 +64,7 @@ class ViewerSender final : public SenderBase {
   TimePoint base_layer_send_time_ = TimePoint::min();
   int resumed_layer_count_ = 0;           // Until the first frame.
   std::uint64_t first_detail_index_ = 0;  // Earlier frames only fill the gap of a failover.
-  RingBuffer<std::uint64_t> frames_awaiting_detail_;
+  RingBuffer<WaitingFrame> frames_awaiting_detail_;
 };
 
 }  // namespace voxcast

@@ -85,10 +85,14 @@ bool read_layers(ByteReader& reader, int block_layer_count, BlockHeader& header)
     }
   }
   if ((flags & has_bounds_flag) == 0) return true;
-  for (int index = 0; index < header.units.front().slice_count; ++index) {
-    header.bounds.push_back({read_vector3(reader), read_vector3(reader)});
+  std::size_t unit_index = 0;
+  for (const BlockHeader::Layer& layer : header.layers) {
+    for (int index = 0; index < header.units[unit_index].slice_count; ++index) {
+      header.bounds.push_back({read_vector3(reader), read_vector3(reader)});
+    }
+    unit_index += layer.unit_count;
   }
-  return block_layer_count == 1;
+  return true;
 }
 
 }  // namespace

@@ -9,7 +9,9 @@
 // consecutive layers of one frame. Any prefix of a block yields the layers that it contains.
 namespace voxcast {
 
-inline constexpr std::size_t max_block_header_size = 4096;  // Includes the audio payloads.
+// Both include the audio payloads. A backbone block also has bounds, and two forms of each slice.
+inline constexpr std::size_t max_viewer_header_size = 4096;
+inline constexpr std::size_t max_block_header_size = 16384;
 inline constexpr std::size_t max_block_audio_count = 8;
 
 struct BlockHeader {
@@ -35,7 +37,7 @@ struct BlockHeader {
   std::uint8_t full_layer_count = 0;
   bool is_last = false;                      // No block with higher layers of this frame follows.
   std::vector<FrameUnit> units;              // Of all layers; the payload field is not serialized.
-  std::vector<Bounds> bounds;                // Of every slice of a block with one layer, or empty.
+  std::vector<Bounds> bounds;                // Of every slice of every layer, or empty.
   std::vector<std::uint32_t> payload_sizes;  // Of audio, then of units.
 };
 

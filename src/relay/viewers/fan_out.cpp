@@ -8,17 +8,25 @@ namespace {
 // About 1 ms of work at full detail. Between batches, the driver reads its clock and its input, so
 // a new base layer does not wait behind the detail of every viewer.
 constexpr std::size_t streams_per_batch = 16;
+constexpr int any_layer_count = std::numeric_limits<int>::max();
 
 }  // namespace
 
 void FanOut::add_layer(TimePoint now, ClusterTime cluster_now, const ShardLayer& layer) {
-  Stage& stage = schedule_pass(now, layer.stage_id);
-  stage.store.add_layer(now, cluster_now, layer.layer);
-  stage.has_new_base_layer |= layer.layer->layer_index == 0;
+  Stage& stage = stages_[layer.stage_id];
+  if (!stage.store.add_layer(now, cluster_now, layer.layer)) return;
+  const LayerArrival& arrival = stage.store.get_layer_arrivals().back();
+  stage.has_new_base_layer |= arrival.layer_index == 0;
+  stage.schedule_streams(now,
+                         arrival.layer_index == 0
+                             ? any_layer_count
+                             : stage.store.get_frames()[arrival.frame_index].prefix_layer_count);
 }
 
 void FanOut::add_audio(TimePoint now, ClusterTime cluster_now, const ShardAudio& audio) {
-  schedule_pass(now, audio.stage_id).store.add_audio(now, cluster_now, audio.packet);
+  Stage& stage = stages_[audio.stage_id];
+  if (stage.store.add_audio(now, cluster_now, audio.packet))
+    stage.schedule_streams(now + max_viewer_audio_wait, any_layer_count);
 }
 
 std::optional<ClusterTime> FanOut::get_newest_capture_time(TimePoint now, StageId stage_id) const {
@@ -37,106 +45,97 @@ std::optional<ClusterTime> FanOut::get_newest_capture_time(TimePoint now, StageI
 MediaSender& FanOut::start_stream(ConnectionId connection, StageId stage_id,
                                   const MediaSenderOptions& options) {
   Stage& stage = stages_[stage_id];
-  Stream& stream = streams_[connection];
-  if (stream.sender) {
-    detach_stream(stream);
-    stream.sender->switch_stage(stage.store, options.channel);
+  std::unique_ptr<MediaSender> sender = remove_stream(connection);
+  if (sender) {
+    sender->switch_stage(stage.store, options.channel);
   } else {
-    stream.connection = connection;
-    stream.sender = make_media_sender(transport_, connection, stage.store, options);
+    sender = make_media_sender(transport_, connection, stage.store, options);
   }
-  stream.stage_id = stage_id;
-  stage.streams.push_back(&stream);
-  return *stream.sender;
+  locations_[connection] = {&stage, stage.streams.size()};
+  stage.streams.push_back({.connection = connection, .sender = std::move(sender)});
+  return *stage.streams.back().sender;
 }
 
-void FanOut::stop_stream(ConnectionId connection) {
-  if (Stream* stream = find_stream(connection)) detach_stream(*stream);
-  streams_.erase(connection);
-}
+void FanOut::stop_stream(ConnectionId connection) { remove_stream(connection); }
 
 void FanOut::send_pending(TimePoint now, ConnectionId connection) {
-  if (Stream* stream = find_stream(connection)) send_media(now, *stream);
+  const auto location = locations_.find(connection);
+  if (location == locations_.end()) return;
+  const auto [stage, index] = location->second;
+  stage->streams[index].sender->send_pending(now);
+  stage->reschedule_stream(stage->streams[index]);
 }
 
 void FanOut::handle_feedback(TimePoint now, ConnectionId connection, ByteSpan message) {
-  Stream* stream = find_stream(connection);
-  if (stream != nullptr && stream->sender->handle_feedback(now, message)) schedule_sender(*stream);
+  const auto location = locations_.find(connection);
+  if (location == locations_.end()) return;
+  const auto [stage, index] = location->second;
+  if (stage->streams[index].sender->handle_feedback(now, message))
+    stage->reschedule_stream(stage->streams[index]);
 }
 
 void FanOut::handle_timeout(TimePoint now) {
-  send_new_media(now);
-  send_paced_media(now);
+  for (auto& [stage_id, stage] : stages_) {
+    if (!std::exchange(stage.has_new_base_layer, false)) continue;
+    for (Stream& stream : stage.streams) stream.sender->send_base_layers(now);
+  }
+  for (auto& [stage_id, stage] : stages_) {
+    if (now >= stage.timeout) stage.serve_due_streams(now);
+  }
 }
 
 TimePoint FanOut::get_next_timeout() const {
-  return std::min(new_media_time_, timers_.empty() ? no_timeout : timers_.top().first);
+  TimePoint timeout = no_timeout;
+  for (const auto& [stage_id, stage] : stages_) timeout = std::min(timeout, stage.timeout);
+  return timeout;
 }
 
-FanOut::Stage& FanOut::schedule_pass(TimePoint now, StageId stage_id) {
-  Stage& stage = stages_[stage_id];
-  if (!stage.streams.empty()) {
-    stage.unserved_stream_count = stage.streams.size();
-    new_media_time_ = std::min(new_media_time_, now);
+std::unique_ptr<MediaSender> FanOut::remove_stream(ConnectionId connection) {
+  const auto location = locations_.find(connection);
+  if (location == locations_.end()) return nullptr;
+  const auto [stage, index] = location->second;
+  std::swap(stage->streams[index], stage->streams.back());
+  locations_.at(stage->streams[index].connection).index = index;
+  locations_.erase(location);
+  std::unique_ptr<MediaSender> sender = std::move(stage->streams.back().sender);
+  stage->streams.pop_back();
+  return sender;
+}
+
+// Runs, at time at the latest, each sender that awaits at most layer_count layers.
+void FanOut::Stage::schedule_streams(TimePoint time, int layer_count) {
+  for (Stream& stream : streams) {
+    if (stream.awaited_layer_count > layer_count) continue;
+    stream.timeout = std::min(stream.timeout, time);
+    timeout = std::min(timeout, time);
   }
-  return stage;
 }
 
-void FanOut::detach_stream(Stream& stream) {
-  Stage& stage = stages_.at(stream.stage_id);
-  std::erase(stage.streams, &stream);
-  // The indices have moved, so an unfinished pass visits every stream again.
-  if (stage.unserved_stream_count > 0) stage.unserved_stream_count = stage.streams.size();
+// Call after the stream's sender has sent what is pending.
+void FanOut::Stage::reschedule_stream(Stream& stream) {
+  stream.timeout = stream.sender->get_next_timeout();
+  stream.awaited_layer_count = stream.sender->get_awaited_layer_count();
+  timeout = std::min(timeout, stream.timeout);
 }
 
-FanOut::Stream* FanOut::find_stream(ConnectionId connection) {
-  const auto match = streams_.find(connection);
-  return match == streams_.end() ? nullptr : &match->second;
-}
-
-void FanOut::send_new_media(TimePoint now) {
-  for (auto& [stage_id, stage] : stages_) {
-    if (!std::exchange(stage.has_new_base_layer, false)) continue;
-    for (Stream* stream : stage.streams) stream->sender->send_base_layers(now);
-  }
-  bool has_unserved_streams = false;
-  for (auto& [stage_id, stage] : stages_) {
-    const std::size_t batch_size = std::min(stage.unserved_stream_count, streams_per_batch);
-    for (std::size_t index = 0; index < batch_size; ++index) {
-      stage.next_stream_index %= stage.streams.size();
-      send_media(now, *stage.streams[stage.next_stream_index++]);
+void FanOut::Stage::serve_due_streams(TimePoint now) {
+  timeout = no_timeout;
+  std::size_t served_count = 0;
+  for (std::size_t count = 0; count < streams.size(); ++count, ++next_stream_index) {
+    if (next_stream_index >= streams.size()) next_stream_index = 0;
+    Stream& stream = streams[next_stream_index];
+    if (stream.timeout <= now) {
+      if (served_count++ == streams_per_batch) {
+        timeout = stream.timeout;
+        return;
+      }
+      stream.sender->send_pending(now);
+      reschedule_stream(stream);
     }
-    stage.unserved_stream_count -= batch_size;
-    // Each frame starts with the same viewer, so that no viewer sees the pass's length as jitter.
-    if (stage.unserved_stream_count == 0) stage.next_stream_index = 0;
-    has_unserved_streams |= stage.unserved_stream_count > 0;
+    timeout = std::min(timeout, stream.timeout);
   }
-  if (!has_unserved_streams) new_media_time_ = no_timeout;
-}
-
-void FanOut::send_paced_media(TimePoint now) {
-  for (std::size_t index = 0;
-       index < streams_per_batch && !timers_.empty() && timers_.top().first <= now; ++index) {
-    const auto [time, connection] = timers_.top();
-    timers_.pop();
-    Stream* stream = find_stream(connection);
-    if (stream == nullptr || stream->timer_time != time) continue;
-    stream->timer_time = no_timeout;
-    send_media(now, *stream);
-  }
-}
-
-void FanOut::send_media(TimePoint now, Stream& stream) {
-  stream.sender->send_pending(now);
-  schedule_sender(stream);
-}
-
-// A timer that is already pending and earlier stays: waking a sender early is harmless.
-void FanOut::schedule_sender(Stream& stream) {
-  const TimePoint timeout = stream.sender->get_next_timeout();
-  if (timeout >= stream.timer_time) return;
-  stream.timer_time = timeout;
-  timers_.emplace(timeout, stream.connection);
+  // Each frame starts with the same viewer, so that no viewer sees the pass's length as jitter.
+  next_stream_index = 0;
 }
 
 }  // namespace voxcast

@@ -1,7 +1,6 @@
 #pragma once
 
 #include <map>
-#include <queue>
 #include <unordered_map>
 
 #include "delivery/media_sender.h"
@@ -36,37 +35,35 @@ class FanOut {
   TimePoint get_next_timeout() const;
 
  private:
+  // A stage keeps these in one array, so finding the due ones touches no sender.
   struct Stream {
+    TimePoint timeout = no_timeout;
+    int awaited_layer_count = 0;
     ConnectionId connection = 0;
-    StageId stage_id = 0;
     std::unique_ptr<MediaSender> sender;
-    TimePoint timer_time = no_timeout;
   };
   struct Stage {
-    FrameStore store;
-    bool has_new_base_layer = false;
-    // New media is offered to the streams round-robin, a batch at a time.
-    std::size_t unserved_stream_count = 0;
-    std::size_t next_stream_index = 0;
-    std::vector<Stream*> streams;
-  };
-  using Timer = std::pair<TimePoint, ConnectionId>;
+    void schedule_streams(TimePoint time, int layer_count);
+    void reschedule_stream(Stream& stream);
+    void serve_due_streams(TimePoint now);
 
-  // Schedules a pass over the stage's streams.
-  Stage& schedule_pass(TimePoint now, StageId stage_id);
-  void detach_stream(Stream& stream);
-  Stream* find_stream(ConnectionId connection);
-  void send_new_media(TimePoint now);
-  void send_paced_media(TimePoint now);
-  void send_media(TimePoint now, Stream& stream);
-  void schedule_sender(Stream& stream);
+    FrameStore store;
+    std::vector<Stream> streams;
+    bool has_new_base_layer = false;
+    TimePoint timeout = no_timeout;  // Has expired if that of any stream has.
+    std::size_t next_stream_index = 0;
+  };
+  struct StreamLocation {
+    Stage* stage = nullptr;
+    std::size_t index = 0;
+  };
+
+  // Returns null for a connection without a stream.
+  std::unique_ptr<MediaSender> remove_stream(ConnectionId connection);
 
   Transport& transport_;
   std::map<StageId, Stage> stages_;
-  std::unordered_map<ConnectionId, Stream> streams_;
-  // An entry is obsolete unless its time equals the stream's timer_time.
-  std::priority_queue<Timer, std::vector<Timer>, std::greater<>> timers_;
-  TimePoint new_media_time_ = no_timeout;
+  std::unordered_map<ConnectionId, StreamLocation> locations_;
 };
 
 }  // namespace voxcast

@@ -47,11 +47,16 @@ ByteSpan SrtpCipher::protect_packet(const DatagramHeader& header, std::span<cons
                                     MutableByteSpan buffer) {
   write_datagram_header(header, buffer);
   std::uint8_t* const payload = buffer.data() + datagram_header_size;
-  std::uint8_t* payload_end = payload;
-  for (const ByteSpan part : parts) payload_end = std::copy(part.begin(), part.end(), payload_end);
-  cipher_->encrypt(make_nonce(header), buffer.first(datagram_header_size), {payload, payload_end},
-                   payload);
-  return {buffer.data(), payload_end + AesGcm::tag_size};
+  ByteSpan plaintext;
+  if (parts.size() == 1) {
+    plaintext = parts.front();
+  } else {
+    std::uint8_t* end = payload;
+    for (const ByteSpan part : parts) end = std::copy(part.begin(), part.end(), end);
+    plaintext = {payload, end};
+  }
+  cipher_->encrypt(make_nonce(header), buffer.first(datagram_header_size), plaintext, payload);
+  return buffer.first(datagram_overhead_size + plaintext.size());
 }
 
 std::optional<ByteSpan> SrtpCipher::unprotect_packet(const DatagramHeader& header, ByteSpan packet,

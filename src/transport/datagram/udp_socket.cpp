@@ -26,6 +26,11 @@ using WatchedDescriptor = asio::posix::basic_stream_descriptor<asio::io_context:
 constexpr int max_datagrams_per_wakeup = 1024;
 // Absorbs a burst that exceeds the default net.core.wmem_max of 208 KiB: 16 ms at 1 Gbit/s.
 constexpr std::size_t max_backlog_size = 2 << 20;
+// Polling starts once this many wakeups have come at twice the polling rate, and ends after this
+// many polls in a row without a datagram.
+constexpr int polling_hysteresis_count = 8;
+// More shorten the polling interval: the default net.core.rmem_max holds about 250 small datagrams.
+constexpr int max_datagrams_per_poll = 48;
 
 class BatchedUdpSocket;
 
@@ -53,19 +58,24 @@ class LoopBuffers : public asio::execution_context::service, public EventLoop::F
   void shutdown() override {}
 };
 
-class BatchedUdpSocket final : public UdpSocket {
+class BatchedUdpSocket final : public UdpSocket, private StateMachine {
  public:
   BatchedUdpSocket(EventLoop& loop, FileDescriptor descriptor, const SocketAddress& local_address,
-                   Receiver receiver)
-      : buffers_(LoopBuffers::get_instance(loop)),
+                   Receiver receiver, Duration polling_interval)
+      : loop_(loop),
+        polling_interval_(polling_interval),
+        native_descriptor_(descriptor.get()),
+        buffers_(LoopBuffers::get_instance(loop)),
         descriptor_(loop.get_io_context(), descriptor.release()),
         local_address_(local_address),
         receiver_(std::make_shared<Receiver>(std::move(receiver))) {
-    wait_until_ready(WatchedDescriptor::wait_read, &BatchedUdpSocket::receive_datagrams);
+    if (polling_interval_ > 0us) loop_.add_state_machine(*this);
+    wait_until_ready(WatchedDescriptor::wait_read, &BatchedUdpSocket::handle_readable);
   }
 
   ~BatchedUdpSocket() override {
     if (buffers_.sending_socket == this) buffers_.flush_output();
+    if (polling_interval_ > 0us) loop_.remove_state_machine(*this);
     *is_open_ = false;
   }
 
@@ -82,13 +92,11 @@ class BatchedUdpSocket final : public UdpSocket {
     if (buffers_.send_batch.is_full()) buffers_.flush_output();
   }
 
-  void share_port() override {
-    set_socket_option(descriptor_.native_handle(), SOL_SOCKET, SO_REUSEPORT, 1);
-  }
+  void share_port() override { set_socket_option(native_descriptor_, SOL_SOCKET, SO_REUSEPORT, 1); }
 
   void send_runs(std::span<const DatagramRun> runs) {
     if (backlog_.empty()) {
-      runs = runs.subspan(send_datagram_runs(descriptor_.native_handle(), runs));
+      runs = runs.subspan(send_datagram_runs(native_descriptor_, runs));
       if (runs.empty()) return;
       wait_until_ready(WatchedDescriptor::wait_write, &BatchedUdpSocket::send_backlog);
     }
@@ -107,6 +115,7 @@ class BatchedUdpSocket final : public UdpSocket {
   };
 
   void wait_until_ready(WatchedDescriptor::wait_type type, void (BatchedUdpSocket::*method)()) {
+    if (is_polling()) stop_polling();
     descriptor_.async_wait(type, [this, method, is_open = is_open_](boost::system::error_code) {
       if (*is_open) (this->*method)();
     });
@@ -116,39 +125,84 @@ class BatchedUdpSocket final : public UdpSocket {
     for (; !backlog_.empty(); backlog_.pop_front()) {
       const StoredRun& stored = backlog_.front();
       const DatagramRun run{stored.destination, stored.segment_size, stored.bytes};
-      if (send_datagram_runs(descriptor_.native_handle(), {&run, 1}) == 0) {
+      if (send_datagram_runs(native_descriptor_, {&run, 1}) == 0) {
         return wait_until_ready(WatchedDescriptor::wait_write, &BatchedUdpSocket::send_backlog);
       }
       backlog_size_ -= run.bytes.size();
     }
   }
 
-  void receive_datagrams() {
-    // Copies, because the receiver may destroy this socket.
+  // Returns how many datagrams it read, or nothing if the receiver destroyed this socket.
+  std::optional<int> receive_datagrams() {
     const std::shared_ptr<bool> is_open = is_open_;
     const std::shared_ptr<Receiver> receiver = receiver_;
-    for (int datagram_count = 0; datagram_count < max_datagrams_per_wakeup;) {
-      const auto runs = buffers_.receive_batch.receive_runs(descriptor_.native_handle());
+    int datagram_count = 0;
+    while (datagram_count < max_datagrams_per_wakeup) {
+      const auto runs = buffers_.receive_batch.receive_runs(native_descriptor_);
       const TimePoint now = get_monotonic_time();
       for (DatagramRun run : runs) {
         do {
           (*receiver)(now, run.address, run.pop_datagram());
-          if (!*is_open) return;
+          if (!*is_open) return std::nullopt;
           ++datagram_count;
         } while (!run.bytes.empty());
       }
       if (runs.size() < ReceiveBatch::max_run_count) break;
     }
-    wait_until_ready(WatchedDescriptor::wait_read, &BatchedUdpSocket::receive_datagrams);
+    return datagram_count;
   }
 
+  void handle_readable() {
+    if (!receive_datagrams()) return;
+    if (polling_interval_ > 0us && ++wakeup_count_ % polling_hysteresis_count == 0) {
+      const TimePoint now = get_monotonic_time();
+      const Duration mean_interval =
+          (now - std::exchange(wakeup_sample_time_, now)) / polling_hysteresis_count;
+      if (2 * mean_interval < polling_interval_ && backlog_.empty()) return start_polling(now);
+    }
+    wait_until_ready(WatchedDescriptor::wait_read, &BatchedUdpSocket::handle_readable);
+  }
+
+  bool is_polling() const { return polled_descriptor_.is_open(); }
+
+  // Asio's epoll set reports a descriptor even if no handler waits for it.
+  void start_polling(TimePoint now) {
+    polled_descriptor_ = FileDescriptor(descriptor_.release());
+    poll_time_ = now + polling_interval_;
+    empty_poll_count_ = 0;
+  }
+
+  void stop_polling() {
+    descriptor_.assign(polled_descriptor_.release());
+    poll_time_ = no_timeout;
+    wait_until_ready(WatchedDescriptor::wait_read, &BatchedUdpSocket::handle_readable);
+  }
+
+  void handle_timeout(TimePoint now) override {
+    const std::optional<int> datagram_count = receive_datagrams();
+    if (!datagram_count || !is_polling()) return;
+    empty_poll_count_ = *datagram_count == 0 ? empty_poll_count_ + 1 : 0;
+    poll_time_ = now + polling_interval_ / (1 + *datagram_count / max_datagrams_per_poll);
+    if (empty_poll_count_ == polling_hysteresis_count) stop_polling();
+  }
+
+  TimePoint get_next_timeout() const override { return poll_time_; }
+
+  EventLoop& loop_;
+  Duration polling_interval_;
+  int native_descriptor_;
   LoopBuffers& buffers_;
   WatchedDescriptor descriptor_;
+  FileDescriptor polled_descriptor_;  // Owns the descriptor instead of descriptor_ while polling.
   SocketAddress local_address_;
   std::shared_ptr<Receiver> receiver_;
   std::shared_ptr<bool> is_open_ = std::make_shared<bool>(true);
   std::list<StoredRun> backlog_;
   std::size_t backlog_size_ = 0;
+  std::uint64_t wakeup_count_ = 0;
+  TimePoint wakeup_sample_time_;
+  TimePoint poll_time_ = no_timeout;
+  int empty_poll_count_ = 0;
 };
 
 void LoopBuffers::flush_output() {
@@ -194,8 +248,9 @@ Result<std::unique_ptr<UdpSocket>> UdpSocket::open(EventLoop& loop, const Socket
       (is_shard && !attach_shard_filter(descriptor.get(), options.shard_count))) {
     return make_errno_error(operation);
   }
-  return {std::make_unique<BatchedUdpSocket>(
-      loop, std::move(descriptor), to_socket_address(*native_address), std::move(receiver))};
+  return {std::make_unique<BatchedUdpSocket>(loop, std::move(descriptor),
+                                             to_socket_address(*native_address),
+                                             std::move(receiver), options.polling_interval)};
 }
 
 }  // namespace voxcast

@@ -16,6 +16,9 @@ struct UdpSocketOptions {
   // The kernel spreads viewers over them by session id, which survives an address change. Nodes'
   // sessions stay on the first socket.
   std::uint32_t shard_count = 0;
+  // If not zero, a socket whose datagrams would wake the loop several times in this interval is
+  // read once in each interval instead. A wakeup costs more than ten small datagrams.
+  Duration polling_interval{};
 };
 
 // A UDP socket on an EventLoop. Sends are batched (sendmmsg, GSO) until the end of the loop's

@@ -1,3 +1,5 @@
+#include <set>
+
 #include <gtest/gtest.h>
 
 #include "delivery/test_session.h"
@@ -40,6 +42,23 @@ TEST_F(BackboneSenderTest, RepairsTheLastFrameBeforeThePublisherGoesIdle) {
   downlink.loss_probability = 0;
   run_for(500ms);
   EXPECT_EQ(std::ssize(received_layers), test_layer_count);
+}
+
+TEST(BackboneSender, SendsTheBaseAndTheLastLayerAtOnceAndMergesTheLayersBetween) {
+  std::set<std::uint16_t> block_ids;
+  CallbackTransport transport([&](const Bytes& message) {
+    block_ids.insert(parse_media_packet(message).value().block_id);
+  });
+  FrameStore store;
+  const auto sender = make_media_sender(transport, 1, store, {.mode = SenderMode::Backbone});
+  std::vector<std::size_t> block_counts;
+  for (int layer_index = 0; layer_index < test_layer_count; ++layer_index) {
+    const TimePoint now(layer_index * 1ms);
+    store.add_layer(now, test_start_time, make_test_layer(1, 0, layer_index));
+    sender->send_pending(now);
+    block_counts.push_back(block_ids.size());
+  }
+  EXPECT_EQ(block_counts, (std::vector<std::size_t>{1, 1, 1, 2, 2, 2, 3, 4}));
 }
 
 TEST_F(BackboneSenderTest, AppliesARaisedLayerLimitToTheNewestFrame) {

@@ -2,6 +2,7 @@
 
 #include <gtest/gtest.h>
 
+#include "codec/frame_units.h"
 #include "delivery/test_media.h"
 
 namespace voxcast {
@@ -10,10 +11,13 @@ namespace {
 class BlockTransmitterTest : public testing::Test {
  protected:
   void add_block(std::size_t fragment_count, bool is_urgent) {
-    transmitter.add_block(OutgoingBlock(Bytes(fragment_count * fragment_size), {}),
-                          {.is_urgent = is_urgent,
-                           .expiry_time = TimePoint(300ms),
-                           .repair_deadline = TimePoint(200ms)});
+    EncodedLayer layer = *make_test_layer(1, 0, is_urgent ? 0 : 1);
+    layer.slices[0].key_payload.resize(fragment_count * fragment_size - fragment_size / 2);
+    store.add_layer({}, test_start_time, std::make_shared<EncodedLayer>(layer));
+    BlockContent content{.frame_index = 0};
+    content.add_unit(make_frame_unit(layer, 0, Form::Key));
+    transmitter.add_block(content,
+                          {.expiry_time = TimePoint(300ms), .repair_deadline = TimePoint(200ms)});
   }
 
   // Reports the last packet as received and all others as lost.
@@ -40,6 +44,15 @@ TEST_F(BlockTransmitterTest, SendsUrgentBlocksAheadOfPacedOnesAndDropsExpiredOne
   transmitter.send_due_packets(TimePoint(20ms), slow_pacing);
   EXPECT_EQ(transmitter.send_due_packets(TimePoint(301ms), slow_pacing), no_timeout);
   EXPECT_EQ(block_indexes, (std::vector{0, 0, 1, 1, 1, 0, 0}));
+}
+
+TEST_F(BlockTransmitterTest, DropsOnlyUnsentLayersAboveALimit) {
+  add_block(10, false);
+  transmitter.drop_unsent_layers(2);
+  EXPECT_EQ(transmitter.get_unsent_size(), 10 * full_packet_size);
+  transmitter.drop_unsent_layers(1);
+  EXPECT_EQ(transmitter.get_unsent_size(), 0u);
+  EXPECT_EQ(transmitter.get_abandoned_layers().size(), 1u);
 }
 
 TEST_F(BlockTransmitterTest, DoesNotSendARepairThatWouldArriveLate) {

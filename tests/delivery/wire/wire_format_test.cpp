@@ -60,7 +60,7 @@ TEST(BlockHeader, TheLargestViewerHeaderFitsAndRoundTrips) {
   }
   Bytes bytes;
   serialize_block_header(header, bytes);
-  EXPECT_LE(bytes.size(), max_block_header_size);
+  EXPECT_LE(bytes.size(), max_viewer_header_size);
   BlockHeader parsed;
   ASSERT_TRUE(parse_block_header(bytes, parsed));
   Bytes reserialized;

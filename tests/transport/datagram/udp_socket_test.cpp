@@ -35,6 +35,22 @@ TEST_P(UdpSocketTest, BatchingKeepsBoundariesOrderAndSources) {
   EXPECT_EQ(received, expected);
 }
 
+TEST_P(UdpSocketTest, PollingLosesNoDatagramAndEndsWhenIdle) {
+  std::size_t received_count = 0;
+  const auto receiver =
+      *UdpSocket::open(loop, *to_socket_address(Address{"127.0.0.1", 0}),
+                       [&](TimePoint, const SocketAddress&, ByteSpan) { ++received_count; },
+                       {.polling_interval = 2ms});
+  const auto sender = open_socket();
+  for (std::size_t count = 1; count <= 60; ++count) {
+    sender->send_datagram(receiver->get_local_address(), Bytes(9));
+    ASSERT_TRUE(loop.run_until([&] { return received_count == count; }, 20s));
+    if (count % 30 != 0) continue;
+    int iteration_count = 0;
+    EXPECT_FALSE(loop.run_until([&] { return ++iteration_count > 25; }, 100ms));
+  }
+}
+
 TEST_P(UdpSocketTest, ReceiverMayDestroyItsSocket) {
   int received_count = 0;
   std::unique_ptr<UdpSocket> socket = open_socket([&](TimePoint, const SocketAddress&, ByteSpan) {
