@@ -2,7 +2,6 @@ add_executable(train_occupancy_models scene_frames.cpp training/main.cpp trainin
                                       training/nibble_statistics.cpp training/training_clouds.cpp)
 target_link_libraries(train_occupancy_models PRIVATE voxcast_fusion voxcast_scene voxcast_codec fmt::fmt)
 
-pkg_check_modules(hwy_contrib REQUIRED IMPORTED_TARGET libhwy-contrib)
 find_library(DRACO_LIBRARY draco REQUIRED)
 add_executable(codec_benchmark main.cpp distortion.cpp draco_measurement.cpp voxcast_measurement.cpp
                                scene_frames.cpp ${PROJECT_SOURCE_DIR}/src/scenario/quality/point_index.cpp)

@@ -1,5 +1,4 @@
 #include <fmt/core.h>
-#include <tbb/parallel_for.h>
 
 #include "cli/command.h"
 #include "cli/progress_bar.h"
@@ -33,9 +32,6 @@ Status run_encode(const VxcEncodeOptions& options) {
 
 CommandRunner add_encode_command(CLI::App& command) {
   const auto options = std::make_shared<VxcEncodeOptions>();
-  options->parallel_for = [](int task_count, const auto& task) {
-    tbb::parallel_for(0, task_count, task);
-  };
   command.add_option("INPUT", options->inputs, "PLY files, or directories of them, as frames")
       ->required();
   command.add_option("-o,--output", options->output_path, "The .vxc file to write")->required();

@@ -2,11 +2,15 @@
 
 #include <cmath>
 #include <fstream>
+#include <mutex>
 
 #include <fmt/format.h>
+#include <tbb/parallel_for.h>
+#include <tbb/parallel_pipeline.h>
+#include <tbb/task_arena.h>
 
-#include "codec/frame_decoder.h"
 #include "codec/voxelize.h"
+#include "formats/parallel_frame_decoder.h"
 #include "formats/ply_sequence.h"
 #include "formats/ply_sequence_writer.h"
 #include "formats/vxc_file.h"
@@ -42,13 +46,62 @@ Status check_options(const VxcEncodeOptions& options,
   return {};
 }
 
+// Returns how many files to work on at once, so that large clouds do not multiply the memory use.
+std::size_t choose_concurrency(const PlySequence& sequence) {
+  constexpr std::uintmax_t max_total_size = 256 << 20;
+  std::uintmax_t concurrency = tbb::this_task_arena::max_concurrency();
+  for (const std::filesystem::path& path : sequence.get_paths()) {
+    std::error_code ignored;  // The size of a pipe is then the largest number.
+    concurrency = std::min(
+        concurrency,
+        max_total_size / std::max<std::uintmax_t>(1, std::filesystem::file_size(path, ignored)));
+  }
+  return std::max<std::size_t>(1, concurrency);
+}
+
+// Calls produce(0) to produce(count - 1) concurrently, and consume with their values in order.
+// Stops at the first error in that order.
+template <typename Value>
+Status map_in_order(std::size_t count, std::size_t concurrency,
+                    const std::function<Result<Value>(std::size_t)>& produce,
+                    const std::function<Status(const Value&)>& consume) {
+  using Outcome = std::shared_ptr<Result<Value>>;
+  std::size_t next_index = 0;
+  std::atomic<bool> has_failed = false;
+  Status status;
+  const auto take_index = [&](tbb::flow_control& control) {
+    if (next_index == count || has_failed) control.stop();
+    return next_index++;
+  };
+  const auto produce_outcome = [&](std::size_t index) {
+    return std::make_shared<Result<Value>>(produce(index));
+  };
+  const auto consume_outcome = [&](const Outcome& outcome) {
+    if (status) status = *outcome ? consume(**outcome) : outcome->error();
+    has_failed = !status;
+  };
+  tbb::parallel_pipeline(
+      concurrency,
+      tbb::make_filter<void, std::size_t>(tbb::filter_mode::serial_in_order, take_index) &
+          tbb::make_filter<std::size_t, Outcome>(tbb::filter_mode::parallel, produce_outcome) &
+          tbb::make_filter<Outcome, void>(tbb::filter_mode::serial_in_order, consume_outcome));
+  return status;
+}
+
+void run_encoder_tasks(int task_count, const std::function<void(int)>& task) {
+  // Without isolation, a thread that waits for these tasks would start another whole chain.
+  tbb::this_task_arena::isolate([&] { tbb::parallel_for(0, task_count, task); });
+}
+
 Result<double> estimate_voxel_size(const PlySequence& sequence) {
   VoxelSizeEstimator estimator;
-  for (std::size_t index = 0; index < sequence.get_paths().size(); ++index) {
-    const Result<PlyCloud> cloud = sequence.read_frame(index);
-    VOXCAST_RETURN_IF_ERROR(cloud);
-    estimator.add_cloud(cloud->points);
-  }
+  VOXCAST_RETURN_IF_ERROR(map_in_order<PlyCloud>(
+      sequence.get_paths().size(), choose_concurrency(sequence),
+      [&](std::size_t index) { return sequence.read_frame(index); },
+      [&](const PlyCloud& cloud) {
+        estimator.add_cloud(cloud.points);
+        return Status();
+      }));
   return estimator.estimate_voxel_size();
 }
 
@@ -61,23 +114,28 @@ SharedLayer keep_smaller_forms(const EncodedLayer& layer) {
   return copy;
 }
 
-class SequenceEncoder {
- public:
-  SequenceEncoder(const VxcEncodeOptions& options, double voxel_size)
-      : encoder_({.quality = options.quality, .parallel_for = options.parallel_for}),
-        keyframe_interval_(options.keyframe_interval),
-        summary_{.voxel_size = voxel_size} {}
+struct EncodedCloud {
+  FrameLayers layers;
+  std::size_t point_count = 0, non_finite_count = 0;
+};
 
-  Result<FrameLayers> encode_cloud(const PlyCloud& cloud) {
-    if (cloud.max_rounding_error > summary_.voxel_size / 4) {
+// Encodes a key frame and the deltas that follow it.
+class ChainEncoder {
+ public:
+  ChainEncoder(int quality, double voxel_size)
+      : encoder_({.quality = quality, .parallel_for = run_encoder_tasks}),
+        voxel_size_(voxel_size) {}
+
+  Result<EncodedCloud> encode_cloud(const PlyCloud& cloud, std::size_t frame_index) {
+    if (cloud.max_rounding_error > voxel_size_ / 4) {
       return make_error(
           ErrorCode::InvalidInput,
           fmt::format(
               "32-bit floats change its coordinates by up to {:g}, too much for voxel size {:g}; "
               "move the cloud closer to the origin or use a larger --voxel-size",
-              cloud.max_rounding_error, summary_.voxel_size));
+              cloud.max_rounding_error, voxel_size_));
     }
-    const Result<VoxelGrid> grid = fit_voxel_grid(cloud.points, summary_.voxel_size, grid_);
+    const Result<VoxelGrid> grid = fit_voxel_grid(cloud.points, voxel_size_, grid_);
     VOXCAST_RETURN_IF_ERROR(grid);
     grid_ = *grid;
     const VoxelizedCloud voxelized = voxelize_points(cloud.points, *grid);
@@ -85,31 +143,62 @@ class SequenceEncoder {
       return make_error(
           ErrorCode::LimitExceeded,
           fmt::format("{} points do not fit a grid with voxel size {:g}; use a larger --voxel-size",
-                      voxelized.outside_grid_count, summary_.voxel_size));
+                      voxelized.outside_grid_count, voxel_size_));
     }
     const FrameParameters parameters{
-        .capture_time = ClusterTime(from_seconds(summary_.frame_count / ply_frame_rate_hz)),
-        .key_only = summary_.frame_count % keyframe_interval_ == 0};
+        .capture_time = ClusterTime(from_seconds(frame_index / ply_frame_rate_hz))};
     Result<FrameLayers> layers = encoder_.encode(voxelized.voxels, *grid, parameters);
     VOXCAST_RETURN_IF_ERROR(layers);
     for (SharedLayer& layer : *layers) layer = keep_smaller_forms(*layer);
-
-    ++summary_.frame_count;
-    summary_.point_count += cloud.points.size();
-    summary_.non_finite_count += cloud.non_finite_count;
-    for (const EncodedSlice& slice : layers->back()->slices)
-      summary_.voxel_count += slice.point_count;
-    return layers;
+    return EncodedCloud{*std::move(layers), cloud.points.size(), cloud.non_finite_count};
   }
-
-  const VxcEncodeSummary& get_summary() const { return summary_; }
 
  private:
   FrameEncoder encoder_;
+  double voxel_size_;
   std::optional<VoxelGrid> grid_;
-  int keyframe_interval_;
-  VxcEncodeSummary summary_;
 };
+
+using EncodedChain = std::vector<EncodedCloud>;
+
+Status write_chain(const EncodedChain& chain, VxcWriter& writer, VxcEncodeSummary& summary) {
+  for (const EncodedCloud& cloud : chain) {
+    VOXCAST_RETURN_IF_ERROR(writer.write_frame(cloud.layers));
+    ++summary.frame_count;
+    summary.point_count += cloud.point_count;
+    summary.non_finite_count += cloud.non_finite_count;
+    for (const EncodedSlice& slice : cloud.layers.back()->slices)
+      summary.voxel_count += slice.point_count;
+  }
+  return {};
+}
+
+Status encode_sequence(const PlySequence& sequence, const VxcEncodeOptions& options,
+                       VxcWriter& writer, VxcEncodeSummary& summary,
+                       const ProgressCallback& report_progress) {
+  const std::size_t frame_count = sequence.get_paths().size();
+  const std::size_t chain_length = options.keyframe_interval;
+  std::mutex progress_mutex;
+  double encoded_count = 0;
+  const auto encode_chain = [&](std::size_t chain_index) -> Result<EncodedChain> {
+    ChainEncoder encoder(options.quality, summary.voxel_size);
+    EncodedChain chain;
+    const std::size_t end_index = std::min(frame_count, (chain_index + 1) * chain_length);
+    for (std::size_t index = chain_index * chain_length; index < end_index; ++index) {
+      const Result<PlyCloud> cloud = sequence.read_frame(index);
+      VOXCAST_RETURN_IF_ERROR(cloud);
+      Result<EncodedCloud> encoded = encoder.encode_cloud(*cloud, index);
+      if (!encoded) return prepend_path(sequence.get_paths()[index], encoded.error());
+      chain.push_back(*std::move(encoded));
+      const std::scoped_lock lock(progress_mutex);
+      report_progress(++encoded_count / frame_count);
+    }
+    return chain;
+  };
+  return map_in_order<EncodedChain>(
+      (frame_count + chain_length - 1) / chain_length, choose_concurrency(sequence), encode_chain,
+      [&](const EncodedChain& chain) { return write_chain(chain, writer, summary); });
+}
 
 // Returns the number of frames before the end or any damage; 0 for a pipe, which is read only once.
 std::uint64_t count_frames(const std::filesystem::path& path) {
@@ -131,24 +220,34 @@ Result<std::uint64_t> decode_records(VxcReader& reader, const PlySequenceWriter&
   std::error_code size_error;  // A pipe has no size; its progress stays at 0.
   const auto file_size =
       static_cast<double>(std::filesystem::file_size(options.input_path, size_error));
-  FrameDecoder decoder;
-  PointCloud points;
-  for (std::uint64_t frame_count = 0;;) {
-    const Result<VxcRecord> record = reader.read_record();
-    if (record && std::holds_alternative<VxcEnd>(*record)) return frame_count;
-    if (record && std::holds_alternative<AudioPacket>(*record)) continue;
-    const Status status = record
-                              ? decoder.decode(make_frame_units(std::get<FrameLayers>(*record),
-                                                                Form::Delta, options.layer_limit),
-                                               points)
-                              : record.error();
-    if (!status) {
-      return make_error(status.error().code,
-                        fmt::format("{}: after {} frames: {}", options.input_path.string(),
-                                    frame_count, status.error().message));
+  const auto describe_damage = [&](std::uint64_t frame_count, const Error& error) {
+    return make_error(
+        error.code, fmt::format("{}: after {} frames: {}", options.input_path.string(), frame_count,
+                                error.message));
+  };
+  std::mutex progress_mutex;
+  double consumed_size = 0;
+  ParallelFrameDecoder decoder(options.layer_limit);
+  for (std::uint64_t frame_count = 0, frame_offset = 0;;) {
+    Result<VxcRecord> record = reader.read_record();
+    if (!record || std::holds_alternative<VxcEnd>(*record)) {
+      VOXCAST_RETURN_IF_ERROR(decoder.flush());
+      if (!record) return describe_damage(frame_count, record.error());
+      return frame_count;
     }
-    VOXCAST_RETURN_IF_ERROR(writer.write_frame(frame_count++, points));
-    report_progress(reader.get_offset() / file_size);
+    if (std::holds_alternative<AudioPacket>(*record)) continue;
+    const std::uint64_t size =
+        reader.get_offset() - std::exchange(frame_offset, reader.get_offset());
+    const auto write_frame = [&, size, index = frame_count++](const Status& status,
+                                                              const PointCloud& points) -> Status {
+      if (!status) return describe_damage(index, status.error());
+      VOXCAST_RETURN_IF_ERROR(writer.write_frame(index, points));
+      const std::scoped_lock lock(progress_mutex);
+      report_progress((consumed_size += size) / file_size);
+      return {};
+    };
+    VOXCAST_RETURN_IF_ERROR(
+        decoder.add_frame(std::get<FrameLayers>(*std::move(record)), write_frame));
   }
 }
 
@@ -158,25 +257,16 @@ Result<VxcEncodeSummary> encode_ply_files(const VxcEncodeOptions& options,
                                           const ProgressCallback& report_progress) {
   const Result<PlySequence> sequence = PlySequence::open(options.inputs);
   VOXCAST_RETURN_IF_ERROR(sequence);
-  const std::vector<std::filesystem::path>& paths = sequence->get_paths();
-  VOXCAST_RETURN_IF_ERROR(check_options(options, paths));
+  VOXCAST_RETURN_IF_ERROR(check_options(options, sequence->get_paths()));
   Result<VxcWriter> writer = VxcWriter::create(options.output_path);
   VOXCAST_RETURN_IF_ERROR(writer);
   const Result<double> voxel_size =
       options.voxel_size ? *options.voxel_size : estimate_voxel_size(*sequence);
   VOXCAST_RETURN_IF_ERROR(voxel_size);
 
-  SequenceEncoder encoder(options, *voxel_size);
-  for (std::size_t index = 0; index < paths.size(); ++index) {
-    const Result<PlyCloud> cloud = sequence->read_frame(index);
-    VOXCAST_RETURN_IF_ERROR(cloud);
-    const Result<FrameLayers> layers = encoder.encode_cloud(*cloud);
-    if (!layers) return prepend_path(paths[index], layers.error());
-    VOXCAST_RETURN_IF_ERROR(writer->write_frame(*layers));
-    report_progress(static_cast<double>(encoder.get_summary().frame_count) / paths.size());
-  }
+  VxcEncodeSummary summary{.voxel_size = *voxel_size};
+  VOXCAST_RETURN_IF_ERROR(encode_sequence(*sequence, options, *writer, summary, report_progress));
   VOXCAST_RETURN_IF_ERROR(writer->finish());
-  VxcEncodeSummary summary = encoder.get_summary();
   summary.file_size = writer->get_size();
   return summary;
 }

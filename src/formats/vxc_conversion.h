@@ -5,7 +5,7 @@
 
 #include "codec/frame_encoder.h"
 
-// Converts between PLY sequences and .vxc files, holding one frame at a time.
+// Converts between PLY sequences and .vxc files on all cores, without holding the whole sequence.
 namespace voxcast {
 
 // Receives the completed fraction of the work, 0 to 1.
@@ -17,7 +17,6 @@ struct VxcEncodeOptions {
   std::optional<double> voxel_size;  // Empty: see VoxelSizeEstimator.
   int quality = default_quality;
   int keyframe_interval = 30;
-  ParallelFor parallel_for;
 };
 
 struct VxcEncodeSummary {

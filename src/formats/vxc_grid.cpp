@@ -4,6 +4,7 @@
 #include <cmath>
 
 #include <fmt/format.h>
+#include <hwy/contrib/sort/vqsort.h>
 
 #include "codec/limits.h"
 
@@ -43,7 +44,7 @@ std::size_t count_voxels(std::span<const Point> points, double voxel_size) {
     }
     keys.push_back(key);
   }
-  std::ranges::sort(keys);
+  hwy::Sorter()(keys.data(), keys.size(), hwy::SortAscending());
   return std::unique(keys.begin(), keys.end()) - keys.begin();
 }
 

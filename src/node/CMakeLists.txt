@@ -4,4 +4,4 @@ voxcast_add_module(
   PUBLIC voxcast_config voxcast_cluster voxcast_security voxcast_transport voxcast_rig
          voxcast_archive nlohmann_json::nlohmann_json
   PRIVATE voxcast_encoder voxcast_formats fmt::fmt spdlog::spdlog OpenSSL::Crypto
-          PkgConfig::prometheus)
+          PkgConfig::prometheus TBB::tbb)

@@ -1,5 +1,4 @@
 find_package(LibLZMA REQUIRED)
-pkg_check_modules(hwy_contrib REQUIRED IMPORTED_TARGET libhwy-contrib)
 voxcast_add_module(
   scenario
   PUBLIC voxcast_archive voxcast_audio voxcast_client voxcast_codec voxcast_scene voxcast_cluster

@@ -94,6 +94,25 @@ TEST_F(VxcConversionTest, KeyframeIntervalSetsTheShareOfDeltas) {
   EXPECT_GT(encode_inputs()->file_size, 1.3 * chain_size);
 }
 
+TEST_F(VxcConversionTest, FramesKeepTheirOrderAcrossChainsAndBatches) {
+  constexpr int frame_count = 500;  // More than one batch of ParallelFrameDecoder.
+  const auto make_frame = [](int index) {
+    PointCloud cloud = make_cloud(1, 0);
+    cloud.push_back({static_cast<float>(index), -1, -1});
+    return cloud;
+  };
+  for (int index = 0; index < frame_count; ++index)
+    add_input(get_frame_file_name(index), make_frame(index));
+  options.keyframe_interval = 70;
+  EXPECT_EQ(encode_inputs()->frame_count, frame_count);
+  const std::vector<PointCloud> frames = decode_output();
+  ASSERT_EQ(frames.size(), frame_count);
+  for (int index = 0; index < frame_count; index += 7) {
+    EXPECT_EQ(get_sorted_positions(frames[index]), get_sorted_positions(make_frame(index)))
+        << index;
+  }
+}
+
 TEST_F(VxcConversionTest, AFailureExplainsItselfAndLeavesTheOutputIntact) {
   ASSERT_TRUE(write_file(options.output_path, as_byte_span("previous")));
   add_input("a.ply", make_cloud(1, 0));

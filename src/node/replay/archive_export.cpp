@@ -1,6 +1,6 @@
 #include "node/replay/archive_export.h"
 
-#include "codec/frame_decoder.h"
+#include "formats/parallel_frame_decoder.h"
 #include "formats/ply_sequence_writer.h"
 #include "formats/vxc_file.h"
 
@@ -45,8 +45,7 @@ Result<std::uint64_t> export_ply(ArchiveReader& reader, const ReplayRange& range
   VOXCAST_RETURN_IF_ERROR(writer);
   // The frame count is not known until the export ends.
   VOXCAST_RETURN_IF_ERROR(writer->check_no_frame_remains(0));
-  FrameDecoder decoder;
-  PointCloud points;
+  ParallelFrameDecoder decoder;
   std::uint64_t frame_count = 0;
   const auto export_segment = [&](const SegmentId& id) -> Status {
     const Result<Segment> segment = reader.read_segment(id);
@@ -55,13 +54,18 @@ Result<std::uint64_t> export_ply(ArchiveReader& reader, const ReplayRange& range
       const ClusterTime capture_time = frame[0]->frame_id.capture_time;
       if (capture_time >= range.end_time) break;
       // The frames before the range are the references of those in it.
-      VOXCAST_RETURN_IF_ERROR(decoder.decode(make_frame_units(frame, Form::Delta), points));
-      if (capture_time < range.start_time) continue;
-      VOXCAST_RETURN_IF_ERROR(writer->write_frame(frame_count++, points));
+      const bool is_selected = capture_time >= range.start_time;
+      const auto write_frame = [&, is_selected, index = frame_count](const Status& status,
+                                                                     const PointCloud& points) {
+        return status && is_selected ? writer->write_frame(index, points) : status;
+      };
+      VOXCAST_RETURN_IF_ERROR(decoder.add_frame(frame, write_frame));
+      frame_count += is_selected;
     }
     return {};
   };
   VOXCAST_RETURN_IF_ERROR(reader.visit_segments(range, export_segment));
+  VOXCAST_RETURN_IF_ERROR(decoder.flush());
   if (frame_count == 0) return make_empty_range_error();
   return frame_count;
 }

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include <fmt/format.h>
+#include <tbb/parallel_for.h>
 
 #include "archive/archive_fields.h"
 #include "archive/archive_routes.h"
@@ -12,6 +13,8 @@
 
 namespace voxcast {
 namespace {
+
+constexpr std::size_t batch_segment_count = 16;
 
 std::vector<Result<std::string>> call_archives(OperatorClient& client,
                                                const std::vector<Address>& addresses,
@@ -29,7 +32,14 @@ std::vector<Address> list_reachable_addresses(ArchiveReader& reader) {
   return addresses;
 }
 
-Status verify_frames(const Result<SegmentRecord>& record, const Result<Segment>& segment) {
+struct FetchedSegment {
+  SegmentKey key;
+  Result<SegmentRecord> record;
+  Result<Segment> segment;
+};
+
+Status verify_frames(const FetchedSegment& fetched) {
+  const auto& [key, record, segment] = fetched;
   VOXCAST_RETURN_IF_ERROR(record);
   VOXCAST_RETURN_IF_ERROR(segment);
   if (!std::ranges::equal(segment->frames, record->frames, {}, compute_frame_hash,
@@ -43,6 +53,20 @@ Status verify_frames(const Result<SegmentRecord>& record, const Result<Segment>&
   return {};
 }
 
+// Verifies the segments on all cores, and empties batch.
+void verify_batch(std::vector<FetchedSegment>& batch, std::vector<std::string>& failures) {
+  std::vector<Status> statuses(batch.size());
+  tbb::parallel_for(std::size_t{0}, batch.size(),
+                    [&](std::size_t index) { statuses[index] = verify_frames(batch[index]); });
+  for (std::size_t index = 0; index < batch.size(); ++index) {
+    if (statuses[index]) continue;
+    failures.push_back(fmt::format("stage {:?}, interval {}: {}", batch[index].key.stage,
+                                   batch[index].key.interval_index,
+                                   statuses[index].error().message));
+  }
+  batch.clear();
+}
+
 }  // namespace
 
 Result<ArchiveVerification> verify_archive(ArchiveReader& reader,
@@ -50,27 +74,26 @@ Result<ArchiveVerification> verify_archive(ArchiveReader& reader,
   const std::vector<Address> addresses = list_reachable_addresses(reader);
   const std::size_t due_copy_count = std::min(archive_copy_count, reader.get_addresses().size());
   ArchiveVerification verification;
+  std::vector<FetchedSegment> batch;
   const auto verify_segment = [&](const SegmentId& id) -> Status {
     auto copies = call_archives(
         reader.get_client(), addresses,
         {archive_routes::read_segment, serialize_fields(id), archive_routes::transfer_timeout});
     std::erase_if(
         copies, [&](const auto& copy) { return !copy || compute_archive_hash(*copy) != id.hash; });
-    const Result<Segment> segment =
-        copies.empty() ? reader.read_segment(id) : parse_segment(*copies[0]);
-    const Result<SegmentRecord> record = reader.read_record(id);
-    if (const Status status = verify_frames(record, segment); !status) {
-      verification.failures.push_back(fmt::format("stage {:?}, interval {}: {}", id.key.stage,
-                                                  id.key.interval_index, status.error().message));
-    }
+    batch.push_back({id.key, reader.read_record(id),
+                     copies.empty() ? reader.read_segment(id) : parse_segment(*copies[0])});
+    const auto& [key, record, segment] = batch.back();
     ++verification.segment_count;
     verification.frame_count += record ? record->frames.size() : 0;
     verification.audio_packet_count += segment ? segment->audio_packets.size() : 0;
     verification.under_replicated_segment_count += copies.size() < due_copy_count;
+    if (batch.size() == batch_segment_count) verify_batch(batch, verification.failures);
     return {};
   };
   for (const ReplayRange& range : ranges)
     VOXCAST_RETURN_IF_ERROR(reader.visit_segments(range, verify_segment));
+  verify_batch(batch, verification.failures);
   return verification;
 }
 

@@ -1,0 +1,71 @@
+#include "formats/parallel_frame_decoder.h"
+
+#include <algorithm>
+
+#include <tbb/parallel_for_each.h>
+#include <tbb/parallel_invoke.h>
+#include <tbb/task_arena.h>
+
+namespace voxcast {
+namespace {
+
+// 16 chains of the usual length, unless their frames are very large.
+constexpr std::size_t max_batch_frame_count = 16 * 30;
+constexpr std::size_t max_batch_size = 128 << 20;
+
+}  // namespace
+
+Status ParallelFrameDecoder::add_frame(std::vector<SharedLayer> layers,
+                                       FrameConsumer consume_frame) {
+  FrameUnits units = make_frame_units(layers, Form::Delta, layer_limit_);
+  if (chains_.empty() || std::ranges::count(units.units, Form::Delta, &FrameUnit::form) == 0) {
+    chains_.emplace_back();
+  }
+  batch_size_ += count_payload_bytes(make_frame_units(layers, Form::Delta));
+  max_point_count_ = std::max(max_point_count_, get_max_point_count(units));
+  chains_.back().frames.push_back({std::move(layers), std::move(units), std::move(consume_frame)});
+  // All decoders together need about the memory of one with the largest valid frame.
+  const bool is_full = ++batch_frame_count_ >= max_batch_frame_count ||
+                       batch_size_ >= max_batch_size ||
+                       chains_.size() * max_point_count_ >= max_frame_point_count;
+  return is_full ? flush() : Status();
+}
+
+Status ParallelFrameDecoder::flush() {
+  if (chains_.empty()) return {};
+  tbb::parallel_for_each(chains_, [&](Chain& chain) {
+    // Without isolation, a thread that waits for a consumer would start another whole chain.
+    tbb::this_task_arena::isolate([&] { chain.status = decode_chain(chain); });
+    chain.frames.clear();
+    if (&chain != &chains_.back()) chain.decoder = FrameDecoder();
+  });
+  for (const Chain& chain : chains_) VOXCAST_RETURN_IF_ERROR(chain.status);
+  chains_.erase(chains_.begin(), chains_.end() - 1);
+  batch_frame_count_ = batch_size_ = max_point_count_ = 0;
+  return {};
+}
+
+Status ParallelFrameDecoder::decode_chain(Chain& chain) {
+  PointCloud points, previous_points;
+  Status previous_status;
+  for (std::size_t index = 0; index <= chain.frames.size(); ++index) {
+    Status decode_status, consume_status;
+    // The last function runs on this thread, whose cache holds the decoder's reference.
+    tbb::parallel_invoke(
+        [&] {
+          if (index > 0)
+            consume_status =
+                chain.frames[index - 1].consume_frame(previous_status, previous_points);
+        },
+        [&] {
+          if (index < chain.frames.size())
+            decode_status = chain.decoder.decode(chain.frames[index].units, points);
+        });
+    VOXCAST_RETURN_IF_ERROR(consume_status);
+    previous_status = decode_status;
+    points.swap(previous_points);
+  }
+  return {};
+}
+
+}  // namespace voxcast
