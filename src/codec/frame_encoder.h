@@ -27,6 +27,9 @@ struct FrameEncoderOptions {
   std::size_t max_base_layer_size = default_base_layer_cap;
   // Smaller slices give more parallelism and finer view-dependent detail, and cost more bytes.
   std::size_t voxels_per_slice = 40'000;
+  // The levels of a slice get delta forms only while they are expected to save this share of the
+  // bytes. A delta form doubles a level's encoding time and adds about 80% to its decoding time.
+  double min_delta_saving = 0;
   // Empty: all work runs on the calling thread. The output is the same either way.
   ParallelFor parallel_for;
 };

@@ -5,6 +5,9 @@
 namespace voxcast {
 namespace {
 
+// journal/capture-pipeline.md has the time and the bytes that this trades.
+constexpr double min_delta_saving = 0.1;
+
 // Scales the codec's default cap, which leaves room for packet headers on a default stage.
 std::size_t compute_base_layer_cap(const StageRecord& stage) {
   const auto get_frame_budget = [](const StageRecord& record) {
@@ -23,6 +26,7 @@ CaptureEncoder::CaptureEncoder(const StageRecord& stage, StreamId stream_id,
               .parallel_for = parallel_for}),
       encoder_({.stream_id = stream_id,
                 .max_base_layer_size = compute_base_layer_cap(stage),
+                .min_delta_saving = min_delta_saving,
                 .parallel_for = parallel_for}) {}
 
 Status CaptureEncoder::encode_images(std::span<const RigImage> images,

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <algorithm>
+
 #include "core/short_vector.h"
 
 // Fusion cuts the volume into bricks, which threads process independently, and bricks into cells
@@ -27,6 +29,11 @@ inline constexpr int fraction_bit_count = 3;
 
 // Arrays that SIMD loops access have this many elements after their last.
 inline constexpr int simd_padding = 16;
+
+// Makes each vector hold at least size elements and the padding.
+void grow_arrays(std::size_t size, auto&... arrays) {
+  (arrays.resize(std::max(arrays.size(), size + simd_padding)), ...);
+}
 
 constexpr int get_field(std::int32_t packed, int axis) {
   return (packed >> (axis * field_bit_count)) & field_mask;

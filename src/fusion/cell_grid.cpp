@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <bit>
 #include <cstring>
+#include <utility>
 
 #include "codec/simd_targets.h"
 
@@ -55,23 +56,27 @@ void unpack_samples(Int4 origin, SampleGroups groups, CellGrid& grid) {
   }
 }
 
-// Every sample writes its index to its cell; the one that reads its own back represents the cell.
+// Indices follow the addresses, so that the window of one cell overlaps that of the last.
 void number_cells(int sample_count, CellGrid& grid) {
-  std::int32_t* indices = grid.indices.data();
-  std::int32_t* voxel_addresses = grid.voxel_addresses.data();
-  std::fill_n(voxel_addresses + sample_count, simd_padding, 0);
-  for (int index = 0; index < sample_count; ++index) indices[voxel_addresses[index] >> 3] = index;
-  const Ints offsets = Iota(ints, 0);
-  int end_index = 1;
-  for (int index = 0; index < sample_count; index += Lanes(ints)) {
-    const Ints addresses = hn::ShiftRight<3>(LoadU(ints, voxel_addresses + index));
-    const Ints sample_indices = Add(offsets, Set(ints, index));
-    const auto is_representative = Eq(GatherIndex(ints, indices, addresses), sample_indices);
-    StoreU(Compress(addresses, is_representative), ints, &grid.addresses[end_index]);
-    StoreU(Compress(sample_indices, is_representative), ints, &grid.sample_indices[end_index]);
-    end_index += CountTrue(ints, is_representative);
+  static_assert(CellGrid::address_count % 64 == 0);
+  std::uint64_t* words = grid.occupancy_words.data();
+  std::uint32_t min_address = UINT32_MAX, max_address = 0;
+  const std::span voxel_addresses(grid.voxel_addresses.data(), sample_count);
+  for (const std::uint32_t address : voxel_addresses) {
+    min_address = std::min(min_address, address);
+    max_address = std::max(max_address, address);
   }
-  for (int index = 1; index < end_index; ++index) indices[grid.addresses[index]] = index;
+  for (const std::uint32_t address : voxel_addresses)
+    words[address / 8 / 64] |= 1ULL << address / 8 % 64;
+  std::int32_t *indices = grid.indices.data(), *addresses = grid.addresses.data();
+  int end_index = 1;
+  for (std::uint32_t word = min_address / 8 / 64; word <= max_address / 8 / 64; ++word) {
+    for (std::uint64_t bits = std::exchange(words[word], 0); bits != 0; bits &= bits - 1) {
+      const int address = addresses[end_index] = 64 * word + std::countr_zero(bits);
+      indices[address] = end_index++;
+    }
+  }
+  std::fill_n(addresses + end_index, simd_padding, 0);
   grid.end_index = end_index;
 }
 
@@ -79,18 +84,23 @@ void accumulate_samples(int sample_count, CellGrid& grid) {
   // From here on, voxel_addresses holds 8 * (cell index) + child index.
   std::int32_t* slots = grid.voxel_addresses.data();
   const std::int32_t* indices = grid.indices.data();
-  for (int index = 0; index < sample_count; ++index) {
-    slots[index] = indices[slots[index] >> 3] << 3 | (slots[index] & 7);
-  }
-  CellGrid::Sums* sums = grid.sums.data();
-  std::memset(sums, 0, grid.end_index * sizeof(*sums));
-  const Float4* positions = grid.positions.data();
   const std::int32_t* attributes = grid.attributes.data();
+  std::int32_t* supports = grid.supports.data();
+  for (int index = 0; index < sample_count; ++index) {
+    const int cell_index = indices[slots[index] >> 3];
+    slots[index] = cell_index << 3 | (slots[index] & 7);
+    supports[cell_index] = attributes[index] >> 24;
+  }
+  Moments* cell_moments = grid.moments.data();
+  CellColors* colors = grid.colors.data();
+  std::memset(cell_moments, 0, grid.end_index * sizeof(*cell_moments));
+  std::memset(colors, 0, grid.end_index * sizeof(*colors));
+  const Float4* positions = grid.positions.data();
   for (int index = 0; index < sample_count; ++index) {
     const Float4 position = positions[index];
     const auto bytes = __builtin_bit_cast(Uchar4, (attributes[index] & 0xffffff) | 1 << 24);
-    auto& [moments, colors] = sums[slots[index] >> 3];
-    ColorSum& color_sum = colors[slots[index] & 7];
+    Moments& moments = cell_moments[slots[index] >> 3];
+    ColorSum& color_sum = colors[slots[index] >> 3].sums[slots[index] & 7];
     if (color_sum < max_voxel_sample_count << color_count_shift) {
       color_sum += __builtin_bit_cast(ColorSum, __builtin_convertvector(bytes, Ushort4));
     }
@@ -100,14 +110,18 @@ void accumulate_samples(int sample_count, CellGrid& grid) {
   }
 }
 
+HWY_INLINE bool has_all_neighbors(unsigned address) {
+  constexpr unsigned edge = CellGrid::cells_per_edge;
+  return std::max({address / (edge * edge) - 1, address / edge % edge - 1, address % edge - 1}) <
+         edge - 2;
+}
+
 void sum_windows(CellGrid& grid) {
   constexpr std::size_t moment_count = offsetof(Moments, padding) / sizeof(float);
-  const CellGrid::Sums* sums = grid.sums.data();
+  const Moments* sums = grid.moments.data();
   for (int index = 1; index < grid.end_index; ++index) {
-    if (brick_distances[grid.addresses[index]] > 1) {
-      grid.windows[index] = {};
-      continue;
-    }
+    if (!has_all_neighbors(grid.addresses[index])) continue;
+    Moments window;
     const std::int32_t* cell = &grid.indices[grid.addresses[index]];
     for (std::size_t lane = 0; lane < moment_count; lane += Lanes(floats)) {
       auto sum = Zero(floats);
@@ -121,22 +135,24 @@ void sum_windows(CellGrid& grid) {
         sum = Add(sum, Add(Add(Load(floats, get_lanes(-1)), Load(floats, get_lanes(0))),
                            Load(floats, get_lanes(1))));
       }
-      Store(sum, floats, reinterpret_cast<float*>(&grid.windows[index]) + lane);
+      Store(sum, floats, reinterpret_cast<float*>(&window) + lane);
     }
+    grid.windows[0][index] = window.linear;
+    grid.windows[1][index] = window.squares;
+    grid.windows[2][index] = window.products;
+    grid.sample_counts[index] = static_cast<int>(sums[index].get_count());
   }
 }
 
 void build_cells(BrickKey key, SampleGroups groups, CellGrid& grid) {
-  const auto grow_arrays = [](std::size_t size, auto&... arrays) {
-    (arrays.resize(std::max(arrays.size(), size + simd_padding)), ...);
-  };
   int sample_count = 0;
   for (const auto samples : groups) sample_count += static_cast<int>(samples.size());
   grow_arrays(sample_count + 1, grid.positions, grid.voxel_addresses, grid.attributes,
-              grid.addresses, grid.sample_indices);
+              grid.addresses);
   unpack_samples(get_margin_origin(key), groups, grid);
   number_cells(sample_count, grid);
-  grow_arrays(grid.end_index, grid.sums, grid.windows);
+  grow_arrays(grid.end_index, grid.sample_counts, grid.supports, grid.moments, grid.colors,
+              grid.windows[0], grid.windows[1], grid.windows[2]);
   accumulate_samples(sample_count, grid);
   sum_windows(grid);
 }
@@ -148,20 +164,6 @@ HWY_AFTER_NAMESPACE();
 namespace voxcast::fusion {
 
 HWY_EXPORT(build_cells);
-
-const std::array<std::uint8_t, CellGrid::address_count> brick_distances = [] {
-  constexpr int size = CellGrid::cells_per_edge;
-  const auto get_distance = [](int cell) {
-    return brick_margin / 2 - std::min(cell, size - 1 - cell);
-  };
-  std::array<std::uint8_t, CellGrid::address_count> distances{};
-  for (int address = 0; address < CellGrid::address_count; ++address) {
-    distances[address] =
-        std::max({0, get_distance(address / (size * size)), get_distance(address / size % size),
-                  get_distance(address % size)});
-  }
-  return distances;
-}();
 
 void CellGrid::assign_samples(BrickKey key, SampleGroups groups) {
   indices.resize(address_count);

@@ -26,9 +26,10 @@ class FrameFuser::Implementation {
       Brick& brick = *brick_order_[index];
       const auto groups =
           std::span(sample_groups_).subspan(brick.first_group_index, brick.group_count);
-      brick.outlier_count =
-          worker.fuser.fuse_brick(brick.key, groups, images.size(), grid_, worker.voxels);
-      worker.temporal_filter.filter_brick(brick.key, worker.voxels, brick.output);
+      const fusion::FusedBrick fused =
+          worker.fuser.fuse_brick(brick.key, groups, images.size(), grid_);
+      brick.outlier_count = fused.outlier_count;
+      worker.temporal_filter.filter_brick(brick.key, fused.voxels, brick.output);
     });
     for (const Brick* brick : brick_order_) {
       frame_.voxels.insert(frame_.voxels.end(), brick->output.voxels.begin(),
@@ -69,7 +70,6 @@ class FrameFuser::Implementation {
     fusion::ImageSamples image_samples;
     fusion::BrickFuser fuser;
     fusion::TemporalFilter temporal_filter;
-    std::vector<Voxel> voxels;
   };
 
   // Starts the tasks in the order of their indices.

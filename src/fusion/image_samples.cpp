@@ -152,9 +152,8 @@ HWY_EXPORT(convert_image);
 
 void ImageSamples::assign_image(const RigImage& image, const StageGrid& grid) {
   outside_count = sample_count = image.depths.size();
-  const std::size_t padded_size = std::max(samples.size(), sample_count + 2 + simd_padding);
-  const auto resize_arrays = [&](auto&... arrays) { (arrays.resize(padded_size), ...); };
-  resize_arrays(samples, first_bricks, last_bricks, range_starts, pixels, depths, colors);
+  grow_arrays(sample_count + 2, samples, first_bricks, last_bricks, range_starts, pixels, depths,
+              colors);
   std::copy(image.depths.begin(), image.depths.end(), depths.begin() + 1);
   depths[sample_count + 1] = 0;
   std::copy(image.colors.begin(), image.colors.end(), colors.begin());

@@ -19,19 +19,19 @@ constexpr float max_rms_color_difference = 5;
 
 }  // namespace
 
-void TemporalFilter::filter_brick(BrickKey key, const std::vector<Voxel>& voxels,
+void TemporalFilter::filter_brick(BrickKey key, std::span<const Voxel> voxels,
                                   FilteredBrick& brick) {
   std::vector<Voxel>& output = brick.voxels;
   brick.bypass_frame_count = std::max(brick.bypass_frame_count - 1, 0);
   if (brick.bypass_frame_count > 0 || std::min(voxels.size(), output.size()) < min_match_count) {
-    output = voxels;
+    output.assign(voxels.begin(), voxels.end());
     return;
   }
   origin_ = get_margin_origin(key);
   compare_voxels(voxels, output);
   if (std::ranges::none_of(blocks_, &BlockComparison::is_static)) {
     brick.bypass_frame_count = moving_brick_interval + key % 2;
-    output = voxels;
+    output.assign(voxels.begin(), voxels.end());
     return;
   }
   exclude_unmatched_blocks(voxels, previous_occupancy_);
@@ -65,8 +65,8 @@ inline TemporalFilter::BlockComparison& TemporalFilter::get_block(const Voxel& v
                  to_block(voxel.z, 2)];
 }
 
-void TemporalFilter::compare_voxels(const std::vector<Voxel>& voxels,
-                                    const std::vector<Voxel>& previous_voxels) {
+void TemporalFilter::compare_voxels(std::span<const Voxel> voxels,
+                                    std::span<const Voxel> previous_voxels) {
   blocks_.fill({});
   previous_occupancy_.reset();
   current_occupancy_.reset();
@@ -96,7 +96,7 @@ void TemporalFilter::compare_voxels(const std::vector<Voxel>& voxels,
 
 // Noise moves a voxel by at most one step. One with no counterpart that near is a real change,
 // however small, such as a particle.
-void TemporalFilter::exclude_unmatched_blocks(const std::vector<Voxel>& voxels,
+void TemporalFilter::exclude_unmatched_blocks(std::span<const Voxel> voxels,
                                               const Occupancy& other_frame) {
   for (const Voxel& voxel : voxels) {
     const int address = get_address(voxel);

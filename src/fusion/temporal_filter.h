@@ -1,6 +1,7 @@
 #pragma once
 
 #include <bitset>
+#include <span>
 #include <vector>
 
 #include "core/points.h"
@@ -19,7 +20,7 @@ struct FilteredBrick {
 class TemporalFilter {
  public:
   // brick holds the previous output, and receives the new one.
-  void filter_brick(BrickKey key, const std::vector<Voxel>& voxels, FilteredBrick& brick);
+  void filter_brick(BrickKey key, std::span<const Voxel> voxels, FilteredBrick& brick);
 
  private:
   static constexpr int block_size = 16;
@@ -47,8 +48,8 @@ class TemporalFilter {
 
   int get_address(const Voxel& voxel) const;
   BlockComparison& get_block(const Voxel& voxel);
-  void compare_voxels(const std::vector<Voxel>& voxels, const std::vector<Voxel>& previous_voxels);
-  void exclude_unmatched_blocks(const std::vector<Voxel>& voxels, const Occupancy& other_frame);
+  void compare_voxels(std::span<const Voxel> voxels, std::span<const Voxel> previous_voxels);
+  void exclude_unmatched_blocks(std::span<const Voxel> voxels, const Occupancy& other_frame);
 
   Int4 origin_{};
   Occupancy previous_occupancy_, current_occupancy_;

@@ -89,15 +89,18 @@ class FrameEncoder::Implementation {
                 const FrameParameters& parameters, const LayerCallback& emit_layer) {
     VOXCAST_RETURN_IF_ERROR(check_arguments(voxels.size(), grid, parameters));
     start_frame(voxels, grid, parameters);
-    for (int layer_index = 0; layer_index < layer_template_.layer_count; ++layer_index) {
-      auto layer = std::make_shared<EncodedLayer>(layer_template_);
-      layer->layer_index = layer_index;
+    std::vector<std::shared_ptr<EncodedLayer>> layers;
+    for (int index = 0; index < layer_template_.layer_count; ++index) {
+      layers.emplace_back(std::make_shared<EncodedLayer>(layer_template_))->layer_index = index;
+    }
+    for (std::shared_ptr<EncodedLayer>& layer : layers) {
+      const int layer_index = layer->layer_index;
       if (layer_index == 0) {
         encode_base_layer(*layer);
       } else if (layer_index < first_sliced_layer) {
         encode_trunk_layer(*layer);
-      } else {
-        encode_sliced_layer(*layer);
+      } else if (layer_index == first_sliced_layer) {
+        encode_sliced_layers(std::span(layers).subspan(first_sliced_layer));
       }
       layer->voxel_size =
           static_cast<float>(grid.voxel_size * (1 << (layer_ends_[layer_index].level - 1)));
@@ -144,6 +147,7 @@ class FrameEncoder::Implementation {
         source_builder_.build(voxels, options_.max_base_layer_size, options_.parallel_for);
     const SourceLevel& root = source.levels[source.root_level];
     frame_.source = &source;
+    frame_.min_delta_saving = options_.min_delta_saving;
     frame_.header = {
         .frame_tag = static_cast<std::uint32_t>(options_.stream_id + (options_.stream_id >> 32) +
                                                 parameters.capture_time.time_since_epoch().count()),
@@ -208,26 +212,36 @@ class FrameEncoder::Implementation {
                                layer.slices[0]);
   }
 
-  void encode_sliced_layer(EncodedLayer& layer) {
-    const int index = layer.layer_index;
+  // One task encodes all layers of a slice: its data stays in the cache, and threads join only
+  // once.
+  void encode_sliced_layers(std::span<const std::shared_ptr<EncodedLayer>> layers) {
     FrameTree& tree = get_tree();
-    if (index == first_sliced_layer) {
-      tree.slice_count = frame_.header.tree_slice_count;
-      trunk_encoder_.partition_trunk(partition_);
-    }
-    layer.slices.resize(frame_.header.get_slice_count());
+    tree.slice_count = frame_.header.tree_slice_count;
+    trunk_encoder_.partition_trunk(partition_);
+    for (const auto& layer : layers) layer->slices.resize(frame_.header.get_slice_count());
     options_.parallel_for(frame_.header.get_slice_count(), [&](int slice_index) {
-      EncodedSlice& slice = layer.slices[slice_index];
-      if (slice_index == tree.slice_count) return encode_isolated_voxels(index, slice);
-      std::unique_ptr<SubtreeEncoder>& encoder = slice_encoders_[slice_index];
-      if (index == first_sliced_layer) {
-        if (!encoder) encoder = std::make_unique<SubtreeEncoder>();
-        encoder->start_slice(trunk_encoder_, partition_, slice_index, tree.slices[slice_index]);
-        slice_bounds_[slice_index] = compute_bounds(tree.slices[slice_index], frame_.header.grid);
+      for (const auto& layer : layers) {
+        EncodedSlice& slice = layer->slices[slice_index];
+        if (slice_index < tree.slice_count) {
+          encode_tree_slice(layer->layer_index, slice_index, slice);
+        } else {
+          encode_isolated_voxels(layer->layer_index, slice);
+        }
       }
-      slice = make_empty_slice(slice_bounds_[slice_index]);
-      encoder->encode_unit(index, layer_ends_[index], get_reference_view(index), slice);
     });
+  }
+
+  void encode_tree_slice(int layer_index, int slice_index, EncodedSlice& slice) {
+    std::unique_ptr<SubtreeEncoder>& encoder = slice_encoders_[slice_index];
+    if (layer_index == first_sliced_layer) {
+      Subtree& subtree = get_tree().slices[slice_index];
+      if (!encoder) encoder = std::make_unique<SubtreeEncoder>();
+      encoder->start_slice(trunk_encoder_, partition_, slice_index, subtree);
+      slice_bounds_[slice_index] = compute_bounds(subtree, frame_.header.grid);
+    }
+    slice = make_empty_slice(slice_bounds_[slice_index]);
+    encoder->encode_unit(layer_index, layer_ends_[layer_index], get_reference_view(layer_index),
+                         slice);
   }
 
   void encode_isolated_voxels(int layer_index, EncodedSlice& slice) const {

@@ -16,6 +16,7 @@ void SubtreeEncoder::start_trunk(const FrameContext& frame, Subtree& trunk) {
   builder_.start_at_root(trunk, header.root_level, header.root_position, header.root_color);
   source_indices_.reserve(1);
   source_indices_[0] = 0;
+  key_size_ = smaller_form_size_ = 0;
   motion_.clear();
   occupancy_model_.model_index = AdaptiveOccupancyModel::no_model;
 }
@@ -39,12 +40,17 @@ void SubtreeEncoder::start_slice(const SubtreeEncoder& trunk_encoder,
   }
   motion_.clear();
   parent_motion_ = trunk_encoder.parent_motion_;
+  has_delta_forms_ = trunk_encoder.expects_delta_saving();
+  key_size_ = smaller_form_size_ = 0;
   occupancy_model_.model_index = AdaptiveOccupancyModel::no_model;
 }
 
 void SubtreeEncoder::encode_unit(int layer_index, LayerEnd end, const ReferenceView& reference,
                                  EncodedSlice& output) {
-  reference_ = reference;
+  if (layer_index > first_sliced_layer && end.level < subtree_->cursor.level) {
+    has_delta_forms_ = expects_delta_saving();
+  }
+  reference_ = has_delta_forms_ ? reference : ReferenceView();
   reference_slices_ = 0;
   key_writer_.reset();
   delta_writer_.reset();
@@ -73,6 +79,15 @@ void SubtreeEncoder::encode_unit(int layer_index, LayerEnd end, const ReferenceV
   } else {
     output.delta_payload = Bytes();
   }
+  if (layer_index == 0) return;
+  key_size_ += output.key_payload.size();
+  smaller_form_size_ +=
+      (output.delta_payload.empty() ? output.key_payload : output.delta_payload).size();
+}
+
+bool SubtreeEncoder::expects_delta_saving() const {
+  // A level saves about half as large a share as the levels above it.
+  return key_size_ - smaller_form_size_ >= 2 * frame_->min_delta_saving * key_size_;
 }
 
 void SubtreeEncoder::start_level() {

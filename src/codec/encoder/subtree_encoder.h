@@ -12,6 +12,7 @@ namespace voxcast::codec {
 struct FrameContext {
   const SourceTree* source = nullptr;
   FrameHeader header;
+  double min_delta_saving = 0;
 };
 
 // Encodes the units of the trunk or of one slice in both forms, and reconstructs that subtree as a
@@ -30,6 +31,8 @@ class SubtreeEncoder {
                    EncodedSlice& output);
 
  private:
+  // Whether the delta forms of the level below are expected to save min_delta_saving.
+  bool expects_delta_saving() const;
   void start_level();
   void descend();
   void encode_correction(ColorSteps steps);
@@ -55,6 +58,10 @@ class SubtreeEncoder {
     BlockMotion motion;
   };
   std::vector<SearchedBlock> motion_, parent_motion_;
+
+  // The payload bytes so far, without the base layer, in the key form and in the smaller form.
+  std::size_t key_size_ = 0, smaller_form_size_ = 0;
+  bool has_delta_forms_ = true;
 
   // The unit being encoded.
   ReferenceView reference_;  // Without an index once the delta form is abandoned.
