@@ -216,7 +216,8 @@ void StageSubscriber::handle_layer(TimePoint now, UpstreamLink& link, const Shar
   const Duration lag = merger_.add_layer(now, layer, &link == selector_.get_active_link());
   const ClusterTime capture_time = layer->frame_id.capture_time;
   const Duration age = timebase_.get_cluster_time(now) - capture_time;
-  if (age > max_frame_age) return;
+  // In a saturated node, frames age in its own socket, and further paths would add to that.
+  if (age > max_frame_age && !request_.is_saturated()) return;
   LinkScore& score = link.get_score();
   ++score.layer_count;
   if (layer->layer_index + 1 == layer->full_layer_count) ++score.complete_frame_count;
@@ -307,7 +308,7 @@ UpstreamLink& StageSubscriber::find_or_add_link(TimePoint now, const UpstreamCan
 void StageSubscriber::send_requests(TimePoint now, std::size_t needed_link_count) {
   const UpstreamLink* active_link = selector_.get_active_link();
   // With only the base layer left to shed, the second path is half of the node's input.
-  const bool sheds_second_path = request_.layer_limit == 1 && active_link != nullptr &&
+  const bool sheds_second_path = request_.is_saturated() && active_link != nullptr &&
                                  active_link->get_health() == LinkHealth::Delivering;
   for (std::size_t index = 0; index < links_.size(); ++index) {
     const std::unique_ptr<UpstreamLink>& link = links_[index];

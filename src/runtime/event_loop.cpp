@@ -167,8 +167,8 @@ void EventLoop::stop() {
   post([this](TimePoint) { implementation_->is_stop_requested = true; });
 }
 
-Duration EventLoop::get_busy_time() const {
-  return get_monotonic_time() - implementation_->start_time - implementation_->idle_time;
+Duration EventLoop::get_busy_time(TimePoint now) const {
+  return now - implementation_->start_time - implementation_->idle_time;
 }
 
 void EventLoop::post(Task task) {

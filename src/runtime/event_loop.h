@@ -40,7 +40,8 @@ class EventLoop {
   void stop();
 
   // Returns the total time for which the loop has had work, whether it ran or waited for a CPU.
-  Duration get_busy_time() const;
+  // now must be a time within the current iteration.
+  Duration get_busy_time(TimePoint now) const;
 
   // Tasks run in the order of the calls, never during the call.
   void post(Task task);

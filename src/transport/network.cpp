@@ -128,7 +128,7 @@ class SocketNetwork final : public Network {
     return connection >= first_websocket_connection ? websockets_->get_queued_size(connection) : 0;
   }
 
-  Duration get_busy_time() const override { return loop_.get_busy_time(); }
+  Duration get_busy_time(TimePoint now) const override { return loop_.get_busy_time(now); }
 
   void send_request(const Address& address, Role expected_role, HttpRequest request,
                     Duration timeout, Callback callback) override {

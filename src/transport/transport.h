@@ -50,7 +50,7 @@ class Transport {
   virtual std::size_t get_queued_size(ConnectionId connection) const = 0;
   // Returns the total time for which the thread that drives this transport has had work, whether it
   // ran or waited for a CPU. Only the transports of nodes measure it.
-  virtual Duration get_busy_time() const { return {}; }
+  virtual Duration get_busy_time(TimePoint /*now*/) const { return {}; }
 
   void send_bytes(ConnectionId connection, ByteSpan message) {
     send_message(connection, {&message, 1});

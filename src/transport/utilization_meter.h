@@ -17,10 +17,9 @@ class UtilizationMeter {
   explicit UtilizationMeter(Duration min_sample_duration)
       : min_sample_duration_(min_sample_duration) {}
 
-  // Ends the current sample if it is long enough. Only then is get_busy_time called.
-  std::optional<Sample> poll_sample(TimePoint now, auto get_busy_time) {
+  // Ends the current sample if it is long enough.
+  std::optional<Sample> poll_sample(TimePoint now, Duration busy_time) {
     if (start_time_ && now - *start_time_ < min_sample_duration_) return std::nullopt;
-    const Duration busy_time = get_busy_time();
     std::optional<Sample> sample;
     if (start_time_) {
       const Duration duration = now - *start_time_;

@@ -73,7 +73,7 @@ class VirtualNetwork {
     }
 
     std::size_t get_queued_size(ConnectionId) const override { return 0; }
-    Duration get_busy_time() const override {
+    Duration get_busy_time(TimePoint) const override {
       return std::clamp(network_.time_, busy_start_time_, busy_end_time_) - busy_start_time_;
     }
 

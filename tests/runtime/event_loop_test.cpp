@@ -35,8 +35,9 @@ TEST(EventLoopTest, CountsABlockedTimerTaskAsBusyAndTheWaitForItAsIdle) {
     loop.stop();
   });
   loop.run();
-  EXPECT_GE(loop.get_busy_time(), 20ms);
-  EXPECT_LT(loop.get_busy_time(), get_monotonic_time() - start_time - 10ms);
+  const TimePoint now = get_monotonic_time();
+  EXPECT_GE(loop.get_busy_time(now), 20ms);
+  EXPECT_LT(loop.get_busy_time(now), now - start_time - 10ms);
 }
 
 TEST(EventLoopTest, RunsTasksFromAnotherThreadInOrderBeforeItStops) {

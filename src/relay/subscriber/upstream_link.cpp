@@ -160,7 +160,7 @@ void UpstreamLink::maintain_connection(TimePoint now) {
 TimePoint UpstreamLink::get_silence_deadline() const {
   if (!first_unanswered_request_) return no_timeout;
   return first_unanswered_request_->time + round_trip_time_ +
-         (request_.layer_limit == 1 ? saturated_response_timeout : response_timeout);
+         (request_.is_saturated() ? saturated_response_timeout : response_timeout);
 }
 
 void UpstreamLink::reset_connection() {

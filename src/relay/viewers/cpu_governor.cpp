@@ -1,15 +1,13 @@
 #include "relay/viewers/cpu_governor.h"
 
-#include <utility>
-
 namespace voxcast {
 namespace {
 
 // A frame interval: a relay works in one burst for each frame.
 constexpr Duration min_sample_duration = 33ms;
 constexpr double overload_utilization = 0.9;
-// Another layer adds up to a third of the work.
-constexpr double max_increase_utilization = 0.7;
+// Ends an overload, and leaves room for another layer, which adds up to a third of the work.
+constexpr double normal_utilization = 0.7;
 // An overload that outlasts the viewers' playout delay sheds further layers until its backlog has
 // drained. Only the base layer is left after about 150 ms.
 constexpr Duration harmless_overload_duration = 70ms;
@@ -24,12 +22,21 @@ constexpr int saturated_level = 2;
 CpuGovernor::CpuGovernor() : meter_(min_sample_duration) {}
 
 void CpuGovernor::update_layer_limit(TimePoint now, Duration busy_time, int layer_count) {
-  const auto sample = meter_.poll_sample(now, [&] { return busy_time; });
+  const auto sample = meter_.poll_sample(now, busy_time);
   if (!sample || layer_count == 0) return;
   const auto [duration, utilization] = *sample;
 
-  update_shed_layer_count(now, utilization, layer_count);
-  overload_duration_ = utilization >= overload_utilization ? overload_duration_ + duration : 0us;
+  // A single stall falls within one sample, and says nothing about capacity.
+  if (utilization >= overload_utilization) {
+    if (overload_duration_ > 0us) shed_layers(duration, layer_count);
+    overload_duration_ += duration;
+  }
+  if (utilization > normal_utilization) {
+    next_increase_time_ = now + increase_interval_;
+  } else {
+    overload_duration_ = {};
+    if (shed_layer_count_ > 0 && now >= next_increase_time_) restore_layer(now);
+  }
   const auto backlog_layer_count = static_cast<int>(
       std::max(overload_duration_ - harmless_overload_duration, 0us) / overload_duration_per_layer);
   const int removed_count = shed_layer_count_ + backlog_layer_count;
@@ -38,15 +45,14 @@ void CpuGovernor::update_layer_limit(TimePoint now, Duration busy_time, int laye
 
 bool CpuGovernor::is_saturated() const { return level_ <= saturated_level; }
 
-// Utilization does not show how large an overload is, but a larger one lasts for more samples. A
-// single stall falls within one sample, and says nothing about capacity.
-void CpuGovernor::update_shed_layer_count(TimePoint now, double utilization, int layer_count) {
-  if (utilization >= overload_utilization && overload_duration_ > 0us) {
-    shed_layer_count_ = std::min(shed_layer_count_ + 1, layer_count - 1);
-    increase_interval_ = initial_increase_interval;
-  }
-  if (utilization > max_increase_utilization) next_increase_time_ = now + increase_interval_;
-  if (shed_layer_count_ == 0 || now < next_increase_time_) return;
+// Utilization does not show how large an overload is, but a larger one lasts longer.
+void CpuGovernor::shed_layers(Duration sample_duration, int layer_count) {
+  const auto frame_count = static_cast<int>(sample_duration / min_sample_duration);
+  shed_layer_count_ = std::min(shed_layer_count_ + frame_count, layer_count - 1);
+  increase_interval_ = initial_increase_interval;
+}
+
+void CpuGovernor::restore_layer(TimePoint now) {
   --shed_layer_count_;
   increase_interval_ = increase_interval_ * 5 / 6;
   next_increase_time_ = now + increase_interval_;

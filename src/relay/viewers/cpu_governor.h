@@ -25,7 +25,8 @@ class CpuGovernor {
   bool is_skipping_frames() const { return level_ < 1; }
 
  private:
-  void update_shed_layer_count(TimePoint now, double utilization, int layer_count);
+  void shed_layers(Duration sample_duration, int layer_count);
+  void restore_layer(TimePoint now);
 
   UtilizationMeter meter_;
   Duration overload_duration_{};  // Up to the last sample.

@@ -271,7 +271,7 @@ void ViewerShard::update_rate_limit(TimePoint now) {
 
 void ViewerShard::update_layer_limit(TimePoint now) {
   const bool was_limiting = cpu_governor_.is_limiting();
-  cpu_governor_.update_layer_limit(now, transport_.get_busy_time(), full_layer_count_);
+  cpu_governor_.update_layer_limit(now, transport_.get_busy_time(now), full_layer_count_);
   if (cpu_governor_.get_layer_limit() == report_.layer_limit) return;
   for (auto& [connection, session] : sessions_) {
     apply_limits(session);

@@ -28,7 +28,7 @@ class SimulatedTransport : public ViewerEndpoint {
   void send_message(ConnectionId id, std::span<const ByteSpan> parts) override;
   void close_connection(ConnectionId id) override;
   std::size_t get_queued_size(ConnectionId id) const override;
-  Duration get_busy_time() const override { return endpoint_.machine.get_busy_time(); }
+  Duration get_busy_time(TimePoint) const override { return endpoint_.machine.get_busy_time(); }
   void abandon_connections() override { connections_.clear(); }
   void change_address() override { ++endpoint_.port; }
 

@@ -45,8 +45,7 @@ Status UdpTransport::bind_socket(const SocketAddress& address, const UdpSocketOp
 }
 
 bool UdpTransport::detect_saturation(TimePoint now) {
-  if (const auto sample =
-          utilization_meter_.poll_sample(now, [&] { return loop_.get_busy_time(); })) {
+  if (const auto sample = utilization_meter_.poll_sample(now, loop_.get_busy_time(now))) {
     is_saturated_ = sample->utilization >= saturated_utilization;
   }
   return is_saturated_;
