@@ -1,6 +1,7 @@
 """Reads the archive through `voxcast replay`, and hashes the exported bytes itself (docs/bitstream.md)."""
 
 import ctypes
+import itertools
 import json
 import struct
 import tempfile
@@ -8,6 +9,7 @@ from pathlib import Path
 
 FILE_HEADER_SIZE, RECORD_SIZE_SIZE, RECORD_CHECKSUM_SIZE = 8, 4, 8
 FRAME_RECORD_TYPE, CAPTURE_TIME_OFFSET = 1, 9
+EXPORT_DURATION_US = 2_000_000  # Bounds the size of the temporary PLY files.
 
 compute_xxh3 = ctypes.CDLL("libxxhash.so.0").XXH3_64bits
 compute_xxh3.argtypes, compute_xxh3.restype = [ctypes.c_char_p, ctypes.c_size_t], ctypes.c_uint64
@@ -53,3 +55,18 @@ def compare_archived_frame(cluster, pattern, report):
         cluster.run_command("replay", "export", *selection, "-o", directory).check_returncode()
         (path,) = Path(directory).iterdir()
         return report | pattern.compare_ply_file(path)
+
+
+def decode_checksums(cluster, pattern, replay, displayed_frames):
+    """Yields ("TIME/LAYERS", checksum) for the frames of replay, at the layer counts that were displayed."""
+    displayed = {(frame["capture_time_us"], frame["layer_count"]) for frame in displayed_frames}
+    for _, group in itertools.groupby(dict(replay["hashes"]), lambda time_us: time_us // EXPORT_DURATION_US):
+        times = list(group)
+        with tempfile.TemporaryDirectory() as directory:
+            path, ply_directory = Path(directory) / "show.vxc", Path(directory) / "frames"
+            selection = ["--stage", replay["stage"], "--at", times[0], "--duration", (times[-1] - times[0] + 10) / 1e6]
+            cluster.run_command("replay", "export", *selection, "-o", path).check_returncode()
+            for layer_count in {count for time_us, count in displayed if times[0] <= time_us <= times[-1]}:
+                cluster.run_command("decode", path, "-o", ply_directory, "--layers", layer_count).check_returncode()
+                for time_us, ply_path in zip(times, sorted(ply_directory.iterdir()), strict=True):
+                    yield f"{time_us}/{layer_count}", pattern.compute_ply_checksum(ply_path)

@@ -61,6 +61,22 @@ def get_final_replays(record):
     return {replay["stage"]: replay for replay in record["replays"] if replay["label"] == "replay"}
 
 
+def compare_checksums(record):
+    """Yields (viewer, frame, is_equal) for each displayed frame whose layers were decoded from the archive."""
+    layer_counts = {report["capture_time_us"]: report["layer_count"] for report in record["reports"]["stage-0"]}
+    for viewer in record["viewers"] if record["checksums"] else []:
+        for frame in viewer["frame"]:
+            if frame["layer_count"] <= layer_counts.get(frame["capture_time_us"], -1):
+                expected = record["checksums"].get(f"{frame['capture_time_us']}/{frame['layer_count']}")
+                yield viewer, frame, frame["checksum"] == expected
+
+
+def check_p1_checksums(record):
+    for viewer, frame, is_equal in compare_checksums(record):
+        if not is_equal:
+            yield f"{describe_interval(record, viewer, frame['time'], frame['time'])}: {describe_frame(frame)}"
+
+
 def check_p1_points(record):
     for viewer in record["viewers"]:
         for frame in viewer["frame"]:

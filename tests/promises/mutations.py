@@ -22,6 +22,12 @@ def remove_events(record, kind, duration_s):
     return start
 
 
+def flip_checksum_bit(record):
+    frames = get_viewer(record)["frame"]
+    record["checksums"] = {f"{frame['capture_time_us']}/{frame['layer_count']}": frame["checksum"] for frame in frames}
+    next(frame for _, frame, _ in checks.compare_checksums(record))["checksum"] ^= 1
+
+
 def add_wrong_point(record):
     get_frame(record)["wrong_point_count"] += 1
 
@@ -127,6 +133,7 @@ def remove_reports(record):
 
 
 MUTATIONS = {
+    flip_checksum_bit: checks.check_p1_checksums,
     add_wrong_point: checks.check_p1_points,
     remove_voxel: checks.check_p1_points,
     change_colors: checks.check_p1_points,

@@ -14,6 +14,7 @@ function installRecorder({ patternBytes, edgeLength }) {
     "wrong_point_count",
     "missing_voxel_count",
     "color_mean_square_error",
+    "checksum",
   ];
   const pattern = new WebAssembly.Instance(new WebAssembly.Module(Uint8Array.from(patternBytes))).exports;
   const resultAddress = pattern.memory.grow(PAGE_COUNT) * 65536;

@@ -9,7 +9,7 @@ import subprocess
 import time
 from concurrent.futures import ThreadPoolExecutor
 
-from archive_reader import compare_archived_frame, export_hashes, parse_json_lines
+from archive_reader import compare_archived_frame, decode_checksums, export_hashes, parse_json_lines
 from audience import Viewer
 from fault_cluster import PROBE_NODE, PROGRAM, FaultCluster, wait_until
 from sequences import COMMON_SEQUENCES, PROFILES
@@ -17,6 +17,7 @@ from source_pattern import SourcePattern, compile_pattern, write_tone
 from timeline import convert_capture_time
 
 FULL_LAYER_COUNT = 12
+VOXELS_PER_SLICE = 40_000
 ARCHIVE_SAMPLE_COUNT = 10
 EVENT_KINDS = ["frame", "audio", "state", "stall", "switch_stage"]
 
@@ -27,7 +28,7 @@ class RunRecorder:
         self.cluster = FaultCluster(output_directory / "cluster", self.profile)
         self.pattern_path = compile_pattern(output_directory / "source_pattern.so")
         self.pattern = SourcePattern(self.pattern_path, edge_length)
-        self.record = {"profile": profile_name, "seed": seed, "voxel_count": edge_length**2}
+        self.record = {"profile": profile_name, "seed": seed, "voxel_count": edge_length**2, "checksums": {}}
         self.record |= {key: [] for key in ["viewers", "faults", "off_air", "replays", "verifications", "errors"]}
         self.clients = contextlib.ExitStack()
         self.native_viewers = []
@@ -141,6 +142,11 @@ class RunRecorder:
         complete_reports = [report for report in reports if report["layer_count"] == FULL_LAYER_COUNT]
         samples = random.Random(self.seed).sample(complete_reports, min(ARCHIVE_SAMPLE_COUNT, len(complete_reports)))
         self.record["archive_samples"] = [compare_archived_frame(self.cluster, self.pattern, item) for item in samples]
+        # The C API names neither a frame's encoder nor its slices, so there must be only one of each.
+        if self.profile.encoder_count == 1 and self.record["voxel_count"] < VOXELS_PER_SLICE:
+            events = [event for viewer in self.record["viewers"] for event in load_events(self.output_directory, viewer)]
+            frames = [event for event in events if event["kind"] == "frame"]
+            self.record["checksums"] = dict(decode_checksums(self.cluster, self.pattern, self.record["replays"][-1], frames))
 
     def record_show(self, duration_s):
         self.record |= {"start": time.time(), "end": time.time() + duration_s}
@@ -173,6 +179,10 @@ class RunRecorder:
             shutil.rmtree(self.cluster.directory / name)
 
 
+def load_events(directory, viewer):
+    return parse_json_lines((directory / f"{viewer['name']}.jsonl").read_text())
+
+
 def load_reports(directory):
     paths = sorted(directory.glob("reports-*.jsonl"))
     return {path.stem.removeprefix("reports-"): parse_json_lines(path.read_text()) for path in paths}
@@ -184,7 +194,7 @@ def load_record(directory):
     exposures = [json.loads(line) for line in lines if '"exposure"' in line]
     record["exposures"] = [(exposure["capture_time_us"], exposure["time"]) for exposure in exposures]
     for viewer in record["viewers"]:
-        events = parse_json_lines((directory / f"{viewer['name']}.jsonl").read_text())
+        events = load_events(directory, viewer)
         for event in events:
             if "capture_time_us" in event:
                 event["capture_time"] = convert_capture_time(record, event["capture_time_us"])

@@ -26,8 +26,9 @@ def cycle_shuffled(generator, values):
 
 
 def fail_single_nodes(recorder, generator):
+    roles = ["encoder", "relay"] if recorder.profile.encoder_count > 1 else ["relay"]
     for fault in cycle_shuffled(generator, [*PROCESS_FAULTS, "empty_disk", "old_disk"]):
-        node = generator.choice(recorder.cluster.list_nodes(generator.choice(["encoder", "relay"])))
+        node = generator.choice(recorder.cluster.list_nodes(generator.choice(roles)))
         with recorder.record_fault([node], fault):
             time.sleep(generator.choice([0.3, 2.5, 3, 6]))
         yield time.sleep(generator.uniform(0.5, 3))
@@ -145,7 +146,8 @@ SINGLE_FAULT_SEQUENCES = [fail_single_nodes, fail_storage, change_stage_states]
 PROFILES = {
     "failover": Profile(SINGLE_FAULT_SEQUENCES, viewer_count=6),
     "links": Profile([*SINGLE_FAULT_SEQUENCES, change_links], has_links=True),
-    "overload": Profile(SINGLE_FAULT_SEQUENCES, region_count=1, relay_count=3, egress_mbps=7, viewer_count=14),
+    "relays": Profile([*SINGLE_FAULT_SEQUENCES, change_links], encoder_count=1, has_links=True),
+    "overload": Profile(SINGLE_FAULT_SEQUENCES, region_count=1, encoder_count=1, relay_count=3, egress_mbps=7, viewer_count=14),
     "stages": Profile(
         [fail_regions, fail_storage, change_stage_states, switch_stages], stage_count=3, encoder_count=4, relay_count=6
     ),

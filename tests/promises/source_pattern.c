@@ -34,6 +34,7 @@ typedef struct {
   int wrong_point_count; /* Cubes that contain no voxel, or a voxel of another cube. */
   int missing_voxel_count;
   int color_mean_square_error;
+  uint32_t checksum;
 } Comparison;
 
 static int compute_triangle_wave(int phase, int period) {
@@ -113,11 +114,25 @@ static int compare_point(int edge_length, const Point* point, uint8_t* is_covere
   return square_error;
 }
 
+/* Hashes all but size_log2, which an exported PLY file omits. stride is a point's size in bytes. */
+uint32_t compute_checksum(const void* points, int point_count, int stride) {
+  uint32_t checksum = 0;
+  for (const uint8_t* point = points; point_count > 0; --point_count, point += stride) {
+    uint32_t words[4] = {0, 0, 0, 0};
+    __builtin_memcpy(words, point, sizeof(Point) - 1);
+    for (int index = 0; index < 4; ++index) {
+      checksum = (checksum ^ checksum >> 15 ^ words[index]) * 2654435761U;
+    }
+  }
+  return checksum;
+}
+
 /* edge_length must be odd, so that the center is a voxel, and at most kMaxEdgeLength. */
 void compare_frame(int edge_length, const Point* points, int point_count, Comparison* result) {
   static uint8_t is_covered[kMaxEdgeLength * kMaxEdgeLength];
   *result = (Comparison){.missing_voxel_count = edge_length * edge_length};
   if (point_count == 0) return;
+  result->checksum = compute_checksum(points, point_count, sizeof(Point));
   for (int index = 0; index < edge_length * edge_length; ++index) is_covered[index] = 0;
   const int code = decode_color_level(points, point_count, 2) * kGreenLevelCount +
                    decode_color_level(points, point_count, 1);

@@ -13,7 +13,7 @@ POINT_SIZE = 16
 SAMPLE_RATE_HZ = 48000
 TONE_SPACING_HZ = 1000
 TONE_AMPLITUDE = 0.5
-COMPARISON_FIELDS = ["stage_index", "frame_index", "wrong_point_count", "missing_voxel_count", "color_mean_square_error"]
+COMPARISON_FIELDS = ["stage_index", "frame_index", "wrong_point_count", "missing_voxel_count", "color_mean_square_error", "checksum"]
 PLY_PROPERTIES = ["float x", "float y", "float z", "uchar red", "uchar green", "uchar blue", "uchar size_log2"]
 COMPILE_COMMANDS = {
     ".so": "cc -shared -fPIC",
@@ -25,6 +25,10 @@ def compile_pattern(output_path):
     command = COMPILE_COMMANDS[output_path.suffix].split()
     subprocess.run([*command, "-O3", Path(__file__).with_suffix(".c"), "-o", output_path], check=True)
     return output_path
+
+
+def read_ply_body(path):
+    return path.read_bytes().partition(b"end_header\n")[2]
 
 
 class SourcePattern:
@@ -48,9 +52,12 @@ class SourcePattern:
 
     def compare_ply_file(self, path):
         """An exported file omits size_log2, so it must have every layer."""
-        body = path.read_bytes().partition(b"end_header\n")[2]
-        points = [point + b"\0" for (point,) in struct.iter_unpack(f"{POINT_SIZE - 1}s", body)]
+        points = [point + b"\0" for (point,) in struct.iter_unpack(f"{POINT_SIZE - 1}s", read_ply_body(path))]
         return self.compare_frame(b"".join(points), len(points))
+
+    def compute_ply_checksum(self, path):
+        body = read_ply_body(path)
+        return self.library.compute_checksum(body, len(body) // (POINT_SIZE - 1), POINT_SIZE - 1)
 
 
 def write_tone(path, stage_index):
