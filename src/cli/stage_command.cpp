@@ -3,6 +3,7 @@
 #include "cli/cluster_options.h"
 #include "cluster/control/control_routes.h"
 #include "cluster/topology.h"
+#include "node/operator/cluster_status.h"
 #include "node/operator/stage_control.h"
 
 namespace voxcast {
@@ -11,8 +12,9 @@ namespace {
 Status print_stages(OperatorClient& client) {
   const Result<Membership> membership = client.run_task(client.fetch_membership());
   VOXCAST_RETURN_IF_ERROR(membership);
+  const nlohmann::json nodes = client.run_task(collect_node_statuses(client, membership->nodes));
   for (const StageRecord& stage : membership->stages)
-    fmt::print("{:<10} {}\n", get_stage_state_name(stage.state), stage.name);
+    fmt::print("{:<10} {}\n", get_stage_state_name(get_applied_state(stage, nodes)), stage.name);
   return {};
 }
 

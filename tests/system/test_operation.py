@@ -2,6 +2,7 @@ import http.client
 import json
 import os
 import re
+import shutil
 import signal
 import ssl
 import subprocess
@@ -121,6 +122,22 @@ def test_adds_and_removes_a_stage_and_its_rig_during_a_show(cluster):
     cluster.run_command("node", "remove", "side-rig")
     assert "side" not in cluster.run_command("stage", "remove", "side").stdout
     assert not cluster.get_node("side-rig")
+
+
+def test_reports_the_state_that_viewers_get_after_etcd_loses_its_disks(cluster):
+    cluster.run_command("stage", "hold", "main")
+    names = ["control-1", "control-2", "control-3"]
+    process_ids = [cluster.get_process_id(name) for name in names]
+    for name, process_id in zip(names, process_ids):
+        os.killpg(process_id, signal.SIGSTOP)
+        shutil.rmtree(cluster.directory / "data" / name)
+    for process_id in process_ids:
+        os.killpg(process_id, signal.SIGKILL)
+    # The new etcd starts from the configuration file, in which the stage is live.
+    assert wait_until(lambda: cluster.run_command("stage", "list", check=False).stdout).split() == ["hold", "main"]
+    status = wait_until(lambda: (status := cluster.get_status())["has_control_quorum"] and status)
+    assert status["stages"][0]["state"] == cluster.watch_stage()["stage_state"] == "hold"
+    wait_until(lambda: cluster.run_command("stage", "live", "main", check=False).returncode == 0)
 
 
 def test_logs_are_json_and_hold_no_secret(cluster):

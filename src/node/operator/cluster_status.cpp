@@ -1,5 +1,7 @@
 #include "node/operator/cluster_status.h"
 
+#include <set>
+
 #include "cluster/control/json_types.h"
 #include "node/operator/status_text.h"
 
@@ -63,9 +65,26 @@ void add_archive_stage(Json& summary, const Json& stage) {
 
 }  // namespace
 
+std::map<NodeName, StageState> collect_node_states(const StageName& name, const Json& nodes) {
+  std::map<NodeName, StageState> states;
+  for (const Json& node : nodes) {
+    for (const Json& stage : node.value("stages", Json::array())) {
+      if (stage["name"] == name && stage.contains("state")) states[node["name"]] = stage["state"];
+    }
+  }
+  return states;
+}
+
+StageState get_applied_state(const StageRecord& stage, const Json& nodes) {
+  std::set<StageState> states;
+  for (const auto& [name, state] : collect_node_states(stage.name, nodes)) states.insert(state);
+  if (states.contains(StageState::Live)) return StageState::Live;
+  return states.empty() || states.contains(stage.state) ? stage.state : *states.begin();
+}
+
 Json summarize_stage(const StageRecord& stage, const Json& nodes) {
   Json summary = {{"name", stage.name},
-                  {"state", stage.state},
+                  {"state", get_applied_state(stage, nodes)},
                   {"is_streaming", false},
                   {"point_count", 0},
                   {"primary_encoder", nullptr},

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <map>
+
 #include <nlohmann/json.hpp>
 
 #include "node/operator/operator_client.h"
@@ -13,6 +15,14 @@ Task<nlohmann::json> collect_node_statuses(OperatorClient& client, std::vector<N
 // Asks every node for its status, concurrently, and returns the document of `voxcast status
 // --json`. If no control node has a quorum, it asks the nodes of the configuration instead.
 Task<nlohmann::json> collect_cluster_status(OperatorClient& client);
+
+// Returns the state that viewers experience, given the nodes' status documents. It differs from the
+// stored state after a loss of etcd, or while a node is cut off from it. Live takes precedence.
+StageState get_applied_state(const StageRecord& stage, const nlohmann::json& nodes);
+
+// Returns the state of a stage on each node that carries it.
+std::map<NodeName, StageState> collect_node_states(const StageName& name,
+                                                   const nlohmann::json& nodes);
 
 // nodes holds each node's status document. docs/monitoring.md describes the result.
 nlohmann::json summarize_stage(const StageRecord& stage, const nlohmann::json& nodes);

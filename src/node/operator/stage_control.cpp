@@ -36,13 +36,8 @@ Task<Status> put_stage(OperatorClient& client, const Membership& membership, Sta
 std::vector<NodeName> list_nodes_in_other_state(const nlohmann::json& nodes,
                                                 const StageRecord& expected) {
   std::vector<NodeName> names;
-  for (const nlohmann::json& node : nodes) {
-    for (const nlohmann::json& stage : node.value("stages", nlohmann::json::array())) {
-      if (stage["name"] == expected.name && stage.contains("state") &&
-          stage["state"] != std::string(get_stage_state_name(expected.state))) {
-        names.push_back(node["name"]);
-      }
-    }
+  for (const auto& [name, state] : collect_node_states(expected.name, nodes)) {
+    if (state != expected.state) names.push_back(name);
   }
   return names;
 }
@@ -103,6 +98,8 @@ Task<Status> apply_stage_settings(OperatorClient& client, StageRecord stage) {
     stage.state = current->state;
     stage.state_change_time = current->state_change_time;
     if (stage == *current) co_return Status();
+    stage.state =
+        get_applied_state(stage, co_await collect_node_statuses(client, membership->nodes));
   }
   co_return co_await put_stage(client, *membership, stage);
 }
