@@ -28,6 +28,9 @@ After 300 s the cluster is within 2 ms of the reference node's own clock, so err
   leaves the search to it, and the test takes 0.6 s.
 - An encoder that restarted inside a partition was still unsynchronized 1 s after it healed, because handshakes were retried
   every 1.6 s. Unsynchronized nodes now retry every 0.8 s.
+- That 0.8 s was shorter than a handshake and one request from a backbone delay of 100 ms on, so relays there never
+  synchronized, and their viewers used the other region. Good seconds at 100, 120 and 140 ms were 0.85, 0.48 and 0.41, with P5
+  failing from 120 ms; they are 0.94, 0.88 and 0.74 now that only encoders use it. These runs lose the far region for 6 s.
 - Nodes slewed to the midpoint of their samples and claimed a fixed error of 3 ms. On 14 saturated real machines, queues in
   one direction moved clocks by up to 16 ms, and 163 frames were shown at 400-409 ms. The offset now moves only as far as
   the samples require, and the remaining uncertainty is summed down the tree into the viewer's error bound.

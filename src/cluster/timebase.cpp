@@ -171,7 +171,9 @@ void Timebase::poll_sources(TimePoint now) {
 
 void Timebase::poll_source(TimePoint now, Source& source) {
   if (!source.first_poll_time) source.first_poll_time = now;
-  const Duration timeout = clock_ ? response_timeout : response_timeout / 2;
+  // response_timeout covers a handshake and a request on any backbone path. A starting encoder has
+  // its rigs nearby, and retries sooner because the show waits for it.
+  const Duration timeout = is_encoder_ && !clock_ ? response_timeout / 2 : response_timeout;
   if (source.connection == 0 || (!source.is_responsive(now) && now - source.open_time >= timeout)) {
     transport_.close_connection(source.connection);
     source.connection = transport_.open_connection(now, source.node.address,

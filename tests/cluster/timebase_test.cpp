@@ -118,6 +118,15 @@ TEST_F(TimebaseTest, SynchronizesAFullClusterWithBoundedConnectionsPerNode) {
   }
 }
 
+TEST_F(TimebaseTest, SynchronizesARegionWithALongBackboneDelay) {
+  network.get_delay = [](const NodeRecord& source, const NodeRecord& destination) -> Duration {
+    return source.region == destination.region ? 1ms : 180ms;
+  };
+  start_cluster(2, 4);
+  run_for(5s);
+  EXPECT_LT(compute_spread_ms(), 4);
+}
+
 TEST_F(TimebaseTest, FollowsDriftWithoutRunningAway) {
   start_cluster(2, 6);
   run_for(300s);
