@@ -35,12 +35,10 @@ Status CaptureEncoder::encode_images(std::span<const RigImage> images,
   return encode_frame(fuse_images(images, parameters), parameters, emit_layer);
 }
 
-const FusedFrame& CaptureEncoder::fuse_images(std::span<const RigImage> images,
-                                              const FrameParameters& parameters) {
-  fused_frame_ = parameters.layer_limit <= max_unfused_layer_count
-                     ? &fuser_.subsample_images(images)
-                     : &fuser_.fuse_images(images);
-  return *fused_frame_;
+FusedFrame CaptureEncoder::fuse_images(std::span<const RigImage> images,
+                                       const FrameParameters& parameters) {
+  return parameters.layer_limit <= max_unfused_layer_count ? fuser_.subsample_images(images)
+                                                           : fuser_.fuse_images(images);
 }
 
 Status CaptureEncoder::encode_frame(const FusedFrame& frame, const FrameParameters& parameters,

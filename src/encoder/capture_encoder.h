@@ -23,19 +23,13 @@ class CaptureEncoder {
                                     const FrameParameters& parameters);
 
   // The two steps of encode_images(), which two threads may run concurrently on different frames.
-  // The result of fuse_images() is valid until its next call.
-  const FusedFrame& fuse_images(std::span<const RigImage> images,
-                                const FrameParameters& parameters);
+  FusedFrame fuse_images(std::span<const RigImage> images, const FrameParameters& parameters);
   Status encode_frame(const FusedFrame& frame, const FrameParameters& parameters,
                       const LayerCallback& emit_layer);
-
-  // Returns the codec's input in the last call of encode_images(); there must have been one.
-  const FusedFrame& get_fused_frame() const { return *fused_frame_; }
 
  private:
   FrameFuser fuser_;
   FrameEncoder encoder_;
-  const FusedFrame* fused_frame_ = nullptr;
 };
 
 }  // namespace voxcast

@@ -5,8 +5,8 @@
 #include <algorithm>
 #include <mutex>
 
+#include "encoder/bounded_queue_worker.h"
 #include "encoder/capture_encoder.h"
-#include "encoder/latest_value_worker.h"
 #include "encoder/thread_pool_parallel_for.h"
 #include "fusion/rig_alignment.h"
 #include "runtime/clock.h"
@@ -15,6 +15,12 @@ namespace voxcast {
 namespace {
 
 constexpr Duration alignment_check_interval = 1s;
+
+// The frames behind one slow frame still get their base layers, so that the archive has no gap. An
+// overloaded encoder, which omits delta forms, cannot afford them.
+std::size_t get_queue_capacity(const FrameParameters& parameters) {
+  return parameters.key_only ? 1 : 5;
+}
 
 int count_available_cores() {
   cpu_set_t cores;
@@ -30,13 +36,14 @@ class CapturePipeline::Implementation {
         encoder_(
             options.stage, options.stream_id,
             make_thread_pool_parallel_for(std::min(options.thread_count, count_available_cores()))),
-        encoding_worker_([this](const EncodingJob& job) { encode_frame(job); }),
-        fusion_worker_([this](const FusionJob& job) { fuse_frame(job); }) {}
+        encoding_worker_(std::bind_front(&Implementation::encode_frame, this)),
+        fusion_worker_(std::bind_front(&Implementation::fuse_frame, this)) {}
 
   void submit_frame(CapturedFrame frame, const FrameParameters& parameters) {
-    const bool has_dropped_frame = fusion_worker_.submit_value({std::move(frame), parameters});
+    const std::size_t dropped_count =
+        fusion_worker_.submit_job({std::move(frame), parameters}, get_queue_capacity(parameters));
     const std::lock_guard lock(mutex_);
-    status_.dropped_frame_count += has_dropped_frame;
+    status_.dropped_frame_count += dropped_count;
   }
 
   CapturePipelineStatus get_status() const {
@@ -61,19 +68,21 @@ class CapturePipeline::Implementation {
     Duration fusion_duration;
   };
 
-  void fuse_frame(const FusionJob& job) {
+  void fuse_frame(FusionJob job, bool is_superseded) {
+    if (is_superseded) job.parameters.layer_limit = 1;
     const TimePoint start_time = get_monotonic_time();
     const auto frame =
         std::make_shared<const FusedFrame>(encoder_.fuse_images(job.frame.images, job.parameters));
-    const bool has_dropped_frame =
-        encoding_worker_.submit_value({frame, job.parameters, get_monotonic_time() - start_time});
+    const std::size_t dropped_count =
+        encoding_worker_.submit_job({frame, job.parameters, get_monotonic_time() - start_time},
+                                    get_queue_capacity(job.parameters));
     // An overloaded encoder omits the alignment check along with the delta forms.
     if (!job.parameters.key_only && job.frame.capture_time >= next_alignment_check_time_)
       check_alignment(job.frame);
 
     const std::lock_guard lock(mutex_);
     preview_frame_ = frame;
-    status_.dropped_frame_count += has_dropped_frame;
+    status_.dropped_frame_count += dropped_count;
     status_.outside_sample_count += frame->outside_sample_count;
     status_.sample_count = frame->sample_count;
     status_.voxel_count = frame->voxels.size();
@@ -89,7 +98,8 @@ class CapturePipeline::Implementation {
     status_.misaligned_rigs = std::move(misaligned_rigs);
   }
 
-  void encode_frame(const EncodingJob& job) {
+  void encode_frame(EncodingJob job, bool is_superseded) {
+    if (is_superseded) job.parameters.layer_limit = 1;
     const TimePoint start_time = get_monotonic_time();
     const Status result = encoder_.encode_frame(*job.frame, job.parameters, emit_layer_);
 
@@ -108,8 +118,8 @@ class CapturePipeline::Implementation {
   std::shared_ptr<const FusedFrame> preview_frame_;
 
   // Last, and in this order, so that each stops before what it uses is destroyed.
-  LatestValueWorker<EncodingJob> encoding_worker_;
-  LatestValueWorker<FusionJob> fusion_worker_;
+  BoundedQueueWorker<EncodingJob> encoding_worker_;
+  BoundedQueueWorker<FusionJob> fusion_worker_;
 };
 
 CapturePipeline::CapturePipeline(CapturePipelineOptions options, LayerCallback emit_layer)

@@ -36,7 +36,8 @@ class CapturePipeline {
   CapturePipeline(CapturePipelineOptions options, LayerCallback emit_layer);
   ~CapturePipeline();
 
-  // Frames never queue: this one replaces a frame whose encoding has not started.
+  // Work never queues: an older frame that is still waiting gets only its base layer, or is dropped
+  // if parameters.key_only is set.
   void submit_frame(CapturedFrame frame, const FrameParameters& parameters);
 
   CapturePipelineStatus get_status() const;

@@ -25,7 +25,7 @@ void BinnedImage::assign_samples(const ImageSamples& image) {
     bin.end_index = sample_count;
     sample_count += bin.sample_count;
   }
-  samples_.resize(sample_count + simd_padding);
+  grow_arrays(sample_count, samples_);
   for (const SampleRange range : ranges_) {
     Bin& bin = bins_[range.bin_index];
     std::copy_n(&image.samples[range.first_index], range.sample_count, &samples_[bin.end_index]);

@@ -14,13 +14,11 @@ class FrameFuser::Implementation {
   explicit Implementation(FusionOptions options)
       : grid_(options.volume_m, options.voxel_size_m),
         parallel_for_(std::move(options.parallel_for)),
-        workers_(parallel_for_ ? max_worker_count : 1) {
-    frame_.grid = grid_.grid;
-  }
+        workers_(parallel_for_ ? max_worker_count : 1) {}
 
-  const FusedFrame& fuse_images(std::span<const RigImage> images) {
-    start_frame(images);
-    bin_images(images);
+  FusedFrame fuse_images(std::span<const RigImage> images) {
+    FusedFrame frame = make_empty_frame(images);
+    frame.outside_sample_count = bin_images(images);
     list_bricks();
     run_tasks(brick_order_.size(), [&](Worker& worker, std::size_t index) {
       Brick& brick = *brick_order_[index];
@@ -31,24 +29,28 @@ class FrameFuser::Implementation {
       brick.outlier_count = fused.outlier_count;
       worker.temporal_filter.filter_brick(brick.key, fused.voxels, brick.output);
     });
+    std::size_t voxel_count = 0;
+    for (const Brick* brick : brick_order_) voxel_count += brick->output.voxels.size();
+    frame.voxels.reserve(voxel_count);
     for (const Brick* brick : brick_order_) {
-      frame_.voxels.insert(frame_.voxels.end(), brick->output.voxels.begin(),
-                           brick->output.voxels.end());
-      frame_.outlier_sample_count += brick->outlier_count;
+      frame.voxels.insert(frame.voxels.end(), brick->output.voxels.begin(),
+                          brick->output.voxels.end());
+      frame.outlier_sample_count += brick->outlier_count;
     }
-    return frame_;
+    return frame;
   }
 
-  const FusedFrame& subsample_images(std::span<const RigImage> images) {
-    start_frame(images);
-    const std::size_t stride = 1 + frame_.sample_count / max_subsample_count;
+  FusedFrame subsample_images(std::span<const RigImage> images) {
+    FusedFrame frame = make_empty_frame(images);
+    const std::size_t stride = 1 + frame.sample_count / max_subsample_count;
+    frame.voxels.reserve(frame.sample_count / stride + images.size());
     fusion::ImageSamples& samples = workers_.front().image_samples;
     for (const RigImage& image : images) {
       samples.assign_image(image, grid_);
-      samples.append_subsample(stride, frame_.voxels);
-      frame_.outside_sample_count += samples.outside_count;
+      samples.append_subsample(stride, frame.voxels);
+      frame.outside_sample_count += samples.outside_count;
     }
-    return frame_;
+    return frame;
   }
 
  private:
@@ -87,13 +89,14 @@ class FrameFuser::Implementation {
     }
   }
 
-  void start_frame(std::span<const RigImage> images) {
-    frame_.voxels.clear();
-    frame_.sample_count = frame_.outside_sample_count = frame_.outlier_sample_count = 0;
-    for (const RigImage& image : images) frame_.sample_count += image.depths.size();
+  FusedFrame make_empty_frame(std::span<const RigImage> images) const {
+    FusedFrame frame{grid_.grid};
+    for (const RigImage& image : images) frame.sample_count += image.depths.size();
+    return frame;
   }
 
-  void bin_images(std::span<const RigImage> images) {
+  // Returns the number of samples outside the grid.
+  std::size_t bin_images(std::span<const RigImage> images) {
     binned_images_.resize(images.size());
     std::atomic<std::size_t> outside_count = 0;
     run_tasks(images.size(), [&](Worker& worker, std::size_t index) {
@@ -101,7 +104,7 @@ class FrameFuser::Implementation {
       binned_images_[index].assign_samples(worker.image_samples);
       outside_count += worker.image_samples.outside_count;
     });
-    frame_.outside_sample_count = outside_count;
+    return outside_count;
   }
 
   void list_bricks() {
@@ -143,7 +146,6 @@ class FrameFuser::Implementation {
   boost::unordered_flat_map<fusion::BrickKey, Brick> bricks_;
   std::vector<Brick*> brick_order_;
   std::vector<std::span<const fusion::PackedSample>> sample_groups_;  // One per brick and image.
-  FusedFrame frame_;
 };
 
 FrameFuser::FrameFuser(FusionOptions options)
@@ -152,11 +154,11 @@ FrameFuser::FrameFuser(FrameFuser&&) noexcept = default;
 FrameFuser& FrameFuser::operator=(FrameFuser&&) noexcept = default;
 FrameFuser::~FrameFuser() = default;
 
-const FusedFrame& FrameFuser::fuse_images(std::span<const RigImage> images) {
+FusedFrame FrameFuser::fuse_images(std::span<const RigImage> images) {
   return implementation_->fuse_images(images);
 }
 
-const FusedFrame& FrameFuser::subsample_images(std::span<const RigImage> images) {
+FusedFrame FrameFuser::subsample_images(std::span<const RigImage> images) {
   return implementation_->subsample_images(images);
 }
 

@@ -35,11 +35,10 @@ class FrameFuser {
   FrameFuser& operator=(FrameFuser&&) noexcept;
   ~FrameFuser();
 
-  // The result is valid until the next call.
-  const FusedFrame& fuse_images(std::span<const RigImage> images);
-  // A much cheaper substitute that suffices for a base layer: the voxels of a fraction of the
+  FusedFrame fuse_images(std::span<const RigImage> images);
+  // A much cheaper substitute that suffices for the coarse layers: the voxels of a fraction of the
   // samples, without outliers or confetti.
-  const FusedFrame& subsample_images(std::span<const RigImage> images);
+  FusedFrame subsample_images(std::span<const RigImage> images);
 
  private:
   class Implementation;

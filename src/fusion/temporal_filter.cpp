@@ -36,7 +36,9 @@ void TemporalFilter::filter_brick(BrickKey key, std::span<const Voxel> voxels,
   }
   exclude_unmatched_blocks(voxels, previous_occupancy_);
   exclude_unmatched_blocks(output, current_occupancy_);
-  const auto has_changed = [&](const Voxel& voxel) { return !get_block(voxel).is_static; };
+  const auto has_changed = [&](const Voxel& voxel) {
+    return !blocks_[locate_voxel(voxel).block_index].is_static;
+  };
   std::erase_if(output, has_changed);
   std::ranges::copy_if(voxels, std::back_inserter(output), has_changed);
 }
@@ -51,18 +53,23 @@ bool TemporalFilter::BlockComparison::is_within_noise() const {
                         (mean_square <= max_rms_color_difference * max_rms_color_difference));
 }
 
-inline int TemporalFilter::get_address(const Voxel& voxel) const {
-  const auto to_local = [&](int coordinate, int axis) { return coordinate - origin_[axis]; };
-  return (to_local(voxel.x, 0) * voxels_per_edge + to_local(voxel.y, 1)) * voxels_per_edge +
-         to_local(voxel.z, 2);
-}
-
-inline TemporalFilter::BlockComparison& TemporalFilter::get_block(const Voxel& voxel) {
-  const auto to_block = [&](int coordinate, int axis) {
-    return std::clamp(coordinate - origin_[axis] - brick_margin, 0, brick_size - 1) / block_size;
-  };
-  return blocks_[(to_block(voxel.x, 0) * blocks_per_edge + to_block(voxel.y, 1)) * blocks_per_edge +
-                 to_block(voxel.z, 2)];
+inline TemporalFilter::VoxelLocation TemporalFilter::locate_voxel(const Voxel& voxel) const {
+  // By axis and local coordinate: its term of the address, and below that its term of the block
+  // index.
+  constexpr unsigned block_count = std::tuple_size_v<decltype(blocks_)>;
+  static constexpr auto terms = [] {
+    std::array<std::array<unsigned, voxels_per_edge>, 3> table{};
+    for (int coordinate = 0; coordinate < voxels_per_edge; ++coordinate) {
+      unsigned address = coordinate,
+               block = std::clamp(coordinate - brick_margin, 0, brick_size - 1) / block_size;
+      for (int axis = 2; axis >= 0; --axis, address *= voxels_per_edge, block *= blocks_per_edge)
+        table[axis][coordinate] = address * block_count + block;
+    }
+    return table;
+  }();
+  const unsigned sum = terms[0][voxel.x - origin_[0]] + terms[1][voxel.y - origin_[1]] +
+                       terms[2][voxel.z - origin_[2]];
+  return {sum / block_count, sum % block_count};
 }
 
 void TemporalFilter::compare_voxels(std::span<const Voxel> voxels,
@@ -70,15 +77,15 @@ void TemporalFilter::compare_voxels(std::span<const Voxel> voxels,
   blocks_.fill({});
   previous_occupancy_.reset();
   current_occupancy_.reset();
-  for (const Voxel voxel : previous_voxels) {
-    const int address = get_address(voxel);
-    ++get_block(voxel).voxel_count;
+  for (const Voxel& voxel : previous_voxels) {
+    const auto [address, block_index] = locate_voxel(voxel);
+    ++blocks_[block_index].voxel_count;
     previous_occupancy_[address] = true;
     color_table_[address % color_table_size] = {address, voxel.color};
   }
-  for (const Voxel voxel : voxels) {
-    const int address = get_address(voxel);
-    BlockComparison& block = get_block(voxel);
+  for (const Voxel& voxel : voxels) {
+    const auto [address, block_index] = locate_voxel(voxel);
+    BlockComparison& block = blocks_[block_index];
     ++block.voxel_count;
     current_occupancy_[address] = true;
     if (!previous_occupancy_[address]) continue;
@@ -99,13 +106,13 @@ void TemporalFilter::compare_voxels(std::span<const Voxel> voxels,
 void TemporalFilter::exclude_unmatched_blocks(std::span<const Voxel> voxels,
                                               const Occupancy& other_frame) {
   for (const Voxel& voxel : voxels) {
-    const int address = get_address(voxel);
+    const auto [address, block_index] = locate_voxel(voxel);
     if (other_frame[address]) continue;
     bool has_neighbor = false;
     for (const int stride : {1, voxels_per_edge, voxels_per_edge * voxels_per_edge}) {
       has_neighbor = has_neighbor || other_frame[address - stride] || other_frame[address + stride];
     }
-    if (!has_neighbor) get_block(voxel).is_static = false;
+    if (!has_neighbor) blocks_[block_index].is_static = false;
   }
 }
 

@@ -27,7 +27,8 @@ class TemporalFilter {
   static constexpr int blocks_per_edge = brick_size / block_size;
   static constexpr int voxels_per_edge = brick_size + 2 * brick_margin;
 
-  static constexpr int color_table_size = 1 << 14;
+  // A prime, so that the addresses of an axis-aligned surface spread over all entries.
+  static constexpr int color_table_size = 16381;
 
   using Occupancy = std::bitset<voxels_per_edge * voxels_per_edge * voxels_per_edge>;
 
@@ -42,12 +43,15 @@ class TemporalFilter {
   };
 
   struct ColorEntry {
-    int address = 0;
+    unsigned address = 0;
     Color color{};
   };
 
-  int get_address(const Voxel& voxel) const;
-  BlockComparison& get_block(const Voxel& voxel);
+  struct VoxelLocation {
+    unsigned address, block_index;
+  };
+
+  VoxelLocation locate_voxel(const Voxel& voxel) const;
   void compare_voxels(std::span<const Voxel> voxels, std::span<const Voxel> previous_voxels);
   void exclude_unmatched_blocks(std::span<const Voxel> voxels, const Occupancy& other_frame);
 

@@ -43,24 +43,37 @@ TEST(CapturePipelineTest, EncodesTheFusedFrameAndInspectsTheRigs) {
   EXPECT_THAT(pipeline.get_status().misaligned_rigs, testing::ElementsAre("rig-4"));
 }
 
-TEST(CapturePipelineTest, BusyPipelineKeepsOnlyTheNewestFrame) {
-  std::latch has_started(1), may_continue(1);
-  std::vector<ClusterTime> layer_times;
+// Submits frames 1 to 3 while frame 0 blocks the pipeline. Returns the frame index of each layer.
+std::vector<int> encode_after_stall(bool key_only) {
+  std::latch has_started(1), may_continue(1), has_finished(1);
+  std::vector<int> frame_indices;
   CapturePipeline pipeline({.thread_count = 1}, [&](const SharedLayer& layer) {
-    if (layer_times.empty()) has_started.count_down();
-    layer_times.push_back(layer->frame_id.capture_time);
+    if (frame_indices.empty()) has_started.count_down();
+    frame_indices.push_back(layer->frame_id.capture_time.time_since_epoch() / 33ms);
     may_continue.wait();
+    if (frame_indices.back() == 3 && layer->layer_index == 1) has_finished.count_down();
   });
   pipeline.submit_frame(capture_frame(0), {.layer_limit = 1});
   has_started.wait();
-  for (const int frame_index : {1, 2, 3}) pipeline.submit_frame(capture_frame(frame_index), {ClusterTime(frame_index * 33ms), 2});
-  while (pipeline.get_status().dropped_frame_count < 2) std::this_thread::sleep_for(1ms);
+  for (const int index : {1, 2, 3}) {
+    pipeline.submit_frame(index < 3 ? capture_frame(index) : CapturedFrame(),
+                          {ClusterTime(index * 33ms), 2, key_only});
+  }
+  // Only the last frame is empty.
+  while (!pipeline.get_preview_frame() || !pipeline.get_preview_frame()->voxels.empty())
+    std::this_thread::sleep_for(1ms);
   may_continue.count_down();
-  while (pipeline.get_status().encoded_frame_count < 2) std::this_thread::sleep_for(1ms);
+  has_finished.wait();
+  EXPECT_EQ(pipeline.get_status().dropped_frame_count, key_only ? 2U : 0U);
+  return frame_indices;
+}
 
-  EXPECT_THAT(layer_times,
-              testing::ElementsAre(ClusterTime(0ms), ClusterTime(99ms), ClusterTime(99ms)));
-  EXPECT_EQ(pipeline.get_status().dropped_frame_count, 2U);
+TEST(CapturePipelineTest, SupersededFramesGetOnlyTheirBaseLayers) {
+  EXPECT_THAT(encode_after_stall(false), testing::ElementsAre(0, 1, 2, 3, 3));
+}
+
+TEST(CapturePipelineTest, OverloadedPipelineKeepsOnlyTheNewestFrame) {
+  EXPECT_THAT(encode_after_stall(true), testing::ElementsAre(0, 3, 3));
 }
 
 }  // namespace

@@ -67,6 +67,8 @@ void scatter_voxels(std::span<const Voxel> voxels, const std::uint32_t* table_in
   std::uint64_t positions[chunk_size];
   for (std::size_t begin = 0; begin < voxels.size(); begin += chunk_size) {
     const std::size_t count = std::min(chunk_size, voxels.size() - begin);
+    // Gathers would be slower than scalar loads.
+#pragma clang loop vectorize(disable)
     for (std::size_t index = 0; index < count; ++index) {
       const auto* bytes = reinterpret_cast<const std::uint8_t*>(&voxels[begin + index]);
       std::memcpy(&positions[index], bytes, sizeof(positions[index]));

@@ -37,7 +37,7 @@ Result<SharedContentSample> compute_sample(const ContentSampleKey& key) {
     VOXCAST_RETURN_IF_ERROR(layers);
     sample->layers = std::move(*layers);
   }
-  sample->rig_sample_count = encoder.get_fused_frame().sample_count;
+  for (const RigImage& image : images) sample->rig_sample_count += image.depths.size();
 
   Result<FrameMeasurement> measurement =
       measure_frame(sample->layers, scene, key.frame_index / key.frame_rate_hz, rig_indices);
