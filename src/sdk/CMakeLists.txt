@@ -1,5 +1,5 @@
 # The C API: libvoxcast.so and libvoxcast.a, which define no global symbol but voxcast_*.
-voxcast_add_module(sdk PRIVATE voxcast_client voxcast_node fmt::fmt)
+voxcast_add_module(sdk PRIVATE voxcast_client voxcast_node fmt::fmt spdlog::spdlog)
 target_include_directories(voxcast_sdk PUBLIC ${PROJECT_SOURCE_DIR}/include)
 
 add_library(voxcast_shared SHARED $<TARGET_OBJECTS:voxcast_sdk>)
