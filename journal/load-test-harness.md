@@ -31,6 +31,8 @@ With seccomp the nodes use the real file system, and reads cost nothing extra. T
 bytes that a write will replace, and at each fsync it makes a hard link to every new file, so that it can
 undo a removal or a rename without reading paths from the node's memory. Copying files at each fsync was
 the first plan; it doubles the disk use and races with a write that has been resumed but not finished.
+The filter is ten lines of BPF, so libseccomp would add a package and remove little. It does not check the
+architecture, because it is no security boundary and the nodes are native programs.
 
 Any fsync commits all directory entries, as ext4's journal does. Strict
 POSIX semantics would be a stronger test of the archive, and a missing directory fsync is therefore
@@ -62,6 +64,11 @@ remaining profile is flat: no function has 5% of the viewer threads' time, and a
 
 ## Mistakes
 
+- The slowest answer to a join was 3.3 to 4.4 s in every large run, and we blamed full relays. A packet trace
+  of the slow viewers showed that the first ClientHello was never retransmitted. The client passed a time on
+  the viewer's emulated clock, which starts at 24 hours, to a DTLS endpoint on the host's clock. On a host
+  with a longer uptime, every handshake would have been past its deadline. The simulator ignores that
+  argument, which is why it never showed the delay.
 - The backbone's delay probes were never started, and the first report showed a perfect 0.0 ms. A
   diagnostic that is exactly zero deserves a look.
 - The loss-free reference first came from one relay. With an overloaded encoder, that relay often had

@@ -38,7 +38,8 @@ def format_configuration(scale: dict[str, int], audience_hosts: list[str], serve
             host, port = server_hosts[index % len(server_hosts)], FIRST_PORT + len(tables)
             fields: dict[str, str | int] = {"role": role, "region": "region-0"}
             if role == "control":
-                fields["peer_listen"] = f"{host}:{port + PEER_PORT_OFFSET}"
+                peer_port = port + PEER_PORT_OFFSET
+                fields |= {"peer_listen": f"0.0.0.0:{peer_port}", "peer_advertise": f"{host}:{peer_port}"}
             elif role == "rig":
                 host = audience_hosts[0]
                 fields |= {"stage": "stage-1", "images": "camera", "audio": "generated" if index < 2 else "none"}

@@ -12,12 +12,15 @@ namespace {
 constexpr int cores_per_tcp_shard = 4;
 // Forwarding for this many takes about half a core at full detail.
 constexpr int relays_per_udp_shard = 32;
+// Each poll that forwards to a relay wakes it, so a cluster that needs several shards polls less.
+constexpr Duration poll_interval = 250us;
+constexpr Duration large_cluster_poll_interval = 1ms;
 // Not a divisor of the frame interval, so the probes sample every phase of it.
 constexpr Duration probe_interval = 7ms;
 
 }  // namespace
 
-Status Backbone::Shard::add_proxy(Result<std::unique_ptr<Proxy>> proxy) {
+Status Backbone::Shard::add_tcp_proxy(Result<std::unique_ptr<TcpProxy>> proxy) {
   VOXCAST_RETURN_IF_ERROR(proxy);
   proxies.push_back(std::move(*proxy));
   return {};
@@ -32,7 +35,8 @@ Result<std::unique_ptr<Backbone>> Backbone::start(const ClusterConfig& config,
   const int udp_shard_count = network.get_plan().scale.relay_count / relays_per_udp_shard + 1;
   media_shards.resize(tcp_shard_count + udp_shard_count);
   for (Shard& shard : media_shards | std::views::drop(tcp_shard_count)) {
-    shard.thread.get_loop().add_state_machine(shard.udp_proxy.emplace(network));
+    shard.thread.get_loop().add_state_machine(shard.udp_proxy.emplace(
+        network, udp_shard_count > 1 ? large_cluster_poll_interval : poll_interval));
   }
   const auto identify_node = [&](Ipv4Endpoint client) {
     return directory.find_by_direct_ip(client.ip);
@@ -44,7 +48,7 @@ Result<std::unique_ptr<Backbone>> Backbone::start(const ClusterConfig& config,
     EventLoop& loop = shard.thread.get_loop();
     ProxyRoute route{index, directory.get_entry(index).advertised,
                      directory.get_entry(index).direct, identify_node};
-    VOXCAST_RETURN_IF_ERROR(shard.add_proxy(create_tcp_proxy(loop, network, route)));
+    VOXCAST_RETURN_IF_ERROR(shard.add_tcp_proxy(create_tcp_proxy(loop, network, route)));
     if (!is_control) {
       Shard& udp_shard = media_shards[tcp_shard_count + index % udp_shard_count];
       VOXCAST_RETURN_IF_ERROR(udp_shard.udp_proxy->add_route(route));
@@ -54,7 +58,7 @@ Result<std::unique_ptr<Backbone>> Backbone::start(const ClusterConfig& config,
     route.target.port = config.nodes[index].control.peer_listen.port;
     route.identify_client =
         std::bind_front(&Backbone::identify_etcd_member, backbone.get(), route.advertised);
-    VOXCAST_RETURN_IF_ERROR(shard.add_proxy(create_tcp_proxy(loop, network, route)));
+    VOXCAST_RETURN_IF_ERROR(shard.add_tcp_proxy(create_tcp_proxy(loop, network, route)));
   }
   for (Shard& shard : media_shards) shard.thread.start("backbone", ThreadPriority::RealTime);
   backbone->control_shard_.thread.start("control-proxy", ThreadPriority::High);

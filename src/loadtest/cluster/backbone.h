@@ -34,10 +34,10 @@ class Backbone {
     TimePoint get_next_timeout() const override {
       return timer.get_next_tick_time() < end_time ? timer.get_next_tick_time() : no_timeout;
     }
-    Status add_proxy(Result<std::unique_ptr<Proxy>> proxy);
+    Status add_tcp_proxy(Result<std::unique_ptr<TcpProxy>> proxy);
 
     HarnessThread thread;
-    std::vector<std::unique_ptr<Proxy>> proxies;
+    std::vector<std::unique_ptr<TcpProxy>> proxies;
     std::optional<UdpProxy> udp_proxy;
     TickTimer timer{no_timeout, {}};
     TimePoint end_time;

@@ -21,14 +21,14 @@ struct ProxyRoute {
 
 // Forwards the TCP connections of one route with the plan's backbone delay and the faults of a
 // NetworkState. Destroy it after its loop has stopped.
-class Proxy {
+class TcpProxy {
  public:
-  virtual ~Proxy() = default;
+  virtual ~TcpProxy() = default;
 };
 
 // TCP needs acknowledgements, so a path that is blocked in one direction stalls both. A stalled
 // connection delivers neither data nor its end; after a power loss it is reset once the path works.
-Result<std::unique_ptr<Proxy>> create_tcp_proxy(EventLoop& loop, NetworkState& network,
-                                                ProxyRoute route);
+Result<std::unique_ptr<TcpProxy>> create_tcp_proxy(EventLoop& loop, NetworkState& network,
+                                                   ProxyRoute route);
 
 }  // namespace voxcast

@@ -169,10 +169,10 @@ class ProxiedConnection : public std::enable_shared_from_this<ProxiedConnection>
   Random random_;
 };
 
-class TcpProxy : public Proxy {
+class ForwardingTcpProxy : public TcpProxy {
  public:
   // Throws if route.advertised cannot be bound.
-  TcpProxy(EventLoop& loop, NetworkState& network, ProxyRoute route)
+  ForwardingTcpProxy(EventLoop& loop, NetworkState& network, ProxyRoute route)
       : network_(network),
         route_(std::move(route)),
         random_(Random(network.get_plan().nodes[route_.node_index].seed).derive_stream("tcp")),
@@ -208,11 +208,11 @@ class TcpProxy : public Proxy {
 
 }  // namespace
 
-Result<std::unique_ptr<Proxy>> create_tcp_proxy(EventLoop& loop, NetworkState& network,
-                                                ProxyRoute route) {
+Result<std::unique_ptr<TcpProxy>> create_tcp_proxy(EventLoop& loop, NetworkState& network,
+                                                   ProxyRoute route) {
   const std::string address = format_address(to_address(to_socket_address(route.advertised)));
   try {
-    return {std::make_unique<TcpProxy>(loop, network, std::move(route))};
+    return {std::make_unique<ForwardingTcpProxy>(loop, network, std::move(route))};
   } catch (const boost::system::system_error& error) {
     return make_error(ErrorCode::Io, "cannot listen on " + address + ": " + error.code().message());
   }

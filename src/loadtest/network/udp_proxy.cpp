@@ -3,13 +3,6 @@
 #include <spdlog/spdlog.h>
 
 namespace voxcast {
-namespace {
-
-// Adds half of this to each hop on average. Waking for every datagram costs more CPU than
-// forwarding it.
-constexpr Duration poll_interval = 250us;
-
-}  // namespace
 
 Status UdpProxy::add_route(ProxyRoute route) {
   VOXCAST_RETURN_IF_ERROR(socket_group_.open_socket(route.advertised));
@@ -19,7 +12,7 @@ Status UdpProxy::add_route(ProxyRoute route) {
 }
 
 void UdpProxy::handle_timeout(TimePoint now) {
-  next_poll_time_ = now + poll_interval;
+  next_poll_time_ = now + poll_interval_;
   socket_group_.receive_runs(
       [this](SocketIndex socket_index, TimePoint arrival_time, const DatagramRun& run) {
         if (const Path* path = find_or_add_path(socket_index, run.address)) {

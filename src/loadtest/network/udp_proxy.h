@@ -11,7 +11,9 @@ namespace voxcast {
 // a NetworkState. It does all its work in handle_timeout().
 class UdpProxy final : public StateMachine {
  public:
-  explicit UdpProxy(NetworkState& network) : network_(network) {}
+  // Polling adds half of poll_interval to each hop on average.
+  UdpProxy(NetworkState& network, Duration poll_interval)
+      : network_(network), poll_interval_(poll_interval) {}
 
   Status add_route(ProxyRoute route);
 
@@ -41,6 +43,7 @@ class UdpProxy final : public StateMachine {
   void forward_run(const Path& path, TimePoint arrival_time, DatagramRun run);
 
   NetworkState& network_;
+  Duration poll_interval_;
   Random random_ = Random(network_.get_plan().seed).derive_stream("udp");
   SocketGroup socket_group_;
   std::deque<Socket> sockets_;  // By index in socket_group_.

@@ -20,6 +20,10 @@ constexpr std::size_t heap_size_per_link = 2 << 20;
 constexpr std::size_t max_prefaulted_heap_size = 256 << 20;
 // Keeps a thread's burst for one frame at full detail near a millisecond.
 constexpr std::size_t links_per_thread = 40;
+// With more links than this on each thread, wake-ups take CPU that the relays need. The longer tick
+// delays uplink packets by another 0.5 ms on average.
+constexpr std::size_t busy_thread_link_count = 150;
+constexpr Duration busy_tick_interval = 2ms;
 
 std::size_t choose_thread_count(std::size_t link_count) {
   const std::size_t max_count = std::max(1, tbb::info::default_concurrency() * 3 / 4);
@@ -139,6 +143,9 @@ Audience::Audience(const NodeDirectory& directory, NetworkState& network,
   for (std::size_t index = 0; index < first_viewer_indices.size(); ++index) {
     shards_[index % shards_.size()].first_viewer_indices.push_back(first_viewer_indices[index]);
   }
+  if (shards_.front().first_viewer_indices.size() > busy_thread_link_count) {
+    context_.tick_interval = busy_tick_interval;
+  }
 }
 
 Status Audience::prepare_shard(Shard& shard, const ClusterConfig& config,
@@ -192,7 +199,7 @@ void Audience::run_shard(Shard& shard, const std::stop_token& stop_token) {
   LinkGroup links(context, shard.first_viewer_indices);
   // After the decoder threads have started, since a new thread inherits the priority.
   configure_current_thread("viewers", ThreadPriority::RealTime);
-  TickTimer timer(context_.time_zero, viewer_tick_interval);
+  TickTimer timer(context_.time_zero, context_.tick_interval);
   const RunTime end_time = context_.plan.duration;
   for (RunTime time{}; time < end_time && !stop_token.stop_requested();) {
     sleep_until(timer.get_next_tick_time());

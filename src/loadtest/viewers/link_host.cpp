@@ -53,12 +53,13 @@ class LinkHost::Viewer final : public ViewerEndpoint, public DatagramSink {
     return viewer_.finish(audience_.time_zero + end_time);
   }
 
-  ConnectionId open_connection(TimePoint now, const Address& address, TransportKind kind,
+  // The client passes a time on the viewer's skewed clock, but the endpoint runs on the host's.
+  ConnectionId open_connection(TimePoint /*local_time*/, const Address& address, TransportKind kind,
                                Role expected_role) override {
     // The endpoint takes only numeric addresses.
     const std::optional<int> node_index = audience_.directory.find_by_configured_address(address);
     return endpoint_->open_connection(
-        now,
+        audience_.time_zero + link_.viewer_time_,
         node_index
             ? to_address(audience_.directory.get_entry(*node_index).advertised_socket_address)
             : address,
@@ -141,7 +142,7 @@ LinkHost::LinkHost(ViewerThreadContext& context, int first_viewer_index)
                 .links[context.audience.plan.viewers[first_viewer_index].link_index]) {
   const Plan& plan = context.audience.plan;
   const LinkPlan& link = plan.links[plan.viewers[first_viewer_index].link_index];
-  lookahead_ = std::max(get_min_one_way_delay(link) - viewer_tick_interval, 0us);
+  lookahead_ = std::max(get_min_one_way_delay(link) - context.audience.tick_interval, 0us);
   for (int offset = 0; offset < link.viewer_count; ++offset) {
     // A real decode takes real time, so it must start when it is due.
     if (plan.viewers[first_viewer_index + offset].is_decoding) lookahead_ = 0us;

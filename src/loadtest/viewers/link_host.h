@@ -19,6 +19,7 @@ struct AudienceContext {
   std::vector<std::string> tickets;  // By viewer index.
   DecodeCalibration calibration;
   TimePoint time_zero;
+  Duration tick_interval = 1ms;  // Each tick of a viewer thread handles a batch of packets.
 };
 
 // What the links of one thread share.
@@ -31,9 +32,6 @@ struct ViewerThreadContext {
   Status status;  // A failure makes the run invalid.
   std::uint64_t delivered_size = 0;
 };
-
-// Each tick of a viewer thread handles a batch of packets.
-inline constexpr Duration viewer_tick_interval = 1ms;
 
 // One access link with its viewers, between the real sockets and their DTLS endpoints. A viewer
 // handles each packet and timeout with the time at which it was due, so the thread's tick interval

@@ -69,7 +69,7 @@ class UdpProxyTest : public ProxyTest {
     loop_.add_state_machine(proxy_);
   }
 
-  UdpProxy proxy_{network_};
+  UdpProxy proxy_{network_, 250us};
   SocketGroup server_;
   SocketGroup client_;
   Ipv4Endpoint last_sender_;
@@ -127,7 +127,7 @@ class TcpProxyTest : public ProxyTest {
     return size > 0 ? std::string(buffer.data(), size) : "closed";
   }
 
-  std::unique_ptr<Proxy> proxy_ = *create_tcp_proxy(loop_, network_, route_);
+  std::unique_ptr<TcpProxy> proxy_ = *create_tcp_proxy(loop_, network_, route_);
   FileDescriptor client_ = open_socket();
   FileDescriptor server_;
 };
