@@ -38,7 +38,8 @@ restarted too, have no memory of their markers and say that the segments do not 
 
 The price is availability under two faults: if one control node is down and a second restarts, reports and replay wait for
 the first, or for `--recover`. etcd serves no request before it has had a quorum, so the control node reads the last term and
-index from the write-ahead log itself. A member whose etcd exits three times in a row ranks last; otherwise one damaged
+index from the write-ahead log itself. That takes a 12-line Protocol Buffers loop over `ByteReader`; protozero would need as many, for
+three message types and its exceptions. A member whose etcd exits three times in a row ranks last; otherwise one damaged
 disk with a current log would block the restart. Two bad disks out of three can still roll the store back.
 
 `tests/system/test_replay.py` runs the sequence above. In 40 random rounds of up to six kills, pauses, wiped and old disks on

@@ -3,6 +3,7 @@ import json
 import os
 import shutil
 import signal
+import socket
 import time
 
 from local_cluster import SMALL_SCENE, read_json_lines, wait_until
@@ -223,3 +224,23 @@ def test_recovers_etcd_from_its_last_member(new_cluster):
     for name in ["control-1", "control-2", "control-3"]:
         wait_until(lambda: cluster.get_node(name)["is_ready"])
     assert cluster.run_command("stage", "list").stdout.split() == ["hold", "main"]
+
+
+def test_restarts_a_single_control_node_that_listens_on_a_host_name(new_cluster):
+    cluster = new_cluster
+    with socket.create_server(("localhost", 0)) as listener:
+        peer_port = listener.getsockname()[1]
+    cluster.directory.mkdir()
+    cluster.config_path.write_text(
+        f"[stages.main]\n[nodes.control-1]\nrole = 'control'\n"
+        f"listen = '{cluster.host}:7770'\npeer_listen = 'localhost:{peer_port}'\n"
+    )
+    cluster.run_command("init", "--directory", cluster.directory)
+    process = cluster.start_command("control", "--name", "control-1")
+    wait_for_control_nodes(cluster, 1)
+    cluster.run_command("stage", "add", "encore")
+    process.terminate()
+    process.wait()
+    cluster.start_command("control", "--name", "control-1")
+    wait_for_control_nodes(cluster, 1)
+    assert "encore" in cluster.run_command("stage", "list").stdout

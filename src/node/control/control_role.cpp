@@ -7,6 +7,7 @@
 #include "cluster/control/recovering_store.h"
 #include "node/control/etcd_supervisor.h"
 #include "runtime/port_allocator.h"
+#include "transport/resolver.h"
 
 namespace voxcast {
 namespace {
@@ -40,8 +41,11 @@ void add_member_routes(Network& network, const Address& etcd_address, KeyValueSt
 Status run_control_role(NodeProcess& process, bool forces_new_cluster) {
   const Result<Address> etcd_address = PortAllocator().allocate_address("127.0.0.1");
   VOXCAST_RETURN_IF_ERROR(etcd_address);
+  const Result<SocketAddress> peer_address =
+      resolve_local_address(process.get_loop(), process.get_node().control.peer_listen);
+  VOXCAST_RETURN_IF_ERROR(peer_address);
   Network& network = process.get_network();
-  EtcdSupervisor supervisor(process, *etcd_address, forces_new_cluster);
+  EtcdSupervisor supervisor(process, *etcd_address, to_address(*peer_address), forces_new_cluster);
   if (forces_new_cluster && !supervisor.has_data()) {
     return make_error(ErrorCode::InvalidInput, "cannot recover etcd from " +
                                                    process.get_data_directory().string() +

@@ -30,7 +30,7 @@ std::string format_member_state(const EtcdMemberState& state);
 // Decides how a control node starts its etcd member. A member cannot tell that its own disk is old
 // or damaged, and Raft is unsafe if a voter forgets. So whenever the others have a quorum, the
 // member is removed and added under a new id, and catches up from them. If they have none, it
-// waits until both answer: see may_resume(). A new cluster forms only if every disk is empty.
+// waits until all answer: see may_resume(). A new cluster forms only if every disk is empty.
 class EtcdJoiner {
  public:
   EtcdJoiner(HttpClient& client, TaskTimer& timer, const ClusterConfig& config, NodeConfig node);

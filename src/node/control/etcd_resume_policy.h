@@ -24,8 +24,8 @@ bool has_newer_data(const EtcdMemberState& left, const EtcdMemberState& right);
 
 // Decides whether a stopped member may vote with the data on its disk while the cluster has no
 // quorum. Any one disk may be an old copy, and another may have missed the latest commits, so only
-// the newest log of all three is sure to have every commit. That member resumes, with one other,
-// and Raft can elect only the newer of the two. peers must hold both other members.
+// the newest log of all is sure to have every commit. That member resumes, with just enough others
+// for a quorum, so no older log can win the election. peers must hold all other members.
 bool may_resume(const EtcdMemberState& member, std::span<const EtcdMemberState> peers);
 
 }  // namespace voxcast

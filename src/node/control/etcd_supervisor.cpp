@@ -24,10 +24,11 @@ constexpr int max_failed_start_count = 3;
 
 }  // namespace
 
-EtcdSupervisor::EtcdSupervisor(NodeProcess& process, Address client_address,
+EtcdSupervisor::EtcdSupervisor(NodeProcess& process, Address client_address, Address peer_address,
                                bool forces_new_cluster)
     : process_(process),
       client_address_(std::move(client_address)),
+      peer_address_(std::move(peer_address)),
       forces_new_cluster_(forces_new_cluster),
       data_directory_(process.get_data_directory() / "etcd"),
       joiner_(process.get_network(), timer_, process.get_config(), process.get_node()) {
@@ -133,7 +134,7 @@ std::vector<std::string> EtcdSupervisor::make_arguments(const EtcdStartPlan& pla
   std::vector<std::string> arguments = {
       "etcd", "--name=" + node.name, "--data-dir=" + data_directory_.string(),
       "--listen-client-urls=" + client_url, "--advertise-client-urls=" + client_url,
-      "--listen-peer-urls=https://" + format_address(node.control.peer_listen),
+      "--listen-peer-urls=https://" + format_address(peer_address_),
       "--initial-advertise-peer-urls=" + get_etcd_peer_url(node),
       "--initial-cluster=" + plan.initial_cluster,
       "--initial-cluster-token=" + std::to_string(plan.cluster_token),

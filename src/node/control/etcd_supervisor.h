@@ -9,9 +9,11 @@ namespace voxcast {
 // Keeps a control node's etcd member running as a child process.
 class EtcdSupervisor {
  public:
-  // etcd serves clients only at client_address. With forces_new_cluster, the first start turns the
-  // data on disk into a cluster of this member alone, which the others then join.
-  EtcdSupervisor(NodeProcess& process, Address client_address, bool forces_new_cluster);
+  // etcd binds only client_address and peer_address, which must be IP addresses. With
+  // forces_new_cluster, the first start turns the data on disk into a cluster of this member alone,
+  // which the others then join.
+  EtcdSupervisor(NodeProcess& process, Address client_address, Address peer_address,
+                 bool forces_new_cluster);
   ~EtcdSupervisor();
 
   bool has_data() const;
@@ -30,6 +32,7 @@ class EtcdSupervisor {
 
   NodeProcess& process_;
   Address client_address_;
+  Address peer_address_;
   bool forces_new_cluster_;
   bool is_stopping_ = false;
   std::filesystem::path data_directory_;

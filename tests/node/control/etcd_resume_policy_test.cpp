@@ -1,21 +1,22 @@
 #include "node/control/etcd_resume_policy.h"
 
 #include <algorithm>
-#include <array>
+#include <vector>
 
 #include <gtest/gtest.h>
 
 namespace voxcast {
 namespace {
 
-using Members = std::array<EtcdMemberState, 3>;
+using Members = std::vector<EtcdMemberState>;
 
 // Lets each stopped member decide in turn, and returns the names of those that then run.
 std::string start_members(Members& members) {
   std::string names;
   for (std::size_t index = 0; index < members.size(); ++index) {
     EtcdMemberState& member = members[index];
-    const std::array peers = {members[(index + 1) % 3], members[(index + 2) % 3]};
+    Members peers = members;
+    peers.erase(peers.begin() + static_cast<std::ptrdiff_t>(index));
     member.is_running |= member.has_data && may_resume(member, peers);
     if (member.is_running) names += member.name;
   }
@@ -23,9 +24,9 @@ std::string start_members(Members& members) {
 }
 
 Members make_members(LogPosition first, LogPosition second, LogPosition third) {
-  return {{{.name = "a", .has_data = true, .log_position = first},
-           {.name = "b", .has_data = true, .log_position = second},
-           {.name = "c", .has_data = true, .log_position = third}}};
+  return {{.name = "a", .has_data = true, .log_position = first},
+          {.name = "b", .has_data = true, .log_position = second},
+          {.name = "c", .has_data = true, .log_position = third}};
 }
 
 TEST(EtcdResumePolicy, AQuorumFormsAndEveryQuorumHasTheNewestLog) {
@@ -41,6 +42,16 @@ TEST(EtcdResumePolicy, AQuorumFormsAndEveryQuorumHasTheNewestLog) {
       EXPECT_LE(std::ranges::count_if(members, is_stale_voter), 1)
           << "digits " << digits << ", running_index " << running_index;
     }
+  }
+}
+
+TEST(EtcdResumePolicy, ExactlyTheNewestQuorumResumesInAClusterOfAnySize) {
+  Members members;
+  for (const std::string expected_names : {"a", "ab", "bc", "bcd", "cde"}) {
+    members.push_back(
+        {.name = {expected_names.back()}, .has_data = true, .log_position = {1, members.size()}});
+    Members started_members = members;
+    EXPECT_EQ(start_members(started_members), expected_names);
   }
 }
 
