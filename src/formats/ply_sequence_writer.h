@@ -17,6 +17,7 @@ class PlySequenceWriter {
   // Creates the directory if it is missing.
   static Result<PlySequenceWriter> open(const std::filesystem::path& directory);
 
+  bool has_existing_frames() const { return !last_existing_name_.empty(); }
   // Fails if a sequence of frame_count frames would leave a frame of an earlier one in the
   // directory, where it would appear to continue the new sequence.
   Status check_no_frame_remains(std::uint64_t frame_count) const;

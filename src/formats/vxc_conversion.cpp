@@ -281,7 +281,7 @@ Result<std::uint64_t> decode_vxc_file(const VxcDecodeOptions& options,
   if (!reader) return prepend_path(options.input_path, reader.error());
   const Result<PlySequenceWriter> writer = PlySequenceWriter::open(options.output_directory);
   VOXCAST_RETURN_IF_ERROR(writer);
-  if (!writer->check_no_frame_remains(0)) {
+  if (writer->has_existing_frames()) {
     VOXCAST_RETURN_IF_ERROR(writer->check_no_frame_remains(count_frames(options.input_path)));
   }
   return decode_records(*reader, *writer, options, report_progress);

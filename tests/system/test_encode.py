@@ -81,6 +81,12 @@ def test_a_sequence_with_16_bit_colors_fades_to_black(tmp_path):
     assert levels == pytest.approx([1, 117, 2], abs=2)
 
 
+def test_a_sequence_may_start_with_a_pipe(small_ply, tmp_path):
+    command = [PROGRAM, "encode", "/dev/stdin", small_ply, "--voxel-size", "1", "-o", tmp_path / "piped.vxc"]
+    result = subprocess.run(command, input=small_ply.read_text(), capture_output=True, text=True, timeout=300)
+    assert "2 frames" in result.stderr
+
+
 def test_only_a_terminal_gets_a_progress_bar(small_ply, tmp_path):
     arguments = ("encode", small_ply, "-o", tmp_path / "small.vxc")
     assert "%" not in run_voxcast(*arguments).stderr
