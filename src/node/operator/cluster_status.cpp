@@ -12,13 +12,6 @@ using Json = nlohmann::json;
 
 constexpr Duration status_timeout = 1500ms;
 
-Task<Result<Json>> fetch_node_status(HttpClient& client, NodeRecord node) {
-  const Result<std::string> body =
-      co_await call_node(client, node.address, node.role, {"/status", "", status_timeout});
-  VOXCAST_CO_RETURN_IF_ERROR(body);
-  co_return convert_json(*body, [](const Json& json) { return json; });
-}
-
 Json describe_node(const NodeRecord& node, Result<Json> status) {
   Json description =
       status ? std::move(*status) : Json{{"is_ready", false}, {"error", status.error().message}};
@@ -107,8 +100,14 @@ Json summarize_stage(const StageRecord& stage, const Json& nodes) {
   return summary;
 }
 
-Task<Json> collect_node_statuses(OperatorClient& client, std::vector<NodeRecord> nodes,
-                                 Quorum quorum) {
+Task<Result<Json>> fetch_node_status(HttpClient& client, NodeRecord node) {
+  const Result<std::string> body =
+      co_await call_node(client, node.address, node.role, {"/status", "", status_timeout});
+  VOXCAST_CO_RETURN_IF_ERROR(body);
+  co_return convert_json(*body, [](const Json& json) { return json; });
+}
+
+Task<Json> collect_node_statuses(OperatorClient& client, std::vector<NodeRecord> nodes) {
   // Comparing lengths first puts rig-2 before rig-10.
   std::ranges::sort(nodes, {}, [](const NodeRecord& node) {
     return std::tuple(node.role, node.name.size(), node.name);
@@ -117,7 +116,7 @@ Task<Json> collect_node_statuses(OperatorClient& client, std::vector<NodeRecord>
   for (const NodeRecord& node : nodes)
     requests.push_back(fetch_node_status(client.get_network(), node));
   std::vector<Result<Json>> statuses =
-      co_await gather_results(client.get_timer(), std::move(requests), quorum);
+      co_await gather_results(client.get_timer(), std::move(requests));
   Json descriptions = Json::array();
   for (std::size_t index = 0; index < statuses.size(); ++index)
     descriptions.push_back(describe_node(nodes[index], std::move(statuses[index])));

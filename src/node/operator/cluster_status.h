@@ -8,9 +8,10 @@
 
 namespace voxcast {
 
+Task<Result<nlohmann::json>> fetch_node_status(HttpClient& client, NodeRecord node);
+
 // Asks nodes for their status, concurrently, and returns an array with one document for each.
-Task<nlohmann::json> collect_node_statuses(OperatorClient& client, std::vector<NodeRecord> nodes,
-                                           Quorum quorum = {});
+Task<nlohmann::json> collect_node_statuses(OperatorClient& client, std::vector<NodeRecord> nodes);
 
 // Asks every node for its status, concurrently, and returns the document of `voxcast status
 // --json`. If no control node has a quorum, it asks the nodes of the configuration instead.

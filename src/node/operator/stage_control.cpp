@@ -15,15 +15,29 @@ namespace {
 constexpr Duration confirmation_interval = 50ms;
 constexpr int max_confirmation_count = 60;
 
+// Fails for a control node, and for a node that is not synchronized yet.
+Task<Result<ClusterTime>> fetch_node_time(HttpClient& client, NodeRecord node) {
+  const Result<nlohmann::json> status = co_await fetch_node_status(client, node);
+  VOXCAST_CO_RETURN_IF_ERROR(status);
+  const auto seconds = status->find("cluster_time_seconds");
+  if (seconds == status->end())
+    co_return make_error(ErrorCode::Unavailable, node.name + " has no cluster time");
+  co_return ClusterTime(from_seconds(seconds->get<double>()));
+}
+
 // Returns a time during this call: going live then exposes no frame from before the command, and
 // withholds none from after it.
 Task<ClusterTime> fetch_cluster_time(OperatorClient& client, const Membership& membership) {
-  const nlohmann::json nodes =
-      co_await collect_node_statuses(client, membership.nodes, first_answer_quorum);
-  double seconds = 0;
-  for (const nlohmann::json& node : nodes)
-    seconds = std::max(seconds, node.value("cluster_time_seconds", 0.0));
-  co_return ClusterTime(from_seconds(seconds));
+  std::vector<Task<Result<ClusterTime>>> requests;
+  for (const NodeRecord& node : membership.nodes)
+    requests.push_back(fetch_node_time(client.get_network(), node));
+  const auto times =
+      co_await gather_results(client.get_timer(), std::move(requests), first_answer_quorum);
+  ClusterTime latest_time;
+  for (const Result<ClusterTime>& time : times) {
+    if (time) latest_time = std::max(latest_time, *time);
+  }
+  co_return latest_time;
 }
 
 Task<Status> put_stage(OperatorClient& client, const Membership& membership, StageRecord stage) {

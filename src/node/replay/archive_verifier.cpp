@@ -72,7 +72,8 @@ void verify_batch(std::vector<FetchedSegment>& batch, std::vector<std::string>& 
 Result<ArchiveVerification> verify_archive(ArchiveReader& reader,
                                            const std::vector<ReplayRange>& ranges) {
   const std::vector<Address> addresses = list_reachable_addresses(reader);
-  const std::size_t due_copy_count = std::min(archive_copy_count, reader.get_addresses().size());
+  const std::size_t expected_copy_count =
+      std::min(archive_copy_count, reader.get_addresses().size());
   ArchiveVerification verification;
   std::vector<FetchedSegment> batch;
   const auto verify_segment = [&](const SegmentId& id) -> Status {
@@ -87,7 +88,7 @@ Result<ArchiveVerification> verify_archive(ArchiveReader& reader,
     ++verification.segment_count;
     verification.frame_count += record ? record->frames.size() : 0;
     verification.audio_packet_count += segment ? segment->audio_packets.size() : 0;
-    verification.under_replicated_segment_count += copies.size() < due_copy_count;
+    verification.under_replicated_segment_count += copies.size() < expected_copy_count;
     if (batch.size() == batch_segment_count) verify_batch(batch, verification.failures);
     return {};
   };
