@@ -160,6 +160,20 @@ TEST(FrameEncoderTest, DeltaFormFollowsMotion) {
   }
 }
 
+TEST(FrameEncoderTest, SlicesOmitDeltaFormsThatWouldSaveLittle) {
+  for (const auto& [shift, expects_delta] : {std::pair(0, true), {3, false}}) {
+    FrameEncoder encoder({.min_delta_saving = 0.3});
+    FrameDecoder decoder;
+    decode_frame(decoder, make_frame_units(encode_frame(encoder, make_sheet(200)), Form::Key));
+    const FrameLayers layers =
+        encode_frame(encoder, make_sheet(200, {0, 0, shift}), {get_frame_time(1)});
+    EXPECT_FALSE(layers[5]->slices[0].delta_payload.empty()) << shift;
+    EXPECT_NE(layers.back()->slices[0].delta_payload.empty(), expects_delta) << shift;
+    EXPECT_TRUE(decode_frame(decoder, make_frame_units(layers, Form::Delta)) ==
+                decode_frame(layers));
+  }
+}
+
 TEST(FrameEncoderTest, EmitsNoDeltaWithoutAUsableReference) {
   const std::vector<Voxel> voxels = make_sheet(100);
   const auto has_delta = [](const FrameLayers& layers) {

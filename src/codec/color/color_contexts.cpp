@@ -71,6 +71,23 @@ HWY_INLINE Vector compute_context(Vector activity, const std::int16_t* sums, Vec
   return Min(context, Set(i16, max_context));
 }
 
+// Writes the lanes of one vector that have a coefficient, and returns their count. Highway would
+// compress a wider vector of 16-bit lanes through memory, with a store-forwarding stall.
+HWY_INLINE std::size_t list_present_lanes(const Plane& shapes, std::size_t first_lane,
+                                          std::int16_t* output) {
+  constexpr Full128<std::int16_t> tag;
+  HWY_ALIGN static constexpr std::int16_t offsets[] = {0, 1, 2, 3, 4, 5, 6, 7};
+  std::size_t count = 0;
+  for (std::size_t part = 0; part < Lanes(i16); part += Lanes(tag)) {
+    const std::size_t lane = first_lane + part;
+    const auto is_present = Gt(Load(tag, shapes.lanes + lane), Zero(tag));
+    StoreU(compress_lanes(Add(Load(tag, offsets), Set(tag, lane)), is_present), tag,
+           output + count);
+    count += count_true_lanes(tag, is_present);
+  }
+  return count;
+}
+
 }  // namespace
 
 void find_coded_tiles(const ColorBatch& batch, const CoefficientPlanes& values,
@@ -104,10 +121,7 @@ std::size_t prepare_color_run(const ColorBatch& batch, const CoefficientPlanes& 
                                            sums + lane, Load(i16, other_sums + lane), weights);
     const Vector scale = MulFixedPoint15(ShiftLeft<15 - gain_shift>(context), Set(i16, gain));
     Store(Min(scale, Set(i16, max_scale)), i16, state.contexts.lanes + lane);
-    const auto is_present = Gt(Load(i16, batch.shapes[split].lanes + lane), Zero(i16));
-    StoreU(compress_lanes(Add(Iota(i16, 0), Set(i16, lane)), is_present), i16,
-           state.indices.lanes + count);
-    count += count_true_lanes(i16, is_present);
+    count += list_present_lanes(batch.shapes[split], lane, state.indices.lanes + count);
   });
   return count;
 }

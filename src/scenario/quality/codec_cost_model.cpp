@@ -10,8 +10,9 @@ constexpr double decode_ns_per_frame = 41'000;
 constexpr double decode_ns_per_unit = 2'100;
 constexpr double decode_ns_per_output_point = 18;
 constexpr double decode_ns_per_delta_point = 9.4;
-constexpr double fusion_ns_per_sample = 47;
-constexpr double encode_ns_per_point = 33;
+// Fitted likewise, then scaled by the speedups in journal/capture-pipeline.md.
+constexpr double fusion_ns_per_sample = 33;
+constexpr double encode_ns_per_point = 20;
 
 Duration from_nanoseconds(double nanoseconds) { return from_seconds(nanoseconds * 1e-9); }
 

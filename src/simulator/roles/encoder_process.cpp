@@ -9,8 +9,8 @@ namespace {
 
 // CPU time divided by elapsed time, for a CapturePipeline with its eight threads.
 constexpr double pipeline_parallelism = 4;
-// How many times less CPU time a frame takes without fusion, and a layer without delta forms.
-constexpr int subsampling_speedup = 6, key_only_speedup = 2;
+// How many times less CPU time a frame takes without fusion.
+constexpr int subsampling_speedup = 6;
 
 // Under cpu_limit a job runs in slices, so that it speeds up when the limit is reverted.
 constexpr Duration throttled_slice_duration = 10ms;
@@ -82,8 +82,7 @@ class CatalogPipeline : public StagePipeline {
   }
 
   void encode_layer(int layer_index) {
-    const int speedup = job_->key_only ? key_only_speedup : 1;
-    spend_cpu_time(estimate_encode_time(*job_->sample->layers[layer_index]) / speedup,
+    spend_cpu_time(estimate_encode_time(*job_->sample->layers[layer_index]),
                    [=, this] { finish_layer(layer_index); });
   }
 
