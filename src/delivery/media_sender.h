@@ -71,7 +71,9 @@ class MediaSender {
   virtual void set_layer_limit(int layer_limit) = 0;
   // Viewer mode: caps the mean wire rate, at first infinite. Audio and two base layers in three
   // always flow.
-  virtual void set_rate_limit(double rate_limit_mbps) = 0;
+  virtual void set_rate_limit(double /*rate_limit_mbps*/) {}
+  // Viewer mode: while the relay's egress drops packets, every base layer precedes all detail.
+  virtual void set_egress_congested(bool /*is_congested*/) {}
 
   virtual MediaSenderStatus get_status() const = 0;
 };

@@ -11,7 +11,6 @@ class BackboneSender final : public SenderBase {
  public:
   using SenderBase::SenderBase;
 
-  void set_rate_limit(double /*rate_limit_mbps*/) override {}
   int get_awaited_layer_count() const override { return 0; }
 
  private:

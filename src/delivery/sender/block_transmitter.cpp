@@ -15,9 +15,6 @@ constexpr std::size_t max_burst_count = 512;
 constexpr std::uint32_t extra_repair_allowance = 8;
 // A repair this small fits any buffer, so it does not wait for the pacer.
 constexpr std::uint32_t max_unpaced_repair_count = 6;
-// More loss counts as recent for longer.
-constexpr Duration loss_memory_per_packet = 300ms;
-constexpr Duration max_loss_memory = 20s;
 
 }  // namespace
 
@@ -270,10 +267,6 @@ void BlockTransmitter::process_gap(TimePoint now, const SequenceGap& gap) {
   if (gap_begin == gap_end) return;
   gap_packet_end_ = gap_end;
   counters_.lost_packet_count += gap_end - gap_begin;
-  loss_expiry_time_ =
-      std::min(std::max(loss_expiry_time_, now) +
-                   static_cast<std::int64_t>(gap_end - gap_begin) * loss_memory_per_packet,
-               now + max_loss_memory);
 
   auto index = unacknowledged_burst_index_;
   while (index > bursts_.get_begin_index() && bursts_[index - 1].get_end_packet_index() > gap_begin)

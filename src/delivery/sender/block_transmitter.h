@@ -64,7 +64,6 @@ class BlockTransmitter {
   // Returns for how long feedback has been overdue.
   Duration get_feedback_lateness(TimePoint now) const;
   std::size_t get_unsent_size() const;
-  bool has_recent_loss(TimePoint now) const { return now < loss_expiry_time_; }
 
   const LinkEstimator& get_link() const { return link_; }
   const DelayEstimator& get_delays() const { return link_.get_delays(); }
@@ -123,7 +122,6 @@ class BlockTransmitter {
   std::uint64_t gap_packet_end_ = 0;  // Gaps below it have been processed.
   TimePoint acknowledged_send_time_;
   TimePoint acknowledgment_time_ = TimePoint::min();
-  TimePoint loss_expiry_time_ = TimePoint::min();
   std::uint32_t train_id_ = 0;
 
   LinkEstimator link_;

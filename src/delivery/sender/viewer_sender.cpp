@@ -33,6 +33,7 @@ constexpr double peak_decode_load = 1.15;
 // The base layer of a small frame waits this long for its detail, which halves the cost of sending
 // it.
 constexpr Duration max_base_layer_wait = 4ms;
+constexpr Duration merge_delay = 2s;
 // Detail waits at least this long for its layers, since a viewer's deadline adapts to their delay.
 constexpr Duration min_detail_wait = 60ms;
 // The costs of a nearly empty frame are mostly overhead, and do not scale.
@@ -303,19 +304,22 @@ void ViewerSender::start_frame(TimePoint now, std::uint64_t frame_index) {
                           level_selector_.get_level() >= 2 && get_target_layer_count(frame) > 1 &&
                           is_detail_arriving(store_->get_frames(), frame_index) &&
                           compute_size_limit(now, frame) >= level_selector_.get_mean_size(2);
-  const bool is_one_block = has_detail && can_merge_base_layer(now);
+  update_merge_time(now);
+  const bool is_one_block = has_detail && now >= merge_time_ && frames_awaiting_detail_.empty();
   if (!is_one_block) queue_base_layer(frame_index, !has_detail);
   if (has_detail) frames_awaiting_detail_.push_back({frame_index, !is_one_block});
 }
 
-// A base layer that travels with its detail loses its priority at a full bottleneck, so any sign of
-// one rules that out. Before the first capacity sample, it is the first picture of a join or a
-// failover.
-bool ViewerSender::can_merge_base_layer(TimePoint now) const {
-  return level_selector_.get_mean_size(level_selector_.get_level()) <
-             max_small_block_fragment_count * fragment_size &&
-         frames_awaiting_detail_.empty() && transmitter_.get_link().has_capacity_sample() &&
-         !transmitter_.has_recent_loss(now) && transmitter_.get_feedback_lateness(now) == 0ms;
+// Call once per frame. A base layer that travels with its detail loses its priority at a full
+// bottleneck, so the stream must have been small for a while, without any sign of one.
+void ViewerSender::update_merge_time(TimePoint now) {
+  const DelayEstimator& delays = transmitter_.get_delays();
+  const bool is_small = level_selector_.get_mean_size(level_selector_.get_level()) <
+                        max_small_block_fragment_count * fragment_size;
+  const bool is_congested = is_egress_congested_ ||
+                            delays.get_recent_delay() > delays.get_queue_threshold() ||
+                            transmitter_.get_feedback_lateness(now) > 0ms;
+  if (!is_small || is_congested || merge_time_ == no_timeout) merge_time_ = now + merge_delay;
 }
 
 void ViewerSender::queue_base_layer(std::uint64_t frame_index, bool is_last) {

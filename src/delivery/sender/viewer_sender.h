@@ -18,6 +18,7 @@ class ViewerSender final : public SenderBase {
   using SenderBase::SenderBase;
 
   void set_rate_limit(double rate_limit_mbps) override;
+  void set_egress_congested(bool is_congested) override { is_egress_congested_ = is_congested; }
   int get_awaited_layer_count() const override;
   MediaSenderStatus get_status() const override;
 
@@ -46,7 +47,7 @@ class ViewerSender final : public SenderBase {
   bool is_capacity_probe_due(TimePoint now) const;
   bool consume_frame_credit();
   void start_frame(TimePoint now, std::uint64_t frame_index);
-  bool can_merge_base_layer(TimePoint now) const;
+  void update_merge_time(TimePoint now);
   void queue_base_layer(std::uint64_t frame_index, bool is_last);
   TimePoint queue_waiting_frame(TimePoint now);
   void queue_remaining_layers(TimePoint now, const WaitingFrame& waiting);
@@ -64,6 +65,8 @@ class ViewerSender final : public SenderBase {
   TimePoint base_layer_send_time_ = TimePoint::min();
   int resumed_layer_count_ = 0;           // Until the first frame.
   std::uint64_t first_detail_index_ = 0;  // Earlier frames only fill the gap of a failover.
+  bool is_egress_congested_ = false;
+  TimePoint merge_time_ = no_timeout;  // From then on, a frame is one block.
   RingBuffer<WaitingFrame> frames_awaiting_detail_;
 };
 

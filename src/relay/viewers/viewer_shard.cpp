@@ -285,6 +285,7 @@ void ViewerShard::update_layer_limit(TimePoint now) {
 void ViewerShard::apply_limits(ViewerSession& session) {
   if (!session.sender) return;
   session.sender->set_layer_limit(cpu_governor_.get_layer_limit());
+  session.sender->set_egress_congested(egress_governor_.is_congested());
   // At a limit of 0, a sender skips one base layer in three.
   session.sender->set_rate_limit(
       cpu_governor_.is_skipping_frames() ? 0 : egress_governor_.get_rate_limit_mbps());
