@@ -144,7 +144,8 @@ class FaultCluster:
             send_signal(self.processes[node].pid, signal_number)
 
     def run_command(self, *arguments):
-        command = [PROGRAM, *map(str, arguments)]
+        # `replay verify` uses every core, so it must not inherit the real-time priority of the nodes.
+        command = ["chrt", "--other", "0", "nice", PROGRAM, *map(str, arguments)]
         return subprocess.run(command, env=self.environment, capture_output=True, text=True, timeout=120)
 
     def list_nodes(self, *roles):

@@ -1,14 +1,15 @@
 """Rig input that identifies itself: the frames of source_pattern.c, and one tone for each stage."""
 
+import cmath
 import ctypes
 import math
 import struct
 import subprocess
 import wave
-from itertools import pairwise
 from pathlib import Path
 
 FRAME_COUNT = 32
+MAX_STAGE_COUNT = 3
 POINT_SIZE = 16
 SAMPLE_RATE_HZ = 48000
 TONE_SPACING_HZ = 1000
@@ -69,8 +70,13 @@ def write_tone(path, stage_index):
 
 
 def identify_tone(samples):
-    """Returns the index of the stage whose tone the mono samples hold, or None."""
-    crossing_count = sum((previous < 0) != (sample < 0) for previous, sample in pairwise(samples))
-    multiple = crossing_count / 2 * SAMPLE_RATE_HZ / len(samples) / TONE_SPACING_HZ
-    is_audible = min(max(samples[:48]), max(samples[-48:])) > TONE_AMPLITUDE / 10
-    return round(multiple) - 1 if is_audible and multiple > 0.5 and abs(multiple - round(multiple)) < 0.06 else None
+    """Returns the index of the stage whose tone has over half the energy of the mono samples, or None."""
+    period = SAMPLE_RATE_HZ // TONE_SPACING_HZ
+    folded_samples = [sum(samples[phase::period]) for phase in range(period)]
+    energy = math.hypot(*samples) ** 2
+    for stage_index in range(MAX_STAGE_COUNT):
+        rotation = cmath.exp(2j * math.pi * (stage_index + 1) / period)
+        coefficient = sum(sample * rotation**phase for phase, sample in enumerate(folded_samples))
+        if 2 * abs(coefficient) ** 2 / len(samples) > energy / 2:
+            return stage_index
+    return None
