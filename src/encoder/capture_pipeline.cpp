@@ -7,7 +7,7 @@
 
 #include "encoder/bounded_queue_worker.h"
 #include "encoder/capture_encoder.h"
-#include "encoder/thread_pool_parallel_for.h"
+#include "encoder/thread_pool.h"
 #include "fusion/rig_alignment.h"
 #include "runtime/clock.h"
 
@@ -33,13 +33,16 @@ class CapturePipeline::Implementation {
  public:
   Implementation(const CapturePipelineOptions& options, LayerCallback emit_layer)
       : emit_layer_(std::move(emit_layer)),
-        encoder_(
-            options.stage, options.stream_id,
-            make_thread_pool_parallel_for(std::min(options.thread_count, count_available_cores()))),
+        thread_count_(std::min(options.thread_count, count_available_cores())),
+        encoder_(options.stage, options.stream_id,
+                 std::bind_front(&ThreadPool::run_tasks, &thread_pool_)),
         encoding_worker_(std::bind_front(&Implementation::encode_frame, this)),
         fusion_worker_(std::bind_front(&Implementation::fuse_frame, this)) {}
 
   void submit_frame(CapturedFrame frame, const FrameParameters& parameters) {
+    // A subsample needs no helpers, and even idle ones cost time whenever the process is throttled.
+    thread_pool_.set_thread_count(parameters.layer_limit > max_unfused_layer_count ? thread_count_
+                                                                                   : 1);
     const std::size_t dropped_count =
         fusion_worker_.submit_job({std::move(frame), parameters}, get_queue_capacity(parameters));
     const std::lock_guard lock(mutex_);
@@ -110,6 +113,8 @@ class CapturePipeline::Implementation {
   }
 
   LayerCallback emit_layer_;
+  int thread_count_;
+  ThreadPool thread_pool_;
   CaptureEncoder encoder_;
   ClusterTime next_alignment_check_time_ = ClusterTime::min();  // Used by fusion_worker_.
 

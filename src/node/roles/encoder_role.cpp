@@ -1,6 +1,7 @@
 #include "cluster/control/json_types.h"
 #include "encoder/capture_pipeline.h"
 #include "encoder/encoder_node.h"
+#include "encoder/heap_reserve.h"
 #include "formats/point_renderer.h"
 #include "node/roles/roles.h"
 
@@ -73,6 +74,7 @@ class EncoderRole {
               [this](const StageRecord& stage) { return make_pipeline(stage); }) {}
 
   void run_node() {
+    background_worker_.post_job(prefault_heap);
     process_.get_network().add_route(
         preview_route, {Role::Operator},
         [this](TimePoint, const HttpRequest& request, const HttpResponder& respond) {
@@ -117,7 +119,7 @@ class EncoderRole {
     if (!frame)
       return respond(make_http_response(
           make_error(ErrorCode::NotFound, "stage \"" + name + "\" has no frame")));
-    preview_worker_.post_job([this, frame, respond = respond]() mutable {
+    background_worker_.post_job([this, frame, respond = respond]() mutable {
       process_.get_loop().post([respond = std::move(respond), response = render_preview(*frame)](
                                    TimePoint) { respond(response); });
     });
@@ -126,13 +128,14 @@ class EncoderRole {
   RoleHost& host_;
   NodeProcess& process_;
   std::map<StageName, std::weak_ptr<CapturePipeline>> pipelines_;
-  WorkerPool preview_worker_{1};
+  WorkerPool background_worker_{1};
   EncoderNode node_;
 };
 
 }  // namespace
 
 Status run_encoder_role(RoleHost& host) {
+  configure_shared_heap();
   EncoderRole(host).run_node();
   return {};
 }
