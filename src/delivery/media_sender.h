@@ -69,7 +69,7 @@ class MediaSender {
   // ClusterTime::max() suspends all media, repairs included.
   virtual void set_earliest_capture_time(ClusterTime capture_time) = 0;
   virtual void set_layer_limit(int layer_limit) = 0;
-  // Viewer mode: caps the mean wire rate, at first infinite. Audio and two base layers in three
+  // Viewer mode: caps the mean wire rate, at first infinite. Audio and over half of the frames
   // always flow.
   virtual void set_rate_limit(double /*rate_limit_mbps*/) {}
   // Viewer mode: while the relay's egress drops packets, every base layer precedes all detail.

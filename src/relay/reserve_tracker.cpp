@@ -29,13 +29,22 @@ std::size_t ReserveTracker::compute_withheld_count(
   if (cluster_load) startup_end_time_ = now;
   if (now < *startup_end_time_) return own_load.spare_count;
 
-  samples_.push_back({now, own_load.spare_count,
-                      compute_excess_share(own_load, cluster_load.value_or(AdmissionLoad{}))});
+  if (!cluster_load && !samples_.empty()) {
+    // Without the sums, each viewer that has left may still be in another relay's reserve.
+    withheld_count_ +=
+        own_load.spare_count - std::min(own_load.spare_count, samples_.back().spare_count);
+  }
+  samples_.push_back(
+      {now, own_load.spare_count,
+       cluster_load ? compute_excess_share(own_load, *cluster_load) : withheld_count_});
   while (now - samples_.front().time > sample_lifetime) samples_.pop_front();
+  if (!cluster_load) return withheld_count_;
   // A viewer that just left may be in another relay's reserve without being in the sums yet.
   const std::uint32_t departed_count =
       own_load.spare_count - std::ranges::min(samples_, {}, &Sample::spare_count).spare_count;
-  return departed_count + std::ranges::max(samples_, {}, &Sample::excess_share).excess_share;
+  withheld_count_ =
+      departed_count + std::ranges::max(samples_, {}, &Sample::excess_share).excess_share;
+  return withheld_count_;
 }
 
 }  // namespace voxcast

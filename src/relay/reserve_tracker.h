@@ -26,6 +26,7 @@ class ReserveTracker {
 
   std::optional<TimePoint> startup_end_time_;
   std::deque<Sample> samples_;
+  std::uint32_t withheld_count_ = 0;
 };
 
 }  // namespace voxcast

@@ -17,10 +17,24 @@ constexpr Duration max_path_lag = 150ms;
 constexpr Duration stall_threshold = 10ms;
 constexpr Duration stall_recovery_delay = 3ms;
 
+// An encoder without frames may be cut off from rigs that others reach, so several are tried. After
+// the last frame, the limit grows until it has covered a pool of 60, in case most are cut off.
+int compute_idle_encoder_limit(Duration time_since_frame) {
+  constexpr int usual_limit = 6;
+  constexpr Duration growth_start = 400ms;
+  constexpr Duration growth_end = 2s;
+  constexpr Duration time_per_encoder = 25ms;
+  if (time_since_frame < growth_start || time_since_frame > growth_end) return usual_limit;
+  return usual_limit + static_cast<int>((time_since_frame - growth_start) / time_per_encoder);
+}
+
 // Counts the paths found so far in a walk over the candidates, and decides when the walk ends.
 class PathSearch {
  public:
-  PathSearch(SubscriptionLevel level, bool has_frames) : level_(level), has_frames_(has_frames) {}
+  PathSearch(SubscriptionLevel level, bool has_frames, int idle_encoder_limit)
+      : level_(level),
+        has_frames_(has_frames),
+        idle_encoder_weight_(required_path_count / (idle_encoder_limit - 0.5)) {}
 
   bool should_try(const UpstreamCandidate& candidate) const {
     if (level_ == SubscriptionLevel::None) {
@@ -48,7 +62,7 @@ class PathSearch {
         break;
       case LinkHealth::Idle:
         has_idle_encoder_ |= is_encoder && !link.is_starting(now);
-        path_count_ += is_encoder && has_idle_encoder_ ? idle_encoder_weight : 1;
+        path_count_ += is_encoder && has_idle_encoder_ ? idle_encoder_weight_ : 1;
         break;
       case LinkHealth::Pending:
         ++pending_count_;
@@ -61,11 +75,10 @@ class PathSearch {
 
  private:
   static constexpr int required_path_count = 2;
-  // An encoder without frames may be cut off from rigs that others reach, so up to six are tried.
-  static constexpr double idle_encoder_weight = 0.34;
 
   SubscriptionLevel level_;
   bool has_frames_;
+  double idle_encoder_weight_;  // The fraction of a path that such an encoder counts as.
   double path_count_ = 0;
   int tried_count_ = 0;
   int pending_count_ = 0;
@@ -231,6 +244,7 @@ void StageSubscriber::handle_layer(TimePoint now, UpstreamLink& link, const Shar
     status_.newest_frame_id = layer->frame_id;
     status_.frame_age = age;
     ++status_.frame_count;
+    frame_time_ = now;
   }
 }
 
@@ -275,7 +289,8 @@ std::vector<UpstreamLink*> StageSubscriber::search_links(TimePoint now) {
   for (const auto& link : links_) link->update_health(now, get_usable_level(), has_frames);
 
   std::vector<UpstreamLink*> needed_links;
-  PathSearch search(get_usable_level(), has_frames);
+  PathSearch search(get_usable_level(), has_frames,
+                    compute_idle_encoder_limit(now - frame_time_.value_or(now)));
   for (const UpstreamCandidate& candidate : candidates_) {
     if (!search.should_try(candidate)) continue;
     needed_links.push_back(&find_or_add_link(now, candidate));

@@ -67,6 +67,7 @@ class StageSubscriber : public StateMachine {
   NodeName node_name_;
   SubscribeRequest request_;  // The fields that all links share.
   Duration frame_interval_{};
+  std::optional<TimePoint> frame_time_;  // When the newest frame arrived.
   std::vector<UpstreamCandidate> candidates_;
   std::vector<std::unique_ptr<UpstreamLink>> links_;
   MediaMerger merger_;

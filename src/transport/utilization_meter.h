@@ -36,4 +36,23 @@ class UtilizationMeter {
   Duration start_busy_time_{};
 };
 
+// Tells a transport when to drop viewers' handshakes. One costs as much as a base layer for dozens
+// of established sessions, and a thread this busy could not serve another viewer.
+class SaturationDetector {
+ public:
+  bool detect_saturation(TimePoint now, Duration busy_time) {
+    if (const auto sample = meter_.poll_sample(now, busy_time)) {
+      is_saturated_ = sample->utilization >= saturated_utilization;
+    }
+    return is_saturated_;
+  }
+
+ private:
+  static constexpr Duration min_sample_duration = 150ms;  // A relay has shed all detail by then.
+  static constexpr double saturated_utilization = 0.9;
+
+  UtilizationMeter meter_{min_sample_duration};
+  bool is_saturated_ = false;
+};
+
 }  // namespace voxcast

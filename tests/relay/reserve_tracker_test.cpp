@@ -31,5 +31,14 @@ TEST(ReserveTracker, WithholdsTheCapacityOfDepartedViewersUntilTheSumsCatchUp) {
   EXPECT_EQ(tracker.compute_withheld_count(TimePoint(4s), {25, 0}, AdmissionLoad{}), 0U);
 }
 
+TEST(ReserveTracker, ResellsNothingWhileTheSumsAreMissing) {
+  ReserveTracker tracker;
+  EXPECT_EQ(tracker.compute_withheld_count(TimePoint(0s), {5, 0}, AdmissionLoad{}), 0U);
+  EXPECT_EQ(tracker.compute_withheld_count(TimePoint(1s), {25, 0}, std::nullopt), 20U);
+  EXPECT_EQ(tracker.compute_withheld_count(TimePoint(60s), {20, 0}, std::nullopt), 20U);
+  EXPECT_EQ(tracker.compute_withheld_count(TimePoint(61s), {20, 0}, AdmissionLoad{}), 20U);
+  EXPECT_EQ(tracker.compute_withheld_count(TimePoint(64s), {20, 0}, AdmissionLoad{}), 0U);
+}
+
 }  // namespace
 }  // namespace voxcast

@@ -116,6 +116,15 @@ TEST_F(StageSubscriberTest, FindsAnEncoderThatReachesTheRigs) {
   EXPECT_LT(viewer.compute_max_freeze_ms(), 500);
 }
 
+TEST_F(StageSubscriberTest, FindsTheLastEncoderOfThePoolThatReachesTheRigs) {
+  TestViewer& viewer = start_show(20, 3);
+  for (int index = 0; index < 19; ++index)
+    encoder_behaviors[get_ranked_name(Role::Encoder, index)].has_rigs = false;
+  network.run_for(3s);
+  EXPECT_LT(viewer.compute_max_freeze_ms(), 1000);
+  expect_full_detail(viewer);
+}
+
 TEST_F(StageSubscriberTest, RecoversWhenEveryEncoderRestarts) {
   TestViewer& viewer = start_show(2, 15);
   for (const char* name : {"encoder-0", "encoder-1"}) kill_node(name);

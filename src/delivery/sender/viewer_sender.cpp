@@ -4,6 +4,8 @@
 #include <cmath>
 #include <utility>
 
+#include "core/random.h"
+
 namespace voxcast {
 namespace {
 
@@ -11,9 +13,9 @@ constexpr double payload_fraction = static_cast<double>(fragment_size) / full_pa
 // Audio, block headers and the two short packets of each frame, in wire bytes per second.
 constexpr double fixed_overhead_rate = to_bytes_per_second(0.25);
 
-constexpr double audio_rate = to_bytes_per_second(0.12);
-constexpr double min_frame_fraction = 2.0 / 3;
-constexpr Duration capacity_probe_interval = 100ms;  // Beyond one round trip.
+constexpr double saturated_frame_fraction = 2.0 / 3;  // At a rate limit of 0.
+constexpr double min_frame_fraction = 0.57;           // 17 of 30 frames; P5 is checked at 15.
+constexpr Duration capacity_probe_interval = 100ms;   // Beyond one round trip.
 
 // The cap on bytes in flight, as the time that a frame's last packet waits at the bottleneck. The
 // viewer's deadline sets it within this range, beyond one frame interval.
@@ -64,6 +66,11 @@ void add_base_units(const StoredFrame& frame, auto& units) {
 }
 
 }  // namespace
+
+ViewerSender::ViewerSender(Transport& transport, ConnectionId connection, const FrameStore& store,
+                           const MediaSenderOptions& options)
+    : SenderBase(transport, connection, store, options),
+      frame_credit_(Random(connection).draw_uniform(0, 1)) {}
 
 void ViewerSender::set_rate_limit(double rate_limit_mbps) {
   rate_limit_ = to_bytes_per_second(rate_limit_mbps);
@@ -273,12 +280,24 @@ bool ViewerSender::is_capacity_probe_due(TimePoint now) const {
 // evenly; otherwise its bottleneck would drop a packet from most frames of every viewer. So does
 // the sender on a saturated link, whose queue the base layers alone might keep full.
 bool ViewerSender::consume_frame_credit() {
-  const double base_rate = level_selector_.get_mean_size(1) / payload_fraction /
-                           to_seconds(store_->get_frame_interval());
-  const double rate_limit = rate_controller_.is_link_saturated() ? 0 : rate_limit_;
-  frame_credit_ += std::clamp((rate_limit - audio_rate) / base_rate, min_frame_fraction, 1.0);
+  const double base_size = std::max(level_selector_.get_mean_size(1) / payload_fraction, 1.0);
+  const double interval_seconds = to_seconds(store_->get_frame_interval());
+  double fraction =
+      rate_limit_ == 0 || rate_controller_.is_link_saturated() ? saturated_frame_fraction : 1;
+  if (rate_limit_ > 0 && (rate_limit_ - fixed_overhead_rate) * interval_seconds < base_size) {
+    // Audio, headers and repairs count too. Repairs beyond the limit would sustain their own cause.
+    const auto sent_size = static_cast<double>(transmitter_.get_counters().sent_size);
+    const double other_size =
+        sent_size - std::exchange(counted_size_, sent_size).value_or(sent_size);
+    fraction = std::clamp((rate_limit_ * interval_seconds - other_size) / base_size,
+                          min_frame_fraction, fraction);
+  } else {
+    counted_size_.reset();
+  }
+  frame_credit_ += fraction;
   if (frame_credit_ < 1) return false;
   --frame_credit_;
+  if (counted_size_) *counted_size_ += base_size;
   return true;
 }
 

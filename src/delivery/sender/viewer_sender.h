@@ -15,7 +15,8 @@ namespace voxcast {
 // once.
 class ViewerSender final : public SenderBase {
  public:
-  using SenderBase::SenderBase;
+  ViewerSender(Transport& transport, ConnectionId connection, const FrameStore& store,
+               const MediaSenderOptions& options);
 
   void set_rate_limit(double rate_limit_mbps) override;
   void set_egress_congested(bool is_congested) override { is_egress_congested_ = is_congested; }
@@ -59,7 +60,8 @@ class ViewerSender final : public SenderBase {
   ViewFilter view_filter_;
   ViewerReport report_ = {.deadline_age = max_frame_age};
   double rate_limit_ = std::numeric_limits<double>::infinity();  // Wire bytes per second.
-  double frame_credit_ = 0;
+  std::optional<double> counted_size_;  // The wire bytes that frame_credit_ accounts for.
+  double frame_credit_;  // Starts differently for each viewer, so that they skip different frames.
   ClusterTime newest_capture_time_ = ClusterTime::min();
   Duration base_layer_age_{};  // Of the newest frame, when it was stored.
   TimePoint base_layer_send_time_ = TimePoint::min();

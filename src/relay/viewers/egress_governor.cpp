@@ -11,7 +11,11 @@ namespace {
 constexpr double target_utilization = 0.92;
 // The end of an outage that viewers share shows as loss in one interval.
 constexpr int min_congested_interval_count = 2;
-constexpr double decrease_factor = 0.85;  // Of the rate that was delivered.
+constexpr double notable_mean_loss = 0.07;  // Twice that of a bad wireless link.
+constexpr double decrease_factor = 0.85;    // Of the rate that was delivered.
+// Loss that continues below this part of the delivered rate is random, and not caused by the rate.
+constexpr double min_capacity_fraction = 0.5;
+constexpr double max_random_loss_fraction = 0.4;
 // The increase accelerates: the budget regains the delivered rate in 1 s, and is tenfold after 3 s.
 constexpr double initial_increase_fraction = 0.007;
 constexpr double increase_fraction_growth = 1.15;
@@ -54,6 +58,7 @@ void EgressGovernor::update_rate_limit(TimePoint now, const Measurement& measure
   const double configured_budget_mbps = target_utilization * measurement.egress_share_mbps;
   if (measured_budget_mbps_ >= configured_budget_mbps || viewer_count == 0) {
     measured_budget_mbps_ = unlimited;
+    capacity_mbps_ = 0;
   }
 
   rate_limit_mbps_ = compute_fair_rate_limit(
@@ -62,17 +67,24 @@ void EgressGovernor::update_rate_limit(TimePoint now, const Measurement& measure
       measurement.demands_mbps, [&](double demand_mbps) { return demand_mbps > rate_limit_mbps_; });
 }
 
+bool EgressGovernor::has_loss() const { return mean_loss_ > notable_mean_loss; }
+
 void EgressGovernor::update_measured_budget(const Measurement& measurement) {
   const std::vector<double>& loss_fractions = measurement.loss_fractions;
-  if (!has_shared_loss(loss_fractions)) {
+  mean_loss_ = std::reduce(loss_fractions.begin(), loss_fractions.end()) /
+               std::max(static_cast<double>(loss_fractions.size()), 1.0);
+  // Once a limit has been found, less evidence shows that it is reached again.
+  if (!has_shared_loss(loss_fractions) && !(is_congested() && has_loss())) {
     congested_interval_count_ = 0;
     increase_fraction_ = std::min(increase_fraction_ * increase_fraction_growth, 1.0);
     measured_budget_mbps_ *= 1 + increase_fraction_;
   } else if (++congested_interval_count_ >= min_congested_interval_count) {
-    const double mean_loss = std::reduce(loss_fractions.begin(), loss_fractions.end()) /
-                             static_cast<double>(loss_fractions.size());
+    const double delivered_mbps = (1 - mean_loss_) * egress_mbps_;
+    capacity_mbps_ =
+        std::max(delivered_mbps, mean_loss_ > max_random_loss_fraction ? 0 : capacity_mbps_);
     measured_budget_mbps_ =
-        decrease_factor * std::min(measured_budget_mbps_, (1 - mean_loss) * egress_mbps_);
+        std::max(decrease_factor * std::min(measured_budget_mbps_, delivered_mbps),
+                 min_capacity_fraction * capacity_mbps_);
     increase_fraction_ = initial_increase_fraction;
     congested_interval_count_ = -1;  // The next interval still reports earlier loss.
   }

@@ -32,6 +32,8 @@ class EgressGovernor {
   bool is_overloaded() const { return is_overloaded_; }
   // True if the cause is an egress below the configured one.
   bool is_congested() const { return is_overloaded_ && measured_budget_mbps_ != unlimited; }
+  // True if the viewers together lost enough in the last interval to suspect a full egress queue.
+  bool has_loss() const;
 
  private:
   static constexpr double unlimited = std::numeric_limits<double>::infinity();
@@ -41,6 +43,8 @@ class EgressGovernor {
   std::optional<TimePoint> update_time_;
   int congested_interval_count_ = 0;
   double measured_budget_mbps_ = unlimited;
+  double capacity_mbps_ = 0;  // The highest rate that was delivered despite shared loss.
+  double mean_loss_ = 0;
   double increase_fraction_ = 0;
   double rate_limit_mbps_ = unlimited;
   double egress_mbps_ = 0;

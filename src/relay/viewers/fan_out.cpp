@@ -58,6 +58,15 @@ MediaSender& FanOut::start_stream(ConnectionId connection, StageId stage_id,
 
 void FanOut::stop_stream(ConnectionId connection) { remove_stream(connection); }
 
+void FanOut::shuffle_streams(Random& random) {
+  for (auto& [stage_id, stage] : stages_) {
+    random.shuffle_range(stage.streams);
+    for (std::size_t index = 0; index < stage.streams.size(); ++index) {
+      locations_.at(stage.streams[index].connection).index = index;
+    }
+  }
+}
+
 void FanOut::send_pending(TimePoint now, ConnectionId connection) {
   const auto location = locations_.find(connection);
   if (location == locations_.end()) return;

@@ -3,6 +3,7 @@
 #include <map>
 #include <unordered_map>
 
+#include "core/random.h"
 #include "delivery/media_sender.h"
 #include "relay/shard_messages.h"
 
@@ -25,6 +26,8 @@ class FanOut {
   // valid until stop_stream(). The caller configures it, and then calls send_pending().
   MediaSender& start_stream(ConnectionId connection, StageId stage_id,
                             const MediaSenderOptions& options);
+  // A full egress queue drops the end of each pass. A new order moves that loss to other streams.
+  void shuffle_streams(Random& random);
   // These ignore a connection without a stream.
   void stop_stream(ConnectionId connection);
   void send_pending(TimePoint now, ConnectionId connection);

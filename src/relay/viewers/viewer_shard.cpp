@@ -40,6 +40,7 @@ ViewerShard::ViewerShard(Transport& transport, const AccessVerifier& verifier,
       join_policy_(verifier, budget, make_random(options, shard_index, "join")),
       directory_(options.name, make_random(options, shard_index, "directory")),
       fan_out_(transport),
+      order_random_(make_random(options, shard_index, "order")),
       report_{.shard_index = shard_index} {}
 
 void ViewerShard::handle_update(TimePoint now, const ShardUpdate& update) {
@@ -266,6 +267,7 @@ void ViewerShard::update_rate_limit(TimePoint now) {
   measurement.egress_share_mbps = budget_.get_egress_share_mbps(measurement.demands_mbps.size());
   report_.sessions.sent_size += measurement.sent_size;
   egress_governor_.update_rate_limit(now, measurement);
+  if (egress_governor_.has_loss()) fan_out_.shuffle_streams(order_random_);
   for (auto& [connection, session] : sessions_) apply_limits(session);
 }
 

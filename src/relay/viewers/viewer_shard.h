@@ -62,6 +62,7 @@ class ViewerShard : public ConnectionHandler {
   CpuGovernor cpu_governor_;
   ShardConfiguration configuration_;
   FanOut fan_out_;
+  Random order_random_;
   std::unordered_map<ConnectionId, ViewerSession> sessions_;
   int full_layer_count_ = 0;  // Of the last frame.
   TimePoint last_timeout_time_ = TimePoint::min();

@@ -230,6 +230,11 @@ void SimulatedTransport::send_handshake_request(ConnectionId id, int step, Durat
 }
 
 void SimulatedTransport::handle_handshake_request(const Packet& packet) {
+  const TimePoint now = endpoint_.machine.get_local_time();
+  if (packet.source->identity.role == Role::Viewer &&
+      saturation_detector_.detect_saturation(now, get_busy_time(now))) {
+    return;
+  }
   std::unique_ptr<Packet> reply = make_reply(packet, PacketType::HandshakeResponse);
   reply->handshake_step = packet.handshake_step;
   reply->datagrams.front().size = handshake_steps[packet.handshake_step].response_size;

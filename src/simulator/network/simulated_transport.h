@@ -4,6 +4,7 @@
 
 #include "scenario/viewer/viewer_environment.h"
 #include "simulator/network/endpoint.h"
+#include "transport/utilization_meter.h"
 
 namespace voxcast::simulation {
 
@@ -64,6 +65,7 @@ class SimulatedTransport : public ViewerEndpoint {
   void handle_tick();
 
   Endpoint& endpoint_;
+  SaturationDetector saturation_detector_;
   ConnectionHandler* handler_ = nullptr;
   boost::unordered_flat_map<ConnectionId, Connection> connections_;
   ConnectionId last_id_;  // Identifiers are unique across the endpoint's runs.

@@ -7,10 +7,6 @@
 namespace voxcast {
 namespace {
 
-// A relay has shed all detail by the end of such a sample.
-constexpr Duration utilization_sample_duration = 150ms;
-constexpr double saturated_utilization = 0.9;
-
 bool is_viewer_handshake(ByteSpan datagram) {
   const std::optional<DatagramHeader> header = parse_datagram_header(datagram);
   return header && header->type == DatagramType::Handshake &&
@@ -25,7 +21,6 @@ UdpTransport::UdpTransport(EventLoop& loop, std::shared_ptr<const DtlsContext> c
     : loop_(loop),
       source_address_(source_address),
       accepts_connections_(options.accepts_connections),
-      utilization_meter_(utilization_sample_duration),
       endpoint_(DatagramEndpoint::create(std::move(context), *this, options)) {
   loop_.add_state_machine(*endpoint_);
 }
@@ -34,21 +29,16 @@ UdpTransport::~UdpTransport() { loop_.remove_state_machine(*endpoint_); }
 
 Status UdpTransport::bind_socket(const SocketAddress& address, const UdpSocketOptions& options) {
   const auto receiver = [this](TimePoint now, const SocketAddress& source, ByteSpan datagram) {
-    // One handshake costs as much as a base layer for dozens of established sessions.
-    if (accepts_connections_ && detect_saturation(now) && is_viewer_handshake(datagram)) return;
+    if (accepts_connections_ &&
+        saturation_detector_.detect_saturation(now, loop_.get_busy_time(now)) &&
+        is_viewer_handshake(datagram))
+      return;
     if (has_handler_) endpoint_->handle_datagram(now, source, datagram);
   };
   auto socket = UdpSocket::open(loop_, address, receiver, options);
   VOXCAST_RETURN_IF_ERROR(socket);
   (address.is_ipv4() ? ipv4_socket_ : ipv6_socket_) = *std::move(socket);
   return {};
-}
-
-bool UdpTransport::detect_saturation(TimePoint now) {
-  if (const auto sample = utilization_meter_.poll_sample(now, loop_.get_busy_time(now))) {
-    is_saturated_ = sample->utilization >= saturated_utilization;
-  }
-  return is_saturated_;
 }
 
 void UdpTransport::set_handler(ConnectionHandler& handler) {

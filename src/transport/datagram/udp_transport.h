@@ -34,15 +34,13 @@ class UdpTransport final : public Transport, private DatagramSink {
  private:
   void send_datagram(const SocketAddress& destination, ByteSpan datagram) override;
   MutableByteSpan get_send_buffer() override;
-  bool detect_saturation(TimePoint now);
   UdpSocket* get_bound_socket() { return ipv4_socket_ ? ipv4_socket_.get() : ipv6_socket_.get(); }
 
   EventLoop& loop_;
   std::optional<SocketAddress> source_address_;
   bool accepts_connections_;
   bool has_handler_ = false;
-  UtilizationMeter utilization_meter_;
-  bool is_saturated_ = false;
+  SaturationDetector saturation_detector_;
   std::unique_ptr<UdpSocket> ipv4_socket_;
   std::unique_ptr<UdpSocket> ipv6_socket_;
   std::shared_ptr<DatagramEndpoint> endpoint_;  // DNS lookups hold weak references.

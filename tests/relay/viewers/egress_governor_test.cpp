@@ -44,6 +44,12 @@ TEST_F(EgressGovernorTest, ReactsToLossOnlyIfMostViewersShareIt) {
   }
 }
 
+TEST_F(EgressGovernorTest, StopsDecreasingIfTheLossDoesNotDependOnTheRate) {
+  std::ranges::fill(loss_fractions, 0.2);
+  for (int index = 0; index < 100; ++index) run_interval();
+  EXPECT_NEAR(get_total_mbps(), 800, 1);
+}
+
 TEST_F(EgressGovernorTest, FindsAHiddenEgressLimitAndRecovers) {
   double total_mbps = 0;
   for (int index = 0; index < 110; ++index) {
