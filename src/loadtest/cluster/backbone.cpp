@@ -10,8 +10,8 @@ namespace voxcast {
 namespace {
 
 constexpr int cores_per_tcp_shard = 4;
-// Forwarding for this many takes about half a core at full detail.
-constexpr int relays_per_udp_shard = 32;
+// A stream is one stage into one relay or archive. This many leave room for bursts of repairs.
+constexpr int streams_per_udp_shard = 16;
 // Each poll that forwards to a relay wakes it, so a cluster that needs several shards polls less.
 constexpr Duration poll_interval = 250us;
 constexpr Duration large_cluster_poll_interval = 1ms;
@@ -32,7 +32,9 @@ Result<std::unique_ptr<Backbone>> Backbone::start(const ClusterConfig& config,
   auto backbone = std::make_unique<Backbone>(network.get_plan());
   std::deque<Shard>& media_shards = backbone->media_shards_;
   const int tcp_shard_count = std::max(1, tbb::info::default_concurrency() / cores_per_tcp_shard);
-  const int udp_shard_count = network.get_plan().scale.relay_count / relays_per_udp_shard + 1;
+  const ScaleSpec& scale = network.get_plan().scale;
+  const int stream_count = (scale.relay_count + scale.archive_count) * scale.stage_count;
+  const int udp_shard_count = std::min(stream_count / streams_per_udp_shard + 1, tcp_shard_count);
   media_shards.resize(tcp_shard_count + udp_shard_count);
   for (Shard& shard : media_shards | std::views::drop(tcp_shard_count)) {
     shard.thread.get_loop().add_state_machine(shard.udp_proxy.emplace(
