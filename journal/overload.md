@@ -1,6 +1,6 @@
 # Admission and overload
 
-P5: admitted viewers keep the base layer. All figures are simulated, at scale `cores_8`.
+P5: admitted viewers keep the base layer. Figures are simulated unless marked as real, at scale `cores_8`.
 
 ## A local reserve is not enough
 
@@ -41,5 +41,57 @@ Later, with smaller frames, the file's own seed failed again (12.5 frames a seco
 even at the base layer, while stalled viewers probed and moved between them. A saturated relay now skips one base layer in
 three and answers fewer pings; the two were measured only together. That seed gives 25.5 and 1.3 s, and six seeds give 14.5 to 25.5.
 
-Still missed: one of those six is under 15, and the first freeze lasts 700-920 ms against our own target of 400 ms. The
-measurement waits in the queue that it measures. Kernel receive timestamps would show the queue a round trip sooner.
+One of those six was under 15, and the first freeze lasted 700-920 ms against our own target of 400 ms: the measurement
+waited in the queue that it measured.
+
+## Loop utilization as the signal
+
+| Signal | Assessment |
+|---|---|
+| Kernel receive timestamps | Not built. They use the wall clock, which may step, and the newest packet of a batch is fresh even in a starved process |
+| The event loop's idle time, counted only up to the deadline that it slept for | Chosen. A stopped or descheduled process counts as busy, and it costs one clock read for each sleep |
+
+Each row adds to the one above. A cell is the lowest frame rate and the longest broadband freeze in ms, with all four relays
+limited to that multiple of their CPU for 8 s. Rows have one to four seeds.
+
+| Design | 0.4 | 0.3 | 0.2 |
+|---|---|---|---|
+| Round trips to the parents | 19.0, 877 | | 0, 4,389 |
+| Utilization, with growing steps down and fast steps up | 25.5, 122 | | 0, 1,955 |
+| The same, under the token-bucket model | 20.0, 144 | | 0, 4,666 |
+| A slow estimate of capacity, and extra shedding only until the backlog has drained | 25.5, 233 | 19.0, 733 | 0, 4,444 |
+| Extra shedding by the overload's duration; clients that know of the overload probe less | 26.5, 133 | 27.5, 466 | 24.5, 1,977 |
+| Shed after one long sample, and push the overload notice to every session | 26.0, 122 | 25.5, 577 | 23.0, 1,089 |
+| Suspend the second path at the base layer | | 26.0, 511 | 24.5, 1,066 |
+| Drop viewers' handshakes; keep upstream sessions; other changes to clients and feedback | | 27.5, 544 | 26.0, 988 |
+
+The simulator's `cpu_limit` changed in the same commit as the signal, from a fixed time for each packet to a token bucket with
+33 ms of credit, like the load test's. The first two rows are seed 4 under the old model, so the gain does not come from that
+change. The third shows that the new model was the harder one here, because it stops a relay for tens of milliseconds at a time.
+
+What went wrong:
+
+- Returning a layer every 60 ms overloaded the relay again twice a second. Under a quota, utilization jumps from 10% to 100%, so
+  it gives no warning.
+- Dropping handshakes only after 150 ms without any idle time did little on real processes: a stopped relay is idle for moments,
+  and OpenSSL with its allocations still took about 30% of its CPU. The rule now uses utilization over 150 ms.
+- Busy time was read from the clock, and the sample's time earlier. A stop between the two gave samples of 130% and then 1%, and the
+  second restored detail in the middle of the overload. Only a trace of real processes showed it.
+
+**The limit.** The base layer alone is 17% to 20% of a relay's packets, so no shedding keeps P5 when every relay has 0.15 of its CPU or
+less. With one relay or half of them limited, viewers move, and every multiplier from 0.1 to 0.7 held on eight seeds, as did every
+`egress_limit` from 0.1 to 0.7 of 500 Mbit/s.
+
+## A sold-out relay
+
+| Symptom | Cause | Change |
+|---|---|---|
+| 72 viewers admitted against a capacity of 48, and 0 frames a second at the next fault | A relay that was cut off had no sums, and resold its departed viewers' capacity after 3 s | It stays withheld while the sums are missing |
+| Then 6 frames a second, on a relay with 32 viewers and 30 Mbit/s | Senders assumed 0.12 Mbit/s of overhead and used 0.24. The queue dropped the end of every pass, so always the same viewers | All bytes sent count against the limit: 21 to 24.5 on three seeds |
+| 34 Mbit/s offered to an egress of 12 | Repairs sustained the loss that they repaired | The same change; the order of the pass also changes while there is loss |
+
+Still failing: a sold-out show whose base layer is at its cap, with every egress at 0.4 and then one of four relays lost. That leaves
+0.75 Mbit/s for each viewer, and 15 frames a second need 0.68. The worst viewer gets about 3, because failovers crowd the nearest
+relay. Refusing them at a congested relay gave 1.5 to 4.5, since they arrive faster than the capacity is measured; it was not kept.
+
+A viewer that sleeps for over 15 s loses its reservation and returns into the reserve, so a show can end up over its capacity.
