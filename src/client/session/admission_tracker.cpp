@@ -1,17 +1,15 @@
 #include "client/session/admission_tracker.h"
 
 #include <algorithm>
-#include <bit>
 
 namespace voxcast {
 namespace {
 
-// Relays tried in one join attempt. A viewer that was admitted before tries harder.
-constexpr int max_join_hop_count = 3;
+// Relays tried in one join attempt. Each hop costs a handshake, which a refused crowd repeats every
+// second. A viewer that was admitted before tries harder.
+constexpr int max_first_hop_count = 3;
+constexpr int max_retry_hop_count = 2;
 constexpr int max_resume_hop_count = 16;
-// Each hop costs a handshake, which a refused crowd would repeat every second. Only attempts 1, 2,
-// 4 and the multiples of this number go beyond the relay that the viewer has a session with.
-constexpr unsigned hop_attempt_interval = 8;
 
 constexpr Duration permanent_refusal_backoff = 5s;
 constexpr Duration min_retry_delay = 250ms;
@@ -38,8 +36,7 @@ bool AdmissionTracker::handle_refusal(JoinResult result) {
   if (is_permanent_refusal(result)) return false;
   ++refusal_count_;
   if (statistics_.admission_time) return refusal_count_ < max_resume_hop_count;
-  return refusal_count_ < max_join_hop_count &&
-         (std::has_single_bit(attempt_count_) || attempt_count_ % hop_attempt_interval == 0);
+  return refusal_count_ < (attempt_count_ == 1 ? max_first_hop_count : max_retry_hop_count);
 }
 
 void AdmissionTracker::handle_redirect(JoinResult result) {

@@ -60,7 +60,7 @@ TEST(AdmissionTest, RedirectCycleEndsInStateFull) {
   EXPECT_EQ(cluster.handshake_count, 3);
 }
 
-TEST(AdmissionTest, RefusedViewerFollowsRedirectsLessAndLessOften) {
+TEST(AdmissionTest, EachRetryFollowsOneRedirect) {
   FakeCluster cluster(5, 0);
   for (std::size_t index = 0; index < 5; ++index) {
     cluster.relays[index].join_result = JoinResult::Full;
@@ -69,8 +69,8 @@ TEST(AdmissionTest, RefusedViewerFollowsRedirectsLessAndLessOften) {
   cluster.start_viewer();
   cluster.run_for(10s);
   const int earlier_handshake_count = cluster.handshake_count;
-  cluster.run_for(9s);
-  EXPECT_EQ(cluster.handshake_count - earlier_handshake_count, 2);
+  cluster.run_for(12s);  // An attempt and its retry interval take 1.17 s.
+  EXPECT_NEAR(cluster.handshake_count - earlier_handshake_count, 10, 1);
 }
 
 TEST(AdmissionTest, RedirectedCrowdSpreadsItsStandbyHandshakes) {
