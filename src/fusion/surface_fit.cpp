@@ -138,8 +138,9 @@ HWY_INLINE Vectors compute_first_voxels(Ints addresses) {
 // Rounds offsets from a cell's first voxel down, and keeps them within the cell and its two
 // neighbors.
 HWY_INLINE Floats round_offsets(Floats offsets) {
-  const Ints steps = ConvertTo(ints, offsets + Set(floats, 2));
-  return ConvertTo(floats, Min(Max(steps, Zero(ints)), Set(ints, 5)) - Set(ints, 2));
+  const Floats two = Set(floats, 2), steps = offsets + two;
+  // The comparison also replaces NaN, which must not be converted to an integer.
+  return truncate_floats(IfThenElseZero(Gt(steps, Zero(floats)), Min(steps, Set(floats, 5)))) - two;
 }
 
 HWY_INLINE Floats pack_coordinates(const Vectors& coordinates) {
