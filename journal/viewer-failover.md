@@ -47,3 +47,41 @@ region and the return from WebSocket to UDP.
   delays: a starting relay's refusal cost a new handshake, a viewer that woke from sleep probed dead sessions for 500 ms, and a
   relay that died while its source was idle was given the wait for a first frame. The session is now kept, waking starts new
   handshakes at once, and an idle relay is pinged every 100 ms.
+
+## The second design
+
+Each fix above had added a special case to `RelaySelector`, and six of 5,000 generated scenarios still failed P3
+([random-scenarios.md](random-scenarios.md)). The selector was rewritten around three rules:
+
+- Any number of sessions may be on trial. A candidate that does not answer stops blocking the next one, but is not withdrawn.
+- A pong names the relay's newest frame. No trial starts on a standby that has nothing newer, so an encoder's failure causes pings only.
+- A standby is dead only if the primary has answered later pings, so it can be replaced during a stall.
+
+The rewrite was measured as a whole: `overload.toml` with 200 relays and 2,000 viewers went from a recovery of 2.2 s to 1.37 s.
+The later changes were measured one by one, in simulation:
+
+| Problem | Change | Effect |
+|---|---|---|
+| With 20 of 200 relays crashed, viewers that lost the nearby standby too waited 175 ms before searching | The margin follows the link's jitter, from 55 down to 25 ms | Longest broadband freeze from 277 to 233 ms, for viewers with 7 s of history. It stayed 277 ms for those with 2 s |
+| A candidate won with one stale frame, which ended a better trial | It must be two frames ahead | One viewer's 433 ms fell to under 266 |
+| A primary and both standbys cut off from the servers looked like an encoder outage | Relays report `is_isolated` | From 1,789 to 533 ms. The relay needs about 420 ms to know it |
+| Activating the only standby with frames made an idle source look announced, which withdrew the request | Candidates count as having media | A stage switch on cut relays: from 1,407 to 833 ms |
+| All relays at 20% of their CPU: pings and handshakes kept the far ones saturated | Equally overloaded standbys are not probed or replaced | Recovery from 2.4-3.9 s to 1.1-2.3 s |
+| The same viewers then stayed on the relay that drained last | That hold ends after 0.9 s | 1.1-1.5 s on eight seeds |
+| 20,000 viewers, every relay at 10% of its egress: handovers congested the next relay, 1.9 s after the fault | Such a handover keeps both relays for 0.8 s | Recovery from 2,104 ms to no freeze over 183 ms |
+
+### Wrong turns
+
+- **Backing off retries.** The scenario format's loss bursts are counted in packets. With growing
+  intervals a burst of 15 lasted seconds. Active requests and a join's handshakes now repeat steadily at first.
+- **Repeating every handshake steadily.** A search during a link stall then queued up to 1.3 s of datagrams in a 0.8 Mbit/s uplink,
+  ahead of the request that would end the freeze. More than three pending handshakes now back off.
+- **One margin for all false alarms.** Doubling the overdue margin after each needless trial kept viewers on a relay that fell
+  behind gradually, with freezes of 580 ms. Only the search is delayed now.
+- **Following redirects only in attempts 1, 2, 4, 8, 16 and so on,** to save a refused crowd's handshakes. In a real cluster that was
+  92% full, 0.3% of 20,000 viewers stayed refused for 30 s. Each retry follows one redirect.
+- **Blaming loss bursts for the 4 s join answers on real processes.** Those were a defect of the load generator, whose DTLS timers ran on
+  the wrong clock.
+
+Not built: a third standby (the longest freeze belongs to the few viewers that lose every standby, however many there are), and
+activating the far standby without a probe (it adds media to a link that has only stalled).

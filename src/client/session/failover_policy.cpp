@@ -13,6 +13,11 @@ constexpr Duration trial_timeout = 200ms;
 constexpr Duration repair_timeout = 100ms;
 // An overloaded relay has usually shed enough detail by then.
 constexpr Duration overload_hold_duration = 900ms;
+// A relay that is starved of CPU sends in bursts, with shorter gaps than this.
+constexpr Duration overload_silence_timeout = 550ms;
+// The viewers that leave an overloaded relay may overload the next one. They keep both for as long
+// as that takes to show.
+constexpr Duration overload_trial_duration = 800ms;
 // After a suspension any relay may be gone, and a probe would add a round trip to the freeze.
 constexpr int max_resume_trial_count = 3;
 
@@ -20,7 +25,7 @@ constexpr int max_resume_trial_count = 3;
 // Handshakes from every viewer would not repair the one, and would sustain the other.
 constexpr int min_healthy_relay_count = 2;
 constexpr SearchRate slow_search_rate{.step_interval = 800ms};
-constexpr int search_backoff_divisor = 3;
+constexpr int search_backoff_divisor = 7;
 constexpr Duration max_search_step_interval = 4s;
 // Each urgent search that the primary's return proves needless delays the next one.
 constexpr Duration search_delay_step = 150ms;
@@ -196,7 +201,12 @@ TrialOutcome FailoverPolicy::evaluate_trial(TimePoint now, const RelayConnection
   }
   if (!is_stalled() && !is_improvement(candidate, *primary)) return TrialOutcome::Lost;
   const bool is_usable = candidate.has_frame() || candidate.reports_no_media(now);
-  if (is_usable && (!is_stalled() || !primary->is_responsive(now))) return TrialOutcome::Won;
+  if (is_usable && !primary->is_responsive(now)) return TrialOutcome::Won;
+  if (is_usable && !is_stalled()) {
+    const Duration duration = primary->get_status().is_overloaded ? overload_trial_duration : 0ms;
+    return now >= candidate.get_response_time() + duration ? TrialOutcome::Won
+                                                           : TrialOutcome::Undecided;
+  }
   const bool has_timed_out =
       candidate.is_accepted() &&
       candidate.get_answered_ping_time() >= candidate.get_response_time() + trial_timeout;
@@ -227,7 +237,8 @@ bool FailoverPolicy::is_untried_since_resume(const RelayConnection& standby) con
 
 bool FailoverPolicy::is_primary_lost(TimePoint now) const {
   const RelayConnection& primary = *pool_.get_primary();
-  if (pool_.is_cluster_overloaded()) return primary.is_silent(now - max_search_delay);
+  if (pool_.is_cluster_overloaded())
+    return now >= primary.get_receive_time() + overload_silence_timeout;
   return primary.get_status().is_isolated || primary.is_silent(now - search_delay_);
 }
 

@@ -225,8 +225,10 @@ TimePoint RelaySelector::update_connections(TimePoint now) {
   if (!get_primary()) {
     if (policy_.has_pending_trial(now)) return no_timeout;
     if (statistics_.admission_time) return search_.open_due_connections(now, urgent_search_rate);
-    return search_.open_due_connections(
-        now, {join_search_interval, pool_.get_connections().empty() ? 1 : 2});
+    // The search widens with the number of relays that have not helped.
+    const int handshake_count = std::clamp(2 * static_cast<int>(pool_.get_connections().size()), 1,
+                                           urgent_search_rate.handshakes_per_step);
+    return search_.open_due_connections(now, {join_search_interval, handshake_count});
   }
   if (!policy_.is_stalled()) {
     admission_.clear_refusal();

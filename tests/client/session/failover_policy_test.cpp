@@ -144,6 +144,18 @@ TEST_P(FailoverTest, OverloadedRelayIsLeftWithoutAFreeze) {
   EXPECT_EQ(cluster.client->get_relay_name(), "relay-1");
 }
 
+TEST_P(FailoverTest, HandoverIsAbandonedIfItOverloadsTheNextRelay) {
+  cluster.relays[0].status.is_overloaded = true;
+  for (int step = 0; step < 300 && cluster.activation_count == 1; ++step) cluster.run_for(10ms);
+  cluster.run_for(400ms);
+  ASSERT_EQ(cluster.count_active_sessions(), 2);
+  cluster.relays[1].status.is_overloaded = true;
+  cluster.broadcast_status(cluster.relays[1]);
+  cluster.run_for(1s);
+  EXPECT_EQ(get_statistics().failover_count, 0U);
+  EXPECT_EQ(cluster.count_active_sessions(), 1);
+}
+
 TEST_P(FailoverTest, StallsInAnOverloadedClusterCauseNoTrialOrHandshake) {
   for (FakeRelay& relay : cluster.relays) {
     relay.status.is_overloaded = true;
