@@ -38,7 +38,6 @@ constexpr double max_detail_wait_ms = 180;
 
 void PlayoutDelay::add_base_arrival(TimePoint now, Duration age) {
   base_ages_ms_.add_sample(static_cast<float>(to_milliseconds(age)));
-  recent_base_ages_ms_.add_sample(static_cast<float>(to_milliseconds(age)));
   if (!delay_) delay_ = age;
   if (age <= *delay_) return late_since_.reset();
   // Late frames are displayed on arrival, so this step is invisible, and it restores the audio.
@@ -77,11 +76,9 @@ Duration PlayoutDelay::compute_target(Duration round_trip_time) const {
       to_milliseconds(round_trip_time) + repair_overhead_ms +
       repair_wait_factor * std::max(transfer_times_ms_.get_quantile(0.5) - free_transfer_ms, 0.0) +
       extra_margin_ms_;
-  // Loss on the backbone delays a few frames by much, which the other quantiles do not show.
-  const double upstream_repair_ms = recent_base_ages_ms_.get_quantile(0.96) + repair_overhead_ms;
-  const double target_ms = std::max({ready_ages_ms_.get_quantile(0.75) + repair_ms,
-                                     min_age_ms + jitter_peak_ms, upstream_repair_ms}) -
-                           lateness_ms;
+  const double target_ms =
+      std::max(ready_ages_ms_.get_quantile(0.75) + repair_ms, min_age_ms + jitter_peak_ms) -
+      lateness_ms;
   return from_milliseconds(std::max<double>(std::min(target_ms, min_age_ms + max_detail_wait_ms),
                                             base_ages_ms_.get_quantile(0.75) + lateness_ms));
 }

@@ -36,7 +36,6 @@ class PlayoutDelay {
   Duration compute_target(Duration round_trip_time) const;
 
   SampleWindow<float, window_frame_count> base_ages_ms_;
-  SampleWindow<float, 64> recent_base_ages_ms_;
   SampleWindow<float, 64> ready_ages_ms_;
   SampleWindow<float, 64> transfer_times_ms_;
   double extra_margin_ms_ = 0;
