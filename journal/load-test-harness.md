@@ -11,8 +11,15 @@ them, and without taking so much CPU that it changes the result.
 | One namespace and a TUN device | One code path for UDP and TCP | Needs `/dev/net/tun` and user namespaces, which containers often lack | Not built |
 | A loopback address for each node, and proxies at the advertised addresses | No privileges | TCP loss and one-way cuts are modeled as stalls; one more copy | Chosen |
 
-The proxies cost about 0.3 cores with 10 relays, nearly all in the kernel; their p99 scheduling delay is
-0.4 ms. A burst sent with UDP GSO stays one buffer through the proxy.
+A burst sent with UDP GSO stays one buffer through the proxy. Nearly all of the proxy's time is in the
+kernel, and on a virtual machine the largest part is waking threads.
+
+| UDP proxy (one run each; cores include the TCP proxies) | Result |
+|---|---|
+| A wake-up for each datagram | 0.45 cores with 15 relays, 1.4 with 50 |
+| Every proxy thread polls each 250 us | 0.63 with 15 relays: a timer wake-up costs as much as any other |
+| One polling thread for 32 relays | 1.0 with 50. With 8 stages on 20 relays it fell 421 ms behind, and the run was invalid |
+| One polling thread for 16 streams (chosen) | p99 delay of 0.6 and 1.1 ms with those 8 stages |
 
 The sender is known from its source address, except for etcd, which cannot bind one. For its peer
 connections the proxy finds the socket's inode in `/proc/net/tcp` and then its owner, on a separate
@@ -42,12 +49,13 @@ caught only if no other fsync follows it.
 `tests/system/load_test_faults.toml` failed with `archive_mismatch_count` 354; the real build gives 0.
 That count was too high: all four readers of the final replay kept retrying lost segments until the
 timeout, so intact ones counted as missing too. An unavailable segment now goes to the back of the
-queue.
+queue. With seccomp, preloading an `fsync` that does nothing gives 133 mismatches. The same scenario also
+runs as user `nobody`, with none.
 
 ## 20,000 viewers in one process
 
 A socket for each viewer exceeds a hard limit of 20,000 descriptors, and costs a system call for each
-packet. Each thread instead has four sockets, and each viewer its own loopback address through
+packet. The viewers of a thread instead share as few sockets as the receive buffers allow, and each viewer has its own loopback address through
 `IP_PKTINFO`, so `recvmmsg` and `sendmmsg` batch across viewers.
 
 A thread wakes every millisecond. Packets carry kernel timestamps and each viewer handles its events
@@ -61,6 +69,37 @@ with their due times, so the tick does not blur the packet trains that rate cont
 Nothing that a viewer sends can leave its link sooner than half a round trip later, so the batching
 changes no result. We expected a third from fewer cache misses and got a tenth, at 4% less traffic. The
 remaining profile is flat: no function has 5% of the viewer threads' time, and a third is the kernel.
+
+### Limit
+
+For each frame of a viewer at 2.4 Mbit/s, the generator receives two bursts of nine packets in all and sends
+one feedback packet. That took 50 us with 250 viewers on each thread:
+
+| Part | us |
+|---|---|
+| Kernel, of which 8 wake the relay | 21 |
+| The real client and SRTP, with their allocations | About 20 |
+| Link emulation, reference checker and record | About 10 |
+
+The last two rows are estimates from a flat profile. Only the last belongs to the harness, so no redesign
+that keeps real sessions can gain more than a fifth.
+
+| 2,500 viewers and 25 relays on 32 idle cores, in alternating runs | Harness cores |
+|---|---|
+| Before | 7.55, 7.35, 7.24 |
+| All changes (c916710) | 6.74, 6.31, 6.50 |
+| Without running viewers half a round trip ahead | 6.61, 6.87, 6.76 |
+| Without prefetching held packets | 6.64, 6.90, 6.69 |
+| Without huge pages | 6.64, 7.07, 7.07 |
+
+The total gain is 12%; we expected half from huge pages and fewer visits to each viewer. Each single change
+is worth 3% to 8% by its median, and its range overlaps that of the full set. One uplink queue for each
+thread, display ticks without timers and fewer sockets were not measured separately. Preloading mimalloc,
+and 16 threads instead of 24, made no visible difference in one run each.
+
+With 7,000 viewers, relays turn any spare CPU into detail, so the measure is the delivered rate. Ticks of
+2 ms for viewers and 1 ms for proxies gave 6.1, 6.4 and 8.5 Gbit/s, against 4.2, 5.3 and 6.2 with 1 ms and
+250 us; the host was busier in the slower runs. Only large runs use the longer ticks, since they add delay.
 
 ## Mistakes
 
