@@ -87,7 +87,8 @@ less. With one relay or half of them limited, viewers move, and every multiplier
 | Symptom | Cause | Change |
 |---|---|---|
 | 72 viewers admitted against a capacity of 48, and 0 frames a second at the next fault | A relay that was cut off had no sums, and resold its departed viewers' capacity after 3 s | It stays withheld while the sums are missing |
-| Then 6 frames a second, on a relay with 32 viewers and 30 Mbit/s | Senders assumed 0.12 Mbit/s of overhead and used 0.24. The queue dropped the end of every pass, so always the same viewers | All bytes sent count against the limit: 21 to 24.5 on three seeds |
+| 69 admitted after all relays crashed for 2 s | Waiting viewers arrived before the returning ones, which were in no sum | A restarted relay admits only resume tokens for 2 s |
+| 6 frames a second, on a relay with 32 viewers and 30 Mbit/s | Senders assumed 0.12 Mbit/s of overhead and used 0.24. The queue dropped the end of every pass, so always the same viewers | All bytes sent count against the limit: 21 to 24.5 on three seeds |
 | 34 Mbit/s offered to an egress of 12 | Repairs sustained the loss that they repaired | The same change; the order of the pass also changes while there is loss |
 
 Still failing: a sold-out show whose base layer is at its cap, with every egress at 0.4 and then one of four relays lost. That leaves

@@ -34,6 +34,7 @@ RelayBackbone::RelayBackbone(Transport& transport, AdmissionBudget& budget,
                              const RelayOptions& options, UpdateCallback broadcast_update)
     : transport_(transport),
       budget_(budget),
+      reserve_tracker_(options.timebase.persisted_time != ClusterTime{}),
       name_(options.name),
       broadcast_update_(std::move(broadcast_update)),
       timebase_(transport, options.name, options.timebase),

@@ -26,7 +26,8 @@ std::size_t ReserveTracker::compute_withheld_count(
     TimePoint now, const AdmissionLoad& own_load,
     const std::optional<AdmissionLoad>& cluster_load) {
   if (!startup_end_time_) startup_end_time_ = now + startup_timeout;
-  if (cluster_load) startup_end_time_ = now;
+  // After a restart of every relay, the viewers that are still returning are in no sum.
+  if (cluster_load && !is_restart_) startup_end_time_ = now;
   if (now < *startup_end_time_) return own_load.spare_count;
 
   if (!cluster_load && !samples_.empty()) {

@@ -13,6 +13,8 @@ namespace voxcast {
 // each relay withholds its share of the reserve that is in use anywhere in the cluster.
 class ReserveTracker {
  public:
+  explicit ReserveTracker(bool is_restart = false) : is_restart_(is_restart) {}
+
   // Call a few times a second. cluster_load is absent while no upstream node reports it.
   std::size_t compute_withheld_count(TimePoint now, const AdmissionLoad& own_load,
                                      const std::optional<AdmissionLoad>& cluster_load);
@@ -24,6 +26,7 @@ class ReserveTracker {
     std::uint32_t excess_share = 0;
   };
 
+  bool is_restart_;
   std::optional<TimePoint> startup_end_time_;
   std::deque<Sample> samples_;
   std::uint32_t withheld_count_ = 0;

@@ -16,6 +16,13 @@ TEST(ReserveTracker, WithholdsEverythingUntilTheFirstSumOrATimeout) {
   EXPECT_EQ(isolated.compute_withheld_count(TimePoint(2s), {100, 0}, std::nullopt), 0U);
 }
 
+TEST(ReserveTracker, WaitsForReturningViewersAfterARestart) {
+  ReserveTracker tracker(true);
+  EXPECT_EQ(tracker.compute_withheld_count(TimePoint(0s), {100, 0}, AdmissionLoad{}), 100U);
+  EXPECT_EQ(tracker.compute_withheld_count(TimePoint(1s), {30, 0}, AdmissionLoad{}), 30U);
+  EXPECT_EQ(tracker.compute_withheld_count(TimePoint(2s), {30, 0}, AdmissionLoad{}), 0U);
+}
+
 TEST(ReserveTracker, KeepsItsShareOfTheExcessWhileTheSumIsStale) {
   ReserveTracker tracker;
   const AdmissionLoad cluster_load{.spare_count = 1000, .excess_count = 400};
