@@ -37,7 +37,47 @@ microbenchmark took 0.61 ns with late store addresses and 0.50 ns with early one
 A standby voxelizes at most 64,000 unfiltered samples. Its base layer's geometry error is the same
 to 0.1 mm in six scenes, and its CPU time fell from 27 to 5 ms a frame.
 
+## Second round: three performers
+
+Three performers took 89 ms of CPU time a frame on four cores, and a busy host lost fine layers. On one Zen 5 core
+the frame took 47 ms: 21 for fusion and 26 for the codec. The bounds count cycles as above, at 2.7 GHz:
+
+| Step | Items | Cycles each | Bound, ms | Before, ms | After, ms |
+|---|---|---|---|---|---|
+| Unproject, bin and sum cells | 390,000 samples | 13 | 1.9 | 3.7 | 4.1 |
+| Windows, planes and column owners | About 200,000 cells | 35 | 2.6 | 6.5 | 3.0 |
+| Colors | 305,000 voxels | 20 | 2.3 | 5.5 | 3.4 |
+| Sort and build the octree | 305,000 voxels | 15 | 1.7 | 3.7 | 3.6 |
+| Key forms | 110,000 nodes | 110 | 4.5 | About 9 | About 9 |
+| Delta forms | The same | 130 | 5.3 | About 13 | About 3 |
+
+The times are shares of a profile. The rest is the temporal filter and copies. Each change, for three performers:
+
+| Change | Effect alone |
+|---|---|
+| Plane fits, shapes and column owners with one cell per SIMD lane; cells numbered by address; colors in five loops without branches | Fusion 20.9 to 15.1 ms; 303,562 voxels against 303,564 |
+| Delta forms of a slice's level only if the levels above saved 20%, with one task for all layers of a slice | Codec 26.5 to 15.1 ms, decoding 10.2 to 6.8 ms; delta chain 2.0% larger, key forms 0.7% smaller |
+| Table lookups in the temporal filter; no copy of the fused frame | Within the noise for three performers; fusion 7.4 to 6.7 ms for one |
+| A frame that waits behind a slow one gets its base layer instead of being dropped | The concert's archive lacked 2 to 5 frames, and now none |
+| One heap for all threads, with 112 MiB touched at start-up | The first frame after the concert's cut to three performers: 144 to 37 ms. Page faults at such a cut: 7,869 to 740 |
+
+Skipping delta forms is a trade. `dance` pays 3.0% more bytes and `walk` 3.1%, `sway` and confetti nothing, and a viewer
+decodes a third faster. Files keep every delta form, since nothing waits for them.
+
+Failures and wrong guesses:
+- Clang had turned the loops that were written without branches back into branches. `-x86-cmov-converter=false` gave fusion
+  7% and cost the codec 6%; explicit SIMD made it unnecessary.
+- The new voxel order broke the temporal filter on a flat wall. Its color table had a power-of-two size, so later
+  voxels displaced whole blocks. The size is now a prime.
+- Retrying a finer base layer only when the last one had room to spare: no measurable gain.
+- I expected oneTBB's spinning to be a third of the CPU time. A pool that sleeps saved 5 to 9% on idle cores at equal
+  latency. On a machine at twice its capacity the pool used 15% less CPU time but was later in seven of nine pairs of runs
+  (median 95 against 76 ms); yielding instead of sleeping did not close that gap. The pool stayed because it can end its
+  threads, which an encoder under a CPU limit needs ([encoder-overload.md](encoder-overload.md)).
+
 ## Overload
+
+The limiter in this section has since been replaced: see [encoder-overload.md](encoder-overload.md).
 
 The first limiter added a layer only below 65% load and removed layers above 95%. It sat at 23 ms a
 frame without completing any. It now predicts the next layer's cost from the last one's. The cheap
@@ -51,9 +91,9 @@ returns to the previous limit. Its gain was not measured alone.
 With fusion and encoding in sequence, a busy machine fell to the base layer whenever fusion and the
 sort together exceeded the frame interval. They now overlap on two threads.
 
-## Misses
+## Misses of the first round
 
-The latency targets (base layer in 5 ms, last layer in 15 ms at p99, on four cores) are not met; the
+The latency targets (base layer in 5 ms, last layer in 15 ms at p99, on four cores) were not met; the
 current figures are in `docs/performance/pipeline.md`. Fusion's serial parts take 0.15 ms and the
 codec's base layer 1.5 ms, so perfect scaling would put the base layer at about 4.8 ms. Eight threads
 instead of four gained only 1.5 ms. Waking idle workers and cold caches are the suspects for the

@@ -32,6 +32,8 @@ Shares of a profile, or times, for 290,000 clean points on a busy Zen 5 core who
 | Flags for tiles without coefficients | Coefficients 23% to 9%; up to 3% fewer color bytes |
 | Delta distributions for four nodes in one vector, normalized in floating point | About 7.5 to 7.0 ms, near the noise |
 | Prefetching the color and vertex output | Nothing for key forms, slower deltas; removed |
+| Compressing 16-bit lanes in 128-bit parts, without Highway's store-forwarding stall | Key 2%, delta 4% |
+| Highway's `AVX3_DL` target | Within the noise; not enabled |
 | WebAssembly's own swizzle and bitmask, which Highway 1.0.3 emulates in scalar loops | 12.6 to 3.3 ms (103,000 points) |
 
 I expected the wavefront alone to remove the wait between nodes. It does, but one node is itself a chain of
@@ -53,6 +55,6 @@ reference, which would take one cache line a node instead of eight. The first ne
 | Grouping by cell on several threads | Trio on four threads: 17.5 to 16.9 ms; 1 ms slower on one |
 
 With 1,000,000 voxels, 16 threads gain only 3.3x. The six unsliced layers, with their motion search, run on
-one thread, and each of the six sliced layers ends in a barrier. Searching the unsliced blocks in parallel
+one thread, and each of the six sliced layers ended in a barrier; they now share one. Searching the unsliced blocks in parallel
 would not change the format, and should come before splitting a stage across nodes, which would repeat that
 serial part on each node.

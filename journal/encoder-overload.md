@@ -48,6 +48,11 @@ The third row still had faults, found with other scenarios:
 | One slow frame stayed in the pipeline and was counted against each lower level | A step down forgets pending frames, and an unfinished frame counts only after a delay | A cold start with eight performers reaches level 2, not the base |
 | Frames kept the socket delay of their arrival after the backlog had drained | Use the current socket delay | Four stalls of 0.3 s change no level |
 
+## A faster encoder made it worse
+The limit is a share of recent use, so the speed work shrank it from 0.21 to 0.16 cores, and one run took 2,118 ms. In a
+profile, nine idle threads used about a third of that: each stop and continue wakes every thread. The helper threads now
+end while the encoder subsamples. Three runs then took 741 to 863 ms; three before it took 841, 1,196 and 2,118.
+
 ## Reconnecting to rigs
 Random scenario 5996 took 450 ms after a cut to reconnect, waiting for a connect timeout. Attempts now start every
 200 ms beside the pending ones. Without a slowdown after five, a standby with 0.06 cores spent all its time on
@@ -55,6 +60,6 @@ handshakes and never finished one.
 
 ## What still fails
 If every encoder is limited to a fifth and the primary then crashes, the standby has 0.044 cores. That is all that
-reading 12 sockets and audio and encoding a base take, so its backlog barely drains: recovery took 2.5 and 3.6 s, with
-14.5 and 2.5 fps. At 0.3 it recovers in 0.7 s. Two more mechanisms might close the gap and were not built: rigs that
+reading 12 sockets and audio and encoding a base take, so its backlog barely drains: recovery took 2.3 to 4.9 s in four
+runs; the best, with 19.5 fps, was the only one without helper threads. At 0.3 it recovers in 0.7 s. Two more mechanisms might close the gap and were not built: rigs that
 send 20 fps, which must agree on the frames to skip, and reconnecting to discard the backlog.
