@@ -37,6 +37,46 @@ minute with it and 17 without.
 | Count overdue feedback at half weight at low rates | 2.9 switches a minute on a steady link | 2.0 |
 | Key forms for a viewer limited by its decoder | Weak headsets at 4.6 Mbit/s | 7.2 |
 
+## Shared links
+
+Random seeds 887 and 3966 failed P5. Their link outages were the wrong suspect. In both, a viewer joined a
+5-7 Mbit/s link that another viewer used, and on which relays still sent base layers to viewers who had left
+silently. The new sender took 85% at once, and the queue reached 350 ms before it reacted. Seeds 499, 979
+and 9163 failed P3 with the same queue, for other reasons:
+
+| Cause | Change |
+|---|---|
+| A new sender started at 85% | It starts at 25%, and a fast queue is detected after 90 ms instead of 230 |
+| The share rose during 1.2 s without media (499) | Only observed time counts |
+| A suspended viewer read its backlog at once, which looked like 2 Gbit/s and like 130 ms of jitter (979) | A backlog gives no such samples |
+| The share was 85% while a light scene used 47%; then the scene changed (9163) | The rate exceeds the recent demand only gradually. Peak queue 351 to 167 ms |
+
+`shared_link_churn.toml` was written to provoke this. It showed that headsets took each other for downloads:
+each entered the competition mode and held 42%. The table gives bad seconds in percent.
+
+| Design | Seeds | Four headsets | One download | Four downloads | Four joining | Its lowest fps |
+|---|---|---|---|---|---|---|
+| Competition mode, before these changes | 4 | 9.9 | 9.8 | 2.1 | 41.3 | 2 |
+| The same with the first three changes (starting at 45%) | 9 | 0.6 | 8.6 | 1.8 | 19.5 | 10 |
+| A mode that is harder to enter and holds 36% | 6 | 7.7 | 6.6 | 1.3 | 10.5 | 15 |
+| No mode; decreases stop at 33%, scaled by the time left | 9 | 3.9 | 5.3 | 2.0 | 4.8 | 23 |
+| The same at 40% | 9 | 13.3 | 4.5 | 2.0 | 7.6 | 23 |
+| The same at 25% (chosen) | 9 | 0.7 | 4.6 | 1.7 | 5.8 | 23 |
+
+Three additions changed no cohort by more than about a point, and were dropped: limiting bytes in flight by
+the share, bounding the share by the time left, and no increase while a queue drains. The cost of the chosen
+design is fairness against one download on a deep buffer, where the stream may get under a third.
+
+The traces also showed two deadlocks. With a capacity estimate of 50 kbit/s, audio alone filled the estimate;
+audio forms no trains, so one LTE viewer got no frame for 95 s on a 12 Mbit/s link. Without any capacity
+sample (an empty scene), one late acknowledgment was predicted to last forever (seed 2225).
+
+## WebSocket
+
+A 16 KiB TLS record delivers 14 packets at once. Three estimator-side remedies had failed (below). Records of
+1,400 bytes remove the cause. On a steady 4 Mbit/s link with the kernel's TCP, one 16 s run each gave 20.7 fps
+and a freeze of 820 ms before, and 29.1 fps and 90 ms after. The CPU cost of the records was not measured.
+
 ## Failures
 
 - The first version took any delay older than 1 s as part of the path. Two viewers on one deep buffer
@@ -50,7 +90,9 @@ minute with it and 17 without.
   train from its send time still overestimated (14 for 8). Small records at the start of a burst, tried
   while packet intervals still set the share, left 1.6-5 of 8 Mbit/s in use. None was kept.
 - From over 40 Mbit/s, a jitter spike at the start of the fade hides it, and each further frame sent
-  adds about 170 ms of queue. One seed in ten misses the 500 ms target.
+  adds about 170 ms of queue. One seed in ten missed the 500 ms target. Two equal samples also ended the
+  forecast, which released a full frame in key form. Letting the forecast recover over 100-200 ms lowered the
+  worst freeze of three seeds from 300 to 211-256 ms.
 
 ## View-dependent detail
 

@@ -48,8 +48,34 @@ Encrypting one full packet, best of 200 rounds:
 | Copy ten packets, then encrypt them | 167 |
 | Incremental interface over the parts, without a copy | 172 |
 
-Not built: sharing one serialized block between viewers that get the same units. The functions that
-it would remove add up to about 6% of the profile.
+## Shared blocks
+
+A sender now names a block's content, and the frame store serializes it once, with room for each packet's
+header. The sender writes its 12 bytes there and the cipher reads the shared copy, so a viewer costs no gather,
+header or allocation. Fragments are filled on first use, so a cache miss costs what every viewer did before.
+
+libc fell from 6.5% of the profile to 2%. Three alternating runs at 20 Mbit/s could not separate the gain from
+noise (5.4-6.8 Gbit/s per core before, 6.0-6.9 after); one run on a busy machine had suggested 1.35x.
+Our code is still 22% and flat: about 5 points for each packet's path, 7 for feedback and 6 for choosing units,
+probably mostly cache misses. Huge pages for the heap took 2 points off it. The other gap to the roofline is the
+base layer's own send, a third pass through the kernel. Merging it with the detail would put the last of 167
+viewers about 12 ms behind, against a target of 5.
+
+## Slow streams
+
+At 2 Mbit/s the cost is sends and wakeups, not bytes. These were measured together: one block for each frame,
+feedback for every third frame, no pass over all viewers for each layer, and polling of a busy listener. They took
+a viewer's frame from 42-52 to 24-30 µs of relay CPU. The base layer's median delay rose from 1.4 to 4.5 ms.
+
+Merged blocks broke P3 twice under `egress_limit`, where the relay's queue drops the end of each pass:
+
+| Merge a small frame | Runs of `starved_relays.toml` over 2 s |
+|---|---|
+| Always | 5 of 6 |
+| Unless this stream lost packets recently | 3 of 20: a viewer who changes relay has no history |
+| After 2 s without a queue, late feedback or congested egress (chosen) | 0 of 25 |
+
+Streams that are already merged when the egress is cut still freeze, and recover within 1.3 s (12 seeds).
 
 ## Residence time
 

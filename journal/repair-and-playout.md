@@ -39,3 +39,37 @@ measured alone: three real runs before it scored 0.966-0.987, and ten after it 0
 
 Real runs miss the broadband age target by 7-69 ms, although simulated runs meet it. In those runs the
 encoder also omitted layers from 1-15% of the frames; the playout delay follows its slower frames.
+
+## Long lossy paths
+
+Parity was the wrong guess for the 0.849. Traces of the 80-140 ms cohort showed two bugs (seeds 11-18):
+
+| Change | Good seconds |
+|---|---|
+| Before | 0.810 |
+| Count chain breaks that only the viewer sees, and report the true deadline, so that key forms start | 0.956 |
+| Leave 20 ms instead of 12 between a decode and the display gate's deadline | 0.9965 |
+| Also send the base layer twice (`4bb1152`, removed in the next commit) | 0.9982 |
+
+## Failover
+
+In a simulated concert (seed 1), 17 of 20 bad seconds were around the relay fault. The new relay started with
+its newest frame, so 3 to 5 frames were missing, and it probed upward for 600 ms.
+
+| Change | Good seconds |
+|---|---|
+| Before | 0.9937 |
+| Resume point: the missed base layers, then the previous level | 0.9968 |
+| Show buffered frames late while none arrive | 0.9984 |
+
+Late display adds up to 10 ms to the p99 age on the concert's jittery links, and brings their audio offset to about 40 ms.
+
+With 5% backbone loss (`festival.toml`), relays dropped a base layer that was repaired after its successor.
+Sending it removed all 20 seconds with too few frames. A playout term for such frames changed nothing and was
+removed. Stepping the delay up after 90 ms of late frames cut the audio gap after a region's loss from 1,660 to 660 ms.
+
+## Age drift
+
+Heavier content raised the delay by its decode time and by 2.5 times its transfer time. Charging only the transfer
+time above 12 ms lowered the seeds that drift over 34 ms from six of six to one, and the broadband age from 131 to
+120 ms. It raised the switches in one seed from 6.7 to 11.2 a minute; always allowing 18-20 ms for decoding undid that.
