@@ -37,3 +37,4 @@ handshake costs two to three times the benchmark's figure.
 A real relay with five viewers woke 22 times for each frame, at about 90 µs each with cold caches, and no function of ours took over
 1.5%. The lever is therefore the number of wake-ups: fewer layers from upstream and slower subscriptions (`relay-tree.md`), and
 fewer blocks and feedback messages (`relay-fan-out.md`).
+Fourteen real relays with 70 viewers used 0.61 cores with the former changes and 0.40 with both, one run each.

@@ -82,6 +82,17 @@ What went wrong:
 less. With one relay or half of them limited, viewers move, and every multiplier from 0.1 to 0.7 held on eight seeds, as did every
 `egress_limit` from 0.1 to 0.7 of 500 Mbit/s.
 
+Real processes reach the limit sooner, since a send costs nearly the same for a small frame as for a large one. With all relays
+limited, on 8 cores:
+
+| Multiplier | Lowest frame rate | Recovery, ms | Longest broadband freeze, ms |
+|---|---|---|---|
+| 0.4 (`starved_relays.toml --seed 4`) | 26 | 0 | 133 |
+| 0.3 (two seeds) | 15.0 to 16.5 | 1,450 to 1,849 | 522 to 1,144 |
+| 0.2 (two seeds; fails P3 and P5) | 4.5 to 10 | 2,732 to 2,935 | 1,588 to 1,688 |
+
+The limit is a multiple of recent use, so making full detail cheaper makes this test harder: 0.3 gave 17 to 20.5 on earlier commits.
+
 ## A sold-out relay
 
 | Symptom | Cause | Change |
