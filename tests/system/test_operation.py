@@ -137,7 +137,9 @@ def test_reports_the_state_that_viewers_get_after_etcd_loses_its_disks(cluster):
     assert wait_until(lambda: cluster.run_command("stage", "list", check=False).stdout).split() == ["hold", "main"]
     status = wait_until(lambda: (status := cluster.get_status())["has_control_quorum"] and status)
     assert status["stages"][0]["state"] == cluster.watch_stage()["stage_state"] == "hold"
-    wait_until(lambda: cluster.run_command("stage", "live", "main", check=False).returncode == 0)
+    cluster.config_path.write_text(cluster.config_path.read_text().replace("volume_m = [4,", "volume_m = [5,"))
+    assert cluster.run_command("stage", "add", "main").stdout.split() == ["hold", "main"]
+    cluster.run_command("stage", "live", "main")
 
 
 def test_logs_are_json_and_hold_no_secret(cluster):

@@ -112,8 +112,13 @@ Task<Status> apply_stage_settings(OperatorClient& client, StageRecord stage) {
     stage.state = current->state;
     stage.state_change_time = current->state_change_time;
     if (stage == *current) co_return Status();
-    stage.state =
-        get_applied_state(stage, co_await collect_node_statuses(client, membership->nodes));
+    // The write repeats the state. After a loss of etcd only the nodes know it, and if they
+    // disagree, the stage stays off air.
+    const nlohmann::json nodes = co_await collect_node_statuses(client, membership->nodes);
+    for (const auto& [name, state] : collect_node_states(stage.name, nodes)) {
+      stage.state = state;
+      if (state != StageState::Live) break;
+    }
   }
   co_return co_await put_stage(client, *membership, stage);
 }
