@@ -71,6 +71,13 @@ The traces also showed two deadlocks. With a capacity estimate of 50 kbit/s, aud
 audio forms no trains, so one LTE viewer got no frame for 95 s on a 12 Mbit/s link. Without any capacity
 sample (an empty scene), one late acknowledgment was predicted to last forever (seed 2225).
 
+## Loss at the relay's egress
+
+An egress limit looked like a policer to each sender, and the ceilings outlasted the limit by over 6 s. Removing a
+ceiling when the relay's own limit fell below it was not enough, since most ceilings were lower still. Removing
+it whenever the relay reports congested egress raised the good seconds 3-6 s after the limit from about 0.4 to
+0.96-1 (`starved_relays.toml`, six seeds).
+
 ## WebSocket
 
 A 16 KiB TLS record delivers 14 packets at once. Three estimator-side remedies had failed (below). Records of

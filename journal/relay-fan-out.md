@@ -76,6 +76,8 @@ Merged blocks broke P3 twice under `egress_limit`, where the relay's queue drops
 | After 2 s without a queue, late feedback or congested egress (chosen) | 0 of 25 |
 
 Streams that are already merged when the egress is cut still freeze, and recover within 1.3 s (12 seeds).
+Random seed 30561 found a third case: an empty scene had one packet for each frame, so one burst of losses froze
+the viewer for 208 ms. Frames under three packets are no longer merged.
 
 ## Residence time
 

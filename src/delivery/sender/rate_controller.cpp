@@ -85,9 +85,8 @@ void RateController::update_rate(TimePoint now, const LinkEstimator& link,
   update_time_ = now;
 }
 
-void RateController::handle_relay_limit(double rate_limit) {
-  if (rate_limit < max_share * ceiling_)
-    ceiling_ = congestion_rate_ = std::numeric_limits<double>::infinity();
+void RateController::remove_ceiling() {
+  ceiling_ = congestion_rate_ = std::numeric_limits<double>::infinity();
 }
 
 void RateController::update_demand(double demand, Duration frame_interval,

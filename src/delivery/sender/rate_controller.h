@@ -20,9 +20,9 @@ class RateController {
                    Duration max_delay);
   // Call once per frame, with the rate that the stream would have on an unlimited link.
   void update_demand(double demand, Duration frame_interval, const LinkEstimator& link);
-  // A relay that limits its viewers below the ceiling has probably caused the loss at its own
-  // egress. The ceiling is then removed, so that it does not outlast the relay's limit.
-  void handle_relay_limit(double rate_limit);
+  // Call while the loss is at the relay's own egress, so that no ceiling outlasts the relay's
+  // limit.
+  void remove_ceiling();
 
   double get_target_rate(const LinkEstimator& link) const;
   Pacing get_pacing(const LinkEstimator& link) const;

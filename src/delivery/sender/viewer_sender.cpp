@@ -36,6 +36,8 @@ constexpr double peak_decode_load = 1.15;
 // it.
 constexpr Duration max_base_layer_wait = 4ms;
 constexpr Duration merge_delay = 2s;
+// With fewer packets in each frame, one burst of lost packets would be a long freeze.
+constexpr double min_merged_fragment_count = 3;
 // Detail waits at least this long for its layers, since a viewer's deadline adapts to their delay.
 constexpr Duration min_detail_wait = 60ms;
 // The costs of a nearly empty frame are mostly overhead, and do not scale.
@@ -74,7 +76,11 @@ ViewerSender::ViewerSender(Transport& transport, ConnectionId connection, const 
 
 void ViewerSender::set_rate_limit(double rate_limit_mbps) {
   rate_limit_ = to_bytes_per_second(rate_limit_mbps);
-  rate_controller_.handle_relay_limit(rate_limit_);
+}
+
+void ViewerSender::set_egress_congested(bool is_congested) {
+  is_egress_congested_ = is_congested;
+  if (is_congested) rate_controller_.remove_ceiling();
 }
 
 MediaSenderStatus ViewerSender::get_status() const {
@@ -333,8 +339,10 @@ void ViewerSender::start_frame(TimePoint now, std::uint64_t frame_index) {
 // bottleneck, so the stream must have been small for a while, without any sign of one.
 void ViewerSender::update_merge_time(TimePoint now) {
   const DelayEstimator& delays = transmitter_.get_delays();
-  const bool is_small = level_selector_.get_mean_size(level_selector_.get_level()) <
-                        max_small_block_fragment_count * fragment_size;
+  const double fragment_count =
+      level_selector_.get_mean_size(level_selector_.get_level()) / fragment_size;
+  const bool is_small = fragment_count >= min_merged_fragment_count &&
+                        fragment_count < max_small_block_fragment_count;
   const bool is_congested = is_egress_congested_ ||
                             delays.get_recent_delay() > delays.get_queue_threshold() ||
                             transmitter_.get_feedback_lateness(now) > 0ms;

@@ -19,7 +19,7 @@ class ViewerSender final : public SenderBase {
                const MediaSenderOptions& options);
 
   void set_rate_limit(double rate_limit_mbps) override;
-  void set_egress_congested(bool is_congested) override { is_egress_congested_ = is_congested; }
+  void set_egress_congested(bool is_congested) override;
   int get_awaited_layer_count() const override;
   MediaSenderStatus get_status() const override;
 
