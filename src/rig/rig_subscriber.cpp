@@ -19,6 +19,8 @@ constexpr std::size_t max_attempt_count = 5;
 constexpr Duration fault_report_duration = 1s;
 // Lets the least transit time follow clock drift and a longer route: 3 ms a second at 30 fps.
 constexpr Duration max_drift_per_heartbeat = 100us;
+// A shorter socket delay is scheduling jitter.
+constexpr Duration min_backlog_delay = 20ms;
 
 }  // namespace
 
@@ -62,8 +64,11 @@ void RigSubscriber::set_misaligned_rigs(std::vector<NodeName> rig_names) {
 }
 
 void RigSubscriber::set_max_sample_count(std::uint32_t max_sample_count) {
-  if (std::abs(std::int64_t{max_sample_count} - max_sample_count_) <= max_sample_count / 10) return;
-  max_sample_count_ = max_sample_count;
+  const std::uint32_t limit = max_sample_count == unlimited_sample_count
+                                  ? max_sample_count
+                                  : max_sample_count / frame_image_count_;
+  if (std::abs(std::int64_t{limit} - max_image_sample_count_) <= limit / 10) return;
+  max_image_sample_count_ = limit;
   for (const Subscription& subscription : subscriptions_) {
     if (subscription.connection != 0) send_subscribe_message(subscription);
   }
@@ -179,7 +184,7 @@ void RigSubscriber::mark_dead(Subscription& subscription) {
 
 void RigSubscriber::send_subscribe_message(const Subscription& subscription) {
   transport_.send_bytes(subscription.connection,
-                        make_rig_subscribe_message(max_sample_count_ / subscriptions_.size()));
+                        make_rig_subscribe_message(max_image_sample_count_));
 }
 
 void RigSubscriber::handle_heartbeat(TimePoint now, Subscription& subscription, ByteSpan message) {
@@ -244,7 +249,11 @@ void RigSubscriber::record_fault(TimePoint now, Subscription& subscription, RigH
 }
 
 void RigSubscriber::emit_frames(TimePoint now) {
-  while (auto frame = matcher_.poll_frame(now)) options_.handle_frame(now, *std::move(frame));
+  while (auto frame = matcher_.poll_frame(now)) {
+    if (frame->images.size() > frame_image_count_ || get_socket_delay() < min_backlog_delay)
+      frame_image_count_ = frame->images.size();
+    options_.handle_frame(now, *std::move(frame));
+  }
 }
 
 }  // namespace voxcast

@@ -99,7 +99,9 @@ class RigSubscriber : public StateMachine {
   FrameMatcher matcher_;
   std::vector<Subscription> subscriptions_;  // Sorted by rig name.
   std::vector<NodeName> misaligned_rigs_;
-  std::uint32_t max_sample_count_ = unlimited_sample_count;
+  std::uint32_t max_image_sample_count_ = unlimited_sample_count;
+  // Of the last frame without a backlog, which would make healthy rigs miss frames.
+  std::uint32_t frame_image_count_ = 1;
 };
 
 }  // namespace voxcast

@@ -151,7 +151,10 @@ TEST_F(RigSubscriberTest, ReceivesContiguousAudioThroughAShortPause) {
             (std::ssize(encoder_.packets) - 1) * audio_packet_duration);
 }
 
-TEST_F(RigSubscriberTest, RigSubsamplesOnRequest) {
+TEST_F(RigSubscriberTest, RigSubsamplesOnRequestAndTakesADeadRigsShare) {
+  membership_.nodes.push_back(
+      network_.add_host({.name = "rig-dead", .role = Role::Rig, .stage = "main"}).record);
+  encoder_.subscriber.set_membership(encoder_host_.get_time(), membership_);
   start_rig({});
   network_.run_for(3s);
   RigImage image{.calibration = {.width = 100, .height = 1}};
