@@ -42,7 +42,8 @@ index from the write-ahead log itself. That takes a 12-line Protocol Buffers loo
 three message types and its exceptions. A member whose etcd exits three times in a row ranks last; otherwise one damaged
 disk with a current log would block the restart. Two bad disks out of three can still roll the store back.
 
-`tests/system/test_replay.py` runs the sequence above. In 40 random rounds of up to six kills, pauses, wiped and old disks on
+`tests/system/test_replay.py` runs the sequence above; the old code answered "live" and listed none of the last reported frames.
+In 40 random rounds of up to six kills, pauses, wiped and old disks on
 real control nodes, a quorum returned at most 2.1 s after the last node did.
 
 Wrong guess: in one run of `scenarios/control_faults.toml`, nothing was reported for 55 s. We suspected the new rule, and then
