@@ -78,6 +78,13 @@ ceiling when the relay's own limit fell below it was not enough, since most ceil
 it whenever the relay reports congested egress raised the good seconds 3-6 s after the limit from about 0.4 to
 0.96-1 (`starved_relays.toml`, six seeds).
 
+## A policer shared with a download
+
+In random seed 14531, a download kept a policer's bucket empty. One to three packets of each burst passed, so the
+fourth packet of almost every base layer was lost, and a round trip of 100 ms left no time for repairs. Sending
+those packets 4 ms apart while the ceiling is low took the recovery from 2,172 to 636 ms. Of 19 other seeds of that
+file, one improved and the rest kept their recovery time.
+
 ## WebSocket
 
 A 16 KiB TLS record delivers 14 packets at once. Three estimator-side remedies had failed (below). Records of

@@ -52,13 +52,16 @@ TimePoint BlockTransmitter::send_queued_bursts(TimePoint now, const Pacing& paci
         queue.pop_front();
         continue;
       }
-      if (priority != Urgent && pacing_time_ > now + pacing_slack) return pacing_time_;
+      TimePoint& send_time = priority == Urgent ? urgent_pacing_time_ : pacing_time_;
+      if (send_time > now + pacing_slack) return send_time;
 
+      const std::uint32_t urgent_count = pacing.urgent_packet_interval > 0us ? 1 : pending.count;
       const std::uint32_t count =
-          priority == Urgent ? pending.count : std::min(pending.count, pacing.burst_packet_count);
+          priority == Urgent ? urgent_count : std::min(pending.count, pacing.burst_packet_count);
       const std::uint32_t size = send_burst(now, {pending.block_index, pending.first_index, count});
-      if (priority != Urgent)
-        pacing_time_ = std::max(pacing_time_, now) + from_seconds(size / pacing.rate);
+      send_time =
+          std::max(send_time, now) +
+          (priority == Urgent ? pacing.urgent_packet_interval : from_seconds(size / pacing.rate));
       pending.first_index += count;
       pending.count -= count;
       if (pending.count == 0) queue.pop_front();

@@ -26,6 +26,7 @@ inline constexpr std::uint32_t max_burst_packet_count = 52;
 struct Pacing {
   double rate = 0;  // Wire bytes per second.
   std::uint32_t burst_packet_count = 0;
+  Duration urgent_packet_interval{};  // Zero: urgent blocks are not paced.
 };
 
 struct TransmitCounters {
@@ -43,11 +44,13 @@ class BlockTransmitter {
   BlockTransmitter(Transport& transport, ConnectionId connection, TransportKind transport_kind,
                    const FrameStore& store, MediaChannel channel);
 
-  // An urgent block is sent first and without pacing.
+  // An urgent block is sent first.
   void add_block(const BlockContent& content, const BlockSchedule& schedule);
   // Returns when to call it again.
   TimePoint send_due_packets(TimePoint now, const Pacing& pacing);
-  void send_urgent_packets(TimePoint now) { send_queued_bursts(now, {}, Urgent); }
+  void send_urgent_packets(TimePoint now, const Pacing& pacing) {
+    send_queued_bursts(now, pacing, Urgent);
+  }
   // Returns false, with no effect, if feedback is of another channel or reports an unsent packet.
   bool handle_feedback(TimePoint now, const MediaFeedback& feedback);
 
@@ -114,6 +117,7 @@ class BlockTransmitter {
   RingBuffer<BlockEntry> blocks_;
   std::array<RingBuffer<FragmentRange>, PriorityCount> queues_;
   TimePoint pacing_time_ = TimePoint::min();  // Of the next paced burst.
+  TimePoint urgent_pacing_time_ = TimePoint::min();
 
   RingBuffer<Burst> bursts_;
   std::uint64_t unacknowledged_burst_index_ = 0;

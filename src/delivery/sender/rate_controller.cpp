@@ -64,6 +64,10 @@ constexpr double ceiling_doubling_seconds = 8;
 // Bursts stay small for this long after congestive loss, to fit a shallow buffer or token bucket.
 constexpr Duration small_burst_duration = 30s;
 constexpr std::uint32_t small_burst_packet_count = 6;
+// A token bucket that a download keeps empty drops the end of every burst, and so of every base
+// layer. Below this ceiling, its packets therefore leave one by one.
+constexpr double starved_ceiling = to_bytes_per_second(2.5);
+constexpr Duration starved_packet_interval = 4ms;
 
 }  // namespace
 
@@ -106,7 +110,7 @@ double RateController::get_target_rate(const LinkEstimator& link) const {
 Pacing RateController::get_pacing(const LinkEstimator& link) const {
   if (!congestion_time_) return {pacing_gain * link.get_capacity(), max_burst_packet_count};
   return {small_burst_pacing_gain * std::min(link.get_capacity(), ceiling_),
-          small_burst_packet_count};
+          small_burst_packet_count, ceiling_ < starved_ceiling ? starved_packet_interval : 0ms};
 }
 
 void RateController::update_share(TimePoint now, const LinkEstimator& link, Duration max_delay) {

@@ -48,7 +48,7 @@ bool SenderBase::prepare_to_send(TimePoint now) {
 void SenderBase::send_base_layers(TimePoint now) {
   if (!prepare_to_send(now)) return;
   queue_base_layers(now);
-  transmitter_.send_urgent_packets(now);
+  transmitter_.send_urgent_packets(now, get_pacing());
 }
 
 void SenderBase::send_pending(TimePoint now) {

@@ -46,6 +46,14 @@ TEST_F(BlockTransmitterTest, SendsUrgentBlocksAheadOfPacedOnesAndDropsExpiredOne
   EXPECT_EQ(block_indexes, (std::vector{0, 0, 1, 1, 1, 0, 0}));
 }
 
+TEST_F(BlockTransmitterTest, SpacesUrgentPacketsIfThePacingHasAnInterval) {
+  slow_pacing.urgent_packet_interval = 4ms;
+  add_block(3, true);
+  EXPECT_EQ(transmitter.send_due_packets(TimePoint(0ms), slow_pacing), TimePoint(4ms));
+  EXPECT_EQ(transmitter.send_due_packets(TimePoint(4ms), slow_pacing), TimePoint(8ms));
+  EXPECT_EQ(block_indexes.size(), 2u);
+}
+
 TEST_F(BlockTransmitterTest, DropsOnlyUnsentLayersAboveALimit) {
   add_block(10, false);
   transmitter.drop_unsent_layers(2);
