@@ -61,6 +61,17 @@ The times are shares of a profile. The rest is the temporal filter and copies. E
 | A frame that waits behind a slow one gets its base layer instead of being dropped | The concert's archive lacked 2 to 5 frames, and now none |
 | One heap for all threads, with 112 MiB touched at start-up | The first frame after the concert's cut to three performers: 144 to 37 ms. Page faults at such a cut: 7,869 to 740 |
 
+On four idle cores of a family 25 EPYC, medians of three alternating runs, in ms:
+
+| `ab76bb7` → `0268b6a` | CPU | Fusion | Base, p50 | Last, p50 | Last, p99 |
+|---|---|---|---|---|---|
+| `dance` | 32 → 23 | 12.5 → 10.5 | 9.9 → 9.2 | 17.5 → 14.1 | 25.1 → 22.2 |
+| `trio` | 77 → 51 | 27.2 → 22.9 | 12.9 → 13.3 | 25.9 → 22.3 | 32.3 → 33.3 |
+
+Latency there did not follow the CPU time, and eight threads are no faster than four. Waking sleeping helpers is the
+suspect. An earlier measurement with oneTBB on eight cores had a better p99 (17.9 and 28.8 against 22.0 and 34.3),
+though not in alternation. Helpers that stay awake from a frame's first task to its last should be tried next.
+
 Skipping delta forms is a trade. `dance` pays 3.0% more bytes and `walk` 3.1%, `sway` and confetti nothing, and a viewer
 decodes a third faster. Files keep every delta form, since nothing waits for them.
 

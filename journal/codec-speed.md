@@ -58,3 +58,11 @@ With 1,000,000 voxels, 16 threads gain only 3.3x. The six unsliced layers, with 
 one thread, and each of the six sliced layers ended in a barrier; they now share one. Searching the unsliced blocks in parallel
 would not change the format, and should come before splitting a stage across nodes, which would repeat that
 serial part on each node.
+
+## Version 1 against the baseline
+Run alternately on the same frames:
+
+| Baseline → now | Key decode, ms | Delta decode, ms | Key encode, ms | Both forms, ms | Bits per point |
+|---|---|---|---|---|---|
+| studio | 9.0 → 4.8 | 13.3 → 8.8 | 23.9 → 12.6 | 48.3 → 24.4 | 1.37 → 1.26 |
+| trio | 11.5 → 6.4 | 20.6 → 12.5 | 26.8 → 15.6 | 58.9 → 32.7 | 2.35 → 1.63 |
