@@ -11,7 +11,6 @@ using Int4 = std::int32_t __attribute__((vector_size(16)));
 using Uchar4 = std::uint8_t __attribute__((vector_size(4)));
 using Ushort4 = std::uint16_t __attribute__((vector_size(8)));
 
-inline Int4 to_int4(Ushort4 values) { return __builtin_convertvector(values, Int4); }
 inline Int4 truncate_lanes(Float4 values) { return __builtin_convertvector(values, Int4); }
 inline Float4 to_float4(Int4 values) { return __builtin_convertvector(values, Float4); }
 

@@ -40,7 +40,7 @@ class CapturePipeline::Implementation {
         fusion_worker_(std::bind_front(&Implementation::fuse_frame, this)) {}
 
   void submit_frame(CapturedFrame frame, const FrameParameters& parameters) {
-    // A subsample needs no helpers, and even idle ones cost time whenever the process is throttled.
+    // A subsample needs no workers, and even idle ones cost time whenever the process is throttled.
     thread_pool_.set_thread_count(parameters.layer_limit > max_unfused_layer_count ? thread_count_
                                                                                    : 1);
     const std::size_t dropped_count =

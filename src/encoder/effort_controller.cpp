@@ -107,8 +107,10 @@ void EffortController::lower_effort(TimePoint now, Duration delay) {
   const int step_count = static_cast<int>(std::min<std::int64_t>(delay / max_delay_, max_level));
   const bool is_probing = now < probe_end_time_;
   if (socket_delay_ <= max_delay_) {
+    // The pipeline is the bottleneck. A failed probe returns to the previous level.
     level_ = std::max(level_ + 1, is_probing ? 0 : std::min(level_ + step_count, unfused_level));
   } else {
+    // Reading the images is the bottleneck. A standby gains nothing before unfused_level.
     const bool is_fusing = requested_layer_count_ > max_unfused_layer_count;
     level_ = (is_fusing ? level_ : std::max(level_, unfused_level)) + step_count;
   }

@@ -20,7 +20,7 @@ class ThreadPool {
  private:
   std::mutex mutex_;
   int thread_count_ = 1;
-  std::shared_ptr<WorkerPool> helpers_;
+  std::shared_ptr<WorkerPool> workers_;
 };
 
 }  // namespace voxcast

@@ -17,8 +17,7 @@ namespace {
 
 // In a voxel's color, its own samples weigh this much more than those of its six neighbors.
 constexpr int own_color_weight = 6;
-// With less total weight than this, the 12 diagonal neighbors count too, face_color_weight times
-// less.
+// Below this total weight, the 12 diagonal neighbors count too, face_color_weight times less.
 constexpr int min_color_weight = 7;
 constexpr int face_color_weight = 3;
 static_assert((face_color_weight * min_color_weight + 12 * max_voxel_sample_count) * UINT8_MAX <=

@@ -29,12 +29,11 @@ struct ClockSample {
   }
 };
 
-// Where the playback of a viewer that changes relay stands.
+// The playback position of a viewer that changes relay.
 struct ResumePoint {
   // The relay starts with the base layers from this time on, which the viewer can still display.
   ClusterTime first_capture_time;
-  // The relay starts with nearly this many layers, instead of probing the link from the base layer
-  // up.
+  // The relay starts with nearly this many layers, instead of probing upward from the base layer.
   std::uint8_t layer_count = 0;
   static auto get_fields(auto& self) { return std::tie(self.first_capture_time, self.layer_count); }
 };

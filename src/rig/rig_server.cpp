@@ -18,6 +18,7 @@ constexpr Duration max_audio_backlog = 10 * audio_packet_duration;
 
 // Returns nothing if the serialized image has at most max_sample_count samples.
 std::optional<Bytes> limit_sample_count(ByteSpan serialized_image, std::uint32_t max_sample_count) {
+  // A sample takes several bytes, so a small image needs no parsing.
   if (serialized_image.size() <= max_sample_count) return std::nullopt;
   const Result<RigImage> image = parse_rig_image(serialized_image);
   if (!image || image->depths.size() <= max_sample_count) return std::nullopt;
@@ -65,7 +66,8 @@ void RigServer::set_membership(TimePoint now, const Membership& membership) {
 
 void RigServer::start_drain(TimePoint /*now*/) {
   is_draining_ = true;
-  for (const auto& [connection, max_sample_count] : subscribers_) transport_.close_connection(connection);
+  for (const auto& [connection, max_sample_count] : subscribers_)
+    transport_.close_connection(connection);
   subscribers_.clear();
 }
 

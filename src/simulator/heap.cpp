@@ -15,8 +15,8 @@ constexpr const char* tunables_variable = "GLIBC_TUNABLES";
 // Large per-thread caches, and a heap that grows in steps of 16 MiB, on huge pages.
 constexpr const char* tunables =
     "glibc.malloc.tcache_count=4000:glibc.malloc.top_pad=0x1000000:"
-    "glibc.malloc.mmap_threshold=0x2000000:glibc.malloc.trim_threshold=0x4000000:glibc.malloc."
-    "hugetlb=1";
+    "glibc.malloc.mmap_threshold=0x2000000:glibc.malloc.trim_threshold=0x4000000:"
+    "glibc.malloc.hugetlb=1";
 
 }  // namespace
 

@@ -154,7 +154,7 @@ Task<Result<IntervalIndex>> Manifest::skip_within_show(SegmentKey key) {
   VOXCAST_CO_RETURN_IF_ERROR(result);
   const auto step_count =
       std::ranges::find_if(result->reads, std::ranges::empty) - result->reads.begin();
-  co_return key.interval_index + step_count* max_intervals_between_segments;
+  co_return key.interval_index + (step_count * max_intervals_between_segments);
 }
 
 Task<Status> Manifest::delete_show(Show show) {

@@ -6,7 +6,7 @@ namespace voxcast {
 namespace {
 
 // Relays tried in one join attempt. Each hop costs a handshake, which a refused crowd repeats every
-// second. A viewer that was admitted before tries harder.
+// second. A viewer that was admitted before tries more relays.
 constexpr int max_first_hop_count = 3;
 constexpr int max_retry_hop_count = 2;
 constexpr int max_resume_hop_count = 16;

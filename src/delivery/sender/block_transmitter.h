@@ -61,7 +61,7 @@ class BlockTransmitter {
   // Drops every block and restarts the counters of the wire format.
   void switch_channel(const FrameStore& store, MediaChannel channel);
 
-  // Returns the delay, as LinkEstimator defines it, of a packet sent now behind all those in
+  // Returns the delay, as DelayEstimator defines it, of a packet sent now behind all those in
   // flight.
   Duration predict_delay(TimePoint now, double capacity) const;
   // Returns for how long feedback has been overdue.

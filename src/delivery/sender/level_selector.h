@@ -33,8 +33,7 @@ class LevelSelector {
 
   double get_level() const { return ramp_level_; }
   // A key form is larger than a delta but decodes faster, so a viewer that is limited by its
-  // decoder
-  // gets its top layers in key form.
+  // decoder gets its top layers in key form.
   Form get_preferred_form(int layer_index) const {
     return layer_index < first_key_layer_ ? Form::Delta : Form::Key;
   }

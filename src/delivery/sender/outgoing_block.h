@@ -17,8 +17,8 @@ struct BlockContent {
   void add_unit(const FrameUnit& unit) {
     if (layer_end == 0) layer_begin = unit.layer_index;
     layer_end = unit.layer_index + 1;
-    (unit.form == Form::Key ? key_slices : delta_slices)[unit.layer_index] |= 1U
-                                                                              << unit.slice_index;
+    DecodedSlices& slices = unit.form == Form::Key ? key_slices : delta_slices;
+    slices[unit.layer_index] |= 1U << unit.slice_index;
   }
   // True for a base layer and for audio alone.
   bool is_urgent() const { return layer_begin == 0; }

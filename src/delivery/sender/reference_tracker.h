@@ -30,8 +30,8 @@ class ReferenceTracker {
 
   RingBuffer<SentFrame> frames_;
   DecodedUnits reference_;
-  double recent_loss_count_ =
-      0;  // Of frames that were reduced although their references were intact.
+  // Of frames that were reduced although their references were intact.
+  double recent_loss_count_ = 0;
 };
 
 }  // namespace voxcast

@@ -32,10 +32,9 @@ constexpr double max_silent_queue_growth = 0.5;
 constexpr double mean_decode_load = 0.86;
 constexpr double peak_decode_load = 1.15;
 
-// The base layer of a small frame waits this long for its detail, which halves the cost of sending
-// it.
+// A small frame's base layer waits this long for its detail, which halves the cost of sending it.
 constexpr Duration max_base_layer_wait = 4ms;
-constexpr Duration merge_delay = 2s;
+constexpr Duration merge_delay = 2s;  // After the last large frame or sign of congestion.
 // With fewer packets in each frame, one burst of lost packets would be a long freeze.
 constexpr double min_merged_fragment_count = 3;
 // Detail waits at least this long for its layers, since a viewer's deadline adapts to their delay.
@@ -341,12 +340,13 @@ void ViewerSender::update_merge_time(TimePoint now) {
   const DelayEstimator& delays = transmitter_.get_delays();
   const double fragment_count =
       level_selector_.get_mean_size(level_selector_.get_level()) / fragment_size;
-  const bool is_small = fragment_count >= min_merged_fragment_count &&
-                        fragment_count < max_small_block_fragment_count;
+  const bool has_mergeable_size = fragment_count >= min_merged_fragment_count &&
+                                  fragment_count < max_small_block_fragment_count;
   const bool is_congested = is_egress_congested_ ||
                             delays.get_recent_delay() > delays.get_queue_threshold() ||
                             transmitter_.get_feedback_lateness(now) > 0ms;
-  if (!is_small || is_congested || merge_time_ == no_timeout) merge_time_ = now + merge_delay;
+  if (!has_mergeable_size || is_congested || merge_time_ == no_timeout)
+    merge_time_ = now + merge_delay;
 }
 
 void ViewerSender::queue_base_layer(std::uint64_t frame_index, bool is_last) {

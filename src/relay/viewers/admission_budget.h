@@ -48,8 +48,7 @@ class AdmissionBudget {
   // The part of the relay's egress that belongs to a shard with viewer_count viewers.
   double get_egress_share_mbps(std::size_t viewer_count) const;
   // Keeps capacity for this many viewers from new ones, in addition to the reserve. Each viewer
-  // that
-  // leaves raises the count until the next call.
+  // that leaves raises the count until the next call.
   void set_withheld_count(std::size_t count);
   void set_cluster_full(bool is_full) { is_cluster_full_ = is_full; }
   bool is_cluster_full() const { return is_cluster_full_; }
