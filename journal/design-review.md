@@ -1,9 +1,13 @@
 # Design review
 
-Before the release, a model that had written none of the code reviewed its structure, checked every change to an
-existing test, and compared the docs with the code. Figures are simulated, on commit 8be5df3, with each file's own seed.
+Twice, a model that had written none of the code reviewed its structure, checked every change to an existing test, and
+compared the docs with the code.
 
-## What was read
+## Release 0.1.0
+
+Figures are simulated, on commit 8be5df3, with each file's own seed.
+
+### What was read
 
 One frame, from `rig_server` through `rig_subscriber`, `frame_matcher`, `capture_pipeline`, `encoder_node`,
 `media_merger`, `viewer_shard`, `viewer_sender` and `viewer_client` to `display_gate`. One failover, from
@@ -14,7 +18,7 @@ The codec's kernels, fusion and archive replication were covered only by searche
 lines and names. The 45 longest repeats are interface declarations, Highway preambles and lines that only share a
 shape. The only environment variable that the code reads is the documented `VOXCAST_CONFIG`.
 
-## Fixed
+### Fixed
 
 | Finding | Change |
 |---|---|
@@ -26,7 +30,7 @@ shape. The only environment variable that the code reads is the documented `VOXC
 | Four naming patterns for command factories | `add_NAME_command` |
 | The docs named a missing scenario, wrong alert names and a wrong thread count, omitted that failover may exceed `max_viewer_count`, and never defined F1 to F3 | Corrected |
 
-## Left as it is
+### Left as it is
 
 | Finding | Why |
 |---|---|
@@ -37,7 +41,7 @@ shape. The only environment variable that the code reads is the documented `VOXC
 | Some methods are a bare verb, such as `FrameDecoder::decode` and `EventLoop::run` | The class supplies the noun |
 | ES256 signatures are verified with OpenSSL calls, not by the JWT library | The library parses unverified JSON first, and the key on every call |
 
-## Changes to existing tests
+### Changes to existing tests
 
 The question for each was whether the replacement is as strict. Where reading could not decide, both versions were run.
 
@@ -63,3 +67,51 @@ The question for each was whether the replacement is as strict. Where reading co
 The generator of random scenarios has not changed since its first commit, so no failure was removed by narrowing it.
 It leaves out some faults, such as a download that fills a deep buffer;
 [the simulator's page](../docs/simulator.md#generated-scenarios) lists them.
+
+## Changes since 0.1.0
+
+The review read the whole diff of `src/` from 7ff7728, and the changes to existing tests and scenarios. New tests and most of
+`tests/promises` were only sampled. The paths of a frame and of a failover still read in one direction. Two earlier findings are
+resolved: `FanOut` has left `ViewerShard`, and the load test shares the transport's UDP batching. The only new identical run of six lines
+or more is a Highway preamble.
+
+### Defects
+
+The first was reproduced; the others were found by reading.
+
+| Finding | Fixed in |
+|---|---|
+| The scan for a sequence's color range consumed a piped input, which 0.1.0 could encode | 63c0edf |
+| `stage live` could take its time from no node at all, and then expose stored off-air frames. No test covers that timing | bc0f2a6 |
+| `stage add` wrote "live" if any one node was live | 1ec69cf |
+| `may_resume()` dereferenced an empty range with one control node, and could prevent a quorum with five | 9605e8e |
+| An overloaded encoder divided its sample limit among dead and audio-only rigs too | 0268b6a |
+| Only the real transport dropped handshakes under saturation, so simulations omitted that cost | Both now use `SaturationDetector` |
+
+### Left as it is
+
+| Finding | Why |
+|---|---|
+| `ViewerSender` has over 400 lines, and also decides when to skip frames and to merge blocks. A rate limit of 0 means "CPU-saturated", and sends more frames than a small limit | It grew with late overload fixes. The best candidate for a split |
+| `FailoverPolicy` has several separate rules for overloaded relays | Each has a measured failure in [viewer-failover.md](viewer-failover.md) |
+| The simulated encoder drops a frame that waits; the real one emits its base layer | The simulation is the pessimistic side |
+| A Protocol Buffers loop for etcd's log, and a seccomp filter, are written without protozero and libseccomp | Each is about a dozen lines |
+| The simulator, the encoder and the load test each tune glibc's allocator | Their settings differ |
+| An event loop counts the first handler after a sleep as idle time | A saturated loop does not sleep |
+
+### Changes to existing tests
+
+No file in `scenarios/` was changed, and neither was the generator.
+
+| Commit | Change | Verdict |
+|---|---|---|
+| 725c7df | The independent P1 check compared frames with their source within a tolerance, instead of with the archive bit for bit | **Weaker.** A skipped color prediction passed it. Since ab37a94 both run |
+| c916710 | `venue.toml` crashes the busiest root instead of the busiest relay | **Not equivalent.** Harder for the tree, but it may displace fewer viewers, so results before and after are not comparable |
+| 6851ec2 | `tests/promises/scenarios/sold_out.toml` requires join answers within 2 s only until 38 s | Weaker, accepted. A new viewer knows two relays, and both can be silent from 40.5 to 44.5 s |
+| 281fc69, 195d0a4 | The simulated encoder has a parallelism of 4 instead of 2.5, and lower costs for each point | Easier, accepted. Its author measured 4.25 on the default eight threads, and the real encoder became faster |
+| 642eb00 | The simulated `cpu_limit` is a token bucket | It read as easier, but measured harder: 20.0 against 25.5 fps ([overload.md](overload.md)) |
+| 2abbd22 | `recovery_max_ms` stops during a viewer's pause | Stricter in two cases and weaker in one ([scenario-metrics.md](scenario-metrics.md)) |
+| 1041e6d | The simulated memory metric subtracts more of the harness's own memory, including an estimated 160 bytes for each segment | Weaker by that estimate's error. The real soak does not depend on it |
+| 34be32e | `disk_full` no longer fails the creation of a file | Weaker, accepted: the format specifies writes |
+| 642eb00, 976c435, 97b5f10 | Tests of the relay's and the encoder's overload policies and of the tree follow new mechanisms | As strict. The limit on pongs left with its mechanism |
+| a95bed4 | Four lenient readings of the fault metrics were removed | Stricter |

@@ -50,7 +50,7 @@ The third row still had faults, found with other scenarios:
 
 ## A faster encoder made it worse
 The limit is a share of recent use, so the speed work shrank it from 0.21 to 0.16 cores, and one run took 2,118 ms. In a
-profile, nine idle threads used about a third of that: each stop and continue wakes every thread. The helper threads now
+profile, nine idle threads used about a third of that: each stop and continue wakes every thread. The worker threads now
 end while the encoder subsamples. Three runs then took 741 to 863 ms; three before it took 841, 1,196 and 2,118.
 
 ## Reconnecting to rigs
@@ -61,5 +61,5 @@ handshakes and never finished one.
 ## What still fails
 If every encoder is limited to a fifth and the primary then crashes, the standby has 0.044 cores. That is all that
 reading 12 sockets and audio and encoding a base take, so its backlog barely drains: recovery took 2.3 to 4.9 s in four
-runs; the best, with 19.5 fps, was the only one without helper threads. At 0.3 it recovers in 0.7 s. Two more mechanisms might close the gap and were not built: rigs that
+runs; the best, with 19.5 fps, was the only one without worker threads. At 0.3 it recovers in 0.7 s. Two more mechanisms might close the gap and were not built: rigs that
 send 20 fps, which must agree on the frames to skip, and reconnecting to discard the backlog.
