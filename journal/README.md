@@ -11,8 +11,10 @@ from when they were measured; the current ones are in [docs/performance](../docs
 | [baseline](baseline.md) | The commit and figures that later gains are measured against |
 | [timebase](timebase.md) | A cluster clock that never steps back |
 | [transport](transport.md) | DTLS-SRTP as a state machine |
-| [control-nodes](control-nodes.md) | Authorization and member recovery in front of etcd |
+| [handshake-cost](handshake-cost.md) | The CPU cost of a join, against its roofline |
+| [control-nodes](control-nodes.md) | Authorization in front of etcd, and restarts from old or empty disks |
 | [archive-commit](archive-commit.md) | Choosing one of three recordings, and making it durable |
+| [command-times](command-times.md) | Timing every command, and using all cores for files |
 
 ## Capture and codec
 
@@ -20,9 +22,11 @@ from when they were measured; the current ones are in [docs/performance](../docs
 |---|---|
 | [scene-generator](scene-generator.md) | Rendering performers for twelve rigs |
 | [fusion](fusion.md) | Thin surfaces from noisy samples, without flicker |
-| [capture-pipeline](capture-pipeline.md) | The speed of fusion and encoding, and encoder overload |
+| [capture-pipeline](capture-pipeline.md) | The speed of fusion and encoding |
+| [encoder-overload](encoder-overload.md) | Effort levels for an encoder without enough CPU |
 | [codec-design](codec-design.md) | Prior work, first experiments and the layer structure |
 | [codec-compression](codec-compression.md) | The size of key and delta forms |
+| [base-layer-capacity](base-layer-capacity.md) | Base quality for large scenes within the cap |
 | [codec-speed](codec-speed.md) | Roofline, and the decoder's and encoder's optimizations |
 | [two-forms-or-keyframes](two-forms-or-keyframes.md) | Two forms of every frame, against periodic keyframes |
 | [audio](audio.md) | The audio clock, and playout in step with the picture |
@@ -35,8 +39,8 @@ from when they were measured; the current ones are in [docs/performance](../docs
 | [relay-fan-out](relay-fan-out.md) | CPU per byte, residence time and threads |
 | [overload](overload.md) | Admission, the failover reserve and starved relays |
 | [cluster-scale](cluster-scale.md) | The whole cluster on real processes |
-| [rate-control](rate-control.md) | Packet trains against a delay gradient; view-dependent detail |
-| [repair-and-playout](repair-and-playout.md) | Loss repair and the playout delay |
+| [rate-control](rate-control.md) | Packet trains against a delay gradient; shared links; view-dependent detail |
+| [repair-and-playout](repair-and-playout.md) | Loss repair, the playout delay and resuming after a failover |
 | [viewer-failover](viewer-failover.md) | Distinguishing a failed relay from a congested link |
 | [viewer-threads](viewer-threads.md) | Which thread runs the display gate |
 
@@ -51,4 +55,6 @@ from when they were measured; the current ones are in [docs/performance](../docs
 | [random-scenarios](random-scenarios.md) | The defects that generated scenarios found, and those that remain |
 | [checker-mutations](checker-mutations.md) | Showing that each checker can fail |
 | [independent-check](independent-check.md) | The promises, checked through the public interfaces |
-| [design-review](design-review.md) | The code review, and a verdict on each changed test |
+| [soak](soak.md) | Memory and frame age over a long show |
+| [first-use](first-use.md) | The package under systemd, and caveats that were bugs |
+| [design-review](design-review.md) | The code reviews, and a verdict on each changed test |

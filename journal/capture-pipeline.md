@@ -68,9 +68,9 @@ On four idle cores of a family 25 EPYC, medians of three alternating runs, in ms
 | `dance` | 32 → 23 | 12.5 → 10.5 | 9.9 → 9.2 | 17.5 → 14.1 | 25.1 → 22.2 |
 | `trio` | 77 → 51 | 27.2 → 22.9 | 12.9 → 13.3 | 25.9 → 22.3 | 32.3 → 33.3 |
 
-Latency there did not follow the CPU time, and eight threads are no faster than four. Waking sleeping helpers is the
+Latency there did not follow the CPU time, and eight threads are no faster than four. Waking sleeping worker threads is the
 suspect. An earlier measurement with oneTBB on eight cores had a better p99 (17.9 and 28.8 against 22.0 and 34.3),
-though not in alternation. Helpers that stay awake from a frame's first task to its last should be tried next.
+though not in alternation. Threads that stay awake from a frame's first task to its last should be tried next.
 
 Skipping delta forms is a trade. `dance` pays 3.0% more bytes and `walk` 3.1%, `sway` and confetti nothing, and a viewer
 decodes a third faster. Files keep every delta form, since nothing waits for them.
