@@ -225,6 +225,7 @@ void FakeCluster::handle_join(ConnectionId id, Session& session, const JoinReque
     response.result = JoinResult::Admitted;
   if (response.stage != "main" && response.stage != "side")
     response.result = JoinResult::UnknownStage;
+  if (response.stage == "private") response.result = JoinResult::StageNotAllowed;
   if (request.resume_token.empty() && is_ticket_expired)
     response.result = JoinResult::InvalidTicket;
   if (response.result == JoinResult::Admitted) response.resume_token = "token";

@@ -59,8 +59,12 @@ void RelaySelector::handle_refusal(TimePoint now, RelayConnection& connection,
                                    const JoinResponse& response, bool was_active) {
   connection.set_retry_time(now + get_retry_delay(response));
   // While the primary answers, another relay's refusal may only reflect its stale membership.
+  // StageNotAllowed depends on the ticket alone.
   const RelayConnection* primary = get_primary();
-  if (primary && primary != &connection && primary->is_responsive(now)) return;
+  const bool is_decisive =
+      !primary || primary == &connection || !primary->is_responsive(now) ||
+      (response.result == JoinResult::StageNotAllowed && stage_ != admitted_stage_);
+  if (!is_decisive) return;
 
   last_error_ = describe_refusal(response.result, stage_);
   if (try_correct_request(now, response.result)) return;

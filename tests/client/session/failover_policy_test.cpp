@@ -138,6 +138,18 @@ TEST_P(FailoverTest, RepeatedStageSwitchesDoNotPostponeAFailover) {
   EXPECT_EQ(get_statistics().failover_count, 1U);
 }
 
+TEST_P(FailoverTest, RefusedStageSwitchDoesNotBlockAFailover) {
+  for (const char* stage : {"private", "attic"}) {
+    FakeCluster small_cluster(2, 1, GetParam());
+    small_cluster.start_viewer();
+    small_cluster.run_for(2s);
+    small_cluster.relays[0].is_silent = true;
+    small_cluster.client->switch_stage(small_cluster.now, stage);
+    EXPECT_LE(small_cluster.measure_freeze(3s), 1s) << stage;
+    EXPECT_EQ(small_cluster.client->get_stage(), "main");
+  }
+}
+
 TEST_P(FailoverTest, OverloadedRelayIsLeftWithoutAFreeze) {
   cluster.relays[0].status.is_overloaded = true;
   EXPECT_LE(measure_freeze_ms(3500ms), 100);
