@@ -129,6 +129,17 @@ def switch_stages(recorder, generator):
         yield time.sleep(generator.uniform(0.3, 0.6))
 
 
+def switch_during_failover(recorder, generator):
+    """Every viewer requests a stage at about the moment at which a region fails."""
+    for fault in cycle_shuffled(generator, OUTAGE_FAULTS):
+        with recorder.record_fault(generator.choice(recorder.cluster.regions), fault):
+            for viewer in generator.sample(recorder.native_viewers[2:], len(recorder.native_viewers) - 2):
+                viewer.send_command("switch_stage", generator.randrange(recorder.profile.stage_count + 1))
+                time.sleep(generator.uniform(0, 0.03))
+            time.sleep(2.5)
+        yield time.sleep(generator.uniform(1, 3))
+
+
 @dataclasses.dataclass
 class Profile:
     sequences: list
@@ -151,6 +162,7 @@ PROFILES = {
     "stages": Profile(
         [fail_regions, fail_storage, change_stage_states, switch_stages], stage_count=3, encoder_count=4, relay_count=6
     ),
+    "switches": Profile([switch_during_failover, change_stage_states], stage_count=3, viewer_count=12),
     "outages": Profile([fail_whole_roles, change_stage_states], has_links=True),
     "off_air": Profile([restart_while_off_air], viewer_count=6),
 }
