@@ -31,6 +31,29 @@ the 10 minutes.
 A long run with few viewers is limited by its 2,000 barriers a simulated second: with 200 viewers, cutting the bitrate by
 more than half shortened a cycle only from 11.4 to 7.5 s, and half of the CPU time was spent yielding.
 
+### The allocator
+
+`malloc` and `free` were a quarter of the profile of generated scenarios. No other function exceeded 5%, and preparing the
+content takes about 2 s, once for each process. The simulation commands now restart themselves with `GLIBC_TUNABLES` set,
+which leaves the nodes' allocator alone. Single runs on busy machines:
+
+| Change | Workload | Before | After | Kept |
+|---|---|---|---|---|
+| Larger thread caches, heap increments and huge pages | 8 generated scenarios, CPU time | 13.9; 12.5 s | 10.8; 10.4 s | Yes |
+| The same | 200 viewers for 3 minutes, 6 threads | 27.8 s | 23.9 s | Yes |
+| oneTBB's allocator; Debian's mimalloc | 8 generated scenarios | 13.9 s | 10.4; 13.4 s | No: little or no gain over the first row, and `mallinfo2` would not see them |
+
+Threads used to start anew for each simulated second. With large caches, flushing and refilling them took half of the
+profile late in a long run, so the threads now persist. The full concert then took 322 s instead of 580, for 4% fewer packets. That
+includes speed work on the relay and the client, and the shares were not measured apart. The 3-hour soak with 200 viewers takes
+21 minutes on 7 threads, half of whose CPU time is still spent waiting at barriers.
+
+## CPU limits
+
+The first model gave each packet a constant cost. The real limiter is a token bucket: a process runs at full speed, overdraws by up
+to 1 ms of CPU, and is then stopped, for 250 ms if its allowance is small. The model now does the same. That exposed a bug: a
+datagram sent after such a stop joined the burst before it, and held up other relays' packets on the viewer's link.
+
 ## Wrong guesses
 
 - The cost per packet was estimated at about 1 µs; it was 2.9. The event heap and `malloc` were over a third of the profile.

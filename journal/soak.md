@@ -38,7 +38,16 @@ What does grow is bounded. Each archive node remembers its last 1,024 reports (0
 keeps its largest set of slots for each connection that has carried media (about 20 KiB for a viewer). With 10
 viewers the reports alone are a third of the first minute's heap.
 
+Over three hours with 200 viewers the heap went from 34.4 to 42.9 MiB, a ratio of 1.25 against our goal of 1.2; three minutes
+already give 1.09. The reports are 2.7 MiB of it, and about 3 MiB were not attributed. The measurement subtracts a calculated 160 bytes
+for each segment in the harness's auditor; without that the ratio is 1.29. Fewer remembered reports would meet the goal, but a
+follower would then miss reports after a shorter disconnection, so the number stayed.
+
+The median age is flat, but the worst of 100 viewers drifts by 37 to 41 ms, whether the run lasts three minutes or three hours.
+Each viewer's playout delay wanders by about 25 ms either way, and the metric takes the largest difference.
+
 ## Gaps in the concert's archive
 
 `archived_frame_fraction` was sometimes 0.998, and the archive's disk loss was suspected. In two runs, the commit records
-lacked the show's first frame and one to four frames at the cut to three performers, and nothing near any fault.
+lacked the show's first frame and one to four frames at the cut to three performers, and nothing near any fault. After the encoder's
+speed work ([capture-pipeline.md](capture-pipeline.md)), a run archived every frame.
