@@ -114,3 +114,14 @@ The unit test shows hidden slices withheld, and full detail within 250 ms of a t
 run (`--head-turns`, five performers) is not a valid measure: the stream filled the 60 Mbit/s link with
 and without a pose (48.5 and 49.5 Mbit/s), so the view was seldom complete. With three performers on
 80 Mbit/s, a pose saved 18% (15.8 to 12.9 Mbit/s) and a turn sharpened in 131 ms at the median.
+
+## Against SRT
+
+At `957c319`, `sweep_srt.sh` ran libsrt 1.5.1 with a latency of 130 ms through the concert's links (seed 201). SRT is
+charged the size of deltas but never loses a reference.
+
+| Cohort | SRT's best bitrate, Mbit/s | SRT's bad seconds | Voxcast's |
+|---|---|---|---|
+| busy_wifi | 9 | 8 | 0 |
+| mobile | 6.5 | 59 | 0 |
+| broadband, narrow_link, weak_headset | 30, 5, 30 | 0 | 0 |
