@@ -87,6 +87,16 @@ TEST_F(AudioPlayerTest, FadesToSilenceDuringAnOutageAndResumes) {
   EXPECT_EQ(player_.get_statistics().max_gap, 1s);
 }
 
+TEST_F(AudioPlayerTest, ResumesWhenTheClockIsSetBackAfterAnOutage) {
+  play_for(500ms);
+  lost_packet_count_ = 200;
+  play_for(4s);
+  playout_time_ -= 3s;
+  packet_time_ -= 3s;
+  play_for(200ms);
+  EXPECT_NEAR(play_for(200ms).rms, tone_rms, 0.01);
+}
+
 TEST_F(AudioPlayerTest, ClearDiscardsDecodedAudio) {
   play_for(500ms);
   player_.clear_packets();

@@ -22,6 +22,9 @@ void AudioJitterBuffer::add_packet(const AudioPacket& packet) {
 
 std::optional<AudioPacket> AudioJitterBuffer::pop_packet(ClusterTime playout_time,
                                                          Duration lookahead) {
+  // During an outage of the whole cluster the playout clock is extrapolated, and it may step back
+  // afterwards. Concealment has then run ahead of the packets that are still to come.
+  if (next_capture_time_ > playout_time + lookahead + max_frame_age) next_capture_time_.reset();
   skip_expired_packets(playout_time);
   if (!next_capture_time_) {
     if (packets_.empty() || packets_.front().capture_time >= playout_time + lookahead) {
