@@ -59,8 +59,8 @@ test("shows no stale frame when a hidden tab returns", async ({ launchOptions })
     "--disable-background-networking",
     "--disable-component-update",
     "--no-first-run",
+    "--no-sandbox", // As in Playwright's own launches; the sandbox cannot start in a chroot.
   ];
-  if (process.getuid?.() === 0) args.push("--no-sandbox");
   const browserProcess = spawn(
     launchOptions.executablePath ?? "",
     [...(launchOptions.args ?? []), ...args, "about:blank"],
