@@ -30,6 +30,10 @@ class FailoverPolicy {
 
   std::optional<TimePoint> get_stall_start_time() const { return stall_start_time_; }
   bool is_stalled() const { return stall_start_time_.has_value(); }
+  // True unless the primary is stalled for lack of frames of its own. Requires a primary.
+  bool is_primary_sending() const {
+    return !is_stalled() || has_newer_frames(*pool_.get_primary());
+  }
   // Returns a session that should be activated now, or null.
   RelayConnection* select_candidate(TimePoint now) const;
   TrialOutcome evaluate_trial(TimePoint now, const RelayConnection& candidate) const;

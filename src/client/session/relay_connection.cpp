@@ -15,8 +15,10 @@ constexpr int message_gap_factor = 4;
 constexpr Duration max_message_gap = 175ms;
 // A longer run of lost pings is more than one lost probe.
 constexpr Duration single_loss_duration = 40ms;
-// The minimum round trip follows a lasting increase within about this many samples.
+// The minimum round trip follows a lasting increase within about this many samples. Samples
+// that are closer together, as in a stall, count proportionally less.
 constexpr int min_round_trip_rise_divisor = 16;
+constexpr Duration full_sample_interval = 500ms;
 constexpr int handshake_round_trip_count = 3;
 
 }  // namespace
@@ -80,6 +82,8 @@ void RelayConnection::handle_pong(TimePoint now, const ClockPong& pong) {
   if (ping_time > now || ping_time < std::max(answered_ping_time_, resume_time_)) return;
   if (ping_time > unanswered_since_.value_or(now) + single_loss_duration) recovery_time_ = now;
   unanswered_since_.reset();
+  const Duration sample_interval =
+      ping_time - std::max(answered_ping_time_, ping_time - full_sample_interval);
   answered_ping_time_ = ping_time;
   // A ping that spans a stall of the link takes seconds.
   round_trip_time_ = std::min(now - ping_time, response_timeout);
@@ -88,7 +92,8 @@ void RelayConnection::handle_pong(TimePoint now, const ClockPong& pong) {
   } else {
     // A sample from behind a deep queue counts as twice the minimum.
     const Duration excess = std::min(round_trip_time_ - min_round_trip_time_, min_round_trip_time_);
-    min_round_trip_time_ += excess / min_round_trip_rise_divisor;
+    min_round_trip_time_ += excess * sample_interval.count() / full_sample_interval.count() /
+                            min_round_trip_rise_divisor;
   }
 }
 

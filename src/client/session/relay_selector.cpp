@@ -141,7 +141,7 @@ std::optional<ResumePoint> RelaySelector::get_resume_point(
       playout_.get_resume_point(now + connection.get_min_round_trip_time());
   // The link may not carry the detail of two relays at once.
   const int sender_count = pool_.count_connections([&](const RelayConnection& other) {
-    return &other == pool_.get_primary() ? !policy_.is_stalled()
+    return &other == pool_.get_primary() ? policy_.is_primary_sending()
                                          : other.is_active() && !other.is_silent(now);
   });
   if (point && sender_count > 0) point->layer_count = 0;
