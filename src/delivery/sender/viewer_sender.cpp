@@ -171,6 +171,10 @@ Pacing ViewerSender::get_pacing() const {
 
 // A late base layer still ends a freeze, and takes almost no time to decode.
 Duration ViewerSender::get_repair_age(bool is_urgent) const {
+  // Once no more frames can be skipped, a repair only displaces another packet at a full egress.
+  if (is_egress_congested_ &&
+      rate_limit_ < std::lerp(fixed_overhead_rate, compute_wire_rate(1), min_frame_fraction))
+    return {};
   return report_.deadline_age + (is_urgent ? store_->get_frame_interval() : Duration{});
 }
 

@@ -240,6 +240,19 @@ TEST_F(ViewerSenderTest, ObeysRateLimitsDownToTheBaseLayerAndReportsItsDemand) {
   EXPECT_NEAR(run_for(3s).frame_rate_hz, 20, 0.5);
 }
 
+TEST_F(ViewerSenderTest, StopsRepairsWhileACongestedEgressIsBelowTheMinimumFrameRate) {
+  downlink.loss_probability = 0.2;
+  sender->set_egress_congested(true);
+  sender->set_rate_limit(1);
+  run_for(2s);
+  sender->set_rate_limit(0.25);
+  run_for(max_frame_age);  // Earlier blocks keep their repair deadlines.
+  const std::uint64_t repair_count = sender->get_status().repair_packet_count;
+  run_for(2s);
+  EXPECT_GT(repair_count, 10u);
+  EXPECT_EQ(sender->get_status().repair_packet_count, repair_count);
+}
+
 TEST_F(ViewerSenderTest, NeverSendsMediaFromBeforeTheEarliestCaptureTime) {
   downlink.loss_probability = 0.1;
   run_for(1s);
