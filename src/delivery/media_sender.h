@@ -69,9 +69,6 @@ class MediaSender {
   // ClusterTime::max() suspends all media, repairs included.
   virtual void set_earliest_capture_time(ClusterTime capture_time) = 0;
   virtual void set_layer_limit(int layer_limit) = 0;
-  // For a relay that lacks the CPU for every base layer: sends 20 frames a second, and audio only
-  // together with them. Requires a layer limit of 1.
-  virtual void set_frame_skipping(bool is_skipping) = 0;
   // Viewer mode: caps the mean wire rate, at first infinite. Audio and over half of the frames
   // always flow.
   virtual void set_rate_limit(double /*rate_limit_mbps*/) {}

@@ -227,7 +227,6 @@ void BackbonePublisher::update_subscription(const Stage& stage, Subscription& su
                           {.mode = SenderMode::Backbone, .transport_kind = subscription.peer.kind});
   }
   subscription.sender->set_layer_limit(subscription.get_layer_count());
-  subscription.sender->set_frame_skipping(subscription.request.layer_limit == 0);
   subscription.sender->set_earliest_capture_time(get_earliest_capture_time(
       stage.state, subscription.peer.role, subscription.request.stage_state));
 }

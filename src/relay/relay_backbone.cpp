@@ -65,7 +65,7 @@ void RelayBackbone::handle_report(TimePoint now, const ShardReport& report) {
   // Shard 0 shares this thread.
   if (report.shard_index != 0) return;
   cpu_layer_limit_ = report.layer_limit;
-  publisher_.set_layer_limit(std::max(cpu_layer_limit_, 1));
+  publisher_.set_layer_limit(cpu_layer_limit_);
 }
 
 void RelayBackbone::start_drain(TimePoint now) {

@@ -61,7 +61,6 @@ void BackboneSender::add_layer(TimePoint now, const LayerArrival& arrival) {
   const EncodedLayer& layer =
       *store_->get_frames()[arrival.frame_index].layers[arrival.layer_index];
   if (!is_layer_within_backlog_limit(now, layer)) return;
-  if (should_skip_frame(layer.frame_id.capture_time)) return;
   if (open_block_ && (open_block_->frame_index != arrival.frame_index ||
                       open_block_->layer_end != layer.layer_index))
     queue_open_block(now);

@@ -3,18 +3,11 @@
 #include <algorithm>
 #include <utility>
 
-#include "core/random.h"
-
 namespace voxcast {
 namespace {
 
 // Bounds the memory that a WebSocket peer which stops reading can hold.
 constexpr std::size_t max_socket_queue_size = 256 << 10;
-// While frames are skipped, one is sent for each such period of capture time. P5 is checked at 15
-// frames a second.
-constexpr Duration skip_period = 50ms;
-// Covers a skipped frame. A packet of audio alone would cost nearly as much CPU as that frame.
-constexpr Duration max_skipping_audio_wait = 80ms;
 
 // Among the frames with a base layer, returns the first to arrive of those captured from min_time
 // on, or else the newest. Returns the end index if there is none.
@@ -38,8 +31,7 @@ SenderBase::SenderBase(Transport& transport, ConnectionId connection, const Fram
       options_(options),
       transmitter_(transport, connection, options.transport_kind, store, options.channel),
       transport_(&transport),
-      connection_(connection),
-      skip_phase_(from_seconds(Random(connection).draw_uniform(0, to_seconds(skip_period)))) {}
+      connection_(connection) {}
 
 bool SenderBase::prepare_to_send(TimePoint now) {
   if (options_.earliest_capture_time == ClusterTime::max()) return false;
@@ -120,15 +112,6 @@ bool SenderBase::is_frame_sendable(TimePoint now, const StoredFrame& frame) cons
          now - frame.local_capture_time <= get_max_age() && !is_socket_backed_up();
 }
 
-bool SenderBase::should_skip_frame(ClusterTime capture_time) {
-  if (!is_skipping_frames_) return false;
-  const std::int64_t period_index = (capture_time.time_since_epoch() + skip_phase_) / skip_period;
-  if (period_index <= sent_period_index_) return true;
-  // One unused period carries over, so a stream that was already reduced upstream passes whole.
-  sent_period_index_ = std::max(sent_period_index_ + 1, period_index - 1);
-  return false;
-}
-
 bool SenderBase::is_socket_backed_up() const {
   return options_.transport_kind == TransportKind::WebSocket &&
          transport_->get_queued_size(connection_) > max_socket_queue_size;
@@ -183,8 +166,8 @@ void SenderBase::process_abandoned_layers() {
 
 TimePoint SenderBase::queue_overdue_audio(TimePoint now) {
   const RingBuffer<StoredAudio>& audio = store_->get_audio();
-  Duration max_wait = options_.mode == SenderMode::Viewer ? max_viewer_audio_wait : Duration{};
-  if (is_skipping_frames_) max_wait = max_skipping_audio_wait;
+  const Duration max_wait =
+      options_.mode == SenderMode::Viewer ? max_viewer_audio_wait : Duration{};
   while (audio.contains(audio_index_)) {
     const StoredAudio& oldest = audio[audio_index_];
     if (now < oldest.arrival_time + max_wait) return oldest.arrival_time + max_wait;

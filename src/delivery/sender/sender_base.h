@@ -18,7 +18,6 @@ class SenderBase : public MediaSender {
   TimePoint get_next_timeout() const final { return next_timeout_; }
   void switch_stage(const FrameStore& store, MediaChannel channel) final;
   void set_earliest_capture_time(ClusterTime capture_time) final;
-  void set_frame_skipping(bool is_skipping) override { is_skipping_frames_ = is_skipping; }
   void set_layer_limit(int layer_limit) final;
   MediaSenderStatus get_status() const override;
 
@@ -42,9 +41,6 @@ class SenderBase : public MediaSender {
   // Adds the pending audio to a base layer.
   void queue_block(const BlockContent& content);
 
-  bool is_skipping_frames() const { return is_skipping_frames_; }
-  // Call once for each base layer.
-  bool should_skip_frame(ClusterTime capture_time);
   bool is_frame_sendable(TimePoint now, const StoredFrame& frame) const;
   // Returns each stored layer once, in arrival order; null if there is none left.
   const LayerArrival* poll_layer_arrival();
@@ -66,9 +62,6 @@ class SenderBase : public MediaSender {
 
   Transport* transport_;
   ConnectionId connection_;
-  bool is_skipping_frames_ = false;
-  Duration skip_phase_;  // Differs between senders, so that they skip different frames.
-  std::int64_t sent_period_index_ = -1;
   bool needs_restart_ = true;
   TimePoint next_timeout_ = no_timeout;
   std::uint64_t first_frame_index_ = 0;

@@ -13,9 +13,9 @@ constexpr double payload_fraction = static_cast<double>(fragment_size) / full_pa
 // Audio, block headers and the two short packets of each frame, in wire bytes per second.
 constexpr double fixed_overhead_rate = to_bytes_per_second(0.25);
 
-constexpr double saturated_frame_fraction = 2.0 / 3;
-constexpr double min_frame_fraction = 0.57;          // 17 of 30 frames; P5 is checked at 15.
-constexpr Duration capacity_probe_interval = 100ms;  // Beyond one round trip.
+constexpr double saturated_frame_fraction = 2.0 / 3;  // At a rate limit of 0.
+constexpr double min_frame_fraction = 0.57;           // 17 of 30 frames; P5 is checked at 15.
+constexpr Duration capacity_probe_interval = 100ms;   // Beyond one round trip.
 
 // The cap on bytes in flight, as the time that a frame's last packet waits at the bottleneck. The
 // viewer's deadline sets it within this range, beyond one frame interval.
@@ -291,8 +291,9 @@ bool ViewerSender::is_capacity_probe_due(TimePoint now) const {
 bool ViewerSender::consume_frame_credit() {
   const double base_size = std::max(level_selector_.get_mean_size(1) / payload_fraction, 1.0);
   const double interval_seconds = to_seconds(store_->get_frame_interval());
-  double fraction = rate_controller_.is_link_saturated() ? saturated_frame_fraction : 1;
-  if ((rate_limit_ - fixed_overhead_rate) * interval_seconds < base_size) {
+  double fraction =
+      rate_limit_ == 0 || rate_controller_.is_link_saturated() ? saturated_frame_fraction : 1;
+  if (rate_limit_ > 0 && (rate_limit_ - fixed_overhead_rate) * interval_seconds < base_size) {
     // Audio, headers and repairs count too. Repairs beyond the limit would sustain their own cause.
     const auto sent_size = static_cast<double>(transmitter_.get_counters().sent_size);
     const double other_size =
@@ -323,10 +324,7 @@ void ViewerSender::start_frame(TimePoint now, std::uint64_t frame_index) {
   if (!can_arrive_in_time(now, frame.local_capture_time, level_selector_.get_mean_size(1)) &&
       !is_capacity_probe_due(now))
     return;
-  // Both reductions together would leave under 15 frames a second.
-  if (is_skipping_frames() ? should_skip_frame(frame.frame_id.capture_time)
-                           : !consume_frame_credit())
-    return;
+  if (!consume_frame_credit()) return;
   base_layer_send_time_ = now;
 
   const bool has_detail = is_newest && frame_index >= first_detail_index_ &&

@@ -21,8 +21,6 @@ constexpr Duration probe_timeout = 25ms;  // Beyond a round trip.
 constexpr Duration response_timeout = 350ms;  // Beyond a round trip.
 // In a node that has shed all detail, the answers may be waiting in its own socket.
 constexpr Duration saturated_response_timeout = 1500ms;
-// So may the frames, and probes or further paths would add to that backlog.
-constexpr Duration saturated_delivery_timeout = 700ms;
 // Handshakes alternate between the timeouts: the short one finds a restarted node quickly, and the
 // long one suffices for three round trips on any backbone path.
 constexpr std::array<Duration, 2> handshake_timeouts = {1200ms, 500ms};
@@ -141,11 +139,6 @@ const ReceivedMedia& UpstreamLink::handle_media(TimePoint now, ByteSpan message)
 
 void UpstreamLink::record_fresh_frame(TimePoint now, Duration frame_interval) {
   fresh_frame_time_ = now;
-  if (request_.is_saturated()) {
-    delivery_expiry_time_ = now + saturated_delivery_timeout;
-    probe_start_time_ = no_timeout;
-    return;
-  }
   delivery_expiry_time_ = now + missed_frame_limit * frame_interval;
   // Replacing an encoder starts another one, which a short stall does not justify.
   if (!is_encoder()) probe_start_time_ = now + probe_frame_count * frame_interval;

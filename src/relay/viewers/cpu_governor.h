@@ -17,8 +17,7 @@ class CpuGovernor {
   // number of layers at full detail.
   void update_layer_limit(TimePoint now, Duration busy_time, int layer_count);
 
-  // 0 stands for the base layer of only some frames.
-  int get_layer_limit() const { return std::max(level_, 0); }
+  int get_layer_limit() const { return std::max(level_, 1); }
   bool is_limiting() const { return level_ < max_layer_count; }
   // True if so little detail is left to shed that new viewers would endanger the base layer.
   bool is_saturated() const;

@@ -286,10 +286,11 @@ void ViewerShard::update_layer_limit(TimePoint now) {
 
 void ViewerShard::apply_limits(ViewerSession& session) {
   if (!session.sender) return;
-  session.sender->set_layer_limit(std::max(cpu_governor_.get_layer_limit(), 1));
-  session.sender->set_frame_skipping(cpu_governor_.is_skipping_frames());
+  session.sender->set_layer_limit(cpu_governor_.get_layer_limit());
   session.sender->set_egress_congested(egress_governor_.is_congested());
-  session.sender->set_rate_limit(egress_governor_.get_rate_limit_mbps());
+  // At a limit of 0, a sender skips one base layer in three.
+  session.sender->set_rate_limit(
+      cpu_governor_.is_skipping_frames() ? 0 : egress_governor_.get_rate_limit_mbps());
 }
 
 void ViewerShard::send_report(TimePoint now) {

@@ -72,20 +72,6 @@ TEST_F(BackboneSenderTest, AppliesARaisedLayerLimitToTheNewestFrame) {
   EXPECT_EQ(count_layers(test_layer_count - 1), 1);
 }
 
-TEST_F(BackboneSenderTest, SkipsOneFrameInThreeButNoAudio) {
-  sender->set_layer_limit(1);
-  sender->set_frame_skipping(true);
-  run_for(3040ms);
-  EXPECT_NEAR(count_layers(0), 60, 2);
-  EXPECT_GE(received_audio.size(), 145u);
-  const std::uint64_t skipping_packet_count = sender->get_status().sent_packet_count;
-  sender->set_frame_skipping(false);
-  run_for(3s);
-  // Without packets of audio alone, two thirds of the frames need under 60% of the packets.
-  EXPECT_LT(10 * skipping_packet_count,
-            6 * (sender->get_status().sent_packet_count - skipping_packet_count));
-}
-
 TEST_F(BackboneSenderTest, ResumesFromTheNewestFrameWithoutABacklog) {
   sender->set_earliest_capture_time(ClusterTime::max());
   run_for(1040ms);

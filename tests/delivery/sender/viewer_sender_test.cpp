@@ -236,8 +236,7 @@ TEST_F(ViewerSenderTest, ObeysRateLimitsDownToTheBaseLayerAndReportsItsDemand) {
   sender->set_rate_limit(0.9);
   EXPECT_GT(run_for(1s).frame_rate_hz, 29);
   EXPECT_EQ(played_frames.back().layer_count, 1);
-  sender->set_layer_limit(1);
-  sender->set_frame_skipping(true);
+  sender->set_rate_limit(0);
   EXPECT_NEAR(run_for(3s).frame_rate_hz, 20, 0.5);
 }
 

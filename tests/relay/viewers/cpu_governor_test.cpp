@@ -43,7 +43,7 @@ TEST_F(CpuGovernorTest, ShedsOnlyTheBacklogOfASingleStall) {
   run_frames(30, 0.85);
   EXPECT_FALSE(governor.is_limiting());
   advance_time(4s, 4s);
-  EXPECT_EQ(governor.get_layer_limit(), 0);
+  EXPECT_EQ(governor.get_layer_limit(), 1);
   run_frames(1, 0.85);
   EXPECT_FALSE(governor.is_limiting());
 }
