@@ -93,6 +93,40 @@ limited, on 8 cores:
 
 The limit is a multiple of recent use, so making full detail cheaper makes this test harder: 0.3 gave 17 to 20.5 on earlier commits.
 
+## Attempts to lower the CPU floor
+
+None was kept. Four real relays at 0.2, in a run that fell to 0 frames a second, used 55 ms of CPU a second together: 28% in `sendmmsg`,
+15% in `recvmmsg`, 14% in OpenSSL, 9% in the limiter's stop signals and 19% in Voxcast's own code. They had 148 context switches a second,
+so there were no wake-ups to save.
+
+| Attempt | Result |
+|---|---|
+| A: while frames are skipped, audio waits for the next frame. B: subscribe to only 20 frames a second | Measured only together. Upstream packets fall from 160 to between 50 and 100 a second |
+| C: a saturated relay does not probe its parent, and waits 700 ms for a frame | One real run at 0.2 each: 17.5 frames a second with A to E, 6.5 without C |
+| D: drop handshakes until utilization is under 50% | 17.0 without it |
+| E: keep skipping frames for 500 ms after the backlog | 17.0 without it. At 0.4 it costs frames: 18 against 24 |
+| Answer one ping in 200 ms | Pongs in the first second fall by 60%. At 0.2: 19.5 and 23.5, against 20.5 and 22.5 |
+| Unsubscribe from stages that have only standby sessions | No effect during the limit of random seed 11148: that relay reads stale packets for 3 s, at 210 a second |
+| Discard stale input unread | Not built. The simulator charges for each packet however it is handled |
+
+A, B and C together are commit `940d998`. Each cell lists the lowest frame rate of each run, with all relays limited for 7 s.
+
+| Runs | Without | With |
+|---|---|---|
+| Simulated, 0.2, six seeds | 23 to 27 | 23.5 to 27 |
+| Simulated, 0.18 | 7 to 26 | 13.5 to 26 |
+| Simulated, 0.17 | 4 to 21.5 | 5 to 22.5 |
+| Simulated, 0.15 | 0 to 1 | 0 to 7.5 |
+| Real, 0.2, a busy 8-core machine, seeds 4 to 7 and 9 | 0 (profiled, 8 s), 13, 17, 16, 17.5 | 15, 17 (prototype), 18, 16, 18 |
+| Real, 0.2, six reserved cores, alternately, seeds 6 to 9 | 17, 14, 17, 15.5 | 15.5, 4, 17, 4.5 |
+| The same at 0.3 | 19.5, 20.5, 18.5, 18.5 | 12, 23.5, 18, 18.5 |
+
+The first real runs looked like a fix, and new seeds on reserved cores contradicted them. The cause of the worse runs was not found.
+
+The arithmetic at 0.15: the busiest relay handles 24,300 packets a second, which leaves 3,650. Its 33 viewers need about 2,400 of media,
+560 of feedback and 250 of control messages, and its parent 190: 3,400, so the backlog of the first second takes several to drain.
+Seed 11148 passes today, but its limited relay still sends nothing: one base layer from upstream is 160 of its 210 packets a second.
+
 ## A sold-out relay
 
 | Symptom | Cause | Change |
@@ -103,7 +137,20 @@ The limit is a multiple of recent use, so making full detail cheaper makes this 
 | 34 Mbit/s offered to an egress of 12 | Repairs sustained the loss that they repaired | The same change; the order of the pass also changes while there is loss |
 
 Still failing: a sold-out show whose base layer is at its cap, with every egress at 0.4 and then one of four relays lost. That leaves
-0.75 Mbit/s for each viewer, and 15 frames a second need 0.68. The worst viewer gets about 3, because failovers crowd the nearest
+0.75 Mbit/s for each viewer, and 15 frames a second need 0.68. The worst viewer gets 4 to 9.5, because failovers crowd the nearest
 relay. Refusing them at a congested relay gave 1.5 to 4.5, since they arrive faster than the capacity is measured; it was not kept.
+
+The crowded relay offered 25 to 33 Mbit/s to an egress of 12: with frame skipping at its bound, nothing limited the repairs. Senders now
+stop repairing there, and it offers 14 to 16. Lowest frame rate and recovery in ms, on six seeds:
+
+| Egress multiplier | With repairs | Without |
+|---|---|---|
+| 0.4 | 1.5 to 5.5; 2,141 to 3,038 | 4 to 9.5; 2,099 to 2,287. Every seed is better |
+| 0.5 | 4 to 15; 1,366 to 2,412 | 8.5 to 15.5; 1,376 to 1,884. Three seeds are better, and three worse |
+| 0.6 | 13.5 to 16.5; 672 to 1,790 | 12.5 to 18.5; 595 to 1,545 |
+
+What remains is the imbalance: 21 viewers share 12 Mbit/s, 0.57 each, where an even share is 16 viewers. On a seed that gives 8.5,
+deferring failovers beyond the measured capacity for 1 s gave 7.5, and refusing them beyond the true capacity, which a relay does not
+know, gave 12. Neither was kept.
 
 A viewer that sleeps for over 15 s loses its reservation and returns into the reserve, so a show can end up over its capacity.
