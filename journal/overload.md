@@ -149,6 +149,9 @@ stop repairing there, and it offers 14 to 16. Lowest frame rate and recovery in 
 | 0.5 | 4 to 15; 1,366 to 2,412 | 8.5 to 15.5; 1,376 to 1,884. Three seeds are better, and three worse |
 | 0.6 | 13.5 to 16.5; 672 to 1,790 | 12.5 to 18.5; 595 to 1,545 |
 
+P5 therefore still fails at 0.5 and 0.6 on most seeds. A regression scenario at 0.5 (in commit `81e0336`) gave 15.5 by chance, and 10 after
+an unrelated change to the client; it was withdrawn, since the case is not fixed.
+
 What remains is the imbalance: 21 viewers share 12 Mbit/s, 0.57 each, where an even share is 16 viewers. On a seed that gives 8.5,
 deferring failovers beyond the measured capacity for 1 s gave 7.5, and refusing them beyond the true capacity, which a relay does not
 know, gave 12. Neither was kept.
