@@ -43,11 +43,13 @@ A second run on that cluster, with 8,000 viewers, was lost: the parts computed d
 the merge refused them.
 
 **Twenty-five regions of 800 viewers and 8 relays, with a third of the points: every promise holds**, in the
-storm, through the four faults, and at 2.7 times the capacity. The figures are in
-`docs/performance/cluster.md`. That answers questions 1 and 3, for viewers that mostly share a machine with
+storm, through the four faults, and at 2.7 times the capacity. The longest recovery was 811 ms and the
+longest freeze 600 ms. That answers questions 1 and 3, for viewers that mostly share a machine with
 their relay.
 
 **Power loss** (question 2): no mismatch after one archive machine lost power, or all three, twice.
+The virtual disks dropped unsynced writes, and 87% of the show was archived. This was not repeated after the
+manifest and the etcd restart rule changed.
 
 ## Questions for a second run on several machines
 
@@ -57,15 +59,41 @@ points and the loss of a root, and is every join answered within 1 s? One machin
 alone need 24 cores for 20,000 viewers and 13 more for 200 processes. Twenty 8-core machines with 1,000
 viewers each are about half busy; ten collapsed.
 
+| Run with 20 regions | Result |
+|---|---|
+| First | Invalid: one host took most of its machine's CPU time. Nothing was archived, because etcd exited on a DNS name in `peer_listen` |
+| Second, with that machine replaced | Valid. Recovery took 2.3 s and viewers got 1.4 layers, while the primary encoder's host took 108 s of CPU time. 0.3% were never admitted |
+| With 100,000 points | Invalid (6.7 ms). Again 0.3% were never admitted. Traces of the 3 s join answers pointed to a [harness bug](load-test-harness.md#mistakes) |
+| Two runs of the final code, on quieter hosts | Every promise holds, everyone is admitted, and every join is answered within 650 ms |
+
+The last row followed changes to feedback, admission and the harness, so no single one can be credited.
+
+## The limit of one machine
+
+20,000 viewers are 600,000 frames a second. With 6 of 32 cores for everything else, each has 43 us for its
+relay, its client and the kernel on both sides. We measured 40 us in the relay and 50 in the generator.
+
+| `venue.toml` | Result |
+|---|---|
+| 5,000 on 24 cores, before any change | Collapse: relays without CPU refused 21%, and the retries kept about 5 cores busy with handshakes. P3 2.8 s, P5 7 fps |
+| 5,000 on 32 cores, with the new failover policy, deferred standby handshakes and shedding by utilization | P3 1.6 s, P5 17 fps; relays 8.4 cores, generator 8.9 |
+| 10,000, similar code (ce75e39), three runs | P3 2.6, 2.1, 2.3 s; P5 11.5, 12, 13.5 fps; 1.2 layers |
+| 10,000 with sparse feedback, shared blocks, longer harness ticks and the handshake timer fix (18920d5), alternating with those | P3 1.3, **2.01**, 1.5 s; P5 17.5, 18, 19 fps; 3.1 to 4.0 layers; 0, 13 and 18 viewers never admitted |
+| 5,000, final code | P3 0.36 s, P5 28 fps; relays 4.9 cores, generator 6.8 |
+| 20,000, final code | Valid for the first time, but the generator's real-time threads take 17 cores and the nodes starve. `sold_out.toml` at that scale collapsed too (18920d5) |
+
+The final code needs about 39 us in each of relay and generator at 10,000 viewers, fixed costs included: 47
+cores for 20,000. The scenario's second fault hit the busiest relay in the first row and in all earlier runs,
+and hits the busiest root since, so freezes at that fault are not comparable.
+
 ## Open
 
-- The slowest answer to a join is 1.6 to 3.8 s whenever the cluster is nearly full. We guessed that the
-  client tried several full relays before it reported a refusal. It now reports the first, and the figure
-  only fell from 4.4 to 3.5 s, in different runs. The cause is not known.
-- The 30-minute soak failed on memory growth (1.60) and on one recovery (2,154 ms). etcd grew fastest in a
-  4-minute rerun, presumably because it keeps its log in memory until a snapshot. That it levels off was
-  not shown. No freeze in the soak exceeded 433 ms, so the recovery figure is a short freeze that began
-  almost 2 s after a fault, on a machine with a load average near 40. The soak was not repeated at full length.
-- Good seconds at `cores_32` depend on the host: 0.94 on a quiet one, 0.86 with 3% of the CPU time stolen,
-  0.66 with 7%, and 0.55 in one run whose steal was not measured. We first suspected a regression, but the
-  0.66 is from the same commit as the 0.94.
+- With 10,000 viewers on one machine, P3 failed once in four runs, by 13 ms, and three runs left a few viewers
+  unadmitted.
+- The loss of a tenth of the relays freezes a few viewers for more than 250 ms at every size.
+- The control nodes' egress varies from 1 to 11 Mbit/s between runs. The cause is not known.
+- The concert's targets at `cores_32` depend on the host. One of three runs, on a busy host, gave 0.974 good seconds
+  instead of 0.999. An earlier version gave 0.94 on a quiet host, 0.86 with 3% of the CPU time stolen and 0.66 with
+  7%; we first suspected a regression, but the 0.66 is from the same commit as the 0.94.
+
+The soak runs are in [soak.md](soak.md).
