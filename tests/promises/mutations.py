@@ -37,7 +37,7 @@ def remove_voxel(record):
 
 
 def change_colors(record):
-    get_frame(record)["color_mean_square_error"] = 85
+    get_frame(record).update(layer_count=12, color_mean_square_error=33)
 
 
 def repeat_frame(record):
