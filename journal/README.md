@@ -54,6 +54,7 @@ from when they were measured; the current ones are in [docs/performance](../docs
 | [simulator](simulator.md) | Deterministic parallel simulation |
 | [random-scenarios](random-scenarios.md) | The defects that generated scenarios found, and those that remain |
 | [checker-mutations](checker-mutations.md) | Showing that each checker can fail |
+| [fuzzing](fuzzing.md) | Long runs of each fuzzer |
 | [independent-check](independent-check.md) | The promises, checked through the public interfaces |
 | [soak](soak.md) | Memory and frame age over a long show |
 | [first-use](first-use.md) | The package under systemd, and caveats that were bugs |
