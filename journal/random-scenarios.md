@@ -12,6 +12,12 @@ first run, and neither they nor its criteria changed afterwards.
 | 4 | 03ada3e to 16ea7af | those 12 | 5, on P3 | |
 | 5 | aa5d1fb | 1-5,000 | 9: 7 on P3, 2 on P5 | 235 s on 32 cores |
 | 6 | 4712dac | 1-5,000 | 8: 6 on P3, 2 on P5 | 233 s on 32 cores |
+| 7 | cea2fd3 | 1 to about 4,000 | 0 | Stopped by a time limit |
+| 8 | a2718af | 4,001 to about 7,700 | 4, on P3 | Likewise |
+| 9 | Shortly before 76609de | 7,700 to about 9,500 or later | 1, on P3; 2 under the earlier reading of a pause | Likewise |
+| 10 | Shortly after f70f121 | 10,001-15,000 | 2, on P3, under either reading | About 400 s on 16 shared cores |
+| 11 | be8283c | 1-5,000 | 2 under either reading: 1 on P3, 1 on P5 | 664 s on 12 shared cores |
+| 12 | 3bd5ff3, before its rebase | 15,001-18,000 | 2, on P3; 4 under the earlier reading | 640 s on 8 shared cores |
 
 No run failed P1 or P4, evicted a viewer or sent a keyframe request.
 
@@ -45,17 +51,32 @@ encoders, it has the timebase after 0.3 to 0.4 s. The rest of the delay was in t
 The last change makes a second relay send a few frames after each suspension. Seed 3891 needed changes to delivery as well,
 and 2069 stopped failing before any of these changes; its cause was not traced. All five are in `scenarios/regression/`.
 
+## The failures of run 6, and later ones
+
+Each was traced by printing one viewer's messages and displayed frames. The client's side is in
+[viewer-failover.md](viewer-failover.md), and the sender's in [rate-control.md](rate-control.md).
+
+| Seed | Result | Cause | Regression scenario |
+|---|---|---|---|
+| 869 | P3: 2,571 ms | Backed-off retries stretched a loss burst over a second. The viewer then promoted a relay without frames | `loss_burst_during_failover` |
+| 3431 | P3: 2,086 ms | After a suspension only one of four sessions was alive, and a dead one was the only candidate | `only_newest_session_survives` |
+| 4568 | P3: 2,136 ms | A dead standby was not replaced during a stall, and a trial was withdrawn while its request was being lost | `dead_standby_during_stall` |
+| 499, 887, 3966 | P3: 2,021 ms; P5: 9.5 and 12.5 frames a second | Two senders filled a shared link's queue after an outage or a join | `shared_link_after_source_outage`, `shared_link_join`, `shared_link_join_jitter` |
+| 979, 2225 | P3: 2,320 and 2,080 ms | Feedback on the backlog of a suspension counted as path delay | `shared_link_after_suspension`, `empty_scene_after_suspension` |
+| 5996 | P3: 2,092 ms | The simulator kept an encoder's CPU limit for 1.4 s after its revert. We first blamed the reconnect to the rigs, whose fix left the figure unchanged | `rig_cut_after_cpu_limit` |
+| 4620, again | P3: 2,101 ms | The simulator let a throttled relay's unsent datagram block the access link for 270 ms | `saturated_and_starting_relays` |
+| 6242, 9469 | P3: 2,132 and 2,036 ms | The metric counted a suspension as recovery time ([scenario-metrics.md](scenario-metrics.md)) | Unit tests of the metric |
+| 6974 | P3: 2,032 ms | Search handshakes filled a stalled uplink | `search_fills_stalled_uplink` |
+| 9163 | P3: 2,197 ms | Two senders on a shared link kept their layers through a scene cut | `shared_link_scene_cut` |
+| 14531 | P3: 2,172 ms | A policer shared with a download dropped a packet of nearly every base layer | `policer_shared_with_download` |
+| 4912 | P5: 13 frames a second | Probes behind a link's queue raised the minimum round trip, and the resulting trial added a second relay's detail to that queue. Weighting samples by time alone gave 29 | `trial_behind_link_queue` |
+
 ## Still failing
 
-These are the failures of run 6. All eight also fail at 18ed845, before the changes above; only a full run showed them.
-Their causes are not established. Narrowing the generator or the metric would only hide them, so they stay.
+Seeds 142, 16258 and 16480; docs/performance/simulation.md describes them. In the first two, the viewer's own link is down
+until more than 2 s after the fault. Seed 16480 misses by 16 ms, and a faster relay start or handshake would pass it. The generator
+limits each outage but not their sum, so about one seed in 3,000 is of this kind. Narrowing the generator or the metric would only
+hide them, so they stay.
 
-| Seed | Result | What happens |
-|---|---|---|
-| 869 | P3: 2,571 ms | A freeze of 1.8 s. One of two relays is cut off from the servers while the viewer's link stalls |
-| 979 | P3: 2,320 ms | Freezes of up to 0.7 s start 1.6 s after an encoder crash, soon after the viewers resume, while a relay has 27% of its CPU |
-| 4568 | P3: 2,136 ms | A freeze of 1.7 s. The primary has 38% of its CPU, and the viewer needs a new handshake with a restarted relay |
-| 3431 | P3: 2,086 ms; 4,952 at 18ed845 | Viewers resume 1.6 s after a relay crash and need up to 0.5 s for a frame |
-| 2225 | P3: 2,080 ms | A freeze of 230 ms starts 1.8 s after an encoder's clock step, just after a suspension ends |
-| 499 | P3: 2,021 ms | A second freeze, of 1.2 s, after a partition of all encoders and a crash. The viewer's pongs are late too |
-| 887, 3966 | P5: 9.5 and 12.5 base frames a second, of 15 required | Both have a link outage; not traced |
+Seed 11148 (2,344 ms in run 10) passes since later changes, but its cause remains: a relay at 20% of its CPU that sends nothing
+([overload.md](overload.md)). Seeds 1-5,000 were not run again after the fix for 4912.
