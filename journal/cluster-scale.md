@@ -97,3 +97,11 @@ and hits the busiest root since, so freezes at that fault are not comparable.
   7%; we first suspected a regression, but the 0.66 is from the same commit as the 0.94.
 
 The soak runs are in [soak.md](soak.md).
+
+## Power loss with the new etcd restart rule
+
+Question for separate machines: etcd now restarts only from the newest log of all three members, and reads those logs itself. Does
+that still work, and does P4 still hold, when the machines really drop their page caches? It needs three machines and one for the show.
+
+It does; the figures are in `docs/performance/cluster.md`. `scenarios/control_faults.toml` had passed only one of five real runs, all
+on saturated cores. One run on that cluster's idle 8-core machine passed, with every frame archived.
