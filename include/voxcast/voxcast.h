@@ -48,7 +48,7 @@ typedef struct voxcast_viewer_options {
   const char* relay_addresses;    /* "HOST:PORT", or several separated by commas. */
   const char* ca_certificate_pem; /* The contents of the cluster's ca.crt. */
   const char* ticket;
-  const char* stage; /* Null: the first stage that the ticket allows. */
+  const char* stage; /* Null: the first stage that the ticket allows; ended ones come last. */
   voxcast_transport transport;
 } voxcast_viewer_options;
 

@@ -72,6 +72,7 @@ def test_rebroadcasts_only_what_was_on_air(cluster):
     broadcast.send_signal(signal.SIGINT)
     assert broadcast.wait(30) == 0
     assert ["ended", "encore"] in map(str.split, cluster.run_command("stage", "list").stdout.splitlines())
+    assert cluster.wait_until_playing()["stage"] == "main"
 
     cluster.run_command("stage", "hold", "main")
     hold_time_s = wait_until(lambda: cluster.get_node("encoder-1").get("cluster_time_seconds"))

@@ -11,10 +11,13 @@ constexpr Duration mean_startup_retry_delay = 100ms;
 
 const ShardStage* find_requested_stage(const ShardConfiguration& configuration,
                                        const StageName& name, const Ticket& ticket) {
-  const auto match = std::ranges::find_if(configuration.stages, [&](const ShardStage& stage) {
-    return name.empty() ? ticket.allows_stage(stage.name) : stage.name == name;
-  });
-  return match == configuration.stages.end() ? nullptr : &*match;
+  const ShardStage* ended_stage = nullptr;
+  for (const ShardStage& stage : configuration.stages) {
+    if (name.empty() ? !ticket.allows_stage(stage.name) : stage.name != name) continue;
+    if (stage.state.state != StageState::Ended) return &stage;
+    if (ended_stage == nullptr) ended_stage = &stage;
+  }
+  return ended_stage;
 }
 
 }  // namespace
