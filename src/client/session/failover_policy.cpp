@@ -11,13 +11,6 @@ constexpr Duration trial_timeout = 200ms;
 // If the primary has the missing frames, they were probably lost on the link and are being
 // repaired.
 constexpr Duration repair_timeout = 100ms;
-// An overloaded relay has usually shed enough detail by then.
-constexpr Duration overload_hold_duration = 900ms;
-// A relay that is starved of CPU sends in bursts, with shorter gaps than this.
-constexpr Duration overload_silence_timeout = 550ms;
-// The viewers that leave an overloaded relay may overload the next one. They keep both for as long
-// as that takes to show.
-constexpr Duration overload_trial_duration = 800ms;
 // After a suspension any relay may be gone, and a probe would add a round trip to the freeze.
 constexpr int max_resume_trial_count = 3;
 
@@ -32,43 +25,16 @@ constexpr Duration search_delay_step = 150ms;
 constexpr Duration max_search_delay = 450ms;
 constexpr Duration search_delay_decay_per_frame = 500us;  // One step in 10 s.
 
-// Viewers leave a working primary one by one, so that the rest can stay once it has recovered.
-constexpr double min_handover_delay_s = 0.2;
-constexpr double max_handover_delay_s = 2;
-// After a session has been active, it is no handover target for this long.
-constexpr Duration handover_retry_interval = 4s;
-// A relay that saves this much of a round trip is in a nearer region.
-constexpr Duration min_round_trip_gain = 25ms;
-
 SearchRate apply_backoff(SearchRate rate, Duration stall_duration) {
   rate.step_interval = std::clamp(stall_duration / search_backoff_divisor, rate.step_interval,
                                   max_search_step_interval);
   return rate;
 }
 
-bool is_nearer(const RelayConnection& connection, const RelayConnection& other) {
-  return connection.get_relay().region != other.get_relay().region &&
-         connection.get_round_trip_time() + min_round_trip_gain < other.get_min_round_trip_time();
-}
-
-// Compares a session with a primary whose frames are fresh.
-bool is_improvement(const RelayConnection& session, const RelayConnection& primary) {
-  if (primary.get_status().is_draining || primary.is_unreachable(session)) return true;
-  if (session.get_status().is_overloaded) return false;
-  if (session.get_kind() != primary.get_kind()) {
-    return session.get_kind() == TransportKind::Datagram;
-  }
-  return primary.get_status().is_overloaded || is_nearer(session, primary);
-}
-
 }  // namespace
 
 FailoverPolicy::FailoverPolicy(const RelayPool& pool, const ViewerOptions& options)
-    : pool_(pool),
-      handover_delay_(from_seconds(Random(options.seed)
-                                       .derive_stream("handover")
-                                       .draw_uniform(min_handover_delay_s, max_handover_delay_s))) {
-}
+    : pool_(pool), handover_(pool, options), load_(pool) {}
 
 void FailoverPolicy::restart(TimePoint now) {
   monitor_.restart(now);
@@ -109,13 +75,7 @@ void FailoverPolicy::update_state(TimePoint now) {
   }
   if (!stall_start_time_ && now >= monitor_.get_overdue_time()) stall_start_time_ = now;
   was_primary_lost_ |= is_stalled() && is_primary_lost(now);
-
-  if (std::ranges::none_of(
-          connections, [&](const auto& standby) { return is_handover_target(now, *standby); })) {
-    handover_time_.reset();
-  } else if (!handover_time_) {
-    handover_time_ = now + handover_delay_;
-  }
+  handover_.update_state(now);
 }
 
 RelayConnection* FailoverPolicy::select_candidate(TimePoint now) const {
@@ -124,11 +84,11 @@ RelayConnection* FailoverPolicy::select_candidate(TimePoint now) const {
       [&](const RelayConnection& standby) {
         // Standbys take turns within one stall.
         return std::tuple(std::max(standby.get_activation_time(), stall_start_time_.value_or(now)),
-                          standby.get_status().is_overloaded, standby.get_min_round_trip_time());
+                          load_.get_rank(standby), standby.get_min_round_trip_time());
       });
   if (!best) return nullptr;
   const int pending_count = pool_.count_connections([&](const RelayConnection& connection) {
-    return is_trial_pending(now, connection) && !is_nearer(*best, connection);
+    return is_trial_pending(now, connection) && !best->is_nearer_than(connection);
   });
   const int max_trial_count = is_untried_since_resume(*best) ? max_resume_trial_count : 1;
   return pending_count < max_trial_count ? best : nullptr;
@@ -141,11 +101,9 @@ bool FailoverPolicy::is_eligible(TimePoint now, const RelayConnection& standby) 
   if (standby.is_silent(now) || !standby.is_responsive(now) || standby.get_status().is_draining) {
     return false;
   }
-  const RelayConnection* primary = pool_.get_primary();
-  if (!primary) return true;
-  if (is_stalled()) return is_failover_target(now, standby);
-  return is_handover_target(now, standby) &&
-         (primary->get_status().is_draining || now >= handover_time_.value_or(no_timeout));
+  if (!pool_.get_primary()) return true;
+  return is_stalled() ? is_failover_target(now, standby)
+                      : handover_.should_start_trial(now, standby);
 }
 
 bool FailoverPolicy::is_failover_target(TimePoint now, const RelayConnection& standby) const {
@@ -164,26 +122,13 @@ bool FailoverPolicy::is_failover_target(TimePoint now, const RelayConnection& st
   return has_newer_frames(standby) && !is_equally_overloaded(now, standby);
 }
 
-// A move between two overloaded relays only adds to their load.
 bool FailoverPolicy::is_equally_overloaded(TimePoint now, const RelayConnection& standby) const {
-  return standby.get_status().is_overloaded && pool_.get_primary()->get_status().is_overloaded &&
-         !is_primary_lost(now) && now < *stall_start_time_ + overload_hold_duration;
+  return load_.should_hold(standby, now - *stall_start_time_) && !is_primary_lost(now);
 }
 
 bool FailoverPolicy::should_probe(TimePoint now, const RelayConnection& connection) const {
   if (connection.is_active() && connection.is_silent(now)) return true;
   return pool_.get_primary() && is_stalled() && !is_equally_overloaded(now, connection);
-}
-
-bool FailoverPolicy::is_handover_target(TimePoint now, const RelayConnection& standby) const {
-  const RelayConnection& primary = *pool_.get_primary();
-  if (!standby.is_accepted() || standby.is_active()) return false;
-  if (primary.get_status().is_draining) return true;
-  // Only a stall makes a viewer leave an overloaded relay for a farther one.
-  if (primary.get_status().is_overloaded && is_nearer(primary, standby)) return false;
-  const bool was_recently_active = standby.get_activation_time() != TimePoint::min() &&
-                                   now < standby.get_request_time() + handover_retry_interval;
-  return !was_recently_active && is_improvement(standby, primary);
 }
 
 TrialOutcome FailoverPolicy::evaluate_trial(TimePoint now, const RelayConnection& candidate) const {
@@ -199,11 +144,11 @@ TrialOutcome FailoverPolicy::evaluate_trial(TimePoint now, const RelayConnection
   if (candidate.get_previous_capture_time() > primary->get_newest_capture_time()) {
     return TrialOutcome::Won;  // It is two frames ahead.
   }
-  if (!is_stalled() && !is_improvement(candidate, *primary)) return TrialOutcome::Lost;
+  if (!is_stalled() && !handover_.is_improvement(candidate)) return TrialOutcome::Lost;
   const bool is_usable = candidate.has_frame() || candidate.reports_no_media(now);
   if (is_usable && !primary->is_responsive(now)) return TrialOutcome::Won;
   if (is_usable && !is_stalled()) {
-    const Duration duration = primary->get_status().is_overloaded ? overload_trial_duration : 0ms;
+    const Duration duration = handover_.get_trial_duration();
     return now >= candidate.get_response_time() + duration ? TrialOutcome::Won
                                                            : TrialOutcome::Undecided;
   }
@@ -237,8 +182,9 @@ bool FailoverPolicy::is_untried_since_resume(const RelayConnection& standby) con
 
 bool FailoverPolicy::is_primary_lost(TimePoint now) const {
   const RelayConnection& primary = *pool_.get_primary();
-  if (pool_.is_cluster_overloaded())
-    return now >= primary.get_receive_time() + overload_silence_timeout;
+  if (const auto timeout = load_.get_silence_timeout()) {
+    return now >= primary.get_receive_time() + *timeout;
+  }
   return primary.get_status().is_isolated || primary.is_silent(now - search_delay_);
 }
 

@@ -1,6 +1,8 @@
 #pragma once
 
 #include "client/session/freshness_monitor.h"
+#include "client/session/handover_policy.h"
+#include "client/session/load_policy.h"
 #include "client/session/relay_search.h"
 
 namespace voxcast {
@@ -54,7 +56,6 @@ class FailoverPolicy {
   bool is_eligible(TimePoint now, const RelayConnection& standby) const;
   bool is_equally_overloaded(TimePoint now, const RelayConnection& standby) const;
   bool is_failover_target(TimePoint now, const RelayConnection& standby) const;
-  bool is_handover_target(TimePoint now, const RelayConnection& standby) const;
   bool is_trial_pending(TimePoint now, const RelayConnection& connection) const;
   bool has_newer_frames(const RelayConnection& connection) const;
   bool is_untried_since_resume(const RelayConnection& standby) const;
@@ -65,8 +66,8 @@ class FailoverPolicy {
   std::optional<TimePoint> resume_time_;  // Set until the stall ends.
   bool is_silence_announced_ = false;
 
-  Duration handover_delay_;
-  std::optional<TimePoint> handover_time_;  // Set while a standby is better than the primary.
+  HandoverPolicy handover_;
+  LoadPolicy load_;
 
   Duration search_delay_{};        // From the silence of the primary to an urgent search.
   bool was_primary_lost_ = false;  // In this stall.

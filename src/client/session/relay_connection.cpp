@@ -20,6 +20,8 @@ constexpr Duration single_loss_duration = 40ms;
 constexpr int min_round_trip_rise_divisor = 16;
 constexpr Duration full_sample_interval = 500ms;
 constexpr int handshake_round_trip_count = 3;
+// A relay that saves this much of a round trip is in a nearer region.
+constexpr Duration min_round_trip_gain = 25ms;
 
 }  // namespace
 
@@ -151,6 +153,11 @@ bool RelayConnection::is_unreachable(const RelayConnection& witness) const {
   const TimePoint start_time = std::max(*unanswered_since_, witness.recovery_time_);
   const Duration timeout = status_.is_overloaded ? overloaded_response_timeout : response_timeout;
   return witness.answered_ping_time_ >= start_time + timeout + round_trip_time_;
+}
+
+bool RelayConnection::is_nearer_than(const RelayConnection& other) const {
+  return relay_.region != other.relay_.region &&
+         round_trip_time_ + min_round_trip_gain < other.min_round_trip_time_;
 }
 
 bool RelayConnection::reports_no_media(TimePoint now) const {

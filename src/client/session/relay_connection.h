@@ -85,6 +85,8 @@ class RelayConnection {
   TimePoint get_answered_ping_time() const { return answered_ping_time_; }
   Duration get_round_trip_time() const { return round_trip_time_; }
   Duration get_min_round_trip_time() const { return min_round_trip_time_; }
+  // True if this relay is in another region than other, and clearly nearer.
+  bool is_nearer_than(const RelayConnection& other) const;
   // Returns when a pong last ended a run of lost pings, or TimePoint::min().
   TimePoint get_recovery_time() const { return recovery_time_; }
   int get_pong_count() const { return pong_count_; }

@@ -33,12 +33,6 @@ void RelayPool::close_connection(const RelayConnection& connection) {
   std::erase_if(connections_, [&](const auto& owned) { return owned.get() == &connection; });
 }
 
-bool RelayPool::is_cluster_overloaded() const {
-  return count_connections([](const RelayConnection& connection) {
-           return connection.get_status().is_overloaded;
-         }) > 1;
-}
-
 RelayConnection* RelayPool::find_connection(ConnectionId id) const {
   if (primary_ && primary_->get_id() == id) return primary_;
   const auto connection = std::ranges::find(connections_, id, &RelayConnection::get_id);

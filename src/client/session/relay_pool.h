@@ -55,10 +55,6 @@ class RelayPool {
     return &connection != primary_ && connection.is_active();
   }
 
-  // True if several relays report overload. A silent one is then more likely late than dead, and
-  // probes and handshakes add to the load.
-  bool is_cluster_overloaded() const;
-
   RelayDirectory& get_directory() { return directory_; }
   const RelayDirectory& get_directory() const { return directory_; }
 
