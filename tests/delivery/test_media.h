@@ -7,6 +7,7 @@
 #include "codec/encoded_frame.h"
 #include "core/audio_packet.h"
 #include "core/random.h"
+#include "delivery/frame_store.h"
 #include "transport/transport.h"
 
 namespace voxcast {
@@ -61,6 +62,14 @@ inline SharedLayer make_test_layer(StreamId stream_id, int frame_index, int laye
     layer.slices.push_back(std::move(slice));
   }
   return std::make_shared<const EncodedLayer>(std::move(layer));
+}
+
+inline StoredFrame make_test_frame(int frame_index, int layer_count = test_layer_count) {
+  StoredFrame frame{.frame_id = {1, get_test_capture_time(frame_index)},
+                    .prefix_layer_count = layer_count};
+  for (int index = 0; index < layer_count; ++index)
+    frame.layers[index] = make_test_layer(1, frame_index, index);
+  return frame;
 }
 
 // Passes each sent message to a function.

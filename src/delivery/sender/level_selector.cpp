@@ -19,6 +19,17 @@ constexpr double raise_level_smoothing = 0.07;  // Per frame.
 constexpr double max_size_growth = 2.5;
 constexpr double min_growth_size = 16'000;
 
+// The upper layers of this many frames may still be on their way.
+constexpr std::uint64_t max_sample_offset = 4;
+// The costs of a nearly empty frame are mostly overhead, and do not scale.
+constexpr double max_scene_cut_scale = 4;
+// Content whose points change by this factor from one frame to the next is a new scene.
+constexpr double scene_cut_factor = 1.4;
+
+constexpr bool is_scene_cut(double left, double right) {
+  return left > scene_cut_factor * right || right > scene_cut_factor * left;
+}
+
 void add_slice_cost(FrameCost& cost, const EncodedSlice& slice, Form form, double scale) {
   cost.size += scale * static_cast<double>(
                            (form == Form::Key ? slice.key_payload : slice.delta_payload).size());
@@ -31,6 +42,20 @@ void update_mean(FrameCost& mean, const FrameCost& sample, double weight) {
 }
 
 }  // namespace
+
+CostSample find_cost_sample(const RingBuffer<StoredFrame>& frames, std::uint64_t frame_index) {
+  const StoredFrame* sample = &frames[frame_index];
+  for (std::uint64_t offset = 1;
+       offset <= max_sample_offset && frames.contains(frame_index - offset); ++offset) {
+    const StoredFrame& frame = frames[frame_index - offset];
+    if (frame.prefix_layer_count > sample->prefix_layer_count) sample = &frame;
+  }
+  // After a cut, the base layer is the first sign of how the other layers have changed.
+  const double point_count = frames[frame_index].layers[0]->slices[0].point_count + 1.0;
+  const double sample_point_count = sample->layers[0]->slices[0].point_count + 1.0;
+  if (!is_scene_cut(point_count, sample_point_count)) return {sample};
+  return {sample, std::min(point_count / sample_point_count, max_scene_cut_scale)};
+}
 
 void LevelSelector::add_frame(const StoredFrame& frame, const ViewFilter& view_filter,
                               double scale) {

@@ -7,18 +7,20 @@
 
 namespace voxcast {
 
-// Content whose points change by this factor from one frame to the next is a new scene.
-inline constexpr double scene_cut_factor = 1.4;
-
-constexpr bool is_scene_cut(double left, double right) {
-  return left > scene_cut_factor * right || right > scene_cut_factor * left;
-}
-
 // What some units of one frame cost, or may cost.
 struct FrameCost {
   double size = 0;         // Payload bytes.
   double decode_cost = 0;  // See get_decode_cost().
 };
+
+// A stored frame whose costs, times scale, predict those of a frame that is still arriving.
+struct CostSample {
+  const StoredFrame* frame = nullptr;
+  double scale = 1;
+};
+
+// Returns the most complete of the last frames up to frame_index, which must have its base layer.
+CostSample find_cost_sample(const RingBuffer<StoredFrame>& frames, std::uint64_t frame_index);
 
 // Chooses the level of detail that a viewer can sustain, and holds it while budget and content vary
 // a little. A level counts layers: 7.25 is seven layers and a quarter of the slices of the eighth.

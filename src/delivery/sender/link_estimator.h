@@ -8,16 +8,10 @@
 #include "delivery/ring_buffer.h"
 #include "delivery/sample_window.h"
 #include "delivery/sender/delay_estimator.h"
+#include "delivery/sender/wire_rate.h"
 #include "delivery/wire/media_feedback.h"
 
 namespace voxcast {
-
-constexpr double to_bytes_per_second(double megabits_per_second) {
-  return megabits_per_second * 125'000;
-}
-constexpr double to_megabits_per_second(double bytes_per_second) {
-  return bytes_per_second / 125'000;
-}
 
 // Estimates a path's capacity and delay from receive timestamps. The packets of a block leave
 // faster than the bottleneck forwards them, so the rate at which such a train arrives is the

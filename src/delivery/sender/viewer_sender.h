@@ -2,17 +2,19 @@
 
 #include <limits>
 
+#include "delivery/sender/block_merge_policy.h"
+#include "delivery/sender/frame_rate_limiter.h"
 #include "delivery/sender/level_selector.h"
 #include "delivery/sender/rate_controller.h"
-#include "delivery/sender/reference_tracker.h"
 #include "delivery/sender/sender_base.h"
+#include "delivery/sender/unit_selector.h"
 
 namespace voxcast {
 
 // Sends each frame to a viewer as two blocks: the base layer as soon as it is stored, and the
-// detail once the layers of the viewer's level are. A small frame is one block. The level follows
-// the link and the decoder slowly; a limit on the queue at the bottleneck cuts single frames at
-// once.
+// detail once the layers of the viewer's level are. A small frame is one block. This class
+// schedules the blocks; its members decide what they hold. The level follows the link and the
+// decoder slowly, and the limit on bytes in flight cuts single frames at once.
 class ViewerSender final : public SenderBase {
  public:
   ViewerSender(Transport& transport, ConnectionId connection, const FrameStore& store,
@@ -39,36 +41,34 @@ class ViewerSender final : public SenderBase {
   Duration get_repair_age(bool is_urgent) const override;
 
   FrameCost compute_budget(double rate_limit) const;
-  double compute_size_limit(TimePoint now, const StoredFrame& frame) const;
+  double compute_frame_size_limit(TimePoint now, const StoredFrame& frame) const;
+  BaseLayerLoad get_base_layer_load() const;
   int get_target_layer_count(const StoredFrame& frame) const;
   void update_level(TimePoint now, std::uint64_t frame_index);
   void resume_level(int layer_count);
   double compute_wire_rate(double level) const;
 
   bool is_capacity_probe_due(TimePoint now) const;
-  bool consume_frame_credit();
   void start_frame(TimePoint now, std::uint64_t frame_index);
-  void update_merge_time(TimePoint now);
+  bool is_path_congested(TimePoint now) const;
   void queue_base_layer(std::uint64_t frame_index, bool is_last);
   TimePoint queue_waiting_frame(TimePoint now);
   void queue_remaining_layers(TimePoint now, const WaitingFrame& waiting);
-  SliceMask select_slices(const EncodedLayer& layer) const;
 
   RateController rate_controller_;
   LevelSelector level_selector_;
-  ReferenceTracker reference_tracker_;
+  FrameRateLimiter frame_rate_limiter_;
+  BlockMergePolicy merge_policy_;
+  UnitSelector unit_selector_;
   ViewFilter view_filter_;
   ViewerReport report_ = {.deadline_age = max_frame_age};
   double rate_limit_ = std::numeric_limits<double>::infinity();  // Wire bytes per second.
-  std::optional<double> counted_size_;  // The wire bytes that frame_credit_ accounts for.
-  double frame_credit_;  // Starts differently for each viewer, so that they skip different frames.
   ClusterTime newest_capture_time_ = ClusterTime::min();
   Duration base_layer_age_{};  // Of the newest frame, when it was stored.
   TimePoint base_layer_send_time_ = TimePoint::min();
   int resumed_layer_count_ = 0;           // Until the first frame.
   std::uint64_t first_detail_index_ = 0;  // Earlier frames only fill the gap of a failover.
   bool is_egress_congested_ = false;
-  TimePoint merge_time_ = no_timeout;  // From then on, a frame is one block.
   RingBuffer<WaitingFrame> frames_awaiting_detail_;
 };
 

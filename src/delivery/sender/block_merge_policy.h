@@ -1,0 +1,21 @@
+#pragma once
+
+#include "core/time.h"
+
+namespace voxcast {
+
+// Decides whether a frame's base layer and detail travel as one block, which halves the cost of
+// sending a small frame. The base layer then loses its priority at a full bottleneck, so the stream
+// must have been small for a while, without any sign of one.
+class BlockMergePolicy {
+ public:
+  // Call once per frame, with the mean payload bytes of a frame at the viewer's level.
+  void add_frame(TimePoint now, double frame_size, bool is_congested);
+
+  bool should_merge_blocks(TimePoint now) const { return now >= merge_time_; }
+
+ private:
+  TimePoint merge_time_ = no_timeout;
+};
+
+}  // namespace voxcast

@@ -1,0 +1,37 @@
+#pragma once
+
+#include "delivery/sender/level_selector.h"
+#include "delivery/sender/reference_tracker.h"
+
+namespace voxcast {
+
+// units is a BlockContent or DecodedUnits.
+void add_base_units(const StoredFrame& frame, auto& units) {
+  for (int slice_index = 0; slice_index < std::ssize(frame.layers[0]->slices); ++slice_index) {
+    units.add_unit(make_frame_unit(*frame.layers[0], slice_index, Form::Key));
+  }
+}
+
+// Bounds the detail of one frame.
+struct DetailLimit {
+  int layer_count = max_layer_count;  // With the base layer.
+  FrameCost cost;                     // Without it.
+};
+
+// Chooses the slices of each frame's detail, and for each a form that the viewer can decode.
+class UnitSelector {
+ public:
+  // Adds the useful units of the current level to content, within limit; those of layer 1 whatever
+  // they cost. Call in capture order, and send content unless it stays empty.
+  void add_detail_units(const StoredFrame& frame, const LevelSelector& levels,
+                        const ViewFilter& view_filter, DetailLimit limit, BlockContent& content);
+
+  // See ReferenceTracker.
+  void reduce_frame(const ReducedFrame& frame) { references_.reduce_frame(frame); }
+  bool is_chain_unreliable() const { return references_.is_chain_unreliable(); }
+
+ private:
+  ReferenceTracker references_;
+};
+
+}  // namespace voxcast
