@@ -32,6 +32,13 @@ waited for until a timeout. A node remembers its verdict, so restarting the othe
 
 Restoring one entry in each transaction took 99 s for a 3-hour show on a busy machine; a bucket in each takes 8.9 s.
 
+## Following the reports
+Each node keeps its recent reports in memory, and a follower merges the three feeds. When all three nodes lost power, the
+follower never saw the reports since its last poll, although they were archived. Reloading the feed from disk at start would
+not have helped a follower that lags by more than the feed holds, and checking only gaps between intervals misses a
+commit that completes out of order. A follower now detects that a feed has restarted or overflowed, and compares the manifest
+with the reports that it remembers. That also let the feed shrink from 1,024 reports to 256.
+
 ## Off-air frames
 The archive records rehearsals, so the first design of `replay broadcast` would have shown them to the audience.
 Segments now list their off-air capture times, and a rebroadcast skips them by default.

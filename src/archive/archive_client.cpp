@@ -1,23 +1,15 @@
 #include "archive/archive_client.h"
 
-#include <algorithm>
-#include <set>
-
 #include <fmt/core.h>
 
 #include "archive/archive_fields.h"
 #include "archive/archive_routes.h"
-#include "archive/report_feed.h"
+#include "archive/report_follower.h"
 #include "archive/storage/sealed_file.h"
 #include "cluster/http_call.h"
 
 namespace voxcast {
 namespace {
-
-constexpr Duration report_poll_timeout = 2s;
-constexpr Duration show_listing_timeout = 10s;
-// More than the feeds of all nodes hold, so that no report is returned twice.
-constexpr std::size_t max_remembered_report_count = 32 * ReportFeed::capacity;
 
 // Remembers when the last response arrived, which the client's callbacks pass on.
 class TimedHttpClient : public HttpClient {
@@ -46,16 +38,11 @@ class TimedHttpClient : public HttpClient {
 class ArchiveClient::Implementation {
  public:
   Implementation(HttpClient& client, const std::vector<Address>& addresses)
-      : client_(client), nodes_(client_, addresses, Role::Archive) {
-    for (const Address& address : addresses) feeds_.push_back({address});
-  }
+      : client_(client), nodes_(client_, addresses, Role::Archive), follower_(client_, addresses) {}
 
   template <typename Value>
   void start_task(Task<Result<Value>> task, Callback<Value> callback) {
-    tasks_.start_task(std::move(task),
-                      [this, callback = std::move(callback)](Result<Value> result) {
-                        callback(client_.get_response_time(), std::move(result));
-                      });
+    tasks_.start_task(std::move(task), bind_response_time(std::move(callback)));
   }
 
   template <typename Value>
@@ -73,53 +60,21 @@ class ArchiveClient::Implementation {
                                      id.key.interval_index, id.hash));
   }
 
-  // Answers as soon as one node has. A slower node's reports are kept for the next poll.
   void poll_reports(Callback<std::vector<SegmentRecord>> callback) {
-    report_callback_ = std::move(callback);
-    for (Feed& feed : feeds_) {
-      if (!std::exchange(feed.is_polling, true))
-        tasks_.start_task(poll_feed(feed), [this](const Status& status) { finish_poll(status); });
-    }
-    if (feeds_.empty())
-      finish_poll(make_error(ErrorCode::Unavailable, "the cluster has no archive node"));
+    follower_.poll_reports(bind_response_time(std::move(callback)));
   }
 
  private:
-  struct Feed {
-    Address address;
-    ReportCursor cursor;
-    bool is_polling = false;
-  };
-
-  Task<Status> poll_feed(Feed& feed) {
-    auto page = parse_fields<ReportPage>(co_await call_node(
-        client_, feed.address, Role::Archive,
-        {archive_routes::poll_reports, serialize_fields(feed.cursor), report_poll_timeout}));
-    feed.is_polling = false;
-    VOXCAST_CO_RETURN_IF_ERROR(page);
-    feed.cursor = page->next_cursor;
-    for (SegmentRecord& record : page->records) {
-      if (!seen_reports_.emplace(record.key.interval_index, record.hash).second) continue;
-      if (seen_reports_.size() > max_remembered_report_count)
-        seen_reports_.erase(seen_reports_.begin());
-      new_reports_.push_back(std::move(record));
-    }
-    co_return Status();
-  }
-
-  void finish_poll(const Status& status) {
-    if (!report_callback_ || (!status && std::ranges::any_of(feeds_, &Feed::is_polling))) return;
-    const auto callback = std::exchange(report_callback_, nullptr);
-    if (!status) return callback(client_.get_response_time(), status.error());
-    callback(client_.get_response_time(), std::exchange(new_reports_, {}));
+  template <typename Value>
+  std::function<void(Result<Value>)> bind_response_time(Callback<Value> callback) {
+    return [this, callback = std::move(callback)](Result<Value> result) {
+      callback(client_.get_response_time(), std::move(result));
+    };
   }
 
   TimedHttpClient client_;
   NodeGroupClient nodes_;
-  std::vector<Feed> feeds_;
-  std::set<std::pair<IntervalIndex, std::uint64_t>> seen_reports_;
-  std::vector<SegmentRecord> new_reports_;
-  Callback<std::vector<SegmentRecord>> report_callback_;
+  ReportFollower follower_;
   TaskGroup tasks_;
 };
 
@@ -129,9 +84,10 @@ ArchiveClient::ArchiveClient(HttpClient& http_client, std::vector<Address> archi
 ArchiveClient::~ArchiveClient() = default;
 
 void ArchiveClient::list_shows(Callback<std::vector<Show>> callback) {
-  implementation_->start_task(implementation_->fetch_value<std::vector<Show>>(
-                                  {archive_routes::list_shows, "", show_listing_timeout}),
-                              std::move(callback));
+  implementation_->start_task(
+      implementation_->fetch_value<std::vector<Show>>(
+          {archive_routes::list_shows, "", archive_routes::show_listing_timeout}),
+      std::move(callback));
 }
 
 void ArchiveClient::list_segments(SegmentKey first_key, Callback<std::vector<SegmentId>> callback) {

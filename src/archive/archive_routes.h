@@ -27,5 +27,7 @@ inline constexpr const char* list_copies =
 
 // For a request that may move a segment and wait for a disk.
 inline constexpr Duration transfer_timeout = 5s;
+// Listing the shows takes several requests to etcd for each.
+inline constexpr Duration show_listing_timeout = 10s;
 
 }  // namespace voxcast::archive_routes

@@ -15,13 +15,19 @@ struct ReportCursor {
 struct ReportPage {
   std::vector<SegmentRecord> records;
   ReportCursor next_cursor;
+  // Returns false if the feed has lost reports since cursor.
+  bool starts_at(const ReportCursor& cursor) const {
+    return cursor.run_id == next_cursor.run_id &&
+           cursor.report_index + records.size() == next_cursor.report_index;
+  }
   static auto get_fields(auto& self) { return std::tie(self.records, self.next_cursor); }
 };
 
 // The segments that one node has recently seen reported archived, for clients that follow a show.
 class ReportFeed {
  public:
-  static constexpr std::size_t capacity = 1024;
+  // Half a minute of eight stages. A follower that lags further reads the manifest.
+  static constexpr std::size_t capacity = 256;
 
   explicit ReportFeed(std::uint64_t run_id) : end_cursor_{run_id} {}
 

@@ -6,6 +6,7 @@ import shutil
 import signal
 import ssl
 import subprocess
+import time
 from pathlib import Path
 
 import pytest
@@ -103,6 +104,30 @@ def test_a_silent_control_node_does_not_delay_going_off_air(cluster):
         viewer.terminate()
     assert states[-1] == "hold"
     cluster.run_command("stage", "live", "main")
+
+
+def test_going_live_exposes_no_earlier_frame_when_control_nodes_answer_first(cluster):
+    cluster.run_command("stage", "hold", "main")
+    hold_time_s = wait_until(lambda: cluster.get_node("relay-1").get("cluster_time_seconds"))
+    names = [node["name"] for node in cluster.get_status()["nodes"] if node["role"] != "control"]
+    process_ids = [cluster.get_process_id(name) for name in names]
+    try:
+        for process_id in process_ids:
+            os.kill(process_id, signal.SIGSTOP)
+        command = cluster.start_command("stage", "live", "main")
+        time.sleep(0.4)
+    finally:
+        for process_id in process_ids:
+            os.kill(process_id, signal.SIGCONT)
+    assert command.wait(30) == 0
+
+    def find_live_stage():
+        _, snapshot = request_route(cluster, cluster.get_node("control-1")["address"], "/control/membership")
+        (stage,) = json.loads(snapshot)["membership"]["stages"]
+        return stage["state"] == "live" and stage
+
+    assert wait_until(find_live_stage)["state_change_time"] >= hold_time_s * 10**6
+    cluster.wait_until_playing()
 
 
 def test_adds_and_removes_a_stage_and_its_rig_during_a_show(cluster):

@@ -1,0 +1,102 @@
+#include "archive/report_follower.h"
+
+#include <algorithm>
+
+#include "archive/archive_fields.h"
+#include "archive/archive_routes.h"
+#include "archive/show.h"
+
+namespace voxcast {
+namespace {
+
+constexpr Duration poll_timeout = 2s;
+// More than the feeds of all nodes hold, so that no report is returned twice.
+constexpr std::size_t max_remembered_report_count = 128 * ReportFeed::capacity;
+
+}  // namespace
+
+ReportFollower::ReportFollower(HttpClient& client, const std::vector<Address>& addresses)
+    : client_(client), nodes_(client, addresses, Role::Archive) {
+  for (const Address& address : addresses) feeds_.push_back({address});
+}
+
+void ReportFollower::poll_reports(Callback callback) {
+  callback_ = std::move(callback);
+  if (needs_recovery_ && !is_recovering_) start_recovery();
+  for (Feed& feed : feeds_) {
+    if (!std::exchange(feed.is_polling, true))
+      tasks_.start_task(poll_feed(feed), [this](const Status& status) { finish_poll(status); });
+  }
+  if (feeds_.empty())
+    finish_poll(make_error(ErrorCode::Unavailable, "the cluster has no archive node"));
+}
+
+Task<Status> ReportFollower::poll_feed(Feed& feed) {
+  auto page = parse_fields<ReportPage>(
+      co_await call_node(client_, feed.address, Role::Archive,
+                         {archive_routes::poll_reports,
+                          serialize_fields(feed.cursor.value_or(ReportCursor())), poll_timeout}));
+  feed.is_polling = false;
+  VOXCAST_CO_RETURN_IF_ERROR(page);
+  if (feed.cursor && !page->starts_at(*feed.cursor)) needs_recovery_ = true;
+  feed.cursor = page->next_cursor;
+  for (SegmentRecord& record : page->records) add_report(std::move(record));
+  co_return Status();
+}
+
+void ReportFollower::finish_poll(const Status& status) {
+  if (!callback_ || (!status && std::ranges::any_of(feeds_, &Feed::is_polling))) return;
+  const Callback callback = std::exchange(callback_, nullptr);
+  if (!status) return callback(status.error());
+  callback(std::exchange(new_reports_, {}));
+}
+
+void ReportFollower::start_recovery() {
+  needs_recovery_ = false;
+  is_recovering_ = true;
+  tasks_.start_task(recover_reports(), [this](const Status& status) {
+    is_recovering_ = false;
+    if (!status) needs_recovery_ = true;
+  });
+}
+
+Task<Status> ReportFollower::recover_reports() {
+  if (seen_reports_.empty()) co_return Status();
+  const auto shows = parse_fields<std::vector<Show>>(co_await nodes_.call_any_node(
+      {archive_routes::list_shows, "", archive_routes::show_listing_timeout}));
+  VOXCAST_CO_RETURN_IF_ERROR(shows);
+  std::set<StageName> stages;
+  for (const Show& show : *shows) stages.insert(show.stage);
+  for (const StageName& stage : stages)
+    VOXCAST_CO_RETURN_IF_ERROR(co_await recover_stage_reports(stage));
+  co_return Status();
+}
+
+// Commits complete out of order, so any interval after the oldest remembered one may be missing.
+Task<Status> ReportFollower::recover_stage_reports(StageName stage) {
+  SegmentKey next_key{std::move(stage), seen_reports_.begin()->first + 1};
+  while (true) {
+    const auto ids = parse_fields<std::vector<SegmentId>>(
+        co_await nodes_.call_any_node({archive_routes::list_segments, serialize_fields(next_key)}));
+    VOXCAST_CO_RETURN_IF_ERROR(ids);
+    if (ids->empty()) co_return Status();
+    for (const SegmentId& id : *ids) {
+      if (seen_reports_.contains({id.key.interval_index, id.hash})) continue;
+      auto record = parse_fields<SegmentRecord>(
+          co_await nodes_.call_any_node({archive_routes::read_record, serialize_fields(id)}));
+      VOXCAST_CO_RETURN_IF_ERROR(record);
+      add_report(std::move(*record));
+    }
+    next_key.interval_index = ids->back().key.interval_index + 1;
+  }
+}
+
+void ReportFollower::add_report(SegmentRecord record) {
+  if (!seen_reports_.emplace(record.key.interval_index, record.hash).second) return;
+  // A recovery would return a forgotten report again.
+  while (!is_recovering_ && seen_reports_.size() > max_remembered_report_count)
+    seen_reports_.erase(seen_reports_.begin());
+  new_reports_.push_back(std::move(record));
+}
+
+}  // namespace voxcast

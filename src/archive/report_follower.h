@@ -1,0 +1,49 @@
+#pragma once
+
+#include <functional>
+#include <optional>
+#include <set>
+#include <vector>
+
+#include "archive/report_feed.h"
+#include "cluster/http_call.h"
+
+namespace voxcast {
+
+// Merges the ReportFeeds of all archive nodes, so that each report is returned once. A feed loses
+// reports when its node restarts or it overflows; those are then read from the manifest.
+class ReportFollower {
+ public:
+  using Callback = std::function<void(Result<std::vector<SegmentRecord>> records)>;
+
+  ReportFollower(HttpClient& client, const std::vector<Address>& addresses);
+
+  // Answers as soon as one node has. A slower node's reports are kept for the next poll.
+  void poll_reports(Callback callback);
+
+ private:
+  struct Feed {
+    Address address;
+    std::optional<ReportCursor> cursor;
+    bool is_polling = false;
+  };
+
+  Task<Status> poll_feed(Feed& feed);
+  void finish_poll(const Status& status);
+  void start_recovery();
+  Task<Status> recover_reports();
+  Task<Status> recover_stage_reports(StageName stage);
+  void add_report(SegmentRecord record);
+
+  HttpClient& client_;
+  NodeGroupClient nodes_;
+  std::vector<Feed> feeds_;
+  std::set<std::pair<IntervalIndex, std::uint64_t>> seen_reports_;  // With each segment's hash.
+  std::vector<SegmentRecord> new_reports_;
+  bool needs_recovery_ = false;
+  bool is_recovering_ = false;
+  Callback callback_;
+  TaskGroup tasks_;
+};
+
+}  // namespace voxcast
