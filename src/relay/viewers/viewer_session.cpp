@@ -20,6 +20,8 @@ struct MessageRateLimit {
 // Several times a client's rates. The bursts cover what queues during a stall of the uplink.
 constexpr MessageRateLimit feedback_limit{.interval = 1ms, .burst_count = 500};
 constexpr MessageRateLimit control_limit{.interval = 10ms, .burst_count = 100};
+// A backfill is at most 400 ms of base layers and audio, and the detail of one frame.
+constexpr MessageRateLimit backfill_limit{.interval = 1s, .burst_count = 5};
 
 // The generic cell rate algorithm.
 bool consume_allowance(TimePoint now, const MessageRateLimit& limit, TimePoint& limit_time) {
@@ -36,6 +38,12 @@ bool ViewerSession::admit_message(TimePoint now, MessageType type) {
   return type == MessageType::MediaFeedback
              ? consume_allowance(now, feedback_limit, feedback_limit_time)
              : consume_allowance(now, control_limit, control_limit_time);
+}
+
+void ViewerSession::limit_backfill(TimePoint now, ClusterTime cluster_now) {
+  earliest_capture_time = consume_allowance(now, backfill_limit, backfill_limit_time)
+                              ? ClusterTime::min()
+                              : cluster_now;
 }
 
 bool ViewerSession::has_expired(TimePoint now) const {
@@ -55,7 +63,8 @@ bool ViewerSession::apply_stage_state(const ShardStage* stage, bool is_draining)
   if (sender && !status.is_media_allowed) {
     sender->set_earliest_capture_time(ClusterTime::max());
   } else if (sender) {
-    sender->set_earliest_capture_time(is_crew ? ClusterTime::min() : stage->state.change_time);
+    sender->set_earliest_capture_time(
+        std::max(earliest_capture_time, is_crew ? ClusterTime::min() : stage->state.change_time));
   }
   return SessionStatus::get_fields(status) != SessionStatus::get_fields(previous);
 }

@@ -9,6 +9,9 @@ namespace voxcast {
 struct ViewerSession {
   // Returns false if the message exceeds the session's rate limit for its type.
   bool admit_message(TimePoint now, MessageType type);
+  // Call when a stream starts, before apply_stage_state(). Each start sends stored media again, so
+  // one that exceeds the rate limit gets only what is captured from cluster_now on.
+  void limit_backfill(TimePoint now, ClusterTime cluster_now);
   bool has_expired(TimePoint now) const;
   // Gates the sender by the stage's state, and returns true if that changed status. stage is
   // nullptr once the stage has been removed.
@@ -25,8 +28,10 @@ struct ViewerSession {
   // For each rate limit, the time until which admitted messages have used up the allowance.
   TimePoint feedback_limit_time = TimePoint::min();
   TimePoint control_limit_time = TimePoint::min();
-  MediaSender* sender = nullptr;  // Owned by the FanOut.
-  StageId stage_id = 0;           // 0 unless the session is active or standby.
+  TimePoint backfill_limit_time = TimePoint::min();
+  ClusterTime earliest_capture_time = ClusterTime::min();  // Set by limit_backfill().
+  MediaSender* sender = nullptr;                           // Owned by the FanOut.
+  StageId stage_id = 0;  // 0 unless the session is active or standby.
   std::optional<std::uint32_t> accepted_request_id;
   std::uint32_t newest_request_id = 0;
   bool was_redirected = false;

@@ -183,6 +183,7 @@ void ViewerShard::attach_session(TimePoint now, ViewerSession& session, const Jo
   if (request.is_standby) {
     stop_stream(session);
   } else {
+    session.limit_backfill(now, configuration_.clock->get_cluster_time(now));
     session.sender =
         &fan_out_.start_stream(session.connection, stage_id,
                                {.transport_kind = session.transport_kind,

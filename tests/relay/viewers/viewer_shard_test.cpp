@@ -214,6 +214,27 @@ TEST_F(ViewerShardTest, RateLimitsEachSessionSeparately) {
   EXPECT_GE(get_relay_status().sessions.rate_limited_message_count, control_count + 500);
 }
 
+TEST_F(ViewerShardTest, RepeatedJoinsDoNotMultiplyAViewersTraffic) {
+  start_cluster(1, 1);
+  TestViewer& steady = add_viewer("relay-0");
+  TestViewer& resuming = add_viewer("relay-0");
+  TestViewer& switching = add_viewer("relay-0");
+  for (int index = 0; index < 400; ++index) {
+    resuming.send_join({.is_standby = index % 2 == 0,
+                        .resume_point = ResumePoint{get_cluster_time() - 1s, max_layer_count}});
+    switching.send_join({.stage = "main"});
+    network.run_for(10ms);
+  }
+  const int steady_count = steady.message_counts[MessageType::Media];
+  for (TestViewer* viewer : {&resuming, &switching}) {
+    EXPECT_LT(viewer->message_counts[MessageType::Media], steady_count);
+    viewer->frames.clear();
+  }
+  network.run_for(1s);
+  EXPECT_GE(resuming.frames.size(), 27U);
+  EXPECT_GE(switching.frames.size(), 27U);
+}
+
 TEST_F(ViewerShardTest, DrainKeepsServingUntilTheViewerHasMoved) {
   start_cluster(1, 2);
   TestViewer& viewer = add_viewer("relay-0");
