@@ -51,18 +51,32 @@ void ControlService::handle_request(HttpRequest request, HttpResponder responder
 
 Task<Status> ControlService::refresh_periodically() {
   while (true) {
+    const std::size_t earlier_waiter_count = refresh_waiters_.size();
     store_status_ = co_await refresh_snapshot();
-    co_await timer_.sleep_for(refresh_interval);
+    // A waiter that arrived during the read needs the next one, unless the store is unavailable.
+    for (std::size_t count = store_status_ ? earlier_waiter_count : refresh_waiters_.size();
+         count > 0; --count) {
+      refresh_waiters_.front()({}, store_status_);
+      refresh_waiters_.pop_front();
+    }
+    if (!refresh_waiters_.empty()) continue;
+    Completion<Error> sleep = timer_.sleep_for(refresh_interval);
+    interrupt_sleep_ = sleep.make_callback();
+    co_await sleep;
   }
 }
 
+Task<Status> ControlService::wait_for_refresh() {
+  Completion<Status> completion;
+  refresh_waiters_.emplace_back(completion.make_callback());
+  if (interrupt_sleep_) timer_.start_timer(0us, std::exchange(interrupt_sleep_, nullptr));
+  co_return co_await completion;
+}
+
 Task<Status> ControlService::refresh_snapshot() {
-  const std::uint64_t refresh_number = ++started_refresh_count_;
   auto result = co_await membership_store_.read_snapshot(snapshot_.get_version());
   if (!result) co_return make_error(ErrorCode::Unavailable, result.error().message);
-  // Reads may complete out of order. Revisions cannot order them: etcd may come from a backup.
-  if (result->has_value() && refresh_number > applied_refresh_number_) {
-    applied_refresh_number_ = refresh_number;
+  if (result->has_value()) {
     snapshot_ = std::move(**result);
     snapshot_json_ = format_membership_json(snapshot_);
   }
@@ -78,14 +92,14 @@ Task<Result<std::string>> ControlService::serve_request(HttpRequest request) {
     co_return co_await execute_archive_transaction(std::move(request.body));
   }
   VOXCAST_CO_RETURN_IF_ERROR(co_await change_membership(std::move(request)));
-  tasks_.start_task(refresh_snapshot());
+  tasks_.start_task(wait_for_refresh());
   co_return std::string();
 }
 
 Task<Result<std::string>> ControlService::poll_membership(std::string known_version) {
   // A command that has just made a change must see it.
   if (known_version.empty()) {
-    VOXCAST_CO_RETURN_IF_ERROR(co_await refresh_snapshot());
+    VOXCAST_CO_RETURN_IF_ERROR(co_await wait_for_refresh());
     co_return snapshot_json_;
   }
   for (Duration waited{}; waited < control_routes::max_poll_duration;
@@ -93,7 +107,7 @@ Task<Result<std::string>> ControlService::poll_membership(std::string known_vers
     VOXCAST_CO_RETURN_IF_ERROR(store_status_);
     if (known_version != snapshot_.get_version()) {
       // The caller's version may be the later one, from another control node.
-      VOXCAST_CO_RETURN_IF_ERROR(co_await refresh_snapshot());
+      VOXCAST_CO_RETURN_IF_ERROR(co_await wait_for_refresh());
       if (known_version != snapshot_.get_version()) co_return snapshot_json_;
     }
     co_await timer_.sleep_for(version_check_interval);

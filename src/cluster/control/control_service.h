@@ -1,5 +1,7 @@
 #pragma once
 
+#include <deque>
+
 #include "cluster/control/membership_store.h"
 #include "core/task_timer.h"
 #include "transport/http.h"
@@ -20,6 +22,9 @@ class ControlService : public StateMachine {
 
  private:
   Task<Status> refresh_periodically();
+  // Waits for a read that starts after this call. All waiters share one read at a time: with one
+  // each, the nodes' retries would keep a slow etcd overloaded.
+  Task<Status> wait_for_refresh();
   Task<Status> refresh_snapshot();
   Task<Result<std::string>> serve_request(HttpRequest request);
   Task<Result<std::string>> poll_membership(std::string known_version);
@@ -31,8 +36,8 @@ class ControlService : public StateMachine {
   MembershipSnapshot snapshot_;
   std::string snapshot_json_;
   Status store_status_ = make_error(ErrorCode::Unavailable, "etcd has not answered yet");
-  std::uint64_t started_refresh_count_ = 0;
-  std::uint64_t applied_refresh_number_ = 0;
+  std::deque<std::function<void(TimePoint, Status)>> refresh_waiters_;
+  TaskTimer::Callback interrupt_sleep_;  // Of refresh_periodically().
   TaskTimer timer_;
   TaskGroup tasks_;
 };

@@ -70,6 +70,20 @@ TEST_F(ControlServiceTest, AnOutageKeepsTheLastViewAndAnEmptyStoreIsRefilled) {
   EXPECT_TRUE(follower.get_snapshot().membership == expected);
 }
 
+TEST_F(ControlServiceTest, SimultaneousPollsShareOneReadOfTheStore) {
+  constexpr int poll_count = 200;
+  int answer_count = 0;
+  store.read_entry_count = 0;
+  for (int index = 0; index < poll_count; ++index) {
+    service.handle_request(
+        {.target = control_routes::poll_membership, .peer_role = Role::Relay},
+        [&](const HttpResponse& response) { answer_count += response.status == 200; });
+  }
+  clock.advance_by(50ms);
+  EXPECT_EQ(answer_count, poll_count);
+  EXPECT_LE(store.read_entry_count, 4U);  // Two keys each for the periodic and the shared read.
+}
+
 TEST_F(ControlServiceTest, ACertificateAllowsOnlyItsOwnRecord) {
   const std::string record = format_membership_json(added_relay);
   EXPECT_EQ(request_status(Role::Relay, "relay-2", control_routes::register_node, record), 200);
