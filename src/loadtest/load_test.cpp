@@ -51,9 +51,10 @@ void reserve_file_descriptors() {
               static_cast<int>(std::min(limit.rlim_cur, max_table_size) - 1)));
 }
 
-Result<ClusterConfig> provision_cluster(const Plan& plan, const std::filesystem::path& directory) {
+Result<ClusterConfig> provision_cluster(const Plan& plan, const LoopbackSubnet& subnet,
+                                        const std::filesystem::path& directory) {
   VOXCAST_RETURN_IF_ERROR(create_durable_directories(directory));
-  Result<ClusterConfig> config = make_load_test_config(plan, directory);
+  Result<ClusterConfig> config = make_load_test_config(plan, subnet, directory);
   VOXCAST_RETURN_IF_ERROR(config);
   VOXCAST_RETURN_IF_ERROR(save_config(*config));
   VOXCAST_RETURN_IF_ERROR(issue_missing_credentials(*config));
@@ -207,10 +208,12 @@ Status run_load_test(const Plan& plan, const LoadTestOptions& options,
     return make_error(ErrorCode::Conflict,
                       "output directory " + directory.path.string() + " is not empty");
   }
+  const Result<LoopbackSubnet> subnet = reserve_loopback_subnet();
+  VOXCAST_RETURN_IF_ERROR(subnet);
   const bool owns_cluster = options.cluster_config_path.empty();
-  const Result<ClusterConfig> config = owns_cluster
-                                           ? provision_cluster(plan, directory.path / "cluster")
-                                           : load_config(options.cluster_config_path);
+  const Result<ClusterConfig> config =
+      owns_cluster ? provision_cluster(plan, *subnet, directory.path / "cluster")
+                   : load_config(options.cluster_config_path);
   VOXCAST_RETURN_IF_ERROR(config);
   const Result<NodeDirectory> nodes = NodeDirectory::create(plan, *config, owns_cluster);
   VOXCAST_RETURN_IF_ERROR(nodes);

@@ -1,7 +1,5 @@
 #include "loadtest/cluster/cluster_layout.h"
 
-#include <unistd.h>
-
 #include <fmt/format.h>
 
 #include "node/local/local_config.h"
@@ -12,23 +10,19 @@ namespace {
 // Below the ephemeral range, so that no other socket takes a port while its node is down.
 constexpr std::uint16_t node_port = 7500;
 constexpr std::uint16_t etcd_peer_port = 7501;
+constexpr std::uint16_t reservation_port = 7499;
 // Nodes use 127.N.0.0/17 and their proxies 127.N.128.0/17. Viewers use 127.128.0.0/9.
 constexpr std::uint32_t proxy_ip_offset = 1 << 15;
-constexpr int subnet_count = 127;
+constexpr std::uint32_t subnet_count = 127;
 // Of the mean audience of a relay. The most popular relay has about three times the mean.
 constexpr int viewers_per_relay_thread = 100;
 constexpr int max_relay_thread_count = 4;
 
-// Runs that share a machine usually get different subnets, and otherwise different ports.
-std::uint32_t get_node_ip(int node_index) {
-  return INADDR_LOOPBACK + ((1 + ::getpid() % subnet_count) << 16) + node_index;
-}
-
-Status allocate_addresses(int node_index, std::uint16_t port, Address& listen,
+Status allocate_addresses(std::uint32_t node_ip, std::uint16_t port, Address& listen,
                           std::optional<Address>& advertise) {
   for (const auto& [address, offset] :
        {std::pair(&listen, 0U), {&advertise.emplace(), proxy_ip_offset}}) {
-    const Ipv4Endpoint endpoint{get_node_ip(node_index) + offset};
+    const Ipv4Endpoint endpoint{node_ip + offset};
     Result<Address> allocated =
         PortAllocator().allocate_address(to_address(to_socket_address(endpoint)).host, port);
     VOXCAST_RETURN_IF_ERROR(allocated);
@@ -58,7 +52,16 @@ std::optional<int> find_index(const auto& indices, const auto& key) {
 
 }  // namespace
 
-Result<ClusterConfig> make_load_test_config(const Plan& plan,
+Result<LoopbackSubnet> reserve_loopback_subnet() {
+  for (std::uint32_t number = 1;; ++number) {
+    LoopbackSubnet subnet{.first_ip = INADDR_LOOPBACK + (number << 16)};
+    const auto socket_index = subnet.reservation->open_socket({subnet.first_ip, reservation_port});
+    if (socket_index) return subnet;
+    if (number == subnet_count) return socket_index.error();
+  }
+}
+
+Result<ClusterConfig> make_load_test_config(const Plan& plan, const LoopbackSubnet& subnet,
                                             const std::filesystem::path& directory) {
   ClusterConfig config = make_empty_config(directory);
   for (const StagePlan& stage : plan.stages) {
@@ -69,9 +72,11 @@ Result<ClusterConfig> make_load_test_config(const Plan& plan,
 
   for (int index = 0; index < std::ssize(plan.nodes); ++index) {
     NodeConfig& node = config.nodes.emplace_back(make_node_config(plan, plan.nodes[index]));
-    VOXCAST_RETURN_IF_ERROR(allocate_addresses(index, node_port, node.listen, node.advertise));
+    VOXCAST_RETURN_IF_ERROR(
+        allocate_addresses(subnet.first_ip + index, node_port, node.listen, node.advertise));
     if (node.role != Role::Control) continue;
-    VOXCAST_RETURN_IF_ERROR(allocate_addresses(index, etcd_peer_port, node.control.peer_listen,
+    VOXCAST_RETURN_IF_ERROR(allocate_addresses(subnet.first_ip + index, etcd_peer_port,
+                                               node.control.peer_listen,
                                                node.control.peer_advertise));
   }
   return config;

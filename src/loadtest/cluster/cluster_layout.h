@@ -5,14 +5,22 @@
 #include <boost/unordered/unordered_flat_map.hpp>
 
 #include "config/cluster_config.h"
-#include "loadtest/network/ipv4_endpoint.h"
+#include "loadtest/network/socket_group.h"
 #include "scenario/plan/plan.h"
 
 namespace voxcast {
 
-// Describes the plan's cluster on this machine. Each node listens on its own address in 127.0.0.0/8
-// and advertises another, where the harness runs its proxies. Nodes are in the plan's order.
-Result<ClusterConfig> make_load_test_config(const Plan& plan,
+// A /16 of 127.0.0.0/8 that no other load test uses while this exists.
+struct LoopbackSubnet {
+  std::uint32_t first_ip = 0;
+  std::unique_ptr<SocketGroup> reservation = std::make_unique<SocketGroup>();
+};
+
+Result<LoopbackSubnet> reserve_loopback_subnet();
+
+// Describes the plan's cluster on this machine. Each node listens on its own address in subnet and
+// advertises another, where the harness runs its proxies. Nodes are in the plan's order.
+Result<ClusterConfig> make_load_test_config(const Plan& plan, const LoopbackSubnet& subnet,
                                             const std::filesystem::path& directory);
 
 // The numeric addresses of a plan's nodes.

@@ -14,7 +14,8 @@ namespace {
 std::vector<RunTime> record_uplink_times(Duration host_uptime) {
   const Plan plan = make_load_test_plan({});
   const TemporaryDirectory directory;
-  const ClusterConfig config = *make_load_test_config(plan, directory.get_path());
+  const Result<LoopbackSubnet> subnet = reserve_loopback_subnet();
+  const ClusterConfig config = *make_load_test_config(plan, *subnet, directory.get_path());
   EXPECT_TRUE(issue_missing_credentials(config));
   const Credentials credentials =
       *load_credentials({CredentialDirectory{config.credentials_directory}.get_ca_certificate()});
