@@ -29,7 +29,7 @@ short fault that changes neither the base layer's size nor the sampled frame is 
 ## Interpretations
 
 - "Ignoring outliers and particles" drops a pair whose rig sample is one of those, in both directions.
-  Otherwise showing confetti would count as error.
+  Otherwise showing confetti would count as error. A pair over 61 mm long still counts.
 - Samples outside the stage's volume are left out, since the product must drop them.
 - An operating point's rate is its mean over the group's span, in key or delta form, with packet headers.
 
@@ -48,3 +48,13 @@ scenes (one performer walking, swaying and dancing, and three dancing), on one Z
 With the guess, the simulator gave 0.98 good seconds while real processes gave 0.14 to 0.32. In a load
 test, whose decoders start each frame with cold caches, coarse prefixes take up to twice the fitted
 time. The load test therefore scales the model for each layer by what its decoding viewers measure.
+
+## Audit against the scenario format
+
+| Clause | Finding | Outcome |
+|---|---|---|
+| Outliers and particles are ignored | A decoded point was ignored at any distance from such a sample. Outliers fill the volume, so a spurious body a meter from the performer scored 0 mm | Ignored only within 61 mm. The 12 prefixes of 24 scenes score as before, to 0.1 mm and 0.1 dB |
+| The reference has 4 mm voxels and 38 dB | It inherits the live encoder's defaults, and nothing checked them | A test does: 41.3 dB with the concert's sensors, 38.5 with 12 levels of color noise |
+| The best operating point | We take the longest prefix that fits. In those 24 scenes geometry never got worse with a layer; luma fell by up to 1.4 dB near the top | Unchanged |
+| A poorer stream must not score better | A displayed frame that the recording lacks is scored as the reference encoder's frame of the same layers | Unchanged: recording every stream would make the standby encode every layer. `checksum_unverified_frame_count` shows the share |
+| Medians over sampled ticks; particle recall | Every tick is used. Particles that no rig sees count as missed | Unchanged; neither is more lenient |

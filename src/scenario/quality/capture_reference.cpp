@@ -9,6 +9,9 @@ namespace voxcast {
 namespace {
 
 constexpr float particle_recall_distance_m = 0.010F;
+// A decoded point that is farther from a sample does not represent it. This is half the diagonal of
+// a 70 mm voxel, the largest that has base quality.
+constexpr float max_represented_distance_m = 0.061F;
 constexpr double peak_luma = 255;
 
 // ITU-R BT.709.
@@ -97,7 +100,10 @@ FrameQuality CaptureReference::measure_quality(std::span<const Point> decoded) c
   DirectedError from_decoded;
   for (const Point& point : select_queries(decoded, max_query_count_)) {
     const NearestPoint nearest = index_.find_nearest(point);
-    if (samples_.labels[nearest.index] != SampleLabel::Surface) continue;
+    if (samples_.labels[nearest.index] != SampleLabel::Surface &&
+        std::sqrt(nearest.squared_distance) <= max_represented_distance_m) {
+      continue;
+    }
     from_decoded.add_pair(samples_.points[nearest.index], point, nearest.squared_distance);
   }
   const FrameQuality first = from_samples.get_quality();

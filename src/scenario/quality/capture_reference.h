@@ -34,7 +34,7 @@ class CaptureReference {
 
   // Returns the worse of the two directions for geometry, and likewise for luma. Each direction
   // pairs a random subset of one cloud with their exact nearest neighbors in the whole other cloud.
-  // A pair whose rig sample is an outlier or a particle is ignored.
+  // Outliers and particles are ignored, and so are the decoded points that represent them.
   FrameQuality measure_quality(std::span<const Point> decoded) const;
 
  private:

@@ -48,6 +48,15 @@ TEST(CaptureReference, IgnoresOutliersAndParticlesWhetherShownOrNot) {
   EXPECT_EQ(reference.measure_quality(decoded).geometry_error_mm, 0);
 }
 
+TEST(CaptureReference, CountsSpuriousContentWhoseNearestSampleIsAnOutlier) {
+  LabeledSamples samples = make_plane_samples();
+  samples.points.push_back({0.5F, 0.5F, 1.2F});
+  samples.labels.push_back(SampleLabel::Outlier);
+  PointCloud decoded = make_plane(0, 100);
+  std::ranges::copy(make_plane(1, 100), std::back_inserter(decoded));
+  EXPECT_GT(CaptureReference(samples).measure_quality(decoded).geometry_error_mm, 200);
+}
+
 TEST(CaptureReference, EmptyFrameMatchesOnlyEmptyCapture) {
   const CaptureReference empty_reference({});
   EXPECT_EQ(empty_reference.measure_quality({}).geometry_error_mm, 0);
