@@ -118,7 +118,7 @@ class CandidateList {
   void add_encoders(const Membership& membership, const StageName& stage,
                     std::uint32_t fallback_priority, const NodeList& alternative_relays) {
     std::map<StageName, NodeList> assignment = assign_encoders(membership);
-    // The relays next in rank take the roots' place, and a handshake costs three round trips.
+    // The relays next in rank take the roots' place, and a handshake costs a round trip or two.
     const bool is_next_root = fallback_priority > 0 && fallback_priority < 2 * roots_per_region;
     for (const NodeRecord* encoder : assignment[stage]) {
       add_node(*encoder, fallback_priority);

@@ -16,6 +16,10 @@ inline constexpr int keepalive_tick_count = 3;
 // Ten times what a viewer sends for feedback, clock pings and head poses.
 inline constexpr int max_viewer_messages_per_tick = 2000;
 
+// A client pads its first DTLS datagram to this size. A server that answers it with a full datagram
+// then amplifies it threefold at most, which is QUIC's limit for an unvalidated address.
+inline constexpr std::size_t padded_hello_size = 400;
+
 // Returns the time until a client repeats a DTLS flight that has been unanswered for flight_age.
 // handshake_count includes the client's other outgoing handshakes.
 constexpr Duration get_retransmission_interval(Duration flight_age, std::size_t handshake_count) {

@@ -159,9 +159,10 @@ ConnectionId FakeCluster::open_connection(TimePoint, const Address& address, Tra
 void FakeCluster::attempt_handshake(ConnectionId id) {
   if (Session* session = find_reachable_session(id)) {
     session->is_established = true;
-    events_.emplace(
-        std::max(now, link.stall_end_time) + 6 * (link.one_way_delay + session->relay->extra_delay),
-        [this, id] { client->handle_connected(now, id, {}); });
+    const int flight_count = session->kind == TransportKind::Datagram ? 2 : 6;
+    events_.emplace(std::max(now, link.stall_end_time) +
+                        flight_count * (link.one_way_delay + session->relay->extra_delay),
+                    [this, id] { client->handle_connected(now, id, {}); });
   } else if (sessions_.contains(id)) {
     events_.emplace(now + 300ms, [this, id] { attempt_handshake(id); });
   }

@@ -19,7 +19,10 @@ constexpr Duration single_loss_duration = 40ms;
 // that are closer together, as in a stall, count proportionally less.
 constexpr int min_round_trip_rise_divisor = 16;
 constexpr Duration full_sample_interval = 500ms;
-constexpr int handshake_round_trip_count = 3;
+// TCP, TLS and the upgrade. A DTLS session is usable after one round trip.
+constexpr int websocket_round_trip_count = 3;
+// A slower handshake has probably waited for a retransmission, or for its relay to start.
+constexpr Duration max_initial_round_trip_time = 100ms;
 // A relay that saves this much of a round trip is in a nearer region.
 constexpr Duration min_round_trip_gain = 25ms;
 
@@ -37,8 +40,9 @@ RelayConnection::RelayConnection(Transport& transport, TimePoint now, const Know
 void RelayConnection::handle_connected(TimePoint now) {
   is_connected_ = true;
   unanswered_since_.reset();
-  round_trip_time_ = min_round_trip_time_ =
-      std::min((now - open_time_) / handshake_round_trip_count, response_timeout);
+  const int round_trip_count = kind_ == TransportKind::WebSocket ? websocket_round_trip_count : 1;
+  min_round_trip_time_ = std::min((now - open_time_) / round_trip_count, response_timeout);
+  round_trip_time_ = std::min(min_round_trip_time_, max_initial_round_trip_time);
 }
 
 void RelayConnection::handle_resume(TimePoint now) {

@@ -17,7 +17,7 @@ constexpr Duration max_kept_retry_delay = 200ms;
 // A viewer that fell back to WebSocket checks this often whether UDP has started to work.
 constexpr Duration datagram_probe_interval = 15s;
 
-constexpr int join_round_trip_count = 4;
+constexpr int join_round_trip_count = 2;
 // A redirect, or 100 ms in a relay's queue, spreads a crowd's standby handshakes over about 4 s.
 constexpr int deferral_factor = 40;
 constexpr Duration max_deferral = 10s;

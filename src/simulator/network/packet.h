@@ -56,6 +56,7 @@ struct Packet final : Input {
   PacketType type = PacketType::Message;
   TransportKind kind = TransportKind::Datagram;
   std::uint8_t handshake_step = 0;
+  bool skips_cookie = false;
   bool needs_downlink = false;  // It has yet to cross the destination's access link.
   std::size_t delivered_count = 0;
   boost::container::small_vector<Datagram, max_burst_length> datagrams;  // In order of time.

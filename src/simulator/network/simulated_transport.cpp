@@ -6,14 +6,16 @@
 namespace voxcast::simulation {
 namespace {
 
-struct HandshakeStep {
+// The round trips of DTLS 1.2. A server within its budget answers Hello as if it were CookieHello,
+// and a client is connected once it has sent Finished. TCP, TLS 1.3 and the WebSocket upgrade take
+// all three.
+enum HandshakeStep : std::uint8_t { Hello, CookieHello, Finished, Complete };
+
+struct FlightSizes {
   std::uint32_t request_size;
   std::uint32_t response_size;
 };
-
-// DTLS 1.2 with a cookie takes three round trips, as do TCP, TLS 1.3 and the WebSocket upgrade.
-constexpr HandshakeStep handshake_steps[] = {{180, 90}, {210, 900}, {200, 80}};
-constexpr int last_handshake_step = std::size(handshake_steps) - 1;
+constexpr FlightSizes flight_sizes[Complete] = {{padded_hello_size, 90}, {210, 900}, {200, 80}};
 
 std::unique_ptr<Packet> make_reply(const Packet& request, PacketType type) {
   auto reply = std::make_unique<Packet>();
@@ -54,10 +56,10 @@ ConnectionId SimulatedTransport::open_connection(TimePoint /*now*/, const Addres
                         listener->second->identity.role == expected_role;
   const ConnectionId id = ++last_id_;
   connections_[id] = {.id = id, .peer = has_peer ? listener->second : nullptr, .kind = kind};
-  if (has_peer) send_handshake_request(id, 0, 0ms);
+  if (has_peer) send_handshake_request(id, Hello, 0ms);
   endpoint_.schedule_task(transport_handshake_timeout, [this, id] {
     const Connection* connection = find_connection(id);
-    if (connection && !connection->is_connected) {
+    if (connection && connection->handshake_step != Complete) {
       fail_connection(id, ErrorCode::Timeout, "the handshake timed out");
     }
   });
@@ -143,6 +145,13 @@ SimulatedTransport::Connection* SimulatedTransport::find_connection(ConnectionId
   return entry == connections_.end() ? nullptr : &entry->second;
 }
 
+// A client learns the server's identifier only when its handshake is complete.
+SimulatedTransport::Connection* SimulatedTransport::find_destination(const Packet& packet) {
+  if (packet.destination_connection != 0) return find_connection(packet.destination_connection);
+  const auto entry = accepted_ids_.find({packet.source, packet.source_connection});
+  return entry == accepted_ids_.end() ? nullptr : find_connection(entry->second);
+}
+
 void SimulatedTransport::remove_connection(const Connection& connection) {
   const ConnectionId id = connection.id;
   accepted_ids_.erase({connection.peer, connection.peer_id});
@@ -201,15 +210,15 @@ void SimulatedTransport::handle_packet(const Packet& packet) {
   if (!handler_ || packet.destination_port != endpoint_.port) return;
   ++endpoint_.counters.received_packet_count;
   if (packet.type == PacketType::HandshakeRequest) return handle_handshake_request(packet);
-  Connection* connection = find_connection(packet.destination_connection);
+  Connection* connection = find_destination(packet);
   if (!connection) return send_reset(endpoint_, packet);
   connection->last_receive_time = endpoint_.machine.get_time();
   if (packet.type == PacketType::Close) {
     fail_connection(connection->id, ErrorCode::Unavailable, "the peer closed the connection");
-  } else if (connection->is_connected) {
-    handle_session_packet(*connection, packet);
   } else if (packet.type == PacketType::HandshakeResponse) {
     handle_handshake_response(*connection, packet);
+  } else if (connection->is_connected) {
+    handle_session_packet(*connection, packet);
   }
 }
 
@@ -218,10 +227,10 @@ void SimulatedTransport::send_handshake_request(ConnectionId id, int step, Durat
   if (!connection || connection->handshake_step != step) return;
   std::unique_ptr<Packet> packet = make_packet(*connection, PacketType::HandshakeRequest);
   packet->handshake_step = step;
-  packet->datagrams.front().size = handshake_steps[step].request_size;
+  packet->datagrams.front().size = flight_sizes[step].request_size;
   endpoint_.send_packet(std::move(packet));
   const std::size_t handshake_count = std::ranges::count_if(
-      connections_, [](const auto& entry) { return !entry.second.is_connected; });
+      connections_, [](const auto& entry) { return entry.second.handshake_step != Complete; });
   const Duration timeout = connection->kind == TransportKind::WebSocket
                                ? tcp_connect_timeout + flight_age  // Doubles.
                                : get_retransmission_interval(flight_age, handshake_count);
@@ -236,12 +245,21 @@ void SimulatedTransport::handle_handshake_request(const Packet& packet) {
     return;
   }
   std::unique_ptr<Packet> reply = make_reply(packet, PacketType::HandshakeResponse);
+  const ClientKey client{packet.source, packet.source_connection};
   reply->handshake_step = packet.handshake_step;
-  reply->datagrams.front().size = handshake_steps[packet.handshake_step].response_size;
-  if (packet.handshake_step < last_handshake_step) return endpoint_.send_packet(std::move(reply));
+  if (packet.kind == TransportKind::Datagram && packet.handshake_step == Hello &&
+      (unvalidated_clients_.contains(client) || unvalidated_budget_.acquire_slot(now))) {
+    unvalidated_clients_.insert(client);
+    endpoint_.schedule_task(transport_handshake_timeout,
+                            [this, client] { unvalidated_clients_.erase(client); });
+    reply->skips_cookie = true;
+  }
+  reply->datagrams.front().size =
+      flight_sizes[reply->skips_cookie ? CookieHello : packet.handshake_step].response_size;
+  if (packet.handshake_step != Finished) return endpoint_.send_packet(std::move(reply));
 
-  const auto [entry, is_new] =
-      accepted_ids_.try_emplace({packet.source, packet.source_connection}, last_id_ + 1);
+  if (unvalidated_clients_.erase(client) > 0) unvalidated_budget_.release_slot();
+  const auto [entry, is_new] = accepted_ids_.try_emplace(client, last_id_ + 1);
   reply->source_connection = entry->second;
   endpoint_.send_packet(std::move(reply));
   if (!is_new) return;
@@ -252,16 +270,21 @@ void SimulatedTransport::handle_handshake_request(const Packet& packet) {
                       .peer_port = packet.source_port,
                       .kind = packet.kind,
                       .is_connected = true,
+                      .handshake_step = Complete,
                       .last_receive_time = endpoint_.machine.get_time()};
   report_connected(connections_[id], false);
 }
 
 void SimulatedTransport::handle_handshake_response(Connection& connection, const Packet& packet) {
   if (packet.handshake_step != connection.handshake_step) return;
-  if (++connection.handshake_step <= last_handshake_step) {
-    return send_handshake_request(connection.id, connection.handshake_step, 0ms);
-  }
+  connection.handshake_step = packet.skips_cookie ? Finished : packet.handshake_step + 1;
   connection.peer_id = packet.source_connection;
+  if (connection.handshake_step != Complete) {
+    send_handshake_request(connection.id, connection.handshake_step, 0ms);
+  }
+  const HandshakeStep connected_step =
+      connection.kind == TransportKind::Datagram ? Finished : Complete;
+  if (connection.handshake_step != connected_step) return;
   connection.is_connected = true;
   report_connected(connection, true);
 }
@@ -284,10 +307,10 @@ void SimulatedTransport::handle_session_packet(Connection& connection, const Pac
   } else if (packet.source_port > connection.peer_port) {
     endpoint_.send_packet(make_reply(packet, PacketType::PathChallenge));
   }
-  if (packet.type == PacketType::Message) deliver_message(packet);
+  if (packet.type == PacketType::Message) deliver_message(connection.id, packet);
 }
 
-void SimulatedTransport::deliver_message(const Packet& packet) {
+void SimulatedTransport::deliver_message(ConnectionId id, const Packet& packet) {
   const Packet::Datagram& datagram = packet.datagrams[packet.delivered_count];
   boost::container::small_vector<std::uint8_t, max_datagram_size> buffer(
       datagram.size - datagram_overhead_size, boost::container::default_init);
@@ -296,8 +319,7 @@ void SimulatedTransport::deliver_message(const Packet& packet) {
   if (endpoint_.identity.role == Role::Encoder && packet.kind == TransportKind::Datagram) {
     endpoint_.counters.keyframe_request_count += may_request_keyframe(get_message_type(message));
   }
-  handler_->handle_message(endpoint_.machine.get_local_time(), packet.destination_connection,
-                           message);
+  handler_->handle_message(endpoint_.machine.get_local_time(), id, message);
 }
 
 void SimulatedTransport::handle_tick() {

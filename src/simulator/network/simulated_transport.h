@@ -1,9 +1,12 @@
 #pragma once
 
+#include <set>
+
 #include <boost/unordered/unordered_flat_map.hpp>
 
 #include "scenario/viewer/viewer_environment.h"
 #include "simulator/network/endpoint.h"
+#include "transport/unvalidated_handshake_budget.h"
 #include "transport/utilization_meter.h"
 
 namespace voxcast::simulation {
@@ -46,7 +49,10 @@ class SimulatedTransport : public ViewerEndpoint {
     RunTime last_send_time{};
   };
 
+  using ClientKey = std::pair<Endpoint*, ConnectionId>;
+
   Connection* find_connection(ConnectionId id);
+  Connection* find_destination(const Packet& packet);
   void remove_connection(const Connection& connection);
   void fail_connection(ConnectionId id, ErrorCode code, std::string_view reason);
   static std::unique_ptr<Packet> make_packet(const Connection& connection, PacketType type);
@@ -61,7 +67,7 @@ class SimulatedTransport : public ViewerEndpoint {
   void handle_handshake_response(Connection& connection, const Packet& packet);
   void report_connected(const Connection& connection, bool is_outgoing);
   void handle_session_packet(Connection& connection, const Packet& packet);
-  void deliver_message(const Packet& packet);
+  void deliver_message(ConnectionId id, const Packet& packet);
   void handle_tick();
 
   Endpoint& endpoint_;
@@ -69,7 +75,9 @@ class SimulatedTransport : public ViewerEndpoint {
   ConnectionHandler* handler_ = nullptr;
   boost::unordered_flat_map<ConnectionId, Connection> connections_;
   ConnectionId last_id_;  // Identifiers are unique across the endpoint's runs.
-  std::map<std::pair<Endpoint*, ConnectionId>, ConnectionId> accepted_ids_;  // Never iterated.
+  UnvalidatedHandshakeBudget unvalidated_budget_;
+  std::set<ClientKey> unvalidated_clients_;         // Never iterated.
+  std::map<ClientKey, ConnectionId> accepted_ids_;  // Never iterated.
   std::map<ConnectionId, std::vector<std::unique_ptr<Packet>>> stalled_packets_;
 };
 

@@ -74,17 +74,15 @@ class DtlsSrtpEndpoint final : public DatagramEndpoint {
     if (!header) return;
     const auto entry = connection_by_session_id_.find(header->session_id);
     if (entry == connection_by_session_id_.end()) {
-      if (acceptor_ && header->type == DatagramType::Handshake) {
-        acceptor_->handle_datagram(now, source, *header, datagram);
-      }
+      if (acceptor_) acceptor_->handle_datagram(now, source, *header, datagram);
       return;
     }
 
     const ConnectionId connection = entry->second;
     Session* const session = find_session(connection);
-    if (!session) {
+    if (!session || (header->type == DatagramType::Handshake && connectors_.contains(connection))) {
       connectors_.at(connection)->handle_datagram(now, source, *header, datagram);
-      return finish_handshake_if_ended(now, connection);
+      return update_outgoing_connection(now, connection);
     }
     std::array<std::uint8_t, max_datagram_message_size> buffer;
     const auto packet = session->srtp.handle_datagram(now, source, *header, datagram, buffer);
@@ -104,12 +102,10 @@ class DtlsSrtpEndpoint final : public DatagramEndpoint {
       if (connector->has_ended()) ended_connections.push_back(connection);
     }
     for (const ConnectionId connection : ended_connections)
-      finish_handshake_if_ended(now, connection);
+      update_outgoing_connection(now, connection);
 
     if (acceptor_) {
-      for (const SrtpSessionParameters& parameters : acceptor_->handle_timeout(now)) {
-        accept_session(now, parameters);
-      }
+      for (const auto& session : acceptor_->handle_timeout(now)) accept_session(now, session);
     }
     if (now >= next_tick_time_) tick_sessions(now);
   }
@@ -139,25 +135,31 @@ class DtlsSrtpEndpoint final : public DatagramEndpoint {
     return cached_session_;
   }
 
-  void finish_handshake_if_ended(TimePoint now, ConnectionId connection) {
+  // A session starts when its connector has keys. The connector stays until the server confirms
+  // them.
+  void update_outgoing_connection(TimePoint now, ConnectionId connection) {
     const auto entry = connectors_.find(connection);
-    if (entry == connectors_.end() || !entry->second->has_ended()) return;
-    const Result<SrtpSessionParameters> parameters = entry->second->get_result();
-    const Address address = entry->second->get_address();
-    remove_connection(connection);
-    if (parameters) {
-      add_session(now, connection, *parameters, address);
-    } else {
-      handler_->handle_closed(now, connection, parameters.error());
+    if (entry == connectors_.end()) return;
+    const DtlsConnector& connector = *entry->second;
+    const bool starts_session = connector.has_keys() && !sessions_.contains(connection);
+    if (!starts_session && !connector.has_failed()) {
+      if (connector.has_ended()) connectors_.erase(entry);
+      return;
     }
+    const Result<SrtpSessionParameters> parameters = connector.get_result();
+    if (parameters) return add_session(now, connection, *parameters, connector.get_address());
+    remove_connection(connection);
+    handler_->handle_closed(now, connection, parameters.error());
   }
 
-  void accept_session(TimePoint now, const SrtpSessionParameters& parameters) {
+  void accept_session(TimePoint now, const DtlsAcceptor::AcceptedSession& session) {
+    const SrtpSessionParameters& parameters = session.parameters;
     if (connection_by_session_id_.contains(parameters.session_id) ||
         !session_quota_.acquire_slot(get_source_prefix(parameters.peer_address))) {
       return SrtpSession(now, parameters, sink_).send_packet(DatagramType::Close);
     }
     add_session(now, next_connection_++, parameters, to_address(parameters.peer_address));
+    handle_datagram(now, parameters.peer_address, session.early_datagram);
   }
 
   void add_session(TimePoint now, ConnectionId connection, const SrtpSessionParameters& parameters,
@@ -180,7 +182,8 @@ class DtlsSrtpEndpoint final : public DatagramEndpoint {
     cached_session_ = nullptr;
     if (const auto connector = connectors_.extract(connection)) {
       connection_by_session_id_.erase(connector.mapped()->get_session_id());
-    } else if (const auto entry = sessions_.extract(connection)) {
+    }
+    if (const auto entry = sessions_.extract(connection)) {
       const Session& session = entry.mapped();
       connection_by_session_id_.erase(session.srtp.get_session_id());
       if (session.quota_source) session_quota_.release_slot(*session.quota_source);

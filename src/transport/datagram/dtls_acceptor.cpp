@@ -13,19 +13,29 @@ constexpr Duration expiry_interval = 500ms;
 }  // namespace
 
 DtlsAcceptor::DtlsAcceptor(const DtlsContext& context, DatagramSink& sink)
-    : context_(context), sink_(sink) {}
+    : context_(context), sink_(sink), can_skip_cookie_(has_single_datagram_flight(context)) {}
 
 void DtlsAcceptor::handle_datagram(TimePoint now, const SocketAddress& source,
                                    const DatagramHeader& header, ByteSpan datagram) {
   const auto entry = pending_.find(header.session_id);
-  if (entry == pending_.end()) return handle_hello(now, source, header, datagram);
+  const bool is_handshake = header.type == DatagramType::Handshake;
+  if (entry == pending_.end()) {
+    if (is_handshake) handle_hello(now, source, header, datagram);
+    return;
+  }
 
   PendingHandshake& pending = entry->second;
   if (source != pending.address) return;
+  if (!is_handshake) return pending.early_datagram.assign(datagram.begin(), datagram.end());
+  // Its first hello was answered with a cookie, and a later copy without.
+  if (!pending.has_cookie && header.index == 1 && is_client_hello(datagram)) {
+    return handle_hello(now, source, header, datagram);
+  }
   const DtlsHandshake::Input input = pending.handshake->queue_datagram(header, datagram);
   if (input == DtlsHandshake::Input::Queued) {
     queue_step(now, pending);
   } else if (input == DtlsHandshake::Input::Duplicate &&
+             (pending.has_cookie || datagram.size() >= padded_hello_size) &&
              admit_hello(now, get_source_prefix(source))) {
     pending.handshake->send_flight(sink_, source);
   }
@@ -62,18 +72,33 @@ DtlsHandshake::Cookie DtlsAcceptor::compute_cookie(TimePoint time, const SocketA
 
 void DtlsAcceptor::handle_hello(TimePoint now, const SocketAddress& source,
                                 const DatagramHeader& header, ByteSpan datagram) {
-  const SourcePrefix prefix = get_source_prefix(source);
-  if (!admit_hello(now, prefix)) return;
+  if (!is_client_hello(datagram) || !admit_hello(now, get_source_prefix(source))) return;
+  if (can_skip_cookie_ && header.index == 0 && datagram.size() >= padded_hello_size &&
+      unvalidated_budget_.acquire_slot(now)) {
+    auto handshake = std::make_unique<DtlsHandshake>(context_, std::nullopt);
+    handshake->queue_datagram(header, datagram);
+    return add_handshake(now, {.handshake = std::move(handshake), .address = source});
+  }
   if (!listener_) listener_ = std::make_unique<DtlsHandshake>(context_, std::nullopt);
   const std::array cookies = {compute_cookie(now, source, header.session_id),
                               compute_cookie(now - cookie_period, source, header.session_id)};
   if (!listener_->check_cookie(header, datagram, cookies)) {
     return listener_->send_flight(sink_, source);
   }
-  auto handshake = std::move(listener_);
-  if (!pending_quota_.acquire_slot(prefix)) return;
-  PendingHandshake& pending = pending_[header.session_id];
-  pending = {std::move(handshake), source, now + transport_handshake_timeout};
+  add_handshake(now, {.handshake = std::move(listener_), .address = source, .has_cookie = true});
+}
+
+void DtlsAcceptor::add_handshake(TimePoint now, PendingHandshake handshake) {
+  const DatagramSessionId session_id = handshake.handshake->get_session_id();
+  // A handshake that replaces one without a cookie takes over its slot and its queued step.
+  if (!pending_.contains(session_id) &&
+      !pending_quota_.acquire_slot(get_source_prefix(handshake.address))) {
+    return;
+  }
+  PendingHandshake& pending = pending_[session_id];
+  handshake.is_queued = pending.is_queued;
+  pending = std::move(handshake);
+  pending.deadline = now + transport_handshake_timeout;
   next_expiry_time_ = std::min(next_expiry_time_, pending.deadline);
   queue_step(now, pending);
 }
@@ -83,8 +108,8 @@ void DtlsAcceptor::queue_step(TimePoint now, PendingHandshake& pending) {
   steps_.push_item(now, get_source_prefix(pending.address), pending.handshake->get_session_id());
 }
 
-std::optional<SrtpSessionParameters> DtlsAcceptor::run_step(TimePoint now,
-                                                            DatagramSessionId session_id) {
+std::optional<DtlsAcceptor::AcceptedSession> DtlsAcceptor::run_step(TimePoint now,
+                                                                    DatagramSessionId session_id) {
   const auto entry = pending_.find(session_id);
   PendingHandshake& pending = entry->second;
   pending.is_queued = false;
@@ -94,8 +119,11 @@ std::optional<SrtpSessionParameters> DtlsAcceptor::run_step(TimePoint now,
   }
   if (!pending.handshake->is_complete()) return std::nullopt;
   auto parameters = pending.handshake->export_session(pending.address);
+  Bytes early_datagram = std::move(pending.early_datagram);
+  if (!pending.has_cookie) unvalidated_budget_.release_slot();
   remove_handshake(entry);
-  return parameters ? std::optional(*std::move(parameters)) : std::nullopt;
+  if (!parameters) return std::nullopt;
+  return AcceptedSession{*std::move(parameters), std::move(early_datagram)};
 }
 
 DtlsAcceptor::PendingMap::iterator DtlsAcceptor::remove_handshake(PendingMap::iterator entry) {
@@ -103,10 +131,10 @@ DtlsAcceptor::PendingMap::iterator DtlsAcceptor::remove_handshake(PendingMap::it
   return pending_.erase(entry);
 }
 
-std::vector<SrtpSessionParameters> DtlsAcceptor::handle_timeout(TimePoint now) {
-  std::vector<SrtpSessionParameters> sessions;
+std::vector<DtlsAcceptor::AcceptedSession> DtlsAcceptor::handle_timeout(TimePoint now) {
+  std::vector<AcceptedSession> sessions;
   while (const std::optional<DatagramSessionId> session_id = steps_.pop_due_item(now)) {
-    if (auto parameters = run_step(now, *session_id)) sessions.push_back(*std::move(parameters));
+    if (auto session = run_step(now, *session_id)) sessions.push_back(*std::move(session));
   }
   if (now >= next_expiry_time_) {
     for (auto entry = pending_.begin(); entry != pending_.end();) {

@@ -21,8 +21,12 @@ class DtlsConnector {
 
   const Address& get_address() const { return address_; }
   DatagramSessionId get_session_id() const { return handshake_.get_session_id(); }
-  bool has_ended() const { return !status_ || handshake_.is_complete(); }
-  // Call after the handshake has ended.
+  bool has_failed() const { return !status_; }
+  bool has_ended() const { return has_failed() || handshake_.is_complete(); }
+  // The session may be used from here on (False Start, RFC 7918), though the handshake can still
+  // fail.
+  bool has_keys() const { return handshake_.has_keys(); }
+  // Requires has_failed() or has_keys().
   Result<SrtpSessionParameters> get_result() const;
 
  private:

@@ -11,5 +11,7 @@ namespace voxcast {
 class DtlsContext;
 
 Result<std::shared_ptr<const DtlsContext>> create_dtls_context(const Credentials& credentials);
+// False if the certificate is so large that the answer to a ClientHello may take two datagrams.
+bool has_single_datagram_flight(const DtlsContext& context);
 
 }  // namespace voxcast

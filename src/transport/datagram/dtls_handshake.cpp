@@ -8,12 +8,15 @@
 
 #include "security/handshake_library.h"
 #include "security/tls_context.h"
+#include "transport/connection_limits.h"
 
 namespace voxcast {
 namespace {
 
 // Three suffice unless a certificate has dozens of alternative names.
 constexpr std::uint64_t max_handshake_datagram_count = 12;
+// Bounds the size of the answer to a ClientHello, apart from the certificate.
+constexpr std::size_t server_flight_overhead_size = 400;
 
 DtlsHandshake& get_handshake(BIO* bio) { return *static_cast<DtlsHandshake*>(BIO_get_data(bio)); }
 
@@ -45,6 +48,11 @@ class DtlsContext {
     return ssl;
   }
 
+  std::size_t get_certificate_size() const {
+    const X509* const certificate = SSL_CTX_get0_certificate(context_.get());
+    return certificate ? i2d_X509(certificate, nullptr) : 0;
+  }
+
  private:
   SslContextPointer context_;
   OpenSslPointer<BIO_METHOD, BIO_meth_free> bio_method_;
@@ -62,6 +70,16 @@ Result<std::shared_ptr<const DtlsContext>> create_dtls_context(const Credentials
     return make_openssl_error(ErrorCode::Unavailable, "cannot configure DTLS-SRTP");
   }
   return std::make_shared<const DtlsContext>(*std::move(context));
+}
+
+bool has_single_datagram_flight(const DtlsContext& context) {
+  return context.get_certificate_size() + server_flight_overhead_size <= max_datagram_size;
+}
+
+bool is_client_hello(ByteSpan datagram) {
+  const ByteSpan record = datagram.subspan(datagram_header_size);
+  return record.size() > DTLS1_RT_HEADER_LENGTH && record[0] == SSL3_RT_HANDSHAKE &&
+         record[DTLS1_RT_HEADER_LENGTH] == SSL3_MT_CLIENT_HELLO;
 }
 
 DtlsHandshake::DtlsHandshake(const DtlsContext& context, std::optional<Role> expected_role)
@@ -98,6 +116,7 @@ DtlsHandshake::Input DtlsHandshake::queue_datagram(const DatagramHeader& header,
   if (header.index != next_receive_index_ || header.index >= max_handshake_datagram_count) {
     return Input::Ignored;
   }
+  session_id_ = header.session_id;
   ++next_receive_index_;
   input_queue_.emplace_back(datagram.begin() + datagram_header_size, datagram.end());
   return Input::Queued;
@@ -111,6 +130,10 @@ Status DtlsHandshake::advance(DatagramSink& sink, const SocketAddress& destinati
   if (flight_.empty()) {
     flight_ = std::move(previous_flight);
   } else {
+    // A DTLS server discards the padding as invalid records.
+    if (next_receive_index_ == 0 && flight_.front().size() < padded_hello_size) {
+      flight_.front().resize(padded_hello_size);
+    }
     answered_datagram_count_ = next_receive_index_;
     send_flight(sink, destination);
   }
@@ -125,6 +148,10 @@ void DtlsHandshake::send_flight(DatagramSink& sink, const SocketAddress& destina
 }
 
 bool DtlsHandshake::is_complete() const { return SSL_is_init_finished(ssl_.get()); }
+
+bool DtlsHandshake::has_keys() const {
+  return is_complete() || SSL_get_state(ssl_.get()) == TLS_ST_CW_FINISHED;
+}
 
 Result<SrtpSessionParameters> DtlsHandshake::export_session(
     const SocketAddress& peer_address) const {

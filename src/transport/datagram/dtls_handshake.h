@@ -8,6 +8,9 @@
 
 namespace voxcast {
 
+// True if a handshake datagram starts with a ClientHello, which may still be malformed.
+bool is_client_hello(ByteSpan datagram);
+
 // One side of a DTLS 1.2 handshake that yields SRTP keys (RFC 5764).
 //
 // OpenSSL's retransmission timer reads the wall clock, so it is not used. Instead, the datagrams of
@@ -37,7 +40,9 @@ class DtlsHandshake {
 
   DatagramSessionId get_session_id() const { return session_id_; }
   bool is_complete() const;
-  // Call when complete. Fails if the peer has the wrong role.
+  // A client has the keys, and has authenticated the server, one round trip before it is complete.
+  bool has_keys() const;
+  // Requires has_keys(). Fails if the peer has the wrong role.
   Result<SrtpSessionParameters> export_session(const SocketAddress& peer_address) const;
 
  private:

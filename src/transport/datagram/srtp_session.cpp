@@ -20,7 +20,8 @@ SrtpSession::SrtpSession(TimePoint now, const SrtpSessionParameters& parameters,
       send_cipher_(parameters.send_key),
       receive_cipher_(parameters.receive_key),
       last_receive_time_(now),
-      final_flight_(parameters.final_flight) {}
+      final_flight_(parameters.final_flight),
+      handshake_deadline_(now + transport_handshake_timeout) {}
 
 void SrtpSession::send_packet(DatagramType type, std::span<const ByteSpan> parts) {
   ticks_since_send_ = 0;
@@ -48,7 +49,7 @@ std::optional<SrtpSession::Packet> SrtpSession::handle_datagram(TimePoint now,
   if (is_rate_limited_ && received_packet_count_ >= max_viewer_messages_per_tick)
     return std::nullopt;
   if (header.type == DatagramType::Handshake) {
-    if (!final_flight_.empty() && source == peer_address_) {
+    if (!final_flight_.empty() && now < handshake_deadline_ && source == peer_address_) {
       ++received_packet_count_;
       sink_.send_datagram(peer_address_, final_flight_);
     }
@@ -63,7 +64,6 @@ std::optional<SrtpSession::Packet> SrtpSession::handle_datagram(TimePoint now,
   replay_window_.mark_received(header.index);
   ++received_packet_count_;
   last_receive_time_ = now;
-  final_flight_.clear();
 
   const Packet packet{header.type, *payload};
   if (is_outgoing_) {

@@ -65,6 +65,7 @@ class SrtpSession {
   int received_packet_count_ = 0;  // Since the last tick.
   TimePoint last_receive_time_;
   Bytes final_flight_;
+  TimePoint handshake_deadline_;  // Until then, the client may be waiting for final_flight_.
   std::optional<PathChallenge> challenge_;
   ReplayWindow replay_window_;
 };

@@ -19,6 +19,24 @@ struct SimulatedNetwork : testing::Test, TestSite {
   LoggingProcess& relay = add_process("relay-1");
 };
 
+// DtlsHandshakeTest expects the same times of the real transport.
+TEST_F(SimulatedNetwork, FirstDatagramLeavesAfterOneRoundTrip) {
+  relay.connect_to(encoder, TransportKind::Datagram);
+  kernel.run_until(21ms);
+  relay.send_text("request");
+  kernel.run_until(10s);
+  EXPECT_THAT(relay.log, ElementsAre("20 connected"));
+  EXPECT_THAT(encoder.log, ElementsAre("30 connected", "31 request"));
+}
+
+TEST_F(SimulatedNetwork, CookieAddsOneRoundTripBeyondTheBudget) {
+  constexpr int budget = UnvalidatedHandshakeBudget::max_handshake_count;
+  for (int index = 0; index <= budget; ++index) relay.connect_to(encoder, TransportKind::Datagram);
+  kernel.run_until(1s);
+  EXPECT_EQ(std::ranges::count(relay.log, "20 connected"), budget);
+  EXPECT_EQ(relay.log.back(), "40 connected");
+}
+
 TEST_F(SimulatedNetwork, PartitionLosesDatagramsAndCrashIsSilent) {
   relay.connect_to(encoder, TransportKind::Datagram);
   kernel.run_until(60s);
@@ -28,7 +46,7 @@ TEST_F(SimulatedNetwork, PartitionLosesDatagramsAndCrashIsSilent) {
   encoder.send_text("last");
   endpoints[0].stop_process();
   kernel.run_until(100s);
-  EXPECT_THAT(relay.log, ElementsAre("60 connected", "60010 last", "91000 closed"));
+  EXPECT_THAT(relay.log, ElementsAre("20 connected", "60010 last", "91000 closed"));
 }
 
 TEST_F(SimulatedNetwork, PartitionDelaysStreamAndCrashResetsIt) {
@@ -59,7 +77,7 @@ TEST_F(SimulatedNetwork, PausedOrSlowMachineHandlesInputLater) {
   encoder.send_text("c");
   kernel.run_until(3s);
   // "c" waits for the cost of "b" and of the transport's tick at 2 s.
-  EXPECT_THAT(relay.log, ElementsAre("60 connected", "2000 a", "2010 b", "2020 c"));
+  EXPECT_THAT(relay.log, ElementsAre("20 connected", "2000 a", "2010 b", "2020 c"));
 }
 
 TEST_F(SimulatedNetwork, ThrottledSenderDoesNotDelayAnotherOnTheSameLink) {
@@ -90,7 +108,7 @@ TEST_F(SimulatedNetwork, NewAddressReceivesOnlyAfterValidation) {
   kernel.run_until(1040ms);
   relay.send_text("received");
   kernel.run_until(2s);
-  EXPECT_THAT(viewer.log, ElementsAre("60 connected", "1050 received"));
+  EXPECT_THAT(viewer.log, ElementsAre("20 connected", "1050 received"));
 }
 
 TEST_F(SimulatedNetwork, UnknownMessageToEncoderCountsAsKeyframeRequest) {

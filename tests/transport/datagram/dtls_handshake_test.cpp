@@ -8,6 +8,7 @@
 namespace voxcast {
 namespace {
 
+using testing::ElementsAre;
 using testing::HasSubstr;
 using testing::IsEmpty;
 using testing::SizeIs;
@@ -16,11 +17,57 @@ struct DtlsHandshakeTest : testing::Test, VirtualUdpNetwork {
   std::size_t count_datagrams_to(const SocketAddress& destination) const {
     return std::ranges::count(sent, destination, &Datagram::destination);
   }
+
+  std::size_t count_bytes_to(const SocketAddress& destination) const {
+    std::size_t size = 0;
+    for (const Datagram& datagram : sent) {
+      if (datagram.destination == destination) size += datagram.bytes.size();
+    }
+    return size;
+  }
+
+  // Returns the first datagram of a new handshake, which does not reach the relay.
+  Bytes make_hello() {
+    const auto previous_filter = std::exchange(is_dropped, [](const Datagram&) { return true; });
+    viewer.endpoint->close_connection(open_connection(viewer, relay));
+    is_dropped = previous_filter;
+    Bytes hello = sent.back().bytes;
+    sent.pop_back();
+    return hello;
+  }
+
+  // Sends the relay hellos from addresses that never answer.
+  void send_abandoned_hellos(int hello_count) {
+    for (int index = 0; index < hello_count; ++index) {
+      inject_datagram(
+          {make_address("198.51.100." + std::to_string(index % 256)), relay.address, make_hello()});
+    }
+    run_for(200ms);
+  }
+
+  void require_cookies() {
+    send_abandoned_hellos(UnvalidatedHandshakeBudget::max_handshake_count);
+    sent.clear();
+  }
 };
 
-TEST_F(DtlsHandshakeTest, TakesThreeRoundTripsOfOneDatagramEach) {
+TEST_F(DtlsHandshakeTest, FirstMessageLeavesAfterOneRoundTrip) {
   open_connection(viewer, relay);
-  run_for(6 * one_way_delay);
+  run_for(2 * one_way_delay);
+  viewer.send_text("ticket");
+  run_for(one_way_delay);
+  EXPECT_THAT(relay.messages, ElementsAre("ticket"));
+  run_for(1s);
+  EXPECT_THAT(sent, SizeIs(5));
+  EXPECT_THAT(sent[0].bytes, SizeIs(padded_hello_size));
+}
+
+TEST_F(DtlsHandshakeTest, CookieAddsOneRoundTrip) {
+  require_cookies();
+  open_connection(viewer, relay);
+  run_for(4 * one_way_delay);
+  EXPECT_THAT(viewer.peers, SizeIs(1));
+  run_for(2 * one_way_delay);
   EXPECT_THAT(sent, SizeIs(6));
   ASSERT_THAT(viewer.peers, SizeIs(1));
   const PeerInfo& server = viewer.peers.begin()->second;
@@ -34,13 +81,70 @@ TEST_F(DtlsHandshakeTest, TakesThreeRoundTripsOfOneDatagramEach) {
 }
 
 TEST_F(DtlsHandshakeTest, LosingAnyOneDatagramCostsOneShortTimeout) {
-  for (std::size_t lost_index = 0; lost_index < 6; ++lost_index) {
+  for (const int flight_count : {4, 6}) {
+    if (flight_count == 6) require_cookies();
+    for (int lost_index = 0; lost_index < flight_count; ++lost_index) {
+      sent.clear();
+      relay.peers.clear();
+      is_dropped = [=, this](const Datagram&) { return std::ssize(sent) == lost_index + 1; };
+      const ConnectionId connection = open_connection(viewer, relay);
+      run_for(flight_count * one_way_delay + 60ms);
+      EXPECT_TRUE(viewer.peers.contains(connection)) << lost_index;
+      EXPECT_THAT(relay.peers, SizeIs(1)) << lost_index;
+    }
+  }
+  run_for(2 * transport_handshake_timeout);
+  EXPECT_THAT(viewer.close_reasons, IsEmpty());
+}
+
+TEST_F(DtlsHandshakeTest, EarlyMessageSurvivesTheLossOfEitherFinished) {
+  for (const std::size_t lost_index : {2, 4}) {
     sent.clear();
+    relay.messages.clear();
     is_dropped = [&](const Datagram&) { return sent.size() == lost_index + 1; };
     const ConnectionId connection = open_connection(viewer, relay);
-    run_for(6 * one_way_delay + 60ms);
-    EXPECT_TRUE(viewer.peers.contains(connection)) << lost_index;
+    run_for(2 * one_way_delay);
+    viewer.send_text("ticket");
+    run_for(2 * transport_handshake_timeout);
+    EXPECT_THAT(relay.messages, ElementsAre("ticket")) << lost_index;
+    EXPECT_THAT(viewer.close_reasons, IsEmpty()) << lost_index;
+    viewer.endpoint->close_connection(connection);
   }
+}
+
+TEST_F(DtlsHandshakeTest, CompletesIfOnlyTheFirstCopyOfTheHelloGetsACookie) {
+  const TimePoint budget_renewal_time = now + one_way_delay + transport_handshake_timeout;
+  require_cookies();
+  run_for(budget_renewal_time - now - one_way_delay - 1ms);
+  open_connection(viewer, relay);
+  run_for(2ms);
+  inject_datagram(sent[0]);
+  run_for(100ms);
+  // The cookie, a flight for each of the two handshakes, and Finished.
+  EXPECT_EQ(count_datagrams_to(viewer.address), 4u);
+  EXPECT_THAT(relay.peers, SizeIs(1));
+  EXPECT_THAT(viewer.close_reasons, IsEmpty());
+}
+
+TEST_F(DtlsHandshakeTest, ClientIsNotConnectedIfTheKeyExchangeSignatureIsWrong) {
+  is_dropped = [&](const Datagram& datagram) {
+    if (datagram.destination != viewer.address) return false;
+    Datagram damaged = datagram;
+    // The signature ends the third record, after those of the ServerHello and the certificate.
+    constexpr std::size_t record_header_size = 13;
+    std::uint8_t* record_end = &damaged.bytes[datagram_header_size];
+    for (int index = 0; index < 3; ++index) {
+      record_end += record_header_size;
+      record_end += boost::endian::load_big_u16(record_end - 2);
+    }
+    record_end[-1] ^= 1;
+    inject_datagram(damaged);
+    return true;
+  };
+  connect_viewer();
+  EXPECT_EQ(viewer.last_connection, 0u);
+  ASSERT_THAT(viewer.close_reasons, SizeIs(1));
+  EXPECT_THAT(viewer.close_reasons[0].message, HasSubstr("bad signature"));
 }
 
 TEST_F(DtlsHandshakeTest, FragmentedFlightsSurviveLossAndDuplication) {
@@ -101,13 +205,53 @@ TEST_F(DtlsHandshakeTest, ServerRefusesAClientCertificateFromAnotherCa) {
   Host& impostor = add_host("192.0.2.3", {cluster.authority.certificate_pem,
                                           TestCluster().create_credentials(Role::Relay).own});
   open_connection(impostor, relay);
+  run_for(2 * one_way_delay);
+  impostor.send_text("request");
   run_for(100ms);
+  EXPECT_THAT(relay.messages, IsEmpty());
   EXPECT_EQ(relay.last_connection, 0u);
   ASSERT_THAT(impostor.close_reasons, SizeIs(1));
   EXPECT_EQ(impostor.close_reasons[0].code, ErrorCode::PermissionDenied);
 }
 
+TEST_F(DtlsHandshakeTest, UnvalidatedAddressGetsAtMostThreeTimesWhatItSent) {
+  const SocketAddress source = make_address("192.0.2.9");
+  for (std::size_t host_count = 0; host_count < 30; ++host_count) {
+    const std::vector<std::string> hosts(host_count, "relay.venue.example");
+    const Host& server =
+        add_host("203.0.113." + std::to_string(host_count),
+                 cluster.create_credentials(Role::Relay, hosts), {.accepts_connections = true});
+    const Bytes hello = make_hello();
+    for (const std::size_t size : {hello.size() - 1, hello.size(), hello.size(), hello.size() / 2,
+                                   datagram_header_size + 1}) {
+      sent.clear();
+      inject_datagram({source, server.address, Bytes(hello.data(), hello.data() + size)});
+      run_for(500ms);
+      EXPECT_LE(count_bytes_to(source), 3 * size) << host_count;
+      if (size == hello.size()) EXPECT_EQ(count_datagrams_to(source), 1u) << host_count;
+    }
+  }
+}
+
+TEST_F(DtlsHandshakeTest, AbandonedHellosBeyondTheBudgetGetOnlyCookies) {
+  send_abandoned_hellos(300);
+  EXPECT_THAT(sent, SizeIs(300));
+  EXPECT_EQ(
+      std::ranges::count_if(
+          sent, [](const Datagram& datagram) { return datagram.bytes.size() > padded_hello_size; }),
+      UnvalidatedHandshakeBudget::max_handshake_count);
+}
+
+TEST_F(DtlsHandshakeTest, CompletedHandshakesDoNotUseUpTheBudget) {
+  for (int index = 0; index <= UnvalidatedHandshakeBudget::max_handshake_count; ++index) {
+    const ConnectionId connection = open_connection(viewer, relay);
+    run_for(2 * one_way_delay);
+    ASSERT_TRUE(viewer.peers.contains(connection)) << index;
+  }
+}
+
 TEST_F(DtlsHandshakeTest, AddressWithoutItsOwnCurrentCookieGetsOnlyAShortReply) {
+  require_cookies();
   const ConnectionId connection = open_connection(viewer, relay);
   is_dropped = [&](const Datagram&) { return sent.size() > 2; };
   run_for(2 * one_way_delay);
@@ -117,8 +261,9 @@ TEST_F(DtlsHandshakeTest, AddressWithoutItsOwnCurrentCookieGetsOnlyAShortReply) 
 
   const auto expect_stateless_reply = [&](const SocketAddress& source, const Bytes& bytes) {
     sent.clear();
+    const TimePoint timeout = relay.endpoint->get_next_timeout();
     relay.endpoint->handle_datagram(now, source, bytes);
-    EXPECT_EQ(relay.endpoint->get_next_timeout(), no_timeout);
+    EXPECT_EQ(relay.endpoint->get_next_timeout(), timeout);
     ASSERT_THAT(sent, SizeIs(1));
     EXPECT_LT(sent[0].bytes.size(), bytes.size());
   };
@@ -129,10 +274,10 @@ TEST_F(DtlsHandshakeTest, AddressWithoutItsOwnCurrentCookieGetsOnlyAShortReply) 
 }
 
 TEST_F(DtlsHandshakeTest, HelloFloodIsLimitedAndDoesNotDelayAnotherSource) {
-  open_connection(viewer, relay);
+  require_cookies();
+  const Bytes hello = make_hello();
   const SocketAddress flooder = make_address("192.0.2.9");
-  for (int index = 0; index < 5000; ++index)
-    inject_datagram({flooder, relay.address, sent[0].bytes});
+  for (int index = 0; index < 5000; ++index) inject_datagram({flooder, relay.address, hello});
   const ConnectionId connection = open_connection(viewer, relay);
   run_for(6 * one_way_delay + 1ms);
   EXPECT_EQ(count_datagrams_to(flooder),
@@ -157,7 +302,8 @@ TEST_F(DtlsHandshakeTest, AbandonedHandshakesTakeHalfOfTheSlotsAndExpire) {
   std::set<DatagramSessionId> served_session_ids;
   is_dropped = [&](const Datagram& datagram) {
     const DatagramHeader header = *parse_datagram_header(datagram.bytes);
-    if (datagram.destination != flooder.address || header.index == 0) return false;
+    const bool is_cookie = datagram.bytes.size() < padded_hello_size;
+    if (datagram.destination != flooder.address || is_cookie) return false;
     served_session_ids.insert(header.session_id);
     return true;
   };
