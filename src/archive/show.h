@@ -11,6 +11,9 @@ struct Show {
   StageName stage;
   IntervalIndex first_interval_index = 0;  // Identifies the show within its stage.
   IntervalIndex last_interval_index = 0;
+  bool contains_interval(IntervalIndex index) const {
+    return first_interval_index <= index && index <= last_interval_index;
+  }
   bool operator==(const Show&) const = default;
   static auto get_fields(auto& self) {
     return std::tie(self.stage, self.first_interval_index, self.last_interval_index);

@@ -278,8 +278,28 @@ TEST(ArchiveService, DeletesOnlyTheShowThatAnOperatorNames) {
   archive.start_node(archive.nodes[1]);
   archive.clock.advance_by(3s);
   EXPECT_TRUE(*archive.list_shows() == std::vector{shows[1]});
-  EXPECT_EQ(archive.nodes[0].disk.files.size(), 4U);
-  EXPECT_EQ(archive.nodes[1].disk.files.size(), 4U);
+  // Two segments, their commit records and the tombstone.
+  EXPECT_EQ(archive.nodes[0].disk.files.size(), 5U);
+  EXPECT_EQ(archive.nodes[1].disk.files.size(), 5U);
+}
+
+TEST(ArchiveService, ANodeThatMissedADeletionDoesNotRestoreTheShowAfterManifestLoss) {
+  VirtualArchive archive;
+  archive.record_for(3500ms);
+  archive.stop_node(archive.nodes[1]);
+  ASSERT_EQ(request_status(archive, Role::Operator, archive_routes::delete_show,
+                           serialize_fields(archive.list_shows()->at(0))),
+            200);
+  archive.clock.advance_by(5s);
+
+  archive.store.entries.clear();
+  archive.start_node(archive.nodes[1]);
+  archive.clock.advance_by(10s);
+  EXPECT_TRUE(archive.list_shows()->empty());
+  for (const VirtualArchive::Node& node : archive.nodes) {
+    ASSERT_EQ(node.disk.files.size(), 1U) << node.name;
+    EXPECT_TRUE(node.disk.files.begin()->first.ends_with("/0000000000000-0000000000002.deleted"));
+  }
 }
 
 TEST(ArchiveService, RefusesOtherRoles) {

@@ -1,6 +1,7 @@
 #include "archive/replication/archive_repairer.h"
 
 #include <algorithm>
+#include <ranges>
 
 #include "archive/archive_fields.h"
 #include "archive/archive_routes.h"
@@ -91,6 +92,7 @@ Task<Status> ArchiveRepairer::sweep_stages(Pass& pass) {
 }
 
 Task<Status> ArchiveRepairer::sweep_stage(Pass& pass, StageName stage) {
+  if (!monitor_.is_synchronized()) VOXCAST_CO_RETURN_IF_ERROR(co_await restore_tombstones(stage));
   const auto stored_starts = co_await store_.list_buckets(stage);
   VOXCAST_CO_RETURN_IF_ERROR(stored_starts);
   IntervalIndex next_index = start_indexes_[stage];
@@ -145,6 +147,14 @@ Task<Status> ArchiveRepairer::sweep_bucket(Pass& pass, SegmentKey bucket_key) {
   co_return Status();
 }
 
+// Without them, a node that missed a deletion would restore the show into a rebuilt manifest.
+Task<Status> ArchiveRepairer::restore_tombstones(StageName stage) {
+  const auto shows = co_await store_.list_tombstones(stage);
+  VOXCAST_CO_RETURN_IF_ERROR(shows);
+  for (const Show& show : *shows) VOXCAST_CO_RETURN_IF_ERROR(co_await manifest_.delete_show(show));
+  co_return Status();
+}
+
 // Returns the manifest's bucket, after adding the entries that it has lost.
 Task<Result<ManifestBucket>> ArchiveRepairer::restore_bucket(SegmentKey bucket_key,
                                                              const StoredBucket& files) {
@@ -177,12 +187,17 @@ Task<Result<std::vector<ManifestEntry>>> ArchiveRepairer::find_lost_entries(
 
 Task<Status> ArchiveRepairer::remove_deleted_files(StageName stage, const StoredBucket& files,
                                                    ManifestBucket& bucket) {
-  for (const auto& [index, stored] : files) {
-    if (!bucket.is_deleted(index)) continue;
-    // A commit that was under way during the deletion may have added an entry since.
-    if (bucket.entries.erase(index) > 0)
-      VOXCAST_CO_RETURN_IF_ERROR(co_await manifest_.delete_show({stage, index, index}));
-    VOXCAST_CO_RETURN_IF_ERROR(co_await store_.remove_interval({stage, index}, stored));
+  for (const Show& show : bucket.deleted_shows) {
+    const std::ranges::subrange deleted_files(files.lower_bound(show.first_interval_index),
+                                              files.upper_bound(show.last_interval_index));
+    for (const auto& [index, stored] : deleted_files) {
+      // A commit that was under way during the deletion may have added an entry since.
+      if (bucket.entries.erase(index) > 0)
+        VOXCAST_CO_RETURN_IF_ERROR(co_await manifest_.delete_show(show));
+      VOXCAST_CO_RETURN_IF_ERROR(co_await store_.remove_interval({stage, index}, stored));
+    }
+    // A full disk must not stop the deletion that frees it; the show's next bucket tries again.
+    if (!deleted_files.empty()) std::ignore = co_await store_.write_tombstone(show);
   }
   co_return Status();
 }

@@ -42,6 +42,7 @@ class ArchiveRepairer {
   Task<Status> sweep_stages(Pass& pass);
   Task<Status> sweep_stage(Pass& pass, StageName stage);
   Task<Status> sweep_bucket(Pass& pass, SegmentKey bucket_key);
+  Task<Status> restore_tombstones(StageName stage);
   Task<Result<ManifestBucket>> restore_bucket(SegmentKey bucket_key, const StoredBucket& files);
   Task<Result<std::vector<ManifestEntry>>> find_lost_entries(StageName stage,
                                                              const StoredBucket& files,

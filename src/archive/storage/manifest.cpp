@@ -59,9 +59,8 @@ Result<std::vector<ManifestEntry>> parse_entries(const std::vector<KeyValue>& va
 }  // namespace
 
 bool ManifestBucket::is_deleted(IntervalIndex index) const {
-  return std::ranges::any_of(deleted_shows, [index](const Show& show) {
-    return show.first_interval_index <= index && index <= show.last_interval_index;
-  });
+  return std::ranges::any_of(deleted_shows,
+                             [index](const Show& show) { return show.contains_interval(index); });
 }
 
 Task<Result<std::optional<ManifestEntry>>> Manifest::read_entry(SegmentKey key) {

@@ -12,6 +12,7 @@ namespace {
 constexpr std::size_t max_pending_count = 96;
 constexpr std::string_view segment_extension = ".vxs";
 constexpr std::string_view commit_extension = ".commit";
+constexpr std::string_view tombstone_extension = ".deleted";
 
 std::string get_bucket_path(const SegmentKey& key) {
   return encode_stage_name(key.stage) + "/" +
@@ -38,6 +39,17 @@ void add_file_name(StoredBucket& bucket, std::string_view name) {
         parse_name_number(suffix.substr(1, suffix.size() - 1 - segment_extension.size()), 16);
     if (hash) bucket[*index].segment_hashes.push_back(*hash);
   }
+}
+
+std::optional<Show> parse_tombstone_name(const StageName& stage, std::string_view name) {
+  const std::size_t dash_index = name.find('-');
+  if (dash_index == std::string_view::npos || !name.ends_with(tombstone_extension))
+    return std::nullopt;
+  name.remove_suffix(tombstone_extension.size());
+  const auto first_index = parse_name_number(name.substr(0, dash_index));
+  const auto last_index = parse_name_number(name.substr(dash_index + 1));
+  if (!first_index || !last_index) return std::nullopt;
+  return Show{stage, *first_index, *last_index};
 }
 
 }  // namespace
@@ -110,6 +122,24 @@ Task<Status> SegmentStore::remove_interval(SegmentKey key, StoredInterval files)
         [&](auto callback) { disk_.remove_file(path, std::move(callback)); }));
   }
   co_return Status();
+}
+
+Task<Status> SegmentStore::write_tombstone(const Show& show) {
+  return write_file(
+      fmt::format("{}/{}-{}{}", encode_stage_name(show.stage),
+                  format_interval_index(show.first_interval_index),
+                  format_interval_index(show.last_interval_index), tombstone_extension),
+      std::make_shared<std::string>());
+}
+
+Task<Result<std::vector<Show>>> SegmentStore::list_tombstones(StageName stage) {
+  const auto names = co_await list_directory(encode_stage_name(stage));
+  VOXCAST_CO_RETURN_IF_ERROR(names);
+  std::vector<Show> shows;
+  for (const std::string& name : *names) {
+    if (const auto show = parse_tombstone_name(stage, name)) shows.push_back(*show);
+  }
+  co_return shows;
 }
 
 Task<Result<std::vector<StageName>>> SegmentStore::list_stages() {

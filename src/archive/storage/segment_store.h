@@ -3,7 +3,7 @@
 #include <map>
 
 #include "archive/disk.h"
-#include "archive/segment_record.h"
+#include "archive/show.h"
 #include "core/task.h"
 
 namespace voxcast {
@@ -27,6 +27,9 @@ class SegmentStore {
   Task<Status> write_commit_record(SegmentRecord record);
   Task<Result<SegmentRecord>> read_commit_record(SegmentKey key);
   Task<Status> remove_interval(SegmentKey key, StoredInterval files);
+  // A tombstone is the empty file STAGE/FIRST-LAST.deleted.
+  Task<Status> write_tombstone(const Show& show);
+  Task<Result<std::vector<Show>>> list_tombstones(StageName stage);
 
   Task<Result<std::vector<StageName>>> list_stages();
   // Returns the first interval of each bucket, in order.

@@ -36,7 +36,7 @@ bool is_selected(const ReplaySelection& selection, const Show& show) {
                                   : show.first_interval_index;
   return selection.stage.value_or(show.stage) == show.stage &&
          selection.show_id.value_or(show.first_interval_index) == show.first_interval_index &&
-         show.first_interval_index <= index && index <= show.last_interval_index;
+         show.contains_interval(index);
 }
 
 }  // namespace
