@@ -52,6 +52,21 @@ machine) for every connection between members, on the one thread that proxies th
 With one member down, that thread used 54% of a core on a smaller machine: 24% with an exact socket lookup, and 13% when it also remembers the
 process ids. The stall itself was never reproduced.
 
+## Stages after a loss of etcd
+Running nodes passed the latest stage state among themselves, which looked sufficient. The independent check erased all three
+control disks and then restarted the other nodes: they had overwritten their cached membership with the new store's, so a stage
+on hold went on air. A stage that was not in the control nodes' file vanished mid-show.
+
+| Option | Assessment |
+|---|---|
+| Nodes keep the later record, and nobody writes it back | Stops the leak, but `voxcast stage` does not know an added stage |
+| Every node may write it back | A rig or an edge relay could then create stages |
+| Nodes keep the later record, and encoders write it back (chosen) | An encoder already decides who gets the media |
+
+A removal now leaves a tombstone, or an encoder that was down would bring the stage back. The same check found that
+`replay delete` kept its tombstone only in etcd, so a node that had missed the deletion restored the show into a rebuilt manifest.
+Archive nodes now keep it on disk too. A rollback of etcd therefore undoes nothing that a node with its disk has seen.
+
 ## First start
 A `--bootstrap` flag left in a unit file would let a wiped member vote under its old id. Instead the three processes
 exchange random run ids, and bootstrap only if all three have no data; the sum of the ids is the cluster token, so a

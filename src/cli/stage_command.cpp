@@ -1,7 +1,6 @@
 #include <fmt/core.h>
 
 #include "cli/cluster_options.h"
-#include "cluster/control/control_routes.h"
 #include "cluster/topology.h"
 #include "node/operator/cluster_status.h"
 #include "node/operator/stage_control.h"
@@ -20,7 +19,7 @@ Status print_stages(OperatorClient& client) {
 
 Task<Status> change_stage(OperatorClient& client, const std::string& action,
                           const StageName& name) {
-  if (action == "remove") return client.change_membership(control_routes::remove_stage, name);
+  if (action == "remove") return remove_stage(client, name);
   if (action != "add") return set_stage_state(client, name, *parse_stage_state(action));
   const Membership configured = make_initial_membership(client.get_config());
   const StageRecord* stage = find_stage(configured, name);
@@ -38,7 +37,7 @@ CommandRunner add_stage_command(CLI::App& command) {
         {"live", "Show the stage to the audience"},
         {"hold", "Take the stage off air; viewers stay connected"},
         {"ended", "End the show"},
-        {"remove", "Remove a stage; its recordings stay"}}) {
+        {"remove", "End the show and remove the stage; its recordings stay"}}) {
     command.add_subcommand(action, description)
         ->add_option("name", *name, "Stage name")
         ->required();

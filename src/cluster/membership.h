@@ -33,6 +33,7 @@ struct StageRecord {
   std::array<double, 3> volume_m = {4, 4, 3};  // Width (x), depth (z) and height (y).
   double voxel_size_m = 0.004;
   double base_layer_cap_mbps = 1;  // On the wire, without audio.
+  bool is_removed = false;         // A tombstone, which only a MembershipSnapshot holds.
   bool operator==(const StageRecord&) const = default;
 };
 

@@ -15,6 +15,8 @@ inline constexpr const char* register_node = "/control/nodes/register";
 inline constexpr const char* remove_node = "/control/nodes/remove";
 inline constexpr const char* put_stage = "/control/stages/put";
 inline constexpr const char* remove_stage = "/control/stages/remove";
+// For encoders. Body: a StageRecord that etcd has lost; it is ignored unless it is the latest.
+inline constexpr const char* restore_stage = "/control/stages/restore";
 // For archive nodes: a serialized Transaction, whose keys all start with archive_key_prefix.
 inline constexpr const char* archive_transaction = "/control/archive-transaction";
 inline constexpr const char* archive_key_prefix = "/voxcast/archive/";

@@ -123,6 +123,11 @@ Task<Status> ControlService::change_membership(HttpRequest request) {
       co_return make_permission_error(request);
     co_return co_await membership_store_.put_node(*node);
   }
+  if (request.target == control_routes::restore_stage && request.peer_role == Role::Encoder) {
+    const Result<StageRecord> stage = parse_membership_json<StageRecord>(request.body);
+    VOXCAST_CO_RETURN_IF_ERROR(stage);
+    co_return co_await membership_store_.restore_stage(*stage);
+  }
   if (request.peer_role != Role::Operator) co_return make_permission_error(request);
   if (request.target == control_routes::put_stage) {
     const Result<StageRecord> stage = parse_membership_json<StageRecord>(request.body);

@@ -10,6 +10,21 @@ namespace {
 constexpr Duration retry_interval = 250ms;
 constexpr Duration poll_timeout = control_routes::max_poll_duration + 1500ms;
 
+// Returns the known stages that are later than those in stages, after merging them into it.
+std::vector<StageRecord> merge_later_stages(const std::vector<StageRecord>& known_stages,
+                                            std::vector<StageRecord>& stages) {
+  std::vector<StageRecord> later_stages;
+  for (const StageRecord& known : known_stages) {
+    const auto stage = std::ranges::lower_bound(stages, known.name, {}, &StageRecord::name);
+    const bool is_listed = stage != stages.end() && stage->name == known.name;
+    // A record from a configuration file has time zero, so it is never later.
+    if (known.state_change_time <= (is_listed ? stage->state_change_time : ClusterTime())) continue;
+    stages.insert(is_listed ? stages.erase(stage) : stage, known);
+    later_stages.push_back(known);
+  }
+  return later_stages;
+}
+
 }  // namespace
 
 MembershipFollower::MembershipFollower(HttpClient& client, std::vector<Address> control_addresses,
@@ -23,7 +38,7 @@ MembershipFollower::MembershipFollower(HttpClient& client, std::vector<Address> 
 }
 
 Membership MembershipFollower::get_membership() const {
-  Membership membership = snapshot_.membership;
+  Membership membership = snapshot_.get_current_membership();
   std::erase_if(membership.nodes,
                 [&](const NodeRecord& node) { return node.name == own_record_.name; });
   membership.nodes.insert(
@@ -48,11 +63,23 @@ Task<Status> MembershipFollower::poll_membership() {
   if (!body->empty()) {
     Result<MembershipSnapshot> snapshot = parse_membership_json<MembershipSnapshot>(*body);
     VOXCAST_CO_RETURN_IF_ERROR(snapshot);
-    if (std::exchange(snapshot_, *snapshot) != *snapshot) handle_change_();
+    VOXCAST_CO_RETURN_IF_ERROR(co_await apply_snapshot(std::move(*snapshot)));
   }
   if (std::ranges::count(snapshot_.membership.nodes, own_record_) == 0) {
     VOXCAST_CO_RETURN_IF_ERROR(co_await control_nodes_.call_any_node(
         {control_routes::register_node, format_membership_json(own_record_)}));
+  }
+  co_return Status();
+}
+
+Task<Status> MembershipFollower::apply_snapshot(MembershipSnapshot snapshot) {
+  const std::vector<StageRecord> lost_stages =
+      merge_later_stages(snapshot_.membership.stages, snapshot.membership.stages);
+  if (std::exchange(snapshot_, snapshot) != snapshot) handle_change_();
+  if (own_record_.role != Role::Encoder) co_return Status();
+  for (const StageRecord& stage : lost_stages) {
+    VOXCAST_CO_RETURN_IF_ERROR(co_await control_nodes_.call_any_node(
+        {control_routes::restore_stage, format_membership_json(stage)}));
   }
   co_return Status();
 }

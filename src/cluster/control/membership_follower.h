@@ -7,7 +7,8 @@
 namespace voxcast {
 
 // Keeps one node registered and its view of the membership current. While no control node answers,
-// the last view stays in force.
+// the last view stays in force. A stage record never steps back, even if etcd is lost or rolled
+// back; encoders then write it to etcd again.
 class MembershipFollower : public StateMachine {
  public:
   // Calls handle_change after each change of get_snapshot().
@@ -26,6 +27,7 @@ class MembershipFollower : public StateMachine {
  private:
   Task<Status> follow_membership();
   Task<Status> poll_membership();
+  Task<Status> apply_snapshot(MembershipSnapshot snapshot);
 
   NodeGroupClient control_nodes_;
   NodeRecord own_record_;

@@ -11,10 +11,18 @@ namespace voxcast {
 
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(NodeRecord, name, role, region, address, web_url, stage,
                                    has_images, has_audio)
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(StageRecord, name, state, state_change_time, frame_rate_hz,
-                                   volume_m, voxel_size_m, base_layer_cap_mbps)
+// Records that release 0.1 stored lack is_removed.
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(StageRecord, name, state, state_change_time,
+                                                frame_rate_hz, volume_m, voxel_size_m,
+                                                base_layer_cap_mbps, is_removed)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Membership, nodes, stages)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(MembershipSnapshot, store_id, revision, membership)
+
+Membership MembershipSnapshot::get_current_membership() const {
+  Membership current = membership;
+  std::erase_if(current.stages, [](const StageRecord& stage) { return stage.is_removed; });
+  return current;
+}
 
 Status validate_node_name(std::string_view name) {
   const auto is_allowed = [](unsigned char character) {

@@ -12,6 +12,8 @@ struct MembershipSnapshot {
   bool operator==(const MembershipSnapshot&) const = default;
 
   std::string get_version() const { return store_id + "/" + std::to_string(revision); }
+  // Omits the tombstones of removed stages.
+  Membership get_current_membership() const;
 };
 
 // A node name is also a file name and a certificate's common name.

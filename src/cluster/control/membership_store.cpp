@@ -61,27 +61,59 @@ Task<Status> MembershipStore::put_node(NodeRecord node) {
 }
 
 Task<Status> MembershipStore::remove_node(NodeName name) {
-  return remove_key(node_prefix + name, "node \"" + name + '"');
+  const std::string key = node_prefix + name;
+  const Result<TransactionResult> result = co_await store_.await_transaction({.reads = {{key}}});
+  VOXCAST_CO_RETURN_IF_ERROR(result);
+  if (result->reads[0].empty())
+    co_return make_error(ErrorCode::NotFound, "the cluster has no node \"" + name + '"');
+  co_return co_await apply_change({.deletes = {{key}}});
 }
 
 Task<Status> MembershipStore::put_stage(StageRecord stage) {
-  VOXCAST_CO_RETURN_IF_ERROR(validate_stage_name(stage.name));
-  const std::string key = stage_prefix + stage.name;
-  const Result<TransactionResult> result = co_await store_.await_transaction({.reads = {{key}}});
-  VOXCAST_CO_RETURN_IF_ERROR(result);
-  std::vector<StageRecord> stored;
-  VOXCAST_CO_RETURN_IF_ERROR(parse_entries(result->reads[0], stored));
-  if (!stored.empty() && stored[0] == stage) co_return Status();
-  if (!stored.empty() && stored[0].state_change_time >= stage.state_change_time) {
-    co_return make_error(ErrorCode::Conflict, "stage \"" + stage.name + "\" has a later change");
+  const Result<StoredStage> stored = co_await read_stage(stage.name);
+  VOXCAST_CO_RETURN_IF_ERROR(stored);
+  if (stored->record == stage) co_return Status();
+  if (stored->record.state_change_time >= stage.state_change_time) {
+    if (!stored->record.is_removed)
+      co_return make_error(ErrorCode::Conflict, "stage \"" + stage.name + "\" has a later change");
+    stage.state_change_time = stored->record.state_change_time + 1us;
   }
-  const std::int64_t revision = stored.empty() ? 0 : result->reads[0][0].revision;
-  co_return co_await apply_change(
-      {.conditions = {{key, revision}}, .puts = {{key, format_membership_json(stage)}}});
+  co_return co_await swap_stage(stored->revision, stage);
+}
+
+Task<Status> MembershipStore::restore_stage(StageRecord stage) {
+  const Result<StoredStage> stored = co_await read_stage(stage.name);
+  VOXCAST_CO_RETURN_IF_ERROR(stored);
+  if (stored->record.state_change_time >= stage.state_change_time) co_return Status();
+  co_return co_await swap_stage(stored->revision, stage);
 }
 
 Task<Status> MembershipStore::remove_stage(StageName name) {
-  return remove_key(stage_prefix + name, "stage \"" + name + '"');
+  const Result<StoredStage> stored = co_await read_stage(name);
+  VOXCAST_CO_RETURN_IF_ERROR(stored);
+  if (stored->record.is_removed)
+    co_return make_error(ErrorCode::NotFound, "the cluster has no stage \"" + name + '"');
+  const StageRecord tombstone{.name = name,
+                              .state = StageState::Ended,
+                              .state_change_time = stored->record.state_change_time + 1us,
+                              .is_removed = true};
+  co_return co_await swap_stage(stored->revision, tombstone);
+}
+
+Task<Result<MembershipStore::StoredStage>> MembershipStore::read_stage(StageName name) {
+  VOXCAST_CO_RETURN_IF_ERROR(validate_stage_name(name));
+  const auto result = co_await store_.await_transaction({.reads = {{stage_prefix + name}}});
+  VOXCAST_CO_RETURN_IF_ERROR(result);
+  if (result->reads[0].empty()) co_return StoredStage();
+  const Result<StageRecord> record = parse_membership_json<StageRecord>(result->reads[0][0].value);
+  VOXCAST_CO_RETURN_IF_ERROR(record);
+  co_return StoredStage{*record, result->reads[0][0].revision};
+}
+
+Task<Status> MembershipStore::swap_stage(std::int64_t expected_revision, const StageRecord& stage) {
+  const std::string key = stage_prefix + stage.name;
+  return apply_change(
+      {.conditions = {{key, expected_revision}}, .puts = {{key, format_membership_json(stage)}}});
 }
 
 Task<Status> MembershipStore::fill_empty_store() {
@@ -101,14 +133,6 @@ Task<Status> MembershipStore::fill_empty_store() {
     VOXCAST_CO_RETURN_IF_ERROR(co_await apply_change(std::move(batch)));
   }
   co_return Status();
-}
-
-Task<Status> MembershipStore::remove_key(std::string key, std::string description) {
-  const Result<TransactionResult> result = co_await store_.await_transaction({.reads = {{key}}});
-  VOXCAST_CO_RETURN_IF_ERROR(result);
-  if (result->reads[0].empty())
-    co_return make_error(ErrorCode::NotFound, "the cluster has no " + description);
-  co_return co_await apply_change({.deletes = {{key}}});
 }
 
 Task<Status> MembershipStore::apply_change(Transaction change) {

@@ -16,13 +16,22 @@ class MembershipStore {
   Task<Result<std::optional<MembershipSnapshot>>> read_snapshot(std::string known_version);
   Task<Status> put_node(NodeRecord node);
   Task<Status> remove_node(NodeName name);
-  // Fails with Conflict unless stage.state_change_time exceeds the stored one.
+  // Fails with Conflict if the stage exists, unless stage.state_change_time exceeds the stored one.
   Task<Status> put_stage(StageRecord stage);
+  // Does nothing unless stage is later than the stored record or tombstone.
+  Task<Status> restore_stage(StageRecord stage);
+  // Leaves a tombstone, so that a node that missed the removal cannot restore the stage.
   Task<Status> remove_stage(StageName name);
 
  private:
+  struct StoredStage {
+    StageRecord record{.is_removed = true};
+    std::int64_t revision = 0;
+  };
+
+  Task<Result<StoredStage>> read_stage(StageName name);
+  Task<Status> swap_stage(std::int64_t expected_revision, const StageRecord& stage);
   Task<Status> fill_empty_store();
-  Task<Status> remove_key(std::string key, std::string description);
   Task<Status> apply_change(Transaction change);
 
   KeyValueStore& store_;

@@ -50,7 +50,7 @@ Task<Result<Membership>> OperatorClient::fetch_membership() {
                            control_addresses_.begin());
   const auto snapshot = parse_membership_json<MembershipSnapshot>(**answer);
   VOXCAST_CO_RETURN_IF_ERROR(snapshot);
-  co_return snapshot->membership;
+  co_return snapshot->get_current_membership();
 }
 
 Task<Status> OperatorClient::change_membership(std::string target, std::string body) {

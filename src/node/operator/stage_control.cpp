@@ -104,6 +104,11 @@ Task<Status> set_stage_state(OperatorClient& client, StageName name, StageState 
                   fmt::join(pending_nodes, ", ")));
 }
 
+Task<Status> remove_stage(OperatorClient& client, StageName name) {
+  VOXCAST_CO_RETURN_IF_ERROR(co_await set_stage_state(client, name, StageState::Ended));
+  co_return co_await client.change_membership(control_routes::remove_stage, name);
+}
+
 Task<Status> apply_stage_settings(OperatorClient& client, StageRecord stage) {
   VOXCAST_CO_RETURN_IF_ERROR(validate_stage_name(stage.name));
   const Result<Membership> membership = co_await client.fetch_membership();

@@ -85,7 +85,12 @@ Status rebroadcast_show(OperatorClient& client, const ReplayRange& range,
   StageRecord stage = settings != nullptr ? *settings : StageRecord();
   stage.name = options.target_stage;
   VOXCAST_RETURN_IF_ERROR(client.run_task(apply_stage_settings(client, stage)));
-  const bool controls_state = existing == nullptr || existing->state == StageState::Ended;
+  // A rebroadcast that was killed left its rig registered and its stage live.
+  const NodeRecord* rig = find_node(*membership, options.rig_name);
+  const bool was_interrupted =
+      rig != nullptr && rig->stage == stage.name && stage.state == StageState::Live;
+  const bool controls_state =
+      existing == nullptr || existing->state == StageState::Ended || was_interrupted;
   if (controls_state)
     VOXCAST_RETURN_IF_ERROR(client.run_task(set_stage_state(client, stage.name, StageState::Live)));
 

@@ -12,6 +12,7 @@ namespace {
 
 const NodeRecord configured_relay{.name = "relay-1", .address = {"relay", 1}};
 const NodeRecord added_relay{.name = "relay-2", .address = {"relay", 2}};
+const NodeRecord encoder{.name = "encoder", .role = Role::Encoder};
 
 class ControlServiceTest : public testing::Test {
  protected:
@@ -38,11 +39,20 @@ class ControlServiceTest : public testing::Test {
     return request_status(role, "name", control_routes::put_stage, format_membership_json(stage));
   }
 
+  // Returns the view that an encoder has one second after it starts from cached_snapshot.
+  Membership run_encoder(const MembershipSnapshot& cached_snapshot) {
+    MembershipFollower encoder_follower(encoder_client, {{"control"}}, encoder, cached_snapshot,
+                                        [] {});
+    clock.advance_by(1s);
+    return encoder_follower.get_membership();
+  }
+
   VirtualClock clock;
   MemoryStore store{clock};
   VirtualHttpClient::Servers servers;
   ControlService service{store, {.store_id = "id", .membership = {{configured_relay}, {{"main"}}}}};
   VirtualHttpClient relay_client{clock, servers, Role::Relay, added_relay.name};
+  VirtualHttpClient encoder_client{clock, servers, Role::Encoder, encoder.name};
   MembershipFollower follower{relay_client, {{"control"}}, added_relay, {}, [] {}};
 };
 
@@ -84,6 +94,43 @@ TEST_F(ControlServiceTest, SimultaneousPollsShareOneReadOfTheStore) {
   EXPECT_LE(store.read_entry_count, 4U);  // Two keys each for the periodic and the shared read.
 }
 
+TEST_F(ControlServiceTest, AStageNeverStepsBackAndAnEncoderRestoresIt) {
+  const std::vector<StageRecord> stages = {{"added", StageState::Live, ClusterTime(4s)},
+                                           {"main", StageState::Hold, ClusterTime(5s)}};
+  for (const StageRecord& stage : stages) ASSERT_EQ(put_stage(Role::Operator, stage), 200);
+  clock.advance_by(1s);
+  store.entries.clear();
+  clock.advance_by(5s);
+  EXPECT_TRUE(follower.get_membership().stages == stages);
+  EXPECT_TRUE(run_encoder({}).stages == std::vector<StageRecord>{{"main"}});
+
+  run_encoder(follower.get_snapshot());
+  EXPECT_TRUE(run_encoder({}).stages == stages);
+}
+
+TEST_F(ControlServiceTest, AnOldViewRestoresNoRemovedOrUnappliedStage) {
+  ASSERT_EQ(put_stage(Role::Operator, {"main", StageState::Live, ClusterTime(5s)}), 200);
+  clock.advance_by(1s);
+  MembershipSnapshot old_snapshot = follower.get_snapshot();
+  old_snapshot.membership.stages.push_back({"only configured"});
+  ASSERT_EQ(request_status(Role::Operator, "", control_routes::remove_stage, "main"), 200);
+  EXPECT_TRUE(run_encoder(old_snapshot).stages.empty());
+  EXPECT_EQ(request_status(Role::Operator, "", control_routes::remove_stage, "main"), 404);
+
+  ASSERT_EQ(put_stage(Role::Operator, {"main", StageState::Rehearsal, ClusterTime(1us)}), 200);
+  EXPECT_EQ(run_encoder(old_snapshot).stages.at(0).state, StageState::Rehearsal);
+  EXPECT_EQ(follower.get_membership().stages.size(), 1U);
+}
+
+TEST(MembershipJson, ParsesAStageThatWasStoredWithoutIsRemoved) {
+  const auto stage = parse_membership_json<StageRecord>(
+      R"({"name":"main","state":"hold","state_change_time":7,"frame_rate_hz":25,
+          "volume_m":[5,4,3],"voxel_size_m":0.005,"base_layer_cap_mbps":2})");
+  ASSERT_TRUE(stage);
+  EXPECT_TRUE(*stage ==
+              (StageRecord{"main", StageState::Hold, ClusterTime(7us), 25, {5, 4, 3}, 0.005, 2}));
+}
+
 TEST_F(ControlServiceTest, ACertificateAllowsOnlyItsOwnRecord) {
   const std::string record = format_membership_json(added_relay);
   EXPECT_EQ(request_status(Role::Relay, "relay-2", control_routes::register_node, record), 200);
@@ -92,6 +139,9 @@ TEST_F(ControlServiceTest, ACertificateAllowsOnlyItsOwnRecord) {
   EXPECT_EQ(request_status(Role::Relay, "relay-2", control_routes::remove_node, "relay-1"), 403);
   EXPECT_EQ(request_status(Role::Viewer, "", control_routes::poll_membership, ""), 403);
   EXPECT_EQ(put_stage(Role::Encoder, {"other"}), 403);
+  const std::string stage = format_membership_json(StageRecord{"other"});
+  for (const Role role : {Role::Rig, Role::Relay, Role::Archive})
+    EXPECT_EQ(request_status(role, "control", control_routes::restore_stage, stage), 403);
 }
 
 TEST_F(ControlServiceTest, OnlyArchiveNodesReachTheManifestAndNothingElse) {
