@@ -20,6 +20,10 @@ from fault_cluster import run_ip, unshare_network
 
 TUNSETIFF, IFF_TUN, IFF_NO_PI = 0x400454CA, 0x0001, 0x1000
 RELOAD_INTERVAL_S = 0.033
+VIEWER_HOST_NUMBER = 2
+# The offsets in an IPv4 packet of the last 16 bits of the viewer's address and of its port; the address's change.
+NAT_FIELDS = {"uplink": (14, 20, 1), "downlink": (18, 22, -1)}
+CHECKSUM_OFFSET = 10
 
 
 def open_tunnel(name, address):
@@ -28,6 +32,21 @@ def open_tunnel(name, address):
     run_ip(f"address add {address}/24 dev {name}")
     run_ip(f"link set {name} up txqueuelen 10000")
     return descriptor
+
+
+def translate_address(packet, direction, address_change_count):
+    """Acts as a NAT, and returns None for a packet to an earlier address.
+
+    The port falls by as much as the address rises, so that UDP and TCP checksums stay valid.
+    """
+    address_offset, port_offset, sign = NAT_FIELDS[direction]
+    if packet[0] >> 4 != 4 or (sign < 0 and packet[address_offset + 1] != VIEWER_HOST_NUMBER + address_change_count):
+        return None
+    packet = bytearray(packet)
+    for offset, factor in [(address_offset, sign), (port_offset, -sign), (CHECKSUM_OFFSET, -sign)]:
+        (value,) = struct.unpack_from("!H", packet, offset)
+        struct.pack_into("!H", packet, offset, (value + factor * address_change_count) % 0xFFFF)
+    return packet
 
 
 class LinkDirection:
@@ -41,7 +60,8 @@ class LinkDirection:
 
     def enqueue_packet(self, now, packet, settings):
         bytes_per_s = settings[f"{self.name}_mbps"] * 1e6 / 8
-        if bytes_per_s == 0 or (self.idle_time - now) * bytes_per_s > settings["buffer_kib"] * 1024:
+        packet = translate_address(packet, self.name, settings["address_change_count"])
+        if not packet or bytes_per_s == 0 or (self.idle_time - now) * bytes_per_s > settings["buffer_kib"] * 1024:
             return
         self.idle_time = max(self.idle_time, now) + len(packet) / bytes_per_s
         # Bursts have a mean length of two packets.
@@ -76,7 +96,7 @@ def main():
     link_index, settings_path, *command = sys.argv[1:]
     cluster_descriptor = open_tunnel(f"link{link_index}", f"198.18.{link_index}.1")
     unshare_network()
-    viewer_descriptor = open_tunnel("access", f"198.18.{link_index}.2")
+    viewer_descriptor = open_tunnel("access", f"198.18.{link_index}.{VIEWER_HOST_NUMBER}")
     run_ip("route add 192.0.2.0/24 dev access")
     parent_id = os.getpid()
     if os.fork():

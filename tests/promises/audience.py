@@ -10,6 +10,7 @@ from fault_cluster import SOURCE_DIRECTORY, WEB_PORT_INDEX
 from source_pattern import compile_pattern
 
 TICKET_LIFETIME_S = 15  # Most failovers and stage switches then happen with an expired ticket.
+DISPLAY_DELAY_S = 0.025  # Some viewers ask for the frame of a predicted display time, as in OpenXR.
 LINK_FIELDS = ["downlink_mbps", "uplink_mbps", "delay_s", "jitter_s", "loss", "buffer_kib"]
 LINKS = {
     "loopback": None,
@@ -34,6 +35,7 @@ class Viewer:
         self.name = f"viewer-{index}-{self.transport}-{self.link}-{'crew' if self.is_crew else 'audience'}"
         self.link_path = recorder.output_directory / f"link-{index}.json"
         command = self.build_browser_command() if is_browser else self.build_native_command()
+        self.address_change_count = 0
         if LINKS[self.link]:
             self.set_link()
             command = [sys.executable, SOURCE_DIRECTORY / "access_link.py", index, self.link_path, *command]
@@ -56,7 +58,10 @@ class Viewer:
             "ticket": self.issue_ticket(TICKET_LIFETIME_S),
             "stage": f"stage-{self.stage_indexes[0]}",
             "transport": self.transport,
+            "display_delay_s": DISPLAY_DELAY_S if self.index % 4 == 1 else 0,
         }
+        if self.recorder.other_library_path and self.index % 2 == 0:
+            options["library_path"] = self.recorder.other_library_path
         return cluster.build_viewer_command("record_viewer.py", relays[self.index % len(relays)], **options)
 
     def build_browser_command(self):
@@ -69,6 +74,7 @@ class Viewer:
 
     def set_link(self, **changes):
         settings = dict(zip(LINK_FIELDS, LINKS[self.link]), seed=f"{self.recorder.seed}/{self.index}", **changes)
+        settings["address_change_count"] = self.address_change_count
         temporary_path = self.link_path.with_suffix(".tmp")
         temporary_path.write_text(json.dumps(settings))
         temporary_path.replace(self.link_path)

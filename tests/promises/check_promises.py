@@ -41,6 +41,7 @@ def main():
     parser.add_argument("--duration", type=float, default=60, help="seconds during which faults start")
     parser.add_argument("--full-size", action="store_true", help="use 300,000 points a frame instead of 26,000")
     parser.add_argument("--no-browser", action="store_true", help="record only C API viewers")
+    parser.add_argument("--other-library", type=Path, help="libvoxcast.so of another release, for every second viewer")
     parser.add_argument("--check-only", action="store_true", help="check the existing record in output_directory")
     arguments = parser.parse_args()
     output_directory = arguments.output_directory.resolve()
@@ -49,7 +50,7 @@ def main():
             parser.error(f"output_directory {output_directory} exists")
         enter_cluster_network()
         edge_length = FULL_EDGE_LENGTH if arguments.full_size else SMALL_EDGE_LENGTH
-        recorder = RunRecorder(output_directory, arguments.profile, arguments.seed, edge_length)
+        recorder = RunRecorder(output_directory, arguments.profile, arguments.seed, edge_length, arguments.other_library)
         recorder.record_run(arguments.duration, has_browser=not arguments.no_browser)
 
     record = load_record(output_directory)

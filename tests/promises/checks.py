@@ -17,6 +17,7 @@ from timeline import (
     list_viewer_faults,
 )
 
+SOLD_OUT_PROFILES = ["overload", "sold_out"]
 FRAME_RATE_HZ = 30
 MAX_FRAME_AGE_S = 0.4
 MAX_DRAIN_FREEZE_S = 0.1
@@ -38,6 +39,12 @@ def is_source_frame(record, frame):
         and frame["missing_voxel_count"] <= missing_fraction * record["voxel_count"]
         and frame["color_mean_square_error"] <= max_color_error
     )
+
+
+def is_captured_between(event, start, end):
+    if "capture_time" in event:
+        return start < event["capture_time"] < end
+    return start + MAX_FRAME_AGE_S < event["time"] < end  # The browser's sound has no timestamp.
 
 
 def describe_frame(frame):
@@ -103,10 +110,10 @@ def check_p2_content(record):
 def check_p2_age(record):
     for viewer in record["viewers"]:
         for frame in viewer["frame"]:
-            capture_time = frame["capture_time"]
-            if not frame["time"] - MAX_FRAME_AGE_S <= capture_time <= frame["return_time"]:
+            age_s = frame["time"] + frame["display_delay_s"] - frame["capture_time"]
+            if age_s > MAX_FRAME_AGE_S or frame["capture_time"] > frame["return_time"]:
                 context = describe_interval(record, viewer, frame["time"], frame["time"])
-                yield f"{context}: age {frame['time'] - capture_time:.3f} s"
+                yield f"{context}: age {age_s:.3f} s"
 
 
 def check_p3_recovery(record):
@@ -117,7 +124,7 @@ def check_p3_recovery(record):
 
 
 def check_audio_recovery(record):
-    for viewer in list_native_viewers(record):
+    for viewer in list_admitted_viewers(record):
         for start, end in list_gaps(record, viewer, "audio"):
             if end - start > MAX_RECOVERY_S:
                 yield describe_gap(record, viewer, start, end)
@@ -160,7 +167,7 @@ def check_p5_admission(record):
     """An admitted viewer is never refused, although relays are full or its ticket has expired."""
     for viewer in record["viewers"]:
         refusals = [event for event in viewer["state"] if event["state"] in ["full", "denied"]]
-        if not viewer["frame"] and not (refusals and record["profile"] == "overload"):
+        if not viewer["frame"] and not (refusals and record["profile"] in SOLD_OUT_PROFILES):
             yield f"{viewer['name']}: no frame, and no refusal under overload"
         for event in refusals:
             if viewer["frame"] and event["time"] > viewer["frame"][0]["time"]:
@@ -222,7 +229,7 @@ def check_off_air(record):
         for interval in [] if viewer["is_crew"] else record["off_air"]:
             for kind, start in [("frame", interval["start"]), ("audio", interval["start"] + MAX_CONCEALMENT_S)]:
                 events = [event for event in viewer[kind] if event["stage_index"] == interval["stage_index"]]
-                if leak_count := sum(start < event["capture_time"] < interval["end"] for event in events):
+                if leak_count := sum(is_captured_between(event, start, interval["end"]) for event in events):
                     yield f"{describe_interval(record, viewer, start, interval['end'])}: {leak_count} {kind} events"
 
 
@@ -250,7 +257,7 @@ def check_coverage(record):
     for key in ["faults", "off_air", "verifications", "archive_samples"]:
         if not record[key]:
             yield f"the record has no {key}"
-    if record["profile"] == "overload" and all(viewer["frame"] for viewer in record["viewers"]):
+    if record["profile"] in SOLD_OUT_PROFILES and all(viewer["frame"] for viewer in record["viewers"]):
         yield "no viewer was refused"
     for stage, replay in get_final_replays(record).items():
         reported = {report["capture_time_us"] for report in record["reports"][stage]}

@@ -76,11 +76,29 @@ class FaultCluster:
         self.environment = {**os.environ, "VOXCAST_CONFIG": str(directory / "voxcast.toml")}
         self.processes = {}
         (directory / "logs").mkdir(parents=True)
-        (directory / "voxcast.toml").write_text(self.format_config(profile))
-        self.run_command("init", "--directory", directory).check_returncode()
+        self.write_config(profile)
+
+    def write_config(self, profile):
+        temporary_path = self.directory / "voxcast.tmp"
+        temporary_path.write_text(self.format_config(profile))
+        temporary_path.replace(self.directory / "voxcast.toml")
+        self.run_command("init", "--directory", self.directory).check_returncode()
+
+    def add_node(self, role, profile):
+        node = f"{role}-{sum(name.startswith(role) for name in self.hosts)}"
+        self.hosts[node] = f"192.0.2.{len(self.hosts)}"
+        self.nodes.append(node)
+        self.write_config(profile)
+        self.start_nodes([node])
+        self.wait_until_ready([node])
+
+    def remove_nodes(self, nodes):
+        for node in nodes:
+            wait_until(lambda: self.run_command("node", "remove", node).returncode == 0, f"the removal of {node}")
+            self.nodes.remove(node)
 
     def get_address(self, node, port_index=0):
-        return f"{self.hosts[node]}:{7400 + 10 * self.nodes.index(node) + port_index}"
+        return f"{self.hosts[node]}:{7400 + 10 * list(self.hosts).index(node) + port_index}"
 
     def get_role_settings(self, node, profile):
         match node.split("-"):
@@ -114,7 +132,7 @@ class FaultCluster:
         return self.run_command("ticket", *options).stdout.strip()
 
     def build_viewer_command(self, script_name, relay, **options):
-        options |= {"library_path": BUILD_DIRECTORY / "lib/libvoxcast.so", "relay": self.get_address(relay)}
+        options = {"library_path": BUILD_DIRECTORY / "lib/libvoxcast.so", "relay": self.get_address(relay)} | options
         options["ca_certificate"] = (self.directory / "credentials/ca.crt").read_text()
         return [sys.executable, SOURCE_DIRECTORY / script_name, json.dumps(options, default=str)]
 
@@ -209,7 +227,7 @@ class FaultCluster:
             yield
             for node in nodes if fault in DISK_FAULTS else []:
                 self.damage_disk(node, fault)
-        self.start_nodes(nodes)
+        self.start_nodes([node for node in nodes if node in self.nodes])
 
     def inject_fault(self, nodes, fault):
         """Returns a context manager; the fault lasts for its with block."""

@@ -1,7 +1,8 @@
-// Prints what the browser viewer displays, in the format of record_viewer.py.
+// Prints what the browser viewer displays and plays, in the format of record_viewer.py.
 // Usage: node record_browser.mjs CHROMIUM_PATH URL PATTERN_WASM_PATH EDGE_LENGTH
 import { readFileSync } from "node:fs";
 import { createRequire } from "node:module";
+import { createInterface } from "node:readline";
 
 const { chromium } = createRequire(new URL("../../web/", import.meta.url))("@playwright/test");
 
@@ -47,6 +48,7 @@ function installRecorder({ patternBytes, edgeLength }) {
     printEvent("frame", {
       time,
       return_time: time,
+      display_delay_s: 0,
       capture_time_us: Math.round(detail.captureTimeMs * 1000),
       layer_count: detail.layerCount,
       ...compareFrame(decodedFrames.get(detail.captureTimeMs)),
@@ -64,8 +66,43 @@ function installRecorder({ patternBytes, edgeLength }) {
   });
 }
 
+/** Runs in the page. Identifies the tone at the audio output, as identify_tone() in source_pattern.py does. */
+function installAudioRecorder() {
+  const TONE_SPACING_HZ = 1000;
+  const SAMPLE_INTERVAL_MS = 50;
+  const connect = AudioNode.prototype.connect;
+  AudioNode.prototype.connect = function (destination) {
+    if (destination instanceof AudioDestinationNode) {
+      const analyser = new AnalyserNode(this.context, { fftSize: 512, smoothingTimeConstant: 0 });
+      const levelsDb = new Float32Array(analyser.frequencyBinCount);
+      const MIN_TONE_LEVEL_DB = -35;
+      connect.call(this, analyser);
+      setInterval(() => {
+        analyser.getFloatFrequencyData(levelsDb);
+        const peakDb = Math.max(...levelsDb);
+        const frequencyHz = (levelsDb.indexOf(peakDb) * this.context.sampleRate) / analyser.fftSize;
+        const event = { kind: "audio", stage_index: Math.round(frequencyHz / TONE_SPACING_HZ) - 1 };
+        if (peakDb > MIN_TONE_LEVEL_DB) console.info(JSON.stringify({ ...event, time: Date.now() / 1000 }));
+      }, SAMPLE_INTERVAL_MS);
+    }
+    return connect.call(this, destination);
+  };
+}
+
+/** Runs in the page. The stage list offers only the stages that the ticket allows. */
+function selectStage(stageIndex) {
+  const picker = document.getElementById("stage-picker");
+  if (![...picker.options].some(({ value }) => value === `stage-${stageIndex}`)) return;
+  console.info(JSON.stringify({ kind: "switch_stage", time: Date.now() / 1000, stage_index: stageIndex }));
+  picker.value = `stage-${stageIndex}`;
+  picker.dispatchEvent(new Event("change"));
+}
+
 const [executablePath, url, patternPath, edgeLength] = process.argv.slice(2);
-const browser = await chromium.launch({ executablePath, args: ["--enable-unsafe-swiftshader"] });
+// Sound needs a secure context, and the cluster under test serves plain HTTP.
+const secureOriginFlag = `--unsafely-treat-insecure-origin-as-secure=${new URL(url).origin}`;
+const browser = await chromium.launch({ executablePath, args: ["--enable-unsafe-swiftshader", secureOriginFlag] });
+browser.on("disconnected", () => process.exit());
 const page = await browser.newPage({ viewport: { width: 160, height: 120 } });
 page.on("console", (message) => message.type() === "info" && console.log(message.text()));
 page.on("pageerror", (error) => console.error(error));
@@ -73,4 +110,12 @@ await page.addInitScript(installRecorder, {
   patternBytes: [...readFileSync(patternPath)],
   edgeLength: Number(edgeLength),
 });
+await page.addInitScript(installAudioRecorder);
 await page.goto(url);
+await page.waitForSelector("body[data-state=playing]", { state: "attached" });
+await page.focus("#sound-button");
+await page.keyboard.press("Enter");
+for await (const line of createInterface({ input: process.stdin })) {
+  const [command, value] = JSON.parse(line);
+  if (command === "switch_stage") await page.evaluate(selectStage, value);
+}

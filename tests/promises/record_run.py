@@ -23,7 +23,8 @@ EVENT_KINDS = ["frame", "audio", "state", "stall", "switch_stage"]
 
 
 class RunRecorder:
-    def __init__(self, output_directory, profile_name, seed, edge_length):
+    def __init__(self, output_directory, profile_name, seed, edge_length, other_library_path):
+        self.other_library_path = other_library_path
         self.output_directory, self.profile, self.seed = output_directory, PROFILES[profile_name], seed
         self.cluster = FaultCluster(output_directory / "cluster", self.profile)
         self.pattern_path = compile_pattern(output_directory / "source_pattern.so")
@@ -31,7 +32,7 @@ class RunRecorder:
         self.record = {"profile": profile_name, "seed": seed, "voxel_count": edge_length**2, "checksums": {}}
         self.record |= {key: [] for key in ["viewers", "faults", "off_air", "replays", "verifications", "errors"]}
         self.clients = contextlib.ExitStack()
-        self.native_viewers = []
+        self.native_viewers, self.browsers = [], []
         for stage_index, stage in enumerate(self.cluster.stages):
             self.pattern.write_frames(self.cluster.directory / "input" / stage, stage_index)
             write_tone(self.cluster.directory / f"input/{stage}.wav", stage_index)
@@ -53,12 +54,12 @@ class RunRecorder:
     def start_clients(self, has_browser):
         for stage in self.cluster.stages:
             self.start_client(f"reports-{stage}", PROGRAM, "replay", "follow", "--stage", stage, "--json")
-        browsers = [Viewer(self, self.profile.viewer_count + 2, is_browser=True)] if has_browser else []
-        for browser in browsers:
+        self.browsers = [Viewer(self, self.profile.viewer_count + 2, is_browser=True)] if has_browser else []
+        for browser in self.browsers:
             path = self.output_directory / f"{browser.name}.jsonl"
             wait_until(lambda: '"frame"' in path.read_text(), "a browser frame")
         self.native_viewers = [Viewer(self, index) for index in range(self.profile.viewer_count)]
-        self.record["viewers"] = [viewer.get_properties() for viewer in self.native_viewers + browsers]
+        self.record["viewers"] = [viewer.get_properties() for viewer in self.native_viewers + self.browsers]
 
     @contextlib.contextmanager
     def record_fault(self, nodes, fault, is_outage=False):
@@ -69,7 +70,7 @@ class RunRecorder:
         if nodes == self.cluster.nodes:
             self.cluster.wait_until_ready(self.cluster.list_nodes("rig"))  # P3 does not cover a rig's start.
         self.record["faults"].append(entry | {"end": time.time()})
-        self.cluster.wait_until_ready(nodes)
+        self.cluster.wait_until_ready(set(nodes) & set(self.cluster.nodes))
 
     @contextlib.contextmanager
     def record_viewer_fault(self, viewer, fault, is_outage):

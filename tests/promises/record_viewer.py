@@ -61,7 +61,7 @@ def apply_commands(library, viewer):
             library.voxcast_viewer_set_bandwidth_limit(viewer, c_double(value))
 
 
-def record_events(library, viewer, pattern):
+def record_events(library, viewer, pattern, display_delay_s):
     frame, status, samples = Frame(), ViewerStatus(), (c_float * (2 * AUDIO_FRAMES_PER_TICK))()
     previous_status = None
     tick_time = time.time()
@@ -71,9 +71,11 @@ def record_events(library, viewer, pattern):
         if now - tick_time > MIN_STALL_S:
             print_event("stall", now, duration=now - tick_time)
             tick_time = now
-        if library.voxcast_viewer_get_frame(viewer, c_int64(0), byref(frame)):
+        display_time_us = c_int64(display_delay_s and int((time.clock_gettime(time.CLOCK_BOOTTIME) + display_delay_s) * 1e6))
+        if library.voxcast_viewer_get_frame(viewer, display_time_us, byref(frame)):
             fields = pattern.compare_frame(c_void_p(frame.points), frame.point_count)
             fields |= {"layer_count": frame.layer_count, "point_count": frame.point_count, "age_us": frame.age_us}
+            fields["display_delay_s"] = display_delay_s
             print_event("frame", now, return_time=time.time(), capture_time_us=frame.capture_time_us, **fields)
         audio_time_us = library.voxcast_viewer_pull_audio(viewer, c_int64(0), samples, c_int64(AUDIO_FRAMES_PER_TICK))
         if (stage_index := identify_tone(samples[::2])) is not None:
@@ -103,7 +105,8 @@ def main():
     arguments = json.loads(sys.argv[1])
     library, viewer = connect_viewer(arguments)
     threading.Thread(target=apply_commands, args=(library, viewer), daemon=True).start()
-    record_events(library, viewer, SourcePattern(arguments["pattern_path"], arguments["edge_length"]))
+    pattern = SourcePattern(arguments["pattern_path"], arguments["edge_length"])
+    record_events(library, viewer, pattern, arguments["display_delay_s"])
 
 
 if __name__ == "__main__":

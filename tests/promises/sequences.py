@@ -113,6 +113,42 @@ def change_links(recorder, generator):
         yield time.sleep(generator.uniform(0.5, 2))
 
 
+def change_addresses_during_failover(recorder, generator):
+    """Each viewer behind a link gets a new address and port, just before or after a region fails."""
+
+    def change_addresses(viewers):
+        for viewer in viewers:
+            with recorder.record_viewer_fault(viewer, "address_change", is_outage=False):
+                viewer.address_change_count += 1
+                viewer.set_link()
+            time.sleep(generator.uniform(0, 0.15))
+
+    viewers = [viewer for viewer in recorder.native_viewers + recorder.browsers if viewer.link != "loopback"]
+    for fault in cycle_shuffled(generator, OUTAGE_FAULTS):
+        generator.shuffle(viewers)
+        change_addresses(viewers[::2])
+        with recorder.record_fault(generator.choice(recorder.cluster.regions), fault):
+            change_addresses(viewers[1::2])
+            time.sleep(3)
+        yield time.sleep(generator.uniform(2, 5))
+
+
+def replace_machines(recorder, generator):
+    """Adds as many encoders or relays as there are, under new names and addresses. Then all the old ones fail."""
+    cluster = recorder.cluster
+    for role, fault in zip(itertools.cycle(["relay", "encoder"]), cycle_shuffled(generator, ["crash", "silent_crash", "drain"])):
+        old_nodes = cluster.list_nodes(role)
+        for _ in old_nodes:
+            cluster.add_node(role, recorder.profile)
+        # A viewer that sleeps through the whole replacement cannot know a new address.
+        wait_until(lambda: not any(viewer.is_suspended for viewer in recorder.native_viewers), "no suspended viewer")
+        time.sleep(generator.uniform(3, 8))
+        with recorder.record_fault(old_nodes, fault):
+            time.sleep(generator.uniform(0, 3))
+            cluster.remove_nodes(old_nodes)
+        yield time.sleep(generator.uniform(2, 4))
+
+
 def change_views(recorder, generator):
     while True:
         viewer, angle_rad = generator.choice(recorder.native_viewers[2:]), generator.uniform(-2, 2)
@@ -124,16 +160,17 @@ def change_views(recorder, generator):
 
 def switch_stages(recorder, generator):
     """Also requests stages that the ticket does not allow, and one that does not exist."""
-    for viewer in cycle_shuffled(generator, recorder.native_viewers[2:]):
+    for viewer in cycle_shuffled(generator, recorder.native_viewers[2:] + recorder.browsers):
         viewer.send_command("switch_stage", generator.randrange(recorder.profile.stage_count + 1))
         yield time.sleep(generator.uniform(0.3, 0.6))
 
 
 def switch_during_failover(recorder, generator):
     """Every viewer requests a stage at about the moment at which a region fails."""
+    viewers = recorder.native_viewers[2:] + recorder.browsers
     for fault in cycle_shuffled(generator, OUTAGE_FAULTS):
         with recorder.record_fault(generator.choice(recorder.cluster.regions), fault):
-            for viewer in generator.sample(recorder.native_viewers[2:], len(recorder.native_viewers) - 2):
+            for viewer in generator.sample(viewers, len(viewers)):
                 viewer.send_command("switch_stage", generator.randrange(recorder.profile.stage_count + 1))
                 time.sleep(generator.uniform(0, 0.03))
             time.sleep(2.5)
@@ -164,5 +201,8 @@ PROFILES = {
     ),
     "switches": Profile([switch_during_failover, change_stage_states], stage_count=3, viewer_count=12),
     "outages": Profile([fail_whole_roles, change_stage_states], has_links=True),
+    "roaming": Profile([change_addresses_during_failover, change_stage_states], has_links=True),
+    "replacement": Profile([replace_machines, change_stage_states], viewer_count=6),
+    "sold_out": Profile([fail_regions, change_stage_states], egress_mbps=10, viewer_count=22),
     "off_air": Profile([restart_while_off_air], viewer_count=6),
 }
