@@ -25,10 +25,11 @@ void DtlsAcceptor::handle_datagram(TimePoint now, const SocketAddress& source,
   }
 
   PendingHandshake& pending = entry->second;
-  if (source != pending.address) return;
   if (!is_handshake) return pending.early_datagram.assign(datagram.begin(), datagram.end());
-  // Its first hello was answered with a cookie, and a later copy without.
-  if (!pending.has_cookie && header.index == 1 && is_client_hello(datagram)) {
+  // The client has a new address, or an earlier copy of its hello was answered with a cookie.
+  // Flights go only to pending.address, so a Finished from any source validates that address.
+  if (is_client_hello(datagram) &&
+      (source != pending.address || (!pending.has_cookie && header.index == 1))) {
     return handle_hello(now, source, header, datagram);
   }
   const DtlsHandshake::Input input = pending.handshake->queue_datagram(header, datagram);
@@ -74,7 +75,7 @@ void DtlsAcceptor::handle_hello(TimePoint now, const SocketAddress& source,
                                 const DatagramHeader& header, ByteSpan datagram) {
   if (!is_client_hello(datagram) || !admit_hello(now, get_source_prefix(source))) return;
   if (can_skip_cookie_ && header.index == 0 && datagram.size() >= padded_hello_size &&
-      unvalidated_budget_.acquire_slot(now)) {
+      !pending_.contains(header.session_id) && unvalidated_budget_.acquire_slot(now)) {
     auto handshake = std::make_unique<DtlsHandshake>(context_, std::nullopt);
     handshake->queue_datagram(header, datagram);
     return add_handshake(now, {.handshake = std::move(handshake), .address = source});
@@ -90,12 +91,10 @@ void DtlsAcceptor::handle_hello(TimePoint now, const SocketAddress& source,
 
 void DtlsAcceptor::add_handshake(TimePoint now, PendingHandshake handshake) {
   const DatagramSessionId session_id = handshake.handshake->get_session_id();
-  // A handshake that replaces one without a cookie takes over its slot and its queued step.
-  if (!pending_.contains(session_id) &&
-      !pending_quota_.acquire_slot(get_source_prefix(handshake.address))) {
-    return;
-  }
+  if (!pending_quota_.acquire_slot(get_source_prefix(handshake.address))) return;
+  // It may replace an earlier handshake of the same session, and takes over its queued step.
   PendingHandshake& pending = pending_[session_id];
+  if (pending.handshake) pending_quota_.release_slot(get_source_prefix(pending.address));
   handshake.is_queued = pending.is_queued;
   pending = std::move(handshake);
   pending.deadline = now + transport_handshake_timeout;

@@ -126,6 +126,24 @@ TEST_F(DtlsHandshakeTest, CompletesIfOnlyTheFirstCopyOfTheHelloGetsACookie) {
   EXPECT_THAT(viewer.close_reasons, IsEmpty());
 }
 
+TEST_F(DtlsHandshakeTest, SurvivesAnAddressChangeDuringAnyFlight) {
+  for (int flight_index = 0; flight_index < 4; ++flight_index) {
+    relay.peers.clear();
+    viewer.messages.clear();
+    open_connection(viewer, relay);
+    run_for(flight_index * one_way_delay + 1ms);
+    ++viewer.address.port;
+    run_for(200ms);
+    viewer.send_text("request");
+    run_for(100ms);
+    ASSERT_THAT(relay.peers, SizeIs(1)) << flight_index;
+    relay.send_text("response");
+    run_for(2 * transport_handshake_timeout);
+    EXPECT_THAT(viewer.messages, ElementsAre("response")) << flight_index;
+  }
+  EXPECT_THAT(viewer.close_reasons, IsEmpty());
+}
+
 TEST_F(DtlsHandshakeTest, ClientIsNotConnectedIfTheKeyExchangeSignatureIsWrong) {
   is_dropped = [&](const Datagram& datagram) {
     if (datagram.destination != viewer.address) return false;
