@@ -15,6 +15,10 @@ constexpr std::size_t max_burst_count = 512;
 constexpr std::uint32_t extra_repair_allowance = 8;
 // A repair this small fits any buffer, so it does not wait for the pacer.
 constexpr std::uint32_t max_unpaced_repair_count = 6;
+// With so few packets in a frame, a loss burst takes several frames, and a loss shows too late for
+// a repair. The base layer is then sent twice, half of a frame interval apart.
+constexpr std::uint64_t max_sparse_frame_packet_count = 3;
+constexpr Duration base_repeat_delay = 16ms;
 
 }  // namespace
 
@@ -208,6 +212,12 @@ std::uint32_t BlockTransmitter::send_burst(TimePoint now, const FragmentRange& f
 // A receiver sees a gap only when a later packet arrives, so an idle sender repeats its last one.
 TimePoint BlockTransmitter::send_tail_probe(TimePoint now) {
   if (is_reliable_ || !bursts_.contains(unacknowledged_burst_index_)) return no_timeout;
+  if (const Burst* base = find_sparse_base(now)) {
+    if (now < base->send_time + base_repeat_delay) return base->send_time + base_repeat_delay;
+    const FragmentRange fragments = base->fragments;
+    send_burst(now, fragments);
+    counters_.repair_packet_count += fragments.count;
+  }
   const FragmentRange last = bursts_.back().fragments;
   if (!is_block_live(now, last.block_index)) return no_timeout;
   const Duration timeout = get_delays().get_round_trip_time() + 2 * max_feedback_delay;
@@ -216,6 +226,24 @@ TimePoint BlockTransmitter::send_tail_probe(TimePoint now) {
     ++counters_.repair_packet_count;
   }
   return bursts_.back().send_time + timeout;
+}
+
+// Returns the newest base layer if it is one packet, and only a little detail has followed it. A
+// sender that has shed all detail thus sheds the repetition too.
+const BlockTransmitter::Burst* BlockTransmitter::find_sparse_base(TimePoint now) const {
+  for (auto index = bursts_.get_end_index(); index-- > bursts_.get_begin_index();) {
+    const Burst& burst = bursts_[index];
+    if (sent_packet_end_ - burst.first_packet_index > max_sparse_frame_packet_count ||
+        !is_block_live(now, burst.fragments.block_index)) {
+      break;
+    }
+    const BlockEntry& entry = blocks_[burst.fragments.block_index];
+    if (!entry.content.is_urgent()) continue;
+    const bool is_repeatable = &burst != &bursts_.back() && now < entry.schedule.repair_deadline &&
+                               store_->get_block(entry.content).get_fragment_count() == 1;
+    return is_repeatable ? &burst : nullptr;
+  }
+  return nullptr;
 }
 
 void BlockTransmitter::evict_history(TimePoint now) {

@@ -102,6 +102,7 @@ class BlockTransmitter {
   std::uint32_t send_burst(TimePoint now, const FragmentRange& fragments);
   TimePoint send_queued_bursts(TimePoint now, const Pacing& pacing, Priority last_priority);
   TimePoint send_tail_probe(TimePoint now);
+  const Burst* find_sparse_base(TimePoint now) const;
   void evict_history(TimePoint now);
   std::int64_t to_packet_index(std::uint32_t sequence_number) const;
   void process_arrivals(TimePoint now, const MediaFeedback& feedback);

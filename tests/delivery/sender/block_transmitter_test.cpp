@@ -54,6 +54,25 @@ TEST_F(BlockTransmitterTest, SpacesUrgentPacketsIfThePacingHasAnInterval) {
   EXPECT_EQ(block_indexes.size(), 2u);
 }
 
+TEST_F(BlockTransmitterTest, RepeatsTheBaseLayerOfASparseFrameOnce) {
+  add_block(1, true);
+  add_block(1, false);
+  EXPECT_EQ(transmitter.send_due_packets(TimePoint(0ms), slow_pacing), TimePoint(16ms));
+  for (const Duration time : {16ms, 33ms})
+    transmitter.send_due_packets(TimePoint(time), slow_pacing);
+  EXPECT_EQ(block_indexes, (std::vector{0, 1, 0}));
+}
+
+TEST_F(BlockTransmitterTest, DoesNotRepeatABaseLayerWithNoDetailOrMuchDetail) {
+  add_block(1, true);
+  for (const Duration time : {0ms, 16ms})
+    transmitter.send_due_packets(TimePoint(time), slow_pacing);
+  add_block(3, false);
+  for (const Duration time : {17ms, 37ms})
+    transmitter.send_due_packets(TimePoint(time), slow_pacing);
+  EXPECT_EQ(block_indexes, (std::vector{0, 1, 1, 1}));
+}
+
 TEST_F(BlockTransmitterTest, DropsOnlyUnsentLayersAboveALimit) {
   add_block(10, false);
   transmitter.drop_unsent_layers(2);
