@@ -60,7 +60,7 @@ bool ViewerSession::apply_stage_state(const ShardStage* stage, bool is_draining)
   status.is_source_idle = stage != nullptr && stage->source_state == SourceState::Idle;
   status.is_isolated = stage != nullptr && stage->source_state == SourceState::Isolated;
   status.is_draining = is_draining;
-  if (sender && !status.is_media_allowed) {
+  if (sender && (!status.is_media_allowed || is_abandoned)) {
     sender->set_earliest_capture_time(ClusterTime::max());
   } else if (sender) {
     sender->set_earliest_capture_time(

@@ -23,6 +23,7 @@ struct ViewerSession {
 
   ConnectionId connection = 0;
   TransportKind transport_kind = TransportKind::Datagram;
+  std::string host;  // The IP address from which the viewer connected.
   TimePoint connect_time;
   TimePoint receive_time;
   // For each rate limit, the time until which admitted messages have used up the allowance.
@@ -35,6 +36,7 @@ struct ViewerSession {
   std::optional<std::uint32_t> accepted_request_id;
   std::uint32_t newest_request_id = 0;
   bool was_redirected = false;
+  bool is_abandoned = false;  // Set by update_abandoned_sessions(). The session then gets no media.
   ViewerAccess access;
   SessionStatus status;
   MediaSenderStatus sender_status;

@@ -3,6 +3,7 @@
 #include <utility>
 
 #include "protocol/version_check.h"
+#include "relay/viewers/abandoned_sessions.h"
 
 namespace voxcast {
 namespace {
@@ -58,6 +59,7 @@ void ViewerShard::handle_update(TimePoint now, const ShardUpdate& update) {
 void ViewerShard::handle_connected(TimePoint now, ConnectionId connection, const PeerInfo& peer) {
   sessions_[connection] = {.connection = connection,
                            .transport_kind = peer.kind,
+                           .host = peer.address.host,
                            .connect_time = now,
                            .receive_time = now};
 }
@@ -251,6 +253,10 @@ void ViewerShard::run_maintenance(TimePoint now) {
   for (const ConnectionId connection : expired_connections) {
     transport_.close_connection(connection);
     erase_session(connection);
+  }
+  for (ViewerSession* session : update_abandoned_sessions(now, sessions_)) {
+    session->apply_stage_state(find_stage_configuration(session->stage_id),
+                               configuration_.is_draining);
   }
   update_rate_limit(now);
   send_report(now);

@@ -1,0 +1,45 @@
+#include "relay/viewers/abandoned_sessions.h"
+
+#include <map>
+#include <utility>
+
+namespace voxcast {
+namespace {
+
+// An active viewer pings twice in this time, even if it gets no media.
+constexpr Duration min_silence_duration = 1s;
+
+using DeviceKey = std::pair<std::string_view, std::string_view>;
+
+DeviceKey get_device_key(const ViewerSession& session) {
+  return {session.access.ticket->id, session.host};
+}
+
+}  // namespace
+
+std::vector<ViewerSession*> update_abandoned_sessions(
+    TimePoint now, std::unordered_map<ConnectionId, ViewerSession>& sessions) {
+  const auto is_silent = [&](const ViewerSession& session) {
+    return session.sender && now - session.receive_time > min_silence_duration;
+  };
+  std::map<DeviceKey, TimePoint>
+      connect_times;  // The latest, of each device with a silent session.
+  for (const auto& [connection, session] : sessions) {
+    if (is_silent(session)) connect_times.emplace(get_device_key(session), TimePoint::min());
+  }
+  for (const auto& [connection, session] : sessions) {
+    if (!session.access.ticket) continue;
+    const auto entry = connect_times.find(get_device_key(session));
+    if (entry != connect_times.end()) entry->second = std::max(entry->second, session.connect_time);
+  }
+  std::vector<ViewerSession*> changed_sessions;
+  for (auto& [connection, session] : sessions) {
+    const bool is_abandoned =
+        is_silent(session) && connect_times.at(get_device_key(session)) > session.receive_time;
+    if (std::exchange(session.is_abandoned, is_abandoned) != is_abandoned)
+      changed_sessions.push_back(&session);
+  }
+  return changed_sessions;
+}
+
+}  // namespace voxcast

@@ -1,0 +1,53 @@
+#include "relay/viewers/abandoned_sessions.h"
+
+#include <gmock/gmock.h>
+
+#include "delivery/test_media.h"
+
+namespace voxcast {
+namespace {
+
+using testing::ElementsAre;
+using testing::IsEmpty;
+
+class AbandonedSessionsTest : public testing::Test {
+ protected:
+  ViewerSession& add_session(const std::string& ticket_id, const std::string& host,
+                             Duration connect_time) {
+    return sessions[sessions.size()] = {.host = host,
+                                        .connect_time = TimePoint(connect_time),
+                                        .receive_time = TimePoint(5s),
+                                        .sender = sender.get(),
+                                        .access = {.ticket = Ticket{.id = ticket_id}}};
+  }
+  std::vector<ViewerSession*> update_sessions() {
+    return update_abandoned_sessions(TimePoint(5s), sessions);
+  }
+
+  CallbackTransport transport{[](const Bytes&) {}};
+  FrameStore store;
+  std::unique_ptr<MediaSender> sender = make_media_sender(transport, 1, store, {});
+  std::unordered_map<ConnectionId, ViewerSession> sessions;
+};
+
+TEST_F(AbandonedSessionsTest, SilentSessionOfAReturnedDeviceIsAbandonedUntilItsNextMessage) {
+  ViewerSession& session = add_session("ticket", "192.0.2.1", 0s);
+  session.receive_time = TimePoint(2s);
+  add_session("ticket", "192.0.2.1", 3s);
+  EXPECT_THAT(update_sessions(), ElementsAre(&session));
+  EXPECT_TRUE(session.is_abandoned);
+  session.receive_time = TimePoint(5s);
+  EXPECT_THAT(update_sessions(), ElementsAre(&session));
+  EXPECT_FALSE(session.is_abandoned);
+}
+
+TEST_F(AbandonedSessionsTest, OtherDevicesAndEarlierSessionsDoNotCount) {
+  add_session("ticket", "192.0.2.1", 0s).receive_time = TimePoint(2s);
+  add_session("other", "192.0.2.1", 3s);
+  add_session("ticket", "192.0.2.2", 3s);
+  add_session("ticket", "192.0.2.1", 1s);
+  EXPECT_THAT(update_sessions(), IsEmpty());
+}
+
+}  // namespace
+}  // namespace voxcast
