@@ -194,6 +194,7 @@ void ViewerClient::handle_control_message(TimePoint now, RelayConnection& connec
   if (const auto pong = parse_message<ClockPong>(message)) {
     clock_.add_sample(now, pong->clock);
     connection.handle_pong(now, *pong);
+    directory.add_round_trip_time(connection.get_relay(), connection.get_min_round_trip_time());
     if (&connection == selector_.get_primary() &&
         (!directory.has_version(pong->status.directory_version) ||
          connection.get_relay().name.empty())) {

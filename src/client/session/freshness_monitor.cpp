@@ -14,6 +14,8 @@ constexpr int jitter_decay_divisor = 256;
 // The usual age rises slowly, so that a relay which falls behind does not become the norm.
 constexpr int age_rise_divisor = 64;
 constexpr int age_fall_divisor = 8;
+// The display gate's margin, and the decode of a base layer.
+constexpr Duration min_display_delay = 35ms;
 
 }  // namespace
 
@@ -31,8 +33,9 @@ void FreshnessMonitor::add_frame(TimePoint now, ClusterTime capture_time,
   jitter_margin_ = std::max(jitter_margin_ - jitter_margin_ / jitter_decay_divisor,
                             std::clamp(age - *usual_age_, min_jitter_margin, max_jitter_margin));
   frame_interval_.add_frame(capture_time);
-  const Duration overdue_age =
-      std::min(*usual_age_ + jitter_margin_, max_frame_age - clock.get_error_bound(now));
+  const Duration max_age = max_frame_age - clock.get_error_bound(now);
+  if (age + min_display_delay > max_age) return;
+  const Duration overdue_age = std::min(*usual_age_ + jitter_margin_, max_age);
   overdue_time_ = local_capture_time + get_frame_interval() + overdue_age;
 }
 

@@ -18,7 +18,7 @@ class FreshnessMonitor {
  public:
   // Starts the wait for a first frame: after an admission, a stage switch or an announced pause.
   void restart(TimePoint now);
-  // Takes each new base layer.
+  // Takes each new base layer. One that is too old to be displayed counts as missing.
   void add_frame(TimePoint now, ClusterTime capture_time, const ClockEstimator& clock);
   // Ends the wait for the next frame, since the relay has stopped answering.
   void set_overdue(TimePoint now) { overdue_time_ = now; }

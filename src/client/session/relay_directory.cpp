@@ -37,6 +37,7 @@ void RelayDirectory::handle_relay_list(const Address& sender_address, const Rela
     sender->region = list.sender.region;
   }
   for (const RelayContact& contact : list.other_relays) add_contact(contact);
+  rank_regions();
 }
 
 void RelayDirectory::handle_stage_list(const StageList& list) {
@@ -81,9 +82,32 @@ KnownRelay* RelayDirectory::find_relay(const Address& address) {
 }
 
 void RelayDirectory::add_round_trip_time(const KnownRelay& relay, Duration round_trip_time) {
-  if (round_trip_time >= home_round_trip_time_) return;
-  home_region_ = relay.region;
-  home_round_trip_time_ = round_trip_time;
+  if (relay.name.empty()) return;
+  Duration& shortest = round_trip_times_.try_emplace(relay.region, Duration::max()).first->second;
+  if (round_trip_time >= shortest) return;
+  shortest = round_trip_time;
+  rank_regions();
+}
+
+void RelayDirectory::rank_regions() {
+  std::multimap<Duration, std::string> ranking;
+  for (const auto& [region, round_trip_time] : round_trip_times_)
+    ranking.emplace(round_trip_time, region);
+  if (!ranking.empty()) home_region_ = ranking.begin()->second;
+  if (ranking.size() < 2) return;
+  const auto& [round_trip_time, region] = *std::next(ranking.begin());
+  const bool has_unmeasured_region = std::ranges::any_of(relays_, [&](const KnownRelay& relay) {
+    return !relay.name.empty() && !round_trip_times_.contains(relay.region);
+  });
+  fallback_region_ = region;
+  if (round_trip_time > distant_round_trip_time && has_unmeasured_region) fallback_region_.reset();
+}
+
+RegionClass RelayDirectory::classify_region(const KnownRelay& relay) const {
+  if (is_in_home_region(relay)) return RegionClass::Home;
+  const bool is_fallback = fallback_region_ ? relay.region == *fallback_region_
+                                            : !round_trip_times_.contains(relay.region);
+  return is_fallback ? RegionClass::Fallback : RegionClass::Other;
 }
 
 bool RelayDirectory::has_remote_relay() const {

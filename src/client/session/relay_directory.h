@@ -1,6 +1,7 @@
 #pragma once
 
 #include <array>
+#include <map>
 #include <optional>
 #include <string>
 #include <vector>
@@ -19,6 +20,16 @@ struct KnownRelay {
   TimePoint retry_time = TimePoint::min();  // No connection is opened before this time.
   // When a connection was last opened, by TransportKind.
   std::array<TimePoint, 2> attempt_times = {TimePoint::min(), TimePoint::min()};
+};
+
+// Frames from a relay at a longer round trip may be too old to display.
+inline constexpr Duration distant_round_trip_time = 150ms;
+
+enum class RegionClass : std::uint8_t {
+  Home,  // The region with the shortest round trip so far.
+  // The nearest other region. While that is distant or unknown, every region not yet measured.
+  Fallback,
+  Other,
 };
 
 // What relays have told a viewer about the cluster: other relays, and the stages of its ticket.
@@ -47,20 +58,25 @@ class RelayDirectory {
     return best;
   }
 
-  // The home region is that of the named relay with the shortest round trip so far.
   void add_round_trip_time(const KnownRelay& relay, Duration round_trip_time);
+  RegionClass classify_region(const KnownRelay& relay) const;
   bool is_in_home_region(const KnownRelay& relay) const {
     return !relay.name.empty() && relay.region == home_region_;
   }
   bool has_remote_relay() const;
+  // False while RegionClass::Fallback stands for the regions not yet measured.
+  bool has_fallback_region() const { return fallback_region_.has_value(); }
   const std::vector<StageListEntry>& get_stages() const { return stages_; }
 
  private:
+  void rank_regions();
+
   std::vector<KnownRelay> relays_;  // The initial addresses come first and are never evicted.
   std::size_t initial_relay_count_;
   bool uses_web_addresses_;
+  std::map<std::string, Duration> round_trip_times_;  // The shortest of each region.
   std::string home_region_;
-  Duration home_round_trip_time_ = Duration::max();
+  std::optional<std::string> fallback_region_;  // Absent while unmeasured regions are preferred.
   std::optional<std::uint32_t> relay_list_version_;
   std::optional<std::uint32_t> stage_list_version_;
   std::vector<StageListEntry> stages_;

@@ -8,6 +8,8 @@ namespace voxcast {
 namespace {
 
 constexpr int standby_count = 2;
+constexpr std::array standby_groups = {RegionClass::Home, RegionClass::Fallback,
+                                       RegionClass::Other};
 // Measured to the primary's last answer, so that a suspension or a link outage does not count.
 constexpr Duration handshake_timeout = 1500ms;
 // Between two attempts to make the same relay a standby. A search does not wait for it.
@@ -26,6 +28,7 @@ constexpr Duration max_deferral = 10s;
 
 void StandbyManager::defer_handshakes(TimePoint now, Duration join_duration,
                                       Duration round_trip_time) {
+  if (round_trip_time > distant_round_trip_time) return;  // A standby may be in a nearer region.
   const Duration excess = join_duration - join_round_trip_count * round_trip_time;
   const Duration window = std::clamp(deferral_factor * excess, Duration{}, max_deferral);
   const double fraction = Random(options_.seed).derive_stream("standbys").draw_uniform();
@@ -44,9 +47,9 @@ void StandbyManager::replace_failed_standbys(TimePoint now) {
            connection.get_retry_time() > now + max_kept_retry_delay;
   });
   if (now < first_handshake_time_) return;
-  for (const bool is_home_group : {true, false}) {
-    for (int count = count_missing_standbys(is_home_group); count > 0; --count) {
-      open_standby(now, is_home_group);
+  for (const RegionClass group : standby_groups) {
+    for (int count = count_missing_standbys(group); count > 0; --count) {
+      open_standby(now, group);
     }
   }
   if (primary.get_kind() != options_.transport_kind) probe_datagram_path(now);
@@ -63,11 +66,11 @@ void StandbyManager::close_surplus_standbys(TimePoint now) {
     return connection.get_relay().address == primary.get_relay().address ||
            connection.get_relay().name == primary.get_relay().name;
   });
-  for (const bool is_home_group : {true, false}) {
-    while (count_missing_standbys(is_home_group) < 0) {
+  for (const RegionClass group : standby_groups) {
+    while (count_missing_standbys(group) < 0) {
       const RelayConnection* surplus = pool_.select_connection(
           [&](const RelayConnection& connection) {
-            return !connection.is_active() && is_in_group(connection, is_home_group);
+            return !connection.is_active() && is_in_group(connection, group);
           },
           [&](const RelayConnection& connection) {
             const bool is_dead = connection.is_connected() && connection.is_silent(now);
@@ -86,28 +89,39 @@ bool StandbyManager::is_primary_answering(TimePoint now) const {
   return !primary.get_relay().name.empty() && primary.is_responsive(now) && !primary.is_silent(now);
 }
 
-bool StandbyManager::is_in_group(const KnownRelay& relay, bool is_home_group) const {
-  return pool_.get_directory().is_in_home_region(relay) == is_home_group &&
+bool StandbyManager::is_in_group(const KnownRelay& relay, RegionClass group) const {
+  return pool_.get_directory().classify_region(relay) == group &&
          relay.name != pool_.get_primary()->get_relay().name;
 }
 
-bool StandbyManager::is_in_group(const RelayConnection& connection, bool is_home_group) const {
+bool StandbyManager::is_in_group(const RelayConnection& connection, RegionClass group) const {
   return connection.get_kind() == pool_.get_primary()->get_kind() &&
-         is_in_group(connection.get_relay(), is_home_group);
+         is_in_group(connection.get_relay(), group);
 }
 
-int StandbyManager::count_missing_standbys(bool is_home_group) const {
+int StandbyManager::get_target_count(RegionClass group) const {
   const int remote_count = pool_.get_directory().has_remote_relay() ? 1 : 0;
-  return (is_home_group ? standby_count - remote_count : remote_count) -
-         pool_.count_connections([&](const RelayConnection& connection) {
-           return is_in_group(connection, is_home_group);
-         });
+  if (group == RegionClass::Home) return standby_count - remote_count;
+  if (group == RegionClass::Fallback) return remote_count;
+  const bool has_fallback =
+      std::ranges::any_of(pool_.get_connections(), [&](const auto& connection) {
+        return connection->get_pong_count() > 0 &&
+               is_in_group(*connection, RegionClass::Fallback) &&
+               pool_.get_directory().has_fallback_region();
+      });
+  return has_fallback ? 0 : remote_count;
 }
 
-void StandbyManager::open_standby(TimePoint now, bool is_home_group) {
+int StandbyManager::count_missing_standbys(RegionClass group) const {
+  return get_target_count(group) - pool_.count_connections([&](const RelayConnection& connection) {
+    return is_in_group(connection, group);
+  });
+}
+
+void StandbyManager::open_standby(TimePoint now, RegionClass group) {
   const TransportKind kind = pool_.get_primary()->get_kind();
   KnownRelay* relay = pool_.get_directory().select_relay(now, kind, [&](const KnownRelay& known) {
-    return !known.name.empty() && is_in_group(known, is_home_group) &&
+    return !known.name.empty() && is_in_group(known, group) &&
            known.attempt_times[static_cast<std::size_t>(kind)] <= now - handshake_retry_interval &&
            std::ranges::none_of(pool_.get_connections(), [&](const auto& connection) {
              return connection->get_relay().address == known.address;

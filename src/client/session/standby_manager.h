@@ -4,7 +4,8 @@
 
 namespace voxcast {
 
-// Keeps two idle sessions ready for a failover: one in the viewer's region and one in another.
+// Keeps two idle sessions ready for a failover: one in the viewer's region and one in the nearest
+// other region that answers.
 class StandbyManager {
  public:
   StandbyManager(RelayPool& pool, const ViewerOptions& options) : pool_(pool), options_(options) {}
@@ -19,12 +20,13 @@ class StandbyManager {
 
  private:
   bool is_primary_answering(TimePoint now) const;
-  // The standbys form two groups, inside and outside the home region.
-  bool is_in_group(const KnownRelay& relay, bool is_home_group) const;
-  bool is_in_group(const RelayConnection& connection, bool is_home_group) const;
+  // The standbys form one group for each RegionClass.
+  bool is_in_group(const KnownRelay& relay, RegionClass group) const;
+  bool is_in_group(const RelayConnection& connection, RegionClass group) const;
+  int get_target_count(RegionClass group) const;
   // Negative if the group has too many.
-  int count_missing_standbys(bool is_home_group) const;
-  void open_standby(TimePoint now, bool is_home_group);
+  int count_missing_standbys(RegionClass group) const;
+  void open_standby(TimePoint now, RegionClass group);
   void probe_datagram_path(TimePoint now);
 
   RelayPool& pool_;
