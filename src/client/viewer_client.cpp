@@ -53,7 +53,7 @@ void ViewerClient::switch_stage(TimePoint now, const StageName& stage) {
   playout_.clear_frames();
   audio_packets_.clear();
   last_playout_time_.reset();
-  selector_.switch_stage(now, stage);
+  selector_.get_requester().switch_stage(now, stage);
   update_sessions(now);
 }
 
@@ -144,7 +144,7 @@ void ViewerClient::handle_connected(TimePoint now, ConnectionId id, const PeerIn
 void ViewerClient::handle_closed(TimePoint now, ConnectionId id, const Error& reason) {
   RelayConnection* connection = selector_.get_pool().find_connection(id);
   if (!connection) return;
-  selector_.handle_closed(now, *connection, reason);
+  selector_.get_requester().handle_closed(now, *connection, reason);
   update_sessions(now);
 }
 
@@ -204,7 +204,7 @@ void ViewerClient::handle_control_message(TimePoint now, RelayConnection& connec
     connection.handle_status(*status);
   } else if (const auto response = parse_join_response(message)) {
     if (response->clock) clock_.add_sample(now, *response->clock);
-    selector_.handle_response(now, connection, *response);
+    selector_.get_requester().handle_response(now, connection, *response);
   } else if (const auto relay_list = parse_message<RelayList>(message)) {
     connection.set_identity(relay_list->sender);
     directory.handle_relay_list(connection.get_relay().address, *relay_list);

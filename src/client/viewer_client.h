@@ -58,8 +58,8 @@ class ViewerClient : public ConnectionHandler {
   ViewerState get_state() const { return statistics_.state; }
   const ViewerStatistics& get_statistics() const { return statistics_; }
   // Describes the latest refusal or failed handshake; empty if there is none.
-  const std::string& get_last_error() const { return selector_.get_last_error(); }
-  const StageName& get_stage() const { return selector_.get_stage(); }
+  const std::string& get_last_error() const { return selector_.get_requester().get_last_error(); }
+  const StageName& get_stage() const { return selector_.get_requester().get_stage(); }
   // Returns the stages that the ticket allows.
   const std::vector<StageListEntry>& get_stages() const;
   // Returns the name of the relay that sends media, or an empty name.

@@ -5,6 +5,19 @@
 namespace voxcast {
 namespace {
 
+// A handshake takes less than this within a region. If the first relay and the next are dead, one
+// in another region must still answer within 1 s of the start.
+constexpr Duration join_search_interval = 300ms;
+// For an admitted viewer whose relays have all stopped answering: 24 relays in about a second.
+// Handshakes that nobody answers cost the cluster nothing.
+constexpr SearchRate urgent_search_rate{200ms, 4, 1s};
+// Relays that answer but have no fresh frames suggest a failure upstream or a saturated cluster.
+// Handshakes from every viewer would not repair the one, and would sustain the other.
+constexpr int min_healthy_relay_count = 2;
+constexpr SearchRate slow_search_rate{.step_interval = 800ms};
+constexpr int search_backoff_divisor = 7;
+constexpr Duration max_search_step_interval = 4s;
+
 // Every session is probed during a stall, so a long search keeps only a few.
 constexpr int max_standby_count = 4;
 constexpr std::size_t renewed_session_count = 3;
@@ -15,12 +28,54 @@ constexpr double step_interval_jitter = 0.2;
 // Handshakes that fail at once, as an ICMP error makes them, show only in the step count.
 constexpr int max_datagram_only_step_count = 3;
 
+SearchRate apply_backoff(SearchRate rate, Duration stall_duration) {
+  rate.step_interval = std::clamp(stall_duration / search_backoff_divisor, rate.step_interval,
+                                  max_search_step_interval);
+  return rate;
+}
+
 }  // namespace
 
-RelaySearch::RelaySearch(RelayPool& pool, const ViewerOptions& options)
-    : pool_(pool), options_(options), random_(Random(options.seed).derive_stream("search")) {}
+RelaySearch::RelaySearch(RelayPool& pool, const StallDetector& stall, const ViewerOptions& options)
+    : pool_(pool),
+      stall_(stall),
+      options_(options),
+      random_(Random(options.seed).derive_stream("search")) {}
 
-TimePoint RelaySearch::open_due_connections(TimePoint now, const SearchRate& rate) {
+TimePoint RelaySearch::open_due_connections(TimePoint now, bool was_admitted) {
+  if (pool_.get_primary()) {
+    const std::optional<SearchRate> rate = select_stall_rate(now);
+    return rate ? run_due_step(now, *rate) : no_timeout;
+  }
+  if (was_admitted) return run_due_step(now, urgent_search_rate);
+  // A join's search widens with the number of relays that have not helped.
+  const int handshake_count = std::clamp(2 * static_cast<int>(pool_.get_connections().size()), 1,
+                                         urgent_search_rate.handshakes_per_step);
+  return run_due_step(now, {join_search_interval, handshake_count});
+}
+
+std::optional<SearchRate> RelaySearch::select_stall_rate(TimePoint now) const {
+  if (!stall_.is_stalled()) return std::nullopt;
+  const TimePoint stall_start_time = *stall_.get_stall_start_time();
+  const Duration stall_duration = now - stall_start_time;
+  const auto is_answering = [&](const RelayConnection& connection) {
+    return connection.get_receive_time() >= stall_start_time && !connection.is_silent(now);
+  };
+  const int healthy_count = pool_.count_connections([&](const RelayConnection& connection) {
+    return is_answering(connection) && connection.is_accepted() &&
+           !connection.get_status().is_isolated;
+  });
+  if (!stall_.is_primary_lost(now) || healthy_count >= min_healthy_relay_count) {
+    if (stall_duration < slow_search_rate.step_interval) return std::nullopt;
+    return apply_backoff(slow_search_rate, stall_duration);
+  }
+  // Unlike dead relays, those that are isolated, full or starting pay for each handshake.
+  return pool_.count_connections(is_answering) > 0
+             ? apply_backoff(urgent_search_rate, stall_duration)
+             : urgent_search_rate;
+}
+
+TimePoint RelaySearch::run_due_step(TimePoint now, const SearchRate& rate) {
   if (now >= step_time_ + rate.step_interval) {
     close_surplus_sessions(now);
     const bool tries_websocket = options_.has_websocket_fallback && is_datagram_path_blocked(now);

@@ -1,6 +1,6 @@
 #pragma once
 
-#include "client/session/relay_pool.h"
+#include "client/session/stall_detector.h"
 #include "core/random.h"
 
 namespace voxcast {
@@ -13,17 +13,13 @@ struct SearchRate {
   Duration handshake_timeout = 3s;
 };
 
-// For an admitted viewer whose relays have all stopped answering: 24 relays in about a second.
-// Handshakes that nobody answers cost the cluster nothing.
-inline constexpr SearchRate urgent_search_rate{200ms, 4, 1s};
-
 // Opens connections to further relays while a viewer has none that sends it fresh frames.
 class RelaySearch {
  public:
-  RelaySearch(RelayPool& pool, const ViewerOptions& options);
+  RelaySearch(RelayPool& pool, const StallDetector& stall, const ViewerOptions& options);
 
-  // Starts the handshakes that are due at rate. Returns when to call again.
-  TimePoint open_due_connections(TimePoint now, const SearchRate& rate);
+  // Starts the handshakes that are due. Returns when to call again.
+  TimePoint open_due_connections(TimePoint now, bool was_admitted);
   // The next search starts at once, in the viewer's own region.
   void end_search();
   // Makes the next step due at once.
@@ -34,6 +30,9 @@ class RelaySearch {
   void renew_sessions(TimePoint now);
 
  private:
+  // Returns nothing if the current sessions may suffice.
+  std::optional<SearchRate> select_stall_rate(TimePoint now) const;
+  TimePoint run_due_step(TimePoint now, const SearchRate& rate);
   void close_surplus_sessions(TimePoint now);
   bool is_datagram_path_blocked(TimePoint now) const;
   void open_next_connection(TimePoint now, TransportKind kind, const SearchRate& rate);
@@ -41,6 +40,7 @@ class RelaySearch {
                            Duration handshake_timeout) const;
 
   RelayPool& pool_;
+  const StallDetector& stall_;
   const ViewerOptions& options_;
   Random random_;
   int step_count_ = 0;
