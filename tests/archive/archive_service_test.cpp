@@ -107,6 +107,22 @@ TEST(ArchiveService, ReportsNothingWithOneWritableDisk) {
   expect_complete_archive(archive);
 }
 
+TEST(ArchiveService, KeepsAMinuteInMemoryWhileEveryDiskIsFull) {
+  VirtualArchive archive;
+  archive.follow_reports();
+  const auto record_on_full_disks = [&](Duration duration) {
+    for (VirtualArchive::Node& node : archive.nodes) node.disk.is_full = true;
+    archive.record_for(duration);
+    for (VirtualArchive::Node& node : archive.nodes) node.disk.is_full = false;
+  };
+  record_on_full_disks(30s);
+  archive.clock.advance_by(10s);
+  EXPECT_EQ(archive.reports.size(), 30U);
+
+  record_on_full_disks(80s);
+  EXPECT_LE(archive.nodes[0].service->get_status().pending_segment_count, 65U);
+}
+
 TEST(ArchiveService, AReportSurvivesTheImmediateLossOfAnyDisk) {
   for (int lost_index = 0; lost_index < 3; ++lost_index) {
     VirtualArchive archive;

@@ -19,6 +19,8 @@ constexpr Duration retry_interval = 250ms;
 constexpr int max_attempt_count = 20;
 // During an outage each attempt ends in a timeout and costs a new connection.
 constexpr int max_running_retry_count = 4;
+// About 250 MB of segments.
+constexpr std::size_t max_unsaved_candidate_count = 64;
 
 }  // namespace
 
@@ -46,7 +48,11 @@ Task<Status> SegmentCommitter::commit_candidate(SerializedSegment candidate) {
     status = co_await commit_interval(key);
     --running_retry_count_;
   }
-  if (!status) std::ignore = co_await replica_.save_candidate(key);
+  // Every disk may be full. ArchiveRepairer commits the candidate once it is saved.
+  while (!status && !co_await replica_.save_candidate(key) &&
+         active_keys_.size() <= max_unsaved_candidate_count) {
+    co_await timer_.sleep_for(retry_interval);
+  }
   replica_.remove_candidate(key);
   active_keys_.erase(key);
   co_return status;
