@@ -91,6 +91,19 @@ def restart_while_off_air(recorder, generator):
         yield time.sleep(generator.uniform(4, 6))
 
 
+def lose_etcd_while_off_air(recorder, generator):
+    """All of etcd returns empty, or from disks on which the stage is live. Then all encoders and relays restart."""
+    cluster = recorder.cluster
+    for fault in cycle_shuffled(generator, ["old_disk", "empty_disk"]):
+        with recorder.record_off_air(0, generator.choice(OFF_AIR_STATES)):
+            with recorder.record_fault(cluster.list_nodes("control"), fault):
+                time.sleep(generator.uniform(0, 2))
+            with recorder.record_fault(cluster.list_nodes("encoder", "relay"), "crash", is_outage=True):
+                time.sleep(0.1)
+            time.sleep(2)
+        yield time.sleep(generator.uniform(4, 6))
+
+
 def suspend_viewers(recorder, generator):
     for duration_s in cycle_shuffled(generator, OUTAGE_DURATIONS_S):
         viewer = generator.choice(recorder.native_viewers[2:])  # The mutations need two viewers without faults.
@@ -204,5 +217,6 @@ PROFILES = {
     "roaming": Profile([change_addresses_during_failover, change_stage_states], has_links=True),
     "replacement": Profile([replace_machines, change_stage_states], viewer_count=6),
     "sold_out": Profile([fail_regions, change_stage_states], egress_mbps=10, viewer_count=22),
+    "rollback": Profile([lose_etcd_while_off_air], viewer_count=6),
     "off_air": Profile([restart_while_off_air], viewer_count=6),
 }
