@@ -28,7 +28,9 @@ const std::map<std::string, SceneSegment> scene_segments = {
     {"dance", {.motion = Motion::Dance}},
     {"trio",
      {.motion = Motion::Dance, .performer_count = 3, .lighting = Lighting::MovingSpotlights}},
-    {"confetti", {.motion = Motion::SpinWithCloth, .particle_fraction = 0.05}}};
+    {"confetti", {.motion = Motion::SpinWithCloth, .particle_fraction = 0.05}},
+    {"crowd", {.motion = Motion::Dance, .performer_count = 8, .point_multiplier = 3.3}},
+    {"finale", {.motion = Motion::SpinWithCloth, .performer_count = 2, .particle_fraction = 0.4}}};
 
 struct BenchmarkOptions {
   std::string measurement;

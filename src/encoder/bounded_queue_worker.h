@@ -1,52 +1,67 @@
 #pragma once
 
-#include <condition_variable>
 #include <deque>
 #include <functional>
 #include <mutex>
-#include <thread>
 #include <utility>
+
+#include "runtime/worker_pool.h"
 
 namespace voxcast {
 
-// A thread that processes jobs in order. A job is superseded if a newer one is already waiting.
+struct JobOptions {
+  std::size_t queue_capacity = 1;       // The oldest waiting jobs beyond this number are dropped.
+  bool prefers_calling_thread = false;  // Applies only if no other job is running.
+};
+
+// Processes jobs in order, one at a time. A job is superseded if a newer one is already waiting.
 template <typename Job>
 class BoundedQueueWorker {
  public:
   using JobHandler = std::function<void(Job job, bool is_superseded)>;
 
-  explicit BoundedQueueWorker(JobHandler process_job)
-      : thread_(
-            [this, process_job](const std::stop_token& token) { run_jobs(token, process_job); }) {}
-
-  // Drops the oldest waiting jobs beyond capacity, and returns their number.
-  std::size_t submit_job(Job job, std::size_t capacity) {
+  explicit BoundedQueueWorker(JobHandler process_job) : process_job_(std::move(process_job)) {}
+  // Drops the waiting jobs, and waits for the running one.
+  ~BoundedQueueWorker() {
     const std::lock_guard lock(mutex_);
+    jobs_.clear();
+  }
+
+  // Returns the number of dropped jobs.
+  std::size_t submit_job(Job job, JobOptions options) {
+    std::unique_lock lock(mutex_);
     jobs_.push_back(std::move(job));
-    job_available_.notify_one();
     std::size_t dropped_count = 0;
-    for (; jobs_.size() > capacity; ++dropped_count) jobs_.pop_front();
+    for (; jobs_.size() > options.queue_capacity; ++dropped_count) jobs_.pop_front();
+    if (std::exchange(is_running_, true)) return dropped_count;
+    lock.unlock();
+    if (options.prefers_calling_thread) {
+      run_jobs();
+    } else {
+      thread_.post_job([this] { run_jobs(); });
+    }
     return dropped_count;
   }
 
  private:
-  void run_jobs(const std::stop_token& token, const JobHandler& process_job) {
+  void run_jobs() {
     std::unique_lock lock(mutex_);
-    while (job_available_.wait(lock, token, [&] { return !jobs_.empty(); }) &&
-           !token.stop_requested()) {
+    while (!jobs_.empty()) {
       Job job = std::move(jobs_.front());
       jobs_.pop_front();
       const bool is_superseded = !jobs_.empty();
       lock.unlock();
-      process_job(std::move(job), is_superseded);
+      process_job_(std::move(job), is_superseded);
       lock.lock();
     }
+    is_running_ = false;
   }
 
-  std::mutex mutex_;
-  std::condition_variable_any job_available_;
+  JobHandler process_job_;
+  std::mutex mutex_;  // Guards the following two.
   std::deque<Job> jobs_;
-  std::jthread thread_;  // Last, so that it stops before the other members are destroyed.
+  bool is_running_ = false;
+  WorkerPool thread_{1};  // Last, so that it stops before the other members are destroyed.
 };
 
 }  // namespace voxcast

@@ -16,10 +16,17 @@ namespace {
 
 constexpr Duration alignment_check_interval = 1s;
 
-// The frames behind one slow frame still get their base layers, so that the archive has no gap. An
-// overloaded encoder, which omits delta forms, cannot afford them.
-std::size_t get_queue_capacity(const FrameParameters& parameters) {
-  return parameters.key_only ? 1 : 5;
+// The base layer of this many samples takes about half a millisecond, so that waking two threads
+// would be much of its cost.
+constexpr std::size_t max_inline_sample_count = 20'000;
+
+JobOptions choose_job_options(const CapturedFrame& frame, const FrameParameters& parameters) {
+  std::size_t sample_count = 0;
+  for (const RigImage& image : frame.images) sample_count += image.depths.size();
+  // The frames behind one slow frame still get their base layers, so that the archive has no gap.
+  // An overloaded encoder, which omits delta forms, cannot afford them.
+  return {.queue_capacity = parameters.key_only ? 1U : 5U,
+          .prefers_calling_thread = frame.is_subsampled && sample_count <= max_inline_sample_count};
 }
 
 int count_available_cores() {
@@ -33,18 +40,16 @@ class CapturePipeline::Implementation {
  public:
   Implementation(const CapturePipelineOptions& options, LayerCallback emit_layer)
       : emit_layer_(std::move(emit_layer)),
-        thread_count_(std::min(options.thread_count, count_available_cores())),
+        thread_pool_(std::min(options.thread_count, count_available_cores())),
         encoder_(options.stage, options.stream_id,
                  std::bind_front(&ThreadPool::run_tasks, &thread_pool_)),
         encoding_worker_(std::bind_front(&Implementation::encode_frame, this)),
         fusion_worker_(std::bind_front(&Implementation::fuse_frame, this)) {}
 
   void submit_frame(CapturedFrame frame, const FrameParameters& parameters) {
-    // A subsample needs no workers, and even idle ones cost time whenever the process is throttled.
-    thread_pool_.set_thread_count(parameters.layer_limit > max_unfused_layer_count ? thread_count_
-                                                                                   : 1);
+    const JobOptions options = choose_job_options(frame, parameters);
     const std::size_t dropped_count =
-        fusion_worker_.submit_job({std::move(frame), parameters}, get_queue_capacity(parameters));
+        fusion_worker_.submit_job({std::move(frame), parameters}, options);
     const std::lock_guard lock(mutex_);
     status_.dropped_frame_count += dropped_count;
   }
@@ -78,9 +83,10 @@ class CapturePipeline::Implementation {
         std::make_shared<const FusedFrame>(encoder_.fuse_images(job.frame.images, job.parameters));
     const std::size_t dropped_count =
         encoding_worker_.submit_job({frame, job.parameters, get_monotonic_time() - start_time},
-                                    get_queue_capacity(job.parameters));
+                                    choose_job_options(job.frame, job.parameters));
     // An overloaded encoder omits the alignment check along with the delta forms.
-    if (!job.parameters.key_only && job.frame.capture_time >= next_alignment_check_time_)
+    if (!job.parameters.key_only && !job.frame.is_subsampled &&
+        job.frame.capture_time >= next_alignment_check_time_)
       check_alignment(job.frame);
 
     const std::lock_guard lock(mutex_);
@@ -113,7 +119,6 @@ class CapturePipeline::Implementation {
   }
 
   LayerCallback emit_layer_;
-  int thread_count_;
   ThreadPool thread_pool_;
   CaptureEncoder encoder_;
   ClusterTime next_alignment_check_time_ = ClusterTime::min();  // Used by fusion_worker_.

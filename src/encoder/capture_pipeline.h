@@ -29,10 +29,12 @@ struct CapturePipelineStatus {
 };
 
 // Runs one stage's CaptureEncoder on threads of its own, fusing a frame while it encodes the one
-// before. Every method is thread-safe and returns at once.
+// before. Only a small subsampled frame is encoded within submit_frame(). Every method is
+// thread-safe.
 class CapturePipeline {
  public:
-  // emit_layer runs on a pipeline thread, and never after the destructor has returned.
+  // emit_layer runs on a pipeline thread or within submit_frame(), and never after the destructor
+  // has returned.
   CapturePipeline(CapturePipelineOptions options, LayerCallback emit_layer);
   ~CapturePipeline();
 

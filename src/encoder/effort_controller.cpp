@@ -10,20 +10,25 @@ namespace {
 struct EffortLevel {
   int layer_limit = max_layer_count;
   bool key_only = false;
+  std::uint16_t max_frame_rate_hz = unlimited_frame_rate_hz;
 };
 
 // journal/encoder-overload.md has the cost of each level.
-constexpr EffortLevel effort_levels[] = {{},
-                                         {.key_only = true},
-                                         {.layer_limit = 10, .key_only = true},
-                                         {.layer_limit = max_unfused_layer_count, .key_only = true},
-                                         {.layer_limit = 1, .key_only = true}};
-constexpr int unfused_level = 3, max_level = std::size(effort_levels) - 1;
+constexpr EffortLevel effort_levels[] = {
+    {},
+    {.key_only = true},
+    {.layer_limit = 10, .key_only = true},
+    {.layer_limit = max_unfused_layer_count, .key_only = true},
+    {.layer_limit = 1, .key_only = true},
+    // P5 is checked at 15 frames a second, and P3 at 5.5.
+    {.layer_limit = 1, .key_only = true, .max_frame_rate_hz = 20},
+    {.layer_limit = 1, .key_only = true, .max_frame_rate_hz = 10}};
+constexpr int unfused_level = 3, subsampled_level = 4, max_level = std::size(effort_levels) - 1;
 
-// At max_level, receiving the images is most of the cost, so the rigs send fewer samples. Base
-// quality needs about five for each point of the base layer.
+// At subsampled_level, receiving the images is most of the cost, so the rigs send fewer samples.
+// Base quality needs about five for each point of the base layer.
 constexpr double min_samples_per_base_point = 10;
-// As in TCP's slow start, each timely frame raises the limit, until it covers the largest frame.
+// As in TCP's slow start, each timely frame raises the limit, until it covers the frames.
 constexpr double sample_count_growth = 1.25;
 constexpr std::uint32_t max_limited_sample_count = 1'000'000;
 // Lets the sample count grow within a few frames when an empty stage fills.
@@ -45,24 +50,33 @@ constexpr Duration failed_probe_backoff = 2s;
 }  // namespace
 
 EffortController::EffortController(double frame_rate_hz)
-    : max_delay_(from_seconds(max_delay_frame_count / frame_rate_hz)) {}
+    : max_delay_(from_seconds(max_delay_frame_count / frame_rate_hz)),
+      samples_per_base_point_(min_samples_per_base_point) {}
 
-std::uint32_t EffortController::get_max_sample_count() const {
-  if (level_ < max_level) return unlimited_sample_count;
-  return static_cast<std::uint32_t>(samples_per_base_point_ *
-                                    std::max(base_point_count_, min_base_point_count));
+ImageLimits EffortController::get_image_limits() const {
+  const std::uint32_t point_count = std::max(base_point_count_, min_base_point_count);
+  ImageLimits limits{.max_frame_rate_hz = effort_levels[level_].max_frame_rate_hz,
+                     .fallback_sample_count =
+                         static_cast<std::uint32_t>(min_samples_per_base_point * point_count)};
+  if (level_ >= subsampled_level)
+    limits.max_sample_count = static_cast<std::uint32_t>(samples_per_base_point_ * point_count);
+  return limits;
 }
 
-FrameParameters EffortController::start_frame(TimePoint now, FrameParameters requested) {
+FrameParameters EffortController::start_frame(TimePoint now, const CapturedFrame& frame,
+                                              int requested_layer_count, Duration socket_delay) {
+  std::erase_if(start_times_,
+                [&](const auto& entry) { return now - entry.second > max_frame_age; });
   // A probe may cost several times the capacity, so it runs one frame at a time.
   const bool is_probe_suspended = now < probe_end_time_ && !start_times_.empty();
-  std::erase_if(start_times_,
-                [&](const auto& frame) { return now - frame.second > max_frame_age; });
-  start_times_[requested.capture_time] = now;
-  requested_layer_count_ = requested.layer_limit;
-  const EffortLevel& effort = effort_levels[std::min(level_ + is_probe_suspended, max_level)];
-  return {requested.capture_time, std::min(requested.layer_limit, effort.layer_limit),
-          effort.key_only};
+  EffortLevel effort = effort_levels[std::min(level_ + is_probe_suspended, max_level)];
+  // Whatever the level, detail would only lengthen a severe backlog.
+  if (frame.is_subsampled || is_severe(socket_delay + get_pipeline_delay(now)))
+    effort.layer_limit = 1;
+  start_times_[frame.capture_time] = now;
+  requested_layer_count_ = requested_layer_count;
+  is_input_subsampled_ = frame.is_subsampled;
+  return {frame.capture_time, std::min(requested_layer_count, effort.layer_limit), effort.key_only};
 }
 
 void EffortController::record_layer(TimePoint now, const EncodedLayer& layer,
@@ -80,8 +94,8 @@ void EffortController::record_layer(TimePoint now, const EncodedLayer& layer,
 void EffortController::check_backlog(TimePoint now, Duration socket_delay) {
   Duration delay = socket_delay_ = socket_delay;
   // An unfinished frame is evidence only if it is a probe or follows a delay.
-  if (!start_times_.empty() && (now < probe_end_time_ || last_delay_ > max_delay_))
-    delay = std::max(delay, now - start_times_.begin()->second);
+  if (now < probe_end_time_ || last_delay_ > max_delay_)
+    delay = std::max(delay, get_pipeline_delay(now));
   if (delay > max_delay_) record_delay(now, delay);
 }
 
@@ -96,28 +110,37 @@ void EffortController::record_delay(TimePoint now, Duration delay) {
 
   if (is_overloaded(now, delay)) {
     lower_effort(now, delay);
-  } else if (level_ > 0 && delay <= max_delay_ && overload_duration_ == 0us &&
-             now >= next_probe_time_) {
+  } else if (delay <= max_delay_ && overload_duration_ == 0us && now >= next_probe_time_ &&
+             level_ > (now < backoff_end_time_ ? backoff_level_ : 0)) {
     raise_effort(now);
   }
   if (overload_duration_ == 0us) initial_delay_ = delay;
 }
 
-void EffortController::lower_effort(TimePoint now, Duration delay) {
+// Returns the level at which an overload with this delay is expected to end.
+int EffortController::choose_lower_level(Duration delay, bool is_probing) const {
+  // Frames are skipped only if the fewest samples are still too many.
+  if (level_ >= subsampled_level)
+    return std::min(level_ + (samples_per_base_point_ == min_samples_per_base_point), max_level);
   const int step_count = static_cast<int>(std::min<std::int64_t>(delay / max_delay_, max_level));
-  const bool is_probing = now < probe_end_time_;
   if (socket_delay_ <= max_delay_) {
     // The pipeline is the bottleneck. A failed probe returns to the previous level.
-    level_ = std::max(level_ + 1, is_probing ? 0 : std::min(level_ + step_count, unfused_level));
-  } else {
-    // Reading the images is the bottleneck. A standby gains nothing before unfused_level.
-    const bool is_fusing = requested_layer_count_ > max_unfused_layer_count;
-    level_ = (is_fusing ? level_ : std::max(level_, unfused_level)) + step_count;
+    return std::max(level_ + 1, is_probing ? 0 : std::min(level_ + step_count, unfused_level));
   }
-  level_ = std::min(level_, max_level);
+  // Reading the images is the bottleneck. A standby gains nothing before unfused_level.
+  const bool is_fusing = requested_layer_count_ > max_unfused_layer_count;
+  return std::min((is_fusing ? level_ : unfused_level) + step_count, subsampled_level);
+}
+
+void EffortController::lower_effort(TimePoint now, Duration delay) {
+  const bool is_probing = now < probe_end_time_;
+  level_ = choose_lower_level(delay, is_probing);
   samples_per_base_point_ = min_samples_per_base_point;
-  next_probe_time_ =
-      std::max(next_probe_time_, now + (is_probing ? failed_probe_backoff : probe_interval));
+  if (is_probing) {
+    backoff_level_ = level_;
+    backoff_end_time_ = now + failed_probe_backoff;
+  }
+  next_probe_time_ = now + probe_interval;
   probe_end_time_ = now;
   // The frames in the pipeline say nothing about the new level.
   start_times_.clear();
@@ -126,18 +149,29 @@ void EffortController::lower_effort(TimePoint now, Duration delay) {
 
 void EffortController::raise_effort(TimePoint now) {
   probe_end_time_ = now + probe_duration;
-  if (get_max_sample_count() < max_limited_sample_count) {
+  if (level_ == subsampled_level && is_input_subsampled_ &&
+      get_image_limits().max_sample_count < max_limited_sample_count) {
     samples_per_base_point_ *= sample_count_growth;
   } else {
     --level_;
+    samples_per_base_point_ = min_samples_per_base_point;
     next_probe_time_ = now + probe_interval;
   }
 }
 
+// Returns the age of the oldest frame in the pipeline.
+Duration EffortController::get_pipeline_delay(TimePoint now) const {
+  return start_times_.empty() ? 0us : now - start_times_.begin()->second;
+}
+
+bool EffortController::is_severe(Duration delay) const {
+  return delay > severe_delay_factor * max_delay_;
+}
+
 bool EffortController::is_overloaded(TimePoint now, Duration delay) const {
-  const bool is_severe = delay > severe_delay_factor * max_delay_ && delay >= initial_delay_;
-  if (now < probe_end_time_) return is_severe || overload_duration_ >= max_probe_overload_duration;
-  return overload_duration_ >= (is_severe ? max_severe_overload_duration : max_overload_duration);
+  const bool is_urgent = is_severe(delay) && delay >= initial_delay_;
+  if (now < probe_end_time_) return is_urgent || overload_duration_ >= max_probe_overload_duration;
+  return overload_duration_ >= (is_urgent ? max_severe_overload_duration : max_overload_duration);
 }
 
 }  // namespace voxcast

@@ -3,30 +3,35 @@
 #include <map>
 
 #include "codec/frame_encoder.h"
-#include "rig/rig_messages.h"
+#include "rig/captured_frame.h"
+#include "rig/image_subsampling.h"
 
 namespace voxcast {
 
 // Chooses the highest effort at which a stage's frames are not delayed. A frame's delay is
 // the time that its images waited in the sockets plus its time in the pipeline. As in CoDel, only a
-// delay that persists counts, so a slow frame or a stall of the process changes nothing.
+// delay that persists changes the level, so a slow frame or a stall of the process does not.
 class EffortController {
  public:
   explicit EffortController(double frame_rate_hz);
 
   bool has_full_effort() const { return level_ == 0; }
-  // Returns the number of samples that the rigs together should send, or unlimited_sample_count.
-  std::uint32_t get_max_sample_count() const;
+  // The sample counts are those of all rigs together.
+  ImageLimits get_image_limits() const;
 
-  // Returns requested, reduced to the current effort.
-  FrameParameters start_frame(TimePoint now, FrameParameters requested);
+  // Returns the parameters for frame: at most requested_layer_count layers, at the current effort.
   // socket_delay is that of the RigSubscriber.
+  FrameParameters start_frame(TimePoint now, const CapturedFrame& frame, int requested_layer_count,
+                              Duration socket_delay);
   void record_layer(TimePoint now, const EncodedLayer& layer, Duration socket_delay);
   // Call this periodically, since a severe overload finishes few frames or none.
   void check_backlog(TimePoint now, Duration socket_delay);
 
  private:
   void record_delay(TimePoint now, Duration delay);
+  Duration get_pipeline_delay(TimePoint now) const;
+  int choose_lower_level(Duration delay, bool is_probing) const;
+  bool is_severe(Duration delay) const;
   bool is_overloaded(TimePoint now, Duration delay) const;
   void lower_effort(TimePoint now, Duration delay);
   void raise_effort(TimePoint now);
@@ -35,8 +40,9 @@ class EffortController {
   std::map<ClusterTime, TimePoint> start_times_;  // Of the frames in the pipeline.
   int level_ = 0;                                 // 0 is the full effort.
   int requested_layer_count_ = max_layer_count;
+  bool is_input_subsampled_ = false;
   std::uint32_t base_point_count_ = 0;
-  double samples_per_base_point_ = 0;  // At the last level.
+  double samples_per_base_point_;  // From subsampled_level on.
 
   // The time with a delay above max_delay_, less the time without, since the effort last fell.
   Duration overload_duration_{};
@@ -46,6 +52,9 @@ class EffortController {
 
   TimePoint next_probe_time_ = TimePoint::min();
   TimePoint probe_end_time_ = TimePoint::min();
+  // After a failed probe, the effort stays at most that of backoff_level_ until backoff_end_time_.
+  int backoff_level_ = 0;
+  TimePoint backoff_end_time_ = TimePoint::min();
 };
 
 }  // namespace voxcast

@@ -49,7 +49,7 @@ void EncoderNode::publish_layer(TimePoint now, const StageName& name, SharedLaye
   RunningStage& stage = match->second;
   const ClusterTime capture_time = layer->frame_id.capture_time;
   stage.effort_controller.record_layer(now, *layer, stage.rigs->get_socket_delay());
-  stage.rigs->set_max_sample_count(stage.effort_controller.get_max_sample_count());
+  stage.rigs->limit_images(now, stage.effort_controller.get_image_limits());
   if (!accept_capture_time(now, capture_time)) return;
   const ClusterTime cluster_now = timebase_.get_cluster_time(now);
   if (layer->layer_index == 0 && cluster_now - capture_time < max_frame_age) {
@@ -155,7 +155,7 @@ void EncoderNode::update_stage(TimePoint now, const StageRecord& record) {
     is_streaming = stage.status.is_streaming = now < std::min(stage.idle_time, stage.stop_time);
     stage.rigs->set_misaligned_rigs(stage.pipeline->get_misaligned_rigs());
     stage.effort_controller.check_backlog(now, stage.rigs->get_socket_delay());
-    stage.rigs->set_max_sample_count(stage.effort_controller.get_max_sample_count());
+    stage.rigs->limit_images(now, stage.effort_controller.get_image_limits());
     if (now >= stage.stop_time) running_stages_.erase(match);
   }
   publisher_.set_cluster_load(name, publisher_.sum_subscriber_load(name));
@@ -185,7 +185,7 @@ void EncoderNode::start_stage(TimePoint now, const StageRecord& record) {
 void EncoderNode::submit_frame(TimePoint now, RunningStage& stage, CapturedFrame frame) {
   const int layer_limit = get_layer_limit(publisher_.get_demand(stage.record.name));
   const FrameParameters parameters =
-      stage.effort_controller.start_frame(now, {frame.capture_time, layer_limit});
+      stage.effort_controller.start_frame(now, frame, layer_limit, stage.rigs->get_socket_delay());
   stage.status.reduced_frame_count += !stage.effort_controller.has_full_effort();
   stage.pipeline->submit_frame(std::move(frame), parameters);
 }

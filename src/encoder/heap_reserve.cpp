@@ -2,8 +2,10 @@
 
 #include <malloc.h>
 #include <sys/mman.h>
+#include <unistd.h>
 
 #include <array>
+#include <cstdint>
 #include <cstdlib>
 #include <cstring>
 
@@ -12,7 +14,6 @@ namespace {
 
 constexpr int max_mmap_threshold = 32 << 20;  // glibc's limit.
 constexpr int max_free_heap_size = 512 << 20;
-constexpr std::size_t huge_page_size = 2 << 20;
 constexpr std::size_t block_size = 16 << 20, block_count = 7;
 
 }  // namespace
@@ -26,9 +27,10 @@ void configure_shared_heap() {
 void prefault_heap() {
   std::array<void*, block_count> blocks{};
   for (void*& block : blocks) {
-    block = std::aligned_alloc(huge_page_size, block_size);
+    block = std::malloc(block_size);  // Aligned blocks would have gaps between them.
     if (block == nullptr) break;
-    madvise(block, block_size, MADV_HUGEPAGE);
+    const std::size_t page_offset = reinterpret_cast<std::uintptr_t>(block) % sysconf(_SC_PAGESIZE);
+    madvise(static_cast<std::byte*>(block) - page_offset, block_size + page_offset, MADV_HUGEPAGE);
     explicit_bzero(block, block_size);
   }
   for (void* block : blocks) std::free(block);

@@ -3,9 +3,7 @@
 #include <algorithm>
 #include <atomic>
 #include <future>
-#include <utility>
-
-#include "runtime/worker_pool.h"
+#include <memory>
 
 namespace voxcast {
 namespace {
@@ -27,23 +25,13 @@ struct TaskBatch {
 
 }  // namespace
 
-void ThreadPool::set_thread_count(int thread_count) {
-  const std::lock_guard lock(mutex_);
-  if (std::exchange(thread_count_, thread_count) == thread_count) return;
-  workers_ = thread_count > 1 ? std::make_shared<WorkerPool>(thread_count - 1) : nullptr;
-}
-
 void ThreadPool::run_tasks(int task_count, const std::function<void(int)>& task) {
   if (task_count == 0) return;
-  std::unique_lock lock(mutex_);
   const int worker_count = std::min(task_count, thread_count_) - 1;
-  const std::shared_ptr<WorkerPool> workers = workers_;
-  lock.unlock();
-
   const auto batch = std::make_shared<TaskBatch>(&task, task_count);
   const std::future<void> completion = batch->completion.get_future();
   for (int index = 0; index < worker_count; ++index)
-    workers->post_job([batch] { batch->run_tasks(); });
+    workers_.post_job([batch] { batch->run_tasks(); });
   batch->run_tasks();
   completion.wait();
 }

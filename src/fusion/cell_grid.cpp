@@ -12,15 +12,10 @@
 #include <hwy/foreach_target.h>
 #include <hwy/highway.h>
 
+#include "fusion/simd_tags-inl.h"
+
 HWY_BEFORE_NAMESPACE();
 namespace voxcast::fusion::HWY_NAMESPACE {
-
-namespace hn = hwy::HWY_NAMESPACE;
-
-using IntTag = hn::CappedTag<std::int32_t, simd_padding>;
-using Ints = hn::Vec<IntTag>;
-constexpr IntTag ints;
-constexpr hn::Rebind<float, IntTag> floats;
 
 // Returns the coordinate from the brick's center, and adds its term to voxel_address.
 template <int axis>

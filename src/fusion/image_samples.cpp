@@ -9,17 +9,10 @@
 #include <hwy/foreach_target.h>
 #include <hwy/highway.h>
 
+#include "fusion/simd_tags-inl.h"
+
 HWY_BEFORE_NAMESPACE();
 namespace voxcast::fusion::HWY_NAMESPACE {
-
-namespace hn = hwy::HWY_NAMESPACE;
-
-using IntTag = hn::CappedTag<std::int32_t, simd_padding>;
-using FloatTag = hn::Rebind<float, IntTag>;
-using Ints = hn::Vec<IntTag>;
-using Floats = hn::Vec<FloatTag>;
-constexpr IntTag ints;
-constexpr FloatTag floats;
 
 // In pixel widths: the depth step between adjacent pixels of a surface slanted by 75 degrees.
 constexpr float max_depth_step = 4;

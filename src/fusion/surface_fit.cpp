@@ -7,18 +7,11 @@
 #include <hwy/foreach_target.h>
 #include <hwy/highway.h>
 
+#include "fusion/simd_tags-inl.h"
+
 HWY_BEFORE_NAMESPACE();
 namespace voxcast::fusion::HWY_NAMESPACE {
 namespace {
-
-namespace hn = hwy::HWY_NAMESPACE;
-
-using IntTag = hn::CappedTag<std::int32_t, simd_padding>;
-using FloatTag = hn::Rebind<float, IntTag>;
-using Ints = hn::Vec<IntTag>;
-using Floats = hn::Vec<FloatTag>;
-constexpr IntTag ints;
-constexpr FloatTag floats;
 
 // journal/fusion.md has the measurements behind these values.
 // A plane needs this many samples in its window of 36 columns.

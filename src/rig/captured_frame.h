@@ -13,6 +13,7 @@ struct CapturedFrame {
   ClusterTime capture_time;         // The earliest timestamp of the images.
   std::vector<NodeName> rig_names;  // Sorted; one per image.
   std::vector<RigImage> images;
+  bool is_subsampled = false;  // Most images have only enough samples for the base layer.
 };
 
 }  // namespace voxcast

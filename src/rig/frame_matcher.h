@@ -26,6 +26,8 @@ class FrameMatcher {
   // Returns the oldest frame if it is complete. Capture times strictly increase.
   std::optional<CapturedFrame> poll_frame(TimePoint now);
   TimePoint get_next_timeout() const;
+  // Returns the median capture time of the last frame.
+  ClusterTime get_frame_time() const { return last_frame_.value_or(FrameTiming()).nominal_time; }
 
  private:
   struct TimedImage {

@@ -1,6 +1,17 @@
 #include "rig/image_subsampling.h"
 
+#include <cmath>
+
 namespace voxcast {
+
+bool is_frame_skipped(const ImageLimits& limits, double frame_rate_hz, ClusterTime capture_time) {
+  const double index = std::round(to_seconds(capture_time - limits.frame_time) * frame_rate_hz);
+  const auto count_sent_frames = [&](double frame_count) {
+    return std::floor(frame_count * limits.max_frame_rate_hz / frame_rate_hz);
+  };
+  return limits.max_frame_rate_hz < frame_rate_hz &&
+         count_sent_frames(index) == count_sent_frames(index - 1);
+}
 
 RigImage subsample_rig_image(const RigImage& image, std::size_t max_sample_count) {
   if (image.depths.size() <= max_sample_count) return image;

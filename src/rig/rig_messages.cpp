@@ -15,23 +15,34 @@ Bytes make_timed_header(MessageType type, auto time) {
   return header;
 }
 
-Duration read_timed_header(ByteReader& reader) {
-  reader.read<std::uint8_t>();
+Duration read_timestamp(ByteReader& reader) {
   const auto timestamp_us = reader.read<std::int64_t>();
   if (timestamp_us >= max_timestamp_us || timestamp_us <= -max_timestamp_us) reader.set_failed();
   return Duration(timestamp_us);
 }
 
+Duration read_timed_header(ByteReader& reader) {
+  reader.read<std::uint8_t>();
+  return read_timestamp(reader);
+}
+
 }  // namespace
 
-Bytes make_rig_subscribe_message(std::uint32_t max_sample_count) {
+Bytes make_rig_subscribe_message(const ImageLimits& limits) {
   Bytes message = {static_cast<std::uint8_t>(MessageType::RigSubscribe)};
-  ByteWriter(message).write<std::uint32_t>(max_sample_count);
+  ByteWriter writer(message);
+  writer.write<std::uint32_t>(limits.max_sample_count);
+  writer.write<std::uint16_t>(limits.max_frame_rate_hz);
+  writer.write<std::int64_t>(limits.frame_time.time_since_epoch().count());
+  writer.write<std::uint32_t>(limits.fallback_sample_count);
+  writer.write<std::int64_t>(limits.lease_duration.count());
   return message;
 }
 
-Bytes make_rig_heartbeat_message(TimePoint send_time) {
-  return make_timed_header(MessageType::RigHeartbeat, send_time);
+Bytes make_rig_heartbeat_message(const RigHeartbeat& heartbeat) {
+  Bytes message = make_timed_header(MessageType::RigHeartbeat, heartbeat.send_time);
+  message.push_back(heartbeat.precedes_subsampled_image);
+  return message;
 }
 
 Bytes make_rig_image_header(ClusterTime capture_time) {
@@ -44,18 +55,25 @@ Bytes make_rig_audio_header(const AudioPacket& packet) {
   return header;
 }
 
-std::uint32_t parse_rig_subscribe_message(ByteSpan message) {
+ImageLimits parse_rig_subscribe_message(ByteSpan message) {
   ByteReader reader(message);
   reader.read<std::uint8_t>();
   const auto max_sample_count = reader.read<std::uint32_t>();
-  return reader.has_failed() ? unlimited_sample_count : max_sample_count;
+  if (reader.has_failed()) return {};
+  const auto max_frame_rate_hz = reader.read<std::uint16_t>();
+  const ClusterTime frame_time(read_timestamp(reader));
+  const auto fallback_sample_count = reader.read<std::uint32_t>();
+  const Duration lease_duration = read_timestamp(reader);
+  if (reader.has_failed())
+    return {.max_sample_count = max_sample_count, .fallback_sample_count = max_sample_count};
+  return {max_sample_count, max_frame_rate_hz, frame_time, fallback_sample_count, lease_duration};
 }
 
-std::optional<TimePoint> parse_rig_heartbeat_message(ByteSpan message) {
+std::optional<RigHeartbeat> parse_rig_heartbeat_message(ByteSpan message) {
   ByteReader reader(message);
   const TimePoint send_time(read_timed_header(reader));
   if (reader.has_failed()) return std::nullopt;
-  return send_time;
+  return RigHeartbeat{send_time, reader.read<std::uint8_t>() != 0};
 }
 
 std::optional<RigImageMessage> parse_rig_image_message(ByteSpan message) {

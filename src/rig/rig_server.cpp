@@ -5,7 +5,6 @@
 
 #include "cluster/topology.h"
 #include "core/random.h"
-#include "rig/image_subsampling.h"
 #include "rig/rig_messages.h"
 
 namespace voxcast {
@@ -66,8 +65,7 @@ void RigServer::set_membership(TimePoint now, const Membership& membership) {
 
 void RigServer::start_drain(TimePoint /*now*/) {
   is_draining_ = true;
-  for (const auto& [connection, max_sample_count] : subscribers_)
-    transport_.close_connection(connection);
+  for (const auto& [connection, subscriber] : subscribers_) transport_.close_connection(connection);
   subscribers_.clear();
 }
 
@@ -91,8 +89,8 @@ void RigServer::handle_message(TimePoint now, ConnectionId connection, ByteSpan 
   if (get_message_type(message) != MessageType::RigSubscribe) {
     timebase_.handle_message(now, connection, message);
   } else if (encoder_connections_.contains(connection) && !is_draining_) {
-    subscribers_[connection] = parse_rig_subscribe_message(message);
-    next_heartbeat_time_ = now;
+    if (!subscribers_.contains(connection)) next_heartbeat_time_ = now;
+    subscribers_[connection] = {parse_rig_subscribe_message(message), now};
   }
 }
 
@@ -106,8 +104,8 @@ void RigServer::handle_timeout(TimePoint now) {
   timebase_.handle_timeout(now);
   if (timebase_.is_synchronized()) read_sources(now);
   if (now >= next_heartbeat_time_) {
-    send_to_subscribers(make_rig_heartbeat_message(now), {});
-    next_heartbeat_time_ = subscribers_.empty() ? no_timeout : now + rig_heartbeat_interval;
+    send_to_subscribers(make_rig_heartbeat_message({now}), {});
+    next_heartbeat_time_ = subscribers_.empty() ? no_timeout : now + max_rig_heartbeat_interval;
   }
 }
 
@@ -169,18 +167,24 @@ ByteSpan RigServer::serialize_image(const RigImage& image) {
 void RigServer::send_image(TimePoint now, ClusterTime capture_time, ByteSpan image) {
   ++status_.image_count;
   const Bytes header = make_rig_image_header(capture_time);
-  for (const auto& [connection, max_sample_count] : subscribers_) {
+  for (const auto& [connection, subscriber] : subscribers_) {
+    const ImageLimits& limits = subscriber.limits;
+    if (is_frame_skipped(limits, frame_rate_hz_, capture_time)) continue;
     if (!admit_message(connection, image.size())) continue;
-    const std::optional<Bytes> subsample = limit_sample_count(image, max_sample_count);
+    const std::optional<Bytes> subsample =
+        limit_sample_count(image, now - subscriber.request_time < limits.lease_duration
+                                      ? limits.max_sample_count
+                                      : limits.fallback_sample_count);
     const std::array<ByteSpan, 2> parts = {header, subsample ? *subsample : image};
-    transport_.send_bytes(connection, make_rig_heartbeat_message(now));
+    transport_.send_bytes(connection, make_rig_heartbeat_message({now, subsample.has_value()}));
     transport_.send_message(connection, parts);
   }
+  if (!subscribers_.empty()) next_heartbeat_time_ = now + max_rig_heartbeat_interval;
 }
 
 void RigServer::send_to_subscribers(ByteSpan header, ByteSpan body) {
   const std::array parts = {header, body};
-  for (const auto& [connection, max_sample_count] : subscribers_) {
+  for (const auto& [connection, subscriber] : subscribers_) {
     if (admit_message(connection, body.size())) transport_.send_message(connection, parts);
   }
 }

@@ -10,6 +10,7 @@
 #include "audio/opus_codec.h"
 #include "cluster/timebase.h"
 #include "rig/image_source.h"
+#include "rig/image_subsampling.h"
 
 namespace voxcast {
 
@@ -65,6 +66,11 @@ class RigServer : public ConnectionHandler {
   TimePoint get_next_timeout() const override;
 
  private:
+  struct Subscriber {
+    ImageLimits limits;
+    TimePoint request_time;
+  };
+
   void read_sources(TimePoint now);
   // Both publish what is due and return the time of the next read.
   ClusterTime read_image_source(TimePoint now, ClusterTime cluster_time);
@@ -80,7 +86,7 @@ class RigServer : public ConnectionHandler {
   Timebase timebase_;
   double frame_rate_hz_ = StageRecord{}.frame_rate_hz;
   std::set<ConnectionId> encoder_connections_;
-  std::map<ConnectionId, std::uint32_t> subscribers_;  // With the max_sample_count of each.
+  std::map<ConnectionId, Subscriber> subscribers_;
   std::optional<AudioEncoder> audio_encoder_;
   ClusterTime last_image_time_ = ClusterTime::min();
   std::optional<ClusterTime> next_audio_time_;

@@ -9,7 +9,7 @@ namespace voxcast {
 namespace {
 
 // After a network cut, a new connection recovers sooner than TCP's retransmission backoff.
-constexpr Duration silence_timeout = 3 * rig_heartbeat_interval;
+constexpr Duration silence_timeout = 600ms;
 constexpr Duration reconnect_delay = 100ms;
 // TCP repeats a lost SYN only after a second, so further attempts start beside a pending one. Once
 // max_attempt_count are pending they slow down, so that a starved node can finish a handshake.
@@ -21,6 +21,14 @@ constexpr Duration fault_report_duration = 1s;
 constexpr Duration max_drift_per_heartbeat = 100us;
 // A shorter socket delay is scheduling jitter.
 constexpr Duration min_backlog_delay = 20ms;
+// A rig sends full images for only this long beyond the last one that the encoder has read, so an
+// encoder that is too starved to ask for fewer samples has a bounded backlog.
+constexpr Duration max_unread_duration = 200ms;
+constexpr Duration lease_renewal_interval = 50ms;
+// With a tenth of its CPU time, an encoder reads images about five times slower than they arrive.
+constexpr int backlog_allowance_factor = 5;
+// A cut that starts during a backlog is still detected within the 2 s of P3.
+constexpr Duration max_backlog_allowance = 1s;
 
 }  // namespace
 
@@ -63,24 +71,22 @@ void RigSubscriber::set_misaligned_rigs(std::vector<NodeName> rig_names) {
   misaligned_rigs_ = std::move(rig_names);
 }
 
-void RigSubscriber::set_max_sample_count(std::uint32_t max_sample_count) {
-  const std::uint32_t limit = max_sample_count == unlimited_sample_count
-                                  ? max_sample_count
-                                  : max_sample_count / frame_image_count_;
-  if (std::abs(std::int64_t{limit} - max_image_sample_count_) <= limit / 10) return;
-  max_image_sample_count_ = limit;
-  for (const Subscription& subscription : subscriptions_) {
-    if (subscription.connection != 0) send_subscribe_message(subscription);
+void RigSubscriber::limit_images(TimePoint now, ImageLimits limits) {
+  for (std::uint32_t* count : {&limits.max_sample_count, &limits.fallback_sample_count}) {
+    if (*count != unlimited_sample_count) *count /= frame_image_count_;
   }
-}
-
-Duration RigSubscriber::get_socket_delay() const {
-  std::vector<Duration> delays;
+  // A change of under 10% can wait for the next renewal.
+  const bool has_changed = limits.max_frame_rate_hz != image_limits_.max_frame_rate_hz ||
+                           std::abs(std::int64_t{limits.max_sample_count} -
+                                    image_limits_.max_sample_count) > limits.max_sample_count / 10;
+  const bool needs_lease = limits.max_sample_count > limits.fallback_sample_count;
+  if (!has_changed && (!needs_lease || now < lease_renewal_time_)) return;
+  image_limits_ = limits;
+  image_limits_.frame_time = matcher_.get_frame_time();
+  lease_renewal_time_ = now + lease_renewal_interval;
   for (const Subscription& subscription : subscriptions_) {
-    if (subscription.connection != 0) delays.push_back(subscription.socket_delay);
+    if (subscription.connection != 0) send_subscribe_message(now, subscription);
   }
-  std::ranges::sort(delays);
-  return delays.empty() ? 0us : delays[delays.size() / 2];
 }
 
 std::vector<RigStatus> RigSubscriber::get_status() const {
@@ -103,16 +109,15 @@ bool RigSubscriber::handle_connected(TimePoint now, ConnectionId connection) {
   subscription->connection = connection;
   subscription->min_transit_time.reset();
   subscription->socket_delay = {};
-  send_subscribe_message(*subscription);
+  subscription->last_arrival_time = now;
+  send_subscribe_message(now, *subscription);
   return true;
 }
 
 bool RigSubscriber::handle_message(TimePoint now, ConnectionId connection, ByteSpan message) {
   Subscription* subscription = find_subscription(connection);
   if (subscription == nullptr) return false;
-  // An encoder with a backlog may take longer than silence_timeout to read one image.
-  subscription->reconnect_time =
-      now + silence_timeout + std::min(2 * subscription->socket_delay, silence_timeout);
+  subscription->reconnect_time = now + silence_timeout;
   if (!timebase_.is_synchronized()) return true;
   const auto type = get_message_type(message);
   if (type == MessageType::RigHeartbeat) handle_heartbeat(now, *subscription, message);
@@ -125,6 +130,7 @@ bool RigSubscriber::handle_closed(TimePoint now, ConnectionId connection) {
   Subscription* subscription = find_subscription(connection);
   if (subscription == nullptr) return false;
   subscription->connection = 0;
+  update_socket_delay();
   std::erase(subscription->attempts, connection);
   subscription->reconnect_time = now + reconnect_delay;
   mark_dead(*subscription);
@@ -133,19 +139,36 @@ bool RigSubscriber::handle_closed(TimePoint now, ConnectionId connection) {
 }
 
 void RigSubscriber::handle_timeout(TimePoint now) {
+  const TimePoint read_time = now - get_backlog_allowance();
   for (Subscription& subscription : subscriptions_) {
-    if (now >= subscription.data_expiry_time) mark_dead(subscription);
-    if (now >= subscription.reconnect_time) open_connection(now, subscription);
+    if (read_time >= subscription.data_expiry_time) mark_dead(subscription);
+    if (read_time >= subscription.reconnect_time) open_connection(now, subscription);
   }
   emit_frames(now);
 }
 
 TimePoint RigSubscriber::get_next_timeout() const {
   TimePoint timeout = matcher_.get_next_timeout();
+  if (timeout != no_timeout) timeout += get_extra_rig_wait();
   for (const Subscription& subscription : subscriptions_) {
-    timeout = std::min({timeout, subscription.reconnect_time, subscription.data_expiry_time});
+    timeout =
+        std::min(timeout, std::min(subscription.reconnect_time, subscription.data_expiry_time) +
+                              get_backlog_allowance());
   }
   return timeout;
+}
+
+// During a backlog, a rig that seems silent has probably not been read yet, and handshakes would
+// take the CPU time that reading needs.
+Duration RigSubscriber::get_backlog_allowance() const {
+  return std::min(backlog_allowance_factor * socket_delay_, max_backlog_allowance);
+}
+
+// An overloaded encoder is slow to read images that have already arrived.
+Duration RigSubscriber::get_extra_rig_wait() const {
+  const bool is_overloaded = image_limits_.max_sample_count != unlimited_sample_count;
+  return std::min(socket_delay_ + (is_overloaded ? options_.max_rig_wait : 0us),
+                  3 * options_.max_rig_wait);
 }
 
 RigSubscriber::Subscription* RigSubscriber::find_subscription(ConnectionId connection) {
@@ -174,6 +197,7 @@ void RigSubscriber::close_connections(Subscription& subscription) {
     transport_.close_connection(attempt);
   if (subscription.connection != 0) transport_.close_connection(subscription.connection);
   subscription.connection = 0;
+  update_socket_delay();
 }
 
 void RigSubscriber::mark_dead(Subscription& subscription) {
@@ -182,18 +206,32 @@ void RigSubscriber::mark_dead(Subscription& subscription) {
   matcher_.remove_rig(subscription.rig.name);
 }
 
-void RigSubscriber::send_subscribe_message(const Subscription& subscription) {
-  transport_.send_bytes(subscription.connection,
-                        make_rig_subscribe_message(max_image_sample_count_));
+void RigSubscriber::send_subscribe_message(TimePoint now, const Subscription& subscription) {
+  ImageLimits limits = image_limits_;
+  limits.lease_duration = subscription.last_arrival_time + max_unread_duration - now;
+  transport_.send_bytes(subscription.connection, make_rig_subscribe_message(limits));
 }
 
 void RigSubscriber::handle_heartbeat(TimePoint now, Subscription& subscription, ByteSpan message) {
-  const std::optional<TimePoint> send_time = parse_rig_heartbeat_message(message);
-  if (!send_time) return;
-  const Duration transit_time = now - *send_time;
+  const std::optional<RigHeartbeat> heartbeat = parse_rig_heartbeat_message(message);
+  if (!heartbeat) return;
+  subscription.is_next_image_subsampled = heartbeat->precedes_subsampled_image;
+  const Duration transit_time = now - heartbeat->send_time;
   subscription.min_transit_time = std::min(
       subscription.min_transit_time.value_or(transit_time) + max_drift_per_heartbeat, transit_time);
   subscription.socket_delay = transit_time - *subscription.min_transit_time;
+  subscription.last_arrival_time = now - subscription.socket_delay;
+  update_socket_delay();
+}
+
+void RigSubscriber::update_socket_delay() {
+  std::vector<Duration> delays;
+  delays.reserve(subscriptions_.size());
+  for (const Subscription& subscription : subscriptions_) {
+    if (subscription.connection != 0) delays.push_back(subscription.socket_delay);
+  }
+  std::ranges::sort(delays);
+  socket_delay_ = delays.empty() ? 0us : delays[delays.size() / 2];
 }
 
 void RigSubscriber::handle_image(TimePoint now, Subscription& subscription, ByteSpan message) {
@@ -207,6 +245,8 @@ void RigSubscriber::handle_image(TimePoint now, Subscription& subscription, Byte
   if (!check_capture_time(now, subscription, fields->capture_time)) return;
   ++status.image_count;
   status.sample_count = image->depths.size();
+  if (subscription.is_next_image_subsampled)
+    subscription.last_subsampled_time = fields->capture_time;
   if (status.latency > max_frame_age ||
       !matcher_.add_image(now, status.name, fields->capture_time, *std::move(image))) {
     ++status.late_image_count;
@@ -249,9 +289,14 @@ void RigSubscriber::record_fault(TimePoint now, Subscription& subscription, RigH
 }
 
 void RigSubscriber::emit_frames(TimePoint now) {
-  while (auto frame = matcher_.poll_frame(now)) {
+  while (auto frame = matcher_.poll_frame(now - get_extra_rig_wait())) {
     if (frame->images.size() > frame_image_count_ || get_socket_delay() < min_backlog_delay)
       frame_image_count_ = frame->images.size();
+    const std::size_t subsampled_count =
+        std::ranges::count_if(subscriptions_, [&](const Subscription& subscription) {
+          return subscription.last_subsampled_time >= frame->capture_time;
+        });
+    frame->is_subsampled = 2 * subsampled_count > frame->images.size();
     options_.handle_frame(now, *std::move(frame));
   }
 }

@@ -52,12 +52,12 @@ class RigSubscriber : public StateMachine {
   void set_membership(TimePoint now, const Membership& membership);
   // Takes CapturePipelineStatus::misaligned_rigs.
   void set_misaligned_rigs(std::vector<NodeName> rig_names);
-  // Asks the rigs to subsample their images to max_sample_count samples in all. A change of
-  // under 10% is not worth the messages.
-  void set_max_sample_count(std::uint32_t max_sample_count);
+  // The sample counts of limits are those of all rigs together, and its times are ignored. Call
+  // this at least every 50 ms, since it also renews the lease on full images.
+  void limit_images(TimePoint now, ImageLimits limits);
   // Returns how long the latest image waited to be read, beyond the network's delay: the median
   // over the rigs. Unlike the age of an image, it does not depend on the camera.
-  Duration get_socket_delay() const;
+  Duration get_socket_delay() const { return socket_delay_; }
   // Sorted by name.
   std::vector<RigStatus> get_status() const;
 
@@ -77,16 +77,22 @@ class RigSubscriber : public StateMachine {
     TimePoint fault_expiry_time;  // Until then, status.health keeps a Late or ClockAhead value.
     // Of heartbeats. It includes the offset between the two monotonic clocks.
     std::optional<Duration> min_transit_time;
-    Duration socket_delay{};  // The latest transit time, less min_transit_time.
+    Duration socket_delay{};      // The latest transit time, less min_transit_time.
+    TimePoint last_arrival_time;  // When the heartbeat that was read last reached the socket.
+    bool is_next_image_subsampled = false;
+    ClusterTime last_subsampled_time = ClusterTime::min();  // The capture time of such an image.
     RigStatus status;
   };
 
+  Duration get_backlog_allowance() const;
+  Duration get_extra_rig_wait() const;
   Subscription* find_subscription(ConnectionId connection);
   void open_connection(TimePoint now, Subscription& subscription);
   void close_connections(Subscription& subscription);
   void mark_dead(Subscription& subscription);
-  void send_subscribe_message(const Subscription& subscription);
-  static void handle_heartbeat(TimePoint now, Subscription& subscription, ByteSpan message);
+  void send_subscribe_message(TimePoint now, const Subscription& subscription);
+  void handle_heartbeat(TimePoint now, Subscription& subscription, ByteSpan message);
+  void update_socket_delay();
   void handle_image(TimePoint now, Subscription& subscription, ByteSpan message);
   void handle_audio(TimePoint now, Subscription& subscription, ByteSpan message);
   bool check_capture_time(TimePoint now, Subscription& subscription, ClusterTime capture_time);
@@ -99,7 +105,9 @@ class RigSubscriber : public StateMachine {
   FrameMatcher matcher_;
   std::vector<Subscription> subscriptions_;  // Sorted by rig name.
   std::vector<NodeName> misaligned_rigs_;
-  std::uint32_t max_image_sample_count_ = unlimited_sample_count;
+  ImageLimits image_limits_;  // Of each rig.
+  TimePoint lease_renewal_time_ = TimePoint::min();
+  Duration socket_delay_{};
   // Of the last frame without a backlog, which would make healthy rigs miss frames.
   std::uint32_t frame_image_count_ = 1;
 };

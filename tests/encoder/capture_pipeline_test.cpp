@@ -7,6 +7,7 @@
 #include <gmock/gmock.h>
 
 #include "codec/frame_decoder.h"
+#include "rig/image_subsampling.h"
 #include "scene/scene_generator.h"
 
 namespace voxcast {
@@ -41,6 +42,17 @@ TEST(CapturePipelineTest, EncodesTheFusedFrameAndInspectsTheRigs) {
   EXPECT_EQ(points.size(), positions.size());
   EXPECT_GE(pipeline.get_status().outside_sample_count, frame.images[4].depths.size());
   EXPECT_THAT(pipeline.get_status().misaligned_rigs, testing::ElementsAre("rig-4"));
+}
+
+TEST(CapturePipelineTest, EncodesASmallSubsampledFrameOnTheCallingThread) {
+  std::vector<std::thread::id> thread_ids;
+  CapturePipeline pipeline(
+      {}, [&](const SharedLayer&) { thread_ids.push_back(std::this_thread::get_id()); });
+  CapturedFrame frame = capture_frame(0);
+  for (RigImage& image : frame.images) image = subsample_rig_image(image, 500);
+  frame.is_subsampled = true;
+  pipeline.submit_frame(frame, {.layer_limit = 1});
+  EXPECT_THAT(thread_ids, testing::ElementsAre(std::this_thread::get_id()));
 }
 
 // Submits frames 1 to 3 while frame 0 blocks the pipeline. Returns the frame index of each layer.

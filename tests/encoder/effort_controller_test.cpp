@@ -16,8 +16,12 @@ class EffortControllerTest : public testing::Test {
     int delayed_count = 0;
     for (const TimePoint end_time = now_ + duration; now_ < end_time; now_ += frame_interval) {
       const ClusterTime capture_time(now_.time_since_epoch());
-      const Duration delay = get_delay(EffortController(controller_).start_frame(now_, {}));
-      controller_.start_frame(now_ - delay / 2, {capture_time, requested_layer_count_});
+      const Duration delay =
+          get_delay(EffortController(controller_).start_frame(now_, {}, max_layer_count, 0ms));
+      controller_.start_frame(now_ - delay / 2,
+                              {.capture_time = capture_time,
+                               .is_subsampled = get_max_sample_count() < scene_sample_count_},
+                              requested_layer_count_, 0ms);
       controller_.record_layer(now_,
                                {.frame_id = {1, capture_time},
                                 .layer_count = 1,
@@ -34,10 +38,16 @@ class EffortControllerTest : public testing::Test {
 
   bool has_full_effort() const { return controller_.has_full_effort(); }
 
+  std::uint32_t get_max_sample_count() const {
+    return controller_.get_image_limits().max_sample_count;
+  }
+  int get_max_frame_rate_hz() const { return controller_.get_image_limits().max_frame_rate_hz; }
+
   EffortController controller_{30};
   TimePoint now_{100s};
   int requested_layer_count_ = max_layer_count;
   std::uint32_t base_point_count_ = 600;
+  std::uint32_t scene_sample_count_ = 1'000'000;
 };
 
 TEST_F(EffortControllerTest, IgnoresRepeatedStalls) {
@@ -50,7 +60,7 @@ TEST_F(EffortControllerTest, IgnoresRepeatedStalls) {
 }
 
 TEST_F(EffortControllerTest, IgnoresOneSlowFrame) {
-  controller_.start_frame(now_, {});
+  controller_.start_frame(now_, {}, max_layer_count, 0ms);
   for (int tick = 0; tick < 8; ++tick) controller_.check_backlog(now_ += 50ms, 0ms);
   controller_.record_layer(now_, {.layer_count = 1, .slices = {{}}}, 0ms);
   run_frames(frame_interval, 60ms);
@@ -68,10 +78,10 @@ TEST_F(EffortControllerTest, MildOverloadCostsDeltaFormsButNoLayer) {
 
 TEST_F(EffortControllerTest, SevereOverloadSubsamplesQuicklyAndRecovers) {
   const auto get_delay = [&](FrameParameters) {
-    return controller_.get_max_sample_count() == unlimited_sample_count ? 200ms : 10ms;
+    return get_max_sample_count() == unlimited_sample_count ? 200ms : 10ms;
   };
   run_frames(500ms, get_delay);
-  EXPECT_LT(controller_.get_max_sample_count(), unlimited_sample_count);
+  EXPECT_LT(get_max_sample_count(), unlimited_sample_count);
   EXPECT_LE(run_frames(10s, get_delay), 24);
   run_frames(3500ms, 10ms);
   EXPECT_TRUE(has_full_effort());
@@ -81,30 +91,31 @@ TEST_F(EffortControllerTest, ProbesWithOneFrameAtATime) {
   while (has_full_effort()) run_frames(frame_interval, 60ms);
   while (!has_full_effort()) run_frames(frame_interval, 10ms);
   const ClusterTime capture_time(now_.time_since_epoch());
-  EXPECT_FALSE(controller_.start_frame(now_, {capture_time}).key_only);
-  EXPECT_TRUE(controller_.start_frame(now_ + 33ms, {capture_time + 33ms}).key_only);
+  EXPECT_FALSE(controller_.start_frame(now_, {capture_time}, max_layer_count, 0ms).key_only);
+  EXPECT_TRUE(
+      controller_.start_frame(now_ + 33ms, {capture_time + 33ms}, max_layer_count, 0ms).key_only);
 }
 
 TEST_F(EffortControllerTest, StandbySubsamplesAtItsFirstStep) {
   requested_layer_count_ = 1;
   while (has_full_effort()) run_frames(frame_interval, 110ms);
-  EXPECT_LT(controller_.get_max_sample_count(), unlimited_sample_count);
+  EXPECT_LT(get_max_sample_count(), unlimited_sample_count);
 }
 
 TEST_F(EffortControllerTest, LowestSampleCountFollowsTheSizeOfTheScene) {
   for (const std::uint32_t point_count : {600, 9000, 0}) {
     base_point_count_ = point_count;
     run_frames(1s, 300ms);
-    EXPECT_EQ(controller_.get_max_sample_count(), std::max(10 * point_count, 4000U));
+    EXPECT_EQ(get_max_sample_count(), std::max(10 * point_count, 4000U));
   }
 }
 
 TEST_F(EffortControllerTest, SampleCountReturnsGraduallyAndWithoutBackoff) {
-  run_frames(500ms, 300ms);
+  while (get_max_sample_count() == unlimited_sample_count) run_frames(frame_interval, 300ms);
   const TimePoint start_time = now_;
-  for (std::uint32_t count; (count = controller_.get_max_sample_count()) < 1'000'000;) {
+  for (std::uint32_t count; (count = get_max_sample_count()) < 1'000'000;) {
     run_frames(frame_interval, 10ms);
-    ASSERT_LT(controller_.get_max_sample_count(), 1.3 * count);
+    ASSERT_LT(get_max_sample_count(), 1.3 * count);
   }
   run_frames(start_time + 1700ms - now_, 10ms);
   EXPECT_TRUE(has_full_effort());
@@ -114,13 +125,40 @@ TEST_F(EffortControllerTest, FailedProbeReturnsToThePreviousLevel) {
   while (has_full_effort()) run_frames(frame_interval, 60ms);
   while (!has_full_effort()) run_frames(frame_interval, 10ms);
   while (has_full_effort()) run_frames(frame_interval, 100ms);
-  EXPECT_EQ(controller_.start_frame(now_, {}).layer_limit, max_layer_count);
+  EXPECT_EQ(controller_.start_frame(now_, {}, max_layer_count, 0ms).layer_limit, max_layer_count);
 }
 
 TEST_F(EffortControllerTest, SocketBacklogLowersTheEffortWithoutAnyFrame) {
   for (const TimePoint end_time = now_ + 500ms; now_ < end_time; now_ += 50ms)
     controller_.check_backlog(now_, 500ms);
-  EXPECT_LT(controller_.get_max_sample_count(), unlimited_sample_count);
+  EXPECT_LT(get_max_sample_count(), unlimited_sample_count);
+}
+
+TEST_F(EffortControllerTest, SmallSceneLeavesSubsamplingSooner) {
+  scene_sample_count_ = 10'000;
+  while (get_max_sample_count() == unlimited_sample_count) run_frames(frame_interval, 300ms);
+  run_frames(400ms, 10ms);
+  EXPECT_EQ(get_max_sample_count(), unlimited_sample_count);
+}
+
+TEST_F(EffortControllerTest, BackloggedOrSubsampledFrameGetsOnlyTheBaseLayer) {
+  EXPECT_EQ(controller_.start_frame(now_, {}, max_layer_count, 150ms).layer_limit, 1);
+  EXPECT_EQ(
+      controller_.start_frame(now_, {.is_subsampled = true}, max_layer_count, 0ms).layer_limit, 1);
+  EXPECT_EQ(controller_.start_frame(now_, {}, max_layer_count, 0ms).layer_limit, max_layer_count);
+  EXPECT_EQ(controller_.start_frame(now_ + 150ms, {}, max_layer_count, 0ms).layer_limit, 1);
+}
+
+TEST_F(EffortControllerTest, SkipsOnlyAsManyFramesAsTheCapacityRequires) {
+  for (const int capacity_hz : {10, 20}) {
+    int frame_count = 0, matching_count = 0;
+    run_frames(10s, [&](FrameParameters) {
+      ++frame_count;
+      matching_count += get_max_frame_rate_hz() == capacity_hz;
+      return get_max_frame_rate_hz() > capacity_hz ? 200ms : 10ms;
+    });
+    EXPECT_GT(matching_count, 0.75 * frame_count) << capacity_hz;
+  }
 }
 
 }  // namespace

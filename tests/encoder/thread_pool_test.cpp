@@ -9,11 +9,10 @@ namespace voxcast {
 namespace {
 
 TEST(ThreadPoolTest, RunsEachTaskOnceForConcurrentCallers) {
-  ThreadPool pool;
+  ThreadPool pool(3);
   const auto run_batches = [&] {
     for (int task_count = 0; task_count < 100; ++task_count) {
       std::vector<int> call_counts(task_count);
-      pool.set_thread_count(1 + task_count / 10 % 4);
       pool.run_tasks(task_count, [&](int index) { ++call_counts[index]; });
       EXPECT_THAT(call_counts, testing::Each(1));
     }
@@ -23,8 +22,7 @@ TEST(ThreadPoolTest, RunsEachTaskOnceForConcurrentCallers) {
 
 TEST(ThreadPoolTest, RunsTasksConcurrently) {
   std::latch started_tasks(3);
-  ThreadPool pool;
-  pool.set_thread_count(3);
+  ThreadPool pool(3);
   pool.run_tasks(3, [&](int) { started_tasks.arrive_and_wait(); });
   EXPECT_TRUE(started_tasks.try_wait());
 }

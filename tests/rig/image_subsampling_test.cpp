@@ -25,5 +25,21 @@ TEST(ImageSubsamplingTest, KeepsPairsOfOriginalSamplesUpToTheLimit) {
   EXPECT_EQ(subsample_rig_image(image, all_points.size()), image);
 }
 
+TEST(ImageSubsamplingTest, RigsWithoutGenlockSkipTheSameFrames) {
+  for (const double frame_rate_hz : {15.0, 29.97, 60.0}) {
+    const ImageLimits limits{.max_frame_rate_hz = 20, .frame_time = ClusterTime(1000s)};
+    int sent_count = 0;
+    for (int index = 0; index < 10 * frame_rate_hz; ++index) {
+      const auto is_skipped = [&](double phase) {
+        return is_frame_skipped(limits, frame_rate_hz,
+                                limits.frame_time + from_seconds((index + phase) / frame_rate_hz));
+      };
+      ASSERT_EQ(is_skipped(-0.45), is_skipped(0.45));
+      sent_count += !is_skipped(0);
+    }
+    EXPECT_NEAR(sent_count, 10 * std::min(frame_rate_hz, 20.0), 1);
+  }
+}
+
 }  // namespace
 }  // namespace voxcast

@@ -7,8 +7,14 @@
 namespace voxcast {
 namespace {
 
-class EmptyImageSource : public ImageSource {
-  Result<RigImage> read_image(ClusterTime) override { return RigImage(); }
+RigImage make_row_image() {
+  RigImage image{.calibration = {.width = 100, .height = 1}};
+  for (int column = 0; column < 100; ++column) image.append_sample(column, 0, 1000, {});
+  return image;
+}
+
+class RowImageSource : public ImageSource {
+  Result<RigImage> read_image(ClusterTime) override { return make_row_image(); }
 };
 
 // The part of an encoder that faces the rigs.
@@ -56,7 +62,7 @@ class RigSubscriberTest : public testing::Test {
     encoder_.timebase.set_membership(encoder_host_.get_time(), membership_);
     encoder_.subscriber.set_membership(encoder_host_.get_time(), membership_);
     rig_host_.clock_offset = 77s;
-    start_rig({.image_source = std::make_shared<EmptyImageSource>()});
+    start_rig({.image_source = std::make_shared<RowImageSource>()});
     network_.run_for(5s);
   }
 
@@ -157,15 +163,43 @@ TEST_F(RigSubscriberTest, RigSubsamplesOnRequestAndTakesADeadRigsShare) {
   encoder_.subscriber.set_membership(encoder_host_.get_time(), membership_);
   start_rig({});
   network_.run_for(3s);
-  RigImage image{.calibration = {.width = 100, .height = 1}};
-  for (int column = 0; column < 100; ++column) image.append_sample(column, 0, 1000, {});
+  const RigImage image = make_row_image();
   for (const std::uint32_t limit : {20U, unlimited_sample_count}) {
-    encoder_.subscriber.set_max_sample_count(limit);
+    encoder_.subscriber.limit_images(encoder_host_.get_time(),
+                                     {.max_sample_count = limit, .fallback_sample_count = 20});
     network_.run_for(100ms);
     ASSERT_TRUE(rig_->publish_image(rig_host_.get_time(), rig_host_.get_time(), image));
-    ASSERT_EQ(count_frames_during(100ms), 1U);
+    ASSERT_EQ(count_frames_during(150ms), 1U);
     EXPECT_EQ(encoder_.frames[0].images[0].depths.size(), std::min(limit, 100U));
   }
+}
+
+TEST_F(RigSubscriberTest, StalledEncoderFindsABoundedBacklogOfFullImages) {
+  const auto renew_lease = [&] {
+    encoder_.subscriber.limit_images(encoder_host_.get_time(), {.fallback_sample_count = 20});
+  };
+  const auto count_full_frames = [&] {
+    return std::ranges::count(encoder_.frames, false, &CapturedFrame::is_subsampled);
+  };
+  for (int tick = 0; tick < 20; ++tick) {
+    renew_lease();
+    network_.run_for(50ms);
+  }
+  EXPECT_EQ(count_full_frames(), std::ssize(encoder_.frames));
+
+  EXPECT_EQ(count_frames_during(1s), 30U);
+  EXPECT_LE(count_full_frames(), 5);
+  EXPECT_EQ(encoder_.frames.back().images[0].depths.size(), 20U);
+  renew_lease();
+  network_.run_for(50ms);
+  EXPECT_FALSE(encoder_.frames.back().is_subsampled);
+}
+
+TEST_F(RigSubscriberTest, RigSkipsFramesOnRequest) {
+  encoder_.subscriber.limit_images(encoder_host_.get_time(), {.max_frame_rate_hz = 10});
+  network_.run_for(100ms);
+  EXPECT_EQ(count_frames_during(2s), 20U);
+  EXPECT_EQ(get_rig_status().health, RigHealth::Healthy);
 }
 
 TEST_F(RigSubscriberTest, SocketDelayCountsABusyEncoderButNotASlowCamera) {
@@ -180,7 +214,8 @@ TEST_F(RigSubscriberTest, SocketDelayCountsABusyEncoderButNotASlowCamera) {
 }
 
 TEST(RigMessagesTest, AcceptsTheMessagesOfEarlierReleases) {
-  EXPECT_EQ(parse_rig_subscribe_message(Bytes{0x80}), unlimited_sample_count);
+  EXPECT_EQ(parse_rig_subscribe_message(Bytes{0x80}).fallback_sample_count, unlimited_sample_count);
+  EXPECT_EQ(parse_rig_subscribe_message(Bytes{0x80, 7, 0, 0, 0}).fallback_sample_count, 7U);
   EXPECT_FALSE(parse_rig_heartbeat_message(Bytes{0x81}));
 }
 
@@ -189,8 +224,7 @@ TEST_F(RigSubscriberTest, OnlyAnEncoderMaySubscribe) {
     const ConnectionId connection = 1000 + static_cast<int>(role);
     rig_->handle_connected(rig_host_.get_time(), connection,
                            {.kind = TransportKind::WebSocket, .role = role});
-    rig_->handle_message(rig_host_.get_time(), connection,
-                         make_rig_subscribe_message(unlimited_sample_count));
+    rig_->handle_message(rig_host_.get_time(), connection, make_rig_subscribe_message({}));
     EXPECT_EQ(rig_->get_status().subscriber_count, role == Role::Encoder ? 2U : 1U);
   }
 }
