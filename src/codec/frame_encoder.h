@@ -25,6 +25,9 @@ struct FrameEncoderOptions {
   int quality = default_quality;
   // The base layer's payload never exceeds this many bytes; at least min_base_layer_cap.
   std::size_t max_base_layer_size = default_base_layer_cap;
+  // Above this share of max_base_layer_size, the base layer's colors get coarser as long as they
+  // stay usable. The next layer corrects them, which adds about 3% to a frame's bytes.
+  double base_layer_target_fraction = 1;
   // Smaller slices give more parallelism and finer view-dependent detail, and cost more bytes.
   std::size_t voxels_per_slice = 40'000;
   // The levels of a slice get delta forms only while they are expected to save this share of the

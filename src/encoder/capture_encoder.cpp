@@ -7,6 +7,8 @@ namespace {
 
 // journal/capture-pipeline.md has the time and the bytes that this trades.
 constexpr double min_delta_saving = 0.1;
+// A smaller base layer reaches more viewers of a relay that has lost egress capacity.
+constexpr double base_layer_target_fraction = 0.5;
 
 // Scales the codec's default cap, which leaves room for packet headers on a default stage.
 std::size_t compute_base_layer_cap(const StageRecord& stage) {
@@ -26,6 +28,7 @@ CaptureEncoder::CaptureEncoder(const StageRecord& stage, StreamId stream_id,
               .parallel_for = parallel_for}),
       encoder_({.stream_id = stream_id,
                 .max_base_layer_size = compute_base_layer_cap(stage),
+                .base_layer_target_fraction = base_layer_target_fraction,
                 .min_delta_saving = min_delta_saving,
                 .parallel_for = parallel_for}) {}
 

@@ -166,8 +166,7 @@ Duration RigSubscriber::get_backlog_allowance() const {
 
 // An overloaded encoder is slow to read images that have already arrived.
 Duration RigSubscriber::get_extra_rig_wait() const {
-  const bool is_overloaded = image_limits_.max_sample_count != unlimited_sample_count;
-  return std::min(socket_delay_ + (is_overloaded ? options_.max_rig_wait : 0us),
+  return std::min(socket_delay_ + (is_overloaded() ? options_.max_rig_wait : 0us),
                   3 * options_.max_rig_wait);
 }
 
@@ -237,18 +236,22 @@ void RigSubscriber::update_socket_delay() {
 void RigSubscriber::handle_image(TimePoint now, Subscription& subscription, ByteSpan message) {
   RigStatus& status = subscription.status;
   const auto fields = parse_rig_image_message(message);
-  auto image = parse_rig_image(fields ? fields->serialized_image : ByteSpan());
-  if (!image) {
-    ++status.rejected_message_count;
-    return;
+  if (fields && !check_capture_time(now, subscription, fields->capture_time)) return;
+  // An expired image is not parsed, so that a backlog drains faster.
+  bool is_late = fields && status.latency > max_frame_age;
+  if (!is_late) {
+    auto image = parse_rig_image(fields ? fields->serialized_image : ByteSpan());
+    if (!image) {
+      ++status.rejected_message_count;
+      return;
+    }
+    status.sample_count = image->depths.size();
+    if (subscription.is_next_image_subsampled)
+      subscription.last_subsampled_time = fields->capture_time;
+    is_late = !matcher_.add_image(now, status.name, fields->capture_time, *std::move(image));
   }
-  if (!check_capture_time(now, subscription, fields->capture_time)) return;
   ++status.image_count;
-  status.sample_count = image->depths.size();
-  if (subscription.is_next_image_subsampled)
-    subscription.last_subsampled_time = fields->capture_time;
-  if (status.latency > max_frame_age ||
-      !matcher_.add_image(now, status.name, fields->capture_time, *std::move(image))) {
+  if (is_late) {
     ++status.late_image_count;
     record_fault(now, subscription, RigHealth::Late);
   }
@@ -289,15 +292,20 @@ void RigSubscriber::record_fault(TimePoint now, Subscription& subscription, RigH
 }
 
 void RigSubscriber::emit_frames(TimePoint now) {
-  while (auto frame = matcher_.poll_frame(now - get_extra_rig_wait())) {
-    if (frame->images.size() > frame_image_count_ || get_socket_delay() < min_backlog_delay)
-      frame_image_count_ = frame->images.size();
+  const auto poll_frame = [&] { return matcher_.poll_frame(now - get_extra_rig_wait()); };
+  for (std::optional<CapturedFrame> next_frame = poll_frame(); next_frame;) {
+    CapturedFrame frame = *std::exchange(next_frame, poll_frame());
+    if (frame.images.size() > frame_image_count_ || socket_delay_ < min_backlog_delay)
+      frame_image_count_ = frame.images.size();
+    const bool is_stale =
+        next_frame || timebase_.get_cluster_time(now) - frame.capture_time > max_frame_age;
+    if (is_stale && is_overloaded()) continue;
     const std::size_t subsampled_count =
         std::ranges::count_if(subscriptions_, [&](const Subscription& subscription) {
-          return subscription.last_subsampled_time >= frame->capture_time;
+          return subscription.last_subsampled_time >= frame.capture_time;
         });
-    frame->is_subsampled = 2 * subsampled_count > frame->images.size();
-    options_.handle_frame(now, *std::move(frame));
+    frame.is_subsampled = 2 * subsampled_count > frame.images.size();
+    options_.handle_frame(now, std::move(frame));
   }
 }
 

@@ -84,6 +84,7 @@ class RigSubscriber : public StateMachine {
     RigStatus status;
   };
 
+  bool is_overloaded() const { return image_limits_.max_sample_count != unlimited_sample_count; }
   Duration get_backlog_allowance() const;
   Duration get_extra_rig_wait() const;
   Subscription* find_subscription(ConnectionId connection);

@@ -42,5 +42,19 @@ TEST(CaptureEncoderTest, BaseLayerHasBaseQualityWhenTheRigsSubsample) {
   }
 }
 
+TEST(CaptureEncoderTest, OnlyGeometryTakesTheSecondHalfOfTheBaseLayerCap) {
+  const auto get_base_size = [](int performer_count) {
+    const SceneGenerator scene(
+        {.segments = {{.motion = Motion::Dance, .performer_count = performer_count}}});
+    return CaptureEncoder({}, 1)
+        .encode_images(scene.render_all_images(0), {{}, 1})
+        ->at(0)
+        ->slices[0]
+        .key_payload.size();
+  };
+  EXPECT_LE(get_base_size(3), default_base_layer_cap / 2);
+  EXPECT_GT(get_base_size(20), default_base_layer_cap / 2);
+}
+
 }  // namespace
 }  // namespace voxcast
