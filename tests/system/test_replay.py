@@ -209,6 +209,22 @@ def test_recovery_from_a_stale_member_restores_the_manifest(new_cluster):
     assert_replays(cluster, reports)
 
 
+def test_the_last_member_with_a_disk_recovers_without_an_operator(new_cluster):
+    cluster, machines = new_cluster, Machines(new_cluster)
+    machines.start_machines(1, 2, 3)
+    wait_for_control_nodes(cluster, 1, 2, 3)
+    reports = wait_for_reports(cluster, 30)
+    cluster.run_command("stage", "hold", "main")
+    machines.kill_machines(2, 3)
+    for name in ["control-2", "control-3"]:
+        shutil.rmtree(cluster.directory / "data" / name)
+
+    machines.start_machines(2, 3)
+    wait_for_control_nodes(cluster, 2, 3, 1)
+    assert_replays(cluster, reports)
+    assert cluster.run_command("stage", "list").stdout.split() == ["hold", "main"]
+
+
 def test_recovers_etcd_from_its_last_member(new_cluster):
     cluster = new_cluster
     cluster.start_nodes("--rigs", 0, "--archives", 0)

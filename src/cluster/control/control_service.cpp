@@ -12,6 +12,7 @@ namespace {
 // A change reaches every node within the sum of these. Only the first costs a read of etcd.
 constexpr Duration refresh_interval = 400ms;
 constexpr Duration version_check_interval = 100ms;
+constexpr Duration retry_interval = 100ms;
 
 bool is_within_archive(const Transaction& transaction) {
   const KeyRange allowed = make_prefix_range(control_routes::archive_key_prefix);
@@ -59,7 +60,8 @@ Task<Status> ControlService::refresh_periodically() {
       refresh_waiters_.front()({}, store_status_);
       refresh_waiters_.pop_front();
     }
-    if (!refresh_waiters_.empty()) continue;
+    if (!store_status_) co_await timer_.sleep_for(retry_interval);
+    if (!store_status_ || !refresh_waiters_.empty()) continue;
     Completion<Error> sleep = timer_.sleep_for(refresh_interval);
     interrupt_sleep_ = sleep.make_callback();
     co_await sleep;
@@ -149,6 +151,9 @@ Task<Result<std::string>> ControlService::execute_archive_transaction(std::strin
                          std::string("an archive node may use only keys under ") +
                              control_routes::archive_key_prefix);
   }
+  // Without a quorum, each transaction would time out and cost two TLS handshakes. Those can use up
+  // the CPU time that the control nodes need to restore the quorum.
+  VOXCAST_CO_RETURN_IF_ERROR(store_status_);
   const Result<TransactionResult> result =
       co_await store_.await_transaction(std::move(*transaction));
   VOXCAST_CO_RETURN_IF_ERROR(result);

@@ -9,14 +9,14 @@ namespace voxcast {
 // manifest from their disks.
 class RecoveringStore : public KeyValueStore {
  public:
-  RecoveringStore(KeyValueStore& store, bool is_recovering)
-      : store_(store), is_recovering_(is_recovering) {}
+  explicit RecoveringStore(KeyValueStore& store) : store_(store) {}
 
+  void start_recovery() { is_recovering_ = true; }
   void execute_transaction(Transaction transaction, Callback callback) override;
 
  private:
   KeyValueStore& store_;
-  bool is_recovering_;
+  bool is_recovering_ = false;
 };
 
 }  // namespace voxcast

@@ -15,10 +15,12 @@ namespace {
 constexpr Duration member_api_timeout = 1500ms;
 
 void add_member_routes(Network& network, const Address& etcd_address, KeyValueStore& store,
-                       const EtcdSupervisor& supervisor) {
+                       const ControlService& service, const EtcdSupervisor& supervisor) {
   network.add_route(
       etcd_state_route, {Role::Control},
       [&](TimePoint, const HttpRequest&, const HttpResponder& respond) {
+        if (!service.get_store_status())
+          return respond({.body = format_member_state(supervisor.get_state(false))});
         // A new linearizable read proves a quorum without the asking member, whose
         // etcd is stopped.
         store.execute_transaction(
@@ -45,18 +47,21 @@ Status run_control_role(NodeProcess& process, bool forces_new_cluster) {
       resolve_local_address(process.get_loop(), process.get_node().control.peer_listen);
   VOXCAST_RETURN_IF_ERROR(peer_address);
   Network& network = process.get_network();
-  EtcdSupervisor supervisor(process, *etcd_address, to_address(*peer_address), forces_new_cluster);
+  EtcdStore etcd_store(network, *etcd_address);
+  RecoveringStore store(etcd_store);
+  ControlService service(store, {.store_id = std::to_string(generate_run_seed()),
+                                 .membership = make_initial_membership(process.get_config())});
+  EtcdSupervisor supervisor(
+      process, *etcd_address, to_address(*peer_address), forces_new_cluster,
+      {.has_quorum = [&] { return static_cast<bool>(service.get_store_status()); },
+       .handle_recovery = [&] { store.start_recovery(); }});
   if (forces_new_cluster && !supervisor.has_data()) {
     return make_error(ErrorCode::InvalidInput, "cannot recover etcd from " +
                                                    process.get_data_directory().string() +
                                                    ", which has no etcd data");
   }
-  EtcdStore etcd_store(network, *etcd_address);
-  RecoveringStore store(etcd_store, forces_new_cluster);
-  ControlService service(store, {.store_id = std::to_string(generate_run_seed()),
-                                 .membership = make_initial_membership(process.get_config())});
 
-  add_member_routes(network, *etcd_address, store, supervisor);
+  add_member_routes(network, *etcd_address, store, service, supervisor);
   network.add_route("/control/",
                     {Role::Rig, Role::Encoder, Role::Relay, Role::Archive, Role::Operator},
                     [&](TimePoint, HttpRequest request, HttpResponder responder) {

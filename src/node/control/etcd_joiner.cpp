@@ -59,13 +59,25 @@ EtcdJoiner::EtcdJoiner(HttpClient& client, TaskTimer& timer, const ClusterConfig
   }
 }
 
-Task<Result<EtcdStartPlan>> EtcdJoiner::plan_start(EtcdMemberState member,
-                                                   bool forces_new_cluster) {
+Task<std::vector<Result<EtcdMemberState>>> EtcdJoiner::fetch_peer_states() {
   std::vector<Task<Result<EtcdMemberState>>> requests;
   for (const NodeConfig& peer : peer_nodes_)
     requests.push_back(fetch_state(client_, peer.get_advertised_address()));
-  const auto answers = co_await gather_results(timer_, std::move(requests));
+  return gather_results(timer_, std::move(requests));
+}
 
+Task<Result<bool>> EtcdJoiner::check_recovery(EtcdMemberState member) {
+  std::vector<EtcdMemberState> peers;
+  for (const Result<EtcdMemberState>& answer : co_await fetch_peer_states()) {
+    VOXCAST_CO_RETURN_IF_ERROR(answer);
+    peers.push_back(*answer);
+  }
+  co_return may_recover(member, peers);
+}
+
+Task<Result<EtcdStartPlan>> EtcdJoiner::plan_start(EtcdMemberState member,
+                                                   bool forces_new_cluster) {
+  const auto answers = co_await fetch_peer_states();
   std::vector<EtcdMemberState> peers;
   for (std::size_t index = 0; index < answers.size(); ++index) {
     if (!answers[index]) continue;
@@ -103,8 +115,7 @@ Result<EtcdStartPlan> EtcdJoiner::plan_resumption(const EtcdMemberState& member,
 
 Result<EtcdStartPlan> EtcdJoiner::plan_bootstrap(const EtcdMemberState& member,
                                                  std::span<const EtcdMemberState> peers) const {
-  std::uint64_t cluster_token = member.run_id;
-  for (const EtcdMemberState& peer : peers) cluster_token += peer.run_id;
+  const std::uint64_t cluster_token = compute_cluster_token(member, peers);
   // A peer that has already bootstrapped with these same processes has data, and this token.
   const auto is_new = [&](const EtcdMemberState& peer) {
     return peer.cluster_token == 0 ? !peer.has_data : peer.cluster_token == cluster_token;

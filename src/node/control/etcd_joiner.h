@@ -38,8 +38,12 @@ class EtcdJoiner {
   // Fails if the member must wait for the others. With forces_new_cluster, the members that do not
   // answer count as lost.
   Task<Result<EtcdStartPlan>> plan_start(EtcdMemberState member, bool forces_new_cluster);
+  // Returns may_recover(). Fails unless all other control nodes answer.
+  Task<Result<bool>> check_recovery(EtcdMemberState member);
 
  private:
+  // In the order of peer_nodes_.
+  Task<std::vector<Result<EtcdMemberState>>> fetch_peer_states();
   Result<EtcdStartPlan> plan_recovery(const EtcdMemberState& member,
                                       std::span<const EtcdMemberState> peers) const;
   Result<EtcdStartPlan> plan_resumption(const EtcdMemberState& member,

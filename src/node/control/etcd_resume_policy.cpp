@@ -15,7 +15,18 @@ auto get_voter_rank(const EtcdMemberState& member) {
   return std::tuple(member.has_data && member.is_running, get_data_rank(member), member.name);
 }
 
+std::ptrdiff_t get_max_minority_size(std::span<const EtcdMemberState> peers) {
+  return (std::ssize(peers) + 1) / 2;
+}
+
 }  // namespace
+
+std::uint64_t compute_cluster_token(const EtcdMemberState& member,
+                                    std::span<const EtcdMemberState> peers) {
+  std::uint64_t cluster_token = member.run_id;
+  for (const EtcdMemberState& peer : peers) cluster_token += peer.run_id;
+  return cluster_token;
+}
 
 bool has_newer_data(const EtcdMemberState& left, const EtcdMemberState& right) {
   return get_data_rank(left) > get_data_rank(right);
@@ -27,8 +38,17 @@ bool may_resume(const EtcdMemberState& member, std::span<const EtcdMemberState> 
   const auto preceding_count = std::ranges::count_if(peers, [&](const EtcdMemberState& peer) {
     return &peer != &*newest_peer && get_voter_rank(peer) > get_voter_rank(member);
   });
-  const auto max_stale_voter_count = (std::ssize(peers) + 1) / 2;  // One less than a quorum.
-  return preceding_count < max_stale_voter_count;
+  return preceding_count < get_max_minority_size(peers);
+}
+
+bool may_recover(const EtcdMemberState& member, std::span<const EtcdMemberState> peers) {
+  const auto prevents_recovery = [&](const EtcdMemberState& peer) {
+    return peer.is_running || (peer.has_data && peer.log_position > member.log_position);
+  };
+  const auto data_count = std::ranges::count_if(peers, &EtcdMemberState::has_data);
+  const bool may_peers_bootstrap = member.cluster_token == compute_cluster_token(member, peers);
+  return data_count < std::ssize(peers) && data_count <= get_max_minority_size(peers) &&
+         !may_peers_bootstrap && std::ranges::none_of(peers, prevents_recovery);
 }
 
 }  // namespace voxcast

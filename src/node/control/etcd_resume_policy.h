@@ -19,6 +19,10 @@ struct EtcdMemberState {
   LogPosition log_position;  // Valid only without a quorum.
 };
 
+// Identifies a bootstrap by these processes.
+std::uint64_t compute_cluster_token(const EtcdMemberState& member,
+                                    std::span<const EtcdMemberState> peers);
+
 // Returns whether left's data is a better source for the cluster than right's.
 bool has_newer_data(const EtcdMemberState& left, const EtcdMemberState& right);
 
@@ -27,5 +31,10 @@ bool has_newer_data(const EtcdMemberState& left, const EtcdMemberState& right);
 // the newest log of all is sure to have every commit. That member resumes, with just enough others
 // for a quorum, so no older log can win the election. peers must hold all other members.
 bool may_resume(const EtcdMemberState& member, std::span<const EtcdMemberState> peers);
+
+// Decides whether a member without a quorum may become a cluster by itself. While one member is
+// being replaced, the cluster has two, and the loss of either's disk ends the quorum for good. Only
+// the newest log may recover, and only if the peers cannot form a second cluster.
+bool may_recover(const EtcdMemberState& member, std::span<const EtcdMemberState> peers);
 
 }  // namespace voxcast

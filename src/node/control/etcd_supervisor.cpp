@@ -18,18 +18,19 @@ namespace {
 constexpr Duration check_interval = 100ms;
 constexpr Duration restart_delay = 500ms;
 constexpr Duration stop_timeout = 1s;
-// An earlier exit is a failed start. etcd checks its data before it serves.
-constexpr Duration max_start_duration = 30s;
+// Time for a peer that can restore the quorum to start its member, even on a busy machine.
+constexpr Duration recovery_delay = 3s;
 constexpr int max_failed_start_count = 3;
 
 }  // namespace
 
 EtcdSupervisor::EtcdSupervisor(NodeProcess& process, Address client_address, Address peer_address,
-                               bool forces_new_cluster)
+                               bool forces_new_cluster, EtcdSupervisorCallbacks callbacks)
     : process_(process),
       client_address_(std::move(client_address)),
       peer_address_(std::move(peer_address)),
       forces_new_cluster_(forces_new_cluster),
+      callbacks_(std::move(callbacks)),
       data_directory_(process.get_data_directory() / "etcd"),
       joiner_(process.get_network(), timer_, process.get_config(), process.get_node()) {
   process_.get_loop().add_state_machine(timer_);
@@ -77,9 +78,22 @@ Task<Status> EtcdSupervisor::supervise_member() {
 
 Task<Status> EtcdSupervisor::wait_for_exit() {
   member_status_ = {};
-  const TimePoint start_time = get_monotonic_time();
+  TimePoint recovery_time = get_monotonic_time() + recovery_delay;
   while (member_->is_running()) {
-    if (get_monotonic_time() - start_time > max_start_duration) failed_start_count_ = 0;
+    Result<bool> is_recoverable = false;
+    if (callbacks_.has_quorum()) {
+      failed_start_count_ = 0;
+    } else {
+      is_recoverable = co_await joiner_.check_recovery(get_state(false));
+    }
+    if (callbacks_.has_quorum() || !is_recoverable || !has_data()) {
+      recovery_time = get_monotonic_time() + recovery_delay;
+    } else if (*is_recoverable && get_monotonic_time() >= recovery_time) {
+      spdlog::warn("a lost disk has ended the quorum; recovering etcd from this member's data");
+      forces_new_cluster_ = true;
+      failed_start_count_ = 0;
+      break;
+    }
     co_await timer_.sleep_for(check_interval);
   }
   ++failed_start_count_;
@@ -93,6 +107,7 @@ Task<Status> EtcdSupervisor::start_member() {
       co_await joiner_.plan_start(get_state(false), forces_new_cluster_);
   VOXCAST_CO_RETURN_IF_ERROR(plan);
   if (plan->mode == EtcdStartPlan::Mode::Bootstrap) cluster_token_ = plan->cluster_token;
+  if (plan->mode == EtcdStartPlan::Mode::Recover) callbacks_.handle_recovery();
   if (plan->mode == EtcdStartPlan::Mode::Join) {
     spdlog::info("joining etcd under a new member id");
     VOXCAST_CO_RETURN_IF_ERROR(set_data_aside());

@@ -6,6 +6,11 @@
 
 namespace voxcast {
 
+struct EtcdSupervisorCallbacks {
+  std::function<bool()> has_quorum;       // As of the last read through this member.
+  std::function<void()> handle_recovery;  // The member becomes a cluster by itself.
+};
+
 // Keeps a control node's etcd member running as a child process.
 class EtcdSupervisor {
  public:
@@ -13,7 +18,7 @@ class EtcdSupervisor {
   // forces_new_cluster, the first start turns the data on disk into a cluster of this member alone,
   // which the others then join.
   EtcdSupervisor(NodeProcess& process, Address client_address, Address peer_address,
-                 bool forces_new_cluster);
+                 bool forces_new_cluster, EtcdSupervisorCallbacks callbacks);
   ~EtcdSupervisor();
 
   bool has_data() const;
@@ -34,13 +39,14 @@ class EtcdSupervisor {
   Address client_address_;
   Address peer_address_;
   bool forces_new_cluster_;
+  EtcdSupervisorCallbacks callbacks_;
   bool is_stopping_ = false;
   std::filesystem::path data_directory_;
   std::filesystem::path wal_directory_ = data_directory_ / "member" / "wal";
   std::uint64_t run_id_ = generate_run_seed();
   std::uint64_t cluster_token_ = 0;
   LogPosition stopped_log_position_ = read_log_position(wal_directory_);
-  int failed_start_count_ = 0;  // Consecutive.
+  int failed_start_count_ = 0;  // Since the last quorum.
   Status member_status_;
   TaskTimer timer_;
   EtcdJoiner joiner_;

@@ -131,6 +131,17 @@ TEST(MembershipJson, ParsesAStageThatWasStoredWithoutIsRemoved) {
               (StageRecord{"main", StageState::Hold, ClusterTime(7us), 25, {5, 4, 3}, 0.005, 2}));
 }
 
+TEST_F(ControlServiceTest, RefusesTransactionsAtOnceDuringAnOutage) {
+  store.is_available = false;
+  clock.advance_by(1s);
+  int status = 0;
+  service.handle_request({.target = control_routes::archive_transaction,
+                          .body = serialize_transaction({}),
+                          .peer_role = Role::Archive},
+                         [&](const HttpResponse& response) { status = response.status; });
+  EXPECT_EQ(status, 503);
+}
+
 TEST_F(ControlServiceTest, ACertificateAllowsOnlyItsOwnRecord) {
   const std::string record = format_membership_json(added_relay);
   EXPECT_EQ(request_status(Role::Relay, "relay-2", control_routes::register_node, record), 200);

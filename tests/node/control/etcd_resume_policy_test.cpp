@@ -69,5 +69,22 @@ TEST(EtcdResumePolicy, TwoMembersResumeWithoutAnEmptyOrDamagedThird) {
   EXPECT_EQ(start_members(with_damaged_disk), "ab");
 }
 
+TEST(EtcdResumePolicy, OnlyTheNewestLogRecoversAndOnlyIfNoOtherClusterCanForm) {
+  const EtcdMemberState member{.run_id = 1, .has_data = true, .log_position = {1, 20}};
+  const EtcdMemberState empty;
+  const EtcdMemberState older{.has_data = true, .log_position = {1, 10}};
+  const EtcdMemberState newer{.has_data = true, .log_position = {1, 30}};
+  const EtcdMemberState running{.has_data = true, .is_running = true};
+  EXPECT_TRUE(may_recover(member, Members{empty, older}));
+  EXPECT_TRUE(may_recover(member, Members{empty, empty}));
+  EXPECT_FALSE(may_recover(member, Members{empty, newer}));
+  EXPECT_FALSE(may_recover(member, Members{empty, running}));
+  EXPECT_FALSE(may_recover(member, Members{older, older}));
+  EXPECT_FALSE(may_recover(member, Members{empty, older, older, older}));
+  EXPECT_FALSE(may_recover(member, {}));
+  const EtcdMemberState founder{.run_id = 1, .cluster_token = 1, .has_data = true};
+  EXPECT_FALSE(may_recover(founder, Members{empty, empty}));
+}
+
 }  // namespace
 }  // namespace voxcast
