@@ -7,12 +7,13 @@
 
 namespace voxcast {
 
-// The harness stands in for networks and headsets, which do not wait for the cluster's CPUs. A
-// raised priority needs CAP_SYS_NICE; without it the thread keeps the normal one.
+// The harness stands in for networks and headsets, which do not wait for the cluster's CPUs.
 enum class ThreadPriority : std::uint8_t { Normal, High, RealTime };
 
 // name has at most 15 characters.
 void configure_current_thread(const char* name, ThreadPriority priority);
+// A raised priority needs CAP_SYS_NICE. Without it, this lowers that of a node's process group.
+void schedule_below_harness(pid_t group_id);
 
 // Backs size bytes of this thread's heap with huge pages, and makes the process keep what it
 // frees. When the heaps of many threads grow at once, they queue for the kernel's address-space

@@ -5,6 +5,7 @@
 #include <spdlog/spdlog.h>
 
 #include "loadtest/cluster/process_inspection.h"
+#include "loadtest/harness_thread.h"
 #include "loadtest/rig/rig_player.h"
 
 namespace voxcast {
@@ -141,6 +142,7 @@ Status ManagedCluster::launch_process(int node_index) {
 
   node.is_managed = true;
   node.group_id = *processes_.get_process_id(planned.name);
+  schedule_below_harness(node.group_id);
   if (backbone_) backbone_->set_process_group(node_index, node.group_id);
   network_.set_powered(node_index, true);
   apply_process_conditions(node_index);
