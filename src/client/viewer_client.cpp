@@ -202,6 +202,8 @@ void ViewerClient::handle_control_message(TimePoint now, RelayConnection& connec
     }
   } else if (const auto status = parse_message<SessionStatus>(message)) {
     connection.handle_status(*status);
+  } else if (const auto load = parse_message<EgressLoad>(message)) {
+    connection.handle_load(now, *load);
   } else if (const auto response = parse_join_response(message)) {
     if (response->clock) clock_.add_sample(now, *response->clock);
     selector_.get_requester().handle_response(now, connection, *response);

@@ -20,6 +20,7 @@ enum class MessageType : std::uint8_t {
   RelayList = 0x07,
   StageList = 0x08,
   PlaybackReport = 0x09,
+  EgressLoad = 0x0a,
   TimebaseRequest = 0x20,
   TimebaseResponse = 0x21,
   SubscribeRequest = 0x22,

@@ -120,6 +120,21 @@ struct SessionStatus {
   }
 };
 
+// Sent to every session at each interval while the base layers nearly fill the relay's egress. A
+// viewer moves to a standby whose arrival_percent is below its active session's departure_percent.
+struct EgressLoad {
+  static constexpr MessageType type = MessageType::EgressLoad;
+  static constexpr Duration interval = 400ms;
+  // Every viewer gets every frame up to this load. It is assumed for a relay that sends none.
+  static constexpr std::uint32_t min_percent = 90;
+  // The rate of the base layers relative to the capacity, with one more viewer.
+  std::uint32_t arrival_percent = min_percent;
+  std::uint32_t departure_percent = 0;  // Differs between viewers; 0 for a standby session.
+  static auto get_fields(auto& self) {
+    return std::tie(self.arrival_percent, self.departure_percent);
+  }
+};
+
 // Answers a ClockPing.
 struct ClockPong {
   static constexpr MessageType type = MessageType::ClockPong;

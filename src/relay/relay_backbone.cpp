@@ -81,7 +81,6 @@ bool RelayBackbone::is_drained() const {
 RelayStatus RelayBackbone::get_status() const {
   RelayStatus status{.is_synchronized = timebase_.is_synchronized(),
                      .is_draining = is_draining_,
-
                      .admission = budget_.get_status()};
   for (const auto& [shard_index, report] : reports_) {
     status.is_overloaded |= report.is_overloaded;
@@ -208,10 +207,8 @@ void RelayBackbone::update_layer_limit(TimePoint now, Stage& stage, int usable_l
 
 // Passes each stage's state between its subscriber, the publisher and the shards.
 void RelayBackbone::propagate_state(TimePoint now) {
-  ShardConfiguration configuration{.clock = timebase_.get_clock(),
-                                   .is_draining = is_draining_,
-
-                                   .membership = membership_};
+  ShardConfiguration configuration{
+      .clock = timebase_.get_clock(), .is_draining = is_draining_, .membership = membership_};
   for (auto& [name, stage] : stages_) {
     StageSubscriber& subscriber = *stage.subscriber;
     subscriber.merge_stage_state(publisher_.get_stage_state(name));
@@ -236,8 +233,10 @@ void RelayBackbone::propagate_load(TimePoint now) {
     if (!cluster_load) cluster_load = stage.subscriber->get_cluster_load();
   }
   budget_.set_cluster_full(cluster_load && cluster_load->spare_count <= cluster_load->excess_count);
+  // A lost viewer that has returned is in the reserve, so the two counts overlap.
   const std::size_t withheld_count =
-      reserve_tracker_.compute_withheld_count(now, own_load, cluster_load);
+      std::max(reserve_tracker_.compute_withheld_count(now, own_load, cluster_load),
+               budget_.count_awaited_viewers(now));
   const bool is_saturated =
       std::ranges::any_of(reports_, [](const auto& entry) { return entry.second.is_saturated; });
   budget_.set_withheld_count(is_saturated ? own_load.spare_count : withheld_count);

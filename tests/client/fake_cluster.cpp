@@ -129,6 +129,12 @@ void FakeCluster::broadcast_status(FakeRelay& relay) {
   }
 }
 
+void FakeCluster::broadcast_load(const FakeRelay& relay, const EgressLoad& load) {
+  for (const auto& [id, session] : sessions_) {
+    if (session.relay == &relay) send_control_message(*this, id + 1, load);
+  }
+}
+
 ClusterTime FakeCluster::get_cluster_time() const {
   return ClusterTime(now.time_since_epoch() + cluster_clock_offset);
 }

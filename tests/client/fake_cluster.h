@@ -51,6 +51,7 @@ class FakeCluster : public Transport {
   void restart_relay(FakeRelay& relay);
   void reset_connections(FakeRelay& relay);
   void broadcast_status(FakeRelay& relay);
+  void broadcast_load(const FakeRelay& relay, const EgressLoad& load);
   void publish_frame(FakeRelay& relay, ClusterTime capture_time);
   ClusterTime get_cluster_time() const;
   FakeRelay& get_primary_relay();

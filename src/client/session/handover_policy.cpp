@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "client/session/load_policy.h"
 #include "core/random.h"
 
 namespace voxcast {
@@ -35,14 +36,19 @@ void HandoverPolicy::update_state(TimePoint now) {
 }
 
 bool HandoverPolicy::should_start_trial(TimePoint now, const RelayConnection& standby) const {
-  return is_target(now, standby) && (pool_.get_primary()->get_status().is_draining ||
-                                     now >= handover_time_.value_or(no_timeout));
+  return is_target(now, standby) &&
+         (is_urgent(standby) || now >= handover_time_.value_or(no_timeout));
+}
+
+bool HandoverPolicy::is_urgent(const RelayConnection& standby) const {
+  const RelayConnection& primary = *pool_.get_primary();
+  return primary.get_status().is_draining || has_lower_load(standby, primary);
 }
 
 bool HandoverPolicy::is_target(TimePoint now, const RelayConnection& standby) const {
   const RelayConnection& primary = *pool_.get_primary();
   if (!standby.is_accepted() || standby.is_active()) return false;
-  if (primary.get_status().is_draining) return true;
+  if (is_urgent(standby)) return true;
   // Only a stall makes a viewer leave an overloaded relay for a farther one.
   if (primary.get_status().is_overloaded && primary.is_nearer_than(standby)) return false;
   const bool was_recently_active = standby.get_activation_time() != TimePoint::min() &&
@@ -53,7 +59,9 @@ bool HandoverPolicy::is_target(TimePoint now, const RelayConnection& standby) co
 bool HandoverPolicy::is_improvement(const RelayConnection& session) const {
   const RelayConnection& primary = *pool_.get_primary();
   if (primary.get_status().is_draining || primary.is_unreachable(session)) return true;
-  if (session.get_status().is_overloaded) return false;
+  // A move that the primary asked for changes both loads, so they are not compared again.
+  if (primary.get_load()) return session.is_active();
+  if (session.get_status().is_overloaded || session.get_load()) return false;
   if (session.get_kind() != primary.get_kind()) {
     return session.get_kind() == TransportKind::Datagram;
   }
@@ -61,7 +69,8 @@ bool HandoverPolicy::is_improvement(const RelayConnection& session) const {
 }
 
 Duration HandoverPolicy::get_trial_duration() const {
-  return pool_.get_primary()->get_status().is_overloaded ? overload_trial_duration : 0ms;
+  const RelayConnection& primary = *pool_.get_primary();
+  return primary.get_status().is_overloaded && !primary.get_load() ? overload_trial_duration : 0ms;
 }
 
 }  // namespace voxcast

@@ -20,6 +20,7 @@ class HandoverPolicy {
   Duration get_trial_duration() const;
 
  private:
+  bool is_urgent(const RelayConnection& standby) const;
   bool is_target(TimePoint now, const RelayConnection& standby) const;
 
   const RelayPool& pool_;

@@ -4,6 +4,9 @@
 
 namespace voxcast {
 
+// True if the primary's egress barely carries the base layers, and standby has more room.
+bool has_lower_load(const RelayConnection& standby, const RelayConnection& primary);
+
 // Says how the load that relays report changes a failover. Every method but get_rank() requires a
 // primary.
 class LoadPolicy {

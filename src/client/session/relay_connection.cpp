@@ -25,6 +25,7 @@ constexpr int websocket_round_trip_count = 3;
 constexpr Duration max_initial_round_trip_time = 100ms;
 // A relay that saves this much of a round trip is in a nearer region.
 constexpr Duration min_round_trip_gain = 25ms;
+constexpr Duration load_lifetime = 4 * EgressLoad::interval;  // A full egress drops some.
 
 }  // namespace
 
@@ -105,6 +106,16 @@ void RelayConnection::handle_pong(TimePoint now, const ClockPong& pong) {
 
 void RelayConnection::handle_status(const SessionStatus& status) {
   if (status.sequence_number >= status_.sequence_number) status_ = status;
+}
+
+void RelayConnection::handle_load(TimePoint now, const EgressLoad& load) {
+  load_ = load;
+  load_expiry_time_ = now + load_lifetime;
+}
+
+std::optional<EgressLoad> RelayConnection::get_load() const {
+  if (receive_time_ >= load_expiry_time_) return std::nullopt;
+  return load_;
 }
 
 void RelayConnection::set_identity(const RelayContact& contact) {

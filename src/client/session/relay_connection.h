@@ -38,6 +38,7 @@ class RelayConnection {
   bool handle_response(TimePoint now, const JoinResponse& response);
   void handle_pong(TimePoint now, const ClockPong& pong);
   void handle_status(const SessionStatus& status);
+  void handle_load(TimePoint now, const EgressLoad& load);
   void set_identity(const RelayContact& contact);
   // Records a base layer. Returns false unless it is the newest from this relay.
   bool add_frame(ClusterTime capture_time);
@@ -49,6 +50,8 @@ class RelayConnection {
   const KnownRelay& get_relay() const { return relay_; }
   TransportKind get_kind() const { return kind_; }
   const SessionStatus& get_status() const { return status_; }
+  // Returns the last EgressLoad, unless the relay has stopped sending them.
+  std::optional<EgressLoad> get_load() const;
   // Null unless the session is active.
   MediaReceiver* get_receiver() const { return receiver_.get(); }
 
@@ -115,6 +118,8 @@ class RelayConnection {
   TimePoint activation_time_ = TimePoint::min();
   std::optional<JoinRequest> pending_request_;
   SessionStatus status_;
+  EgressLoad load_;
+  TimePoint load_expiry_time_ = TimePoint::min();
 
   TimePoint send_time_;  // Of the last request or ping.
   std::optional<TimePoint> unanswered_since_;

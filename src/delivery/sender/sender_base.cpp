@@ -92,6 +92,7 @@ MediaSenderStatus SenderBase::get_status() const {
   return {.sent_size = counters.sent_size,
           .sent_packet_count = counters.sent_packet_count,
           .repair_packet_count = counters.repair_packet_count,
+          .reported_packet_count = counters.reported_packet_count,
           .lost_packet_count = counters.lost_packet_count,
           .sent_frame_count = sent_frame_count_,
           .layer_count = last_layer_count_,

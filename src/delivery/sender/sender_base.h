@@ -20,6 +20,7 @@ class SenderBase : public MediaSender {
   void set_earliest_capture_time(ClusterTime capture_time) final;
   void set_layer_limit(int layer_limit) final;
   MediaSenderStatus get_status() const override;
+  std::uint64_t get_sent_size() const final { return transmitter_.get_counters().sent_size; }
 
  protected:
   // Discards all state that refers to frames. resumed_layer_count is 0 without a resume point.

@@ -4,7 +4,6 @@
 #include <cmath>
 #include <utility>
 
-#include "core/random.h"
 #include "delivery/sender/in_flight_limit.h"
 
 namespace voxcast {
@@ -22,6 +21,7 @@ constexpr Duration max_base_layer_wait = 4ms;
 constexpr Duration min_detail_wait = 60ms;
 // A base layer announces detail unless this many frames before it had none.
 constexpr std::uint64_t detail_history_frame_count = 4;
+constexpr std::uint64_t max_saturated_frame_count = 2;  // In a row; the next is skipped.
 
 bool is_detail_arriving(const RingBuffer<StoredFrame>& frames, std::uint64_t frame_index) {
   for (std::uint64_t offset = 0; offset <= detail_history_frame_count; ++offset) {
@@ -35,11 +35,16 @@ bool is_detail_arriving(const RingBuffer<StoredFrame>& frames, std::uint64_t fra
 
 ViewerSender::ViewerSender(Transport& transport, ConnectionId connection, const FrameStore& store,
                            const MediaSenderOptions& options)
-    : SenderBase(transport, connection, store, options),
-      frame_rate_limiter_(Random(connection).draw_uniform(0, 1)) {}
+    : SenderBase(transport, connection, store, options) {}
 
 void ViewerSender::set_rate_limit(double rate_limit_mbps) {
   rate_limit_ = to_bytes_per_second(rate_limit_mbps);
+}
+
+void ViewerSender::skip_frame(std::uint64_t frame_index) {
+  std::erase_if(skipped_frame_indexes_,
+                [&](std::uint64_t index) { return !store_->get_frames().contains(index); });
+  skipped_frame_indexes_.insert(frame_index);
 }
 
 void ViewerSender::set_egress_congested(bool is_congested) {
@@ -52,6 +57,7 @@ MediaSenderStatus ViewerSender::get_status() const {
   const double level =
       level_selector_.find_level(compute_budget(std::numeric_limits<double>::infinity()), 1);
   status.demand_mbps = to_megabits_per_second(compute_wire_rate(level));
+  status.base_layer_mbps = to_megabits_per_second(compute_wire_rate(1));
   status.deadline_age = report_.deadline_age;
   return status;
 }
@@ -136,8 +142,6 @@ Pacing ViewerSender::get_pacing() const {
 
 // A late base layer still ends a freeze, and takes almost no time to decode.
 Duration ViewerSender::get_repair_age(bool is_urgent) const {
-  // Once no more frames can be skipped, a repair only displaces another packet at a full egress.
-  if (is_egress_congested_ && is_below_min_frame_rate(get_base_layer_load())) return {};
   return report_.deadline_age + (is_urgent ? store_->get_frame_interval() : Duration{});
 }
 
@@ -160,12 +164,13 @@ double ViewerSender::compute_frame_size_limit(TimePoint now, const StoredFrame& 
        .deadline_age = report_.deadline_age});
 }
 
-BaseLayerLoad ViewerSender::get_base_layer_load() const {
-  return {.base_layer_size = level_selector_.get_mean_size(1),
-          .frame_interval = store_->get_frame_interval(),
-          .rate_limit = rate_limit_,
-          .is_link_saturated = rate_controller_.is_link_saturated(),
-          .sent_size = transmitter_.get_counters().sent_size};
+// On a saturated link, the base layers alone might keep the queue full.
+bool ViewerSender::admit_frame(std::uint64_t frame_index) {
+  const bool is_skipped = skipped_frame_indexes_.erase(frame_index) > 0 ||
+                          (rate_controller_.is_link_saturated() &&
+                           consecutive_frame_count_ >= max_saturated_frame_count);
+  consecutive_frame_count_ = is_skipped ? 0 : consecutive_frame_count_ + 1;
+  return !is_skipped;
 }
 
 int ViewerSender::get_target_layer_count(const StoredFrame& frame) const {
@@ -228,7 +233,7 @@ void ViewerSender::start_frame(TimePoint now, std::uint64_t frame_index) {
   if (!can_arrive_in_time(now, frame.local_capture_time, level_selector_.get_mean_size(1)) &&
       !is_capacity_probe_due(now))
     return;
-  if (!frame_rate_limiter_.admit_frame(get_base_layer_load())) return;
+  if (!admit_frame(frame_index)) return;
   base_layer_send_time_ = now;
 
   const bool has_detail = is_newest && frame_index >= first_detail_index_ &&

@@ -1,9 +1,9 @@
 #pragma once
 
 #include <limits>
+#include <set>
 
 #include "delivery/sender/block_merge_policy.h"
-#include "delivery/sender/frame_rate_limiter.h"
 #include "delivery/sender/level_selector.h"
 #include "delivery/sender/rate_controller.h"
 #include "delivery/sender/sender_base.h"
@@ -21,6 +21,7 @@ class ViewerSender final : public SenderBase {
                const MediaSenderOptions& options);
 
   void set_rate_limit(double rate_limit_mbps) override;
+  void skip_frame(std::uint64_t frame_index) override;
   void set_egress_congested(bool is_congested) override;
   int get_awaited_layer_count() const override;
   MediaSenderStatus get_status() const override;
@@ -42,7 +43,7 @@ class ViewerSender final : public SenderBase {
 
   FrameCost compute_budget(double rate_limit) const;
   double compute_frame_size_limit(TimePoint now, const StoredFrame& frame) const;
-  BaseLayerLoad get_base_layer_load() const;
+  bool admit_frame(std::uint64_t frame_index);
   int get_target_layer_count(const StoredFrame& frame) const;
   void update_level(TimePoint now, std::uint64_t frame_index);
   void resume_level(int layer_count);
@@ -57,7 +58,8 @@ class ViewerSender final : public SenderBase {
 
   RateController rate_controller_;
   LevelSelector level_selector_;
-  FrameRateLimiter frame_rate_limiter_;
+  std::set<std::uint64_t> skipped_frame_indexes_;
+  std::uint64_t consecutive_frame_count_ = 0;  // Since the last skipped frame.
   BlockMergePolicy merge_policy_;
   UnitSelector unit_selector_;
   ViewFilter view_filter_;

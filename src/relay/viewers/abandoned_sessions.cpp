@@ -17,8 +17,7 @@ DeviceKey get_device_key(const ViewerSession& session) {
 
 }  // namespace
 
-std::vector<ViewerSession*> update_abandoned_sessions(
-    TimePoint now, std::unordered_map<ConnectionId, ViewerSession>& sessions) {
+std::vector<ViewerSession*> update_abandoned_sessions(TimePoint now, SessionMap& sessions) {
   const auto is_silent = [&](const ViewerSession& session) {
     return session.sender && now - session.receive_time > min_silence_duration;
   };

@@ -1,7 +1,5 @@
 #pragma once
 
-#include <unordered_map>
-
 #include "relay/viewers/viewer_session.h"
 
 namespace voxcast {
@@ -9,7 +7,6 @@ namespace voxcast {
 // A session is abandoned if it is silent and its ticket has connected again from the same host
 // since, as after a crash of the application. Its media would take the link from its successor.
 // Updates ViewerSession::is_abandoned, and returns the sessions in which it changed.
-std::vector<ViewerSession*> update_abandoned_sessions(
-    TimePoint now, std::unordered_map<ConnectionId, ViewerSession>& sessions);
+std::vector<ViewerSession*> update_abandoned_sessions(TimePoint now, SessionMap& sessions);
 
 }  // namespace voxcast

@@ -8,9 +8,13 @@ namespace {
 // The mean rate of a viewer at full detail. A relay that cannot give every viewer this much
 // redirects new ones once, which evens out the load when most viewers contact the same few relays.
 constexpr double full_detail_mbps = 10;
-// Viewers that fail over do not spread evenly, and would search for seconds for the last free
-// capacity. A relay takes this much more: it costs a fifth of the frames if every cap is reached.
-constexpr double failover_overcommit_factor = 1.25;
+// Refusing a viewer that fails over would evict it. A relay takes this multiple of its capacity,
+// which leaves each viewer half of the frames if every cap is reached.
+constexpr double failover_overcommit_factor = 2;
+// Most lost viewers have left for good, so a quarter of the capacity is reused at once. If they all
+// return, the overcommitment still covers the loss of half of the relays.
+constexpr int reused_capacity_divisor = 4;
+constexpr Duration lost_viewer_timeout = 10min;
 
 std::int64_t compute_reserved_kbps(double base_layer_cap_mbps) {
   return std::llround(1000 * (base_layer_cap_mbps + AdmissionBudget::audio_cap_mbps));
@@ -69,6 +73,21 @@ void AdmissionBudget::release_session(ReservationId id) {
 std::set<ReservationId> AdmissionBudget::get_superseded_ids() const {
   const std::scoped_lock lock(mutex_);
   return superseded_ids_;
+}
+
+void AdmissionBudget::add_lost_viewer(TimePoint now) {
+  const std::scoped_lock lock(mutex_);
+  viewer_loss_times_.push_back(now);
+}
+
+std::size_t AdmissionBudget::count_awaited_viewers(TimePoint now) {
+  const std::scoped_lock lock(mutex_);
+  while (!viewer_loss_times_.empty() && now - viewer_loss_times_.front() > lost_viewer_timeout) {
+    viewer_loss_times_.pop_front();
+  }
+  const std::int64_t capacity =
+      static_cast<std::int64_t>(viewer_count_) + count_spare_viewers(false, default_rate_kbps, {});
+  return clamp_count(std::ssize(viewer_loss_times_) - capacity / reused_capacity_divisor);
 }
 
 double AdmissionBudget::get_egress_share_mbps(std::size_t viewer_count) const {

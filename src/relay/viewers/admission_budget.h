@@ -1,6 +1,7 @@
 #pragma once
 
 #include <atomic>
+#include <deque>
 #include <map>
 #include <mutex>
 #include <set>
@@ -45,6 +46,12 @@ class AdmissionBudget {
   // The owner of such a session closes and releases it.
   std::set<ReservationId> get_superseded_ids() const;
 
+  // Call when an active session expires. Its viewer may only be asleep, and return with its resume
+  // token after its capacity has gone to another.
+  void add_lost_viewer(TimePoint now);
+  // Returns for how many lost viewers capacity must be withheld from new ones.
+  std::size_t count_awaited_viewers(TimePoint now);
+
   // The part of the relay's egress that belongs to a shard with viewer_count viewers.
   double get_egress_share_mbps(std::size_t viewer_count) const;
   // Keeps capacity for this many viewers from new ones, in addition to the reserve. Each viewer
@@ -77,6 +84,7 @@ class AdmissionBudget {
   ReservationMap reservations_;
   std::map<ReservationId, ReservationMap::iterator> reservations_by_id_;
   std::set<ReservationId> superseded_ids_;
+  std::deque<TimePoint> viewer_loss_times_;
   ReservationId next_id_ = 1;
   std::size_t viewer_count_ = 0;
   std::int64_t reserved_kbps_ = 0;

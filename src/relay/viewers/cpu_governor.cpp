@@ -16,6 +16,7 @@ constexpr Duration overload_duration_per_layer = 8ms;
 // no overload shortens the interval by a sixth.
 constexpr Duration initial_increase_interval = 500ms;
 constexpr int saturated_level = 2;
+constexpr double saturated_frame_fraction = 2.0 / 3;
 
 }  // namespace
 
@@ -44,6 +45,8 @@ void CpuGovernor::update_layer_limit(TimePoint now, Duration busy_time, int laye
 }
 
 bool CpuGovernor::is_saturated() const { return level_ <= saturated_level; }
+
+double CpuGovernor::get_frame_fraction() const { return level_ < 1 ? saturated_frame_fraction : 1; }
 
 // Utilization does not show how large an overload is, but a larger one lasts longer.
 void CpuGovernor::shed_layers(Duration sample_duration, int layer_count) {

@@ -21,8 +21,8 @@ class CpuGovernor {
   bool is_limiting() const { return level_ < max_layer_count; }
   // True if so little detail is left to shed that new viewers would endanger the base layer.
   bool is_saturated() const;
-  // True if even the base layer of every frame is too much.
-  bool is_skipping_frames() const { return level_ < 1; }
+  // Below 1 if even the base layer of every frame is too much.
+  double get_frame_fraction() const;
 
  private:
   void shed_layers(Duration sample_duration, int layer_count);

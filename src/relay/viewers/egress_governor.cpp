@@ -1,6 +1,8 @@
 #include "relay/viewers/egress_governor.h"
 
 #include <algorithm>
+#include <cmath>
+#include <functional>
 #include <numeric>
 #include <utility>
 
@@ -9,26 +11,69 @@ namespace {
 
 // Leaves room for control messages, repairs and the variation between frames.
 constexpr double target_utilization = 0.92;
+
+// With less feedback than this, the viewers' links are down and nothing can be measured.
+constexpr double min_reported_fraction = 0.1;
+
 // The end of an outage that viewers share shows as loss in one interval.
-constexpr int min_congested_interval_count = 2;
-constexpr double notable_mean_loss = 0.07;  // Twice that of a bad wireless link.
-constexpr double decrease_factor = 0.85;    // Of the rate that was delivered.
-// Loss that continues below this part of the delivered rate is random, and not caused by the rate.
+constexpr int min_lossy_interval_count = 2;
+constexpr double min_congestive_loss = 0.03;
+constexpr double random_loss_variation = 1.5;
+constexpr double random_loss_gain = 0.2;
+constexpr double max_random_loss = 0.4;
+
+constexpr double min_capacity_mbps = 1;  // A budget of 0 would never grow.
+constexpr double decrease_factor = 0.85;
+// Loss that continues below this part of the peak capacity is not caused by the rate.
 constexpr double min_capacity_fraction = 0.5;
-constexpr double max_random_loss_fraction = 0.4;
-// The increase accelerates: the budget regains the delivered rate in 1 s, and is tenfold after 3 s.
+// This part of the base layers' rate carries over half of the frames, with their repairs.
+constexpr double min_base_layer_fraction = 0.7;
+
+// The increase accelerates: the budget regains the capacity in 1 s.
 constexpr double initial_increase_fraction = 0.007;
 constexpr double increase_fraction_growth = 1.15;
-constexpr double min_budget_per_viewer_mbps = 0.5;
+constexpr double max_increase_fraction = 0.3;
+// Without detail to lose, an overshoot of the capacity drops base layers.
+constexpr double max_starved_increase_fraction = 0.015;
+// A delivered rate this far above the capacity shows that the bottleneck is gone.
+constexpr double recovered_capacity_factor = 1.15;
+
+double sum_streams(std::span<const StreamSample> streams, auto projection) {
+  double sum = 0;
+  for (const StreamSample& stream : streams) sum += std::invoke(projection, stream);
+  return sum;
+}
+
+double get_loss_fraction(const StreamSample& stream) {
+  return stream.lost_packet_count /
+         std::max({stream.reported_packet_count, stream.lost_packet_count, 1.0});
+}
 
 // Heavy loss for so many viewers at once is not on their own links.
-bool has_shared_loss(const std::vector<double>& loss_fractions) {
+bool has_shared_loss(std::span<const StreamSample> streams) {
   constexpr std::size_t min_viewer_count = 5;
   constexpr double heavy_loss_fraction = 0.1;
-  const auto affected_count = std::ranges::count_if(
-      loss_fractions, [](double fraction) { return fraction > heavy_loss_fraction; });
-  return loss_fractions.size() >= min_viewer_count &&
-         2 * affected_count > std::ssize(loss_fractions);
+  const auto affected_count = std::ranges::count_if(streams, [](const StreamSample& stream) {
+    return get_loss_fraction(stream) > heavy_loss_fraction;
+  });
+  return streams.size() >= min_viewer_count && 2 * affected_count > std::ssize(streams);
+}
+
+// Feedback lags by a round trip, so the bytes sent less the loss would overstate a rising rate.
+double compute_delivered_size(std::span<const StreamSample> streams) {
+  const double packet_size = sum_streams(streams, &StreamSample::sent_size) /
+                             std::max(sum_streams(streams, &StreamSample::sent_packet_count), 1.0);
+  return packet_size * std::max(sum_streams(streams, &StreamSample::reported_packet_count) -
+                                    sum_streams(streams, &StreamSample::lost_packet_count),
+                                0.0);
+}
+
+// Feedback arrives in bursts, so small changes of a rate are averaged and large ones apply at once.
+double smooth_rate(double rate, double sample) {
+  constexpr double max_noise_fraction = 0.25;
+  constexpr double gain = 0.25;
+  return std::abs(sample - rate) > max_noise_fraction * rate ? sample
+                                                             : std::lerp(rate, sample, gain);
 }
 
 }  // namespace
@@ -45,49 +90,85 @@ double compute_fair_rate_limit(std::vector<double> demands_mbps, double budget_m
   return demands_mbps.back() + budget_mbps / static_cast<double>(demands_mbps.size());
 }
 
-void EgressGovernor::update_rate_limit(TimePoint now, const Measurement& measurement) {
-  if (const auto previous_time = std::exchange(update_time_, now);
-      previous_time && now > *previous_time) {
-    egress_mbps_ =
-        8e-6 * static_cast<double>(measurement.sent_size) / to_seconds(now - *previous_time);
-  }
-  update_measured_budget(measurement);
-  const auto viewer_count = static_cast<double>(measurement.demands_mbps.size());
-  measured_budget_mbps_ =
-      std::max(measured_budget_mbps_, min_budget_per_viewer_mbps * viewer_count);
-  const double configured_budget_mbps = target_utilization * measurement.egress_share_mbps;
-  if (measured_budget_mbps_ >= configured_budget_mbps || viewer_count == 0) {
-    measured_budget_mbps_ = unlimited;
-    capacity_mbps_ = 0;
-  }
+void EgressGovernor::update_rate_limit(TimePoint now, std::span<const StreamSample> streams,
+                                       double configured_mbps) {
+  measure_streams(now, streams);
+  // Once a bottleneck has been found, less evidence shows that it is reached again.
+  const bool is_lossy = has_loss() && (is_congested() || has_shared_loss(streams));
+  lossy_interval_count_ = is_lossy ? lossy_interval_count_ + 1 : 0;
+  const double base_layer_mbps = sum_streams(streams, &StreamSample::base_layer_mbps);
+  if (lossy_interval_count_ >= min_lossy_interval_count) decrease_budget(base_layer_mbps);
+  if (bottleneck_ && !is_lossy) increase_budget();
 
+  const double max_budget_mbps = target_utilization * configured_mbps;
+  if (bottleneck_ && (streams.empty() || bottleneck_->budget_mbps >= max_budget_mbps)) {
+    bottleneck_.reset();
+  }
+  const double capacity_mbps =
+      bottleneck_ ? std::max(bottleneck_->capacity_mbps, delivered_mbps_) : configured_mbps;
+  base_layer_load_ = streams.empty() ? 0 : base_layer_mbps / capacity_mbps;
+
+  std::vector<double> demands_mbps(streams.size());
+  std::ranges::transform(streams, demands_mbps.begin(), &StreamSample::demand_mbps);
   rate_limit_mbps_ = compute_fair_rate_limit(
-      measurement.demands_mbps, std::min(configured_budget_mbps, measured_budget_mbps_));
-  is_overloaded_ = std::ranges::any_of(
-      measurement.demands_mbps, [&](double demand_mbps) { return demand_mbps > rate_limit_mbps_; });
+      demands_mbps, bottleneck_ ? bottleneck_->budget_mbps : max_budget_mbps);
+  is_overloaded_ = !streams.empty() && std::ranges::max(demands_mbps) > rate_limit_mbps_;
 }
 
-bool EgressGovernor::has_loss() const { return mean_loss_ > notable_mean_loss; }
+bool EgressGovernor::has_loss() const {
+  return mean_loss_ > random_loss_variation * random_loss_ + min_congestive_loss;
+}
 
-void EgressGovernor::update_measured_budget(const Measurement& measurement) {
-  const std::vector<double>& loss_fractions = measurement.loss_fractions;
-  mean_loss_ = std::reduce(loss_fractions.begin(), loss_fractions.end()) /
-               std::max(static_cast<double>(loss_fractions.size()), 1.0);
-  // Once a limit has been found, less evidence shows that it is reached again.
-  if (!has_shared_loss(loss_fractions) && !(is_congested() && has_loss())) {
-    congested_interval_count_ = 0;
-    increase_fraction_ = std::min(increase_fraction_ * increase_fraction_growth, 1.0);
-    measured_budget_mbps_ *= 1 + increase_fraction_;
-  } else if (++congested_interval_count_ >= min_congested_interval_count) {
-    const double delivered_mbps = (1 - mean_loss_) * egress_mbps_;
-    capacity_mbps_ =
-        std::max(delivered_mbps, mean_loss_ > max_random_loss_fraction ? 0 : capacity_mbps_);
-    measured_budget_mbps_ =
-        std::max(decrease_factor * std::min(measured_budget_mbps_, delivered_mbps),
-                 min_capacity_fraction * capacity_mbps_);
-    increase_fraction_ = initial_increase_fraction;
-    congested_interval_count_ = -1;  // The next interval still reports earlier loss.
+void EgressGovernor::measure_streams(TimePoint now, std::span<const StreamSample> streams) {
+  const TimePoint previous_time = std::exchange(update_time_, now).value_or(now);
+  if (now == previous_time) return;
+  const double mbps_per_byte = 8e-6 / to_seconds(now - previous_time);
+  egress_mbps_ = mbps_per_byte * sum_streams(streams, &StreamSample::sent_size);
+  mean_loss_ = streams.empty()
+                   ? 0
+                   : sum_streams(streams, get_loss_fraction) / static_cast<double>(streams.size());
+  if (sum_streams(streams, &StreamSample::reported_packet_count) <
+      min_reported_fraction * sum_streams(streams, &StreamSample::sent_packet_count)) {
+    return;
   }
+  const double rate_mbps = mbps_per_byte * compute_delivered_size(streams);
+  const double recent_rate_mbps =
+      std::midpoint(std::exchange(last_delivered_mbps_, rate_mbps), rate_mbps);
+  delivered_mbps_ = smooth_rate(delivered_mbps_, recent_rate_mbps);
+  if (!bottleneck_ ||
+      egress_mbps_ < std::max(bottleneck_->capacity_mbps,
+                              (1 - max_random_loss) * bottleneck_->peak_capacity_mbps)) {
+    // The limit on each step keeps the start of a congestion out of the estimate.
+    random_loss_ += random_loss_gain * std::min(mean_loss_ - random_loss_, min_congestive_loss);
+  }
+}
+
+void EgressGovernor::decrease_budget(double base_layer_mbps) {
+  if (!bottleneck_) bottleneck_ = Bottleneck{};
+  auto& [capacity_mbps, peak_capacity_mbps, budget_mbps, increase_fraction] = *bottleneck_;
+  capacity_mbps =
+      std::max({smooth_rate(capacity_mbps, delivered_mbps_), delivered_mbps_, min_capacity_mbps});
+  peak_capacity_mbps =
+      std::max(capacity_mbps, mean_loss_ > max_random_loss ? 0 : peak_capacity_mbps);
+  const double min_budget_mbps = std::clamp(min_base_layer_fraction * base_layer_mbps,
+                                            min_capacity_fraction * peak_capacity_mbps,
+                                            target_utilization * peak_capacity_mbps);
+  budget_mbps = std::max(decrease_factor * std::min(budget_mbps, capacity_mbps), min_budget_mbps);
+  increase_fraction = initial_increase_fraction;
+  lossy_interval_count_ = -1;  // The next interval still reports earlier loss.
+}
+
+void EgressGovernor::increase_budget() {
+  auto& [capacity_mbps, peak_capacity_mbps, budget_mbps, increase_fraction] = *bottleneck_;
+  if (mean_loss_ < min_congestive_loss) peak_capacity_mbps = 0;
+  if (delivered_mbps_ > recovered_capacity_factor * capacity_mbps) {
+    increase_fraction = max_increase_fraction;
+  } else {
+    increase_fraction =
+        std::min(increase_fraction * increase_fraction_growth,
+                 base_layer_load_ > 1 ? max_starved_increase_fraction : max_increase_fraction);
+  }
+  budget_mbps *= 1 + increase_fraction;
 }
 
 }  // namespace voxcast

@@ -2,6 +2,7 @@
 
 #include <limits>
 #include <optional>
+#include <span>
 #include <vector>
 
 #include "core/time.h"
@@ -12,42 +13,61 @@ namespace voxcast {
 // demand fits, the limit lets the largest grow by an equal share of the spare rate.
 double compute_fair_rate_limit(std::vector<double> demands_mbps, double budget_mbps);
 
+// One viewer's stream. The counts cover the time since the previous sample.
+struct StreamSample {
+  double demand_mbps = 0;
+  double base_layer_mbps = 0;  // With audio, at the full frame rate.
+  double sent_size = 0;
+  double sent_packet_count = 0;
+  double reported_packet_count = 0;  // As received or as lost.
+  double lost_packet_count = 0;
+};
+
 // Sets one rate limit for all viewers of a shard, so that overload lowers detail from the top.
 // The budget is the configured egress, or less while loss for most viewers shows that the real
 // egress is lower.
 class EgressGovernor {
  public:
-  struct Measurement {
-    std::vector<double> demands_mbps;    // One for each viewer.
-    std::vector<double> loss_fractions;  // One for each viewer, since the last update.
-    std::uint64_t sent_size = 0;         // Since the last update.
-    double egress_share_mbps = 0;
-  };
-
-  // Call about every 100 ms.
-  void update_rate_limit(TimePoint now, const Measurement& measurement);
+  // Call about every 100 ms. configured_mbps is the shard's part of the configured egress.
+  void update_rate_limit(TimePoint now, std::span<const StreamSample> streams,
+                         double configured_mbps);
 
   double get_rate_limit_mbps() const { return rate_limit_mbps_; }
   double get_egress_mbps() const { return egress_mbps_; }
+  // Returns the rate of all base layers divided by the egress capacity.
+  double get_base_layer_load() const { return base_layer_load_; }
   bool is_overloaded() const { return is_overloaded_; }
-  // True if the cause is an egress below the configured one.
-  bool is_congested() const { return is_overloaded_ && measured_budget_mbps_ != unlimited; }
+  // True if the cause is an egress below the configured one, or below the base layers.
+  bool is_congested() const {
+    return is_overloaded_ && (bottleneck_.has_value() || base_layer_load_ > 1);
+  }
   // True if the viewers together lost enough in the last interval to suspect a full egress queue.
   bool has_loss() const;
 
  private:
-  static constexpr double unlimited = std::numeric_limits<double>::infinity();
+  // An egress below the configured one.
+  struct Bottleneck {
+    double capacity_mbps = 0;       // The rate that was delivered during the last shared loss.
+    double peak_capacity_mbps = 0;  // The highest such rate since that loss began.
+    double budget_mbps = std::numeric_limits<double>::infinity();
+    double increase_fraction = 0;
+  };
 
-  void update_measured_budget(const Measurement& measurement);
+  void measure_streams(TimePoint now, std::span<const StreamSample> streams);
+  void decrease_budget(double base_layer_mbps);
+  void increase_budget();
 
   std::optional<TimePoint> update_time_;
-  int congested_interval_count_ = 0;
-  double measured_budget_mbps_ = unlimited;
-  double capacity_mbps_ = 0;  // The highest rate that was delivered despite shared loss.
-  double mean_loss_ = 0;
-  double increase_fraction_ = 0;
-  double rate_limit_mbps_ = unlimited;
   double egress_mbps_ = 0;
+  double last_delivered_mbps_ = 0;
+  double delivered_mbps_ = 0;  // Smoothed.
+  double mean_loss_ = 0;
+  double random_loss_ = 0;  // The usual mean_loss_ below the capacity.
+
+  int lossy_interval_count_ = 0;
+  std::optional<Bottleneck> bottleneck_;
+  double base_layer_load_ = 0;
+  double rate_limit_mbps_ = std::numeric_limits<double>::infinity();
   bool is_overloaded_ = false;
 };
 

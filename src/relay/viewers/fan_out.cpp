@@ -10,17 +10,26 @@ namespace {
 constexpr std::size_t streams_per_batch = 16;
 constexpr int any_layer_count = std::numeric_limits<int>::max();
 
+double sum_key_sizes(const EncodedLayer& layer) {
+  std::size_t size = 0;
+  for (const EncodedSlice& slice : layer.slices) size += slice.key_payload.size();
+  return static_cast<double>(size);
+}
+
 }  // namespace
 
 void FanOut::add_layer(TimePoint now, ClusterTime cluster_now, const ShardLayer& layer) {
   Stage& stage = stages_[layer.stage_id];
   if (!stage.store.add_layer(now, cluster_now, layer.layer)) return;
   const LayerArrival& arrival = stage.store.get_layer_arrivals().back();
-  stage.has_new_base_layer |= arrival.layer_index == 0;
-  stage.schedule_streams(now,
-                         arrival.layer_index == 0
-                             ? any_layer_count
-                             : stage.store.get_frames()[arrival.frame_index].prefix_layer_count);
+  if (arrival.layer_index > 0) {
+    return stage.schedule_streams(now,
+                                  stage.store.get_frames()[arrival.frame_index].prefix_layer_count);
+  }
+  stage.frame_rate_limiter.limit_frame(arrival.frame_index, sum_key_sizes(*layer.layer),
+                                       stage.store.get_frame_interval(), base_layer_limits_);
+  stage.has_new_base_layer = true;
+  stage.schedule_streams(now, any_layer_count);
 }
 
 void FanOut::add_audio(TimePoint now, ClusterTime cluster_now, const ShardAudio& audio) {
@@ -51,6 +60,7 @@ MediaSender& FanOut::start_stream(ConnectionId connection, StageId stage_id,
   } else {
     sender = make_media_sender(transport_, connection, stage.store, options);
   }
+  stage.frame_rate_limiter.add_sender(*sender);
   locations_[connection] = {&stage, stage.streams.size()};
   stage.streams.push_back({.connection = connection, .sender = std::move(sender)});
   return *stage.streams.back().sender;
@@ -108,6 +118,7 @@ std::unique_ptr<MediaSender> FanOut::remove_stream(ConnectionId connection) {
   locations_.erase(location);
   std::unique_ptr<MediaSender> sender = std::move(stage->streams.back().sender);
   stage->streams.pop_back();
+  stage->frame_rate_limiter.remove_sender(*sender);
   return sender;
 }
 

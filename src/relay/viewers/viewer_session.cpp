@@ -69,14 +69,17 @@ bool ViewerSession::apply_stage_state(const ShardStage* stage, bool is_draining)
   return SessionStatus::get_fields(status) != SessionStatus::get_fields(previous);
 }
 
-std::uint64_t ViewerSession::sample_sender() {
+StreamSample ViewerSession::sample_stream() {
   const MediaSenderStatus previous = std::exchange(sender_status, sender->get_status());
-  const auto sent_count =
-      static_cast<double>(sender_status.sent_packet_count - previous.sent_packet_count);
-  const auto lost_count =
-      static_cast<double>(sender_status.lost_packet_count - previous.lost_packet_count);
-  loss_fraction = lost_count / std::max({sent_count, lost_count, 1.0});
-  return sender_status.sent_size - previous.sent_size;
+  const auto get_increase = [&](std::uint64_t MediaSenderStatus::* counter) {
+    return static_cast<double>(sender_status.*counter - previous.*counter);
+  };
+  return {.demand_mbps = sender_status.demand_mbps,
+          .base_layer_mbps = sender_status.base_layer_mbps,
+          .sent_size = get_increase(&MediaSenderStatus::sent_size),
+          .sent_packet_count = get_increase(&MediaSenderStatus::sent_packet_count),
+          .reported_packet_count = get_increase(&MediaSenderStatus::reported_packet_count),
+          .lost_packet_count = get_increase(&MediaSenderStatus::lost_packet_count)};
 }
 
 SessionStatus ViewerSession::make_status(std::uint32_t directory_version) {

@@ -1,6 +1,9 @@
 #pragma once
 
+#include <unordered_map>
+
 #include "delivery/media_sender.h"
+#include "relay/viewers/egress_governor.h"
 #include "relay/viewers/join_policy.h"
 
 namespace voxcast {
@@ -16,8 +19,8 @@ struct ViewerSession {
   // Gates the sender by the stage's state, and returns true if that changed status. stage is
   // nullptr once the stage has been removed.
   bool apply_stage_state(const ShardStage* stage, bool is_draining);
-  // Updates sender_status and loss_fraction, and returns the bytes sent since the last call.
-  std::uint64_t sample_sender();
+  // Updates sender_status. Requires a sender.
+  StreamSample sample_stream();
   SessionStatus make_status(std::uint32_t directory_version);
   void add_to_audience(AudienceStatus& audience, bool is_egress_limited) const;
 
@@ -40,10 +43,11 @@ struct ViewerSession {
   ViewerAccess access;
   SessionStatus status;
   MediaSenderStatus sender_status;
-  double loss_fraction = 0;
   // From the last PlaybackReport.
   int layer_count = 0;
   Duration frame_age{};
 };
+
+using SessionMap = std::unordered_map<ConnectionId, ViewerSession>;
 
 }  // namespace voxcast

@@ -41,7 +41,7 @@ ViewerShard::ViewerShard(Transport& transport, const AccessVerifier& verifier,
       join_policy_(verifier, budget, make_random(options, shard_index, "join")),
       directory_(options.name, make_random(options, shard_index, "directory")),
       fan_out_(transport),
-      order_random_(make_random(options, shard_index, "order")),
+      overload_(transport, fan_out_, sessions_, make_random(options, shard_index, "order")),
       report_{.shard_index = shard_index} {}
 
 void ViewerShard::handle_update(TimePoint now, const ShardUpdate& update) {
@@ -83,7 +83,7 @@ void ViewerShard::handle_closed(TimePoint, ConnectionId connection, const Error&
 }
 
 void ViewerShard::handle_timeout(TimePoint now) {
-  update_layer_limit(now);
+  update_cpu_limits(now);
   last_timeout_time_ = now;
   fan_out_.handle_timeout(now);
   if (now >= maintenance_time_) run_maintenance(now);
@@ -186,13 +186,13 @@ void ViewerShard::attach_session(TimePoint now, ViewerSession& session, const Jo
     stop_stream(session);
   } else {
     session.limit_backfill(now, configuration_.clock->get_cluster_time(now));
-    session.sender =
-        &fan_out_.start_stream(session.connection, stage_id,
-                               {.transport_kind = session.transport_kind,
-                                .channel = static_cast<MediaChannel>(request.request_id),
-                                .resume_point = request.resume_point});
+    session.sender = &fan_out_.start_stream(
+        session.connection, stage_id,
+        {.transport_kind = session.transport_kind,
+         .channel = static_cast<MediaChannel>(request.request_id),
+         .resume_point = overload_.allows_backfill() ? request.resume_point : std::nullopt});
+    overload_.apply_limits(*session.sender);
   }
-  apply_limits(session);
   session.apply_stage_state(find_stage_configuration(stage_id), configuration_.is_draining);
 
   const AudienceStatus& reported = report_.audiences.at(stage_id);
@@ -227,7 +227,7 @@ ClockSample ViewerShard::make_clock_sample(TimePoint now, TimePoint request_send
 SessionStatus ViewerShard::make_status(TimePoint now, ViewerSession& session) const {
   SessionStatus status = session.make_status(directory_.get_version());
   status.newest_capture_time = fan_out_.get_newest_capture_time(now, session.stage_id);
-  status.is_overloaded = cpu_governor_.is_limiting() || egress_governor_.is_congested();
+  status.is_overloaded = overload_.is_overloaded();
   return status;
 }
 
@@ -246,6 +246,8 @@ void ViewerShard::run_maintenance(TimePoint now) {
   const std::set<ReservationId> superseded_ids = budget_.get_superseded_ids();
   std::set<ConnectionId> expired_connections;
   for (const auto& [connection, session] : sessions_) {
+    if (session.has_expired(now) && session.sender && !session.is_abandoned)
+      budget_.add_lost_viewer(now);
     if (session.has_expired(now) || superseded_ids.contains(session.access.reservation_id)) {
       expired_connections.insert(connection);
     }
@@ -258,60 +260,31 @@ void ViewerShard::run_maintenance(TimePoint now) {
     session->apply_stage_state(find_stage_configuration(session->stage_id),
                                configuration_.is_draining);
   }
-  update_rate_limit(now);
+  overload_.update_egress_limits(now, budget_);
   send_report(now);
   maintenance_time_ = now + maintenance_interval;
 }
 
-void ViewerShard::update_rate_limit(TimePoint now) {
-  EgressGovernor::Measurement measurement;
-  for (auto& [connection, session] : sessions_) {
-    if (!session.sender) continue;
-    measurement.sent_size += session.sample_sender();
-    measurement.demands_mbps.push_back(session.sender_status.demand_mbps);
-    measurement.loss_fractions.push_back(session.loss_fraction);
-  }
-  measurement.egress_share_mbps = budget_.get_egress_share_mbps(measurement.demands_mbps.size());
-  report_.sessions.sent_size += measurement.sent_size;
-  egress_governor_.update_rate_limit(now, measurement);
-  if (egress_governor_.has_loss()) fan_out_.shuffle_streams(order_random_);
-  for (auto& [connection, session] : sessions_) apply_limits(session);
-}
-
-void ViewerShard::update_layer_limit(TimePoint now) {
-  const bool was_limiting = cpu_governor_.is_limiting();
-  cpu_governor_.update_layer_limit(now, transport_.get_busy_time(now), full_layer_count_);
-  if (cpu_governor_.get_layer_limit() == report_.layer_limit) return;
-  for (auto& [connection, session] : sessions_) {
-    apply_limits(session);
-    // Viewers probe a stalled relay until they learn of its overload, and pongs would come late.
-    if (session.accepted_request_id && cpu_governor_.is_limiting() != was_limiting)
-      send_status(now, session);
-  }
+void ViewerShard::update_cpu_limits(TimePoint now) {
+  const bool was_overloaded = overload_.is_overloaded();
+  if (!overload_.update_cpu_limits(now, full_layer_count_)) return;
   send_report(now);
-}
-
-void ViewerShard::apply_limits(ViewerSession& session) {
-  if (!session.sender) return;
-  session.sender->set_layer_limit(cpu_governor_.get_layer_limit());
-  session.sender->set_egress_congested(egress_governor_.is_congested());
-  // At a limit of 0, a sender skips one base layer in three.
-  session.sender->set_rate_limit(
-      cpu_governor_.is_skipping_frames() ? 0 : egress_governor_.get_rate_limit_mbps());
+  if (overload_.is_overloaded() == was_overloaded) return;
+  // Viewers probe a stalled relay until they learn of its overload, and pongs would come late.
+  for (auto& [connection, session] : sessions_) {
+    if (session.accepted_request_id) send_status(now, session);
+  }
 }
 
 void ViewerShard::send_report(TimePoint now) {
-  report_.egress_mbps = egress_governor_.get_egress_mbps();
-  report_.is_overloaded = egress_governor_.is_overloaded() || cpu_governor_.is_limiting();
-  report_.layer_limit = cpu_governor_.get_layer_limit();
-  report_.is_saturated = cpu_governor_.is_saturated();
+  overload_.fill_report(report_);
   for (auto& [stage_id, audience] : report_.audiences) {
     audience = {.freeze_count = audience.freeze_count};
   }
   for (const auto& [connection, session] : sessions_) {
     if (session.stage_id != 0)
       session.add_to_audience(report_.audiences.at(session.stage_id),
-                              egress_governor_.is_overloaded());
+                              overload_.is_egress_limited());
   }
   send_report_(now, report_);
 }

@@ -1,13 +1,11 @@
 #pragma once
 
 #include <functional>
-#include <unordered_map>
 
 #include "relay/shard_messages.h"
-#include "relay/viewers/cpu_governor.h"
-#include "relay/viewers/egress_governor.h"
 #include "relay/viewers/fan_out.h"
 #include "relay/viewers/join_policy.h"
+#include "relay/viewers/overload_controller.h"
 #include "relay/viewers/viewer_directory.h"
 #include "relay/viewers/viewer_session.h"
 
@@ -48,9 +46,7 @@ class ViewerShard : public ConnectionHandler {
   void send_status(TimePoint now, ViewerSession& session);
   void send_directory(const ViewerSession& session);
   void run_maintenance(TimePoint now);
-  void update_layer_limit(TimePoint now);
-  void update_rate_limit(TimePoint now);
-  void apply_limits(ViewerSession& session);
+  void update_cpu_limits(TimePoint now);
   void send_report(TimePoint now);
 
   Transport& transport_;
@@ -58,12 +54,10 @@ class ViewerShard : public ConnectionHandler {
   ReportCallback send_report_;
   JoinPolicy join_policy_;
   ViewerDirectory directory_;
-  EgressGovernor egress_governor_;
-  CpuGovernor cpu_governor_;
   ShardConfiguration configuration_;
   FanOut fan_out_;
-  Random order_random_;
-  std::unordered_map<ConnectionId, ViewerSession> sessions_;
+  SessionMap sessions_;
+  OverloadController overload_;
   int full_layer_count_ = 0;  // Of the last frame.
   TimePoint last_timeout_time_ = TimePoint::min();
   TimePoint maintenance_time_ = no_timeout;

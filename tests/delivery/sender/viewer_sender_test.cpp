@@ -233,24 +233,19 @@ TEST_F(ViewerSenderTest, ObeysRateLimitsDownToTheBaseLayerAndReportsItsDemand) {
   bandwidth_limit_kbps = 3000;
   run_for(500ms);
   EXPECT_NEAR(run_for(1s).downlink_mbps, 2.6, 0.4);
-  sender->set_rate_limit(0.9);
+  sender->set_rate_limit(0);
   EXPECT_GT(run_for(1s).frame_rate_hz, 29);
   EXPECT_EQ(played_frames.back().layer_count, 1);
-  sender->set_rate_limit(0);
-  EXPECT_NEAR(run_for(3s).frame_rate_hz, 20, 0.5);
 }
 
-TEST_F(ViewerSenderTest, StopsRepairsWhileACongestedEgressIsBelowTheMinimumFrameRate) {
-  downlink.loss_probability = 0.2;
-  sender->set_egress_congested(true);
-  sender->set_rate_limit(1);
+TEST_F(ViewerSenderTest, OmitsASkippedFrame) {
   run_for(2s);
-  sender->set_rate_limit(0.25);
-  run_for(max_frame_age);  // Earlier blocks keep their repair deadlines.
-  const std::uint64_t repair_count = sender->get_status().repair_packet_count;
-  run_for(2s);
-  EXPECT_GT(repair_count, 10u);
-  EXPECT_EQ(sender->get_status().repair_packet_count, repair_count);
+  const std::uint64_t first_index = store.get_frames().get_end_index();
+  const std::uint64_t initial_count = sender->get_status().sent_frame_count;
+  sender->skip_frame(first_index);
+  run_for(1s);
+  EXPECT_EQ(sender->get_status().sent_frame_count - initial_count,
+            store.get_frames().get_end_index() - first_index - 1);
 }
 
 TEST_F(ViewerSenderTest, NeverSendsMediaFromBeforeTheEarliestCaptureTime) {

@@ -32,24 +32,24 @@ TEST(AdmissionBudget, KeepsTheReserveOfEgressAndOfViewers) {
     AdmissionBudget budget(options);
     EXPECT_EQ(count_admissions(budget, 0, false), 40);
     EXPECT_EQ(budget.get_status().spare_viewer_count, 0U);
-    EXPECT_EQ(budget.get_status().spare_failover_count, 85U);
-    EXPECT_EQ(count_admissions(budget, 1000, true), 85);
+    EXPECT_EQ(budget.get_status().spare_failover_count, 160U);
+    EXPECT_EQ(count_admissions(budget, 1000, true), 160);
   }
 }
 
 TEST(AdmissionBudget, ShardsOnSeveralThreadsShareOneLimit) {
-  AdmissionBudget budget({.egress_mbps = 500 * viewer_mbps});
+  AdmissionBudget budget({.egress_mbps = 300 * viewer_mbps});
   {
     std::vector<std::jthread> threads;
     for (std::uint64_t index = 0; index < 3; ++index) {
       threads.emplace_back([&budget, index] { count_admissions(budget, 1000 * index, true); });
     }
   }
-  EXPECT_EQ(budget.get_status().viewer_count, 625U);
+  EXPECT_EQ(budget.get_status().viewer_count, 600U);
 }
 
 TEST(AdmissionBudget, FullRelayAllowsAStageSwitchUnlessTheCapIsHigher) {
-  AdmissionBudget budget({.egress_mbps = viewer_mbps});
+  AdmissionBudget budget({.egress_mbps = viewer_mbps / 2});
   AdmissionRequest request = make_request(1, true);
   for (int switch_index = 0; switch_index < 2; ++switch_index) {
     request.replaced_id = budget.reserve_session(request).reservation_id;
@@ -82,6 +82,16 @@ TEST(AdmissionBudget, WithholdsFreedCapacityAtOnce) {
   EXPECT_EQ(budget.reserve_session(make_request(2)).result, JoinResult::Full);
   budget.set_withheld_count(0);
   EXPECT_EQ(budget.reserve_session(make_request(2)).result, JoinResult::Admitted);
+}
+
+TEST(AdmissionBudget, AwaitsLostViewersBeyondAQuarterOfTheCapacityForTenMinutes) {
+  AdmissionBudget budget({.max_viewer_count = 80});
+  for (int index = 0; index < 10; ++index) budget.add_lost_viewer(TimePoint(0min));
+  EXPECT_EQ(count_admissions(budget, 0, false), 40);
+  EXPECT_EQ(budget.count_awaited_viewers(TimePoint(1min)), 0U);
+  for (int index = 0; index < 15; ++index) budget.add_lost_viewer(TimePoint(2min));
+  EXPECT_EQ(budget.count_awaited_viewers(TimePoint(9min)), 15U);
+  EXPECT_EQ(budget.count_awaited_viewers(TimePoint(11min)), 5U);
 }
 
 TEST(AdmissionBudget, LimitsStandbySessionsPerTicket) {

@@ -72,9 +72,9 @@ TEST_F(CpuGovernorTest, DrainsTheBacklogOfALargeOverloadAndRecovers) {
 
 TEST_F(CpuGovernorTest, SkipsFramesOnlyWhileTheBaseLayerIsTooMuch) {
   for (int index = 0; index < 30; ++index) advance_time(frame_interval, frame_interval);
-  EXPECT_TRUE(governor.is_skipping_frames());
+  EXPECT_LT(governor.get_frame_fraction(), 1);
   advance_time(frame_interval, frame_interval / 2);
-  EXPECT_FALSE(governor.is_skipping_frames());
+  EXPECT_EQ(governor.get_frame_fraction(), 1);
   EXPECT_TRUE(governor.is_saturated());
   EXPECT_EQ(governor.get_layer_limit(), 1);
 }

@@ -10,56 +10,76 @@ TEST(FairRateLimit, LowersOnlyTheLargestDemands) {
   EXPECT_DOUBLE_EQ(compute_fair_rate_limit({30, 2, 20, 4}, 96), 40);
 }
 
-// 100 viewers that each want 20 Mbit/s.
+// 100 viewers that each demand 20 Mbit/s, of which the base layer takes 1.
 class EgressGovernorTest : public testing::Test {
  protected:
-  void run_interval() {
-    now += 100ms;
-    governor.update_rate_limit(now,
-                               {.demands_mbps = std::vector<double>(100, 20),
-                                .loss_fractions = loss_fractions,
-                                .sent_size = static_cast<std::uint64_t>(get_total_mbps() * 1e5 / 8),
-                                .egress_share_mbps = 10000});
+  // Returns the mean rate that was sent.
+  double run_for(Duration duration) {
+    double sum_mbps = 0;
+    for (const TimePoint end_time = now + duration; now < end_time;) {
+      sum_mbps += get_total_mbps();
+      const double packet_count = get_total_mbps() / 8;  // Of 1,000 bytes, for each viewer.
+      const double passed_fraction = std::min(egress_mbps / get_total_mbps(), 1.0);
+      std::vector<StreamSample> streams(100,
+                                        {20, 1, 1000 * packet_count, packet_count, packet_count});
+      for (int index = 0; index < 100; ++index) {
+        const double loss = index < lossy_viewer_count ? link_loss : 0;
+        streams[index].lost_packet_count = packet_count * (1 - passed_fraction * (1 - loss));
+      }
+      governor.update_rate_limit(now += 100ms, streams, 10000);
+    }
+    return sum_mbps / static_cast<double>(duration / 100ms);
   }
   double get_total_mbps() const { return 100 * std::min(20.0, governor.get_rate_limit_mbps()); }
+  void SetUp() override { run_for(1s); }
 
-  std::vector<double> loss_fractions = std::vector<double>(100);
+  double egress_mbps = 10000;
+  double link_loss = 0;
+  int lossy_viewer_count = 100;
   TimePoint now;
   EgressGovernor governor;
 };
 
 TEST_F(EgressGovernorTest, IgnoresLossInASingleInterval) {
-  for (const double loss_fraction : {0.0, 0.9, 0.0}) {
-    std::ranges::fill(loss_fractions, loss_fraction);
-    run_interval();
+  for (const double loss : {0.0, 0.9, 0.0}) {
+    link_loss = loss;
+    run_for(100ms);
     EXPECT_FALSE(governor.is_overloaded());
   }
 }
 
 TEST_F(EgressGovernorTest, ReactsToLossOnlyIfMostViewersShareIt) {
-  for (const int lossy_viewer_count : {50, 90}) {
-    std::fill_n(loss_fractions.begin(), lossy_viewer_count, 0.3);
-    for (int index = 0; index < 5; ++index) run_interval();
-    EXPECT_EQ(governor.is_overloaded(), lossy_viewer_count == 90);
+  link_loss = 0.3;
+  for (const int viewer_count : {50, 90}) {
+    lossy_viewer_count = viewer_count;
+    run_for(500ms);
+    EXPECT_EQ(governor.is_overloaded(), viewer_count == 90);
   }
 }
 
-TEST_F(EgressGovernorTest, StopsDecreasingIfTheLossDoesNotDependOnTheRate) {
-  std::ranges::fill(loss_fractions, 0.2);
-  for (int index = 0; index < 100; ++index) run_interval();
-  EXPECT_NEAR(get_total_mbps(), 800, 1);
+TEST_F(EgressGovernorTest, KeepsHalfOfTheDeliveredRateAndRecoversIfTheLossIsRandom) {
+  link_loss = 0.2;
+  for (int index = 0; index < 60; ++index) EXPECT_GE(run_for(100ms), 800);
+  EXPECT_FALSE(governor.is_overloaded());
 }
 
 TEST_F(EgressGovernorTest, FindsAHiddenEgressLimitAndRecovers) {
-  double total_mbps = 0;
-  for (int index = 0; index < 110; ++index) {
-    std::ranges::fill(loss_fractions, std::max(1 - 500 / get_total_mbps(), 0.0));
-    run_interval();
-    if (index >= 10) total_mbps += get_total_mbps();
-  }
-  EXPECT_NEAR(total_mbps / 100, 500, 25);
-  for (int index = 0; index < 50; ++index) run_interval();
+  egress_mbps = 500;
+  run_for(1s);
+  EXPECT_NEAR(run_for(10s), 475, 25);
+  egress_mbps = 10000;
+  run_for(2500ms);
   EXPECT_FALSE(governor.is_overloaded());
+}
+
+TEST_F(EgressGovernorTest, StaysNearAnEgressThatIsBelowTheBaseLayers) {
+  EXPECT_DOUBLE_EQ(governor.get_base_layer_load(), 0.01);
+  egress_mbps = 65;
+  run_for(2s);
+  for (int index = 0; index < 100; ++index) {
+    EXPECT_NEAR(run_for(100ms), 65, 7);
+    EXPECT_NEAR(governor.get_base_layer_load(), 100.0 / 65, 0.05);
+  }
 }
 
 }  // namespace
