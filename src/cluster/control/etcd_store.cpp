@@ -85,8 +85,8 @@ Result<TransactionResult> parse_response(const Result<HttpResponse>& response) {
 
 }  // namespace
 
-EtcdStore::EtcdStore(HttpClient& client, Address etcd_address)
-    : client_(client), etcd_address_(std::move(etcd_address)) {}
+EtcdStore::EtcdStore(HttpClient& client, const Address& etcd_address)
+    : client_(client), etcd_address_(etcd_address) {}
 
 void EtcdStore::execute_transaction(Transaction transaction, Callback callback) {
   client_.send_request(

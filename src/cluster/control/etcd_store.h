@@ -8,13 +8,14 @@ namespace voxcast {
 // A control node's access to its own etcd member, through the JSON gateway of the v3 API.
 class EtcdStore : public KeyValueStore {
  public:
-  EtcdStore(HttpClient& client, Address etcd_address);
+  // etcd_address must outlive this, and may change between transactions.
+  EtcdStore(HttpClient& client, const Address& etcd_address);
 
   void execute_transaction(Transaction transaction, Callback callback) override;
 
  private:
   HttpClient& client_;
-  Address etcd_address_;
+  const Address& etcd_address_;
 };
 
 }  // namespace voxcast

@@ -6,7 +6,6 @@
 #include "cluster/control/etcd_store.h"
 #include "cluster/control/recovering_store.h"
 #include "node/control/etcd_supervisor.h"
-#include "runtime/port_allocator.h"
 #include "transport/resolver.h"
 
 namespace voxcast {
@@ -41,18 +40,17 @@ void add_member_routes(Network& network, const Address& etcd_address, KeyValueSt
 }  // namespace
 
 Status run_control_role(NodeProcess& process, bool forces_new_cluster) {
-  const Result<Address> etcd_address = PortAllocator().allocate_address("127.0.0.1");
-  VOXCAST_RETURN_IF_ERROR(etcd_address);
+  Address etcd_address{"127.0.0.1"};
   const Result<SocketAddress> peer_address =
       resolve_local_address(process.get_loop(), process.get_node().control.peer_listen);
   VOXCAST_RETURN_IF_ERROR(peer_address);
   Network& network = process.get_network();
-  EtcdStore etcd_store(network, *etcd_address);
+  EtcdStore etcd_store(network, etcd_address);
   RecoveringStore store(etcd_store);
   ControlService service(store, {.store_id = std::to_string(generate_run_seed()),
                                  .membership = make_initial_membership(process.get_config())});
   EtcdSupervisor supervisor(
-      process, *etcd_address, to_address(*peer_address), forces_new_cluster,
+      process, etcd_address, to_address(*peer_address), forces_new_cluster,
       {.has_quorum = [&] { return static_cast<bool>(service.get_store_status()); },
        .handle_recovery = [&] { store.start_recovery(); }});
   if (forces_new_cluster && !supervisor.has_data()) {
@@ -61,7 +59,7 @@ Status run_control_role(NodeProcess& process, bool forces_new_cluster) {
                                                    ", which has no etcd data");
   }
 
-  add_member_routes(network, *etcd_address, store, service, supervisor);
+  add_member_routes(network, etcd_address, store, service, supervisor);
   network.add_route("/control/",
                     {Role::Rig, Role::Encoder, Role::Relay, Role::Archive, Role::Operator},
                     [&](TimePoint, HttpRequest request, HttpResponder responder) {

@@ -11,6 +11,7 @@
 #include "runtime/clock.h"
 #include "runtime/directory.h"
 #include "runtime/file.h"
+#include "runtime/port_allocator.h"
 
 namespace voxcast {
 namespace {
@@ -24,10 +25,10 @@ constexpr int max_failed_start_count = 3;
 
 }  // namespace
 
-EtcdSupervisor::EtcdSupervisor(NodeProcess& process, Address client_address, Address peer_address,
+EtcdSupervisor::EtcdSupervisor(NodeProcess& process, Address& client_address, Address peer_address,
                                bool forces_new_cluster, EtcdSupervisorCallbacks callbacks)
     : process_(process),
-      client_address_(std::move(client_address)),
+      client_address_(client_address),
       peer_address_(std::move(peer_address)),
       forces_new_cluster_(forces_new_cluster),
       callbacks_(std::move(callbacks)),
@@ -118,6 +119,9 @@ Task<Status> EtcdSupervisor::start_member() {
   for (const std::filesystem::path& directory : {data_directory_, data_directory_ / "member"}) {
     chmod(directory.c_str(), 0700);
   }
+  const Result<Address> client_address = PortAllocator().allocate_address(client_address_.host);
+  VOXCAST_CO_RETURN_IF_ERROR(client_address);
+  client_address_ = *client_address;
   // By default, Go's heap grows to twice the live data.
   auto member =
       ChildProcess::start_process({.arguments = make_arguments(*plan), .environment = {"GOGC=25"}});

@@ -14,10 +14,10 @@ struct EtcdSupervisorCallbacks {
 // Keeps a control node's etcd member running as a child process.
 class EtcdSupervisor {
  public:
-  // etcd binds only client_address and peer_address, which must be IP addresses. With
-  // forces_new_cluster, the first start turns the data on disk into a cluster of this member alone,
-  // which the others then join.
-  EtcdSupervisor(NodeProcess& process, Address client_address, Address peer_address,
+  // Each start stores a free loopback address in client_address, since another program may take
+  // the port of a stopped member. peer_address must be an IP address. With forces_new_cluster, the
+  // first start turns the data on disk into a cluster of this member alone, which the others join.
+  EtcdSupervisor(NodeProcess& process, Address& client_address, Address peer_address,
                  bool forces_new_cluster, EtcdSupervisorCallbacks callbacks);
   ~EtcdSupervisor();
 
@@ -36,7 +36,7 @@ class EtcdSupervisor {
   std::vector<std::string> make_arguments(const EtcdStartPlan& plan) const;
 
   NodeProcess& process_;
-  Address client_address_;
+  Address& client_address_;
   Address peer_address_;
   bool forces_new_cluster_;
   EtcdSupervisorCallbacks callbacks_;
