@@ -26,6 +26,7 @@ using PointCloud = std::vector<Point>;
 struct Voxel {
   std::uint16_t x, y, z;
   Color color;
+  bool is_particle = false;  // A hint for the encoder: the voxel is probably not part of a surface.
   bool operator==(const Voxel&) const = default;
 };
 

@@ -8,21 +8,23 @@ namespace voxcast {
 namespace {
 
 struct EffortLevel {
-  int layer_limit = max_layer_count;
-  bool key_only = false;
+  int layer_limit;
+  // The delay, in frame intervals, above which the level is too high. Fusion and encoding overlap,
+  // so frames need not queue below 2. It is larger where the next level costs viewers more.
+  double max_delay_frame_count;
   std::uint16_t max_frame_rate_hz = unlimited_frame_rate_hz;
 };
 
-// journal/encoder-overload.md has the cost of each level.
+// Only level 0 has delta forms. journal/encoder-overload.md has the cost of each level.
 constexpr EffortLevel effort_levels[] = {
-    {},
-    {.key_only = true},
-    {.layer_limit = 10, .key_only = true},
-    {.layer_limit = max_unfused_layer_count, .key_only = true},
-    {.layer_limit = 1, .key_only = true},
+    {.layer_limit = max_layer_count, .max_delay_frame_count = 1.5},
+    {.layer_limit = max_layer_count, .max_delay_frame_count = 1.75},
+    {.layer_limit = 10, .max_delay_frame_count = 2.5},
+    {.layer_limit = max_unfused_layer_count, .max_delay_frame_count = 1.5},
+    {.layer_limit = 1, .max_delay_frame_count = 1.5},
     // P5 is checked at 15 frames a second, and P3 at 5.5.
-    {.layer_limit = 1, .key_only = true, .max_frame_rate_hz = 20},
-    {.layer_limit = 1, .key_only = true, .max_frame_rate_hz = 10}};
+    {.layer_limit = 1, .max_delay_frame_count = 1.5, .max_frame_rate_hz = 18},
+    {.layer_limit = 1, .max_delay_frame_count = 1.5, .max_frame_rate_hz = 10}};
 constexpr int unfused_level = 3, subsampled_level = 4, max_level = std::size(effort_levels) - 1;
 
 // At subsampled_level, receiving the images is most of the cost, so the rigs send fewer samples.
@@ -34,11 +36,12 @@ constexpr std::uint32_t max_limited_sample_count = 1'000'000;
 // Lets the sample count grow within a few frames when an empty stage fills.
 constexpr std::uint32_t min_base_point_count = 400;
 
-// Fusion and encoding overlap, so frames do not queue until the delay exceeds one frame interval.
-constexpr double max_delay_frame_count = 1.5;
+// Skipping frames is worse than any delay that leaves them time to reach the viewers.
+constexpr Duration max_delay_before_skipping = 150ms;
 constexpr Duration max_overload_duration = 300ms;
-// A delay that exceeds max_delay_ by this factor and is not falling would soon reach max_frame_age.
-constexpr int severe_delay_factor = 2;
+// A delay that exceeds the level's limit by this much and is not falling would soon reach
+// max_frame_age.
+constexpr Duration severe_excess_delay = 50ms;
 constexpr Duration max_severe_overload_duration = 100ms;
 
 // Spare capacity cannot be measured, so the controller probes the next higher effort.
@@ -46,12 +49,14 @@ constexpr Duration probe_interval = 200ms;
 constexpr Duration probe_duration = 500ms;
 constexpr Duration max_probe_overload_duration = 30ms;
 constexpr Duration failed_probe_backoff = 2s;
+// The backoff ends early if the base layer shrinks to this share of its points, as after a scene
+// cut.
+constexpr double smaller_scene_fraction = 0.7;
 
 }  // namespace
 
 EffortController::EffortController(double frame_rate_hz)
-    : max_delay_(from_seconds(max_delay_frame_count / frame_rate_hz)),
-      samples_per_base_point_(min_samples_per_base_point) {}
+    : frame_rate_hz_(frame_rate_hz), samples_per_base_point_(min_samples_per_base_point) {}
 
 ImageLimits EffortController::get_image_limits() const {
   const std::uint32_t point_count = std::max(base_point_count_, min_base_point_count);
@@ -67,16 +72,18 @@ FrameParameters EffortController::start_frame(TimePoint now, const CapturedFrame
                                               int requested_layer_count, Duration socket_delay) {
   std::erase_if(start_times_,
                 [&](const auto& entry) { return now - entry.second > max_frame_age; });
-  // A probe may cost several times the capacity, so it runs one frame at a time.
-  const bool is_probe_suspended = now < probe_end_time_ && !start_times_.empty();
-  EffortLevel effort = effort_levels[std::min(level_ + is_probe_suspended, max_level)];
+  // A probe may cost several times the capacity, so it pauses while a frame is delayed.
+  const bool is_probe_suspended =
+      now < probe_end_time_ && get_pipeline_delay(now) > get_max_delay();
+  const int level = std::min(level_ + is_probe_suspended, max_level);
+  EffortLevel effort = effort_levels[level];
   // Whatever the level, detail would only lengthen a severe backlog.
   if (frame.is_subsampled || is_severe(socket_delay + get_pipeline_delay(now)))
     effort.layer_limit = 1;
   start_times_[frame.capture_time] = now;
   requested_layer_count_ = requested_layer_count;
   is_input_subsampled_ = frame.is_subsampled;
-  return {frame.capture_time, std::min(requested_layer_count, effort.layer_limit), effort.key_only};
+  return {frame.capture_time, std::min(requested_layer_count, effort.layer_limit), level > 0};
 }
 
 void EffortController::record_layer(TimePoint now, const EncodedLayer& layer,
@@ -94,24 +101,25 @@ void EffortController::record_layer(TimePoint now, const EncodedLayer& layer,
 void EffortController::check_backlog(TimePoint now, Duration socket_delay) {
   Duration delay = socket_delay_ = socket_delay;
   // An unfinished frame is evidence only if it is a probe or follows a delay.
-  if (now < probe_end_time_ || last_delay_ > max_delay_)
+  if (now < probe_end_time_ || last_delay_ > get_max_delay())
     delay = std::max(delay, get_pipeline_delay(now));
-  if (delay > max_delay_) record_delay(now, delay);
+  if (delay > get_max_delay()) record_delay(now, delay);
 }
 
 void EffortController::record_delay(TimePoint now, Duration delay) {
   const Duration elapsed = now - std::exchange(last_record_time_, now);
-  const bool was_delayed = std::exchange(last_delay_, delay) > max_delay_;
-  if (delay <= max_delay_) {
+  const bool was_delayed = std::exchange(last_delay_, delay) > get_max_delay();
+  if (delay <= get_max_delay()) {
     overload_duration_ -= std::clamp(elapsed, 0us, overload_duration_);
   } else if (was_delayed) {
-    overload_duration_ += std::min(elapsed, max_delay_);  // A stall counts as one delayed frame.
+    overload_duration_ +=
+        std::min(elapsed, get_max_delay());  // A stall counts as one delayed frame.
   }
 
   if (is_overloaded(now, delay)) {
     lower_effort(now, delay);
-  } else if (delay <= max_delay_ && overload_duration_ == 0us && now >= next_probe_time_ &&
-             level_ > (now < backoff_end_time_ ? backoff_level_ : 0)) {
+  } else if (delay <= get_max_delay() && overload_duration_ == 0us && now >= next_probe_time_ &&
+             level_ > get_min_level(now)) {
     raise_effort(now);
   }
   if (overload_duration_ == 0us) initial_delay_ = delay;
@@ -120,10 +128,10 @@ void EffortController::record_delay(TimePoint now, Duration delay) {
 // Returns the level at which an overload with this delay is expected to end.
 int EffortController::choose_lower_level(Duration delay, bool is_probing) const {
   // Frames are skipped only if the fewest samples are still too many.
-  if (level_ >= subsampled_level)
-    return std::min(level_ + (samples_per_base_point_ == min_samples_per_base_point), max_level);
-  const int step_count = static_cast<int>(std::min<std::int64_t>(delay / max_delay_, max_level));
-  if (socket_delay_ <= max_delay_) {
+  if (level_ >= subsampled_level) return std::min(level_ + has_fewest_samples(), max_level);
+  const int step_count =
+      static_cast<int>(std::min<std::int64_t>(delay / get_max_delay(), max_level));
+  if (socket_delay_ <= get_max_delay()) {
     // The pipeline is the bottleneck. A failed probe returns to the previous level.
     return std::max(level_ + 1, is_probing ? 0 : std::min(level_ + step_count, unfused_level));
   }
@@ -136,10 +144,8 @@ void EffortController::lower_effort(TimePoint now, Duration delay) {
   const bool is_probing = now < probe_end_time_;
   level_ = choose_lower_level(delay, is_probing);
   samples_per_base_point_ = min_samples_per_base_point;
-  if (is_probing) {
-    backoff_level_ = level_;
-    backoff_end_time_ = now + failed_probe_backoff;
-  }
+  if (is_probing) backoff_ = {level_, base_point_count_, now + failed_probe_backoff};
+  if (level_ <= unfused_level) backoff_.level = level_;
   next_probe_time_ = now + probe_interval;
   probe_end_time_ = now;
   // The frames in the pipeline say nothing about the new level.
@@ -159,13 +165,28 @@ void EffortController::raise_effort(TimePoint now) {
   }
 }
 
+int EffortController::get_min_level(TimePoint now) const {
+  const bool is_scene_smaller =
+      base_point_count_ < smaller_scene_fraction * backoff_.base_point_count;
+  return now < backoff_.end_time && !is_scene_smaller ? backoff_.level : 0;
+}
+
+bool EffortController::has_fewest_samples() const {
+  return level_ >= subsampled_level && samples_per_base_point_ == min_samples_per_base_point;
+}
+
+Duration EffortController::get_max_delay() const {
+  return std::max(from_seconds(effort_levels[level_].max_delay_frame_count / frame_rate_hz_),
+                  has_fewest_samples() ? max_delay_before_skipping : 0us);
+}
+
 // Returns the age of the oldest frame in the pipeline.
 Duration EffortController::get_pipeline_delay(TimePoint now) const {
   return start_times_.empty() ? 0us : now - start_times_.begin()->second;
 }
 
 bool EffortController::is_severe(Duration delay) const {
-  return delay > severe_delay_factor * max_delay_;
+  return delay > get_max_delay() + severe_excess_delay;
 }
 
 bool EffortController::is_overloaded(TimePoint now, Duration delay) const {

@@ -28,6 +28,16 @@ class EffortController {
   void check_backlog(TimePoint now, Duration socket_delay);
 
  private:
+  // After a failed probe, the effort stays at most that of level until end_time.
+  struct Backoff {
+    int level = 0;
+    std::uint32_t base_point_count = 0;  // When the probe failed.
+    TimePoint end_time = TimePoint::min();
+  };
+
+  int get_min_level(TimePoint now) const;
+  bool has_fewest_samples() const;
+  Duration get_max_delay() const;
   void record_delay(TimePoint now, Duration delay);
   Duration get_pipeline_delay(TimePoint now) const;
   int choose_lower_level(Duration delay, bool is_probing) const;
@@ -36,7 +46,7 @@ class EffortController {
   void lower_effort(TimePoint now, Duration delay);
   void raise_effort(TimePoint now);
 
-  Duration max_delay_;
+  double frame_rate_hz_;
   std::map<ClusterTime, TimePoint> start_times_;  // Of the frames in the pipeline.
   int level_ = 0;                                 // 0 is the full effort.
   int requested_layer_count_ = max_layer_count;
@@ -44,7 +54,7 @@ class EffortController {
   std::uint32_t base_point_count_ = 0;
   double samples_per_base_point_;  // From subsampled_level on.
 
-  // The time with a delay above max_delay_, less the time without, since the effort last fell.
+  // The time with a delay above get_max_delay(), less the time without, since the effort last fell.
   Duration overload_duration_{};
   Duration initial_delay_{};  // When overload_duration_ was last 0.
   Duration last_delay_{}, socket_delay_{};
@@ -52,9 +62,7 @@ class EffortController {
 
   TimePoint next_probe_time_ = TimePoint::min();
   TimePoint probe_end_time_ = TimePoint::min();
-  // After a failed probe, the effort stays at most that of backoff_level_ until backoff_end_time_.
-  int backoff_level_ = 0;
-  TimePoint backoff_end_time_ = TimePoint::min();
+  Backoff backoff_;
 };
 
 }  // namespace voxcast

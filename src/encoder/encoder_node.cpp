@@ -60,6 +60,11 @@ void EncoderNode::publish_layer(TimePoint now, const StageName& name, SharedLaye
   publisher_.publish_layer(now, cluster_now, name, std::move(layer));
 }
 
+void EncoderNode::publish_audio(TimePoint now, const StageName& name, AudioPacket packet) {
+  if (!accept_capture_time(now, packet.capture_time)) return;
+  publisher_.publish_audio(now, timebase_.get_cluster_time(now), name, std::move(packet));
+}
+
 void EncoderNode::start_drain(TimePoint) {
   is_draining_ = true;
   publisher_.start_drain();
@@ -168,17 +173,15 @@ void EncoderNode::start_stage(TimePoint now, const StageRecord& record) {
   const auto handle_frame = [this, &stage](TimePoint now, CapturedFrame frame) {
     submit_frame(now, stage, std::move(frame));
   };
-  const auto publish_audio = [this, &stage](TimePoint now, AudioPacket packet) {
-    if (!accept_capture_time(now, packet.capture_time)) return;
-    publisher_.publish_audio(now, timebase_.get_cluster_time(now), stage.record.name,
-                             std::move(packet));
+  const auto handle_audio = [this, &stage](TimePoint now, AudioPacket packet) {
+    publish_audio(now, stage.record.name, std::move(packet));
   };
   stage.rigs =
       std::make_unique<RigSubscriber>(transport_, timebase_,
                                       RigSubscriberOptions{.stage = record.name,
                                                            .frame_rate_hz = record.frame_rate_hz,
                                                            .handle_frame = handle_frame,
-                                                           .handle_audio = publish_audio});
+                                                           .handle_audio = handle_audio});
   stage.rigs->set_membership(now, membership_);
 }
 

@@ -28,15 +28,16 @@ std::size_t BrickFuser::select_nonplanar_voxels(std::size_t image_count) {
   for (const int index : std::span(surface_.nonplanar_indices).first(surface_.nonplanar_count)) {
     const float window_sample_count = cells_.get_window_sample_count(index);
     const CellShape shape = surface_.get_shape(index);
-    if (window_sample_count < min_cluster_size &&
-        static_cast<Support>(cells_.supports[index]) == Support::Isolated) {
+    const bool is_isolated = static_cast<Support>(cells_.supports[index]) == Support::Isolated;
+    const LocalVoxel flags = is_isolated ? particle_flag : 0;
+    if (window_sample_count < min_cluster_size && is_isolated) {
       outlier_count += cells_.sample_counts[index];
     } else if (shape == CellShape::Particle) {
-      selected_voxels_.push_back(surface_.centroid_voxels[index]);
+      selected_voxels_.push_back(flags + surface_.centroid_voxels[index]);
     } else if (shape == CellShape::Finished) {
       select_sampled_voxels(index, 0, unfiltered_color_flag);
     } else {
-      select_sampled_voxels(index, min_voxel_sample_fraction * window_sample_count, 0);
+      select_sampled_voxels(index, min_voxel_sample_fraction * window_sample_count, flags);
     }
   }
   return outlier_count;

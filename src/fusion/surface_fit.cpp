@@ -19,6 +19,8 @@ constexpr float min_plane_sample_count = 10;
 constexpr float max_plane_thickness_ratio = 0.6F;
 // In square voxels. Samples that scatter less are views of one small object.
 constexpr float max_particle_variance = 1.2F;
+// Isolated samples may scatter more, as with noisy sensors. A surface that fills the window has 6.
+constexpr float max_isolated_particle_variance = 3;
 
 // One three-dimensional vector per lane.
 struct Vectors {
@@ -106,7 +108,10 @@ HWY_INLINE Ints classify_cells(const Planes& planes, Ints supports) {
   const auto is_planar =
       And(Ge(planes.sample_count, Set(floats, min_plane_sample_count)),
           Lt(Abs(planes.thickness_ratio), Set(floats, max_plane_thickness_ratio)));
-  const auto is_particle = Lt(planes.total_variance, Set(floats, max_particle_variance));
+  const auto is_isolated = RebindMask(floats, Eq(supports, broadcast_enum(Support::Isolated)));
+  const auto is_particle =
+      Lt(planes.total_variance, IfThenElse(is_isolated, Set(floats, max_isolated_particle_variance),
+                                           Set(floats, max_particle_variance)));
   Ints shapes = ConvertTo(ints, compute_dot(planes.axis, broadcast_vector(0, 1, 2)));
   shapes = IfThenElse(RebindMask(ints, is_planar), shapes, broadcast_enum(CellShape::Irregular));
   shapes = IfThenElse(RebindMask(ints, is_particle), broadcast_enum(CellShape::Particle), shapes);

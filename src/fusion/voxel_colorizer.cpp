@@ -103,18 +103,19 @@ HWY_INLINE void average_colors(std::span<const LocalVoxel> voxels, const ColorSu
       is_valid &= static_cast<unsigned>(coordinate) < static_cast<unsigned>(extent[axis]);
     }
     colors[index] = get_mean(red_and_green & UINT16_MAX) | get_mean(red_and_green >> 16) << 8 |
-                    get_mean(blue_and_count & UINT16_MAX) << 16 | is_valid << 24;
+                    get_mean(blue_and_count & UINT16_MAX) << 16 | (voxels[index] & particle_flag) |
+                    is_valid << 31;
   }
 }
 
 HWY_NOINLINE Voxel* emit_voxels(std::span<const LocalVoxel> voxels, Int4 origin,
                                 VoxelColorizer& state, Voxel* output) {
-  static_assert(sizeof(Voxel) == offsetof(Voxel, color) + sizeof(std::uint32_t));
+  static_assert(offsetof(Voxel, is_particle) == offsetof(Voxel, color) + 3);
   const std::span addresses(state.addresses.data(), voxels.size());
   const std::uint32_t* colors = state.colors.data();
   std::uint8_t* masks = state.emitted_masks.data();
   for (std::size_t index = 0; index < voxels.size(); ++index) {
-    const std::uint32_t address = addresses[index], color = colors[index],
+    const std::uint32_t address = addresses[index], color = colors[index] & INT32_MAX,
                         mask = masks[address / 8];
     const LocalVoxel voxel = voxels[index];
     masks[address / 8] = mask | 1 << address % 8;
@@ -123,7 +124,7 @@ HWY_NOINLINE Voxel* emit_voxels(std::span<const LocalVoxel> voxels, Int4 origin,
     output->z = origin[2] + get_local_coordinate(voxel, 2);
     std::memcpy(reinterpret_cast<std::byte*>(output) + offsetof(Voxel, color), &color,
                 sizeof(color));
-    output += color >> 24 & ~(mask >> address % 8);
+    output += colors[index] >> 31 & ~(mask >> address % 8);
   }
   for (const std::uint32_t address : addresses) masks[address / 8] = 0;
   return output;

@@ -5,7 +5,9 @@
 namespace voxcast::fusion {
 
 // Marks a LocalVoxel whose color is the mean of its own samples alone.
-inline constexpr LocalVoxel unfiltered_color_flag = 1 << 24;
+inline constexpr LocalVoxel unfiltered_color_flag = 1 << 25;
+// Marks a LocalVoxel that becomes a Voxel with is_particle.
+inline constexpr LocalVoxel particle_flag = 1 << 24;
 
 // One thread's workspace: gives each voxel a weighted mean of the samples in and next to it.
 struct VoxelColorizer {
@@ -17,7 +19,8 @@ struct VoxelColorizer {
   // By voxel.
   std::vector<std::int32_t> addresses;
   std::vector<ColorSum> sums;
-  std::vector<std::uint32_t> colors;  // Red, green, blue, and 1 if the voxel is valid.
+  std::vector<std::uint32_t>
+      colors;  // Red, green, blue, particle_flag, and the top bit if the voxel is valid.
 
   std::vector<std::uint32_t> sparse_indices;
   std::vector<Voxel> output;

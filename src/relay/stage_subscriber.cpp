@@ -251,6 +251,11 @@ void StageSubscriber::handle_layer(TimePoint now, UpstreamLink& link, const Shar
 // Moves to the first link, in order of preference, that delivered the overdue frame.
 void StageSubscriber::fail_over(TimePoint now) {
   merger_.handle_path_change(now);
+  // An encoder whose audio still arrives is only slow, and would be replaced by one that starts
+  // cold on the same scene. The PathSelector moves on if its frames stay late.
+  const UpstreamLink* active_link = selector_.get_active_link();
+  if (active_link != nullptr && active_link->is_encoder() && active_link->is_sending_media(now))
+    return;
   const TimePoint min_frame_time = now - MediaMerger::overdue_delay - frame_interval_;
   for (const auto& link : links_) {
     if (link.get() == selector_.get_active_link() || link->get_fresh_frame_time() <= min_frame_time)

@@ -22,7 +22,8 @@ TEST(CaptureEncoderTest, BaseLayerHasBaseQualityWithCrowdsAndConfetti) {
   for (const SceneSegment segment :
        {SceneSegment{.motion = Motion::Dance, .performer_count = 20},
         {.motion = Motion::SpinWithCloth, .performer_count = 8},
-        {.motion = Motion::Dance, .performer_count = 5, .particle_fraction = 0.5}}) {
+        {.motion = Motion::Dance, .performer_count = 5, .particle_fraction = 0.5},
+        {.motion = Motion::Dance, .particle_fraction = 0.9}}) {
     const SceneGenerator scene({.segments = {segment}});
     const std::vector<RigImage> images = scene.render_all_images(0);
     for (const int layer_limit : {1, max_layer_count}) {

@@ -87,13 +87,13 @@ TEST_F(EffortControllerTest, SevereOverloadSubsamplesQuicklyAndRecovers) {
   EXPECT_TRUE(has_full_effort());
 }
 
-TEST_F(EffortControllerTest, ProbesWithOneFrameAtATime) {
+TEST_F(EffortControllerTest, ProbePausesWhileAFrameIsDelayed) {
   while (has_full_effort()) run_frames(frame_interval, 60ms);
   while (!has_full_effort()) run_frames(frame_interval, 10ms);
   const ClusterTime capture_time(now_.time_since_epoch());
   EXPECT_FALSE(controller_.start_frame(now_, {capture_time}, max_layer_count, 0ms).key_only);
   EXPECT_TRUE(
-      controller_.start_frame(now_ + 33ms, {capture_time + 33ms}, max_layer_count, 0ms).key_only);
+      controller_.start_frame(now_ + 66ms, {capture_time + 66ms}, max_layer_count, 0ms).key_only);
 }
 
 TEST_F(EffortControllerTest, StandbySubsamplesAtItsFirstStep) {
@@ -150,15 +150,26 @@ TEST_F(EffortControllerTest, BackloggedOrSubsampledFrameGetsOnlyTheBaseLayer) {
 }
 
 TEST_F(EffortControllerTest, SkipsOnlyAsManyFramesAsTheCapacityRequires) {
-  for (const int capacity_hz : {10, 20}) {
+  for (const int capacity_hz : {10, 18}) {
     int frame_count = 0, matching_count = 0;
     run_frames(10s, [&](FrameParameters) {
       ++frame_count;
       matching_count += get_max_frame_rate_hz() == capacity_hz;
-      return get_max_frame_rate_hz() > capacity_hz ? 200ms : 10ms;
+      return get_max_frame_rate_hz() > capacity_hz ? 250ms : 10ms;
     });
     EXPECT_GT(matching_count, 0.75 * frame_count) << capacity_hz;
   }
+}
+
+TEST_F(EffortControllerTest, SmallerSceneEndsTheBackoff) {
+  while (has_full_effort()) run_frames(frame_interval, 55ms);
+  while (!has_full_effort()) run_frames(frame_interval, 10ms);
+  while (has_full_effort()) run_frames(frame_interval, 100ms);
+  run_frames(500ms, 10ms);
+  EXPECT_FALSE(has_full_effort());
+  base_point_count_ /= 2;
+  run_frames(100ms, 10ms);
+  EXPECT_TRUE(has_full_effort());
 }
 
 }  // namespace

@@ -48,7 +48,7 @@ using VoxelSet = std::set<std::array<int, 6>>;
 
 VoxelSet fuse_image(FrameFuser& fuser, const RigImage& image) {
   VoxelSet voxels;
-  for (const auto [x, y, z, color] : fuser.fuse_images({&image, 1}).voxels) {
+  for (const auto [x, y, z, color, is_particle] : fuser.fuse_images({&image, 1}).voxels) {
     voxels.insert({x, y, z, color.red, color.green, color.blue});
   }
   return voxels;

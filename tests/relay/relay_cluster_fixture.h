@@ -15,6 +15,7 @@ class RelayClusterFixture : public testing::Test {
 
   struct EncoderBehavior {
     bool has_rigs = true;
+    bool has_audio = false;
     Duration extra_latency{};
     Duration timestamp_error{};
     int max_layer_count = voxcast::max_layer_count;
@@ -145,6 +146,13 @@ class RelayClusterFixture : public testing::Test {
       const FrameId frame_id{
           stream_id, encoders[name]->get_timebase().get_cluster_time(host.get_time()) - phase -
                          encode_latency + behavior.timestamp_error};
+      for (const Duration delay : {0us, frame_interval / 2}) {
+        if (!behavior.has_audio) break;
+        network.post_action(host, delay, [=, this, &host, stage_name = stage.name] {
+          encoders[name]->publish_audio(host.get_time(), stage_name,
+                                        {1, frame_id.capture_time + delay, {0}});
+        });
+      }
       const int layer_count =
           std::min({stage.layer_limit, behavior.max_layer_count, full_layer_count});
       network.post_action(host, behavior.extra_latency, [=, this, &host, stage_name = stage.name] {

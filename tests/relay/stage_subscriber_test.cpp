@@ -83,6 +83,17 @@ TEST_F(StageSubscriberTest, EarlierStandbyDoesNotDisplaceThePrimary) {
   EXPECT_EQ(relays[leaf_name]->get_status().stages[0].subscriber.failover_count, 0U);
 }
 
+TEST_F(StageSubscriberTest, StandbyCoversSlowFramesWithoutReplacingALivePrimary) {
+  const TestViewer& viewer = start_show(2, 1);
+  EncoderBehavior& primary = encoder_behaviors[get_ranked_name(Role::Encoder, 0)];
+  primary = {.has_audio = true, .extra_latency = 150ms};
+  network.run_for(2 * frame_interval);
+  primary.extra_latency = {};
+  network.run_for(1s);
+  EXPECT_LT(viewer.compute_max_freeze_ms(), max_failover_freeze_ms);
+  EXPECT_EQ(relays[leaf_name]->get_status().stages[0].subscriber.failover_count, 0U);
+}
+
 TEST_F(StageSubscriberTest, SurvivesASecondEncoderFaultDuringRecovery) {
   const TestViewer& viewer = start_show(4, 3);
   kill_node(get_ranked_name(Role::Encoder, 0));

@@ -114,6 +114,7 @@ bool CellGrouper::try_find_cells(std::span<const Voxel> voxels) {
   const std::size_t max_cell_count = table_size / (table_bits_ <= 17 ? 16 : 2);
   table_keys_.assign(table_size, unused_key);
   table_values_.assign(table_size, 0);
+  table_particle_counts_.assign(table_size, 0);
   used_table_indices_.clear();
   Position* keys = table_keys_.data();
   std::uint32_t *counts = table_values_.data(), *table_indices = table_indices_.data();
@@ -133,6 +134,7 @@ bool CellGrouper::try_find_cells(std::span<const Voxel> voxels) {
       used_table_indices_.push_back(index);
     }
     ++counts[index];
+    if (voxel.is_particle) ++table_particle_counts_[index];
     *table_indices++ = index;
   }
   return true;
@@ -148,7 +150,8 @@ void CellGrouper::assign_voxels(std::span<const Voxel> voxels) {
   for (const std::uint32_t index : used_table_indices_) {
     const std::uint32_t count = std::exchange(table_values_[index], first_voxel);
     parts_.push_back({to_morton_code(get_ancestor(table_keys_[index], cell_level)),
-                      {&voxels_[first_voxel], count}});
+                      {&voxels_[first_voxel], count},
+                      count - table_particle_counts_[index]});
     first_voxel += count;
   }
   std::ranges::sort(parts_, {}, &CellPart::code);
@@ -175,9 +178,13 @@ void CellSorter::assign_voxels(std::span<const Voxel> voxels, int task_count,
   std::uint32_t voxel_count = 0;
   for (auto begin = parts_.begin(), end = begin; begin != parts_.end(); begin = end) {
     const std::uint32_t first_voxel = voxel_count;
-    for (; end != parts_.end() && end->code == begin->code; ++end)
+    std::uint32_t surface_voxel_count = 0;
+    for (; end != parts_.end() && end->code == begin->code; ++end) {
       voxel_count += end->voxels.size();
-    cells_.push_back({begin->code, first_voxel, voxel_count - first_voxel, {begin, end}});
+      surface_voxel_count += end->surface_voxel_count;
+    }
+    cells_.push_back(
+        {begin->code, first_voxel, voxel_count - first_voxel, {begin, end}, surface_voxel_count});
   }
 }
 

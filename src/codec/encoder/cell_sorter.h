@@ -21,12 +21,14 @@ struct CellVoxel {
 struct CellPart {
   MortonCode code;
   std::span<const CellVoxel> voxels;
+  std::uint32_t surface_voxel_count;  // Those without Voxel::is_particle.
 };
 
 struct Cell {
   MortonCode code;
   std::uint32_t first_voxel, voxel_count;  // Duplicates included.
   std::span<const CellPart> parts;
+  std::uint32_t surface_voxel_count;
 };
 
 // The distinct voxels of a cell in Morton order.
@@ -48,7 +50,7 @@ class CellGrouper {
   // A hash table with linear probing, from a cell's position to its voxel count or next index.
   int table_bits_ = 0;
   std::vector<Position> table_keys_;
-  std::vector<std::uint32_t> table_values_, used_table_indices_;
+  std::vector<std::uint32_t> table_values_, table_particle_counts_, used_table_indices_;
 
   std::vector<CellPart> parts_;
   AlignedBuffer<std::uint32_t> table_indices_;  // Of each input voxel's cell.

@@ -134,6 +134,7 @@ bool UpstreamLink::handle_status(TimePoint now, const PublisherStatus& status) {
 }
 
 const ReceivedMedia& UpstreamLink::handle_media(TimePoint now, ByteSpan message) {
+  media_time_ = now;
   return receiver_->handle_message(now, message);
 }
 

@@ -58,6 +58,10 @@ class UpstreamLink {
   // As of the last update_health().
   LinkHealth get_health() const { return health_; }
   bool is_delivering(TimePoint now) const { return now < delivery_expiry_time_; }
+  // True if the next audio packet is not yet overdue.
+  bool is_sending_media(TimePoint now) const {
+    return now < media_time_ + audio_packet_duration * 5 / 4;
+  }
   TimePoint get_fresh_frame_time() const { return fresh_frame_time_; }
   bool is_responsive(TimePoint now) const { return status_ && now < get_silence_deadline(); }
   // True while a publisher without frames may still be starting the stage.
@@ -94,6 +98,7 @@ class UpstreamLink {
   std::optional<PublisherStatus> status_;
   TimePoint pending_expiry_time_;
   TimePoint startup_expiry_time_;
+  TimePoint media_time_ = TimePoint::min();
   TimePoint fresh_frame_time_ = TimePoint::min();
   TimePoint probe_start_time_ = no_timeout;
   TimePoint delivery_expiry_time_ = TimePoint::min();
