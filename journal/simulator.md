@@ -54,6 +54,13 @@ The first model gave each packet a constant cost. The real limiter is a token bu
 to 1 ms of CPU, and is then stopped, for 250 ms if its allowance is small. The model now does the same. That exposed a bug: a
 datagram sent after such a stop joined the burst before it, and held up other relays' packets on the viewer's link.
 
+## The slowest join of the full concert
+
+One join was answered only after 4.2 s. That is exactly the time in which the mobile cohort's 4 MiB buffer drains at 8 Mbit/s, but
+it is a coincidence. A listing of the slow joins, with 1,500 viewers, showed that every one over 1 s began during the 4 s pause of the
+ten busiest relays and ended 0.2 s after it. Each of those viewers had drawn its three contact addresses from the most popular relays,
+so nobody could answer it. Giving the emulated viewers more addresses would meet the target by changing the workload; it was not done.
+
 ## Wrong guesses
 
 - The cost per packet was estimated at about 1 µs; it was 2.9. The event heap and `malloc` were over a third of the profile.
