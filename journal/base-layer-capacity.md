@@ -40,4 +40,36 @@ limbs met that rule. Errors in mm; p is the performer count, and the percentage 
 | Chosen: the cell and its six neighbors together are sparse | 31.8 | 33.8 | 32.2 | 31.9 | 127 |
 
 Dense confetti percolates into large clusters. At 90%, the surface has about as few voxels a cell as the confetti;
-only a label from fusion could separate them.
+only a label from fusion can separate them.
+
+## The label
+A voxel is now labelled a particle if its cell is not planar and its sample has no adjacent pixel at a similar depth.
+The rule above counts only unlabelled voxels. Sending every labelled voxel to the list of isolated voxels was rejected on
+paper: the silhouettes of a thinly sampled crowd are labelled too, and would cost five bytes each instead of one.
+
+In the same change, isolated samples may scatter with a variance of 3 square voxels instead of 1.2 and still become one
+voxel. With 5 mm of depth noise, a particle had become several. The label accounts for the errors, and this for the bytes:
+
+| Scene | Base error, mm | All layers, KB | Recall |
+|---|---|---|---|
+| 1 p, 90% | 143 → 31.7 | 822 → 350 | 1.00 → 1.00 |
+| 8 p, 60% of 1,000,000 | 126 → 32.0 | 1,274 → 619 | 0.99 → 0.99 |
+| 12 p, 50% of 600,000 | 119 → 31.8 | 1,034 → 563 | 0.98 → 0.98 |
+| 2 with skirts, 40%, 5 mm of noise | 31.9 → 31.9 | 584 → 341 | 1.00 → 1.00 |
+| 20 p; 28 p | 31.8 → 32.8; 33.8 → 34.0 | | |
+
+Of 53 mixes of the scenario format's scene and capture fields, these still miss base quality: 20 performers with skirts in
+an 8 x 6 m volume (111 mm) and six with skirts at 90 fps (110 mm), whose geometry alone exceeds the cap; and 80% confetti or
+more while the rigs subsample for a starved encoder (37 to 51 mm), since rigs do not tell confetti from surfaces.
+
+## Half the cap
+With three dancers, colors took 85% of the base layer. A relay that has lost egress capacity serves more viewers with a
+smaller one, so a live encoder now coarsens colors above half the cap, up to coarseness 8.
+
+| Cap for three dancers, bytes | Base: bytes, mm, luma dB | 9 layers, KB | All layers, KB |
+|---|---|---|---|
+| 3,600 | 3,498, 32.1, 25.2 | 40.2 | 75.0 |
+| 1,800 (chosen) | 1,754, 32.1, 25.0 | 42.4 | 77.3 |
+| 900 | 783, 32.1, 23.1 | 42.6 | 77.5 |
+
+From the second layer on, luma is the same to 0.1 dB. One dancer's base layer has 1,372 bytes and is unchanged.

@@ -58,8 +58,41 @@ Random scenario 5996 took 450 ms after a cut to reconnect, waiting for a connect
 200 ms beside the pending ones. Without a slowdown after five, a standby with 0.06 cores spent all its time on
 handshakes and never finished one.
 
-## What still fails
-If every encoder is limited to a fifth and the primary then crashes, the standby has 0.044 cores. That is all that
-reading 12 sockets and audio and encoding a base take, so its backlog barely drains: recovery took 2.3 to 4.9 s in four
-runs; the best, with 19.5 fps, was the only one without worker threads. At 0.3 it recovers in 0.7 s. Two more mechanisms might close the gap and were not built: rigs that
-send 20 fps, which must agree on the frames to skip, and reconnecting to discard the backlog.
+## A starved standby
+With every encoder limited to a fifth and the primary then crashing, recovery took 2.3 to 7.1 s. The standby has a fifth
+of its own use, 0.045 to 0.06 cores: about 1.6 ms for each frame.
+
+| Floor, from profiles of the limited process | CPU time | At 0.05 cores |
+|---|---|---|
+| Reading one full frame (1.6 MB over TLS) | 4 ms | 80 ms: a backlog drains 2.4 times slower than it formed |
+| The base layer of a full frame | 3.3 ms | 66 ms |
+| One frame with all layers, after a promotion | 20 to 30 ms | 400 to 600 ms |
+| Fusing and encoding 6,000 samples | 0.6 ms | A fifth of the budget at 18 fps |
+| Everything else: 12 images a frame, 100 audio packets and 80 control messages a second | 78% of the profile | No single cost above 7% |
+| Each idle thread, woken by every stop and continue | 7 to 8% of the budget | Four of them: 29% |
+
+Traces showed four causes. I had expected only the promotion.
+
+| Cause | Fix |
+|---|---|
+| Rigs that had not been read for 600 ms counted as silent. The handshakes then took the whole budget, until the limit ended | The silence timeout grows with the socket delay |
+| The request for fewer samples left after 600 ms of full images had queued | A lease: rigs subsample by themselves 200 ms after the last image that was read |
+| Four idle threads, and two thread hand-offs for each frame | `WorkerPool` threads exit when idle, and a small frame is encoded on the event loop. One thread remains |
+| No level below 30 base layers a second, so the backlog barely drained | Levels of 18 and 10 fps. The encoder names a recent frame time, from which all rigs count frames |
+
+Recovery in ms, one run each:
+
+| Version | 0.2 | 0.15 | 0.1 |
+|---|---|---|---|
+| Before | 3,510; on a busy machine 6,552 and 7,052 | | |
+| Longer silence timeout, frame skipping, no detail behind a backlog | 2,330 on the busy machine | | |
+| A lease from the time of each renewal; no idle threads | 699 | 1,010 | 1,243 |
+| The lease counts from the last image read | 828 | 2,410, 2,448 | 1,851, 2,098 |
+
+The first lease was renewed by an encoder that had just been stopped for 180 ms and did not yet know of its backlog, which
+let 14 full frames queue. The last row's long recoveries are later freezes: the controller went between 30 and 10 fps,
+because each stop of 30 to 60 ms counted as overload. Frames are now skipped only above a delay of 150 ms, and an
+overloaded encoder encodes only the newest frame of a burst. `docs/performance/pipeline.md` has the result.
+
+Not built: subscribing to fewer rigs, which would cut the per-message cost but leaves parts of the surface unseen, with
+only 3 mm between the base layer's error and P5's limit; and reconnecting to discard a backlog, which the lease made small.
