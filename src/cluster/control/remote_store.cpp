@@ -14,19 +14,44 @@ RemoteStore::RemoteStore(HttpClient& client, std::vector<Address> control_addres
     : client_(client), control_addresses_(std::move(control_addresses)) {}
 
 void RemoteStore::execute_transaction(Transaction transaction, Callback callback) {
-  auto handle_response = [this, used_index = address_index_, callback = std::move(callback)](
+  queue_.emplace_back(std::move(transaction), std::move(callback));
+  send_queued_transactions();
+}
+
+void RemoteStore::send_queued_transactions() {
+  while (!queue_.empty() && in_flight_counts_[address_index_] < max_in_flight_count_) {
+    auto [transaction, callback] = std::move(queue_.front());
+    queue_.pop_front();
+    ++in_flight_counts_[address_index_];
+    client_.send_request(control_addresses_.at(address_index_), Role::Control,
+                         {.method = "POST",
+                          .target = control_routes::archive_transaction,
+                          .body = serialize_transaction(transaction)},
+                         request_timeout,
+                         [this, used_index = address_index_, callback = std::move(callback)](
                              TimePoint now, const Result<HttpResponse>& response) {
-    if (response && response->status == 200)
-      return callback(now, parse_transaction_result(response->body));
-    if (address_index_ == used_index) address_index_ = (used_index + 1) % control_addresses_.size();
-    callback(now, make_error(ErrorCode::Unavailable,
-                             response ? response->body : response.error().message));
-  };
-  client_.send_request(control_addresses_.at(address_index_), Role::Control,
-                       {.method = "POST",
-                        .target = control_routes::archive_transaction,
-                        .body = serialize_transaction(transaction)},
-                       request_timeout, std::move(handle_response));
+                           handle_response(now, response, used_index, callback);
+                         });
+  }
+}
+
+void RemoteStore::handle_response(TimePoint now, const Result<HttpResponse>& response,
+                                  std::size_t used_index, const Callback& callback) {
+  --in_flight_counts_[used_index];
+  if (response && response->status == 200) {
+    ++max_in_flight_count_;
+    send_queued_transactions();
+    return callback(now, parse_transaction_result(response->body));
+  }
+  const Error error =
+      make_error(ErrorCode::Unavailable, response ? response->body : response.error().message);
+  if (used_index != address_index_) return callback(now, error);
+  address_index_ = (used_index + 1) % control_addresses_.size();
+  max_in_flight_count_ = 1;
+  // A queued transaction must not wait for one timeout after another.
+  const auto failed_entries = std::exchange(queue_, {});
+  callback(now, error);
+  for (const auto& entry : failed_entries) entry.second(now, error);
 }
 
 }  // namespace voxcast

@@ -2,6 +2,9 @@
 
 #include <vector>
 
+#include <deque>
+#include <map>
+
 #include "cluster/key_value_store.h"
 #include "transport/http.h"
 
@@ -16,9 +19,19 @@ class RemoteStore : public KeyValueStore {
   void execute_transaction(Transaction transaction, Callback callback) override;
 
  private:
+  void send_queued_transactions();
+  void handle_response(TimePoint now, const Result<HttpResponse>& response, std::size_t used_index,
+                       const Callback& callback);
+
   HttpClient& client_;
   std::vector<Address> control_addresses_;
   std::size_t address_index_ = 0;
+  // A slow start: 1 after a failure, plus 1 for each success. Each concurrent transaction needs a
+  // TLS connection to the control node and one to etcd, and a burst of handshakes can make a busy
+  // node time out again.
+  std::size_t max_in_flight_count_ = 1;
+  std::map<std::size_t, std::size_t> in_flight_counts_;  // By address index.
+  std::deque<std::pair<Transaction, Callback>> queue_;
 };
 
 }  // namespace voxcast

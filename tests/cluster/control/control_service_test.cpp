@@ -4,6 +4,7 @@
 
 #include "cluster/control/control_routes.h"
 #include "cluster/control/membership_follower.h"
+#include "cluster/control/remote_store.h"
 #include "cluster/control/transaction_codec.h"
 #include "cluster/virtual_services.h"
 
@@ -140,6 +141,27 @@ TEST_F(ControlServiceTest, RefusesTransactionsAtOnceDuringAnOutage) {
                           .peer_role = Role::Archive},
                          [&](const HttpResponse& response) { status = response.status; });
   EXPECT_EQ(status, 503);
+}
+
+TEST_F(ControlServiceTest, ARemoteStoreSendsMoreAfterEachSuccessAndFailsItsQueueTogether) {
+  std::vector<HttpResponder> responders;
+  servers["slow"] = [&](TimePoint, const HttpRequest&, HttpResponder responder) {
+    responders.push_back(std::move(responder));
+  };
+  RemoteStore remote_store(relay_client, {{"slow"}});
+  int failure_count = 0;
+  for (int index = 0; index < 10; ++index) {
+    remote_store.execute_transaction(
+        {}, [&](TimePoint, const Result<TransactionResult>& result) { failure_count += !result; });
+  }
+  clock.advance_by(100ms);
+  ASSERT_EQ(responders.size(), 1U);
+  responders[0]({.body = serialize_transaction_result({})});
+  clock.advance_by(100ms);
+  ASSERT_EQ(responders.size(), 3U);
+  clock.advance_by(1500ms);
+  EXPECT_EQ(responders.size(), 3U);
+  EXPECT_EQ(failure_count, 9);
 }
 
 TEST_F(ControlServiceTest, ACertificateAllowsOnlyItsOwnRecord) {
