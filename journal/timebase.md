@@ -34,6 +34,10 @@ After 300 s the cluster is within 2 ms of the reference node's own clock, so err
 - Nodes slewed to the midpoint of their samples and claimed a fixed error of 3 ms. On 14 saturated real machines, queues in
   one direction moved clocks by up to 16 ms, and 163 frames were shown at 400-409 ms. The offset now moves only as far as
   the samples require, and the remaining uncertainty is summed down the tree into the viewer's error bound.
+- A node took the shortest of its first three round trips as the path's symmetric delay. On real processes starved of CPU, a restarted
+  rig's timestamps were then off by up to 195 ms, under a claimed error of 3 ms. The delay now counts as symmetric only once three
+  round trips agree within 2 ms. A constant one-way queue at the start is still indistinguishable from distance. Widening a node's
+  tolerance by its parent's error was tried too, and raised the spread of a healthy cluster from under 3 to 5.4 ms.
 
 ## Accepted cost
 

@@ -19,8 +19,16 @@ constexpr Duration silent_node_delay = 2500ms;
 // they cannot push each other forward.
 constexpr Duration step_threshold = 10ms;
 constexpr Duration persist_margin = 2 * Timebase::persist_interval;
-// One sample may have waited in a queue or behind a handshake.
-constexpr int min_sample_count = 3;
+// Round trips this close to each other show the path's own delay. Those that waited in a queue or
+// for a busy CPU differ by more.
+constexpr Duration max_round_trip_spread = 2ms;
+constexpr int initial_sample_count = 5;
+// Exceeds that spread, so samples that wait for the same stall do not agree.
+constexpr Duration initial_sample_interval = 10ms;
+// A starting node waits for an estimate this good, which cannot make other nodes step. After about
+// a second it starts from the earliest possible time instead, and is stepped forward by its peers.
+constexpr Duration max_start_uncertainty = step_threshold / 2;
+constexpr int max_start_sample_count = 24;
 constexpr std::size_t mean_child_count = 8;
 constexpr std::string_view rank_key = "timebase";
 
@@ -52,6 +60,22 @@ std::vector<std::size_t> order_sources(const NodeList& nodes, std::size_t own_in
 }
 
 }  // namespace
+
+void Timebase::Source::add_sample(TimePoint now, const TimebaseResponse& response) {
+  ++sample_count;
+  estimator.add_sample(now, {response.request_send_time, response.reading.time});
+  shortest_round_trips.back() =
+      std::min(shortest_round_trips.back(), now - response.request_send_time);
+  std::ranges::sort(shortest_round_trips);
+}
+
+// The path's own delay is taken to be symmetric. Any delay beyond it is a queue in an unknown
+// direction.
+Duration Timebase::Source::get_uncertainty(TimePoint now) const {
+  const Duration shortest = shortest_round_trips.front();
+  const bool is_path_delay_known = shortest_round_trips.back() - shortest <= max_round_trip_spread;
+  return std::max(estimator.get_error_bound(now) - (is_path_delay_known ? shortest / 2 : 0us), 0us);
+}
 
 bool Timebase::Source::is_responsive(TimePoint now) const {
   return response_time && now - *response_time < response_timeout;
@@ -89,6 +113,8 @@ bool Timebase::handle_connected(TimePoint now, ConnectionId connection, const Pe
   if (Source* source = find_source(connection)) {
     source->is_connected = true;
     send_request(now, *source);
+    initial_samples_end_time_ = now + (initial_sample_count - 1) * initial_sample_interval;
+    next_poll_time_ = std::min(next_poll_time_, now + get_poll_interval(now));
     return true;
   }
   if (peer.role == Role::Encoder || peer.role == Role::Rig || peer.role == Role::Archive ||
@@ -136,7 +162,12 @@ void Timebase::handle_timeout(TimePoint now) {
     step_clock(now, std::max(min_start_time_, wall_time));
   }
   poll_sources(now);
-  next_poll_time_ = now + (clock_ ? poll_interval : search_poll_interval);
+  next_poll_time_ = now + get_poll_interval(now);
+}
+
+Duration Timebase::get_poll_interval(TimePoint now) const {
+  if (clock_) return poll_interval;
+  return now < initial_samples_end_time_ ? initial_sample_interval : search_poll_interval;
 }
 
 ClusterTime Timebase::get_time_to_persist(TimePoint now) const {
@@ -202,25 +233,23 @@ void Timebase::handle_response(TimePoint now, Source& source, const TimebaseResp
   if (!source.is_synchronized || round_trip_time < 0us || round_trip_time > response_timeout)
     return;
 
-  source.min_round_trip_time = std::min(source.min_round_trip_time, round_trip_time);
-  source.estimator.add_sample(now, {response.request_send_time, response.reading.time});
-  if (++source.sample_count < min_sample_count) {
-    send_request(now, source);
-    return;
+  source.add_sample(now, response);
+  if (source.sample_count < initial_sample_count) send_request(now, source);
+  if (!clock_) {
+    const Duration excess = std::max(source.get_uncertainty(now) - max_start_uncertainty, 0us);
+    if (excess > 0us && source.sample_count < max_start_sample_count) return;
+    start_clock(now, source.estimator.get_cluster_time(now) - excess);
   }
-  if (!clock_) start_clock(now, source.estimator.get_cluster_time(now));
   const auto reference = std::ranges::find_if(
       sources_, [&](const Source& candidate) { return candidate.is_usable(now); });
   if (&*reference == &source) slew_clock(now, source, response.reading.queuing_error);
 }
 
-// The shortest round trip is taken to be symmetric. Any delay beyond it is a queue in an unknown
-// direction, so the offset moves only as far as the samples require.
+// The offset moves only as far as the samples require.
 void Timebase::slew_clock(TimePoint now, const Source& source, Duration source_error) {
   const Duration midpoint =
       source.estimator.get_cluster_time(now).time_since_epoch() - now.time_since_epoch();
-  const Duration uncertainty =
-      std::max(source.estimator.get_error_bound(now) - source.min_round_trip_time / 2, 0us);
+  const Duration uncertainty = source.get_uncertainty(now);
   const Duration target_offset =
       std::clamp(clock_->target_offset, midpoint - uncertainty, midpoint + uncertainty);
   clock_ = {.slew_start_time = now,

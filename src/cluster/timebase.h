@@ -1,5 +1,6 @@
 #pragma once
 
+#include <array>
 #include <optional>
 #include <set>
 #include <vector>
@@ -62,14 +63,19 @@ class Timebase : public StateMachine {
     std::optional<TimePoint> response_time;
     bool is_synchronized = false;
     int sample_count = 0;
-    Duration min_round_trip_time = Duration::max();
+    std::array<Duration, 3> shortest_round_trips = {Duration::max(), Duration::max(),
+                                                    Duration::max()};  // Sorted.
     ClockEstimator estimator;
 
+    void add_sample(TimePoint now, const TimebaseResponse& response);
+    // Returns how far queues may have moved the estimate.
+    Duration get_uncertainty(TimePoint now) const;
     bool is_responsive(TimePoint now) const;
     bool is_usable(TimePoint now) const { return is_synchronized && is_responsive(now); }
   };
 
   Source* find_source(ConnectionId connection);
+  Duration get_poll_interval(TimePoint now) const;
   void poll_sources(TimePoint now);
   void poll_source(TimePoint now, Source& source);
   void stop_polling(Source& source);
@@ -89,6 +95,7 @@ class Timebase : public StateMachine {
   std::optional<TimebaseClock> clock_;
   ClusterTime min_start_time_;  // The latest time of any node heard while unsynchronized.
   TimePoint search_start_time_;
+  TimePoint initial_samples_end_time_ = TimePoint::min();
   std::vector<Source> sources_;  // In order of preference.
   std::set<ConnectionId> node_connections_;
   TimePoint next_poll_time_ = no_timeout;

@@ -153,6 +153,27 @@ TEST_F(TimebaseTest, OneWayQueueDoesNotMoveTheClockAndWidensItsErrorBound) {
                              network.get_host("relay-0").get_time()));
 }
 
+TEST_F(TimebaseTest, NodeThatStartsBehindAQueueKnowsItsErrorAndStepsNoOtherNode) {
+  start_cluster(1, 1);
+  run_for(3s);
+  for (const bool is_outbound : {true, false}) {
+    network.get_delay = [=, this](const NodeRecord& source, const NodeRecord& destination) {
+      const bool is_queued = (is_outbound ? source : destination).role == Role::Relay;
+      return from_milliseconds(is_queued ? random.draw_uniform(1, 400) : 1);
+    };
+    const double initial_lead_ms = compute_wall_clock_lead_ms("encoder-0");
+    kill_node("relay-0");
+    start_node("relay-0");
+    const std::optional<TimebaseClock>& clock = nodes["relay-0"]->timebase.get_clock();
+    for (int step = 0; step < 50 && !clock; ++step) run_for(50ms);
+    ASSERT_TRUE(clock);
+    EXPECT_LE(std::chrono::abs(last_times["relay-0"] - last_times["encoder-0"]),
+              clock->get_error_bound(network.get_host("relay-0").get_time()));
+    run_for(10s);
+    EXPECT_NEAR(compute_wall_clock_lead_ms("encoder-0"), initial_lead_ms, 5);
+  }
+}
+
 TEST_F(TimebaseTest, IgnoresTheWallClocksOfRestartedEncoders) {
   start_cluster(2, 4);
   for (const Duration wall_clock_error : {1h, -1h}) {
