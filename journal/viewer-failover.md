@@ -85,3 +85,47 @@ The later changes were measured one by one, in simulation:
 
 Not built: a third standby (the longest freeze belongs to the few viewers that lose every standby, however many there are), and
 activating the far standby without a probe (it adds media to a link that has only stalled).
+
+## The tail of a relay's crash
+
+`relay_faults.toml` at full scale crashes the 20 busiest of a region's 100 relays. The figures are for its first 6 s and 14,000
+broadband viewers, simulated. Every slow viewer that we traced had lost its nearby standby too.
+
+| Change | Seeds | Freezes over 200 ms, per run | Longest, ms |
+|---|---|---|---|
+| Before | 1 | 619 | 289 |
+| A session in two round trips ([handshake-round-trips.md](handshake-round-trips.md)) | 4 | 36-38 | 256-278 |
+| A trial in another region no longer suspends the search, and the jitter margin starts at 32 ms instead of 55 | 4 | 0-1 | 233 at most |
+| The first of those, and six handshakes every 250 ms instead of four every 200 | 6 | 1-5 | 211-233; 267 for one viewer of one seed |
+
+Six of eight traced viewers had waited two round trips of 120 ms for their remote standby, when a new nearby session took 70 ms.
+The other two had drawn four relays that did not answer. The lower initial margin was withdrawn: a link that turned jittery
+in its first seconds then started a search, which `JitterAndLossCauseNoFailover` forbids.
+
+## A relay that is starting
+
+The client repeats a request until it is answered, and a relay decides each copy again. A starting relay thus refused the first copy
+and admitted the second, but the client had already dropped the request, and sent a new one 100 ms later. An admitted viewer now
+keeps repeating it. Together with five timebase samples 10 ms apart, this cut seed 16480 from 1,815 to 1,636 ms: the first frame
+comes 390 ms after the restart. The floor for this design is 357 ms: three backbone round trips of 92 ms (handshake, timebase,
+subscription) and 81 ms to the viewer.
+
+## Three regions
+
+The independent check found viewers frozen for a whole fault, up to 18 s. With three regions, the remote standby was in either other
+one. At an access round trip of 140 ms, frames from the farther one arrived steadily, but too late for the display gate. The client
+counted them as fresh. A new viewer that first reached such a relay might never find its own region either.
+
+| Option | Result |
+|---|---|
+| A standby in every region | Not built: sessions and pings grow with the region count |
+| Measure every region once | Not built: a third more handshakes in a join storm with three regions |
+| Measure further regions only while the remote standby is over 150 ms away, and count a frame that cannot be displayed as missing | Chosen. Of 25 failing scenarios, 4 still failed with 35 ms allowed for display, and none with 60 ms |
+
+With 35 ms, about half of a marginal viewer's frames were displayed, and each one ended the stall. Other fixes to rate control landed
+between those runs, and one of the four was a shared link, not a distant relay.
+
+## Structure
+
+`FailoverPolicy` had grown to detect stalls, pace the search, weigh load and decide handovers, and `RelaySelector` also handled join
+responses. Each is now a class, and `RelaySelector` runs them in order. Three scenarios gave identical results before and after.

@@ -240,9 +240,9 @@ void FakeCluster::handle_join(ConnectionId id, Session& session, const JoinReque
     response.clock = ClockSample{request.send_time, get_cluster_time()};
   send_control_message(*this, id, response);
   if (session.request_id == 0) send_directory(id, relay);
+  if (is_refusal(response.result)) return;
   if (std::exchange(session.request_id, request.request_id) == request.request_id) return;
-  if (response.result == JoinResult::Standby) session.sender.reset();
-  if (response.result != JoinResult::Admitted) return;
+  if (response.result == JoinResult::Standby) return session.sender.reset();
   ++activation_count;
   session.sender = make_media_sender(
       *this, id, relay.stores[response.stage],

@@ -102,12 +102,16 @@ TrialOutcome FailoverPolicy::evaluate_trial(TimePoint now, const RelayConnection
 
 bool FailoverPolicy::has_pending_trial(TimePoint now) const {
   return std::ranges::any_of(pool_.get_connections(), [&](const auto& connection) {
-    return is_trial_pending(now, *connection);
+    // A new session in the home region may be faster than a trial in another.
+    return is_trial_pending(now, *connection) &&
+           (!pool_.get_primary() || connection->is_accepted() ||
+            pool_.get_directory().is_in_home_region(connection->get_relay()));
   });
 }
 
 bool FailoverPolicy::is_trial_pending(TimePoint now, const RelayConnection& connection) const {
   return pool_.is_candidate(connection) && !connection.is_silent(now) &&
+         !connection.is_relay_starting() &&
          (!connection.is_accepted() || !stall_.is_stalled() || stall_.has_newer_frames(connection));
 }
 

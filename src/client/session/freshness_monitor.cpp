@@ -14,8 +14,8 @@ constexpr int jitter_decay_divisor = 256;
 // The usual age rises slowly, so that a relay which falls behind does not become the norm.
 constexpr int age_rise_divisor = 64;
 constexpr int age_fall_divisor = 8;
-// The display gate's margin, and the decode of a base layer.
-constexpr Duration min_display_delay = 35ms;
+// The display gate's margin, the decode of a base layer and the wait for a refresh.
+constexpr Duration min_display_delay = 60ms;
 
 }  // namespace
 

@@ -47,7 +47,8 @@ PingIntervals get_probe_intervals(TimePoint now, const RelayConnection& connecti
   const auto compute_interval = [&](int divisor) {
     return std::clamp(wait_duration / divisor, min_interval, max_probe_interval);
   };
-  const bool is_urgent = connection.is_active() && connection.is_silent(now);
+  const bool is_urgent =
+      connection.is_active() && (connection.is_silent(now) || connection.is_relay_starting());
   return {compute_interval(probe_backoff_divisor),
           compute_interval(is_urgent ? retry_backoff_divisor : probe_backoff_divisor)};
 }

@@ -74,6 +74,9 @@ void RelayConnection::send_request(TimePoint now, JoinRequest request, PayloadMo
 
 bool RelayConnection::handle_response(TimePoint now, const JoinResponse& response) {
   if (!pending_request_ || response.request_id != request_id_) return false;
+  // The relay decides each copy of the request again, so the first one after its start succeeds.
+  is_relay_starting_ = is_startup_refusal(response) && !pending_request_->resume_token.empty();
+  if (is_relay_starting_) return false;
   pending_request_.reset();
   unanswered_since_.reset();
   response_time_ = now;

@@ -14,6 +14,14 @@ inline bool has_media(const SessionStatus& status) {
   return status.is_media_allowed && !status.is_source_idle;
 }
 
+// A starting relay asks for a retry within this time, and a draining one after it.
+inline constexpr Duration max_startup_retry_delay = 200ms;
+
+inline bool is_startup_refusal(const JoinResponse& response) {
+  return response.result == JoinResult::Unavailable &&
+         response.retry_delay <= max_startup_retry_delay;
+}
+
 struct PingIntervals {
   Duration ping_interval{};   // After an answered request or ping.
   Duration retry_interval{};  // After an unanswered one.
@@ -34,7 +42,8 @@ class RelayConnection {
   void send_request(TimePoint now, JoinRequest request, PayloadMode payload_mode);
   // Discards the latest request and its result, including the retry time of a refusal.
   void cancel_request();
-  // Returns false for a duplicate, or for the response to an earlier request.
+  // Returns false for a duplicate, for the response to an earlier request, and if
+  // is_relay_starting().
   bool handle_response(TimePoint now, const JoinResponse& response);
   void handle_pong(TimePoint now, const ClockPong& pong);
   void handle_status(const SessionStatus& status);
@@ -60,6 +69,8 @@ class RelayConnection {
   bool is_accepted() const { return is_accepted_; }
   // True if the latest request asks for media and was not refused.
   bool is_active() const { return receiver_ != nullptr; }
+  // True while an admitted viewer repeats its request to a relay that is not ready yet.
+  bool is_relay_starting() const { return is_relay_starting_; }
   // True after the handshake or a refusal. The session sends nothing until the next request.
   bool needs_request() const { return is_connected_ && !is_accepted_ && !pending_request_; }
 
@@ -112,6 +123,7 @@ class RelayConnection {
   TimePoint open_time_;
   bool is_connected_ = false;
   bool is_accepted_ = false;
+  bool is_relay_starting_ = false;
   std::uint32_t request_id_ = 0;
   TimePoint request_time_ = TimePoint::min();
   TimePoint response_time_ = TimePoint::min();

@@ -8,9 +8,11 @@ namespace {
 // A handshake takes less than this within a region. If the first relay and the next are dead, one
 // in another region must still answer within 1 s of the start.
 constexpr Duration join_search_interval = 300ms;
+constexpr int max_join_handshake_count = 4;
 // For an admitted viewer whose relays have all stopped answering: 24 relays in about a second.
-// Handshakes that nobody answers cost the cluster nothing.
-constexpr SearchRate urgent_search_rate{200ms, 4, 1s};
+// Handshakes that nobody answers cost the cluster nothing. With a fifth of a region dead, the first
+// step fails for one viewer in 15,000.
+constexpr SearchRate urgent_search_rate{250ms, 6, 1s};
 // Relays that answer but have no fresh frames suggest a failure upstream or a saturated cluster.
 // Handshakes from every viewer would not repair the one, and would sustain the other.
 constexpr int min_healthy_relay_count = 2;
@@ -49,8 +51,8 @@ TimePoint RelaySearch::open_due_connections(TimePoint now, bool was_admitted) {
   }
   if (was_admitted) return run_due_step(now, urgent_search_rate);
   // A join's search widens with the number of relays that have not helped.
-  const int handshake_count = std::clamp(2 * static_cast<int>(pool_.get_connections().size()), 1,
-                                         urgent_search_rate.handshakes_per_step);
+  const int handshake_count =
+      std::clamp(2 * static_cast<int>(pool_.get_connections().size()), 1, max_join_handshake_count);
   return run_due_step(now, {join_search_interval, handshake_count});
 }
 

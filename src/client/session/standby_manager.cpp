@@ -14,8 +14,6 @@ constexpr std::array standby_groups = {RegionClass::Home, RegionClass::Fallback,
 constexpr Duration handshake_timeout = 1500ms;
 // Between two attempts to make the same relay a standby. A search does not wait for it.
 constexpr Duration handshake_retry_interval = 1s;
-// A starting relay asks for a shorter delay. Keeping its session saves a handshake.
-constexpr Duration max_kept_retry_delay = 200ms;
 // A viewer that fell back to WebSocket checks this often whether UDP has started to work.
 constexpr Duration datagram_probe_interval = 15s;
 
@@ -44,7 +42,7 @@ void StandbyManager::replace_failed_standbys(TimePoint now) {
       return primary.get_answered_ping_time() >= connection.get_open_time() + handshake_timeout;
     }
     return connection.is_unreachable(primary) || connection.get_status().is_draining ||
-           connection.get_retry_time() > now + max_kept_retry_delay;
+           connection.get_retry_time() > now + max_startup_retry_delay;
   });
   if (now < first_handshake_time_) return;
   for (const RegionClass group : standby_groups) {

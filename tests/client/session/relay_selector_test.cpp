@@ -112,6 +112,22 @@ TEST(AdmissionTest, KeepsItsSessionWithAStartingRelay) {
   EXPECT_EQ(cluster.handshake_count, 1);
 }
 
+TEST(AdmissionTest, AdmittedViewerLosesNoRoundTripToAStartingRelay) {
+  for (Duration startup_duration = 700ms; startup_duration < 1s; startup_duration += 50ms) {
+    FakeCluster cluster(1, 0);
+    cluster.link.one_way_delay = 90ms;
+    cluster.start_viewer();
+    cluster.run_for(1s);
+    cluster.restart_relay(cluster.relays[0]);
+    cluster.relays[0].join_result = JoinResult::Unavailable;
+    cluster.run_for(startup_duration);
+    cluster.displayed.clear();
+    cluster.relays[0].join_result = JoinResult::Admitted;
+    cluster.run_for(2 * cluster.link.one_way_delay + 20ms);
+    EXPECT_FALSE(cluster.displayed.empty()) << startup_duration.count();
+  }
+}
+
 TEST(AdmissionTest, InvalidTicketIsDenied) {
   FakeCluster cluster(3, 0);
   cluster.is_ticket_expired = true;
