@@ -32,7 +32,7 @@ thread because that takes milliseconds.
 | `LD_PRELOAD` | Not built: Go makes its own system calls, so it misses etcd |
 | Device-mapper targets | Not built: they need root |
 | A FUSE file system with undo logs | Built, and removed in 34be32e. An ordinary container has no `/dev/fuse`, so the concert scenario could not run there |
-| A seccomp filter that passes seven write and sync calls to the harness | Chosen. It needs no privileges, and Docker's default profile (`profiles/seccomp/default.json` in moby/moby) allows the `seccomp` call. It was not run under Docker |
+| A seccomp filter that passes seven write and sync calls to the harness | Chosen. It needs no privileges, and Docker's default profile (`profiles/seccomp/default.json` in moby/moby) allows the `seccomp` call. [Tested](#without-privileges) under that profile |
 
 With seccomp the nodes use the real file system, and reads cost nothing extra. The harness saves the
 bytes that a write will replace, and at each fsync it makes a hard link to every new file, so that it can
@@ -51,6 +51,23 @@ That count was too high: all four readers of the final replay kept retrying lost
 timeout, so intact ones counted as missing too. An unavailable segment now goes to the back of the
 queue. With seccomp, preloading an `fsync` that does nothing gives 133 mismatches. The same scenario also
 runs as user `nobody`, with none.
+
+## Without privileges
+
+No Docker engine was available, so we rebuilt its restrictions: new PID, network and mount namespaces, Docker 20.10's
+default seccomp profile loaded with libseccomp, user `nobody`, a 64 MiB `/dev/shm` and socket buffers of at most 212,992 bytes.
+AppArmor and overlayfs were not part of it. Disk faults work there, but four stages on 8 cores gave invalid runs:
+without `CAP_SYS_NICE`, the network's threads wait behind the encoders' bursts.
+
+| Option (Linux 7.3) | Worse p99 scheduling delay of each run, ms | Good seconds |
+|---|---|---|
+| None | 12.3, 8.6, 8.0 | 0.97, 0.98, 1.00 |
+| A 0.5 ms time slice for the network's threads | 7.2, 8.9 | 0.99, 0.99 |
+| Nodes at nice 19 | 3.3, 2.8, 3.1 | 0.87, 0.92, 0.75 |
+| Nodes under `SCHED_IDLE` | 0.8, 0.8 | 0.71, 0.89 |
+| The time slice and nice 19 (chosen) | 1.1, 1.1 | 0.95, 0.95 |
+
+A valid run thus costs a saturated cluster a few points, and other programs on the machine now outrank the nodes.
 
 ## 20,000 viewers in one process
 

@@ -75,7 +75,11 @@ off_t get_descriptor_position(pid_t process_id, int descriptor) {
 }
 
 std::uint64_t get_available_memory_size() {
-  return read_counter("/proc/meminfo", "MemAvailable:") * kibibyte;
+  const std::uint64_t host_size = read_counter("/proc/meminfo", "MemAvailable:") * kibibyte;
+  // The limit of a container; "max" or absent if there is none.
+  std::ifstream file("/sys/fs/cgroup/memory.max");
+  std::uint64_t container_size = 0;
+  return file >> container_size ? std::min(host_size, container_size) : host_size;
 }
 
 // Reading /proc/net/tcp instead would visit the kernel's whole hash table, in 10 ms or more.
