@@ -13,6 +13,15 @@ constexpr Duration trial_timeout = 200ms;
 constexpr Duration repair_timeout = 100ms;
 // After a suspension any relay may be gone, and a probe would add a round trip to the freeze.
 constexpr int max_resume_trial_count = 3;
+// Exceeds the reordering of a link, and is less than the interval between probes.
+constexpr Duration overtaking_margin = 20ms;
+
+// A candidate's request is lost or queued if standby has answered a later one.
+bool is_faster(const RelayConnection& standby, const RelayConnection& candidate) {
+  return standby.is_nearer_than(candidate) ||
+         (!candidate.is_accepted() &&
+          standby.get_answered_ping_time() > candidate.get_request_time() + overtaking_margin);
+}
 
 }  // namespace
 
@@ -27,7 +36,7 @@ RelayConnection* FailoverPolicy::select_candidate(TimePoint now) const {
       });
   if (!best) return nullptr;
   const int pending_count = pool_.count_connections([&](const RelayConnection& connection) {
-    return is_trial_pending(now, connection) && !best->is_nearer_than(connection);
+    return is_trial_pending(now, connection) && !is_faster(*best, connection);
   });
   const int max_trial_count = is_untried_since_resume(*best) ? max_resume_trial_count : 1;
   return pending_count < max_trial_count ? best : nullptr;

@@ -21,6 +21,7 @@ constexpr Duration min_display_delay = 60ms;
 
 void FreshnessMonitor::restart(TimePoint now) {
   usual_age_.reset();
+  is_last_frame_too_old_ = false;
   overdue_time_ = now + first_frame_timeout;
 }
 
@@ -34,7 +35,11 @@ void FreshnessMonitor::add_frame(TimePoint now, ClusterTime capture_time,
                             std::clamp(age - *usual_age_, min_jitter_margin, max_jitter_margin));
   frame_interval_.add_frame(capture_time);
   const Duration max_age = max_frame_age - clock.get_error_bound(now);
-  if (age + min_display_delay > max_age) return;
+  is_last_frame_too_old_ = age + min_display_delay > max_age;
+  if (is_last_frame_too_old_) {
+    overdue_time_ = std::min(overdue_time_, now + get_frame_interval() + jitter_margin_);
+    return;
+  }
   const Duration overdue_age = std::min(*usual_age_ + jitter_margin_, max_age);
   overdue_time_ = local_capture_time + get_frame_interval() + overdue_age;
 }

@@ -25,6 +25,7 @@ class FreshnessMonitor {
 
   // Returns when the next frame counts as missing.
   TimePoint get_overdue_time() const { return overdue_time_; }
+  bool is_last_frame_too_old() const { return is_last_frame_too_old_; }
   Duration get_jitter_margin() const { return jitter_margin_; }
   Duration get_frame_interval() const { return frame_interval_.get_interval(); }
 
@@ -33,6 +34,7 @@ class FreshnessMonitor {
   std::optional<Duration> usual_age_;
   Duration jitter_margin_ = max_jitter_margin;
   FrameIntervalEstimator frame_interval_;
+  bool is_last_frame_too_old_ = false;
 };
 
 }  // namespace voxcast

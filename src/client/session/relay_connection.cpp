@@ -175,7 +175,8 @@ bool RelayConnection::is_unreachable(const RelayConnection& witness) const {
 
 bool RelayConnection::is_nearer_than(const RelayConnection& other) const {
   return relay_.region != other.relay_.region &&
-         round_trip_time_ + min_round_trip_gain < other.min_round_trip_time_;
+         std::max(round_trip_time_, min_round_trip_time_) + min_round_trip_gain <
+             other.min_round_trip_time_;
 }
 
 bool RelayConnection::reports_no_media(TimePoint now) const {

@@ -17,6 +17,8 @@ constexpr SearchRate urgent_search_rate{250ms, 6, 1s};
 // Handshakes from every viewer would not repair the one, and would sustain the other.
 constexpr int min_healthy_relay_count = 2;
 constexpr SearchRate slow_search_rate{.step_interval = 800ms};
+// Enough to try every region. A viewer that is distant from all of them then searches slowly.
+constexpr int max_distant_step_count = 2;
 constexpr int search_backoff_divisor = 7;
 constexpr Duration max_search_step_interval = 4s;
 
@@ -60,6 +62,8 @@ std::optional<SearchRate> RelaySearch::select_stall_rate(TimePoint now) const {
   if (!stall_.is_stalled()) return std::nullopt;
   const TimePoint stall_start_time = *stall_.get_stall_start_time();
   const Duration stall_duration = now - stall_start_time;
+  if (stall_.is_primary_too_distant() && step_count_ < max_distant_step_count)
+    return urgent_search_rate;
   const auto is_answering = [&](const RelayConnection& connection) {
     return connection.get_receive_time() >= stall_start_time && !connection.is_silent(now);
   };
