@@ -37,7 +37,7 @@ constexpr std::uint32_t max_limited_sample_count = 1'000'000;
 constexpr std::uint32_t min_base_point_count = 400;
 
 // Skipping frames is worse than any delay that leaves them time to reach the viewers.
-constexpr Duration max_delay_before_skipping = 150ms;
+constexpr Duration max_delay_before_skipping = 100ms;
 constexpr Duration max_overload_duration = 300ms;
 // A delay that exceeds the level's limit by this much and is not falling would soon reach
 // max_frame_age.
@@ -46,6 +46,9 @@ constexpr Duration max_severe_overload_duration = 100ms;
 
 // Spare capacity cannot be measured, so the controller probes the next higher effort.
 constexpr Duration probe_interval = 200ms;
+// A longer socket delay with the fewest samples shows that no capacity is spare. Since network
+// jitter looks the same, it postpones a probe by at most failed_probe_backoff.
+constexpr Duration max_idle_socket_delay = 10ms;
 constexpr Duration probe_duration = 500ms;
 constexpr Duration max_probe_overload_duration = 30ms;
 constexpr Duration failed_probe_backoff = 2s;
@@ -116,6 +119,9 @@ void EffortController::record_delay(TimePoint now, Duration delay) {
         std::min(elapsed, get_max_delay());  // A stall counts as one delayed frame.
   }
 
+  if (has_fewest_samples() && socket_delay_ > max_idle_socket_delay)
+    next_probe_time_ = std::min(now + probe_interval, change_time_ + failed_probe_backoff);
+
   if (is_overloaded(now, delay)) {
     lower_effort(now, delay);
   } else if (delay <= get_max_delay() && overload_duration_ == 0us && now >= next_probe_time_ &&
@@ -147,13 +153,14 @@ void EffortController::lower_effort(TimePoint now, Duration delay) {
   if (is_probing) backoff_ = {level_, base_point_count_, now + failed_probe_backoff};
   if (level_ <= unfused_level) backoff_.level = level_;
   next_probe_time_ = now + probe_interval;
-  probe_end_time_ = now;
+  probe_end_time_ = change_time_ = now;
   // The frames in the pipeline say nothing about the new level.
   start_times_.clear();
   overload_duration_ = {};
 }
 
 void EffortController::raise_effort(TimePoint now) {
+  change_time_ = now;
   probe_end_time_ = now + probe_duration;
   if (level_ == subsampled_level && is_input_subsampled_ &&
       get_image_limits().max_sample_count < max_limited_sample_count) {

@@ -60,6 +60,7 @@ class EffortController {
   Duration last_delay_{}, socket_delay_{};
   TimePoint last_record_time_;
 
+  TimePoint change_time_;  // When the effort last rose or fell.
   TimePoint next_probe_time_ = TimePoint::min();
   TimePoint probe_end_time_ = TimePoint::min();
   Backoff backoff_;

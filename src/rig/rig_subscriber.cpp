@@ -25,6 +25,9 @@ constexpr Duration min_backlog_delay = 20ms;
 // encoder that is too starved to ask for fewer samples has a bounded backlog.
 constexpr Duration max_unread_duration = 200ms;
 constexpr Duration lease_renewal_interval = 50ms;
+// Under overload, the rigs that also send audio fall behind first, so the longest delay counts. One
+// that exceeds the median by more than this factor is caused by the rig's own link.
+constexpr int max_socket_delay_ratio = 8;
 // With a tenth of its CPU time, an encoder reads images about five times slower than they arrive.
 constexpr int backlog_allowance_factor = 5;
 // A cut that starts during a backlog is still detected within the 2 s of P3.
@@ -167,7 +170,7 @@ Duration RigSubscriber::get_backlog_allowance() const {
 // An overloaded encoder is slow to read images that have already arrived.
 Duration RigSubscriber::get_extra_rig_wait() const {
   return std::min(socket_delay_ + (is_overloaded() ? options_.max_rig_wait : 0us),
-                  3 * options_.max_rig_wait);
+                  2 * options_.max_rig_wait);
 }
 
 RigSubscriber::Subscription* RigSubscriber::find_subscription(ConnectionId connection) {
@@ -230,7 +233,9 @@ void RigSubscriber::update_socket_delay() {
     if (subscription.connection != 0) delays.push_back(subscription.socket_delay);
   }
   std::ranges::sort(delays);
-  socket_delay_ = delays.empty() ? 0us : delays[delays.size() / 2];
+  const int factor = is_overloaded() ? max_socket_delay_ratio : 1;
+  socket_delay_ =
+      delays.empty() ? 0us : std::min(delays.back(), factor * delays[delays.size() / 2]);
 }
 
 void RigSubscriber::handle_image(TimePoint now, Subscription& subscription, ByteSpan message) {

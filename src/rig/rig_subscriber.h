@@ -56,7 +56,8 @@ class RigSubscriber : public StateMachine {
   // this at least every 50 ms, since it also renews the lease on full images.
   void limit_images(TimePoint now, ImageLimits limits);
   // Returns how long the latest image waited to be read, beyond the network's delay: the median
-  // over the rigs. Unlike the age of an image, it does not depend on the camera.
+  // over the rigs, or more while images are limited. Unlike the age of an image, it does not depend
+  // on the camera.
   Duration get_socket_delay() const { return socket_delay_; }
   // Sorted by name.
   std::vector<RigStatus> get_status() const;

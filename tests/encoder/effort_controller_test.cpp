@@ -172,5 +172,14 @@ TEST_F(EffortControllerTest, SmallerSceneEndsTheBackoff) {
   EXPECT_TRUE(has_full_effort());
 }
 
+TEST_F(EffortControllerTest, SocketDelayWithTheFewestSamplesPostponesAProbe) {
+  while (get_max_sample_count() == unlimited_sample_count) run_frames(frame_interval, 300ms);
+  const std::uint32_t fewest_sample_count = get_max_sample_count();
+  run_frames(1500ms, 40ms);
+  EXPECT_EQ(get_max_sample_count(), fewest_sample_count);
+  run_frames(1s, 40ms);
+  EXPECT_GT(get_max_sample_count(), fewest_sample_count);
+}
+
 }  // namespace
 }  // namespace voxcast
