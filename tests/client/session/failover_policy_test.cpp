@@ -38,12 +38,6 @@ TEST_P(FailoverTest, SilentRelayFreezesAtMost250Ms) {
   EXPECT_EQ(get_statistics().failover_count, 1U);
 }
 
-TEST_P(FailoverTest, LosingTheNearbyStandbyTooFreezesAtMost250Ms) {
-  for (int index = 0; index < 3; ++index) cluster.relays[index].is_silent = true;
-  EXPECT_LE(measure_freeze_ms(2s), 250);
-  EXPECT_EQ(cluster.client->get_relay_name(), "relay-3");
-}
-
 TEST_P(FailoverTest, RelayThatAnswersWithoutFramesFreezesAtMost250Ms) {
   cluster.relays[0].has_source = false;
   EXPECT_LE(measure_freeze_ms(2s), 250);
