@@ -18,6 +18,8 @@ first run, and neither they nor its criteria changed afterwards.
 | 10 | Shortly after f70f121 | 10,001-15,000 | 2, on P3, under either reading | About 400 s on 16 shared cores |
 | 11 | be8283c | 1-5,000 | 2 under either reading: 1 on P3, 1 on P5 | 664 s on 12 shared cores |
 | 12 | 3bd5ff3, before its rebase | 15,001-18,000 | 2, on P3; 4 under the earlier reading | 640 s on 8 shared cores |
+| 13 | 076d53b | 100,000 to about 102,500 | 2: 1 on P3, 1 on P5 | Stopped after 400 s on 16 cores |
+| 14 | About d3270ec | 103,000-105,499 | 0 | 318 s on 16 shared cores |
 
 No run failed P1 or P4, evicted a viewer or sent a keyframe request.
 
@@ -71,12 +73,24 @@ Each was traced by printing one viewer's messages and displayed frames. The clie
 | 14531 | P3: 2,172 ms | A policer shared with a download dropped a packet of nearly every base layer | `policer_shared_with_download` |
 | 4912 | P5: 13 frames a second | Probes behind a link's queue raised the minimum round trip, and the resulting trial added a second relay's detail to that queue. Weighting samples by time alone gave 29 | `trial_behind_link_queue` |
 
-## Still failing
+## The failures of runs 11 to 13
 
-Seeds 142, 16258 and 16480; docs/performance/simulation.md describes them. In the first two, the viewer's own link is down
-until more than 2 s after the fault. Seed 16480 misses by 16 ms, and a faster relay start or handshake would pass it. The generator
-limits each outage but not their sum, so about one seed in 3,000 is of this kind. Narrowing the generator or the metric would only
-hide them, so they stay.
+We first took seeds 142, 16258 and 16480 for sums of outages that no system could pass. Traces showed that each had an avoidable delay.
+
+| Seed | Result | Cause | Change | Regression test |
+|---|---|---|---|---|
+| 16258, 16480 | P3: 2,469 and 2,016 ms | A session with a restarted relay took four round trips | [Two round trips](handshake-round-trips.md) | `relay_returns_before_link_stall`, `distant_relay_restarts_first` |
+| 142, 100376 | P3: 2,300 and 2,130 ms | An empty scene has two packets a frame. A burst of 11 losses took four frames, and a download's start took three base layers | A base layer of one packet is sent twice | `empty_scene_base_layers_lost`, and unit tests |
+| 101660 | P5: 0 frames a second | Two viewers on one link each left silently twice and rejoined. Their four old sessions got 1 Mbit/s each for 15 s | A silent session gets no media once its ticket has connected again from the same host | `abandoned_sessions_fill_link` |
+
+Seed 142 stopped failing by chance when the handshake changed its packets, so we measured the repetition on 200 viewers with its
+lossy link, for 18 s without faults: freezes over 100 ms fell from 72 to 35, and those over 183 ms from 5 to 1.
+
+A shorter timeout for silent sessions would also cover a viewer that rejoins at another relay, but would stop the base layer of one whose uplink
+is down. It was not built.
+
+Generated scenarios can still fail. A freeze that the link causes counts as a recovery if it spans the end of the 2 s after any fault, and no
+sender can rule those out at 3% loss.
 
 Seed 11148 (2,344 ms in run 10) passes since later changes, but its cause remains: a relay at 20% of its CPU that sends nothing
 ([overload.md](overload.md)). Seeds 1-5,000 were not run again after the fix for 4912.

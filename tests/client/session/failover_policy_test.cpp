@@ -112,6 +112,12 @@ TEST_P(FailoverTest, LosingTheNearbyStandbyTooFreezesAtMost250Ms) {
   EXPECT_LE(measure_freeze_ms(1s), 250);
 }
 
+TEST_P(FailoverTest, NewNearbySessionOvertakesATrialInAnotherRegion) {
+  for (int index = 0; index < 3; ++index) cluster.relays[index].is_silent = true;
+  EXPECT_LE(measure_freeze_ms(350ms), 250);
+  EXPECT_EQ(cluster.client->get_relay_name(), "relay-3");
+}
+
 TEST_P(FailoverTest, SearchesAtOnceWhenItsRelaysAreIsolated) {
   for (const int index : {0, 1, 4}) {
     cluster.relays[index].has_source = false;
