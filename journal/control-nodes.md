@@ -20,7 +20,7 @@ trusts exactly one client certificate, its own node's. The host name check remai
 An empty disk is easy to see; an old one looks like a slow member. No local check can tell, so a member never trusts
 its disk when it has the choice: if the others prove a quorum with a new linearizable read, it is removed and added
 under a new id. The cost is a snapshot transfer at each restart, and a moment with two members. If one of those two
-loses its disk at that moment, etcd needs `voxcast control --recover`; the archive is unaffected.
+loses its disk at that moment, the other [recovers](#on-saturated-cores) by itself.
 
 ## Restarting without a quorum
 At first, members without a quorum resumed from their disks, since nothing could vouch for them, and the archive's markers
@@ -50,7 +50,7 @@ Wrong guess: in one run of `scenarios/control_faults.toml`, nothing was reported
 the archive's retries, which are now bounded. The likely cause was the load test. It read `/proc/net/tcp` (14 ms on that
 machine) for every connection between members, on the one thread that proxies them, and members keep dialing a stopped peer.
 With one member down, that thread used 54% of a core on a smaller machine: 24% with an exact socket lookup, and 13% when it also remembers the
-process ids. The stall itself was never reproduced.
+process ids. That was not the main cause either; see below.
 
 ## Stages after a loss of etcd
 Running nodes passed the latest stage state among themselves, which looked sufficient. The independent check erased all three
@@ -66,6 +66,34 @@ on hold went on air. A stage that was not in the control nodes' file vanished mi
 A removal now leaves a tombstone, or an encoder that was down would bring the stage back. The same check found that
 `replay delete` kept its tombstone only in etcd, so a node that had missed the deletion restored the show into a rebuilt manifest.
 Archive nodes now keep it on disk too. A rollback of etcd therefore undoes nothing that a node with its disk has seen.
+
+## On saturated cores
+`scenarios/control_faults.toml` failed four of five runs on a busy machine. To reproduce it, we ran the whole load test on two
+virtual cores beside two or five busy loops. Viewers mostly still got over 20 fps there, but archive reports stopped. Each row
+includes the changes above it, and the host's load varied between rows.
+
+| Change | Archived fraction, 2 loops | 5 loops | Runs whose final replay failed |
+|---|---|---|---|
+| None | 0.95, 0.97 | 0.04, 0.99 | 1 of 4 |
+| Waiting membership polls share one read of etcd | 0.08, 0.29, 0.97, 0.99 | 0.05, 0.05, 0.18, 0.46 | 3 of 8 |
+| Transactions fail at once without a quorum; automatic recovery | 0.86 to 0.99 (8 runs) | 0.04, 0.10, 0.29, 0.43, 0.80, 0.98 | 0 of 14 |
+| Archive nodes ramp up their concurrent transactions | 0.96, 0.98, 0.98, 0.99 | 0.66, 0.98, 0.98 | 0 of 7 |
+
+The first change was our first guess, and gained nothing measurable in this test. It stays because it makes etcd's load
+independent of the node count. A profile then showed a control node spending its whole CPU share on TLS handshakes. A timeout
+closes its connection, so each retry cost one handshake with the archive node and one with etcd, and the control nodes'
+own state requests timed out behind them, for up to 16 s.
+
+The experiment also exposed three bugs that saturation only made likely:
+
+| Bug | Fix |
+|---|---|
+| A member was removed for replacement, and one of the other two then lost its disk. The quorum never returned | When all control nodes answer, the newest log becomes a new cluster, unless the others could form a second one. As with `--recover`, the archive nodes and encoders restore the last commits. Joining as a learner would only shorten the window, and was not built |
+| Another program took etcd's client port while the member was stopped | A new port at each start |
+| The answer to a segment's last manifest write was lost in an outage of over 5 s. The segment was archived, but no report feed had it | The next sweep reports it |
+
+The scenario's 0.99 is still missed on those two cores. In the last row's runs at 0.98 that we examined, no gap was longer than
+half a second, so what is missing is frames that never reached the archive, not segments.
 
 ## First start
 A `--bootstrap` flag left in a unit file would let a wiped member vote under its old id. Instead the three processes
