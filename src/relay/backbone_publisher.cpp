@@ -72,6 +72,12 @@ void BackbonePublisher::publish_audio(TimePoint now, ClusterTime cluster_now, co
   if (stage.store.add_audio(now, cluster_now, std::move(packet))) send_media(now, stage);
 }
 
+void BackbonePublisher::set_layer_limit(int layer_limit) {
+  const bool was_overloaded = std::exchange(layer_limit_, layer_limit) < max_layer_count;
+  if (was_overloaded || layer_limit == max_layer_count) return;
+  for (auto& [name, stage] : stages_) update_subscriptions(stage);
+}
+
 void BackbonePublisher::start_drain() {
   is_draining_ = true;
   for (auto& [name, stage] : stages_) update_subscriptions(stage);

@@ -44,7 +44,7 @@ class BackbonePublisher : public StateMachine {
   void publish_audio(TimePoint now, ClusterTime cluster_now, const StageName& name,
                      AudioPacket packet);
   // Drops the other layers, and tells subscribers that this node lacks CPU.
-  void set_layer_limit(int layer_limit) { layer_limit_ = layer_limit; }
+  void set_layer_limit(int layer_limit);
   void start_drain();
 
   // These ignore every connection but an incoming one from a relay or an archive node.

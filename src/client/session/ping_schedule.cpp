@@ -28,7 +28,8 @@ PingIntervals get_keepalive_intervals(const RelayConnection& connection) {
       std::clamp(connection.get_round_trip_time() * 3 / 2, min_retry_interval, max_retry_interval);
   const Duration ping_interval =
       connection.is_active() ? active_ping_interval : standby_ping_interval;
-  if (connection.get_status().is_overloaded) return {ping_interval, ping_interval};
+  // A pong costs a relay as much CPU as a base layer.
+  if (connection.get_status().is_overloaded) return {standby_ping_interval, ping_interval};
   // While the source is idle, only pings show that the relay is alive.
   const bool is_urgent =
       connection.is_active() &&

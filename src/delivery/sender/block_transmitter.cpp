@@ -1,6 +1,7 @@
 #include "delivery/sender/block_transmitter.h"
 
 #include <algorithm>
+#include <utility>
 
 namespace voxcast {
 namespace {
@@ -62,7 +63,8 @@ TimePoint BlockTransmitter::send_queued_bursts(TimePoint now, const Pacing& paci
       const std::uint32_t urgent_count = pacing.urgent_packet_interval > 0us ? 1 : pending.count;
       const std::uint32_t count =
           priority == Urgent ? urgent_count : std::min(pending.count, pacing.burst_packet_count);
-      const std::uint32_t size = send_burst(now, {pending.block_index, pending.first_index, count});
+      const std::uint32_t size = send_burst(now, {pending.block_index, pending.first_index, count},
+                                            pacing.pads_blocks && queue.size() > 1);
       send_time =
           std::max(send_time, now) +
           (priority == Urgent ? pacing.urgent_packet_interval : from_seconds(size / pacing.rate));
@@ -176,7 +178,9 @@ void BlockTransmitter::abandon_fragments(const FragmentRange& fragments) {
   if (const auto layer = find_layer(fragments)) abandoned_layers_.push_back(*layer);
 }
 
-std::uint32_t BlockTransmitter::send_burst(TimePoint now, const FragmentRange& fragments) {
+std::uint32_t BlockTransmitter::send_burst(TimePoint now, const FragmentRange& fragments,
+                                           bool is_padded) {
+  static constexpr std::array<std::uint8_t, max_datagram_message_size> zeros{};
   OutgoingBlock& block = store_->get_block(blocks_[fragments.block_index].content);
   MediaPacket packet{
       .channel = channel_,
@@ -188,8 +192,10 @@ std::uint32_t BlockTransmitter::send_burst(TimePoint now, const FragmentRange& f
   for (std::uint32_t offset = 0; offset < fragments.count; ++offset) {
     const MutableByteSpan message = block.get_message(packet.fragment_index);
     std::ranges::copy(serialize_media_header(packet), message.begin());
-    transport_->send_bytes(connection_, message);
-    size += message.size();
+    const ByteSpan padding = is_padded ? ByteSpan(zeros).subspan(message.size()) : ByteSpan();
+    const std::array<ByteSpan, 2> parts{message, padding};
+    transport_->send_message(connection_, std::span(parts).first(padding.empty() ? 1 : 2));
+    size += message.size() + padding.size();
     ++packet.sequence_number;
     ++packet.fragment_index;
   }
@@ -274,6 +280,9 @@ void BlockTransmitter::process_arrivals(TimePoint now, const MediaFeedback& feed
       ++unacknowledged_burst_index_;
     const Burst& burst = bursts_[unacknowledged_burst_index_];
     link_.add_arrival(arrival, burst.send_time, burst.train_id);
+    counters_.delivered_size += std::min<std::uint64_t>(
+        arrival.received_size - std::exchange(received_size_, arrival.received_size),
+        (packet_index + 1 - acknowledged_packet_end_) * full_packet_size);
     acknowledged_send_time_ = burst.send_time;
     acknowledged_packet_end_ = packet_index + 1;
     if (acknowledged_packet_end_ == burst.get_end_packet_index()) ++unacknowledged_burst_index_;

@@ -27,10 +27,13 @@ struct Pacing {
   double rate = 0;  // Wire bytes per second.
   std::uint32_t burst_packet_count = 0;
   Duration urgent_packet_interval{};  // Zero: urgent blocks are not paced.
+  // A short packet ends a GSO batch, so padding lets consecutive blocks share one.
+  bool pads_blocks = false;
 };
 
 struct TransmitCounters {
   std::uint64_t sent_size = 0;
+  std::uint64_t delivered_size = 0;
   std::uint64_t sent_packet_count = 0;
   std::uint64_t repair_packet_count = 0;
   std::uint64_t reported_packet_count = 0;  // Acknowledged or lost.
@@ -99,7 +102,7 @@ class BlockTransmitter {
   bool is_block_live(TimePoint now, std::uint64_t block_index) const;
   std::optional<AbandonedLayer> find_layer(const FragmentRange& fragments) const;
   void abandon_fragments(const FragmentRange& fragments);
-  std::uint32_t send_burst(TimePoint now, const FragmentRange& fragments);
+  std::uint32_t send_burst(TimePoint now, const FragmentRange& fragments, bool is_padded = false);
   TimePoint send_queued_bursts(TimePoint now, const Pacing& pacing, Priority last_priority);
   TimePoint send_tail_probe(TimePoint now);
   const Burst* find_sparse_base(TimePoint now) const;
@@ -125,6 +128,7 @@ class BlockTransmitter {
   std::uint64_t sent_packet_end_ = 0;
   std::uint64_t acknowledged_packet_end_ = 0;
   std::uint64_t gap_packet_end_ = 0;  // Gaps below it have been processed.
+  std::uint32_t received_size_ = 0;   // Of the last arrival.
   TimePoint acknowledged_send_time_;
   TimePoint acknowledgment_time_ = TimePoint::min();
   std::uint32_t train_id_ = 0;

@@ -90,6 +90,7 @@ MediaSenderStatus SenderBase::get_status() const {
   const TransmitCounters& counters = transmitter_.get_counters();
   const DelayEstimator& delays = transmitter_.get_delays();
   return {.sent_size = counters.sent_size,
+          .delivered_size = counters.delivered_size,
           .sent_packet_count = counters.sent_packet_count,
           .repair_packet_count = counters.repair_packet_count,
           .reported_packet_count = counters.reported_packet_count,
@@ -167,8 +168,7 @@ void SenderBase::process_abandoned_layers() {
 
 TimePoint SenderBase::queue_overdue_audio(TimePoint now) {
   const RingBuffer<StoredAudio>& audio = store_->get_audio();
-  const Duration max_wait =
-      options_.mode == SenderMode::Viewer ? max_viewer_audio_wait : Duration{};
+  const Duration max_wait = get_max_audio_wait();
   while (audio.contains(audio_index_)) {
     const StoredAudio& oldest = audio[audio_index_];
     if (now < oldest.arrival_time + max_wait) return oldest.arrival_time + max_wait;

@@ -35,6 +35,8 @@ class SenderBase : public MediaSender {
                                   double /*size*/) const {
     return true;
   }
+  // Returns how long audio may wait for a base layer to travel with.
+  virtual Duration get_max_audio_wait() const { return {}; }
   virtual Pacing get_pacing() const = 0;
   // Returns the age after which a receiver has no use for a repair.
   virtual Duration get_repair_age(bool is_urgent) const = 0;

@@ -4,6 +4,7 @@
 #include <cmath>
 #include <utility>
 
+#include "core/random.h"
 #include "delivery/sender/in_flight_limit.h"
 
 namespace voxcast {
@@ -35,10 +36,17 @@ bool is_detail_arriving(const RingBuffer<StoredFrame>& frames, std::uint64_t fra
 
 ViewerSender::ViewerSender(Transport& transport, ConnectionId connection, const FrameStore& store,
                            const MediaSenderOptions& options)
-    : SenderBase(transport, connection, store, options) {}
+    : SenderBase(transport, connection, store, options),
+      detail_threshold_level_(Random(connection).draw_uniform(1, 2)) {}
 
 void ViewerSender::set_rate_limit(double rate_limit_mbps) {
   rate_limit_ = to_bytes_per_second(rate_limit_mbps);
+  // The first detail layer more than doubles the rate. If all viewers added it at the same limit, a
+  // relay could not approach the capacity of its egress in small steps.
+  if (is_egress_congested_ && rate_limit_ < compute_wire_rate(2)) {
+    rate_limit_ =
+        compute_wire_rate(rate_limit_ > compute_wire_rate(detail_threshold_level_) ? 2.5 : 1);
+  }
 }
 
 void ViewerSender::skip_frame(std::uint64_t frame_index) {
@@ -136,8 +144,16 @@ void ViewerSender::handle_abandoned_layer(const AbandonedLayer& layer) {
                                static_cast<std::uint8_t>(layer.layer_index)});
 }
 
+// A packet for the audio alone would cost as much CPU as the frame that was skipped.
+Duration ViewerSender::get_max_audio_wait() const {
+  return max_viewer_audio_wait +
+         (consecutive_frame_count_ == 0 ? store_->get_frame_interval() : 0us);
+}
+
 Pacing ViewerSender::get_pacing() const {
-  return rate_controller_.get_pacing(transmitter_.get_link());
+  Pacing pacing = rate_controller_.get_pacing(transmitter_.get_link());
+  pacing.pads_blocks = options_.layer_limit == 1 && !is_egress_congested_;
+  return pacing;
 }
 
 // A late base layer still ends a freeze, and takes almost no time to decode.

@@ -38,6 +38,7 @@ class ViewerSender final : public SenderBase {
   void apply_feedback(TimePoint now, const MediaFeedback& feedback) override;
   void handle_abandoned_layer(const AbandonedLayer& layer) override;
   bool can_arrive_in_time(TimePoint now, TimePoint local_capture_time, double size) const override;
+  Duration get_max_audio_wait() const override;
   Pacing get_pacing() const override;
   Duration get_repair_age(bool is_urgent) const override;
 
@@ -58,6 +59,7 @@ class ViewerSender final : public SenderBase {
 
   RateController rate_controller_;
   LevelSelector level_selector_;
+  double detail_threshold_level_;  // The rate limit is rounded up to level 2 above this level.
   std::set<std::uint64_t> skipped_frame_indexes_;
   std::uint64_t consecutive_frame_count_ = 0;  // Since the last skipped frame.
   BlockMergePolicy merge_policy_;

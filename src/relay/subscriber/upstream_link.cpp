@@ -19,7 +19,7 @@ constexpr Duration probe_timeout = 25ms;  // Beyond a round trip.
 // After several unanswered requests, the publisher has restarted or cannot hear this node. Media is
 // no answer: without feedback it continues, but with neither detail nor repair.
 constexpr Duration response_timeout = 350ms;  // Beyond a round trip.
-// In a node that has shed all detail, the answers may be waiting in its own socket.
+// If either node lacks CPU, the requests or their answers may be waiting in its socket.
 constexpr Duration saturated_response_timeout = 1500ms;
 // Handshakes alternate between the timeouts: the short one finds a restarted node quickly, and the
 // long one suffices for three round trips on any backbone path.
@@ -67,6 +67,7 @@ TimePoint UpstreamLink::get_request_time() const {
   TimePoint time =
       request_time_ +
       (request_.level == SubscriptionLevel::None ? idle_request_interval : request_interval);
+  if (is_overloaded()) return time;  // Retries and probes would only lengthen its input queue.
   if (first_unanswered_request_) {
     time =
         std::max(request_time_, first_unanswered_request_->time + round_trip_time_) + retry_delay;
@@ -161,7 +162,8 @@ void UpstreamLink::maintain_connection(TimePoint now) {
 TimePoint UpstreamLink::get_silence_deadline() const {
   if (!first_unanswered_request_) return no_timeout;
   return first_unanswered_request_->time + round_trip_time_ +
-         (request_.is_saturated() ? saturated_response_timeout : response_timeout);
+         (request_.is_saturated() || is_overloaded() ? saturated_response_timeout
+                                                     : response_timeout);
 }
 
 void UpstreamLink::reset_connection() {

@@ -12,9 +12,6 @@ namespace {
 // Leaves room for control messages, repairs and the variation between frames.
 constexpr double target_utilization = 0.92;
 
-// With less feedback than this, the viewers' links are down and nothing can be measured.
-constexpr double min_reported_fraction = 0.1;
-
 // The end of an outage that viewers share shows as loss in one interval.
 constexpr int min_lossy_interval_count = 2;
 constexpr double min_congestive_loss = 0.03;
@@ -34,7 +31,7 @@ constexpr double initial_increase_fraction = 0.007;
 constexpr double increase_fraction_growth = 1.15;
 constexpr double max_increase_fraction = 0.3;
 // Without detail to lose, an overshoot of the capacity drops base layers.
-constexpr double max_starved_increase_fraction = 0.015;
+constexpr double cautious_increase_fraction = 0.015;
 // A delivered rate this far above the capacity shows that the bottleneck is gone.
 constexpr double recovered_capacity_factor = 1.15;
 
@@ -59,18 +56,9 @@ bool has_shared_loss(std::span<const StreamSample> streams) {
   return streams.size() >= min_viewer_count && 2 * affected_count > std::ssize(streams);
 }
 
-// Feedback lags by a round trip, so the bytes sent less the loss would overstate a rising rate.
-double compute_delivered_size(std::span<const StreamSample> streams) {
-  const double packet_size = sum_streams(streams, &StreamSample::sent_size) /
-                             std::max(sum_streams(streams, &StreamSample::sent_packet_count), 1.0);
-  return packet_size * std::max(sum_streams(streams, &StreamSample::reported_packet_count) -
-                                    sum_streams(streams, &StreamSample::lost_packet_count),
-                                0.0);
-}
-
 // Feedback arrives in bursts, so small changes of a rate are averaged and large ones apply at once.
 double smooth_rate(double rate, double sample) {
-  constexpr double max_noise_fraction = 0.25;
+  constexpr double max_noise_fraction = 0.35;
   constexpr double gain = 0.25;
   return std::abs(sample - rate) > max_noise_fraction * rate ? sample
                                                              : std::lerp(rate, sample, gain);
@@ -127,11 +115,8 @@ void EgressGovernor::measure_streams(TimePoint now, std::span<const StreamSample
   mean_loss_ = streams.empty()
                    ? 0
                    : sum_streams(streams, get_loss_fraction) / static_cast<double>(streams.size());
-  if (sum_streams(streams, &StreamSample::reported_packet_count) <
-      min_reported_fraction * sum_streams(streams, &StreamSample::sent_packet_count)) {
-    return;
-  }
-  const double rate_mbps = mbps_per_byte * compute_delivered_size(streams);
+  const double rate_mbps = mbps_per_byte * sum_streams(streams, &StreamSample::delivered_size);
+  if (rate_mbps == 0) return;  // An outage says nothing about the capacity.
   const double recent_rate_mbps =
       std::midpoint(std::exchange(last_delivered_mbps_, rate_mbps), rate_mbps);
   delivered_mbps_ = smooth_rate(delivered_mbps_, recent_rate_mbps);
@@ -161,14 +146,16 @@ void EgressGovernor::decrease_budget(double base_layer_mbps) {
 void EgressGovernor::increase_budget() {
   auto& [capacity_mbps, peak_capacity_mbps, budget_mbps, increase_fraction] = *bottleneck_;
   if (mean_loss_ < min_congestive_loss) peak_capacity_mbps = 0;
-  if (delivered_mbps_ > recovered_capacity_factor * capacity_mbps) {
+  if (std::min(delivered_mbps_, egress_mbps_) > recovered_capacity_factor * capacity_mbps) {
     increase_fraction = max_increase_fraction;
-  } else {
-    increase_fraction =
-        std::min(increase_fraction * increase_fraction_growth,
-                 base_layer_load_ > 1 ? max_starved_increase_fraction : max_increase_fraction);
   }
-  budget_mbps *= 1 + increase_fraction;
+  increase_fraction = std::min(increase_fraction * increase_fraction_growth, max_increase_fraction);
+  if (base_layer_load_ > 1 && increase_fraction < max_increase_fraction)
+    increase_fraction = std::min(increase_fraction, cautious_increase_fraction);
+  const bool awaits_feedback =
+      egress_mbps_ > std::max(capacity_mbps, recovered_capacity_factor * delivered_mbps_) &&
+      increase_fraction < max_increase_fraction;
+  budget_mbps *= 1 + (awaits_feedback ? cautious_increase_fraction : increase_fraction);
 }
 
 }  // namespace voxcast

@@ -18,7 +18,7 @@ struct StreamSample {
   double demand_mbps = 0;
   double base_layer_mbps = 0;  // With audio, at the full frame rate.
   double sent_size = 0;
-  double sent_packet_count = 0;
+  double delivered_size = 0;         // According to feedback, which lags by a round trip.
   double reported_packet_count = 0;  // As received or as lost.
   double lost_packet_count = 0;
 };

@@ -23,6 +23,7 @@ class OverloadController {
   void apply_limits(MediaSender& sender) const;
 
   bool is_overloaded() const { return cpu_.is_limiting() || egress_.is_congested(); }
+  bool is_cpu_saturated() const { return cpu_.is_saturated(); }
   bool is_egress_limited() const { return egress_.is_overloaded(); }
   // The frames that a viewer missed in a failover must not displace the others' new frames.
   bool allows_backfill() const { return egress_.get_base_layer_load() <= 1; }

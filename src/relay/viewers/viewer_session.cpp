@@ -20,6 +20,7 @@ struct MessageRateLimit {
 // Several times a client's rates. The bursts cover what queues during a stall of the uplink.
 constexpr MessageRateLimit feedback_limit{.interval = 1ms, .burst_count = 500};
 constexpr MessageRateLimit control_limit{.interval = 10ms, .burst_count = 100};
+constexpr MessageRateLimit saturated_pong_limit{.interval = 400ms, .burst_count = 1};
 // A backfill is at most 400 ms of base layers and audio, and the detail of one frame.
 constexpr MessageRateLimit backfill_limit{.interval = 1s, .burst_count = 5};
 
@@ -38,6 +39,10 @@ bool ViewerSession::admit_message(TimePoint now, MessageType type) {
   return type == MessageType::MediaFeedback
              ? consume_allowance(now, feedback_limit, feedback_limit_time)
              : consume_allowance(now, control_limit, control_limit_time);
+}
+
+bool ViewerSession::admit_pong(TimePoint now) {
+  return consume_allowance(now, saturated_pong_limit, pong_limit_time);
 }
 
 void ViewerSession::limit_backfill(TimePoint now, ClusterTime cluster_now) {
@@ -77,7 +82,7 @@ StreamSample ViewerSession::sample_stream() {
   return {.demand_mbps = sender_status.demand_mbps,
           .base_layer_mbps = sender_status.base_layer_mbps,
           .sent_size = get_increase(&MediaSenderStatus::sent_size),
-          .sent_packet_count = get_increase(&MediaSenderStatus::sent_packet_count),
+          .delivered_size = get_increase(&MediaSenderStatus::delivered_size),
           .reported_packet_count = get_increase(&MediaSenderStatus::reported_packet_count),
           .lost_packet_count = get_increase(&MediaSenderStatus::lost_packet_count)};
 }

@@ -12,6 +12,8 @@ namespace voxcast {
 struct ViewerSession {
   // Returns false if the message exceeds the session's rate limit for its type.
   bool admit_message(TimePoint now, MessageType type);
+  // Limits the pongs of a relay that lacks CPU, whose input queue holds many pings of each viewer.
+  bool admit_pong(TimePoint now);
   // Call when a stream starts, before apply_stage_state(). Each start sends stored media again, so
   // one that exceeds the rate limit gets only what is captured from cluster_now on.
   void limit_backfill(TimePoint now, ClusterTime cluster_now);
@@ -32,6 +34,7 @@ struct ViewerSession {
   // For each rate limit, the time until which admitted messages have used up the allowance.
   TimePoint feedback_limit_time = TimePoint::min();
   TimePoint control_limit_time = TimePoint::min();
+  TimePoint pong_limit_time = TimePoint::min();
   TimePoint backfill_limit_time = TimePoint::min();
   ClusterTime earliest_capture_time = ClusterTime::min();  // Set by limit_backfill().
   MediaSender* sender = nullptr;                           // Owned by the FanOut.

@@ -128,6 +128,7 @@ void ViewerShard::handle_control_message(TimePoint now, ViewerSession& session, 
   } else if (!session.access.ticket) {
     return;
   } else if (const auto ping = parse_message<ClockPing>(message)) {
+    if (overload_.is_cpu_saturated() && !session.admit_pong(now)) return;
     send_control_message(
         transport_, session.connection,
         ClockPong{make_clock_sample(now, ping->send_time), make_status(now, session)});

@@ -22,8 +22,9 @@ namespace {
 namespace asio = boost::asio;
 using WatchedDescriptor = asio::posix::basic_stream_descriptor<asio::io_context::executor_type>;
 
-// After this many datagrams, about 1 ms of work, timers and other sockets run.
-constexpr int max_datagrams_per_wakeup = 1024;
+// After this long, timers and other sockets run. A count of datagrams would not bound their delay
+// in a process that is starved of CPU.
+constexpr Duration max_receive_duration = 1ms;
 // Absorbs a burst that exceeds the default net.core.wmem_max of 208 KiB: 16 ms at 1 Gbit/s.
 constexpr std::size_t max_backlog_size = 2 << 20;
 // Polling starts once this many wakeups have come at twice the polling rate, and ends after this
@@ -137,7 +138,8 @@ class BatchedUdpSocket final : public UdpSocket, private StateMachine {
     const std::shared_ptr<bool> is_open = is_open_;
     const std::shared_ptr<Receiver> receiver = receiver_;
     int datagram_count = 0;
-    while (datagram_count < max_datagrams_per_wakeup) {
+    TimePoint end_time = no_timeout;
+    while (true) {
       const auto runs = buffers_.receive_batch.receive_runs(native_descriptor_);
       const TimePoint now = get_monotonic_time();
       for (DatagramRun run : runs) {
@@ -147,9 +149,11 @@ class BatchedUdpSocket final : public UdpSocket, private StateMachine {
           ++datagram_count;
         } while (!run.bytes.empty());
       }
-      if (runs.size() < ReceiveBatch::max_run_count) break;
+      end_time = std::min(end_time, now + max_receive_duration);
+      if (runs.size() < ReceiveBatch::max_run_count || get_monotonic_time() >= end_time) {
+        return datagram_count;
+      }
     }
-    return datagram_count;
   }
 
   void handle_readable() {

@@ -20,11 +20,11 @@ class EgressGovernorTest : public testing::Test {
       sum_mbps += get_total_mbps();
       const double packet_count = get_total_mbps() / 8;  // Of 1,000 bytes, for each viewer.
       const double passed_fraction = std::min(egress_mbps / get_total_mbps(), 1.0);
-      std::vector<StreamSample> streams(100,
-                                        {20, 1, 1000 * packet_count, packet_count, packet_count});
+      std::vector<StreamSample> streams(100, {20, 1, 1000 * packet_count, 0, packet_count});
       for (int index = 0; index < 100; ++index) {
         const double loss = index < lossy_viewer_count ? link_loss : 0;
         streams[index].lost_packet_count = packet_count * (1 - passed_fraction * (1 - loss));
+        streams[index].delivered_size = 1000 * (packet_count - streams[index].lost_packet_count);
       }
       governor.update_rate_limit(now += 100ms, streams, 10000);
     }
