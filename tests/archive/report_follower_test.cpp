@@ -30,6 +30,20 @@ TEST(ReportFollower, ReturnsEachReportOnceAfterEveryNodeRestarts) {
   EXPECT_EQ(archive.reports.size(), archive.recorded_count);
 }
 
+TEST(ReportFollower, ReturnsAReportWhoseConfirmationWasLostInAnOutageOfTheStore) {
+  for (Duration outage_time = 0ms; outage_time < 250ms; outage_time += 3ms) {
+    VirtualArchive archive;
+    archive.follow_reports();
+    archive.record_for(1s);
+    archive.clock.advance_by(outage_time);
+    archive.store.is_available = false;
+    archive.clock.advance_by(7s);
+    archive.store.is_available = true;
+    archive.clock.advance_by(2s);
+    ASSERT_EQ(archive.reports.size(), 1U) << "outage_time " << outage_time.count() << " us";
+  }
+}
+
 TEST(ReportFeed, APageRevealsAnOverflow) {
   ReportFeed feed(1);
   const ReportCursor cursor = feed.read_reports({}).next_cursor;

@@ -129,7 +129,9 @@ Task<Status> ArchiveRepairer::sweep_bucket(Pass& pass, SegmentKey bucket_key) {
   std::vector<Task<Status>> tasks;
   std::optional<std::map<IntervalIndex, std::size_t>> copy_counts;
   for (const auto& [index, entry] : bucket->entries) {
-    if (!entry.is_reported || has_copy(*files, entry.id)) continue;
+    if (!entry.is_reported) continue;
+    if (committer_.is_report_pending(entry.id.key)) tasks.push_back(finish_commit(entry.id.key));
+    if (has_copy(*files, entry.id)) continue;
     if (!copy_counts) copy_counts = co_await count_copies(bucket_key);
     if ((*copy_counts)[index] <= pass.max_copy_count) {
       tasks.push_back(repair_segment(entry.id));

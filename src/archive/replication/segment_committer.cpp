@@ -71,6 +71,7 @@ Task<Status> SegmentCommitter::commit_interval(SegmentKey key) {
       VOXCAST_CO_RETURN_IF_ERROR(co_await call_quorum(archive_routes::commit_segment, entry->id));
     }
     entry->is_reported = true;
+    pending_report_keys_.insert(key);
     entry = co_await manifest_.swap_entry(*entry);
     VOXCAST_CO_RETURN_IF_ERROR(entry);
     if (!entry->is_reported)
@@ -78,6 +79,7 @@ Task<Status> SegmentCommitter::commit_interval(SegmentKey key) {
   }
   const Result<SegmentRecord> record = co_await fetch_record(entry->id);
   VOXCAST_CO_RETURN_IF_ERROR(record);
+  pending_report_keys_.erase(key);
   handle_report_(*record);
   co_return Status();
 }

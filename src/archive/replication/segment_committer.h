@@ -26,6 +26,8 @@ class SegmentCommitter {
 
   // The intervals for which commit_candidate() is running.
   const std::set<SegmentKey>& get_active_keys() const { return active_keys_; }
+  // Whether the manifest may say that key is reported although handle_report was not called.
+  bool is_report_pending(const SegmentKey& key) const { return pending_report_keys_.contains(key); }
 
  private:
   struct CandidateSurvey {
@@ -46,6 +48,7 @@ class SegmentCommitter {
   TaskTimer& timer_;
   ReportCallback handle_report_;
   std::set<SegmentKey> active_keys_;
+  std::set<SegmentKey> pending_report_keys_;
   int running_retry_count_ = 0;
   TaskGroup save_tasks_;
 };
