@@ -174,7 +174,8 @@ void ViewerClient::handle_media(TimePoint now, RelayConnection& connection, Byte
     if (layer.frame_id.capture_time > latest_capture_time) continue;
     playout_.add_layer(now, layer);
     statistics_.full_layer_count = layer.full_layer_count;
-    has_new_frame |= layer.layer_index == 0 && connection.add_frame(layer.frame_id.capture_time);
+    has_new_frame |=
+        layer.layer_index == 0 && connection.add_frame(now, layer.frame_id.capture_time, clock_);
   }
   if (has_new_frame) selector_.handle_frame(now, connection, clock_);
 }

@@ -96,7 +96,8 @@ TrialOutcome FailoverPolicy::evaluate_trial(TimePoint now, const RelayConnection
     return TrialOutcome::Won;  // It is two frames ahead.
   }
   if (!stall_.is_stalled() && !handover_.is_improvement(candidate)) return TrialOutcome::Lost;
-  const bool is_usable = candidate.has_frame() || candidate.reports_no_media(now);
+  const bool is_usable = (candidate.has_frame() && !candidate.is_last_frame_too_old()) ||
+                         candidate.reports_no_media(now);
   if (is_usable && !primary->is_responsive(now)) return TrialOutcome::Won;
   if (is_usable && !stall_.is_stalled()) {
     const Duration duration = handover_.get_trial_duration();

@@ -19,9 +19,13 @@ constexpr Duration min_display_delay = 60ms;
 
 }  // namespace
 
+bool is_too_old_to_display(TimePoint now, ClusterTime capture_time, const ClockEstimator& clock) {
+  const Duration age = clock.get_cluster_time(now) - capture_time;
+  return age + clock.get_error_bound(now) + min_display_delay > max_frame_age;
+}
+
 void FreshnessMonitor::restart(TimePoint now) {
   usual_age_.reset();
-  is_last_frame_too_old_ = false;
   overdue_time_ = now + first_frame_timeout;
 }
 
@@ -34,13 +38,12 @@ void FreshnessMonitor::add_frame(TimePoint now, ClusterTime capture_time,
   jitter_margin_ = std::max(jitter_margin_ - jitter_margin_ / jitter_decay_divisor,
                             std::clamp(age - *usual_age_, min_jitter_margin, max_jitter_margin));
   frame_interval_.add_frame(capture_time);
-  const Duration max_age = max_frame_age - clock.get_error_bound(now);
-  is_last_frame_too_old_ = age + min_display_delay > max_age;
-  if (is_last_frame_too_old_) {
+  if (is_too_old_to_display(now, capture_time, clock)) {
     overdue_time_ = std::min(overdue_time_, now + get_frame_interval() + jitter_margin_);
     return;
   }
-  const Duration overdue_age = std::min(*usual_age_ + jitter_margin_, max_age);
+  const Duration overdue_age =
+      std::min(*usual_age_ + jitter_margin_, max_frame_age - clock.get_error_bound(now));
   overdue_time_ = local_capture_time + get_frame_interval() + overdue_age;
 }
 

@@ -12,6 +12,9 @@ namespace voxcast {
 // It leaves a failover within 250 ms.
 inline constexpr Duration max_jitter_margin = 55ms;
 
+// True if a frame that arrives now may miss its deadline.
+bool is_too_old_to_display(TimePoint now, ClusterTime capture_time, const ClockEstimator& clock);
+
 // Learns the usual age, jitter and interval of the frames from one relay, and says when the next
 // frame is overdue.
 class FreshnessMonitor {
@@ -25,7 +28,6 @@ class FreshnessMonitor {
 
   // Returns when the next frame counts as missing.
   TimePoint get_overdue_time() const { return overdue_time_; }
-  bool is_last_frame_too_old() const { return is_last_frame_too_old_; }
   Duration get_jitter_margin() const { return jitter_margin_; }
   Duration get_frame_interval() const { return frame_interval_.get_interval(); }
 
@@ -34,7 +36,6 @@ class FreshnessMonitor {
   std::optional<Duration> usual_age_;
   Duration jitter_margin_ = max_jitter_margin;
   FrameIntervalEstimator frame_interval_;
-  bool is_last_frame_too_old_ = false;
 };
 
 }  // namespace voxcast

@@ -50,7 +50,7 @@ class RelayConnection {
   void handle_load(TimePoint now, const EgressLoad& load);
   void set_identity(const RelayContact& contact);
   // Records a base layer. Returns false unless it is the newest from this relay.
-  bool add_frame(ClusterTime capture_time);
+  bool add_frame(TimePoint now, ClusterTime capture_time, const ClockEstimator& clock);
 
   // Returns when a message is next due, is_silent() turns true or the retry time is reached.
   TimePoint send_due_messages(TimePoint now, const PingIntervals& intervals);
@@ -108,6 +108,7 @@ class RelayConnection {
   // Since the latest request; ClusterTime::min() without such a frame.
   ClusterTime get_newest_capture_time() const { return newest_capture_time_; }
   ClusterTime get_previous_capture_time() const { return previous_capture_time_; }
+  bool is_last_frame_too_old() const { return has_frame() && is_last_frame_too_old_; }
   bool has_frame() const { return newest_capture_time_ != ClusterTime::min(); }
 
  private:
@@ -145,6 +146,7 @@ class RelayConnection {
 
   ClusterTime newest_capture_time_ = ClusterTime::min();
   ClusterTime previous_capture_time_ = ClusterTime::min();
+  bool is_last_frame_too_old_ = false;
 };
 
 }  // namespace voxcast

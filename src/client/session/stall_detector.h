@@ -30,7 +30,7 @@ class StallDetector {
   bool is_primary_lost(TimePoint now) const;
   // True if the primary's frames arrive too late to be displayed, and a nearer relay's might not.
   bool is_primary_too_distant() const {
-    return monitor_.is_last_frame_too_old() &&
+    return pool_.get_primary()->is_last_frame_too_old() &&
            pool_.get_primary()->get_min_round_trip_time() > distant_round_trip_time;
   }
   // True if connection's relay reports frames that the primary has not delivered.
