@@ -82,7 +82,9 @@ function installAudioRecorder() {
         const peakDb = Math.max(...levelsDb);
         const frequencyHz = (levelsDb.indexOf(peakDb) * this.context.sampleRate) / analyser.fftSize;
         const event = { kind: "audio", stage_index: Math.round(frequencyHz / TONE_SPACING_HZ) - 1 };
-        if (peakDb > MIN_TONE_LEVEL_DB) console.info(JSON.stringify({ ...event, time: Date.now() / 1000 }));
+        // The end of a concealment can peak below the lowest tone.
+        const isTone = peakDb > MIN_TONE_LEVEL_DB && event.stage_index >= 0;
+        if (isTone) console.info(JSON.stringify({ ...event, time: Date.now() / 1000 }));
       }, SAMPLE_INTERVAL_MS);
     }
     return connect.call(this, destination);
