@@ -6,9 +6,6 @@
 namespace voxcast {
 namespace {
 
-// Allows for the step between selecting a frame and showing it, and for the rig's own error in
-// tracking the cluster timebase, which reaches 16 ms on a saturated network.
-constexpr Duration display_margin = 30ms;
 // A 60 Hz display must get one tick between a frame's playout time and its deadline.
 constexpr Duration max_tick_interval = 17ms;
 

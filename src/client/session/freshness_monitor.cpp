@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "client/display_gate.h"
+
 namespace voxcast {
 namespace {
 
@@ -15,7 +17,7 @@ constexpr int jitter_decay_divisor = 256;
 constexpr int age_rise_divisor = 64;
 constexpr int age_fall_divisor = 8;
 // The display gate's margin, the decode of a base layer and the wait for a refresh.
-constexpr Duration min_display_delay = 60ms;
+constexpr Duration min_display_delay = display_margin + 30ms;
 
 }  // namespace
 

@@ -54,7 +54,7 @@ void RelayConnection::handle_resume(TimePoint now) {
 void RelayConnection::cancel_request() {
   receiver_.reset();
   pending_request_.reset();
-  is_accepted_ = false;
+  is_accepted_ = is_relay_starting_ = false;
   newest_capture_time_ = previous_capture_time_ = ClusterTime::min();
   set_retry_time(TimePoint::min());
 }
@@ -175,6 +175,7 @@ bool RelayConnection::is_unreachable(const RelayConnection& witness) const {
   return witness.answered_ping_time_ >= start_time + timeout + round_trip_time_;
 }
 
+// Until the first pong, round_trip_time_ is capped, and may be below min_round_trip_time_.
 bool RelayConnection::is_nearer_than(const RelayConnection& other) const {
   return relay_.region != other.relay_.region &&
          std::max(round_trip_time_, min_round_trip_time_) + min_round_trip_gain <

@@ -101,6 +101,7 @@ int StandbyManager::get_target_count(RegionClass group) const {
   const int remote_count = pool_.get_directory().has_remote_relay() ? 1 : 0;
   if (group == RegionClass::Home) return standby_count - remote_count;
   if (group == RegionClass::Fallback) return remote_count;
+  // A farther standby stays until the nearest other region is known and has answered.
   const bool has_fallback =
       std::ranges::any_of(pool_.get_connections(), [&](const auto& connection) {
         return connection->get_pong_count() > 0 &&
