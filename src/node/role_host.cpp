@@ -80,7 +80,7 @@ void RoleHost::run_callbacks(const RoleCallbacks& role) {
 void RoleHost::handle_membership_change() {
   const MembershipSnapshot& snapshot = follower_.get_snapshot();
   spdlog::info("membership revision {} has {} nodes and {} stages", snapshot.revision,
-               snapshot.membership.nodes.size(), snapshot.membership.stages.size());
+               snapshot.membership.nodes.size(), snapshot.get_current_membership().stages.size());
   role_->set_membership(get_monotonic_time());
   save_file(membership_file_name, format_membership_json(snapshot));
 }

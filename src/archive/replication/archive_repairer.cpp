@@ -190,8 +190,9 @@ Task<Result<std::vector<ManifestEntry>>> ArchiveRepairer::find_lost_entries(
 Task<Status> ArchiveRepairer::remove_deleted_files(StageName stage, const StoredBucket& files,
                                                    ManifestBucket& bucket) {
   for (const Show& show : bucket.deleted_shows) {
-    const std::ranges::subrange deleted_files(files.lower_bound(show.first_interval_index),
-                                              files.upper_bound(show.last_interval_index));
+    auto deleted_files = files | std::views::filter([&](const auto& entry) {
+                           return show.contains_interval(entry.first);
+                         });
     for (const auto& [index, stored] : deleted_files) {
       // A commit that was under way during the deletion may have added an entry since.
       if (bucket.entries.erase(index) > 0)

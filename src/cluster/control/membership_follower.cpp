@@ -60,22 +60,17 @@ Task<Status> MembershipFollower::poll_membership() {
   const Result<std::string> body = co_await control_nodes_.call_any_node(
       {control_routes::poll_membership, known_version, poll_timeout});
   VOXCAST_CO_RETURN_IF_ERROR(body);
+  std::vector<StageRecord> lost_stages;
   if (!body->empty()) {
     Result<MembershipSnapshot> snapshot = parse_membership_json<MembershipSnapshot>(*body);
     VOXCAST_CO_RETURN_IF_ERROR(snapshot);
-    VOXCAST_CO_RETURN_IF_ERROR(co_await apply_snapshot(std::move(*snapshot)));
+    lost_stages = merge_later_stages(snapshot_.membership.stages, snapshot->membership.stages);
+    if (std::exchange(snapshot_, *snapshot) != *snapshot) handle_change_();
   }
   if (std::ranges::count(snapshot_.membership.nodes, own_record_) == 0) {
     VOXCAST_CO_RETURN_IF_ERROR(co_await control_nodes_.call_any_node(
         {control_routes::register_node, format_membership_json(own_record_)}));
   }
-  co_return Status();
-}
-
-Task<Status> MembershipFollower::apply_snapshot(MembershipSnapshot snapshot) {
-  const std::vector<StageRecord> lost_stages =
-      merge_later_stages(snapshot_.membership.stages, snapshot.membership.stages);
-  if (std::exchange(snapshot_, snapshot) != snapshot) handle_change_();
   if (own_record_.role != Role::Encoder) co_return Status();
   for (const StageRecord& stage : lost_stages) {
     VOXCAST_CO_RETURN_IF_ERROR(co_await control_nodes_.call_any_node(

@@ -27,7 +27,6 @@ class MembershipFollower : public StateMachine {
  private:
   Task<Status> follow_membership();
   Task<Status> poll_membership();
-  Task<Status> apply_snapshot(MembershipSnapshot snapshot);
 
   NodeGroupClient control_nodes_;
   NodeRecord own_record_;

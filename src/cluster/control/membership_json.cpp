@@ -11,7 +11,7 @@ namespace voxcast {
 
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(NodeRecord, name, role, region, address, web_url, stage,
                                    has_images, has_audio)
-// Records that release 0.1 stored lack is_removed.
+// Records that earlier releases stored lack is_removed.
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(StageRecord, name, state, state_change_time,
                                                 frame_rate_hz, volume_m, voxel_size_m,
                                                 base_layer_cap_mbps, is_removed)

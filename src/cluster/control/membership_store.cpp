@@ -10,6 +10,8 @@ const std::string node_prefix = "/voxcast/membership/nodes/";
 const std::string stage_prefix = "/voxcast/membership/stages/";
 
 constexpr std::size_t max_put_count = 100;  // Below the store's limit for one transaction.
+// Leaves room for the later changes of an operator, which each add a microsecond.
+constexpr ClusterTime max_restored_change_time(Duration::max() / 2);
 
 template <typename Record>
 Status parse_entries(const std::vector<KeyValue>& entries, std::vector<Record>& records) {
@@ -82,6 +84,8 @@ Task<Status> MembershipStore::put_stage(StageRecord stage) {
 }
 
 Task<Status> MembershipStore::restore_stage(StageRecord stage) {
+  if (stage.state_change_time > max_restored_change_time)
+    co_return make_error(ErrorCode::InvalidInput, "state_change_time of the stage is out of range");
   const Result<StoredStage> stored = co_await read_stage(stage.name);
   VOXCAST_CO_RETURN_IF_ERROR(stored);
   if (stored->record.state_change_time >= stage.state_change_time) co_return Status();

@@ -105,8 +105,9 @@ Task<Status> set_stage_state(OperatorClient& client, StageName name, StageState 
 }
 
 Task<Status> remove_stage(OperatorClient& client, StageName name) {
-  VOXCAST_CO_RETURN_IF_ERROR(co_await set_stage_state(client, name, StageState::Ended));
-  co_return co_await client.change_membership(control_routes::remove_stage, name);
+  const Status off_air_status = co_await set_stage_state(client, name, StageState::Ended);
+  VOXCAST_CO_RETURN_IF_ERROR(co_await client.change_membership(control_routes::remove_stage, name));
+  co_return off_air_status;
 }
 
 Task<Status> apply_stage_settings(OperatorClient& client, StageRecord stage) {

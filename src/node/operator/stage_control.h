@@ -7,7 +7,7 @@ namespace voxcast {
 // Returns once every reachable encoder and relay of the stage applies the new state.
 Task<Status> set_stage_state(OperatorClient& client, StageName name, StageState state);
 
-// Ends the show first, and keeps the stage if that fails.
+// Ends the show first. If a node does not confirm that, it removes the stage and returns the error.
 Task<Status> remove_stage(OperatorClient& client, StageName name);
 
 // Adds a stage, or changes the settings of an existing one and keeps its state.

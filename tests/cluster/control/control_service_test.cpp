@@ -13,7 +13,7 @@ namespace {
 
 const NodeRecord configured_relay{.name = "relay-1", .address = {"relay", 1}};
 const NodeRecord added_relay{.name = "relay-2", .address = {"relay", 2}};
-const NodeRecord encoder{.name = "encoder", .role = Role::Encoder};
+const NodeRecord encoder{.name = "encoder", .role = Role::Encoder, .address = {"encoder", 1}};
 
 class ControlServiceTest : public testing::Test {
  protected:
@@ -121,6 +121,13 @@ TEST_F(ControlServiceTest, AnOldViewRestoresNoRemovedOrUnappliedStage) {
   ASSERT_EQ(put_stage(Role::Operator, {"main", StageState::Rehearsal, ClusterTime(1us)}), 200);
   EXPECT_EQ(run_encoder(old_snapshot).stages.at(0).state, StageState::Rehearsal);
   EXPECT_EQ(follower.get_membership().stages.size(), 1U);
+}
+
+TEST_F(ControlServiceTest, RefusesToRestoreAStageThatNoLaterChangeCouldReplace) {
+  const StageRecord stage{"main", StageState::Live, ClusterTime::max()};
+  EXPECT_EQ(request_status(Role::Encoder, encoder.name, control_routes::restore_stage,
+                           format_membership_json(stage)),
+            400);
 }
 
 TEST(MembershipJson, ParsesAStageThatWasStoredWithoutIsRemoved) {
