@@ -33,5 +33,9 @@ Clients and relays of the previous release interoperate with this one in both di
 
 The two halves were measured together, in simulation. Seed 16480 recovers in 1,831 ms, and in seed 16258 every viewer gets a frame before the stall.
 
+Review found two defects. To survive an address change, the acceptor took handshake datagrams from any source, and then repeated its
+flight to that source, which defeated address validation. Flights now go only to the hello's address. And a session that was already
+playing timed out if every copy of the server's Finished was lost; any authentic packet now confirms it.
+
 Seed 16258 first still failed. The client took the whole handshake as its first round-trip estimate, where it had taken a third.
 A handshake that had waited for the relay gave 400 ms, so one lost request was repeated after 200 ms. That estimate is now at most 100 ms.

@@ -6,7 +6,7 @@
 namespace voxcast {
 namespace {
 
-// An active viewer pings twice in this time, even if it gets no media.
+// A viewer that gets media sends feedback many times in this time.
 constexpr Duration min_silence_duration = 1s;
 
 using DeviceKey = std::pair<std::string_view, std::string_view>;

@@ -300,6 +300,8 @@ void SimulatedTransport::report_connected(const Connection& connection, bool is_
 }
 
 void SimulatedTransport::handle_session_packet(Connection& connection, const Packet& packet) {
+  if (std::exchange(connection.handshake_step, Complete) != Complete)
+    connection.peer_id = packet.source_connection;
   if (packet.type == PacketType::PathChallenge) {
     send_packet(connection, make_packet(connection, PacketType::PathResponse));
   } else if (packet.type == PacketType::PathResponse) {

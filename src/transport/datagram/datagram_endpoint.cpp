@@ -86,6 +86,9 @@ class DtlsSrtpEndpoint final : public DatagramEndpoint {
     }
     std::array<std::uint8_t, max_datagram_message_size> buffer;
     const auto packet = session->srtp.handle_datagram(now, source, *header, datagram, buffer);
+    // A server sends packets only after the handshake, so one confirms the keys as its Finished
+    // does.
+    if (packet && !connectors_.empty()) connectors_.erase(connection);
     if (packet && packet->type == DatagramType::Message) {
       handler_->handle_message(now, connection, packet->payload);
     } else if (packet && packet->type == DatagramType::Close) {

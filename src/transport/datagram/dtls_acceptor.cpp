@@ -35,7 +35,7 @@ void DtlsAcceptor::handle_datagram(TimePoint now, const SocketAddress& source,
   const DtlsHandshake::Input input = pending.handshake->queue_datagram(header, datagram);
   if (input == DtlsHandshake::Input::Queued) {
     queue_step(now, pending);
-  } else if (input == DtlsHandshake::Input::Duplicate &&
+  } else if (input == DtlsHandshake::Input::Duplicate && source == pending.address &&
              (pending.has_cookie || datagram.size() >= padded_hello_size) &&
              admit_hello(now, get_source_prefix(source))) {
     pending.handshake->send_flight(sink_, source);
@@ -91,7 +91,10 @@ void DtlsAcceptor::handle_hello(TimePoint now, const SocketAddress& source,
 
 void DtlsAcceptor::add_handshake(TimePoint now, PendingHandshake handshake) {
   const DatagramSessionId session_id = handshake.handshake->get_session_id();
-  if (!pending_quota_.acquire_slot(get_source_prefix(handshake.address))) return;
+  if (!pending_quota_.acquire_slot(get_source_prefix(handshake.address))) {
+    if (!handshake.has_cookie) unvalidated_budget_.release_slot();
+    return;
+  }
   // It may replace an earlier handshake of the same session, and takes over its queued step.
   PendingHandshake& pending = pending_[session_id];
   if (pending.handshake) pending_quota_.release_slot(get_source_prefix(pending.address));

@@ -251,6 +251,32 @@ TEST_F(DtlsHandshakeTest, UnvalidatedAddressGetsAtMostThreeTimesWhatItSent) {
   }
 }
 
+TEST_F(DtlsHandshakeTest, FlightGoesOnlyToTheAddressOfTheHello) {
+  const SocketAddress first_source = make_address("192.0.2.8");
+  const SocketAddress second_source = make_address("192.0.2.9");
+  Bytes hello = make_hello();
+  inject_datagram({first_source, relay.address, hello});
+  run_for(100ms);
+  inject_datagram({second_source, relay.address, hello});
+  std::ranges::fill(std::span(hello).subspan(datagram_header_size), 0);
+  inject_datagram({second_source, relay.address, hello});
+  run_for(100ms);
+  EXPECT_EQ(count_datagrams_to(first_source), 1u);
+  EXPECT_LT(count_bytes_to(second_source), padded_hello_size);
+}
+
+TEST_F(DtlsHandshakeTest, PacketFromTheServerReplacesItsLostFinished) {
+  is_dropped = [&](const Datagram& datagram) {
+    const DatagramHeader header = *parse_datagram_header(datagram.bytes);
+    return datagram.destination == viewer.address && header.type == DatagramType::Handshake &&
+           header.index > 0;
+  };
+  connect_viewer();
+  relay.send_text("response");
+  run_for(2 * transport_handshake_timeout);
+  EXPECT_THAT(viewer.close_reasons, IsEmpty());
+}
+
 TEST_F(DtlsHandshakeTest, AbandonedHellosBeyondTheBudgetGetOnlyCookies) {
   send_abandoned_hellos(300);
   EXPECT_THAT(sent, SizeIs(300));
