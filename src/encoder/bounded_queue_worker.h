@@ -38,7 +38,7 @@ class BoundedQueueWorker {
     if (options.prefers_calling_thread) {
       run_jobs();
     } else {
-      thread_.post_job([this] { run_jobs(); });
+      worker_pool_.post_job([this] { run_jobs(); });
     }
     return dropped_count;
   }
@@ -61,7 +61,7 @@ class BoundedQueueWorker {
   std::mutex mutex_;  // Guards the following two.
   std::deque<Job> jobs_;
   bool is_running_ = false;
-  WorkerPool thread_{1};  // Last, so that it stops before the other members are destroyed.
+  WorkerPool worker_pool_{1};  // Last, so that it stops before the other members are destroyed.
 };
 
 }  // namespace voxcast

@@ -115,8 +115,8 @@ void EffortController::record_delay(TimePoint now, Duration delay) {
   if (delay <= get_max_delay()) {
     overload_duration_ -= std::clamp(elapsed, 0us, overload_duration_);
   } else if (was_delayed) {
-    overload_duration_ +=
-        std::min(elapsed, get_max_delay());  // A stall counts as one delayed frame.
+    // A stall counts as one delayed frame.
+    overload_duration_ += std::min(elapsed, get_max_delay());
   }
 
   if (has_fewest_samples() && socket_delay_ > max_idle_socket_delay)
@@ -151,6 +151,8 @@ void EffortController::lower_effort(TimePoint now, Duration delay) {
   level_ = choose_lower_level(delay, is_probing);
   samples_per_base_point_ = min_samples_per_base_point;
   if (is_probing) backoff_ = {level_, base_point_count_, now + failed_probe_backoff};
+  // A level that fails during a backoff is not retried either. Beyond unfused_level, a further step
+  // only drains the probe's backlog.
   if (level_ <= unfused_level) backoff_.level = level_;
   next_probe_time_ = now + probe_interval;
   probe_end_time_ = change_time_ = now;

@@ -61,7 +61,7 @@ void EncoderNode::publish_layer(TimePoint now, const StageName& name, SharedLaye
 }
 
 void EncoderNode::publish_audio(TimePoint now, const StageName& name, AudioPacket packet) {
-  if (!accept_capture_time(now, packet.capture_time)) return;
+  if (!running_stages_.contains(name) || !accept_capture_time(now, packet.capture_time)) return;
   publisher_.publish_audio(now, timebase_.get_cluster_time(now), name, std::move(packet));
 }
 

@@ -59,7 +59,7 @@ class EncoderNode : public ConnectionHandler, private BackbonePublisher::Listene
   void set_membership(TimePoint now, const Membership& membership);
   // Drops a layer of a stage that is not running, from the future, or too old to be of use.
   void publish_layer(TimePoint now, const StageName& name, SharedLayer layer);
-  // Drops a packet from the future, or too old to be of use. The stage must exist.
+  // Drops a packet in the same cases.
   void publish_audio(TimePoint now, const StageName& name, AudioPacket packet);
 
   // Asks subscribers to move, and keeps serving until they have.

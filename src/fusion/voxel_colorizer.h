@@ -19,8 +19,8 @@ struct VoxelColorizer {
   // By voxel.
   std::vector<std::int32_t> addresses;
   std::vector<ColorSum> sums;
-  std::vector<std::uint32_t>
-      colors;  // Red, green, blue, particle_flag, and the top bit if the voxel is valid.
+  // Red, green, blue, particle_flag, and the top bit if the voxel is valid.
+  std::vector<std::uint32_t> colors;
 
   std::vector<std::uint32_t> sparse_indices;
   std::vector<Voxel> output;

@@ -17,8 +17,6 @@ constexpr Duration attempt_interval = 200ms, slow_attempt_interval = 1s;
 constexpr std::size_t max_attempt_count = 5;
 // A rig is reported late or ahead until it has had no such fault for this long.
 constexpr Duration fault_report_duration = 1s;
-// Lets the least transit time follow clock drift and a longer route: 3 ms a second at 30 fps.
-constexpr Duration max_drift_per_heartbeat = 100us;
 // A shorter socket delay is scheduling jitter.
 constexpr Duration min_backlog_delay = 20ms;
 // A rig sends full images for only this long beyond the last one that the encoder has read, so an
@@ -110,9 +108,7 @@ bool RigSubscriber::handle_connected(TimePoint now, ConnectionId connection) {
   std::erase(subscription->attempts, connection);
   close_connections(*subscription);
   subscription->connection = connection;
-  subscription->min_transit_time.reset();
-  subscription->socket_delay = {};
-  subscription->last_arrival_time = now;
+  subscription->delay_estimator = SocketDelayEstimator(now);
   send_subscribe_message(now, *subscription);
   return true;
 }
@@ -210,7 +206,8 @@ void RigSubscriber::mark_dead(Subscription& subscription) {
 
 void RigSubscriber::send_subscribe_message(TimePoint now, const Subscription& subscription) {
   ImageLimits limits = image_limits_;
-  limits.lease_duration = subscription.last_arrival_time + max_unread_duration - now;
+  limits.lease_duration =
+      subscription.delay_estimator.get_arrival_time() + max_unread_duration - now;
   transport_.send_bytes(subscription.connection, make_rig_subscribe_message(limits));
 }
 
@@ -218,11 +215,7 @@ void RigSubscriber::handle_heartbeat(TimePoint now, Subscription& subscription, 
   const std::optional<RigHeartbeat> heartbeat = parse_rig_heartbeat_message(message);
   if (!heartbeat) return;
   subscription.is_next_image_subsampled = heartbeat->precedes_subsampled_image;
-  const Duration transit_time = now - heartbeat->send_time;
-  subscription.min_transit_time = std::min(
-      subscription.min_transit_time.value_or(transit_time) + max_drift_per_heartbeat, transit_time);
-  subscription.socket_delay = transit_time - *subscription.min_transit_time;
-  subscription.last_arrival_time = now - subscription.socket_delay;
+  subscription.delay_estimator.record_message(now, heartbeat->send_time);
   update_socket_delay();
 }
 
@@ -230,7 +223,7 @@ void RigSubscriber::update_socket_delay() {
   std::vector<Duration> delays;
   delays.reserve(subscriptions_.size());
   for (const Subscription& subscription : subscriptions_) {
-    if (subscription.connection != 0) delays.push_back(subscription.socket_delay);
+    if (subscription.connection != 0) delays.push_back(subscription.delay_estimator.get_delay());
   }
   std::ranges::sort(delays);
   const int factor = is_overloaded() ? max_socket_delay_ratio : 1;
@@ -241,25 +234,28 @@ void RigSubscriber::update_socket_delay() {
 void RigSubscriber::handle_image(TimePoint now, Subscription& subscription, ByteSpan message) {
   RigStatus& status = subscription.status;
   const auto fields = parse_rig_image_message(message);
-  if (fields && !check_capture_time(now, subscription, fields->capture_time)) return;
-  // An expired image is not parsed, so that a backlog drains faster.
-  bool is_late = fields && status.latency > max_frame_age;
-  if (!is_late) {
-    auto image = parse_rig_image(fields ? fields->serialized_image : ByteSpan());
-    if (!image) {
-      ++status.rejected_message_count;
-      return;
-    }
-    status.sample_count = image->depths.size();
-    if (subscription.is_next_image_subsampled)
-      subscription.last_subsampled_time = fields->capture_time;
-    is_late = !matcher_.add_image(now, status.name, fields->capture_time, *std::move(image));
+  if (!fields) {
+    ++status.rejected_message_count;
+    return;
   }
+  if (!check_capture_time(now, subscription, fields->capture_time)) return;
   ++status.image_count;
-  if (is_late) {
+  if (subscription.is_next_image_subsampled)
+    subscription.last_subsampled_time = fields->capture_time;
+  const auto record_late_image = [&] {
     ++status.late_image_count;
     record_fault(now, subscription, RigHealth::Late);
+  };
+  // An expired image is not parsed, so that a backlog drains faster.
+  if (status.latency > max_frame_age) return record_late_image();
+  auto image = parse_rig_image(fields->serialized_image);
+  if (!image) {
+    ++status.rejected_message_count;
+    return;
   }
+  status.sample_count = image->depths.size();
+  if (!matcher_.add_image(now, status.name, fields->capture_time, *std::move(image)))
+    record_late_image();
   emit_frames(now);
 }
 

@@ -9,6 +9,7 @@
 #include "core/audio_packet.h"
 #include "rig/frame_matcher.h"
 #include "rig/rig_messages.h"
+#include "rig/socket_delay_estimator.h"
 
 namespace voxcast {
 
@@ -76,10 +77,7 @@ class RigSubscriber : public StateMachine {
     TimePoint reconnect_time;
     TimePoint data_expiry_time = no_timeout;  // Without an image or audio by then, the rig is dead.
     TimePoint fault_expiry_time;  // Until then, status.health keeps a Late or ClockAhead value.
-    // Of heartbeats. It includes the offset between the two monotonic clocks.
-    std::optional<Duration> min_transit_time;
-    Duration socket_delay{};      // The latest transit time, less min_transit_time.
-    TimePoint last_arrival_time;  // When the heartbeat that was read last reached the socket.
+    SocketDelayEstimator delay_estimator;  // Of heartbeats.
     bool is_next_image_subsampled = false;
     ClusterTime last_subsampled_time = ClusterTime::min();  // The capture time of such an image.
     RigStatus status;

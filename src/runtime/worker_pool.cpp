@@ -33,7 +33,7 @@ void WorkerPool::post_job(std::function<void()> job) {
   job_available_.notify_one();
 }
 
-void WorkerPool::run_jobs() {
+void WorkerPool::run_jobs() noexcept {
   std::unique_lock lock(mutex_);
   while (true) {
     job_available_.wait_for(lock, idle_timeout, [&] { return !jobs_.empty() || is_stopping_; });

@@ -22,7 +22,8 @@ class WorkerPool {
   void post_job(std::function<void()> job);
 
  private:
-  void run_jobs();
+  // An exception ends the process: stored in a future, it would silently stop the pool.
+  void run_jobs() noexcept;
 
   std::size_t max_thread_count_;
   std::mutex mutex_;  // Guards all of the following.

@@ -92,6 +92,8 @@ TEST_F(EffortControllerTest, ProbePausesWhileAFrameIsDelayed) {
   while (!has_full_effort()) run_frames(frame_interval, 10ms);
   const ClusterTime capture_time(now_.time_since_epoch());
   EXPECT_FALSE(controller_.start_frame(now_, {capture_time}, max_layer_count, 0ms).key_only);
+  EXPECT_FALSE(
+      controller_.start_frame(now_ + 33ms, {capture_time + 33ms}, max_layer_count, 0ms).key_only);
   EXPECT_TRUE(
       controller_.start_frame(now_ + 66ms, {capture_time + 66ms}, max_layer_count, 0ms).key_only);
 }

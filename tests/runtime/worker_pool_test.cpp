@@ -41,5 +41,11 @@ TEST(WorkerPoolTest, IdleThreadExitsAndAnotherStartsOnDemand) {
   }
 }
 
+TEST(WorkerPoolTest, ExceptionOfAJobEndsTheProcess) {
+  GTEST_FLAG_SET(death_test_style, "threadsafe");
+  EXPECT_DEATH(WorkerPool(1).post_job([] { throw std::runtime_error("job failed"); }),
+               "job failed");
+}
+
 }  // namespace
 }  // namespace voxcast

@@ -182,12 +182,12 @@ class FrameEncoder::Implementation {
     if (node_count * min_occupancy_size > options_.max_base_layer_size) return false;
     for (int& coarseness = frame_.header.base_coarseness;;) {
       const double cap_ratio = write_base_unit(node_count, slice);
-      const double ratio = coarseness < max_usable_base_coarseness
-                               ? cap_ratio / options_.base_layer_target_fraction
-                               : cap_ratio;
-      if (std::max(ratio, cap_ratio) <= 1 || coarseness == max_base_coarseness)
-        return cap_ratio <= 1;
-      coarseness = std::min(coarseness + (ratio > 1.25 ? 2 : 1), max_base_coarseness);
+      const bool has_target = coarseness < max_usable_base_coarseness;
+      const double ratio =
+          cap_ratio / (has_target ? std::min(options_.base_layer_target_fraction, 1.0) : 1);
+      if (ratio <= 1 || coarseness == max_base_coarseness) return cap_ratio <= 1;
+      coarseness = std::min(coarseness + (ratio > 1.25 ? 2 : 1),
+                            has_target ? max_usable_base_coarseness : max_base_coarseness);
     }
   }
 
