@@ -1,9 +1,8 @@
 #pragma once
 
-#include <vector>
-
 #include <deque>
 #include <map>
+#include <vector>
 
 #include "cluster/key_value_store.h"
 #include "transport/http.h"

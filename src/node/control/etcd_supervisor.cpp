@@ -21,6 +21,8 @@ constexpr Duration restart_delay = 500ms;
 constexpr Duration stop_timeout = 1s;
 // Time for a peer that can restore the quorum to start its member, even on a busy machine.
 constexpr Duration recovery_delay = 3s;
+// Each check makes the running members parse their logs.
+constexpr Duration recovery_check_interval = 500ms;
 constexpr int max_failed_start_count = 3;
 
 }  // namespace
@@ -79,22 +81,14 @@ Task<Status> EtcdSupervisor::supervise_member() {
 
 Task<Status> EtcdSupervisor::wait_for_exit() {
   member_status_ = {};
-  TimePoint recovery_time = get_monotonic_time() + recovery_delay;
-  while (member_->is_running()) {
-    Result<bool> is_recoverable = false;
-    if (callbacks_.has_quorum()) {
-      failed_start_count_ = 0;
-    } else {
-      is_recoverable = co_await joiner_.check_recovery(get_state(false));
-    }
-    if (callbacks_.has_quorum() || !is_recoverable || !has_data()) {
-      recovery_time = get_monotonic_time() + recovery_delay;
-    } else if (*is_recoverable && get_monotonic_time() >= recovery_time) {
-      spdlog::warn("a lost disk has ended the quorum; recovering etcd from this member's data");
-      forces_new_cluster_ = true;
-      failed_start_count_ = 0;
-      break;
-    }
+  TaskGroup tasks;
+  tasks.start_task(wait_until_recovery_is_due(), [this](const Status&) {
+    spdlog::warn("a lost disk has ended the quorum; recovering etcd from this member's data");
+    is_recovery_due_ = true;
+    failed_start_count_ = 0;
+  });
+  while (member_->is_running() && !is_recovery_due_) {
+    if (callbacks_.has_quorum()) failed_start_count_ = 0;
     co_await timer_.sleep_for(check_interval);
   }
   ++failed_start_count_;
@@ -103,9 +97,23 @@ Task<Status> EtcdSupervisor::wait_for_exit() {
   co_return make_error(ErrorCode::Unavailable, "etcd exited");
 }
 
+Task<Status> EtcdSupervisor::wait_until_recovery_is_due() {
+  TimePoint due_time = no_timeout;
+  while (true) {
+    co_await timer_.sleep_for(recovery_check_interval);
+    Result<bool> recovery_check = make_error(ErrorCode::Conflict, "nothing to recover");
+    if (!callbacks_.has_quorum() && has_data())
+      recovery_check = co_await joiner_.check_recovery(get_state(false));
+    const TimePoint now = get_monotonic_time();
+    due_time = recovery_check.has_value() ? std::min(due_time, now + recovery_delay) : no_timeout;
+    if (now >= due_time && *recovery_check && !callbacks_.has_quorum()) co_return Status();
+  }
+}
+
 Task<Status> EtcdSupervisor::start_member() {
+  const bool forces_new_cluster = std::exchange(is_recovery_due_, false) || forces_new_cluster_;
   const Result<EtcdStartPlan> plan =
-      co_await joiner_.plan_start(get_state(false), forces_new_cluster_);
+      co_await joiner_.plan_start(get_state(false), forces_new_cluster);
   VOXCAST_CO_RETURN_IF_ERROR(plan);
   if (plan->mode == EtcdStartPlan::Mode::Bootstrap) cluster_token_ = plan->cluster_token;
   if (plan->mode == EtcdStartPlan::Mode::Recover) callbacks_.handle_recovery();

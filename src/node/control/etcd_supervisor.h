@@ -32,6 +32,7 @@ class EtcdSupervisor {
   Task<Status> supervise_member();
   Task<Status> start_member();
   Task<Status> wait_for_exit();
+  Task<Status> wait_until_recovery_is_due();
   Status set_data_aside() const;
   std::vector<std::string> make_arguments(const EtcdStartPlan& plan) const;
 
@@ -40,6 +41,7 @@ class EtcdSupervisor {
   Address peer_address_;
   bool forces_new_cluster_;
   EtcdSupervisorCallbacks callbacks_;
+  bool is_recovery_due_ = false;  // Applies to one start attempt.
   bool is_stopping_ = false;
   std::filesystem::path data_directory_;
   std::filesystem::path wal_directory_ = data_directory_ / "member" / "wal";
