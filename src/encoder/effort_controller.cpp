@@ -36,6 +36,8 @@ constexpr std::uint32_t max_limited_sample_count = 1'000'000;
 // Lets the sample count grow within a few frames when an empty stage fills.
 constexpr std::uint32_t min_base_point_count = 400;
 
+// At a high frame rate, a busy machine delays even a cheap frame by several frame intervals.
+constexpr Duration max_scheduling_jitter = 50ms;
 // Skipping frames is worse than any delay that leaves them time to reach the viewers.
 constexpr Duration max_delay_before_skipping = 100ms;
 constexpr Duration max_overload_duration = 300ms;
@@ -137,7 +139,7 @@ int EffortController::choose_lower_level(Duration delay, bool is_probing) const 
   if (level_ >= subsampled_level) return std::min(level_ + has_fewest_samples(), max_level);
   const int step_count =
       static_cast<int>(std::min<std::int64_t>(delay / get_max_delay(), max_level));
-  if (socket_delay_ <= get_max_delay()) {
+  if (socket_delay_ <= std::max(get_max_delay(), max_scheduling_jitter)) {
     // The pipeline is the bottleneck. A failed probe returns to the previous level.
     return std::max(level_ + 1, is_probing ? 0 : std::min(level_ + step_count, unfused_level));
   }
@@ -185,8 +187,9 @@ bool EffortController::has_fewest_samples() const {
 }
 
 Duration EffortController::get_max_delay() const {
-  return std::max(from_seconds(effort_levels[level_].max_delay_frame_count / frame_rate_hz_),
-                  has_fewest_samples() ? max_delay_before_skipping : 0us);
+  const Duration delay = from_seconds(effort_levels[level_].max_delay_frame_count / frame_rate_hz_);
+  if (has_fewest_samples()) return std::max(delay, max_delay_before_skipping);
+  return level_ >= unfused_level ? std::max(delay, max_scheduling_jitter) : delay;
 }
 
 // Returns the age of the oldest frame in the pipeline.

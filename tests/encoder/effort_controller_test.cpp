@@ -183,5 +183,13 @@ TEST_F(EffortControllerTest, SocketDelayWithTheFewestSamplesPostponesAProbe) {
   EXPECT_GT(get_max_sample_count(), fewest_sample_count);
 }
 
+TEST_F(EffortControllerTest, JitterAtAHighFrameRateDoesNotSubsampleTheImages) {
+  controller_ = EffortController(60);
+  for (int frame = 0; frame < 100; ++frame) {
+    run_frames(frame_interval, 45ms);
+    ASSERT_EQ(get_max_sample_count(), unlimited_sample_count);
+  }
+}
+
 }  // namespace
 }  // namespace voxcast
