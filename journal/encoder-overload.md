@@ -91,8 +91,12 @@ Recovery in ms, one run each:
 
 The first lease was renewed by an encoder that had just been stopped for 180 ms and did not yet know of its backlog, which
 let 14 full frames queue. The last row's long recoveries are later freezes: the controller went between 30 and 10 fps,
-because each stop of 30 to 60 ms counted as overload. Frames are now skipped only above a delay of 150 ms, and an
-overloaded encoder encodes only the newest frame of a burst. `docs/performance/pipeline.md` has the result.
+because each stop of 30 to 60 ms counted as overload. An overloaded encoder now encodes only the newest frame of a burst.
+
+Skipping frames only above a delay of 150 ms still failed one of four runs at 0.2 (2,101 ms) and all at 0.15. The two rigs
+that also send audio fell 200 ms behind while the median socket delay read 17 ms, and the controller kept asking for more
+samples. While images are limited, the longest delay now counts, up to eight times the median; a socket delay over 10 ms
+postpones probes; and the limit is 100 ms. `docs/performance/pipeline.md` has the result.
 
 Not built: subscribing to fewer rigs, which would cut the per-message cost but leaves parts of the surface unseen, with
 only 3 mm between the base layer's error and P5's limit; and reconnecting to discard a backlog, which the lease made small.

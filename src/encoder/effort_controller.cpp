@@ -105,8 +105,8 @@ void EffortController::record_layer(TimePoint now, const EncodedLayer& layer,
 
 void EffortController::check_backlog(TimePoint now, Duration socket_delay) {
   Duration delay = socket_delay_ = socket_delay;
-  // An unfinished frame is evidence only if it is a probe or follows a delay.
-  if (now < probe_end_time_ || last_delay_ > get_max_delay())
+  // An unfinished frame is evidence only if it is a probe or follows a recent delay.
+  if (now < probe_end_time_ || now < last_delay_time_ + max_overload_duration)
     delay = std::max(delay, get_pipeline_delay(now));
   if (delay > get_max_delay()) record_delay(now, delay);
 }
@@ -114,6 +114,7 @@ void EffortController::check_backlog(TimePoint now, Duration socket_delay) {
 void EffortController::record_delay(TimePoint now, Duration delay) {
   const Duration elapsed = now - std::exchange(last_record_time_, now);
   const bool was_delayed = std::exchange(last_delay_, delay) > get_max_delay();
+  if (delay > get_max_delay()) last_delay_time_ = now;
   if (delay <= get_max_delay()) {
     overload_duration_ -= std::clamp(elapsed, 0us, overload_duration_);
   } else if (was_delayed) {

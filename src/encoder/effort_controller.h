@@ -59,6 +59,7 @@ class EffortController {
   Duration initial_delay_{};  // When overload_duration_ was last 0.
   Duration last_delay_{}, socket_delay_{};
   TimePoint last_record_time_;
+  TimePoint last_delay_time_ = TimePoint::min();  // Of a delay above get_max_delay().
 
   TimePoint change_time_;  // When the effort last rose or fell.
   TimePoint next_probe_time_ = TimePoint::min();

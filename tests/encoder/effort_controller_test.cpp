@@ -36,6 +36,12 @@ class EffortControllerTest : public testing::Test {
     run_frames(duration, [delay](FrameParameters) { return delay; });
   }
 
+  void run_slow_frame(Duration duration) {
+    controller_.start_frame(now_, {}, max_layer_count, 0ms);
+    for (int tick = 0; tick < duration / 50ms; ++tick) controller_.check_backlog(now_ += 50ms, 0ms);
+    controller_.record_layer(now_, {.layer_count = 1, .slices = {{}}}, 0ms);
+  }
+
   bool has_full_effort() const { return controller_.has_full_effort(); }
 
   std::uint32_t get_max_sample_count() const {
@@ -60,11 +66,18 @@ TEST_F(EffortControllerTest, IgnoresRepeatedStalls) {
 }
 
 TEST_F(EffortControllerTest, IgnoresOneSlowFrame) {
-  controller_.start_frame(now_, {}, max_layer_count, 0ms);
-  for (int tick = 0; tick < 8; ++tick) controller_.check_backlog(now_ += 50ms, 0ms);
-  controller_.record_layer(now_, {.layer_count = 1, .slices = {{}}}, 0ms);
+  run_slow_frame(400ms);
   run_frames(frame_interval, 60ms);
   EXPECT_TRUE(has_full_effort());
+}
+
+TEST_F(EffortControllerTest, TimelyBaseLayersDoNotHideRepeatedSlowFrames) {
+  for (int slow_frame = 0; slow_frame < 2; ++slow_frame) {
+    ASSERT_TRUE(has_full_effort());
+    run_slow_frame(200ms);
+    run_frames(frame_interval, 10ms);
+  }
+  EXPECT_FALSE(has_full_effort());
 }
 
 TEST_F(EffortControllerTest, MildOverloadCostsDeltaFormsButNoLayer) {
