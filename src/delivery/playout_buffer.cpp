@@ -234,19 +234,23 @@ void PlayoutBuffer::update_next_decode_time() {
   next_decode_time_ = finish_time - decode_time_.predict_duration(pending->decode_cost);
 }
 
+// A decoder that is behind gets half a frame interval, so that it catches up (F3). One slow decode
+// may be a preemption, so it only limits the next to what would not freeze the picture.
+double PlayoutBuffer::compute_max_decode_cost(TimePoint now, const PendingFrame& pending) const {
+  const Duration interval = frame_interval_.get_interval();
+  const Duration slack = get_playout_time(pending) + max_playout_lateness - now;
+  const Duration time_limit = slack < 0ms ? interval / 2 : std::max(slack + 1ms, interval);
+  const Duration lifetime = get_expiry_time(pending) + 1ms - now;
+  return std::min(decode_time_.get_max_cost(std::min(time_limit, lifetime)),
+                  decode_time_.get_safe_cost(std::min(max_display_interval, lifetime)));
+}
+
 void PlayoutBuffer::prepare_job(TimePoint now, PendingFrame& pending) {
   const ClusterTime capture_time = pending.frame.frame_id.capture_time;
   const TimePoint local_capture_time = to_local_time(capture_time);
   job_.playout_time = get_smoothed_playout_time(now, pending);
 
-  // A decoder that is behind gets less than a frame interval, so that it catches up (F3).
-  const Duration interval = frame_interval_.get_interval();
-  const Duration slack = get_playout_time(pending) + max_playout_lateness - now;
-  const Duration time_limit =
-      slack < -2 * interval ? interval / 2 : std::max(slack + 1ms, interval);
-  const int intact_layer_count = select_units(
-      pending,
-      decode_time_.get_max_cost(std::min(time_limit, get_expiry_time(pending) + 1ms - now)));
+  const int intact_layer_count = select_units(pending, compute_max_decode_cost(now, pending));
   if (!pending.is_complete() || intact_layer_count < pending.sent_layer_count) {
     reduced_frame_ = {capture_time, static_cast<std::uint8_t>(intact_layer_count)};
   } else if (reduced_frame_ && capture_time - reduced_frame_->capture_time > max_frame_age) {

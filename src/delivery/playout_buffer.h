@@ -74,6 +74,7 @@ class PlayoutBuffer {
   TimePoint get_smoothed_playout_time(TimePoint now, const PendingFrame& pending) const;
   PendingFrame* find_or_add_frame(const FrameId& frame_id);
   void update_next_decode_time();
+  double compute_max_decode_cost(TimePoint now, const PendingFrame& pending) const;
   void prepare_job(TimePoint now, PendingFrame& pending);
   int select_units(const PendingFrame& pending, double max_cost);
 

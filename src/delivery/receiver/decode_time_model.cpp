@@ -50,6 +50,11 @@ double DecodeTimeModel::get_max_cost(Duration duration) const {
   return to_seconds(duration) / get_seconds_per_cost();
 }
 
+double DecodeTimeModel::get_safe_cost(Duration duration) const {
+  return previous_outlier_ > get_seconds_per_cost() ? to_seconds(duration) / previous_outlier_
+                                                    : get_max_cost(duration);
+}
+
 std::uint32_t DecodeTimeModel::get_decode_rate() const {
   if (cost_sum_ == 0) return 0;
   return static_cast<std::uint32_t>(std::clamp(get_max_cost(1ms), 1.0, 1e9));

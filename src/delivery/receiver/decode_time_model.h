@@ -16,6 +16,8 @@ class DecodeTimeModel {
   Duration predict_duration(double cost) const;
   // Returns the cost that decodes within duration; infinity before the first sample.
   double get_max_cost(Duration duration) const;
+  // The same if the last frame was a slow outlier, and the next one is as slow.
+  double get_safe_cost(Duration duration) const;
   // As ViewerReport::decode_rate.
   std::uint32_t get_decode_rate() const;
 

@@ -31,6 +31,9 @@ constexpr double extra_margin_decay_ms = 0.01;
 constexpr int miss_separation_frame_count = 15;
 // Jitter is heavy-tailed: its peaks are about this multiple of its 75th percentile.
 constexpr double jitter_peak_factor = 8;
+// Jitter delays repairs too. Its peaks beyond this are a margin from the start, so that the delay
+// need not drift upward with each missed deadline.
+constexpr double free_jitter_peak_ms = 30;
 // Waiting for detail may add this much to the age at which the base layer can arrive.
 constexpr double max_detail_wait_ms = 180;
 
@@ -75,7 +78,7 @@ Duration PlayoutDelay::compute_target(Duration round_trip_time) const {
   const double repair_ms =
       to_milliseconds(round_trip_time) + repair_overhead_ms +
       repair_wait_factor * std::max(transfer_times_ms_.get_quantile(0.5) - free_transfer_ms, 0.0) +
-      extra_margin_ms_;
+      std::clamp(jitter_peak_ms - free_jitter_peak_ms, extra_margin_ms_, max_extra_margin_ms);
   const double target_ms =
       std::max(ready_ages_ms_.get_quantile(0.75) + repair_ms, min_age_ms + jitter_peak_ms) -
       lateness_ms;

@@ -45,15 +45,11 @@ class DelayEstimator {
     TimePoint send_time;
     Duration transit_time{};  // Includes the offset between the two clocks.
   };
-  // Holds the minimum transit time of each recent interval of send time.
-  using TransitHistory = RingBuffer<TransitSample>;
 
-  void add_last_sample(TransitHistory& history, Duration interval) const;
   // Returns the minimum delay of the packets sent within window of the last one.
-  Duration find_min_delay(const TransitHistory& history, Duration window) const;
+  Duration find_min_delay(Duration window) const;
 
-  TransitHistory fine_history_;
-  TransitHistory coarse_history_;
+  RingBuffer<TransitSample> history_;  // The minimum of each recent interval of send time.
   TransitSample last_sample_;
   Duration min_transit_time_{};
   TimePoint backlog_end_time_ = TimePoint::min();

@@ -12,10 +12,11 @@ struct StreamProfile {
   double frame_size = 0;  // Mean payload bytes.
   Duration frame_interval{};
   Duration deadline_age{};  // See ViewerReport.
+  double share_rate = 0;    // See RateController.
 };
 
 // Returns the longest delay after which a frame that is sent at this age can still be displayed.
-Duration get_max_delay(const DelayEstimator& delays, Duration age);
+Duration get_max_delay(const DelayEstimator& delays, Duration age, Duration deadline_age);
 
 // Returns the payload bytes of a frame of this age that can be sent now without exceeding the cap
 // on the queue or the frame's lifetime.
@@ -24,6 +25,7 @@ double compute_size_limit(const BlockTransmitter& transmitter, TimePoint now, Du
 
 // False if size payload bytes of this age would arrive too late to be played. The prediction
 // assumes that the link still drains, so lost feedback alone never makes it false.
-bool is_deliverable(const BlockTransmitter& transmitter, TimePoint now, Duration age, double size);
+bool is_deliverable(const BlockTransmitter& transmitter, TimePoint now, Duration age,
+                    Duration deadline_age, double size);
 
 }  // namespace voxcast

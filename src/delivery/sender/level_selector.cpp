@@ -14,6 +14,10 @@ constexpr Duration small_raise_delay = 1s;
 constexpr Duration large_raise_delay = 100ms;
 constexpr double large_raise_size_scale = 0.75;
 constexpr double large_raise_decode_scale = 0.87;
+// A budget that has just fallen by this factor is likely to fall again, as on a cellular link.
+constexpr double large_fall_scale = 1.3;
+constexpr Duration large_fall_memory = 3s;
+constexpr Duration raise_delay_after_fall = 400ms;
 constexpr double raise_level_smoothing = 0.07;  // Per frame.
 // Short trains can overestimate a link, so one rise multiplies the size by at most this.
 constexpr double max_size_growth = 2.5;
@@ -87,6 +91,7 @@ void LevelSelector::update_level(TimePoint now, const FrameCost& budget, bool ne
 
 void LevelSelector::apply_hysteresis(TimePoint now, const FrameCost& budget) {
   const double target_level = find_level(budget, 1);
+  if (level_ > find_level(budget, large_fall_scale)) large_fall_time_ = now;
   if (level_ > find_level(budget, 1 + hold_band)) level_ = target_level;
   if (level_ >= find_level(budget, 1 - hold_band)) {
     raise_start_time_.reset();
@@ -95,13 +100,17 @@ void LevelSelector::apply_hysteresis(TimePoint now, const FrameCost& budget) {
   raise_level_ += raise_level_smoothing * (target_level - raise_level_);
   raise_level_ = raise_start_time_ ? std::min(raise_level_, target_level) : target_level;
   if (!raise_start_time_) raise_start_time_ = now;
-  const bool is_large = level_ < find_level({large_raise_size_scale * budget.size,
-                                             large_raise_decode_scale * budget.decode_cost},
-                                            1);
-  if (now - *raise_start_time_ < (is_large ? large_raise_delay : small_raise_delay)) return;
+  if (now - *raise_start_time_ < get_raise_delay(now, budget)) return;
   const double max_size = std::max(max_size_growth * get_mean_size(level_), min_growth_size);
   level_ = std::min(raise_level_, find_level({max_size, budget.decode_cost}, 1));
   raise_start_time_.reset();
+}
+
+Duration LevelSelector::get_raise_delay(TimePoint now, const FrameCost& budget) const {
+  const FrameCost large_raise_cost{large_raise_size_scale * budget.size,
+                                   large_raise_decode_scale * budget.decode_cost};
+  if (level_ >= find_level(large_raise_cost, 1)) return small_raise_delay;
+  return now < large_fall_time_ + large_fall_memory ? raise_delay_after_fall : large_raise_delay;
 }
 
 double LevelSelector::find_level(const FrameCost& budget, double scale) const {

@@ -51,6 +51,7 @@ class LevelSelector {
 
   const FrameCost& get_cost(int layer_index) const;
   void apply_hysteresis(TimePoint now, const FrameCost& budget);
+  Duration get_raise_delay(TimePoint now, const FrameCost& budget) const;
   void choose_forms(const FrameCost& budget);
 
   std::array<LayerCosts, max_layer_count> layer_costs_{};
@@ -62,6 +63,7 @@ class LevelSelector {
   // that level down at once, and up slowly.
   std::optional<TimePoint> raise_start_time_;
   double raise_level_ = 0;
+  TimePoint large_fall_time_ = TimePoint::min();
 };
 
 }  // namespace voxcast

@@ -15,6 +15,9 @@ constexpr double min_share = 0.02;
 constexpr double max_decrease_factor = 0.8;
 constexpr double min_decrease_factor = 0.65;
 constexpr double fairness_share = 0.03;
+// While one queue lasts, each further decrease keeps this fraction of the share instead: the
+// received rate then reflects the limit on bytes in flight.
+constexpr double repeated_decrease_factor = 0.87;
 constexpr Duration decrease_interval = 200ms;  // Beyond one round trip.
 
 // Trains do not show other viewers on the link, so a new stream leaves them room. Its share then
@@ -41,12 +44,17 @@ constexpr double min_untested_share = 0.4;
 constexpr double demand_margin_share = 0.1;
 constexpr double demand_increase_share = 0.25;  // Per second.
 
-// The headroom is what the standing delay may grow by before frames are too late. A download takes
-// whatever this stream yields, so a decrease stops at protected_share, or at proportionally less
-// below this headroom.
-constexpr double protected_share = 0.25;
-constexpr Duration protected_share_headroom = 180ms;
+// A queue that neither drains after a decrease nor grows by this fraction belongs to a download,
+// which takes whatever this stream yields. The share then rises again, by reclaim_increase a
+// second.
+constexpr double stable_queue_growth = 0.25;
+constexpr double reclaim_increase = 0.15;
+constexpr double max_reclaimed_share = 0.35;
+
+// The headroom is what the standing delay may grow by before frames may be too late.
 constexpr Duration saturation_headroom = 45ms;
+constexpr Duration min_reclaim_headroom = 25ms;
+constexpr Duration min_displayable_headroom = -30ms;
 
 // A train shows the capacity only if it leaves faster than the bottleneck forwards it.
 constexpr double small_burst_pacing_gain = 1.1;
@@ -62,7 +70,10 @@ constexpr double min_run_loss = 0.2;
 // The ceiling grows with the cube of the time since the loss, and doubles after this time.
 constexpr double ceiling_doubling_seconds = 8;
 // Bursts stay small for this long after congestive loss, to fit a shallow buffer or token bucket.
-constexpr Duration small_burst_duration = 30s;
+// Trying large ones again costs several seconds of detail there, so it is done less often next
+// time.
+constexpr Duration min_small_burst_duration = 30s;
+constexpr Duration max_small_burst_duration = 240s;
 constexpr std::uint32_t small_burst_packet_count = 6;
 // A token bucket that a download keeps empty drops the end of every burst, and so of every base
 // layer. Below this ceiling, its packets therefore leave one by one.
@@ -71,7 +82,8 @@ constexpr Duration starved_packet_interval = 4ms;
 
 }  // namespace
 
-RateController::RateController() : share_(startup_share) {}
+RateController::RateController()
+    : share_(startup_share), small_burst_duration_(min_small_burst_duration) {}
 
 double RateController::set_initial_rate(double rate) {
   initial_rate_ = rate;
@@ -99,10 +111,14 @@ void RateController::update_demand(double demand, Duration frame_interval,
       demand, demand_ + demand_increase_share * link.get_capacity() * to_seconds(frame_interval));
 }
 
+double RateController::get_share_rate(const LinkEstimator& link) const {
+  return std::max(share_ * link.get_line_rate(), initial_rate_);
+}
+
 double RateController::get_target_rate(const LinkEstimator& link) const {
   const double capacity = link.get_capacity();
   return std::min(
-      {std::max(share_ * link.get_line_rate(), initial_rate_),
+      {get_share_rate(link),
        std::max(demand_ + demand_margin_share * capacity, min_untested_share * capacity),
        max_share * std::min(capacity, ceiling_)});
 }
@@ -119,14 +135,24 @@ void RateController::update_share(TimePoint now, const LinkEstimator& link, Dura
   const Duration headroom = max_delay - delays.get_standing_delay();
   const bool has_queue = queue_delay > delays.get_queue_threshold();
   const bool has_shared_queue = has_queue && !delays.is_queue_draining() && !link.is_sole_flow();
-  is_link_saturated_ = has_shared_queue && headroom < saturation_headroom;
+  const Duration steady_delay = delays.get_path_delay() + delays.get_queue_threshold();
+  const bool has_stable_queue =
+      headroom > 0ms &&
+      delays.get_standing_delay() < steady_delay + stable_queue_growth * delays.get_path_delay();
+  is_link_saturated_ = has_shared_queue && !has_stable_queue && headroom < saturation_headroom;
+  is_queue_too_long_ = has_queue && !link.is_sole_flow() && headroom < min_displayable_headroom;
 
+  const Duration elapsed = std::min(now - *update_time_, max_update_interval);
   share_ = std::max(share_, initial_rate_ / link.get_line_rate());
   if (!has_queue) {
-    increase_share(std::min(now - *update_time_, max_update_interval), link);
+    increase_share(elapsed, link);
+  } else if (has_stable_queue) {
+    if (has_shared_queue && delays.get_recent_delay() < steady_delay &&
+        headroom > min_reclaim_headroom)
+      reclaim_share(elapsed);
   } else if (has_shared_queue &&
              now >= decrease_time_ + delays.get_round_trip_time() + decrease_interval) {
-    decrease_share(link, queue_delay, headroom);
+    decrease_share(link, queue_delay);
     decrease_time_ = now;
   }
   if (shared_line_rate_ && link.get_line_rate() > new_bottleneck_factor * *shared_line_rate_) {
@@ -146,14 +172,18 @@ void RateController::increase_share(Duration elapsed, const LinkEstimator& link)
   share_ += increase * to_seconds(elapsed);
 }
 
-void RateController::decrease_share(const LinkEstimator& link, Duration queue_delay,
-                                    Duration headroom) {
+// If the queue was that of other viewers after all, this makes it grow, and all of them back off.
+void RateController::reclaim_share(Duration elapsed) {
+  if (share_ < max_reclaimed_share) share_ += reclaim_increase * to_seconds(elapsed);
+  recovery_seconds_ += to_seconds(elapsed);
+}
+
+void RateController::decrease_share(const LinkEstimator& link, Duration queue_delay) {
   const double factor =
       std::max(max_decrease_factor - to_seconds(queue_delay), min_decrease_factor);
-  const double lower_bound =
-      protected_share * std::min(to_seconds(headroom) / to_seconds(protected_share_headroom), 1.0);
-  share_ =
-      std::min(share_, std::max(factor * link.get_busy_fraction() + fairness_share, lower_bound));
+  const bool is_repeated = shared_line_rate_ && recovery_seconds_ == 0;
+  share_ = is_repeated ? repeated_decrease_factor * share_
+                       : std::min(share_, factor * link.get_busy_fraction() + fairness_share);
   initial_rate_ = recovery_seconds_ = 0;
   shared_line_rate_ = link.get_line_rate();
 }
@@ -163,7 +193,8 @@ void RateController::update_ceiling(TimePoint now, const LinkEstimator& link,
   if (congestion_time_) {
     const Duration elapsed = now - *congestion_time_;
     ceiling_ = congestion_rate_ * (1 + std::pow(to_seconds(elapsed) / ceiling_doubling_seconds, 3));
-    if (elapsed > small_burst_duration) {
+    if (elapsed > small_burst_duration_) {
+      small_burst_duration_ = max_small_burst_duration;
       congestion_time_.reset();
       ceiling_ = std::numeric_limits<double>::infinity();
     }

@@ -6,7 +6,7 @@ namespace voxcast {
 
 // Decides how much of a viewer's link to use. Packet trains give the bottleneck's capacity but
 // show neither other flows nor a policer, so two controls reduce it:
-//   - a share of the capacity, which falls while a queue stands;
+//   - a share of the capacity, which falls when a queue forms or grows;
 //   - a ceiling, set when frame after frame loses many packets, as random loss does not.
 // Rates are in wire bytes per second.
 class RateController {
@@ -24,10 +24,14 @@ class RateController {
   // limit.
   void remove_ceiling();
 
+  // The part of the link that is this stream's, whether or not it uses it.
+  double get_share_rate(const LinkEstimator& link) const;
   double get_target_rate(const LinkEstimator& link) const;
   Pacing get_pacing(const LinkEstimator& link) const;
   // True while a queue that other flows share is about to make frames too late.
   bool is_link_saturated() const { return is_link_saturated_; }
+  // True while a queue is so long that no frame that enters it can be displayed.
+  bool is_queue_too_long() const { return is_queue_too_long_; }
 
  private:
   struct LossSnapshot {
@@ -38,7 +42,8 @@ class RateController {
 
   void update_share(TimePoint now, const LinkEstimator& link, Duration max_delay);
   void increase_share(Duration elapsed, const LinkEstimator& link);
-  void decrease_share(const LinkEstimator& link, Duration queue_delay, Duration headroom);
+  void reclaim_share(Duration elapsed);
+  void decrease_share(const LinkEstimator& link, Duration queue_delay);
   void update_ceiling(TimePoint now, const LinkEstimator& link, const TransmitCounters& counters);
 
   std::optional<TimePoint> update_time_;
@@ -46,7 +51,8 @@ class RateController {
   double initial_rate_ = 0;                                  // Until the first decrease.
   double demand_ = std::numeric_limits<double>::infinity();  // Falls at once, and rises slowly.
   bool is_link_saturated_ = false;
-  double recovery_seconds_ = 0;  // Observed without a queue since decrease_time_.
+  bool is_queue_too_long_ = false;
+  double recovery_seconds_ = 0;  // Of increases since decrease_time_.
   TimePoint decrease_time_;
   std::optional<double> shared_line_rate_;  // At decrease_time_.
 
@@ -55,6 +61,7 @@ class RateController {
   int lossy_interval_count_ = 0;
   std::optional<TimePoint> congestion_time_;  // Of the last congestive loss.
   double congestion_rate_ = 0;                // What the link delivered then.
+  Duration small_burst_duration_;
   double ceiling_ = std::numeric_limits<double>::infinity();
 };
 

@@ -10,6 +10,7 @@ constexpr std::size_t max_tracked_frame_count = 64;
 
 constexpr double loss_count_decay = 0.99;  // Per frame.
 constexpr double max_reliable_loss_count = 3.0;
+constexpr double max_loss_count = 4.0;  // Deltas resume 1 s after the last loss.
 
 }  // namespace
 
@@ -29,7 +30,7 @@ void ReferenceTracker::reduce_frame(const ReducedFrame& frame) {
   while (frames_.contains(index - 1) && frames_[index - 1].capture_time > frame.capture_time)
     --index;
   if (frames_.contains(index - 1) && !std::exchange(frames_[index - 1].is_reduced, true))
-    ++recent_loss_count_;
+    recent_loss_count_ = std::min(recent_loss_count_ + 1, max_loss_count);
   int intact_layer_count = frame.intact_layer_count;
   for (; frames_.contains(index) && intact_layer_count < max_layer_count; ++index) {
     intact_layer_count += std::countr_zero(frames_[index].delta_layer_mask >> intact_layer_count);

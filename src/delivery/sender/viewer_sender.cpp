@@ -11,6 +11,8 @@ namespace voxcast {
 namespace {
 
 constexpr Duration capacity_probe_interval = 100ms;  // Beyond one round trip.
+// Frames that enter an overlong queue only sustain it, but feedback shows its end late.
+constexpr Duration long_queue_frame_interval = 150ms;
 
 // Fractions of the frame interval that the viewer's decoder may use: on average, and for one frame.
 constexpr double mean_decode_load = 0.86;
@@ -127,8 +129,9 @@ TimePoint ViewerSender::queue_waiting_frame(TimePoint now) {
 }
 
 void ViewerSender::apply_feedback(TimePoint now, const MediaFeedback& feedback) {
-  rate_controller_.update_rate(now, transmitter_.get_link(), transmitter_.get_counters(),
-                               get_max_delay(transmitter_.get_delays(), base_layer_age_));
+  rate_controller_.update_rate(
+      now, transmitter_.get_link(), transmitter_.get_counters(),
+      get_max_delay(transmitter_.get_delays(), base_layer_age_, report_.deadline_age));
   if (!feedback.viewer_report) return;
   const ViewerReport& report = *feedback.viewer_report;
   if (report.reduced_frame && report.reduced_frame != report_.reduced_frame) {
@@ -177,7 +180,8 @@ double ViewerSender::compute_frame_size_limit(TimePoint now, const StoredFrame& 
       transmitter_, now, now - frame.local_capture_time,
       {.frame_size = level_selector_.get_mean_size(level_selector_.get_level()),
        .frame_interval = store_->get_frame_interval(),
-       .deadline_age = report_.deadline_age});
+       .deadline_age = report_.deadline_age,
+       .share_rate = rate_controller_.get_share_rate(transmitter_.get_link())});
 }
 
 // On a saturated link, the base layers alone might keep the queue full.
@@ -224,14 +228,14 @@ double ViewerSender::compute_wire_rate(double level) const {
 // On a link that is slower than the base layer, skipping frames lets the others arrive in time.
 bool ViewerSender::can_arrive_in_time(TimePoint now, TimePoint local_capture_time,
                                       double size) const {
-  return is_deliverable(transmitter_, now, now - local_capture_time, size);
+  return is_deliverable(transmitter_, now, now - local_capture_time, report_.deadline_age, size);
 }
 
 // Audio forms no trains. If it filled a low estimate of the capacity, nothing would ever raise it.
 bool ViewerSender::is_capacity_probe_due(TimePoint now) const {
   const DelayEstimator& delays = transmitter_.get_delays();
   return now > base_layer_send_time_ + delays.get_round_trip_time() + capacity_probe_interval &&
-         delays.get_last_delay() < get_max_delay(delays, base_layer_age_) &&
+         delays.get_last_delay() < get_max_delay(delays, base_layer_age_, report_.deadline_age) &&
          transmitter_.get_feedback_lateness(now) == 0ms;
 }
 
@@ -246,6 +250,9 @@ void ViewerSender::start_frame(TimePoint now, std::uint64_t frame_index) {
     update_level(now, frame_index);
   }
 
+  if (rate_controller_.is_queue_too_long() &&
+      now < base_layer_send_time_ + long_queue_frame_interval)
+    return;
   if (!can_arrive_in_time(now, frame.local_capture_time, level_selector_.get_mean_size(1)) &&
       !is_capacity_probe_due(now))
     return;

@@ -30,10 +30,12 @@ class InFlightLimitTest : public testing::Test {
   }
 
   double compute_packet_limit(Duration age, Duration deadline_age = 300ms) const {
-    return compute_size_limit(transmitter, now, age, {20'000, 33ms, deadline_age}) / fragment_size;
+    return compute_size_limit(transmitter, now, age, {20'000, 33ms, deadline_age, share_rate}) /
+           fragment_size;
   }
 
   TimePoint now{20ms};
+  double share_rate = 1000.0 * full_packet_size;
   CallbackTransport transport{[](const Bytes&) {}};
   FrameStore store;
   BlockTransmitter transmitter{transport, 1, TransportKind::Datagram, store, 0};
@@ -51,6 +53,18 @@ TEST_F(InFlightLimitTest, SubtractsThePacketsInFlight) {
   EXPECT_NEAR(compute_packet_limit(50ms), idle_limit - 40, 1);
 }
 
+TEST_F(InFlightLimitTest, CountsOnlyOnTheStreamsShareOfTheLink) {
+  share_rate /= 2;
+  EXPECT_NEAR(compute_packet_limit(50ms), 55, 1);
+}
+
+TEST(MaxDelay, UsesTheDeadlineOfAViewerWithASmallClockErrorOnALongPath) {
+  DelayEstimator delays;
+  delays.update_estimates(300ms, 0ms);
+  EXPECT_EQ(get_max_delay(delays, 50ms, 200ms), 5ms);
+  EXPECT_EQ(get_max_delay(delays, 50ms, 320ms), 120ms);
+}
+
 TEST_F(InFlightLimitTest, EndsWithTheLifetimeOfTheFrame) {
   EXPECT_GT(compute_packet_limit(300ms), 0);
   EXPECT_LT(compute_packet_limit(380ms), 0);
@@ -58,15 +72,15 @@ TEST_F(InFlightLimitTest, EndsWithTheLifetimeOfTheFrame) {
 
 TEST_F(InFlightLimitTest, RejectsABaseLayerBehindALongQueueUntilItHasDrained) {
   send_packets(now, 400);
-  EXPECT_FALSE(is_deliverable(transmitter, now, 50ms, 3000));
-  EXPECT_TRUE(is_deliverable(transmitter, now + 200ms, 50ms, 3000));
+  EXPECT_FALSE(is_deliverable(transmitter, now, 50ms, 300ms, 3000));
+  EXPECT_TRUE(is_deliverable(transmitter, now + 200ms, 50ms, 300ms, 3000));
 }
 
 TEST_F(InFlightLimitTest, StopsOnlyDetailWhileFeedbackIsOverdue) {
   send_packets(now, 40);
   now += 1s;
   EXPECT_LT(compute_packet_limit(50ms), 0);
-  EXPECT_TRUE(is_deliverable(transmitter, now, 50ms, 3000));
+  EXPECT_TRUE(is_deliverable(transmitter, now, 50ms, 300ms, 3000));
 }
 
 }  // namespace

@@ -36,6 +36,13 @@ TEST_F(LevelSelectorTest, DelaysASmallRiseLongerThanALargeOne) {
   EXPECT_NEAR(run_with_budget(46'000, 250ms), 46'000, 1);
 }
 
+TEST_F(LevelSelectorTest, DelaysALargeRiseAfterARecentFall) {
+  run_with_budget(40'000, 2s);
+  run_with_budget(20'000, 1s);
+  EXPECT_NEAR(run_with_budget(40'000, 350ms), 20'000, 1);
+  EXPECT_NEAR(run_with_budget(40'000, 200ms), 40'000, 1);
+}
+
 TEST(CostSample, ScalesTheLastCompleteFrameByTheBaseLayerAfterASceneCut) {
   RingBuffer<StoredFrame> frames;
   frames.push_back(make_test_frame(0));

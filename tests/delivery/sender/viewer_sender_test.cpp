@@ -149,6 +149,32 @@ TEST_F(ViewerSenderTest, SettlesBelowAPolicer) {
   EXPECT_GT(summary.mean_layer_count, 4.8);
 }
 
+TEST_F(ViewerSenderTest, ReclaimsAThirdOfTheLinkBehindAQueueThatDoesNotDrain) {
+  downlink.rate_mbps = 20;
+  run_for(2s);
+  for (int step = 0; step < 20; ++step) {
+    downlink.delay += 10ms;
+    run_for(50ms);
+  }
+  run_for(3s);
+  EXPECT_NEAR(run_for(2s).downlink_mbps, 6.5, 1);
+  downlink.delay -= 200ms;
+  run_for(4s);
+  EXPECT_EQ(run_for(1s).min_layer_count, test_layer_count);
+}
+
+TEST_F(ViewerSenderTest, SendsFewFramesIntoAQueueThatOutlastsThem) {
+  run_for(2s);
+  downlink.delay += max_frame_age;
+  run_for(2s);
+  const std::uint64_t frame_count = sender->get_status().sent_frame_count;
+  run_for(1s);
+  EXPECT_NEAR(sender->get_status().sent_frame_count - frame_count, 6, 1);
+  downlink.delay -= max_frame_age;
+  run_for(200ms);
+  EXPECT_GT(run_for(1s).frame_rate_hz, 20);
+}
+
 TEST_F(ViewerSenderTest, RestoresDetailAfterAStepInRoundTripTime) {
   run_for(2s);
   downlink.delay = uplink.delay = 90ms;
@@ -168,6 +194,15 @@ TEST_F(ViewerSenderTest, FollowsADecoderThatSlowsAndRecovers) {
   decode_nanoseconds_per_point /= 4;
   run_for(3s);
   EXPECT_EQ(played_frames.back().slices[test_layer_count - 1], 0xff);
+}
+
+TEST_F(ViewerSenderTest, CatchesUpWithinHalfASecondOfADecoderSlowingThreefold) {
+  decode_nanoseconds_per_point = 90;
+  run_for(3s);
+  const Duration initial_age = played_frames.back().age;
+  decode_nanoseconds_per_point *= 3;
+  run_for(500ms);
+  EXPECT_LT(run_for(1s).max_age, initial_age + max_playout_lateness + 40ms);
 }
 
 TEST_F(ViewerSenderTest, SendsTopLayersInKeyFormIfTheirDeltasDecodeTooSlowly) {
