@@ -102,6 +102,9 @@ Six of eight traced viewers had waited two round trips of 120 ms for their remot
 The other two had drawn four relays that did not answer. The lower initial margin was withdrawn: a link that turned jittery
 in its first seconds then started a search, which `JitterAndLossCauseNoFailover` forbids.
 
+The 267 ms were one lost Finished: that candidate blocked three answering standbys for 90 ms. A standby that has answered a later
+request now gets a trial too.
+
 ## A relay that is starting
 
 The client repeats a request until it is answered, and a relay decides each copy again. A starting relay thus refused the first copy
@@ -124,6 +127,17 @@ counted them as fresh. A new viewer that first reached such a relay might never 
 
 With 35 ms, about half of a marginal viewer's frames were displayed, and each one ended the stall. Other fixes to rate control landed
 between those runs, and one of the four was a shared link, not a distant relay.
+
+The scenarios that then failed now and again showed three more causes. A new primary had 400 ms for its first frame even if its frames
+were arriving too old. Such a primary started only the slow search. And a handover moved a viewer home while its region's frames came by
+a detour. Each was fixed with its scenario as the only measurement.
+
+## A saturated primary and a dead standby
+
+Standbys are replaced only while the primary answers pings, which shows that the link works. A relay at 23% of its CPU sent some frames and no
+pongs for 1.6 s, so the viewer neither replaced its standby, which had restarted, nor counted the primary as lost. A stall with only dead
+standbys now starts the urgent search. On ten seeds of `saturated_and_starting_relays.toml`, the five recoveries over a second went from
+1,508-2,297 ms to 959-1,524 ms.
 
 ## Structure
 

@@ -71,7 +71,8 @@ std::optional<SearchRate> RelaySearch::select_stall_rate(TimePoint now) const {
     return is_answering(connection) && connection.is_accepted() &&
            !connection.get_status().is_isolated;
   });
-  if (!stall_.is_primary_lost(now) || healthy_count >= min_healthy_relay_count) {
+  const bool needs_relay = stall_.is_primary_lost(now) || has_only_dead_standbys(now);
+  if (!needs_relay || healthy_count >= min_healthy_relay_count) {
     if (stall_duration < slow_search_rate.step_interval) return std::nullopt;
     return apply_backoff(slow_search_rate, stall_duration);
   }
@@ -79,6 +80,15 @@ std::optional<SearchRate> RelaySearch::select_stall_rate(TimePoint now) const {
   return pool_.count_connections(is_answering) > 0
              ? apply_backoff(urgent_search_rate, stall_duration)
              : urgent_search_rate;
+}
+
+// StandbyManager replaces none while the primary answers no pings, as a saturated one may not.
+bool RelaySearch::has_only_dead_standbys(TimePoint now) const {
+  const auto& connections = pool_.get_connections();
+  return connections.size() > 1 && std::ranges::all_of(connections, [&](const auto& connection) {
+           return connection.get() == pool_.get_primary() ||
+                  (!connection->is_responsive(now) && !connection->get_status().is_overloaded);
+         });
 }
 
 TimePoint RelaySearch::run_due_step(TimePoint now, const SearchRate& rate) {

@@ -32,6 +32,7 @@ class RelaySearch {
  private:
   // Returns nothing if the current sessions may suffice.
   std::optional<SearchRate> select_stall_rate(TimePoint now) const;
+  bool has_only_dead_standbys(TimePoint now) const;
   TimePoint run_due_step(TimePoint now, const SearchRate& rate);
   void close_surplus_sessions(TimePoint now);
   bool is_datagram_path_blocked(TimePoint now) const;
