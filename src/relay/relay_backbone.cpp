@@ -233,10 +233,10 @@ void RelayBackbone::propagate_load(TimePoint now) {
     if (!cluster_load) cluster_load = stage.subscriber->get_cluster_load();
   }
   budget_.set_cluster_full(cluster_load && cluster_load->spare_count <= cluster_load->excess_count);
-  // A lost viewer that has returned is in the reserve, so the two counts overlap.
+  // A viewer that returns after its session expired is in the reserve, so the two counts overlap.
   const std::size_t withheld_count =
       std::max(reserve_tracker_.compute_withheld_count(now, own_load, cluster_load),
-               budget_.count_awaited_viewers(now));
+               budget_.count_withheld_for_expired_sessions(now));
   const bool is_saturated =
       std::ranges::any_of(reports_, [](const auto& entry) { return entry.second.is_saturated; });
   budget_.set_withheld_count(is_saturated ? own_load.spare_count : withheld_count);

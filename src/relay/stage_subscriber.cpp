@@ -143,6 +143,8 @@ bool StageSubscriber::handle_message(TimePoint now, ConnectionId connection, Byt
       if (accept_capture_time(now, packet.capture_time)) merger_.add_audio(now, packet);
     }
     for (const ReceivedLayer& received : media.layers) {
+      // A saturated node has a backlog of the detail that it requested earlier.
+      if (request_.is_saturated() && received.layer_index > 0) continue;
       if (!accept_capture_time(now, received.frame_id.capture_time)) continue;
       if (const SharedLayer layer = make_shared_layer(received)) handle_layer(now, *link, layer);
     }
@@ -268,6 +270,7 @@ void StageSubscriber::fail_over(TimePoint now) {
 }
 
 void StageSubscriber::update_links(TimePoint now) {
+  for (const auto& link : links_) link->set_saturated(request_.is_saturated());
   request_.is_only_source = std::ranges::none_of(
       links_, [&](const auto& link) { return link->is_delivering(now) && !link->is_draining(); });
   std::vector<UpstreamLink*> kept_links = search_links(now);

@@ -1,10 +1,15 @@
 #pragma once
 
+#include <algorithm>
 #include <optional>
 
 #include "core/time.h"
 
 namespace voxcast {
+
+inline constexpr double overload_utilization = 0.9;
+// Ends an overload, and leaves room for another layer, which adds up to a third of the work.
+inline constexpr double normal_utilization = 0.7;
 
 // Turns the total busy time of a thread into consecutive samples of its utilization.
 class UtilizationMeter {
@@ -40,19 +45,29 @@ class UtilizationMeter {
 // of established sessions, and a thread this busy could not serve another viewer.
 class SaturationDetector {
  public:
+  static constexpr Duration min_sample_duration = 150ms;  // A relay has shed all detail by then.
+
   bool detect_saturation(TimePoint now, Duration busy_time) {
     if (const auto sample = meter_.poll_sample(now, busy_time)) {
-      is_saturated_ = sample->utilization >= saturated_utilization;
+      is_saturated_ =
+          sample->utilization >= (is_saturated_ ? normal_utilization : overload_utilization);
+      hello_limit_ =
+          is_saturated_ ? 0 : std::clamp(hello_limit_ * hello_limit_growth, 1, max_hello_limit);
+      hello_count_ = 0;
     }
     return is_saturated_;
   }
+  // The viewers that waited for the end of a saturation must not cause the next one together.
+  bool admit_hello() { return ++hello_count_ <= hello_limit_; }
 
  private:
-  static constexpr Duration min_sample_duration = 150ms;  // A relay has shed all detail by then.
-  static constexpr double saturated_utilization = 0.9;
+  static constexpr int hello_limit_growth = 8;  // For each sample.
+  static constexpr int max_hello_limit = 1 << 20;
 
   UtilizationMeter meter_{min_sample_duration};
   bool is_saturated_ = false;
+  int hello_limit_ = max_hello_limit;
+  int hello_count_ = 0;  // In the current sample.
 };
 
 }  // namespace voxcast

@@ -59,8 +59,11 @@ bool HandoverPolicy::is_target(TimePoint now, const RelayConnection& standby) co
 bool HandoverPolicy::is_improvement(const RelayConnection& session) const {
   const RelayConnection& primary = *pool_.get_primary();
   if (primary.get_status().is_draining || primary.is_unreachable(session)) return true;
-  // A move that the primary asked for changes both loads, so they are not compared again.
-  if (primary.get_load()) return session.is_active();
+  // The primary's next announcement asks other viewers to move, which must not end this trial.
+  if (primary.get_load() && session.is_active()) {
+    return session.get_load().value_or(EgressLoad{}).arrival_percent <=
+           primary.get_load()->arrival_percent;
+  }
   if (session.get_status().is_overloaded || session.get_load()) return false;
   if (session.get_kind() != primary.get_kind()) {
     return session.get_kind() == TransportKind::Datagram;

@@ -24,6 +24,8 @@ constexpr Duration max_base_layer_wait = 4ms;
 constexpr Duration min_detail_wait = 60ms;
 // A base layer announces detail unless this many frames before it had none.
 constexpr std::uint64_t detail_history_frame_count = 4;
+// Keeps two layers although their size varies.
+constexpr double steady_first_detail_level = 2.5;
 constexpr std::uint64_t max_saturated_frame_count = 2;  // In a row; the next is skipped.
 
 bool is_detail_arriving(const RingBuffer<StoredFrame>& frames, std::uint64_t frame_index) {
@@ -43,12 +45,14 @@ ViewerSender::ViewerSender(Transport& transport, ConnectionId connection, const 
 
 void ViewerSender::set_rate_limit(double rate_limit_mbps) {
   rate_limit_ = to_bytes_per_second(rate_limit_mbps);
-  // The first detail layer more than doubles the rate. If all viewers added it at the same limit, a
-  // relay could not approach the capacity of its egress in small steps.
-  if (is_egress_congested_ && rate_limit_ < compute_wire_rate(2)) {
-    rate_limit_ =
-        compute_wire_rate(rate_limit_ > compute_wire_rate(detail_threshold_level_) ? 2.5 : 1);
-  }
+}
+
+// The first detail layer doubles the rate. If all viewers added it at the same limit, a congested
+// relay could not approach the capacity of its egress in small steps.
+double ViewerSender::round_rate_limit() const {
+  if (!is_egress_congested_ || rate_limit_ >= compute_wire_rate(2)) return rate_limit_;
+  const bool rounds_up = rate_limit_ > compute_wire_rate(detail_threshold_level_);
+  return compute_wire_rate(rounds_up ? steady_first_detail_level : 1);
 }
 
 void ViewerSender::skip_frame(std::uint64_t frame_index) {
@@ -76,6 +80,7 @@ void ViewerSender::reset_frames(int resumed_layer_count) {
   resumed_layer_count_ = resumed_layer_count;
   first_detail_index_ = std::max<std::uint64_t>(store_->get_frames().get_end_index(), 1) - 1;
   frames_awaiting_detail_.clear();
+  skipped_frame_indexes_.clear();
   unit_selector_ = {};
   newest_capture_time_ = ClusterTime::min();
 }
@@ -155,6 +160,7 @@ Duration ViewerSender::get_max_audio_wait() const {
 
 Pacing ViewerSender::get_pacing() const {
   Pacing pacing = rate_controller_.get_pacing(transmitter_.get_link());
+  // A relay that allows only the base layer lacks CPU, and sends several frames in each pass.
   pacing.pads_blocks = options_.layer_limit == 1 && !is_egress_congested_;
   return pacing;
 }
@@ -203,10 +209,10 @@ void ViewerSender::update_level(TimePoint now, std::uint64_t frame_index) {
   level_selector_.add_frame(*sample.frame, view_filter_, sample.scale);
   if (resumed_layer_count_ > 0) resume_level(std::exchange(resumed_layer_count_, 0));
   if (sample.frame->prefix_layer_count > 1) {
-    rate_controller_.update_demand(std::min(compute_wire_rate(max_layer_count), rate_limit_),
+    rate_controller_.update_demand(std::min(compute_wire_rate(max_layer_count), round_rate_limit()),
                                    store_->get_frame_interval(), transmitter_.get_link());
   }
-  level_selector_.update_level(now, compute_budget(rate_limit_),
+  level_selector_.update_level(now, compute_budget(round_rate_limit()),
                                unit_selector_.is_chain_unreliable());
 }
 

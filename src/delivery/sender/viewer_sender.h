@@ -42,6 +42,7 @@ class ViewerSender final : public SenderBase {
   Pacing get_pacing() const override;
   Duration get_repair_age(bool is_urgent) const override;
 
+  double round_rate_limit() const;
   FrameCost compute_budget(double rate_limit) const;
   double compute_frame_size_limit(TimePoint now, const StoredFrame& frame) const;
   bool admit_frame(std::uint64_t frame_index);

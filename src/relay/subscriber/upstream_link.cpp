@@ -12,6 +12,8 @@ constexpr Duration max_round_trip_time = 400ms;
 // A link stops counting as a path after this many frame intervals without a fresh frame. By then an
 // encoder has reported that its rigs have stopped, if that is the cause.
 constexpr int missed_frame_limit = 6;
+// A saturated node waits this much longer, since a search would cost it and its peers handshakes.
+constexpr Duration saturated_frame_delay = 600ms;
 // A relay whose frames stop is probed with requests, and stops counting once they go unanswered.
 constexpr int probe_frame_count = 2;
 constexpr Duration probe_interval = 15ms;
@@ -22,7 +24,7 @@ constexpr Duration response_timeout = 350ms;  // Beyond a round trip.
 // If either node lacks CPU, the requests or their answers may be waiting in its socket.
 constexpr Duration saturated_response_timeout = 1500ms;
 // Handshakes alternate between the timeouts: the short one finds a restarted node quickly, and the
-// long one suffices for three round trips on any backbone path.
+// long one suffices on any backbone path.
 constexpr std::array<Duration, 2> handshake_timeouts = {1200ms, 500ms};
 constexpr Duration reconnect_delay = 100ms;
 // The search moves on after this long without progress; the link itself keeps trying.
@@ -73,7 +75,7 @@ TimePoint UpstreamLink::get_request_time() const {
         std::max(request_time_, first_unanswered_request_->time + round_trip_time_) + retry_delay;
   }
   const TimePoint probe_time = std::max(probe_start_time_, request_time_ + probe_interval);
-  return is_delivering(probe_time) ? std::min(time, probe_time) : time;
+  return probe_time < delivery_expiry_time_ ? std::min(time, probe_time) : time;
 }
 
 void UpstreamLink::update_health(TimePoint now, SubscriptionLevel level,
@@ -101,6 +103,10 @@ void UpstreamLink::update_health(TimePoint now, SubscriptionLevel level,
     const bool is_pending = now < pending_expiry_time_ || (is_idle && now < startup_expiry_time_);
     health_ = is_pending ? LinkHealth::Pending : LinkHealth::Failed;
   }
+}
+
+bool UpstreamLink::is_delivering(TimePoint now) const {
+  return now < delivery_expiry_time_ + (is_saturated_ ? saturated_frame_delay : 0ms);
 }
 
 void UpstreamLink::handle_connected(TimePoint now) {
@@ -162,8 +168,7 @@ void UpstreamLink::maintain_connection(TimePoint now) {
 TimePoint UpstreamLink::get_silence_deadline() const {
   if (!first_unanswered_request_) return no_timeout;
   return first_unanswered_request_->time + round_trip_time_ +
-         (request_.is_saturated() || is_overloaded() ? saturated_response_timeout
-                                                     : response_timeout);
+         (is_saturated_ || is_overloaded() ? saturated_response_timeout : response_timeout);
 }
 
 void UpstreamLink::reset_connection() {

@@ -37,6 +37,8 @@ class UpstreamLink {
   TimePoint get_request_time() const;
   // level is what the node needs from its links as a whole.
   void update_health(TimePoint now, SubscriptionLevel level, bool is_any_link_delivering);
+  // While this node has CPU for only the base layer, frames and answers wait in its own socket.
+  void set_saturated(bool is_saturated) { is_saturated_ = is_saturated; }
   void set_fallback_priority(std::uint32_t priority) { candidate_.fallback_priority = priority; }
 
   void handle_connected(TimePoint now);
@@ -57,7 +59,7 @@ class UpstreamLink {
   SubscriptionLevel get_level() const { return request_.level; }
   // As of the last update_health().
   LinkHealth get_health() const { return health_; }
-  bool is_delivering(TimePoint now) const { return now < delivery_expiry_time_; }
+  bool is_delivering(TimePoint now) const;
   // True if the next audio packet is not yet overdue.
   bool is_sending_media(TimePoint now) const {
     return now < media_time_ + audio_packet_duration * 5 / 4;
@@ -103,6 +105,7 @@ class UpstreamLink {
   TimePoint probe_start_time_ = no_timeout;
   TimePoint delivery_expiry_time_ = TimePoint::min();
   LinkHealth health_ = LinkHealth::Pending;
+  bool is_saturated_ = false;
   LinkScore score_;
 };
 

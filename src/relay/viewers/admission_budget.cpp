@@ -11,10 +11,10 @@ constexpr double full_detail_mbps = 10;
 // Refusing a viewer that fails over would evict it. A relay takes this multiple of its capacity,
 // which leaves each viewer half of the frames if every cap is reached.
 constexpr double failover_overcommit_factor = 2;
-// Most lost viewers have left for good, so a quarter of the capacity is reused at once. If they all
-// return, the overcommitment still covers the loss of half of the relays.
+// Most viewers whose session expires have left, so a quarter of the capacity is reused at once. If
+// they all return, the overcommitment still covers the loss of half of the relays.
 constexpr int reused_capacity_divisor = 4;
-constexpr Duration lost_viewer_timeout = 10min;
+constexpr Duration expired_session_hold_duration = 10min;
 
 std::int64_t compute_reserved_kbps(double base_layer_cap_mbps) {
   return std::llround(1000 * (base_layer_cap_mbps + AdmissionBudget::audio_cap_mbps));
@@ -51,6 +51,7 @@ AdmissionDecision AdmissionBudget::reserve_session(const AdmissionRequest& reque
   erase_reservation(previous.id);
   erase_reservation(request.replaced_id);
 
+  if (!request.is_standby) expiry_times_.erase(request.ticket_id);
   const Reservation reservation{
       .id = next_id_++,
       .viewer_id = request.viewer_id,
@@ -75,19 +76,20 @@ std::set<ReservationId> AdmissionBudget::get_superseded_ids() const {
   return superseded_ids_;
 }
 
-void AdmissionBudget::add_lost_viewer(TimePoint now) {
+void AdmissionBudget::add_expired_session(TimePoint now, const std::string& ticket_id) {
   const std::scoped_lock lock(mutex_);
-  viewer_loss_times_.push_back(now);
+  expiry_times_[ticket_id] = now;
 }
 
-std::size_t AdmissionBudget::count_awaited_viewers(TimePoint now) {
+std::size_t AdmissionBudget::count_withheld_for_expired_sessions(TimePoint now) {
   const std::scoped_lock lock(mutex_);
-  while (!viewer_loss_times_.empty() && now - viewer_loss_times_.front() > lost_viewer_timeout) {
-    viewer_loss_times_.pop_front();
-  }
+  std::erase_if(expiry_times_, [&](const auto& entry) {
+    return now - entry.second > expired_session_hold_duration;
+  });
   const std::int64_t capacity =
       static_cast<std::int64_t>(viewer_count_) + count_spare_viewers(false, default_rate_kbps, {});
-  return clamp_count(std::ssize(viewer_loss_times_) - capacity / reused_capacity_divisor);
+  return clamp_count(std::min(std::ssize(expiry_times_), capacity) -
+                     (capacity + reused_capacity_divisor - 1) / reused_capacity_divisor);
 }
 
 double AdmissionBudget::get_egress_share_mbps(std::size_t viewer_count) const {

@@ -1,7 +1,6 @@
 #pragma once
 
 #include <atomic>
-#include <deque>
 #include <map>
 #include <mutex>
 #include <set>
@@ -48,9 +47,9 @@ class AdmissionBudget {
 
   // Call when an active session expires. Its viewer may only be asleep, and return with its resume
   // token after its capacity has gone to another.
-  void add_lost_viewer(TimePoint now);
-  // Returns for how many lost viewers capacity must be withheld from new ones.
-  std::size_t count_awaited_viewers(TimePoint now);
+  void add_expired_session(TimePoint now, const std::string& ticket_id);
+  // Returns for how many such viewers capacity must be withheld from new ones.
+  std::size_t count_withheld_for_expired_sessions(TimePoint now);
 
   // The part of the relay's egress that belongs to a shard with viewer_count viewers.
   double get_egress_share_mbps(std::size_t viewer_count) const;
@@ -84,7 +83,7 @@ class AdmissionBudget {
   ReservationMap reservations_;
   std::map<ReservationId, ReservationMap::iterator> reservations_by_id_;
   std::set<ReservationId> superseded_ids_;
-  std::deque<TimePoint> viewer_loss_times_;
+  std::map<std::string, TimePoint> expiry_times_;  // By ticket, until it is admitted again.
   ReservationId next_id_ = 1;
   std::size_t viewer_count_ = 0;
   std::int64_t reserved_kbps_ = 0;

@@ -5,9 +5,8 @@ namespace {
 
 // A frame interval: a relay works in one burst for each frame.
 constexpr Duration min_sample_duration = 33ms;
-constexpr double overload_utilization = 0.9;
-// Ends an overload, and leaves room for another layer, which adds up to a third of the work.
-constexpr double normal_utilization = 0.7;
+// A sample in which an overload begins includes the idle time before it.
+constexpr Duration overload_busy_duration = 120ms;
 // An overload that outlasts the viewers' playout delay sheds further layers until its backlog has
 // drained. Only the base layer is left after about 150 ms.
 constexpr Duration harmless_overload_duration = 70ms;
@@ -28,7 +27,7 @@ void CpuGovernor::update_layer_limit(TimePoint now, Duration busy_time, int laye
   const auto [duration, utilization] = *sample;
 
   // A single stall falls within one sample, and says nothing about capacity.
-  if (utilization >= overload_utilization) {
+  if (utilization >= overload_utilization || utilization * duration >= overload_busy_duration) {
     if (overload_duration_ > 0us) shed_layers(duration, layer_count);
     overload_duration_ += duration;
   }

@@ -30,7 +30,7 @@ constexpr double min_base_layer_fraction = 0.7;
 constexpr double initial_increase_fraction = 0.007;
 constexpr double increase_fraction_growth = 1.15;
 constexpr double max_increase_fraction = 0.3;
-// Without detail to lose, an overshoot of the capacity drops base layers.
+// Applies while an overshoot would drop base layers, or feedback has yet to report one.
 constexpr double cautious_increase_fraction = 0.015;
 // A delivered rate this far above the capacity shows that the bottleneck is gone.
 constexpr double recovered_capacity_factor = 1.15;
@@ -146,16 +146,16 @@ void EgressGovernor::decrease_budget(double base_layer_mbps) {
 void EgressGovernor::increase_budget() {
   auto& [capacity_mbps, peak_capacity_mbps, budget_mbps, increase_fraction] = *bottleneck_;
   if (mean_loss_ < min_congestive_loss) peak_capacity_mbps = 0;
-  if (std::min(delivered_mbps_, egress_mbps_) > recovered_capacity_factor * capacity_mbps) {
-    increase_fraction = max_increase_fraction;
-  }
-  increase_fraction = std::min(increase_fraction * increase_fraction_growth, max_increase_fraction);
-  if (base_layer_load_ > 1 && increase_fraction < max_increase_fraction)
-    increase_fraction = std::min(increase_fraction, cautious_increase_fraction);
+  const bool is_recovered =
+      std::min(delivered_mbps_, egress_mbps_) > recovered_capacity_factor * capacity_mbps;
   const bool awaits_feedback =
-      egress_mbps_ > std::max(capacity_mbps, recovered_capacity_factor * delivered_mbps_) &&
-      increase_fraction < max_increase_fraction;
-  budget_mbps *= 1 + (awaits_feedback ? cautious_increase_fraction : increase_fraction);
+      egress_mbps_ > std::max(capacity_mbps, recovered_capacity_factor * delivered_mbps_);
+  const bool is_cautious = base_layer_load_ > 1 || awaits_feedback;
+  increase_fraction =
+      is_recovered ? max_increase_fraction
+                   : std::min(increase_fraction * increase_fraction_growth,
+                              is_cautious ? cautious_increase_fraction : max_increase_fraction);
+  budget_mbps *= 1 + increase_fraction;
 }
 
 }  // namespace voxcast

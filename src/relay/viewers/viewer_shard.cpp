@@ -247,9 +247,11 @@ void ViewerShard::run_maintenance(TimePoint now) {
   const std::set<ReservationId> superseded_ids = budget_.get_superseded_ids();
   std::set<ConnectionId> expired_connections;
   for (const auto& [connection, session] : sessions_) {
-    if (session.has_expired(now) && session.sender && !session.is_abandoned)
-      budget_.add_lost_viewer(now);
-    if (session.has_expired(now) || superseded_ids.contains(session.access.reservation_id)) {
+    const bool has_expired = session.has_expired(now);
+    if (has_expired && session.sender && !session.is_abandoned) {
+      budget_.add_expired_session(now, session.access.ticket->id);
+    }
+    if (has_expired || superseded_ids.contains(session.access.reservation_id)) {
       expired_connections.insert(connection);
     }
   }

@@ -1,6 +1,5 @@
 #include "transport/datagram/udp_socket.h"
 
-#include <linux/filter.h>
 #include <netinet/in.h>
 #include <netinet/udp.h>
 
@@ -14,6 +13,7 @@
 #include "transport/datagram/datagram_header.h"
 #include "transport/datagram/receive_batch.h"
 #include "transport/datagram/send_batch.h"
+#include "transport/datagram/socket_filter.h"
 #include "transport/socket_option.h"
 
 namespace voxcast {
@@ -94,6 +94,11 @@ class BatchedUdpSocket final : public UdpSocket, private StateMachine {
   }
 
   void share_port() override { set_socket_option(native_descriptor_, SOL_SOCKET, SO_REUSEPORT, 1); }
+
+  void set_viewer_handshakes_dropped(bool is_dropped) override {
+    if (is_dropped) return attach_handshake_filter(native_descriptor_);
+    set_socket_option(native_descriptor_, SOL_SOCKET, SO_DETACH_FILTER, 0);
+  }
 
   void send_runs(std::span<const DatagramRun> runs) {
     if (backlog_.empty()) {
@@ -213,21 +218,6 @@ void LoopBuffers::flush_output() {
   if (!sending_socket) return;
   std::exchange(sending_socket, nullptr)->send_runs(send_batch.get_runs());
   send_batch.clear();
-}
-
-// The filter reads the UDP payload and returns the index of a socket, in the order of binding.
-bool attach_shard_filter(int descriptor, std::uint32_t shard_count) {
-  sock_filter instructions[] = {
-      BPF_STMT(BPF_LD | BPF_W | BPF_ABS, datagram_session_id_offset),
-      BPF_JUMP(BPF_JMP | BPF_JSET, node_session_flag, 0, 1),
-      BPF_STMT(BPF_RET, 0),
-      BPF_STMT(BPF_ALU | BPF_MOD, shard_count),
-      BPF_STMT(BPF_ALU | BPF_ADD, 1),
-      BPF_STMT(BPF_RET | BPF_A, 0),
-  };
-  const sock_fprog program{std::size(instructions), instructions};
-  return setsockopt(descriptor, SOL_SOCKET, SO_ATTACH_REUSEPORT_CBPF, &program, sizeof(program)) ==
-         0;
 }
 
 }  // namespace

@@ -1,7 +1,10 @@
 #include "transport/datagram/udp_transport.h"
 
+#include <utility>
+
 #include "runtime/clock.h"
 #include "transport/datagram/datagram_header.h"
+#include "transport/datagram/dtls_handshake.h"
 #include "transport/resolver.h"
 
 namespace voxcast {
@@ -25,20 +28,36 @@ UdpTransport::UdpTransport(EventLoop& loop, std::shared_ptr<const DtlsContext> c
   loop_.add_state_machine(*endpoint_);
 }
 
-UdpTransport::~UdpTransport() { loop_.remove_state_machine(*endpoint_); }
+UdpTransport::~UdpTransport() {
+  if (saturation_timer_) loop_.cancel_timer(*saturation_timer_);
+  loop_.remove_state_machine(*endpoint_);
+}
 
 Status UdpTransport::bind_socket(const SocketAddress& address, const UdpSocketOptions& options) {
   const auto receiver = [this](TimePoint now, const SocketAddress& source, ByteSpan datagram) {
-    if (accepts_connections_ &&
-        saturation_detector_.detect_saturation(now, loop_.get_busy_time(now)) &&
-        is_viewer_handshake(datagram))
-      return;
+    if (accepts_connections_ && !admit_datagram(now, datagram)) return;
     if (has_handler_) endpoint_->handle_datagram(now, source, datagram);
   };
   auto socket = UdpSocket::open(loop_, address, receiver, options);
   VOXCAST_RETURN_IF_ERROR(socket);
   (address.is_ipv4() ? ipv4_socket_ : ipv6_socket_) = *std::move(socket);
   return {};
+}
+
+bool UdpTransport::admit_datagram(TimePoint now, ByteSpan datagram) {
+  update_saturation(now);
+  if (!is_viewer_handshake(datagram)) return true;
+  return !saturation_timer_ && (!is_client_hello(datagram) || saturation_detector_.admit_hello());
+}
+
+// Even reading the repeated hellos of stalled viewers can take a third of a starved thread's CPU.
+void UdpTransport::update_saturation(TimePoint now) {
+  const bool is_saturated = saturation_detector_.detect_saturation(now, loop_.get_busy_time(now));
+  if (is_saturated == saturation_timer_.has_value()) return;
+  get_bound_socket()->set_viewer_handshakes_dropped(is_saturated);
+  if (!is_saturated) return loop_.cancel_timer(*std::exchange(saturation_timer_, std::nullopt));
+  saturation_timer_ = loop_.start_periodic_timer(
+      SaturationDetector::min_sample_duration, [this](TimePoint time) { update_saturation(time); });
 }
 
 void UdpTransport::set_handler(ConnectionHandler& handler) {

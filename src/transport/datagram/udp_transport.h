@@ -32,6 +32,8 @@ class UdpTransport final : public Transport, private DatagramSink {
   std::size_t get_queued_size(ConnectionId) const override { return 0; }
 
  private:
+  bool admit_datagram(TimePoint now, ByteSpan datagram);
+  void update_saturation(TimePoint now);
   void send_datagram(const SocketAddress& destination, ByteSpan datagram) override;
   MutableByteSpan get_send_buffer() override;
   UdpSocket* get_bound_socket() { return ipv4_socket_ ? ipv4_socket_.get() : ipv6_socket_.get(); }
@@ -41,6 +43,7 @@ class UdpTransport final : public Transport, private DatagramSink {
   bool accepts_connections_;
   bool has_handler_ = false;
   SaturationDetector saturation_detector_;
+  std::optional<EventLoop::TimerId> saturation_timer_;  // Set while the thread is saturated.
   std::unique_ptr<UdpSocket> ipv4_socket_;
   std::unique_ptr<UdpSocket> ipv6_socket_;
   std::shared_ptr<DatagramEndpoint> endpoint_;  // DNS lookups hold weak references.

@@ -283,6 +283,30 @@ TEST_F(ViewerSenderTest, OmitsASkippedFrame) {
             store.get_frames().get_end_index() - first_index - 1);
 }
 
+TEST_F(ViewerSenderTest, PadsABacklogOfBaseLayersIntoOneBatchAtALayerLimitOfOne) {
+  sender->set_layer_limit(1);
+  run_for(1s);
+  std::vector<Bytes> messages;
+  CallbackTransport transport([&](Bytes message) { messages.push_back(std::move(message)); });
+  make_media_sender(transport, 1, store,
+                    {.layer_limit = 1, .resume_point = ResumePoint{get_cluster_time() - 160ms}})
+      ->send_base_layers(now);
+
+  CallbackTransport feedback_transport([](const Bytes&) {});
+  MediaReceiver receiver(feedback_transport, 1, 0);
+  std::size_t layer_count = 0;
+  for (const Bytes& message : messages) {
+    EXPECT_EQ(message.size() == max_datagram_message_size, &message != &messages.back());
+    for (const ReceivedLayer& layer : receiver.handle_message(now, message).layers) {
+      const auto& frames = store.get_frames();
+      const Bytes& expected =
+          frames[frames.get_end_index() - 3 + layer_count++].layers[0]->slices[0].key_payload;
+      EXPECT_TRUE(std::ranges::equal(layer.units[0].payload, expected));
+    }
+  }
+  EXPECT_EQ(layer_count, 3U);
+}
+
 TEST_F(ViewerSenderTest, NeverSendsMediaFromBeforeTheEarliestCaptureTime) {
   downlink.loss_probability = 0.1;
   run_for(1s);

@@ -84,14 +84,20 @@ TEST(AdmissionBudget, WithholdsFreedCapacityAtOnce) {
   EXPECT_EQ(budget.reserve_session(make_request(2)).result, JoinResult::Admitted);
 }
 
-TEST(AdmissionBudget, AwaitsLostViewersBeyondAQuarterOfTheCapacityForTenMinutes) {
+TEST(AdmissionBudget, WithholdsUpToThreeQuartersOfTheCapacityForExpiredSessions) {
   AdmissionBudget budget({.max_viewer_count = 80});
-  for (int index = 0; index < 10; ++index) budget.add_lost_viewer(TimePoint(0min));
-  EXPECT_EQ(count_admissions(budget, 0, false), 40);
-  EXPECT_EQ(budget.count_awaited_viewers(TimePoint(1min)), 0U);
-  for (int index = 0; index < 15; ++index) budget.add_lost_viewer(TimePoint(2min));
-  EXPECT_EQ(budget.count_awaited_viewers(TimePoint(9min)), 15U);
-  EXPECT_EQ(budget.count_awaited_viewers(TimePoint(11min)), 5U);
+  const auto expire_sessions = [&](Duration time, int first_id, int end_id) {
+    for (int id = first_id; id < end_id; ++id) {
+      budget.add_expired_session(TimePoint(time), std::to_string(id));
+    }
+    return budget.count_withheld_for_expired_sessions(TimePoint(time));
+  };
+  EXPECT_EQ(expire_sessions(0min, 0, 10), 0U);
+  EXPECT_EQ(expire_sessions(1min, 5, 25), 15U);
+  budget.reserve_session(make_request(7, true));
+  EXPECT_EQ(budget.count_withheld_for_expired_sessions(TimePoint(1min)), 14U);
+  EXPECT_EQ(expire_sessions(2min, 25, 500), 30U);
+  EXPECT_EQ(budget.count_withheld_for_expired_sessions(TimePoint(13min)), 0U);
 }
 
 TEST(AdmissionBudget, LimitsStandbySessionsPerTicket) {

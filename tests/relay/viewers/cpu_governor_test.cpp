@@ -72,7 +72,7 @@ TEST_F(CpuGovernorTest, DrainsTheBacklogOfALargeOverloadAndRecovers) {
 
 TEST_F(CpuGovernorTest, SkipsFramesOnlyWhileTheBaseLayerIsTooMuch) {
   for (int index = 0; index < 30; ++index) advance_time(frame_interval, frame_interval);
-  EXPECT_LT(governor.get_frame_fraction(), 1);
+  EXPECT_DOUBLE_EQ(30 * governor.get_frame_fraction(), 20);
   advance_time(frame_interval, frame_interval / 2);
   EXPECT_EQ(governor.get_frame_fraction(), 1);
   EXPECT_TRUE(governor.is_saturated());

@@ -2,6 +2,9 @@
 
 #include <gtest/gtest.h>
 
+#include <thread>
+
+#include "transport/datagram/datagram_header.h"
 #include "transport/datagram/send_batch.h"
 
 namespace voxcast {
@@ -49,6 +52,45 @@ TEST_P(UdpSocketTest, PollingLosesNoDatagramAndEndsWhenIdle) {
     int iteration_count = 0;
     EXPECT_FALSE(loop.run_until([&] { return ++iteration_count > 25; }, 100ms));
   }
+}
+
+TEST_P(UdpSocketTest, SlowReceiverDoesNotDelayTimersUntilTheSocketIsEmpty) {
+  constexpr int datagram_count = 64;
+  int received_count = 0;
+  int count_at_timer = 0;
+  const auto receiver = open_socket([&](TimePoint, const SocketAddress&, ByteSpan) {
+    if (++received_count == 1)
+      loop.start_timer(0ms, [&](TimePoint) { count_at_timer = received_count; });
+    std::this_thread::sleep_for(100us);
+  });
+  // Increasing sizes prevent GSO.
+  for (int size = 1; size <= datagram_count; ++size) {
+    receiver->send_datagram(receiver->get_local_address(), Bytes(size));
+  }
+  ASSERT_TRUE(loop.run_until([&] { return received_count == datagram_count; }, 20s));
+  EXPECT_GT(count_at_timer, 0);
+  EXPECT_LT(count_at_timer, datagram_count);
+}
+
+TEST_P(UdpSocketTest, DropsOnlyTheHandshakesOfViewersOnRequest) {
+  std::vector<DatagramSessionId> session_ids;
+  const auto socket = open_socket([&](TimePoint, const SocketAddress&, ByteSpan datagram) {
+    session_ids.push_back(parse_datagram_header(datagram).value().session_id);
+  });
+  const auto send_datagram = [&](DatagramType type, DatagramSessionId session_id) {
+    Bytes datagram(100 + session_id % 16);  // Increasing sizes prevent GSO.
+    write_datagram_header({type, session_id}, datagram);
+    socket->send_datagram(socket->get_local_address(), datagram);
+  };
+  socket->set_viewer_handshakes_dropped(true);
+  send_datagram(DatagramType::Handshake, 1);
+  send_datagram(DatagramType::Message, 2);
+  send_datagram(DatagramType::Handshake, node_session_flag + 3);
+  ASSERT_TRUE(loop.run_until([&] { return session_ids.size() >= 2; }, 20s));
+  socket->set_viewer_handshakes_dropped(false);
+  send_datagram(DatagramType::Handshake, 4);
+  ASSERT_TRUE(loop.run_until([&] { return session_ids.size() >= 3; }, 20s));
+  EXPECT_EQ(session_ids, (std::vector<DatagramSessionId>{2, node_session_flag + 3, 4}));
 }
 
 TEST_P(UdpSocketTest, ReceiverMayDestroyItsSocket) {
