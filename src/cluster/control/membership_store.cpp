@@ -1,5 +1,7 @@
 #include "cluster/control/membership_store.h"
 
+#include "protocol/message_codec.h"
+
 namespace voxcast {
 namespace {
 
@@ -10,8 +12,9 @@ const std::string node_prefix = "/voxcast/membership/nodes/";
 const std::string stage_prefix = "/voxcast/membership/stages/";
 
 constexpr std::size_t max_put_count = 100;  // Below the store's limit for one transaction.
-// Leaves room for the later changes of an operator, which each add a microsecond.
-constexpr ClusterTime max_restored_change_time(Duration::max() / 2);
+// Keeps an operator's later changes within the times that messages between nodes can carry.
+constexpr ClusterTime max_restored_change_time(Duration(FieldCodec<Duration>::max_magnitude_us /
+                                                        2));
 
 template <typename Record>
 Status parse_entries(const std::vector<KeyValue>& entries, std::vector<Record>& records) {
