@@ -27,7 +27,7 @@ bool is_rig_partitioned(const Plan& plan, std::span<const FaultRecord> faults, i
 }
 
 void add_capture(CaptureLog& log, const Plan& plan, std::span<const FaultRecord> faults,
-                 std::span<const PublishedImage> images, std::int64_t frame_index,
+                 std::vector<PublishedImage> images, std::int64_t frame_index,
                  TimePoint time_zero) {
   const int stage_index = plan.nodes[images.front().node_index].stage_index;
 
@@ -37,13 +37,13 @@ void add_capture(CaptureLog& log, const Plan& plan, std::span<const FaultRecord>
     common_delay = std::min(common_delay, frame->output_delay);
     log.output_delays.add_sample(frame->output_delay);
   }
-  // An encoder stamps a frame with the earliest of the images that reached it, which may be any of
-  // them. Frames are matched to the nearest record, so the record has the middle of their range.
-  const auto [first, last] = std::ranges::minmax(
-      images, {}, [](const PublishedImage& image) { return image.frame->timestamp; });
-  const ClusterTime timestamp =
-      first.frame->timestamp + (last.frame->timestamp - first.frame->timestamp) / 2;
-  const RunTime time = first.frame->capture_time - time_zero;
+  // An encoder groups images around their median, and stamps the frame with the earliest that
+  // reached it. Frames are matched to the nearest record, so the record lies between those two.
+  std::ranges::sort(images, {}, [](const PublishedImage& image) { return image.frame->timestamp; });
+  const RigFeedFrame& first = *images.front().frame;
+  const RigFeedFrame& median = *images[images.size() / 2].frame;
+  const ClusterTime timestamp = first.timestamp + (median.timestamp - first.timestamp) / 2;
+  const RunTime time = first.capture_time - time_zero;
   log.captures[stage_index].push_back({timestamp, time, frame_index});
 
   const Duration max_latency =

@@ -32,12 +32,16 @@ Result<std::unique_ptr<CaptureSource>> CaptureSource::create(const Plan& plan,
   source->is_precomputed_.resize(count_scene_frames(plan));
 
   const double frame_rate_hz = plan.scenario.capture.frame_rate_hz;
+  double max_clock_drift_ppm = 0;
+  for (const NodePlan& node : plan.nodes)
+    max_clock_drift_ppm = std::max(max_clock_drift_ppm, std::abs(node.clock_drift_ppm));
   for (const int node_index : source->rig_node_indices_) {
     auto feed =
         RigFeed::create({.frame_rate_hz = frame_rate_hz,
                          .frame_count = std::llround(to_seconds(plan.duration) * frame_rate_hz),
                          .sensor_latency = plan.nodes[node_index].sensor_latency,
                          .clock_drift_ppm = plan.nodes[node_index].clock_drift_ppm,
+                         .max_clock_drift_ppm = max_clock_drift_ppm,
                          .min_timebase_start = min_timebase_start});
     VOXCAST_RETURN_IF_ERROR(feed);
     for (std::int64_t frame_index = 0; RigFeedFrame & frame : (*feed)->get_frames()) {

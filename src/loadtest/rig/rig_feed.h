@@ -15,6 +15,7 @@ struct RigFeedSettings {
   std::int64_t frame_count = 0;  // Of the whole run.
   Duration sensor_latency{};
   double clock_drift_ppm = 0;
+  double max_clock_drift_ppm = 0;  // The largest magnitude among all rigs.
   ClusterTime min_timebase_start;
 };
 

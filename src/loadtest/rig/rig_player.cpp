@@ -3,7 +3,6 @@
 #include <cmath>
 
 #include "config/config_file.h"
-#include "loadtest/rig/rig_feed.h"
 #include "node/role_host.h"
 #include "rig/rig_server.h"
 #include "runtime/clock.h"
@@ -13,6 +12,9 @@ namespace {
 
 // How soon the player notices time zero or the end of a rig_delay.
 constexpr Duration control_poll_interval = 50ms;
+// In frame intervals. Near 0.5, images with different frame indices would be simultaneous although
+// they were rendered an interval apart, and a fused frame would match no single capture.
+constexpr double max_camera_phase = 0.375;
 
 // Publishes a feed's images through a RigServer, as a camera driver would. The server runs on the
 // rig's drifting clock.
@@ -58,9 +60,8 @@ class RigPlayer : public ConnectionHandler {
     return start_time_ + std::chrono::round<Duration>((time - start_time_) * clock_rate_);
   }
 
-  // The camera runs freely on the rig's clock; frame_index is that of the nearest nominal instant.
   TimePoint get_capture_time(TimePoint time_zero, std::int64_t frame_index) const {
-    const double phase = std::remainder(frame_index * (1 / clock_rate_ - 1), 1.0);
+    const double phase = get_camera_phase(settings_, frame_index);
     return time_zero + from_seconds((frame_index + phase) / settings_.frame_rate_hz);
   }
 
@@ -104,6 +105,13 @@ class RigPlayer : public ConnectionHandler {
 };
 
 }  // namespace
+
+double get_camera_phase(const RigFeedSettings& settings, std::int64_t frame_index) {
+  if (settings.max_clock_drift_ppm == 0) return 0;
+  const double period = 2 * max_camera_phase / (settings.max_clock_drift_ppm * 1e-6);
+  return std::abs(std::remainder(frame_index, period)) *
+         (1 / (1 + settings.clock_drift_ppm * 1e-6) - 1);
+}
 
 Status run_rig_player(const std::filesystem::path& config_path, const NodeName& name,
                       const std::string& feed_path) {

@@ -44,14 +44,14 @@ TEST_F(CaptureSourceTest, RendersWhatExceedsTheMemoryLimitDuringTheRun) {
             SceneGenerator(plan_.stages[0].scene).render_image(2, frame_index / 30.0));
 }
 
-TEST_F(CaptureSourceTest, LogHasMiddleTimestampAndOnTimeRigs) {
+TEST_F(CaptureSourceTest, LogHasTimestampBetweenEarliestAndMedianAndOnTimeRigs) {
   log_image(0, 0, 0ms);
   log_image(1, 0, 80ms);
   log_image(3, 0, 1ms);
   log_image(0, 2, 80ms);
   log_image(1, 2, 80ms);
   const CaptureLog log = read_capture_log(plan_, *source_, {});
-  EXPECT_THAT(log.captures[0], testing::ElementsAre(CaptureRecord{ClusterTime(-1500us), 0ms, 0},
+  EXPECT_THAT(log.captures[0], testing::ElementsAre(CaptureRecord{ClusterTime(-2000us), 0ms, 0},
                                                     CaptureRecord{ClusterTime(65500us), 66ms, 2}));
   EXPECT_THAT(log.deliveries.list_on_time_rigs(plan_, 0, 0), testing::ElementsAre(0, 3));
   EXPECT_THAT(log.deliveries.list_on_time_rigs(plan_, 0, 2), testing::ElementsAre(0, 1));
