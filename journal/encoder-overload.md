@@ -100,3 +100,8 @@ postpones probes; and the limit is 100 ms. `docs/performance/pipeline.md` has th
 
 Not built: subscribing to fewer rigs, which would cut the per-message cost but leaves parts of the surface unseen, with
 only 3 mm between the base layer's error and P5's limit; and reconnecting to discard a backlog, which the lease made small.
+
+In simulation the same case gave 5.5 to 6 fps, before and after these changes, because the simulated encoder paid for
+all samples whatever it asked of the rigs. It now pays for the requested samples plus the equivalent of 45,000, which
+gives the ratio of real processes: about 1.5 ms a frame against 8. That yields 22 to 28 fps on four seeds, as real processes
+do. The simulator still does not charge for draining a backlog, so it lacks their initial freeze of 0.5 s.

@@ -79,6 +79,7 @@ EncoderNodeStatus EncoderNode::get_status() const {
     entry.name = name;
     entry.state = publisher_.get_stage_state(name);
     entry.layer_limit = get_layer_limit(publisher_.get_demand(name));
+    entry.max_sample_count = stage.effort_controller.get_image_limits().max_sample_count;
     entry.subscribers = publisher_.get_subscribers(name);
     entry.rigs = stage.rigs->get_status();
   }

@@ -36,6 +36,7 @@ struct EncoderStageStatus {
   StageStateVersion state;
   int layer_limit = 1;  // 1, or max_layer_count while a subscriber needs all layers.
   bool is_streaming = false;
+  std::uint32_t max_sample_count = unlimited_sample_count;  // Requested of all rigs together.
   Duration frame_age{};  // Of the newest base layer when it was published.
   std::uint64_t frame_count = 0;
   std::uint64_t reduced_frame_count = 0;  // Started with a lowered effort, for lack of CPU.

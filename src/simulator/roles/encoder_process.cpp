@@ -11,6 +11,9 @@ namespace {
 constexpr double pipeline_parallelism = 4;
 // How many times less CPU time a frame takes without fusion.
 constexpr int subsampling_speedup = 6;
+// The fixed cost of a subsampled frame, in samples. On real processes, a frame of 6,000 samples
+// costs a standby about a sixth of one of 300,000.
+constexpr std::size_t overhead_sample_count = 45'000;
 
 // Under cpu_limit a job runs in slices, so that it speeds up when the limit is reverted.
 constexpr Duration throttled_slice_duration = 10ms;
@@ -32,7 +35,11 @@ class CatalogPipeline : public StagePipeline {
     const ContentSample& sample = node_.environment.catalog.get_frame(stage_index_, frame_index);
     next_fusion_job_ = {frame.capture_time, &sample,
                         std::min<int>(parameters.layer_limit, sample.layers.size()),
-                        parameters.key_only};
+                        parameters.key_only, sample.rig_sample_count};
+    if (parameters.key_only) {
+      next_fusion_job_->sample_count = std::min<std::size_t>(
+          sample.rig_sample_count, get_max_sample_count() + overhead_sample_count);
+    }
     if (!fusion_job_) start_next_fusion();
   }
 
@@ -42,7 +49,14 @@ class CatalogPipeline : public StagePipeline {
     const ContentSample* sample = nullptr;
     int layer_count = 0;
     bool key_only = false;
+    std::size_t sample_count = 0;
   };
+
+  // Simulated images have no samples that the rigs could omit.
+  std::size_t get_max_sample_count() const {
+    const std::vector<EncoderStageStatus> stages = encoder_.get_status().stages;
+    return std::ranges::find(stages, stage_name_, &EncoderStageStatus::name)->max_sample_count;
+  }
 
   // Runs task when cpu_time has been spent.
   void spend_cpu_time(Duration cpu_time, std::function<void()> task) {
@@ -69,7 +83,7 @@ class CatalogPipeline : public StagePipeline {
     if (!fusion_job_) return;
     const int speedup =
         fusion_job_->layer_count <= max_unfused_layer_count ? subsampling_speedup : 1;
-    spend_cpu_time(estimate_fusion_time(fusion_job_->sample->rig_sample_count) / speedup, [this] {
+    spend_cpu_time(estimate_fusion_time(fusion_job_->sample_count) / speedup, [this] {
       next_job_ = fusion_job_;
       start_next_fusion();
       if (!job_) start_next_job();
