@@ -3,6 +3,7 @@
 #include <utility>
 
 #include "relay/capture_window.h"
+#include "relay/subscriber/path_search.h"
 #include "relay/subscriber/upstream_link.h"
 
 namespace voxcast {
@@ -16,77 +17,6 @@ constexpr Duration max_path_lag = 150ms;
 // socket.
 constexpr Duration stall_threshold = 10ms;
 constexpr Duration stall_recovery_delay = 3ms;
-
-// An encoder without frames may be cut off from rigs that others reach, so several are tried. After
-// the last frame, the limit grows until it has covered a pool of 60, in case most are cut off.
-int compute_idle_encoder_limit(Duration time_since_frame) {
-  constexpr int usual_limit = 6;
-  constexpr Duration growth_start = 400ms;
-  constexpr Duration growth_end = 2s;
-  constexpr Duration time_per_encoder = 25ms;
-  if (time_since_frame < growth_start || time_since_frame > growth_end) return usual_limit;
-  return usual_limit + static_cast<int>((time_since_frame - growth_start) / time_per_encoder);
-}
-
-// Counts the paths found so far in a walk over the candidates, and decides when the walk ends.
-class PathSearch {
- public:
-  PathSearch(SubscriptionLevel level, bool has_frames, int idle_encoder_limit)
-      : level_(level),
-        has_frames_(has_frames),
-        idle_encoder_weight_(required_path_count / (idle_encoder_limit - 0.5)) {}
-
-  bool should_try(const UpstreamCandidate& candidate) const {
-    if (level_ == SubscriptionLevel::None) {
-      // Beyond its parents, a node needs only one link for the stage's state and the load.
-      return tried_count_ < required_path_count || path_count_ + pending_count_ == 0;
-    }
-    // A live relay above this one is searching the pool.
-    if (candidate.role == Role::Encoder && has_responsive_relay_ &&
-        encoder_count_ >= encoders_per_stage) {
-      return false;
-    }
-    // Without any path, each failure widens the search.
-    const bool is_urgent = !has_frames_ && path_count_ < 1;
-    return path_count_ + pending_count_ < required_path_count + (is_urgent ? failed_count_ : 0);
-  }
-
-  void add_link(TimePoint now, const UpstreamLink& link) {
-    const bool is_encoder = link.is_encoder();
-    ++tried_count_;
-    encoder_count_ += is_encoder ? 1 : 0;
-    has_responsive_relay_ |= !is_encoder && link.is_responsive(now);
-    switch (link.get_health()) {
-      case LinkHealth::Delivering:
-        path_count_ += 1;
-        break;
-      case LinkHealth::Idle:
-        has_idle_encoder_ |= is_encoder && !link.is_starting(now);
-        path_count_ += is_encoder && has_idle_encoder_ ? idle_encoder_weight_ : 1;
-        break;
-      case LinkHealth::Pending:
-        ++pending_count_;
-        break;
-      case LinkHealth::Draining:
-      case LinkHealth::Failed:
-        ++failed_count_;
-    }
-  }
-
- private:
-  static constexpr int required_path_count = 2;
-
-  SubscriptionLevel level_;
-  bool has_frames_;
-  double idle_encoder_weight_;  // The fraction of a path that such an encoder counts as.
-  double path_count_ = 0;
-  int tried_count_ = 0;
-  int pending_count_ = 0;
-  int failed_count_ = 0;
-  std::size_t encoder_count_ = 0;
-  bool has_responsive_relay_ = false;
-  bool has_idle_encoder_ = false;
-};
 
 }  // namespace
 
@@ -297,8 +227,7 @@ std::vector<UpstreamLink*> StageSubscriber::search_links(TimePoint now) {
   for (const auto& link : links_) link->update_health(now, get_usable_level(), has_frames);
 
   std::vector<UpstreamLink*> needed_links;
-  PathSearch search(get_usable_level(), has_frames,
-                    compute_idle_encoder_limit(now - frame_time_.value_or(now)));
+  PathSearch search(get_usable_level(), has_frames, now - frame_time_.value_or(now));
   for (const UpstreamCandidate& candidate : candidates_) {
     if (!search.should_try(candidate)) continue;
     needed_links.push_back(&find_or_add_link(now, candidate));

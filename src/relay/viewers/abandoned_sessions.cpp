@@ -21,8 +21,8 @@ std::vector<ViewerSession*> update_abandoned_sessions(TimePoint now, SessionMap&
   const auto is_silent = [&](const ViewerSession& session) {
     return session.sender && now - session.receive_time > min_silence_duration;
   };
-  std::map<DeviceKey, TimePoint>
-      connect_times;  // The latest, of each device with a silent session.
+  // The latest, of each device with a silent session.
+  std::map<DeviceKey, TimePoint> connect_times;
   for (const auto& [connection, session] : sessions) {
     if (is_silent(session)) connect_times.emplace(get_device_key(session), TimePoint::min());
   }

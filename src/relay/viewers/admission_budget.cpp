@@ -88,8 +88,8 @@ std::size_t AdmissionBudget::count_withheld_for_expired_sessions(TimePoint now) 
   });
   const std::int64_t capacity =
       static_cast<std::int64_t>(viewer_count_) + count_spare_viewers(false, default_rate_kbps, {});
-  return clamp_count(std::min(std::ssize(expiry_times_), capacity) -
-                     (capacity + reused_capacity_divisor - 1) / reused_capacity_divisor);
+  // An upper bound would let each further group of sleeping viewers enlarge the show.
+  return clamp_count(std::ssize(expiry_times_) - capacity / reused_capacity_divisor);
 }
 
 double AdmissionBudget::get_egress_share_mbps(std::size_t viewer_count) const {

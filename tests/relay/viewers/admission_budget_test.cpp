@@ -84,7 +84,7 @@ TEST(AdmissionBudget, WithholdsFreedCapacityAtOnce) {
   EXPECT_EQ(budget.reserve_session(make_request(2)).result, JoinResult::Admitted);
 }
 
-TEST(AdmissionBudget, WithholdsUpToThreeQuartersOfTheCapacityForExpiredSessions) {
+TEST(AdmissionBudget, WithholdsCapacityOnceForEachExpiredTicketBeyondAQuarter) {
   AdmissionBudget budget({.max_viewer_count = 80});
   const auto expire_sessions = [&](Duration time, int first_id, int end_id) {
     for (int id = first_id; id < end_id; ++id) {
@@ -96,7 +96,7 @@ TEST(AdmissionBudget, WithholdsUpToThreeQuartersOfTheCapacityForExpiredSessions)
   EXPECT_EQ(expire_sessions(1min, 5, 25), 15U);
   budget.reserve_session(make_request(7, true));
   EXPECT_EQ(budget.count_withheld_for_expired_sessions(TimePoint(1min)), 14U);
-  EXPECT_EQ(expire_sessions(2min, 25, 500), 30U);
+  EXPECT_EQ(expire_sessions(2min, 25, 50), 39U);
   EXPECT_EQ(budget.count_withheld_for_expired_sessions(TimePoint(13min)), 0U);
 }
 

@@ -1,0 +1,64 @@
+#include "relay/subscriber/path_search.h"
+
+namespace voxcast {
+namespace {
+
+constexpr int required_path_count = 2;
+
+// An encoder without frames may be cut off from rigs that others reach, so several are tried. After
+// the last frame, the limit grows until it has covered a pool of 60, in case most are cut off.
+int compute_idle_encoder_limit(Duration time_since_frame) {
+  constexpr int usual_limit = 6;
+  constexpr Duration growth_start = 400ms;
+  constexpr Duration growth_end = 2s;
+  constexpr Duration time_per_encoder = 25ms;
+  if (time_since_frame < growth_start || time_since_frame > growth_end) return usual_limit;
+  return usual_limit + static_cast<int>((time_since_frame - growth_start) / time_per_encoder);
+}
+
+}  // namespace
+
+PathSearch::PathSearch(SubscriptionLevel level, bool has_frames, Duration time_since_frame)
+    : level_(level),
+      has_frames_(has_frames),
+      idle_encoder_weight_(required_path_count /
+                           (compute_idle_encoder_limit(time_since_frame) - 0.5)) {}
+
+bool PathSearch::should_try(const UpstreamCandidate& candidate) const {
+  if (level_ == SubscriptionLevel::None) {
+    // Beyond its parents, a node needs only one link for the stage's state and the load.
+    return tried_count_ < required_path_count || path_count_ + pending_count_ == 0;
+  }
+  // A live relay above this one is searching the pool.
+  if (candidate.role == Role::Encoder && has_responsive_relay_ &&
+      encoder_count_ >= encoders_per_stage) {
+    return false;
+  }
+  // Without any path, each failure widens the search.
+  const bool is_urgent = !has_frames_ && path_count_ < 1;
+  return path_count_ + pending_count_ < required_path_count + (is_urgent ? failed_count_ : 0);
+}
+
+void PathSearch::add_link(TimePoint now, const UpstreamLink& link) {
+  const bool is_encoder = link.is_encoder();
+  ++tried_count_;
+  encoder_count_ += is_encoder ? 1 : 0;
+  has_responsive_relay_ |= !is_encoder && link.is_responsive(now);
+  switch (link.get_health()) {
+    case LinkHealth::Delivering:
+      path_count_ += 1;
+      break;
+    case LinkHealth::Idle:
+      has_idle_encoder_ |= is_encoder && !link.is_starting(now);
+      path_count_ += is_encoder && has_idle_encoder_ ? idle_encoder_weight_ : 1;
+      break;
+    case LinkHealth::Pending:
+      ++pending_count_;
+      break;
+    case LinkHealth::Draining:
+    case LinkHealth::Failed:
+      ++failed_count_;
+  }
+}
+
+}  // namespace voxcast
