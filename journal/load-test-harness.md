@@ -148,3 +148,5 @@ With 7,000 viewers, relays turn any spare CPU into detail, so the measure is the
   The phase now turns back at 3/8 of a frame, and the match uses the midpoint of the earliest and the median timestamp.
   Scoring unbounded phases would need each frame's list of images, which no message carries.
   This makes `soak.toml` milder on real processes after 125 s. `frame_matcher_drift_test.cpp` covers whole frames of slip in virtual time.
+- With socket buffers of 212,992 bytes, six viewers shared a socket and the concert lost 54 to 175 bursts in the harness. With 256 KiB
+  for each viewer instead of 64, it lost none (one run).

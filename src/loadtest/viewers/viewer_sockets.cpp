@@ -5,8 +5,8 @@
 namespace voxcast {
 namespace {
 
-// A frame at full detail, with the kernel's overhead.
-constexpr std::size_t buffer_size_per_viewer = 64 << 10;
+// A frame at 50 Mbit/s, with the kernel's overhead.
+constexpr std::size_t buffer_size_per_viewer = 256 << 10;
 
 std::uint64_t to_key(ViewerSockets::Binding binding) {
   return std::bit_cast<std::uint64_t>(binding);
