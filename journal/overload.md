@@ -1,6 +1,7 @@
 # Admission and overload
 
 P5: admitted viewers keep the base layer. Figures are simulated unless marked as real, at scale `cores_8`.
+[load-balancing.md](load-balancing.md) and [cpu-starvation.md](cpu-starvation.md) continue with the cases that fail here.
 
 ## A local reserve is not enough
 
