@@ -200,8 +200,11 @@ std::uint32_t BlockTransmitter::send_burst(TimePoint now, const FragmentRange& f
     ++packet.fragment_index;
   }
 
+  // An urgent block has several bursts only at urgent_packet_interval, which is not the link's
+  // rate.
   const bool continues_train =
-      !bursts_.empty() && bursts_.back().fragments.block_index == fragments.block_index &&
+      !block.get_content().is_urgent() && !bursts_.empty() &&
+      bursts_.back().fragments.block_index == fragments.block_index &&
       bursts_.back().fragments.first_index + bursts_.back().fragments.count ==
           fragments.first_index;
   if (!continues_train) ++train_id_;

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <cmath>
+#include <utility>
 
 namespace voxcast {
 namespace {
@@ -27,6 +28,8 @@ constexpr double startup_share = 0.25;
 constexpr double startup_increase_mbps = 5;
 constexpr double min_startup_increase = 0.15;
 constexpr double max_startup_increase = 0.4;
+// A resumed stream leaves room too, since the link may have dropped during the failover.
+constexpr double max_initial_share = 0.5;
 // Per second, after a decrease. It accelerates, and restores any share within 6 s without a queue.
 constexpr double min_share_increase = 0.05;
 constexpr double share_increase_growth = 0.01;
@@ -143,7 +146,10 @@ void RateController::update_share(TimePoint now, const LinkEstimator& link, Dura
   is_queue_too_long_ = has_queue && !link.is_sole_flow() && headroom < min_displayable_headroom;
 
   const Duration elapsed = std::min(now - *update_time_, max_update_interval);
-  share_ = std::max(share_, initial_rate_ / link.get_line_rate());
+  if (link.has_capacity_sample()) {
+    const double initial_share = std::exchange(initial_rate_, 0) / link.get_line_rate();
+    share_ = std::max(share_, std::min(initial_share, max_initial_share));
+  }
   if (!has_queue) {
     increase_share(elapsed, link);
   } else if (has_stable_queue) {

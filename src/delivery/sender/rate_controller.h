@@ -48,7 +48,7 @@ class RateController {
 
   std::optional<TimePoint> update_time_;
   double share_;
-  double initial_rate_ = 0;                                  // Until the first decrease.
+  double initial_rate_ = 0;                                  // Until the link is measured.
   double demand_ = std::numeric_limits<double>::infinity();  // Falls at once, and rises slowly.
   bool is_link_saturated_ = false;
   bool is_queue_too_long_ = false;

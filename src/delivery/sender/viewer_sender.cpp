@@ -237,12 +237,20 @@ bool ViewerSender::can_arrive_in_time(TimePoint now, TimePoint local_capture_tim
   return is_deliverable(transmitter_, now, now - local_capture_time, report_.deadline_age, size);
 }
 
-// Audio forms no trains. If it filled a low estimate of the capacity, nothing would ever raise it.
-bool ViewerSender::is_capacity_probe_due(TimePoint now) const {
+// False if the frame would arrive too late, unless it is due as a probe.
+bool ViewerSender::should_send_base_layer(TimePoint now, const StoredFrame& frame) const {
+  const Duration feedback_lateness = transmitter_.get_feedback_lateness(now);
+  if (rate_controller_.is_queue_too_long() && feedback_lateness < max_frame_age &&
+      now < base_layer_send_time_ + long_queue_frame_interval)
+    return false;
+  if (can_arrive_in_time(now, frame.local_capture_time, level_selector_.get_mean_size(1)))
+    return true;
+  // Audio forms no trains. If it filled a low estimate of the capacity, nothing else would raise
+  // it.
   const DelayEstimator& delays = transmitter_.get_delays();
   return now > base_layer_send_time_ + delays.get_round_trip_time() + capacity_probe_interval &&
          delays.get_last_delay() < get_max_delay(delays, base_layer_age_, report_.deadline_age) &&
-         transmitter_.get_feedback_lateness(now) == 0ms;
+         feedback_lateness == 0ms;
 }
 
 void ViewerSender::start_frame(TimePoint now, std::uint64_t frame_index) {
@@ -256,13 +264,7 @@ void ViewerSender::start_frame(TimePoint now, std::uint64_t frame_index) {
     update_level(now, frame_index);
   }
 
-  if (rate_controller_.is_queue_too_long() &&
-      now < base_layer_send_time_ + long_queue_frame_interval)
-    return;
-  if (!can_arrive_in_time(now, frame.local_capture_time, level_selector_.get_mean_size(1)) &&
-      !is_capacity_probe_due(now))
-    return;
-  if (!admit_frame(frame_index)) return;
+  if (!should_send_base_layer(now, frame) || !admit_frame(frame_index)) return;
   base_layer_send_time_ = now;
 
   const bool has_detail = is_newest && frame_index >= first_detail_index_ &&

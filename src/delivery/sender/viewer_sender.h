@@ -51,7 +51,7 @@ class ViewerSender final : public SenderBase {
   void resume_level(int layer_count);
   double compute_wire_rate(double level) const;
 
-  bool is_capacity_probe_due(TimePoint now) const;
+  bool should_send_base_layer(TimePoint now, const StoredFrame& frame) const;
   void start_frame(TimePoint now, std::uint64_t frame_index);
   bool is_path_congested(TimePoint now) const;
   void queue_base_layer(std::uint64_t frame_index, bool is_last);

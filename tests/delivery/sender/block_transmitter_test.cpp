@@ -73,6 +73,16 @@ TEST_F(BlockTransmitterTest, DoesNotRepeatABaseLayerWithNoDetailOrMuchDetail) {
   EXPECT_EQ(block_indexes, (std::vector{0, 1, 1, 1}));
 }
 
+TEST_F(BlockTransmitterTest, DoesNotMeasureTheCapacityFromPacketsThatItSpaced) {
+  slow_pacing.urgent_packet_interval = 4ms;
+  add_block(2, true);
+  for (const Duration time : {0ms, 4ms}) transmitter.send_due_packets(TimePoint(time), slow_pacing);
+  EXPECT_TRUE(transmitter.handle_feedback(
+      TimePoint(30ms), {.arrivals = {{initial_sequence_number, 0, 1200},
+                                     {initial_sequence_number + 1, 4000, 1400}}}));
+  EXPECT_FALSE(transmitter.get_link().has_capacity_sample());
+}
+
 TEST_F(BlockTransmitterTest, DropsOnlyUnsentLayersAboveALimit) {
   add_block(10, false);
   transmitter.drop_unsent_layers(2);

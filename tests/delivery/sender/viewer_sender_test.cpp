@@ -163,7 +163,7 @@ TEST_F(ViewerSenderTest, ReclaimsAThirdOfTheLinkBehindAQueueThatDoesNotDrain) {
   EXPECT_EQ(run_for(1s).min_layer_count, test_layer_count);
 }
 
-TEST_F(ViewerSenderTest, SendsFewFramesIntoAQueueThatOutlastsThem) {
+TEST_F(ViewerSenderTest, SendsFewFramesOnlyWhileFeedbackShowsAQueueThatOutlastsThem) {
   run_for(2s);
   downlink.delay += max_frame_age;
   run_for(2s);
@@ -171,8 +171,9 @@ TEST_F(ViewerSenderTest, SendsFewFramesIntoAQueueThatOutlastsThem) {
   run_for(1s);
   EXPECT_NEAR(sender->get_status().sent_frame_count - frame_count, 6, 1);
   downlink.delay -= max_frame_age;
-  run_for(200ms);
-  EXPECT_GT(run_for(1s).frame_rate_hz, 20);
+  uplink.loss_probability = 1;
+  run_for(1s);
+  EXPECT_GT(run_for(1s).frame_rate_hz, 18);
 }
 
 TEST_F(ViewerSenderTest, RestoresDetailAfterAStepInRoundTripTime) {
@@ -239,6 +240,14 @@ TEST_F(ViewerSenderTest, ResumesWithTheMissedBaseLayersAndThePreviousDetail) {
                 frames,
                 [](const PlayedFrame& frame) { return frame.layer_count < test_layer_count - 1; }),
             2);
+}
+
+TEST_F(ViewerSenderTest, ResumesAtHalfOfALinkThatDroppedDuringTheFailover) {
+  run_for(2s);
+  downlink.rate_mbps = 14;
+  replace_sender();
+  run_for(200ms);
+  EXPECT_NEAR(run_for(300ms).downlink_mbps, 7.5, 1.5);
 }
 
 TEST_F(ViewerSenderTest, KeepsItsLevelThroughAStageSwitch) {
