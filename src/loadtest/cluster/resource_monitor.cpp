@@ -21,6 +21,7 @@ void ResourceMonitor::add_sample(std::span<const pid_t> group_ids) {
     if (group_ids[index] != 0) sample_node(index, group_ids[index]);
   }
   cpu_times_["harness"] += sample_cpu_time(::getpid());
+  if (sample_count_ == 0) startup_sent_sizes_ = sent_sizes_;
   if (sample_count_++ > 0)
     encoder_traffic_.push_back({.egress_size = sent_sizes_[Role::Encoder] - previous_encoder_size});
 }
@@ -65,7 +66,7 @@ void ResourceMonitor::add_to_record(RunRecord& record) const {
   }
   for (const auto& [role, size] : sent_sizes_) {
     record.diagnostics[fmt::format("egress_mbps_{}", get_role_name(role))] =
-        size * 8 / duration_s / 1e6;
+        (size - startup_sent_sizes_.at(role)) * 8 / duration_s / 1e6;
   }
 }
 

@@ -35,6 +35,7 @@ class ResourceMonitor {
   std::vector<double> recent_core_counts_;
   std::map<std::string_view, Duration> cpu_times_;  // By role name, and of the harness.
   std::map<Role, std::uint64_t> sent_sizes_;
+  std::map<Role, std::uint64_t> startup_sent_sizes_;  // Before time 0.
   std::vector<EncoderTrafficRecord> encoder_traffic_;
   std::map<std::string, std::vector<double>> peak_memory_sizes_;
 };
