@@ -105,3 +105,9 @@ that still work, and does P4 still hold, when the machines really drop their pag
 
 It does; the figures are in `docs/performance/cluster.md`. `scenarios/control_faults.toml` had passed only one of five real runs, all
 on saturated cores. One run on that cluster's idle 8-core machine passed, with every frame archived.
+
+## The busiest relay's crash at 20,000 sessions
+
+Question for a third run on several machines: the second crashed a root instead of the busiest relay, and that root was its
+region's second, which feeds no relay with all layers. Do P1 to P5 hold when the busiest relay and another root crash together, and
+how many freezes exceed 250 ms with the new failover rules? One machine still cannot run 20,000 sessions, so this takes the same 24.
