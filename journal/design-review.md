@@ -1,6 +1,6 @@
 # Design review
 
-Twice, a model that had written none of the code reviewed its structure, checked every change to an existing test, and
+Three times, a model that had written none of the code reviewed its structure, checked every change to an existing test, and
 compared the docs with the code.
 
 ## Release 0.1.0
@@ -115,3 +115,68 @@ No file in `scenarios/` was changed, and neither was the generator.
 | 34be32e | `disk_full` no longer fails the creation of a file | Weaker, accepted: the format specifies writes |
 | 642eb00, 976c435, 97b5f10 | Tests of the relay's and the encoder's overload policies and of the tree follow new mechanisms | As strict. The limit on pongs left with its mechanism |
 | a95bed4 | Four lenient readings of the fault metrics were removed | Stricter |
+
+## Changes since c8ba50b
+
+The review read the whole diff of `src/` and `tests/` up to 4389aa8, and the pages in `docs/` outside `performance/`. It built nothing,
+and ran one scenario. The paths of a frame and of a failover still read in one direction. `ViewerSender` and `FailoverPolicy` are now
+split, the longest source file has 344 lines, and the change repeats no run of six identical lines.
+
+### Defects
+
+All were found by reading, and none was in a release.
+
+| Finding | Fixed in |
+|---|---|
+| A pending DTLS handshake sent its flight again to any source. That allowed about 70-fold amplification, and a session at a forged address | 457587a |
+| With False Start, a playing session closed after 5 s if the server's Finished was lost and a saturated relay dropped the repeats | 457587a |
+| Each expired session withheld capacity, so one ticket that kept rejoining and leaving silently could close a relay | 570bb8e |
+| An exception in a `WorkerPool` job was stored in a future, and stopped the pool without ending the process | c58bd5b |
+| `stage remove` could not succeed while any encoder and any relay were down | 9292ad3 |
+| An encoder whose stage restore was refused never registered | 9292ad3 |
+| A restored stage could have a time that overflowed, or that no message could carry | 9292ad3, 4b38932 |
+| An automatic etcd recovery stayed armed after a refusal, so an older log could recover once the newer one missed an answer. Its check parsed the log ten times a second | 9a0f3f5 |
+| A trial that a stall had started could move a viewer to a relay with a higher load | 6d9f8d3 |
+| A sender that had seen an overlong queue stayed at 6 frames a second if feedback then stopped | 5a6efcf |
+| A session's "starting" flag outlived its request; the base layer's colors could skip their last usable step | 7f6a808, c58bd5b |
+
+### Left as it is
+
+| Finding | Why |
+|---|---|
+| Enough distinct tickets that expire within 10 minutes make even an empty relay refuse new viewers | A bound let each group of sleepers enlarge the show ([load-balancing.md](load-balancing.md)) |
+| An encoder's key can write any stage record, and its settings are not validated | A control node cannot tell a rollback from a forged record. `docs/security.md` says so |
+| A relay may skip down to 10 frames a second, where it stopped at 17; P5 is checked at 15 | Below that capacity, the higher floor overflowed the egress and delivered fewer |
+| `LoadPolicy::get_rank` ignores `EgressLoad`, so a failover goes to the nearest standby and is balanced afterwards | Not changed; the sold-out scenarios pass |
+| The time from a frame's arrival to its display is estimated separately in `client` and twice in `delivery` | `delivery` cannot include `client`. Only the display gate decides P2 |
+| `WorkerPool` is hand-written, where it wrapped Asio's | Asio's idle threads never exit, and a CPU limit by signals wakes each of them ([encoder-overload.md](encoder-overload.md)) |
+| `EffortController`, `EgressGovernor` and `RateController` each gained several tuned rules, and a relay's response to CPU starvation is spread over the transport, the shard, the sender and the subscriber | Many were measured only together. The best candidates for simplification |
+
+### Changes to existing tests
+
+No scenario that c8ba50b had in `scenarios/` was changed, and neither was the generator of `simulate-random`.
+
+| Commit | Change | Verdict |
+|---|---|---|
+| b186ade | `venue.toml` crashes the busiest relay and a root together | Stricter |
+| 259fea1 | Geometry error ignores a point beside an outlier only within 61 mm | Stricter |
+| 6bf7e02 | The independent check adds browser sound, stage switches in the browser and predicted display times | Stricter |
+| 5373865 | The load test's drifting cameras turn back at 3/8 of a frame, and frames are matched to captures differently | **Weaker** after 125 s at 100 ppm, as in `soak.toml`. It followed an order violation that its author traced to the harness. Only a unit test of `FrameMatcher` now covers whole frames of slip |
+| 4c2893a | A simulated encoder that limits its rigs pays for fewer samples | **Easier:** `starved_standby.toml` went from 6 to 22-28 fps. The cost is fitted to real runs, so only those are evidence |
+| cec779d | The simulated handshake and the client tests' fake one take one round trip instead of three | Easier, accepted: the real one changed, and tests of both expect the same times. The client tests omit the cookie's round trip |
+| 6d9f8d3 | A real relay readmits handshakes gradually after saturation; a simulated one does not | The simulation is the optimistic side |
+| 03eb315, 6c06910, d4e04fb | Without privileges, nodes run at nice 19; viewers have larger socket buffers; egress diagnostics omit start-up | As strict. No criterion changed, but `egress_mbps_ROLE` is not comparable with earlier runs |
+| 46377ab | The egress governor's test expects 90% to 100% of the capacity, not 95% to 105%, and recovery in 2.5 s, not 5 | Weaker on utilization, stricter on loss and recovery |
+| 46377ab | The tests of frame skipping follow the new mechanism; the one that stopped repairs left with its rule | **Weaker** until 6d9f8d3: nothing pinned 20 fps under CPU saturation |
+| 46377ab | Failover admits twice the capacity, not 1.25 times | A design change. The counts are still exact |
+| cec779d | An unvalidated address may get three times what it sent, not less than it | A design change. The old assertions run once the budget is used up |
+| 5045c5a, 65376dc | An overloaded encoder gets 150 ms for a frame, not 100; a probe pauses behind a delayed frame, not behind any | Looser, with their policies. Since c58bd5b the second is checked on both sides |
+
+Four tests that are new since c8ba50b were changed by their authors:
+
+| Commit | Change | Verdict |
+|---|---|---|
+| 5a6efcf | `shared_link_drop_at_failover.toml` has seed 5, not 1 | It hides no failure: seeds 1 to 6 pass on 4389aa8 |
+| 5a6efcf | The overlong queue's test ends without feedback and at 18 fps, not with it and at 20 | A harder fault and a looser limit |
+| 570bb8e | `sold_out_sleepers.toml` allows 24 viewers; its draft allowed 20, and the run reached 22 | **Weaker** than its draft. The old code fails it, with 26 |
+| 1d56a88 | Browser sound below the lowest stage's tone is ignored | As strict for any stage's sound |
