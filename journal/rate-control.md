@@ -66,6 +66,7 @@ each entered the competition mode and held 42%. The table gives bad seconds in p
 Three additions changed no cohort by more than about a point, and were dropped: limiting bytes in flight by
 the share, bounding the share by the time left, and no increase while a queue drains. The cost of the chosen
 design is fairness against one download on a deep buffer, where the stream may get under a third.
+[competing-traffic.md](competing-traffic.md) replaced this floor.
 
 The traces also showed two deadlocks. With a capacity estimate of 50 kbit/s, audio alone filled the estimate;
 audio forms no trains, so one LTE viewer got no frame for 95 s on a 12 Mbit/s link. Without any capacity
@@ -107,6 +108,40 @@ and a freeze of 820 ms before, and 29.1 fps and 90 ms after. The CPU cost of the
   adds about 170 ms of queue. One seed in ten missed the 500 ms target. Two equal samples also ended the
   forecast, which released a full frame in key form. Letting the forecast recover over 100-200 ms lowered the
   worst freeze of three seeds from 300 to 211-256 ms.
+
+## Two suspected regressions
+
+Both figures had been compared across different seeds.
+
+**The freeze in `cellular_handover.toml`** (600-767 ms against 433-489) is at the fall to 5 Mbit/s with a round trip of 120 ms.
+On equal seeds with coarse content, the earlier build gave 311 ms and the later one 300 (seed 1). In the worst viewer's trace,
+detail stops with the first slow feedback. The queue of 410 ms is what was already in flight at 20 Mbit/s, so only sending less
+on every cellular link would shorten it. The playout margin for jitter ([repair-and-playout.md](repair-and-playout.md)) and
+the other changes of that time took seed 3201 from 600 to 478 ms.
+
+**The first frame after an LTE backlog** (660 ms against 242) is a maximum over hundreds of outages. In three seeds, four
+exceeded 240 ms, three of them for one viewer. We traced two: the link was still delaying packets by 200-490 ms, and one audio
+packet that took under 150 ms had ended the "backlog". Assuming at least 0.4 or 1 Mbit/s when skipping frames changed the bad
+seconds on the traces from 8.5% to 8.4%, and was dropped.
+
+| Other change, on three LTE traces and a link with `rate_sigma` 0.7 | Bad seconds |
+|---|---|
+| Before | 8.5% |
+| For 3 s after a large fall, a large rise waits 400 ms (chosen) | 7.6% |
+| For 1.5 s, it waits 1 s | 9.0%: fewer freezes, but three times the seconds with too little detail |
+| A queue cap of 45 ms instead of 77 | 8.1%, with 10% more quality switches |
+
+## Long paths
+
+The sender assumed that a viewer's clock error is half its round trip. A viewer that fails over to another region keeps the
+small error of its old relay, yet at a round trip of 300 ms it got only the base layer. Using its reported deadline raised
+`distant_region.toml` from 0.870 to 0.944 (seed 1). Most of the rest is the freeze when the region's relays crash.
+
+## Key forms after loss
+
+Never switching to key forms raised the bad seconds of lossy links with a long round trip from 1.3% to 15.5%, and from 11% to
+34% on a narrow one. But one burst of loss at a policer kept key forms on for 4 s, at about 3 dB. They now end 1 s after the
+last loss. Over nine lossy cohorts the gain is small (2.4% to 2.3%); counting a run of reduced frames once gave 2.5%.
 
 ## View-dependent detail
 

@@ -73,3 +73,24 @@ removed. Stepping the delay up after 90 ms of late frames cut the audio gap afte
 Heavier content raised the delay by its decode time and by 2.5 times its transfer time. Charging only the transfer
 time above 12 ms lowered the seeds that drift over 34 ms from six of six to one, and the broadband age from 131 to
 120 ms. It raised the switches in one seed from 6.7 to 11.2 a minute; always allowing 18-20 ms for decoding undid that.
+
+The drift of 60-71 ms in `thermal_throttling.toml` was taken for a regression of slow decoders. It was neither: on equal seeds
+the earlier build drifted 75 and 90 ms, and only in the cohort on jittery Wi-Fi. Each missed repair there added 15 ms, up to
+60. Jitter predicts those misses within the first second, so it now sets that margin at once. The drift fell from 81 to 29 ms
+(seed 1). The cost is on cellular links, whose excess age rose from 163 to 199 ms; Wi-Fi and broadband kept theirs. It also
+lowered the bad seconds after a step in jitter from 1.6% to 0.3%.
+
+## A decoder that slows at once
+
+A decoder got a whole frame interval until it was 106 ms behind, and smaller frames cost more per point than predicted, so it
+stayed there for half a second. The table is for a decoder that becomes three times slower.
+
+| Half an interval from this lateness on | Bad seconds | Excess age p99 | Switches a minute |
+|---|---|---|---|
+| 106 ms | 1.2% | 197 ms | 9.7 |
+| 60 ms | 0.2% | 170 ms | 10.9 |
+| 40 ms (chosen) | 0.2% | 138 ms | 14.7 |
+| 20 ms | 0.2% | 126 ms | 15.9 |
+
+The last two rows also bound the frame after one slow decode by that decode's rate. Both changes took the freeze at an eightfold
+slowdown from 375 to 236 ms, of which the first slow decode is about 200.

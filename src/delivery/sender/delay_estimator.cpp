@@ -70,7 +70,7 @@ Duration DelayEstimator::find_min_delay(Duration window) const {
   Duration transit_time = last_sample_.transit_time;
   for (auto index = history_.get_end_index(); index-- > history_.get_begin_index();) {
     transit_time = std::min(transit_time, history_[index].transit_time);
-    if (last_sample_.send_time - history_[index].send_time >= window) break;
+    if (last_sample_.get_receive_time() - history_[index].get_receive_time() >= window) break;
   }
   return std::max(transit_time - min_transit_time_, Duration{});
 }

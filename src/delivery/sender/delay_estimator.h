@@ -44,9 +44,13 @@ class DelayEstimator {
   struct TransitSample {
     TimePoint send_time;
     Duration transit_time{};  // Includes the offset between the two clocks.
+
+    TimePoint get_receive_time() const { return send_time + transit_time; }
   };
 
-  // Returns the minimum delay of the packets sent within window of the last one.
+  // Returns the minimum delay of the packets received within window of the last one, and the
+  // interval before. In receive time, a jitter spike is an instant, while a growing queue soon
+  // fills a window.
   Duration find_min_delay(Duration window) const;
 
   RingBuffer<TransitSample> history_;  // The minimum of each recent interval of send time.

@@ -46,6 +46,11 @@ TEST_F(DelayEstimatorTest, DetectsALongQueueSoonerThanAShortOne) {
   EXPECT_TRUE(estimator.is_queue_draining());
 }
 
+TEST_F(DelayEstimatorTest, DetectsATwofoldOverloadByItsThirdFrame) {
+  add_frames({35ms, 70ms, 105ms});
+  EXPECT_TRUE(has_queue());
+}
+
 TEST_F(DelayEstimatorTest, DoesNotTreatTheBacklogOfASuspensionAsAQueue) {
   for (Duration delay = 1s; delay > 0ms; delay -= 33ms) {
     add_frames({delay});
