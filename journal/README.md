@@ -12,6 +12,7 @@ from when they were measured; the current ones are in [docs/performance](../docs
 | [timebase](timebase.md) | A cluster clock that never steps back |
 | [transport](transport.md) | DTLS-SRTP as a state machine |
 | [handshake-cost](handshake-cost.md) | The CPU cost of a join, against its roofline |
+| [handshake-round-trips](handshake-round-trips.md) | Two round trips from a hello to the first frame |
 | [control-nodes](control-nodes.md) | Authorization in front of etcd, and restarts from old or empty disks |
 | [archive-commit](archive-commit.md) | Choosing one of three recordings, and making it durable |
 | [command-times](command-times.md) | Timing every command, and using all cores for files |
@@ -24,6 +25,7 @@ from when they were measured; the current ones are in [docs/performance](../docs
 | [fusion](fusion.md) | Thin surfaces from noisy samples, without flicker |
 | [capture-pipeline](capture-pipeline.md) | The speed of fusion and encoding |
 | [encoder-overload](encoder-overload.md) | Effort levels for an encoder without enough CPU |
+| [heavy-scenes](heavy-scenes.md) | Crowds and confetti on shared cores |
 | [codec-design](codec-design.md) | Prior work, first experiments and the layer structure |
 | [codec-compression](codec-compression.md) | The size of key and delta forms |
 | [base-layer-capacity](base-layer-capacity.md) | Base quality for large scenes within the cap |
@@ -38,8 +40,11 @@ from when they were measured; the current ones are in [docs/performance](../docs
 | [relay-tree](relay-tree.md) | The tree's shape, and upstream failover |
 | [relay-fan-out](relay-fan-out.md) | CPU per byte, residence time and threads |
 | [overload](overload.md) | Admission, the failover reserve and starved relays |
+| [load-balancing](load-balancing.md) | Balancing viewers among relays without enough egress |
+| [cpu-starvation](cpu-starvation.md) | Relays without enough CPU |
 | [cluster-scale](cluster-scale.md) | The whole cluster on real processes |
 | [rate-control](rate-control.md) | Packet trains against a delay gradient; shared links; view-dependent detail |
+| [competing-traffic](competing-traffic.md) | Downloads and other viewers on one link |
 | [repair-and-playout](repair-and-playout.md) | Loss repair, the playout delay and resuming after a failover |
 | [viewer-failover](viewer-failover.md) | Distinguishing a failed relay from a congested link |
 | [viewer-threads](viewer-threads.md) | Which thread runs the display gate |
@@ -52,7 +57,7 @@ from when they were measured; the current ones are in [docs/performance](../docs
 | [quality-scoring](quality-scoring.md) | Scoring displayed frames by sampling |
 | [load-test-harness](load-test-harness.md) | Injecting faults and load from outside the nodes |
 | [simulator](simulator.md) | Deterministic parallel simulation |
-| [random-scenarios](random-scenarios.md) | The defects that generated scenarios found, and those that remain |
+| [random-scenarios](random-scenarios.md) | The defects that generated scenarios found |
 | [checker-mutations](checker-mutations.md) | Showing that each checker can fail |
 | [fuzzing](fuzzing.md) | Long runs of each fuzzer |
 | [independent-check](independent-check.md) | The promises, checked through the public interfaces |
