@@ -118,7 +118,7 @@ No file in `scenarios/` was changed, and neither was the generator.
 
 ## Changes since c8ba50b
 
-The review read the whole diff of `src/` and `tests/` up to 4389aa8, and the pages in `docs/` outside `performance/`. It built nothing,
+The review read the whole diff of `src/` and `tests/` up to 82c0ece, and the pages in `docs/` outside `performance/`. It built nothing,
 and ran one scenario. The paths of a frame and of a failover still read in one direction. `ViewerSender` and `FailoverPolicy` are now
 split, the longest source file has 344 lines, and the change repeats no run of six identical lines.
 
@@ -130,7 +130,7 @@ All were found by reading, and none was in a release.
 |---|---|
 | A pending DTLS handshake sent its flight again to any source. That allowed about 70-fold amplification, and a session at a forged address | 457587a |
 | With False Start, a playing session closed after 5 s if the server's Finished was lost and a saturated relay dropped the repeats | 457587a |
-| Each expired session withheld capacity, so one ticket that kept rejoining and leaving silently could close a relay | 570bb8e |
+| Each expired session withheld capacity, so one ticket that kept rejoining and leaving silently could close a relay | 6d9f8d3 |
 | An exception in a `WorkerPool` job was stored in a future, and stopped the pool without ending the process | c58bd5b |
 | `stage remove` could not succeed while any encoder and any relay were down | 9292ad3 |
 | An encoder whose stage restore was refused never registered | 9292ad3 |
