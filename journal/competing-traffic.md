@@ -59,9 +59,13 @@ The last change also lowered the bad seconds of all 12 cohorts from 8.5% to 7.3%
 ## Still failing
 
 A region loses its encoders, and 0.1 s later a link with four viewers drops to 8 Mbit/s, in a static scene. Of 24 seeds, 10
-exceeded 2 s before and 4 do now (2,293 ms at worst). The senders fill the buffer before feedback shows the queue, and
-the base layers of up to eight trial streams then slow its draining. Capping an unused share at 50%, detecting a queue after
-60 ms instead of 90, and not resuming after a late frame (tried on the scenario above) did not lower the count.
+exceeded 2 s before these changes and 4 after them. Capping an unused share at 50%, detecting a queue after 60 ms instead of
+90, and skipping frames sooner did not lower the count.
+
+While only base layers flowed, no queue formed, so each sender returned to 85% of the slower link. Detail now returns from 40%
+if the capacity fell meanwhile: of 60 new seeds, 5 fail instead of 9 (2,228 ms at worst). Doing so after every such period gave
+the same count, but cost `relay_faults.toml` half a point of good seconds. In the traced failures, the senders are down to
+their base layers when the queue is 280 ms. It then grows from the viewers' trial streams, up to two of 0.8 Mbit/s each.
 
 A download's slow start fills any buffer. If that holds more than about 300 ms, no frame can arrive in time.
 

@@ -45,7 +45,8 @@ constexpr double new_bottleneck_share = 0.45;
 // capacity.
 constexpr double min_untested_share = 0.4;
 constexpr double demand_margin_share = 0.1;
-constexpr double demand_increase_share = 0.25;  // Per second.
+constexpr double demand_increase_share = 0.25;        // Per second.
+constexpr double min_tested_capacity_fraction = 0.8;  // A smaller fall may be noise.
 
 // A queue that neither drains after a decrease nor grows by this fraction belongs to a download,
 // which takes whatever this stream yields. The share then rises again, by reclaim_increase a
@@ -112,6 +113,11 @@ void RateController::update_demand(double demand, Duration frame_interval,
                                    const LinkEstimator& link) {
   demand_ = std::min(
       demand, demand_ + demand_increase_share * link.get_capacity() * to_seconds(frame_interval));
+  tested_capacity_ = link.get_capacity();
+}
+
+void RateController::validate_demand(const LinkEstimator& link) {
+  if (link.get_capacity() < min_tested_capacity_fraction * tested_capacity_) demand_ = 0;
 }
 
 double RateController::get_share_rate(const LinkEstimator& link) const {

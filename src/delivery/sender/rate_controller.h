@@ -20,6 +20,9 @@ class RateController {
                    Duration max_delay);
   // Call once per frame, with the rate that the stream would have on an unlimited link.
   void update_demand(double demand, Duration frame_interval, const LinkEstimator& link);
+  // Call instead of update_demand() while detail is missing upstream. If the link drops meanwhile,
+  // no queue shows whether other viewers share it, so the detail returns gradually.
+  void validate_demand(const LinkEstimator& link);
   // Call while the loss is at the relay's own egress, so that no ceiling outlasts the relay's
   // limit.
   void remove_ceiling();
@@ -50,6 +53,7 @@ class RateController {
   double share_;
   double initial_rate_ = 0;                                  // Until the link is measured.
   double demand_ = std::numeric_limits<double>::infinity();  // Falls at once, and rises slowly.
+  double tested_capacity_ = 0;                               // At the last update_demand().
   bool is_link_saturated_ = false;
   bool is_queue_too_long_ = false;
   double recovery_seconds_ = 0;  // Of increases since decrease_time_.

@@ -211,6 +211,8 @@ void ViewerSender::update_level(TimePoint now, std::uint64_t frame_index) {
   if (sample.frame->prefix_layer_count > 1) {
     rate_controller_.update_demand(std::min(compute_wire_rate(max_layer_count), round_rate_limit()),
                                    store_->get_frame_interval(), transmitter_.get_link());
+  } else {
+    rate_controller_.validate_demand(transmitter_.get_link());
   }
   level_selector_.update_level(now, compute_budget(round_rate_limit()),
                                unit_selector_.is_chain_unreliable());

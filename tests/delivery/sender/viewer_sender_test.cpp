@@ -269,6 +269,18 @@ TEST_F(ViewerSenderTest, PlaysOnWhileOnlyBaseLayersReachTheRelay) {
   EXPECT_EQ(played_frames.back().layer_count, test_layer_count);
 }
 
+TEST_F(ViewerSenderTest, RaisesDetailGraduallyIfTheLinkDroppedWhileItWasMissingUpstream) {
+  run_for(3s);
+  source_layer_count = 1;
+  run_for(300ms);
+  downlink.rate_mbps = 10;
+  run_for(700ms);
+  source_layer_count = test_layer_count;
+  EXPECT_NEAR(run_for(500ms).downlink_mbps, 4, 1);
+  run_for(4s);
+  EXPECT_GT(run_for(1s).downlink_mbps, 7.5);
+}
+
 TEST_F(ViewerSenderTest, ObeysRateLimitsDownToTheBaseLayerAndReportsItsDemand) {
   sender->set_rate_limit(6);
   run_for(2s);
