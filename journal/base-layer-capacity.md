@@ -64,7 +64,7 @@ more while the rigs subsample for a starved encoder (37 to 51 mm), since rigs do
 
 ## Half the cap
 With three dancers, colors took 85% of the base layer. A relay that has lost egress capacity serves more viewers with a
-smaller one, so a live encoder now coarsens colors above half the cap, up to coarseness 8.
+smaller one, so a live encoder now coarsens colors above half the cap, up to coarseness 7.
 
 | Cap for three dancers, bytes | Base: bytes, mm, luma dB | 9 layers, KB | All layers, KB |
 |---|---|---|---|
@@ -73,3 +73,12 @@ smaller one, so a live encoder now coarsens colors above half the cap, up to coa
 | 900 | 783, 32.1, 23.1 | 42.6 | 77.5 |
 
 From the second layer on, luma is the same to 0.1 dB. One dancer's base layer has 1,372 bytes and is unchanged.
+
+The first version went up to coarseness 8, and failed the independent check of base colors. I had judged it by luma against
+the samples, where the error of averaging over 64 mm hides the quantizer's. Against each cube's mean color, on that
+check's 32 source frames:
+
+| Highest coarseness for the target | Largest mean squared error (limit 128) | Base bytes: three, five, eight dancers |
+|---|---|---|
+| 8 | 133 | 1,480, 2,070, 3,240 |
+| 7 (chosen) | 85 | 1,480, 2,440, 3,240 |

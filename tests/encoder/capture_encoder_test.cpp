@@ -43,7 +43,7 @@ TEST(CaptureEncoderTest, BaseLayerHasBaseQualityWhenTheRigsSubsample) {
   }
 }
 
-TEST(CaptureEncoderTest, OnlyGeometryTakesTheSecondHalfOfTheBaseLayerCap) {
+TEST(CaptureEncoderTest, OnlyALargeSceneTakesTheSecondHalfOfTheBaseLayerCap) {
   const auto get_base_size = [](int performer_count) {
     const SceneGenerator scene(
         {.segments = {{.motion = Motion::Dance, .performer_count = performer_count}}});

@@ -12,8 +12,8 @@ using namespace codec;
 
 namespace {
 
-// The coarsest base colors that still show the scene. A node then takes just over one byte.
-constexpr int max_usable_base_coarseness = 8;
+// Only the cap justifies coarser base colors: the next step nearly doubles their squared error.
+constexpr int max_target_base_coarseness = 7;
 
 Status check_range(const char* name, std::int64_t value, std::int64_t min, std::int64_t max,
                    ErrorCode code = ErrorCode::InvalidInput) {
@@ -182,18 +182,19 @@ class FrameEncoder::Implementation {
     if (node_count * min_occupancy_size > options_.max_base_layer_size) return false;
     for (int& coarseness = frame_.header.base_coarseness;;) {
       const double cap_ratio = write_base_unit(node_count, slice);
-      const bool has_target = coarseness < max_usable_base_coarseness;
+      const bool has_target = coarseness < max_target_base_coarseness;
       const double ratio =
           cap_ratio / (has_target ? std::min(options_.base_layer_target_fraction, 1.0) : 1);
       if (ratio <= 1 || coarseness == max_base_coarseness) return cap_ratio <= 1;
       coarseness = std::min(coarseness + (ratio > 1.25 ? 2 : 1),
-                            has_target ? max_usable_base_coarseness : max_base_coarseness);
+                            has_target ? max_target_base_coarseness : max_base_coarseness);
     }
   }
 
   // Returns the number of nodes that fit the cap, at most max_node_count.
   double fit_base_node_count(double max_node_count, EncodedSlice& slice) {
-    frame_.header.base_coarseness = max_usable_base_coarseness;
+    constexpr int truncated_base_coarseness = 8;  // A node then takes over one byte.
+    frame_.header.base_coarseness = truncated_base_coarseness;
     for (double node_count = std::min<double>(max_node_count, options_.max_base_layer_size);;) {
       const double cap_ratio = write_base_unit(node_count, slice);
       if (cap_ratio <= 1) return node_count;
