@@ -18,6 +18,7 @@ from timeline import (
 )
 
 SOLD_OUT_PROFILES = ["overload", "sold_out"]
+VOXELS_PER_SLICE = 40_000
 FRAME_RATE_HZ = 30
 MAX_FRAME_AGE_S = 0.4
 MAX_DRAIN_FREEZE_S = 0.1
@@ -39,6 +40,10 @@ def is_source_frame(record, frame):
         and frame["missing_voxel_count"] <= missing_fraction * record["voxel_count"]
         and frame["color_mean_square_error"] <= max_color_error
     )
+
+
+def has_single_slice(record, frame):
+    return frame["layer_count"] == 1 or record["voxel_count"] < VOXELS_PER_SLICE
 
 
 def is_captured_between(event, start, end):
@@ -73,7 +78,7 @@ def compare_checksums(record):
     layer_counts = {report["capture_time_us"]: report["layer_count"] for report in record["reports"]["stage-0"]}
     for viewer in record["viewers"] if record["checksums"] else []:
         for frame in viewer["frame"]:
-            if frame["layer_count"] <= layer_counts.get(frame["capture_time_us"], -1):
+            if has_single_slice(record, frame) and frame["layer_count"] <= layer_counts.get(frame["capture_time_us"], -1):
                 expected = record["checksums"].get(f"{frame['capture_time_us']}/{frame['layer_count']}")
                 yield viewer, frame, frame["checksum"] == expected
 

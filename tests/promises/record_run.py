@@ -11,13 +11,13 @@ from concurrent.futures import ThreadPoolExecutor
 
 from archive_reader import compare_archived_frame, decode_checksums, export_hashes, parse_json_lines
 from audience import Viewer
+from checks import has_single_slice
 from fault_cluster import PROBE_NODE, PROGRAM, FaultCluster, wait_until
 from sequences import COMMON_SEQUENCES, PROFILES
 from source_pattern import SourcePattern, compile_pattern, write_tone
 from timeline import convert_capture_time
 
 FULL_LAYER_COUNT = 12
-VOXELS_PER_SLICE = 40_000
 ARCHIVE_SAMPLE_COUNT = 10
 EVENT_KINDS = ["frame", "audio", "state", "stall", "switch_stage"]
 
@@ -144,9 +144,10 @@ class RunRecorder:
         samples = random.Random(self.seed).sample(complete_reports, min(ARCHIVE_SAMPLE_COUNT, len(complete_reports)))
         self.record["archive_samples"] = [compare_archived_frame(self.cluster, self.pattern, item) for item in samples]
         # The C API names neither a frame's encoder nor its slices, so there must be only one of each.
-        if self.profile.encoder_count == 1 and self.record["voxel_count"] < VOXELS_PER_SLICE:
+        if self.profile.encoder_count == 1:
             events = [event for viewer in self.record["viewers"] for event in load_events(self.output_directory, viewer)]
             frames = [event for event in events if event["kind"] == "frame"]
+            frames = [frame for frame in frames if has_single_slice(self.record, frame)]
             self.record["checksums"] = dict(decode_checksums(self.cluster, self.pattern, self.record["replays"][-1], frames))
 
     def record_show(self, duration_s):
