@@ -68,3 +68,17 @@ A relay with a stale membership must not pass a rehearsal to the audience. A sta
 lost while they arrive. A flag in every layer and audio packet would work, but touches the media format and every store.
 Instead a publisher suspends a relay's media until that relay echoes the new state. The crew loses a round trip of frames
 for each tier when a show goes on hold.
+
+## Relays that reach only the encoders
+
+With every relay cut from every other for 15 s, only the two roots and two fallback subscribers of each region had frames, and viewers
+had to find those. A publisher now serves the base layer to a subscriber that it has refused for 500 ms and that has no other source.
+Simulated:
+
+| Relays | Recovery before, ms | After | Good seconds before | After |
+|---|---|---|---|---|
+| 20 (6 and 12 seeds) | 1,087 to 5,193 | 902 to 972 | 0.97 | 0.83 |
+| 200 (3 seeds) | 15,127 to 15,190 | 1,033 to 1,083 | 0.62 | 0.43 |
+
+Good seconds fall because a viewer with fresh base layers no longer searches for a relay with detail; P3 and P5 come first. The delay keeps
+ordinary failovers off the encoders: with 60 relays, `encoder_egress_peak_ratio` is unchanged in `keyframe_storm`, `encoder_faults` and `region_loss`.

@@ -8,6 +8,9 @@ namespace {
 // Subscribers repeat their request at least once a second.
 constexpr Duration subscription_timeout = 3s;
 constexpr Duration expiry_check_interval = 500ms;
+// The relays with a fallback slot supply the others within this time, unless they cannot reach
+// them.
+constexpr Duration max_refusal_duration = 500ms;
 
 // Returns the earliest capture time that a subscriber may receive, given the state it has
 // confirmed.
@@ -183,16 +186,32 @@ void BackbonePublisher::handle_request(TimePoint now, Subscription& subscription
   const bool was_served = subscription.get_level() != SubscriptionLevel::None;
   subscription.request = request;
   subscription.request_time = now;
-  const bool has_capacity = has_fallback_capacity(stage, subscription);
-  subscription.is_displaced = was_served && !has_capacity;
+  const bool is_admitted = admit_fallback(now, stage, subscription, was_served);
   subscription.status.is_accepted =
       request.level == SubscriptionLevel::None ||
-      ((has_capacity || was_served) && listener_.accept_subscription(subscription.peer, request));
+      (is_admitted && listener_.accept_subscription(subscription.peer, request));
   merge_stage_state(request.stage, request.stage_state);
   update_subscription(stage, subscription);
   send_media(now, subscription);
   expiry_check_time_ = std::min(expiry_check_time_, now + expiry_check_interval);
   listener_.handle_subscription_change(now, request.stage);
+}
+
+// Applies max_fallback_count_. Returns false if the subscription must be refused.
+bool BackbonePublisher::admit_fallback(TimePoint now, const Stage& stage,
+                                       Subscription& subscription, bool was_served) const {
+  const bool has_capacity = has_fallback_capacity(stage, subscription);
+  if (has_capacity || !subscription.request.is_only_source ||
+      stage.source_state != SourceState::Streaming) {
+    subscription.refusal_time = no_timeout;
+  } else if (!was_served) {
+    subscription.refusal_time = std::min(subscription.refusal_time, now);
+  }
+  if (has_capacity || !was_served) {
+    subscription.is_base_only = now - max_refusal_duration >= subscription.refusal_time;
+  }
+  subscription.is_displaced = !has_capacity && (was_served || subscription.is_base_only);
+  return has_capacity || subscription.is_displaced;
 }
 
 bool BackbonePublisher::has_fallback_capacity(const Stage& stage,

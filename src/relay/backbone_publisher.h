@@ -72,11 +72,15 @@ class BackbonePublisher : public StateMachine {
     PublisherStatus status;
     // Better fallback subscribers have arrived. It is served, as in a drain, until it has moved.
     bool is_displaced = false;
+    // It has no fallback slot and no other source, and is served likewise, without detail.
+    bool is_base_only = false;
+    TimePoint refusal_time = no_timeout;  // The first since it last had a source.
     // Lasts as long as the connection once created, since the receiver's state does.
     std::unique_ptr<MediaSender> sender;
 
     SubscriptionLevel get_level() const {
-      return status.is_accepted ? request.level : SubscriptionLevel::None;
+      if (!status.is_accepted) return SubscriptionLevel::None;
+      return is_base_only ? std::min(request.level, SubscriptionLevel::Base) : request.level;
     }
     int get_layer_count() const {
       return std::clamp<int>(request.layer_limit, 1, get_layer_limit(get_level()));
@@ -91,6 +95,8 @@ class BackbonePublisher : public StateMachine {
   };
 
   void handle_request(TimePoint now, Subscription& subscription, const SubscribeRequest& request);
+  bool admit_fallback(TimePoint now, const Stage& stage, Subscription& subscription,
+                      bool was_served) const;
   bool has_fallback_capacity(const Stage& stage, const Subscription& subscription) const;
   void update_subscriptions(const Stage& stage);
   void update_subscription(const Stage& stage, Subscription& subscription);
