@@ -104,10 +104,18 @@ TrialOutcome FailoverPolicy::evaluate_trial(TimePoint now, const RelayConnection
     return now >= candidate.get_response_time() + duration ? TrialOutcome::Won
                                                            : TrialOutcome::Undecided;
   }
+  if (is_redundant(candidate)) return TrialOutcome::Lost;
   const bool has_timed_out =
       candidate.is_accepted() &&
       candidate.get_answered_ping_time() >= candidate.get_response_time() + trial_timeout;
   return has_timed_out ? TrialOutcome::Lost : TrialOutcome::Undecided;
+}
+
+// Behind a queue, trial_timeout takes a long time to show, and duplicate frames lengthen the queue.
+bool FailoverPolicy::is_redundant(const RelayConnection& candidate) const {
+  const bool is_queued = candidate.get_round_trip_time() > candidate.get_min_round_trip_time() + max_jitter_margin;
+  return candidate.is_accepted() && candidate.has_frame() && !stall_.has_newer_frames(candidate) &&
+         (is_queued || candidate.is_last_frame_too_old());
 }
 
 bool FailoverPolicy::has_pending_trial(TimePoint now) const {

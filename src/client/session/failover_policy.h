@@ -33,6 +33,7 @@ class FailoverPolicy {
   bool is_eligible(TimePoint now, const RelayConnection& standby) const;
   bool is_equally_overloaded(TimePoint now, const RelayConnection& standby) const;
   bool is_failover_target(TimePoint now, const RelayConnection& standby) const;
+  bool is_redundant(const RelayConnection& candidate) const;
   bool is_trial_pending(TimePoint now, const RelayConnection& connection) const;
   bool is_untried_since_resume(const RelayConnection& standby) const;
 
