@@ -21,6 +21,7 @@ first run, and neither they nor its criteria changed afterwards.
 | 13 | 076d53b | 100,000 to about 102,500 | 2: 1 on P3, 1 on P5 | Stopped after 400 s on 16 cores |
 | 14 | About d3270ec | 103,000-105,499 | 0 | 318 s on 16 shared cores |
 | 15 | 457587a | 106,000-109,199 | 0 | 247 s on 16 shared cores |
+| 16 | 4389aa8 | 120,000-124,999 | 0 | 415 s on 16 cores |
 
 No run failed P1 or P4, evicted a viewer or sent a keyframe request.
 

@@ -139,6 +139,21 @@ pongs for 1.6 s, so the viewer neither replaced its standby, which had restarted
 standbys now starts the urgent search. On ten seeds of `saturated_and_starting_relays.toml`, the five recoveries over a second went from
 1,508-2,297 ms to 959-1,524 ms.
 
+## Trials on a shared link that has just slowed
+
+In `redundant_trials_fill_link.toml` a region loses its encoders 0.1 s before a link of four viewers drops to 8 Mbit/s. Each viewer
+started one or two trials just before its primary resumed. The trial timeout is measured in answered pings, which the queue delayed, so the
+duplicates ran for over a second.
+
+| Change | Seeds over 2 s | Longest recovery, ms |
+|---|---|---|
+| Before | 10 of 40 | 2,293 |
+| A queued candidate without newer frames loses at once | 1 of 40 | 2,149 |
+| With a change to the sender too ([rate-control.md](rate-control.md)) | 1 of 100 | 2,149 |
+
+Withdrawing a candidate before its admission, from an extrapolation of its last pong, gained 1, 3 and 91 ms on three seeds and broke a failover
+during a hold. It was dropped.
+
 ## Structure
 
 `FailoverPolicy` had grown to detect stalls, pace the search, weigh load and decide handovers, and `RelaySelector` also handled join
