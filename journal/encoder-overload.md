@@ -105,3 +105,8 @@ In simulation the same case gave 5.5 to 6 fps, before and after these changes, b
 all samples whatever it asked of the rigs. It now pays for the requested samples plus the equivalent of 45,000, which
 gives the ratio of real processes: about 1.5 ms a frame against 8. That yields 22 to 28 fps on four seeds, as real processes
 do. The simulator still does not charge for draining a backlog, so it lacks their initial freeze of 0.5 s.
+
+## Aliasing in the subsample
+Rigs took their pairs at a constant stride. On a source with rows of equal length, some sample limits put every pair in
+the same few columns, and the independent check saw a base layer without 47% of its surface. Each pair now has a
+pseudorandom offset within its share of the image.

@@ -2,6 +2,8 @@
 
 #include <cmath>
 
+#include "core/random.h"
+
 namespace voxcast {
 
 bool is_frame_skipped(const ImageLimits& limits, double frame_rate_hz, ClusterTime capture_time) {
@@ -17,10 +19,14 @@ RigImage subsample_rig_image(const RigImage& image, std::size_t max_sample_count
   if (image.depths.size() <= max_sample_count) return image;
   RigImage result{.calibration = image.calibration};
   const std::size_t pair_count = max_sample_count / 2;
+  Random random(image.depths.size());
   auto run = image.runs.begin();
   std::size_t run_start = 0;  // The index of the first sample of run.
   for (std::size_t pair = 0; pair < pair_count; ++pair) {
-    const std::size_t first_index = pair * image.depths.size() / pair_count;
+    // A constant stride would alias with the row width, and leave whole columns without a sample.
+    const std::size_t begin = pair * image.depths.size() / pair_count;
+    const std::size_t end = (pair + 1) * image.depths.size() / pair_count;
+    const std::size_t first_index = begin + random.draw_index(end - begin - 1);
     for (const std::size_t index : {first_index, first_index + 1}) {
       for (; index >= run_start + run->pixel_count; ++run) run_start += run->pixel_count;
       result.append_sample(run->first_column + index - run_start, run->row, image.depths[index],

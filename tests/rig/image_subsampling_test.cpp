@@ -1,5 +1,7 @@
 #include "rig/image_subsampling.h"
 
+#include <set>
+
 #include <gmock/gmock.h>
 
 namespace voxcast {
@@ -23,6 +25,19 @@ TEST(ImageSubsamplingTest, KeepsPairsOfOriginalSamplesUpToTheLimit) {
     }
   }
   EXPECT_EQ(subsample_rig_image(image, all_points.size()), image);
+}
+
+TEST(ImageSubsamplingTest, CoversAnImageWhoseWidthIsAMultipleOfTheStride) {
+  constexpr int edge_length = 256, tile_length = 16, tile_count = 256;
+  RigImage image{.calibration = {.width = edge_length, .height = edge_length}};
+  for (int pixel = 0; pixel < edge_length * edge_length; ++pixel)
+    image.append_sample(pixel % edge_length, pixel / edge_length, 1000, {});
+  for (int limit = 8 * tile_count; limit < 12 * tile_count; limit += 16) {
+    std::set<std::pair<int, int>> covered_tiles;
+    for (const PixelRun run : subsample_rig_image(image, limit).runs)
+      covered_tiles.emplace(run.row / tile_length, run.first_column / tile_length);
+    ASSERT_GE(covered_tiles.size(), 0.9 * tile_count) << limit;
+  }
 }
 
 TEST(ImageSubsamplingTest, RigsWithoutGenlockSkipTheSameFrames) {
