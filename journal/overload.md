@@ -157,4 +157,5 @@ What remains is the imbalance: 21 viewers share 12 Mbit/s, 0.57 each, where an e
 deferring failovers beyond the measured capacity for 1 s gave 7.5, and refusing them beyond the true capacity, which a relay does not
 know, gave 12. Neither was kept.
 
-A viewer that sleeps for over 15 s loses its reservation and returns into the reserve, so a show can end up over its capacity.
+[load-balancing](load-balancing.md) later fixed this case, and that of viewers that sleep. [cpu-starvation](cpu-starvation.md) continues
+the work on the CPU floor.
