@@ -152,7 +152,7 @@ duplicates ran for over a second.
 | With a change to the sender too ([rate-control.md](rate-control.md)) | 1 of 100 | 2,149 |
 
 Withdrawing a candidate before its admission, from an extrapolation of its last pong, gained 1, 3 and 91 ms on three seeds and broke a failover
-during a hold. It was dropped.
+during a hold. It was dropped. The remaining seed, 1192, has no lasting trial: the four new primaries alone keep the link full.
 
 ## Structure
 
