@@ -10,9 +10,9 @@ API, the browser page and the command line. Its scenario files were written from
 
 | Promise | Check |
 |---|---|
-| P1 | Each displayed cube holds source voxels that no other cube holds, and together they cover the source. With one encoder, the points also equal `voxcast decode --layers N` of the archived frame, bit for bit |
+| P1 | Each displayed cube holds source voxels that no other cube holds, and together they cover the source. With one encoder, the points also equal `voxcast decode --layers N` of the archived frame, bit for bit; at full size, only base layers are compared so |
 | P2 | Capture times increase, the content advances with them, and the age against a camera's own clock is 0 to 400 ms |
-| P3 | No viewer goes 2 s without a frame, or a C API viewer without sound, while it runs, has a path and is on air |
+| P3 | No viewer goes 2 s without a frame or without sound while it runs, has a path and is on air |
 | P4; replay works with one machine down; a backup restores | Each hash from `replay follow` equals the XXH3 of the exported bytes: during each storage fault, at the end, and after a restore on empty disks. Ten frames are compared with the source |
 | A node with an old, empty or damaged disk catches up | Three verified copies again within 60 s |
 | P5; an expired ticket still fails over | No admitted viewer is refused. 15 fps on every link, except for 2 s around an event |
@@ -37,7 +37,81 @@ error of 32, and 128 in the base layer. Correct runs reach 19 and 84; the last d
 voxels up to 6 layers, where an encoder may subsample; the most seen was 9.5%. It first replaced the exact check, which
 was a mistake. Both now run.
 
-## Findings
+## Third round
+
+The earlier rounds had no address change, no change of membership, no loss of all of etcd, and no sound or stage list in
+the browser. Their scenarios had faults of a few seconds. This round added those as profiles, `sweep_scenarios.py` with
+faults of up to 33 s on regions and whole roles, 49 one-off scenarios at the edges of each field, and a scripted case
+for each caveat in the docs that could hide a wrong result.
+
+| Defect | Found by | Before | After the fix |
+|---|---|---|---|
+| Leak: after a loss or rollback of etcd, restarting the encoders and relays put a held stage on air | A script; `rollback`, seed 4108 | 58 frames in 2 s | None |
+| Leak: `stage remove` succeeded while nodes that were cut off from etcd kept serving | A script | 57 frames in 2 s | None |
+| A loss of etcd removed a live stage that `stage add` had added | A script | Viewers denied | They play on |
+| A deleted show returned if one archive node missed the deletion and etcd was then lost | A script | Listed again | Stays deleted |
+| P5: a sold-out show resold the capacity of headsets that slept over 15 s | A caveat in the README | 15 evictions without a node fault; 27 with one | None |
+| P3: with a round trip of 120 to 160 ms, a viewer stayed on a relay whose frames came too late | Sweep, seeds 100 and 126 | 18 s and 6.8 s | Pass |
+| P3: four viewers on one link that falls to 8 Mbit/s | Sweep, seed 380 | 5.3 s | Passes |
+| With all archive disks full for 8 s, 2 s of the show were dropped before any report | An edge scenario | 93% archived | Passes 95% |
+| P3, P5: with all 20 relays cut off from each other, only 8 found a source | An edge scenario, on its second seed; the first had passed by chance | 2.0 to 5.2 s on 5 of 6 seeds | 16 of 16 pass; 0.94 s on real processes |
+| The halved base layer exceeded the color limit of 128 at full size | `links`, seed 5011 | 133, in 237 displayed frames | At most 98, with the next fix |
+| A rig's subsample aliased with the image width | The same run, repeated after that fix | A base layer lacked 47% of the surface | None in one repeat; a unit test covers it |
+
+The color limit was not raised. The 5,612 base layers compared in another such run equaled the archive's bit for bit,
+which showed that the error was quantization and not a broken reference.
+
+Still open, in simulation unless stated:
+
+- **P3 and P5 fail** if 57 of 60 relays lose power at once: 12 s, on 3 of 4 seeds. A viewer knows at most 48 relays.
+- **P5 fails** after 15 s without an uplink, when the relay ends the session.
+- **P5 fails** for a viewer about 330 ms of round trip from every live relay: 1 fps (sweep, seed 5276). It displays only
+  frames under about 200 ms old, which matches the gate's margin for the clock error.
+- **`recovery_max_ms` fails** if an address changes just before all relays pause for 33 s: 116 ms before in seed 1066,
+  and 254 ms before, on a long round trip, in seed 5480. The whole pause then counts.
+- **P3 can fail** when a link with four viewers falls to 8 Mbit/s as its region loses the encoders. Seed 1167 now passes,
+  but the fix's author measured 2,149 ms in 1 of 100 variants.
+- At full size on real processes, ten decoding viewers share 8 cores with the cluster. Seed 5011 then has 14 viewer-seconds
+  under 27 frames, and five gaps of 100 to 120 ms during drains. The slow seconds that were printed have recorder stalls
+  of over 300 ms; three of the gaps have none. `stages`, seed 5003, had four such seconds when etcd resumed, and
+  `relays`, seed 5009, one gap of 112 ms.
+
+### Runs after the code freeze
+
+Real processes, with 26,000 points unless stated. "Old library" means that every second viewer used the previous release's.
+
+| Commit | Profiles and seeds | P1 to P5, and leaks |
+|---|---|---|
+| 5a6efcf | `overload` 5001, `relays` 5002, `stages` 5003, `outages` 5004, `replacement` 5005, `sold_out` 5006, `roaming` 5007, `rollback` 5008. Old library: `relays` 5009, `sold_out` 5010. Browser: `switches` 5021, `failover` 5022, `off_air` 5023 | No violation; longest gap 1,007 ms |
+| 5a6efcf, 82c0ece, 2790330 | Full size: `links` 5011, `relays` 5012, `links` 5011 | The source check failed, as above |
+| 2790330 | `overload` 6001, `sold_out` 6006. Browser: `roaming` 6021, `switches` 6022 | No violation; 710 ms |
+| ffa0a0b | Browser: `roaming` 7021, `switches` 7022, `rollback` 7023 | No violation; 820 ms |
+| 572b8f3 | Full size: `links` 5011. Browser: `failover` 8002, and `relays` 8001 with the old library | No violation; 395 ms |
+
+The sweep failed 26 of about 490 seeds before this round, and 3 of 500 new ones on 5a6efcf: 5276, 5480, and 5389, which
+passes since. On ffa0a0b, 47 of the 49 edge scenarios passed, as did the 13 older files here that need no trace.
+
+The previous release's example viewer, camera driver and commands work with a cluster of ffa0a0b. Its archive opens
+and exports the same bytes, and its .vxc files decode to the same points.
+
+### Reviews of changes to tests
+
+| Change | Verdict |
+|---|---|
+| `venue.toml` crashes the busiest relay again, and a root at the same instant | Accepted: no criterion or window changes |
+| Geometry error ignores a point near an outlier only within 61 mm | Accepted: it only adds pairs that are far beyond base quality |
+| The simulated handshake takes one round trip | Accepted: the flights and the budget are the real ones. The simulator let a handshake survive an address change and the real acceptor did not; the acceptor was fixed |
+| `loadtest` bounds the phase of drifting cameras | The old test was wrong: it counted order violations for stamps that rose by 28.5 ms. The bound alone was rejected, since nothing else tested cameras without genlock. Accepted with `frame_matcher_drift_test.cpp`. `soak.toml` is milder on real processes after 125 s |
+| A simulated encoder pays only for the samples that it requests | Reviewed after it landed. It is milder, and calibrated on the case that it makes pass, so that pass is no evidence. Accepted because real processes pass `starved_standby.toml` on three new seeds: 675 to 811 ms, 27 to 29 fps |
+| The browser recorder ignores sound below every stage's tone | It took the end of a concealment for stage -1. Accepted by a second reader |
+| `replacement` waits for suspended viewers before the old relays fail | Its first run failed a viewer that slept while every address that it knew was retired, which no client can survive |
+
+A wrong guess: seed 196 of the sweep looked like a slow recovery, but its viewer wakes 75 ms before all encoders crash.
+
+Not covered: loss of unsynced writes (only the scenarios have it), fusion of several cameras against a known source,
+a suspended browser, the content of a rebroadcast after faults, and more than 22 recorded viewers.
+
+## Second round
 
 | Defect | Found by | Before | After the fix |
 |---|---|---|---|
@@ -53,7 +127,7 @@ was a mistake. Both now run.
 | `replay follow` exited after 5 s without the archive | `outages`, seed 1302 | | It continues |
 | The capture API logged to the application's standard output | The camera probe | | Changed; not checked again |
 
-Still open:
+Open at the end of that round:
 
 - **P3 and P5 fail** in a sold-out show if all relays fall to 0.4 of their egress and one of four then crashes:
   2.8 to 4.8 s and 0 to 1 fps in simulation, before the last changes to the sender, which did not make it pass.
@@ -67,7 +141,7 @@ Still open:
   Preventing that needs a lease from etcd, and the show must go on without etcd.
 - With `mtu_bytes = 1200`, simulated viewers are admitted and get no frame: a full datagram needs 1,228 bytes.
 
-## Runs on the final code
+### Runs on its final code
 
 Real processes and 26,000 points, unless stated. Runs with a browser shared a busy 8-core machine, at real-time
 priority; the others had 4 cores of their own, or 8 at full size. No run violated P1 to P5 or leaked media.
@@ -85,7 +159,7 @@ priority; the others had 4 cores of their own, or 8 at full size. No run violate
 | `links`, 3101, full size | 53 | 31,298 | | 333 | 809 | 5 viewer-seconds under 27 frames |
 | The same at real-time priority | 47 | 60,667 | | 347 | 762 | 6 such seconds; 110 ms after a drain |
 
-## Scenarios
+### Scenarios
 
 All 14 files pass their required criteria in `simulate` on the final code (seed 3201). Each also passed a valid
 `loadtest` on 8 cores: five on the final code (seed 3301), and the others shortly before the last fixes (seed 2301).
@@ -102,7 +176,7 @@ The two engines' good-second fractions are within 0.11 of each other, on differe
 Several other files miss their good-second target because their own outages or refusals count as bad seconds. Of 32
 small files at the edges of the format, one was refused: `first_timestamp_us` of 2^62.
 
-## Changes to tests, and wrong guesses
+### Changes to tests, and wrong guesses
 
 - `sold_out.toml` first required the 2 s answer throughout. No promise covers it, and a new viewer may know only silent
   relays. It is now required until 38 s and a target overall. Giving viewers more addresses was rejected, since that
@@ -114,10 +188,7 @@ small files at the edges of the format, one was refused: `first_timestamp_us` of
 - Counting zero crossings took one audio block, right after a recorder stall, for another stage's tone.
 - The inserted color error was at first within the base layer's limit, so one run reported it as undetected.
 
-Not covered: loss of unsynced writes and address changes (only the scenarios have them), fusion of several cameras
-against a known source, browser audio and stage switches, and more than 15 recorded viewers.
-
-## Findings of the first version
+## First round
 
 It ran one stage on loopback, with one fault of each kind of machine at a time.
 
