@@ -31,9 +31,11 @@ constexpr double extra_margin_decay_ms = 0.01;
 constexpr int miss_separation_frame_count = 15;
 // Jitter is heavy-tailed: its peaks are about this multiple of its 75th percentile.
 constexpr double jitter_peak_factor = 8;
-// Jitter delays repairs too. Its peaks beyond this are a margin from the start, so that the delay
-// need not drift upward with each missed deadline.
-constexpr double free_jitter_peak_ms = 30;
+// Jitter delays repairs too, so it sets a margin from the start, and the delay need not drift
+// upward with each missed deadline. It is measured between frames, since a heavier scene raises all
+// ages.
+constexpr double free_age_change_ms = 3;
+constexpr double jitter_margin_factor = 20;
 // Waiting for detail may add this much to the age at which the base layer can arrive.
 constexpr double max_detail_wait_ms = 180;
 
@@ -41,6 +43,8 @@ constexpr double max_detail_wait_ms = 180;
 
 void PlayoutDelay::add_base_arrival(TimePoint now, Duration age) {
   base_ages_ms_.add_sample(static_cast<float>(to_milliseconds(age)));
+  base_age_changes_ms_.add_sample(
+      static_cast<float>(to_milliseconds(abs(age - std::exchange(last_base_age_, age)))));
   if (!delay_) delay_ = age;
   if (age <= *delay_) return late_since_.reset();
   // Late frames are displayed on arrival, so this step is invisible, and it restores the audio.
@@ -75,10 +79,12 @@ Duration PlayoutDelay::compute_target(Duration round_trip_time) const {
   const double min_age_ms = base_ages_ms_.get_quantile(0.05);
   const double jitter_peak_ms =
       jitter_peak_factor * (base_ages_ms_.get_quantile(0.75) - min_age_ms);
+  const double jitter_margin_ms =
+      jitter_margin_factor * (base_age_changes_ms_.get_quantile(0.5) - free_age_change_ms);
   const double repair_ms =
       to_milliseconds(round_trip_time) + repair_overhead_ms +
       repair_wait_factor * std::max(transfer_times_ms_.get_quantile(0.5) - free_transfer_ms, 0.0) +
-      std::clamp(jitter_peak_ms - free_jitter_peak_ms, extra_margin_ms_, max_extra_margin_ms);
+      std::clamp(jitter_margin_ms, extra_margin_ms_, max_extra_margin_ms);
   const double target_ms =
       std::max(ready_ages_ms_.get_quantile(0.75) + repair_ms, min_age_ms + jitter_peak_ms) -
       lateness_ms;

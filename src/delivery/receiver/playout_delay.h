@@ -36,6 +36,8 @@ class PlayoutDelay {
   Duration compute_target(Duration round_trip_time) const;
 
   SampleWindow<float, window_frame_count> base_ages_ms_;
+  SampleWindow<float, window_frame_count> base_age_changes_ms_;  // Absolute, from frame to frame.
+  Duration last_base_age_{};
   SampleWindow<float, 64> ready_ages_ms_;
   SampleWindow<float, 64> transfer_times_ms_;
   double extra_margin_ms_ = 0;

@@ -80,10 +80,7 @@ void LinkEstimator::update_estimates(Duration round_trip_time, std::uint32_t pac
   recent_capacity_ = std::min(
       capacity_, std::max(mean_capacity, std::exchange(last_mean_capacity_, mean_capacity)));
   compression_ += compression_smoothing * (compute_compression() - compression_);
-  const bool has_queue =
-      delays_.get_standing_delay() - delays_.get_path_delay() > delays_.get_queue_threshold();
-  safe_capacity_ = std::clamp(recent_capacity_ * (has_queue ? get_busy_fraction() : 1),
-                              min_capacity, forecast_capacity_);
+  safe_capacity_ = std::min(recent_capacity_, forecast_capacity_);
 }
 
 // Feedback is a round trip old when the next frame reaches the bottleneck. While a link fades, that

@@ -38,8 +38,7 @@ class LinkEstimator {
   // The mean over the last few trains, at most get_capacity(): noisy, but quick to show a drop.
   double get_recent_capacity() const { return recent_capacity_; }
 
-  // What this stream can count on for the next frame: the recent capacity, less the part of other
-  // flows while a queue stands, and less a decline that is in progress.
+  // What the link can carry during the next frame: the recent capacity, less a decline in progress.
   double get_safe_capacity() const { return safe_capacity_; }
 
   // Returns the fraction of the line rate that this stream has recently received.
