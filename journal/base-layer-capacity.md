@@ -58,7 +58,9 @@ voxel. With 5 mm of depth noise, a particle had become several. The label accoun
 | 2 with skirts, 40%, 5 mm of noise | 31.9 → 31.9 | 584 → 341 | 1.00 → 1.00 |
 | 20 p; 28 p | 31.8 → 32.8; 33.8 → 34.0 | | |
 
-Of 53 mixes of the scenario format's scene and capture fields, these still miss base quality: 20 performers with skirts in
+Counting the labels is the likely reason that key forms now take 5 to 7% longer to encode at 300,000 points.
+
+Of about 60 mixes of the scenario format's scene and capture fields, these still miss base quality: 20 performers with skirts in
 an 8 x 6 m volume (111 mm) and six with skirts at 90 fps (110 mm), whose geometry alone exceeds the cap; and 80% confetti or
 more while the rigs subsample for a starved encoder (37 to 51 mm), since rigs do not tell confetti from surfaces.
 

@@ -98,6 +98,15 @@ that also send audio fell 200 ms behind while the median socket delay read 17 ms
 samples. While images are limited, the longest delay now counts, up to eight times the median; a socket delay over 10 ms
 postpones probes; and the limit is 100 ms. `docs/performance/pipeline.md` has the result.
 
+On a quiet family 25 EPYC, the old version also passed at 0.2. Three
+alternating pairs there, recovery in ms:
+
+| Share | Before | After |
+|---|---|---|
+| 0.2 | 1,268, 856, 745 | 656, 701, 701 |
+| 0.15 | 1,444, 3,201, 1,013 | 734, 934, 635 |
+| 0.1 | 5,390, 6,034, 6,013 | 2,223, 2,285, 1,935 |
+
 Not built: subscribing to fewer rigs, which would cut the per-message cost but leaves parts of the surface unseen, with
 only 3 mm between the base layer's error and P5's limit; and reconnecting to discard a backlog, which the lease made small.
 

@@ -39,6 +39,15 @@ One run each, on eight cores of a family 26 EPYC whose other cores ran other tes
 I expected the worker threads to be the main cause. The middle rows show that runs vary by more than that change gains.
 The next five were not measured apart, and the last two only by their unit tests.
 
+That gain did not carry over to slower cores. Three alternating pairs on eight cores of a family 25 EPYC, with all changes:
+
+| | Good seconds | Lowest base-layer rate, fps |
+|---|---|---|
+| Before | 0.752, 0.704, 0.700 | 17, 21.5, 21.5 |
+| After | 0.696 (an invalid run), 0.737, 0.739 | 18, 26, 25 |
+
+A run on a busy family 26 machine gave 0.701. The controller cannot make up for missing CPU time.
+
 ## What remains
 The remaining bad seconds are CPU time. On eight threads, eight dancers take 127 ms of CPU time a frame against 90 on
 one, which is half the machine. Confetti costs most for each sample:
