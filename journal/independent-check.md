@@ -69,8 +69,8 @@ Still open, in simulation unless stated:
   frames under about 200 ms old, which matches the gate's margin for the clock error.
 - **`recovery_max_ms` fails** if an address changes just before all relays pause for 33 s: 116 ms before in seed 1066,
   and 254 ms before, on a long round trip, in seed 5480. The whole pause then counts.
-- **P3 can fail** when a link with four viewers falls to 8 Mbit/s as its region loses the encoders. Seed 1167 now passes,
-  but the fix's author measured 2,149 ms in 1 of 100 variants.
+- **P3 can fail** when a link with four viewers falls to 8 Mbit/s just as relays lose their source: 2,015 ms in seed 435.
+  It had 2,716 ms before this round, and passed until a9cb027.
 - At full size on real processes, ten decoding viewers share 8 cores with the cluster. Seed 5011 then has 14 viewer-seconds
   under 27 frames, and five gaps of 100 to 120 ms during drains. The slow seconds that were printed have recorder stalls
   of over 300 ms; three of the gaps have none. `stages`, seed 5003, had four such seconds when etcd resumed, and
@@ -87,11 +87,13 @@ Real processes, with 26,000 points unless stated. "Old library" means that every
 | 2790330 | `overload` 6001, `sold_out` 6006. Browser: `roaming` 6021, `switches` 6022 | No violation; 710 ms |
 | ffa0a0b | Browser: `roaming` 7021, `switches` 7022, `rollback` 7023 | No violation; 820 ms |
 | 572b8f3 | Full size: `links` 5011. Browser: `failover` 8002, and `relays` 8001 with the old library | No violation; 395 ms |
+| a9cb027, the last | `overload` 9003. Browser: `links` 9002, and `relays` 9001 with the old library | No violation; 368 ms |
 
 The sweep failed 26 of about 490 seeds before this round, and 3 of 500 new ones on 5a6efcf: 5276, 5480, and 5389, which
-passes since. On ffa0a0b, 47 of the 49 edge scenarios passed, as did the 13 older files here that need no trace.
+passes since. The 13 older files here that need no trace passed on ffa0a0b. On a9cb027, 40 new seeds pass, as do 47 of the
+49 edge scenarios and 29 of the 33 seeds that had ever failed; the others are listed above.
 
-The previous release's example viewer, camera driver and commands work with a cluster of ffa0a0b. Its archive opens
+The previous release's example viewer, camera driver and commands work with a cluster of a9cb027. Its archive opens
 and exports the same bytes, and its .vxc files decode to the same points.
 
 ### Reviews of changes to tests
