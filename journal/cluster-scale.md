@@ -91,7 +91,6 @@ and hits the busiest root since, so freezes at that fault are not comparable.
 - With 10,000 viewers on one machine, P3 failed once in four runs, by 13 ms, and three runs left a few viewers
   unadmitted.
 - The loss of a tenth of the relays freezes a few viewers for more than 250 ms at every size.
-- The control nodes' egress varies from 1 to 11 Mbit/s between runs. The cause is not known.
 - The concert's targets at `cores_32` depend on the host. One of three runs, on a busy host, gave 0.974 good seconds
   instead of 0.999. An earlier version gave 0.94 on a quiet host, 0.86 with 3% of the CPU time stolen and 0.66 with
   7%; we first suspected a regression, but the 0.66 is from the same commit as the 0.94.
@@ -104,10 +103,32 @@ Question for separate machines: etcd now restarts only from the newest log of al
 that still work, and does P4 still hold, when the machines really drop their page caches? It needs three machines and one for the show.
 
 It does; the figures are in `docs/performance/cluster.md`. `scenarios/control_faults.toml` had passed only one of five real runs, all
-on saturated cores. One run on that cluster's idle 8-core machine passed, with every frame archived.
+on saturated cores. One run on that cluster's idle 8-core machine passed, with every frame archived. The causes are in
+[control-nodes.md](control-nodes.md#on-saturated-cores).
 
 ## The busiest relay's crash at 20,000 sessions
 
 Question for a third run on several machines: the second crashed a root instead of the busiest relay, and that root was its
 region's second, which feeds no relay with all layers. Do P1 to P5 hold when the busiest relay and another root crash together, and
 how many freezes exceed 250 ms with the new failover rules? One machine still cannot run 20,000 sessions, so this takes the same 24.
+
+They hold in both runs, with one freeze over 250 ms in each, against 24 and 33 before. Each was a change of stream on one relay, not a
+failover. Freezes over 100 ms numbered 5,869 on the busier hosts and 27 on the quieter. With 10,000 viewers on one machine the
+result is worse than the last one (14.5 fps against 17.5, and 2.0 layers against 3.5); we did not separate code, scenario and host.
+
+## The control traffic outlier
+
+Control egress varied from 1 to 11 Mbit/s between runs. The harness divided all bytes since the nodes' start by the length of the
+timeline, so it counted start-up handshakes, retries and membership transfers. With them, 10, 50 and 200 relays gave 0.7, 1.2 and
+4.7 Mbit/s; without, 0.30, 0.31 and 0.39. The 5.6 Mbit/s at 50 relays was not reproduced; a slow start with many retries would explain it.
+
+## Generated and other scenarios on real processes
+
+| Runs | Result |
+|---|---|
+| 32 generated seeds, 4 cores each, unprivileged | All pass. Good seconds are within 0.15 of the simulator's in 30; the other two have three stages, and 0.3 against 0.9 |
+| 19 generated seeds, 2 cores each | 5 fail. In two, frames were late or out of order after starved nodes restarted, which led to a fix of the timebase |
+| 11 scenarios of the concert's size with rare fields and events | Found the invalid unprivileged runs and the false order violations in [load-test-harness.md](load-test-harness.md), and a recovery of 2,125 ms with all relays at 0.6 of their CPU. Power loss of all archive nodes for 2 s left 0.945 of a 50 s show archived |
+
+The engines disagree most where encoders share saturated cores: 0.71 good seconds against 0.99 with up to a million noisy points, and
+0.79 against 0.99 with four stages.
