@@ -66,8 +66,28 @@ While only base layers flowed, no queue formed, so each sender returned to 85% o
 if the capacity fell meanwhile: of 60 new seeds, 5 fail instead of 9 (2,228 ms at worst). Doing so after every such period gave
 the same count, but cost `relay_faults.toml` half a point of good seconds. In the traced failures, the senders are down to
 their base layers when the queue is 280 ms. It then grows from the viewers' trial streams, up to two of 0.8 Mbit/s each.
+With such trials ended sooner ([viewer-failover.md](viewer-failover.md)) and the change below, none of the 60 fails (1,935 ms).
+The margin is small: the scenario of the resumed streams above now takes 2,015 ms.
 
 A download's slow start fills any buffer. If that holds more than about 300 ms, no frame can arrive in time.
+
+Near that limit, our changes made P5 fail more often, which the tuning seeds did not show. After its slow start, the download's
+queue can stay at 210-240 ms for seconds while the stream sends only base layers. The table counts runs under 15 fps among 200,
+each with one viewer on a link of 5-6 Mbit/s with 192 KiB, 40 ms from the stage.
+
+| Design | Failing runs | Good seconds |
+|---|---|---|
+| Before all changes | 6 | 0.42 |
+| With them | 24 | 0.69 |
+| No stable queue within 100 ms of the deadline | 22 | 0.54 |
+| Instead, every frame into an overlong queue | 18 | 0.69 |
+| Instead, a queue shows after 160 ms | 17 | 0.69 |
+| Instead, bytes in flight no longer scale with the received rate (chosen) | 9 | 0.71 |
+
+Our guess is that a stream that yields during the slow start leaves the download a larger window. The chosen design costs links
+with a 1 MiB buffer 5-6 points of good seconds beside a download (7.3% to 7.7% bad seconds over all 12 cohorts).
+
+The changes also cost viewers who join and leave a narrow shared link: `shared_link_churn.toml` had 0.956 and 0.977 before them.
 
 ## A pacer taken for the link
 

@@ -111,9 +111,7 @@ and a freeze of 820 ms before, and 29.1 fps and 90 ms after. The CPU cost of the
 
 ## Two suspected regressions
 
-Both figures had been compared across different seeds.
-
-**The freeze in `cellular_handover.toml`** (600-767 ms against 433-489) is at the fall to 5 Mbit/s with a round trip of 120 ms.
+**The freeze in `cellular_handover.toml`** (600-767 ms against 433-489, on other seeds) is at the fall to 5 Mbit/s with a round trip of 120 ms.
 On equal seeds with coarse content, the earlier build gave 311 ms and the later one 300 (seed 1). In the worst viewer's trace,
 detail stops with the first slow feedback. The queue of 410 ms is what was already in flight at 20 Mbit/s, so only sending less
 on every cellular link would shorten it. The playout margin for jitter ([repair-and-playout.md](repair-and-playout.md)) and
@@ -122,7 +120,8 @@ the other changes of that time took seed 3201 from 600 to 478 ms.
 **The first frame after an LTE backlog** (660 ms against 242) is a maximum over hundreds of outages. In three seeds, four
 exceeded 240 ms, three of them for one viewer. We traced two: the link was still delaying packets by 200-490 ms, and one audio
 packet that took under 150 ms had ended the "backlog". Assuming at least 0.4 or 1 Mbit/s when skipping frames changed the bad
-seconds on the traces from 8.5% to 8.4%, and was dropped.
+seconds on the traces from 8.5% to 8.4%, and was dropped. On the final code, the maximum over ten seeds is 1,399 ms; that case
+was not traced.
 
 | Other change, on three LTE traces and a link with `rate_sigma` 0.7 | Bad seconds |
 |---|---|

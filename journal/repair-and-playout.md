@@ -80,6 +80,11 @@ the earlier build drifted 75 and 90 ms, and only in the cohort on jittery Wi-Fi.
 (seed 1). The cost is on cellular links, whose excess age rose from 163 to 199 ms; Wi-Fi and broadband kept theirs. It also
 lowered the bad seconds after a step in jitter from 1.6% to 0.3%.
 
+That version measured jitter as the spread of ages over 8 s. A heavier scene raises every age, so `slow_decoder.toml` then drifted
+over 34 ms in 9 seeds of 10, and the broadband age on real processes rose to 153-209 ms, probably for the same reason. Jitter is now
+the median change from frame to frame. That gives back part of the gain: the Wi-Fi cohort drifts over 34 ms in three seeds of
+six (59 ms at worst), against one (34.3 ms).
+
 ## A decoder that slows at once
 
 A decoder got a whole frame interval until it was 106 ms behind, and smaller frames cost more per point than predicted, so it
