@@ -113,7 +113,8 @@ TrialOutcome FailoverPolicy::evaluate_trial(TimePoint now, const RelayConnection
 
 // Behind a queue, trial_timeout takes a long time to show, and duplicate frames lengthen the queue.
 bool FailoverPolicy::is_redundant(const RelayConnection& candidate) const {
-  const bool is_queued = candidate.get_round_trip_time() > candidate.get_min_round_trip_time() + max_jitter_margin;
+  const bool is_queued =
+      candidate.get_round_trip_time() > candidate.get_min_round_trip_time() + max_jitter_margin;
   return candidate.is_accepted() && candidate.has_frame() && !stall_.has_newer_frames(candidate) &&
          (is_queued || candidate.is_last_frame_too_old());
 }
