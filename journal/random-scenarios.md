@@ -22,6 +22,7 @@ first run, and neither they nor its criteria changed afterwards.
 | 14 | About d3270ec | 103,000-105,499 | 0 | 318 s on 16 shared cores |
 | 15 | 457587a | 106,000-109,199 | 0 | 247 s on 16 shared cores |
 | 16 | 4389aa8 | 120,000-124,999 | 0 | 415 s on 16 cores |
+| 17 | a9cb027 | 140,000-144,999 | 2: 1 on P3, 1 on P5 | 431 s on 16 to 24 shared cores |
 
 No run failed P1 or P4, evicted a viewer or sent a keyframe request.
 
@@ -96,3 +97,12 @@ sender can rule those out at 3% loss.
 
 Seed 11148 (2,344 ms in run 10) passes since later changes, but its cause remains: a relay at 20% of its CPU that sends nothing
 ([overload.md](overload.md)). Seeds 1-5,000 were not run again after the fix for 4912.
+
+## Still failing
+
+Two seeds of run 17. Both pass on the previous release, and neither was traced packet by packet.
+
+| Seed | Result | Observed |
+|---|---|---|
+| 143675 | P5: 13 frames a second | No relay or encoder fault, and no freeze over 183 ms. Links have 3% loss and a 6 Mbit/s policer; one cohort is suspended and its decoder slowed |
+| 144288 | P3: 2,289 ms | Two viewers on one link of 5 to 10 Mbit/s with a 4 MiB buffer freeze for up to 847 ms, 0.3 s after its rate changes and 1.4 s after a relay's crash |
