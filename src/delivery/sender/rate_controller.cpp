@@ -134,8 +134,10 @@ double RateController::get_target_rate(const LinkEstimator& link) const {
 
 Pacing RateController::get_pacing(const LinkEstimator& link) const {
   if (!congestion_time_) return {pacing_gain * link.get_capacity(), max_burst_packet_count};
+  // Spaced packets form no trains, so nothing would correct an estimate that is too low.
+  const bool spaces_packets = ceiling_ < std::min(starved_ceiling, link.get_capacity());
   return {small_burst_pacing_gain * std::min(link.get_capacity(), ceiling_),
-          small_burst_packet_count, ceiling_ < starved_ceiling ? starved_packet_interval : 0ms};
+          small_burst_packet_count, spaces_packets ? starved_packet_interval : 0ms};
 }
 
 void RateController::update_share(TimePoint now, const LinkEstimator& link, Duration max_delay) {
