@@ -16,3 +16,7 @@ fifths of a core; five targets therefore ran a second time, from the first run's
 
 The bitstream, datagram and media session targets run a whole decode, handshake or session for each input, so their counts
 are small.
+
+After the handshake, rig and relay messages changed, six targets ran again from an empty corpus, for 600 s on a core each, without a
+finding: bitstream 260,803 inputs, datagram 335,173, control message 94.6 million, media session 172,437, rig message 24.5 million and
+segment 17.0 million.
