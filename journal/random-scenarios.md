@@ -23,6 +23,7 @@ first run, and neither they nor its criteria changed afterwards.
 | 15 | 457587a | 106,000-109,199 | 0 | 247 s on 16 shared cores |
 | 16 | 4389aa8 | 120,000-124,999 | 0 | 415 s on 16 cores |
 | 17 | a9cb027 | 140,000-144,999 | 2: 1 on P3, 1 on P5 | 431 s on 16 to 24 shared cores |
+| 18 | 0eeb924 | 140,000-144,999 | 1, on P3 | About 5 minutes on 24 cores |
 
 No run failed P1 or P4, evicted a viewer or sent a keyframe request.
 
@@ -98,11 +99,16 @@ sender can rule those out at 3% loss.
 Seed 11148 (2,344 ms in run 10) passes since later changes, but its cause remains: a relay at 20% of its CPU that sends nothing
 ([overload.md](overload.md)). Seeds 1-5,000 were not run again after the fix for 4912.
 
+## A capacity estimate that could not recover
+
+Seed 143675 gave 13 frames a second without a relay or encoder fault, and looked like chance: its file passes with 40 other seeds.
+A trace showed a deadlock. A viewer behind a policer woke with a capacity estimate of 0.05 Mbit/s and a low ceiling. Under that ceiling,
+base layers leave one packet at a time, and such packets had just [ceased to be capacity samples](competing-traffic.md). They are now
+spaced only while the estimate exceeds the ceiling. The seed gives 28.5, and is `policer_after_suspension.toml`.
+
 ## Still failing
 
-Two seeds of run 17. Both pass on the previous release, and neither was traced packet by packet.
-
-| Seed | Result | Observed |
-|---|---|---|
-| 143675 | P5: 13 frames a second | No relay or encoder fault, and no freeze over 183 ms. Links have 3% loss and a 6 Mbit/s policer; one cohort is suspended and its decoder slowed |
-| 144288 | P3: 2,289 ms | Two viewers on one link of 5 to 10 Mbit/s with a 4 MiB buffer freeze for up to 847 ms, 0.3 s after its rate changes and 1.4 s after a relay's crash |
+Seed 144288 recovers in 2,289 ms. Two viewers on one link of about 5 Mbit/s with a 4 MiB buffer freeze for up to 847 ms, 0.3 s after its
+rate falls and 1.4 s after a relay's crash. It was not traced. The previous release passes this seed, but fails the same file on 3 of
+40 other seeds, where this version fails none. Undoing the change to the in-flight limit in `a9cb027` does not help it, though that does
+take the independent check's seed 435 from 2,015 to 1,850 ms.
