@@ -73,7 +73,8 @@ void EncoderNode::start_drain(TimePoint) {
 EncoderNodeStatus EncoderNode::get_status() const {
   EncoderNodeStatus status{.is_synchronized = timebase_.is_synchronized(),
                            .is_draining = is_draining_,
-                           .rejected_timestamp_count = rejected_timestamp_count_};
+                           .rejected_timestamp_count = rejected_timestamp_count_,
+                           .unexpected_request_count = unexpected_request_count_};
   for (const auto& [name, stage] : running_stages_) {
     EncoderStageStatus& entry = status.stages.emplace_back(stage.status);
     entry.name = name;
@@ -98,6 +99,7 @@ void EncoderNode::handle_message(TimePoint now, ConnectionId connection, ByteSpa
   for (auto& [name, stage] : running_stages_) {
     if (stage.rigs->handle_message(now, connection, message)) return;
   }
+  unexpected_request_count_ += may_request_keyframe(get_message_type(message));
   publisher_.handle_message(now, connection, message);
 }
 

@@ -48,6 +48,7 @@ struct EncoderNodeStatus {
   bool is_synchronized = false;
   bool is_draining = false;
   std::uint64_t rejected_timestamp_count = 0;  // Layers and audio packets: future or expired.
+  std::uint64_t unexpected_request_count = 0;  // See may_request_keyframe().
   std::vector<EncoderStageStatus> stages;      // The running stages, sorted by name.
 };
 
@@ -105,6 +106,7 @@ class EncoderNode : public ConnectionHandler, private BackbonePublisher::Listene
   std::map<StageName, RunningStage> running_stages_;
   bool is_draining_ = false;
   std::uint64_t rejected_timestamp_count_ = 0;
+  std::uint64_t unexpected_request_count_ = 0;
   TimePoint next_update_time_ = no_timeout;
 };
 

@@ -41,6 +41,14 @@ inline MessageType get_message_type(ByteSpan message) {
   return message.empty() ? MessageType::Invalid : static_cast<MessageType>(message[0]);
 }
 
+// The protocol has no keyframe request, so any message that an encoder receives from a subscriber
+// counts as one unless it is known to be something else.
+constexpr bool may_request_keyframe(MessageType type) {
+  using enum MessageType;
+  return type != SubscribeRequest && type != MediaFeedback && type != TimebaseRequest &&
+         type != TimebaseResponse;
+}
+
 constexpr bool is_media_message(MessageType type) {
   return (static_cast<std::uint8_t>(type) & 0xc0) == 0x40;
 }

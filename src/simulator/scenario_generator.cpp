@@ -1,6 +1,7 @@
 #include "simulator/scenario_generator.h"
 
 #include <algorithm>
+#include <regex>
 #include <set>
 
 #include <fmt/core.h>
@@ -23,12 +24,15 @@ constexpr std::string_view promise_criteria = R"(
   { source = "P1", metric = "invalid_frame_count", max = 0 },
   { source = "P2", metric = "order_violation_count", max = 0 },
   { source = "P2", metric = "late_frame_count", max = 0 },
-  { source = "P3", metric = "recovery_max_ms", max = 2000 },
   { source = "P4", metric = "archive_mismatch_count", max = 0 },
   { source = "P4", metric = "archived_frame_fraction", window_s = [16, 17], min = 0.9 },
   { source = "P5", metric = "evicted_viewer_count", max = 0 },
   { source = "P5", metric = "base_layer_fps_min", min = 15 },
   { source = "F1", metric = "encoder_request_ratio", max = 0 },
+)";
+
+constexpr std::string_view recovery_criterion =
+    R"(  { source = "P3", metric = "recovery_max_ms", max = 2000 },
 )";
 
 class ScenarioGenerator {
@@ -46,6 +50,10 @@ class ScenarioGenerator {
     add_tables();
     add_cohort("home");
     add_cohort("mobile");
+    if (std::regex_search(text_,
+                          std::regex(R"re(\brole = "(encoder|relay|control)"|address_change)re"))) {
+      text_.insert(text_.find(promise_criteria) + promise_criteria.size(), recovery_criterion);
+    }
   }
 
   const std::string& get_text() const { return text_; }

@@ -80,18 +80,18 @@ class Simulation {
     const EncoderTrafficRecord after = sum_encoder_traffic();
     record_.encoder_traffic.push_back(
         {after.egress_size - before.egress_size,
-         after.keyframe_request_count - before.keyframe_request_count});
+         *after.keyframe_request_count - *before.keyframe_request_count});
     cluster_.sample_cpu_use();
     if (options_.measures_memory && plan_.scale.cycle_count > 1) sample_memory(cycle_index);
     if (options_.report_progress) options_.report_progress(kernel_.get_time());
   }
 
   EncoderTrafficRecord sum_encoder_traffic() const {
-    EncoderTrafficRecord sum;
+    EncoderTrafficRecord sum{.keyframe_request_count = 0};
     for (const auto& node : cluster_.get_nodes()) {
       if (node->plan.role != Role::Encoder) continue;
       sum.egress_size += node->endpoint.counters.sent_size;
-      sum.keyframe_request_count += node->endpoint.counters.keyframe_request_count;
+      *sum.keyframe_request_count += node->endpoint.counters.keyframe_request_count;
     }
     return sum;
   }

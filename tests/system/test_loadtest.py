@@ -3,6 +3,7 @@
 import json
 import os
 import random
+import signal
 import subprocess
 import time
 from pathlib import Path
@@ -60,12 +61,33 @@ def test_no_fault_causes_a_wrong_frame_or_loses_an_archived_one(tmp_path):
     assert metrics["archived_frame_fraction"] < 1, "the power loss of every archive node had no effect"
     assert diagnostics["checksum_verified_frame_count"] > 0
     assert diagnostics["replayed_segment_count"] > 0
+    assert metrics["encoder_request_ratio"] == 0
 
 
 def test_failed_criterion_sets_the_exit_status(tmp_path):
     exit_status, report = read_report(write_scenario(tmp_path, RELAY_FAULT % "crash"), tmp_path)
     assert report["criteria"][0]["status"] != "pass"
     assert exit_status == (1 if report["valid"] else 3)
+
+
+def test_node_that_exits_by_itself_fails_the_run(tmp_path):
+    report_path = tmp_path / "report.json"
+    command = [PROGRAM, "loadtest", write_scenario(tmp_path), "--report", report_path, "--output-directory", tmp_path / "run"]
+    with subprocess.Popen(command, stdout=subprocess.PIPE, text=True) as harness:
+        next(line for line in harness.stdout if "the timeline" in line)
+        (process_id,) = find_processes(f"{tmp_path}/run.*--name control-1|--name control-1.*{tmp_path}/run.*toml")
+        os.kill(int(process_id), signal.SIGKILL)
+        harness.communicate(timeout=300)
+    report = json.loads(report_path.read_text())
+    assert report["exited_nodes"] == ["control-1"]
+    assert harness.returncode == (1 if report["valid"] else 3)
+
+
+def test_clock_step_reaches_the_certificate_check_of_a_viewer(tmp_path):
+    ten_years_ms = 10 * 365 * 86_400_000
+    events = f'events = [{{ at_s = 0, kind = "clock_step", fraction = 0.5, step_ms = {ten_years_ms} }}]'
+    _, report = read_report(write_scenario(tmp_path, events), tmp_path)
+    assert report["metrics"]["admitted_fraction"] == 0.5
 
 
 def test_unknown_key_is_refused(tmp_path):

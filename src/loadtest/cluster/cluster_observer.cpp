@@ -13,6 +13,20 @@ Address get_direct_address(const NodeDirectory& directory, int node_index) {
   return to_address(to_socket_address(directory.get_entry(node_index).direct));
 }
 
+RunTime find_first_viewing_time(const Plan& plan, int stage_index) {
+  RunTime first_time = infinite_run_time;
+  for (const ViewerPlan& viewer : plan.viewers) {
+    const auto add_time = [&](RunTime time) {
+      if (viewer.get_stage_index(time) == stage_index) first_time = std::min(first_time, time);
+    };
+    for (const SessionPlan& session : viewer.sessions) add_time(session.interval.begin);
+    for (const ViewerEvent& event : viewer.events) {
+      if (event.kind == EventKind::StageSwitch) add_time(event.ramp.interval.begin);
+    }
+  }
+  return first_time;
+}
+
 // The certificate is never written to disk.
 Result<Credentials> issue_tap_credentials(const ClusterConfig& config) {
   const CredentialDirectory paths{config.credentials_directory};
@@ -64,7 +78,12 @@ Status ClusterObserver::create_tap(const ClusterConfig& config, const NodeDirect
       node.address = get_direct_address(directory, *index);
   }
   StreamTap::LayerHandler handle_layer;
-  if (recorder_) handle_layer = std::bind_front(&StreamRecorder::add_layer, &*recorder_);
+  if (recorder_) {
+    handle_layer = [this](TimePoint now, const StageName& stage, const EncodedLayer& layer) {
+      recorder_->add_layer(now, stage, layer);
+      live_hashes_.add_layer(layer);
+    };
+  }
   tap_network_->set_handler(
       tap_.emplace(get_monotonic_time(), *tap_network_, std::move(membership), handle_layer));
   return {};
@@ -74,6 +93,8 @@ Status ClusterObserver::create_archive_client(const ClusterConfig& config,
                                               const NodeDirectory& directory) {
   for (const int index : plan_.get_node_indices(Role::Archive))
     archive_addresses_.push_back(get_direct_address(directory, index));
+  for (const int index : plan_.get_node_indices(Role::Encoder))
+    encoder_addresses_.push_back(get_direct_address(directory, index));
   return create_network(auditor_thread_.get_loop(),
                         load_node_credentials(config, {Role::Operator, operator_certificate_name}),
                         auditor_network_);
@@ -88,10 +109,18 @@ Result<TimebaseClock> ClusterObserver::synchronize_clock() {
 }
 
 void ClusterObserver::start_observing(TimePoint time_zero) {
+  for (int index = 0; index < std::ssize(plan_.stages); ++index) {
+    tap_->set_start_time(plan_.stages[index].name,
+                         time_zero + find_first_viewing_time(plan_, index));
+  }
   tap_thread_.start("stream-tap", ThreadPriority::High);
-  if (archive_addresses_.empty()) return;
-  auditor_thread_.get_loop().add_state_machine(
-      auditor_.emplace(*auditor_network_, archive_addresses_, time_zero));
+  if (!auditor_network_) return;
+  EventLoop& loop = auditor_thread_.get_loop();
+  loop.add_state_machine(
+      request_monitor_.emplace(*auditor_network_, encoder_addresses_, time_zero));
+  if (!archive_addresses_.empty()) {
+    loop.add_state_machine(auditor_.emplace(*auditor_network_, archive_addresses_, time_zero));
+  }
   auditor_thread_.start("archive-auditor", ThreadPriority::Normal);
 }
 
@@ -104,8 +133,9 @@ void ClusterObserver::start_replay(int reader_count, RunTime end_time, std::uint
 Status ClusterObserver::finish_run(RunRecord& record) {
   tap_thread_.stop();
   auditor_thread_.stop();
+  if (request_monitor_) request_monitor_->add_to_record(record);
   if (auditor_) {
-    auditor_->start_final_replay(get_monotonic_time());
+    auditor_->start_final_replay(get_monotonic_time(), std::move(live_hashes_));
     // The auditor has its own timeout.
     while (!auditor_thread_.get_loop().run_until(
         [&] { return auditor_->is_final_replay_finished(); }, 1h)) {

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "loadtest/cluster/cluster_layout.h"
+#include "loadtest/cluster/encoder_request_monitor.h"
 #include "loadtest/cluster/stream_tap.h"
 #include "loadtest/harness_thread.h"
 #include "loadtest/scoring/stream_recording.h"
@@ -9,8 +10,9 @@
 
 namespace voxcast {
 
-// The harness's own clients of the cluster: a StreamTap and an ArchiveAuditor, each on a thread.
-// They reach the nodes directly, so no emulated delay, loss or partition affects them.
+// The harness's own clients of the cluster: a StreamTap on one thread, and an ArchiveAuditor and an
+// EncoderRequestMonitor on another. They reach the nodes directly, so no emulated delay, loss or
+// partition affects them.
 class ClusterObserver {
  public:
   // Records the streams at streams_path and audits the archive. With an empty path, only follows
@@ -28,7 +30,7 @@ class ClusterObserver {
   void start_replay(int reader_count, RunTime end_time, std::uint64_t seed);
 
   // Call after the timeline, with record.captures set and all faults reverted. Blocks during the
-  // final replay, and sets record.archived_frames.
+  // final replay, and sets record.archived_frames and the keyframe request counts.
   Status finish_run(RunRecord& record);
 
  private:
@@ -37,13 +39,16 @@ class ClusterObserver {
 
   const Plan& plan_;
   std::optional<StreamRecorder> recorder_;
+  LiveStreamHashes live_hashes_;
   HarnessThread tap_thread_;
   std::unique_ptr<Network> tap_network_;
   std::optional<StreamTap> tap_;
   HarnessThread auditor_thread_;
   std::unique_ptr<Network> auditor_network_;
   std::vector<Address> archive_addresses_;
+  std::vector<Address> encoder_addresses_;
   std::optional<ArchiveAuditor> auditor_;
+  std::optional<EncoderRequestMonitor> request_monitor_;
 };
 
 }  // namespace voxcast

@@ -56,15 +56,19 @@ void ManagedCluster::start_timeline(TimePoint time_zero) {
   if (backbone_) backbone_->measure_scheduling_delay(time_zero, time_zero + plan_.duration);
 }
 
-void ManagedCluster::sample_processes() {
+void ManagedCluster::restart_exited_nodes() {
   for (const NodeName& name : processes_.list_exited_nodes()) {
     const int node_index = *plan_.find_node_index(name);
     if (nodes_[node_index].group_id == 0) continue;
     spdlog::warn("{} exited by itself and is restarted; see {}", name,
                  processes_.get_log_path(name).string());
-    ++unexpected_exit_count_;
+    exited_nodes_.push_back(name);
     start_node(node_index);
   }
+}
+
+void ManagedCluster::sample_processes() {
+  restart_exited_nodes();
   if (!backbone_) return;
   std::vector<pid_t> group_ids;
   for (const Node& node : nodes_) group_ids.push_back(node.group_id);
@@ -72,9 +76,11 @@ void ManagedCluster::sample_processes() {
 }
 
 DelayHistogram ManagedCluster::finish_run(RunRecord& record) {
+  restart_exited_nodes();
   for (int index = 0; index < std::ssize(nodes_); ++index) stop_node(index, EventKind::Crash);
   std::ranges::copy(failures_, std::back_inserter(record.invalid_reasons));
-  record.diagnostics["unexpected_exit_count"] = unexpected_exit_count_;
+  record.diagnostics["unexpected_exit_count"] = exited_nodes_.size();
+  record.exited_nodes = exited_nodes_;
   monitor_.add_to_record(record);
   return backbone_ ? backbone_->stop() : DelayHistogram();
 }

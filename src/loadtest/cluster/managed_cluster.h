@@ -56,6 +56,7 @@ class ManagedCluster : public FaultInjector {
     std::uint64_t earlier_written_size = 0;  // By processes that have been stopped.
   };
 
+  void restart_exited_nodes();
   Status launch_process(int node_index);
   void apply_process_conditions(int node_index);
   void record_failure(const Status& status);
@@ -71,7 +72,7 @@ class ManagedCluster : public FaultInjector {
   std::vector<Node> nodes_;
   ResourceMonitor monitor_;
   std::vector<std::string> failures_;
-  int unexpected_exit_count_ = 0;
+  std::vector<NodeName> exited_nodes_;
 };
 
 }  // namespace voxcast

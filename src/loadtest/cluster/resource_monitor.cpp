@@ -23,7 +23,7 @@ void ResourceMonitor::add_sample(std::span<const pid_t> group_ids) {
   cpu_times_["harness"] += sample_cpu_time(::getpid());
   if (sample_count_ == 0) startup_sent_sizes_ = sent_sizes_;
   if (sample_count_++ > 0)
-    encoder_traffic_.push_back({.egress_size = sent_sizes_[Role::Encoder] - previous_encoder_size});
+    encoder_egress_sizes_.push_back(sent_sizes_[Role::Encoder] - previous_encoder_size);
 }
 
 void ResourceMonitor::sample_node(int node_index, pid_t group_id) {
@@ -52,7 +52,11 @@ Duration ResourceMonitor::sample_cpu_time(pid_t process_id) {
 }
 
 void ResourceMonitor::add_to_record(RunRecord& record) const {
-  record.encoder_traffic = encoder_traffic_;
+  record.encoder_traffic.resize(
+      std::max(record.encoder_traffic.size(), encoder_egress_sizes_.size()));
+  for (std::size_t second = 0; second < encoder_egress_sizes_.size(); ++second) {
+    record.encoder_traffic[second].egress_size = encoder_egress_sizes_[second];
+  }
   record.peak_memory_sizes = peak_memory_sizes_;
   for (const auto& [name, peaks] : peak_memory_sizes_) {
     if (peaks.front() > 0 && peaks.back() > min_reported_growth_ratio * peaks.front()) {

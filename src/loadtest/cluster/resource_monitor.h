@@ -21,7 +21,7 @@ class ResourceMonitor {
   // Returns the node's CPU use in the last sample_interval.
   double get_recent_core_count(int node_index) const { return recent_core_counts_[node_index]; }
 
-  // Sets encoder_traffic and peak_memory_sizes, and adds CPU and egress diagnostics by role.
+  // Sets the encoders' egress and peak_memory_sizes, and adds CPU and egress diagnostics by role.
   void add_to_record(RunRecord& record) const;
 
  private:
@@ -36,7 +36,7 @@ class ResourceMonitor {
   std::map<std::string_view, Duration> cpu_times_;  // By role name, and of the harness.
   std::map<Role, std::uint64_t> sent_sizes_;
   std::map<Role, std::uint64_t> startup_sent_sizes_;  // Before time 0.
-  std::vector<EncoderTrafficRecord> encoder_traffic_;
+  std::vector<std::uint64_t> encoder_egress_sizes_;   // By second.
   std::map<std::string, std::vector<double>> peak_memory_sizes_;
 };
 

@@ -5,9 +5,9 @@
 
 namespace voxcast {
 
-// Follows the cluster timebase and subscribes to the relays as an archive node could, without being
-// a member of the cluster. It takes its streams from relays and not from encoders, so that it gets
-// the stream that viewers get and makes no standby encoder compute fine layers.
+// Follows the cluster timebase and subscribes as an archive node could, without being a member of
+// the cluster. It takes fine layers from relays, so that it gets the streams that viewers get and
+// makes no standby encoder compute them, and only base layers from encoders.
 class StreamTap : public ConnectionHandler {
  public:
   static constexpr const char* node_name = "loadtest-tap";
@@ -18,6 +18,8 @@ class StreamTap : public ConnectionHandler {
   StreamTap(TimePoint now, Transport& transport, Membership membership,
             const LayerHandler& handle_layer);
 
+  // The relays are not asked for stage before time, so that an unwatched stage stays unsubscribed.
+  void set_start_time(const StageName& stage, TimePoint time);
   const Timebase& get_timebase() const { return timebase_; }
 
   void handle_connected(TimePoint now, ConnectionId connection, const PeerInfo& peer) override;
@@ -29,6 +31,8 @@ class StreamTap : public ConnectionHandler {
  private:
   Timebase timebase_;
   std::vector<std::unique_ptr<StageSubscriber>> subscribers_;
+  std::multimap<StageName, StageSubscriber*> relay_subscribers_;
+  std::multimap<TimePoint, StageSubscriber*> pending_starts_;
 };
 
 }  // namespace voxcast

@@ -24,13 +24,11 @@ std::optional<std::uint64_t> compute_expected_checksum(const FrameLayers& layers
 
 ChecksumVerifier::ChecksumVerifier(const StreamRecording& recording,
                                    std::span<const ViewerRecord> viewers) {
-  const std::map<FrameId, RecordedFrame>& frames = recording.get_frames();
   for (const ViewerRecord& viewer : viewers) {
     for (const DisplayRecord& frame : viewer.frames.decode_records()) {
       if (!frame.checksum) continue;
-      const auto recorded = frames.find(frame.frame_id);
-      if (recorded == frames.end() ||
-          recorded->second.layer_count < count_decoded_layers(frame.slices)) {
+      const RecordedFrame* recorded = recording.find_frame(frame.frame_id);
+      if (!recorded || !recorded->has_slices(frame.slices)) {
         ++unverified_frame_count_;
         continue;
       }
@@ -40,7 +38,7 @@ ChecksumVerifier::ChecksumVerifier(const StreamRecording& recording,
   }
   tbb::parallel_for_each(expected_checksums_, [&](auto& entry) {
     const auto& [frame_id, slices] = entry.first;
-    if (const Result<FrameLayers> layers = recording.read_layers(frames.at(frame_id)))
+    if (const Result<FrameLayers> layers = recording.read_layers(*recording.find_frame(frame_id)))
       entry.second = compute_expected_checksum(*layers, slices);
   });
 }

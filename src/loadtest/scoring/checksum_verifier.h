@@ -12,7 +12,8 @@ class ChecksumVerifier {
   // Decodes each distinct displayed frame once, in parallel.
   ChecksumVerifier(const StreamRecording& recording, std::span<const ViewerRecord> viewers);
 
-  // frame is one of the viewers' frames with a checksum. True if the recording lacks its layers.
+  // frame is one of the viewers' frames with a checksum. If the recording lacks its layers, the
+  // result is true, and RecordedQuality denies the frame base quality.
   bool is_checksum_correct(const DisplayRecord& frame) const;
 
   std::size_t get_verified_frame_count() const { return verified_frame_count_; }

@@ -5,68 +5,72 @@
 #include <tbb/concurrent_vector.h>
 #include <tbb/parallel_for_each.h>
 
+#include "scenario/metrics/histogram.h"
+#include "scenario/quality/capture_reference.h"
+
 namespace voxcast {
 namespace {
 
 using MatchedFrame = RecordedQuality::MatchedFrame;
+using FrameSet = std::vector<MatchedFrame*>;
 
-// A frame whose base layer has this many times more or fewer points than the catalog's, because
-// rigs or content are missing, is measured apart from its neighbors.
+// Screening compares a frame's base layer with a capture of this many samples.
+constexpr int screening_sample_count = 12'000;
+// Frames whose values differ by these ratios, in either direction, are measured apart.
 constexpr double point_count_class_ratio = 1.5;
-constexpr double anomaly_error_ratio = 1.3;  // Below the 3 dB at which a second is bad.
-constexpr std::size_t max_anomaly_run_count = 12;
+constexpr double screening_error_class_ratio = 1.15;
 
-struct SimilarityKey {
-  const ContentCatalog::FrameGroup* group;
-  std::int64_t cycle_index;
-  StreamId stream_id;
-  int full_layer_count;
-  float base_voxel_size;
-  long point_count_class;
-  auto operator<=>(const SimilarityKey&) const = default;
-};
-
-SimilarityKey make_similarity_key(const Plan& plan, const ContentCatalog& catalog,
-                                  StreamId stream_id, const MatchedFrame& frame) {
-  const ContentCatalog::FrameGroup& group =
-      catalog.get_group(frame.stage_index, frame.capture->frame_index);
-  const double point_ratio = (frame.recorded->base_point_count + 1.0) /
-                             (group.sample->layers[0]->slices[0].point_count + 1.0);
-  return {&group,
-          frame.capture->frame_index / count_scene_frames(plan),
-          stream_id,
-          frame.recorded->full_layer_count,
-          frame.recorded->base_voxel_size,
-          std::lround(std::log(point_ratio) / std::log(point_count_class_ratio))};
+long get_ratio_class(double value, double reference, double class_ratio) {
+  return std::lround(std::log((value + 1) / (reference + 1)) / std::log(class_ratio));
 }
 
-// Frames that share one measurement, in order of capture.
-using FrameSet = std::span<MatchedFrame* const>;
+Status run_in_parallel(auto& items, const auto& run_item) {
+  tbb::concurrent_vector<Status> statuses;
+  tbb::parallel_for_each(items, [&](auto& item) { statuses.push_back(run_item(item)); });
+  for (const Status& status : statuses) VOXCAST_RETURN_IF_ERROR(status);
+  return {};
+}
 
 class FrameSetMeasurer {
  public:
   FrameSetMeasurer(const Plan& plan, const StreamRecording& recording,
                    const RigDeliveries& deliveries)
       : plan_(plan), recording_(recording), deliveries_(deliveries) {
-    for (const StagePlan& stage : plan.stages) scenes_.emplace_back(stage.scene);
+    for (const StagePlan& stage : plan.stages) {
+      scenes_.emplace_back(stage.scene);
+      SceneDescription sparse_scene = stage.scene;
+      sparse_scene.points_per_frame =
+          std::min(sparse_scene.points_per_frame, screening_sample_count);
+      sparse_scenes_.emplace_back(sparse_scene);
+    }
   }
 
-  // A result much worse than the catalog's may be a moment's fault, such as a late rig, so it is
-  // not applied to seconds of frames: they are measured again in short runs.
-  Status measure_frames(const ContentCatalog::FrameGroup& group, FrameSet frames) const {
-    VOXCAST_RETURN_IF_ERROR(share_measurement(group.key.frame_index, frames));
-    const std::vector<FrameQuality>& measured = frames.front()->measurement->prefix_qualities;
-    const std::vector<FrameQuality>& expected = group.sample->measurement.prefix_qualities;
-    const std::size_t layer = std::min(measured.size(), expected.size()) - 1;
-    if (frames.size() == 1 || measured[layer].geometry_error_mm <=
-                                  anomaly_error_ratio * expected[layer].geometry_error_mm)
-      return {};
-    const std::size_t run_length = (frames.size() - 1) / max_anomaly_run_count + 1;
-    for (std::size_t begin = 0; begin < frames.size(); begin += run_length) {
-      const FrameSet run = frames.subspan(begin, std::min(run_length, frames.size() - begin));
-      VOXCAST_RETURN_IF_ERROR(share_measurement(get_scene_index(*run[run.size() / 2]), run));
+  // frames belong to group, and to one stream and cycle.
+  Status measure_frames(const ContentCatalog::FrameGroup& group, const FrameSet& frames) const {
+    VOXCAST_RETURN_IF_ERROR(
+        run_in_parallel(frames, [&](MatchedFrame* frame) { return screen_frame(*frame); }));
+    std::vector<double> errors_mm;
+    for (const MatchedFrame* frame : frames) errors_mm.push_back(frame->screening_error_mm);
+    const double median_error_mm = compute_median(std::move(errors_mm));
+
+    std::map<std::tuple<int, int, float, long, long, long>, FrameSet> similar_frames;
+    const FrameLayers& expected = group.sample->layers;
+    for (MatchedFrame* frame : frames) {
+      const RecordedFrame& recorded = *frame->recorded;
+      const int top_layer = std::min<int>(recorded.layer_count, expected.size()) - 1;
+      similar_frames[{recorded.layer_count, recorded.full_layer_count, recorded.base_voxel_size,
+                      get_ratio_class(recorded.base_point_count, count_layer_points(*expected[0]),
+                                      point_count_class_ratio),
+                      get_ratio_class(recorded.top_point_count,
+                                      count_layer_points(*expected[top_layer]),
+                                      point_count_class_ratio),
+                      get_ratio_class(frame->screening_error_mm, median_error_mm,
+                                      screening_error_class_ratio)}]
+          .push_back(frame);
     }
-    return {};
+    return run_in_parallel(similar_frames, [&](const auto& entry) {
+      return share_measurement(group.key.frame_index, entry.second);
+    });
   }
 
  private:
@@ -74,20 +78,33 @@ class FrameSetMeasurer {
     return get_scene_frame_index(plan_, frame.capture->frame_index);
   }
 
-  // Of the frames with the most layers, measures the one nearest to preferred_scene_index. If that
-  // is the catalog's sample, the deficit compares two encodings of the same capture.
-  Status share_measurement(int preferred_scene_index, FrameSet frames) const {
-    const MatchedFrame& frame =
-        **std::ranges::min_element(frames, {}, [&](const MatchedFrame* candidate) {
-          return std::pair(-candidate->recorded->layer_count,
-                           std::abs(get_scene_index(*candidate) - preferred_scene_index));
-        });
+  Result<FrameMeasurement> measure_layers(const MatchedFrame& frame, int layer_count,
+                                          const SceneGenerator& scene) const {
     const Result<FrameLayers> layers = recording_.read_layers(*frame.recorded);
     VOXCAST_RETURN_IF_ERROR(layers);
-    Result<FrameMeasurement> measurement = measure_frame(
-        *layers, scenes_[frame.stage_index],
+    return measure_frame(
+        std::span(*layers).first(layer_count), scene,
         get_scene_index(frame) / plan_.scenario.capture.frame_rate_hz,
         deliveries_.list_on_time_rigs(plan_, frame.stage_index, frame.capture->frame_index));
+  }
+
+  Status screen_frame(MatchedFrame& frame) const {
+    const Result<FrameMeasurement> measurement =
+        measure_layers(frame, 1, sparse_scenes_[frame.stage_index]);
+    VOXCAST_RETURN_IF_ERROR(measurement);
+    frame.screening_error_mm = measurement->prefix_qualities.front().geometry_error_mm;
+    return {};
+  }
+
+  // Measures the frame nearest to preferred_scene_index. If that is the catalog's sample, the
+  // deficit compares two encodings of the same capture.
+  Status share_measurement(int preferred_scene_index, const FrameSet& frames) const {
+    const MatchedFrame& frame =
+        **std::ranges::min_element(frames, {}, [&](const MatchedFrame* candidate) {
+          return std::abs(get_scene_index(*candidate) - preferred_scene_index);
+        });
+    Result<FrameMeasurement> measurement =
+        measure_layers(frame, frame.recorded->layer_count, scenes_[frame.stage_index]);
     VOXCAST_RETURN_IF_ERROR(measurement);
     const auto shared_measurement =
         std::make_shared<const FrameMeasurement>(std::move(*measurement));
@@ -99,23 +116,8 @@ class FrameSetMeasurer {
   const StreamRecording& recording_;
   const RigDeliveries& deliveries_;
   std::vector<SceneGenerator> scenes_;
+  std::vector<SceneGenerator> sparse_scenes_;
 };
-
-std::map<FrameId, MatchedFrame> match_frames(const Plan& plan, const RunRecord& record,
-                                             const StreamRecording& recording) {
-  const Duration max_distance = from_seconds(1 / plan.scenario.capture.frame_rate_hz);
-  std::map<FrameId, MatchedFrame> frames;
-  for (const auto& [frame_id, recorded] : recording.get_frames()) {
-    const auto stage_index = static_cast<int>(
-        std::ranges::find(plan.stages, recorded.stage, &StagePlan::name) - plan.stages.begin());
-    if (stage_index >= std::ssize(record.captures)) continue;
-    if (const CaptureRecord* capture = find_nearest_capture(record.captures[stage_index],
-                                                            frame_id.capture_time, max_distance)) {
-      frames[frame_id] = {&recorded, capture, stage_index};
-    }
-  }
-  return frames;
-}
 
 }  // namespace
 
@@ -124,29 +126,52 @@ Result<RecordedQuality> RecordedQuality::create(const Plan& plan, const RunRecor
                                                 const StreamRecording& recording,
                                                 const RigDeliveries& deliveries) {
   RecordedQuality quality(catalog, ChecksumVerifier(recording, record.viewers));
-  quality.frames_ = match_frames(plan, record, recording);
-  std::map<SimilarityKey, std::vector<MatchedFrame*>> similar_frames;
+  quality.match_displayed_frames(plan, record, recording);
+  std::map<std::tuple<const ContentCatalog::FrameGroup*, std::int64_t, StreamId>, FrameSet> sets;
   for (auto& [frame_id, frame] : quality.frames_) {
-    similar_frames[make_similarity_key(plan, catalog, frame_id.stream_id, frame)].push_back(&frame);
+    const std::int64_t frame_index = frame.capture->frame_index;
+    sets[{&catalog.get_group(frame.stage_index, frame_index),
+          frame_index / count_scene_frames(plan), frame_id.stream_id}]
+        .push_back(&frame);
   }
   const FrameSetMeasurer measurer(plan, recording, deliveries);
-  tbb::concurrent_vector<Status> statuses;
-  tbb::parallel_for_each(similar_frames, [&](const auto& entry) {
-    statuses.push_back(measurer.measure_frames(*entry.first.group, entry.second));
-  });
-  for (const Status& status : statuses) VOXCAST_RETURN_IF_ERROR(status);
+  VOXCAST_RETURN_IF_ERROR(run_in_parallel(sets, [&](const auto& entry) {
+    return measurer.measure_frames(*std::get<0>(entry.first), entry.second);
+  }));
   return quality;
 }
 
-FrameQuality RecordedQuality::score_frame(const CaptureRecord& capture,
-                                          const DisplayRecord& frame) const {
-  if (const auto match = frames_.find(frame.frame_id); match != frames_.end()) {
-    const FrameMeasurement& measurement = *match->second.measurement;
-    if (count_decoded_layers(frame.slices) <= std::ssize(measurement.prefix_qualities)) {
-      return measurement.get_quality(frame.slices, match->second.recorded->slice_layout);
+void RecordedQuality::match_displayed_frames(const Plan& plan, const RunRecord& record,
+                                             const StreamRecording& recording) {
+  const Duration max_distance = from_seconds(1 / plan.scenario.capture.frame_rate_hz);
+  double displayed_count = 0, unrecorded_count = 0;
+  for (const ViewerRecord& viewer : record.viewers) {
+    for (const DisplayRecord& frame : viewer.frames.decode_records()) {
+      const RecordedFrame* recorded = recording.find_frame(frame.frame_id);
+      ++displayed_count;
+      unrecorded_count += !recorded || !recorded->has_slices(frame.slices);
+      if (!recorded || frame.stage_index >= std::ssize(record.captures) ||
+          frames_.contains(frame.frame_id) ||
+          recorded->stage != plan.stages[frame.stage_index].name)
+        continue;
+      if (const CaptureRecord* capture = find_nearest_capture(
+              record.captures[frame.stage_index], frame.frame_id.capture_time, max_distance)) {
+        frames_[frame.frame_id] = {recorded, capture, frame.stage_index};
+      }
     }
   }
-  return catalog_.score_frame(capture, frame);
+  unrecorded_fraction_ = unrecorded_count / std::max(displayed_count, 1.0);
+}
+
+FrameQuality RecordedQuality::score_frame(const CaptureRecord& /*capture*/,
+                                          const DisplayRecord& frame) const {
+  const auto match = frames_.find(frame.frame_id);
+  if (match == frames_.end() || match->second.stage_index != frame.stage_index)
+    return unmatched_frame_quality;
+  const RecordedFrame& recorded = *match->second.recorded;
+  // Points whose checksum cannot be verified may be any points.
+  if (frame.checksum && !recorded.has_slices(frame.slices)) return unmatched_frame_quality;
+  return match->second.measurement->get_quality(frame.slices, recorded.slice_layout);
 }
 
 std::optional<double> RecordedQuality::get_particle_recall(

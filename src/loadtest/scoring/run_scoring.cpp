@@ -8,6 +8,9 @@
 namespace voxcast {
 namespace {
 
+// Beyond this share, the scores describe the recording more than the product.
+constexpr double max_unrecorded_fraction = 0.05;
+
 std::string get_scale_diagnostic_name(int layer_index) {
   return fmt::format("decode_time_scale_layer_{:02}", layer_index);
 }
@@ -85,8 +88,12 @@ Result<int> score_run(const Plan& plan, std::span<const RunDirectory> parts,
   const ChecksumVerifier& verifier = quality->get_checksum_verifier();
   record->diagnostics["checksum_verified_frame_count"] = verifier.get_verified_frame_count();
   record->diagnostics["checksum_unverified_frame_count"] = verifier.get_unverified_frame_count();
-  if (verifier.get_verified_frame_count() == 0 && verifier.get_unverified_frame_count() > 0) {
-    record->invalid_reasons.emplace_back("the stream recording has none of the displayed frames");
+  const double unrecorded_fraction = quality->get_unrecorded_fraction();
+  record->diagnostics["unrecorded_frame_fraction"] = unrecorded_fraction;
+  if (unrecorded_fraction > max_unrecorded_fraction) {
+    record->invalid_reasons.push_back(fmt::format(
+        "the stream recording lacks layers of {:.1f}% of the displayed frames, over {}%",
+        100 * unrecorded_fraction, 100 * max_unrecorded_fraction));
   }
   return report_run(plan, *record, *quality, report_path, seconds_csv_path);
 }

@@ -79,6 +79,12 @@ void StreamRecorder::write_frames(TimePoint max_arrival_time) {
   std::erase_if(pending_frames_, is_due);
 }
 
+std::size_t count_layer_points(const EncodedLayer& layer) {
+  std::size_t point_count = 0;
+  for (const EncodedSlice& slice : layer.slices) point_count += slice.point_count;
+  return point_count;
+}
+
 Result<StreamRecording> StreamRecording::open(const std::filesystem::path& path) {
   StreamRecording recording;
   recording.file_ = FileDescriptor(::open(path.c_str(), O_RDONLY | O_CLOEXEC));
@@ -94,11 +100,17 @@ Result<StreamRecording> StreamRecording::open(const std::filesystem::path& path)
     frame.layer_count = static_cast<int>(layers.size());
     frame.full_layer_count = base.full_layer_count;
     frame.base_voxel_size = base.voxel_size;
-    frame.base_point_count = base.slices.front().point_count;
+    frame.base_point_count = count_layer_points(base);
+    frame.top_point_count = count_layer_points(*layers.back());
     for (const SharedLayer& layer : layers) frame.slice_layout.add_layer(*layer);
     recording.frames_.try_emplace(base.frame_id, std::move(frame));
   }
   return recording;
+}
+
+const RecordedFrame* StreamRecording::find_frame(const FrameId& frame_id) const {
+  const auto frame = frames_.find(frame_id);
+  return frame == frames_.end() ? nullptr : &frame->second;
 }
 
 Result<FrameLayers> StreamRecording::read_layers(const RecordedFrame& frame) const {

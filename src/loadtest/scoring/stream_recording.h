@@ -41,16 +41,24 @@ struct RecordedFrame {
   int full_layer_count = 0;
   float base_voxel_size = 0;
   std::size_t base_point_count = 0;
+  std::size_t top_point_count = 0;
   SliceLayout slice_layout;
   off_t file_offset = 0;
+
+  bool has_slices(const DecodedSlices& slices) const {
+    return count_decoded_layers(slices) <= layer_count;
+  }
 };
+
+std::size_t count_layer_points(const EncodedLayer& layer);
 
 // Thread-safe.
 class StreamRecording {
  public:
   static Result<StreamRecording> open(const std::filesystem::path& path);
 
-  const std::map<FrameId, RecordedFrame>& get_frames() const { return frames_; }
+  // Returns null if not even the base layer was recorded.
+  const RecordedFrame* find_frame(const FrameId& frame_id) const;
   Result<FrameLayers> read_layers(const RecordedFrame& frame) const;
 
  private:

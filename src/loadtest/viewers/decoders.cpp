@@ -85,10 +85,11 @@ class RealDecoder : public ViewerDecoder {
 
 class CalibratedDecoder : public ViewerDecoder {
  public:
-  explicit CalibratedDecoder(const DecodeCalibration& calibration) : calibration_(calibration) {}
+  CalibratedDecoder(const DecodeCalibration& calibration, std::uint64_t seed)
+      : calibration_(calibration), random_(Random(seed).derive_stream("decode time")) {}
 
   void start_decode(int, const FrameUnits& frame) override {
-    outcome_ = DecodeOutcome{.cpu_duration = calibration_.predict_decode_time(frame)};
+    outcome_ = DecodeOutcome{.cpu_duration = calibration_.draw_decode_time(frame, random_)};
   }
   std::optional<DecodeOutcome> poll_outcome() override {
     return std::exchange(outcome_, std::nullopt);
@@ -96,6 +97,7 @@ class CalibratedDecoder : public ViewerDecoder {
 
  private:
   const DecodeCalibration& calibration_;
+  Random random_;
   std::optional<DecodeOutcome> outcome_;
 };
 
@@ -119,10 +121,16 @@ void DecodeCalibration::add_measurement(const FrameUnits& frame, Duration cpu_ti
     }
     scales_[layer] = to_seconds(totals_[nearest].measured) / to_seconds(totals_[nearest].estimated);
   }
+  deviations_[deviation_count_ % deviations_.size()] = to_seconds(cpu_time) /
+                                                       to_seconds(estimate_decode_time(frame)) /
+                                                       scales_[frame.units.back().layer_index];
+  ++deviation_count_;
 }
 
-Duration DecodeCalibration::predict_decode_time(const FrameUnits& frame) const {
-  return std::chrono::round<Duration>(estimate_decode_time(frame) *
+Duration DecodeCalibration::draw_decode_time(const FrameUnits& frame, Random& random) const {
+  const std::size_t count = std::min(deviation_count_.load(), deviations_.size());
+  const double deviation = count == 0 ? 1 : deviations_[random.draw_index(count)].load();
+  return std::chrono::round<Duration>(estimate_decode_time(frame) * deviation *
                                       scales_[frame.units.back().layer_index].load());
 }
 
@@ -136,8 +144,9 @@ std::unique_ptr<ViewerDecoder> create_real_decoder(DecodeCalibration& calibratio
   return std::make_unique<RealDecoder>(calibration);
 }
 
-std::unique_ptr<ViewerDecoder> create_calibrated_decoder(const DecodeCalibration& calibration) {
-  return std::make_unique<CalibratedDecoder>(calibration);
+std::unique_ptr<ViewerDecoder> create_calibrated_decoder(const DecodeCalibration& calibration,
+                                                         std::uint64_t seed) {
+  return std::make_unique<CalibratedDecoder>(calibration, seed);
 }
 
 std::uint64_t compute_point_checksum(std::span<const Point> points) {

@@ -4,6 +4,7 @@
 #include <memory>
 #include <mutex>
 
+#include "core/random.h"
 #include "scenario/quality/content_catalog.h"
 #include "scenario/viewer/viewer_environment.h"
 
@@ -16,7 +17,8 @@ class DecodeCalibration {
   DecodeCalibration();
 
   void add_measurement(const FrameUnits& frame, Duration cpu_time);
-  Duration predict_decode_time(const FrameUnits& frame) const;
+  // Returns the mean time for frame, times the relative deviation of a random recent measurement.
+  Duration draw_decode_time(const FrameUnits& frame, Random& random) const;
   DecodeTimeScales get_scales() const;
 
  private:
@@ -28,13 +30,16 @@ class DecodeCalibration {
   std::mutex mutex_;
   std::array<Totals, max_layer_count> totals_;
   std::array<std::atomic<double>, max_layer_count> scales_;
+  std::array<std::atomic<double>, 1024> deviations_;  // Measured time over mean time.
+  std::atomic<std::size_t> deviation_count_ = 0;
 };
 
 // Decodes on a thread of its own, reports checksums and adds to calibration.
 std::unique_ptr<ViewerDecoder> create_real_decoder(DecodeCalibration& calibration);
 
-// Decodes nothing, and reports the time that calibration predicts.
-std::unique_ptr<ViewerDecoder> create_calibrated_decoder(const DecodeCalibration& calibration);
+// Decodes nothing, and reports times drawn from calibration.
+std::unique_ptr<ViewerDecoder> create_calibrated_decoder(const DecodeCalibration& calibration,
+                                                         std::uint64_t seed);
 
 // The checksum that a decoding viewer reports.
 std::uint64_t compute_point_checksum(std::span<const Point> points);

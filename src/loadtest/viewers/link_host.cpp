@@ -25,7 +25,8 @@ class LinkHost::Viewer final : public ViewerEndpoint, public DatagramSink {
         viewer_index_(viewer_index),
         decoder_(audience_.plan.viewers[viewer_index].is_decoding
                      ? create_real_decoder(audience_.calibration)
-                     : create_calibrated_decoder(audience_.calibration)),
+                     : create_calibrated_decoder(audience_.calibration,
+                                                 audience_.plan.viewers[viewer_index].seed)),
         viewer_(audience_.plan, viewer_index, make_options(), *this, *decoder_,
                 audience_.time_zero) {
     abandon_connections();
@@ -56,6 +57,11 @@ class LinkHost::Viewer final : public ViewerEndpoint, public DatagramSink {
   // The client passes a time on the viewer's skewed clock, but the endpoint runs on the host's.
   ConnectionId open_connection(TimePoint /*local_time*/, const Address& address, TransportKind kind,
                                Role expected_role) override {
+    // Certificate validation is the only use of a viewer's wall clock.
+    set_verification_time(
+        *link_.context_.dtls_context,
+        std::chrono::system_clock::now() +
+            audience_.plan.viewers[viewer_index_].get_wall_clock_error(link_.viewer_time_));
     // The endpoint takes only numeric addresses.
     const std::optional<int> node_index = audience_.directory.find_by_configured_address(address);
     return endpoint_->open_connection(

@@ -111,7 +111,9 @@ class EncoderRole {
       stages.push_back(describe_encoder_stage(
           stage, pipeline ? pipeline->get_status() : CapturePipelineStatus()));
     }
-    return {{"stages", stages}, {"rejected_timestamps_total", status.rejected_timestamp_count}};
+    return {{"stages", stages},
+            {"rejected_timestamps_total", status.rejected_timestamp_count},
+            {"unexpected_requests_total", status.unexpected_request_count}};
   }
 
   void serve_preview(const StageName& name, const HttpResponder& respond) {

@@ -34,7 +34,8 @@ void ArchiveAuditor::start_readers(TimePoint now, int reader_count, RunTime end_
   }
 }
 
-void ArchiveAuditor::start_final_replay(TimePoint now) {
+void ArchiveAuditor::start_final_replay(TimePoint now, LiveStreamHashes live_hashes) {
+  checker_.set_live_hashes(std::move(live_hashes));
   final_replay_deadline_ = now + final_replay_timeout;
   next_poll_time_ = no_timeout;
   for (Reader& reader : readers_) reader.end_time = now;

@@ -24,7 +24,7 @@ class ArchiveAuditor : public StateMachine {
 
   // Stops following and reading, and replays every reported segment. Call it at least
   // archive_report_grace_period after the timeline, with all faults reverted.
-  void start_final_replay(TimePoint now);
+  void start_final_replay(TimePoint now, LiveStreamHashes live_hashes = {});
   // Also true if the archive stayed unavailable; the unread frames then count as mismatches.
   bool is_final_replay_finished() const;
 

@@ -8,12 +8,20 @@ namespace {
 // The rigs' timestamps of one capture differ by less than a frame interval.
 constexpr Duration max_timestamp_distance = 50ms;
 
-std::map<ClusterTime, std::uint64_t> compute_frame_hashes(const Segment& segment) {
-  std::map<ClusterTime, std::uint64_t> hashes;
+// Describes the frames of segment that agree with the live stream, as a report must.
+std::vector<FrameRecord> describe_intact_frames(const Segment& segment,
+                                                const LiveStreamHashes& live_hashes) {
+  std::vector<FrameRecord> records;
   for (const ArchivedFrame& frame : segment.frames) {
-    hashes[frame.front()->frame_id.capture_time] = compute_frame_hash(frame);
+    if (std::ranges::any_of(
+            frame, [&](const SharedLayer& layer) { return live_hashes.differs_from(*layer); }))
+      continue;
+    records.push_back({.capture_time = frame.front()->frame_id.capture_time,
+                       .hash = compute_frame_hash(frame),
+                       .layer_count = static_cast<std::uint8_t>(frame.size()),
+                       .full_layer_count = frame.front()->full_layer_count});
   }
-  return hashes;
+  return records;
 }
 
 }  // namespace
@@ -35,12 +43,10 @@ void ArchiveChecker::check_replay(const SegmentKey& key, const Segment* segment,
                                   bool is_final_replay) {
   ReportedSegment& reported = segments_.at(key);
   reported.is_in_final_replay |= is_final_replay;
-  std::map<ClusterTime, std::uint64_t> hashes;
-  if (segment) hashes = compute_frame_hashes(*segment);
+  std::vector<FrameRecord> replayed_frames;
+  if (segment) replayed_frames = describe_intact_frames(*segment, live_hashes_);
   for (std::size_t index = 0; index < reported.record.frames.size(); ++index) {
-    const FrameRecord& frame = reported.record.frames[index];
-    const auto replayed = hashes.find(frame.capture_time);
-    if (replayed == hashes.end() || replayed->second != frame.hash) {
+    if (std::ranges::count(replayed_frames, reported.record.frames[index]) == 0) {
       reported.is_frame_mismatched[index] = true;
     }
   }

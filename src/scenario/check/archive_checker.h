@@ -5,6 +5,7 @@
 
 #include "archive/segment.h"
 #include "archive/segment_record.h"
+#include "scenario/check/live_stream_hashes.h"
 #include "scenario/record/run_record.h"
 
 namespace voxcast {
@@ -17,6 +18,9 @@ class ArchiveChecker {
  public:
   // A second, different report for the same interval is a mismatch.
   void add_report(RunTime now, const SegmentRecord& record);
+
+  // Later replays must also agree with these.
+  void set_live_hashes(LiveStreamHashes hashes) { live_hashes_ = std::move(hashes); }
 
   // Compares what a replay returned for a reported interval. segment is null if the archive
   // answered that it does not have it.
@@ -44,6 +48,7 @@ class ArchiveChecker {
   };
 
   std::map<SegmentKey, ReportedSegment> segments_;
+  LiveStreamHashes live_hashes_;
 };
 
 }  // namespace voxcast

@@ -2,8 +2,8 @@
 
 #include <algorithm>
 
-#include "cluster/topology.h"
 #include "scenario/plan/allocation.h"
+#include "scenario/plan/upstream_nodes.h"
 
 namespace voxcast {
 namespace {
@@ -21,15 +21,7 @@ bool selects_by_activity(const EventSpec& spec) {
 
 // Returns whether the relay's first parent for the first stage is an encoder.
 bool is_root_relay(const Plan& plan, int node_index) {
-  Membership membership{.stages = {{.name = plan.stages.front().name}}};
-  for (const NodePlan& node : plan.nodes) {
-    membership.nodes.push_back({.name = node.name,
-                                .role = node.role,
-                                .region = plan.scenario.regions[node.region_index].name});
-  }
-  const std::vector<UpstreamCandidate> parents = compute_upstream_candidates(
-      membership, plan.stages.front().name, plan.nodes[node_index].name);
-  return parents.front().role == Role::Encoder;
+  return plan.nodes[list_upstream_nodes(plan, 0, node_index).front()].role == Role::Encoder;
 }
 
 bool contains_node(const std::vector<int>& node_indices, int node_index) {

@@ -57,9 +57,13 @@ void set_downlink_rate(LinkState& state, const LinkPlan& plan) {
   }
 }
 
-double get_trace_rate_mbps(const LinkState& state) {
+// Returns the mean rate over the rate_redraw_interval that starts with state, or ends at end_time
+// if that is earlier.
+double get_trace_rate_mbps(const LinkState& state, RunTime end_time) {
   const CapacityTrace& trace = *state.parameters.downlink_trace;
-  const Duration position = state.validity.begin + state.trace_offset;
+  const Duration position =
+      std::clamp<RunTime>(end_time - rate_redraw_interval, 0us, state.validity.begin) +
+      state.trace_offset;
   const std::int64_t count = trace.count_opportunities_before(position + rate_redraw_interval) -
                              trace.count_opportunities_before(position);
   return 8.0 * count * CapacityTrace::opportunity_size / rate_redraw_interval.count();
@@ -103,8 +107,9 @@ double get_min_fair_share_mbps(const LinkPlan& plan, Interval interval, int view
     const LinkState state = get_link_state(plan, true, time);
     if (state.is_dropping || state.is_stalled) return 0;
     const bool has_trace = state.parameters.downlink_trace != nullptr;
-    const double rate_mbps = std::min(has_trace ? get_trace_rate_mbps(state) : state.rate_mbps,
-                                      state.parameters.policer_mbps);
+    const double rate_mbps =
+        std::min(has_trace ? get_trace_rate_mbps(state, interval.end) : state.rate_mbps,
+                 state.parameters.policer_mbps);
     min_share_mbps = std::min(min_share_mbps, rate_mbps / (viewer_count + state.cross_flow_count));
     time = std::min(state.validity.end, time + rate_redraw_interval);
   }

@@ -186,7 +186,6 @@ void AudienceMetrics::add_first_frame_delays(const ViewerTimeline& timeline,
 
 void AudienceMetrics::add_fault_metrics(const ViewerTimeline& timeline,
                                         const IntervalSet& windows) {
-  add_sample(RecoveryMaxMs, 0);
   for (const Recovery& recovery : measure_recoveries(timeline)) {
     if (contains_time(windows, recovery.fault_time)) {
       add_sample(RecoveryMaxMs, to_milliseconds(recovery.duration));

@@ -26,18 +26,21 @@ void write_archive_metrics(const RunRecord& record, const IntervalSet& windows,
 void write_encoder_metrics(const RunContext& context, const IntervalSet& windows,
                            MetricValues& values) {
   std::vector<double> egress_sizes;
-  double peak_request_count = 0;
+  std::optional<std::uint64_t> peak_request_count;
   RunTime midpoint = 500ms;
   for (const EncoderTrafficRecord& traffic : context.record.encoder_traffic) {
     if (midpoint < context.plan.duration && contains_time(windows, midpoint)) {
       egress_sizes.push_back(traffic.egress_size);
-      peak_request_count = std::max<double>(peak_request_count, traffic.keyframe_request_count);
+      peak_request_count = std::max(peak_request_count, traffic.keyframe_request_count);
     }
     midpoint += 1s;
   }
   if (egress_sizes.empty()) return;
   const ScaleSpec& scale = context.plan.scale;
-  values[EncoderRequestRatio] = peak_request_count / (scale.relay_count * scale.stage_count);
+  if (peak_request_count) {
+    values[EncoderRequestRatio] =
+        static_cast<double>(*peak_request_count) / (scale.relay_count * scale.stage_count);
+  }
   const double median_size = compute_median(egress_sizes);
   if (median_size > 0) {
     values[EncoderEgressPeakRatio] = std::ranges::max(egress_sizes) / median_size;

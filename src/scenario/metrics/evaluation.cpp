@@ -106,7 +106,8 @@ Evaluation evaluate_run(const RunContext& context) {
     cluster_values.push_back(compute_cluster_metrics(context, windows));
   }
 
-  Evaluation evaluation{.audience = groups.back().make_evaluation(cluster_values.front())};
+  Evaluation evaluation{.audience = groups.back().make_evaluation(cluster_values.front()),
+                        .has_exited_node = !context.record.exited_nodes.empty()};
   for (int index = 0; index < cohort_count; ++index) {
     evaluation.cohorts.push_back(groups[index].make_evaluation(cluster_values.front()));
   }

@@ -30,8 +30,11 @@ struct Evaluation {
   GroupEvaluation audience;
   std::vector<GroupEvaluation> cohorts;
   std::vector<CriterionResult> criteria;
+  bool has_exited_node = false;
 
-  bool has_passed() const { return std::ranges::none_of(criteria, &CriterionResult::fails_run); }
+  bool has_passed() const {
+    return !has_exited_node && std::ranges::none_of(criteria, &CriterionResult::fails_run);
+  }
 };
 
 // Computes every metric and checks the criteria, on all cores.

@@ -11,21 +11,41 @@ constexpr Duration frame_rate_window = 2s;
 
 struct Fault {
   RunTime time;
-  std::optional<Role> recovering_role;  // Absent if the fault only ends the previous one's window.
+  Role recovering_role;
+  bool is_clock_step = false;  // It stops nothing, so the previous fault's window stays open.
 };
 
 bool is_recovering_role(std::optional<Role> role) {
   return role == Role::Encoder || role == Role::Relay || role == Role::Control;
 }
 
-// The harness does not know the relay tree, so a fault of any encoder or relay counts.
+// Considers the relay of the last frame that was sent before each edge of the fault, and every
+// relay that the viewer moves to before that edge has settled.
+bool is_on_media_path(const ViewerTimeline& timeline, const FaultRecord& fault) {
+  const auto fault_index = static_cast<int>(&fault - timeline.context.record.faults.data());
+  return std::ranges::any_of(
+      std::array{fault.interval.begin, fault.interval.end}, [&](RunTime edge) {
+        if (edge >= timeline.context.plan.duration) return false;
+        const std::span<const ScoredFrame> earlier_frames = timeline.get_frames({0us, edge});
+        const RunTime begin = earlier_frames.empty() ? edge : earlier_frames.back().display_time;
+        return std::ranges::any_of(timeline.get_frames({begin, edge + settling_duration}),
+                                   [&](const ScoredFrame& frame) {
+                                     return timeline.context.is_fault_upstream(
+                                         fault_index, frame.stage_index, frame.relay_node_index);
+                                   });
+      });
+}
+
 bool can_affect_viewer(const ViewerTimeline& timeline, const FaultRecord& fault) {
   const Plan& plan = timeline.context.plan;
   const EventSpec& spec = plan.events[fault.event_index].spec;
+  if (spec.kind == EventKind::ClockStep) return false;
   if (spec.kind == EventKind::BackboneLoss) {
     return spec.region_index.value_or(timeline.plan.region_index) == timeline.plan.region_index;
   }
-  if (spec.role != Role::Rig) return spec.role == Role::Encoder || spec.role == Role::Relay;
+  if (spec.role == Role::Encoder || spec.role == Role::Relay)
+    return is_on_media_path(timeline, fault);
+  if (spec.role != Role::Rig) return false;
   return std::ranges::any_of(fault.node_indices, [&](int node_index) {
     const int stage_index = plan.nodes[node_index].stage_index;
     return stage_index == timeline.plan.get_stage_index(fault.interval.begin) ||
@@ -54,26 +74,58 @@ bool are_all_rigs_faulty(const ViewerTimeline& timeline, RunTime time) {
 
 // Uses the planned times, at which simultaneous faults are exactly equal.
 std::vector<Fault> collect_faults(const ViewerTimeline& timeline) {
-  using enum EventKind;
   std::vector<Fault> faults;
   for (const FaultRecord& fault : timeline.context.record.faults) {
     const EventOccurrence& event = timeline.context.plan.events[fault.event_index];
-    const RunTime time = event.interval.begin;
-    if (is_recovering_role(event.spec.role)) {
-      faults.push_back({time, event.spec.role});
-    } else if (can_affect_viewer(timeline, fault) &&
-               (event.spec.role != Role::Rig || are_all_rigs_faulty(timeline, time))) {
-      faults.push_back({time});
-    }
+    if (!is_recovering_role(event.spec.role)) continue;
+    faults.push_back(
+        {event.interval.begin, *event.spec.role, event.spec.kind == EventKind::ClockStep});
   }
   for (const ViewerEvent& event : timeline.plan.events) {
-    if (event.kind == AddressChange) faults.push_back({event.ramp.interval.begin, Role::Relay});
-    if (event.kind == LinkOutage || event.kind == LinkStall || event.kind == Partition) {
-      faults.push_back({event.ramp.interval.begin});
-    }
+    if (event.kind == EventKind::AddressChange)
+      faults.push_back({event.ramp.interval.begin, Role::Relay});
   }
   std::ranges::stable_sort(faults, {}, &Fault::time);
   return faults;
+}
+
+// Returns the intervals, ordered by start, in which no encoder or relay could bring the viewer a
+// frame: its link or region is cut off, or its stage has no healthy rig.
+std::vector<Interval> collect_disconnections(const ViewerTimeline& timeline) {
+  using enum EventKind;
+  std::vector<Interval> intervals;
+  for (const FaultRecord& fault : timeline.context.record.faults) {
+    const EventOccurrence& event = timeline.context.plan.events[fault.event_index];
+    const bool is_total =
+        event.spec.kind == BackboneLoss
+            ? event.spec.loss_percent >= 100
+            : event.spec.role == Role::Rig && are_all_rigs_faulty(timeline, event.interval.begin);
+    if (is_total && can_affect_viewer(timeline, fault)) intervals.push_back(event.interval);
+  }
+  for (const ViewerEvent& event : timeline.plan.events) {
+    if (event.kind == LinkOutage || event.kind == LinkStall || event.kind == Partition) {
+      intervals.push_back(event.ramp.interval);
+    }
+  }
+  std::ranges::sort(intervals, {}, &Interval::begin);
+  return intervals;
+}
+
+// Returns when the cluster could first have ended freeze: at the fault, or once the viewer and some
+// node of each necessary role were reachable again.
+RunTime find_recovery_origin(const ViewerTimeline& timeline, const Fault& fault, Interval freeze,
+                             std::span<const Interval> disconnections) {
+  RunTime origin = fault.time;
+  for (const Interval& disconnection : disconnections) {
+    const RunTime latest_begin = origin == fault.time ? freeze.begin : freeze.end;
+    if (disconnection.begin > fault.time && disconnection.begin <= latest_begin) {
+      origin = std::max(origin, disconnection.end);
+    }
+  }
+  for (const Role role : {fault.recovering_role, Role::Encoder, Role::Relay}) {
+    origin = timeline.context.get_reachable_time(role, origin);
+  }
+  return origin;
 }
 
 std::vector<Interval> collect_freezes(const ViewerTimeline& timeline) {
@@ -112,22 +164,23 @@ std::vector<Recovery> measure_recoveries(const ViewerTimeline& timeline) {
   const std::vector<Fault> faults = collect_faults(timeline);
   const std::vector<Interval> freezes = collect_freezes(timeline);
   const IntervalSet unpaused = get_unpaused_intervals(timeline.plan);
+  const std::vector<Interval> disconnections = collect_disconnections(timeline);
   std::vector<Recovery> recoveries;
   for (const Fault& fault : faults) {
-    if (!fault.recovering_role) continue;
-    RunTime origin = fault.time;
-    for (const Role role : {*fault.recovering_role, Role::Encoder, Role::Relay}) {
-      origin = timeline.context.get_reachable_time(role, origin);
-    }
     Interval window{fault.time};
-    const auto next_fault = std::ranges::upper_bound(faults, fault.time, {}, &Fault::time);
+    const auto next_fault = std::ranges::find_if(faults, [&](const Fault& other) {
+      return other.time > fault.time && !other.is_clock_step;
+    });
     if (next_fault != faults.end()) window.end = next_fault->time;
     Recovery& recovery = recoveries.emplace_back(fault.time);
     for (const Interval& freeze : freezes) {
-      if (window.contains(freeze.begin) &&
-          compute_overlap(unpaused, {origin, freeze.begin}) < freeze_attribution_window) {
-        recovery.duration = compute_overlap(unpaused, {origin, freeze.end});
-      }
+      if (!window.contains(freeze.begin)) continue;
+      const RunTime earliest_origin = find_recovery_origin(timeline, fault, freeze, {});
+      if (compute_overlap(unpaused, {earliest_origin, freeze.begin}) >= freeze_attribution_window)
+        continue;
+      const RunTime origin = find_recovery_origin(timeline, fault, freeze, disconnections);
+      recovery.duration =
+          std::max(recovery.duration, compute_overlap(unpaused, {origin, freeze.end}));
     }
   }
   return recoveries;
@@ -143,7 +196,9 @@ IntervalSet get_steady_intervals(const ViewerTimeline& timeline) {
   for (const FaultRecord& fault : timeline.context.record.faults) {
     if (can_affect_viewer(timeline, fault)) exclude_edges(fault.interval);
   }
-  for (const ViewerEvent& event : timeline.plan.events) exclude_edges(event.ramp.interval);
+  for (const ViewerEvent& event : timeline.plan.events) {
+    if (event.kind != EventKind::ClockStep) exclude_edges(event.ramp.interval);
+  }
   return intervals;
 }
 

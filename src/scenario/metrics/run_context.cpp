@@ -4,8 +4,14 @@
 
 #include <tbb/parallel_for_each.h>
 
+#include "scenario/plan/upstream_nodes.h"
+
 namespace voxcast {
 namespace {
+
+constexpr int paths_per_relay = 2;
+// A relay may stay with a fallback parent for this long after its preferred one has returned.
+constexpr Duration max_path_return_delay = 10s;
 
 // A partition from other roles, such as of relays from control nodes, leaves the show's path
 // intact.
@@ -26,6 +32,7 @@ RunContext::RunContext(const Plan& plan, const RunRecord& record, const QualityM
       quality(quality),
       frame_interval(from_seconds(1 / plan.scenario.capture.frame_rate_hz)) {
   count_relay_viewers();
+  for (int index = 0; index < std::ssize(plan.stages); ++index) find_affected_nodes(index);
   for (const FaultRecord& fault : record.faults) {
     if (plan.events[fault.event_index].spec.kind == EventKind::EgressLimit) {
       egress_limits_.push_back(&fault);
@@ -58,6 +65,41 @@ void RunContext::count_relay_viewers() {
       ++std::atomic_ref(viewer_counts_.at(frame.relay_node_index)[second]);
     }
   });
+}
+
+// A relay's parents are its candidates up to the paths_per_relay-th one that no other fault has
+// hit.
+void RunContext::find_affected_nodes(int stage_index) {
+  std::map<int, std::vector<int>> upstream_nodes;
+  for (const int relay : plan.get_node_indices(Role::Relay)) {
+    upstream_nodes[relay] = list_upstream_nodes(plan, stage_index, relay);
+  }
+  auto& affected_by_fault = affected_nodes_.emplace_back();
+  for (const FaultRecord& fault : record.faults) {
+    std::vector<bool>& is_affected = affected_by_fault.emplace_back(plan.nodes.size());
+    std::vector<bool> is_faulty(plan.nodes.size());
+    for (const int node_index : fault.node_indices) is_affected[node_index] = true;
+    for (const FaultRecord& other : record.faults) {
+      if (!other.interval.overlaps(
+              {fault.interval.begin - max_path_return_delay, fault.interval.end}))
+        continue;
+      for (const int node_index : other.node_indices) is_faulty[node_index] = true;
+    }
+    const auto has_affected_parent = [&](const std::vector<int>& candidates) {
+      int path_count = 0;
+      for (const int candidate : candidates) {
+        if (is_affected[candidate]) return true;
+        if (!is_faulty[candidate] && ++path_count == paths_per_relay) break;
+      }
+      return false;
+    };
+    for (bool has_changed = true; std::exchange(has_changed, false);) {
+      for (const auto& [relay, candidates] : upstream_nodes) {
+        if (!is_affected[relay] && has_affected_parent(candidates))
+          is_affected[relay] = has_changed = true;
+      }
+    }
+  }
 }
 
 IntervalSet RunContext::find_outages(Role role) const {

@@ -17,6 +17,11 @@ class RunContext {
   double get_min_relay_share_mbps(int node_index, Interval interval) const;
   // Returns the first instant from time on at which some node of role is reachable.
   RunTime get_reachable_time(Role role, RunTime time) const;
+  // Returns whether a target of record.faults[fault_index] is the relay, or supplies it with the
+  // stage directly or through other relays.
+  bool is_fault_upstream(int fault_index, int stage_index, int relay_node_index) const {
+    return affected_nodes_[stage_index][fault_index][relay_node_index];
+  }
   bool has_scene_cut(std::int64_t earlier_frame_index, std::int64_t later_frame_index) const;
 
   const Plan& plan;
@@ -26,9 +31,11 @@ class RunContext {
 
  private:
   void count_relay_viewers();
+  void find_affected_nodes(int stage_index);
   IntervalSet find_outages(Role role) const;
 
-  std::vector<std::vector<int>> viewer_counts_;  // By node, then by second.
+  std::vector<std::vector<int>> viewer_counts_;                 // By node, then by second.
+  std::vector<std::vector<std::vector<bool>>> affected_nodes_;  // By stage, fault and node.
   std::vector<const FaultRecord*> egress_limits_;
   std::map<Role, IntervalSet> outages_;
   std::vector<std::int64_t> cut_frame_indices_;

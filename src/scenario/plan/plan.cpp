@@ -110,6 +110,14 @@ double ViewerPlan::get_decoder_slowdown(RunTime time) const {
   return slowdown;
 }
 
+Duration ViewerPlan::get_wall_clock_error(RunTime time) const {
+  Duration error = clock_offset;
+  for (const ViewerEvent& event : events) {
+    if (event.ramp.interval.contains(time)) error += event.clock_step;
+  }
+  return error;
+}
+
 int ViewerPlan::get_stage_index(RunTime time) const {
   int index = stage_index;
   for (const ViewerEvent& event : events) {

@@ -45,6 +45,7 @@ struct ViewerEvent {
   Ramp ramp;
   double multiplier = 1;  // decoder_change only.
   int stage_index = 0;    // stage_switch only; its revert is an event of its own.
+  Duration clock_step{};  // clock_step only.
 };
 
 struct ViewerPlan {
@@ -67,6 +68,7 @@ struct ViewerPlan {
   // Includes decoder_change events.
   double get_decoder_slowdown(RunTime time) const;
   int get_stage_index(RunTime time) const;
+  Duration get_wall_clock_error(RunTime time) const;
   // Returns the first display tick at or after time. The display runs on the viewer's clock.
   RunTime get_next_display_tick(RunTime time) const;
 };

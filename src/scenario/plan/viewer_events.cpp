@@ -79,6 +79,10 @@ void add_event(Plan& plan, const EventOccurrence& event, const std::vector<int>&
                     from_milliseconds(draw_value(random, spec.ramp_ms))};
     if (spec.kind == EventKind::StageSwitch) {
       add_stage_switch(random, spec, ramp.interval, plan.scale.stage_count, viewer);
+    } else if (spec.kind == EventKind::ClockStep) {
+      viewer.events.push_back({.kind = spec.kind,
+                               .ramp = ramp,
+                               .clock_step = from_milliseconds(draw_value(random, spec.step_ms))});
     } else if (!is_link_event(spec.kind)) {
       viewer.events.push_back({spec.kind, ramp, draw_value(random, spec.multiplier)});
     } else if (std::exchange(last_link_index, viewer.link_index) != viewer.link_index) {

@@ -61,13 +61,14 @@ struct ArchivedFrameRecord {
 // The encoders' traffic in one second of the run.
 struct EncoderTrafficRecord {
   std::uint64_t egress_size = 0;
-  std::uint64_t keyframe_request_count = 0;
+  std::optional<std::uint64_t> keyframe_request_count;  // Absent if it was not measured.
   bool operator==(const EncoderTrafficRecord&) const = default;
 };
 
 struct RunRecord {
-  std::string engine;                                // "loadtest" or "simulate".
-  std::vector<std::string> invalid_reasons;          // Empty for a valid run.
+  std::string engine;                        // "loadtest" or "simulate".
+  std::vector<std::string> invalid_reasons;  // Empty for a valid run.
+  std::vector<std::string> exited_nodes;  // Those that exited by themselves, which fails the run.
   std::vector<std::vector<CaptureRecord>> captures;  // By stage, in order of timestamp.
   std::vector<ViewerRecord> viewers;
   std::vector<FaultRecord> faults;

@@ -197,6 +197,9 @@ std::string format_html_report(const RunContext& context, const Evaluation& eval
       "<style>{1}</style><h1>{0}: <span class=\"{2}\">{2}</span></h1>\n",
       escape_html(describe_run(context)), style_sheet,
       describe_outcome(context.record, evaluation));
+  for (const std::string& name : context.record.exited_nodes) {
+    html += fmt::format("<p class=\"failed\">{} exited by itself</p>\n", escape_html(name));
+  }
   for (const std::string& reason : context.record.invalid_reasons) {
     html += fmt::format("<p class=\"invalid\">{}</p>\n", escape_html(reason));
   }

@@ -81,6 +81,7 @@ std::string format_json_report(const RunContext& context, const Evaluation& eval
                {"engine", context.record.engine},
                {"valid", context.record.invalid_reasons.empty()},
                {"invalid_reasons", context.record.invalid_reasons},
+               {"exited_nodes", context.record.exited_nodes},
                {"metrics", make_metrics(evaluation.audience.metrics)},
                {"cohorts", Json::object()},
                {"criteria", Json::array()},

@@ -53,6 +53,9 @@ std::string format_summary(const RunContext& context, const Evaluation& evaluati
     text += format_group_line(scenario.cohorts[index].name, evaluation.cohorts[index]);
   }
   text += format_group_line("all viewers", evaluation.audience);
+  for (const std::string& name : context.record.exited_nodes) {
+    text += fmt::format("{} exited by itself\n", name);
+  }
   for (const std::string& reason : context.record.invalid_reasons) {
     text += fmt::format("invalid run: {}\n", reason);
   }

@@ -53,7 +53,7 @@ void AudioMeter::stop_playback(RunTime now) {
 
 std::optional<ClusterTime> AudioMeter::get_audible_time(RunTime now,
                                                         ClusterTime playout_position) const {
-  if (now >= played_until_) return std::nullopt;
+  if (!player_ || now >= played_until_) return std::nullopt;
   return playout_position + player_error_;
 }
 

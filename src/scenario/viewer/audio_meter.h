@@ -18,7 +18,7 @@ class AudioMeter {
   void play_packets(RunTime now, ClusterTime playout_position);
   // Records the gap that is still open, and starts anew.
   void stop_playback(RunTime now);
-  // Returns the capture time that is audible; nothing during a gap.
+  // Returns the capture time that is audible; nothing during a gap or without a player.
   std::optional<ClusterTime> get_audible_time(RunTime now, ClusterTime playout_position) const;
 
  private:

@@ -5,6 +5,13 @@ namespace {
 
 constexpr Duration decoder_poll_interval = 1ms;
 
+// Running an AudioPlayer for every viewer would dominate the harness's CPU time.
+bool has_audio_player(const Plan& plan, int viewer_index) {
+  const ViewerPlan& viewer = plan.viewers[viewer_index];
+  return viewer.is_decoding || &*std::ranges::find(plan.viewers, viewer.cohort_index,
+                                                   &ViewerPlan::cohort_index) == &viewer;
+}
+
 }  // namespace
 
 EmulatedSession::EmulatedSession(RunTime now, const Plan& plan, ViewerOptions options,
@@ -17,7 +24,7 @@ EmulatedSession::EmulatedSession(RunTime now, const Plan& plan, ViewerOptions op
       client_(transport, std::move(options)),
       next_audio_tick_(now),
       stage_indices_{viewer_.get_stage_index(now)},
-      audio_(now, viewer_.is_decoding, record.audio_gaps),
+      audio_(now, has_audio_player(plan, record.viewer_index), record.audio_gaps),
       unanswered_request_time_(now) {
   record_.sessions.push_back({.interval = {now}});
   client_.start(clock_.get_local_time(now));
@@ -31,6 +38,7 @@ void EmulatedSession::handle_connected(RunTime now, ConnectionId connection, con
 void EmulatedSession::handle_message(RunTime now, ConnectionId connection, ByteSpan message) {
   advance_playback(now);
   reference_checker_.handle_message(connection, message);
+  eviction_detector_.handle_message(now, connection, message);
   client_.handle_message(clock_.get_local_time(now), connection, message);
   if (!is_media_message(get_message_type(message))) record_admission(now);
   while (const std::optional<AudioPacket> packet = client_.poll_audio_packet()) {
@@ -42,6 +50,7 @@ void EmulatedSession::handle_message(RunTime now, ConnectionId connection, ByteS
 void EmulatedSession::handle_closed(RunTime now, ConnectionId connection, const Error& reason) {
   advance_playback(now);
   reference_checker_.handle_closed(connection);
+  eviction_detector_.handle_closed(now, connection);
   client_.handle_closed(clock_.get_local_time(now), connection, reason);
 }
 
@@ -67,6 +76,7 @@ void EmulatedSession::switch_stage(RunTime now, int stage_index) {
 }
 
 void EmulatedSession::resume_playback(RunTime now) {
+  eviction_detector_.handle_resume(now);
   next_audio_tick_ = now;
   schedule_display_tick(now);
 }
@@ -198,6 +208,7 @@ void EmulatedSession::record_admission(RunTime now) {
     session.max_response_delay =
         std::max(session.max_response_delay, now - session.accepted_request_time);
   }
+  if (!session.eviction_time) session.eviction_time = eviction_detector_.get_eviction_time(now);
   if (!session.eviction_time && statistics.eviction_count > 0) session.eviction_time = now;
 }
 

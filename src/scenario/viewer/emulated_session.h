@@ -1,6 +1,7 @@
 #pragma once
 
 #include "client/viewer_client.h"
+#include "scenario/check/eviction_detector.h"
 #include "scenario/check/reference_checker.h"
 #include "scenario/local_clock.h"
 #include "scenario/plan/plan.h"
@@ -58,6 +59,7 @@ class EmulatedSession {
   RunTime next_audio_tick_;
   std::vector<int> stage_indices_;  // By the number of switches so far.
   ReferenceChecker reference_checker_;
+  EvictionDetector eviction_detector_;
   AudioMeter audio_;
   std::vector<DisplayRecord> decoded_frames_;  // Those that the gate may still select.
   DisplayGate gate_;

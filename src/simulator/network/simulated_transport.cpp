@@ -28,14 +28,6 @@ std::unique_ptr<Packet> make_reply(const Packet& request, PacketType type) {
   return reply;
 }
 
-// The protocol has no keyframe request, so any message that an encoder receives from a subscriber
-// counts as one unless it is known to be something else.
-bool may_request_keyframe(MessageType type) {
-  using enum MessageType;
-  return type != SubscribeRequest && type != MediaFeedback && type != TimebaseRequest &&
-         type != TimebaseResponse;
-}
-
 }  // namespace
 
 void send_reset(Endpoint& endpoint, const Packet& packet) {

@@ -13,5 +13,7 @@ class DtlsContext;
 Result<std::shared_ptr<const DtlsContext>> create_dtls_context(const Credentials& credentials);
 // False if the certificate is so large that the answer to a ClientHello may take two datagrams.
 bool has_single_datagram_flight(const DtlsContext& context);
+// Later handshakes check certificates against time instead of the system clock. Not thread-safe.
+void set_verification_time(const DtlsContext& context, std::chrono::system_clock::time_point time);
 
 }  // namespace voxcast

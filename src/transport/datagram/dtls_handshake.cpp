@@ -36,6 +36,8 @@ class DtlsContext {
     });
   }
 
+  X509_VERIFY_PARAM* get_verify_parameters() const { return SSL_CTX_get0_param(context_.get()); }
+
   SslPointer create_ssl(DtlsHandshake& handshake) const {
     SslPointer ssl(SSL_new(context_.get()));
     BIO* const bio = BIO_new(bio_method_.get());
@@ -70,6 +72,11 @@ Result<std::shared_ptr<const DtlsContext>> create_dtls_context(const Credentials
     return make_openssl_error(ErrorCode::Unavailable, "cannot configure DTLS-SRTP");
   }
   return std::make_shared<const DtlsContext>(*std::move(context));
+}
+
+void set_verification_time(const DtlsContext& context, std::chrono::system_clock::time_point time) {
+  X509_VERIFY_PARAM_set_time(context.get_verify_parameters(),
+                             std::chrono::system_clock::to_time_t(time));
 }
 
 bool has_single_datagram_flight(const DtlsContext& context) {

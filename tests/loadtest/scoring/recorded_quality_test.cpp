@@ -7,6 +7,7 @@
 #include "loadtest/test_plan.h"
 #include "loadtest/viewers/decoders.h"
 #include "runtime/temporary_directory.h"
+#include "scenario/quality/capture_reference.h"
 
 namespace voxcast {
 namespace {
@@ -14,14 +15,19 @@ namespace {
 class RecordedQualityTest : public testing::Test {
  protected:
   // Encodes and records the next frame, and returns it as a viewer of the delta chain displays it.
-  DisplayRecord stream_frame(const SceneDescription& scene) {
+  DisplayRecord stream_frame(const SceneDescription& scene,
+                             int recorded_layer_count = max_layer_count) {
     const auto frame_index = std::ssize(record_.captures[0]);
     const double time_s = frame_index / 30.0;
     const ClusterTime timestamp(1h + from_seconds(time_s));
     record_.captures[0].push_back({timestamp, from_seconds(time_s), frame_index});
     const FrameLayers layers = *encoder_.encode_images(
-        SceneGenerator(scene).render_all_images(time_s), {.capture_time = timestamp});
-    for (const SharedLayer& layer : layers) recorder_.add_layer({}, plan_.stages[0].name, *layer);
+        SceneGenerator(scene).render_all_images(time_s + scene_time_error_s_),
+        {.capture_time = timestamp});
+    for (const SharedLayer& layer : layers) {
+      if (layer->layer_index < recorded_layer_count)
+        recorder_.add_layer({}, plan_.stages[0].name, *layer);
+    }
 
     PointCloud points;
     EXPECT_TRUE(decoder_.decode(make_frame_units(layers, Form::Delta), points));
@@ -40,6 +46,7 @@ class RecordedQualityTest : public testing::Test {
 
   const Plan plan_ = make_load_test_plan();
   const SceneDescription& scene_ = plan_.stages[0].scene;
+  double scene_time_error_s_ = 0;
   TemporaryDirectory directory_;
   ContentSampleCache cache_;
   const ContentCatalog catalog_ = *ContentCatalog::create(plan_, cache_);
@@ -73,9 +80,38 @@ TEST_F(RecordedQualityTest, OneWrongFrameDoesNotStandForItsNeighbors) {
   const DisplayRecord misaligned =
       stream_frame(misaligned_scene);  // Nearest to the catalog's sample.
 
-  const RecordedQuality quality = score_frames({});
+  const RecordedQuality quality = score_frames({correct, misaligned});
   EXPECT_GT(quality.score_frame(record_.captures[0][1], misaligned).geometry_error_mm,
             2 * quality.score_frame(record_.captures[0][0], correct).geometry_error_mm);
+}
+
+TEST_F(RecordedQualityTest, OneCorrectFrameDoesNotStandForItsNeighbors) {
+  scene_time_error_s_ = 1.3;
+  const DisplayRecord stale = stream_frame(scene_);
+  scene_time_error_s_ = 0;
+  const DisplayRecord correct = stream_frame(scene_);  // Nearest to the catalog's sample.
+
+  const RecordedQuality quality = score_frames({stale, correct});
+  EXPECT_GT(quality.score_frame(record_.captures[0][0], stale).geometry_error_mm,
+            2 * quality.score_frame(record_.captures[0][1], correct).geometry_error_mm);
+}
+
+TEST_F(RecordedQualityTest, UnrecordedLayersEarnNoQuality) {
+  const DisplayRecord unrecorded = stream_frame(scene_, 0);
+  const DisplayRecord unverified = stream_frame(scene_, 1);
+  DisplayRecord undecoded = unverified;
+  undecoded.checksum.reset();
+  DisplayRecord base_only = undecoded;
+  base_only.slices = {1};
+
+  const RecordedQuality quality = score_frames({unrecorded, unverified, undecoded, base_only});
+  const auto get_error_mm = [&](const DisplayRecord& frame) {
+    return quality.score_frame(record_.captures[0][1], frame).geometry_error_mm;
+  };
+  EXPECT_EQ(get_error_mm(unrecorded), unmatched_frame_quality.geometry_error_mm);
+  EXPECT_EQ(get_error_mm(unverified), unmatched_frame_quality.geometry_error_mm);
+  EXPECT_EQ(get_error_mm(undecoded), get_error_mm(base_only));
+  EXPECT_EQ(quality.get_unrecorded_fraction(), 0.75);
 }
 
 TEST_F(RecordedQualityTest, ScoresWhatTheEncoderSentAndNotTheCatalog) {
@@ -84,7 +120,7 @@ TEST_F(RecordedQualityTest, ScoresWhatTheEncoderSentAndNotTheCatalog) {
   const DisplayRecord complete = stream_frame(scene_);
   const DisplayRecord empty = stream_frame(empty_scene);
 
-  const RecordedQuality quality = score_frames({});
+  const RecordedQuality quality = score_frames({complete, empty});
   EXPECT_LT(quality.score_frame(record_.captures[0][0], complete).geometry_error_mm, 35);
   EXPECT_GT(quality.score_frame(record_.captures[0][1], empty).geometry_error_mm, 35);
 }

@@ -20,12 +20,23 @@ TEST(DecodeCalibration, UnmeasuredLayerUsesTheNearestMeasuredOne) {
     calibration.add_measurement(make_prefix(2), 2 * estimate_decode_time(make_prefix(2)));
     calibration.add_measurement(make_prefix(8), 3 * estimate_decode_time(make_prefix(8)));
   }
-  const std::unique_ptr<ViewerDecoder> decoder = create_calibrated_decoder(calibration);
+  const std::unique_ptr<ViewerDecoder> decoder = create_calibrated_decoder(calibration, 1);
   for (const auto& [layer_count, expected_scale] : {std::pair(1, 2), {3, 2}, {7, 3}, {9, 3}}) {
     decoder->start_decode(0, make_prefix(layer_count));
     EXPECT_EQ(decoder->poll_outcome()->cpu_duration,
               expected_scale * estimate_decode_time(make_prefix(layer_count)));
   }
+}
+
+TEST(DecodeCalibration, DecodeTimesVaryAsTheMeasuredOnesDo) {
+  DecodeCalibration calibration;
+  for (int index = 0; index < 200; ++index)
+    calibration.add_measurement(make_prefix(4), index % 2 == 0 ? 1ms : 3ms);
+  Random random(1);
+  int slow_count = 0;
+  for (int index = 0; index < 200; ++index)
+    slow_count += calibration.draw_decode_time(make_prefix(4), random) > 2500us;
+  EXPECT_NEAR(slow_count, 100, 25);
 }
 
 }  // namespace

@@ -64,6 +64,23 @@ TEST_F(ArchiveCheckerTest, DetectsFrameMissingFromFinalReplay) {
   EXPECT_TRUE(get_records().at(0).is_mismatched);
 }
 
+TEST_F(ArchiveCheckerTest, DetectsReplayThatDiffersFromTheLiveStream) {
+  LiveStreamHashes live_hashes;
+  live_hashes.add_layer(*make_segment(2).frames[0][0]);
+  checker_.set_live_hashes(live_hashes);
+  report_segment(segment_);
+  replay_segment(segment_);
+  EXPECT_TRUE(get_records().at(0).is_mismatched);
+}
+
+TEST_F(ArchiveCheckerTest, DetectsReportThatOverstatesTheLayerCount) {
+  SegmentRecord record = serialize_segment(make_segment(1, 2)).record;
+  record.frames[0].layer_count = 2;
+  checker_.add_report(1s, record);
+  replay_segment(make_segment(1, 2));
+  EXPECT_TRUE(get_records().at(0).is_mismatched);
+}
+
 TEST_F(ArchiveCheckerTest, DetectsConflictingReports) {
   report_segment(segment_);
   report_segment(make_segment(2));

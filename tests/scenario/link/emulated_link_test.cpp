@@ -132,6 +132,15 @@ TEST(EmulatedLink, TraceRepeatsAndUnusedCapacityExpires) {
   }
 }
 
+TEST(EmulatedLink, FairShareOfATraceDoesNotAnticipateAFade) {
+  std::string text;
+  for (int time_ms = 1; time_ms <= 4000; ++time_ms) text += std::to_string(time_ms) + "\n";
+  const auto trace = std::make_shared<CapacityTrace>(*CapacityTrace::parse_text(text + "5000\n"));
+  const LinkPlan plan{.parameters = {.downlink_trace = trace}};
+  const RunTime fade_time = 9s - get_link_state(plan, true, 0s).trace_offset;
+  EXPECT_NEAR(get_min_fair_share_mbps(plan, {fade_time - 2s, fade_time + 1us}, 1), 12, 0.1);
+}
+
 TEST(EmulatedLink, BulkFlowKeepsBufferOccupiedWhileItRuns) {
   const LinkPlan plan{.parameters = {.downlink_mbps = 10, .buffer_kib = 256},
                       .cross_traffic = {{{0s, 30s}, 1}}};

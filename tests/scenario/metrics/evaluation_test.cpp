@@ -1,6 +1,7 @@
 #include <gtest/gtest.h>
 
 #include "scenario/ideal_run.h"
+#include "scenario/plan/upstream_nodes.h"
 
 namespace voxcast {
 namespace {
@@ -17,11 +18,12 @@ TEST(Metrics, IdealRunIsPerfect) {
     EXPECT_EQ(metrics[metric], 1) << get_metric_name(metric);
   }
   for (const Metric metric :
-       {InvalidFrameCount, OrderViolationCount, LateFrameCount, RecoveryMaxMs, EvictedViewerCount,
+       {InvalidFrameCount, OrderViolationCount, LateFrameCount, EvictedViewerCount,
         QualityDeficitP50Db, QualitySwitchesPerMinuteP95, AudioGapMaxMs}) {
     EXPECT_EQ(metrics[metric], 0) << get_metric_name(metric);
   }
-  for (const Metric metric : {ArchiveMismatchCount, StageSwitchP95Ms, MemoryGrowthRatio}) {
+  for (const Metric metric :
+       {ArchiveMismatchCount, StageSwitchP95Ms, MemoryGrowthRatio, RecoveryMaxMs}) {
     EXPECT_FALSE(metrics[metric]) << get_metric_name(metric);
   }
   EXPECT_EQ(metrics[BaseLayerFpsMin], 30);
@@ -210,6 +212,61 @@ TEST(Metrics, BaseRateOmitsOnlyEventsThatCanAffectViewer) {
   EXPECT_EQ(run.get_metric(BaseLayerFpsMin), 30);
   run.change_frames({12300ms, 13800ms}, [](DisplayRecord& frame) { frame.slices = {1}; });
   EXPECT_EQ(run.get_metric(BaseLayerFpsMin), 7.5);
+}
+
+TEST(Metrics, BaseRateOmitsARelayFaultOnlyOnTheViewersPath) {
+  const std::string text =
+      "scale.test.relay_count = 6\nevents = [{kind = 'crash', role = 'relay', at_s = 5}]";
+  const Plan plan = IdealRun(text).plan;
+  std::vector<int> edge_relays = plan.get_node_indices(Role::Relay);
+  std::erase_if(edge_relays, [&](int index) {
+    return plan.nodes[list_upstream_nodes(plan, 0, index)[0]].role == Role::Encoder;
+  });
+  const int own_relay = edge_relays.at(0);
+  const int parent = list_upstream_nodes(plan, 0, own_relay)[0];
+  for (const auto& [target, expected_rate] :
+       {std::pair(own_relay, 30), {parent, 30}, {edge_relays.at(1), 15}}) {
+    IdealRun run(text);
+    run.add_fault(0, {plan.nodes[target].name.c_str()});
+    run.change_frames({}, [&](DisplayRecord& frame) { frame.relay_node_index = own_relay; });
+    run.change_frames({5s, 6s}, [](DisplayRecord& frame) { frame.slices = {1}; });
+    EXPECT_EQ(run.get_metric(BaseLayerFpsMin), expected_rate) << plan.nodes[target].name;
+  }
+}
+
+TEST(Metrics, ClockStepsExcuseNothing) {
+  IdealRun run(R"(events = [{kind = 'crash', role = 'relay', at_s = 5},
+                            {kind = 'clock_step', role = 'relay', step_ms = 9, at_s = 6},
+                            {kind = 'clock_step', step_ms = 9, at_s = 12}])");
+  run.add_fault(0, {"relay-1"});
+  run.add_fault(1, {"relay-1"});
+  run.change_frames({12s, 13s}, [](DisplayRecord& frame) { frame.slices = {1}; });
+  EXPECT_EQ(run.get_metric(BaseLayerFpsMin), 15);
+  run.freeze_between(6500ms, 7500ms);
+  EXPECT_EQ(run.get_metric(RecoveryMaxMs), 2500);
+}
+
+TEST(Metrics, RecoveryContinuesAtTheRevertOfALinkOutage) {
+  IdealRun run(R"(events = [{kind = 'crash', role = 'relay', at_s = 5},
+                            {kind = 'link_outage', at_s = 5.01, duration_s = 0.99}])");
+  run.add_fault(0, {"relay-1"});
+  run.freeze_between(5100ms, 9s);
+  EXPECT_EQ(run.get_metric(RecoveryMaxMs), 3000);
+}
+
+TEST(Metrics, PartialBackboneLossDoesNotEndARecovery) {
+  IdealRun run(R"(events = [{kind = 'crash', role = 'relay', at_s = 5},
+                            {kind = 'backbone_loss', loss_percent = 1, at_s = 5.01}])");
+  run.add_fault(0, {"relay-1"});
+  run.add_fault(1, {});
+  run.freeze_between(5100ms, 9s);
+  EXPECT_EQ(run.get_metric(RecoveryMaxMs), 4000);
+}
+
+TEST(Metrics, UnmeasuredKeyframeRequestsAreSkipped) {
+  IdealRun run("criteria = [{metric = 'encoder_request_ratio', max = 0}]");
+  run.record.encoder_traffic = {{.egress_size = 100}};
+  EXPECT_EQ(run.evaluate_record().criteria[0].status, CriterionStatus::Skipped);
 }
 
 TEST(Metrics, RefusedTimeIsBad) {
