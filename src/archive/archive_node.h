@@ -2,7 +2,7 @@
 
 #include "archive/archive_service.h"
 #include "archive/segment_cutter.h"
-#include "relay/stage_subscriber.h"
+#include "backbone/stage_subscriber.h"
 
 namespace voxcast {
 

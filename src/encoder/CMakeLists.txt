@@ -1,2 +1,2 @@
-voxcast_add_module(encoder PUBLIC voxcast_relay voxcast_rig voxcast_fusion
-                   PRIVATE voxcast_runtime TEST voxcast_scenario)
+voxcast_add_module(encoder PUBLIC voxcast_backbone voxcast_rig voxcast_fusion
+                   PRIVATE voxcast_runtime TEST voxcast_relay voxcast_scenario)

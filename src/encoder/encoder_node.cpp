@@ -2,8 +2,8 @@
 
 #include <utility>
 
+#include "backbone/capture_window.h"
 #include "cluster/topology.h"
-#include "relay/capture_window.h"
 
 namespace voxcast {
 namespace {

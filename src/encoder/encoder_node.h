@@ -3,10 +3,10 @@
 #include <functional>
 #include <map>
 
+#include "backbone/backbone_publisher.h"
 #include "cluster/timebase.h"
 #include "codec/frame_encoder.h"
 #include "encoder/effort_controller.h"
-#include "relay/backbone_publisher.h"
 #include "rig/rig_subscriber.h"
 
 namespace voxcast {

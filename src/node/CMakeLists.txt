@@ -3,5 +3,5 @@ voxcast_add_module(
   node
   PUBLIC voxcast_config voxcast_cluster voxcast_security voxcast_transport voxcast_rig
          voxcast_archive nlohmann_json::nlohmann_json
-  PRIVATE voxcast_encoder voxcast_formats fmt::fmt spdlog::spdlog OpenSSL::Crypto
+  PRIVATE voxcast_encoder voxcast_relay voxcast_formats fmt::fmt spdlog::spdlog OpenSSL::Crypto
           PkgConfig::prometheus TBB::tbb)

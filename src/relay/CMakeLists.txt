@@ -1,1 +1,1 @@
-voxcast_add_module(relay PUBLIC voxcast_cluster voxcast_delivery TEST voxcast_encoder)
+voxcast_add_module(relay PUBLIC voxcast_backbone TEST voxcast_encoder)

@@ -3,11 +3,11 @@
 #include <functional>
 #include <map>
 
-#include "relay/backbone_publisher.h"
+#include "backbone/backbone_publisher.h"
+#include "backbone/stage_subscriber.h"
 #include "relay/relay_options.h"
 #include "relay/reserve_tracker.h"
 #include "relay/shard_messages.h"
-#include "relay/stage_subscriber.h"
 #include "relay/viewers/admission_budget.h"
 
 namespace voxcast {

@@ -4,36 +4,10 @@
 #include <optional>
 #include <vector>
 
-#include "codec/encoded_frame.h"
-#include "protocol/node_messages.h"
+#include "backbone/backbone_status.h"
 
-// What relays and encoder nodes report to the dashboard. Counters run from the node's start.
+// What relays report to the dashboard. Counters run from the node's start.
 namespace voxcast {
-
-struct UpstreamStatus {
-  NodeName name;
-  Role role = Role::Relay;
-  SubscriptionLevel level = SubscriptionLevel::None;
-  bool is_active = false;  // The parent in the tree; the others are second paths or probes.
-  bool is_delivering = false;
-};
-
-struct SubscriberStatus {
-  SubscriptionLevel level = SubscriptionLevel::None;
-  SourceState source_state = SourceState::Idle;
-  std::vector<UpstreamStatus> upstreams;
-  std::optional<FrameId> newest_frame_id;
-  Duration frame_age{};  // Of that frame's base layer when it arrived.
-  std::uint64_t frame_count = 0;
-  std::uint64_t failover_count = 0;
-  std::uint64_t future_timestamp_count = 0;
-};
-
-struct DownstreamStatus {
-  NodeName name;
-  Role role = Role::Relay;
-  SubscriptionLevel level = SubscriptionLevel::Base;
-};
 
 // The viewers of one stage on one relay.
 struct AudienceStatus {

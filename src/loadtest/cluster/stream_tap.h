@@ -1,7 +1,7 @@
 #pragma once
 
+#include "backbone/stage_subscriber.h"
 #include "cluster/timebase.h"
-#include "relay/stage_subscriber.h"
 
 namespace voxcast {
 

@@ -1,6 +1,6 @@
 #pragma once
 
-#include "relay/subscriber/upstream_link.h"
+#include "backbone/subscriber/upstream_link.h"
 
 namespace voxcast {
 

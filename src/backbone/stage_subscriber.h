@@ -4,11 +4,11 @@
 #include <memory>
 #include <vector>
 
+#include "backbone/backbone_status.h"
+#include "backbone/subscriber/media_merger.h"
+#include "backbone/subscriber/path_selector.h"
 #include "cluster/timebase.h"
 #include "cluster/topology.h"
-#include "relay/relay_status.h"
-#include "relay/subscriber/media_merger.h"
-#include "relay/subscriber/path_selector.h"
 
 namespace voxcast {
 

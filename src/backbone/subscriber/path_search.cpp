@@ -1,4 +1,4 @@
-#include "relay/subscriber/path_search.h"
+#include "backbone/subscriber/path_search.h"
 
 namespace voxcast {
 namespace {

@@ -1,4 +1,4 @@
-#include "relay/subscriber/upstream_link.h"
+#include "backbone/subscriber/upstream_link.h"
 
 #include <utility>
 

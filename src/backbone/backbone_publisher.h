@@ -4,9 +4,9 @@
 #include <map>
 #include <memory>
 
+#include "backbone/backbone_status.h"
 #include "cluster/membership.h"
 #include "delivery/media_sender.h"
-#include "relay/relay_status.h"
 
 namespace voxcast {
 

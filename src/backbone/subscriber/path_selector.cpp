@@ -1,9 +1,9 @@
-#include "relay/subscriber/path_selector.h"
+#include "backbone/subscriber/path_selector.h"
 
 #include <algorithm>
 #include <utility>
 
-#include "relay/subscriber/upstream_link.h"
+#include "backbone/subscriber/upstream_link.h"
 
 namespace voxcast {
 namespace {

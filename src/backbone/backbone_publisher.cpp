@@ -1,4 +1,4 @@
-#include "relay/backbone_publisher.h"
+#include "backbone/backbone_publisher.h"
 
 #include <utility>
 

@@ -1,10 +1,10 @@
-#include "relay/stage_subscriber.h"
+#include "backbone/stage_subscriber.h"
 
 #include <utility>
 
-#include "relay/capture_window.h"
-#include "relay/subscriber/path_search.h"
-#include "relay/subscriber/upstream_link.h"
+#include "backbone/capture_window.h"
+#include "backbone/subscriber/path_search.h"
+#include "backbone/subscriber/upstream_link.h"
 
 namespace voxcast {
 namespace {

@@ -1,4 +1,4 @@
-#include "relay/subscriber/media_merger.h"
+#include "backbone/subscriber/media_merger.h"
 
 #include <utility>
 
