@@ -1,7 +1,8 @@
 JOB_COUNT ?= $(shell nproc)
+GATE_SEED ?= $(shell date +%s)
 
 .PHONY: build configure demo package test test-tools lint unit-test system-test web-test \
-        portability-test sanitizer-test
+        portability-test sanitizer-test gate
 # The tests that start clusters need the machine to themselves.
 .NOTPARALLEL:
 
@@ -42,3 +43,9 @@ portability-test: test-tools
 sanitizer-test: test-tools
 	scripts/run_sanitizers.sh asan
 	scripts/run_sanitizers.sh tsan
+
+# About four CPU-hours; unit-test runs a part of it. See docs/simulator.md.
+gate: build
+	build/release/bin/voxcast simulate-gate scenarios/regression scenarios/links scenarios/marginal \
+	  tests/promises/scenarios --seed $(GATE_SEED) --generated-count 1000 --file-seeds \
+	  --baseline scenarios/gate_baseline.json --output build/gate.json --threads $(JOB_COUNT)

@@ -1,12 +1,11 @@
-// Compares senders on the viewers, links and content of scenario files, with the metrics of
-// `voxcast simulate` but without the cluster: only link and decoder events apply.
+// Runs two reference senders on the viewers, links and content of scenario files, with the metrics
+// of `voxcast simulate` but without the cluster: only link and decoder events apply.
 // docs/performance/audience.md describes the output.
 #include <fmt/format.h>
 #include <tbb/parallel_for.h>
 
 #include <CLI/CLI.hpp>
 
-#include "head_turns.h"
 #include "result_table.h"
 #include "scenario/file/scenario_file.h"
 #include "scenario/report/report_formats.h"
@@ -18,11 +17,10 @@ namespace {
 struct Options {
   std::vector<std::string> scenario_paths;
   std::string scale_name = "cores_8";
-  std::string sender_name = "voxcast";
+  std::string sender_name = "oracle";
   std::string cohort_name;
   std::uint64_t first_seed = 1;
   std::size_t seed_count = 1;
-  bool has_head_turns = false;
   bool prints_seconds = false;
   SrtSettings srt;
 };
@@ -34,12 +32,7 @@ Value get_value_or_throw(Result<Value> result) {
 }
 
 RunRecord run_sender(const Broadcast& broadcast, const Options& options) {
-  if (options.sender_name == "oracle") return run_oracle(broadcast);
-  if (options.sender_name == "srt") return run_srt(broadcast, options.srt);
-  if (!options.has_head_turns) return run_voxcast(broadcast, [](RunTime) { return std::nullopt; });
-  RunRecord record = run_voxcast(broadcast, get_turning_head_pose);
-  measure_sharpening(broadcast, record);
-  return record;
+  return options.sender_name == "srt" ? run_srt(broadcast, options.srt) : run_oracle(broadcast);
 }
 
 void run_scenario(const Scenario& scenario, const Options& options, ContentSampleCache& cache) {
@@ -72,17 +65,16 @@ void run_scenario(const Scenario& scenario, const Options& options, ContentSampl
 int main(int argc, char** argv) {
   using namespace voxcast;
   Options options;
-  CLI::App app("Compares media senders on emulated links");
+  CLI::App app("Runs a reference sender on emulated links");
   app.option_defaults()->always_capture_default();
   app.add_option("SCENARIO", options.scenario_paths, "Scenario files")->required();
   app.add_option("--scale", options.scale_name, "Scale of the scenario");
   app.add_option("--sender", options.sender_name, "Sender to measure")
-      ->check(CLI::IsMember({"voxcast", "oracle", "srt"}));
+      ->check(CLI::IsMember({"oracle", "srt"}));
   app.add_option("--cohort", options.cohort_name, "Run only this cohort");
   app.add_option("--seed", options.first_seed, "First seed");
   app.add_option("--seed-count", options.seed_count, "Number of consecutive seeds")
       ->check(CLI::Range(1, 1000));
-  app.add_flag("--head-turns", options.has_head_turns, "Report a head pose that turns every 2 s");
   app.add_flag("--seconds", options.prints_seconds, "Also print every viewer-second as CSV");
   app.add_option("--srt-rate-mbps", options.srt.rate_mbps, "SRT's fixed bitrate");
   app.add_option("--srt-latency-ms", options.srt.latency_ms, "SRT's fixed latency");

@@ -1,18 +1,10 @@
 #pragma once
 
-#include <functional>
-
 #include "broadcast.h"
-#include "delivery/viewer_report.h"
 
 // Each function delivers a broadcast through the plan's emulated links and returns what the viewers
 // displayed.
 namespace voxcast {
-
-using HeadMotion = std::function<std::optional<HeadPose>(RunTime)>;
-
-// The product's MediaSender, MediaReceiver, PlayoutBuffer and DisplayGate, in virtual time.
-RunRecord run_voxcast(const Broadcast& broadcast, const HeadMotion& get_head_pose);
 
 // The roofline: a sender that knows each link's future, every loss included, and the scoring rule.
 RunRecord run_oracle(const Broadcast& broadcast);

@@ -1,13 +1,9 @@
 #include "simulator/simulation.h"
 
-#include <filesystem>
-
 #include <gtest/gtest.h>
 
 #include "scenario/metrics/evaluation.h"
 #include "scenario/plan_from_text.h"
-#include "simulator/scenario_check.h"
-#include "simulator/scenario_generator.h"
 
 namespace voxcast {
 namespace {
@@ -61,50 +57,6 @@ TEST(Simulation, ViewersFollowTheirPlan) {
   }
   EXPECT_EQ(simulation.get_metrics()[Metric::LateFrameCount], 0);
 }
-
-TEST(RandomScenarios, AreValidFiles) {
-  for (std::uint64_t seed = 1; seed <= 300; ++seed) {
-    const Result<Scenario> scenario = parse_scenario(generate_random_scenario(seed), "random");
-    ASSERT_TRUE(scenario) << "seed " << seed << ": " << scenario.error().message;
-  }
-}
-
-TEST(RandomScenarios, SlowFixedSeedsKeepThePromises) {
-  ContentSampleCache cache;
-  for (std::uint64_t seed = 1; seed <= 12; ++seed) {
-    const Status status = check_random_scenario(seed, cache);
-    EXPECT_TRUE(status) << "seed " << seed << ": " << status.error().message;
-  }
-}
-
-std::vector<std::filesystem::path> list_scenario_files() {
-  std::vector<std::filesystem::path> paths;
-  for (const auto& entry :
-       std::filesystem::recursive_directory_iterator(VOXCAST_SCENARIO_DIRECTORY)) {
-    if (entry.path().extension() == ".toml") paths.push_back(entry.path());
-  }
-  std::ranges::sort(paths);
-  return paths;
-}
-
-using ScenarioFiles = testing::TestWithParam<std::filesystem::path>;
-
-TEST_P(ScenarioFiles, MeetRequiredCriteria) {
-  const Result<Scenario> scenario = load_scenario(GetParam());
-  if (!scenario && scenario.error().message.find("downlink_trace") != std::string::npos &&
-      !std::filesystem::exists("../shared/data/traces")) {
-    GTEST_SKIP() << "../shared/data/traces is absent";
-  }
-  ASSERT_TRUE(scenario) << scenario.error().message;
-  const Result<Plan> plan = make_plan(*scenario, "cores_8");
-  ASSERT_TRUE(plan) << plan.error().message;
-  ContentSampleCache cache;
-  const Status status = check_plan_in_simulation(*plan, cache);
-  EXPECT_TRUE(status) << status.error().message;
-}
-
-INSTANTIATE_TEST_SUITE_P(Slow, ScenarioFiles, testing::ValuesIn(list_scenario_files()),
-                         [](const auto& test) { return test.param.stem().string(); });
 
 }  // namespace
 }  // namespace voxcast

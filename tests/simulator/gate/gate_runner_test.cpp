@@ -1,0 +1,58 @@
+#include "simulator/gate/gate_runner.h"
+
+#include <filesystem>
+
+#include <gmock/gmock.h>
+
+#include "scenario/file/scenario_file.h"
+
+namespace voxcast {
+namespace {
+
+const std::string scenario_directory = VOXCAST_SCENARIO_DIRECTORY;
+
+void expect_every_run_to_pass(GateOptions options, int expected_run_count) {
+  options.report_line = [](const std::string& line) { ADD_FAILURE() << line; };
+  const Result<GateResult> result = run_gate(options);
+  ASSERT_TRUE(result) << result.error().message;
+  EXPECT_EQ(result->run_count, expected_run_count);
+  EXPECT_EQ(result->failure_count, 0);
+}
+
+TEST(RandomScenarios, SlowFixedSeedsKeepThePromises) {
+  expect_every_run_to_pass({.generated_count = 12}, 12);
+}
+
+TEST(Gate, RejectsAMissingFileAndAnEmptySelection) {
+  EXPECT_FALSE(run_gate({.scenario_paths = {scenario_directory + "/absent.toml"}}));
+  EXPECT_FALSE(run_gate({}));
+}
+
+// The gate judges the files in marginal/ by their failure rate.
+std::vector<std::string> list_passing_files() {
+  std::vector<std::string> paths = list_scenario_files({scenario_directory});
+  std::erase_if(paths, [](const std::string& path) {
+    return path.starts_with(scenario_directory + "/marginal/");
+  });
+  return paths;
+}
+
+using ScenarioFiles = testing::TestWithParam<std::string>;
+
+TEST_P(ScenarioFiles, MeetRequiredCriteria) {
+  const Result<Scenario> scenario = load_scenario(GetParam());
+  if (!scenario && is_trace_error(scenario.error()) &&
+      !std::filesystem::exists("../shared/data/traces")) {
+    GTEST_SKIP() << "../shared/data/traces is absent";
+  }
+  expect_every_run_to_pass(
+      {.scenario_paths = {GetParam()}, .seed_count = 0, .runs_file_seeds = true}, 1);
+}
+
+INSTANTIATE_TEST_SUITE_P(Slow, ScenarioFiles, testing::ValuesIn(list_passing_files()),
+                         [](const auto& test) {
+                           return std::filesystem::path(test.param).stem().string();
+                         });
+
+}  // namespace
+}  // namespace voxcast

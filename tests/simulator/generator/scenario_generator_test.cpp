@@ -1,0 +1,26 @@
+#include "simulator/generator/scenario_generator.h"
+
+#include <set>
+
+#include <gtest/gtest.h>
+
+#include "scenario/file/scenario_file.h"
+
+namespace voxcast {
+namespace {
+
+TEST(RandomScenarios, AreValidFilesAndCoverEveryEventKind) {
+  std::set<EventKind> kinds;
+  int max_viewers_per_link = 0;
+  for (std::uint64_t seed = 1; seed <= 600; ++seed) {
+    const Result<Scenario> scenario = parse_scenario(generate_random_scenario(seed), "random");
+    ASSERT_TRUE(scenario) << "seed " << seed << ": " << scenario.error().message;
+    for (const EventSpec& event : scenario->events) kinds.insert(event.kind);
+    max_viewers_per_link = std::max(max_viewers_per_link, scenario->cohorts[0].viewers_per_link);
+  }
+  EXPECT_EQ(kinds.size(), std::size(event_kind_names));
+  EXPECT_GE(max_viewers_per_link, 10);
+}
+
+}  // namespace
+}  // namespace voxcast
