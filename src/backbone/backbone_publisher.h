@@ -1,0 +1,118 @@
+#pragma once
+
+#include <algorithm>
+#include <map>
+#include <memory>
+
+#include "backbone/backbone_status.h"
+#include "cluster/membership.h"
+#include "delivery/media_sender.h"
+
+namespace voxcast {
+
+// Returns how many layers must be encoded or sent for level. The base layer always is.
+constexpr int get_layer_limit(SubscriptionLevel level) {
+  return level == SubscriptionLevel::AllLayers ? max_layer_count : 1;
+}
+
+// Serves stages to relays and archive nodes; relays and encoder nodes each have one.
+//
+// A relay gets no frame that this node knows to be off air until it has confirmed that it knows the
+// stage's state too. The state therefore precedes such frames down the whole tree.
+class BackbonePublisher : public StateMachine {
+ public:
+  class Listener {
+   public:
+    virtual ~Listener() = default;
+    // Decides a request for media of a known stage, each time that it is repeated.
+    virtual bool accept_subscription(const PeerInfo& peer, const SubscribeRequest& request) = 0;
+    // get_demand() or get_stage_state() of the stage may have changed.
+    virtual void handle_subscription_change(TimePoint now, const StageName& name) = 0;
+  };
+
+  // max_fallback_count limits, for each stage and region, the subscribers with a fallback_priority.
+  BackbonePublisher(Transport& transport, Listener& listener, std::size_t max_fallback_count);
+
+  // Closes the subscriptions of a stage that is gone. The other methods require a listed stage.
+  void set_stages(const std::vector<StageRecord>& records);
+  // Adopts state if it is later than the current one.
+  void merge_stage_state(const StageName& name, const StageStateVersion& state);
+  void set_source_state(const StageName& name, SourceState source_state);
+  void set_cluster_load(const StageName& name, const std::optional<AdmissionLoad>& load);
+  void publish_layer(TimePoint now, ClusterTime cluster_now, const StageName& name,
+                     SharedLayer layer);
+  void publish_audio(TimePoint now, ClusterTime cluster_now, const StageName& name,
+                     AudioPacket packet);
+  // Drops the other layers, and tells subscribers that this node lacks CPU.
+  void set_layer_limit(int layer_limit);
+  void start_drain();
+
+  // These ignore every connection but an incoming one from a relay or an archive node.
+  void handle_connected(ConnectionId connection, const PeerInfo& peer);
+  void handle_message(TimePoint now, ConnectionId connection, ByteSpan message);
+  void handle_closed(TimePoint now, ConnectionId connection);
+  void handle_timeout(TimePoint now) override;
+  TimePoint get_next_timeout() const override { return std::min(send_time_, expiry_check_time_); }
+
+  // The highest level among the stage's accepted subscribers.
+  SubscriptionLevel get_demand(const StageName& name) const;
+  // The most layers that any of them takes.
+  int count_requested_layers(const StageName& name) const;
+  bool has_demand() const;
+  AdmissionLoad sum_subscriber_load(const StageName& name) const;
+  const StageStateVersion& get_stage_state(const StageName& name) const;
+  std::vector<DownstreamStatus> get_subscribers(const StageName& name) const;
+
+ private:
+  struct Subscription {
+    ConnectionId connection = 0;
+    PeerInfo peer;
+    SubscribeRequest request;
+    TimePoint request_time;
+    PublisherStatus status;
+    // Better fallback subscribers have arrived. It is served, as in a drain, until it has moved.
+    bool is_displaced = false;
+    // It has no fallback slot and no other source, and is served likewise, without detail.
+    bool is_base_only = false;
+    TimePoint refusal_time = no_timeout;  // The first since it last had a source.
+    // Lasts as long as the connection once created, since the receiver's state does.
+    std::unique_ptr<MediaSender> sender;
+
+    SubscriptionLevel get_level() const {
+      if (!status.is_accepted) return SubscriptionLevel::None;
+      return is_base_only ? std::min(request.level, SubscriptionLevel::Base) : request.level;
+    }
+    int get_layer_count() const {
+      return std::clamp<int>(request.layer_limit, 1, get_layer_limit(get_level()));
+    }
+  };
+  struct Stage {
+    FrameStore store;
+    StageStateVersion state;
+    SourceState source_state = SourceState::Idle;
+    std::optional<AdmissionLoad> cluster_load;
+    std::vector<Subscription*> subscriptions;
+  };
+
+  void handle_request(TimePoint now, Subscription& subscription, const SubscribeRequest& request);
+  bool admit_fallback(TimePoint now, const Stage& stage, Subscription& subscription,
+                      bool was_served) const;
+  bool has_fallback_capacity(const Stage& stage, const Subscription& subscription) const;
+  void update_subscriptions(const Stage& stage);
+  void update_subscription(const Stage& stage, Subscription& subscription);
+  void send_media(TimePoint now, const Stage& stage);
+  void send_media(TimePoint now, Subscription& subscription);
+  void close_expired_subscriptions(TimePoint now);
+
+  Transport& transport_;
+  Listener& listener_;
+  std::size_t max_fallback_count_;
+  std::map<StageName, Stage> stages_;
+  std::map<ConnectionId, Subscription> subscriptions_;
+  bool is_draining_ = false;
+  int layer_limit_ = max_layer_count;
+  TimePoint send_time_ = no_timeout;
+  TimePoint expiry_check_time_ = no_timeout;
+};
+
+}  // namespace voxcast

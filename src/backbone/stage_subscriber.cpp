@@ -1,0 +1,301 @@
+#include "backbone/stage_subscriber.h"
+
+#include <utility>
+
+#include "backbone/capture_window.h"
+#include "backbone/subscriber/path_search.h"
+#include "backbone/subscriber/upstream_link.h"
+
+namespace voxcast {
+namespace {
+
+constexpr Duration update_interval = 100ms;
+constexpr Duration search_update_interval = 25ms;
+// A frame that arrives this long after another link's copy does not count as fresh.
+constexpr Duration max_path_lag = 150ms;
+// A timer this late means that the process was stalled, and that frames may be waiting in its
+// socket.
+constexpr Duration stall_threshold = 10ms;
+constexpr Duration stall_recovery_delay = 3ms;
+
+}  // namespace
+
+StageSubscriber::StageSubscriber(Transport& transport, const Timebase& timebase, NodeName node_name,
+                                 StageName stage, MediaCallbacks callbacks)
+    : transport_(transport),
+      timebase_(timebase),
+      node_name_(std::move(node_name)),
+      request_{.stage = std::move(stage), .level = SubscriptionLevel::AllLayers},
+      merger_(std::move(callbacks)) {}
+
+StageSubscriber::~StageSubscriber() = default;
+
+void StageSubscriber::set_membership(TimePoint now, const Membership& membership) {
+  const StageRecord* stage = find_stage(membership, request_.stage);
+  if (stage == nullptr) return;
+  request_.stage_state.merge_local({stage->state, stage->state_change_time});
+  frame_interval_ = from_seconds(1 / stage->frame_rate_hz);
+  merger_.set_frame_interval(frame_interval_);
+  // A node whose own registration has lapsed keeps its last candidates.
+  const NodeRecord* self = find_node(membership, node_name_);
+  if (self == nullptr) return;
+  request_.region = self->region;
+  candidates_ = compute_upstream_candidates(membership, request_.stage, node_name_);
+  next_update_time_ = now;
+}
+
+void StageSubscriber::set_level(TimePoint now, SubscriptionLevel level) {
+  if (std::exchange(request_.level, level) != level) next_update_time_ = now;
+}
+
+void StageSubscriber::set_layer_limit(TimePoint now, int layer_limit) {
+  if (std::exchange(request_.layer_limit, layer_limit) != layer_limit) next_update_time_ = now;
+}
+
+void StageSubscriber::merge_stage_state(const StageStateVersion& state) {
+  request_.stage_state.merge_remote(state);
+}
+
+bool StageSubscriber::handle_connected(TimePoint now, ConnectionId connection) {
+  UpstreamLink* link = find_link(connection);
+  if (link == nullptr) return false;
+  link->handle_connected(now);
+  next_update_time_ = now;
+  return true;
+}
+
+bool StageSubscriber::handle_message(TimePoint now, ConnectionId connection, ByteSpan message) {
+  UpstreamLink* link = find_link(connection);
+  if (link == nullptr) return false;
+  if (get_message_type(message) == MessageType::Media) {
+    const ReceivedMedia& media = link->handle_media(now, message);
+    for (const AudioPacket& packet : media.audio_packets) {
+      if (accept_capture_time(now, packet.capture_time)) merger_.add_audio(now, packet);
+    }
+    for (const ReceivedLayer& received : media.layers) {
+      // A saturated node has a backlog of the detail that it requested earlier.
+      if (request_.is_saturated() && received.layer_index > 0) continue;
+      if (!accept_capture_time(now, received.frame_id.capture_time)) continue;
+      if (const SharedLayer layer = make_shared_layer(received)) handle_layer(now, *link, layer);
+    }
+  } else if (const auto status = parse_message<PublisherStatus>(message)) {
+    merge_stage_state(status->stage_state);
+    if (link->handle_status(now, *status)) next_update_time_ = now;
+  }
+  return true;
+}
+
+bool StageSubscriber::handle_closed(TimePoint now, ConnectionId connection) {
+  UpstreamLink* link = find_link(connection);
+  if (link == nullptr) return false;
+  link->handle_closed(now);
+  next_update_time_ = now;
+  return true;
+}
+
+void StageSubscriber::handle_timeout(TimePoint now) {
+  const TimePoint timeout = get_next_timeout();
+  if (now < timeout) return;
+  if (!std::exchange(deferred_timeout_, std::nullopt) && now - timeout > stall_threshold) {
+    deferred_timeout_ = now + stall_recovery_delay;
+    return;
+  }
+  if (merger_.is_active_path_overdue(now)) fail_over(now);
+  if (now >= merger_.get_next_timeout()) merger_.handle_timeout(now);
+  if (now >= get_update_time()) update_links(now);
+  for (const auto& link : links_) link->handle_timeout(now);
+}
+
+TimePoint StageSubscriber::get_next_timeout() const {
+  if (deferred_timeout_) return *deferred_timeout_;
+  TimePoint timeout = std::min(get_update_time(), merger_.get_next_timeout());
+  for (const auto& link : links_) timeout = std::min(timeout, link->get_next_timeout());
+  return timeout;
+}
+
+std::optional<AdmissionLoad> StageSubscriber::get_cluster_load() const {
+  const UpstreamLink* link = selector_.get_active_link();
+  return link != nullptr ? link->get_cluster_load() : std::nullopt;
+}
+
+SubscriberStatus StageSubscriber::get_status() const {
+  SubscriberStatus status = status_;
+  status.level = request_.level;
+  for (const auto& link : links_) {
+    const LinkHealth health = link->get_health();
+    status.upstreams.push_back(
+        {.name = link->get_candidate().name,
+         .role = link->get_candidate().role,
+         .level = link->get_level(),
+         .is_active = link.get() == selector_.get_active_link(),
+         .is_delivering = health == LinkHealth::Delivering || health == LinkHealth::Draining});
+  }
+  return status;
+}
+
+TimePoint StageSubscriber::get_update_time() const {
+  TimePoint time = next_update_time_;
+  for (const auto& link : links_) time = std::min(time, link->get_request_time());
+  return time;
+}
+
+// A starting node connects to its parents while it waits for the timebase.
+SubscriptionLevel StageSubscriber::get_usable_level() const {
+  return timebase_.is_synchronized() ? request_.level : SubscriptionLevel::None;
+}
+
+UpstreamLink* StageSubscriber::find_link(ConnectionId connection) const {
+  const auto match = std::ranges::find(links_, connection, &UpstreamLink::get_connection);
+  return match == links_.end() ? nullptr : match->get();
+}
+
+bool StageSubscriber::accept_capture_time(TimePoint now, ClusterTime capture_time) {
+  if (!timebase_.is_synchronized()) return false;
+  const ClusterTime cluster_now = timebase_.get_cluster_time(now);
+  if (is_forwardable(cluster_now, capture_time)) return true;
+  if (capture_time > cluster_now) ++status_.future_timestamp_count;
+  return false;
+}
+
+void StageSubscriber::handle_layer(TimePoint now, UpstreamLink& link, const SharedLayer& layer) {
+  const Duration lag = merger_.add_layer(now, layer, &link == selector_.get_active_link());
+  const ClusterTime capture_time = layer->frame_id.capture_time;
+  const Duration age = timebase_.get_cluster_time(now) - capture_time;
+  // In a saturated node, frames age in its own socket, and further paths would add to that.
+  if (age > max_frame_age && !request_.is_saturated()) return;
+  LinkScore& score = link.get_score();
+  ++score.layer_count;
+  if (layer->layer_index + 1 == layer->full_layer_count) ++score.complete_frame_count;
+  if (layer->layer_index != 0) return;
+
+  score.full_layer_count += std::min(layer->full_layer_count, request_.layer_limit);
+  if (lag < MediaMerger::overdue_delay) ++score.timely_frame_count;
+  if (lag < max_path_lag) link.record_fresh_frame(now, frame_interval_);
+  if (!status_.newest_frame_id ||
+      capture_time > status_.newest_frame_id->capture_time + frame_interval_ / 2) {
+    status_.newest_frame_id = layer->frame_id;
+    status_.frame_age = age;
+    ++status_.frame_count;
+    frame_time_ = now;
+  }
+}
+
+// Moves to the first link, in order of preference, that delivered the overdue frame.
+void StageSubscriber::fail_over(TimePoint now) {
+  merger_.handle_path_change(now);
+  // An encoder whose audio still arrives is only slow, and would be replaced by one that starts
+  // cold on the same scene. The PathSelector moves on if its frames stay late.
+  const UpstreamLink* active_link = selector_.get_active_link();
+  if (active_link != nullptr && active_link->is_encoder() && active_link->is_sending_media(now))
+    return;
+  const TimePoint min_frame_time = now - MediaMerger::overdue_delay - frame_interval_;
+  for (const auto& link : links_) {
+    if (link.get() == selector_.get_active_link() || link->get_fresh_frame_time() <= min_frame_time)
+      continue;
+    selector_.fail_over(now, *link);
+    ++status_.failover_count;
+    next_update_time_ = now;
+    return;
+  }
+}
+
+void StageSubscriber::update_links(TimePoint now) {
+  for (const auto& link : links_) link->set_saturated(request_.is_saturated());
+  request_.is_only_source = std::ranges::none_of(
+      links_, [&](const auto& link) { return link->is_delivering(now) && !link->is_draining(); });
+  std::vector<UpstreamLink*> kept_links = search_links(now);
+  const std::size_t needed_link_count = kept_links.size();
+  selector_.update_selection(now, kept_links);
+  for (const UpstreamCandidate& candidate : candidates_) {
+    if (!candidate.is_preconnected) continue;
+    UpstreamLink* link = &find_or_add_link(now, candidate);
+    if (std::ranges::count(kept_links, link) == 0) kept_links.push_back(link);
+  }
+  std::ranges::sort(links_, {},
+                    [&](const auto& link) { return std::ranges::find(kept_links, link.get()); });
+  links_.resize(kept_links.size());
+  send_requests(now, needed_link_count);
+  status_.source_state = compute_source_state(now);
+  const bool is_searching = is_disconnected(status_.source_state);
+  next_update_time_ = now + (is_searching ? search_update_interval : update_interval);
+}
+
+// Returns the links to keep, in order of preference. Failed links ahead of the working ones stay
+// subscribed, which is how their recovery is noticed.
+std::vector<UpstreamLink*> StageSubscriber::search_links(TimePoint now) {
+  const bool has_frames = has_delivering_link(now);
+  for (const auto& link : links_) link->update_health(now, get_usable_level(), has_frames);
+
+  std::vector<UpstreamLink*> needed_links;
+  PathSearch search(get_usable_level(), has_frames, now - frame_time_.value_or(now));
+  for (const UpstreamCandidate& candidate : candidates_) {
+    if (!search.should_try(candidate)) continue;
+    needed_links.push_back(&find_or_add_link(now, candidate));
+    search.add_link(now, *needed_links.back());
+  }
+
+  // A link that the search no longer needs stays until its replacement works.
+  auto delivering_count =
+      std::ranges::count(needed_links, LinkHealth::Delivering, &UpstreamLink::get_health);
+  for (const auto& link : links_) {
+    if (std::ranges::count(needed_links, link.get()) > 0 || !link->is_delivering(now)) continue;
+    if (delivering_count++ < 2 || link.get() == selector_.get_active_link()) {
+      needed_links.push_back(link.get());
+    }
+  }
+  return needed_links;
+}
+
+UpstreamLink& StageSubscriber::find_or_add_link(TimePoint now, const UpstreamCandidate& candidate) {
+  for (const auto& link : links_) {
+    const UpstreamCandidate& linked = link->get_candidate();
+    if (linked.name != candidate.name || linked.address != candidate.address) continue;
+    link->set_fallback_priority(candidate.fallback_priority);
+    return *link;
+  }
+  return *links_.emplace_back(std::make_unique<UpstreamLink>(now, transport_, candidate));
+}
+
+// The links after the needed ones are only preconnected.
+void StageSubscriber::send_requests(TimePoint now, std::size_t needed_link_count) {
+  const UpstreamLink* active_link = selector_.get_active_link();
+  // With only the base layer left to shed, the second path is half of the node's input.
+  const bool sheds_second_path = request_.is_saturated() && active_link != nullptr &&
+                                 active_link->get_health() == LinkHealth::Delivering;
+  for (std::size_t index = 0; index < links_.size(); ++index) {
+    const std::unique_ptr<UpstreamLink>& link = links_[index];
+    SubscribeRequest request = request_;
+    request.level = index < needed_link_count ? get_usable_level() : SubscriptionLevel::None;
+    // Each relay must count once in the sum of each encoder.
+    if (link.get() != active_link && !(link->is_encoder() && active_link->is_encoder())) {
+      request.subtree_load = {};
+    }
+    if (link.get() != active_link && link.get() != selector_.get_trial_link()) {
+      const bool is_unused = link->is_draining() || sheds_second_path;
+      request.level =
+          std::min(request.level, is_unused ? SubscriptionLevel::None : SubscriptionLevel::Base);
+    }
+    link->maintain_subscription(now, std::move(request));
+  }
+}
+
+bool StageSubscriber::has_delivering_link(TimePoint now) const {
+  return std::ranges::any_of(links_, [&](const auto& link) { return link->is_delivering(now); });
+}
+
+SourceState StageSubscriber::compute_source_state(TimePoint now) const {
+  if (request_.level == SubscriptionLevel::None) return SourceState::Idle;
+  if (!timebase_.is_synchronized()) return SourceState::Disconnected;
+  if (has_delivering_link(now)) return SourceState::Streaming;
+  // A subscription that is only starting must not make the children search for other parents.
+  const bool has_idle_link = std::ranges::any_of(links_, [&](const auto& link) {
+    return link->get_health() == LinkHealth::Idle ||
+           (link->get_health() == LinkHealth::Pending && status_.source_state == SourceState::Idle);
+  });
+  if (has_idle_link) return SourceState::Idle;
+  const bool has_responsive_link =
+      std::ranges::any_of(links_, [&](const auto& link) { return link->is_responsive(now); });
+  return has_responsive_link ? SourceState::Disconnected : SourceState::Isolated;
+}
+
+}  // namespace voxcast
