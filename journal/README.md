@@ -54,6 +54,7 @@ from when they were measured; the current ones are in [docs/performance](../docs
 | Entry | Subject |
 |---|---|
 | [scenario-metrics](scenario-metrics.md) | One set of metrics for both engines |
+| [strict-checks](strict-checks.md) | Checks that could not fail, and what replaced them |
 | [quality-scoring](quality-scoring.md) | Scoring displayed frames by sampling |
 | [load-test-harness](load-test-harness.md) | Injecting faults and load from outside the nodes |
 | [simulator](simulator.md) | Deterministic parallel simulation |

@@ -1,7 +1,36 @@
 # Baseline
 
-The baseline is commit `5646a38` (tag `baseline`): the first on which the concert scenario met the
-required criteria on real processes in a valid run. Later gains are measured against it.
+The baseline is commit `d46c503`: the product of release `6c8a6fd` with the [stricter checks](strict-checks.md).
+
+```sh
+voxcast loadtest arena.toml --scale cores_8 --seed N --report report.json
+```
+
+Real processes. The three runs shared one 32-core virtual machine (AMD EPYC), each pinned to 8 virtual cores of its own.
+All were valid and met every required criterion.
+
+| Seed | 20270201 | 20270202 | 20270203 | Target |
+|---|---|---|---|---|
+| Good seconds | 0.882 | 0.912 | 0.923 | 0.991 |
+| Good seconds, 5th percentile viewer | 0.75 | 0.75 | 0.75 | 0.93 |
+| Bad seconds: detail, freeze, late, frame rate | 196, 28, 19, 7 | 104, 29, 33, 20 | 111, 41, 6, 5 | |
+| Switches a minute, p95: `broadband`; `busy_wifi` | 124; 335 | 120; 398 | 119; 537 | 4; 15 |
+| Longest audio gap outside `recorded_lte`, ms | 380 | 100 | 140 | 150 |
+| `broadband`: geometry error, mm; luma, dB | 4.2; 32.6 | 4.2; 32.5 | 4.2; 32.2 | |
+| `narrow_link` | 13.2; 29.3 | 8.1; 30.0 | 13.1; 29.1 | 4.5; 31.9 |
+| `weak_headset` | 7.3; 31.0 | 7.2; 30.6 | 7.1; 30.6 | |
+| Archived frames; those with every layer | 0.998; 0.43 | 0.998; 0.55 | 0.998; 0.51 | 0.95; 0.999 |
+| Cores: encoders, relays, harness | 3.2, 0.30, 1.2 | 3.2, 0.31, 1.2 | 3.4, 0.31, 1.2 | |
+| Delivered to viewers, Mbit/s | 397 | 388 | 411 | |
+| `unrecorded_frame_fraction` | 0 | 0 | 0 | |
+
+The encoder limits these runs: it omits fine layers from half of the frames. That depends on the machine, so compare
+only runs that alternate on one.
+
+## The first baseline
+
+Commit `5646a38` was the first on which the concert scenario met the
+required criteria on real processes in a valid run.
 
 ```sh
 voxcast loadtest concert.toml --scale cores_8 --report report.json
@@ -52,7 +81,7 @@ required criterion:
 | `cores_8`, pinned to 8 cores, with other load tests on the rest | 0.324 | 0.228 | 5.8 | 6.9 |
 | `cores_32` with one cycle, alone | 0.643 | 0.519 | 7.3 | 4.0 |
 
-## What limits it
+### What limited it
 
 2,717 of the 2,725 bad viewer-seconds had too little detail. Every cohort displayed about 5 of 12
 layers at 2.2 Mbit/s whatever its link, because fusion and the codec took longer than a frame interval
