@@ -20,6 +20,7 @@ ArchivedFrame choose_forms(const ArchivedFrame& layers, DecodedUnits& previous) 
                               is_unit_decodable(unit, layer->reference_time, current, previous);
       EncodedSlice& slice = stored_layer->slices[index];
       (uses_delta ? slice.key_payload : slice.delta_payload).clear();
+      slice.fast_payload = {};
       if (!uses_delta) slice.reference_slices = 0;
       current.add_unit(unit);
     }

@@ -6,6 +6,7 @@
 #include <memory>
 #include <vector>
 
+#include "codec/limits.h"
 #include "core/bytes.h"
 #include "core/time.h"
 
@@ -14,10 +15,13 @@
 // A frame is a sequence of layers, and a layer is cut into slices. Coarse layers have one slice;
 // the fine layers of a frame all have the same slices. A unit is one slice of one layer in one
 // form. Unit (layer L, slice S) decodes if and only if
-//   1. L is 0, or slice S of layer L - 1 (slice 0, if that layer has only one) was decoded; and
+//   1. L is 0, or slice S of L's parent layer (slice 0, if that has only one) was decoded; and
 //   2. in delta form: the frame decoded last has the same stream_id and was captured at
 //      reference_time, and every slice in reference_slices of its layer L was decoded.
-// Both forms of a unit decode to identical points.
+// All forms of a unit decode to identical points.
+//
+// The layers form one ladder of rising quality. The rung of layer L is what a viewer needs for that
+// quality: L and the layers below it, less the color tracks that a better track supersedes.
 namespace voxcast {
 
 inline constexpr int max_layer_count = 16;
@@ -25,8 +29,24 @@ inline constexpr int max_slice_count = 16;
 
 using StreamId = std::uint64_t;   // Random for each encoder run.
 using SliceMask = std::uint16_t;  // Bit S stands for slice S.
+using LayerMask = std::uint16_t;  // Bit L stands for layer L.
 
-enum class Form : std::uint8_t { Key, Delta };
+// The fast form is a key form without entropy coding, for a slow decoder on a fast link.
+enum class Form : std::uint8_t { Key, Delta, Fast };
+inline constexpr std::array all_forms = {Form::Key, Form::Delta, Form::Fast};
+
+// What a layer codes. The base layer and all layers of bitstream version 1 are Combined.
+enum class LayerKind : std::uint8_t { Combined, Geometry, ColorTrack };
+
+// The position of a layer in the ladder. The defaults describe a plain chain.
+struct LayerRole {
+  LayerKind kind = LayerKind::Combined;
+  std::uint8_t parent_distance = 1;   // The layer's index minus that of its parent layer.
+  LayerMask superseded_layers = 0;    // The lower layers that are not part of this layer's rung.
+  std::uint8_t node_level = 0;        // The octree level of the nodes that point_count counts.
+  std::uint8_t upsampling_depth = 0;  // The levels below node_level that a decoder may predict.
+  bool operator==(const LayerRole&) const = default;
+};
 
 struct FrameId {
   StreamId stream_id = 0;
@@ -46,8 +66,14 @@ struct EncodedSlice {
   Bytes key_payload;
   Bytes delta_payload;
   SliceMask reference_slices = 0;
-  std::uint32_t point_count = 0;  // Points that this slice displays when decoded up to this layer.
+  std::uint32_t point_count = 0;  // The slice's points at this layer's rung, before upsampling.
   Bounds bounds;
+  Bytes fast_payload = {};  // Only some layers of a live stream have one. It is never stored.
+
+  Bytes& get_payload(Form form) { return this->*payloads[static_cast<int>(form)]; }
+  const Bytes& get_payload(Form form) const { return this->*payloads[static_cast<int>(form)]; }
+  static constexpr Bytes EncodedSlice::* payloads[] = {
+      &EncodedSlice::key_payload, &EncodedSlice::delta_payload, &EncodedSlice::fast_payload};
   bool operator==(const EncodedSlice&) const = default;
 };
 
@@ -58,8 +84,9 @@ struct EncodedLayer {
   std::uint8_t layer_index = 0;
   std::uint8_t layer_count = 0;       // Layers that the encoder emits for this frame.
   std::uint8_t full_layer_count = 0;  // Layers of a frame at full detail.
-  float voxel_size = 0;               // Edge of the smallest cube that this layer displays.
+  float voxel_size = 0;               // Edge of the smallest cube that this layer codes.
   std::vector<EncodedSlice> slices;
+  LayerRole role = {};
   bool operator==(const EncodedLayer&) const = default;
 };
 
@@ -73,7 +100,9 @@ struct FrameUnit {
   Form form = Form::Key;
   SliceMask reference_slices = 0;
   std::uint32_t point_count = 0;
-  ByteSpan payload;  // Owned by the caller.
+  ByteSpan payload;                // Owned by the caller.
+  std::uint32_t payload_size = 0;  // Also set by a receiver that discards payloads.
+  LayerRole role = {};
 };
 
 // A decoder's input: some units of one frame, ordered by layer and then by slice. The base layer's
@@ -82,6 +111,12 @@ struct FrameUnits {
   FrameId frame_id;
   ClusterTime reference_time;
   std::vector<FrameUnit> units;
+  // The decoder upsamples only as far as the frame stays within this many points. It does not
+  // affect the reference for the next frame.
+  std::uint32_t point_budget = max_frame_point_count;
+  // The decoder displays no octree level below this one. That gives a coarser picture from a file
+  // that stores only a high rung.
+  std::uint8_t min_node_level = 0;
 };
 
 // The slices of each layer that were decoded, indexed by layer.

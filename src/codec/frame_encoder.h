@@ -11,6 +11,10 @@
 
 namespace voxcast {
 
+namespace codec {
+struct ContextCounts;
+}
+
 // Calls task(0) to task(task_count - 1), on any threads, and returns when all have finished.
 using ParallelFor = std::function<void(int task_count, const std::function<void(int)>& task)>;
 
@@ -21,26 +25,39 @@ using FrameLayers = std::vector<SharedLayer>;
 
 struct FrameEncoderOptions {
   StreamId stream_id = 0;
-  // Color quality, 1 to 100. The geometry of the top layer is lossless at every quality.
+  // Color quality of the top layer, 1 to 100, whose geometry is always lossless. A quality above
+  // the default adds layers and leaves the others unchanged.
   int quality = default_quality;
   // The base layer's payload never exceeds this many bytes; at least min_base_layer_cap.
   std::size_t max_base_layer_size = default_base_layer_cap;
   // Above this share of max_base_layer_size, the base layer's colors get coarser as long as they
-  // stay usable. The next layer corrects them, which adds about 3% to a frame's bytes.
+  // stay usable.
   double base_layer_target_fraction = 1;
   // Smaller slices give more parallelism and finer view-dependent detail, and cost more bytes.
   std::size_t voxels_per_slice = 40'000;
-  // The levels of a slice get delta forms only while they are expected to save this share of the
-  // bytes. A delta form doubles a level's encoding time and adds about 80% to its decoding time.
+  // A slice of a color track gets delta forms only while they save this share of its bytes. A delta
+  // form about doubles the track's encoding and decoding time.
   double min_delta_saving = 0;
   // Empty: all work runs on the calling thread. The output is the same either way.
   ParallelFor parallel_for;
+  // The base layer's cells have an edge of 2^cell_level voxels; 4 to 15. With 0, each frame gets
+  // the lowest such level whose cells are likely to fit max_base_layer_size.
+  int cell_level = 0;
+  // Bounds the encoding time: only the lowest tracks, with this many points together, get delta
+  // forms.
+  std::size_t max_delta_point_count = max_layer_count * max_frame_point_count;
+  bool has_fast_forms = false;
+  // If set, receives the statistics that train the color model. Requires an empty parallel_for.
+  codec::ContextCounts* context_counts = nullptr;
 };
 
 struct FrameParameters {
   ClusterTime capture_time;
   int layer_limit = max_layer_count;  // Higher layers are not computed.
   bool key_only = false;              // Skips motion search and delta forms.
+  // Only the rungs of these layers are computed; other layers may have no payloads. Any bit beyond
+  // the top layer stands for that layer.
+  LayerMask rung_mask = 0xffff;
 };
 
 // Encodes the frames of one stream. The delta forms of a frame refer to the frame encoded before

@@ -1,48 +1,86 @@
 #include "codec/frame_units.h"
 
 #include <algorithm>
-#include <numeric>
+#include <functional>
 
-#include "codec/limits.h"
+#include "codec/ladder.h"
 
 namespace voxcast {
+namespace {
+
+constexpr double cost_per_upsampled_point = 2;
+
+// Counts the points of frame if each upsampled level multiplies them by factor. If some fraction of
+// the slices has no fine unit, get_coarse_share(fraction) of the last unsliced layer counts too.
+std::size_t count_points(const FrameUnits& frame, double factor, const auto& get_coarse_share) {
+  PointCounter counter;
+  for (const FrameUnit& unit : frame.units) counter.add_unit(unit);
+  const double fraction = counter.get_coarse_fraction();
+  const double share = fraction > 0 ? get_coarse_share(fraction) : 0;
+  const double count =
+      std::max(counter.count_points(1, share),
+               std::min<double>(counter.count_points(factor, share), frame.point_budget));
+  return static_cast<std::size_t>(std::min<double>(count, max_frame_point_count));
+}
+
+}  // namespace
 
 FrameUnit make_frame_unit(const EncodedLayer& layer, int slice_index, Form preferred_form) {
   const EncodedSlice& slice = layer.slices[slice_index];
-  const bool is_delta = preferred_form == Form::Delta && !slice.delta_payload.empty();
+  const Form form = slice.get_payload(preferred_form).empty() ? Form::Key : preferred_form;
+  const Bytes& payload = slice.get_payload(form);
   return {.layer_index = layer.layer_index,
           .slice_index = static_cast<std::uint8_t>(slice_index),
           .slice_count = static_cast<std::uint8_t>(layer.slices.size()),
-          .form = is_delta ? Form::Delta : Form::Key,
-          .reference_slices = is_delta ? slice.reference_slices : SliceMask{0},
+          .form = form,
+          .reference_slices = form == Form::Delta ? slice.reference_slices : SliceMask{0},
           .point_count = slice.point_count,
-          .payload = is_delta ? slice.delta_payload : slice.key_payload};
+          .payload = payload,
+          .payload_size = static_cast<std::uint32_t>(payload.size()),
+          .role = layer.role};
+}
+
+FrameUnits make_frame_units(std::span<const SharedLayer> layers, Form preferred_form,
+                            const DecodedSlices& slices) {
+  if (layers.empty()) return {};
+  FrameUnits frame{.frame_id = layers[0]->frame_id, .reference_time = layers[0]->reference_time};
+  visit_units(layers, slices, preferred_form,
+              [&](const FrameUnit& unit) { frame.units.push_back(unit); });
+  return frame;
 }
 
 FrameUnits make_frame_units(std::span<const SharedLayer> layers, Form preferred_form,
                             int layer_limit) {
-  if (layers.empty()) return {};
-  FrameUnits frame{.frame_id = layers[0]->frame_id, .reference_time = layers[0]->reference_time};
-  for (const SharedLayer& layer : layers) {
-    if (layer->layer_index >= layer_limit) break;
-    for (int slice_index = 0; slice_index < std::ssize(layer->slices); ++slice_index) {
-      frame.units.push_back(make_frame_unit(*layer, slice_index, preferred_form));
-    }
-  }
-  return frame;
+  return make_frame_units(layers, preferred_form, select_rung(layers, layer_limit));
 }
 
 std::size_t get_max_point_count(const FrameUnits& frame) {
   // A slice without a fine unit displays its part of the last unsliced layer.
-  std::uint64_t unsliced_count = 0;
-  std::array<std::uint64_t, max_slice_count> slice_counts{};
-  for (const FrameUnit& unit : frame.units) {
-    auto& count =
-        unit.slice_count == 1 ? unsliced_count : slice_counts[unit.slice_index % max_slice_count];
-    count = unit.point_count;
-  }
-  const auto total = std::accumulate(slice_counts.begin(), slice_counts.end(), unsliced_count);
-  return static_cast<std::size_t>(std::min<std::uint64_t>(total, max_frame_point_count));
+  return count_points(frame, max_upsampling_factor, [](double) { return 1.0; });
+}
+
+std::size_t estimate_point_count(const FrameUnits& frame) {
+  return count_points(frame, typical_upsampling_factor, std::identity());
+}
+
+double get_decode_cost(const FrameUnit& unit) {
+  constexpr double unit_overhead = 200;
+  constexpr double delta_factor = 2.2;  // Measured: 1.6 to 3, depending on the content.
+  return unit_overhead + unit.point_count * (unit.form == Form::Delta ? delta_factor : 1.0);
+}
+
+double get_decode_cost(const FrameUnits& frame) {
+  const double coded_count = count_points(frame, 1, std::identity());
+  double cost = cost_per_upsampled_point * (estimate_point_count(frame) - coded_count);
+  for (const FrameUnit& unit : frame.units) cost += get_decode_cost(unit);
+  return cost;
+}
+
+void limit_upsampling(double max_decode_cost, FrameUnits& frame) {
+  const double excess_cost = get_decode_cost(frame) - max_decode_cost;
+  if (excess_cost <= 0) return;
+  frame.point_budget = static_cast<std::uint32_t>(
+      std::max(estimate_point_count(frame) - excess_cost / cost_per_upsampled_point, 0.0));
 }
 
 std::size_t count_payload_bytes(const FrameUnits& frame) {

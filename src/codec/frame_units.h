@@ -32,25 +32,41 @@ inline bool is_unit_decodable(const FrameUnit& unit, ClusterTime reference_time,
     return false;
   }
   if (layer > 0) {
-    const int lower_slice = current.slice_counts[layer - 1] == 1 ? 0 : unit.slice_index;
-    if ((current.slices[layer - 1] >> lower_slice & 1) == 0) return false;
+    const int parent = layer - unit.role.parent_distance;
+    if (parent < 0 || parent == layer) return false;
+    const int parent_slice = current.slice_counts[parent] == 1 ? 0 : unit.slice_index;
+    if ((current.slices[parent] >> parent_slice & 1) == 0) return false;
   }
-  return unit.form == Form::Key ||
+  return unit.form != Form::Delta ||
          (previous.frame_id == FrameId{current.frame_id.stream_id, reference_time} &&
           (previous.slices[layer] & unit.reference_slices) == unit.reference_slices);
 }
 
-// Returns a slice in preferred_form, or in key form if it has no delta form. The payload points
+// Returns a slice in preferred_form, or in key form if it has no such form. The payload points
 // into layer.
 FrameUnit make_frame_unit(const EncodedLayer& layer, int slice_index, Form preferred_form);
 
-// Returns every slice of the first layer_limit layers of one frame, as make_frame_unit does.
+// Returns the selected slices of one frame's layers, as make_frame_unit does.
+FrameUnits make_frame_units(std::span<const SharedLayer> layers, Form preferred_form,
+                            const DecodedSlices& slices);
+
+// The same for the highest rung among the first layer_limit layers.
 FrameUnits make_frame_units(std::span<const SharedLayer> layers, Form preferred_form,
                             int layer_limit = max_layer_count);
 
-// Returns the size of a vertex buffer that suffices for frame: slightly more than its point count
-// if it has sliced layers, and never more than max_frame_point_count.
+// Returns the size of a vertex buffer that suffices for frame. It exceeds frame.point_budget only
+// if the points before upsampling do, and never exceeds max_frame_point_count.
 std::size_t get_max_point_count(const FrameUnits& frame);
+
+// Returns the likely number of points that frame decodes to.
+std::size_t estimate_point_count(const FrameUnits& frame);
+
+// A decode cost is roughly proportional to decoding time. That of a unit excludes upsampling.
+double get_decode_cost(const FrameUnit& unit);
+double get_decode_cost(const FrameUnits& frame);
+
+// Lowers frame.point_budget until the frame costs at most max_decode_cost or is not upsampled.
+void limit_upsampling(double max_decode_cost, FrameUnits& frame);
 
 std::size_t count_payload_bytes(const FrameUnits& frame);
 

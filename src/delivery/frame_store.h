@@ -2,6 +2,7 @@
 
 #include <array>
 #include <cstdint>
+#include <span>
 
 #include "codec/encoded_frame.h"
 #include "core/audio_packet.h"
@@ -17,6 +18,10 @@ struct StoredFrame {
   TimePoint arrival_time;        // Of the first layer that arrived.
   int prefix_layer_count = 0;    // Layers 0 to prefix_layer_count - 1 have all arrived.
   std::array<SharedLayer, max_layer_count> layers;
+
+  std::span<const SharedLayer> get_prefix() const {
+    return std::span(layers).first(prefix_layer_count);
+  }
 };
 
 // One entry of the log of layers in arrival order.

@@ -26,6 +26,8 @@ constexpr Duration min_decode_allowance = 20ms;
 constexpr Duration min_interruption_gap = 150ms;
 // A complete frame is decoded this early, which absorbs a decode that takes longer than predicted.
 constexpr Duration decode_lead_time = 20ms;
+// Upsampling uses what the units leave of this fraction of the frame interval.
+constexpr double upsampling_decode_load = 0.75;
 // After a longer interruption, the link may have changed.
 constexpr Duration max_resume_age = 1500ms;
 // Covers the error of the capturing rig's own clock estimate.
@@ -59,7 +61,7 @@ void PlayoutBuffer::add_layer(TimePoint now, const ReceivedLayer& layer) {
                layer.units.begin(), layer.units.end());
   if (pending->layer_mask == 0) pending->frame.reference_time = layer.reference_time;
   for (const FrameUnit& unit : layer.units) {
-    pending->decode_cost += get_decode_cost(unit.point_count, unit.form);
+    pending->decode_cost += get_decode_cost(unit);
     if (unit.form == Form::Delta) pending->frame.reference_time = layer.reference_time;
   }
   if (layer.storage && (pending->storage.empty() || pending->storage.back() != layer.storage)) {
@@ -289,7 +291,7 @@ int PlayoutBuffer::select_units(const PendingFrame& pending, double max_cost) {
   for (const FrameUnit& unit : pending.frame.units) {
     if ((job_units_.slices[unit.layer_index] >> unit.slice_index & 1) != 0)
       continue;  // Other form.
-    const double cost = get_decode_cost(unit.point_count, unit.form);
+    const double cost = get_decode_cost(unit);
     if ((unit.layer_index > 0 && job_cost_ + cost > max_cost) ||
         !is_unit_decodable(unit, pending.frame.reference_time, job_units_, reference_)) {
       intact_layer_count = std::min<int>(intact_layer_count, unit.layer_index);
@@ -299,6 +301,11 @@ int PlayoutBuffer::select_units(const PendingFrame& pending, double max_cost) {
     job_units_.add_unit(unit);
     job_cost_ += cost;
   }
+  const Duration time_limit =
+      from_seconds(upsampling_decode_load * to_seconds(frame_interval_.get_interval()));
+  job_.frame.point_budget = max_frame_point_count;
+  limit_upsampling(std::min(max_cost, decode_time_.get_max_cost(time_limit)), job_.frame);
+  job_cost_ = get_decode_cost(job_.frame);
   return intact_layer_count;
 }
 

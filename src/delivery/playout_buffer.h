@@ -1,9 +1,8 @@
 #pragma once
 
-#include <bit>
 #include <optional>
 
-#include "codec/frame_units.h"
+#include "codec/ladder.h"
 #include "delivery/frame_interval_estimator.h"
 #include "delivery/receiver/decode_probe.h"
 #include "delivery/receiver/decode_time_model.h"
@@ -59,7 +58,14 @@ class PlayoutBuffer {
     TimePoint last_arrival_time;
 
     bool has_base_layer() const { return (layer_mask & 1) != 0; }
-    int count_prefix_layers() const { return std::countr_one(layer_mask); }
+    // Returns the layer count of the highest rung that has arrived.
+    int count_prefix_layers() const {
+      for (auto unit = frame.units.rbegin(); unit != frame.units.rend(); ++unit) {
+        if ((get_rung_layers(unit->layer_index, unit->role) & ~layer_mask) == 0)
+          return unit->layer_index + 1;
+      }
+      return 0;
+    }
     bool is_complete() const {
       return sent_layer_count > 0 && count_prefix_layers() >= sent_layer_count;
     }

@@ -30,13 +30,6 @@ struct ReducedFrame {
   bool operator==(const ReducedFrame&) const = default;
 };
 
-// Returns a number that is roughly proportional to the time that decoding a unit takes.
-constexpr double get_decode_cost(std::uint32_t point_count, Form form) {
-  constexpr double unit_overhead = 200;
-  constexpr double delta_factor = 2.2;  // Measured: 1.6 to 3, depending on the content.
-  return unit_overhead + point_count * (form == Form::Delta ? delta_factor : 1.0);
-}
-
 // What a viewer tells its relay besides packet arrivals. PlayoutBuffer::get_report() fills all but
 // the last two fields.
 struct ViewerReport {

@@ -10,7 +10,7 @@ set(CMAKE_POSITION_INDEPENDENT_CODE OFF)
 file(GLOB sources CONFIGURE_DEPENDS ${root}/src/codec/*/*.cpp)
 list(FILTER sources EXCLUDE REGEX "/codec/encoder/[^/]+$")
 add_executable(decode_fixture decode_fixture.cpp ${sources} ${root}/src/codec/frame_units.cpp
-                              ${root}/src/formats/vxc_records.cpp)
+                              ${root}/src/codec/ladder.cpp ${root}/src/formats/vxc_records.cpp)
 target_include_directories(decode_fixture PRIVATE ${root}/src ${root}/tests)
 target_compile_definitions(decode_fixture PRIVATE HWY_COMPILE_ONLY_STATIC XXH_INLINE_ALL)
 target_compile_options(decode_fixture PRIVATE ${VOXCAST_CODEC_OPTIONS})

@@ -9,6 +9,7 @@ file(GLOB sources CONFIGURE_DEPENDS
      ${src}/client/*.cpp
      ${src}/client/session/*.cpp
      ${src}/codec/frame_units.cpp
+     ${src}/codec/ladder.cpp
      ${src}/codec/*/*.cpp
      ${src}/core/address.cpp
      ${src}/core/stage_state.cpp

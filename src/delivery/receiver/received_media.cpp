@@ -13,8 +13,7 @@ SharedLayer make_shared_layer(const ReceivedLayer& layer) {
                       .slices = std::vector<EncodedSlice>(layer.bounds.size())};
   for (const FrameUnit& unit : layer.units) {
     EncodedSlice& slice = result.slices[unit.slice_index];
-    Bytes& payload = unit.form == Form::Key ? slice.key_payload : slice.delta_payload;
-    payload.assign(unit.payload.begin(), unit.payload.end());
+    slice.get_payload(unit.form).assign(unit.payload.begin(), unit.payload.end());
     slice.reference_slices |= unit.reference_slices;
     slice.point_count = unit.point_count;
     slice.bounds = layer.bounds[unit.slice_index];

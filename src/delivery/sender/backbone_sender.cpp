@@ -70,7 +70,7 @@ void BackboneSender::add_layer(TimePoint now, const LayerArrival& arrival) {
     close_time_ = std::max(close_time_, now + 1us);
   }
   for (int slice_index = 0; slice_index < std::ssize(layer.slices); ++slice_index) {
-    for (const Form form : {Form::Key, Form::Delta})
+    for (const Form form : all_forms)
       open_block_->add_unit(make_frame_unit(layer, slice_index, form));
   }
   open_block_->is_last =

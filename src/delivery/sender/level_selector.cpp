@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "codec/ladder.h"
+
 namespace voxcast {
 namespace {
 
@@ -34,10 +36,13 @@ constexpr bool is_scene_cut(double left, double right) {
   return left > scene_cut_factor * right || right > scene_cut_factor * left;
 }
 
-void add_slice_cost(FrameCost& cost, const EncodedSlice& slice, Form form, double scale) {
-  cost.size += scale * static_cast<double>(
-                           (form == Form::Key ? slice.key_payload : slice.delta_payload).size());
-  cost.decode_cost += scale * get_decode_cost(slice.point_count, form);
+void add_cost(FrameCost& sum, const FrameCost& cost, double scale) {
+  sum.size += scale * cost.size;
+  sum.decode_cost += scale * cost.decode_cost;
+}
+
+void add_unit_cost(FrameCost& sum, const FrameUnit& unit, double scale) {
+  add_cost(sum, {static_cast<double>(unit.payload_size), get_decode_cost(unit)}, scale);
 }
 
 void update_mean(FrameCost& mean, const FrameCost& sample, double weight) {
@@ -66,13 +71,16 @@ void LevelSelector::add_frame(const StoredFrame& frame, const ViewFilter& view_f
   for (int index = 0; index < frame.prefix_layer_count; ++index) {
     const EncodedLayer& layer = *frame.layers[index];
     LayerCosts costs;
-    for (const EncodedSlice& slice : layer.slices) {
-      if (!view_filter.is_slice_useful(layer, slice)) continue;
-      add_slice_cost(costs.key, slice, Form::Key, scale);
-      add_slice_cost(costs.delta, slice, slice.delta_payload.empty() ? Form::Key : Form::Delta,
-                     scale);
+    int useful_count = 0;
+    for (int slice = 0; slice < std::ssize(layer.slices); ++slice) {
+      if (!view_filter.is_slice_useful(layer, layer.slices[slice])) continue;
+      add_unit_cost(costs.key, make_frame_unit(layer, slice, Form::Key), scale);
+      add_unit_cost(costs.delta, make_frame_unit(layer, slice, Form::Delta), scale);
+      ++useful_count;
     }
     LayerCosts& means = layer_costs_[index];
+    means.rung_layers = get_rung_layers(index, layer.role);
+    means.useful_fraction = static_cast<double>(useful_count) / layer.slices.size();
     const bool is_new =
         index >= known_layer_count_ || is_scene_cut(costs.key.decode_cost, means.key.decode_cost);
     update_mean(means.key, costs.key, is_new ? 1 : cost_smoothing);
@@ -116,7 +124,7 @@ Duration LevelSelector::get_raise_delay(TimePoint now, const FrameCost& budget) 
 double LevelSelector::find_level(const FrameCost& budget, double scale) const {
   FrameCost remaining{budget.size * scale, budget.decode_cost * scale};
   for (int index = 0; index < known_layer_count_; ++index) {
-    const FrameCost& cost = get_cost(index);
+    const FrameCost cost = get_cost(index);
     double fraction = 1;
     if (cost.size > remaining.size) fraction = remaining.size / cost.size;
     if (cost.decode_cost > remaining.decode_cost)
@@ -136,9 +144,21 @@ double LevelSelector::get_mean_size(double level) const {
   return size;
 }
 
-const FrameCost& LevelSelector::get_cost(int layer_index) const {
-  const LayerCosts& costs = layer_costs_[layer_index];
-  return get_preferred_form(layer_index) == Form::Key ? costs.key : costs.delta;
+// Returns what the rung of a layer costs beyond the rung below it.
+FrameCost LevelSelector::get_cost(int layer_index) const {
+  const LayerCosts& top = layer_costs_[layer_index];
+  const LayerMask lower_rung = layer_index == 0 ? 0 : layer_costs_[layer_index - 1].rung_layers;
+  FrameCost sum;
+  for (LayerMask mask = top.rung_layers ^ lower_rung; mask != 0; mask &= mask - 1) {
+    const int index = std::countr_zero(mask);
+    const LayerCosts& costs = layer_costs_[index];
+    // The slices that the view filter holds back keep their lower rung.
+    const double share =
+        costs.useful_fraction > 0 ? top.useful_fraction / costs.useful_fraction : 0;
+    add_cost(sum, get_preferred_form(index) == Form::Key ? costs.key : costs.delta,
+             (top.rung_layers >> index & 1) != 0 ? share : -share);
+  }
+  return sum;
 }
 
 // Uses the fewest key forms that give the highest level.

@@ -47,9 +47,11 @@ class LevelSelector {
   struct LayerCosts {
     FrameCost key;
     FrameCost delta;  // With the key form of each slice that has no delta.
+    LayerMask rung_layers = 0;
+    double useful_fraction = 1;  // Of the slices.
   };
 
-  const FrameCost& get_cost(int layer_index) const;
+  FrameCost get_cost(int layer_index) const;
   void apply_hysteresis(TimePoint now, const FrameCost& budget);
   Duration get_raise_delay(TimePoint now, const FrameCost& budget) const;
   void choose_forms(const FrameCost& budget);

@@ -24,6 +24,7 @@ void OutgoingBlock::assign_content(const FrameStore& store, const BlockContent& 
     add_payload(packet.payload, content.layer_begin);
   }
   for (int index = content.layer_begin; index < content.layer_end; ++index) {
+    if ((content.key_slices[index] | content.delta_slices[index]) == 0) continue;
     add_layer(*store.get_frames()[*content.frame_index].layers[index]);
   }
   serialize_block_header(header_, serialized_header_);
@@ -72,6 +73,7 @@ void OutgoingBlock::add_layer(const EncodedLayer& layer) {
   for (int index = 0; index < std::ssize(layer.slices); ++index) {
     add_unit(index, Form::Key, content_.key_slices);
     add_unit(index, Form::Delta, content_.delta_slices);
+    add_unit(index, Form::Fast, content_.fast_slices);
     if (content_.has_bounds) header_.bounds.push_back(layer.slices[index].bounds);
   }
 }

@@ -13,11 +13,12 @@ class FrameStore;
 
 // Names what a block carries, by indices into a FrameStore. It determines the block's bytes.
 struct BlockContent {
-  // Call in increasing layer order, for consecutive layers.
+  // Call in increasing layer order.
   void add_unit(const FrameUnit& unit) {
     if (layer_end == 0) layer_begin = unit.layer_index;
     layer_end = unit.layer_index + 1;
-    DecodedSlices& slices = unit.form == Form::Key ? key_slices : delta_slices;
+    DecodedSlices& slices =
+        *std::array{&key_slices, &delta_slices, &fast_slices}[static_cast<int>(unit.form)];
     slices[unit.layer_index] |= 1U << unit.slice_index;
   }
   // True for a base layer and for audio alone.
@@ -32,6 +33,7 @@ struct BlockContent {
   std::uint64_t first_audio_index = 0;
   DecodedSlices key_slices{};
   DecodedSlices delta_slices{};
+  DecodedSlices fast_slices{};
   bool operator==(const BlockContent&) const = default;
 };
 

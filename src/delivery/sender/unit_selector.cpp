@@ -1,59 +1,53 @@
 #include "delivery/sender/unit_selector.h"
 
 #include <algorithm>
-#include <bit>
+#include <cmath>
+
+#include "codec/ladder.h"
 
 namespace voxcast {
-namespace {
 
-// Returns the useful slices of layer; of the level's top layer, only its fraction of their points.
-SliceMask select_slices(const EncodedLayer& layer, const ViewFilter& view_filter, double level) {
-  SliceMask slices = 0;
-  double point_count = 0;
-  for (std::size_t index = 0; index < layer.slices.size(); ++index) {
-    if (!view_filter.is_slice_useful(layer, layer.slices[index])) continue;
-    slices |= 1U << index;
-    point_count += layer.slices[index].point_count;
-  }
-  const double max_point_count = point_count * std::max(level - layer.layer_index, 0.0);
-  while (point_count > max_point_count) {
-    const int index = std::bit_width(slices) - 1;
-    slices ^= 1U << index;
-    point_count -= layer.slices[index].point_count;
-  }
-  return slices;
+UnitSelector::Selection UnitSelector::select_units(const StoredFrame& frame,
+                                                   const DecodedSlices& slices,
+                                                   const LevelSelector& levels,
+                                                   const BlockContent& content) const {
+  Selection selection{.content = content, .units = {.frame_id = frame.frame_id}};
+  add_base_units(frame, selection.units);
+  visit_units(frame.get_prefix().subspan(1), slices, Form::Key, [&](FrameUnit unit) {
+    const EncodedLayer& layer = *frame.layers[unit.layer_index];
+    unit = make_frame_unit(layer, unit.slice_index, levels.get_preferred_form(unit.layer_index));
+    if (!is_unit_decodable(unit, layer.reference_time, selection.units,
+                           references_.get_reference()))
+      unit = make_frame_unit(layer, unit.slice_index, Form::Key);
+    selection.cost.size += unit.payload_size;
+    selection.cost.decode_cost += get_decode_cost(unit);
+    selection.content.add_unit(unit);
+    selection.units.add_unit(unit);
+    if (unit.form == Form::Delta) selection.delta_layer_mask |= 1U << unit.layer_index;
+  });
+  return selection;
 }
-
-}  // namespace
 
 void UnitSelector::add_detail_units(const StoredFrame& frame, const LevelSelector& levels,
                                     const ViewFilter& view_filter, DetailLimit limit,
                                     BlockContent& content) {
-  DecodedUnits units{.frame_id = frame.frame_id};
-  add_base_units(frame, units);
-  std::uint32_t delta_layer_mask = 0;
-  FrameCost& remaining = limit.cost;
-  const int layer_count = std::min(limit.layer_count, frame.prefix_layer_count);
-  for (int layer_index = 1; layer_index < layer_count; ++layer_index) {
-    const EncodedLayer& layer = *frame.layers[layer_index];
-    for (SliceMask slices = select_slices(layer, view_filter, levels.get_level()); slices != 0;
-         slices &= slices - 1) {
-      FrameUnit unit =
-          make_frame_unit(layer, std::countr_zero(slices), levels.get_preferred_form(layer_index));
-      if (!is_unit_decodable(unit, layer.reference_time, units, references_.get_reference())) {
-        unit = make_frame_unit(layer, unit.slice_index, Form::Key);
-        if (!is_unit_decodable(unit, {}, units, units)) continue;
-      }
-      remaining.size -= static_cast<double>(unit.payload.size());
-      remaining.decode_cost -= get_decode_cost(unit.point_count, unit.form);
-      // The base layer announced layer 1, and the viewer would wait for it.
-      if (layer_index > 1 && (remaining.size < 0 || remaining.decode_cost < 0)) break;
-      content.add_unit(unit);
-      units.add_unit(unit);
-      if (unit.form == Form::Delta) delta_layer_mask |= 1U << layer_index;
-    }
+  constexpr double level_step = 0.25;
+  // The base layer announced layer 1, and the viewer would wait for it.
+  constexpr double min_level = 2;
+  const SliceFilter is_useful = [&](const EncodedLayer& layer, const EncodedSlice& slice) {
+    return view_filter.is_slice_useful(layer, slice);
+  };
+  for (double level = std::min<double>(levels.get_level(), limit.layer_count);;
+       level = level_step * (std::ceil(level / level_step) - 1)) {
+    const Selection selection =
+        select_units(frame, select_rung(frame.get_prefix(), level, is_useful), levels, content);
+    if (level > min_level && (selection.cost.size > limit.cost.size ||
+                              selection.cost.decode_cost > limit.cost.decode_cost))
+      continue;
+    content = selection.content;
+    if (content.layer_end > 0) references_.add_frame(selection.units, selection.delta_layer_mask);
+    return;
   }
-  if (content.layer_end > 0) references_.add_frame(units, delta_layer_mask);
 }
 
 }  // namespace voxcast

@@ -31,6 +31,17 @@ class UnitSelector {
   bool is_chain_unreliable() const { return references_.is_chain_unreliable(); }
 
  private:
+  struct Selection {
+    BlockContent content;
+    DecodedUnits units;
+    std::uint32_t delta_layer_mask = 0;
+    FrameCost cost = {};  // Without the base layer.
+  };
+
+  // Returns content with slices added, each in the best form that the viewer can decode.
+  Selection select_units(const StoredFrame& frame, const DecodedSlices& slices,
+                         const LevelSelector& levels, const BlockContent& content) const;
+
   ReferenceTracker references_;
 };
 

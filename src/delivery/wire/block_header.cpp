@@ -1,5 +1,6 @@
 #include "delivery/wire/block_header.h"
 
+#include "codec/ladder.h"
 #include "core/audio_packet.h"
 #include "delivery/wire/media_packet.h"
 #include "delivery/wire/wire_fields.h"
@@ -10,22 +11,25 @@ namespace {
 constexpr std::uint8_t is_last_flag = 1;
 constexpr std::uint8_t has_bounds_flag = 2;
 
-// A unit's tag is 2 * slice_index, plus 1 for the delta form. Tags increase within a layer.
+constexpr int form_count = all_forms.size();
+
+// Tags increase within a layer.
 int get_unit_tag(const FrameUnit& unit) {
-  return 2 * unit.slice_index + (unit.form == Form::Delta ? 1 : 0);
+  return form_count * unit.slice_index + static_cast<int>(unit.form);
 }
 
 void write_layers(ByteWriter& writer, const BlockHeader& header) {
   writer.write<std::uint64_t>(header.frame_id.stream_id);
   write_capture_time(writer, header.frame_id.capture_time);
   writer.write<std::int64_t>(header.reference_time.time_since_epoch().count());
-  writer.write_varint(header.units.front().layer_index);
   writer.write_varint(header.layer_count);
   writer.write_varint(header.full_layer_count);
   writer.write_varint((header.is_last ? is_last_flag : 0) |
                       (header.bounds.empty() ? 0 : has_bounds_flag));
   std::size_t unit_index = 0;
   for (const BlockHeader::Layer& layer : header.layers) {
+    writer.write_varint(header.units[unit_index].layer_index);
+    writer.write_varint(pack_layer_role(header.units[unit_index].role));
     writer.write<float>(layer.voxel_size);
     writer.write_varint(header.units[unit_index].slice_count);
     writer.write_varint(layer.unit_count);
@@ -44,26 +48,32 @@ void write_layers(ByteWriter& writer, const BlockHeader& header) {
   }
 }
 
-bool read_layer(ByteReader& reader, std::uint8_t layer_index, BlockHeader& header) {
+bool read_layer(ByteReader& reader, BlockHeader& header) {
+  const auto layer_index = reader.read_varint<std::uint8_t>(max_layer_count - 1);
+  const auto role = unpack_layer_role(reader.read_varint<std::uint32_t>(), layer_index);
+  if (!role || layer_index >= header.layer_count ||
+      (!header.units.empty() && layer_index <= header.units.back().layer_index))
+    return false;
   const float voxel_size = read_finite_float(reader);
   const auto slice_count = reader.read_varint<std::uint8_t>(max_slice_count);
-  const auto unit_count = reader.read_varint<std::uint8_t>(2 * slice_count);
+  const auto unit_count = reader.read_varint<std::uint8_t>(form_count * slice_count);
   if (unit_count == 0) return false;
   header.layers.push_back({voxel_size, unit_count});
   int previous_tag = -1;
   for (int index = 0; index < unit_count; ++index) {
-    const int tag = reader.read_varint<std::uint8_t>(2 * slice_count - 1);
+    const int tag = reader.read_varint<std::uint8_t>(form_count * slice_count - 1);
     FrameUnit unit{.layer_index = layer_index,
-                   .slice_index = static_cast<std::uint8_t>(tag / 2),
+                   .slice_index = static_cast<std::uint8_t>(tag / form_count),
                    .slice_count = slice_count,
-                   .form = tag % 2 == 1 ? Form::Delta : Form::Key};
+                   .form = all_forms[tag % form_count],
+                   .role = *role};
     if (unit.form == Form::Delta) unit.reference_slices = reader.read_varint<SliceMask>();
     unit.point_count = reader.read_varint<std::uint32_t>();
-    const auto payload_size = reader.read_varint<std::uint32_t>(max_fragment_count * fragment_size);
-    if (tag <= previous_tag || payload_size == 0) return false;
+    unit.payload_size = reader.read_varint<std::uint32_t>(max_fragment_count * fragment_size);
+    if (tag <= previous_tag || unit.payload_size == 0) return false;
     previous_tag = tag;
     header.units.push_back(unit);
-    header.payload_sizes.push_back(payload_size);
+    header.payload_sizes.push_back(unit.payload_size);
   }
   return true;
 }
@@ -73,16 +83,12 @@ bool read_layers(ByteReader& reader, int block_layer_count, BlockHeader& header)
   header.frame_id.capture_time = read_capture_time(reader);
   // Only ever compared, and arbitrary in a frame without a reference.
   header.reference_time = ClusterTime(Duration(reader.read<std::int64_t>()));
-  const int first_layer_index = reader.read_varint<std::uint8_t>(max_layer_count);
   header.layer_count = reader.read_varint<std::uint8_t>(max_layer_count);
   header.full_layer_count = reader.read_varint<std::uint8_t>(max_layer_count);
   const auto flags = reader.read_varint<std::uint8_t>(is_last_flag | has_bounds_flag);
   header.is_last = (flags & is_last_flag) != 0;
-  if (first_layer_index + block_layer_count > header.layer_count) return false;
   for (int offset = 0; offset < block_layer_count; ++offset) {
-    if (!read_layer(reader, static_cast<std::uint8_t>(first_layer_index + offset), header)) {
-      return false;
-    }
+    if (!read_layer(reader, header)) return false;
   }
   if ((flags & has_bounds_flag) == 0) return true;
   std::size_t unit_index = 0;

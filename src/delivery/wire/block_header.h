@@ -6,10 +6,10 @@
 #include "codec/encoded_frame.h"
 
 // A block is a header followed by the payloads that it lists: audio packets, then the units of
-// consecutive layers of one frame. Any prefix of a block yields the layers that it contains.
+// some layers of one frame, in order. Any prefix of a block yields the layers that it contains.
 namespace voxcast {
 
-// Both include the audio payloads. A backbone block also has bounds, and two forms of each slice.
+// Both include the audio payloads. A backbone block also has bounds, and all forms of each slice.
 inline constexpr std::size_t max_viewer_header_size = 4096;
 inline constexpr std::size_t max_block_header_size = 16384;
 inline constexpr std::size_t max_block_audio_count = 8;

@@ -61,8 +61,8 @@ void ReferenceChecker::add_layer(const ReceivedLayer& layer) {
   }
   for (const FrameUnit& unit : layer.units) {
     if (unit.form == Form::Delta) frame->reference_time = layer.reference_time;
-    frame->units.push_back(
-        {unit.layer_index, unit.slice_index, unit.slice_count, unit.form, unit.reference_slices});
+    frame->units.push_back({unit.layer_index, unit.slice_index, unit.slice_count, unit.form,
+                            unit.reference_slices, unit.role.parent_distance});
   }
 }
 
@@ -91,8 +91,8 @@ DecodedSlices ReferenceChecker::find_valid_slices(const FrameUnits& frame) const
 
     const int layer = match->layer_index;
     if (layer > 0) {
-      const int lower_slice = is_sliced[layer - 1] ? match->slice_index : 0;
-      if ((slices[layer - 1] >> lower_slice & 1) == 0) continue;
+      const int parent = layer - match->parent_distance;
+      if ((slices[parent] >> (is_sliced[parent] ? match->slice_index : 0) & 1) == 0) continue;
     }
     if (match->form == Form::Delta && !has_reference(*delivered, *match)) continue;
     slices[layer] |= static_cast<SliceMask>(1U << match->slice_index);

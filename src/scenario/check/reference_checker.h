@@ -16,7 +16,7 @@ class ReferenceChecker {
   void handle_message(ConnectionId connection, ByteSpan message);
   void handle_closed(ConnectionId connection);
 
-  // Returns true if frame has a base layer and each of its units was delivered, has its lower
+  // Returns true if frame has a base layer and each of its units was delivered, has its parent
   // layer, and has the reference slices that its sender named. Call it for every successful decode,
   // displayed or not: the valid units become the reference of the next call.
   bool check_decode(const FrameUnits& frame);
@@ -31,6 +31,7 @@ class ReferenceChecker {
     std::uint8_t layer_index, slice_index, slice_count;
     Form form;
     SliceMask reference_slices;
+    std::uint8_t parent_distance;
   };
   struct DeliveredFrame {
     FrameId frame_id;

@@ -21,7 +21,9 @@ void SliceLayout::add_layer(const EncodedLayer& layer) {
 }
 
 int count_decoded_layers(const DecodedSlices& slices) {
-  return static_cast<int>(std::ranges::find(slices, 0) - slices.begin());
+  int count = max_layer_count;
+  while (count > 0 && slices[count - 1] == 0) --count;
+  return count;
 }
 
 FrameQuality FrameMeasurement::get_quality(const DecodedSlices& slices,

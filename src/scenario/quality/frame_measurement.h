@@ -20,7 +20,7 @@ struct SliceLayout {
   void add_layer(const EncodedLayer& layer);
 };
 
-// Returns the number of layers that have at least one slice.
+// Returns the index after the highest layer that has a slice.
 int count_decoded_layers(const DecodedSlices& slices);
 
 // The measured quality of one encoded frame.
