@@ -5,6 +5,7 @@ endforeach()
 install(FILES completion.bash RENAME voxcast
         DESTINATION ${CMAKE_INSTALL_DATADIR}/bash-completion/completions)
 install(FILES 60-voxcast.conf DESTINATION lib/sysctl.d)
+install(FILES modules.conf RENAME voxcast.conf DESTINATION lib/modules-load.d)
 install(DIRECTORY prometheus DESTINATION ${CMAKE_INSTALL_DATADIR}/voxcast)
 install(DIRECTORY ../docs/ DESTINATION ${CMAKE_INSTALL_DOCDIR})
 

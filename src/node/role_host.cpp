@@ -90,6 +90,9 @@ nlohmann::json RoleHost::get_status(TimePoint now) const {
   nlohmann::json status = {{"is_ready", is_synchronized && !is_draining_},
                            {"is_draining", is_draining_},
                            {"has_control_connection", follower_.is_connected()}};
+  const UdpCounters& udp = process_.get_network().get_udp_counters();
+  status["udp"] = {{"send_errors_total", udp.send_error_count.load()},
+                   {"receive_drops_total", udp.receive_drop_count.load()}};
   if (is_synchronized)
     status["cluster_time_seconds"] =
         to_seconds(role_->timebase.get_cluster_time(now).time_since_epoch());

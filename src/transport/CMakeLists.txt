@@ -1,7 +1,7 @@
 # libsrtp2 is the oracle for the tests of SrtpCipher.
 pkg_check_modules(srtp REQUIRED IMPORTED_TARGET libsrtp2)
 voxcast_add_module(transport PUBLIC voxcast_runtime voxcast_security
-                   PRIVATE Boost::headers OpenSSL::SSL fmt::fmt spdlog::spdlog
+                   PRIVATE Boost::headers OpenSSL::SSL fmt::fmt nlohmann_json::nlohmann_json spdlog::spdlog
                    TEST PkgConfig::srtp)
 if(CMAKE_SYSTEM_PROCESSOR STREQUAL "x86_64")
   find_library(IPSEC_MB_LIBRARY IPSec_MB REQUIRED)

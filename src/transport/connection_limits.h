@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "core/result.h"
 #include "core/time.h"
 
 // Common to both kinds of transport.
@@ -15,6 +16,15 @@ inline constexpr Duration transport_tick_interval = 1s;
 inline constexpr int keepalive_tick_count = 3;
 // Ten times what a viewer sends for feedback, clock pings and head poses.
 inline constexpr int max_viewer_messages_per_tick = 2000;
+
+inline Error make_idle_timeout_error() {
+  return make_error(ErrorCode::Timeout,
+                    "nothing arrived for " + std::to_string(transport_idle_timeout / 1s) + " s");
+}
+
+inline Error make_peer_close_error() {
+  return make_error(ErrorCode::Unavailable, "the peer closed the connection");
+}
 
 // A client pads its first DTLS datagram to this size. A server that answers it with a full datagram
 // then amplifies it threefold at most, which is QUIC's limit for an unvalidated address.

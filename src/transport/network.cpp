@@ -4,9 +4,12 @@
 #include "transport/datagram/udp_transport.h"
 #include "transport/resolver.h"
 #include "transport/stream/certificate_watcher.h"
+#include "transport/stream/cluster_alpn.h"
 #include "transport/stream/forwarding_handler.h"
 #include "transport/stream/http_connection_pool.h"
 #include "transport/stream/http_server.h"
+#include "transport/webrtc/webrtc_description.h"
+#include "transport/webrtc/webrtc_endpoint.h"
 
 namespace voxcast {
 namespace {
@@ -15,6 +18,7 @@ namespace {
 constexpr ConnectionId first_accepted_udp_connection = 1;
 constexpr ConnectionId first_outgoing_udp_connection = ConnectionId{1} << 60;
 constexpr ConnectionId first_websocket_connection = ConnectionId{2} << 60;
+constexpr ConnectionId first_webrtc_connection = ConnectionId{3} << 60;
 
 // A free TCP port may be in use for UDP.
 constexpr int max_port_attempt_count = 16;
@@ -25,18 +29,22 @@ class SocketNetwork final : public Network {
  public:
   SocketNetwork(EventLoop& loop, Credentials credentials,
                 const std::shared_ptr<const DtlsContext>& dtls_context,
-                const TlsClientSettings& tls)
+                const TlsClientSettings& tls, const std::shared_ptr<UdpCounters>& udp_counters)
       : loop_(loop),
         credentials_(std::move(credentials)),
+        dtls_context_(dtls_context),
         tls_(tls),
-        accepted_udp_(loop, dtls_context, {true, first_accepted_udp_connection}),
+        udp_counters_(udp_counters),
+        accepted_udp_(loop, dtls_context, {true, first_accepted_udp_connection}, std::nullopt,
+                      udp_counters),
         outgoing_udp_(loop, dtls_context, {false, first_outgoing_udp_connection},
-                      tls.source_address),
+                      tls.source_address, udp_counters),
         websockets_(WebSocketTransport::create(loop, tls, first_websocket_connection)),
         http_client_(create_http_connection_pool(loop, tls)) {}
 
   ~SocketNetwork() override {
     if (handler_) loop_.remove_state_machine(*handler_);
+    if (webrtc_) loop_.remove_state_machine(*webrtc_);
   }
 
   Status open_listener(const Address& listen_address) {
@@ -58,13 +66,19 @@ class SocketNetwork final : public Network {
     const Result<SocketAddress> address = resolve_local_address(loop_, options.listen_address);
     VOXCAST_RETURN_IF_ERROR(address);
     if (!options.certificate_path.empty() || !options.private_key_path.empty()) {
-      const auto watcher =
-          std::make_shared<CertificateWatcher>(options.certificate_path, options.private_key_path);
+      const auto watcher = std::make_shared<CertificateWatcher>(
+          options.certificate_path, options.private_key_path, tls_.context);
       VOXCAST_RETURN_IF_ERROR(watcher->start_watching());
       get_web_context_ = [watcher] { return watcher->get_context(); };
     }
     VOXCAST_RETURN_IF_ERROR(open_web_server({*address}));
     web_address_ = {address->ip, web_server_->get_port()};
+    if (options.webrtc_address) {
+      accept_webrtc_connections();
+      add_web_route(
+          std::string(webrtc_description_path),
+          make_webrtc_description_handler(loop_, *options.webrtc_address, *dtls_context_));
+    }
     return web_address_->port;
   }
 
@@ -78,7 +92,9 @@ class SocketNetwork final : public Network {
     for (EventLoop& loop : loops) {
       const auto dtls_context = create_dtls_context(credentials_);
       VOXCAST_RETURN_IF_ERROR(dtls_context);
-      auto shard = std::make_unique<SocketNetwork>(loop, credentials_, *dtls_context, tls_);
+      auto shard =
+          std::make_unique<SocketNetwork>(loop, credentials_, *dtls_context, tls_, udp_counters_);
+      if (webrtc_) shard->accept_webrtc_connections();
       VOXCAST_RETURN_IF_ERROR(shard->accepted_udp_.bind_socket(listen_address_, socket_options));
       shard->add_web_route("", make_forwarding_handler(loop, loop_, web_router_));
       shard->get_web_context_ = get_web_context_;
@@ -95,6 +111,12 @@ class SocketNetwork final : public Network {
     accepted_udp_.set_handler(handler);
     outgoing_udp_.set_handler(handler);
     websockets_->set_handler(handler);
+    if (webrtc_) webrtc_->set_handler(handler);
+  }
+
+  const UdpCounters& get_udp_counters() const override {
+    static const UdpCounters no_counters;
+    return udp_counters_ ? *udp_counters_ : no_counters;
   }
 
   std::uint16_t get_listen_port() const override { return listen_address_.port; }
@@ -117,10 +139,12 @@ class SocketNetwork final : public Network {
   }
 
   void send_message(ConnectionId connection, std::span<const ByteSpan> parts) override {
+    if (is_webrtc_connection(connection)) return webrtc_->send_message(connection, parts);
     select_transport(connection).send_message(connection, parts);
   }
 
   void close_connection(ConnectionId connection) override {
+    if (is_webrtc_connection(connection)) return webrtc_->close_connection(connection);
     select_transport(connection).close_connection(connection);
   }
 
@@ -137,6 +161,18 @@ class SocketNetwork final : public Network {
   }
 
  private:
+  void accept_webrtc_connections() {
+    webrtc_ = WebRtcEndpoint::create(dtls_context_, accepted_udp_, first_webrtc_connection);
+    if (handler_) webrtc_->set_handler(*handler_);
+    loop_.add_state_machine(*webrtc_);
+    accepted_udp_.set_webrtc_receiver(
+        std::bind_front(&WebRtcEndpoint::handle_datagram, webrtc_.get()));
+  }
+
+  bool is_webrtc_connection(ConnectionId connection) const {
+    return connection >= first_webrtc_connection && webrtc_;
+  }
+
   Status open_web_server(const TcpListenerOptions& options) {
     auto server = HttpServer::open(loop_, options, get_web_context_, web_router_, *websockets_);
     VOXCAST_RETURN_IF_ERROR(server);
@@ -150,15 +186,18 @@ class SocketNetwork final : public Network {
   }
 
   EventLoop& loop_;
-  StateMachine* handler_ = nullptr;
+  ConnectionHandler* handler_ = nullptr;
   Credentials credentials_;
+  std::shared_ptr<const DtlsContext> dtls_context_;
   TlsClientSettings tls_;
+  std::shared_ptr<UdpCounters> udp_counters_;
   SocketAddress listen_address_;
   std::optional<SocketAddress> web_address_;
   HttpServer::ContextGetter get_web_context_ = [] { return nullptr; };
   UdpTransport accepted_udp_;
   // On its own socket, so that a flood at the public port cannot displace media from upstream.
   UdpTransport outgoing_udp_;
+  std::unique_ptr<WebRtcEndpoint> webrtc_;
   std::unique_ptr<WebSocketTransport> websockets_;
   std::unique_ptr<HttpClient> http_client_;
   HttpRouter router_;
@@ -171,6 +210,7 @@ Result<TlsClientSettings> make_tls_settings(EventLoop& loop, const NetworkOption
   auto context = create_cluster_context(TLS_method(), options.credentials);
   VOXCAST_RETURN_IF_ERROR(context);
   SSL_CTX_set_min_proto_version(context->get(), TLS1_2_VERSION);
+  offer_cluster_protocol(**context);
   TlsClientSettings settings{.context = *std::move(context)};
   std::string source_host = options.source_ip;
   if (source_host.empty() && options.listen_address) source_host = options.listen_address->host;
@@ -193,8 +233,9 @@ Result<std::unique_ptr<Network>> Network::create(EventLoop& loop, const NetworkO
   VOXCAST_RETURN_IF_ERROR(dtls_context);
   const Result<TlsClientSettings> tls_settings = make_tls_settings(loop, options);
   VOXCAST_RETURN_IF_ERROR(tls_settings);
-  auto network =
-      std::make_unique<SocketNetwork>(loop, options.credentials, *dtls_context, *tls_settings);
+  auto network = std::make_unique<SocketNetwork>(
+      loop, options.credentials, *dtls_context, *tls_settings,
+      options.listen_address ? std::make_shared<UdpCounters>() : nullptr);
   if (options.listen_address)
     VOXCAST_RETURN_IF_ERROR(network->open_listener(*options.listen_address));
   return {std::move(network)};

@@ -8,6 +8,7 @@
 
 #include "runtime/event_loop.h"
 #include "security/credentials.h"
+#include "transport/datagram/udp_counters.h"
 #include "transport/http.h"
 #include "transport/stream/stream_limits.h"
 #include "transport/transport.h"
@@ -28,6 +29,9 @@ struct WebListenerOptions {
   // The venue's certificate chain and key in PEM, reloaded when they change. Empty: plain HTTP.
   std::filesystem::path certificate_path;
   std::filesystem::path private_key_path;
+  // Where browsers reach the UDP port of NetworkOptions::listen_address. If set, that port accepts
+  // WebRTC connections, and the web port serves their description.
+  std::optional<Address> webrtc_address;
 };
 
 // All the sockets of one process, on one EventLoop: a Transport of both kinds, an HTTPS server and
@@ -41,6 +45,8 @@ class Network : public Transport, public HttpClient {
   // handler must exist whenever the loop runs; the destructor does not call it.
   virtual void set_handler(ConnectionHandler& handler) = 0;
   virtual std::uint16_t get_listen_port() const = 0;
+  // Includes the viewer shards. Only a Network with a listen_address counts.
+  virtual const UdpCounters& get_udp_counters() const = 0;
 
   // Serves the requests whose target starts with path_prefix; the longest prefix wins. Other roles
   // than allowed_roles get status 403. Role::Viewer allows every client.
@@ -48,7 +54,8 @@ class Network : public Transport, public HttpClient {
                          HttpHandler handler) = 0;
 
   // Opens a second TCP port, for browsers, and returns its number. It serves only the web routes,
-  // and its WebSocket connections reach the handler as Role::Viewer.
+  // and its WebSocket connections reach the handler as Role::Viewer. With HTTPS, it presents the
+  // cluster certificate to native clients.
   virtual Result<std::uint16_t> open_web_listener(const WebListenerOptions& options) = 0;
   virtual void add_web_route(std::string path_prefix, HttpHandler handler) = 0;
 

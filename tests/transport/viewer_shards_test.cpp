@@ -5,6 +5,7 @@
 #include "runtime/temporary_directory.h"
 #include "transport/datagram/udp_transport.h"
 #include "transport/network_fixture.h"
+#include "transport/webrtc/mock_browser.h"
 
 namespace voxcast {
 namespace {
@@ -51,7 +52,7 @@ struct ViewerShardsTest : NetworkFixture {
 
   Address open_web_listener() {
     const WebListenerOptions options{
-        {"127.0.0.1", 0}, directory / "web.crt", directory / "web.key"};
+        {"127.0.0.1", 0}, directory / "web.crt", directory / "web.key", relay.get_address()};
     EXPECT_TRUE(save_certified_key(cluster.create_credentials(Role::Relay).own,
                                    options.certificate_path, options.private_key_path));
     return {"127.0.0.1", *relay.network->open_web_listener(options)};
@@ -85,6 +86,36 @@ TEST_F(ViewerShardsTest, SessionKeepsItsShardThroughAddressChanges) {
     ASSERT_TRUE(transport.bind_socket(*to_socket_address(Address{"127.0.0.1", 0})));
     EXPECT_EQ(query_shard_name(transport, client), expected);
   }
+}
+
+TEST_F(ViewerShardsTest, BrowsersReachEveryShardOverWebRtc) {
+  std::set<std::string> names;
+  std::vector<std::unique_ptr<UdpSocket>> sockets;  // Kept open, so that no port is used twice.
+  std::deque<MockBrowser> browsers;
+  while (browsers.size() < 100 && names.size() < shards.size()) {
+    MockBrowser& browser = browsers.emplace_back();
+    sockets.push_back(
+        *UdpSocket::open(loop, *to_socket_address(Address{"127.0.0.1", 0}),
+                         [&browser](TimePoint, const SocketAddress&, ByteSpan datagram) {
+                           browser.handle_datagram(datagram);
+                         }));
+    const auto timer = loop.start_periodic_timer(5ms, [&](TimePoint) {
+      browser.send_packet(make_sctp_packet(SctpChunkType::CookieEcho, {77}));
+      browser.send_packet(make_data_packet(1, "name"));
+      for (const Bytes& datagram : browser.take_datagrams()) {
+        sockets.back()->send_datagram(*to_socket_address(relay.get_address()), datagram);
+      }
+    });
+    EXPECT_TRUE(wait_until([&] {
+      std::erase_if(browser.sctp_packets, [](const Bytes& packet) {
+        return SctpChunkType{packet[sctp_header_size]} != SctpChunkType::Data;
+      });
+      return !browser.sctp_packets.empty();
+    }));
+    loop.cancel_timer(timer);
+    names.emplace(as_string_view(ByteSpan(browser.sctp_packets.at(0)).last(4)));
+  }
+  EXPECT_EQ(names.size(), shards.size());
 }
 
 TEST_F(ViewerShardsTest, WebRoutesRunOnTheMainThread) {

@@ -1,8 +1,10 @@
 /** Smaller differences between the two clocks come from rounding and from NTP slewing. */
 const MIN_SLEEP_MS = 50;
 
+/** Read once: Safari derives it from the wall clock each time, which would count sleep twice. */
+const timeOriginMs = performance.timeOrigin;
 let totalSleepMs = 0;
-let previousWallOffsetMs = performance.timeOrigin;
+let previousWallOffsetMs = timeOriginMs;
 
 /**
  * Returns milliseconds on a monotonic clock that counts sleep, and that the page and its worker
@@ -18,5 +20,11 @@ export function readClockMs(): number {
   const sleepMs = wallMs - afterMs - previousWallOffsetMs;
   if (sleepMs > MIN_SLEEP_MS) totalSleepMs += sleepMs;
   previousWallOffsetMs = wallMs - beforeMs;
-  return performance.timeOrigin + afterMs + totalSleepMs;
+  return timeOriginMs + afterMs + totalSleepMs;
+}
+
+/** Converts a recent reading of this thread's performance.now(). */
+export function toClockMs(performanceMs: number): number {
+  readClockMs(); // Updates totalSleepMs.
+  return timeOriginMs + performanceMs + totalSleepMs;
 }

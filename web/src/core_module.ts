@@ -14,11 +14,20 @@ interface CoreExports {
   clearAudio(): void;
   pullAudio(playoutPositionMs: number, output: Pointer, sampleCount: number): void;
 
-  startClient(origin: Pointer, ticket: Pointer, stage: Pointer, seed: number): 0 | 1;
+  decodeFrame(job: Pointer, size: number): 0 | 1;
+
+  startClient(
+    origin: Pointer,
+    ticket: Pointer,
+    stage: Pointer,
+    seed: number,
+    hasWebRtc: boolean,
+  ): 0 | 1;
   handleConnected(id: number): void;
-  handleMessage(id: number, message: Pointer, size: number): void;
+  handleMessage(id: number, message: Pointer, size: number, arrivalTimeMs: number): void;
   handleClosed(id: number): void;
   handleTimeout(): void;
+  handleDecodeResult(hasSucceeded: boolean, durationMs: number): void;
   publishMedia(canDecode: boolean): number;
   switchStage(stage: Pointer): void;
   setBandwidthLimit(megabitsPerSecond: number): void;
@@ -30,7 +39,7 @@ interface CoreExports {
 type HostFunctions = Record<string, (...parameters: number[]) => unknown>;
 
 /**
- * One instance of the C++ client core. The page, the worker and the audio worklet each have their
+ * One instance of the C++ client core. The page, the workers and the audio worklet each have their
  * own, and supply only the imports of the part that they use.
  */
 export class CoreModule {

@@ -1,8 +1,9 @@
 /** Entry point. It stays small, so that the worker joins the show while three.js loads. */
 import coreUrl from "@wasm/voxcast_core.wasm?url";
 import { CoreModule } from "./core_module";
-import type { WorkerCommand, WorkerEvent } from "./messages";
+import type { WorkerEvent } from "./messages";
 import { showNotice } from "./ui/notice";
+import { ClientThreads } from "./worker/client_threads";
 
 function showFailure(reason: unknown): void {
   showNotice({
@@ -14,17 +15,17 @@ function showFailure(reason: unknown): void {
 
 async function startViewer(ticket: string, stage: string): Promise<void> {
   const pageImport = import("./viewer_page");
-  const worker = new Worker(new URL("./worker/worker.ts", import.meta.url), { type: "module" });
   const stopViewer = (reason: unknown): void => {
-    worker.terminate();
+    threads.stopClient();
     showFailure(reason);
   };
+  const threads = new ClientThreads(stopViewer);
+  const { worker } = threads;
   const earlyEvents: WorkerEvent[] = [];
   worker.onmessage = ({ data }: MessageEvent<WorkerEvent>) => earlyEvents.push(data);
-  worker.onerror = ({ message }) => stopViewer(message);
   try {
     const module = await WebAssembly.compileStreaming(fetch(coreUrl));
-    worker.postMessage({ type: "start", module, ticket, stage } satisfies WorkerCommand);
+    threads.startClient(module, { origin: location.origin, ticket, stage });
     const { ViewerPage } = await pageImport;
     const page = new ViewerPage(worker, module, await CoreModule.instantiate(module, {}));
     for (const event of earlyEvents.splice(0)) page.handleEvent(event);

@@ -1,4 +1,4 @@
-/** Messages between the page, its worker and its audio worklet. Times are those of clock.ts. */
+/** Messages between the page, its workers and its audio worklet. Times are those of clock.ts. */
 
 /** Bytes per point: float x, y and z, then red, green, blue and log2 of the edge in voxels. */
 export const POINT_SIZE = 16;
@@ -37,6 +37,7 @@ export interface ClientStatus {
   stageState: StageState;
   stages: { name: string; state: StageState }[];
   relay: string;
+  transport: "WebRTC" | "WebSocket";
   lastError: string;
   receivedSize: number;
   fullLayerCount: number;
@@ -47,8 +48,50 @@ export interface ClientStatus {
   playoutOffsetMs?: number;
 }
 
+export interface JoinOptions {
+  /** Of the first relay, such as "https://relay-1.example.com". */
+  origin: string;
+  ticket: string;
+  stage: string;
+}
+
+export interface StartCommand extends JoinOptions {
+  type: "start";
+  module: WebAssembly.Module;
+  decoderPort: MessagePort;
+  /** Takes each PeerRequest. Absent in a browser without WebRTC. */
+  peerPort?: MessagePort;
+}
+
+export type PeerRequest =
+  { type: "openPeer"; id: number; relayOrigin: string } | { type: "closePeer"; id: number };
+
+export type PeerEvent =
+  | { type: "attachChannel"; id: number; channel: RTCDataChannel }
+  | { type: "offerSrtp"; id: number; payloadType: number }
+  | { type: "peerFailed"; id: number };
+
+/** The decoder's worker answers each DecodeRequest on port with a DecodeResult. */
+export interface DecoderSetup {
+  module: WebAssembly.Module;
+  port: MessagePort;
+}
+
+export interface DecodeRequest {
+  job: Uint8Array;
+  /** For the points. The decoder replaces it if it is too small. */
+  buffer: ArrayBuffer;
+}
+
+export interface DecodeResult {
+  hasSucceeded: boolean;
+  durationMs: number;
+  points: DecodedPoints;
+}
+
 export type WorkerCommand =
-  | { type: "start"; module: WebAssembly.Module; ticket: string; stage: string }
+  | StartCommand
+  | PeerEvent
   | { type: "switchStage"; stage: string }
   | { type: "setBandwidthLimit"; megabitsPerSecond: number }
   | { type: "setHeadPose"; pose: HeadPose }

@@ -12,3 +12,15 @@ test("the clock counts sleep and ignores a backward step of the wall clock", () 
   expect(afterStepMs).toBeGreaterThanOrEqual(afterSleepMs);
   expect(afterStepMs).toBeCloseTo(afterSleepMs, -4);
 });
+
+test("the clock counts sleep once where timeOrigin follows the wall clock, as in Safari", () => {
+  const readWallClock = Date.now;
+  const startMs = readClockMs();
+  Date.now = () => readWallClock() + 3_600_000;
+  const value = performance.timeOrigin + 3_600_000;
+  Object.defineProperty(performance, "timeOrigin", { value, configurable: true });
+  const afterSleepMs = readClockMs();
+  Date.now = readWallClock;
+  Reflect.deleteProperty(performance, "timeOrigin");
+  expect(afterSleepMs - startMs).toBeCloseTo(3_600_000, -4);
+});

@@ -10,13 +10,16 @@ const program = resolve(process.env.VOXCAST_BUILD_DIRECTORY ?? "../build/release
 /** A small `voxcast up` cluster in a temporary directory. */
 export class LiveCluster {
   readonly directory = mkdtempSync(join(tmpdir(), "voxcast-web-"));
-  /** Clusters on different loopback addresses do not compete for ports. */
-  readonly host = `127.61.${randomInt(256)}.${randomInt(1, 255)}`;
   private readonly configPath = join(this.directory, "voxcast.toml");
   private supervisor?: ChildProcess;
   private output = "";
 
-  constructor(stages: string[], relayCount = 2) {
+  /** Clusters on different loopback addresses do not compete for ports. */
+  constructor(
+    stages: string[],
+    relayCount = 2,
+    readonly host = `127.61.${randomInt(256)}.${randomInt(1, 255)}`,
+  ) {
     const layout = `--host ${this.host} --rigs 3 --points 12000 --encoders 1 --archives 0 --relays ${relayCount}`;
     this.runCommand(
       "init",

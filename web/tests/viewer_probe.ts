@@ -14,8 +14,10 @@ export class ViewerProbe {
   constructor(readonly page: Page) {
     page.on("pageerror", (error) => this.errors.push(error.message));
     page.on("console", (message) => {
-      if (message.type() === "error" && !message.text().includes("WebSocket"))
-        this.errors.push(message.text());
+      // The browser logs each connection attempt to a relay that is down.
+      const isConnectionError =
+        message.text().includes("WebSocket") || message.location().url.endsWith("/webrtc");
+      if (message.type() === "error" && !isConnectionError) this.errors.push(message.text());
     });
   }
 

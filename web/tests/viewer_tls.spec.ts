@@ -35,26 +35,38 @@ test.beforeAll(async () => {
 });
 test.afterAll(() => cluster.stopNodes());
 
-test("fails over between two host names over TLS", async ({ launchOptions }) => {
-  const args = [
-    ...(launchOptions.args ?? []),
-    `--host-resolver-rules=MAP *.test ${cluster.host}`,
-    `--ignore-certificate-errors-spki-list=${trustedKeyHashes}`,
-  ];
-  const browser = await chromium.launch({ ...launchOptions, args });
-  const viewer = new ViewerProbe(await browser.newPage());
-  const socketUrls: URL[] = [];
-  viewer.page.on("websocket", (socket) => socketUrls.push(new URL(socket.url())));
-  await viewer.openViewer(cluster.makeViewerUrl());
-  await viewer.waitForFrame();
+for (const transport of ["WebRTC", "WebSocket"]) {
+  test(`fails over between two host names over TLS and ${transport}`, async ({ launchOptions }) => {
+    const args = [
+      ...(launchOptions.args ?? []),
+      `--host-resolver-rules=MAP *.test ${cluster.host}`,
+      `--ignore-certificate-errors-spki-list=${trustedKeyHashes}`,
+    ];
+    const browser = await chromium.launch({ ...launchOptions, args });
+    const viewer = new ViewerProbe(await browser.newPage());
+    const socketUrls: URL[] = [];
+    if (transport === "WebSocket") {
+      await viewer.page.addInitScript("delete window.RTCPeerConnection");
+      viewer.page.on("websocket", (socket) => socketUrls.push(new URL(socket.url())));
+    } else {
+      viewer.page.on("request", (request) => {
+        if (request.url().endsWith("/webrtc")) socketUrls.push(new URL(request.url()));
+      });
+    }
+    await viewer.openViewer(cluster.makeViewerUrl());
+    await viewer.waitForFrame();
+    await expect(viewer.locateStatistic("Transport")).toHaveText(transport);
 
-  const relay = await viewer.waitForStandby();
-  cluster.signalNode(relay, "SIGKILL");
-  const faultTimeMs = Date.now();
-  expect((await viewer.waitForFrame(faultTimeMs)).wallTimeMs - faultTimeMs).toBeLessThan(2000);
-  await expect(viewer.locateStatistic("Relay")).not.toHaveText(relay);
-  expect(new Set(socketUrls.map((url) => url.protocol))).toEqual(new Set(["wss:"]));
-  expect(new Set(socketUrls.map((url) => url.hostname)).size).toBe(2);
-  await viewer.checkRecord();
-  await browser.close();
-});
+    const relay = await viewer.waitForStandby();
+    cluster.signalNode(relay, "SIGKILL");
+    const faultTimeMs = Date.now();
+    expect((await viewer.waitForFrame(faultTimeMs)).wallTimeMs - faultTimeMs).toBeLessThan(2000);
+    await expect(viewer.locateStatistic("Relay")).not.toHaveText(relay);
+    expect(new Set(socketUrls.map((url) => url.protocol))).toEqual(
+      new Set([transport === "WebSocket" ? "wss:" : "https:"]),
+    );
+    expect(new Set(socketUrls.map((url) => url.hostname)).size).toBe(2);
+    await viewer.checkRecord();
+    await browser.close();
+  });
+}

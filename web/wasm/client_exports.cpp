@@ -1,18 +1,19 @@
-// The ViewerClient and the decoder, for the instance in the worker.
+// The ViewerClient, for the instance in the client's worker.
 #include "client/viewer_client.h"
-#include "codec/frame_decoder.h"
+#include "decode_job.h"
 #include "host_interface.h"
 
 WASM_IMPORT("readClock") double host_read_clock();
-WASM_IMPORT("openSocket") void host_open_socket(std::uint32_t id, const char* address);
+WASM_IMPORT("openConnection")
+void host_open_connection(std::uint32_t id, const char* address, bool is_datagram);
 WASM_IMPORT("sendMessage")
 void host_send_message(std::uint32_t id, const std::uint8_t* message, std::size_t size);
-WASM_IMPORT("closeSocket") void host_close_socket(std::uint32_t id);
+WASM_IMPORT("closeConnection") void host_close_connection(std::uint32_t id);
 WASM_IMPORT("getQueuedSize") std::size_t host_get_queued_size(std::uint32_t id);
+WASM_IMPORT("startDecode") void host_start_decode(const std::uint8_t* job, std::size_t size);
 WASM_IMPORT("publishFrame")
-void host_publish_frame(const void* description, std::size_t description_size, const void* points,
-                        std::size_t point_count, double voxel_size, double capture_time_ms,
-                        double local_capture_time_ms, int layer_count);
+void host_publish_frame(const void* description, std::size_t description_size,
+                        double capture_time_ms, double local_capture_time_ms, int layer_count);
 WASM_IMPORT("publishAudio")
 void host_publish_audio(std::uint32_t source_id, double capture_time_ms,
                         const std::uint8_t* payload, std::size_t size);
@@ -25,9 +26,12 @@ namespace {
 
 class BrowserTransport final : public Transport {
  public:
-  // The browser verifies the relay's public certificate, which has no role.
-  ConnectionId open_connection(TimePoint, const Address& address, TransportKind, Role) override {
-    host_open_socket(++last_id_, format_address(address).c_str());
+  // The browser verifies the relay's public certificate, which has no role. For both kinds, address
+  // is that of the relay's web port.
+  ConnectionId open_connection(TimePoint, const Address& address, TransportKind kind,
+                               Role) override {
+    host_open_connection(++last_id_, format_address(address).c_str(),
+                         kind == TransportKind::Datagram);
     return last_id_;
   }
 
@@ -38,7 +42,7 @@ class BrowserTransport final : public Transport {
   }
 
   void close_connection(ConnectionId id) override {
-    host_close_socket(static_cast<std::uint32_t>(id));
+    host_close_connection(static_cast<std::uint32_t>(id));
   }
   std::size_t get_queued_size(ConnectionId id) const override {
     return host_get_queued_size(static_cast<std::uint32_t>(id));
@@ -52,34 +56,28 @@ class BrowserTransport final : public Transport {
 BrowserTransport transport;
 std::optional<ViewerClient> client;
 
-TimePoint read_clock() { return to_time_point(host_read_clock()); }
+TimePoint client_time;
 
-void decode_frame(const FrameUnits& job) {
-  static FrameDecoder decoder;
-  static PointCloud points;
-  const TimePoint start_time = read_clock();
-  const Result<VoxelGrid> grid = read_voxel_grid(job.units.front().payload);
-  const bool has_succeeded = grid && decoder.decode(job, points);
-  const TimePoint now = read_clock();
-  const auto frame = client->handle_decode_result(now, has_succeeded, now - start_time);
-  if (!frame) return;
-  host_publish_frame(&*frame, sizeof(*frame), points.data(), points.size(), grid->voxel_size,
-                     to_milliseconds(frame->frame_id.capture_time.time_since_epoch()),
-                     to_milliseconds(frame->local_capture_time.time_since_epoch()),
-                     frame->layer_count);
+// A packet may have arrived before the client's last call, but its time must not step back.
+TimePoint advance_client_time(double time_ms) {
+  return client_time = std::max(client_time, to_time_point(time_ms));
 }
+
+TimePoint read_clock() { return advance_client_time(host_read_clock()); }
 
 }  // namespace
 
 // Returns false, and starts nothing, unless origin is an HTTP or HTTPS origin.
 WASM_EXPORT("startClient")
-bool start_client(const char* origin, const char* ticket, const char* stage, std::uint32_t seed) {
+bool start_client(const char* origin, const char* ticket, const char* stage, std::uint32_t seed,
+                  bool has_webrtc) {
   const Result<Address> address = parse_web_origin(origin);
   if (!address) return false;
   client.emplace(transport, ViewerOptions{.relay_addresses = {*address},
                                           .ticket = ticket,
                                           .stage = stage,
-                                          .transport_kind = TransportKind::WebSocket,
+                                          .transport_kind = has_webrtc ? TransportKind::Datagram
+                                                                       : TransportKind::WebSocket,
                                           .uses_web_addresses = true,
                                           .seed = seed});
   client->start(read_clock());
@@ -87,30 +85,42 @@ bool start_client(const char* origin, const char* ticket, const char* stage, std
 }
 
 WASM_EXPORT("handleConnected") void handle_connected(std::uint32_t id) {
-  client->handle_connected(read_clock(), id, {.kind = TransportKind::WebSocket});
+  client->handle_connected(read_clock(), id, {});
 }
 
 WASM_EXPORT("handleMessage")
-void handle_message(std::uint32_t id, const std::uint8_t* message, std::size_t size) {
-  client->handle_message(read_clock(), id, {message, size});
+void handle_message(std::uint32_t id, const std::uint8_t* message, std::size_t size,
+                    double arrival_time_ms) {
+  client->handle_message(advance_client_time(arrival_time_ms), id, {message, size});
 }
 
 WASM_EXPORT("handleClosed") void handle_closed(std::uint32_t id) {
   client->handle_closed(read_clock(), id,
-                        make_error(ErrorCode::Unavailable, "the WebSocket closed"));
+                        make_error(ErrorCode::Unavailable, "the connection closed"));
 }
 
 WASM_EXPORT("handleTimeout") void handle_timeout() { client->handle_timeout(read_clock()); }
 
-// Publishes the audio and the frame that are due. Returns when to call handleTimeout.
+WASM_EXPORT("handleDecodeResult")
+void handle_decode_result(bool has_succeeded, double duration_ms) {
+  const std::optional<ScheduledFrame> frame =
+      client->handle_decode_result(read_clock(), has_succeeded, from_milliseconds(duration_ms));
+  if (!frame) return;
+  host_publish_frame(
+      &*frame, sizeof(*frame), to_milliseconds(frame->frame_id.capture_time.time_since_epoch()),
+      to_milliseconds(frame->local_capture_time.time_since_epoch()), frame->layer_count);
+}
+
+// Publishes the audio and starts the decode that are due. Returns when to call handleTimeout.
 WASM_EXPORT("publishMedia") double publish_media(bool can_decode) {
   while (const auto packet = client->poll_audio_packet()) {
     host_publish_audio(packet->source_id, to_milliseconds(packet->capture_time.time_since_epoch()),
                        packet->payload.data(), packet->payload.size());
   }
-  if (const FrameUnits* job = can_decode ? client->poll_decode_job(read_clock()) : nullptr) {
-    decode_frame(*job);
-    return host_read_clock();  // The next job may be due, but the sockets are read first.
+  if (const FrameUnits* frame = can_decode ? client->poll_decode_job(client_time) : nullptr) {
+    static Bytes job;
+    serialize_decode_job(*frame, job);
+    host_start_decode(job.data(), job.size());
   }
   return to_milliseconds(client->get_next_timeout().time_since_epoch());
 }
@@ -143,6 +153,8 @@ WASM_EXPORT("reportStatus") void report_status() {
   host_set_status_text("stageState",
                        std::string(get_stage_state_name(statistics.stage_state)).c_str());
   host_set_status_text("relay", client->get_relay_name().c_str());
+  host_set_status_text(
+      "transport", statistics.transport_kind == TransportKind::Datagram ? "WebRTC" : "WebSocket");
   host_set_status_text("lastError", client->get_last_error().c_str());
   host_set_status_number("receivedSize", static_cast<double>(statistics.received_size));
   host_set_status_number("fullLayerCount", statistics.full_layer_count);

@@ -1,6 +1,5 @@
 #include "loadtest/network/socket_group.h"
 
-#include <linux/sock_diag.h>
 #include <netinet/udp.h>
 #include <sys/epoll.h>
 
@@ -63,12 +62,7 @@ std::size_t SocketGroup::get_receive_buffer_size(SocketIndex socket_index) const
 
 std::uint64_t SocketGroup::get_drop_count() const {
   std::uint64_t drop_count = 0;
-  for (const FileDescriptor& socket : sockets_) {
-    std::array<std::uint32_t, SK_MEMINFO_VARS> counters{};
-    socklen_t size = sizeof(counters);
-    ::getsockopt(socket.get(), SOL_SOCKET, SO_MEMINFO, counters.data(), &size);
-    drop_count += counters[SK_MEMINFO_DROPS];
-  }
+  for (const FileDescriptor& socket : sockets_) drop_count += get_receive_drop_count(socket.get());
   return drop_count;
 }
 

@@ -20,10 +20,12 @@ Result<std::unique_ptr<AccessVerifier>> load_access_verifier(const ClusterConfig
   return create_access_verifier(*ticket_key, *resume_key);
 }
 
-Status serve_browsers(Network& network, const RelayConfig& relay) {
+Status serve_browsers(Network& network, const NodeConfig& node) {
+  const RelayConfig& relay = node.relay;
   if (!relay.web_listen) return {};
   VOXCAST_RETURN_IF_ERROR(
-      network.open_web_listener({*relay.web_listen, relay.web_certificate, relay.web_private_key}));
+      network.open_web_listener({*relay.web_listen, relay.web_certificate, relay.web_private_key,
+                                 node.get_advertised_address()}));
   // Without the page, the listener still serves browsers that loaded it from another relay.
   Result<HttpHandler> assets = load_web_assets(get_web_asset_directory(), "/index.html");
   if (assets) {
@@ -52,7 +54,7 @@ Status run_relay_role(RoleHost& host) {
   NodeProcess& process = host.get_process();
   const auto verifier = load_access_verifier(process.get_config());
   VOXCAST_RETURN_IF_ERROR(verifier);
-  VOXCAST_RETURN_IF_ERROR(serve_browsers(process.get_network(), process.get_node().relay));
+  VOXCAST_RETURN_IF_ERROR(serve_browsers(process.get_network(), process.get_node()));
   ThreadedRelay relay(process.get_loop(), process.get_network(), **verifier,
                       make_relay_options(host));
   VOXCAST_RETURN_IF_ERROR(relay.start_threads(process.get_node().relay.thread_count));

@@ -2,7 +2,6 @@
 
 #include <unordered_map>
 
-#include <fmt/core.h>
 #include <boost/unordered/unordered_flat_map.hpp>
 
 #include "core/random.h"
@@ -93,8 +92,7 @@ class DtlsSrtpEndpoint final : public DatagramEndpoint {
       handler_->handle_message(now, connection, packet->payload);
     } else if (packet && packet->type == DatagramType::Close) {
       remove_connection(connection);
-      handler_->handle_closed(now, connection,
-                              make_error(ErrorCode::Unavailable, "the peer closed the connection"));
+      handler_->handle_closed(now, connection, make_peer_close_error());
     }
   }
 
@@ -205,9 +203,7 @@ class DtlsSrtpEndpoint final : public DatagramEndpoint {
     for (const ConnectionId connection : idle_connections) {
       if (!sessions_.contains(connection)) continue;
       close_connection(connection);
-      const std::string reason =
-          fmt::format("nothing arrived for {} s", to_seconds(transport_idle_timeout));
-      handler_->handle_closed(now, connection, make_error(ErrorCode::Timeout, reason));
+      handler_->handle_closed(now, connection, make_idle_timeout_error());
     }
   }
 

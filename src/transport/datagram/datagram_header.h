@@ -26,6 +26,15 @@ inline constexpr std::size_t datagram_session_id_offset = 8;
 inline constexpr std::uint8_t handshake_first_byte = 0x01;
 inline constexpr std::uint8_t rtp_first_byte = 0x80;
 
+// Browsers send STUN requests and DTLS records without this header (RFC 7983).
+inline constexpr std::uint8_t stun_first_byte = 0;
+inline constexpr std::uint8_t dtls_handshake_first_byte = 22;
+
+inline bool is_webrtc_datagram(ByteSpan datagram) {
+  return !datagram.empty() &&
+         (datagram[0] == stun_first_byte || (datagram[0] >= 20 && datagram[0] <= 63));
+}
+
 // Except for Handshake, these are dynamic RTP payload types.
 enum class DatagramType : std::uint8_t {
   Handshake = 0,

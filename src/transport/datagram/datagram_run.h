@@ -18,6 +18,8 @@ struct DatagramRun {
   std::uint32_t local_ipv4 = 0;
   std::chrono::sys_time<Duration> kernel_timestamp{};  // Of the arrival; only with SO_TIMESTAMP.
 
+  std::size_t count_datagrams() const { return (bytes.size() + segment_size - 1) / segment_size; }
+
   ByteSpan pop_datagram() {
     const ByteSpan datagram = bytes.first(std::min(bytes.size(), segment_size));
     bytes = bytes.subspan(datagram.size());

@@ -12,8 +12,11 @@ constexpr Duration expiry_interval = 500ms;
 
 }  // namespace
 
-DtlsAcceptor::DtlsAcceptor(const DtlsContext& context, DatagramSink& sink)
-    : context_(context), sink_(sink), can_skip_cookie_(has_single_datagram_flight(context)) {}
+DtlsAcceptor::DtlsAcceptor(const DtlsContext& context, DatagramSink& sink, DtlsFraming framing)
+    : context_(context),
+      sink_(sink),
+      framing_(framing),
+      can_skip_cookie_(has_single_datagram_flight(context)) {}
 
 void DtlsAcceptor::handle_datagram(TimePoint now, const SocketAddress& source,
                                    const DatagramHeader& header, ByteSpan datagram) {
@@ -76,11 +79,11 @@ void DtlsAcceptor::handle_hello(TimePoint now, const SocketAddress& source,
   if (!is_client_hello(datagram) || !admit_hello(now, get_source_prefix(source))) return;
   if (can_skip_cookie_ && header.index == 0 && datagram.size() >= padded_hello_size &&
       !pending_.contains(header.session_id) && unvalidated_budget_.acquire_slot(now)) {
-    auto handshake = std::make_unique<DtlsHandshake>(context_, std::nullopt);
+    auto handshake = std::make_unique<DtlsHandshake>(context_, std::nullopt, framing_);
     handshake->queue_datagram(header, datagram);
     return add_handshake(now, {.handshake = std::move(handshake), .address = source});
   }
-  if (!listener_) listener_ = std::make_unique<DtlsHandshake>(context_, std::nullopt);
+  if (!listener_) listener_ = std::make_unique<DtlsHandshake>(context_, std::nullopt, framing_);
   const std::array cookies = {compute_cookie(now, source, header.session_id),
                               compute_cookie(now - cookie_period, source, header.session_id)};
   if (!listener_->check_cookie(header, datagram, cookies)) {
@@ -122,10 +125,11 @@ std::optional<DtlsAcceptor::AcceptedSession> DtlsAcceptor::run_step(TimePoint no
   if (!pending.handshake->is_complete()) return std::nullopt;
   auto parameters = pending.handshake->export_session(pending.address);
   Bytes early_datagram = std::move(pending.early_datagram);
+  SslPointer ssl = pending.handshake->release_ssl();
   if (!pending.has_cookie) unvalidated_budget_.release_slot();
   remove_handshake(entry);
   if (!parameters) return std::nullopt;
-  return AcceptedSession{*std::move(parameters), std::move(early_datagram)};
+  return AcceptedSession{*std::move(parameters), std::move(early_datagram), std::move(ssl)};
 }
 
 DtlsAcceptor::PendingMap::iterator DtlsAcceptor::remove_handshake(PendingMap::iterator entry) {

@@ -28,10 +28,14 @@ class DtlsAcceptor {
   struct AcceptedSession {
     SrtpSessionParameters parameters;
     Bytes early_datagram;  // The last SRTP packet that arrived during the handshake, if any.
+    SslPointer ssl;        // See DtlsHandshake::release_ssl().
   };
 
-  DtlsAcceptor(const DtlsContext& context, DatagramSink& sink);
+  DtlsAcceptor(const DtlsContext& context, DatagramSink& sink,
+               DtlsFraming framing = DtlsFraming::Native);
 
+  // Counts a request that is answered without state. Returns false if it exceeds a rate limit.
+  bool admit_hello(TimePoint now, const SourcePrefix& source);
   void handle_datagram(TimePoint now, const SocketAddress& source, const DatagramHeader& header,
                        ByteSpan datagram);
   // Returns the handshakes that completed.
@@ -49,7 +53,6 @@ class DtlsAcceptor {
   };
   using PendingMap = std::map<DatagramSessionId, PendingHandshake>;
 
-  bool admit_hello(TimePoint now, const SourcePrefix& source);
   DtlsHandshake::Cookie compute_cookie(TimePoint time, const SocketAddress& source,
                                        DatagramSessionId session_id) const;
   void handle_hello(TimePoint now, const SocketAddress& source, const DatagramHeader& header,
@@ -61,6 +64,7 @@ class DtlsAcceptor {
 
   const DtlsContext& context_;
   DatagramSink& sink_;
+  DtlsFraming framing_;
   bool can_skip_cookie_;
   std::unique_ptr<DtlsHandshake> listener_;
 

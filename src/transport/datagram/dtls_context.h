@@ -13,5 +13,7 @@ class DtlsContext;
 Result<std::shared_ptr<const DtlsContext>> create_dtls_context(const Credentials& credentials);
 // False if the certificate is so large that the answer to a ClientHello may take two datagrams.
 bool has_single_datagram_flight(const DtlsContext& context);
+// Returns the SHA-256 hash of the certificate in the notation of SDP (RFC 8122).
+std::string format_certificate_fingerprint(const DtlsContext& context);
 
 }  // namespace voxcast

@@ -6,6 +6,8 @@
 #include <algorithm>
 #include <limits>
 
+#include <fmt/format.h>
+
 #include "security/handshake_library.h"
 #include "security/tls_context.h"
 #include "transport/connection_limits.h"
@@ -15,10 +17,27 @@ namespace {
 
 // Three suffice unless a certificate has dozens of alternative names.
 constexpr std::uint64_t max_handshake_datagram_count = 12;
+// Includes a browser's retransmissions.
+constexpr std::uint64_t max_webrtc_datagram_count = 32;
 // Bounds the size of the answer to a ClientHello, apart from the certificate.
 constexpr std::size_t server_flight_overhead_size = 400;
 
 DtlsHandshake& get_handshake(BIO* bio) { return *static_cast<DtlsHandshake*>(BIO_get_data(bio)); }
+
+ByteSpan get_records(ByteSpan datagram) {
+  return is_webrtc_datagram(datagram) ? datagram : datagram.subspan(datagram_header_size);
+}
+
+// Returns the header of the handshake message in the first record, if that is not encrypted.
+ByteSpan get_message_header(ByteSpan datagram) {
+  constexpr std::size_t epoch_offset = 3;
+  const ByteSpan record = get_records(datagram);
+  if (record.size() < DTLS1_RT_HEADER_LENGTH + DTLS1_HM_HEADER_LENGTH ||
+      record[0] != SSL3_RT_HANDSHAKE || boost::endian::load_big_u16(&record[epoch_offset]) != 0) {
+    return {};
+  }
+  return record.subspan(DTLS1_RT_HEADER_LENGTH, DTLS1_HM_HEADER_LENGTH);
+}
 
 }  // namespace
 
@@ -48,9 +67,10 @@ class DtlsContext {
     return ssl;
   }
 
+  const X509* get_certificate() const { return SSL_CTX_get0_certificate(context_.get()); }
+
   std::size_t get_certificate_size() const {
-    const X509* const certificate = SSL_CTX_get0_certificate(context_.get());
-    return certificate ? i2d_X509(certificate, nullptr) : 0;
+    return get_certificate() ? i2d_X509(get_certificate(), nullptr) : 0;
   }
 
  private:
@@ -76,14 +96,29 @@ bool has_single_datagram_flight(const DtlsContext& context) {
   return context.get_certificate_size() + server_flight_overhead_size <= max_datagram_size;
 }
 
-bool is_client_hello(ByteSpan datagram) {
-  const ByteSpan record = datagram.subspan(datagram_header_size);
-  return record.size() > DTLS1_RT_HEADER_LENGTH && record[0] == SSL3_RT_HANDSHAKE &&
-         record[DTLS1_RT_HEADER_LENGTH] == SSL3_MT_CLIENT_HELLO;
+std::string format_certificate_fingerprint(const DtlsContext& context) {
+  std::array<std::uint8_t, SHA256_DIGEST_LENGTH> digest{};
+  X509_digest(context.get_certificate(), EVP_sha256(), digest.data(), nullptr);
+  return fmt::format("sha-256 {:02X}", fmt::join(digest, ":"));
 }
 
-DtlsHandshake::DtlsHandshake(const DtlsContext& context, std::optional<Role> expected_role)
-    : expected_role_(expected_role), ssl_(context.create_ssl(*this)) {
+bool is_client_hello(ByteSpan datagram) {
+  constexpr std::size_t fragment_offset_offset = 6;
+  const ByteSpan header = get_message_header(datagram);
+  return !header.empty() && header[0] == SSL3_MT_CLIENT_HELLO &&
+         boost::endian::load_big_u24(&header[fragment_offset_offset]) == 0;
+}
+
+std::uint16_t get_handshake_message_index(ByteSpan datagram) {
+  constexpr std::size_t message_seq_offset = 4;
+  const ByteSpan header = get_message_header(datagram);
+  return header.empty() ? 0 : boost::endian::load_big_u16(&header[message_seq_offset]);
+}
+
+DtlsHandshake::DtlsHandshake(const DtlsContext& context, std::optional<Role> expected_role,
+                             DtlsFraming framing)
+    : expected_role_(expected_role), framing_(framing), ssl_(context.create_ssl(*this)) {
+  if (framing == DtlsFraming::WebRtc) SSL_set_verify(ssl_.get(), SSL_VERIFY_NONE, nullptr);
   if (expected_role) {
     session_id_ = generate_random_number<DatagramSessionId>() & ~node_session_flag;
     if (SSL_get_certificate(ssl_.get())) session_id_ |= node_session_flag;
@@ -97,7 +132,8 @@ bool DtlsHandshake::check_cookie(const DatagramHeader& header, ByteSpan datagram
                                  std::span<const Cookie> valid_cookies) {
   session_id_ = header.session_id;
   valid_cookies_ = valid_cookies;
-  input_queue_ = {Bytes(datagram.begin() + datagram_header_size, datagram.end())};
+  const ByteSpan records = get_records(datagram);
+  input_queue_ = {Bytes(records.begin(), records.end())};
   flight_.clear();
   next_send_index_ = 0;
   const OpenSslPointer<BIO_ADDR, BIO_ADDR_free> unused_address(BIO_ADDR_new());
@@ -112,13 +148,18 @@ bool DtlsHandshake::check_cookie(const DatagramHeader& header, ByteSpan datagram
 
 DtlsHandshake::Input DtlsHandshake::queue_datagram(const DatagramHeader& header,
                                                    ByteSpan datagram) {
-  if (header.index + 1 == answered_datagram_count_) return Input::Duplicate;
-  if (header.index != next_receive_index_ || header.index >= max_handshake_datagram_count) {
+  if (framing_ == DtlsFraming::WebRtc) {
+    if (answered_datagram_count_ > 0 && is_client_hello(datagram)) return Input::Duplicate;
+    if (next_receive_index_ >= max_webrtc_datagram_count) return Input::Ignored;
+  } else if (header.index + 1 == answered_datagram_count_) {
+    return Input::Duplicate;
+  } else if (header.index != next_receive_index_ || header.index >= max_handshake_datagram_count) {
     return Input::Ignored;
   }
   session_id_ = header.session_id;
   ++next_receive_index_;
-  input_queue_.emplace_back(datagram.begin() + datagram_header_size, datagram.end());
+  const ByteSpan records = get_records(datagram);
+  input_queue_.emplace_back(records.begin(), records.end());
   return Input::Queued;
 }
 
@@ -199,9 +240,13 @@ int DtlsHandshake::write_to_bio(BIO* bio, const char* records, int size) {
   DtlsHandshake& handshake = get_handshake(bio);
   std::vector<Bytes>& flight = handshake.flight_;
   if (flight.empty() || flight.back().size() + size > max_datagram_size) {
-    write_datagram_header(
-        {DatagramType::Handshake, handshake.session_id_, handshake.next_send_index_++},
-        flight.emplace_back(datagram_header_size));
+    if (handshake.framing_ == DtlsFraming::WebRtc) {
+      flight.emplace_back();
+    } else {
+      write_datagram_header(
+          {DatagramType::Handshake, handshake.session_id_, handshake.next_send_index_++},
+          flight.emplace_back(datagram_header_size));
+    }
   }
   flight.back().insert(flight.back().end(), records, records + size);
   return size;

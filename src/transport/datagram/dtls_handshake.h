@@ -8,21 +8,31 @@
 
 namespace voxcast {
 
-// True if a handshake datagram starts with a ClientHello, which may still be malformed.
+enum class DtlsFraming : std::uint8_t {
+  Native,  // Each datagram starts with a DatagramHeader.
+  WebRtc,  // Bare records, from a client whose certificate is not requested.
+};
+
+// True if a handshake datagram of either framing starts with the first fragment of a ClientHello,
+// which may still be malformed.
 bool is_client_hello(ByteSpan datagram);
+// Returns the message_seq of a handshake datagram's first record: 1 for a hello with a cookie.
+std::uint16_t get_handshake_message_index(ByteSpan datagram);
 
 // One side of a DTLS 1.2 handshake that yields SRTP keys (RFC 5764).
 //
 // OpenSSL's retransmission timer reads the wall clock, so it is not used. Instead, the datagrams of
 // a handshake are numbered and reach OpenSSL once each, in order. The client repeats its last
-// flight on a timer, and the server repeats its own when it receives that duplicate.
+// flight on a timer, and the server repeats its own when it receives that duplicate. A browser's
+// datagrams have no number, so OpenSSL gets all of them except a repeated ClientHello.
 class DtlsHandshake {
  public:
   enum class Input { Queued, Duplicate, Ignored };
   using Cookie = std::array<std::uint8_t, 16>;
 
   // With expected_role, the role that the server must have, this is the client side.
-  DtlsHandshake(const DtlsContext& context, std::optional<Role> expected_role);
+  DtlsHandshake(const DtlsContext& context, std::optional<Role> expected_role,
+                DtlsFraming framing = DtlsFraming::Native);
   DtlsHandshake(const DtlsHandshake&) = delete;
   DtlsHandshake& operator=(const DtlsHandshake&) = delete;
 
@@ -44,6 +54,8 @@ class DtlsHandshake {
   bool has_keys() const;
   // Requires has_keys(). Fails if the peer has the wrong role.
   Result<SrtpSessionParameters> export_session(const SocketAddress& peer_address) const;
+  // No other method may be called afterwards, and the caller must replace the connection's BIO.
+  SslPointer release_ssl() { return std::move(ssl_); }
 
  private:
   friend class DtlsContext;
@@ -54,6 +66,7 @@ class DtlsHandshake {
   static int verify_cookie(SSL* ssl, const unsigned char* cookie, unsigned size);
 
   std::optional<Role> expected_role_;
+  DtlsFraming framing_;
   DatagramSessionId session_id_ = 0;
   std::span<const Cookie> valid_cookies_;  // During check_cookie().
   std::vector<Bytes> input_queue_;         // Without headers.

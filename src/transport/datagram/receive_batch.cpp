@@ -1,5 +1,6 @@
 #include "transport/datagram/receive_batch.h"
 
+#include <linux/sock_diag.h>
 #include <netinet/in.h>
 #include <netinet/udp.h>
 
@@ -59,6 +60,13 @@ std::span<const DatagramRun> ReceiveBatch::receive_runs(int descriptor) {
     reset_message(index);
   }
   return std::span(runs_).first(run_count);
+}
+
+std::uint32_t get_receive_drop_count(int descriptor) {
+  std::array<std::uint32_t, SK_MEMINFO_VARS> values{};
+  socklen_t size = sizeof(values);
+  getsockopt(descriptor, SOL_SOCKET, SO_MEMINFO, values.data(), &size);
+  return values[SK_MEMINFO_DROPS];
 }
 
 }  // namespace voxcast

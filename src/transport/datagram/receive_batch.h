@@ -37,4 +37,7 @@ class ReceiveBatch {
   std::array<DatagramRun, max_run_count> runs_;
 };
 
+// Returns how many datagrams the kernel has dropped instead of queuing them on the socket. Wraps.
+std::uint32_t get_receive_drop_count(int descriptor);
+
 }  // namespace voxcast

@@ -57,13 +57,15 @@ msghdr make_message(const DatagramRun& run, MessageStorage& storage) {
   return message;
 }
 
-void send_without_gso(int descriptor, DatagramRun run) {
+// Returns the number of datagrams that were not sent.
+std::size_t send_without_gso(int descriptor, DatagramRun run) {
   while (!run.bytes.empty()) {
     MessageStorage storage;
     const msghdr message =
         make_message({run.address, run.segment_size, run.pop_datagram(), run.local_ipv4}, storage);
-    if (sendmsg(descriptor, &message, MSG_DONTWAIT) < 0) return;
+    if (sendmsg(descriptor, &message, MSG_DONTWAIT) < 0) return 1 + run.count_datagrams();
   }
+  return 0;
 }
 
 }  // namespace
@@ -87,7 +89,8 @@ void SendBatch::clear() {
   runs_.clear();
 }
 
-std::size_t send_datagram_runs(int descriptor, std::span<const DatagramRun> runs) {
+std::size_t send_datagram_runs(int descriptor, std::span<const DatagramRun> runs,
+                               UdpCounters* counters) {
   std::array<MessageStorage, SendBatch::max_run_count> storage;
   std::array<mmsghdr, SendBatch::max_run_count> messages;
   for (std::size_t index = 0; index < runs.size(); ++index) {
@@ -103,9 +106,10 @@ std::size_t send_datagram_runs(int descriptor, std::span<const DatagramRun> runs
     }
     if (errno == EAGAIN) break;
     // GSO fails on a route without checksum offload, with IPsec, or with a smaller MTU.
-    if (errno == EIO || errno == EINVAL || errno == EMSGSIZE) {
-      send_without_gso(descriptor, runs[index]);
-    }
+    const std::size_t error_count = errno == EIO || errno == EINVAL || errno == EMSGSIZE
+                                        ? send_without_gso(descriptor, runs[index])
+                                        : runs[index].count_datagrams();
+    if (counters) counters->send_error_count += error_count;
     ++index;
   }
   return index;

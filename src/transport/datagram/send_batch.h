@@ -4,7 +4,8 @@
 #include <vector>
 
 #include "transport/datagram/datagram_run.h"
-#include "transport/transport.h"
+#include "transport/datagram/datagram_sink.h"
+#include "transport/datagram/udp_counters.h"
 
 namespace voxcast {
 
@@ -15,11 +16,11 @@ class SendBatch {
 
   // Returns max_datagram_size bytes. A datagram that was built there is added without a copy.
   MutableByteSpan get_free_space() { return {buffer_.data() + size_, max_datagram_size}; }
-  // Requires !is_full(), and 1 to max_datagram_size bytes.
+  // Requires !is_full(), and 1 to max_udp_payload_size bytes.
   void add_datagram(const SocketAddress& destination, ByteSpan datagram,
                     std::uint32_t local_ipv4 = 0);
   bool is_full() const {
-    return runs_.size() == max_run_count || size_ + max_datagram_size > buffer_.size();
+    return runs_.size() == max_run_count || size_ + max_udp_payload_size > buffer_.size();
   }
   std::span<const DatagramRun> get_runs() const { return runs_; }
   void clear();
@@ -34,7 +35,9 @@ class SendBatch {
 };
 
 // Sends at most SendBatch::max_run_count runs without blocking. Returns how many it consumed, which
-// is fewer than all only if the socket's buffer is full. A run that the kernel rejects is dropped.
-std::size_t send_datagram_runs(int descriptor, std::span<const DatagramRun> runs);
+// is fewer than all only if the socket's buffer is full. Datagrams that the kernel rejects are
+// dropped, and added to counters.
+std::size_t send_datagram_runs(int descriptor, std::span<const DatagramRun> runs,
+                               UdpCounters* counters = nullptr);
 
 }  // namespace voxcast

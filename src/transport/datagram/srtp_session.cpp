@@ -30,15 +30,9 @@ void SrtpSession::send_packet(DatagramType type, std::span<const ByteSpan> parts
 
 void SrtpSession::send_to_address(const SocketAddress& destination, DatagramType type,
                                   std::span<const ByteSpan> parts) {
-  std::size_t payload_size = 0;
-  for (const ByteSpan part : parts) payload_size += part.size();
-  if (payload_size > max_datagram_message_size) return;
-
-  std::array<std::uint8_t, max_datagram_size> local_buffer;
-  MutableByteSpan buffer = sink_.get_send_buffer();
-  if (buffer.empty()) buffer = local_buffer;
-  const DatagramHeader header{type, session_id_, next_send_index_++};
-  sink_.send_datagram(destination, send_cipher_.protect_packet(header, parts, buffer));
+  if (get_total_size(parts) > max_datagram_message_size) return;
+  send_protected_packet(send_cipher_, {type, session_id_, next_send_index_++}, parts, sink_,
+                        destination);
 }
 
 std::optional<SrtpSession::Packet> SrtpSession::handle_datagram(TimePoint now,

@@ -18,6 +18,22 @@ struct SrtpSessionParameters {
   Bytes final_flight;  // A server's last handshake datagram, which the client may have missed.
 };
 
+inline std::size_t get_total_size(std::span<const ByteSpan> parts) {
+  std::size_t size = 0;
+  for (const ByteSpan part : parts) size += part.size();
+  return size;
+}
+
+// Encrypts at most max_datagram_message_size bytes, in the sink's own buffer if it has one.
+inline void send_protected_packet(SrtpCipher& cipher, const DatagramHeader& header,
+                                  std::span<const ByteSpan> parts, DatagramSink& sink,
+                                  const SocketAddress& destination) {
+  std::array<std::uint8_t, max_datagram_size> local_buffer;
+  MutableByteSpan buffer = sink.get_send_buffer();
+  if (buffer.empty()) buffer = local_buffer;
+  sink.send_datagram(destination, cipher.protect_packet(header, parts, buffer));
+}
+
 // An established session: encryption, replay protection, keepalives and address validation.
 class SrtpSession {
  public:

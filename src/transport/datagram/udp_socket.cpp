@@ -10,6 +10,7 @@
 
 #include "runtime/clock.h"
 #include "runtime/file_descriptor.h"
+#include "transport/connection_limits.h"
 #include "transport/datagram/datagram_header.h"
 #include "transport/datagram/receive_batch.h"
 #include "transport/datagram/send_batch.h"
@@ -62,21 +63,27 @@ class LoopBuffers : public asio::execution_context::service, public EventLoop::F
 class BatchedUdpSocket final : public UdpSocket, private StateMachine {
  public:
   BatchedUdpSocket(EventLoop& loop, FileDescriptor descriptor, const SocketAddress& local_address,
-                   Receiver receiver, Duration polling_interval)
+                   Receiver receiver, const UdpSocketOptions& options)
       : loop_(loop),
-        polling_interval_(polling_interval),
+        polling_interval_(options.polling_interval),
+        counters_(options.counters),
         native_descriptor_(descriptor.get()),
         buffers_(LoopBuffers::get_instance(loop)),
         descriptor_(loop.get_io_context(), descriptor.release()),
         local_address_(local_address),
         receiver_(std::make_shared<Receiver>(std::move(receiver))) {
     if (polling_interval_ > 0us) loop_.add_state_machine(*this);
+    if (counters_) {
+      counter_timer_ = loop_.start_periodic_timer(transport_tick_interval,
+                                                  [this](TimePoint) { count_receive_drops(); });
+    }
     wait_until_ready(WatchedDescriptor::wait_read, &BatchedUdpSocket::handle_readable);
   }
 
   ~BatchedUdpSocket() override {
     if (buffers_.sending_socket == this) buffers_.flush_output();
     if (polling_interval_ > 0us) loop_.remove_state_machine(*this);
+    if (counters_) loop_.cancel_timer(counter_timer_);
     *is_open_ = false;
   }
 
@@ -84,7 +91,7 @@ class BatchedUdpSocket final : public UdpSocket, private StateMachine {
   MutableByteSpan get_send_buffer() override { return buffers_.send_batch.get_free_space(); }
 
   void send_datagram(const SocketAddress& destination, ByteSpan datagram) override {
-    if (datagram.empty() || datagram.size() > max_datagram_size) return;
+    if (datagram.empty() || datagram.size() > max_udp_payload_size) return;
     if (buffers_.sending_socket != this) {
       buffers_.flush_output();
       buffers_.sending_socket = this;
@@ -102,12 +109,15 @@ class BatchedUdpSocket final : public UdpSocket, private StateMachine {
 
   void send_runs(std::span<const DatagramRun> runs) {
     if (backlog_.empty()) {
-      runs = runs.subspan(send_datagram_runs(native_descriptor_, runs));
+      runs = runs.subspan(send_datagram_runs(native_descriptor_, runs, counters_.get()));
       if (runs.empty()) return;
       wait_until_ready(WatchedDescriptor::wait_write, &BatchedUdpSocket::send_backlog);
     }
     for (const DatagramRun& run : runs) {
-      if (backlog_size_ + run.bytes.size() > max_backlog_size) continue;
+      if (backlog_size_ + run.bytes.size() > max_backlog_size) {
+        if (counters_) counters_->send_error_count += run.count_datagrams();
+        continue;
+      }
       backlog_size_ += run.bytes.size();
       backlog_.push_back({run.address, run.segment_size, {run.bytes.begin(), run.bytes.end()}});
     }
@@ -127,11 +137,16 @@ class BatchedUdpSocket final : public UdpSocket, private StateMachine {
     });
   }
 
+  void count_receive_drops() {
+    const std::uint32_t drop_count = get_receive_drop_count(native_descriptor_);
+    counters_->receive_drop_count += drop_count - std::exchange(counted_drop_count_, drop_count);
+  }
+
   void send_backlog() {
     for (; !backlog_.empty(); backlog_.pop_front()) {
       const StoredRun& stored = backlog_.front();
       const DatagramRun run{stored.destination, stored.segment_size, stored.bytes};
-      if (send_datagram_runs(native_descriptor_, {&run, 1}) == 0) {
+      if (send_datagram_runs(native_descriptor_, {&run, 1}, counters_.get()) == 0) {
         return wait_until_ready(WatchedDescriptor::wait_write, &BatchedUdpSocket::send_backlog);
       }
       backlog_size_ -= run.bytes.size();
@@ -199,6 +214,9 @@ class BatchedUdpSocket final : public UdpSocket, private StateMachine {
 
   EventLoop& loop_;
   Duration polling_interval_;
+  std::shared_ptr<UdpCounters> counters_;
+  EventLoop::TimerId counter_timer_ = 0;
+  std::uint32_t counted_drop_count_ = 0;
   int native_descriptor_;
   LoopBuffers& buffers_;
   WatchedDescriptor descriptor_;
@@ -244,7 +262,7 @@ Result<std::unique_ptr<UdpSocket>> UdpSocket::open(EventLoop& loop, const Socket
   }
   return {std::make_unique<BatchedUdpSocket>(loop, std::move(descriptor),
                                              to_socket_address(*native_address),
-                                             std::move(receiver), options.polling_interval)};
+                                             std::move(receiver), options)};
 }
 
 }  // namespace voxcast

@@ -5,6 +5,7 @@
 
 #include "runtime/event_loop.h"
 #include "transport/datagram/datagram_sink.h"
+#include "transport/datagram/udp_counters.h"
 
 namespace voxcast {
 
@@ -19,11 +20,12 @@ struct UdpSocketOptions {
   // If not zero, a socket whose datagrams would wake the loop several times in this interval is
   // read once in each interval instead. A wakeup costs more than ten small datagrams.
   Duration polling_interval{};
+  std::shared_ptr<UdpCounters> counters;  // Optional.
 };
 
 // A UDP socket on an EventLoop. Sends are batched (sendmmsg, GSO) until the end of the loop's
 // iteration, and receives too (recvmmsg, GRO). The sockets of one loop share their buffers, so
-// thousands of them are cheap. Datagrams hold at most max_datagram_size bytes.
+// thousands of them are cheap. Datagrams hold at most max_udp_payload_size bytes.
 class UdpSocket : public DatagramSink {
  public:
   // datagram is valid only during the call. The receiver may destroy the socket.

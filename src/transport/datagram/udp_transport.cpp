@@ -11,6 +11,7 @@ namespace voxcast {
 namespace {
 
 bool is_viewer_handshake(ByteSpan datagram) {
+  if (is_webrtc_datagram(datagram)) return datagram[0] == dtls_handshake_first_byte;
   const std::optional<DatagramHeader> header = parse_datagram_header(datagram);
   return header && header->type == DatagramType::Handshake &&
          (header->session_id & node_session_flag) == 0;
@@ -20,9 +21,11 @@ bool is_viewer_handshake(ByteSpan datagram) {
 
 UdpTransport::UdpTransport(EventLoop& loop, std::shared_ptr<const DtlsContext> context,
                            const DatagramEndpointOptions& options,
-                           std::optional<SocketAddress> source_address)
+                           std::optional<SocketAddress> source_address,
+                           std::shared_ptr<UdpCounters> counters)
     : loop_(loop),
       source_address_(source_address),
+      counters_(std::move(counters)),
       accepts_connections_(options.accepts_connections),
       endpoint_(DatagramEndpoint::create(std::move(context), *this, options)) {
   loop_.add_state_machine(*endpoint_);
@@ -33,9 +36,13 @@ UdpTransport::~UdpTransport() {
   loop_.remove_state_machine(*endpoint_);
 }
 
-Status UdpTransport::bind_socket(const SocketAddress& address, const UdpSocketOptions& options) {
+Status UdpTransport::bind_socket(const SocketAddress& address, UdpSocketOptions options) {
+  options.counters = counters_;
   const auto receiver = [this](TimePoint now, const SocketAddress& source, ByteSpan datagram) {
     if (accepts_connections_ && !admit_datagram(now, datagram)) return;
+    if (webrtc_receiver_ && is_webrtc_datagram(datagram)) {
+      return webrtc_receiver_(now, source, datagram);
+    }
     if (has_handler_) endpoint_->handle_datagram(now, source, datagram);
   };
   auto socket = UdpSocket::open(loop_, address, receiver, options);

@@ -7,19 +7,25 @@
 namespace voxcast {
 
 // Drives a DatagramEndpoint with real sockets, timers and DNS lookups.
-class UdpTransport final : public Transport, private DatagramSink {
+class UdpTransport final : public Transport, public DatagramSink {
  public:
   // Unless bind_socket() was called, the first datagram of each address family opens a socket on a
   // free port of source_address, or of every interface.
   UdpTransport(EventLoop& loop, std::shared_ptr<const DtlsContext> context,
                const DatagramEndpointOptions& options,
-               std::optional<SocketAddress> source_address = std::nullopt);
+               std::optional<SocketAddress> source_address = std::nullopt,
+               std::shared_ptr<UdpCounters> counters = nullptr);
   ~UdpTransport() override;
 
-  Status bind_socket(const SocketAddress& address, const UdpSocketOptions& options = {});
+  Status bind_socket(const SocketAddress& address, UdpSocketOptions options = {});
   void share_port() { get_bound_socket()->share_port(); }
   // Datagrams are dropped until a handler is set. The caller drives the handler's timeouts.
   void set_handler(ConnectionHandler& handler);
+  // Passes browsers' datagrams to receiver. Without one, they are dropped.
+  void set_webrtc_receiver(UdpSocket::Receiver receiver) { webrtc_receiver_ = std::move(receiver); }
+
+  void send_datagram(const SocketAddress& destination, ByteSpan datagram) override;
+  MutableByteSpan get_send_buffer() override;
 
   ConnectionId open_connection(TimePoint now, const Address& address, TransportKind kind,
                                Role expected_role) override;
@@ -34,12 +40,12 @@ class UdpTransport final : public Transport, private DatagramSink {
  private:
   bool admit_datagram(TimePoint now, ByteSpan datagram);
   void update_saturation(TimePoint now);
-  void send_datagram(const SocketAddress& destination, ByteSpan datagram) override;
-  MutableByteSpan get_send_buffer() override;
   UdpSocket* get_bound_socket() { return ipv4_socket_ ? ipv4_socket_.get() : ipv6_socket_.get(); }
 
   EventLoop& loop_;
   std::optional<SocketAddress> source_address_;
+  std::shared_ptr<UdpCounters> counters_;
+  UdpSocket::Receiver webrtc_receiver_;
   bool accepts_connections_;
   bool has_handler_ = false;
   SaturationDetector saturation_detector_;

@@ -6,6 +6,7 @@
 
 #include "core/time.h"
 #include "runtime/file.h"
+#include "transport/stream/cluster_alpn.h"
 
 namespace voxcast {
 namespace {
@@ -21,9 +22,11 @@ std::string read_contents_or_error(const std::filesystem::path& path) {
 }  // namespace
 
 CertificateWatcher::CertificateWatcher(std::filesystem::path certificate_path,
-                                       std::filesystem::path private_key_path)
+                                       std::filesystem::path private_key_path,
+                                       std::shared_ptr<SSL_CTX> cluster_context)
     : certificate_path_(std::move(certificate_path)),
-      private_key_path_(std::move(private_key_path)) {}
+      private_key_path_(std::move(private_key_path)),
+      cluster_context_(std::move(cluster_context)) {}
 
 Status CertificateWatcher::start_watching() {
   VOXCAST_RETURN_IF_ERROR(reload_if_changed());
@@ -62,6 +65,7 @@ Status CertificateWatcher::reload_if_changed() {
                                   " with the private key " + private_key_path_.string());
   }
   SSL_CTX_set_min_proto_version(context.get(), TLS1_2_VERSION);
+  accept_cluster_protocol(*context, *cluster_context_);
   const std::scoped_lock lock(mutex_);
   context_ = std::move(context);
   return {};

@@ -13,8 +13,9 @@ namespace voxcast {
 // the files are invalid, as in the middle of a renewal, it keeps the last valid context.
 class CertificateWatcher {
  public:
-  CertificateWatcher(std::filesystem::path certificate_path,
-                     std::filesystem::path private_key_path);
+  // Native clients get the certificate of cluster_context instead.
+  CertificateWatcher(std::filesystem::path certificate_path, std::filesystem::path private_key_path,
+                     std::shared_ptr<SSL_CTX> cluster_context);
 
   // Fails if the files are invalid now.
   Status start_watching();
@@ -25,6 +26,7 @@ class CertificateWatcher {
 
   std::filesystem::path certificate_path_;
   std::filesystem::path private_key_path_;
+  std::shared_ptr<SSL_CTX> cluster_context_;
   std::optional<std::string> last_contents_;
   mutable std::mutex mutex_;
   std::shared_ptr<SSL_CTX> context_;

@@ -1,5 +1,6 @@
 #include "transport/stream/http_server.h"
 
+#include <spdlog/spdlog.h>
 #include <boost/beast/core/flat_buffer.hpp>
 #include <boost/beast/http/read.hpp>
 #include <boost/beast/http/write.hpp>
@@ -59,6 +60,15 @@ http::response<http::string_body> make_beast_response(HttpResponse response) {
   return message;
 }
 
+// CUBIC, the usual default, takes every loss for congestion: 2% leaves it 2 Mbit/s at 40 ms.
+void select_viewer_congestion_control(TcpStream& stream) {
+  static std::atomic_flag has_warned;
+  if (stream.select_bbr() || has_warned.test_and_set()) return;
+  spdlog::warn(
+      "TCP congestion control bbr is unavailable, so WebSocket viewers on lossy links get little "
+      "detail; run `modprobe tcp_bbr`");
+}
+
 class BeastHttpServer final : public HttpServer, public StateMachine {
  public:
   BeastHttpServer(EventLoop& loop, ContextGetter get_context, const HttpRouter& router,
@@ -113,7 +123,11 @@ class BeastHttpServer final : public HttpServer, public StateMachine {
         get_context_().get(), [this, connection](const Result<CertificateIdentity>& peer) {
           if (!peer) return;
           connection->peer = *peer;
-          if (!connection->is_anonymous()) connection->read_buffer.reserve(http_read_size);
+          if (connection->is_anonymous()) {
+            select_viewer_congestion_control(*connection->stream);
+          } else {
+            connection->read_buffer.reserve(http_read_size);
+          }
           read_request(connection);
         });
   }

@@ -28,6 +28,9 @@ class AsioTcpStream final : public TcpStream, public std::enable_shared_from_thi
   void connect_as_client(const TlsClientSettings& settings, const Address& address,
                          Role expected_role, PeerCallback callback) override {
     tls_.emplace(socket_, SSL_new(settings.context.get()));
+    // Some firewalls admit TLS only with a server name.
+    if (!to_socket_address(address))
+      SSL_set_tlsext_host_name(tls_->native_handle(), address.host.c_str());
     source_address_ = settings.source_address;
     expected_role_ = expected_role;
     resolved_event_.async_wait([self = shared_from_this(), callback](error_code) {
@@ -73,6 +76,12 @@ class AsioTcpStream final : public TcpStream, public std::enable_shared_from_thi
 
   void set_kernel_backlog_limit(int size) override {
     set_socket_option(socket_.native_handle(), IPPROTO_TCP, TCP_NOTSENT_LOWAT, size);
+  }
+
+  bool select_bbr() override {
+    constexpr std::string_view name = "bbr";
+    return setsockopt(socket_.native_handle(), IPPROTO_TCP, TCP_CONGESTION, name.data(),
+                      name.size()) == 0;
   }
 
   void set_max_record_size(int size) override {

@@ -1,7 +1,6 @@
 #include <cstdlib>
 
-#include "core/byte_reader.h"
-#include "transport/datagram/datagram_header.h"
+#include "transport/datagram/datagram_corruption.h"
 #include "transport/datagram/virtual_udp_network.h"
 
 // Runs a real handshake and one message each way. The input selects one of those datagrams, and
@@ -9,19 +8,12 @@
 extern "C" int LLVMFuzzerTestOneInput(const std::uint8_t* data, std::size_t size) {
   using namespace voxcast;
   static VirtualUdpNetwork network;
-  ByteReader reader({data, size});
-  const std::size_t target_index = reader.read<std::uint8_t>() % 8;
-  const std::size_t corrupt_size = reader.read<std::uint16_t>();
-  const std::size_t mask_offset = reader.read<std::uint16_t>();
-  const ByteSpan mask = reader.read_bytes(reader.get_remaining_size());
+  const DatagramCorruption corruption({data, size}, 8);
 
   network.sent.clear();
   network.is_dropped = [&](VirtualUdpNetwork::Datagram corrupt) {
-    if (network.sent.size() != target_index + 1) return false;
-    if (corrupt_size <= max_datagram_size) corrupt.bytes.resize(corrupt_size + 1);
-    for (std::size_t index = 0; index < mask.size(); ++index) {
-      corrupt.bytes[(mask_offset + index) % corrupt.bytes.size()] ^= mask[index];
-    }
+    if (network.sent.size() != corruption.get_target_index() + 1) return false;
+    corrupt.bytes = corruption.make_corrupt_copy(corrupt.bytes);
     network.inject_datagram(corrupt);
     return false;
   };

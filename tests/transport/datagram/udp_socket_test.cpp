@@ -38,6 +38,23 @@ TEST_P(UdpSocketTest, BatchingKeepsBoundariesOrderAndSources) {
   EXPECT_EQ(received, expected);
 }
 
+TEST_P(UdpSocketTest, CountsSendErrorsAndReceiveOverflows) {
+  constexpr std::uint64_t datagram_count = 100;
+  std::uint64_t received_count = 0;
+  const auto counters = std::make_shared<UdpCounters>();
+  const SocketAddress port_zero = *to_socket_address(Address{"127.0.0.1", 0});
+  const auto socket = *UdpSocket::open(
+      loop, port_zero, [&](TimePoint, const SocketAddress&, ByteSpan) { ++received_count; },
+      {.kernel_buffer_size = 4096, .uses_gro = false, .counters = counters});
+  for (std::uint64_t index = 0; index < datagram_count; ++index)
+    socket->send_datagram(socket->get_local_address(), Bytes(100));
+  for (int index = 0; index < 3; ++index) socket->send_datagram(port_zero, Bytes(100));
+  EXPECT_TRUE(loop.run_until(
+      [&] { return received_count + counters->receive_drop_count == datagram_count; }, 20s));
+  EXPECT_LT(received_count, datagram_count);
+  EXPECT_EQ(counters->send_error_count, 3U);
+}
+
 TEST_P(UdpSocketTest, PollingLosesNoDatagramAndEndsWhenIdle) {
   std::size_t received_count = 0;
   const auto receiver =

@@ -1,9 +1,13 @@
+#include <netinet/in.h>
+#include <netinet/tcp.h>
 #include <sys/socket.h>
 
 #include "runtime/file.h"
 #include "runtime/temporary_directory.h"
+#include "security/tls_context.h"
 #include "transport/network_fixture.h"
 #include "transport/socket_address.h"
+#include "transport/stream/http_connection_pool.h"
 
 namespace voxcast {
 namespace {
@@ -42,6 +46,19 @@ struct WebListenerTest : NetworkFixture {
     return response;
   }
 
+  // Unlike a Network, this client does not ask for the cluster certificate.
+  bool load_page_as_browser(const TestCluster& trusted_authority) {
+    const auto client = create_http_connection_pool(
+        loop, {*create_cluster_context(TLS_method(),
+                                       trusted_authority.create_credentials(Role::Viewer))});
+    std::optional<bool> has_loaded;
+    client->send_request(address, Role::Relay, {.target = "/index"}, timeout,
+                         [&](TimePoint, const Result<HttpResponse>& response) {
+                           has_loaded = static_cast<bool>(response);
+                         });
+    return wait_until([&] { return has_loaded.has_value(); }) && *has_loaded;
+  }
+
   Address address{"127.0.0.1", 0};
 };
 
@@ -69,17 +86,48 @@ TEST_F(WebListenerTest, ClosesAWebSocketThatFloodsPings) {
   EXPECT_THAT(relay.close_reasons[0].message, HasSubstr("too many pings"));
 }
 
+TEST_F(WebListenerTest, SelectsBbrForAViewerWhateverTheDefault) {
+  const FileDescriptor probe(socket(AF_INET, SOCK_STREAM, 0));
+  if (setsockopt(probe.get(), IPPROTO_TCP, TCP_CONGESTION, "bbr", 3) != 0) GTEST_SKIP() << "no BBR";
+  const auto list_relay_sockets = [&] {
+    std::vector<int> descriptors;
+    for (int descriptor = 0; descriptor < 1024; ++descriptor) {
+      sockaddr_in local{};
+      socklen_t size = sizeof(local);
+      getsockname(descriptor, reinterpret_cast<sockaddr*>(&local), &size);
+      if (ntohs(local.sin_port) == relay.get_address().port) descriptors.push_back(descriptor);
+    }
+    return descriptors;
+  };
+  // An accepted socket inherits the listener's algorithm.
+  for (const int listener : list_relay_sockets())
+    setsockopt(listener, IPPROTO_TCP, TCP_CONGESTION, "reno", 4);
+  ASSERT_TRUE(connect_to_relay(viewer, TransportKind::WebSocket));
+  std::vector<std::string> algorithms;
+  for (const int descriptor : list_relay_sockets()) {
+    char name[16] = {};
+    socklen_t size = sizeof(name);
+    if (getsockopt(descriptor, IPPROTO_TCP, TCP_CONGESTION, name, &size) == 0)
+      algorithms.emplace_back(name);
+  }
+  EXPECT_THAT(algorithms, testing::UnorderedElementsAre("reno", "bbr"));
+}
+
 TEST_F(WebListenerTest, ReloadsTheVenueCertificateAndKeepsConnections) {
   const TemporaryDirectory directory;
   const WebListenerOptions options{address, directory / "web.crt", directory / "web.key"};
   EXPECT_THAT(relay.network->open_web_listener(options).error().message, HasSubstr("web.crt"));
-  ASSERT_TRUE(save_certified_key(cluster.create_credentials(Role::Relay).own,
+  const TestCluster authority;
+  ASSERT_TRUE(save_certified_key(authority.create_credentials(Role::Relay).own,
                                  options.certificate_path, options.private_key_path));
   address.port = *relay.network->open_web_listener(options);
 
-  Process browser(loop, {cluster.create_credentials(Role::Operator)});
-  browser.network->open_connection(get_monotonic_time(), address, TransportKind::WebSocket,
-                                   Role::Relay);
+  EXPECT_FALSE(load_page_as_browser(cluster));
+
+  // A native client trusts only the cluster CA, and is a viewer on this port whatever its role.
+  Process client(loop, {cluster.create_credentials(Role::Operator)});
+  client.network->open_connection(get_monotonic_time(), address, TransportKind::WebSocket,
+                                  Role::Relay);
   ASSERT_TRUE(wait_until([&] { return !relay.peers.empty(); }));
   EXPECT_EQ(relay.peers.at(relay.last_connection).role, Role::Viewer);
 
@@ -87,18 +135,16 @@ TEST_F(WebListenerTest, ReloadsTheVenueCertificateAndKeepsConnections) {
   const CertifiedKey renewed = new_authority.create_credentials(Role::Relay).own;
   ASSERT_TRUE(write_file(options.certificate_path, as_byte_span(renewed.certificate_pem)));
   loop.run_for(700ms);
-  EXPECT_TRUE(send_request(viewer, address, {.target = "/index"}))
-      << "while the key does not match";
+  EXPECT_TRUE(load_page_as_browser(authority)) << "while the key does not match";
 
   ASSERT_TRUE(write_file(options.private_key_path, as_byte_span(renewed.private_key_pem)));
-  Process new_browser(loop, {new_authority.create_credentials(Role::Viewer)});
   const TimePoint deadline = get_monotonic_time() + timeout;
-  while (!send_request(new_browser, address, {.target = "/index"})) {
+  while (!load_page_as_browser(new_authority)) {
     ASSERT_LT(get_monotonic_time(), deadline);
     loop.run_for(50ms);
   }
   relay.send_text("media");
-  EXPECT_TRUE(wait_until([&] { return !browser.messages.empty(); }));
+  EXPECT_TRUE(wait_until([&] { return !client.messages.empty(); }));
 }
 
 }  // namespace

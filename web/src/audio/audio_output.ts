@@ -1,4 +1,4 @@
-import { readClockMs } from "../clock";
+import { toClockMs } from "../clock";
 import type { AudioCommand } from "../messages";
 import workletUrl from "./audio_worklet?worker&url";
 
@@ -42,7 +42,7 @@ export class AudioOutput {
   setPlayoutOffset(playoutOffsetMs: number): void {
     const { contextTime, performanceTime } = this.context.getOutputTimestamp();
     if (!contextTime || !performanceTime) return;
-    const outputTimeMs = readClockMs() + performanceTime - performance.now();
+    const outputTimeMs = toClockMs(performanceTime);
     this.postCommand({
       type: "setPlayoutOffset",
       offsetMs: outputTimeMs + playoutOffsetMs - 1000 * contextTime,

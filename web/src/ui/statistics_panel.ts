@@ -41,6 +41,7 @@ export class StatisticsPanel {
       "Decode time": `${status.decodeMs.toFixed(1)} ms`,
       "Round trip": `${status.roundTripMs.toFixed(0)} ms`,
       Relay: status.relay,
+      Transport: status.transport,
       "Standby relays": String(status.standbyCount),
     });
     this.frames = [];

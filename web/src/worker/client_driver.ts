@@ -1,23 +1,29 @@
 import { readClockMs } from "../clock";
 import { CoreModule } from "../core_module";
-import { POINT_SIZE } from "../messages";
 import type {
   AudioCommand,
   ClientStatus,
+  DecodedPoints,
+  DecodeRequest,
+  DecodeResult,
   StageState,
+  StartCommand,
   WorkerCommand,
   WorkerEvent,
 } from "../messages";
-import { SocketSet, type SocketHandler } from "./socket_set";
+import { ConnectionSet, type ConnectionHandler } from "./connection_set";
 
 const STATUS_INTERVAL_MS = 100;
 /** Exceeds the display gate's capacity. A page that stops running gets no further frames. */
 const MAX_LENT_BUFFER_COUNT = 16;
 
-/** Runs the C++ ViewerClient and decoder on WebSockets and timers. */
-export class ClientDriver implements SocketHandler {
+/** Runs the C++ ViewerClient on the browser's connections and timers. Another worker decodes. */
+export class ClientDriver implements ConnectionHandler {
   private core!: CoreModule;
-  private readonly sockets = new SocketSet(this);
+  private connections!: ConnectionSet;
+  private decoderPort!: MessagePort;
+  /** The result of the last decode, until it is published. */
+  private decodedPoints?: DecodedPoints;
   private readonly freeBuffers: ArrayBuffer[] = [];
   private lentBufferCount = 0;
   private audioPort?: MessagePort;
@@ -30,7 +36,12 @@ export class ClientDriver implements SocketHandler {
   async handleCommand(command: WorkerCommand): Promise<void> {
     switch (command.type) {
       case "start":
-        await this.startClient(command.module, command.ticket, command.stage);
+        await this.startClient(command);
+        break;
+      case "attachChannel":
+      case "offerSrtp":
+      case "peerFailed":
+        this.connections.handlePeerEvent(command);
         break;
       case "switchStage":
         this.core.exports.switchStage(...this.core.writeTexts(command.stage));
@@ -63,8 +74,13 @@ export class ClientDriver implements SocketHandler {
     this.publishMedia();
   }
 
-  handleMessage(id: number, message: Uint8Array): void {
-    this.core.exports.handleMessage(id, this.core.writeBytes(message), message.length);
+  handleMessage(id: number, message: Uint8Array, arrivalTimeMs: number): void {
+    this.core.exports.handleMessage(
+      id,
+      this.core.writeBytes(message),
+      message.length,
+      arrivalTimeMs,
+    );
     this.publishMedia();
   }
 
@@ -73,19 +89,21 @@ export class ClientDriver implements SocketHandler {
     this.publishMedia();
   }
 
-  private async startClient(
-    module: WebAssembly.Module,
-    ticket: string,
-    stage: string,
-  ): Promise<void> {
+  private async startClient(command: StartCommand): Promise<void> {
+    const { module, origin, ticket, stage, peerPort } = command;
     const readText = (pointer: number): string => this.core.readText(pointer);
+    this.connections = new ConnectionSet(this, new URL(origin).protocol, peerPort);
+    this.decoderPort = command.decoderPort;
+    this.decoderPort.onmessage = ({ data }: MessageEvent<DecodeResult>) => this.finishDecode(data);
     this.core = await CoreModule.instantiate(module, {
       readClock: readClockMs,
-      openSocket: (id, address) => this.sockets.openSocket(id, readText(address)),
+      openConnection: (id, address, isDatagram) =>
+        this.connections.openConnection(id, readText(address), isDatagram === 1),
       sendMessage: (id, message, size) =>
-        this.sockets.sendMessage(id, this.core.viewBytes(message, size)),
-      closeSocket: (id) => this.sockets.closeSocket(id),
-      getQueuedSize: (id) => this.sockets.getQueuedSize(id),
+        this.connections.findConnection(id)?.sendMessage(this.core.viewBytes(message, size)),
+      closeConnection: (id) => this.connections.closeConnection(id),
+      getQueuedSize: (id) => this.connections.findConnection(id)?.getQueuedSize() ?? 0,
+      startDecode: (job, size) => this.startDecode(this.core.viewBytes(job, size).slice()),
       publishFrame: this.publishFrame.bind(this),
       publishAudio: (sourceId, captureTimeMs, pointer, size) => {
         const payload = this.core.viewBytes(pointer, size).slice();
@@ -96,9 +114,9 @@ export class ClientDriver implements SocketHandler {
       addStatusStage: (name, state) =>
         this.status.stages?.push({ name: readText(name), state: readText(state) as StageState }),
     });
-    const texts = this.core.writeTexts(location.origin, ticket, stage);
-    if (!this.core.exports.startClient(...texts, Math.random() * 2 ** 32)) {
-      throw new Error(`origin ${location.origin} is not an HTTP or HTTPS origin`);
+    const texts = this.core.writeTexts(origin, ticket, stage);
+    if (!this.core.exports.startClient(...texts, Math.random() * 2 ** 32, peerPort !== undefined)) {
+      throw new Error(`origin ${origin} is not an HTTP or HTTPS origin`);
     }
     setInterval(() => this.publishStatus(), STATUS_INTERVAL_MS);
   }
@@ -117,33 +135,31 @@ export class ClientDriver implements SocketHandler {
     this.timer = { handle, timeMs: Math.min(timeMs, nowMs + delayMs) };
   }
 
+  private startDecode(job: Uint8Array<ArrayBuffer>): void {
+    const buffer = this.freeBuffers.pop() ?? new ArrayBuffer(0);
+    this.decoderPort.postMessage({ job, buffer } satisfies DecodeRequest, [job.buffer, buffer]);
+  }
+
+  private finishDecode({ hasSucceeded, durationMs, points }: DecodeResult): void {
+    this.decodedPoints = points;
+    this.core.exports.handleDecodeResult(hasSucceeded, durationMs);
+    if (this.decodedPoints) this.freeBuffers.push(points.buffer);
+    this.publishMedia();
+  }
+
   private publishFrame(
     descriptionPointer: number,
     descriptionSize: number,
-    pointsPointer: number,
-    pointCount: number,
-    voxelSize: number,
     captureTimeMs: number,
     localCaptureTimeMs: number,
     layerCount: number,
   ): void {
-    const points = this.core.viewBytes(pointsPointer, pointCount * POINT_SIZE);
-    let buffer = this.freeBuffers.pop();
-    if (!buffer || buffer.byteLength < points.length)
-      buffer = new ArrayBuffer(1.25 * points.length);
-    new Uint8Array(buffer).set(points);
+    const points = this.decodedPoints as DecodedPoints;
+    this.decodedPoints = undefined;
     ++this.lentBufferCount;
     const description = this.core.viewBytes(descriptionPointer, descriptionSize).slice();
-    const frame = {
-      description,
-      buffer,
-      pointCount,
-      voxelSize,
-      captureTimeMs,
-      localCaptureTimeMs,
-      layerCount,
-    };
-    this.postEvent({ type: "frame", frame }, [buffer]);
+    const frame = { ...points, description, captureTimeMs, localCaptureTimeMs, layerCount };
+    this.postEvent({ type: "frame", frame }, [points.buffer]);
     if (this.status.state !== "playing") queueMicrotask(() => this.publishStatus());
   }
 

@@ -1,0 +1,17 @@
+#pragma once
+
+#include <atomic>
+#include <cstdint>
+
+namespace voxcast {
+
+// Datagrams that were lost on this machine, summed over the sockets of any number of threads.
+struct UdpCounters {
+  // Rejected by the kernel, or beyond both the send buffer and the socket's backlog.
+  std::atomic<std::uint64_t> send_error_count = 0;
+  // The kernel's count of receive-buffer overflows, which includes the handshakes that a saturated
+  // thread's socket filter drops. It lags by up to a second.
+  std::atomic<std::uint64_t> receive_drop_count = 0;
+};
+
+}  // namespace voxcast

@@ -1,0 +1,14 @@
+#pragma once
+
+#include "security/openssl.h"
+
+// Lets one TCP port, such as 443, present the venue's certificate to browsers and the cluster
+// certificate to native clients, which identify themselves by an ALPN protocol (RFC 7301).
+namespace voxcast {
+
+void offer_cluster_protocol(SSL_CTX& client_context);
+// Makes web_context present the certificate of cluster_context, which must outlive its handshakes,
+// to a client that offers the protocol. No client certificate is requested.
+void accept_cluster_protocol(SSL_CTX& web_context, SSL_CTX& cluster_context);
+
+}  // namespace voxcast

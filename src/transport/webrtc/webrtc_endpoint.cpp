@@ -1,0 +1,152 @@
+#include "transport/webrtc/webrtc_endpoint.h"
+
+#include <unordered_map>
+
+#include "core/byte_reader.h"
+#include "core/random.h"
+#include "transport/connection_limits.h"
+#include "transport/webrtc/stun.h"
+#include "transport/webrtc/webrtc_session.h"
+
+namespace voxcast {
+namespace {
+
+constexpr Duration channel_handshake_interval = 50ms;
+
+// The handler may close connections, so no iterator or reference is used after calling it.
+class IceLiteEndpoint final : public WebRtcEndpoint {
+ public:
+  IceLiteEndpoint(std::shared_ptr<const DtlsContext> context, DatagramSink& sink,
+                  ConnectionId first_connection_id)
+      : context_(std::move(context)),
+        sink_(sink),
+        next_connection_(first_connection_id),
+        acceptor_(*context_, sink, DtlsFraming::WebRtc) {}
+
+  void set_handler(ConnectionHandler& handler) override { handler_ = &handler; }
+
+  void handle_datagram(TimePoint now, const SocketAddress& source, ByteSpan datagram) override {
+    if (!handler_ || !is_webrtc_datagram(datagram)) return;
+    if (datagram[0] == stun_first_byte) {
+      if (!acceptor_.admit_hello(now, get_source_prefix(source))) return;
+      const Bytes response = make_binding_response(datagram, source);
+      if (!response.empty()) sink_.send_datagram(source, response);
+    } else if (const auto entry = connections_.find(source); entry != connections_.end()) {
+      handle_session_datagram(now, entry->second, datagram);
+    } else if (datagram.size() <= WebRtcSession::max_received_datagram_size) {
+      acceptor_.handle_datagram(
+          now, source,
+          {DatagramType::Handshake, hash_address(source), get_handshake_message_index(datagram)},
+          datagram);
+    }
+  }
+
+  void send_message(ConnectionId connection, std::span<const ByteSpan> parts) override {
+    const auto entry = sessions_.find(connection);
+    if (entry != sessions_.end()) entry->second.send_message(parts);
+  }
+
+  void close_connection(ConnectionId connection) override {
+    const auto entry = sessions_.extract(connection);
+    if (!entry) return;
+    WebRtcSession& session = entry.mapped();
+    session.send_close_alert();
+    connections_.erase(session.get_peer_address());
+    session_quota_.release_slot(get_source_prefix(session.get_peer_address()));
+  }
+
+  void handle_timeout(TimePoint now) override {
+    if (now >= next_handshake_time_) {
+      std::erase_if(opening_connections_, [&](ConnectionId connection) {
+        const auto entry = sessions_.find(connection);
+        return entry == sessions_.end() || !entry->second.continue_handshake(now);
+      });
+      next_handshake_time_ =
+          opening_connections_.empty() ? no_timeout : now + channel_handshake_interval;
+    }
+    for (auto& handshake : acceptor_.handle_timeout(now)) accept_session(now, std::move(handshake));
+    if (now >= next_tick_time_) tick_sessions(now);
+  }
+
+  TimePoint get_next_timeout() const override {
+    return std::min({next_tick_time_, next_handshake_time_, acceptor_.get_next_timeout()});
+  }
+
+ private:
+  // Identifies a handshake. The key keeps a client from colliding with another one's on purpose.
+  DatagramSessionId hash_address(const SocketAddress& address) const {
+    std::uint64_t hash = mix_bits(hash_key_ ^ address.port);
+    for (ByteReader reader(address.ip); !reader.is_complete();) {
+      hash = mix_bits(hash ^ reader.read<std::uint64_t>());
+    }
+    return static_cast<DatagramSessionId>(hash);
+  }
+
+  void accept_session(TimePoint now, DtlsAcceptor::AcceptedSession handshake) {
+    const SocketAddress address = handshake.parameters.peer_address;
+    if (!session_quota_.acquire_slot(get_source_prefix(address))) {
+      return WebRtcSession(now, std::move(handshake), sink_).send_close_alert();
+    }
+    const ConnectionId connection = next_connection_++;
+    connections_[address] = connection;
+    sessions_.try_emplace(connection, now, std::move(handshake), sink_)
+        .first->second.continue_handshake(now);
+    opening_connections_.push_back(connection);
+    next_handshake_time_ = std::min(next_handshake_time_, now + channel_handshake_interval);
+    next_tick_time_ = std::min(next_tick_time_, now + transport_tick_interval);
+    handler_->handle_connected(now, connection, {.address = to_address(address)});
+  }
+
+  void handle_session_datagram(TimePoint now, ConnectionId connection, ByteSpan datagram) {
+    WebRtcSession& session = sessions_.at(connection);
+    const std::vector<Bytes> messages = session.handle_datagram(now, datagram);
+    const bool is_closed = session.is_closed();
+    for (const Bytes& message : messages) {
+      if (sessions_.contains(connection)) handler_->handle_message(now, connection, message);
+    }
+    if (is_closed) report_closed(now, connection, make_peer_close_error());
+  }
+
+  void tick_sessions(TimePoint now) {
+    next_tick_time_ = sessions_.empty() ? no_timeout : now + transport_tick_interval;
+    std::vector<ConnectionId> idle_connections;
+    for (auto& [connection, session] : sessions_) {
+      session.handle_tick();
+      if (now - session.get_last_receive_time() >= transport_idle_timeout) {
+        idle_connections.push_back(connection);
+      }
+    }
+    for (const ConnectionId connection : idle_connections) {
+      report_closed(now, connection, make_idle_timeout_error());
+    }
+  }
+
+  void report_closed(TimePoint now, ConnectionId connection, const Error& reason) {
+    if (!sessions_.contains(connection)) return;
+    close_connection(connection);
+    handler_->handle_closed(now, connection, reason);
+  }
+
+  std::shared_ptr<const DtlsContext> context_;
+  DatagramSink& sink_;
+  ConnectionHandler* handler_ = nullptr;
+  ConnectionId next_connection_;
+  std::uint64_t hash_key_ = generate_random_number<std::uint64_t>();
+  DtlsAcceptor acceptor_;
+  std::unordered_map<ConnectionId, WebRtcSession> sessions_;
+  std::map<SocketAddress, ConnectionId> connections_;
+  std::vector<ConnectionId> opening_connections_;  // Their data channel may not be open yet.
+  SourceQuota session_quota_{max_session_count};
+  TimePoint next_handshake_time_ = no_timeout;
+  TimePoint next_tick_time_ = no_timeout;
+};
+
+}  // namespace
+
+std::unique_ptr<WebRtcEndpoint> WebRtcEndpoint::create(std::shared_ptr<const DtlsContext> context,
+                                                       DatagramSink& sink,
+                                                       ConnectionId first_connection_id) {
+  return std::make_unique<IceLiteEndpoint>(std::move(context), sink, first_connection_id);
+}
+
+}  // namespace voxcast

@@ -1,0 +1,28 @@
+/** Decodes frames, so that the client's worker is always free to timestamp packets. */
+import { CoreModule } from "../core_module";
+import { POINT_SIZE, type DecodeRequest, type DecodeResult, type DecoderSetup } from "../messages";
+
+async function serveRequests({ module, port }: DecoderSetup): Promise<void> {
+  let points: Uint8Array;
+  let voxelSize = 0;
+  const core: CoreModule = await CoreModule.instantiate(module, {
+    publishPoints: (pointer, pointCount, frameVoxelSize) => {
+      points = core.viewBytes(pointer, pointCount * POINT_SIZE);
+      voxelSize = frameVoxelSize;
+    },
+  });
+
+  port.onmessage = ({ data: { job, buffer } }: MessageEvent<DecodeRequest>) => {
+    const startTimeMs = performance.now();
+    points = new Uint8Array();
+    const hasSucceeded = core.exports.decodeFrame(core.writeBytes(job), job.length) === 1;
+    if (buffer.byteLength < points.length) buffer = new ArrayBuffer(1.25 * points.length);
+    new Uint8Array(buffer).set(points);
+    const pointCount = points.length / POINT_SIZE;
+    const durationMs = performance.now() - startTimeMs;
+    const result = { hasSucceeded, durationMs, points: { buffer, pointCount, voxelSize } };
+    port.postMessage(result satisfies DecodeResult, [buffer]);
+  };
+}
+
+self.onmessage = ({ data }: MessageEvent<DecoderSetup>) => serveRequests(data).catch(reportError);

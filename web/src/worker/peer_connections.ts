@@ -1,0 +1,100 @@
+import type { PeerEvent, PeerRequest } from "../messages";
+import { findAudioPayloadType, writeAnswer, type RelayDescription } from "./session_description";
+
+interface Peer {
+  request: AbortController;
+  connection?: RTCPeerConnection;
+}
+
+/** Firefox hands audio frames to a worker up to 300 ms late, so it stays on the data channel. */
+function canReadSrtp(): boolean {
+  return "RTCRtpScriptTransform" in self && !navigator.userAgent.includes("Firefox/");
+}
+
+/**
+ * Opens WebRTC connections for the client's worker, since only a window may. Their data channels
+ * and frames go to the worker, so no message passes through this thread.
+ */
+export class PeerConnections {
+  /** The worker sends each PeerRequest to this port. */
+  readonly requestPort: MessagePort;
+  private readonly peers = new Map<number, Peer>();
+  /**
+   * By origin, and only while the last attempt with it succeeded. An unreachable relay therefore
+   * costs a request instead of a connection, of which Chromium allows 500 until it collects them.
+   */
+  private readonly descriptions = new Map<string, RelayDescription>();
+
+  constructor(private readonly worker: Worker) {
+    const { port1, port2 } = new MessageChannel();
+    this.requestPort = port2;
+    port1.onmessage = ({ data: request }: MessageEvent<PeerRequest>) => {
+      if (request.type === "closePeer") return this.closePeer(request.id);
+      this.openPeer(request.id, request.relayOrigin).catch(() => this.reportFailure(request.id));
+    };
+    // A browser discards a page's connections silently, and the relay would keep its seat for 30 s.
+    addEventListener("pagehide", this.closeAllPeers);
+  }
+
+  stopServing(): void {
+    removeEventListener("pagehide", this.closeAllPeers);
+    this.closeAllPeers();
+  }
+
+  private readonly closeAllPeers = (): void => {
+    for (const id of this.peers.keys()) this.closePeer(id);
+  };
+
+  private async openPeer(id: number, origin: string): Promise<void> {
+    const peer: Peer = { request: new AbortController() };
+    this.peers.set(id, peer);
+    const relay = await this.takeDescription(origin, peer.request.signal);
+    if (peer.request.signal.aborted) return;
+
+    const connection = new RTCPeerConnection({ bundlePolicy: "max-bundle" });
+    peer.connection = connection;
+    connection.onconnectionstatechange = () => {
+      if (connection.connectionState === "connected") this.descriptions.set(origin, relay);
+      if (connection.connectionState === "failed") this.reportFailure(id);
+    };
+    if (canReadSrtp()) {
+      // Chromium bypasses a transform that is set in a later task.
+      const { receiver } = connection.addTransceiver("audio", { direction: "recvonly" });
+      receiver.transform = new RTCRtpScriptTransform(this.worker, { id });
+    }
+    // Unused, but it raises the receive buffer of Chromium's socket from 128 KiB to 2 MiB.
+    connection.addTransceiver("video", { direction: "recvonly" });
+    const options = { negotiated: true, id: 0, ordered: false, maxRetransmits: 0 };
+    const channel = connection.createDataChannel("", options);
+    // A channel is transferable only in the task that created it.
+    this.postEvent({ type: "attachChannel", id, channel }, [channel]);
+
+    await connection.setLocalDescription();
+    const offer = connection.localDescription?.sdp ?? "";
+    if (canReadSrtp()) {
+      this.postEvent({ type: "offerSrtp", id, payloadType: findAudioPayloadType(offer) }, []);
+    }
+    await connection.setRemoteDescription({ type: "answer", sdp: writeAnswer(offer, relay) });
+  }
+
+  private async takeDescription(origin: string, signal: AbortSignal): Promise<RelayDescription> {
+    const description = this.descriptions.get(origin);
+    this.descriptions.delete(origin);
+    return description ?? (await fetch(`${origin}/webrtc`, { signal })).json();
+  }
+
+  private closePeer(id: number): void {
+    const peer = this.peers.get(id);
+    this.peers.delete(id);
+    peer?.request.abort();
+    peer?.connection?.close();
+  }
+
+  private reportFailure(id: number): void {
+    this.postEvent({ type: "peerFailed", id }, []);
+  }
+
+  private postEvent(event: PeerEvent, transfer: Transferable[]): void {
+    this.worker.postMessage(event, transfer);
+  }
+}
