@@ -6,11 +6,14 @@
 namespace voxcast {
 namespace {
 
+double get_luma(const Point& point) {
+  return 0.2126 * point.color.red + 0.7152 * point.color.green + 0.0722 * point.color.blue;
+}
+
 void add_squared_errors(const Point& first, const Point& second, double weight, Distortion& sums) {
   const double red = first.color.red - second.color.red,
                blue = first.color.blue - second.color.blue;
-  const double luma =
-      0.2126 * red + 0.7152 * (first.color.green - second.color.green) + 0.0722 * blue;
+  const double luma = get_luma(first) - get_luma(second);
   const double cb = (blue - luma) / 1.8556, cr = (red - luma) / 1.5748;
   const double x = first.x - second.x, y = first.y - second.y, z = first.z - second.z;
   sums.geometry += weight * (x * x + y * y + z * z);
@@ -45,9 +48,9 @@ PointCloud to_points(const std::vector<Voxel>& voxels) {
   return points;
 }
 
-Distortion measure_distortion(const std::vector<Voxel>& voxels, const PointCloud& points) {
-  const PointCloud expected = sort_points(to_points(voxels));
-  const PointCloud actual = sort_points(points);
+Distortion measure_distortion(const PointCloud& original, const PointCloud& decoded) {
+  const PointCloud expected = sort_points(original);
+  const PointCloud actual = sort_points(decoded);
   if (actual.size() == expected.size()) {
     // With exact geometry, sorting pairs the points without a search.
     Distortion distortion;
@@ -60,6 +63,22 @@ Distortion measure_distortion(const std::vector<Voxel>& voxels, const PointCloud
                    backward = measure_direction(actual, expected);
   return {std::max(forward.geometry, backward.geometry), std::max(forward.luma, backward.luma),
           std::max(forward.chroma, backward.chroma)};
+}
+
+double measure_flicker(std::span<const PointCloud, 2> originals,
+                       std::span<const PointCloud, 2> decoded) {
+  const PointIndex original_index(originals[0]), first_index(decoded[0]), second_index(decoded[1]);
+  double sum = 0, count = 0;
+  for (const Point& point : originals[1]) {
+    const NearestPoint previous = original_index.find_nearest(point);
+    const double original_change = get_luma(point) - get_luma(originals[0][previous.index]);
+    if (previous.squared_distance > 0 || std::abs(original_change) > 2) continue;
+    const double decoded_change = get_luma(decoded[1][second_index.find_nearest(point).index]) -
+                                  get_luma(decoded[0][first_index.find_nearest(point).index]);
+    sum += std::pow(decoded_change - original_change, 2);
+    ++count;
+  }
+  return sum / std::max(count, 1.0);
 }
 
 double to_psnr_db(double mean_squared_error) {

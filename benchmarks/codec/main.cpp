@@ -1,18 +1,15 @@
 // Measures the codec and Draco on the same shuffled voxels; see docs/performance/codec.md.
 
 #include <fmt/core.h>
-#include <hwy/targets.h>
 #include <tbb/global_control.h>
 #include <tbb/parallel_for.h>
 #include <CLI/CLI.hpp>
 #include <nlohmann/json.hpp>
 
-#include "codec/voxelize.h"
 #include "core/enum_names.h"
 #include "core/random.h"
 #include "formats/ply.h"
 #include "formats/ply_sequence_writer.h"
-#include "formats/vxc_grid.h"
 #include "measurement.h"
 #include "runtime/file.h"
 
@@ -32,37 +29,6 @@ struct Options {
   std::optional<int> quality;
   bool has_prefixes = false, skips_draco = false, is_json = false;
 };
-
-VoxelFrames read_frames(const Options& options) {
-  const auto get_value = [](auto result) {
-    if (!result) throw std::runtime_error(result.error().message);
-    return *std::move(result);
-  };
-  std::vector<PointCloud> clouds;
-  VoxelSizeEstimator estimator;
-  for (const std::filesystem::path& path : get_value(list_ply_files(options.inputs))) {
-    estimator.add_cloud(clouds.emplace_back(get_value(read_ply_file(path)).points));
-  }
-  // The cloud starts in the grid's first 1024^3 voxels, because Draco pays for unused high bits.
-  VoxelGrid grid{{HUGE_VAL, HUGE_VAL, HUGE_VAL}, estimator.estimate_voxel_size()};
-  const double alignment = 1024 * grid.voxel_size;
-  for (const PointCloud& cloud : clouds) {
-    for (const Point& point : cloud) {
-      for (int axis = 0; const float coordinate : {point.x, point.y, point.z}) {
-        grid.origin[axis] =
-            std::min(grid.origin[axis], std::floor(coordinate / alignment) * alignment);
-        ++axis;
-      }
-    }
-  }
-  VoxelFrames frames;
-  for (const PointCloud& cloud : clouds) {
-    frames.push_back(voxelize_points(cloud, grid).voxels);
-    if (frames.back().size() < cloud.size())
-      throw std::runtime_error("the frames span more than 65536 voxels");
-  }
-  return frames;
-}
 
 VoxelFrames generate_frames(Options options) {
   const auto motion = parse_enum<Motion>(motion_names, options.motion);
@@ -96,26 +62,18 @@ void print_report(const Metrics& voxcast, const Metrics& draco,
       fmt::print("{:8.2f}", draco.at(name) / value);
     fmt::print("\n");
   }
-  if (prefixes.empty()) return;
-  fmt::print("\nlayers");
-  for (const auto& [name, value] : prefixes[0]) fmt::print("  {}", name);
-  for (int layer_count = 0; const Metrics& prefix : prefixes) {
-    fmt::print("\n{:6}", ++layer_count);
-    for (const auto& [name, value] : prefix)
-      fmt::print("  {:{}.{}f}", value, name.size(), value < 100 ? 2 : 0);
-  }
-  fmt::print("\n");
+  if (!prefixes.empty()) print_metrics_table("layers", prefixes);
 }
 
 void run_benchmark(const Options& options) {
-  VoxelFrames frames = options.inputs.empty() ? generate_frames(options) : read_frames(options);
+  VoxelFrames frames =
+      options.inputs.empty() ? generate_frames(options) : read_voxel_frames(options.inputs);
   if (!options.save_directory.empty()) save_frames(frames, options.save_directory);
   for (std::vector<Voxel>& voxels : frames) {
     if (voxels.empty()) throw std::runtime_error("a frame has no points");
     Random(1).shuffle_range(voxels);
   }
-  hwy::DisableTargets((options.simd_bits < 512 ? HWY_AVX3 | HWY_AVX3_DL : 0) |
-                      (options.simd_bits < 256 ? HWY_AVX2 : 0));
+  limit_simd_width(options.simd_bits);
   const tbb::global_control thread_limit(tbb::global_control::max_allowed_parallelism,
                                          options.thread_count);
   FrameEncoderOptions encoder_options{
@@ -167,6 +125,7 @@ int main(int argument_count, char** arguments) try {
   app.add_option("--samples", options.scene.points_per_frame)->check(CLI::PositiveNumber);
   app.add_option("--frames", options.frame_count)->check(CLI::PositiveNumber);
   app.add_option("--seed", options.scene.seed);
+  app.add_flag("--printed-fabric", options.scene.has_printed_fabric);
   app.add_flag("--noise-free", options.is_noise_free);
   app.add_option("--unfused", options.unfused_voxel_size_m,
                  "Voxelize the samples at this size in meters, without fusion")

@@ -2,7 +2,10 @@
 
 #include <algorithm>
 #include <chrono>
+#include <cmath>
+#include <filesystem>
 #include <map>
+#include <stdexcept>
 #include <string>
 
 #include "codec/frame_encoder.h"
@@ -21,6 +24,19 @@ double measure_milliseconds(const auto& work) {
       .count();
 }
 
+auto get_or_throw(auto result) {
+  if (!result) throw std::runtime_error(result.error().message);
+  return *std::move(result);
+}
+
+// Numbers the rows from 1.
+void print_metrics_table(std::string_view index_name, const std::vector<Metrics>& rows);
+
+void limit_simd_width(int bit_count);
+
+// inputs are PLY files, or directories of them.
+VoxelFrames read_voxel_frames(std::span<const std::filesystem::path> inputs);
+
 // Mean squared errors between nearest neighbors, each the larger of the two directions.
 struct Distortion {
   double geometry = 0, luma = 0, chroma = 0;
@@ -28,8 +44,17 @@ struct Distortion {
 
 PointCloud to_points(const std::vector<Voxel>& voxels);
 
+Distortion measure_distortion(const PointCloud& original, const PointCloud& decoded);
+
 // points is in voxel units.
-Distortion measure_distortion(const std::vector<Voxel>& voxels, const PointCloud& points);
+inline Distortion measure_distortion(const std::vector<Voxel>& voxels, const PointCloud& points) {
+  return measure_distortion(to_points(voxels), points);
+}
+
+// Returns the mean squared change of the luma error between two consecutive frames, over the
+// original points whose position is constant and whose luma changes by at most 2.
+double measure_flicker(std::span<const PointCloud, 2> originals,
+                       std::span<const PointCloud, 2> decoded);
 
 double to_psnr_db(double mean_squared_error);
 

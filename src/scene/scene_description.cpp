@@ -18,7 +18,8 @@ SceneDescription make_demo_scene(std::uint64_t seed) {
                         .scene_cut = true,
                         .particle_fraction = 0.03},
                        {.at_s = 56, .motion = Motion::Dance, .particle_fraction = 0.03}},
-          .loop_duration_s = 64};
+          .loop_duration_s = 64,
+          .has_printed_fabric = true};
 }
 
 }  // namespace voxcast

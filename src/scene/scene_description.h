@@ -59,6 +59,9 @@ struct SceneDescription {
   std::array<double, 3> volume_m = {4, 4, 3};  // Width (x), depth (z) and height (y).
   SensorModel sensor = typical_sensor;
   std::vector<SensorModel> rig_sensors;  // Entry i, if present, replaces sensor for rig i.
+  // Gives clothes as much color detail as real ones. Off in scenarios, whose luma targets assume
+  // plain clothes; see journal/geometry-networks.md.
+  bool has_printed_fabric = false;
   bool operator==(const SceneDescription&) const = default;
 
   const SensorModel& get_sensor(std::size_t rig_index) const {

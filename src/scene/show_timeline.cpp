@@ -48,11 +48,12 @@ StageMesh ShowTimeline::build_mesh(ShowInstant instant) const {
   if (performer_count == 0) {
     BoneTransforms transforms;
     transforms.fill(RigidTransform::Identity());
-    mesh.appearances.push_back(draw_appearance(Random(description_.seed)));
+    mesh.appearances.push_back(draw_appearance(Random(description_.seed), false));
     for (const BodyPart& part : microphone_stand_) mesh.add_part(part, transforms);
   }
   for (int index = 0; index < performer_count; ++index) {
-    mesh.appearances.push_back(draw_appearance(get_performer_stream(instant.segment_index, index)));
+    mesh.appearances.push_back(draw_appearance(get_performer_stream(instant.segment_index, index),
+                                               description_.has_printed_fabric));
     const Pose pose = compute_blended_pose(instant, index);
     const BoneTransforms transforms = compute_bone_transforms(pose);
     for (const BodyPart& part : bodies_[mesh.appearances.back().has_long_hair]) {

@@ -1,100 +1,122 @@
-// Prints src/codec/entropy/trained_occupancy_models.inc. The tables are part of the bitstream
-// format: new tables need a new bitstream_version.
+// Trains the networks in src/codec/geometry/models on generated clouds. New weights need a new
+// bitstream version.
 
-#include <memory>
+#include <filesystem>
+#include <map>
 
 #include <fmt/format.h>
+#include <fmt/os.h>
+#include <CLI/CLI.hpp>
 
-#include "core/bytes.h"
-#include "model_fitting.h"
+#include "codec/geometry/networks.h"
 #include "training_clouds.h"
+#include "training_samples.h"
 
 namespace voxcast::codec {
 namespace {
 
-struct Example {
-  ContextCounts counts;
-  int model_index;
+using enum SurfaceKind;
+using enum NetworkRole;
+
+struct SampleSource {
+  SurfaceKind kind;
+  int level;
+  double share;
 };
 
-// Each model also gets a small share of the other examples, for content that differs from all.
-ContextCounts sum_examples(std::span<const Example> examples, int model_index) {
-  constexpr double foreign_weight = 0.001;
-  ContextCounts sums(occupancy_context_count);
-  for (const Example& example : examples) {
-    const double weight = example.model_index == model_index ? 1 : foreign_weight;
-    for (int context = 0; context < occupancy_context_count; ++context) {
-      for (int nibble = 0; nibble < 16; ++nibble)
-        sums[context][nibble] += weight * example.counts[context][nibble];
+struct ModelDefinition {
+  std::string name;
+  NetworkRole role;
+  std::vector<SampleSource> sources;
+  float occupied_weight = 1;
+};
+
+// clang-format off
+const ModelDefinition model_definitions[] = {
+    {"coder_smooth", Coder, {{Solid, 1, 0.9}, {Thin, 2, 0.1}}},
+    {"coder_detailed", Coder, {{Solid, 2, 0.45}, {Solid, 3, 0.2}, {Thin, 3, 0.1}, {Solid, 4, 0.08},
+                               {Fused, 4, 0.1}, {Fused, 5, 0.05}, {Fused, 6, 0.015}, {Fused, 8, 0.005}}},
+    {"coder_thin", Coder, {{Thin, 1, 1}}},
+    {"coder_fused", Coder, {{Fused, 1, 0.6}, {Fused, 2, 0.3}, {Fused, 3, 0.1}}},
+    {"coder_noisy", Coder, {{Noisy, 1, 0.7}, {Noisy, 2, 0.25}, {Noisy, 3, 0.05}}},
+    {"coder_depth_near", Coder, {{DepthNear, 1, 1}}},
+    {"coder_depth_far", Coder, {{DepthFar, 1, 1}}},
+    {"coder_depth_coarse", Coder, {{DepthFar, 2, 0.6}, {DepthFar, 3, 0.3}, {DepthFar, 4, 0.1}}},
+    {"upsampler_solid", Upsampler, {{Solid, 1, 1}}},
+    {"upsampler_thin", Upsampler, {{Thin, 1, 0.5}, {Fused, 1, 0.5}}},
+    {"upsampler_noisy", Upsampler, {{Noisy, 1, 0.3}, {DepthFar, 1, 0.5}, {DepthNear, 1, 0.2}}},
+    {"upsampler_level_2", Upsampler, {{Solid, 2, 0.6}, {Thin, 2, 0.13}, {Fused, 2, 0.2},
+                                      {DepthFar, 2, 0.05}, {Noisy, 2, 0.02}}},
+    {"upsampler_coarse", Upsampler, {{Solid, 3, 0.45}, {Fused, 3, 0.25}, {Solid, 4, 0.1},
+                                     {Fused, 4, 0.13}, {Fused, 5, 0.02}, {DepthFar, 3, 0.05}}},
+};
+// clang-format on
+
+class ModelTrainer {
+ public:
+  TrainedNetwork train_model(const ModelDefinition& model, std::size_t step_count) {
+    constexpr double sample_count = 6e6;
+    Random random = Random(1).derive_stream(model.name);
+    std::vector<TrainingSample> samples;
+    for (const auto& [kind, level, share] : model.sources) {
+      std::vector<Positions>& clouds = clouds_[kind];
+      if (clouds.empty()) clouds = generate_training_clouds(kind);
+      const SamplingOptions options{model.role, level, kind != DepthNear && kind != DepthFar,
+                                    static_cast<std::size_t>(share * sample_count / clouds.size())};
+      for (const Positions& cloud : clouds)
+        append_training_samples(cloud, options, random, samples);
     }
+    return train_network(std::move(samples),
+                         {get_layer_sizes(model), model.occupied_weight, step_count});
   }
-  return sums;
-}
 
-int find_best_model(const ContextCounts& counts, std::span<const ContextProbabilities> models) {
-  std::vector<double> bit_counts;
-  for (const ContextProbabilities& model : models)
-    bit_counts.push_back(compute_bit_count(counts, model));
-  return static_cast<int>(std::ranges::min_element(bit_counts) - bit_counts.begin());
-}
+ private:
+  static std::vector<int> get_layer_sizes(const ModelDefinition& model) {
+    if (model.role == Coder) return {CoderInputs::input_count, coder_unit_count, prefix_count};
+    if (model.sources[0].level == 1)
+      return {UpsamplerInputs::input_count, fine_unit_count, slot_count};
+    return {UpsamplerInputs::input_count, coarse_unit_counts[0], coarse_unit_counts[1], slot_count};
+  }
 
-std::vector<ContextProbabilities> train_spatial_models(TrainedOccupancyModels& trained) {
-  std::vector<Example> examples;
-  for (const TrainingCloud& cloud : generate_training_clouds()) {
-    auto [fine, coarse] = count_nibbles(cloud.voxels);
-    examples.push_back({std::move(fine), cloud.fine_model_index});
-    examples.push_back({std::move(coarse), cloud.coarse_model_index});
-  }
-  std::vector<ContextProbabilities> models(occupancy_model_count);
-  for (int iteration = 0; iteration < 8; ++iteration) {
-    for (int index = 0; index < occupancy_model_count; ++index) {
-      models[index] = estimate_probabilities(sum_examples(examples, index));
-    }
-    for (Example& example : examples) example.model_index = find_best_model(example.counts, models);
-  }
-  for (int index = 0; index < occupancy_model_count; ++index) {
-    fit_spatial_model(sum_examples(examples, index), trained.spatial[index]);
-    fmt::print(stderr, "model {}: {} examples\n", index,
-               std::ranges::count(examples, index, &Example::model_index));
-  }
-  return models;
-}
+  std::map<SurfaceKind, std::vector<Positions>> clouds_;
+};
 
-void train_temporal_model(std::span<const ContextProbabilities> models,
-                          TrainedOccupancyModels& trained) {
-  std::vector<TemporalSampleSet> sample_sets;
-  std::uint64_t seed = 9100;
-  for (const SensorModel& sensor : {typical_sensor, SensorModel{}}) {
-    for (const Motion motion : {Motion::Static, Motion::Sway, Motion::Walk, Motion::Dance}) {
-      const auto frames = generate_fused_frames(
-          {.seed = seed++, .segments = {{.motion = motion}}, .sensor = sensor}, 2);
-      for (const int level : {1, 2}) {
-        std::vector<TemporalSample> samples = collect_temporal_samples(frames[0], frames[1], level);
-        ContextCounts counts(occupancy_context_count);
-        for (const TemporalSample& sample : samples) ++counts[sample.context][sample.nibble];
-        sample_sets.push_back({std::move(samples), &models[find_best_model(counts, models)]});
-      }
-    }
-  }
-  fit_temporal_model(sample_sets, trained);
-}
-
-void print_bytes(ByteSpan bytes) {
-  constexpr std::size_t bytes_per_line = 400;
-  fmt::print("// Generated by train_occupancy_models: the bytes of a TrainedOccupancyModels.\n");
-  for (std::size_t offset = 0; offset < bytes.size(); offset += bytes_per_line) {
-    fmt::print(
-        "{},\n",
-        fmt::join(bytes.subspan(offset, std::min(bytes_per_line, bytes.size() - offset)), ","));
+void write_model(const std::filesystem::path& path, std::span<const std::int8_t> weights) {
+  constexpr std::size_t weights_per_line = 256;
+  auto file = fmt::output_file(path.string());
+  file.print("// Generated by train_geometry_models.\n");
+  for (std::size_t first = 0; first < weights.size(); first += weights_per_line) {
+    const auto line = weights.subspan(first, std::min(weights_per_line, weights.size() - first));
+    file.print("{},\n", fmt::join(line, ","));
   }
 }
 
 }  // namespace
 }  // namespace voxcast::codec
 
-int main() {
+int main(int argument_count, char** arguments) try {
   using namespace voxcast::codec;
-  const auto trained = std::make_unique<TrainedOccupancyModels>();
-  train_temporal_model(train_spatial_models(*trained), *trained);
-  print_bytes({reinterpret_cast<const std::uint8_t*>(trained.get()), sizeof(*trained)});
+  std::filesystem::path output_directory;
+  std::vector<std::string> names;
+  std::size_t step_count = 80'000;
+  std::map<std::string, const ModelDefinition*> models;
+  for (const ModelDefinition& model : model_definitions)
+    models[names.emplace_back(model.name)] = &model;
+  CLI::App app("Trains the codec's geometry networks on generated clouds");
+  app.add_option("DIRECTORY", output_directory, "Receives one NAME.inc file for each model")
+      ->required()
+      ->check(CLI::ExistingDirectory);
+  app.add_option("NAME", names, "Default: all models")->check(CLI::IsMember(names));
+  app.add_option("--steps", step_count, "Batches for each model")
+      ->check(CLI::Range(10, 10'000'000));
+  CLI11_PARSE(app, argument_count, arguments);
+  ModelTrainer trainer;
+  for (const std::string& name : names) {
+    const TrainedNetwork network = trainer.train_model(*models.at(name), step_count);
+    write_model(output_directory / (name + ".inc"), network.weights);
+    fmt::print(stderr, "{}: {:.4f} bits per node\n", name, network.bits_per_node);
+  }
+} catch (const std::exception& error) {
+  fmt::print(stderr, "train_geometry_models: {}\n", error.what());
+  return 1;
 }

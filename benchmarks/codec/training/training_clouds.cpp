@@ -3,19 +3,16 @@
 #include <algorithm>
 #include <cmath>
 
+#include "../scene_frames.h"
 #include "codec/voxelize.h"
 #include "core/random.h"
+#include "implicit_surfaces.h"
 
 namespace voxcast::codec {
 namespace {
 
-enum ModelIndex { Solid, Thin, Fused, FusedCrowd, Noisy, Sparse, FirstDepth };
-
-// Differs from the seeds of the benchmarks.
-constexpr std::uint64_t first_seed = 9000;
-
-std::vector<Voxel> voxelize(const PointCloud& points, double voxel_size) {
-  return voxelize_points(points, {{-8, -8, -8}, voxel_size}).voxels;
+Positions voxelize(const PointCloud& points, double voxel_size) {
+  return get_positions(voxelize_points(points, {{-8, -8, -8}, voxel_size}).voxels);
 }
 
 // Displaces points by a few millimeters, like the folds of real clothes.
@@ -98,43 +95,64 @@ PointCloud capture_depth_camera(std::uint64_t seed) {
   return points;
 }
 
+SceneDescription make_scene(std::uint64_t seed) {
+  constexpr Motion motions[] = {Motion::Static, Motion::Sway, Motion::Walk, Motion::Dance,
+                                Motion::SpinWithCloth};
+  return {.seed = seed, .segments = {{.motion = motions[seed % std::size(motions)]}}};
+}
+
+Positions capture_performer(std::uint64_t seed, int sample_count, double depth_noise_mm,
+                            double voxel_size) {
+  SceneDescription scene = make_scene(seed);
+  scene.points_per_frame = sample_count;
+  scene.sensor = {.depth_noise_mm = depth_noise_mm};
+  PointCloud points = capture_samples(scene, 0);
+  add_wrinkles(points, 0.001F * (seed % 4));
+  return voxelize(points, voxel_size);
+}
+
+Positions generate_cloud(SurfaceKind kind, std::uint64_t seed) {
+  Random random = Random(seed).derive_stream("cloud");
+  switch (kind) {
+    case SurfaceKind::Solid:
+      if (seed % 12 == 0)
+        return capture_performer(seed, 3'000'000, 0, random.draw_uniform(0.0028, 0.005));
+      return voxelize_random_figure(
+          seed, random.draw_uniform(0.7, 1.6),
+          seed % 4 == 1 ? Voxelization::Conservative : Voxelization::Sampled);
+    case SurfaceKind::Thin:
+      if (seed % 12 == 0) return capture_performer(seed, 3'000'000, 0, 0.002);
+      return voxelize_random_figure(seed, random.draw_uniform(1, 2.2), Voxelization::Thin);
+    case SurfaceKind::Fused: {
+      SceneDescription scene = make_scene(seed);
+      scene.segments[0].performer_count = seed % 3 == 0 ? 3 : 1;
+      scene.segments[0].particle_fraction = seed % 8 == 0 ? 0.03 : 0;
+      scene.sensor.depth_noise_mm = random.draw_uniform(0, 4);
+      if (seed % 7 == 0) scene.rig_count = 4, scene.points_per_frame = 100'000;
+      return get_positions(generate_fused_frames(scene, 1)[0]);
+    }
+    case SurfaceKind::Noisy: {
+      const int sample_count = static_cast<int>(random.draw_uniform(150'000, 900'000));
+      return seed % 4 == 0
+                 ? capture_performer(seed, sample_count, 0, random.draw_uniform(0.0005, 0.002))
+                 : capture_performer(seed, sample_count, random.draw_uniform(0.3, 2.8), 0.004);
+    }
+    case SurfaceKind::DepthNear:
+      return voxelize(capture_depth_camera(seed), random.draw_uniform(0.002, 0.005));
+    case SurfaceKind::DepthFar:
+      break;
+  }
+  return voxelize(capture_depth_camera(seed), random.draw_uniform(0.005, 0.011));
+}
+
 }  // namespace
 
-std::vector<TrainingCloud> generate_training_clouds() {
-  std::vector<TrainingCloud> clouds;
-  std::uint64_t seed = first_seed;
-  for (const float wrinkle_amplitude : {0.0F, 0.001F, 0.002F, 0.004F}) {
-    PointCloud points =
-        capture_samples({.seed = seed++,
-                         .segments = {{.motion = wrinkle_amplitude < 0.002F ? Motion::SpinWithCloth
-                                                                            : Motion::Walk}},
-                         .points_per_frame = 3'000'000,
-                         .sensor = {}},
-                        0);
-    add_wrinkles(points, wrinkle_amplitude);
-    clouds.push_back({voxelize(points, 0.004), Solid, Solid});
-    clouds.push_back({voxelize(points, 0.002), Thin, Solid});
-    Random random(seed);
-    random.shuffle_range(points);
-    points.resize(150'000 * (1 + seed % 4));
-    clouds.push_back({voxelize(points, 0.0012), Sparse, Sparse});
-    SceneDescription noisy_scene{.seed = seed++};
-    noisy_scene.sensor.depth_noise_mm = 1 + 400 * wrinkle_amplitude;
-    clouds.push_back({voxelize(capture_samples(noisy_scene, 0), 0.004), Noisy, Noisy});
-  }
-  for (const Motion motion :
-       {Motion::Static, Motion::Sway, Motion::Walk, Motion::Dance, Motion::SpinWithCloth}) {
-    for (const int performer_count : {1, 1, 3}) {
-      const SceneDescription scene{
-          .seed = seed++, .segments = {{.motion = motion, .performer_count = performer_count}}};
-      clouds.push_back(
-          {generate_fused_frames(scene, 1)[0], performer_count == 1 ? Fused : FusedCrowd, Thin});
-    }
-  }
-  for (int index = 0; index < 160; ++index) {
-    clouds.push_back({voxelize(capture_depth_camera(seed++), 0.002 * std::pow(1.0105, index)),
-                      FirstDepth + index / 40, FirstDepth + 4 + index / 80});
-  }
+std::vector<Positions> generate_training_clouds(SurfaceKind kind) {
+  // The seeds differ from those of the benchmarks.
+  const std::uint64_t first_seed = 9000 + 1000 * static_cast<int>(kind);
+  std::vector<Positions> clouds(kind == SurfaceKind::Fused || kind == SurfaceKind::Noisy ? 24 : 72);
+  for (std::size_t index = 0; index < clouds.size(); ++index)
+    clouds[index] = generate_cloud(kind, first_seed + index);
   return clouds;
 }
 

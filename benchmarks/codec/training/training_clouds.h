@@ -1,18 +1,19 @@
 #pragma once
 
-#include <vector>
-
-#include "../scene_frames.h"
+#include "../octree_levels.h"
 
 // Generated content for training. No real capture is used.
 namespace voxcast::codec {
 
-struct TrainingCloud {
-  std::vector<Voxel> voxels;
-  // The models that its finest level and its higher levels are first assigned to.
-  int fine_model_index, coarse_model_index;
+enum class SurfaceKind : std::uint8_t {
+  Solid,      // Closed surfaces without noise, like those of a downsampled studio capture.
+  Thin,       // The same with fewer voxels for their area, like a capture at its own resolution.
+  Fused,      // The output of fusion.
+  Noisy,      // Samples without fusion: noisy, or sparser than the voxels.
+  DepthNear,  // One depth camera, with voxels of 2 to 5 mm.
+  DepthFar,   // The same with voxels of 5 to 11 mm.
 };
 
-std::vector<TrainingCloud> generate_training_clouds();
+std::vector<Positions> generate_training_clouds(SurfaceKind kind);
 
 }  // namespace voxcast::codec

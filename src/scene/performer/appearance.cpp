@@ -50,6 +50,19 @@ float compute_fabric_shade(const Vector3& position) {
   return 0.89F + 0.08F * fold + 0.03F * weave;
 }
 
+// Brightness variation from an irregular print: motifs of about 3 cm with sharp outlines, on a
+// mottled ground. Warping the waves by each other keeps the print from repeating.
+[[gnu::always_inline]] inline float compute_print_shade(const Vector3& position) {
+  const float x = position.x(), y = position.y(), z = position.z();
+  const float first = compute_wave(19 * x + 7 * y - 11 * z + compute_wave(8.3F * y + 5.1F * z));
+  const float second = compute_wave(23 * y - 6 * x + 9 * z + compute_wave(7.1F * x - 6.7F * z));
+  const float third = compute_wave(21 * z + 13 * x - 10 * y + 0.4F * first);
+  const float motif = smooth_step(1.45F, 1.7F, first + second + third);
+  const float mottle =
+      compute_wave(53 * x - 31 * y + 41 * z + second) * compute_wave(59 * y + 29 * z + third);
+  return 0.72F + 0.34F * motif + 0.16F * mottle;
+}
+
 [[gnu::always_inline]] inline Rgb compute_shirt_color(const Appearance& appearance,
                                                       const Vector3& position) {
   const float horizontal = compute_wave(position.y() * appearance.pattern_frequency);
@@ -95,25 +108,23 @@ Rgb compute_face_color(const Appearance& appearance, const Vector3& position) {
   return color;
 }
 
-Rgb compute_torso_color(const Appearance& appearance, const Vector3& position) {
+Rgb compute_torso_color(const Appearance& appearance, const Vector3& position, float shade) {
   const float above_belt = position.y() - belt_height;
   const float belt_mask = compute_edge_mask(0.018F - std::abs(above_belt));
   const float buckle = compute_edge_mask(std::min(0.022F - std::abs(position.x()), position.z()));
   Rgb color = interpolate_linear(appearance.trousers, compute_shirt_color(appearance, position),
                                  compute_edge_mask(above_belt));
-  color = interpolate_linear<Rgb>(color * compute_fabric_shade(position),
-                                  interpolate_linear(to_rgb(0x3a271c), to_rgb(0xc9b47a), buckle),
-                                  belt_mask);
+  color = interpolate_linear<Rgb>(
+      color * shade, interpolate_linear(to_rgb(0x3a271c), to_rgb(0xc9b47a), buckle), belt_mask);
   const float neckline_height = 1.505F - 0.5F * position.z() + 7 * position.x() * position.x();
   return interpolate_linear(color, appearance.skin,
                             compute_edge_mask(position.y() - neckline_height));
 }
 
-Rgb compute_skirt_color(const Appearance& appearance, const Vector3& position) {
+Rgb compute_skirt_color(const Appearance& appearance, const Vector3& position, float shade) {
   const float zigzag = 0.15F * (compute_wave(8 * position.x()) + compute_wave(8 * position.z()));
   const float band = smooth_step(0.55F, 0.95F, compute_wave(7 * position.y() + zigzag));
-  return interpolate_linear(appearance.shirt, appearance.accent, 0.8F * band) *
-         compute_fabric_shade(position);
+  return interpolate_linear(appearance.shirt, appearance.accent, 0.8F * band) * shade;
 }
 
 Rgb compute_hair_color(const Appearance& appearance, const Vector3& position) {
@@ -122,15 +133,15 @@ Rgb compute_hair_color(const Appearance& appearance, const Vector3& position) {
   return appearance.hair * (0.8F + 0.25F * strand);
 }
 
-Rgb compute_arm_color(const Appearance& appearance, const Vector3& position) {
-  const Rgb sleeve = compute_shirt_color(appearance, position) * compute_fabric_shade(position);
+Rgb compute_arm_color(const Appearance& appearance, const Vector3& position, float shade) {
+  const Rgb sleeve = compute_shirt_color(appearance, position) * shade;
   return interpolate_linear(appearance.skin, sleeve,
                             compute_edge_mask(position.y() - appearance.sleeve_end_height));
 }
 
-Rgb compute_leg_color(const Appearance& appearance, const Vector3& position) {
+Rgb compute_leg_color(const Appearance& appearance, const Vector3& position, float shade) {
   const float seam = compute_edge_mask(0.003F - std::abs(position.z()));
-  return appearance.trousers * (compute_fabric_shade(position) + 0.2F * seam);
+  return appearance.trousers * (shade + 0.2F * seam);
 }
 
 Rgb compute_shoe_color(const Appearance& appearance, const Vector3& position) {
@@ -151,9 +162,22 @@ template <auto compute_color>
   return colors;
 }
 
+template <auto compute_color, bool is_printed>
+[[gnu::flatten]] Rgb compute_fabric_color(const Appearance& appearance, const Vector3& position) {
+  const float print_shade = is_printed ? compute_print_shade(position) : 1;
+  return compute_color(appearance, position, print_shade * compute_fabric_shade(position));
+}
+
+template <auto compute_color>
+TextureBatch map_fabric(const Appearance& appearance, const TextureBatch& positions) {
+  return appearance.has_printed_fabric
+             ? map_texture<compute_fabric_color<compute_color, true>>(appearance, positions)
+             : map_texture<compute_fabric_color<compute_color, false>>(appearance, positions);
+}
+
 }  // namespace
 
-Appearance draw_appearance(Random random) {
+Appearance draw_appearance(Random random, bool has_printed_fabric) {
   const auto draw_color = [&](std::span<const std::uint32_t> palette) {
     return to_rgb(palette[random.draw_index(palette.size())]);
   };
@@ -168,7 +192,8 @@ Appearance draw_appearance(Random random) {
               static_cast<FabricPattern>(random.draw_index(static_cast<int>(FabricPattern::Count))),
           .pattern_frequency = static_cast<float>(random.draw_uniform(11, 16)),
           .sleeve_end_height = random.draw_bernoulli(0.5) ? 1.25F : 0.94F,
-          .has_long_hair = random.draw_bernoulli(0.5)};
+          .has_long_hair = random.draw_bernoulli(0.5),
+          .has_printed_fabric = has_printed_fabric};
 }
 
 TextureBatch compute_albedos(const Appearance& appearance, Material material,
@@ -179,15 +204,15 @@ TextureBatch compute_albedos(const Appearance& appearance, Material material,
     case Material::Hair:
       return map_texture<compute_hair_color>(appearance, rest_positions);
     case Material::Torso:
-      return map_texture<compute_torso_color>(appearance, rest_positions);
+      return map_fabric<compute_torso_color>(appearance, rest_positions);
     case Material::Arm:
-      return map_texture<compute_arm_color>(appearance, rest_positions);
+      return map_fabric<compute_arm_color>(appearance, rest_positions);
     case Material::Leg:
-      return map_texture<compute_leg_color>(appearance, rest_positions);
+      return map_fabric<compute_leg_color>(appearance, rest_positions);
     case Material::Shoe:
       return map_texture<compute_shoe_color>(appearance, rest_positions);
     case Material::Skirt:
-      return map_texture<compute_skirt_color>(appearance, rest_positions);
+      return map_fabric<compute_skirt_color>(appearance, rest_positions);
     case Material::Skin:
       return appearance.skin.transpose().replicate<texture_batch_size, 1>();
     case Material::Metal:

@@ -19,9 +19,10 @@ struct Appearance {
   float pattern_frequency = 0;  // Repeats per meter.
   float sleeve_end_height = 0;  // In the rest pose.
   bool has_long_hair = false;
+  bool has_printed_fabric = false;
 };
 
-Appearance draw_appearance(Random random);
+Appearance draw_appearance(Random random, bool has_printed_fabric);
 
 // Textures are evaluated for several samples at once, with SIMD. Each row is one sample.
 inline constexpr int texture_batch_size = 32;

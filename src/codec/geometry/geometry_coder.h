@@ -1,0 +1,32 @@
+#pragma once
+
+#include "codec/geometry/network_inputs.h"
+#include "core/bytes.h"
+
+namespace voxcast::codec {
+
+// Codes the occupancy of nodes losslessly: an integer network gives the probability of each child
+// to a binary range coder. Each call makes an independent stream, with about 1 byte of overhead.
+// An instance holds scratch memory for one thread.
+class GeometryCoder {
+ public:
+  // Appends the stream for the nonzero occupancy of each of nodes.positions to output. The stream
+  // does not record its own size.
+  void encode_occupancy(const LevelNodes& nodes, const std::uint8_t* occupancy, Bytes& output);
+
+  // Returns false if input does not have the size of the stream for the decoded occupancy. Every
+  // node gets a nonzero occupancy, even if input is damaged.
+  [[nodiscard]] bool decode_occupancy(const LevelNodes& nodes, ByteSpan input,
+                                      std::uint8_t* occupancy);
+
+ private:
+  int choose_model(std::size_t node_count) const;
+
+  PlaneSweep sweep_;
+  // For encoding, in the order of the sweep.
+  AlignedBuffer<CoderInputs::Context> contexts_;
+  AlignedBuffer<std::uint8_t> occupancy_;
+  std::vector<std::size_t> plane_sizes_;
+};
+
+}  // namespace voxcast::codec

@@ -1,0 +1,98 @@
+#pragma once
+
+#include <cstring>
+
+#include "codec/geometry/plane_sweep.h"
+
+// The binary inputs of the geometry networks. A node's context packs them into fields, each of
+// which selects one precomputed sum of the first layer's weights. The node's own presence is
+// always 1, so no layer needs a bias.
+namespace voxcast::codec {
+
+// Reads the presence of 5 x 5 x 5 nodes in the current plane of a sweep along z.
+class UpsamplerInputs {
+ public:
+  static constexpr auto direction = PlaneSweep::Direction::Z;
+  static constexpr auto field_widths = [] {
+    std::array<int, 25> widths{};
+    widths.fill(5);
+    return widths;
+  }();
+  static constexpr int input_count = 125;
+  using Context = std::array<std::size_t, field_widths.size()>;
+
+  explicit UpsamplerInputs(const PlaneSweep& sweep)
+      : presence_(sweep.get_presence()),
+        stride_(sweep.get_column_stride()),
+        shift_((sweep.get_plane_number() - 2) & 7) {}
+
+  [[gnu::always_inline]] Context read_context(std::ptrdiff_t column_index) const {
+    Context context;
+    for (std::ptrdiff_t x = 0; x < 5; ++x) {
+      const std::uint16_t* row = presence_ + (column_index + (x - 2) * stride_ - 2);
+      std::uint64_t columns;
+      std::memcpy(&columns, row, sizeof(columns));
+      for (int y = 0; y < 4; ++y) context[5 * x + y] = columns >> shift_ >> (16 * y) & 31;
+      context[5 * x + 4] = row[4] >> shift_ & 31;
+    }
+    return context;
+  }
+
+ private:
+  const std::uint16_t* presence_;
+  std::ptrdiff_t stride_;
+  int shift_;
+};
+
+// Reads the presence of 3 x 3 x 3 nodes, and the occupancy of neighbors on earlier planes, in the
+// current plane of a diagonal sweep. Nodes of one plane do not depend on each other.
+class CoderInputs {
+ public:
+  static constexpr auto direction = PlaneSweep::Direction::Diagonal;
+  static constexpr std::array field_widths{9, 9, 9, 8, 8, 8, 8, 8, 8, 8};
+  static constexpr int input_count = 83;
+  using Context = std::array<std::uint16_t, field_widths.size()>;
+
+  explicit CoderInputs(PlaneSweep& sweep)
+      : presence_(sweep.get_presence()),
+        occupancy_(sweep.get_values()),
+        stride_(sweep.get_column_stride()),
+        plane_number_(sweep.get_plane_number()) {
+    for (std::size_t index = 0; const auto& [x, y, z] : coded_neighbors) {
+      neighbor_offsets_[index++] =
+          PlaneSweep::get_value_index(x * stride_ + y, plane_number_ + x + y + z);
+    }
+  }
+
+  [[gnu::always_inline]] Context read_context(std::ptrdiff_t column_index) const {
+    Context context;
+    for (int x = -1; x <= 1; ++x) {
+      std::uint64_t columns;
+      std::memcpy(&columns, presence_ + (column_index + x * stride_ - 1), sizeof(columns));
+      // Each next column is 16 bits and one plane further. The product joins the three triples.
+      constexpr std::uint64_t triple_mask = 7 | 7 << 17 | 7ULL << 34;
+      constexpr std::uint64_t multiplier = 1ULL << 55 | 1ULL << 41 | 1ULL << 27;
+      context[x + 1] = (columns >> ((plane_number_ + x - 2) & 7) & triple_mask) * multiplier >> 55;
+    }
+    const std::uint8_t* column = occupancy_ + PlaneSweep::get_value_index(column_index, 0);
+    for (std::size_t index = 0; index < neighbor_offsets_.size(); ++index)
+      context[3 + index] = column[neighbor_offsets_[index]];
+    return context;
+  }
+
+  void set_occupancy(std::ptrdiff_t column_index, std::uint8_t occupancy) const {
+    occupancy_[PlaneSweep::get_value_index(column_index, plane_number_)] = occupancy;
+  }
+
+ private:
+  static constexpr int coded_neighbors[][3] = {{-1, 0, 0},  {0, -1, 0},  {0, 0, -1},  {-1, -1, 0},
+                                               {-1, 0, -1}, {0, -1, -1}, {-1, -1, -1}};
+
+  const std::uint16_t* presence_;
+  std::uint8_t* occupancy_;
+  std::ptrdiff_t stride_;
+  int plane_number_;
+  std::array<std::ptrdiff_t, std::size(coded_neighbors)> neighbor_offsets_;
+};
+
+}  // namespace voxcast::codec

@@ -1,0 +1,66 @@
+#pragma once
+
+#include "codec/geometry/network_inputs.h"
+
+// The trained geometry networks, in the layouts that their kernels read. They are part of the
+// bitstream's definition. Each layer but the last is followed by a clamp to [0, max_activation].
+namespace voxcast::codec {
+
+// Activations and the first layer's weights have 5 fraction bits; other weights have 6.
+inline constexpr int activation_fraction_bits = 5;
+inline constexpr int weight_fraction_bits = 6;
+inline constexpr int max_activation = 1023;
+
+// A first layer: for each value of each field of a context, the sum of the weights of its set bits.
+template <typename Inputs, int unit_count>
+struct InputLayer {
+  static constexpr auto first_rows = [] {
+    std::array<std::size_t, Inputs::field_widths.size() + 1> rows{};
+    for (std::size_t field = 0; field + 1 < rows.size(); ++field)
+      rows[field + 1] = rows[field] + (1 << Inputs::field_widths[field]);
+    return rows;
+  }();
+
+  alignas(64) std::int16_t rows[first_rows.back()][unit_count];
+};
+
+template <int input_count, int unit_count>
+struct DenseLayer {
+  alignas(64) std::int16_t weights[input_count / 2][unit_count][2];  // For pairs of inputs.
+};
+
+inline constexpr int coder_unit_count = 64;
+// A prefix is a 1 bit followed by the bits of the slots coded so far, from slot 7 downward.
+inline constexpr int prefix_count = 256;
+
+// Gives the logit of the next slot's bit: the dot product of the activations and a prefix's row.
+struct CoderNetwork {
+  InputLayer<CoderInputs, coder_unit_count> input;
+  struct PrefixLayer {
+    alignas(64) std::int16_t weights[prefix_count][coder_unit_count];
+  } output;
+};
+
+inline constexpr int fine_unit_count = 32;
+inline constexpr int coarse_unit_counts[] = {64, 32};
+
+// Both give a logit for each slot. The fine one is for level 1, which has most of the nodes.
+struct FineUpsamplerNetwork {
+  InputLayer<UpsamplerInputs, fine_unit_count> input;
+  DenseLayer<fine_unit_count, slot_count> output;
+};
+struct CoarseUpsamplerNetwork {
+  InputLayer<UpsamplerInputs, coarse_unit_counts[0]> input;
+  DenseLayer<coarse_unit_counts[0], coarse_unit_counts[1]> hidden;
+  DenseLayer<coarse_unit_counts[1], slot_count> output;
+};
+
+inline constexpr int coder_model_index_bits = 3;
+inline constexpr int coder_model_count = 1 << coder_model_index_bits;
+
+// Each network is built at its first use, without heap memory. Thread-safe.
+const CoderNetwork& get_coder_network(int model_index);
+const FineUpsamplerNetwork& get_fine_upsampler_network(int model_index);
+const CoarseUpsamplerNetwork& get_coarse_upsampler_network(int level);
+
+}  // namespace voxcast::codec

@@ -1,0 +1,203 @@
+#include "codec/geometry/plane_sweep.h"
+
+#include <algorithm>
+#include <functional>
+#include <numeric>
+
+namespace voxcast::codec {
+namespace {
+
+// Nodes whose bounding box has more columns are swept in square tiles.
+constexpr std::uint64_t max_column_count = 1 << 20;
+constexpr int tile_edge = 512;
+constexpr int tiles_per_axis = (1 << (max_level - 1)) / tile_edge + 1;
+constexpr int planes_per_tile = 1 << (max_level + 1);
+
+}  // namespace
+
+// The bounding box of some positions.
+struct PlaneSweep::Box {
+  explicit Box(std::span<const Position> positions) {
+    // Coordinates of levels above 0 fit into signed lanes, for which SSE2 has a minimum.
+    using Lanes [[gnu::vector_size(sizeof(Position))]] = std::int16_t;
+    auto low_lanes = std::bit_cast<Lanes>(positions[0]), high_lanes = low_lanes;
+    for (const Position position : positions) {
+      const auto lanes = std::bit_cast<Lanes>(position);
+      low_lanes = lanes < low_lanes ? lanes : low_lanes;
+      high_lanes = lanes > high_lanes ? lanes : high_lanes;
+    }
+    low = std::bit_cast<Position>(low_lanes);
+    high = std::bit_cast<Position>(high_lanes);
+  }
+
+  // Both include a margin of neighbor_radius on each side.
+  unsigned get_padded_size(int axis) const {
+    return get_coordinate(high - low, axis) + 2 * neighbor_radius + 1;
+  }
+  unsigned get_padded_offset(Position position, int axis) const {
+    return get_coordinate(position, axis) - get_coordinate(low, axis) + neighbor_radius;
+  }
+
+  Position low, high;
+};
+
+void PlaneSweep::start_sweep(const LevelNodes& nodes, Direction direction) {
+  direction_ = direction;
+  planes_.clear();
+  erased_count_ = visited_count_ = inserted_count_ = 0;
+  if (nodes.positions.empty()) return;
+  const Box box(nodes.positions);
+  const LevelNodes selected{nodes.level, nodes.positions, select_surroundings(nodes, box)};
+  if (std::uint64_t{box.get_padded_size(0)} * box.get_padded_size(1) <= max_column_count) {
+    sort_by_plane(selected, box);
+  } else {
+    sort_by_tile_and_plane(selected);
+  }
+}
+
+std::span<const Position> PlaneSweep::select_surroundings(const LevelNodes& nodes, const Box& box) {
+  surroundings_.reserve(nodes.surroundings.size());
+  Position* output = surroundings_.data();
+  const auto select_range = [&output, box](const Position* begin, const Position* end) {
+    for (const Position position : std::span(begin, end)) {
+      unsigned is_inside = 1;
+      for (int axis = 0; axis < 3; ++axis)
+        is_inside &= box.get_padded_offset(position, axis) < box.get_padded_size(axis);
+      *output = position;
+      output += is_inside;
+    }
+  };
+  const Position *begin = nodes.surroundings.data(), *end = begin + nodes.surroundings.size();
+  const Position *own_begin = nodes.positions.data(), *own_end = own_begin + nodes.positions.size();
+  if (std::less_equal()(begin, own_begin) && std::less_equal()(own_end, end)) {
+    select_range(begin, own_begin);
+    begin = own_end;
+  }
+  select_range(begin, end);
+  return {surroundings_.data(), output};
+}
+
+int PlaneSweep::compute_plane_number(Position position) const {
+  return get_coordinate(position, 2) +
+         (direction_ == Direction::Z ? 0
+                                     : get_coordinate(position, 0) + get_coordinate(position, 1));
+}
+
+void PlaneSweep::reserve_columns(std::size_t row_count, std::size_t row_size) {
+  column_stride_ = static_cast<std::ptrdiff_t>(row_size);
+  presence_.reserve(row_count * row_size);
+  if (direction_ == Direction::Diagonal) values_.reserve(4 * row_count * row_size);
+}
+
+// A counting sort with two buckets for each plane.
+void PlaneSweep::sort_by_plane(const LevelNodes& nodes, const Box& box) {
+  reserve_columns(box.get_padded_size(0), box.get_padded_size(1));
+  const int first_number = compute_plane_number(box.low) - 3 * neighbor_radius;
+  const std::size_t plane_count =
+      compute_plane_number(box.high - box.low) + 6 * neighbor_radius + 1;
+  const auto for_each_node = [&](auto visit) {
+    for (int bucket = -2 * first_number; const auto group : {nodes.positions, nodes.surroundings}) {
+      for (std::uint32_t index = 0; index < group.size(); ++index)
+        visit(bucket + 2 * compute_plane_number(group[index]), group[index], index);
+      ++bucket;
+    }
+  };
+  bucket_offsets_.reserve(2 * plane_count + 1);
+  std::uint32_t* offsets = bucket_offsets_.data();
+  std::fill_n(offsets, 2 * plane_count + 1, 0);
+  for_each_node([=](int bucket, Position, std::uint32_t) { ++offsets[bucket]; });
+  std::exclusive_scan(offsets, offsets + 2 * plane_count + 1, offsets, 0U);
+  for (std::size_t index = 0; index < plane_count; ++index) {
+    const Plane plane{first_number + static_cast<int>(index), offsets[2 * index],
+                      offsets[2 * index + 1], offsets[2 * index + 2]};
+    if (plane.begin != plane.end) planes_.push_back(plane);
+  }
+  entries_.reserve(offsets[2 * plane_count]);
+  Entry* entries = entries_.data();
+  for_each_node([=](int bucket, Position position, std::uint32_t node_index) {
+    entries[offsets[bucket]++] = {box.get_padded_offset(position, 0) * box.get_padded_size(1) +
+                                      box.get_padded_offset(position, 1),
+                                  node_index};
+  });
+}
+
+// Each tile has its own range of plane numbers. A node near a tile's border is also among the
+// surroundings of the adjacent tiles.
+void PlaneSweep::sort_by_tile_and_plane(const LevelNodes& nodes) {
+  constexpr int padded_edge = tile_edge + 2 * neighbor_radius;
+  reserve_columns(padded_edge, padded_edge);
+  struct Record {
+    int bucket;
+    Entry entry;
+  };
+  std::vector<Record> records;
+  const auto add_node = [&](Position position, std::uint32_t node_index, bool is_visited) {
+    const int x = get_coordinate(position, 0), y = get_coordinate(position, 1);
+    for (int tile_x = (x - neighbor_radius) / tile_edge; tile_x * tile_edge <= x + neighbor_radius;
+         ++tile_x) {
+      for (int tile_y = (y - neighbor_radius) / tile_edge;
+           tile_y * tile_edge <= y + neighbor_radius; ++tile_y) {
+        const int number =
+            (tile_x * tiles_per_axis + tile_y) * planes_per_tile + compute_plane_number(position);
+        const bool is_own_tile = tile_x == x / tile_edge && tile_y == y / tile_edge;
+        const std::uint32_t column_index =
+            (x - tile_x * tile_edge + neighbor_radius) * padded_edge +
+            (y - tile_y * tile_edge + neighbor_radius);
+        records.push_back(
+            {2 * number + (is_visited && is_own_tile ? 0 : 1), {column_index, node_index}});
+      }
+    }
+  };
+  for (std::uint32_t index = 0; index < nodes.positions.size(); ++index)
+    add_node(nodes.positions[index], index, true);
+  for (const Position position : nodes.surroundings) add_node(position, 0, false);
+  std::ranges::stable_sort(records, {}, &Record::bucket);
+
+  entries_.reserve(records.size());
+  for (std::uint32_t index = 0; const auto& [bucket, entry] : records) {
+    if (planes_.empty() || planes_.back().number != bucket / 2)
+      planes_.push_back({bucket / 2, index, index, index});
+    entries_[index++] = entry;
+    planes_.back().end = index;
+    if (bucket % 2 == 0) planes_.back().visited_end = index;
+  }
+}
+
+void PlaneSweep::insert_plane(const Plane& plane) {
+  std::uint16_t* presence = presence_.data();
+  const unsigned bits = 0x101 << (plane.number & 7);
+  for (const Entry entry : std::span(&entries_[plane.begin], &entries_[plane.end]))
+    presence[entry.column_index] |= bits;
+}
+
+void PlaneSweep::erase_plane(const Plane& plane) {
+  std::uint16_t* presence = presence_.data();
+  const unsigned bits = 0x101 << (plane.number & 7);
+  for (const Entry entry : std::span(&entries_[plane.begin], &entries_[plane.end]))
+    presence[entry.column_index] &= ~bits;
+  if (direction_ == Direction::Z) return;
+  std::uint8_t* values = values_.data() + get_value_index(0, plane.number);
+  for (const Entry entry : std::span(&entries_[plane.begin], &entries_[plane.visited_end]))
+    values[get_value_index(entry.column_index, 0)] = 0;
+}
+
+std::span<const PlaneSweep::Entry> PlaneSweep::advance_plane() {
+  while (visited_count_ < planes_.size()) {
+    const Plane& plane = planes_[visited_count_++];
+    if (plane.begin == plane.visited_end) continue;
+    plane_number_ = plane.number;
+    for (; planes_[erased_count_].number < plane.number - plane_radius; ++erased_count_) {
+      if (erased_count_ < inserted_count_) erase_plane(planes_[erased_count_]);
+    }
+    inserted_count_ = std::max(inserted_count_, erased_count_);
+    while (inserted_count_ < planes_.size() &&
+           planes_[inserted_count_].number <= plane.number + plane_radius) {
+      insert_plane(planes_[inserted_count_++]);
+    }
+    return {&entries_[plane.begin], &entries_[plane.visited_end]};
+  }
+  while (erased_count_ < inserted_count_) erase_plane(planes_[erased_count_++]);
+  return {};
+}
+
+}  // namespace voxcast::codec

@@ -1,0 +1,102 @@
+#include "codec/geometry/upsampler.h"
+
+#include <algorithm>
+
+#include "codec/simd_targets.h"
+
+#undef HWY_TARGET_INCLUDE
+#define HWY_TARGET_INCLUDE "codec/geometry/upsampler.cpp"
+#include <hwy/foreach_target.h>
+#include <hwy/highway.h>
+
+#include "codec/geometry/network_layers-inl.h"
+
+HWY_BEFORE_NAMESPACE();
+namespace voxcast::codec::HWY_NAMESPACE {
+namespace {
+
+// Selects the slots with positive logits or, if there are none, the first with the largest.
+HWY_INLINE std::uint8_t select_children(const std::int32_t* logits) {
+  constexpr CappedTag<std::int32_t, slot_count> i32;
+  unsigned occupancy = 0;
+  for (std::size_t slot = 0; slot < slot_count; slot += Lanes(i32)) {
+    std::uint8_t mask_bits[8];
+    StoreMaskBits(i32, Gt(Load(i32, logits + slot), Zero(i32)), mask_bits);
+    occupancy |= mask_bits[0] << slot;
+  }
+  return occupancy != 0 ? occupancy : 1 << (std::max_element(logits, logits + slot_count) - logits);
+}
+
+// Runs each layer for a batch of nodes before the next layer, so that their latencies overlap.
+template <typename Network>
+HWY_INLINE void predict_plane(const Network& network, const UpsamplerInputs inputs,
+                              std::span<const PlaneSweep::Entry> entries, std::uint8_t* occupancy) {
+  constexpr std::size_t max_batch_size = 16;
+  for (std::size_t first = 0; first < entries.size(); first += max_batch_size) {
+    const auto batch = entries.subspan(first, std::min(max_batch_size, entries.size() - first));
+    HWY_ALIGN std::int16_t activations[max_batch_size][coarse_unit_counts[0]];
+    for (std::size_t index = 0; index < batch.size(); ++index) {
+      evaluate_layer(network.input, inputs.read_context(batch[index].column_index),
+                     activations[index]);
+    }
+    if constexpr (std::is_same_v<Network, CoarseUpsamplerNetwork>) {
+      for (std::size_t index = 0; index < batch.size(); ++index)
+        evaluate_layer(network.hidden, activations[index], activations[index]);
+    }
+    for (std::size_t index = 0; index < batch.size(); ++index) {
+      HWY_ALIGN std::int32_t logits[slot_count];
+      evaluate_layer(network.output, activations[index], logits);
+      occupancy[batch[index].node_index] = select_children(logits);
+    }
+  }
+}
+
+}  // namespace
+
+void predict_children(int level, int model_index, const PlaneSweep& sweep,
+                      std::span<const PlaneSweep::Entry> entries, std::uint8_t* occupancy) {
+  const UpsamplerInputs inputs(sweep);
+  if (level == 1) {
+    predict_plane(get_fine_upsampler_network(model_index), inputs, entries, occupancy);
+  } else {
+    predict_plane(get_coarse_upsampler_network(level), inputs, entries, occupancy);
+  }
+}
+
+}  // namespace voxcast::codec::HWY_NAMESPACE
+HWY_AFTER_NAMESPACE();
+
+#if HWY_ONCE
+namespace voxcast::codec {
+
+HWY_EXPORT(predict_children);
+
+void Upsampler::predict_occupancy(const LevelNodes& nodes, int model_index,
+                                  std::uint8_t* occupancy) {
+  sweep_.start_sweep(nodes, UpsamplerInputs::direction);
+  for (auto entries = sweep_.advance_plane(); !entries.empty(); entries = sweep_.advance_plane())
+    HWY_DYNAMIC_DISPATCH(predict_children)(nodes.level, model_index, sweep_, entries, occupancy);
+}
+
+int Upsampler::choose_model(const LevelNodes& nodes, const std::uint8_t* occupancy) {
+  constexpr std::size_t sample_count = 2048;
+  const std::size_t sample_stride = nodes.positions.size() / sample_count + 1;
+  std::array<int, upsampler_model_count> error_counts{};
+  std::size_t index = 0;
+  sweep_.start_sweep(nodes, UpsamplerInputs::direction);
+  for (auto entries = sweep_.advance_plane(); !entries.empty(); entries = sweep_.advance_plane()) {
+    for (; index < entries.size(); index += sample_stride) {
+      const PlaneSweep::Entry sample{entries[index].column_index, 0};
+      for (int model_index = 0; model_index < upsampler_model_count; ++model_index) {
+        std::uint8_t predicted = 0;
+        HWY_DYNAMIC_DISPATCH(predict_children)(1, model_index, sweep_, {&sample, 1}, &predicted);
+        error_counts[model_index] += bit_counts[predicted ^ occupancy[entries[index].node_index]];
+      }
+    }
+    index -= entries.size();
+  }
+  return static_cast<int>(std::ranges::min_element(error_counts) - error_counts.begin());
+}
+
+}  // namespace voxcast::codec
+#endif
