@@ -15,5 +15,7 @@ Result<std::shared_ptr<const DtlsContext>> create_dtls_context(const Credentials
 bool has_single_datagram_flight(const DtlsContext& context);
 // Later handshakes check certificates against time instead of the system clock. Not thread-safe.
 void set_verification_time(const DtlsContext& context, std::chrono::system_clock::time_point time);
+// Returns the SHA-256 hash of the certificate in the notation of SDP (RFC 8122).
+std::string format_certificate_fingerprint(const DtlsContext& context);
 
 }  // namespace voxcast
