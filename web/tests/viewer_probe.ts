@@ -14,9 +14,9 @@ export class ViewerProbe {
   constructor(readonly page: Page) {
     page.on("pageerror", (error) => this.errors.push(error.message));
     page.on("console", (message) => {
-      // The browser logs each connection attempt to a relay that is down.
+      // The browser logs each connection attempt that fails or is abandoned.
       const isConnectionError =
-        message.text().includes("WebSocket") || message.location().url.endsWith("/webrtc");
+        message.text().includes("/connect") || message.location().url.endsWith("/webrtc");
       if (message.type() === "error" && !isConnectionError) this.errors.push(message.text());
     });
   }

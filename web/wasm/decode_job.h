@@ -7,16 +7,23 @@
 // Copies a decoder's input between two instances of this module, which share no memory.
 namespace voxcast {
 
+// The binding stops compiling when FrameUnits gains a member.
+void visit_scalar_members(auto& frame, auto visit) {
+  auto& [frame_id, reference_time, units, point_budget, min_node_level] = frame;
+  visit(frame_id);
+  visit(reference_time);
+  visit(point_budget);
+  visit(min_node_level);
+}
+
 inline void serialize_decode_job(const FrameUnits& frame, Bytes& bytes) {
   bytes.clear();
   ByteWriter writer(bytes);
   const auto write_object = [&](const auto& object) {
     writer.write_bytes({reinterpret_cast<const std::uint8_t*>(&object), sizeof(object)});
   };
-  const auto& [frame_id, reference_time, units] = frame;
-  write_object(frame_id);
-  write_object(reference_time);
-  for (const FrameUnit& unit : units) {
+  visit_scalar_members(frame, write_object);
+  for (const FrameUnit& unit : frame.units) {
     write_object(unit);
     writer.write_bytes(unit.payload);
   }
@@ -29,8 +36,7 @@ inline FrameUnits restore_decode_job(ByteSpan bytes) {
     std::memcpy(&object, reader.read_bytes(sizeof(object)).data(), sizeof(object));
   };
   FrameUnits frame;
-  read_object(frame.frame_id);
-  read_object(frame.reference_time);
+  visit_scalar_members(frame, read_object);
   while (reader.get_remaining_size() > 0) {
     FrameUnit& unit = frame.units.emplace_back();
     read_object(unit);
