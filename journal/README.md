@@ -46,6 +46,7 @@ from when they were measured; the current ones are in [docs/performance](../docs
 | [rate-control](rate-control.md) | Packet trains against a delay gradient; shared links; view-dependent detail |
 | [competing-traffic](competing-traffic.md) | Downloads and other viewers on one link |
 | [repair-and-playout](repair-and-playout.md) | Loss repair, the playout delay and resuming after a failover |
+| [distant-viewers](distant-viewers.md) | Telling a long path from a queue, the datagram size, and late sound |
 | [viewer-failover](viewer-failover.md) | Distinguishing a failed relay from a congested link |
 | [viewer-threads](viewer-threads.md) | Which thread runs the display gate |
 

@@ -64,7 +64,7 @@ class OracleViewer {
     for (std::size_t remaining_size = count_payload_bytes(units); remaining_size > 0;) {
       const std::size_t size = std::min(remaining_size, fragment_size);
       const LinkDelivery delivery =
-          link.send_downlink(send_time, size + max_datagram_size - fragment_size);
+          link.send_downlink(send_time, size + datagram_overhead_size + media_header_size);
       if (delivery.copy_count > 0) {
         remaining_size -= size;
         arrival_time = std::max(arrival_time, delivery.arrival_time);

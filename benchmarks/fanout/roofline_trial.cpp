@@ -27,9 +27,9 @@ class RooflineViewer {
   // Runs in the server process, on its copy of this object.
   void send_frame(int descriptor, FrameNumber number, ByteSpan frame, SendBatch& batch) {
     const SocketAddress address = socket_->get_local_address();
-    for (std::uint32_t offset = 0; offset < frame.size(); offset += max_datagram_message_size) {
+    for (std::uint32_t offset = 0; offset < frame.size(); offset += max_downlink_message_size) {
       const ByteSpan payload =
-          frame.subspan(offset, std::min(max_datagram_message_size, frame.size() - offset));
+          frame.subspan(offset, std::min(max_downlink_message_size, frame.size() - offset));
       const auto header = std::bit_cast<AesGcm::Nonce>(PacketPosition{number, offset});
       const MutableByteSpan packet =
           batch.get_free_space().first(payload.size() + datagram_overhead_size);

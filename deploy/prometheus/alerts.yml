@@ -49,6 +49,12 @@ groups:
         labels: { severity: warning }
         annotations:
           summary: "Viewers of {{ $labels.stage }} freeze more than twice a minute"
+      - alert: VoxcastFramesTooOld
+        expr: voxcast_stage_late_viewers > 0.1 * voxcast_stage_viewers or rate(voxcast_stage_late_frames_total[1m]) > 3
+        for: 30s
+        labels: { severity: warning }
+        annotations:
+          summary: "Frames of {{ $labels.stage }} reach {{ $labels.node }} or its viewers too old to be displayed"
       - alert: VoxcastArchiveLagging
         expr: min by (stage) (voxcast_stage_archive_lag_seconds) > 10
         for: 10s

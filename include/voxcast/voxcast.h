@@ -109,7 +109,8 @@ typedef struct voxcast_viewer_status {
   int64_t playout_delay_us;
   char stage[VOXCAST_NAME_CAPACITY];
   char relay[VOXCAST_NAME_CAPACITY];
-  char last_error[256]; /* The latest refusal or failed handshake, or empty. */
+  /* The latest refusal or failed handshake, the age of frames that arrive too late, or empty. */
+  char last_error[256];
 } voxcast_viewer_status;
 
 typedef struct voxcast_stage {

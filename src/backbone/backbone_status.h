@@ -24,6 +24,7 @@ struct SubscriberStatus {
   std::optional<FrameId> newest_frame_id;
   Duration frame_age{};  // Of that frame's base layer when it arrived.
   std::uint64_t frame_count = 0;
+  std::uint64_t late_frame_count = 0;  // Too old on arrival for any viewer to display.
   std::uint64_t failover_count = 0;
   std::uint64_t future_timestamp_count = 0;
 };

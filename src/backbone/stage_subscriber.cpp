@@ -5,6 +5,7 @@
 #include "backbone/capture_window.h"
 #include "backbone/subscriber/path_search.h"
 #include "backbone/subscriber/upstream_link.h"
+#include "core/display_timing.h"
 
 namespace voxcast {
 namespace {
@@ -52,6 +53,10 @@ void StageSubscriber::set_layer_limit(TimePoint now, int layer_limit) {
   if (std::exchange(request_.layer_limit, layer_limit) != layer_limit) next_update_time_ = now;
 }
 
+void StageSubscriber::set_saturated(TimePoint now, bool is_saturated) {
+  if (std::exchange(is_saturated_, is_saturated) != is_saturated) next_update_time_ = now;
+}
+
 void StageSubscriber::merge_stage_state(const StageStateVersion& state) {
   request_.stage_state.merge_remote(state);
 }
@@ -74,7 +79,7 @@ bool StageSubscriber::handle_message(TimePoint now, ConnectionId connection, Byt
     }
     for (const ReceivedLayer& received : media.layers) {
       // A saturated node has a backlog of the detail that it requested earlier.
-      if (request_.is_saturated() && received.layer_index > 0) continue;
+      if (is_saturated_ && received.layer_index > 0) continue;
       if (!accept_capture_time(now, received.frame_id.capture_time)) continue;
       if (const SharedLayer layer = make_shared_layer(received)) handle_layer(now, *link, layer);
     }
@@ -161,8 +166,11 @@ void StageSubscriber::handle_layer(TimePoint now, UpstreamLink& link, const Shar
   const Duration lag = merger_.add_layer(now, layer, &link == selector_.get_active_link());
   const ClusterTime capture_time = layer->frame_id.capture_time;
   const Duration age = timebase_.get_cluster_time(now) - capture_time;
+  if (layer->layer_index == 0 && lag == 0us && age > get_max_ready_age(0ms)) {
+    ++status_.late_frame_count;
+  }
   // In a saturated node, frames age in its own socket, and further paths would add to that.
-  if (age > max_frame_age && !request_.is_saturated()) return;
+  if (age > max_frame_age && !is_saturated_) return;
   LinkScore& score = link.get_score();
   ++score.layer_count;
   if (layer->layer_index + 1 == layer->full_layer_count) ++score.complete_frame_count;
@@ -200,7 +208,7 @@ void StageSubscriber::fail_over(TimePoint now) {
 }
 
 void StageSubscriber::update_links(TimePoint now) {
-  for (const auto& link : links_) link->set_saturated(request_.is_saturated());
+  for (const auto& link : links_) link->set_saturated(is_saturated_);
   request_.is_only_source = std::ranges::none_of(
       links_, [&](const auto& link) { return link->is_delivering(now) && !link->is_draining(); });
   std::vector<UpstreamLink*> kept_links = search_links(now);
@@ -260,7 +268,7 @@ UpstreamLink& StageSubscriber::find_or_add_link(TimePoint now, const UpstreamCan
 void StageSubscriber::send_requests(TimePoint now, std::size_t needed_link_count) {
   const UpstreamLink* active_link = selector_.get_active_link();
   // With only the base layer left to shed, the second path is half of the node's input.
-  const bool sheds_second_path = request_.is_saturated() && active_link != nullptr &&
+  const bool sheds_second_path = is_saturated_ && active_link != nullptr &&
                                  active_link->get_health() == LinkHealth::Delivering;
   for (std::size_t index = 0; index < links_.size(); ++index) {
     const std::unique_ptr<UpstreamLink>& link = links_[index];

@@ -31,6 +31,8 @@ class StageSubscriber : public StateMachine {
   // The initial level is AllLayers.
   void set_level(TimePoint now, SubscriptionLevel level);
   void set_layer_limit(TimePoint now, int layer_limit);
+  // A node with CPU for no more than the base layer drops its second path, and waits longer.
+  void set_saturated(TimePoint now, bool is_saturated);
   void set_subtree_load(const AdmissionLoad& load) { request_.subtree_load = load; }
   // Adopts state if it is later than get_stage_state().
   void merge_stage_state(const StageStateVersion& state);
@@ -66,6 +68,7 @@ class StageSubscriber : public StateMachine {
   const Timebase& timebase_;
   NodeName node_name_;
   SubscribeRequest request_;  // The fields that all links share.
+  bool is_saturated_ = false;
   Duration frame_interval_{};
   std::optional<TimePoint> frame_time_;  // When the newest frame arrived.
   std::vector<UpstreamCandidate> candidates_;

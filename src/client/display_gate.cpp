@@ -6,9 +6,6 @@
 namespace voxcast {
 namespace {
 
-// A 60 Hz display must get one tick between a frame's playout time and its deadline.
-constexpr Duration max_tick_interval = 17ms;
-
 // An encoder stamps a frame with the earliest of the rig images that it received in time, so two
 // encoders may stamp one capture differently. This is 3/4 of a frame interval at 30 fps.
 constexpr Duration max_stream_timestamp_skew = 25ms;
@@ -44,7 +41,7 @@ bool DisplayGate::add_frame(TimePoint now, const ScheduledFrame& frame) {
   }
   ScheduledFrame& pending = pending_[pending_count_++];
   pending = frame;
-  pending.playout_time = std::min(frame.playout_time, get_deadline(frame) - max_tick_interval);
+  pending.playout_time = std::min(frame.playout_time, get_deadline(frame) - max_refresh_wait);
   newest_id_ = frame.frame_id;
   return true;
 }

@@ -5,13 +5,9 @@
 #include <optional>
 
 #include "codec/encoded_frame.h"
-#include "core/time.h"
+#include "core/display_timing.h"
 
 namespace voxcast {
-
-// Allows for the step between selecting a frame and showing it, and for the rig's own error in
-// tracking the cluster timebase, which reaches 16 ms on a saturated network.
-inline constexpr Duration display_margin = 30ms;
 
 // Describes the output of one decode job. The points stay with the driver.
 struct ScheduledFrame {

@@ -2,7 +2,6 @@
 
 #include <algorithm>
 
-#include "audio/playout/audio_player.h"
 #include "protocol/version_check.h"
 
 namespace voxcast {
@@ -12,12 +11,10 @@ namespace {
 constexpr Duration interruption_threshold = 500ms;
 constexpr Duration reported_freeze_threshold = 100ms;
 constexpr Duration playback_report_interval = 1s;
+// Frames are reported as too old once none has been in time for this long.
+constexpr Duration lateness_report_delay = 2s;
 // Holds max_frame_age of audio from two sources.
 constexpr std::size_t max_queued_audio_packet_count = 40;
-// Audio travels with the next base layer, so its age varies by a frame interval. The margin covers
-// the ages above the quantile.
-constexpr double audio_age_quantile = 0.9;
-constexpr Duration audio_age_margin = 15ms;
 constexpr double max_bandwidth_limit_kbps = 1e9;
 
 ScheduledFrame describe_decode_job(const DecodeJob& job) {
@@ -44,6 +41,7 @@ void ViewerClient::start(TimePoint now) { update_sessions(now); }
 
 void ViewerClient::leave() {
   selector_.stop();
+  path_probe_ = {};
   playout_.clear_frames();
 }
 
@@ -104,10 +102,15 @@ void ViewerClient::record_playback(TimePoint now, const ScheduledFrame& frame) {
   }
   last_playout_time_ = playout_time;
   update_state(now);
-  const RelayConnection* primary = selector_.get_primary();
-  if (!primary || now < next_playback_report_time_) return;
   playback_report_.layer_count = frame.layer_count;
   playback_report_.frame_age = playout_time - frame.local_capture_time;
+  send_playback_report(now);
+}
+
+void ViewerClient::send_playback_report(TimePoint now) {
+  const RelayConnection* primary = selector_.get_primary();
+  if (!primary || now < next_playback_report_time_) return;
+  playback_report_.is_late = statistics_.is_late;
   send_control_message(transport_, primary->get_id(), std::exchange(playback_report_, {}));
   next_playback_report_time_ = now + playback_report_interval;
 }
@@ -120,9 +123,16 @@ std::optional<AudioPacket> ViewerClient::poll_audio_packet() {
 }
 
 std::optional<ClusterTime> ViewerClient::get_playout_position(TimePoint now) const {
-  const std::optional<Duration> delay = playout_.get_playout_delay();
+  const std::optional<Duration> delay = audio_delay_.get_delay(playout_.get_playout_delay());
   if (!delay) return std::nullopt;
   return clock_.get_cluster_time(now) - *delay;
+}
+
+std::string ViewerClient::get_last_error() const {
+  if (!statistics_.is_late) return selector_.get_requester().get_last_error();
+  return "frames arrive " + std::to_string(arrival_age_ / 1ms) +
+         " ms after their capture, too old to be displayed; the limit on this connection is " +
+         std::to_string(std::max(get_max_ready_age(statistics_.clock_error), 0us) / 1ms) + " ms";
 }
 
 const std::vector<StageListEntry>& ViewerClient::get_stages() const {
@@ -154,6 +164,7 @@ void ViewerClient::handle_message(TimePoint now, ConnectionId id, ByteSpan messa
   connection->record_receive_time(now);
   statistics_.received_size += message.size();
   if (is_media_message(get_message_type(message))) return handle_media(now, *connection, message);
+  if (get_message_type(message) == MessageType::Padding) return path_probe_.handle_padding(id);
   handle_control_message(now, *connection, message);
   update_sessions(now);
 }
@@ -177,30 +188,36 @@ void ViewerClient::handle_media(TimePoint now, RelayConnection& connection, Byte
     has_new_frame |=
         layer.layer_index == 0 && connection.add_frame(now, layer.frame_id.capture_time, clock_);
   }
-  if (has_new_frame) selector_.handle_frame(now, connection, clock_);
+  if (!has_new_frame) return;
+  if (&connection == selector_.get_primary()) {
+    record_arrival_age(now, connection,
+                       clock_.get_cluster_time(now) - connection.get_newest_capture_time());
+  }
+  selector_.handle_frame(now, connection, clock_);
+}
+
+void ViewerClient::record_arrival_age(TimePoint now, const RelayConnection& primary, Duration age) {
+  clock_.add_arrival_age(age);
+  arrival_age_ = age;
+  (clock_.is_too_old(now, age) ? late_arrival_time_ : timely_arrival_time_) = now;
+  if (clock_.needs_path_probe(now, primary.get_min_round_trip_time())) {
+    path_probe_.start_run(now, primary.get_id());
+  }
 }
 
 void ViewerClient::add_audio_packet(TimePoint now, const AudioPacket& packet) {
   if (audio_packets_.size() == max_queued_audio_packet_count) audio_packets_.pop_front();
   audio_packets_.push_back(packet);
-  if (!audio_output_delay_) return;
-  audio_ages_.add_sample(clock_.get_cluster_time(now) - packet.capture_time);
-  playout_.set_min_playout_delay(audio_ages_.get_quantile(audio_age_quantile) + audio_age_margin +
-                                 audio_lookahead + *audio_output_delay_);
+  audio_delay_.add_packet(clock_.get_cluster_time(now) - packet.capture_time,
+                          playout_.get_playout_delay());
+  playout_.set_min_playout_delay(audio_delay_.get_min_picture_delay());
 }
 
 void ViewerClient::handle_control_message(TimePoint now, RelayConnection& connection,
                                           ByteSpan message) {
   RelayDirectory& directory = selector_.get_pool().get_directory();
   if (const auto pong = parse_message<ClockPong>(message)) {
-    clock_.add_sample(now, pong->clock);
-    connection.handle_pong(now, *pong);
-    directory.add_round_trip_time(connection.get_relay(), connection.get_min_round_trip_time());
-    if (&connection == selector_.get_primary() &&
-        (!directory.has_version(pong->status.directory_version) ||
-         connection.get_relay().name.empty())) {
-      send_control_message(transport_, connection.get_id(), DirectoryRequest{});
-    }
+    handle_pong(now, connection, *pong);
   } else if (const auto status = parse_message<SessionStatus>(message)) {
     connection.handle_status(*status);
   } else if (const auto load = parse_message<EgressLoad>(message)) {
@@ -217,14 +234,35 @@ void ViewerClient::handle_control_message(TimePoint now, RelayConnection& connec
   }
 }
 
+void ViewerClient::handle_pong(TimePoint now, RelayConnection& connection, const ClockPong& pong) {
+  RelayDirectory& directory = selector_.get_pool().get_directory();
+  clock_.add_sample(now, pong.clock);
+  connection.handle_pong(now, pong);
+  directory.add_round_trip_time(connection.get_relay(), connection.get_min_round_trip_time());
+  if (const auto result =
+          path_probe_.handle_pong(now, connection.get_id(), pong.clock.request_send_time)) {
+    clock_.set_path_round_trip_time(*result);
+  }
+  if (&connection != selector_.get_primary() || !clock_.has_estimate()) return;
+  // The relay may omit frames that would arrive too late.
+  const Duration age = pong.status.frame_age + connection.get_min_round_trip_time() / 2;
+  if (pong.status.frame_age > 0us && clock_.is_too_old(now, age))
+    record_arrival_age(now, connection, age);
+  if (!directory.has_version(pong.status.directory_version) ||
+      connection.get_relay().name.empty()) {
+    send_control_message(transport_, connection.get_id(), DirectoryRequest{});
+  }
+}
+
 void ViewerClient::handle_timeout(TimePoint now) {
   last_timeout_time_ = now;
+  if (now >= path_probe_.get_next_ping_time()) path_probe_.send_ping(now, transport_);
   if (now >= selector_.get_next_timeout()) update_sessions(now);
   visit_receivers([&](MediaReceiver& receiver) { receiver.handle_timeout(now); });
 }
 
 TimePoint ViewerClient::get_next_timeout() const {
-  TimePoint timeout = selector_.get_next_timeout();
+  TimePoint timeout = std::min(selector_.get_next_timeout(), path_probe_.get_next_ping_time());
   visit_receivers([&](const MediaReceiver& receiver) {
     timeout = std::min(timeout, receiver.get_next_timeout());
   });
@@ -265,6 +303,11 @@ void ViewerClient::update_state(TimePoint now) {
     state = now - *last_playout_time_ < interruption_threshold ? ViewerState::Playing
                                                                : ViewerState::Interrupted;
   }
+  statistics_.is_late =
+      (state == ViewerState::Connecting || state == ViewerState::Interrupted) &&
+      now < late_arrival_time_ + lateness_report_delay &&
+      now > std::max(timely_arrival_time_, *statistics_.admission_time) + lateness_report_delay;
+  if (statistics_.is_late) send_playback_report(now);
 }
 
 void ViewerClient::send_viewer_report(TimePoint now) {

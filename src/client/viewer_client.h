@@ -4,14 +4,15 @@
 #include <string>
 #include <vector>
 
+#include "client/audio_delay.h"
 #include "client/display_gate.h"
+#include "client/path_probe.h"
 #include "client/session/relay_selector.h"
+#include "client/viewer_clock.h"
 #include "client/viewer_types.h"
 #include "core/audio_packet.h"
 #include "delivery/playout_buffer.h"
 #include "delivery/ring_buffer.h"
-#include "delivery/sample_window.h"
-#include "protocol/clock_estimator.h"
 
 namespace voxcast {
 
@@ -51,14 +52,16 @@ class ViewerClient : public ConnectionHandler {
   // Returns packets in arrival order. The queue is bounded, so a driver may leave it unread.
   std::optional<AudioPacket> poll_audio_packet();
   // Call if audio is played. output_delay is the time from pulling a sample to hearing it.
-  void set_audio_output_delay(Duration output_delay) { audio_output_delay_ = output_delay; }
-  // Returns the capture time that is due at now, for audio; nothing before the first frame.
+  void set_audio_output_delay(Duration output_delay) {
+    audio_delay_.set_output_delay(output_delay);
+  }
+  // Returns the capture time that is due at now, for audio; nothing before the first media.
   std::optional<ClusterTime> get_playout_position(TimePoint now) const;
 
   ViewerState get_state() const { return statistics_.state; }
   const ViewerStatistics& get_statistics() const { return statistics_; }
-  // Describes the latest refusal or failed handshake; empty if there is none.
-  const std::string& get_last_error() const { return selector_.get_requester().get_last_error(); }
+  // Describes the latest refusal or failed handshake, or frames that are too old; may be empty.
+  std::string get_last_error() const;
   const StageName& get_stage() const { return selector_.get_requester().get_stage(); }
   // Returns the stages that the ticket allows.
   const std::vector<StageListEntry>& get_stages() const;
@@ -75,6 +78,9 @@ class ViewerClient : public ConnectionHandler {
   void handle_media(TimePoint now, RelayConnection& connection, ByteSpan message);
   void add_audio_packet(TimePoint now, const AudioPacket& packet);
   void handle_control_message(TimePoint now, RelayConnection& connection, ByteSpan message);
+  void handle_pong(TimePoint now, RelayConnection& connection, const ClockPong& pong);
+  void record_arrival_age(TimePoint now, const RelayConnection& primary, Duration age);
+  void send_playback_report(TimePoint now);
   void update_sessions(TimePoint now);
   void update_state(TimePoint now);
   void send_viewer_report(TimePoint now);
@@ -91,16 +97,19 @@ class ViewerClient : public ConnectionHandler {
   ViewerStatistics statistics_;
   PlayoutBuffer playout_;
   RelaySelector selector_;
-  ClockEstimator clock_;
+  ViewerClock clock_;
+  PathProbe path_probe_;
   RingBuffer<AudioPacket> audio_packets_;
-  SampleWindow<Duration, 64> audio_ages_;  // On arrival.
-  std::optional<Duration> audio_output_delay_;
+  AudioDelay audio_delay_;
   std::uint32_t bandwidth_limit_kbps_ = 0;
   std::optional<HeadPose> head_pose_;
 
   std::optional<ScheduledFrame> decoding_frame_;
   TimePoint last_timeout_time_ = TimePoint::min();
-  std::optional<TimePoint> last_playout_time_;  // Of the current stage.
+  std::optional<TimePoint> last_playout_time_;      // Of the current stage.
+  Duration arrival_age_{};                          // Of the last base layer.
+  TimePoint late_arrival_time_ = TimePoint::min();  // Of the last one, if it was too old.
+  TimePoint timely_arrival_time_ = TimePoint::min();
   PlaybackReport playback_report_;
   TimePoint next_playback_report_time_ = TimePoint::min();
 };

@@ -46,6 +46,7 @@ std::string_view get_viewer_state_name(ViewerState state);
 struct ViewerStatistics {
   ViewerState state = ViewerState::Connecting;
   StageState stage_state = StageState::Live;
+  bool is_late = false;  // The state is Connecting or Interrupted because frames arrive too old.
   TransportKind transport_kind = TransportKind::Datagram;  // Of the session that carries media.
 
   std::optional<TimePoint> first_response_time;  // First admission or explicit refusal.

@@ -2,14 +2,12 @@
 
 #include <algorithm>
 
+#include "core/display_timing.h"
+
 namespace voxcast {
 namespace {
 
 constexpr std::size_t max_pending_frame_count = 64;  // max_frame_age at 120 fps, with slack.
-// The display gate's own margin, and a decoded frame's wait for the next refresh at 60 Hz, with 3
-// ms for a decode that takes longer than predicted.
-constexpr Duration gate_margin = 30ms;
-constexpr Duration refresh_wait = 20ms;
 // On a display of 60 Hz or more, keeps the interval between displayed frames within 100 ms.
 constexpr Duration max_display_interval = 82ms;
 // A frame displayed at this age is replaced before it is older than max_frame_age.
@@ -83,7 +81,7 @@ const DecodeJob* PlayoutBuffer::start_decode(TimePoint now) {
   while (get_next_decode_time() <= now) {
     const auto pending = std::ranges::find_if(pending_frames_, &PendingFrame::has_base_layer);
     const ClusterTime capture_time = pending->frame.frame_id.capture_time;
-    if (now <= get_expiry_time(*pending) + refresh_wait) {
+    if (now <= get_expiry_time(*pending) + min_display_delay - display_margin) {
       prepare_job(now, *pending);
     } else {
       reduced_frame_ = {capture_time, 0};
@@ -150,9 +148,7 @@ TimePoint PlayoutBuffer::to_local_time(ClusterTime time) const {
 }
 
 // Returns the highest age at which a decode can end and the frame still be displayed for certain.
-Duration PlayoutBuffer::get_expiry_age() const {
-  return max_frame_age - clock_error_ - gate_margin - refresh_wait;
-}
+Duration PlayoutBuffer::get_expiry_age() const { return get_max_ready_age(clock_error_); }
 
 TimePoint PlayoutBuffer::get_expiry_time(const PendingFrame& pending) const {
   return to_local_time(pending.frame.frame_id.capture_time) + get_expiry_age();

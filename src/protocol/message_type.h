@@ -21,6 +21,7 @@ enum class MessageType : std::uint8_t {
   StageList = 0x08,
   PlaybackReport = 0x09,
   EgressLoad = 0x0a,
+  Padding = 0x10,
   TimebaseRequest = 0x20,
   TimebaseResponse = 0x21,
   SubscribeRequest = 0x22,

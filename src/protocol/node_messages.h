@@ -84,10 +84,7 @@ struct SubscribeRequest {
   std::string region;
   // Of the subscriber and the relays below it; zero if another relay is its first parent.
   AdmissionLoad subtree_load;
-  std::uint8_t layer_limit = UINT8_MAX;  // Lower while the subscriber lacks CPU or egress.
-
-  // True if the subscriber has CPU for no more than the base layer.
-  bool is_saturated() const { return layer_limit == 1; }
+  std::uint8_t layer_limit = UINT8_MAX;  // Lower while the subscriber cannot use every layer.
   static auto get_fields(auto& self) {
     return std::tie(self.sequence_number, self.stage, self.level, self.stage_state,
                     self.is_only_source, self.fallback_priority, self.region, self.subtree_load,

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <array>
+
 #include "core/address.h"
 #include "core/identity.h"
 #include "protocol/message_codec.h"
@@ -16,8 +18,21 @@ inline constexpr Duration viewer_keepalive_interval = 2s;
 struct ClockPing {
   static constexpr MessageType type = MessageType::ClockPing;
   TimePoint send_time;  // On the viewer's clock.
-  static auto get_fields(auto& self) { return std::tie(self.send_time); }
+  // On an active session of a relay that is not overloaded, send_padding() follows the pong.
+  bool requests_padding = false;
+  static auto get_fields(auto& self) { return std::tie(self.send_time, self.requests_padding); }
 };
+
+inline constexpr int padding_messages_per_ping = 5;
+
+// Loads a viewer's downlink, so that the viewer can tell a standing queue from a long path.
+inline void send_padding(Transport& transport, ConnectionId connection) {
+  static constexpr std::array<std::uint8_t, max_downlink_message_size> message = {
+      static_cast<std::uint8_t>(MessageType::Padding)};
+  for (int index = 0; index < padding_messages_per_ping; ++index) {
+    transport.send_bytes(connection, message);
+  }
+}
 
 // The relay's reading of the cluster timebase, taken while it handled a request.
 struct ClockSample {
@@ -111,12 +126,15 @@ struct SessionStatus {
   bool is_overloaded = false;
   // Of the stage's newest base layer on this relay; absent if none is younger than max_frame_age.
   std::optional<ClusterTime> newest_capture_time;
+  // Of the stage's last base layer when it reached this relay, even if that was too late to send
+  // it. Zero if none is younger than max_backbone_age.
+  Duration frame_age{};
   // Send a DirectoryRequest unless the RelayList and every StageList of this version have arrived.
   std::uint32_t directory_version = 0;
   static auto get_fields(auto& self) {
     return std::tie(self.sequence_number, self.stage_state, self.is_media_allowed,
                     self.is_source_idle, self.is_isolated, self.is_draining, self.is_overloaded,
-                    self.newest_capture_time, self.directory_version);
+                    self.newest_capture_time, self.frame_age, self.directory_version);
   }
 };
 
@@ -205,8 +223,9 @@ struct PlaybackReport {
   std::uint8_t layer_count = 0;    // Of the frame on screen.
   Duration frame_age{};            // Of that frame when it was first displayed.
   std::uint16_t freeze_count = 0;  // Intervals over 100 ms without a new frame.
+  bool is_late = false;            // Frames arrive too old to be displayed.
   static auto get_fields(auto& self) {
-    return std::tie(self.layer_count, self.frame_age, self.freeze_count);
+    return std::tie(self.layer_count, self.frame_age, self.freeze_count, self.is_late);
   }
 };
 

@@ -12,6 +12,7 @@ constexpr Duration load_update_interval = 50ms;
 void add_audience(AudienceStatus& total, const AudienceStatus& part) {
   total.viewer_count += part.viewer_count;
   total.standby_count += part.standby_count;
+  total.late_viewer_count += part.late_viewer_count;
   std::ranges::transform(total.viewer_count_by_layer_count, part.viewer_count_by_layer_count,
                          total.viewer_count_by_layer_count.begin(), std::plus());
   total.max_frame_age = std::max(total.max_frame_age, part.max_frame_age);
@@ -203,6 +204,7 @@ void RelayBackbone::update_layer_limit(TimePoint now, Stage& stage, int usable_l
     stage.layer_decrease_time = now + layer_decrease_interval;
   }
   stage.subscriber->set_layer_limit(now, std::min(stage.needed_layer_count, cpu_layer_limit_));
+  stage.subscriber->set_saturated(now, cpu_layer_limit_ == 1);
 }
 
 // Passes each stage's state between its subscriber, the publisher and the shards.

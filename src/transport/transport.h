@@ -20,9 +20,12 @@ enum class TransportKind : std::uint8_t {
   WebSocket,  // Over TLS: reliable and ordered.
 };
 
-inline constexpr std::size_t max_datagram_size = 1200;
+// With its UDP and IP headers, a datagram fits an MTU of 1,200 on IPv4, and any MTU on IPv6.
+inline constexpr std::size_t max_datagram_size = 1172;
 inline constexpr std::size_t datagram_overhead_size = 28;  // SRTP header and AES-GCM tag.
 inline constexpr std::size_t max_datagram_message_size = max_datagram_size - datagram_overhead_size;
+// The limit for messages toward a viewer, which leaves 68 bytes for the framing of WebRTC.
+inline constexpr std::size_t max_downlink_message_size = max_datagram_size - 68;
 
 struct PeerInfo {
   TransportKind kind = TransportKind::Datagram;
@@ -51,6 +54,10 @@ class Transport {
   // Returns the total time for which the thread that drives this transport has had work, whether it
   // ran or waited for a CPU. Only the transports of nodes measure it.
   virtual Duration get_busy_time(TimePoint /*now*/) const { return {}; }
+  // Returns the round trips from open_connection() to handle_connected(), without loss or load.
+  virtual int get_handshake_round_trip_count(TransportKind kind) const {
+    return kind == TransportKind::WebSocket ? 3 : 1;
+  }
 
   void send_bytes(ConnectionId connection, ByteSpan message) {
     send_message(connection, {&message, 1});

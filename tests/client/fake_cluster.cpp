@@ -98,6 +98,7 @@ void FakeCluster::run_viewer() {
 
 void FakeCluster::publish_frame(FakeRelay& relay, ClusterTime capture_time) {
   relay.status.newest_capture_time = capture_time;
+  relay.status.frame_age = std::max(get_cluster_time() - capture_time, 0us);
   for (const char* stage : {"main", "side"}) {
     for (std::uint8_t layer_index = 0; layer_index < layer_count; ++layer_index) {
       relay.stores[stage].add_layer(now, std::max(get_cluster_time(), capture_time),
@@ -212,6 +213,7 @@ void FakeCluster::handle_viewer_message(ConnectionId id, ByteSpan message) {
   if (const auto ping = parse_message<ClockPing>(message)) {
     send_control_message(*this, id + 1,
                          ClockPong{{ping->send_time, get_cluster_time()}, session.relay->status});
+    if (ping->requests_padding) send_padding(*this, id + 1);
   } else if (const auto request = parse_message<JoinRequest>(message)) {
     handle_join(id + 1, session, *request);
   } else if (parse_message<DirectoryRequest>(message)) {

@@ -1,12 +1,27 @@
 #include "client/viewer_client.h"
 
-#include <gtest/gtest.h>
+#include <gmock/gmock.h>
 
 #include "audio/playout/audio_player.h"
 #include "client/fake_cluster.h"
 
 namespace voxcast {
 namespace {
+
+// Runs for a second, and counts the packets that arrive before the player would conceal them.
+int count_timely_audio_packets(FakeCluster& cluster, Duration output_delay) {
+  while (cluster.client->poll_audio_packet()) continue;
+  int packet_count = 0;
+  for (int step = 0; step < 1000; ++step) {
+    cluster.run_for(1ms);
+    const std::optional<ClusterTime> decode_position =
+        cluster.client->get_playout_position(cluster.now + output_delay + audio_lookahead);
+    while (const auto packet = cluster.client->poll_audio_packet()) {
+      if (decode_position && packet->capture_time >= *decode_position) ++packet_count;
+    }
+  }
+  return packet_count;
+}
 
 class ViewerClientTest : public testing::Test {
  protected:
@@ -24,6 +39,12 @@ class ViewerClientTest : public testing::Test {
     }
   }
 
+  Duration get_sound_lag() const {
+    const DisplayEvent& event = cluster.displayed.back();
+    return event.frame.frame_id.capture_time -
+           cluster.client->get_playout_position(event.time).value();
+  }
+
   FakeCluster cluster{2, 2};
 };
 
@@ -39,9 +60,7 @@ TEST_F(ViewerClientTest, PlaysEveryLayerSoonAfterAdmission) {
 }
 
 TEST_F(ViewerClientTest, PlayoutPositionMatchesTheDisplayedFrame) {
-  const DisplayEvent& event = cluster.displayed.back();
-  const ClusterTime position = cluster.client->get_playout_position(event.time).value();
-  EXPECT_LT(std::chrono::abs(position - event.frame.frame_id.capture_time), 15ms);
+  EXPECT_LT(std::chrono::abs(get_sound_lag()), 15ms);
 }
 
 TEST_F(ViewerClientTest, PictureWaitsForASlowAudioDevice) {
@@ -49,17 +68,50 @@ TEST_F(ViewerClientTest, PictureWaitsForASlowAudioDevice) {
   cluster.has_audio = true;
   cluster.client->set_audio_output_delay(output_delay);
   cluster.run_for(3s);
-  while (cluster.client->poll_audio_packet()) continue;
-  int timely_packet_count = 0;
-  for (int step = 0; step < 1000; ++step) {
-    cluster.run_for(1ms);
-    const ClusterTime decode_position =
-        cluster.client->get_playout_position(cluster.now + output_delay + audio_lookahead).value();
-    while (const auto packet = cluster.client->poll_audio_packet()) {
-      if (packet->capture_time >= decode_position) ++timely_packet_count;
-    }
+  EXPECT_EQ(count_timely_audio_packets(cluster, output_delay), 50);
+  EXPECT_LT(std::chrono::abs(get_sound_lag()), 15ms);
+}
+
+TEST_F(ViewerClientTest, SoundLagsWhereThePictureCannotWaitForTheDevice) {
+  constexpr Duration output_delay = 320ms;
+  cluster.has_audio = true;
+  cluster.client->set_audio_output_delay(output_delay);
+  cluster.run_for(6s);
+  EXPECT_EQ(count_timely_audio_packets(cluster, output_delay), 50);
+  EXPECT_LE(cluster.measure_freeze(1s), 60ms);
+  EXPECT_LT(get_sound_lag(), 130ms);
+
+  cluster.client->set_audio_output_delay(20ms);
+  cluster.run_for(1s);
+  EXPECT_LT(std::chrono::abs(get_sound_lag()), 15ms);
+}
+
+TEST(ViewerClientJoinTest, HearsSoundWhileTheCamerasAreDown) {
+  FakeCluster cluster(1, 0);
+  cluster.has_audio = cluster.relays[0].status.is_source_idle = true;
+  cluster.relays[0].has_source = false;
+  cluster.start_viewer();
+  cluster.client->set_audio_output_delay(20ms);
+  cluster.run_for(1s);
+  EXPECT_NEAR(count_timely_audio_packets(cluster, 20ms), 50, 2);  // They arrive in threes.
+}
+
+// The relay sends the frames that the first delay makes too old, and omits those of the second.
+TEST(ViewerClientJoinTest, ReportsFramesThatAreTooOldUntilTheyAreNot) {
+  for (const Duration source_delay : {290ms, 500ms}) {
+    FakeCluster cluster(1, 0);
+    cluster.relays[0].source_delay = source_delay;
+    cluster.start_viewer();
+    cluster.run_for(3s);
+    EXPECT_TRUE(cluster.displayed.empty());
+    EXPECT_TRUE(cluster.client->get_statistics().is_late);
+    EXPECT_THAT(cluster.client->get_last_error(), testing::HasSubstr("too old to be displayed"));
+
+    cluster.relays[0].source_delay = 5ms;
+    cluster.run_for(2s);
+    EXPECT_EQ(cluster.client->get_state(), ViewerState::Playing);
+    EXPECT_EQ(cluster.client->get_last_error(), "");
   }
-  EXPECT_EQ(timely_packet_count, 50);
 }
 
 TEST_F(ViewerClientTest, SwitchesStageAndItsStandbysFollow) {

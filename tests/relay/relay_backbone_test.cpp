@@ -263,6 +263,32 @@ TEST_F(RelayBackboneTest, StateSpreadsFromAnyInformedNode) {
   for (const auto& [name, encoder] : encoders) EXPECT_TRUE(encoder->get_status().stages.empty());
 }
 
+TEST_F(RelayBackboneTest, KeepsItsSecondPathWhenItsChildNeedsOnlyTheBaseLayer) {
+  start_cluster(2, 1);
+  TestViewer& child = connect_peer("relay-0", Role::Archive);
+  for (std::uint32_t number = 1; number <= 30; ++number) {
+    child.send_message(SubscribeRequest{.sequence_number = number,
+                                        .stage = "main",
+                                        .level = SubscriptionLevel::AllLayers,
+                                        .layer_limit = 1});
+    network.run_for(200ms);
+  }
+  const auto upstreams = relays["relay-0"]->get_status().stages[0].subscriber.upstreams;
+  EXPECT_EQ(std::ranges::count(upstreams, true, &UpstreamStatus::is_delivering), 2);
+}
+
+TEST_F(RelayBackboneTest, ReportsFramesAndViewersThatAreTooLate) {
+  encoder_behaviors["encoder-0"].extra_latency = 420ms;
+  start_cluster(1, 1);
+  TestViewer& viewer = add_viewer("relay-0");
+  viewer.send_message(PlaybackReport{.is_late = true});
+  network.run_for(3s);
+  const RelayStageStatus stage = relays["relay-0"]->get_status().stages[0];
+  EXPECT_GT(stage.subscriber.late_frame_count, 60U);
+  EXPECT_EQ(stage.audience.late_viewer_count, 1U);
+  EXPECT_NEAR(to_milliseconds(viewer.status.frame_age), 460, 10);
+}
+
 TEST_F(RelayBackboneTest, AddsAndRemovesAStageLive) {
   start_cluster(2, 3);
   const TestViewer& main_viewer = add_viewer("relay-0");

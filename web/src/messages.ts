@@ -39,6 +39,8 @@ export interface ClientStatus {
   relay: string;
   transport: "WebRTC" | "WebSocket";
   lastError: string;
+  /** 1 while frames arrive too old to be displayed, which lastError then describes. */
+  isLate: number;
   receivedSize: number;
   fullLayerCount: number;
   standbyCount: number;

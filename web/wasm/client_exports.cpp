@@ -156,6 +156,7 @@ WASM_EXPORT("reportStatus") void report_status() {
   host_set_status_text(
       "transport", statistics.transport_kind == TransportKind::Datagram ? "WebRTC" : "WebSocket");
   host_set_status_text("lastError", client->get_last_error().c_str());
+  host_set_status_number("isLate", statistics.is_late ? 1 : 0);
   host_set_status_number("receivedSize", static_cast<double>(statistics.received_size));
   host_set_status_number("fullLayerCount", statistics.full_layer_count);
   host_set_status_number("standbyCount", statistics.standby_count);

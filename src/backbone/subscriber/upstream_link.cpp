@@ -8,7 +8,7 @@ namespace {
 constexpr Duration request_interval = 250ms;
 constexpr Duration idle_request_interval = 1s;
 constexpr Duration retry_delay = 50ms;  // Beyond a round trip.
-constexpr Duration max_round_trip_time = 400ms;
+constexpr Duration max_round_trip_time = 2 * max_frame_age;
 // A link stops counting as a path after this many frame intervals without a fresh frame. By then an
 // encoder has reported that its rigs have stopped, if that is the cause.
 constexpr int missed_frame_limit = 6;
@@ -113,7 +113,7 @@ void UpstreamLink::handle_connected(TimePoint now) {
   receiver_.emplace(transport_, connection_, MediaChannel{0});
   connect_attempt_count_ = 0;
   request_time_ = now - idle_request_interval;  // The first request is due.
-  handshake_duration_ = std::min(now - open_time_, handshake_timeouts[1]);
+  handshake_duration_ = std::min(now - open_time_, max_round_trip_time);
   pending_expiry_time_ = now + pending_timeout + handshake_duration_;
 }
 
@@ -167,7 +167,8 @@ void UpstreamLink::maintain_connection(TimePoint now) {
 
 TimePoint UpstreamLink::get_silence_deadline() const {
   if (!first_unanswered_request_) return no_timeout;
-  return first_unanswered_request_->time + round_trip_time_ +
+  // Until the first answer, only the handshake bounds the round trip.
+  return first_unanswered_request_->time + (status_ ? round_trip_time_ : handshake_duration_) +
          (is_saturated_ || is_overloaded() ? saturated_response_timeout : response_timeout);
 }
 

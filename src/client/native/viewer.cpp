@@ -21,6 +21,7 @@ namespace {
 
 // The network thread exchanges controls, status and audio with the application this often.
 constexpr Duration exchange_interval = audio_decode_interval / 2;
+constexpr Duration max_audio_output_delay = 3s;  // Covers network speakers.
 
 struct StageRequest {
   std::uint32_t request_count = 0;
@@ -89,7 +90,8 @@ class ThreadedViewer final : public Viewer, EventLoop::Flushable {
   }
 
   std::optional<ClusterTime> pull_audio(TimePoint output_time, std::span<float> output) override {
-    audio_output_delay_ = std::clamp(output_time - get_monotonic_time(), Duration{}, max_frame_age);
+    audio_output_delay_ =
+        std::clamp(output_time - get_monotonic_time(), Duration{}, max_audio_output_delay);
     audio_pull_duration_ =
         Duration(1s) * std::ssize(output) / (audio_sample_rate_hz * audio_channel_count);
     const std::optional<Duration> offset = playout_offset_.load();

@@ -16,14 +16,11 @@ constexpr int jitter_decay_divisor = 256;
 // The usual age rises slowly, so that a relay which falls behind does not become the norm.
 constexpr int age_rise_divisor = 64;
 constexpr int age_fall_divisor = 8;
-// The display gate's margin, the decode of a base layer and the wait for a refresh.
-constexpr Duration min_display_delay = display_margin + 30ms;
 
 }  // namespace
 
-bool is_too_old_to_display(TimePoint now, ClusterTime capture_time, const ClockEstimator& clock) {
-  const Duration age = clock.get_cluster_time(now) - capture_time;
-  return age + clock.get_error_bound(now) + min_display_delay > max_frame_age;
+bool is_too_old_to_display(TimePoint now, ClusterTime capture_time, const ViewerClock& clock) {
+  return clock.is_too_old(now, clock.get_cluster_time(now) - capture_time);
 }
 
 void FreshnessMonitor::restart(TimePoint now) {
@@ -32,7 +29,7 @@ void FreshnessMonitor::restart(TimePoint now) {
 }
 
 void FreshnessMonitor::add_frame(TimePoint now, ClusterTime capture_time,
-                                 const ClockEstimator& clock) {
+                                 const ViewerClock& clock) {
   const TimePoint local_capture_time = clock.get_local_time(capture_time);
   const Duration age = std::min(now - local_capture_time, max_frame_age);
   if (!usual_age_) usual_age_ = age;

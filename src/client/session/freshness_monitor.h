@@ -2,9 +2,9 @@
 
 #include <optional>
 
+#include "client/viewer_clock.h"
 #include "core/time.h"
 #include "delivery/frame_interval_estimator.h"
-#include "protocol/clock_estimator.h"
 
 namespace voxcast {
 
@@ -13,7 +13,7 @@ namespace voxcast {
 inline constexpr Duration max_jitter_margin = 55ms;
 
 // True if a frame that arrives now may miss its deadline.
-bool is_too_old_to_display(TimePoint now, ClusterTime capture_time, const ClockEstimator& clock);
+bool is_too_old_to_display(TimePoint now, ClusterTime capture_time, const ViewerClock& clock);
 
 // Learns the usual age, jitter and interval of the frames from one relay, and says when the next
 // frame is overdue.
@@ -22,7 +22,7 @@ class FreshnessMonitor {
   // Starts the wait for a first frame: after an admission, a stage switch or an announced pause.
   void restart(TimePoint now);
   // Takes each new base layer. One that is too old to be displayed counts as missing.
-  void add_frame(TimePoint now, ClusterTime capture_time, const ClockEstimator& clock);
+  void add_frame(TimePoint now, ClusterTime capture_time, const ViewerClock& clock);
   // Ends the wait for the next frame, since the relay has stopped answering.
   void set_overdue(TimePoint now) { overdue_time_ = now; }
 

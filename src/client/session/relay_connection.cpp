@@ -126,8 +126,7 @@ void RelayConnection::set_identity(const RelayContact& contact) {
   relay_.region = contact.region;
 }
 
-bool RelayConnection::add_frame(TimePoint now, ClusterTime capture_time,
-                                const ClockEstimator& clock) {
+bool RelayConnection::add_frame(TimePoint now, ClusterTime capture_time, const ViewerClock& clock) {
   if (capture_time <= newest_capture_time_) return false;
   is_last_frame_too_old_ = is_too_old_to_display(now, capture_time, clock);
   previous_capture_time_ = std::exchange(newest_capture_time_, capture_time);

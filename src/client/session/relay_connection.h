@@ -50,7 +50,7 @@ class RelayConnection {
   void handle_load(TimePoint now, const EgressLoad& load);
   void set_identity(const RelayContact& contact);
   // Records a base layer. Returns false unless it is the newest from this relay.
-  bool add_frame(TimePoint now, ClusterTime capture_time, const ClockEstimator& clock);
+  bool add_frame(TimePoint now, ClusterTime capture_time, const ViewerClock& clock);
 
   // Returns when a message is next due, is_silent() turns true or the retry time is reached.
   TimePoint send_due_messages(TimePoint now, const PingIntervals& intervals);

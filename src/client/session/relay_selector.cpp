@@ -26,7 +26,7 @@ RelaySelector::RelaySelector(Transport& transport, const ViewerOptions& options,
       statistics_(statistics) {}
 
 void RelaySelector::handle_frame(TimePoint now, const RelayConnection& connection,
-                                 const ClockEstimator& clock) {
+                                 const ViewerClock& clock) {
   if (&connection != get_primary()) return update_sessions(now);
   const bool was_stalled = stall_.is_stalled();
   stall_.add_primary_frame(now, connection.get_newest_capture_time(), clock);

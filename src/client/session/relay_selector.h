@@ -17,7 +17,7 @@ class RelaySelector {
                 ViewerStatistics& statistics);
 
   // Call after each new base layer of a connection. It may destroy connection.
-  void handle_frame(TimePoint now, const RelayConnection& connection, const ClockEstimator& clock);
+  void handle_frame(TimePoint now, const RelayConnection& connection, const ViewerClock& clock);
   // Call after each control message or change of a connection, and at get_next_timeout().
   void update_sessions(TimePoint now);
   TimePoint get_next_timeout() const;

@@ -18,7 +18,7 @@ void StallDetector::restart(TimePoint now) {
 }
 
 void StallDetector::add_primary_frame(TimePoint now, ClusterTime capture_time,
-                                      const ClockEstimator& clock) {
+                                      const ViewerClock& clock) {
   monitor_.add_frame(now, capture_time, clock);
   pool_.get_primary()->set_jitter_margin(monitor_.get_jitter_margin());
   if (now >= monitor_.get_overdue_time()) return;

@@ -13,7 +13,7 @@ class StallDetector {
 
   // Starts the wait for a first frame from the primary.
   void restart(TimePoint now);
-  void add_primary_frame(TimePoint now, ClusterTime capture_time, const ClockEstimator& clock);
+  void add_primary_frame(TimePoint now, ClusterTime capture_time, const ViewerClock& clock);
   // Starts or ends a stall: an interval in which a frame from the primary is overdue. Requires a
   // primary.
   void update_state(TimePoint now);

@@ -180,7 +180,7 @@ void BlockTransmitter::abandon_fragments(const FragmentRange& fragments) {
 
 std::uint32_t BlockTransmitter::send_burst(TimePoint now, const FragmentRange& fragments,
                                            bool is_padded) {
-  static constexpr std::array<std::uint8_t, max_datagram_message_size> zeros{};
+  static constexpr std::array<std::uint8_t, max_downlink_message_size> zeros{};
   OutgoingBlock& block = store_->get_block(blocks_[fragments.block_index].content);
   MediaPacket packet{
       .channel = channel_,

@@ -21,7 +21,7 @@ struct AbandonedLayer {
 };
 
 // The most packets that one GSO system call carries: under 64 KiB.
-inline constexpr std::uint32_t max_burst_packet_count = 52;
+inline constexpr std::uint32_t max_burst_packet_count = 55;
 
 struct Pacing {
   double rate = 0;  // Wire bytes per second.

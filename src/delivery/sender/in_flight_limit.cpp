@@ -2,10 +2,10 @@
 
 #include <algorithm>
 
+#include "core/display_timing.h"
+
 namespace voxcast {
 namespace {
-
-constexpr Duration decode_and_display_time = 45ms;
 
 // The cap on bytes in flight, as the time that a frame's last packet waits at the bottleneck. The
 // viewer's deadline sets it within this range, beyond one frame interval.
@@ -35,8 +35,7 @@ double compute_silent_queue_growth(const LinkEstimator& link, const StreamProfil
 // that synchronized with a nearer relay has a smaller error, which its deadline_age shows.
 Duration get_max_delay(const DelayEstimator& delays, Duration age, Duration deadline_age) {
   const Duration transit_time = delays.get_min_round_trip_time() / 2;
-  return std::max(max_frame_age - decode_and_display_time - transit_time, deadline_age) -
-         transit_time - age;
+  return std::max(get_max_ready_age(transit_time), deadline_age) - transit_time - age;
 }
 
 double compute_size_limit(const BlockTransmitter& transmitter, TimePoint now, Duration age,

@@ -33,7 +33,7 @@ void OutgoingBlock::assign_content(const FrameStore& store, const BlockContent& 
   std::size_t size = 0;
   for (Part& part : parts_) part.end_offset = size += part.bytes.size();
   has_fragment_.assign((size + fragment_size - 1) / fragment_size, false);
-  messages_.resize(std::max(messages_.size(), has_fragment_.size() * max_datagram_message_size));
+  messages_.resize(std::max(messages_.size(), has_fragment_.size() * max_downlink_message_size));
 }
 
 int OutgoingBlock::get_layer_index(std::uint32_t fragment_index) const {
@@ -43,7 +43,7 @@ int OutgoingBlock::get_layer_index(std::uint32_t fragment_index) const {
 MutableByteSpan OutgoingBlock::get_message(std::uint32_t fragment_index) {
   const std::size_t begin_offset = fragment_index * fragment_size;
   const std::size_t end_offset = std::min(begin_offset + fragment_size, parts_.back().end_offset);
-  const MutableByteSpan message(&messages_[fragment_index * max_datagram_message_size],
+  const MutableByteSpan message(&messages_[fragment_index * max_downlink_message_size],
                                 media_header_size + end_offset - begin_offset);
   if (has_fragment_[fragment_index]) return message;
 

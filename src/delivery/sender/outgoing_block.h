@@ -69,7 +69,7 @@ class OutgoingBlock {
   Bytes serialized_header_;
   std::vector<Part> parts_;
   std::vector<bool> has_fragment_;
-  Bytes messages_;  // One for each fragment, max_datagram_message_size bytes apart.
+  Bytes messages_;  // One for each fragment, max_downlink_message_size bytes apart.
 };
 
 // The most recently used blocks of one FrameStore. Most viewers of a frame get one of a few.

@@ -29,7 +29,7 @@ std::array<std::uint8_t, media_header_size> serialize_media_header(const MediaPa
 }
 
 std::optional<MediaPacket> parse_media_packet(ByteSpan message) {
-  if (message.size() <= media_header_size || message.size() > max_datagram_message_size) {
+  if (message.size() <= media_header_size || message.size() > max_downlink_message_size) {
     return std::nullopt;
   }
   WireHeader header;

@@ -15,9 +15,9 @@ using MediaChannel = std::uint8_t;
 
 inline constexpr std::size_t media_header_size = 12;
 // Every fragment of a block but the last has this size, so that a burst is one GSO batch.
-inline constexpr std::size_t fragment_size = max_datagram_message_size - media_header_size;
+inline constexpr std::size_t fragment_size = max_downlink_message_size - media_header_size;
 // Holds both forms of the largest layer of a 1,000,000-point frame several times over.
-inline constexpr std::size_t max_fragment_count = 8192;
+inline constexpr std::size_t max_fragment_count = 8704;
 // A stream of blocks up to this size, 2.9 Mbit/s at 30 fps, fits any supported link and buffer.
 inline constexpr std::size_t max_small_block_fragment_count = 10;
 

@@ -43,6 +43,7 @@ void add_encoder_stage(Json& summary, const Json& node, const Json& stage) {
 
 void add_relay_stage(Json& summary, const Json& stage) {
   add_count(summary["viewer_count"], stage["viewer_count"]);
+  add_count(summary["late_viewer_count"], stage.value("late_viewer_count", Json(0)));
   add_count(summary["freezes_total"], stage["freezes_total"]);
   keep_maximum(summary["viewer_frame_age_seconds"], stage["viewer_frame_age_seconds"]);
   for (std::size_t index = 0; index < stage["levels"].size(); ++index) {
@@ -84,6 +85,7 @@ Json summarize_stage(const StageRecord& stage, const Json& nodes) {
                   {"encoders", Json::array()},
                   {"rigs", Json::array()},
                   {"viewer_count", 0},
+                  {"late_viewer_count", 0},
                   {"levels", Json::array()},
                   {"freezes_total", 0},
                   {"viewer_frame_age_seconds", 0},

@@ -45,12 +45,17 @@ std::string format_stage(const Json& stage) {
       stage["archive_lag_seconds"].is_null()
           ? "no archive node"
           : fmt::format("{:.1f} s behind", get_number(stage, "archive_lag_seconds"));
+  const int late_viewer_count = stage.value("late_viewer_count", 0);
+  const std::string late_viewers =
+      late_viewer_count > 0
+          ? fmt::format("; {} get frames that are too old to display", late_viewer_count)
+          : "";
   return fmt::format(
-      "Stage {}: {}, {}\n  rigs     {}\n  viewers  {}; frame age up to {:.0f} ms; {} freezes\n  "
+      "Stage {}: {}, {}\n  rigs     {}\n  viewers  {}; frame age up to {:.0f} ms; {} freezes{}\n  "
       "archive  {}\n\n",
       get_text(stage, "name"), get_text(stage, "state"), source, describe_rigs(stage["rigs"]),
       describe_levels(stage["levels"]), 1000 * get_number(stage, "viewer_frame_age_seconds"),
-      get_number(stage, "freezes_total"), archive);
+      get_number(stage, "freezes_total"), late_viewers, archive);
 }
 
 std::string describe_stages(const Json& node) {

@@ -17,6 +17,7 @@ Json describe_relay_stage(const RelayStageStatus& stage) {
                       {"child_count", stage.children.size()},
                       {"viewer_count", stage.audience.viewer_count},
                       {"standby_count", stage.audience.standby_count},
+                      {"late_viewer_count", stage.audience.late_viewer_count},
                       {"levels", levels},
                       {"viewer_frame_age_seconds", to_seconds(stage.audience.max_frame_age)},
                       {"freezes_total", stage.audience.freeze_count}});
@@ -35,6 +36,7 @@ Json describe_subscriber(const SubscriberStatus& status) {
   return {{"upstreams", upstreams},
           {"frame_age_seconds", to_seconds(status.frame_age)},
           {"frames_total", status.frame_count},
+          {"late_frames_total", status.late_frame_count},
           {"failovers_total", status.failover_count},
           {"future_timestamps_total", status.future_timestamp_count}};
 }

@@ -51,6 +51,14 @@ std::optional<ClusterTime> FanOut::get_newest_capture_time(TimePoint now, StageI
   return newest_time;
 }
 
+Duration FanOut::get_arrival_age(TimePoint now, StageId stage_id) const {
+  const auto stage = stages_.find(stage_id);
+  if (stage == stages_.end() || stage->second.store.get_frames().empty()) return {};
+  const StoredFrame& frame = stage->second.store.get_frames().back();
+  if (now - frame.local_capture_time > max_backbone_age) return {};
+  return std::max(frame.arrival_time - frame.local_capture_time, 0us);
+}
+
 MediaSender& FanOut::start_stream(ConnectionId connection, StageId stage_id,
                                   const MediaSenderOptions& options) {
   Stage& stage = stages_[stage_id];

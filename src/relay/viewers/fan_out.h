@@ -20,6 +20,8 @@ class FanOut {
   void add_audio(TimePoint now, ClusterTime cluster_now, const ShardAudio& audio);
   // Returns nothing if the stage has no base layer younger than max_frame_age.
   std::optional<ClusterTime> get_newest_capture_time(TimePoint now, StageId stage_id) const;
+  // Returns the value of SessionStatus::frame_age.
+  Duration get_arrival_age(TimePoint now, StageId stage_id) const;
   // Requires that the stage has no stream.
   void remove_stage(StageId stage_id) { stages_.erase(stage_id); }
 

@@ -11,7 +11,7 @@ namespace {
 constexpr std::size_t max_listed_relay_count = 16;
 constexpr std::size_t stage_list_header_size = 16;
 constexpr std::size_t stages_per_message =
-    (max_datagram_message_size - stage_list_header_size) / (max_name_size + 2);
+    (max_downlink_message_size - stage_list_header_size) / (max_name_size + 2);
 
 RelayContact make_contact(const NodeRecord& node) {
   return {node.name, node.region, node.address, node.web_url};
@@ -41,7 +41,7 @@ RelayList ViewerDirectory::draw_relay_list() {
       if (index < sample.size()) list.other_relays.push_back(*sample[index]);
     }
   }
-  while (!list.other_relays.empty() && serialize_message(list).size() > max_datagram_message_size) {
+  while (!list.other_relays.empty() && serialize_message(list).size() > max_downlink_message_size) {
     list.other_relays.pop_back();
   }
   return list;

@@ -99,6 +99,7 @@ void ViewerSession::add_to_audience(AudienceStatus& audience, bool is_egress_lim
     return;
   }
   ++audience.viewer_count;
+  if (is_late) ++audience.late_viewer_count;
   ++audience.viewer_count_by_layer_count[layer_count];
   audience.max_frame_age = std::max(audience.max_frame_age, frame_age);
   audience.usable_layer_count =

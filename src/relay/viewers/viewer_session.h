@@ -49,6 +49,7 @@ struct ViewerSession {
   // From the last PlaybackReport.
   int layer_count = 0;
   Duration frame_age{};
+  bool is_late = false;
 };
 
 using SessionMap = std::unordered_map<ConnectionId, ViewerSession>;

@@ -132,11 +132,15 @@ void ViewerShard::handle_control_message(TimePoint now, ViewerSession& session, 
     send_control_message(
         transport_, session.connection,
         ClockPong{make_clock_sample(now, ping->send_time), make_status(now, session)});
+    if (ping->requests_padding && session.sender && !overload_.is_overloaded()) {
+      send_padding(transport_, session.connection);
+    }
   } else if (parse_message<DirectoryRequest>(message)) {
     send_directory(session);
   } else if (const auto report = parse_message<PlaybackReport>(message); report && session.sender) {
     session.layer_count = std::min<int>(report->layer_count, max_layer_count);
     session.frame_age = std::min(report->frame_age, max_frame_age);
+    session.is_late = report->is_late;
     report_.audiences.at(session.stage_id).freeze_count +=
         std::min(report->freeze_count, max_reported_freeze_count);
   }
@@ -228,6 +232,7 @@ ClockSample ViewerShard::make_clock_sample(TimePoint now, TimePoint request_send
 SessionStatus ViewerShard::make_status(TimePoint now, ViewerSession& session) const {
   SessionStatus status = session.make_status(directory_.get_version());
   status.newest_capture_time = fan_out_.get_newest_capture_time(now, session.stage_id);
+  status.frame_age = fan_out_.get_arrival_age(now, session.stage_id);
   status.is_overloaded = overload_.is_overloaded();
   return status;
 }

@@ -87,7 +87,8 @@ ContentSampleKey make_shared_key(ContentSampleKey key, const GroupKey& group) {
 
 ContentCatalog::PrefixCost compute_prefix_cost(const FrameLayers& layers, int layer_count,
                                                Form form, double frame_rate_hz) {
-  constexpr double packet_overhead_size = max_datagram_size - fragment_size + udp_ipv4_header_size;
+  constexpr double packet_overhead_size =
+      datagram_overhead_size + media_header_size + udp_ipv4_header_size;
   const FrameUnits units = make_frame_units(layers, form, layer_count);
   const double payload_size = count_payload_bytes(units);
   const double wire_size =

@@ -8,7 +8,7 @@
 namespace voxcast {
 namespace {
 
-// Layers 0 to 2, in 7 fragments; the layers end in fragments 2, 4 and 6.
+// Layers 0 to 2, in 8 fragments; the layers end in fragments 2, 4 and 7.
 Bytes make_block() {
   BlockHeader header{.layer_count = test_layer_count, .is_last = true};
   Bytes payloads;
@@ -35,7 +35,7 @@ std::vector<int> add_fragments(BlockAssembler& assembler, int block_id,
     const ReceivedMedia& media = assembler.add_packet(
         {.block_id = static_cast<std::uint16_t>(block_id),
          .fragment_index = index,
-         .fragment_count = 7,
+         .fragment_count = 8,
          .fragment = remainder.first(std::min(remainder.size(), fragment_size))});
     layer_counts.push_back(static_cast<int>(media.layers.size()));
   }
@@ -45,7 +45,7 @@ std::vector<int> add_fragments(BlockAssembler& assembler, int block_id,
 TEST(BlockAssembler, YieldsEachLayerOnceAsThePrefixGrows) {
   for (const PayloadMode mode : {PayloadMode::Keep, PayloadMode::Discard}) {
     BlockAssembler assembler(mode);
-    EXPECT_EQ(add_fragments(assembler, 0, {2, 1, 0, 0, 6, 5, 4, 3}),
+    EXPECT_EQ(add_fragments(assembler, 0, {2, 1, 0, 0, 7, 6, 5, 4, 3}),
               (std::vector{0, 0, 1, 0, 0, 0, 0, 2}));
     EXPECT_EQ(add_fragments(assembler, 0, {0, 1, 2}), (std::vector{0, 0, 0}));
   }
@@ -55,7 +55,7 @@ TEST(BlockAssembler, DoesNotCombineBlocksWhoseIdentifiersWrapped) {
   BlockAssembler assembler;
   add_fragments(assembler, 0, {0, 1});
   for (int block_id = 1000; block_id < 65536; block_id += 1000) {
-    ASSERT_EQ(add_fragments(assembler, block_id, {6, 5, 4, 3, 2, 1, 0}).back(), 3);
+    ASSERT_EQ(add_fragments(assembler, block_id, {7, 6, 5, 4, 3, 2, 1, 0}).back(), 3);
   }
   EXPECT_EQ(add_fragments(assembler, 0, {2, 1, 0}), (std::vector{0, 0, 1}));
 }

@@ -61,7 +61,7 @@ TEST_F(InFlightLimitTest, CountsOnlyOnTheStreamsShareOfTheLink) {
 TEST(MaxDelay, UsesTheDeadlineOfAViewerWithASmallClockErrorOnALongPath) {
   DelayEstimator delays;
   delays.update_estimates(300ms, 0ms);
-  EXPECT_EQ(get_max_delay(delays, 50ms, 200ms), 5ms);
+  EXPECT_EQ(get_max_delay(delays, 45ms, 200ms), 5ms);
   EXPECT_EQ(get_max_delay(delays, 50ms, 320ms), 120ms);
 }
 

@@ -317,7 +317,7 @@ TEST_F(ViewerSenderTest, PadsABacklogOfBaseLayersIntoOneBatchAtALayerLimitOfOne)
   MediaReceiver receiver(feedback_transport, 1, 0);
   std::size_t layer_count = 0;
   for (const Bytes& message : messages) {
-    EXPECT_EQ(message.size() == max_datagram_message_size, &message != &messages.back());
+    EXPECT_EQ(message.size() == max_downlink_message_size, &message != &messages.back());
     for (const ReceivedLayer& layer : receiver.handle_message(now, message).layers) {
       const auto& frames = store.get_frames();
       const Bytes& expected =

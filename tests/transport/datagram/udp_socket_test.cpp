@@ -29,7 +29,7 @@ TEST_P(UdpSocketTest, BatchingKeepsBoundariesOrderAndSources) {
   for (int index = 0; index < 120; ++index) {
     UdpSocket& sender = *senders[index >= 100 && index % 3 == 0];
     const MutableByteSpan datagram =
-        sender.get_send_buffer().first(index > 70 && index % 7 < 3 ? 40 : 1200);
+        sender.get_send_buffer().first(index > 70 && index % 7 < 3 ? 40 : max_datagram_size);
     std::ranges::fill(datagram, index);
     expected.emplace_back(sender.get_local_address(), Bytes(datagram.begin(), datagram.end()));
     sender.send_datagram(receiver->get_local_address(), datagram);

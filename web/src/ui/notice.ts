@@ -11,7 +11,9 @@ function formatSentence(text: string): string {
   return `${text.charAt(0).toUpperCase()}${text.slice(1)}.`;
 }
 
-export function describeStatus({ state, stageState, relay, lastError }: ClientStatus): Notice {
+export function describeStatus(status: ClientStatus): Notice {
+  const { state, stageState, relay, lastError, isLate } = status;
+  if (isLate) return { state, title: "The picture arrives too late", text: formatSentence(lastError) };
   switch (state) {
     case "playing":
       return { state, title: "", text: "" };

@@ -1,0 +1,21 @@
+#pragma once
+
+#include "core/time.h"
+
+// The part of max_frame_age that a viewer needs after it has decoded a frame.
+namespace voxcast {
+
+// Allows for the step between selecting a frame and showing it, and for the rig's own error in
+// tracking the cluster timebase, which reaches 16 ms on a saturated network.
+inline constexpr Duration display_margin = 30ms;
+// The wait for the next tick of a 60 Hz display.
+inline constexpr Duration max_refresh_wait = 17ms;
+// Both of the above, and 3 ms for the decode of a base layer or the error of a predicted decode.
+inline constexpr Duration min_display_delay = display_margin + max_refresh_wait + 3ms;
+
+// Returns the highest age at which a frame can be ready and still be displayed for certain.
+constexpr Duration get_max_ready_age(Duration clock_error) {
+  return max_frame_age - min_display_delay - clock_error;
+}
+
+}  // namespace voxcast
