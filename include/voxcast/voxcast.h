@@ -155,6 +155,10 @@ VOXCAST_API void voxcast_viewer_set_bandwidth_limit(voxcast_viewer* viewer,
 VOXCAST_API void voxcast_viewer_get_status(const voxcast_viewer* viewer,
                                            voxcast_viewer_status* status);
 
+/* Real-time. Identifies the refusal that last_error describes, such as "ticket_expired", or returns
+ * "". The text is static. docs/security.md lists the values. */
+VOXCAST_API const char* voxcast_viewer_get_refusal_cause(const voxcast_viewer* viewer);
+
 /* Writes at most capacity of the stages that the ticket allows, and returns how many there are.
  * stages may be null if capacity is 0. */
 VOXCAST_API size_t voxcast_viewer_list_stages(const voxcast_viewer* viewer, voxcast_stage* stages,

@@ -119,7 +119,7 @@ TimePoint ArchiveNode::get_next_timeout() const {
 
 void ArchiveNode::Recording::record_capture(ClusterTime capture_time) {
   if (!cutter.get_first_open_interval()) first_capture_time = capture_time;
-  const auto& [state, change_time] = subscriber->get_stage_state();
+  const auto& [state, change_time, show] = subscriber->get_stage_state();
   if (state != StageState::Live || capture_time < change_time) cutter.mark_off_air(capture_time);
 }
 

@@ -40,7 +40,7 @@ void BackbonePublisher::set_stages(const std::vector<StageRecord>& records) {
   });
   for (const StageRecord& record : records) {
     Stage& stage = stages_[record.name];
-    if (stage.state.merge_local({record.state, record.state_change_time}))
+    if (stage.state.merge_local({record.state, record.state_change_time, record.show}))
       update_subscriptions(stage);
   }
 }

@@ -34,7 +34,7 @@ StageSubscriber::~StageSubscriber() = default;
 void StageSubscriber::set_membership(TimePoint now, const Membership& membership) {
   const StageRecord* stage = find_stage(membership, request_.stage);
   if (stage == nullptr) return;
-  request_.stage_state.merge_local({stage->state, stage->state_change_time});
+  request_.stage_state.merge_local({stage->state, stage->state_change_time, stage->show});
   frame_interval_ = from_seconds(1 / stage->frame_rate_hz);
   merger_.set_frame_interval(frame_interval_);
   // A node whose own registration has lapsed keeps its last candidates.

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "client/refusal_text.h"
 #include "protocol/version_check.h"
 
 namespace voxcast {
@@ -139,6 +140,11 @@ const std::vector<StageListEntry>& ViewerClient::get_stages() const {
   return selector_.get_pool().get_directory().get_stages();
 }
 
+const char* ViewerClient::get_refusal_cause() const {
+  const std::optional<JoinResult> refusal = selector_.get_requester().get_last_refusal();
+  return refusal ? get_refusal_name(*refusal) : "";
+}
+
 NodeName ViewerClient::get_relay_name() const {
   const RelayConnection* primary = selector_.get_primary();
   return primary ? primary->get_relay().name : NodeName();
@@ -218,8 +224,14 @@ void ViewerClient::handle_control_message(TimePoint now, RelayConnection& connec
   RelayDirectory& directory = selector_.get_pool().get_directory();
   if (const auto pong = parse_message<ClockPong>(message)) {
     handle_pong(now, connection, *pong);
+    stage_forwarder_.request_proof(now, connection);
   } else if (const auto status = parse_message<SessionStatus>(message)) {
     connection.handle_status(*status);
+    stage_forwarder_.request_proof(now, connection);
+  } else if (const auto proof = parse_message<StageProof>(message)) {
+    stage_forwarder_.forward_proof(connection, *proof);
+  } else if (const auto denial = parse_message<AccessDenial>(message)) {
+    selector_.get_requester().handle_denial(now, connection, *denial);
   } else if (const auto load = parse_message<EgressLoad>(message)) {
     connection.handle_load(now, *load);
   } else if (const auto response = parse_join_response(message)) {
@@ -289,7 +301,11 @@ void ViewerClient::update_sessions(TimePoint now) {
 void ViewerClient::update_state(TimePoint now) {
   const RelayConnection* primary = selector_.get_primary();
   ViewerState& state = statistics_.state;
-  if (selector_.get_refusal_state()) {
+  // An expired ticket lasts until the end of its show, which is no failure.
+  const bool has_expired_with_show =
+      statistics_.stage_state == StageState::Ended &&
+      selector_.get_requester().get_last_refusal() == JoinResult::TicketExpired;
+  if (selector_.get_refusal_state() && !has_expired_with_show) {
     state = *selector_.get_refusal_state();
   } else if (statistics_.stage_state == StageState::Ended) {
     state = ViewerState::Ended;

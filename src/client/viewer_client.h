@@ -8,6 +8,7 @@
 #include "client/display_gate.h"
 #include "client/path_probe.h"
 #include "client/session/relay_selector.h"
+#include "client/session/stage_state_forwarder.h"
 #include "client/viewer_clock.h"
 #include "client/viewer_types.h"
 #include "core/audio_packet.h"
@@ -62,6 +63,12 @@ class ViewerClient : public ConnectionHandler {
   const ViewerStatistics& get_statistics() const { return statistics_; }
   // Describes the latest refusal or failed handshake, or frames that are too old; may be empty.
   std::string get_last_error() const;
+  // Returns get_refusal_name() of the refusal that get_last_error() describes, or "".
+  const char* get_refusal_cause() const;
+  // For ViewerOptions::resume_token. As secret as the ticket.
+  const std::string& get_resume_token() const {
+    return selector_.get_requester().get_resume_token();
+  }
   const StageName& get_stage() const { return selector_.get_requester().get_stage(); }
   // Returns the stages that the ticket allows.
   const std::vector<StageListEntry>& get_stages() const;
@@ -97,6 +104,7 @@ class ViewerClient : public ConnectionHandler {
   ViewerStatistics statistics_;
   PlayoutBuffer playout_;
   RelaySelector selector_;
+  StageStateForwarder stage_forwarder_{transport_, selector_.get_pool()};
   ViewerClock clock_;
   PathProbe path_probe_;
   RingBuffer<AudioPacket> audio_packets_;

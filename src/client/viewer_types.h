@@ -26,7 +26,9 @@ struct ViewerOptions {
   bool uses_web_addresses = false;     // Reach relays at their public web origin, as browsers must.
   Duration retry_interval = 1s;        // After a refusal, unless the relay asks for a longer one.
   PayloadMode payload_mode = PayloadMode::Keep;
-  std::uint64_t seed = 0;
+  std::uint64_t seed = 0;  // Must differ between runs: the viewer id derives from it.
+  // Optional: get_resume_token() of an earlier run with this ticket, which may have expired since.
+  std::string resume_token;
 };
 
 enum class ViewerState : std::uint8_t {

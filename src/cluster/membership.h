@@ -34,14 +34,16 @@ struct StageRecord {
   double voxel_size_m = 0.004;
   double base_layer_cap_mbps = 1;  // On the wire, without audio.
   bool is_removed = false;         // A tombstone, which only a MembershipSnapshot holds.
+  ShowBoundary show;               // Set by the control nodes.
   bool operator==(const StageRecord&) const = default;
 };
 
 // One node's view of the cluster. Views may differ, be stale and list dead nodes: liveness is
 // judged from the frames that arrive, never from this list.
 struct Membership {
-  std::vector<NodeRecord> nodes;    // Sorted by name.
-  std::vector<StageRecord> stages;  // Sorted by name.
+  std::vector<NodeRecord> nodes;             // Sorted by name.
+  std::vector<StageRecord> stages;           // Sorted by name.
+  std::vector<std::string> revoked_tickets;  // Sorted ids. None is ever removed.
   bool operator==(const Membership&) const = default;
 };
 

@@ -11,6 +11,16 @@ constexpr std::array<std::string_view, 4> state_names = {"rehearsal", "live", "h
 
 }  // namespace
 
+void ShowBoundary::record_change(StageState previous_state, StageState state,
+                                 ClusterTime change_time) {
+  if (state == previous_state) return;
+  if (state == StageState::Rehearsal || state == StageState::Ended ||
+      previous_state == StageState::Ended) {
+    end_time = change_time;
+  }
+  if (state == StageState::Live && start_time < end_time) start_time = change_time;
+}
+
 std::string_view get_stage_state_name(StageState state) {
   return state_names[static_cast<std::size_t>(state)];
 }

@@ -3,11 +3,26 @@
 #include <cstdint>
 #include <optional>
 #include <string_view>
+#include <tuple>
+
+#include "core/time.h"
 
 namespace voxcast {
 
 // The audience receives media only while a stage is Live; the crew in every state but Ended.
 enum class StageState : std::uint8_t { Rehearsal, Live, Hold, Ended };
+
+// The latest break between two shows of a stage. A hold is part of a show.
+struct ShowBoundary {
+  // When the stage last entered Rehearsal, or entered or left Ended.
+  ClusterTime end_time;
+  // When it first went Live from end_time on. Before end_time until then.
+  ClusterTime start_time;
+  bool operator==(const ShowBoundary&) const = default;
+  static auto get_fields(auto& self) { return std::tie(self.end_time, self.start_time); }
+
+  void record_change(StageState previous_state, StageState state, ClusterTime change_time);
+};
 
 std::string_view get_stage_state_name(StageState state);
 std::optional<StageState> parse_stage_state(std::string_view name);

@@ -17,6 +17,7 @@ constexpr int idle_frame_count = 3;
 bool has_same_capture_settings(StageRecord record, const StageRecord& other) {
   record.state = other.state;
   record.state_change_time = other.state_change_time;
+  record.show = other.show;
   return record == other;
 }
 

@@ -21,11 +21,16 @@ enum class MessageType : std::uint8_t {
   StageList = 0x08,
   PlaybackReport = 0x09,
   EgressLoad = 0x0a,
+  AccessDenial = 0x0b,
+  StageProofRequest = 0x0c,
+  StageProof = 0x0d,
   Padding = 0x10,
   TimebaseRequest = 0x20,
   TimebaseResponse = 0x21,
   SubscribeRequest = 0x22,
   PublisherStatus = 0x23,
+  SeatReport = 0x24,
+  SeatResponse = 0x25,
 
   // 0x40-0x7f: media and its feedback, defined in delivery/.
   Media = 0x40,
@@ -36,6 +41,7 @@ enum class MessageType : std::uint8_t {
   RigHeartbeat = 0x81,
   RigImage = 0x82,
   RigAudio = 0x83,
+  RigStageState = 0x84,
 };
 
 inline MessageType get_message_type(ByteSpan message) {

@@ -38,8 +38,9 @@ struct TimebaseResponse {
 struct StageStateVersion {
   StageState state = StageState::Live;
   ClusterTime change_time;
+  ShowBoundary show;
   bool operator==(const StageStateVersion&) const = default;
-  static auto get_fields(auto& self) { return std::tie(self.state, self.change_time); }
+  static auto get_fields(auto& self) { return std::tie(self.state, self.change_time, self.show); }
 
   // Both adopt a later version and return true on a change. The node's own membership wins a tie.
   bool merge_remote(const StageStateVersion& other) {

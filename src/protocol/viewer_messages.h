@@ -10,7 +10,7 @@
 // request until it is answered; the relay never retransmits.
 namespace voxcast {
 
-inline constexpr std::uint32_t protocol_version = 2;
+inline constexpr std::uint32_t protocol_version = 3;
 
 // A viewer sends a ClockPing on every session, standby or not, at least this often.
 inline constexpr Duration viewer_keepalive_interval = 2s;
@@ -72,9 +72,13 @@ struct JoinRequest {
   std::string ticket;
   std::string resume_token;
   std::optional<ResumePoint> resume_point;
+  // Random, and the same in all sessions of one run of a client, which then take one seat of the
+  // ticket. 0 stands for the id in resume_token, or for a new one.
+  std::uint64_t viewer_id = 0;
   static auto get_fields(auto& self) {
     return std::tie(self.version, self.request_id, self.send_time, self.stage, self.is_standby,
-                    self.allows_redirect, self.ticket, self.resume_token, self.resume_point);
+                    self.allows_redirect, self.ticket, self.resume_token, self.resume_point,
+                    self.viewer_id);
   }
 };
 
@@ -85,14 +89,21 @@ enum class JoinResult : std::uint8_t {
   Redirected,  // The relay has capacity, but not for full detail.
   Full,
   Unavailable,   // The relay is starting or draining.
-  SessionLimit,  // The ticket has its maximum number of sessions.
+  SessionLimit,  // Many viewers have just joined this relay with the ticket.
   UnknownStage,
   // Permanent refusals.
-  InvalidTicket,
+  InvalidTicket,  // No trusted key signed the ticket, or the resume token is not valid.
   StageNotAllowed,
-  UnsupportedVersion,
+  UnsupportedVersion = 9,  // In every version.
+  TicketMalformed,
+  TicketTooLong,
+  TicketNotYetValid,
+  TicketExpired,
+  WrongAudience,
+  TicketRevoked,
+  TicketInUse,  // Newer viewers have taken the ticket's seats.
 };
-constexpr JoinResult get_max_value(JoinResult) { return JoinResult::UnsupportedVersion; }
+constexpr JoinResult get_max_value(JoinResult) { return JoinResult::TicketInUse; }
 constexpr bool is_refusal(JoinResult result) { return result >= JoinResult::Redirected; }
 constexpr bool is_permanent_refusal(JoinResult result) {
   return result >= JoinResult::InvalidTicket;
@@ -177,6 +188,27 @@ struct JoinResponse {
     return std::tie(self.request_id, self.result, self.stage, self.clock, self.status,
                     self.resume_token, self.retry_delay, self.redirect);
   }
+};
+
+// Ends an accepted session, and answers each further control message on it.
+struct AccessDenial {
+  static constexpr MessageType type = MessageType::AccessDenial;
+  JoinResult cause = JoinResult::TicketRevoked;
+  StageState stage_state = StageState::Live;
+  static auto get_fields(auto& self) { return std::tie(self.cause, self.stage_state); }
+};
+
+// Requests a StageProof for the session's stage.
+struct StageProofRequest {
+  static constexpr MessageType type = MessageType::StageProofRequest;
+  static auto get_fields(auto&) { return std::tie(); }
+};
+
+// A stage's state, signed by a relay. The viewer forwards it to relays that report another state.
+struct StageProof {
+  static constexpr MessageType type = MessageType::StageProof;
+  std::string token;
+  static auto get_fields(auto& self) { return std::tie(self.token); }
 };
 
 // Requests the RelayList and the StageList.

@@ -133,6 +133,10 @@ void voxcast_viewer_get_status(const voxcast_viewer* viewer, voxcast_viewer_stat
   copy_text(current.last_error.data(), status->last_error);
 }
 
+const char* voxcast_viewer_get_refusal_cause(const voxcast_viewer* viewer) {
+  return viewer->core->get_status().refusal_cause;
+}
+
 size_t voxcast_viewer_list_stages(const voxcast_viewer* viewer, voxcast_stage* stages,
                                   size_t capacity) {
   const std::vector<StageListEntry> entries = viewer->core->get_stages();

@@ -236,7 +236,7 @@ void FakeCluster::handle_join(ConnectionId id, Session& session, const JoinReque
     response.result = JoinResult::UnknownStage;
   if (response.stage == "private") response.result = JoinResult::StageNotAllowed;
   if (request.resume_token.empty() && is_ticket_expired)
-    response.result = JoinResult::InvalidTicket;
+    response.result = JoinResult::TicketExpired;
   if (response.result == JoinResult::Admitted) response.resume_token = "token";
   if (!is_refusal(response.result))
     response.clock = ClockSample{request.send_time, get_cluster_time()};

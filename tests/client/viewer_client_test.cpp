@@ -127,7 +127,8 @@ TEST_F(ViewerClientTest, RefusedSwitchKeepsTheStage) {
   cluster.client->switch_stage(cluster.now, "attic");
   EXPECT_LT(cluster.measure_freeze(4s), 200ms);
   EXPECT_EQ(cluster.client->get_stage(), "main");
-  EXPECT_EQ(cluster.client->get_last_error(), "stage \"attic\" does not exist");
+  EXPECT_EQ(cluster.client->get_last_error(),
+            "stage \"attic\" does not exist; check the link, or try again closer to the show");
   EXPECT_EQ(cluster.client->get_statistics().standby_count, 2U);
 }
 

@@ -39,8 +39,8 @@ extern "C" int LLVMFuzzerTestOneInput(const std::uint8_t* data, std::size_t size
   using namespace voxcast;
   check_round_trips<ClockPing, ClockPong, JoinRequest, JoinResponse, SessionStatus,
                     DirectoryRequest, RelayList, StageList, PlaybackReport, EgressLoad,
-                    TimebaseRequest, TimebaseResponse, SubscribeRequest, PublisherStatus>(
-      {data, size});
+                    AccessDenial, StageProofRequest, StageProof, TimebaseRequest, TimebaseResponse,
+                    SubscribeRequest, PublisherStatus>({data, size});
   check_clock_estimator({data, size});
   return 0;
 }

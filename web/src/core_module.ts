@@ -20,6 +20,7 @@ interface CoreExports {
     origin: Pointer,
     ticket: Pointer,
     stage: Pointer,
+    resumeToken: Pointer,
     seed: number,
     hasWebRtc: boolean,
   ): 0 | 1;

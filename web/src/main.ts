@@ -2,6 +2,7 @@
 import coreUrl from "@wasm/voxcast_core.wasm?url";
 import { CoreModule } from "./core_module";
 import type { WorkerEvent } from "./messages";
+import { ResumeTokenStore } from "./resume_token_store";
 import { showNotice } from "./ui/notice";
 import { ClientThreads } from "./worker/client_threads";
 
@@ -25,11 +26,16 @@ async function startViewer(ticket: string, stage: string): Promise<void> {
   worker.onmessage = ({ data }: MessageEvent<WorkerEvent>) => earlyEvents.push(data);
   try {
     const module = await WebAssembly.compileStreaming(fetch(coreUrl));
-    threads.startClient(module, { origin: location.origin, ticket, stage });
+    const tokenStore = new ResumeTokenStore(ticket);
+    const resumeToken = tokenStore.token;
+    threads.startClient(module, { origin: location.origin, ticket, stage, resumeToken });
     const { ViewerPage } = await pageImport;
     const page = new ViewerPage(worker, module, await CoreModule.instantiate(module, {}));
     for (const event of earlyEvents.splice(0)) page.handleEvent(event);
-    worker.onmessage = ({ data }: MessageEvent<WorkerEvent>) => page.handleEvent(data);
+    worker.onmessage = ({ data }: MessageEvent<WorkerEvent>) => {
+      if (data.type === "status") tokenStore.saveToken(data.status.resumeToken);
+      page.handleEvent(data);
+    };
   } catch (error) {
     stopViewer(error);
   }

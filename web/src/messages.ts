@@ -39,6 +39,9 @@ export interface ClientStatus {
   relay: string;
   transport: "WebRTC" | "WebSocket";
   lastError: string;
+  /** Identifies the refusal that lastError describes; otherwise empty. */
+  refusalCause: string;
+  resumeToken: string;
   /** 1 while frames arrive too old to be displayed, which lastError then describes. */
   isLate: number;
   receivedSize: number;
@@ -55,6 +58,8 @@ export interface JoinOptions {
   origin: string;
   ticket: string;
   stage: string;
+  /** From the ClientStatus of an earlier run with this ticket. */
+  resumeToken?: string;
 }
 
 export interface StartCommand extends JoinOptions {

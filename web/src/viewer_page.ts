@@ -59,7 +59,7 @@ export class ViewerPage {
     const notice = describeStatus(status);
     showNotice(notice);
     this.renderer.setNotice(notice.title);
-    if (status.state === "off_air" || status.state === "ended") this.renderer.clearPoints();
+    if (["off_air", "ended", "denied"].includes(status.state)) this.renderer.clearPoints();
     this.statistics.updateStatus(status);
     this.stagePicker.updateStatus(status);
     this.sound.updateStatus(status);

@@ -160,6 +160,6 @@ test("explains a missing ticket and an invalid one", async ({ page }) => {
   await viewer.openViewer(origin);
   await expect(page.getByRole("status")).toContainText("A ticket is required");
   await page.goto(`${origin}/#ticket=not.a.ticket`);
-  await expect(page.getByRole("status")).toContainText("The ticket is invalid or has expired");
+  await expect(page.getByRole("status")).toContainText("ask the seller for a new one");
   expect(await viewer.getFrames()).toEqual([]);
 });

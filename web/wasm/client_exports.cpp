@@ -69,8 +69,8 @@ TimePoint read_clock() { return advance_client_time(host_read_clock()); }
 
 // Returns false, and starts nothing, unless origin is an HTTP or HTTPS origin.
 WASM_EXPORT("startClient")
-bool start_client(const char* origin, const char* ticket, const char* stage, std::uint32_t seed,
-                  bool has_webrtc) {
+bool start_client(const char* origin, const char* ticket, const char* stage,
+                  const char* resume_token, std::uint32_t seed, bool has_webrtc) {
   const Result<Address> address = parse_web_origin(origin);
   if (!address) return false;
   client.emplace(transport, ViewerOptions{.relay_addresses = {*address},
@@ -79,7 +79,8 @@ bool start_client(const char* origin, const char* ticket, const char* stage, std
                                           .transport_kind = has_webrtc ? TransportKind::Datagram
                                                                        : TransportKind::WebSocket,
                                           .uses_web_addresses = true,
-                                          .seed = seed});
+                                          .seed = seed,
+                                          .resume_token = resume_token});
   client->start(read_clock());
   return true;
 }
@@ -156,6 +157,8 @@ WASM_EXPORT("reportStatus") void report_status() {
   host_set_status_text(
       "transport", statistics.transport_kind == TransportKind::Datagram ? "WebRTC" : "WebSocket");
   host_set_status_text("lastError", client->get_last_error().c_str());
+  host_set_status_text("refusalCause", client->get_refusal_cause());
+  host_set_status_text("resumeToken", client->get_resume_token().c_str());
   host_set_status_number("isLate", statistics.is_late ? 1 : 0);
   host_set_status_number("receivedSize", static_cast<double>(statistics.received_size));
   host_set_status_number("fullLayerCount", statistics.full_layer_count);

@@ -10,6 +10,7 @@
 #include "audio/playout/audio_player.h"
 #include "client/native/atomic_snapshot.h"
 #include "client/native/frame_exchange.h"
+#include "client/refusal_text.h"
 #include "client/viewer_client.h"
 #include "codec/frame_decoder.h"
 #include "runtime/clock.h"
@@ -33,8 +34,11 @@ Status validate_options(const ViewerOptions& options) {
     return make_error(ErrorCode::InvalidInput, "at least one relay address is required");
   }
   if (options.ticket.empty() || options.ticket.size() > max_token_size) {
-    return make_error(ErrorCode::InvalidInput, fmt::format("ticket has {} bytes; expected 1 to {}",
-                                                           options.ticket.size(), max_token_size));
+    const JoinResult cause =
+        options.ticket.empty() ? JoinResult::TicketMalformed : JoinResult::TicketTooLong;
+    return make_error(ErrorCode::InvalidInput,
+                      fmt::format("ticket has {} bytes: {}", options.ticket.size(),
+                                  describe_refusal(cause, options.stage)));
   }
   if (options.stage.size() > max_name_size) {
     return make_error(ErrorCode::InvalidInput,
@@ -171,7 +175,8 @@ class ThreadedViewer final : public Viewer, EventLoop::Flushable {
     ViewerStatus status{
         .statistics = client_->get_statistics(),
         .played_audio_packet_count = audio_.get_statistics().played_packet_count,
-        .concealed_audio_packet_count = audio_.get_statistics().concealed_packet_count};
+        .concealed_audio_packet_count = audio_.get_statistics().concealed_packet_count,
+        .refusal_cause = client_->get_refusal_cause()};
     copy_text(client_->get_stage(), status.stage);
     copy_text(client_->get_relay_name(), status.relay);
     copy_text(client_->get_last_error(), status.last_error);

@@ -27,6 +27,7 @@ struct ViewerStatus {
   std::array<char, max_name_size + 1> stage{};
   std::array<char, max_name_size + 1> relay{};
   std::array<char, 256> last_error{};
+  const char* refusal_cause = "";  // A string literal.
 };
 
 // Runs a ViewerClient on real sockets, with a network thread and a decode thread. Only connect(),

@@ -70,24 +70,4 @@ Duration get_retry_delay(const JoinResponse& refusal) {
                                            : min_retry_delay);
 }
 
-std::string describe_refusal(JoinResult result, const StageName& stage) {
-  switch (result) {
-    case JoinResult::Redirected:
-    case JoinResult::Full:
-      return "the show is full";
-    case JoinResult::SessionLimit:
-      return "the ticket is in use on its maximum number of devices";
-    case JoinResult::UnknownStage:
-      return "stage \"" + stage + "\" does not exist";
-    case JoinResult::InvalidTicket:
-      return "the ticket is invalid or has expired";
-    case JoinResult::StageNotAllowed:
-      return "the ticket does not allow stage \"" + stage + "\"";
-    case JoinResult::UnsupportedVersion:
-      return "the relay does not support protocol version " + std::to_string(protocol_version);
-    default:
-      return "the relay is starting or draining";
-  }
-}
-
 }  // namespace voxcast

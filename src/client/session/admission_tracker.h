@@ -42,6 +42,5 @@ class AdmissionTracker {
 
 // Returns how long a relay gets no further request after its refusal.
 Duration get_retry_delay(const JoinResponse& refusal);
-std::string describe_refusal(JoinResult result, const StageName& stage);
 
 }  // namespace voxcast

@@ -1,5 +1,9 @@
 #include "client/session/join_requester.h"
 
+#include "client/refusal_text.h"
+#include "core/random.h"
+#include "security/access_verifier.h"
+
 namespace voxcast {
 namespace {
 
@@ -19,14 +23,50 @@ JoinRequester::JoinRequester(RelayPool& pool, StallDetector& stall, RelaySearch&
       options_(options),
       playout_(playout),
       statistics_(statistics),
-      stage_(options.stage) {}
+      stage_(options.stage),
+      resume_token_(options.resume_token.size() <= max_token_size ? options.resume_token : "") {
+  check_request_size({});
+}
+
+void JoinRequester::handle_denial(TimePoint now, RelayConnection& connection,
+                                  const AccessDenial& denial) {
+  if (!is_permanent_refusal(denial.cause)) return;
+  // Expiry depends on the stage's state, of which a standby may have a stale version.
+  if (denial.cause == JoinResult::TicketExpired && &connection != pool_.get_primary()) {
+    connection.set_retry_time(now + get_retry_delay({.result = denial.cause}));
+    return pool_.close_connection(connection);
+  }
+  statistics_.stage_state = denial.stage_state;
+  stop_joining(now, denial.cause);
+}
+
+// Only switch_stage() starts another attempt, so two devices do not take a seat from each other.
+void JoinRequester::stop_joining(TimePoint now, JoinResult cause) {
+  set_last_refusal(cause);
+  admission_.fail_attempt(now, cause, no_timeout);
+  pool_.close_connections_if([](const RelayConnection&) { return true; });
+  search_.end_search();
+}
+
+// No relay could answer a request that exceeds one datagram.
+void JoinRequester::check_request_size(TimePoint now) {
+  if (stage_.size() > max_name_size) stop_joining(now, JoinResult::UnknownStage);
+  if (options_.ticket.size() > max_token_size) stop_joining(now, JoinResult::TicketTooLong);
+}
+
+void JoinRequester::set_last_refusal(std::optional<JoinResult> result) {
+  last_refusal_ = result;
+  last_error_ = result ? describe_refusal(*result, stage_) : "";
+}
 
 void JoinRequester::handle_response(TimePoint now, RelayConnection& connection,
                                     const JoinResponse& response) {
   const bool was_active = connection.is_active();
   if (!connection.handle_response(now, response) || response.result == JoinResult::Standby) return;
   if (!statistics_.first_response_time) statistics_.first_response_time = now;
-  if (is_refusal(response.result)) {
+  if (response.result == JoinResult::TicketRevoked || response.result == JoinResult::TicketInUse) {
+    stop_joining(now, response.result);
+  } else if (is_refusal(response.result)) {
     handle_refusal(now, connection, response, was_active);
   } else {
     handle_admission(now, connection, response);
@@ -45,7 +85,7 @@ void JoinRequester::handle_admission(TimePoint now, const RelayConnection& conne
   admission_.handle_admission(now);
   if (!response.resume_token.empty()) resume_token_ = response.resume_token;
   stage_ = admitted_stage_ = response.stage;
-  if (!pool_.get_primary()) last_error_.clear();
+  if (!pool_.get_primary()) set_last_refusal(std::nullopt);
 }
 
 void JoinRequester::handle_refusal(TimePoint now, RelayConnection& connection,
@@ -59,7 +99,7 @@ void JoinRequester::handle_refusal(TimePoint now, RelayConnection& connection,
       (response.result == JoinResult::StageNotAllowed && stage_ != admitted_stage_);
   if (!is_decisive) return;
 
-  last_error_ = describe_refusal(response.result, stage_);
+  set_last_refusal(response.result);
   if (try_correct_request(now, response.result)) return;
   if (primary == &connection) pool_.set_primary(nullptr);
   if (was_active) continue_join_attempt(now, connection, response);
@@ -69,13 +109,14 @@ void JoinRequester::handle_refusal(TimePoint now, RelayConnection& connection,
 bool JoinRequester::try_correct_request(TimePoint now, JoinResult result) {
   const bool is_switching = !admitted_stage_.empty() && stage_ != admitted_stage_;
   if (is_switching &&
-      (result == JoinResult::UnknownStage || result == JoinResult::StageNotAllowed)) {
+      (result == JoinResult::UnknownStage || result == JoinResult::StageNotAllowed ||
+       result == JoinResult::TicketExpired)) {
     request_stage(now, admitted_stage_);
     return true;
   }
   if (result != JoinResult::InvalidTicket || resume_token_.empty()) return false;
   resume_token_.clear();
-  last_error_.clear();
+  set_last_refusal(std::nullopt);
   request_stage(now, stage_);
   return true;
 }
@@ -100,16 +141,20 @@ void JoinRequester::continue_join_attempt(TimePoint now, RelayConnection& connec
 }
 
 void JoinRequester::handle_closed(TimePoint now, RelayConnection& connection, const Error& reason) {
-  if (!pool_.get_primary() && !admission_.get_refusal_state()) last_error_ = reason.message;
+  if (!pool_.get_primary() && !admission_.get_refusal_state()) {
+    last_refusal_.reset();
+    last_error_ = reason.message;
+  }
   connection.set_retry_time(now + closed_relay_backoff);
   pool_.close_connection(connection);
   if (!pool_.get_primary()) search_.skip_step_interval();
 }
 
 void JoinRequester::switch_stage(TimePoint now, const StageName& stage) {
-  last_error_.clear();
+  set_last_refusal(std::nullopt);
   admission_.clear_refusal();
   request_stage(now, stage);
+  check_request_size(now);
 }
 
 void JoinRequester::request_stage(TimePoint now, const StageName& stage) {
@@ -143,7 +188,8 @@ void JoinRequester::send_request(TimePoint now, RelayConnection& connection, Ses
        .allows_redirect = !is_standby && !statistics_.first_response_time,
        .ticket = resume_token_.empty() ? options_.ticket : "",
        .resume_token = resume_token_,
-       .resume_point = is_standby ? std::nullopt : get_resume_point(now, connection)},
+       .resume_point = is_standby ? std::nullopt : get_resume_point(now, connection),
+       .viewer_id = Random(options_.seed).derive_stream("viewer_id").draw_bits()},
       options_.payload_mode);
 }
 

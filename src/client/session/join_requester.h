@@ -19,13 +19,17 @@ class JoinRequester {
 
   void send_request(TimePoint now, RelayConnection& connection, SessionRole role);
   void switch_stage(TimePoint now, const StageName& stage);
-  // These two may destroy connection.
+  // These three may destroy connection.
+  void handle_denial(TimePoint now, RelayConnection& connection, const AccessDenial& denial);
   void handle_response(TimePoint now, RelayConnection& connection, const JoinResponse& response);
   void handle_closed(TimePoint now, RelayConnection& connection, const Error& reason);
 
   const StageName& get_stage() const { return stage_; }
   // Describes the latest refusal or failed handshake.
   const std::string& get_last_error() const { return last_error_; }
+  // Returns the refusal that get_last_error() describes.
+  std::optional<JoinResult> get_last_refusal() const { return last_refusal_; }
+  const std::string& get_resume_token() const { return resume_token_; }
 
  private:
   void handle_admission(TimePoint now, const RelayConnection& connection,
@@ -35,6 +39,9 @@ class JoinRequester {
   bool try_correct_request(TimePoint now, JoinResult result);
   void continue_join_attempt(TimePoint now, RelayConnection& connection,
                              const JoinResponse& response);
+  void set_last_refusal(std::optional<JoinResult> result);
+  void stop_joining(TimePoint now, JoinResult cause);
+  void check_request_size(TimePoint now);
   void request_stage(TimePoint now, const StageName& stage);
   std::optional<ResumePoint> get_resume_point(TimePoint now,
                                               const RelayConnection& connection) const;
@@ -51,6 +58,7 @@ class JoinRequester {
   StageName admitted_stage_;
   std::string resume_token_;
   std::string last_error_;
+  std::optional<JoinResult> last_refusal_;
 };
 
 }  // namespace voxcast

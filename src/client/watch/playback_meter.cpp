@@ -26,6 +26,7 @@ nlohmann::json PlaybackMeter::make_report(TimePoint now, const ViewerStatus& sta
           {"relay", status.relay.data()},
           {"transport", statistics.transport_kind == TransportKind::Datagram ? "udp" : "websocket"},
           {"last_error", status.last_error.data()},
+          {"refusal_cause", status.refusal_cause},
           {"duration_s", duration_s},
           {"frame_count", frame_count_},
           {"frame_rate_hz", static_cast<double>(frame_count_) / duration_s},

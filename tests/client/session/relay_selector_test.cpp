@@ -128,13 +128,13 @@ TEST(AdmissionTest, AdmittedViewerLosesNoRoundTripToAStartingRelay) {
   }
 }
 
-TEST(AdmissionTest, InvalidTicketIsDenied) {
+TEST(AdmissionTest, ExpiredTicketIsDenied) {
   FakeCluster cluster(3, 0);
   cluster.is_ticket_expired = true;
   cluster.start_viewer();
   cluster.run_for(20s);
   EXPECT_EQ(cluster.client->get_state(), ViewerState::Denied);
-  EXPECT_THAT(cluster.client->get_last_error(), HasSubstr("ticket is invalid"));
+  EXPECT_THAT(cluster.client->get_last_error(), HasSubstr("ticket has expired"));
   EXPECT_EQ(cluster.handshake_count, 1);
   EXPECT_TRUE(cluster.displayed.empty());
 }

@@ -12,7 +12,7 @@ function formatSentence(text: string): string {
 }
 
 export function describeStatus(status: ClientStatus): Notice {
-  const { state, stageState, relay, lastError, isLate } = status;
+  const { state, stageState, relay, lastError, refusalCause, isLate } = status;
   if (isLate) return { state, title: "The picture arrives too late", text: formatSentence(lastError) };
   switch (state) {
     case "playing":
@@ -36,6 +36,13 @@ export function describeStatus(status: ClientStatus): Notice {
     case "ended":
       return { state, title: "The show has ended", text: "Thank you for watching." };
     case "denied":
+      if (refusalCause === "ticket_in_use") {
+        return {
+          state,
+          title: "The ticket is in use on another device",
+          text: "Reload this page to watch here instead.",
+        };
+      }
       return { state, title: "Not admitted", text: formatSentence(lastError) };
   }
 }
