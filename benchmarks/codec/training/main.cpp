@@ -46,9 +46,9 @@ const ModelDefinition model_definitions[] = {
     {"upsampler_thin", Upsampler, {{Thin, 1, 0.5}, {Fused, 1, 0.5}}},
     {"upsampler_noisy", Upsampler, {{Noisy, 1, 0.3}, {DepthFar, 1, 0.5}, {DepthNear, 1, 0.2}}},
     {"upsampler_level_2", Upsampler, {{Solid, 2, 0.6}, {Thin, 2, 0.13}, {Fused, 2, 0.2},
-                                      {DepthFar, 2, 0.05}, {Noisy, 2, 0.02}}},
+                                      {DepthFar, 2, 0.05}, {Noisy, 2, 0.02}}, 1.1F},
     {"upsampler_coarse", Upsampler, {{Solid, 3, 0.45}, {Fused, 3, 0.25}, {Solid, 4, 0.1},
-                                     {Fused, 4, 0.13}, {Fused, 5, 0.02}, {DepthFar, 3, 0.05}}},
+                                     {Fused, 4, 0.13}, {Fused, 5, 0.02}, {DepthFar, 3, 0.05}}, 1.1F},
 };
 // clang-format on
 
@@ -98,7 +98,7 @@ int main(int argument_count, char** arguments) try {
   using namespace voxcast::codec;
   std::filesystem::path output_directory;
   std::vector<std::string> names;
-  std::size_t step_count = 80'000;
+  std::size_t step_count = 100'000;
   std::map<std::string, const ModelDefinition*> models;
   for (const ModelDefinition& model : model_definitions)
     models[names.emplace_back(model.name)] = &model;

@@ -11,7 +11,6 @@ namespace {
 using Eigen::MatrixXf;
 
 constexpr int batch_size = 512;
-constexpr float activation_limit = 1.0F * max_activation / (1 << activation_fraction_bits);
 
 struct Parameters {
   Parameters(int row_count, int column_count, int fraction_bits, Random& random)
@@ -99,7 +98,7 @@ class Network {
     for (std::size_t layer = 0; layer < activations_.size(); ++layer) {
       if (layer > 0)
         activations_[layer].noalias() = layers_[layer].effective * activations_[layer - 1];
-      activations_[layer] = activations_[layer].cwiseMax(0).cwiseMin(activation_limit);
+      activations_[layer] = activations_[layer].cwiseMax(0);
     }
   }
 
@@ -130,7 +129,7 @@ class Network {
 }  // namespace
 
 TrainedNetwork train_network(std::vector<TrainingSample> samples, const TrainingOptions& options) {
-  constexpr float peak_learning_rate = 0.01F;
+  constexpr float peak_learning_rate = 0.025F;
   Random random(1);
   Network network(options, random);
   const std::size_t batch_count = samples.size() / batch_size;

@@ -68,15 +68,26 @@ class NodeBatch {
   // coder.code_bit(node, slot, probability) returns the slot's bit.
   template <typename Coder>
   HWY_INLINE void code_nodes(std::size_t node_count, Coder& coder) {
+    HWY_ALIGN std::int32_t logits[capacity];
+    const auto code_bit = [&](std::size_t node, int slot) __attribute__((always_inline)) HWY_ATTR {
+      const unsigned probability = (probabilities.data() + max_logit)[logits[node]];
+      prefixes_[node] = 2 * prefixes_[node] + coder.code_bit(node, slot, probability);
+    };
     std::fill_n(prefixes_, capacity, 1);
-    for (int slot = slot_count - 1; slot >= 0; --slot) {
-      HWY_ALIGN std::int32_t logits[capacity];
-      for (std::size_t node = 0; node < node_count; node += 4) compute_logits(node, logits + node);
-      for (std::size_t node = 0; node < node_count; ++node) {
-        const unsigned probability = (probabilities.data() + max_logit)[logits[node]];
-        prefixes_[node] = 2 * prefixes_[node] + coder.code_bit(node, slot, probability);
+    for (std::size_t node = 0; node < node_count; node += 4) compute_logits(node, logits + node);
+    for (int slot = slot_count - 1; slot > 0; --slot) {
+      // The vector units work on the next slot while the scalar units code further nodes.
+      std::size_t first = 0;
+      for (; first + 4 <= node_count; first += 4) {
+        HWY_UNROLL(4)
+        for (std::size_t index = 0; index < 4; ++index) code_bit(first + index, slot);
+        compute_logits(first, logits + first);
       }
+      if (first == node_count) continue;
+      for (std::size_t node = first; node < node_count; ++node) code_bit(node, slot);
+      compute_logits(first, logits + first);
     }
+    for (std::size_t node = 0; node < node_count; ++node) code_bit(node, 0);
   }
 
   std::uint8_t get_occupancy(std::size_t node) const { return prefixes_[node] - prefix_count; }

@@ -24,11 +24,6 @@ HWY_INLINE Vec<Tag> multiply_pairs(Tag i32, auto first, auto second) {
   return RearrangeToOddPlusEven(lower_sums, upper_sums);
 }
 
-template <typename Tag>
-HWY_INLINE Vec<Tag> clamp_activations(Tag tag, Vec<Tag> sums) {
-  return Min(Max(sums, Zero(tag)), Set(tag, max_activation));
-}
-
 template <typename Inputs, int unit_count>
 HWY_INLINE void evaluate_layer(const InputLayer<Inputs, unit_count>& layer,
                                const typename Inputs::Context& context, std::int16_t* activations) {
@@ -43,7 +38,7 @@ HWY_INLINE void evaluate_layer(const InputLayer<Inputs, unit_count>& layer,
       sums[index] = Add(sums[index], Load(i16, row + index * lane_count));
   }
   for (std::size_t index = 0; index < vector_count; ++index)
-    Store(clamp_activations(i16, sums[index]), i16, activations + index * lane_count);
+    Store(Max(sums[index], Zero(i16)), i16, activations + index * lane_count);
 }
 
 // Writes activations if Output has 16 bits, and unscaled logits if it has 32.
@@ -67,7 +62,7 @@ HWY_INLINE void evaluate_layer(const DenseLayer<input_count, unit_count>& layer,
   for (std::size_t index = 0; index < vector_count; ++index) {
     if constexpr (sizeof(Output) == 2) {
       const auto activations =
-          clamp_activations(i32, ShiftRight<weight_fraction_bits>(sums[index]));
+          Max(Zero(i32), ShiftRight<weight_fraction_bits>(sums[index]));
       Store(DemoteTo(output_tag, activations), output_tag, outputs + index * lane_count);
     } else {
       Store(sums[index], output_tag, outputs + index * lane_count);

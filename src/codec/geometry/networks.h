@@ -3,13 +3,12 @@
 #include "codec/geometry/network_inputs.h"
 
 // The trained geometry networks, in the layouts that their kernels read. They are part of the
-// bitstream's definition. Each layer but the last is followed by a clamp to [0, max_activation].
+// bitstream's definition. Each layer but the last is followed by a ReLU.
 namespace voxcast::codec {
 
-// Activations and the first layer's weights have 5 fraction bits; other weights have 6.
+// The weights of the first layer have the scale of activations.
 inline constexpr int activation_fraction_bits = 5;
-inline constexpr int weight_fraction_bits = 6;
-inline constexpr int max_activation = 1023;
+inline constexpr int weight_fraction_bits = 5;
 
 // A first layer: for each value of each field of a context, the sum of the weights of its set bits.
 template <typename Inputs, int unit_count>
@@ -29,7 +28,7 @@ struct DenseLayer {
   alignas(64) std::int16_t weights[input_count / 2][unit_count][2];  // For pairs of inputs.
 };
 
-inline constexpr int coder_unit_count = 64;
+inline constexpr int coder_unit_count = 32;
 // A prefix is a 1 bit followed by the bits of the slots coded so far, from slot 7 downward.
 inline constexpr int prefix_count = 256;
 
