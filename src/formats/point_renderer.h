@@ -15,7 +15,7 @@ struct PointRenderOptions {
   Color background = {18, 18, 26};
 };
 
-// Draws points as opaque squares in an orthographic view, scaled so that they fill the picture.
+// Draws points as smooth surfaces in an orthographic view, scaled so that they fill the picture.
 ColorRaster render_points(std::span<const Point> points, const PointRenderOptions& options = {});
 
 }  // namespace voxcast

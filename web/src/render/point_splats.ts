@@ -1,39 +1,47 @@
 import * as THREE from "three";
-import { POINT_SIZE, type DecodedPoints } from "../messages";
+import { POINT_SIZE, type DecodedPoints, type HeadPose } from "../messages";
 
 /** The floor's reflection is blurred, so a subset of the points is enough. */
 const MAX_REFLECTION_POINT_COUNT = 8000;
+const WORDS_PER_POINT = POINT_SIZE / Uint32Array.BYTES_PER_ELEMENT;
+/** Points that are smaller on the screen form no visible mosaic, so they are not blended. */
+const MIN_BLENDED_EDGE_PIXELS = 2;
 
+// One integer attribute holds a whole point, because three.js would upload the data again for each
+// component type. The diameter and the depth offset are in edges of the point's cube.
 const vertexShader = /* glsl */ `
-  attribute vec4 colorAndSize;
+  attribute uvec4 point;
   uniform float voxelSize;
   uniform float viewportHeight;
   varying vec4 splatColor;
-  varying float rimDepthOffset;
 
   void main() {
-    // A disc as wide as the cube's diagonal covers the cube from every direction.
-    float diameter = sqrt(3.0) * voxelSize * exp2(colorAndSize.w);
-    vec4 viewPosition = modelViewMatrix * vec4(position, 1.0);
+    vec3 center = uintBitsToFloat(point.xyz);
+    vec4 colorAndSize = vec4((uvec4(point.w) >> uvec4(0, 8, 16, 24)) & 255u);
+    float edge = voxelSize * exp2(colorAndSize.w);
+    vec4 viewPosition = modelViewMatrix * vec4(center, 1.0);
+    float edgePixels = 0.5 * edge * viewportHeight * projectionMatrix[1][1] / -viewPosition.z;
+    gl_PointSize = max(1.5, float(DIAMETER) * edgePixels);
+    viewPosition.xyz += float(DEPTH_OFFSET) * edge * normalize(viewPosition.xyz);
     gl_Position = projectionMatrix * viewPosition;
-    gl_PointSize = max(1.5, 0.5 * diameter * viewportHeight * projectionMatrix[1][1] / gl_Position.w);
-    vec4 rim = projectionMatrix * (viewPosition - vec4(0.0, 0.0, diameter, 0.0));
-    rimDepthOffset = 0.5 * (rim.z / rim.w - gl_Position.z / gl_Position.w);
-    splatColor = vec4(colorAndSize.rgb / 255.0, step(0.0, position.y) * exp(-1.8 * abs(position.y)));
+    splatColor = vec4(colorAndSize.rgb / 255.0, step(0.0, center.y) * exp(-1.8 * abs(center.y)));
   }`;
 
-// Each splat is a paraboloid, so a pixel takes the color of the nearest center and overlapping
-// discs do not hide one another's detail.
-const surfaceFragmentShader = /* glsl */ `
+// No fragment shader discards or writes depth, which would disable a mobile GPU's early depth test.
+const opaqueFragmentShader = /* glsl */ `
   varying vec4 splatColor;
-  varying float rimDepthOffset;
+
+  void main() {
+    gl_FragColor = vec4(splatColor.rgb, 1.0);
+  }`;
+
+const blendFragmentShader = /* glsl */ `
+  varying vec4 splatColor;
 
   void main() {
     vec2 offset = 2.0 * gl_PointCoord - 1.0;
-    float squaredRadius = dot(offset, offset);
-    if (squaredRadius > 1.0) discard;
-    gl_FragDepth = gl_FragCoord.z + squaredRadius * rimDepthOffset;
-    gl_FragColor = vec4(splatColor.rgb, 1.0);
+    float falloff = max(0.0, 1.0 - dot(offset, offset));
+    gl_FragColor = vec4(splatColor.rgb, 0.9 * falloff * falloff);
   }`;
 
 const reflectionFragmentShader = /* glsl */ `
@@ -62,17 +70,29 @@ class SplatPass extends THREE.Points<THREE.BufferGeometry, THREE.ShaderMaterial>
   }
 }
 
-/** Draws the decoder's vertex buffer as closed surfaces, with their reflection in the floor. */
+/**
+ * Draws the decoder's vertex buffer, with its reflection in the floor. Opaque squares close the
+ * surface; soft discs just in front of them interpolate its colors and smooth its outline.
+ */
 export class PointSplats extends THREE.Group {
-  private readonly surface = new SplatPass({ fragmentShader: surfaceFragmentShader });
-  private readonly reflection = new SplatPass({
-    fragmentShader: reflectionFragmentShader,
+  private readonly opaque = new SplatPass({
+    fragmentShader: opaqueFragmentShader,
+    defines: { DIAMETER: 1.55, DEPTH_OFFSET: 2 },
+  });
+  private readonly blend = new SplatPass({
+    fragmentShader: blendFragmentShader,
+    defines: { DIAMETER: 2.7, DEPTH_OFFSET: 0 },
     transparent: true,
     depthWrite: false,
   });
-  // three.js gives a buffer one component type, so positions and colors are two views of the data.
-  private positions = new THREE.InterleavedBuffer(new Float32Array(), 4);
-  private colors = new THREE.InterleavedBuffer(new Uint8Array(), POINT_SIZE);
+  private readonly reflection = new SplatPass({
+    fragmentShader: reflectionFragmentShader,
+    defines: { DIAMETER: 2.6, DEPTH_OFFSET: 0 },
+    transparent: true,
+    depthWrite: false,
+  });
+  private points = new THREE.Uint32BufferAttribute(0, WORDS_PER_POINT);
+  private coordinates = new Float32Array();
   private readonly reflectionIndices = new THREE.Uint32BufferAttribute(
     MAX_REFLECTION_POINT_COUNT,
     1,
@@ -80,24 +100,39 @@ export class PointSplats extends THREE.Group {
 
   constructor() {
     super();
+    this.visible = false;
     this.reflection.scale.y = -1;
-    this.add(this.surface, this.reflection);
+    this.blend.renderOrder = -1; // Before the light beams, which add to it.
+    this.add(this.opaque, this.blend, this.reflection);
   }
 
   /** Copies points, so the caller may reuse their buffer. */
   setPoints({ buffer, pointCount, voxelSize }: DecodedPoints): void {
     this.visible = pointCount > 0;
     if (!this.visible) return;
-    if (pointCount > this.positions.count) this.allocateBuffers(Math.ceil(1.5 * pointCount));
-    this.colors.array.set(new Uint8Array(buffer, 0, pointCount * POINT_SIZE));
-    for (const view of [this.positions, this.colors]) {
-      view.clearUpdateRanges();
-      view.addUpdateRange(0, pointCount * view.stride);
-      view.needsUpdate = true;
+    if (pointCount > this.points.count) this.allocateBuffer(Math.ceil(1.5 * pointCount));
+    this.points.set(new Uint32Array(buffer, 0, pointCount * WORDS_PER_POINT));
+    this.points.clearUpdateRanges();
+    this.points.addUpdateRange(0, pointCount * WORDS_PER_POINT);
+    this.points.needsUpdate = true;
+    for (const pass of [this.opaque, this.blend]) {
+      pass.geometry.setDrawRange(0, pointCount);
+      pass.voxelSize.value = voxelSize;
     }
-    this.surface.geometry.setDrawRange(0, pointCount);
-    this.surface.voxelSize.value = voxelSize;
     this.selectReflectionPoints(pointCount, voxelSize);
+  }
+
+  /** Enables blending if any of a sample of the points is large enough on the screen. */
+  setHeadPose({ position, pixelsPerRadian }: HeadPose): void {
+    const pointCount = this.visible ? this.opaque.geometry.drawRange.count : 0;
+    const head = new THREE.Vector3(...position);
+    const center = new THREE.Vector3();
+    this.blend.visible = false;
+    for (let index = 0; index < pointCount; index += Math.ceil(pointCount / 64)) {
+      const edge = this.opaque.voxelSize.value * 2 ** (this.points.getW(index) >>> 24);
+      const distance = center.fromArray(this.coordinates, index * WORDS_PER_POINT).distanceTo(head);
+      this.blend.visible ||= edge * pixelsPerRadian >= MIN_BLENDED_EDGE_PIXELS * distance;
+    }
   }
 
   private selectReflectionPoints(pointCount: number, voxelSize: number): void {
@@ -108,19 +143,16 @@ export class PointSplats extends THREE.Group {
     }
     this.reflectionIndices.needsUpdate = true;
     this.reflection.geometry.setDrawRange(0, selectedCount);
-    this.reflection.voxelSize.value = 1.5 * voxelSize * Math.sqrt(stride);
+    this.reflection.voxelSize.value = voxelSize * Math.sqrt(stride);
   }
 
-  private allocateBuffers(pointCapacity: number): void {
-    const storage = new ArrayBuffer(pointCapacity * POINT_SIZE);
-    this.positions = new THREE.InterleavedBuffer(new Float32Array(storage), 4);
-    this.colors = new THREE.InterleavedBuffer(new Uint8Array(storage), POINT_SIZE);
-    this.positions.usage = this.colors.usage = THREE.DynamicDrawUsage;
-    for (const pass of [this.surface, this.reflection]) {
+  private allocateBuffer(pointCapacity: number): void {
+    this.points = new THREE.Uint32BufferAttribute(pointCapacity * WORDS_PER_POINT, WORDS_PER_POINT);
+    this.points.usage = THREE.DynamicDrawUsage;
+    this.coordinates = new Float32Array(this.points.array.buffer as ArrayBuffer);
+    for (const pass of [this.opaque, this.blend, this.reflection]) {
       pass.geometry.dispose();
-      pass.geometry = new THREE.BufferGeometry()
-        .setAttribute("position", new THREE.InterleavedBufferAttribute(this.positions, 3, 0))
-        .setAttribute("colorAndSize", new THREE.InterleavedBufferAttribute(this.colors, 4, 12));
+      pass.geometry = new THREE.BufferGeometry().setAttribute("point", this.points);
     }
     this.reflection.geometry.setIndex(this.reflectionIndices);
   }

@@ -97,6 +97,7 @@ export class StageRenderer {
     this.controls.update();
     if (!isInHeadset && !this.needsRedraw) return;
     this.noticeSign.visible = isInHeadset;
+    this.splats.setHeadPose(this.getHeadPose());
     this.renderer.render(this.scene, isInHeadset ? this.headsetCamera : this.orbitCamera);
     this.needsRedraw = false;
   }
