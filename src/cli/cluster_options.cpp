@@ -31,11 +31,32 @@ void add_layout_options(CLI::App& group, ClusterDirectoryOptions& options) {
       ->check(CLI::Range(0, 0) | CLI::Range(2, 20));
   group.add_option("--points", layout.rig.points_per_frame, "Samples per generated frame")
       ->check(CLI::Range(1000, 1'000'000));
+  CLI::Option* const recording =
+      group
+          .add_option(
+              "--recording", options.recording_path,
+              "Loop a PLY file, a directory of them or a TUM RGB-D directory instead of the "
+              "generated scene")
+          ->check(CLI::ExistingPath);
+  RecordingPlacement& placement = layout.rig.recording;
+  const std::map<std::string, double> unit_sizes_m = {{"m", 1}, {"cm", 0.01}, {"mm", 0.001}};
   group
-      .add_option("--recording", options.recording_path,
-                  "Loop a PLY file, a directory of them or a TUM RGB-D directory instead of the "
-                  "generated scene")
-      ->check(CLI::ExistingPath);
+      .add_option("--recording-unit", placement.unit_m,
+                  "Of the recording's coordinates or depth values: m, cm, mm or a length in "
+                  "meters. 0 infers it")
+      ->transform(CLI::Transformer(unit_sizes_m, CLI::ignore_case).description(""))
+      ->check(CLI::Range(0.0, 1000.0))
+      ->needs(recording);
+  group.add_option("--recording-up-axis", placement.up_axis, "The recording's axis that points up")
+      ->transform(CLI::IsMember(
+          std::vector<std::string>(up_axis_names.begin(), up_axis_names.end()), CLI::ignore_case))
+      ->needs(recording);
+  group
+      .add_option("--recording-position", placement.position_m,
+                  "X,Y,Z of the recording's base on the stage, in meters")
+      ->delimiter(',')
+      ->check(CLI::Range(-100.0, 100.0))
+      ->needs(recording);
   group
       .add_option("--audio", options.audio_path,
                   "Loop an audio file instead of the generated music")

@@ -1,4 +1,4 @@
-#include <fmt/core.h>
+#include <fmt/format.h>
 
 #include "cli/command.h"
 #include "cli/progress_bar.h"
@@ -27,6 +27,17 @@ Status run_encode(const VxcEncodeOptions& options) {
     fmt::print(stderr, "Dropped {} points with non-finite coordinates\n",
                summary->non_finite_count);
   }
+  if (summary->clipped_color_count > 0) {
+    fmt::print(stderr, "Clipped {} color values that were out of range\n",
+               summary->clipped_color_count);
+  }
+  if (summary->offset != CoordinateOffset{}) {
+    fmt::print(
+        stderr,
+        "32-bit floats cannot hold these coordinates, so decoded points are relative to ({})\n",
+        fmt::join(summary->offset, ", "));
+  }
+  if (!summary->warning.empty()) fmt::print(stderr, "warning: {}\n", summary->warning);
   return {};
 }
 

@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "cluster/membership.h"
+#include "core/recording_placement.h"
 #include "core/result.h"
 
 // The contents of voxcast.toml. docs/configuration.md describes every key.
@@ -22,6 +23,7 @@ struct RigConfig {
   StageName stage;
   std::string images = "generated";  // "generated", "recording", "camera" or "none".
   std::filesystem::path images_path;
+  RecordingPlacement recording;
   int camera_index = 0;
   int camera_count = 12;
   int points_per_frame = 300'000;  // Of the whole generated scene.

@@ -29,6 +29,10 @@ void visit_rig_fields(ConfigFieldVisitor& visitor, RigConfig& rig) {
   } else if (rig.images == "recording") {
     visitor.require_key("images_path");
     visitor.visit_path("images_path", rig.images_path);
+    visitor.visit_number("recording_unit_m", rig.recording.unit_m, {0, 1000});
+    visitor.visit_text("recording_up_axis", rig.recording.up_axis,
+                       {up_axis_names.begin(), up_axis_names.end()});
+    visitor.visit_numbers("recording_position_m", rig.recording.position_m, {-100, 100});
   }
   visitor.visit_text("audio", rig.audio, {"generated", "file", "stdin", "none"});
   if (rig.audio == "file") {

@@ -14,25 +14,37 @@ namespace voxcast {
 
 inline constexpr std::size_t max_ply_vertex_count = 100'000'000;
 
-// The largest color value of each type that is wider than a byte. It selects the color range.
+// For each type that is wider than a byte, the largest color value apart from stray ones. It
+// selects the color range.
 using PlyColorMaxima = std::map<PlyType, float>;
+
+// What to add to a point's coordinates to get those of its file. It keeps the precision of map
+// coordinates, which a float cannot hold.
+using CoordinateOffset = std::array<double, 3>;
+
+struct PlyReadOptions {
+  PlyColorMaxima color_maxima;  // Of the other frames of a sequence.
+  CoordinateOffset offset{};
+};
 
 struct PlyCloud {
   PointCloud points;  // In file order. Without color properties, every point is white.
-  std::size_t non_finite_count = 0;  // Vertices dropped for a NaN or infinite coordinate.
+  std::size_t non_finite_count = 0;     // Vertices dropped for a NaN or infinite coordinate.
+  std::size_t clipped_color_count = 0;  // Color values outside their range.
   // The largest change of a double or 32-bit integer coordinate by its conversion to float.
   double max_rounding_error = 0;
-  PlyColorMaxima color_maxima;  // Of this file and of sequence_maxima.
+  PlyColorMaxima color_maxima;  // Of this file and of the options.
+  std::string warning;          // For the user, if the file has no colors.
 };
 
 // Reads the vertices of an ASCII or binary PLY file, which may be untrusted.
-Result<PlyCloud> parse_ply(ByteSpan contents, const PlyColorMaxima& sequence_maxima = {});
-// The same; error messages start with the path.
+Result<PlyCloud> parse_ply(ByteSpan contents, const PlyReadOptions& options = {});
+// The same; the warning and error messages start with the path.
 Result<PlyCloud> read_ply_file(const std::filesystem::path& path,
-                               const PlyColorMaxima& sequence_maxima = {});
+                               const PlyReadOptions& options = {});
 
-// Binary little-endian, with float x y z and uchar red green blue.
-Bytes serialize_ply(std::span<const Point> points);
+// Binary little-endian, with float x y z and uchar red green blue. An offset becomes a comment.
+Bytes serialize_ply(std::span<const Point> points, const CoordinateOffset& offset = {});
 
 // Replaces each directory in inputs by the PLY files in it, in natural order (frame2 before
 // frame10). Fails if an input does not exist or a directory has no PLY file.

@@ -57,10 +57,11 @@ std::string quote_excerpt(std::string_view text) {
 
 Result<PlyHeader> parse_ply_header(std::string_view contents) {
   PlyHeader header{.body = remove_byte_order_mark(contents)};
+  const char line_terminator = find_line_terminator(contents);
   std::optional<PlyEncoding> encoding;
   bool has_signature = false;
   while (!header.body.empty()) {
-    const std::string_view line = take_line(header.body);
+    const std::string_view line = take_line(header.body, line_terminator);
     ++header.line_count;
     const auto make_line_error = [&](std::string_view expected) {
       return make_error(ErrorCode::InvalidInput,
@@ -73,7 +74,7 @@ Result<PlyHeader> parse_ply_header(std::string_view contents) {
     if (keyword.empty()) continue;
     if (!has_signature) {
       has_signature = keyword == "ply" && take_token(arguments).empty();
-      if (!has_signature) return make_line_error("the PLY signature \"ply\" and a line feed");
+      if (!has_signature) return make_line_error("the PLY signature \"ply\" on a line of its own");
     } else if (keyword == "format") {
       encoding = parse_enum<PlyEncoding>(encoding_names, take_token(arguments));
       if (!encoding) return make_line_error("ascii, binary_little_endian or binary_big_endian");

@@ -4,7 +4,7 @@
 #include <cstring>
 #include <limits>
 
-#include <fmt/core.h>
+#include <fmt/format.h>
 
 #include "formats/ply.h"
 #include "formats/ply_header.h"
@@ -99,23 +99,35 @@ void copy_native_vertices(PlyRecordReader& reader, const PlyElement& element,
   }
 }
 
+// Ignores the largest 5% of the positive values, and at least those of one point, but under half.
+float find_robust_maximum(std::span<const RawColor> colors) {
+  std::vector<float> values;
+  for (const RawColor& color : colors) {
+    std::ranges::copy_if(color, std::back_inserter(values),
+                         [](float value) { return value > 0 && std::isfinite(value); });
+  }
+  if (values.empty()) return 0;
+  const std::size_t stray_count =
+      std::min(std::max<std::size_t>(3, values.size() / 20), (values.size() - 1) / 2);
+  std::ranges::nth_element(values, values.begin() + stray_count, std::greater());
+  return values[stray_count];
+}
+
 // PLY does not define the range of a color. Tools write floating-point colors in 0..1 or 0..255,
 // and integers wider than a byte in 0..255 or 0..65535.
 void assign_scaled_colors(std::span<const RawColor> colors, PlyType type, PlyCloud& cloud) {
   float max_value = 0;
-  for (const RawColor& color : colors) {
-    for (const float value : color) {
-      if (std::isfinite(value)) max_value = std::max(max_value, value);
-    }
+  if (get_ply_type_size(type) > 1) {
+    max_value = cloud.color_maxima[type] =
+        std::max(cloud.color_maxima[type], find_robust_maximum(colors));
   }
-  if (get_ply_type_size(type) > 1)
-    max_value = cloud.color_maxima[type] = std::max(cloud.color_maxima[type], max_value);
   // Twice the nominal maximum, so that a value just out of range does not darken the whole cloud.
   float scale = 1;
   if ((type == PlyType::Float32 || type == PlyType::Float64) && max_value < 2) scale = 255;
   if (get_ply_type_size(type) > 1 && max_value >= 2 * 255) scale = 255.0F / 65535;
   const auto convert_value = [&](float value) {
     if (type == PlyType::Int8 && value < 0) value += 256;
+    cloud.clipped_color_count += !(value * scale > -1 && value * scale < 256);
     return static_cast<std::uint8_t>(value > 0 ? std::min(value * scale + 0.5F, 255.0F) : 0);
   };
   for (std::size_t index = 0; index < colors.size(); ++index) {
@@ -125,9 +137,12 @@ void assign_scaled_colors(std::span<const RawColor> colors, PlyType type, PlyClo
 }
 
 Status convert_vertices(PlyRecordReader& reader, const PlyElement& element,
-                        const VertexLayout& layout, PlyCloud& cloud) {
+                        const VertexLayout& layout, const CoordinateOffset& offset,
+                        PlyCloud& cloud) {
   std::vector<double> values(element.properties.size());
-  const auto convert_coordinate = [&](std::size_t index) {
+  const auto convert_coordinate = [&](int axis) {
+    const std::size_t index = layout.coordinates[axis];
+    values[index] -= offset[axis];
     const auto coordinate = static_cast<float>(values[index]);
     if (element.properties[index].type != PlyType::Float32 && std::isfinite(values[index])) {
       cloud.max_rounding_error =
@@ -139,8 +154,7 @@ Status convert_vertices(PlyRecordReader& reader, const PlyElement& element,
   colors.reserve(layout.colors ? cloud.points.size() : 0);
   for (Point& point : cloud.points) {
     VOXCAST_RETURN_IF_ERROR(reader.read_record(element, values));
-    const auto [x, y, z] = layout.coordinates;
-    point = {convert_coordinate(x), convert_coordinate(y), convert_coordinate(z), white, 0};
+    point = {convert_coordinate(0), convert_coordinate(1), convert_coordinate(2), white, 0};
     if (!layout.colors) continue;
     std::ranges::transform(*layout.colors, colors.emplace_back().begin(),
                            [&](std::size_t index) { return static_cast<float>(values[index]); });
@@ -151,15 +165,30 @@ Status convert_vertices(PlyRecordReader& reader, const PlyElement& element,
   return {};
 }
 
+std::string describe_missing_colors(const PlyElement& element) {
+  constexpr std::size_t max_name_count = 16;
+  std::vector<std::string> unused_names;
+  for (const PlyProperty& property : element.properties) {
+    if (std::ranges::count(coordinate_names, property.name) == 0 &&
+        unused_names.size() < max_name_count) {
+      unused_names.push_back(quote_excerpt(property.name));
+    }
+  }
+  return fmt::format(
+      "the vertices have no properties red, green and blue, so every point is white{}{}",
+      unused_names.empty() ? "" : "; unused properties: ", fmt::join(unused_names, ", "));
+}
+
 Status read_vertices(PlyRecordReader& reader, PlyEncoding encoding, const PlyElement& element,
-                     PlyCloud& cloud) {
+                     const CoordinateOffset& offset, PlyCloud& cloud) {
   const auto layout = find_vertex_layout(element);
   VOXCAST_RETURN_IF_ERROR(layout);
   cloud.points.resize(element.record_count);
-  if (has_native_layout(encoding, element, *layout)) {
+  if (!layout->colors && element.record_count > 0) cloud.warning = describe_missing_colors(element);
+  if (offset == CoordinateOffset{} && has_native_layout(encoding, element, *layout)) {
     copy_native_vertices(reader, element, *layout, cloud);
   } else {
-    VOXCAST_RETURN_IF_ERROR(convert_vertices(reader, element, *layout, cloud));
+    VOXCAST_RETURN_IF_ERROR(convert_vertices(reader, element, *layout, offset, cloud));
   }
   cloud.non_finite_count = std::erase_if(cloud.points, [](const Point& point) {
     return !std::isfinite(point.x) || !std::isfinite(point.y) || !std::isfinite(point.z);
@@ -192,28 +221,28 @@ Status check_vertex_element(const std::vector<PlyElement>& elements) {
 
 }  // namespace
 
-Result<PlyCloud> parse_ply(ByteSpan contents, const PlyColorMaxima& sequence_maxima) {
+Result<PlyCloud> parse_ply(ByteSpan contents, const PlyReadOptions& options) {
   const auto header = parse_ply_header(as_string_view(contents));
   VOXCAST_RETURN_IF_ERROR(header);
   VOXCAST_RETURN_IF_ERROR(check_vertex_element(header->elements));
   PlyRecordReader reader(*header);
-  PlyCloud cloud{.color_maxima = sequence_maxima};
+  PlyCloud cloud{.color_maxima = options.color_maxima};
   for (const PlyElement& element : header->elements) {
     VOXCAST_RETURN_IF_ERROR(reader.check_element_size(element));
-    VOXCAST_RETURN_IF_ERROR(element.name == "vertex"
-                                ? read_vertices(reader, header->encoding, element, cloud)
-                                : skip_records(reader, element));
+    VOXCAST_RETURN_IF_ERROR(element.name == "vertex" ? read_vertices(reader, header->encoding,
+                                                                     element, options.offset, cloud)
+                                                     : skip_records(reader, element));
   }
   VOXCAST_RETURN_IF_ERROR(reader.check_end());
   return cloud;
 }
 
-Result<PlyCloud> read_ply_file(const std::filesystem::path& path,
-                               const PlyColorMaxima& sequence_maxima) {
+Result<PlyCloud> read_ply_file(const std::filesystem::path& path, const PlyReadOptions& options) {
   const auto contents = read_file(path);
   VOXCAST_RETURN_IF_ERROR(contents);
-  auto cloud = parse_ply(*contents, sequence_maxima);
+  auto cloud = parse_ply(*contents, options);
   if (!cloud) return make_error(cloud.error().code, path.string() + ": " + cloud.error().message);
+  if (!cloud->warning.empty()) cloud->warning = path.string() + ": " + cloud->warning;
   return cloud;
 }
 

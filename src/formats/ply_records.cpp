@@ -6,8 +6,6 @@
 
 #include <fmt/core.h>
 
-#include "formats/text_lines.h"
-
 namespace voxcast {
 namespace {
 
@@ -73,7 +71,7 @@ Status PlyRecordReader::read_ascii_record(const PlyElement& element, std::span<d
   std::string_view line;
   while (std::ranges::all_of(line, is_ascii_space)) {
     if (remaining_.empty()) return make_truncation_error(element);
-    line = take_line(remaining_);
+    line = take_line(remaining_, line_terminator_);
     ++line_number_;
   }
   const auto make_line_error = [&](std::string_view expected, std::string_view token) {

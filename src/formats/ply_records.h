@@ -3,6 +3,7 @@
 #include <span>
 
 #include "formats/ply_header.h"
+#include "formats/text_lines.h"
 
 namespace voxcast {
 
@@ -10,7 +11,11 @@ namespace voxcast {
 class PlyRecordReader {
  public:
   explicit PlyRecordReader(const PlyHeader& header)
-      : encoding_(header.encoding), remaining_(header.body), line_number_(header.line_count) {}
+      : encoding_(header.encoding),
+        remaining_(header.body),
+        line_number_(header.line_count),
+        line_terminator_(encoding_ == PlyEncoding::Ascii ? find_line_terminator(header.body)
+                                                         : '\n') {}
 
   // Fails if the remaining input is too small for the element's record_count.
   Status check_element_size(const PlyElement& element) const;
@@ -28,6 +33,7 @@ class PlyRecordReader {
   PlyEncoding encoding_;
   std::string_view remaining_;
   std::size_t line_number_;
+  char line_terminator_;
 };
 
 }  // namespace voxcast

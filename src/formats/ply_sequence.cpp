@@ -1,5 +1,10 @@
 #include "formats/ply_sequence.h"
 
+#include <algorithm>
+#include <cmath>
+
+#include "formats/stray_points.h"
+
 namespace voxcast {
 
 Result<PlySequence> PlySequence::open(std::span<const std::filesystem::path> inputs) {
@@ -14,9 +19,23 @@ Result<PlySequence> PlySequence::open(std::span<const std::filesystem::path> inp
     const Result<PlyCloud> cloud = sequence.read_frame(index);
     VOXCAST_RETURN_IF_ERROR(cloud);
     if (cloud->color_maxima.empty()) break;
-    sequence.color_maxima_ = cloud->color_maxima;
+    sequence.options_.color_maxima = cloud->color_maxima;
   }
   return sequence;
+}
+
+bool PlySequence::center_coordinates() {
+  for (std::size_t index = 0; index < paths_.size(); ++index) {
+    if (std::error_code ignored; !is_regular_file(paths_[index], ignored)) return false;
+    const Result<PlyCloud> cloud = read_frame(index);
+    if (cloud && cloud->points.empty()) continue;
+    if (!cloud || cloud->max_rounding_error == 0) return false;
+    const PointBounds bounds = find_core_bounds(cloud->points);
+    for (int axis = 0; axis < 3; ++axis)
+      options_.offset[axis] += std::round(bounds.get_center(axis));
+    return true;
+  }
+  return false;
 }
 
 }  // namespace voxcast

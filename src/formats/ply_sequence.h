@@ -12,14 +12,19 @@ class PlySequence {
 
   const std::vector<std::filesystem::path>& get_paths() const { return paths_; }
 
+  // If floats round the coordinates of the first non-empty frame, makes all frames relative to a
+  // whole-numbered offset near its center, and returns true.
+  bool center_coordinates();
+  const CoordinateOffset& get_offset() const { return options_.offset; }
+
   // Thread-safe.
   Result<PlyCloud> read_frame(std::size_t frame_index) const {
-    return read_ply_file(paths_[frame_index], color_maxima_);
+    return read_ply_file(paths_[frame_index], options_);
   }
 
  private:
   std::vector<std::filesystem::path> paths_;
-  PlyColorMaxima color_maxima_;
+  PlyReadOptions options_;
 };
 
 }  // namespace voxcast

@@ -4,7 +4,6 @@
 
 #include <fmt/core.h>
 
-#include "formats/ply.h"
 #include "runtime/file.h"
 
 namespace voxcast {
@@ -43,9 +42,9 @@ Status PlySequenceWriter::check_no_frame_remains(std::uint64_t frame_count) cons
                                 directory_.string(), last_existing_name_));
 }
 
-Status PlySequenceWriter::write_frame(std::uint64_t frame_index,
-                                      std::span<const Point> points) const {
-  return write_file(directory_ / get_frame_file_name(frame_index), serialize_ply(points),
+Status PlySequenceWriter::write_frame(std::uint64_t frame_index, std::span<const Point> points,
+                                      const CoordinateOffset& offset) const {
+  return write_file(directory_ / get_frame_file_name(frame_index), serialize_ply(points, offset),
                     {.is_durable = false});
 }
 

@@ -3,8 +3,7 @@
 #include <filesystem>
 #include <span>
 
-#include "core/points.h"
-#include "core/result.h"
+#include "formats/ply.h"
 
 namespace voxcast {
 
@@ -23,7 +22,8 @@ class PlySequenceWriter {
   Status check_no_frame_remains(std::uint64_t frame_count) const;
 
   // Thread-safe.
-  Status write_frame(std::uint64_t frame_index, std::span<const Point> points) const;
+  Status write_frame(std::uint64_t frame_index, std::span<const Point> points,
+                     const CoordinateOffset& offset = {}) const;
 
  private:
   explicit PlySequenceWriter(std::filesystem::path directory) : directory_(std::move(directory)) {}

@@ -98,13 +98,11 @@ class PngDecoder {
 };
 
 template <typename Pixel>
-Result<Raster<Pixel>> read_raster(const std::filesystem::path& path) {
-  const auto contents = read_file(path);
-  VOXCAST_RETURN_IF_ERROR(contents);
-  PngDecoder decoder(*contents);
+Result<Raster<Pixel>> decode_png(ByteSpan contents) {
+  PngDecoder decoder(contents);
   Raster<Pixel> raster;
   if (!decoder.decode_raster(raster)) {
-    return make_error(ErrorCode::InvalidInput, path.string() + ": " + decoder.get_error_message());
+    return make_error(ErrorCode::InvalidInput, decoder.get_error_message());
   }
   return raster;
 }
@@ -119,12 +117,15 @@ Result<Bytes> encode_png(const DepthRaster& raster) {
   return encode_raster(raster, PNG_FORMAT_LINEAR_Y);
 }
 
-Result<ColorRaster> read_color_png(const std::filesystem::path& path) {
-  return read_raster<Color>(path);
-}
+Result<ColorRaster> decode_color_png(ByteSpan contents) { return decode_png<Color>(contents); }
 
 Result<DepthRaster> read_depth_png(const std::filesystem::path& path) {
-  return read_raster<std::uint16_t>(path);
+  const Result<Bytes> contents = read_file(path);
+  VOXCAST_RETURN_IF_ERROR(contents);
+  Result<DepthRaster> raster = decode_png<std::uint16_t>(*contents);
+  if (!raster)
+    return make_error(raster.error().code, path.string() + ": " + raster.error().message);
+  return raster;
 }
 
 }  // namespace voxcast

@@ -25,7 +25,7 @@ using DepthRaster = Raster<std::uint16_t>;
 Result<Bytes> encode_png(const ColorRaster& raster);
 Result<Bytes> encode_png(const DepthRaster& raster);
 
-Result<ColorRaster> read_color_png(const std::filesystem::path& path);
+Result<ColorRaster> decode_color_png(ByteSpan contents);
 // The file must be 16-bit grayscale. Values are returned as stored, whatever its gamma.
 Result<DepthRaster> read_depth_png(const std::filesystem::path& path);
 

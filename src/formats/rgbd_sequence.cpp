@@ -22,8 +22,9 @@ Result<PathsByTime> read_frame_list(const fs::path& list_path) {
   VOXCAST_RETURN_IF_ERROR(contents);
   PathsByTime paths;
   std::string_view remaining = remove_byte_order_mark(*contents);
+  const char line_terminator = find_line_terminator(remaining);
   for (int line_number = 1; !remaining.empty(); ++line_number) {
-    std::string_view line = take_line(remaining);
+    std::string_view line = take_line(remaining, line_terminator);
     const std::string_view time_token = take_token(line);
     if (time_token.empty() || time_token.starts_with('#')) continue;
     line = boost::trim_copy_if(line, is_ascii_space);

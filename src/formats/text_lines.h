@@ -17,9 +17,15 @@ inline std::string_view remove_byte_order_mark(std::string_view text) {
   return text.substr(text.starts_with(byte_order_mark) ? byte_order_mark.size() : 0);
 }
 
-// Removes the first line and its line feed from text, and returns the line.
-inline std::string_view take_line(std::string_view& text) {
-  const std::string_view line = text.substr(0, text.find('\n'));
+// Returns a carriage return if the first line of text ends without a line feed.
+inline char find_line_terminator(std::string_view text) {
+  const std::size_t index = text.find_first_not_of('\r', text.find_first_of("\r\n"));
+  return index != std::string_view::npos && text[index] != '\n' ? '\r' : '\n';
+}
+
+// Removes the first line and its terminator from text, and returns the line.
+inline std::string_view take_line(std::string_view& text, char terminator) {
+  const std::string_view line = text.substr(0, text.find(terminator));
   text.remove_prefix(std::min(line.size() + 1, text.size()));
   return line;
 }

@@ -116,7 +116,8 @@ SharedLayer keep_smaller_forms(const EncodedLayer& layer) {
 
 struct EncodedCloud {
   FrameLayers layers;
-  std::size_t point_count = 0, non_finite_count = 0;
+  std::size_t point_count = 0, non_finite_count = 0, clipped_color_count = 0;
+  std::string warning;
 };
 
 // Encodes a key frame and the deltas that follow it.
@@ -150,7 +151,8 @@ class ChainEncoder {
     Result<FrameLayers> layers = encoder_.encode(voxelized.voxels, *grid, parameters);
     VOXCAST_RETURN_IF_ERROR(layers);
     for (SharedLayer& layer : *layers) layer = keep_smaller_forms(*layer);
-    return EncodedCloud{*std::move(layers), cloud.points.size(), cloud.non_finite_count};
+    return EncodedCloud{*std::move(layers), cloud.points.size(), cloud.non_finite_count,
+                        cloud.clipped_color_count, cloud.warning};
   }
 
  private:
@@ -167,6 +169,8 @@ Status write_chain(const EncodedChain& chain, VxcWriter& writer, VxcEncodeSummar
     ++summary.frame_count;
     summary.point_count += cloud.point_count;
     summary.non_finite_count += cloud.non_finite_count;
+    summary.clipped_color_count += cloud.clipped_color_count;
+    if (summary.warning.empty()) summary.warning = cloud.warning;
     for (const EncodedSlice& slice : cloud.layers.back()->slices)
       summary.voxel_count += slice.point_count;
   }
@@ -200,6 +204,24 @@ Status encode_sequence(const PlySequence& sequence, const VxcEncodeOptions& opti
       [&](const EncodedChain& chain) { return write_chain(chain, writer, summary); });
 }
 
+Result<VxcEncodeSummary> write_sequence(const PlySequence& sequence,
+                                        const VxcEncodeOptions& options,
+                                        const ProgressCallback& report_progress) {
+  Result<VxcWriter> writer = VxcWriter::create(options.output_path);
+  VOXCAST_RETURN_IF_ERROR(writer);
+  const Result<double> voxel_size =
+      options.voxel_size ? *options.voxel_size : estimate_voxel_size(sequence);
+  VOXCAST_RETURN_IF_ERROR(voxel_size);
+
+  VxcEncodeSummary summary{.voxel_size = *voxel_size, .offset = sequence.get_offset()};
+  if (summary.offset != CoordinateOffset{})
+    VOXCAST_RETURN_IF_ERROR(writer->write_coordinate_offset(summary.offset));
+  VOXCAST_RETURN_IF_ERROR(encode_sequence(sequence, options, *writer, summary, report_progress));
+  VOXCAST_RETURN_IF_ERROR(writer->finish());
+  summary.file_size = writer->get_size();
+  return summary;
+}
+
 // Returns the number of frames before the end or any damage; 0 for a pipe, which is read only once.
 std::uint64_t count_frames(const std::filesystem::path& path) {
   if (std::error_code ignored; !std::filesystem::is_regular_file(path, ignored)) return 0;
@@ -227,6 +249,7 @@ Result<std::uint64_t> decode_records(VxcReader& reader, const PlySequenceWriter&
   };
   std::mutex progress_mutex;
   double consumed_size = 0;
+  CoordinateOffset coordinate_offset{};
   ParallelFrameDecoder decoder(options.layer_limit);
   for (std::uint64_t frame_count = 0, frame_offset = 0;;) {
     Result<VxcRecord> record = reader.read_record();
@@ -235,13 +258,14 @@ Result<std::uint64_t> decode_records(VxcReader& reader, const PlySequenceWriter&
       if (!record) return describe_damage(frame_count, record.error());
       return frame_count;
     }
-    if (std::holds_alternative<AudioPacket>(*record)) continue;
+    if (const auto* offset = std::get_if<CoordinateOffset>(&*record)) coordinate_offset = *offset;
+    if (!std::holds_alternative<FrameLayers>(*record)) continue;
     const std::uint64_t size =
         reader.get_offset() - std::exchange(frame_offset, reader.get_offset());
-    const auto write_frame = [&, size, index = frame_count++](const Status& status,
-                                                              const PointCloud& points) -> Status {
+    const auto write_frame = [&, size, coordinate_offset, index = frame_count++](
+                                 const Status& status, const PointCloud& points) -> Status {
       if (!status) return describe_damage(index, status.error());
-      VOXCAST_RETURN_IF_ERROR(writer.write_frame(index, points));
+      VOXCAST_RETURN_IF_ERROR(writer.write_frame(index, points, coordinate_offset));
       const std::scoped_lock lock(progress_mutex);
       report_progress((consumed_size += size) / file_size);
       return {};
@@ -255,20 +279,15 @@ Result<std::uint64_t> decode_records(VxcReader& reader, const PlySequenceWriter&
 
 Result<VxcEncodeSummary> encode_ply_files(const VxcEncodeOptions& options,
                                           const ProgressCallback& report_progress) {
-  const Result<PlySequence> sequence = PlySequence::open(options.inputs);
+  Result<PlySequence> sequence = PlySequence::open(options.inputs);
   VOXCAST_RETURN_IF_ERROR(sequence);
   VOXCAST_RETURN_IF_ERROR(check_options(options, sequence->get_paths()));
-  Result<VxcWriter> writer = VxcWriter::create(options.output_path);
-  VOXCAST_RETURN_IF_ERROR(writer);
-  const Result<double> voxel_size =
-      options.voxel_size ? *options.voxel_size : estimate_voxel_size(*sequence);
-  VOXCAST_RETURN_IF_ERROR(voxel_size);
-
-  VxcEncodeSummary summary{.voxel_size = *voxel_size};
-  VOXCAST_RETURN_IF_ERROR(encode_sequence(*sequence, options, *writer, summary, report_progress));
-  VOXCAST_RETURN_IF_ERROR(writer->finish());
-  summary.file_size = writer->get_size();
-  return summary;
+  Result<VxcEncodeSummary> summary = write_sequence(*sequence, options, report_progress);
+  // Whether floats are precise enough depends on the voxel size, so an offset is the second
+  // attempt.
+  if (summary || !sequence->center_coordinates()) return summary;
+  Result<VxcEncodeSummary> centered_summary = write_sequence(*sequence, options, report_progress);
+  return centered_summary ? centered_summary : summary;
 }
 
 Result<std::uint64_t> decode_vxc_file(const VxcDecodeOptions& options,

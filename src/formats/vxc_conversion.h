@@ -4,6 +4,7 @@
 #include <optional>
 
 #include "codec/frame_encoder.h"
+#include "formats/ply.h"
 
 // Converts between PLY sequences and .vxc files on all cores, without holding the whole sequence.
 namespace voxcast {
@@ -25,7 +26,10 @@ struct VxcEncodeSummary {
   std::uint64_t point_count = 0;       // Finite input points.
   std::uint64_t voxel_count = 0;       // Fewer if points share a voxel.
   std::uint64_t non_finite_count = 0;  // Dropped.
+  std::uint64_t clipped_color_count = 0;
   std::uint64_t file_size = 0;
+  CoordinateOffset offset{};  // Not zero if floats are too coarse for the input's coordinates.
+  std::string warning;        // The first of any input file.
 };
 
 // After an error, an existing output file is unchanged.

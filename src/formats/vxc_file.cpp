@@ -13,12 +13,14 @@ constexpr std::uint8_t signature[] = {0x89, 'V', 'X', 'C'};
 constexpr std::size_t file_header_size = sizeof(signature) + sizeof(vxc_version);
 
 // The first byte of a record's body.
-constexpr std::uint8_t end_record = 0, frame_record = 1, audio_record = 2;
+constexpr std::uint8_t end_record = 0, frame_record = 1, audio_record = 2, offset_record = 3;
 
 VxcRecord parse_record_body(ByteReader& reader) {
   const auto type = reader.read<std::uint8_t>();
   if (type == frame_record) return read_frame_record(reader);
   if (type == audio_record) return read_audio_record(reader);
+  if (type == offset_record)
+    return CoordinateOffset{reader.read<double>(), reader.read<double>(), reader.read<double>()};
   if (type != end_record) reader.set_failed();
   return VxcEnd{};
 }
@@ -56,6 +58,12 @@ Status VxcWriter::write_frame(std::span<const SharedLayer> layers) {
 Status VxcWriter::write_audio(const AudioPacket& packet) {
   Bytes body{audio_record};
   write_audio_record(packet, ByteWriter(body));
+  return write_record(body);
+}
+
+Status VxcWriter::write_coordinate_offset(const CoordinateOffset& offset) {
+  Bytes body{offset_record};
+  for (const double value : offset) ByteWriter(body).write<double>(value);
   return write_record(body);
 }
 

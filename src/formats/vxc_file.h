@@ -5,6 +5,7 @@
 #include <variant>
 
 #include "core/result.h"
+#include "formats/ply.h"
 #include "formats/vxc_records.h"
 #include "runtime/file.h"
 
@@ -23,6 +24,8 @@ class VxcWriter {
   // Writes every payload that is present; a delta form needs its reference earlier in the file.
   Status write_frame(std::span<const SharedLayer> layers);
   Status write_audio(const AudioPacket& packet);
+  // Applies to the points of the frames that follow.
+  Status write_coordinate_offset(const CoordinateOffset& offset);
   Status finish();
 
   std::uint64_t get_size() const { return size_; }
@@ -36,7 +39,7 @@ class VxcWriter {
 };
 
 struct VxcEnd {};
-using VxcRecord = std::variant<std::vector<SharedLayer>, AudioPacket, VxcEnd>;
+using VxcRecord = std::variant<std::vector<SharedLayer>, AudioPacket, CoordinateOffset, VxcEnd>;
 
 class VxcReader {
  public:

@@ -7,6 +7,7 @@
 #include <hwy/contrib/sort/vqsort.h>
 
 #include "codec/limits.h"
+#include "formats/stray_points.h"
 
 namespace voxcast {
 namespace {
@@ -15,16 +16,10 @@ using Coordinates = std::array<double, 3>;
 
 Coordinates get_coordinates(const Point& point) { return {point.x, point.y, point.z}; }
 
-// points must not be empty.
-std::pair<Coordinates, Coordinates> find_extremes(std::span<const Point> points) {
-  Coordinates min = get_coordinates(points[0]), max = min;
-  for (const Point& point : points) {
-    for (int axis = 0; axis < 3; ++axis) {
-      min[axis] = std::min(min[axis], get_coordinates(point)[axis]);
-      max[axis] = std::max(max[axis], get_coordinates(point)[axis]);
-    }
-  }
-  return {min, max};
+PointBounds find_bounds(std::span<const Point> points) {
+  PointBounds bounds;
+  bounds.add_points(points);
+  return bounds;
 }
 
 double round_to_voxel(double coordinate, double voxel_size) {
@@ -50,15 +45,15 @@ std::size_t count_voxels(std::span<const Point> points, double voxel_size) {
 
 }  // namespace
 
-void VoxelSizeEstimator::add_cloud(const PointCloud& points) {
-  if (points.empty()) return;
-  const auto [min, max] = find_extremes(points);
-  for (int axis = 0; axis < 3; ++axis) max_extent_ = std::max(max_extent_, max[axis] - min[axis]);
+void VoxelSizeEstimator::add_cloud(PointCloud points) {
+  max_extent_with_strays_ = std::max(max_extent_with_strays_, find_bounds(points).get_max_extent());
+  remove_stray_points(points);
+  max_extent_ = std::max(max_extent_, find_bounds(points).get_max_extent());
   has_only_integers_ = has_only_integers_ && std::ranges::all_of(points, [](const Point& point) {
                          return point.x == std::floor(point.x) && point.y == std::floor(point.y) &&
                                 point.z == std::floor(point.z);
                        });
-  if (points.size() > largest_cloud_.size()) largest_cloud_ = points;
+  if (points.size() > largest_cloud_.size()) largest_cloud_ = std::move(points);
 }
 
 double VoxelSizeEstimator::estimate_voxel_size() const {
@@ -66,13 +61,19 @@ double VoxelSizeEstimator::estimate_voxel_size() const {
                    min_kept_fraction = 0.99;
   if (has_only_integers_) return 1;
   if (max_extent_ == 0) return live_size;
-  const auto get_size = [&](double voxels_across) {
-    return live_size * std::exp2(std::floor(std::log2(max_extent_ / voxels_across / live_size)));
+  constexpr double max_voxels_across = max_grid_extent / 2.0 - 2;
+  const auto get_size = [&](double extent, double voxels_across) {
+    return live_size * std::exp2(std::floor(std::log2(extent / voxels_across / live_size)));
   };
-  const double min_size = get_size(max_grid_extent / 2.0 - 2);
+  const double min_size = get_size(max_extent_, max_voxels_across);
   const double min_count = min_kept_fraction * count_voxels(largest_cloud_, min_size);
-  double size = get_size(min_voxels_across);
+  double size = get_size(max_extent_, min_voxels_across);
   while (size > min_size && count_voxels(largest_cloud_, size) < min_count) size /= 2;
+  const double size_with_strays = get_size(max_extent_with_strays_, max_voxels_across);
+  if (size_with_strays > size && size_with_strays <= 4 * size &&
+      count_voxels(largest_cloud_, size_with_strays) >= min_count) {
+    return size_with_strays;
+  }
   return size;
 }
 
@@ -82,7 +83,7 @@ Result<VoxelGrid> fit_voxel_grid(std::span<const Point> points, double voxel_siz
   constexpr double alignment = 1024;
   VoxelGrid grid{.voxel_size = voxel_size};
   if (points.empty()) return previous_grid.value_or(grid);
-  const auto [min, max] = find_extremes(points);
+  const auto [min, max] = find_bounds(points);
   bool fits_previous_grid = previous_grid && previous_grid->voxel_size == voxel_size;
   for (int axis = 0; axis < 3; ++axis) {
     const double first = round_to_voxel(min[axis], voxel_size);
@@ -92,7 +93,7 @@ Result<VoxelGrid> fit_voxel_grid(std::span<const Point> points, double voxel_siz
       return make_error(
           ErrorCode::LimitExceeded,
           fmt::format("{} ranges from {:g} to {:g}, which is more than {} voxels of size {:g}; "
-                      "use --voxel-size {:.2g} or more",
+                      "remove any stray point, or use --voxel-size {:.2g} or more",
                       "xyz"[axis], min[axis], max[axis], max_grid_extent, voxel_size,
                       1.06 * (max[axis] - min[axis]) / max_grid_extent));
     }

@@ -12,16 +12,18 @@ namespace voxcast {
 // Suggests one voxel size for a sequence of clouds.
 class VoxelSizeEstimator {
  public:
-  void add_cloud(const PointCloud& points);
+  void add_cloud(PointCloud points);
 
   // Returns 1 if every coordinate is an integer. Otherwise returns the largest 0.004 * 2^N that
   // gives at least 256 voxels across and merges under 1% of the largest cloud's distinct points, as
-  // far as the grid's extent allows.
+  // far as the grid's extent allows. Stray points may raise it up to fourfold if that merges
+  // nothing; otherwise they do not fit the grid.
   double estimate_voxel_size() const;
 
  private:
   bool has_only_integers_ = true;
-  double max_extent_ = 0;
+  double max_extent_ = 0;  // Without stray points, like largest_cloud_.
+  double max_extent_with_strays_ = 0;
   PointCloud largest_cloud_;
 };
 

@@ -5,6 +5,7 @@
 #include <memory>
 #include <vector>
 
+#include "core/recording_placement.h"
 #include "core/rig_image.h"
 #include "core/time.h"
 #include "scene/scene_description.h"
@@ -17,6 +18,8 @@ class ImageSource {
  public:
   virtual ~ImageSource() = default;
   virtual Result<RigImage> read_image(ClusterTime capture_time) = 0;
+  // Returns lines that tell the operator how the source was interpreted.
+  virtual std::vector<std::string> get_notes() const { return {}; }
 };
 
 // The view of one rig of a synthetic show, whose scene time is the capture time.
@@ -28,11 +31,10 @@ struct RecordingOptions {
   double frame_rate_hz = 30;                   // PLY only: RGB-D frames have timestamps.
   std::array<double, 3> volume_m = {4, 4, 3};  // Of the stage: width, depth and height.
   double voxel_size_m = 0.004;                 // Of the stage.
+  RecordingPlacement placement;
 };
 
-// Loops a recording in real time, centered on the stage's floor. One rig serves all of it. A unit
-// of a PLY with integer coordinates is one voxel, other units are meters, and a recording that
-// exceeds the volume is scaled to fit.
+// Loops a recording in real time. One rig serves all of it.
 Result<std::unique_ptr<ImageSource>> open_recording_source(const RecordingOptions& options);
 
 }  // namespace voxcast

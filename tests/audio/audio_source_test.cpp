@@ -62,6 +62,32 @@ TEST(FileSourceTest, LoopsAnySampleRateAndChannelCount) {
   }
 }
 
+TEST(FileSourceTest, CenterChannelIsEquallyLoudInBothEarsInEachChannelOrder) {
+  const TemporaryDirectory directory;
+  const auto path = directory.get_path() / "center";
+  std::vector<int> mask = {SF_CHANNEL_MAP_LEFT, SF_CHANNEL_MAP_RIGHT, SF_CHANNEL_MAP_CENTER,
+                           SF_CHANNEL_MAP_LFE};
+  for (const auto [format, channel_count, center_index] :
+       {std::array<int, 3>{SF_FORMAT_WAV | SF_FORMAT_FLOAT, 6, 2},
+        {SF_FORMAT_WAVEX | SF_FORMAT_FLOAT, 4, 2},
+        {SF_FORMAT_OGG | SF_FORMAT_OPUS, 6, 1},
+        {SF_FORMAT_OGG | SF_FORMAT_VORBIS, 3, 1}}) {
+    std::vector<float> samples(24000 * channel_count);
+    for (int index = 0; index < 24000; ++index)
+      samples[index * channel_count + center_index] = sample_tone(index / 48000.0);
+    {
+      SndfileHandle file(path.string(), SFM_WRITE, format, channel_count, 48000);
+      if (channel_count == 4) file.command(SFC_SET_CHANNEL_MAP_INFO, mask.data(), 4 * sizeof(int));
+      file.write(samples.data(), samples.size());
+    }
+    std::array<double, 2> energies{};
+    int sample_index = 0;
+    for (const float sample : read_signal(**open_audio_file_source(path), start_time, 10))
+      energies[sample_index++ % 2] += sample * sample;
+    EXPECT_NEAR(energies[0] / energies[1], 1, 0.01) << std::hex << format;
+  }
+}
+
 class PcmStreamSourceTest : public testing::Test {
  protected:
   void SetUp() override {

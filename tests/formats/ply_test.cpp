@@ -80,6 +80,36 @@ TEST(PlyTest, ReadsEveryColorConvention) {
             (PointCloud{{1, 2, 3, {255, 255, 255}}}));
 }
 
+TEST(PlyTest, ClipsAStrayColorValueInsteadOfDarkeningTheCloud) {
+  for (const auto& [type, body] : {std::pair("float", "1 -2 3 700 0.2 0\n4 5 600 0 0.4 0.8\n"),
+                                   {"int", "1 -2 3 9000 51 0\n4 5 600 0 102 204\n"}}) {
+    const auto cloud =
+        parse_ply(as_byte_span(make_ascii_ply(coordinates + declare_colors(type), body)));
+    EXPECT_EQ(cloud->points, expected_points) << type;
+    EXPECT_EQ(cloud->clipped_color_count, 1U) << type;
+  }
+}
+
+TEST(PlyTest, WarnsOfMissingColorsAndNamesTheUnusedProperties) {
+  EXPECT_THAT(parse_ply(as_byte_span(make_ascii_ply(coordinates + "property float intensity\n",
+                                                    "1 2 3 4", "1")))
+                  ->warning,
+              HasSubstr(R"(white; unused properties: "intensity")"));
+  EXPECT_EQ(parse_ply(serialize_ply(expected_points))->warning, "");
+}
+
+TEST(PlyTest, ReadsLinesThatEndInACarriageReturn) {
+  std::string text =
+      make_ascii_ply(coordinates + declare_colors("uchar"), "1 -2 3 255 51 0\n4 5 600 0 102 204\n");
+  std::ranges::replace(text, '\n', '\r');
+  EXPECT_EQ(parse_points(text), expected_points);
+  // The binary data starts with a line feed.
+  const PointCloud points = {{std::bit_cast<float>(0x3f80000a), 2, 3, {4, 5, 6}}};
+  Bytes binary = serialize_ply(points);
+  std::replace(binary.begin(), binary.end() - 15, '\n', '\r');
+  EXPECT_EQ(parse_ply(binary)->points, points);
+}
+
 TEST(PlyTest, ReadsBothByteOrdersWithFacesBeforeOrAfterTheVertices) {
   const std::string face_header = "element face 1\nproperty list uchar int vertex_indices\n";
   const std::string faces = '\3' + std::string(12, '\n');

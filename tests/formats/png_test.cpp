@@ -18,11 +18,11 @@ TEST(PngTest, RoundTripsColorAndDepthAndRejectsOtherFiles) {
   const ColorRaster color{2, 1, {{1, 2, 3}, {250, 128, 0}}};
   const Bytes contents = *encode_png(color);
   ASSERT_TRUE(write_file(path, contents));
-  EXPECT_EQ(*read_color_png(path), color);
+  EXPECT_EQ(*decode_color_png(*read_file(path)), color);
   EXPECT_THAT(read_depth_png(path).error().message, testing::HasSubstr("16-bit grayscale"));
 
   ASSERT_TRUE(write_file(path, ByteSpan(contents).first(contents.size() - 20)));
-  EXPECT_THAT(read_color_png(path).error().message, testing::HasSubstr("truncated"));
+  EXPECT_THAT(decode_color_png(*read_file(path)).error().message, testing::HasSubstr("truncated"));
 }
 
 }  // namespace

@@ -78,6 +78,32 @@ TEST_F(VxcConversionTest, DefaultVoxelSizeKeepsThePointsInAnyUnit) {
   }
 }
 
+TEST_F(VxcConversionTest, StrayPointDoesNotSetTheVoxelSize) {
+  PointCloud cloud;
+  for (int index = 0; index < 20; ++index) cloud.push_back({0.11F * index, 0, 0});
+  add_input("frame.ply", cloud);
+  const double expected_size = encode_inputs()->voxel_size;
+  cloud.push_back({90, 0, 0});
+  add_input("frame.ply", cloud);
+  EXPECT_EQ(encode_inputs()->voxel_size, expected_size);
+  cloud.back().x = 1e9;
+  add_input("frame.ply", cloud);
+  EXPECT_THAT(encode_inputs().error().message, HasSubstr("stray point"));
+}
+
+TEST_F(VxcConversionTest, MapCoordinatesReturnRelativeToAStatedOffset) {
+  ASSERT_TRUE(write_file(
+      inputs / "map.ply",
+      as_byte_span("ply\nformat ascii 1.0\nelement vertex 2\nproperty double x\nproperty double y\n"
+                   "property double z\nend_header\n0 0 6999999.875\n0 0 7000000.125\n")));
+  options.voxel_size = 1.0 / 64;
+  EXPECT_EQ(encode_inputs()->offset, (CoordinateOffset{0, 0, 7e6}));
+  EXPECT_EQ(get_sorted_positions(decode_output()[0]),
+            get_sorted_positions({{0, 0, -0.125}, {0, 0, 0.125}}));
+  EXPECT_THAT(*read_text_file(outputs / "frames" / get_frame_file_name(0)),
+              HasSubstr("comment offset 0 0 7000000\n"));
+}
+
 TEST_F(VxcConversionTest, CountsMergedAndNonFinitePoints) {
   add_input("frame.ply", {{1, 1, 1}, {1.2F, 1, 1}, {NAN, 0, 0}, {0, INFINITY, 0}, {5, 5, 5}});
   options.voxel_size = 1;

@@ -38,6 +38,69 @@ TEST(ImageSourceTest, LargePlyIsScaledToFit) {
   EXPECT_EQ(fuse_frame(**open_recording_source(options), 0).voxels.size(), 2U);
 }
 
+PointCloud read_stage_points(ImageSource& source) {
+  PointCloud points;
+  unproject_rig_image(*source.read_image({}), points);
+  return points;
+}
+
+TEST(ImageSourceTest, StrayPointIsCountedAndDoesNotShrinkTheRecording) {
+  const TemporaryDirectory directory;
+  PointCloud points;
+  for (int index = 0; index <= 15; ++index) points.push_back({0, 0.1F * index, 0});
+  points.push_back({0, -70, 0});
+  ASSERT_TRUE(write_file(directory / "a.ply", serialize_ply(points)));
+  const auto source = open_recording_source({.inputs = {directory / "a.ply"}});
+  EXPECT_THAT((*source)->get_notes()[0], testing::HasSubstr("1.50 m tall"));
+  EXPECT_THAT((*source)->get_notes().back(), testing::HasSubstr("stray points, up to 1 "));
+  const FusedFrame frame = fuse_frame(**source, 0);
+  EXPECT_EQ(frame.voxels.size(), 16U);
+  EXPECT_EQ(frame.outside_sample_count, 1U);
+}
+
+TEST(ImageSourceTest, MapCoordinatesKeepTheirPrecision) {
+  const TemporaryDirectory directory;
+  ASSERT_TRUE(write_file(
+      directory / "a.ply",
+      as_byte_span("ply\nformat ascii 1.0\nelement vertex 2\nproperty double x\nproperty double y\n"
+                   "property double z\nend_header\n0 0 6999999.9\n0 1 7000000.1\n")));
+  const PointCloud points =
+      read_stage_points(**open_recording_source({.inputs = {directory / "a.ply"}}));
+  EXPECT_NEAR(points[1].z - points[0].z, 0.2, 0.004);
+}
+
+TEST(ImageSourceTest, SettingsGiveTheUnitUpAxisAndPosition) {
+  const TemporaryDirectory directory;
+  for (const auto& [up_axis, head] : {std::pair("y", Point{0, 1600, 0}),
+                                      {"-y", {0, -1600, 0}},
+                                      {"z", {0, 0, 1600}},
+                                      {"-z", {0, 0, -1600}},
+                                      {"x", {1600, 0, 0}},
+                                      {"-x", {-1600, 0, 0}}}) {
+    ASSERT_TRUE(write_file(directory / "a.ply", serialize_ply(PointCloud{{}, head})));
+    const Point point = read_stage_points(**open_recording_source(
+        {.inputs = {directory / "a.ply"}, .placement = {0.001, up_axis, {1, 0.5, -1}}}))[1];
+    EXPECT_NEAR(point.x, 1, 0.004) << up_axis;
+    EXPECT_NEAR(point.y, 2.13, 0.004) << up_axis;
+    EXPECT_NEAR(point.z, -1, 0.004) << up_axis;
+  }
+  EXPECT_THAT((*open_recording_source({.inputs = {directory / "a.ply"}}))->get_notes(),
+              testing::ElementsAre(testing::HasSubstr("scaled down"),
+                                   testing::HasSubstr("recording_unit_m, recording_up_axis")));
+}
+
+TEST(ImageSourceTest, UnitSettingAppliesToRgbdDepths) {
+  const TemporaryDirectory directory;
+  ASSERT_TRUE(write_file(directory / "depth.txt", as_byte_span("# time path\r5 depth.png\r")));
+  ASSERT_TRUE(write_file(directory / "rgb.txt", as_byte_span("5 color.png")));
+  ASSERT_TRUE(write_file(directory / "intrinsics.txt", as_byte_span("2 2 0.5 0.5")));
+  ASSERT_TRUE(write_file(directory / "depth.png", *encode_png(DepthRaster{2, 1, {3000, 3000}})));
+  ASSERT_TRUE(write_file(directory / "color.png", *encode_png(ColorRaster{2, 1, {{}, {}}})));
+  const PointCloud points = read_stage_points(
+      **open_recording_source({.inputs = {directory.get_path()}, .placement = {.unit_m = 0.001}}));
+  EXPECT_NEAR(points[1].x - points[0].x, 1.5, 0.001);
+}
+
 TEST(ImageSourceTest, RgbdDepthIsPairedWithTheNearestColor) {
   const TemporaryDirectory directory;
   ASSERT_TRUE(write_file(directory / "depth.txt",

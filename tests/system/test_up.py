@@ -42,6 +42,7 @@ def test_restarts_nodes_avoids_taken_ports_and_leaves_no_process(new_cluster):
         cluster.start_nodes()
         cluster.wait_until_playing()
     assert address not in cluster.config_path.read_text()
+    assert f"Port {address.split(':')[1]} of relay-1 is in use" in cluster.banner
     assert cluster.config_path.read_text().startswith("# My comment\n")
 
     cluster.supervisor.kill()
@@ -57,3 +58,14 @@ def test_streams_a_real_capture(new_cluster, tmp_path, kind):
         recording = tmp_path / "tum_sitting"
     new_cluster.start_nodes("--recording", recording, "--encoders", 1, "--relays", 1, "--archives", 0)
     wait_until(lambda: new_cluster.watch_stage(duration_s=3).get("point_count", 0) > 50_000)
+
+
+def test_plays_a_recording_in_its_own_unit_and_orientation(new_cluster, tmp_path):
+    header = "ply\nformat ascii 1.0\nelement vertex 17\nproperty int x\nproperty int y\nproperty int z\nend_header\n"
+    recording = tmp_path / "pole.ply"
+    recording.write_text(header + "".join(f"0 0 {-100 * index}\n" for index in range(17)))
+    settings = ["--recording-unit", "MM", "--recording-up-axis", "-Z", "--recording-position", "1,0,-1"]
+    new_cluster.start_nodes("--recording", recording, *settings, "--encoders", 1, "--relays", 1, "--archives", 0)
+    assert "1.60 m tall" in new_cluster.banner
+    assert "every point is white" in new_cluster.banner
+    wait_until(lambda: new_cluster.watch_stage().get("point_count") == 17)

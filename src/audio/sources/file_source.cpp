@@ -13,20 +13,63 @@ namespace {
 
 using StereoGain = std::array<float, audio_channel_count>;
 
-// Assumes WAV's channel order: left, right, center (except in quadraphonic files), low frequency
-// (from 5.1 up), then pairs of left and right. The gains cannot clip.
-std::vector<StereoGain> make_downmix_gains(int channel_count) {
-  if (channel_count == 1) return {{1, 1}};
-  constexpr float half_power = 0.7071F;
-  std::vector<StereoGain> gains = {{1, 0}, {0, 1}};
-  if (channel_count == 3 || channel_count >= 5) gains.push_back({half_power, half_power});
-  if (channel_count >= 6) gains.push_back({half_power / 2, half_power / 2});
-  while (std::ssize(gains) + 1 < channel_count) {
-    gains.insert(gains.end(), {{half_power, 0}, {0, half_power}});
+// Returns an SF_CHANNEL_MAP value for each channel: from the file's channel mask, or else in the
+// order of its format. Ogg puts the center second and the low frequencies last (RFC 7845).
+std::vector<int> read_channel_map(SndfileHandle& file) {
+  constexpr int left = SF_CHANNEL_MAP_LEFT, right = SF_CHANNEL_MAP_RIGHT,
+                center = SF_CHANNEL_MAP_CENTER;
+  const int channel_count = file.channels();
+  std::vector<int> map(channel_count, center);
+  if (channel_count == 1 ||
+      file.command(SFC_GET_CHANNEL_MAP_INFO, map.data(), channel_count * sizeof(int)) == SF_TRUE)
+    return map;
+
+  const bool is_ogg = (file.format() & SF_FORMAT_TYPEMASK) == SF_FORMAT_OGG;
+  const bool has_low_frequencies = channel_count >= 6;
+  map = {left, right};
+  if (channel_count == 3 || channel_count >= 5) map.insert(map.end() - is_ogg, center);
+  while (std::ssize(map) + has_low_frequencies + 1 < channel_count) {
+    map.insert(map.end(), {SF_CHANNEL_MAP_REAR_LEFT, SF_CHANNEL_MAP_REAR_RIGHT});
   }
-  gains.resize(channel_count, {half_power / 2, half_power / 2});
-  float sum = 0;
-  for (const StereoGain& gain : gains) sum += gain[0];
+  map.resize(channel_count - has_low_frequencies, SF_CHANNEL_MAP_REAR_CENTER);
+  if (has_low_frequencies) map.insert(is_ogg ? map.end() : map.begin() + 3, SF_CHANNEL_MAP_LFE);
+  return map;
+}
+
+StereoGain get_channel_gain(int channel) {
+  constexpr float half_power = 0.7071F;
+  switch (channel) {
+    case SF_CHANNEL_MAP_LEFT:
+    case SF_CHANNEL_MAP_FRONT_LEFT:
+      return {1, 0};
+    case SF_CHANNEL_MAP_RIGHT:
+    case SF_CHANNEL_MAP_FRONT_RIGHT:
+      return {0, 1};
+    case SF_CHANNEL_MAP_CENTER:
+    case SF_CHANNEL_MAP_FRONT_CENTER:
+      return {half_power, half_power};
+    case SF_CHANNEL_MAP_REAR_LEFT:
+    case SF_CHANNEL_MAP_SIDE_LEFT:
+    case SF_CHANNEL_MAP_FRONT_LEFT_OF_CENTER:
+      return {half_power, 0};
+    case SF_CHANNEL_MAP_REAR_RIGHT:
+    case SF_CHANNEL_MAP_SIDE_RIGHT:
+    case SF_CHANNEL_MAP_FRONT_RIGHT_OF_CENTER:
+      return {0, half_power};
+    default:
+      return {half_power / 2, half_power / 2};
+  }
+}
+
+// The gains cannot clip.
+std::vector<StereoGain> make_downmix_gains(SndfileHandle& file) {
+  std::vector<StereoGain> gains;
+  StereoGain sums{};
+  for (const int channel : read_channel_map(file)) {
+    const StereoGain& gain = gains.emplace_back(get_channel_gain(channel));
+    sums = {sums[0] + gain[0], sums[1] + gain[1]};
+  }
+  const float sum = std::ranges::max(sums);
   for (StereoGain& gain : gains) gain = {gain[0] / sum, gain[1] / sum};
   return gains;
 }
@@ -35,7 +78,7 @@ class FileSource : public AudioSource {
  public:
   explicit FileSource(const SndfileHandle& file)
       : file_(file),
-        gains_(make_downmix_gains(file.channels())),
+        gains_(make_downmix_gains(file_)),
         resampler_([this](std::span<float> output) { read_stereo_frames(output); }) {}
 
   bool read_block(ClusterTime capture_time, AudioBlock& output) override {

@@ -5,12 +5,14 @@
 #include <fmt/format.h>
 #include <boost/algorithm/string/replace.hpp>
 
+#include "cluster/topology.h"
 #include "config/config_file.h"
 #include "config/credential_directory.h"
 #include "node/local/local_cluster.h"
 #include "node/operator/dashboard_server.h"
 #include "node/operator/stage_control.h"
 #include "node/provisioning.h"
+#include "node/roles/roles.h"
 #include "runtime/directory.h"
 #include "runtime/file.h"
 #include "runtime/port_allocator.h"
@@ -35,6 +37,9 @@ Status move_taken_ports(ClusterConfig& config) {
     for (Address* listener : node.get_listeners()) {
       const Result<Address> address = allocator.allocate_address(listener->host, listener->port);
       VOXCAST_RETURN_IF_ERROR(address);
+      if (address->port == listener->port) continue;
+      fmt::print("Port {} of {} is in use, so {} now has port {}\n", listener->port, node.name,
+                 config.path.string(), address->port);
       for (const char quote : {'"', '\''})
         boost::replace_all(text, format_address(*listener) + quote,
                            format_address(*address) + quote);
@@ -45,6 +50,19 @@ Status move_taken_ports(ClusterConfig& config) {
   Result<ClusterConfig> edited = load_config(config.path);
   VOXCAST_RETURN_IF_ERROR(edited);
   config = std::move(*edited);
+  return {};
+}
+
+// The rigs log the same notes.
+Status print_recording_notes(const ClusterConfig& config) {
+  const Membership membership = make_initial_membership(config);
+  for (const NodeConfig& node : config.nodes) {
+    const StageRecord* stage = find_stage(membership, node.rig.stage);
+    if (node.role != Role::Rig || node.rig.images != "recording" || !stage) continue;
+    const auto source = open_image_source(node.rig, *stage);
+    VOXCAST_RETURN_IF_ERROR(source);
+    for (const std::string& note : (*source)->get_notes()) fmt::print("{}: {}\n", node.name, note);
+  }
   return {};
 }
 
@@ -110,6 +128,7 @@ Status run_local_show(ClusterConfig config,
   const Result<FileDescriptor> lock = lock_directory(config.path.parent_path());
   VOXCAST_RETURN_IF_ERROR(lock);
   VOXCAST_RETURN_IF_ERROR(move_taken_ports(config));
+  VOXCAST_RETURN_IF_ERROR(print_recording_notes(config));
   const auto client = OperatorClient::create(config);
   VOXCAST_RETURN_IF_ERROR(client);
 

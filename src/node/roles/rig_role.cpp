@@ -1,5 +1,7 @@
 #include <unistd.h>
 
+#include <spdlog/spdlog.h>
+
 #include "cluster/topology.h"
 #include "node/roles/rig_hosting.h"
 #include "node/roles/roles.h"
@@ -16,6 +18,15 @@ StageRecord get_stage_settings(RoleHost& host, const StageName& name) {
   return {};
 }
 
+Result<std::unique_ptr<AudioSource>> open_audio_source(const RigConfig& rig) {
+  if (rig.audio == "generated") return make_music_source();
+  if (rig.audio == "file") return open_audio_file_source(rig.audio_path);
+  if (rig.audio == "stdin") return make_pcm_stream_source(STDIN_FILENO);
+  return std::unique_ptr<AudioSource>();
+}
+
+}  // namespace
+
 Result<std::unique_ptr<ImageSource>> open_image_source(const RigConfig& rig,
                                                        const StageRecord& stage) {
   if (rig.images == "generated") {
@@ -29,7 +40,8 @@ Result<std::unique_ptr<ImageSource>> open_image_source(const RigConfig& rig,
     return open_recording_source({.inputs = {rig.images_path},
                                   .frame_rate_hz = stage.frame_rate_hz,
                                   .volume_m = stage.volume_m,
-                                  .voxel_size_m = stage.voxel_size_m});
+                                  .voxel_size_m = stage.voxel_size_m,
+                                  .placement = rig.recording});
   }
   if (rig.images == "camera") {
     return make_error(
@@ -39,19 +51,13 @@ Result<std::unique_ptr<ImageSource>> open_image_source(const RigConfig& rig,
   return std::unique_ptr<ImageSource>();
 }
 
-Result<std::unique_ptr<AudioSource>> open_audio_source(const RigConfig& rig) {
-  if (rig.audio == "generated") return make_music_source();
-  if (rig.audio == "file") return open_audio_file_source(rig.audio_path);
-  if (rig.audio == "stdin") return make_pcm_stream_source(STDIN_FILENO);
-  return std::unique_ptr<AudioSource>();
-}
-
-}  // namespace
-
 Status run_rig_role(RoleHost& host) {
   const RigConfig& rig = host.get_process().get_node().rig;
   auto image_source = open_image_source(rig, get_stage_settings(host, rig.stage));
   VOXCAST_RETURN_IF_ERROR(image_source);
+  if (*image_source) {
+    for (const std::string& note : (*image_source)->get_notes()) spdlog::info("{}", note);
+  }
   auto audio_source = open_audio_source(rig);
   VOXCAST_RETURN_IF_ERROR(audio_source);
   run_rig_server(host, *make_rig_server(host, {.image_source = std::move(*image_source),

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "node/role_host.h"
+#include "rig/image_source.h"
 
 // Each function connects one role's state machine to its configuration and to real I/O, and runs
 // it until it has drained.
@@ -8,6 +9,10 @@ namespace voxcast {
 
 // On an encoder, for operators. Body: a stage name. Returns a PNG of a recent frame.
 inline constexpr const char* preview_route = "/preview";
+
+// Returns null for a rig without images.
+Result<std::unique_ptr<ImageSource>> open_image_source(const RigConfig& rig,
+                                                       const StageRecord& stage);
 
 Status run_rig_role(RoleHost& host);
 Status run_encoder_role(RoleHost& host);

@@ -13,11 +13,18 @@ class PlyRecording : public Recording {
       : options_(std::move(options)), sequence_(std::move(sequence)) {}
 
   Status choose_placement() {
-    const auto placement = place_recording(
-        sequence_.get_paths().size(), [&](std::size_t index) { return load_points(index); },
-        options_);
+    sequence_.center_coordinates();
+    std::string warning;
+    const auto load_points = [&](std::size_t frame_index) -> Result<PointCloud> {
+      Result<PlyCloud> cloud = load_cloud(frame_index);
+      VOXCAST_RETURN_IF_ERROR(cloud);
+      if (warning.empty()) warning = cloud->warning;
+      return std::move(cloud->points);
+    };
+    const auto placement = place_recording(sequence_.get_paths().size(), load_points, options_);
     VOXCAST_RETURN_IF_ERROR(placement);
     placement_ = *placement;
+    if (!warning.empty()) placement_.notes.push_back(warning);
     return {};
   }
 
@@ -30,13 +37,15 @@ class PlyRecording : public Recording {
   }
 
   Result<RigImage> load_frame(std::size_t frame_index) const override {
-    const auto points = load_points(frame_index);
-    VOXCAST_RETURN_IF_ERROR(points);
-    return make_point_cloud_image(*points, options_.voxel_size_m, placement_);
+    Result<PlyCloud> cloud = load_cloud(frame_index);
+    VOXCAST_RETURN_IF_ERROR(cloud);
+    return make_point_cloud_image(cloud->points, options_.voxel_size_m, placement_);
   }
 
+  std::vector<std::string> get_notes() const override { return placement_.notes; }
+
  private:
-  Result<PointCloud> load_points(std::size_t frame_index) const {
+  Result<PlyCloud> load_cloud(std::size_t frame_index) const {
     auto cloud = sequence_.read_frame(frame_index);
     VOXCAST_RETURN_IF_ERROR(cloud);
     if (cloud->points.size() > max_rig_image_sample_count) {
@@ -45,7 +54,7 @@ class PlyRecording : public Recording {
                                     sequence_.get_paths()[frame_index].string(),
                                     cloud->points.size(), max_rig_image_sample_count));
     }
-    return std::move(cloud->points);
+    return cloud;
   }
 
   RecordingOptions options_;

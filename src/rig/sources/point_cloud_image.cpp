@@ -27,15 +27,15 @@ RigImage make_point_cloud_image(std::span<const Point> points, double voxel_size
                                 const StagePlacement& placement) {
   // A clamped point lies outside the volume, where fusion drops and counts it.
   const double voxels_per_meter = 1 / voxel_size_m;
-  const auto quantize = [&](int axis, float coordinate) {
-    const double index = (placement.scale * coordinate + placement.offset[axis]) * voxels_per_meter;
+  const auto quantize = [&](int axis, const Point& point) {
+    const double index =
+        placement.transform_position(axis, {point.x, point.y, point.z}) * voxels_per_meter;
     return static_cast<std::uint16_t>(
         std::clamp(index + origin_index + 0.5, 1.0, UINT16_MAX - 1.0));
   };
   RigImage image{make_grid_calibration(static_cast<float>(voxel_size_m))};
   for (const Point& point : points) {
-    image.append_sample(quantize(0, point.x), quantize(1, point.y), quantize(2, point.z),
-                        point.color);
+    image.append_sample(quantize(0, point), quantize(1, point), quantize(2, point), point.color);
   }
   return image;
 }

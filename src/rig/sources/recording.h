@@ -12,6 +12,7 @@ class Recording {
   virtual std::vector<double> get_frame_times_s() const = 0;
   // Thread-safe.
   virtual Result<RigImage> load_frame(std::size_t frame_index) const = 0;
+  virtual std::vector<std::string> get_notes() const = 0;
 };
 
 Result<std::unique_ptr<Recording>> open_ply_recording(const RecordingOptions& options);

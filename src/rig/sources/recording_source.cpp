@@ -40,6 +40,8 @@ class RecordingSource : public ImageSource {
     return loads_[frame_index].get();
   }
 
+  std::vector<std::string> get_notes() const override { return recording_->get_notes(); }
+
  private:
   std::unique_ptr<Recording> recording_;
   std::vector<double> frame_times_s_;

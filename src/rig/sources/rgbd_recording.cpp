@@ -2,7 +2,7 @@
 
 #include <fmt/core.h>
 
-#include "formats/png.h"
+#include "formats/color_image.h"
 #include "formats/rgbd_sequence.h"
 #include "rig/sources/recording.h"
 #include "rig/sources/stage_placement.h"
@@ -36,7 +36,10 @@ class RgbdRecording : public Recording {
         intrinsics_(intrinsics),
         last_frame_duration_s_(1 / options.frame_rate_hz) {}
 
-  Status choose_placement(const RecordingOptions& options) {
+  Status choose_placement(RecordingOptions options) {
+    // Unprojected points are in meters.
+    if (options.placement.unit_m > 0)
+      calibration_.depth_unit_m = std::exchange(options.placement.unit_m, 1);
     const auto load_points = [&](std::size_t frame_index) -> Result<PointCloud> {
       const auto image = load_frame(frame_index);
       VOXCAST_RETURN_IF_ERROR(image);
@@ -47,10 +50,15 @@ class RgbdRecording : public Recording {
     };
     const auto placement = place_recording(frames_.size(), load_points, options);
     VOXCAST_RETURN_IF_ERROR(placement);
-    for (float& value : calibration_.camera_to_stage) value *= placement->scale;
-    for (int axis = 0; axis < 3; ++axis) {
-      calibration_.camera_to_stage[4 * axis + 3] = placement->offset[axis];
+    for (int row = 0; row < 3; ++row) {
+      for (int column = 0; column < 3; ++column) {
+        // The matrix of audience_view_calibration is diagonal.
+        calibration_.camera_to_stage[4 * row + column] =
+            placement->matrix[row][column] * audience_view_calibration.camera_to_stage[5 * column];
+      }
+      calibration_.camera_to_stage[4 * row + 3] = placement->offset[row];
     }
+    notes_ = placement->notes;
     return {};
   }
 
@@ -65,14 +73,8 @@ class RgbdRecording : public Recording {
     const RgbdFrameFiles& files = frames_[frame_index];
     const auto depth = read_depth_png(files.depth_path);
     VOXCAST_RETURN_IF_ERROR(depth);
-    const auto color = read_color_png(files.color_path);
+    const auto color = read_color_image(files.color_path, depth->width, depth->height);
     VOXCAST_RETURN_IF_ERROR(color);
-    if (depth->width != color->width || depth->height != color->height) {
-      return make_error(ErrorCode::InvalidInput,
-                        fmt::format("{} is {}x{} pixels, but {} is {}x{}",
-                                    files.depth_path.string(), depth->width, depth->height,
-                                    files.color_path.string(), color->width, color->height));
-    }
     const RgbdIntrinsics intrinsics = intrinsics_.value_or(make_default_intrinsics(*depth));
     CameraCalibration calibration = calibration_;
     calibration.focal_x = intrinsics.focal_x;
@@ -84,11 +86,14 @@ class RgbdRecording : public Recording {
     return make_rig_image(calibration, depth->pixels, color->pixels);
   }
 
+  std::vector<std::string> get_notes() const override { return notes_; }
+
  private:
   std::vector<RgbdFrameFiles> frames_;
   std::optional<RgbdIntrinsics> intrinsics_;
   CameraCalibration calibration_ = audience_view_calibration;
   double last_frame_duration_s_;
+  std::vector<std::string> notes_;
 };
 
 }  // namespace

@@ -1,21 +1,28 @@
 #pragma once
 
 #include <functional>
+#include <numeric>
 
 #include "rig/image_source.h"
 
 namespace voxcast {
 
-// A stage position is scale * (position in the recording) + offset.
+using Coordinates = std::array<double, 3>;
+
+// A stage position is matrix * (position in the recording) + offset.
 struct StagePlacement {
-  double scale = 1;
-  std::array<double, 3> offset{};
+  std::array<Coordinates, 3> matrix = {{{1, 0, 0}, {0, 1, 0}, {0, 0, 1}}};
+  Coordinates offset{};
+  std::vector<std::string> notes;  // For the operator.
+
+  double transform_position(int axis, const Coordinates& position) const {
+    return std::inner_product(position.begin(), position.end(), matrix[axis].begin(), offset[axis]);
+  }
 };
 
-// Returns a frame's points with y up.
 using FramePointLoader = std::function<Result<PointCloud>(std::size_t frame_index)>;
 
-// Centers a recording on the stage's floor, judging its bounds from frames spread over its length.
+// Judges a recording's bounds from frames spread over its length, without their stray points.
 Result<StagePlacement> place_recording(std::size_t frame_count, const FramePointLoader& load_points,
                                        const RecordingOptions& options);
 
