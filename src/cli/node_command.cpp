@@ -1,6 +1,5 @@
 #include "cli/cluster_options.h"
-#include "cluster/control/control_routes.h"
-#include "node/operator/operator_client.h"
+#include "node/operator/membership_change.h"
 
 namespace voxcast {
 namespace {
@@ -11,7 +10,7 @@ CommandRunner add_node_command(CLI::App& command) {
       "remove", "Remove a stopped node; a running one registers again");
   remove->add_option("name", *name, "Node name")->required();
   return make_operator_runner(command, [name](OperatorClient& client) {
-    return client.run_task(client.change_membership(control_routes::remove_node, *name));
+    return client.run_task(remove_node(client, *name));
   });
 }
 

@@ -15,6 +15,17 @@ struct RoleOptions {
   bool forces_new_cluster = false;
 };
 
+Status run_role(NodeProcess& process, const RoleOptions& options) {
+  const Role role = process.get_node().role;
+  if (role == Role::Control) return run_control_role(process, options.forces_new_cluster);
+
+  RoleHost host(process);
+  if (role == Role::Rig) return run_rig_role(host);
+  if (role == Role::Encoder) return run_encoder_role(host);
+  if (role == Role::Relay) return run_relay_role(host);
+  return run_archive_role(host);
+}
+
 Status run_node(const RoleOptions& options, Role role) {
   const Result<ClusterConfig> config = load_config(options.config_path);
   VOXCAST_RETURN_IF_ERROR(config);
@@ -22,13 +33,8 @@ Status run_node(const RoleOptions& options, Role role) {
   VOXCAST_RETURN_IF_ERROR(process);
   start_structured_log(options.name);
   stop_on_termination_signals((*process)->get_loop());
-  if (role == Role::Control) return run_control_role(**process, options.forces_new_cluster);
-
-  RoleHost host(**process);
-  if (role == Role::Rig) return run_rig_role(host);
-  if (role == Role::Encoder) return run_encoder_role(host);
-  if (role == Role::Relay) return run_relay_role(host);
-  return run_archive_role(host);
+  VOXCAST_RETURN_IF_ERROR(run_role(**process, options));
+  return (*process)->get_exit_status();
 }
 
 template <Role role>

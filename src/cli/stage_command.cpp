@@ -3,13 +3,14 @@
 #include "cli/cluster_options.h"
 #include "cluster/topology.h"
 #include "node/operator/cluster_status.h"
+#include "node/operator/membership_change.h"
 #include "node/operator/stage_control.h"
 
 namespace voxcast {
 namespace {
 
 Status print_stages(OperatorClient& client) {
-  const Result<Membership> membership = client.run_task(client.fetch_membership());
+  const Result<Membership> membership = client.run_task(fetch_membership_with_retries(client));
   VOXCAST_RETURN_IF_ERROR(membership);
   const nlohmann::json nodes = client.run_task(collect_node_statuses(client, membership->nodes));
   for (const StageRecord& stage : membership->stages)
@@ -17,9 +18,20 @@ Status print_stages(OperatorClient& client) {
   return {};
 }
 
+void print_warning(const Status& status) {
+  if (!status) fmt::print(stderr, "warning: {}\n", status.error().message);
+}
+
+Task<Status> remove_stage_and_warn(OperatorClient& client, StageName name) {
+  const Result<StageRemoval> removal = co_await remove_stage(client, std::move(name));
+  VOXCAST_CO_RETURN_IF_ERROR(removal);
+  print_warning(removal->confirmation);
+  co_return Status();
+}
+
 Task<Status> change_stage(OperatorClient& client, const std::string& action,
                           const StageName& name) {
-  if (action == "remove") return remove_stage(client, name);
+  if (action == "remove") return remove_stage_and_warn(client, name);
   if (action != "add") return set_stage_state(client, name, *parse_stage_state(action));
   const Membership configured = make_initial_membership(client.get_config());
   const StageRecord* stage = find_stage(configured, name);
@@ -44,9 +56,10 @@ CommandRunner add_stage_command(CLI::App& command) {
   }
   return make_operator_runner(command, [&command, name](OperatorClient& client) -> Status {
     const std::string& action = command.get_subcommands().front()->get_name();
-    if (action != "list")
-      VOXCAST_RETURN_IF_ERROR(client.run_task(change_stage(client, action, *name)));
-    return print_stages(client);
+    if (action == "list") return print_stages(client);
+    VOXCAST_RETURN_IF_ERROR(client.run_task(change_stage(client, action, *name)));
+    print_warning(print_stages(client));
+    return {};
   });
 }
 

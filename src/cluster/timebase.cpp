@@ -19,6 +19,9 @@ constexpr Duration silent_node_delay = 2500ms;
 // they cannot push each other forward.
 constexpr Duration step_threshold = 10ms;
 constexpr Duration persist_margin = 2 * Timebase::persist_interval;
+// For this long after its start, a second node can corroborate a node's persisted time.
+constexpr Duration claim_lifetime = 60s;
+constexpr ClusterTime max_persisted_time(Duration(FieldCodec<Duration>::max_magnitude_us / 2));
 // Round trips this close to each other show the path's own delay. Those that waited in a queue or
 // for a busy CPU differ by more.
 constexpr Duration max_round_trip_spread = 2ms;
@@ -61,7 +64,7 @@ std::vector<std::size_t> order_sources(const NodeList& nodes, std::size_t own_in
 
 }  // namespace
 
-void Timebase::Source::add_sample(TimePoint now, const TimebaseResponse& response) {
+void Timebase::Source::add_sample(TimePoint now, const NodeTimeResponse& response) {
   ++sample_count;
   estimator.add_sample(now, {response.request_send_time, response.reading.time});
   shortest_round_trips.back() =
@@ -82,10 +85,11 @@ bool Timebase::Source::is_responsive(TimePoint now) const {
 }
 
 Timebase::Timebase(Transport& transport, NodeName node_name, TimebaseOptions options)
-    : transport_(transport),
-      node_name_(std::move(node_name)),
-      options_(options),
-      min_start_time_(options.persisted_time) {}
+    : transport_(transport), node_name_(std::move(node_name)), options_(options) {
+  // Other nodes would reject every message that carries such a time.
+  if (options_.persisted_time < ClusterTime() || options_.persisted_time > max_persisted_time)
+    options_.persisted_time = ClusterTime();
+}
 
 void Timebase::set_membership(TimePoint now, const Membership& membership) {
   const NodeList nodes = rank_all_nodes(membership);
@@ -119,21 +123,21 @@ bool Timebase::handle_connected(TimePoint now, ConnectionId connection, const Pe
   }
   if (peer.role == Role::Encoder || peer.role == Role::Rig || peer.role == Role::Archive ||
       peer.role == Role::Relay) {
-    node_connections_.insert(connection);
+    node_connections_[connection] = peer.name;
   }
   return false;
 }
 
 bool Timebase::handle_message(TimePoint now, ConnectionId connection, ByteSpan message) {
-  if (const auto request = parse_message<TimebaseRequest>(message)) {
+  if (const auto request = parse_message<NodeTimeRequest>(message)) {
     if (node_connections_.contains(connection)) {
-      apply_lower_bound(now, request->reading);
+      apply_reading(now, node_connections_[connection], request->reading);
       send_control_message(transport_, connection,
-                           TimebaseResponse{request->send_time, get_reading(now)});
+                           NodeTimeResponse{request->send_time, get_reading(now)});
     }
     return true;
   }
-  if (const auto response = parse_message<TimebaseResponse>(message)) {
+  if (const auto response = parse_message<NodeTimeResponse>(message)) {
     if (Source* source = find_source(connection)) handle_response(now, *source, *response);
     return true;
   }
@@ -157,10 +161,7 @@ void Timebase::handle_timeout(TimePoint now) {
     const bool is_isolated = !sources_.empty() && std::ranges::none_of(sources_, is_responsive);
     if (is_isolated || now - next_poll_time_ > poll_interval) search_start_time_ = now;
   }
-  if (should_start_timebase(now)) {
-    const ClusterTime wall_time(now.time_since_epoch() + options_.wall_clock_offset);
-    step_clock(now, std::max(min_start_time_, wall_time));
-  }
+  if (should_start_timebase(now)) start_clock(now, compute_start_time(now));
   poll_sources(now);
   next_poll_time_ = now + get_poll_interval(now);
 }
@@ -222,13 +223,13 @@ void Timebase::stop_polling(Source& source) {
 }
 
 void Timebase::send_request(TimePoint now, const Source& source) {
-  send_control_message(transport_, source.connection, TimebaseRequest{now, get_reading(now)});
+  send_control_message(transport_, source.connection, NodeTimeRequest{now, get_reading(now)});
 }
 
-void Timebase::handle_response(TimePoint now, Source& source, const TimebaseResponse& response) {
+void Timebase::handle_response(TimePoint now, Source& source, const NodeTimeResponse& response) {
   source.response_time = now;
   source.is_synchronized = response.reading.is_synchronized;
-  apply_lower_bound(now, response.reading);
+  apply_reading(now, source.node.name, response.reading);
   const Duration round_trip_time = now - response.request_send_time;
   if (!source.is_synchronized || round_trip_time < 0us || round_trip_time > response_timeout)
     return;
@@ -259,12 +260,25 @@ void Timebase::slew_clock(TimePoint now, const Source& source, Duration source_e
                              std::chrono::abs(target_offset - midpoint)};
 }
 
-// The sender's clock has only advanced since it took the reading, however long that was in transit.
-void Timebase::apply_lower_bound(TimePoint now, const TimebaseReading& reading) {
+void Timebase::apply_reading(TimePoint now, const NodeName& sender_name,
+                             const NodeTimeReading& reading) {
+  if (reading.is_synchronized) {
+    // The sender's clock has only advanced since the reading, however long that was in transit.
+    apply_lower_bound(now, reading.time);
+  } else if (!clock_) {
+    unsynchronized_peers_[sender_name] = {
+        reading.time, reading.wall_time.time_since_epoch() - now.time_since_epoch()};
+  }
+  if (!clock_ || !reading.claim) return;
+  if (const auto time = claim_tracker_.add_claim(get_cluster_time(now), *reading.claim))
+    apply_lower_bound(now, *time);
+}
+
+void Timebase::apply_lower_bound(TimePoint now, ClusterTime time) {
   if (!clock_) {
-    min_start_time_ = std::max(min_start_time_, reading.time);
-  } else if (reading.is_synchronized && reading.time > get_cluster_time(now) + step_threshold) {
-    step_clock(now, reading.time);
+    min_start_time_ = std::max(min_start_time_, time);
+  } else if (time > get_cluster_time(now) + step_threshold) {
+    step_clock(now, time);
     next_poll_time_ = now;  // Passes the step up the tree.
   }
 }
@@ -281,7 +295,21 @@ bool Timebase::should_start_timebase(TimePoint now) const {
          (responsive_count == sources_.size() ? start_delay : silent_node_delay);
 }
 
+ClusterTime Timebase::compute_start_time(TimePoint now) const {
+  std::vector<TimeEvidence> peers;
+  for (const auto& [name, peer] : unsynchronized_peers_) {
+    peers.push_back(
+        {peer.persisted_time, ClusterTime(now.time_since_epoch() + peer.wall_clock_offset)});
+  }
+  const TimeEvidence own{options_.persisted_time, get_reading(now).wall_time};
+  return std::max(min_start_time_, choose_start_time(own, peers));
+}
+
 void Timebase::start_clock(TimePoint now, ClusterTime time) {
+  if (options_.persisted_time > time + max_uncorroborated_lead) {
+    claim_tracker_.add_claim(
+        time, {node_name_, std::exchange(options_.persisted_time, {}), time + claim_lifetime});
+  }
   const ClusterTime previous_run_time = options_.persisted_time - persist_margin;
   step_clock(now, time + step_threshold < previous_run_time ? options_.persisted_time : time);
 }
@@ -291,9 +319,15 @@ void Timebase::step_clock(TimePoint now, ClusterTime time) {
   clock_ = {.slew_start_time = now, .start_offset = offset, .target_offset = offset};
 }
 
-TimebaseReading Timebase::get_reading(TimePoint now) const {
-  if (!clock_) return {.time = min_start_time_};
-  return {true, get_cluster_time(now), clock_->queuing_error};
+NodeTimeReading Timebase::get_reading(TimePoint now) const {
+  if (!clock_) {
+    return {.time = options_.persisted_time,
+            .wall_time = ClusterTime(now.time_since_epoch() + options_.wall_clock_offset)};
+  }
+  return {.is_synchronized = true,
+          .time = get_cluster_time(now),
+          .queuing_error = clock_->queuing_error,
+          .claim = claim_tracker_.get_claim(get_cluster_time(now))};
 }
 
 }  // namespace voxcast

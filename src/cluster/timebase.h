@@ -1,11 +1,13 @@
 #pragma once
 
 #include <array>
+#include <map>
 #include <optional>
 #include <set>
 #include <vector>
 
 #include "cluster/membership.h"
+#include "cluster/time_corroboration.h"
 #include "cluster/timebase_clock.h"
 #include "protocol/clock_estimator.h"
 #include "protocol/node_messages.h"
@@ -24,6 +26,7 @@ struct TimebaseOptions {
 // One node's copy of the cluster timebase. Nodes form a tree by a fixed rank and each slews to the
 // first responsive node above it, so the best-ranked live node is the reference without an
 // election. Any node that is provably ahead makes the others step forward; nothing steps back.
+// A persisted time is no proof by itself: see time_corroboration.h.
 //
 // A role's handler embeds one and forwards its events: handle_connected() and handle_closed() for
 // every connection, and handle_message() at least for the messages that the role does not know.
@@ -47,6 +50,9 @@ class Timebase : public StateMachine {
   bool is_synchronized() const { return clock_.has_value(); }
   // Requires is_synchronized(). Never decreases, but may step forward.
   ClusterTime get_cluster_time(TimePoint now) const { return clock_->get_cluster_time(now); }
+  std::optional<ClusterTime> find_cluster_time(TimePoint now) const {
+    return clock_ ? std::optional(get_cluster_time(now)) : std::nullopt;
+  }
   const std::optional<TimebaseClock>& get_clock() const { return clock_; }
   // Returns a time that the clock will not reach before the next write.
   ClusterTime get_time_to_persist(TimePoint now) const;
@@ -67,11 +73,16 @@ class Timebase : public StateMachine {
                                                     Duration::max()};  // Sorted.
     ClockEstimator estimator;
 
-    void add_sample(TimePoint now, const TimebaseResponse& response);
+    void add_sample(TimePoint now, const NodeTimeResponse& response);
     // Returns how far queues may have moved the estimate.
     Duration get_uncertainty(TimePoint now) const;
     bool is_responsive(TimePoint now) const;
     bool is_usable(TimePoint now) const { return is_synchronized && is_responsive(now); }
+  };
+
+  struct UnsynchronizedPeer {
+    ClusterTime persisted_time;
+    Duration wall_clock_offset{};  // From this node's monotonic clock.
   };
 
   Source* find_source(ConnectionId connection);
@@ -80,24 +91,28 @@ class Timebase : public StateMachine {
   void poll_source(TimePoint now, Source& source);
   void stop_polling(Source& source);
   void send_request(TimePoint now, const Source& source);
-  void handle_response(TimePoint now, Source& source, const TimebaseResponse& response);
+  void handle_response(TimePoint now, Source& source, const NodeTimeResponse& response);
   void slew_clock(TimePoint now, const Source& source, Duration source_error);
-  void apply_lower_bound(TimePoint now, const TimebaseReading& reading);
+  void apply_reading(TimePoint now, const NodeName& sender_name, const NodeTimeReading& reading);
+  void apply_lower_bound(TimePoint now, ClusterTime time);
   bool should_start_timebase(TimePoint now) const;
+  ClusterTime compute_start_time(TimePoint now) const;
   void start_clock(TimePoint now, ClusterTime time);
   void step_clock(TimePoint now, ClusterTime time);
-  TimebaseReading get_reading(TimePoint now) const;
+  NodeTimeReading get_reading(TimePoint now) const;
 
   Transport& transport_;
   NodeName node_name_;
   TimebaseOptions options_;
   bool is_encoder_ = false;
   std::optional<TimebaseClock> clock_;
-  ClusterTime min_start_time_;  // The latest time of any node heard while unsynchronized.
+  ClusterTime min_start_time_;  // The latest time of a synchronized node, while this one is not.
+  std::map<NodeName, UnsynchronizedPeer> unsynchronized_peers_;
+  TimeClaimTracker claim_tracker_;
   TimePoint search_start_time_;
   TimePoint initial_samples_end_time_ = TimePoint::min();
   std::vector<Source> sources_;  // In order of preference.
-  std::set<ConnectionId> node_connections_;
+  std::map<ConnectionId, NodeName> node_connections_;
   TimePoint next_poll_time_ = no_timeout;
 };
 

@@ -5,14 +5,23 @@
 #include <random>
 
 #include <fmt/format.h>
+#include <spdlog/spdlog.h>
 
 #include "cluster/control/json_types.h"
+#include "cluster/http_call.h"
 #include "node/metrics_format.h"
 #include "node/provisioning.h"
 #include "runtime/clock.h"
 #include "runtime/directory.h"
 
 namespace voxcast {
+namespace {
+
+constexpr const char* identity_route = "/identity";
+constexpr Duration identity_timeout = 1s;
+constexpr Duration identity_check_interval = 5s;
+
+}  // namespace
 
 Result<std::unique_ptr<NodeProcess>> NodeProcess::create(const ClusterConfig& config,
                                                          const NodeName& name, Role role) {
@@ -39,11 +48,49 @@ Result<std::unique_ptr<NodeProcess>> NodeProcess::create(const ClusterConfig& co
                                  {.credentials = *credentials, .listen_address = node->listen});
   VOXCAST_RETURN_IF_ERROR(network);
   process->network_ = std::move(*network);
+  process->serve_identity();
   return process;
 }
 
 NodeProcess::NodeProcess(ClusterConfig config, NodeConfig node)
-    : config_(std::move(config)), node_(std::move(node)) {}
+    : config_(std::move(config)),
+      node_(std::move(node)),
+      identity_(fmt::format("{} {}", node_.name, generate_run_seed())) {}
+
+void NodeProcess::serve_identity() {
+  network_->add_route(identity_route, {node_.role},
+                      [this](TimePoint, const HttpRequest&, const HttpResponder& respond) {
+                        respond({.content_type = "text/plain", .body = identity_});
+                      });
+  // A copy of a node's configuration on another machine registers the original's address.
+  const auto check_advertised_address = [this](TimePoint) {
+    if (node_.get_advertised_address() != node_.listen && !is_advertised_address_verified_)
+      tasks_.start_task(check_name_is_unique(node_.get_advertised_address()));
+  };
+  loop_.post(check_advertised_address);
+  loop_.start_periodic_timer(identity_check_interval, check_advertised_address);
+}
+
+Task<Status> NodeProcess::check_name_is_unique(Address address) {
+  const bool is_advertised = address == node_.get_advertised_address();
+  if (is_advertised && is_advertised_address_verified_) co_return exit_status_;
+  const Result<std::string> identity =
+      co_await call_node(*network_, address, node_.role, {identity_route, "", identity_timeout});
+  if (!exit_status_ || !identity || !identity->starts_with(node_.name + " "))
+    co_return exit_status_;
+  if (*identity == identity_) {
+    is_advertised_address_verified_ |= is_advertised;
+    co_return Status();
+  }
+  exit_status_ = make_error(
+      ErrorCode::Conflict,
+      fmt::format("node name \"{}\" is in use by a running node at {}; stop that node, or give "
+                  "this one another name",
+                  node_.name, format_address(address)));
+  spdlog::error("{}", exit_status_.error().message);
+  loop_.stop();
+  co_return exit_status_;
+}
 
 void NodeProcess::serve_status(const StatusProvider& get_status) {
   const auto get_full_status = [this, get_status,

@@ -3,13 +3,14 @@
 #include <nlohmann/json_fwd.hpp>
 
 #include "config/cluster_config.h"
+#include "core/task.h"
 #include "runtime/file_descriptor.h"
 #include "transport/network.h"
 
 namespace voxcast {
 
 // What the process of every node has, whatever its role: an event loop, authenticated sockets, a
-// locked data directory, and the routes /status, /metrics and /health.
+// locked data directory, and the routes /status, /metrics, /health and /identity.
 class NodeProcess {
  public:
   // Returns an object that has at least the member is_ready.
@@ -29,12 +30,23 @@ class NodeProcess {
 
   void serve_status(const StatusProvider& get_status);
 
+  // If another process with this node's name answers at address, this fails with Conflict, sets
+  // get_exit_status() and stops the event loop.
+  Task<Status> check_name_is_unique(Address address);
+  const Status& get_exit_status() const { return exit_status_; }
+
  private:
+  void serve_identity();
+
   ClusterConfig config_;
   NodeConfig node_;
   FileDescriptor data_directory_lock_;
   EventLoop loop_;
   std::unique_ptr<Network> network_;
+  std::string identity_;  // The node's name, a space and a random number.
+  bool is_advertised_address_verified_ = false;
+  Status exit_status_;
+  TaskGroup tasks_;
 };
 
 // Returns a number from the operating system's generator, for identifiers that differ between runs.

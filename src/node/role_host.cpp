@@ -4,7 +4,7 @@
 
 #include "cluster/control/json_types.h"
 #include "runtime/clock.h"
-#include "runtime/file.h"
+#include "runtime/state_file.h"
 
 namespace voxcast {
 namespace {
@@ -14,24 +14,38 @@ constexpr const char* timebase_file_name = "timebase.json";
 // A subscriber with nowhere else to go never leaves.
 constexpr Duration drain_timeout = 5s;
 
+Result<ClusterTime> parse_time(std::string_view text) {
+  return convert_json(text, [](const nlohmann::json& json) { return json.get<ClusterTime>(); });
+}
+
 // Both files are caches: a node without them starts from the configuration and from its peers.
-MembershipSnapshot load_membership(const NodeProcess& process) {
-  if (const auto text = read_text_file(process.get_data_directory() / membership_file_name)) {
-    if (auto snapshot = parse_membership_json<MembershipSnapshot>(*text))
-      return std::move(*snapshot);
-  }
-  return {.membership = make_initial_membership(process.get_config())};
+// Returns the value, and whether it had a checksum, which release 0.1 did not write.
+template <typename Value>
+std::optional<std::pair<Value, bool>> load_file(const NodeProcess& process, const char* file_name,
+                                                Result<Value> (*parse_value)(std::string_view)) {
+  const Result<StateFile> file =
+      read_state_file(process.get_data_directory() / file_name,
+                      [&](std::string_view text) { return parse_value(text).has_value(); });
+  Result<Value> value = file ? parse_value(file->contents) : file.error();
+  if (value) return std::pair(std::move(*value), file->has_checksum);
+  if (value.error().code != ErrorCode::NotFound)
+    spdlog::warn("starting without {}: {}", file_name, value.error().message);
+  return std::nullopt;
+}
+
+CachedMembership load_membership(const NodeProcess& process) {
+  if (auto file =
+          load_file(process, membership_file_name, parse_membership_json<MembershipSnapshot>))
+    return {std::move(file->first), file->second};
+  return {{.membership = make_initial_membership(process.get_config())}};
 }
 
 TimebaseOptions load_timebase_options(const NodeProcess& process) {
   const auto wall_time = std::chrono::floor<Duration>(std::chrono::system_clock::now());
   TimebaseOptions options{.wall_clock_offset = wall_time.time_since_epoch() -
                                                get_monotonic_time().time_since_epoch()};
-  if (const auto text = read_text_file(process.get_data_directory() / timebase_file_name)) {
-    const auto time =
-        convert_json(*text, [](const nlohmann::json& json) { return json.get<ClusterTime>(); });
-    if (time) options.persisted_time = *time;
-  }
+  if (const auto file = load_file(process, timebase_file_name, parse_time))
+    options.persisted_time = file->first;
   return options;
 }
 
@@ -47,9 +61,13 @@ std::vector<Address> get_rotated_control_addresses(const NodeProcess& process) {
 RoleHost::RoleHost(NodeProcess& process)
     : process_(process),
       timebase_options_(load_timebase_options(process)),
-      follower_(process.get_network(), get_rotated_control_addresses(process),
-                make_node_record(process.get_node()), load_membership(process),
-                [this] { handle_membership_change(); }) {
+      follower_(
+          process.get_network(), get_rotated_control_addresses(process),
+          make_node_record(process.get_node()), load_membership(process),
+          {.handle_change = [this] { handle_membership_change(); },
+           .get_cluster_time =
+               [this] { return role_->timebase.find_cluster_time(get_monotonic_time()); },
+           .check_replacement = std::bind_front(&NodeProcess::check_name_is_unique, &process)}) {
   process_.get_loop().add_state_machine(follower_);
 }
 
@@ -82,7 +100,8 @@ void RoleHost::handle_membership_change() {
   spdlog::info("membership revision {} has {} nodes and {} stages", snapshot.revision,
                snapshot.membership.nodes.size(), snapshot.get_current_membership().stages.size());
   role_->set_membership(get_monotonic_time());
-  save_file(membership_file_name, format_membership_json(snapshot));
+  if (handle_membership_) handle_membership_(get_membership());
+  if (follower_.is_confirmed()) save_file(membership_file_name, format_membership_json(snapshot));
 }
 
 nlohmann::json RoleHost::get_status(TimePoint now) const {
@@ -103,7 +122,7 @@ nlohmann::json RoleHost::get_status(TimePoint now) const {
 void RoleHost::save_file(const char* file_name, std::string contents) {
   file_writer_.post_job(
       [path = process_.get_data_directory() / file_name, contents = std::move(contents)] {
-        if (const Status status = write_file(path, as_byte_span(contents)); !status)
+        if (const Status status = write_state_file(path, contents); !status)
           spdlog::warn("{}", status.error().message);
       });
 }

@@ -17,6 +17,10 @@ class RoleHost {
   NodeProcess& get_process() { return process_; }
   const TimebaseOptions& get_timebase_options() const { return timebase_options_; }
   Membership get_membership() const { return follower_.get_membership(); }
+  // handler is called after each change of the membership, during run_role().
+  void set_membership_handler(std::function<void(const Membership&)> handler) {
+    handle_membership_ = std::move(handler);
+  }
 
   // Runs the event loop until EventLoop::stop(), then until role has drained or stop() is called
   // again. The members of get_details, if given, are added to the node's status. Call it once.
@@ -49,6 +53,7 @@ class RoleHost {
   NodeProcess& process_;
   TimebaseOptions timebase_options_;
   const RoleCallbacks* role_ = nullptr;
+  std::function<void(const Membership&)> handle_membership_;
   bool is_draining_ = false;
   WorkerPool file_writer_{1};  // A stalled disk must not stall the show.
   MembershipFollower follower_;

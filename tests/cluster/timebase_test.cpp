@@ -212,6 +212,58 @@ TEST_F(TimebaseTest, ContinuesFromAnyPersistedTimeAfterEveryNodeRestarts) {
   EXPECT_LT(compute_spread_ms(), 4);
 }
 
+TEST_F(TimebaseTest, OneDamagedPersistedTimeMovesNoRunningCluster) {
+  start_cluster(2, 2);
+  run_for(2s);
+  for (const auto& [name, error] : {std::pair<NodeName, Duration>("rig-0", 28h),
+                                    {get_reference_name(), 1min},
+                                    {"relay-1", 2'000'000'000h}}) {
+    kill_node(name);
+    persisted_times[name] += error;
+    start_node(name);
+    run_for(62s);
+    EXPECT_LT(compute_spread_ms(), 4);
+    EXPECT_NEAR(compute_wall_clock_lead_ms(name), 0, 100) << name;
+    EXPECT_LT(nodes[name]->timebase.get_time_to_persist(network.get_host(name).get_time()),
+              last_times[name] + 11s);
+  }
+}
+
+TEST_F(TimebaseTest, OneDamagedPersistedTimeOrWallClockMovesNoRestartingCluster) {
+  start_cluster(2, 2);
+  run_for(2s);
+  for (const NodeRecord& damaged : membership.nodes) {
+    for (const bool is_file_damaged : {true, false}) {
+      for (const NodeRecord& node : membership.nodes) kill_node(node.name);
+      run_for(11s);
+      if (is_file_damaged) persisted_times[damaged.name] += 28h;
+      for (const NodeRecord& node : membership.nodes)
+        start_node(node.name, !is_file_damaged && node == damaged ? 28h : 0h);
+      run_for(3s);
+      EXPECT_LT(compute_spread_ms(), 4);
+      ASSERT_NEAR(compute_wall_clock_lead_ms(damaged.name), 0, 100) << damaged.name;
+    }
+  }
+}
+
+TEST_F(TimebaseTest, TwoReturningNodesAdvanceATimebaseThatStartedTooEarly) {
+  start_cluster(2, 30);
+  run_for(5s);
+  for (const NodeRecord& node : membership.nodes) kill_node(node.name);
+  const std::set<NodeName> late_names = {"relay-7", "relay-20"};
+  std::erase_if(persisted_times,
+                [&](const auto& entry) { return !late_names.contains(entry.first); });
+  const ClusterTime stop_time = std::exchange(last_times, {})["rig-0"];
+  for (const bool is_late : {false, true}) {
+    for (const NodeRecord& node : membership.nodes) {
+      if (late_names.contains(node.name) == is_late) start_node(node.name, -1h);
+    }
+    run_for(6s);
+    EXPECT_LT(compute_spread_ms(), 4);
+    EXPECT_EQ(last_times["rig-0"] > stop_time, is_late);
+  }
+}
+
 TEST_F(TimebaseTest, StartsAndStaysConnectedWithDeadNodesListed) {
   start_cluster(10, 30);
   kill_node(get_reference_name());
@@ -243,7 +295,7 @@ TEST_F(TimebaseTest, IgnoresTheTimeOfAViewer) {
   Timebase& timebase = nodes["relay-0"]->timebase;
   const TimePoint now = network.get_host("relay-0").get_time();
   const ClusterTime future_time = timebase.get_cluster_time(now) + 1h;
-  const Bytes request = serialize_message(TimebaseRequest{.reading = {true, future_time}});
+  const Bytes request = serialize_message(NodeTimeRequest{.reading = {true, future_time}});
   timebase.handle_connected(now, 1000, {.role = Role::Viewer});
   timebase.handle_message(now, 1000, request);
   EXPECT_EQ(timebase.get_cluster_time(now), future_time - 1h);

@@ -15,6 +15,8 @@ inline constexpr const char* register_node = "/control/nodes/register";
 inline constexpr const char* remove_node = "/control/nodes/remove";
 inline constexpr const char* put_stage = "/control/stages/put";
 inline constexpr const char* remove_stage = "/control/stages/remove";
+// For operators. Body: the stored StageRecord, whose state_change_time is in the future.
+inline constexpr const char* reset_stage_time = "/control/stages/reset-time";
 // For encoders. Body: a StageRecord that etcd has lost; it is ignored unless it is the latest.
 inline constexpr const char* restore_stage = "/control/stages/restore";
 // For archive nodes: a serialized Transaction, whose keys all start with archive_key_prefix.

@@ -131,9 +131,11 @@ Task<Status> ControlService::change_membership(HttpRequest request) {
     co_return co_await membership_store_.restore_stage(*stage);
   }
   if (request.peer_role != Role::Operator) co_return make_permission_error(request);
-  if (request.target == control_routes::put_stage) {
+  const bool resets_time = request.target == control_routes::reset_stage_time;
+  if (request.target == control_routes::put_stage || resets_time) {
     const Result<StageRecord> stage = parse_membership_json<StageRecord>(request.body);
     VOXCAST_CO_RETURN_IF_ERROR(stage);
+    if (resets_time) co_return co_await membership_store_.reset_change_time(*stage);
     co_return co_await membership_store_.put_stage(*stage);
   }
   if (request.target == control_routes::remove_node)

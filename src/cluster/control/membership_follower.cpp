@@ -3,42 +3,35 @@
 #include <algorithm>
 
 #include "cluster/control/control_routes.h"
+#include "cluster/topology.h"
 
 namespace voxcast {
 namespace {
 
 constexpr Duration retry_interval = 250ms;
 constexpr Duration poll_timeout = control_routes::max_poll_duration + 1500ms;
-
-// Returns the known stages that are later than those in stages, after merging them into it.
-std::vector<StageRecord> merge_later_stages(const std::vector<StageRecord>& known_stages,
-                                            std::vector<StageRecord>& stages) {
-  std::vector<StageRecord> later_stages;
-  for (const StageRecord& known : known_stages) {
-    const auto stage = std::ranges::lower_bound(stages, known.name, {}, &StageRecord::name);
-    const bool is_listed = stage != stages.end() && stage->name == known.name;
-    // A record from a configuration file has time zero, so it is never later.
-    if (known.state_change_time <= (is_listed ? stage->state_change_time : ClusterTime())) continue;
-    stages.insert(is_listed ? stages.erase(stage) : stage, known);
-    later_stages.push_back(known);
-  }
-  return later_stages;
-}
+constexpr Duration time_check_interval = 20ms;
+// Covers the start of etcd when all nodes start together.
+constexpr Duration confirmation_timeout = 5s;
 
 }  // namespace
 
 MembershipFollower::MembershipFollower(HttpClient& client, std::vector<Address> control_addresses,
-                                       NodeRecord own_record, MembershipSnapshot snapshot,
-                                       std::function<void()> handle_change)
+                                       NodeRecord own_record, CachedMembership cache,
+                                       MembershipFollowerCallbacks callbacks)
     : control_nodes_(client, std::move(control_addresses), Role::Control),
       own_record_(std::move(own_record)),
-      snapshot_(std::move(snapshot)),
-      handle_change_(std::move(handle_change)) {
+      view_(std::move(cache)),
+      callbacks_(std::move(callbacks)) {
+  timer_.start_timer(confirmation_timeout, [this](TimePoint, const Error&) {
+    view_.raise_cache_trust(CacheTrust::AllRecords);
+  });
+  tasks_.start_task(check_times_until_none_is_withheld());
   tasks_.start_task(follow_membership());
 }
 
 Membership MembershipFollower::get_membership() const {
-  Membership membership = snapshot_.get_current_membership();
+  Membership membership = view_.get_membership();
   std::erase_if(membership.nodes,
                 [&](const NodeRecord& node) { return node.name == own_record_.name; });
   membership.nodes.insert(
@@ -50,32 +43,53 @@ Membership MembershipFollower::get_membership() const {
 Task<Status> MembershipFollower::follow_membership() {
   while (true) {
     is_connected_ = static_cast<bool>(co_await poll_membership());
-    if (!is_connected_) co_await timer_.sleep_for(retry_interval);
+    if (is_connected_) continue;
+    view_.raise_cache_trust(CacheTrust::OffAirRecords);
+    co_await timer_.sleep_for(retry_interval);
   }
 }
 
 Task<Status> MembershipFollower::poll_membership() {
   // Without a version, the answer comes at once.
-  const std::string known_version = is_connected_ ? snapshot_.get_version() : "";
+  const std::string known_version = is_connected_ ? view_.get_stored_snapshot().get_version() : "";
   const Result<std::string> body = co_await control_nodes_.call_any_node(
       {control_routes::poll_membership, known_version, poll_timeout});
   VOXCAST_CO_RETURN_IF_ERROR(body);
-  std::vector<StageRecord> lost_stages;
   if (!body->empty()) {
     Result<MembershipSnapshot> snapshot = parse_membership_json<MembershipSnapshot>(*body);
     VOXCAST_CO_RETURN_IF_ERROR(snapshot);
-    lost_stages = merge_later_stages(snapshot_.membership.stages, snapshot->membership.stages);
-    if (std::exchange(snapshot_, *snapshot) != *snapshot) handle_change_();
+    if (view_.merge_stored_snapshot(std::move(*snapshot), callbacks_.get_cluster_time()))
+      callbacks_.handle_change();
+    if (!is_checking_times_) tasks_.start_task(check_times_until_none_is_withheld());
   }
-  if (std::ranges::count(snapshot_.membership.nodes, own_record_) == 0) {
-    VOXCAST_CO_RETURN_IF_ERROR(co_await control_nodes_.call_any_node(
-        {control_routes::register_node, format_membership_json(own_record_)}));
-  }
+  VOXCAST_CO_RETURN_IF_ERROR(co_await register_node());
   if (own_record_.role != Role::Encoder) co_return Status();
-  for (const StageRecord& stage : lost_stages) {
+  for (const StageRecord& stage : view_.list_lost_stages()) {
     VOXCAST_CO_RETURN_IF_ERROR(co_await control_nodes_.call_any_node(
         {control_routes::restore_stage, format_membership_json(stage)}));
   }
+  co_return Status();
+}
+
+Task<Status> MembershipFollower::register_node() {
+  const NodeRecord* registered = find_node(get_snapshot().membership, own_record_.name);
+  if (registered != nullptr && *registered == own_record_) co_return Status();
+  if (registered != nullptr && registered->address != own_record_.address &&
+      callbacks_.check_replacement) {
+    VOXCAST_CO_RETURN_IF_ERROR(co_await callbacks_.check_replacement(registered->address));
+  }
+  VOXCAST_CO_RETURN_IF_ERROR(co_await control_nodes_.call_any_node(
+      {control_routes::register_node, format_membership_json(own_record_)}));
+  co_return Status();
+}
+
+Task<Status> MembershipFollower::check_times_until_none_is_withheld() {
+  is_checking_times_ = true;
+  while (view_.has_withheld_time()) {
+    co_await timer_.sleep_for(time_check_interval);
+    if (view_.check_times(callbacks_.get_cluster_time())) callbacks_.handle_change();
+  }
+  is_checking_times_ = false;
   co_return Status();
 }
 

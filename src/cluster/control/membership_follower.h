@@ -1,22 +1,31 @@
 #pragma once
 
-#include "cluster/control/membership_json.h"
+#include "cluster/control/membership_view.h"
 #include "cluster/http_call.h"
 #include "core/task_timer.h"
 
 namespace voxcast {
 
-// Keeps one node registered and its view of the membership current. While no control node answers,
-// the last view stays in force. A stage record never steps back, even if etcd is lost or rolled
-// back; encoders then write it to etcd again.
+struct MembershipFollowerCallbacks {
+  // After each change of get_membership() or get_snapshot().
+  std::function<void()> handle_change;
+  // Returns nullopt until the node is synchronized. Not called by the constructor.
+  std::function<std::optional<ClusterTime>()> get_cluster_time;
+  // Optional. Fails if the address under which this node's name is registered must not be replaced.
+  std::function<Task<Status>(Address registered_address)> check_replacement;
+};
+
+// Keeps one node registered and its MembershipView current. While no control node answers, the last
+// view stays in force. Encoders write the stage records that etcd has lost to it again.
 class MembershipFollower : public StateMachine {
  public:
-  // Calls handle_change after each change of get_snapshot().
   MembershipFollower(HttpClient& client, std::vector<Address> control_addresses,
-                     NodeRecord own_record, MembershipSnapshot snapshot,
-                     std::function<void()> handle_change);
+                     NodeRecord own_record, CachedMembership cache,
+                     MembershipFollowerCallbacks callbacks);
 
-  const MembershipSnapshot& get_snapshot() const { return snapshot_; }
+  // What the node caches on its disk once is_confirmed().
+  const MembershipSnapshot& get_snapshot() const { return view_.get_snapshot(); }
+  bool is_confirmed() const { return view_.is_confirmed(); }
   // Includes own_record, even before it is registered.
   Membership get_membership() const;
   bool is_connected() const { return is_connected_; }
@@ -27,12 +36,15 @@ class MembershipFollower : public StateMachine {
  private:
   Task<Status> follow_membership();
   Task<Status> poll_membership();
+  Task<Status> register_node();
+  Task<Status> check_times_until_none_is_withheld();
 
   NodeGroupClient control_nodes_;
   NodeRecord own_record_;
-  MembershipSnapshot snapshot_;
-  std::function<void()> handle_change_;
+  MembershipView view_;
+  MembershipFollowerCallbacks callbacks_;
   bool is_connected_ = false;
+  bool is_checking_times_ = false;
   TaskTimer timer_;
   TaskGroup tasks_;
 };

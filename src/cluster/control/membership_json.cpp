@@ -24,6 +24,10 @@ Membership MembershipSnapshot::get_current_membership() const {
   return current;
 }
 
+std::string quote_text(std::string_view text) {
+  return fmt::format("{:?}", boost::locale::conv::utf_to_utf<char>(std::string(text)));
+}
+
 Status validate_node_name(std::string_view name) {
   const auto is_allowed = [](unsigned char character) {
     return std::isalnum(character) || character == '-' || character == '_';
@@ -31,8 +35,8 @@ Status validate_node_name(std::string_view name) {
   if (!name.empty() && name.size() <= max_name_size && std::ranges::all_of(name, is_allowed))
     return {};
   return make_error(ErrorCode::InvalidInput,
-                    fmt::format("node name {:?} must be 1 to {} ASCII letters, digits, '-' or '_'",
-                                name, max_name_size));
+                    fmt::format("node name {} must be 1 to {} ASCII letters, digits, '-' or '_'",
+                                quote_text(name), max_name_size));
 }
 
 Status validate_stage_name(std::string_view name) {
@@ -44,8 +48,8 @@ Status validate_stage_name(std::string_view name) {
     return {};
   return make_error(
       ErrorCode::InvalidInput,
-      fmt::format("stage name {:?} must be 1 to {} bytes of printable UTF-8, and not \"*\"", name,
-                  max_name_size));
+      fmt::format("stage name {} must be 1 to {} bytes of printable UTF-8, and not \"*\"",
+                  quote_text(name), max_name_size));
 }
 
 template <typename Record>

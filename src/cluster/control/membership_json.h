@@ -16,6 +16,9 @@ struct MembershipSnapshot {
   Membership get_current_membership() const;
 };
 
+// Quotes and escapes any bytes. fmt 9's own {:?} aborts on some invalid UTF-8.
+std::string quote_text(std::string_view text);
+
 // A node name is also a file name and a certificate's common name.
 Status validate_node_name(std::string_view name);
 Status validate_stage_name(std::string_view name);

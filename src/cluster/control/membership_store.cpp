@@ -1,15 +1,12 @@
 #include "cluster/control/membership_store.h"
 
+#include "cluster/control/store_keys.h"
 #include "protocol/message_codec.h"
 
 namespace voxcast {
 namespace {
 
-const std::string store_id_key = "/voxcast/membership/store-id";
-// Written by every change, so that polling reads two small keys.
-const std::string version_key = "/voxcast/membership/version";
-const std::string node_prefix = "/voxcast/membership/nodes/";
-const std::string stage_prefix = "/voxcast/membership/stages/";
+using namespace store_keys;
 
 constexpr std::size_t max_put_count = 100;  // Below the store's limit for one transaction.
 // Keeps an operator's later changes within the times that messages between nodes can carry.
@@ -92,6 +89,14 @@ Task<Status> MembershipStore::restore_stage(StageRecord stage) {
   const Result<StoredStage> stored = co_await read_stage(stage.name);
   VOXCAST_CO_RETURN_IF_ERROR(stored);
   if (stored->record.state_change_time >= stage.state_change_time) co_return Status();
+  co_return co_await swap_stage(stored->revision, stage);
+}
+
+Task<Status> MembershipStore::reset_change_time(StageRecord stage) {
+  const Result<StoredStage> stored = co_await read_stage(stage.name);
+  VOXCAST_CO_RETURN_IF_ERROR(stored);
+  if (stored->record != stage) co_return Status();
+  stage.state_change_time = ClusterTime();
   co_return co_await swap_stage(stored->revision, stage);
 }
 

@@ -20,6 +20,8 @@ class MembershipStore {
   Task<Status> put_stage(StageRecord stage);
   // Does nothing unless stage is later than the stored record or tombstone.
   Task<Status> restore_stage(StageRecord stage);
+  // Sets state_change_time to zero if the stored record equals stage.
+  Task<Status> reset_change_time(StageRecord stage);
   // Leaves a tombstone, so that a node that missed the removal cannot restore the stage.
   Task<Status> remove_stage(StageName name);
 

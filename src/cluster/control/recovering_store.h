@@ -6,17 +6,18 @@ namespace voxcast {
 
 // A store that may have been rebuilt from one member's data, and so may lack the latest commits.
 // Before it answers anything, it deletes the archive nodes' markers, which makes them restore the
-// manifest from their disks.
+// manifest from their disks. It also changes the store id, so that no node discards its cache.
 class RecoveringStore : public KeyValueStore {
  public:
   explicit RecoveringStore(KeyValueStore& store) : store_(store) {}
 
-  void start_recovery() { is_recovering_ = true; }
+  // new_store_id must be random.
+  void start_recovery(std::string new_store_id) { new_store_id_ = std::move(new_store_id); }
   void execute_transaction(Transaction transaction, Callback callback) override;
 
  private:
   KeyValueStore& store_;
-  bool is_recovering_ = false;
+  std::string new_store_id_;  // Empty unless a recovery is pending.
 };
 
 }  // namespace voxcast

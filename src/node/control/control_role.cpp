@@ -2,6 +2,7 @@
 
 #include <nlohmann/json.hpp>
 
+#include "cluster/control/checksummed_store.h"
 #include "cluster/control/control_service.h"
 #include "cluster/control/etcd_store.h"
 #include "cluster/control/recovering_store.h"
@@ -13,19 +14,25 @@ namespace {
 
 constexpr Duration member_api_timeout = 1500ms;
 
-void add_member_routes(Network& network, const Address& etcd_address, KeyValueStore& store,
+void add_member_routes(NodeProcess& process, const Address& etcd_address, KeyValueStore& store,
                        const ControlService& service, const EtcdSupervisor& supervisor) {
+  Network& network = process.get_network();
   network.add_route(
       etcd_state_route, {Role::Control},
-      [&](TimePoint, const HttpRequest&, const HttpResponder& respond) {
-        if (!service.get_store_status())
-          return respond({.body = format_member_state(supervisor.get_state(false))});
+      [&](TimePoint, const HttpRequest& request, const HttpResponder& respond) {
+        const NodeConfig* requester = process.get_config().find_node(request.peer_name);
+        const auto send_state = [&supervisor, requester, respond](
+                                    TimePoint, const Result<TransactionResult>& result) {
+          EtcdMemberState state = supervisor.get_state(result.has_value());
+          if (result) state.revision = result->revision;
+          if (requester != nullptr)
+            state.requester_address = format_address(requester->get_advertised_address());
+          respond({.body = format_member_state(state)});
+        };
+        if (!service.get_store_status()) return send_state({}, service.get_store_status().error());
         // A new linearizable read proves a quorum without the asking member, whose
         // etcd is stopped.
-        store.execute_transaction(
-            {.reads = {{"/voxcast"}}}, [&supervisor, respond](TimePoint, const auto& result) {
-              respond({.body = format_member_state(supervisor.get_state(result.has_value()))});
-            });
+        store.execute_transaction({.reads = {{"/voxcast"}}}, send_state);
       });
   network.add_route(etcd_member_route, {Role::Control},
                     [&](TimePoint, HttpRequest request, const HttpResponder& respond) {
@@ -46,20 +53,25 @@ Status run_control_role(NodeProcess& process, bool forces_new_cluster) {
   VOXCAST_RETURN_IF_ERROR(peer_address);
   Network& network = process.get_network();
   EtcdStore etcd_store(network, etcd_address);
-  RecoveringStore store(etcd_store);
+  std::function<void(const Error&)> handle_damage;
+  ChecksummedStore checksummed_store(
+      etcd_store, process.get_node().name,
+      process.get_config().get_advertised_addresses(Role::Control).size(), std::ref(handle_damage));
+  RecoveringStore store(checksummed_store);
   ControlService service(store, {.store_id = std::to_string(generate_run_seed()),
                                  .membership = make_initial_membership(process.get_config())});
   EtcdSupervisor supervisor(
-      process, etcd_address, to_address(*peer_address), forces_new_cluster,
+      process, store, etcd_address, to_address(*peer_address), forces_new_cluster,
       {.has_quorum = [&] { return static_cast<bool>(service.get_store_status()); },
-       .handle_recovery = [&] { store.start_recovery(); }});
+       .handle_recovery = [&] { store.start_recovery(std::to_string(generate_run_seed())); }});
+  handle_damage = std::bind_front(&EtcdSupervisor::report_damage, &supervisor);
   if (forces_new_cluster && !supervisor.has_data()) {
     return make_error(ErrorCode::InvalidInput, "cannot recover etcd from " +
                                                    process.get_data_directory().string() +
-                                                   ", which has no etcd data");
+                                                   ", which has no intact etcd data");
   }
 
-  add_member_routes(network, etcd_address, store, service, supervisor);
+  add_member_routes(process, etcd_address, store, service, supervisor);
   network.add_route("/control/",
                     {Role::Rig, Role::Encoder, Role::Relay, Role::Archive, Role::Operator},
                     [&](TimePoint, HttpRequest request, HttpResponder responder) {

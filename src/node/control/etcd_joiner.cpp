@@ -10,7 +10,7 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(LogPosition, term, index)
 // With defaults, so that a member can join peers of an earlier release, which send fewer fields.
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(EtcdMemberState, name, run_id, cluster_token,
                                                 has_data, is_damaged, is_running, has_quorum,
-                                                log_position)
+                                                log_position, revision, requester_address)
 
 namespace {
 
@@ -46,13 +46,13 @@ std::string get_etcd_peer_url(const NodeConfig& node) {
 
 std::string format_member_state(const EtcdMemberState& state) { return dump_json(state); }
 
-EtcdJoiner::EtcdJoiner(HttpClient& client, TaskTimer& timer, const ClusterConfig& config,
-                       NodeConfig node)
-    : client_(client),
+EtcdJoiner::EtcdJoiner(NodeProcess& process, TaskTimer& timer)
+    : process_(process),
+      client_(process.get_network()),
       timer_(timer),
-      node_(std::move(node)),
+      node_(process.get_node()),
       initial_cluster_(node_.name + "=" + get_etcd_peer_url(node_)) {
-  for (const NodeConfig& other : config.nodes) {
+  for (const NodeConfig& other : process.get_config().nodes) {
     if (other.role != Role::Control || other.name == node_.name) continue;
     peer_nodes_.push_back(other);
     initial_cluster_ += "," + other.name + "=" + get_etcd_peer_url(other);
@@ -75,14 +75,26 @@ Task<Result<bool>> EtcdJoiner::check_recovery(EtcdMemberState member) {
   co_return may_recover(member, peers);
 }
 
+Task<std::vector<std::int64_t>> EtcdJoiner::fetch_peer_revisions() {
+  std::vector<std::int64_t> revisions;
+  for (const Result<EtcdMemberState>& answer : co_await fetch_peer_states()) {
+    if (answer && answer->revision > 0) revisions.push_back(answer->revision);
+  }
+  co_return revisions;
+}
+
 Task<Result<EtcdStartPlan>> EtcdJoiner::plan_start(EtcdMemberState member,
                                                    bool forces_new_cluster) {
   const auto answers = co_await fetch_peer_states();
   std::vector<EtcdMemberState> peers;
   for (std::size_t index = 0; index < answers.size(); ++index) {
     if (!answers[index]) continue;
-    if (answers[index]->has_quorum)
+    if (answers[index]->has_quorum) {
+      // A second node with this name would remove the first one's member, or add a voter.
+      if (const Result<Address> address = parse_address(answers[index]->requester_address))
+        VOXCAST_CO_RETURN_IF_ERROR(co_await process_.check_name_is_unique(*address));
       co_return co_await replace_member(peer_nodes_[index].get_advertised_address());
+    }
     peers.push_back(*answers[index]);
   }
   if (forces_new_cluster) co_return plan_recovery(member, peers);
@@ -107,6 +119,7 @@ Result<EtcdStartPlan> EtcdJoiner::plan_resumption(const EtcdMemberState& member,
                       "etcd has no quorum; waiting for all control nodes, to find the newest data. "
                       "If one is permanently lost, restart another with --recover");
   }
+  if (may_quarantine(member, peers)) return EtcdStartPlan{EtcdStartPlan::Mode::Quarantine};
   if (!may_resume(member, peers))
     return make_error(ErrorCode::Unavailable,
                       "waiting until the other etcd members elect a leader");

@@ -1,9 +1,9 @@
 #pragma once
 
 #include "cluster/http_call.h"
-#include "config/cluster_config.h"
 #include "core/task_timer.h"
 #include "node/control/etcd_resume_policy.h"
+#include "node/node_process.h"
 
 namespace voxcast {
 
@@ -13,10 +13,11 @@ inline constexpr const char* etcd_member_route = "/v3/cluster/member/";
 
 struct EtcdStartPlan {
   enum class Mode {
-    Bootstrap,  // Create a cluster together with the other members.
-    Join,       // Start without data, under a new member id.
-    Resume,     // Start from the data on disk.
-    Recover,    // Start from the data on disk, as the only member.
+    Bootstrap,   // Create a cluster together with the other members.
+    Join,        // Start without data, under a new member id.
+    Resume,      // Start from the data on disk.
+    Recover,     // Start from the data on disk, as the only member.
+    Quarantine,  // Do not start: etcd keeps failing with the data on disk.
   };
   Mode mode = Mode::Resume;
   std::string initial_cluster;      // The value of etcd's --initial-cluster.
@@ -33,13 +34,15 @@ std::string format_member_state(const EtcdMemberState& state);
 // waits until all answer: see may_resume(). A new cluster forms only if every disk is empty.
 class EtcdJoiner {
  public:
-  EtcdJoiner(HttpClient& client, TaskTimer& timer, const ClusterConfig& config, NodeConfig node);
+  EtcdJoiner(NodeProcess& process, TaskTimer& timer);
 
   // Fails if the member must wait for the others. With forces_new_cluster, the members that do not
   // answer count as lost.
   Task<Result<EtcdStartPlan>> plan_start(EtcdMemberState member, bool forces_new_cluster);
   // Returns may_recover(). Fails unless all other control nodes answer.
   Task<Result<bool>> check_recovery(EtcdMemberState member);
+  // Of the other members that have a quorum.
+  Task<std::vector<std::int64_t>> fetch_peer_revisions();
 
  private:
   // In the order of peer_nodes_.
@@ -52,6 +55,7 @@ class EtcdJoiner {
                                        std::span<const EtcdMemberState> peers) const;
   Task<Result<EtcdStartPlan>> replace_member(Address peer_address);
 
+  NodeProcess& process_;
   HttpClient& client_;
   TaskTimer& timer_;
   NodeConfig node_;

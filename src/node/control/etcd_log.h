@@ -5,6 +5,8 @@
 #include <filesystem>
 #include <istream>
 
+#include "core/result.h"
+
 namespace voxcast {
 
 // The last entry of a Raft log. Raft's elections use the same order.
@@ -19,5 +21,9 @@ struct LogPosition {
 LogPosition read_log_position(const std::filesystem::path& wal_directory);
 // Returns the position after one file of the log, given the position before it.
 LogPosition read_log_file(std::istream& file, LogPosition position);
+
+// Fails with Corrupt if the files that read_log_position() reads have a wrong CRC.
+Status verify_log(const std::filesystem::path& wal_directory);
+bool has_valid_checksums(std::istream& file);
 
 }  // namespace voxcast

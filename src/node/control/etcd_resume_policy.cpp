@@ -41,6 +41,12 @@ bool may_resume(const EtcdMemberState& member, std::span<const EtcdMemberState> 
   return preceding_count < get_max_minority_size(peers);
 }
 
+bool may_quarantine(const EtcdMemberState& member, std::span<const EtcdMemberState> peers) {
+  return member.is_damaged && std::ranges::any_of(peers, [](const EtcdMemberState& peer) {
+           return peer.has_data && peer.is_running && !peer.is_damaged;
+         });
+}
+
 bool may_recover(const EtcdMemberState& member, std::span<const EtcdMemberState> peers) {
   const auto prevents_recovery = [&](const EtcdMemberState& peer) {
     return peer.is_running || (peer.has_data && peer.log_position > member.log_position);

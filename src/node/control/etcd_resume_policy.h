@@ -16,7 +16,10 @@ struct EtcdMemberState {
   bool is_damaged = false;  // etcd keeps failing to start from the data.
   bool is_running = false;
   bool has_quorum = false;
-  LogPosition log_position;  // Valid only without a quorum.
+  LogPosition log_position;   // Valid only without a quorum.
+  std::int64_t revision = 0;  // Of the store. Valid only with a quorum.
+  // Where this node's configuration expects the node that asked; empty if it does not list it.
+  std::string requester_address;
 };
 
 // Identifies a bootstrap by these processes.
@@ -31,6 +34,10 @@ bool has_newer_data(const EtcdMemberState& left, const EtcdMemberState& right);
 // the newest log of all is sure to have every commit. That member resumes, with just enough others
 // for a quorum, so no older log can win the election. peers must hold all other members.
 bool may_resume(const EtcdMemberState& member, std::span<const EtcdMemberState> peers);
+
+// Decides whether a member that cannot start gives up its data, so that it counts as an empty one
+// in may_recover(). The last member with data never does. peers must hold all other members.
+bool may_quarantine(const EtcdMemberState& member, std::span<const EtcdMemberState> peers);
 
 // Decides whether a member without a quorum may become a cluster by itself. While one member is
 // being replaced, the cluster has two, and the loss of either's disk ends the quorum for good. Only

@@ -7,11 +7,13 @@
 #include <spdlog/spdlog.h>
 
 #include "config/credential_directory.h"
+#include "node/control/etcd_database.h"
 #include "node/provisioning.h"
 #include "runtime/clock.h"
 #include "runtime/directory.h"
 #include "runtime/file.h"
 #include "runtime/port_allocator.h"
+#include "runtime/state_file.h"
 
 namespace voxcast {
 namespace {
@@ -24,18 +26,26 @@ constexpr Duration recovery_delay = 3s;
 // Each check makes the running members parse their logs.
 constexpr Duration recovery_check_interval = 500ms;
 constexpr int max_failed_start_count = 3;
+constexpr Duration scrub_interval = 2s;
+// The first three quarantined directories are kept. A later one is removed once the member has
+// rejoined, so that a failing disk does not fill up.
+constexpr const char* excess_quarantine_suffix = ".damaged-4";
 
 }  // namespace
 
-EtcdSupervisor::EtcdSupervisor(NodeProcess& process, Address& client_address, Address peer_address,
-                               bool forces_new_cluster, EtcdSupervisorCallbacks callbacks)
+EtcdSupervisor::EtcdSupervisor(NodeProcess& process, KeyValueStore& store, Address& client_address,
+                               Address peer_address, bool forces_new_cluster,
+                               EtcdSupervisorCallbacks callbacks)
     : process_(process),
       client_address_(client_address),
       peer_address_(std::move(peer_address)),
       forces_new_cluster_(forces_new_cluster),
       callbacks_(std::move(callbacks)),
       data_directory_(process.get_data_directory() / "etcd"),
-      joiner_(process.get_network(), timer_, process.get_config(), process.get_node()) {
+      joiner_(process, timer_),
+      scrubber_(store, process.get_config().get_advertised_addresses(Role::Control).size(),
+                [this] { return joiner_.fetch_peer_revisions(); }) {
+  data_status_ = verify_member_directory(data_directory_ / "member");
   process_.get_loop().add_state_machine(timer_);
   tasks_.start_task(supervise_member());
 }
@@ -58,6 +68,10 @@ EtcdMemberState EtcdSupervisor::get_state(bool has_quorum) const {
           .has_quorum = has_quorum,
           .log_position =
               member_ && !has_quorum ? read_log_position(wal_directory_) : stopped_log_position_};
+}
+
+void EtcdSupervisor::report_damage(const Error& error) {
+  if (member_) data_status_ = error;
 }
 
 void EtcdSupervisor::stop_member() {
@@ -87,14 +101,50 @@ Task<Status> EtcdSupervisor::wait_for_exit() {
     is_recovery_due_ = true;
     failed_start_count_ = 0;
   });
-  while (member_->is_running() && !is_recovery_due_) {
+  tasks.start_task(scrub_periodically());
+  while (member_->is_running() && !is_recovery_due_ && data_status_) {
     if (callbacks_.has_quorum()) failed_start_count_ = 0;
     co_await timer_.sleep_for(check_interval);
   }
   ++failed_start_count_;
   member_.reset();
   stopped_log_position_ = read_log_position(wal_directory_);
+  if (data_status_ && !is_stopping_)
+    data_status_ = verify_member_directory(data_directory_ / "member");
+  VOXCAST_CO_RETURN_IF_ERROR(quarantine_damaged_data());
   co_return make_error(ErrorCode::Unavailable, "etcd exited");
+}
+
+Task<Status> EtcdSupervisor::scrub_periodically() {
+  while (true) {
+    co_await timer_.sleep_for(scrub_interval);
+    if (!callbacks_.has_quorum()) continue;
+    const Status status = co_await scrubber_.scrub_next_page();
+    if (status) {
+      std::error_code error;
+      std::filesystem::remove_all(data_directory_.string() + excess_quarantine_suffix, error);
+    } else if (status.error().code == ErrorCode::Corrupt) {
+      report_damage(status.error());
+      // The majority may be a damaged leader and a member that has copied it.
+      callbacks_.handle_recovery();
+    }
+  }
+}
+
+Status EtcdSupervisor::quarantine_damaged_data() {
+  if (data_status_) return {};
+  const Result<std::filesystem::path> new_path = quarantine_path(data_directory_);
+  if (!new_path && has_data()) return new_path.error();
+  spdlog::error("this etcd member's data is damaged: {}; {}", data_status_.error().message,
+                new_path ? "moved it to " + new_path->string() : new_path.error().message);
+  data_status_ = {};
+  stopped_log_position_ = {};
+  failed_start_count_ = 0;
+  is_recovery_due_ = forces_new_cluster_ = false;
+  // As after a restart, the node is no longer a founder of the cluster.
+  run_id_ = generate_run_seed();
+  cluster_token_ = 0;
+  return {};
 }
 
 Task<Status> EtcdSupervisor::wait_until_recovery_is_due() {
@@ -111,10 +161,13 @@ Task<Status> EtcdSupervisor::wait_until_recovery_is_due() {
 }
 
 Task<Status> EtcdSupervisor::start_member() {
+  VOXCAST_CO_RETURN_IF_ERROR(quarantine_damaged_data());
   const bool forces_new_cluster = std::exchange(is_recovery_due_, false) || forces_new_cluster_;
   const Result<EtcdStartPlan> plan =
       co_await joiner_.plan_start(get_state(false), forces_new_cluster);
   VOXCAST_CO_RETURN_IF_ERROR(plan);
+  if (plan->mode == EtcdStartPlan::Mode::Quarantine)
+    co_return data_status_ = make_error(ErrorCode::Corrupt, "etcd keeps failing to start");
   if (plan->mode == EtcdStartPlan::Mode::Bootstrap) cluster_token_ = plan->cluster_token;
   if (plan->mode == EtcdStartPlan::Mode::Recover) callbacks_.handle_recovery();
   if (plan->mode == EtcdStartPlan::Mode::Join) {
@@ -129,13 +182,27 @@ Task<Status> EtcdSupervisor::start_member() {
   }
   const Result<Address> client_address = PortAllocator().allocate_address(client_address_.host);
   VOXCAST_CO_RETURN_IF_ERROR(client_address);
+  const std::vector<std::string> arguments = make_arguments(*plan, *client_address);
+  if (plan->mode == EtcdStartPlan::Mode::Recover && !has_snapshot(data_directory_ / "member"))
+    VOXCAST_CO_RETURN_IF_ERROR(co_await take_snapshot(arguments));
   client_address_ = *client_address;
   // By default, Go's heap grows to twice the live data.
-  auto member =
-      ChildProcess::start_process({.arguments = make_arguments(*plan), .environment = {"GOGC=25"}});
+  auto member = ChildProcess::start_process({.arguments = arguments, .environment = {"GOGC=25"}});
   VOXCAST_CO_RETURN_IF_ERROR(member);
   member_ = std::move(*member);
   forces_new_cluster_ = false;
+  co_return Status();
+}
+
+// --force-new-cluster can drop log entries that the database has applied. A member that joined by
+// replaying the log would then differ from this one; after a snapshot, it copies the database.
+Task<Status> EtcdSupervisor::take_snapshot(std::vector<std::string> arguments) {
+  arguments.emplace_back("--snapshot-count=1");
+  const auto process = ChildProcess::start_process({.arguments = std::move(arguments)});
+  VOXCAST_CO_RETURN_IF_ERROR(process);
+  while ((*process)->is_running() && !has_snapshot(data_directory_ / "member"))
+    co_await timer_.sleep_for(check_interval);
+  co_await timer_.sleep_for(restart_delay);  // etcd then records the snapshot in its log.
   co_return Status();
 }
 
@@ -154,10 +221,11 @@ Status EtcdSupervisor::set_data_aside() const {
   return sync_directory(data_directory_.parent_path());
 }
 
-std::vector<std::string> EtcdSupervisor::make_arguments(const EtcdStartPlan& plan) const {
+std::vector<std::string> EtcdSupervisor::make_arguments(const EtcdStartPlan& plan,
+                                                        const Address& client_address) const {
   const NodeConfig& node = process_.get_node();
   const CredentialDirectory paths{process_.get_config().credentials_directory};
-  const std::string client_url = "https://" + format_address(client_address_);
+  const std::string client_url = "https://" + format_address(client_address);
   std::vector<std::string> arguments = {
       "etcd", "--name=" + node.name, "--data-dir=" + data_directory_.string(),
       "--listen-client-urls=" + client_url, "--advertise-client-urls=" + client_url,

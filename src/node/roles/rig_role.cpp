@@ -5,17 +5,32 @@
 #include "cluster/topology.h"
 #include "node/roles/rig_hosting.h"
 #include "node/roles/roles.h"
+#include "node/roles/stage_image_source.h"
 
 namespace voxcast {
 namespace {
 
-// The file's settings come first: the cached membership may predate an edit.
+// The file's settings count only until the stage is added to the cluster.
 StageRecord get_stage_settings(RoleHost& host, const StageName& name) {
   for (const Membership& membership :
-       {make_initial_membership(host.get_process().get_config()), host.get_membership()}) {
+       {host.get_membership(), make_initial_membership(host.get_process().get_config())}) {
     if (const StageRecord* stage = find_stage(membership, name)) return *stage;
   }
   return {};
+}
+
+Result<std::shared_ptr<ImageSource>> open_stage_image_source(RoleHost& host, const RigConfig& rig) {
+  const StageRecord initial_stage = get_stage_settings(host, rig.stage);
+  auto initial_source = open_image_source(rig, initial_stage);
+  VOXCAST_RETURN_IF_ERROR(initial_source);
+  if (!*initial_source) return std::shared_ptr<ImageSource>();
+  for (const std::string& note : (*initial_source)->get_notes()) spdlog::info("{}", note);
+  const auto source = std::make_shared<StageImageSource>(std::bind_front(open_image_source, rig),
+                                                         initial_stage, std::move(*initial_source));
+  host.set_membership_handler([source, name = rig.stage](const Membership& membership) {
+    if (const StageRecord* stage = find_stage(membership, name)) source->set_stage(*stage);
+  });
+  return std::shared_ptr<ImageSource>(source);
 }
 
 Result<std::unique_ptr<AudioSource>> open_audio_source(const RigConfig& rig) {
@@ -53,11 +68,8 @@ Result<std::unique_ptr<ImageSource>> open_image_source(const RigConfig& rig,
 
 Status run_rig_role(RoleHost& host) {
   const RigConfig& rig = host.get_process().get_node().rig;
-  auto image_source = open_image_source(rig, get_stage_settings(host, rig.stage));
+  auto image_source = open_stage_image_source(host, rig);
   VOXCAST_RETURN_IF_ERROR(image_source);
-  if (*image_source) {
-    for (const std::string& note : (*image_source)->get_notes()) spdlog::info("{}", note);
-  }
   auto audio_source = open_audio_source(rig);
   VOXCAST_RETURN_IF_ERROR(audio_source);
   run_rig_server(host, *make_rig_server(host, {.image_source = std::move(*image_source),

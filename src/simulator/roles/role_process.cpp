@@ -7,11 +7,14 @@ namespace voxcast::simulation {
 RoleProcess::RoleProcess(SimulatedNode& node)
     : Process(node.endpoint),
       node_(node),
-      follower_(http, get_control_addresses(),
-                *find_node(node.environment.initial_membership, node.plan.name),
-                node.saved_membership.value_or(
-                    MembershipSnapshot{.membership = node.environment.initial_membership}),
-                [this] { handle_membership_change(); }) {
+      follower_(
+          http, get_control_addresses(),
+          *find_node(node.environment.initial_membership, node.plan.name),
+          {node.saved_membership.value_or(
+              MembershipSnapshot{.membership = node.environment.initial_membership})},
+          {.handle_change = [this] { handle_membership_change(); },
+           .get_cluster_time =
+               [this] { return timebase_->find_cluster_time(node_.machine.get_local_time()); }}) {
   add_state_machine(follower_);
 }
 
@@ -30,7 +33,8 @@ std::vector<Address> RoleProcess::get_control_addresses() const {
 
 void RoleProcess::handle_membership_change() {
   apply_membership_();
-  if (can_save_files()) node_.saved_membership = follower_.get_snapshot();
+  if (can_save_files() && follower_.is_confirmed())
+    node_.saved_membership = follower_.get_snapshot();
 }
 
 void RoleProcess::schedule_timebase_save(const Timebase& timebase) {

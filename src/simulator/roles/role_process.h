@@ -21,6 +21,7 @@ class RoleProcess : public Process {
     apply_membership_ = [&role, this] {
       role.set_membership(node_.machine.get_local_time(), follower_.get_membership());
     };
+    timebase_ = &role.get_timebase();
     apply_membership_();
     schedule_timebase_save(role.get_timebase());
   }
@@ -34,6 +35,7 @@ class RoleProcess : public Process {
   void handle_membership_change();
   void schedule_timebase_save(const Timebase& timebase);
 
+  const Timebase* timebase_ = nullptr;
   std::function<void()> apply_membership_;
   MembershipFollower follower_;
 };

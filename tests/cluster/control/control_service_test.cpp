@@ -14,6 +14,8 @@ namespace {
 const NodeRecord configured_relay{.name = "relay-1", .address = {"relay", 1}};
 const NodeRecord added_relay{.name = "relay-2", .address = {"relay", 2}};
 const NodeRecord encoder{.name = "encoder", .role = Role::Encoder, .address = {"encoder", 1}};
+const MembershipFollowerCallbacks callbacks{.handle_change = [] {},
+                                            .get_cluster_time = [] { return ClusterTime(100s); }};
 
 class ControlServiceTest : public testing::Test {
  protected:
@@ -42,8 +44,8 @@ class ControlServiceTest : public testing::Test {
 
   // Returns the view that an encoder has one second after it starts from cached_snapshot.
   Membership run_encoder(const MembershipSnapshot& cached_snapshot) {
-    MembershipFollower encoder_follower(encoder_client, {{"control"}}, encoder, cached_snapshot,
-                                        [] {});
+    MembershipFollower encoder_follower(encoder_client, {{"control"}}, encoder, {cached_snapshot},
+                                        callbacks);
     clock.advance_by(1s);
     return encoder_follower.get_membership();
   }
@@ -54,7 +56,7 @@ class ControlServiceTest : public testing::Test {
   ControlService service{store, {.store_id = "id", .membership = {{configured_relay}, {{"main"}}}}};
   VirtualHttpClient relay_client{clock, servers, Role::Relay, added_relay.name};
   VirtualHttpClient encoder_client{clock, servers, Role::Encoder, encoder.name};
-  MembershipFollower follower{relay_client, {{"control"}}, added_relay, {}, [] {}};
+  MembershipFollower follower{relay_client, {{"control"}}, added_relay, {}, callbacks};
 };
 
 TEST_F(ControlServiceTest, ANodeRegistersAndFollowsChanges) {
@@ -121,6 +123,19 @@ TEST_F(ControlServiceTest, AnOldViewRestoresNoRemovedOrUnappliedStage) {
   ASSERT_EQ(put_stage(Role::Operator, {"main", StageState::Rehearsal, ClusterTime(1us)}), 200);
   EXPECT_EQ(run_encoder(old_snapshot).stages.at(0).state, StageState::Rehearsal);
   EXPECT_EQ(follower.get_membership().stages.size(), 1U);
+}
+
+TEST_F(ControlServiceTest, AnEncoderWithADamagedCacheChangesNoStage) {
+  const std::vector<StageRecord> stages = {{"main", StageState::Hold, ClusterTime(5s)}};
+  ASSERT_EQ(put_stage(Role::Operator, stages[0]), 200);
+  clock.advance_by(1s);
+  for (const auto& [store_id, change_time] : {std::pair("id", 50s), {"id", 28h}, {"other", 28h}}) {
+    MembershipSnapshot damaged = follower.get_snapshot();
+    damaged.store_id = store_id;
+    damaged.membership.stages[0] = {"main", StageState::Live, ClusterTime(change_time)};
+    EXPECT_TRUE(run_encoder(damaged).stages == stages);
+    EXPECT_TRUE(follower.get_membership().stages == stages);
+  }
 }
 
 TEST_F(ControlServiceTest, RefusesToRestoreAStageThatNoLaterChangeCouldReplace) {

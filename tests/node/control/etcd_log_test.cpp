@@ -31,5 +31,20 @@ TEST(EtcdLog, ATruncatedLogEndsAtItsLastWholeEntry) {
   EXPECT_EQ(previous_position, fixture_position);
 }
 
+TEST(EtcdLog, ChecksumsRejectAChangedPositionAndAcceptATornWrite) {
+  const std::string contents =
+      *read_text_file(fixture_directory / "0000000000000000-0000000000000000.wal");
+  EXPECT_TRUE(verify_log(fixture_directory));
+  for (std::size_t index = 0; index < contents.size(); ++index) {
+    std::string damaged = contents;
+    damaged[index] ^= 0x10;
+    std::istringstream file(damaged);
+    std::istringstream copy(damaged);
+    EXPECT_TRUE(!has_valid_checksums(file) || read_log_file(copy, {}) <= fixture_position) << index;
+  }
+  std::istringstream torn_file(contents.substr(0, 512) + std::string(contents.size(), '\0'));
+  EXPECT_TRUE(has_valid_checksums(torn_file));
+}
+
 }  // namespace
 }  // namespace voxcast

@@ -69,6 +69,14 @@ TEST(EtcdResumePolicy, TwoMembersResumeWithoutAnEmptyOrDamagedThird) {
   EXPECT_EQ(start_members(with_damaged_disk), "ab");
 }
 
+TEST(EtcdResumePolicy, AMemberThatCannotStartKeepsItsDataUnlessAnIntactOneRuns) {
+  const EtcdMemberState damaged{.has_data = true, .is_damaged = true, .is_running = true};
+  const EtcdMemberState intact{.has_data = true, .is_running = true};
+  EXPECT_TRUE(may_quarantine(damaged, Members{damaged, intact}));
+  EXPECT_FALSE(may_quarantine(damaged, Members{damaged, {}}));
+  EXPECT_FALSE(may_quarantine(intact, Members{intact, intact}));
+}
+
 TEST(EtcdResumePolicy, OnlyTheNewestLogRecoversAndOnlyIfNoOtherClusterCanForm) {
   const EtcdMemberState member{.run_id = 1, .has_data = true, .log_position = {1, 20}};
   const EtcdMemberState empty;

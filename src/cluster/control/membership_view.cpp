@@ -1,0 +1,102 @@
+#include "cluster/control/membership_view.h"
+
+#include <algorithm>
+#include <utility>
+
+#include "cluster/topology.h"
+
+namespace voxcast {
+namespace {
+
+constexpr Duration max_change_time_lead = 2s;
+
+// A record from a configuration file has time zero too, so it is never the later one.
+ClusterTime get_change_time(const MembershipSnapshot& snapshot, const StageName& name) {
+  const StageRecord* stage = find_stage(snapshot.membership, name);
+  return stage != nullptr ? stage->state_change_time : ClusterTime();
+}
+
+}  // namespace
+
+bool has_future_change_time(const StageRecord& stage, ClusterTime cluster_now) {
+  return stage.state_change_time > cluster_now + max_change_time_lead;
+}
+
+MembershipView::MembershipView(CachedMembership cache)
+    : stored_(std::move(cache.snapshot)),
+      merged_(stored_),
+      has_cache_checksum_(cache.has_checksum) {
+  check_times(std::nullopt);
+}
+
+bool MembershipView::merge_stored_snapshot(MembershipSnapshot stored,
+                                           std::optional<ClusterTime> cluster_now) {
+  const MembershipSnapshot known = std::move(merged_);
+  const bool was_confirmed = std::exchange(is_confirmed_, true);
+  const bool supersedes_cache =
+      !was_confirmed && stored.store_id == known.store_id && stored.revision >= known.revision;
+  stored_ = std::move(stored);
+  later_stages_ = known.membership.stages;
+  std::erase_if(later_stages_, [&](const StageRecord& stage) {
+    return supersedes_cache || stage.state_change_time <= get_change_time(stored_, stage.name);
+  });
+  rebuild_merged_snapshot();
+  return check_times(cluster_now) || !was_confirmed || merged_ != known;
+}
+
+bool MembershipView::check_times(std::optional<ClusterTime> cluster_now) {
+  const auto is_in_future = [&](const StageRecord& stage) {
+    return cluster_now && has_future_change_time(stage, *cluster_now);
+  };
+  // Without a state that an operator has set, the node's own is still the best one to apply.
+  const std::size_t erased_count = std::erase_if(later_stages_, [&](const StageRecord& stage) {
+    return is_in_future(stage) && get_change_time(stored_, stage.name) != ClusterTime();
+  });
+  if (erased_count > 0) rebuild_merged_snapshot();
+
+  std::set<StageName> withheld_stages;
+  for (const StageRecord& stage : merged_.membership.stages) {
+    if (stage.state_change_time == ClusterTime()) continue;
+    if (!cluster_now || is_in_future(stage) || !is_trusted(stage))
+      withheld_stages.insert(stage.name);
+  }
+  return std::exchange(withheld_stages_, withheld_stages) != withheld_stages || erased_count > 0;
+}
+
+void MembershipView::raise_cache_trust(CacheTrust trust) {
+  if (has_cache_checksum_) cache_trust_ = std::max(cache_trust_, trust);
+}
+
+Membership MembershipView::get_membership() const {
+  Membership membership = merged_.get_current_membership();
+  for (StageRecord& stage : membership.stages) {
+    if (withheld_stages_.contains(stage.name)) stage.state_change_time = ClusterTime();
+  }
+  return membership;
+}
+
+std::vector<StageRecord> MembershipView::list_lost_stages() const {
+  std::vector<StageRecord> stages = later_stages_;
+  std::erase_if(stages,
+                [this](const StageRecord& stage) { return withheld_stages_.contains(stage.name); });
+  return stages;
+}
+
+bool MembershipView::is_trusted(const StageRecord& stage) const {
+  const bool is_live = stage.state == StageState::Live;
+  return is_confirmed_ ||
+         cache_trust_ >= (is_live ? CacheTrust::AllRecords : CacheTrust::OffAirRecords);
+}
+
+void MembershipView::rebuild_merged_snapshot() {
+  merged_ = stored_;
+  std::vector<StageRecord>& stages = merged_.membership.stages;
+  for (const StageRecord& later : later_stages_) {
+    const auto stage = std::ranges::lower_bound(stages, later.name, {}, &StageRecord::name);
+    const bool is_listed = stage != stages.end() && stage->name == later.name;
+    stages.insert(is_listed ? stages.erase(stage) : stage, later);
+    merged_.store_id.clear();
+  }
+}
+
+}  // namespace voxcast

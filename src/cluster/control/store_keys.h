@@ -1,0 +1,16 @@
+#pragma once
+
+#include <string>
+
+// The membership's keys in etcd.
+namespace voxcast::store_keys {
+
+inline const std::string membership_prefix = "/voxcast/membership/";
+// Written last when a store is filled, and changed when it is recovered.
+inline const std::string store_id_key = membership_prefix + "store-id";
+// Written by every change, so that polling reads two small keys.
+inline const std::string version_key = membership_prefix + "version";
+inline const std::string node_prefix = membership_prefix + "nodes/";
+inline const std::string stage_prefix = membership_prefix + "stages/";
+
+}  // namespace voxcast::store_keys
