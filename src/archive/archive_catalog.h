@@ -1,6 +1,7 @@
 #pragma once
 
 #include "archive/replication/manifest_monitor.h"
+#include "archive/replication/show_event_log.h"
 
 namespace voxcast {
 
@@ -8,18 +9,22 @@ namespace voxcast {
 // and are refused unless it is known to be complete, so "absent" is never a guess.
 class ArchiveCatalog {
  public:
-  ArchiveCatalog(Manifest& manifest, ManifestMonitor& monitor)
-      : manifest_(manifest), monitor_(monitor) {}
+  ArchiveCatalog(Manifest& manifest, ManifestMonitor& monitor, ShowEventLog& event_log)
+      : manifest_(manifest), monitor_(monitor), event_log_(event_log) {}
 
   Task<Result<std::vector<Show>>> list_shows();
   // See ArchiveClient::list_segments().
   Task<Result<std::vector<SegmentId>>> list_segments(SegmentKey first_key);
+  Task<Result<std::vector<IntervalRange>>> list_gaps(Show show);
+  // Returns the gaps' size in the stage's latest show, from memory: it lags by up to one sweep.
+  std::uint64_t count_missing_intervals(const StageName& stage) const;
 
  private:
   Task<Status> append_shows(StageName stage, std::vector<Show>& shows);
 
   Manifest& manifest_;
   ManifestMonitor& monitor_;
+  ShowEventLog& event_log_;
 };
 
 }  // namespace voxcast

@@ -90,6 +90,13 @@ void ArchiveClient::list_shows(Callback<std::vector<Show>> callback) {
       std::move(callback));
 }
 
+void ArchiveClient::list_gaps(const Show& show, Callback<std::vector<IntervalRange>> callback) {
+  implementation_->start_task(implementation_->fetch_value<std::vector<IntervalRange>>(
+                                  {archive_routes::list_gaps, serialize_fields(show),
+                                   archive_routes::show_listing_timeout}),
+                              std::move(callback));
+}
+
 void ArchiveClient::list_segments(SegmentKey first_key, Callback<std::vector<SegmentId>> callback) {
   implementation_->start_task(implementation_->fetch_value<std::vector<SegmentId>>(
                                   {archive_routes::list_segments, serialize_fields(first_key)}),

@@ -4,14 +4,9 @@
 
 #include "archive/archive_fields.h"
 #include "archive/archive_routes.h"
+#include "backbone/media_recorder.h"
 
 namespace voxcast {
-namespace {
-
-// From the end of an interval to its cut: longer than any frame that a viewer could still display.
-constexpr Duration cut_delay = max_frame_age + 100ms;
-
-}  // namespace
 
 ArchiveNode::ArchiveNode(Transport& transport, HttpClient& client, KeyValueStore& store, Disk& disk,
                          const ArchiveNodeOptions& options)
@@ -65,6 +60,7 @@ ArchiveNodeStatus ArchiveNode::get_status() const {
     if (!recording.subscriber) continue;
     ArchiveStageStatus& stage_status =
         status.stages.emplace_back(ArchiveStageStatus{stage, recording.subscriber->get_status()});
+    stage_status.missing_interval_count = service_.count_missing_intervals(stage);
     const std::optional<FrameId>& newest_frame_id = stage_status.subscriber.newest_frame_id;
     if (!newest_frame_id || !recording.first_capture_time) continue;
     ClusterTime archived_time = *recording.first_capture_time;
@@ -119,8 +115,8 @@ TimePoint ArchiveNode::get_next_timeout() const {
 
 void ArchiveNode::Recording::record_capture(ClusterTime capture_time) {
   if (!cutter.get_first_open_interval()) first_capture_time = capture_time;
-  const auto& [state, change_time, show] = subscriber->get_stage_state();
-  if (state != StageState::Live || capture_time < change_time) cutter.mark_off_air(capture_time);
+  if (!is_capture_on_air(subscriber->get_stage_state(), capture_time))
+    cutter.mark_off_air(capture_time);
 }
 
 void ArchiveNode::start_recording(const StageName& stage) {
@@ -147,9 +143,9 @@ void ArchiveNode::cut_segments(Recording& recording, IntervalIndex last_index) {
 }
 
 void ArchiveNode::cut_due_segments(TimePoint now) {
-  next_cut_time_ = now + cut_delay;
+  next_cut_time_ = now + segment_cut_delay;
   if (!timebase_.is_synchronized()) return;
-  const ClusterTime cut_time = timebase_.get_cluster_time(now) - cut_delay;
+  const ClusterTime cut_time = timebase_.get_cluster_time(now) - segment_cut_delay;
   if (cut_time < get_interval_start(1)) return;
 
   const IntervalIndex open_index = get_interval_index(cut_time);

@@ -16,6 +16,7 @@ struct ArchiveStageStatus {
   StageName name;
   SubscriberStatus subscriber;
   Duration lag{};  // The captures received since the end of the last reported segment.
+  std::uint64_t missing_interval_count = 0;  // Within the latest show.
 };
 
 struct ArchiveNodeStatus {

@@ -12,6 +12,8 @@ inline constexpr const char* list_shows = "/archive/shows";        // Nothing ->
 inline constexpr const char* delete_show = "/archive/delete";      // Show -> nothing.
 inline constexpr const char* list_segments = "/archive/segments";  // SegmentKey -> SegmentIds.
 inline constexpr const char* poll_reports = "/archive/reports";    // ReportCursor -> ReportPage.
+inline constexpr const char* list_gaps = "/archive/gaps";          // Show -> IntervalRanges.
+inline constexpr const char* repair_segment = "/archive/repair";   // SegmentKey -> nothing.
 
 // For operators and archive nodes.
 inline constexpr const char* read_segment = "/archive/read";   // SegmentId -> the segment file.
@@ -19,7 +21,7 @@ inline constexpr const char* read_record = "/archive/record";  // SegmentId -> S
 
 // For archive nodes; see SegmentReplica.
 inline constexpr const char* find_candidate =
-    "/archive/peer/candidate";  // SegmentKey -> optional SegmentRecord.
+    "/archive/peer/candidate";  // SegmentKey -> optional SegmentSummary.
 inline constexpr const char* store_segment = "/archive/peer/store";    // SegmentId -> nothing.
 inline constexpr const char* commit_segment = "/archive/peer/commit";  // SegmentId -> nothing.
 inline constexpr const char* list_copies =

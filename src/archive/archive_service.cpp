@@ -48,24 +48,32 @@ ArchiveService::ArchiveService(HttpClient& client, KeyValueStore& store, Disk& d
                    serve_request(Role::Archive, std::move(call.target), std::move(call.body)),
                    std::move(callback));
              }),
+      spools_(client),
       monitor_(manifest_, peers_, timer_),
+      event_log_(manifest_, segment_store_),
       replica_(segment_store_, peers_),
-      committer_(manifest_, replica_, peers_, timer_,
+      selector_(replica_, peers_, spools_, timer_),
+      committer_(manifest_, replica_, selector_, peers_, timer_,
                  [this](const SegmentRecord& record) { handle_report(record); }),
-      repairer_(manifest_, monitor_, segment_store_, replica_, committer_, peers_, timer_),
+      backfiller_(manifest_, monitor_, committer_, spools_, timer_),
+      repairer_(manifest_, monitor_, event_log_, segment_store_, replica_, committer_, peers_,
+                timer_),
       scrubber_(manifest_, segment_store_, replica_, timer_),
-      catalog_(manifest_, monitor_),
+      catalog_(manifest_, monitor_, event_log_),
       report_feed_(run_id) {}
 
 void ArchiveService::set_membership(const Membership& membership) {
   const std::vector<NodeRecord> previous_peers = peers_.rank_peers({});
   peers_.set_membership(membership);
+  spools_.set_membership(membership);
+  selector_.set_membership(membership);
   // This node may have become a holder of another stage.
   if (peers_.rank_peers({}) != previous_peers) repairer_.request_full_sweep();
   if (std::exchange(has_started_, true)) return;
   tasks_.start_task(monitor_.renew_periodically());
   tasks_.start_task(repairer_.sweep_periodically());
   tasks_.start_task(scrubber_.scrub_periodically());
+  tasks_.start_task(backfiller_.poll_periodically());
 }
 
 void ArchiveService::add_segment(const Segment& segment) {
@@ -106,6 +114,14 @@ Task<Result<std::string>> ArchiveService::serve_operator(std::string target, std
   if (target == archive_routes::list_segments) {
     co_return co_await invoke_method(catalog_, &ArchiveCatalog::list_segments, body);
   }
+  if (target == archive_routes::list_gaps)
+    co_return co_await invoke_method(catalog_, &ArchiveCatalog::list_gaps, body);
+  if (target == archive_routes::repair_segment) {
+    const Result<SegmentKey> key = parse_fields<SegmentKey>(body);
+    VOXCAST_CO_RETURN_IF_ERROR(key);
+    if (is_holder(key->stage)) co_return make_body(co_await scrubber_.repair_interval(*key));
+    co_return make_error(ErrorCode::Conflict, "this node does not hold stage " + key->stage);
+  }
   if (target == archive_routes::poll_reports) {
     const Result<ReportCursor> cursor = parse_fields<ReportCursor>(body);
     VOXCAST_CO_RETURN_IF_ERROR(cursor);
@@ -113,7 +129,7 @@ Task<Result<std::string>> ArchiveService::serve_operator(std::string target, std
   }
   if (target == archive_routes::delete_show) {
     const Result<std::string> result =
-        co_await invoke_method(manifest_, &Manifest::delete_show, body);
+        co_await invoke_method(event_log_, &ShowEventLog::delete_show, body);
     repairer_.request_full_sweep();
     co_return result;
   }
@@ -129,6 +145,9 @@ Task<Result<std::string>> ArchiveService::serve_peer(std::string target, std::st
     co_return co_await invoke_replica(&SegmentReplica::store_segment);
   }
   if (target == archive_routes::commit_segment) {
+    // A backfilled interval may be older than those that the next sweep would cover.
+    if (const Result<SegmentId> id = parse_fields<SegmentId>(body))
+      repairer_.request_sweep(id->key);
     co_return co_await invoke_replica(&SegmentReplica::commit_segment);
   }
   if (target == archive_routes::list_copies) {
@@ -139,6 +158,8 @@ Task<Result<std::string>> ArchiveService::serve_peer(std::string target, std::st
 
 void ArchiveService::handle_report(const SegmentRecord& record) {
   report_feed_.add_report(record);
+  selector_.handle_report(record.key);
+  spools_.release_segment(record.key);
   ++status_.reported_segment_count;
   IntervalIndex& last_index = status_.last_reported_intervals[record.key.stage];
   last_index = std::max(last_index, record.key.interval_index);

@@ -4,6 +4,7 @@
 #include "archive/replication/archive_repairer.h"
 #include "archive/replication/archive_scrubber.h"
 #include "archive/report_feed.h"
+#include "archive/spool/backfiller.h"
 
 namespace voxcast {
 
@@ -16,8 +17,8 @@ struct ArchiveServiceStatus {
   std::map<StageName, IntervalIndex> last_reported_intervals;
 };
 
-// The durable half of an archive node: replicates the segments that it is given, repairs and scrubs
-// its disk, and serves archive_routes.h.
+// The durable half of an archive node: replicates the segments that it is given, backfills those
+// that it missed, repairs and scrubs its disk, and serves archive_routes.h.
 class ArchiveService : public StateMachine {
  public:
   // run_id must differ between runs of the node.
@@ -29,6 +30,9 @@ class ArchiveService : public StateMachine {
   void add_segment(const Segment& segment);
   void handle_request(HttpRequest request, HttpResponder responder);
   ArchiveServiceStatus get_status() const;
+  std::uint64_t count_missing_intervals(const StageName& stage) const {
+    return catalog_.count_missing_intervals(stage);
+  }
 
   void handle_timeout(TimePoint now) override { timer_.handle_timeout(now); }
   TimePoint get_next_timeout() const override { return timer_.get_next_timeout(); }
@@ -43,9 +47,13 @@ class ArchiveService : public StateMachine {
   Manifest manifest_;
   SegmentStore segment_store_;
   ArchivePeers peers_;
+  SpoolClient spools_;
   ManifestMonitor monitor_;
+  ShowEventLog event_log_;
   SegmentReplica replica_;
+  CandidateSelector selector_;
   SegmentCommitter committer_;
+  Backfiller backfiller_;
   ArchiveRepairer repairer_;
   ArchiveScrubber scrubber_;
   ArchiveCatalog catalog_;

@@ -19,6 +19,23 @@ std::uint64_t append_frame(Bytes& output, const ArchivedFrame& frame) {
 
 }  // namespace
 
+std::uint64_t Segment::compute_audio_slots() const {
+  static_assert(audio_slots_per_segment <= 64);
+  std::uint64_t slots = 0;
+  for (const AudioPacket& packet : audio_packets) {
+    const std::uint64_t index = packet.capture_time.time_since_epoch() / audio_packet_duration;
+    slots |= std::uint64_t{1} << index % audio_slots_per_segment;
+  }
+  return slots;
+}
+
+FrameRecord make_frame_record(const ArchivedFrame& frame, std::uint64_t hash) {
+  return {.capture_time = get_capture_time(frame),
+          .hash = hash,
+          .layer_count = static_cast<std::uint8_t>(frame.size()),
+          .full_layer_count = frame[0]->full_layer_count};
+}
+
 std::uint64_t compute_frame_hash(const ArchivedFrame& frame) {
   Bytes bytes;
   return append_frame(bytes, frame);
@@ -30,12 +47,8 @@ SerializedSegment serialize_segment(const Segment& segment) {
   ByteWriter writer(body);
   FieldCodec<SegmentKey>::write_field(writer, segment.key);
   writer.write_varint(segment.frames.size());
-  for (const ArchivedFrame& frame : segment.frames) {
-    record.frames.push_back({.capture_time = frame[0]->frame_id.capture_time,
-                             .hash = append_frame(body, frame),
-                             .layer_count = static_cast<std::uint8_t>(frame.size()),
-                             .full_layer_count = frame[0]->full_layer_count});
-  }
+  for (const ArchivedFrame& frame : segment.frames)
+    record.frames.push_back(make_frame_record(frame, append_frame(body, frame)));
   writer.write_varint(segment.audio_packets.size());
   for (const AudioPacket& packet : segment.audio_packets) write_audio_record(packet, writer);
   FieldCodec<std::vector<ClusterTime>>::write_field(writer, segment.off_air_times);
@@ -43,7 +56,7 @@ SerializedSegment serialize_segment(const Segment& segment) {
   std::string contents = seal_file(segment_magic, as_string_view(body));
   record.hash = compute_archive_hash(contents);
   record.size = contents.size();
-  return {std::move(record), std::move(contents)};
+  return {std::move(record), std::move(contents), segment.compute_audio_slots()};
 }
 
 Result<Segment> parse_segment(std::string_view contents) {

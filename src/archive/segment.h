@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <vector>
 
 #include "archive/segment_record.h"
@@ -8,8 +9,15 @@
 
 namespace voxcast {
 
-// A prefix of a frame's layers, at least the base. Each slice has exactly one of its two payloads.
+// A prefix of a frame's layers, at least the base. Each slice has exactly one of its two payloads,
+// except in a spool.
 using ArchivedFrame = std::vector<SharedLayer>;
+
+inline ClusterTime get_capture_time(const ArchivedFrame& frame) {
+  return frame[0]->frame_id.capture_time;
+}
+
+inline constexpr int audio_slots_per_segment = segment_duration / audio_packet_duration;
 
 // One interval of one stage. Its frames decode in order without any other segment.
 struct Segment {
@@ -18,14 +26,22 @@ struct Segment {
   std::vector<AudioPacket> audio_packets;
   // The capture times, in order, of the frames and audio packets that the audience did not get.
   std::vector<ClusterTime> off_air_times;
+
+  bool is_off_air(ClusterTime capture_time) const {
+    return std::ranges::binary_search(off_air_times, capture_time);
+  }
+  // See SegmentSummary::audio_slots.
+  std::uint64_t compute_audio_slots() const;
 };
 
 // XXH3 of the frame's bytes in a segment file.
 std::uint64_t compute_frame_hash(const ArchivedFrame& frame);
+FrameRecord make_frame_record(const ArchivedFrame& frame, std::uint64_t hash);
 
 struct SerializedSegment {
   SegmentRecord record;
   std::string contents;
+  std::uint64_t audio_slots = 0;
 };
 
 SerializedSegment serialize_segment(const Segment& segment);

@@ -2,35 +2,9 @@
 
 #include <algorithm>
 
-#include "codec/frame_units.h"
+#include "archive/form_selector.h"
 
 namespace voxcast {
-namespace {
-
-// Keeps the delta form of each slice whose reference is the previous frame of the segment, and the
-// key form otherwise. Replaces previous by this frame's units.
-ArchivedFrame choose_forms(const ArchivedFrame& layers, DecodedUnits& previous) {
-  DecodedUnits current{.frame_id = layers[0]->frame_id};
-  ArchivedFrame frame;
-  for (const SharedLayer& layer : layers) {
-    auto stored_layer = std::make_shared<EncodedLayer>(*layer);
-    for (std::size_t index = 0; index < layer->slices.size(); ++index) {
-      const FrameUnit unit = make_frame_unit(*layer, static_cast<int>(index), Form::Delta);
-      const bool uses_delta = unit.form == Form::Delta &&
-                              is_unit_decodable(unit, layer->reference_time, current, previous);
-      EncodedSlice& slice = stored_layer->slices[index];
-      (uses_delta ? slice.key_payload : slice.delta_payload).clear();
-      slice.fast_payload = {};
-      if (!uses_delta) slice.reference_slices = 0;
-      current.add_unit(unit);
-    }
-    frame.push_back(std::move(stored_layer));
-  }
-  previous = current;
-  return frame;
-}
-
-}  // namespace
 
 void SegmentCutter::add_layer(const SharedLayer& layer) {
   const auto& [stream_id, capture_time] = layer->frame_id;
@@ -57,6 +31,12 @@ std::optional<IntervalIndex> SegmentCutter::get_first_open_interval() const {
 }
 
 std::vector<Segment> SegmentCutter::cut_segments(IntervalIndex last_index) {
+  std::vector<Segment> segments = cut_segments_with_both_forms(last_index);
+  for (Segment& segment : segments) segment = select_stored_forms(std::move(segment));
+  return segments;
+}
+
+std::vector<Segment> SegmentCutter::cut_segments_with_both_forms(IntervalIndex last_index) {
   std::vector<Segment> segments;
   while (!open_intervals_.empty() && open_intervals_.begin()->first <= last_index) {
     const auto entry = open_intervals_.extract(open_intervals_.begin());
@@ -75,14 +55,13 @@ SegmentCutter::OpenInterval* SegmentCutter::find_or_open_interval(ClusterTime ca
 
 Segment SegmentCutter::make_segment(IntervalIndex index, const OpenInterval& interval) const {
   Segment segment{.key = {stage_, index}};
-  DecodedUnits previous;
   for (const auto& [capture_time, streams] : interval.frames) {
     ArchivedFrame longest_prefix;
     for (const auto& [stream_id, slots] : streams) {
       ArchivedFrame prefix(slots.begin(), std::find(slots.begin(), slots.end(), nullptr));
       if (prefix.size() > longest_prefix.size()) longest_prefix = std::move(prefix);
     }
-    if (!longest_prefix.empty()) segment.frames.push_back(choose_forms(longest_prefix, previous));
+    if (!longest_prefix.empty()) segment.frames.push_back(std::move(longest_prefix));
   }
   for (const auto& [key, packet] : interval.audio_packets) segment.audio_packets.push_back(packet);
   segment.off_air_times.assign(interval.off_air_times.begin(), interval.off_air_times.end());

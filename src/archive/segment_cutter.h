@@ -7,6 +7,9 @@
 
 namespace voxcast {
 
+// From the end of an interval to its cut: longer than any frame that a viewer could still display.
+inline constexpr Duration segment_cut_delay = max_frame_age + 100ms;
+
 // Collects one stage's media, in any order, and cuts it into segments. The result depends only on
 // what arrived, so nodes that received the same media produce the same bytes.
 class SegmentCutter {
@@ -21,8 +24,9 @@ class SegmentCutter {
   void stop_at_interval(IntervalIndex end_index) { end_index_ = end_index; }
 
   std::optional<IntervalIndex> get_first_open_interval() const;
-  // Returns the segments of the intervals up to and including last_index.
+  // Both return the segments of the intervals up to and including last_index.
   std::vector<Segment> cut_segments(IntervalIndex last_index);
+  std::vector<Segment> cut_segments_with_both_forms(IntervalIndex last_index);
 
  private:
   using LayerSlots = std::array<SharedLayer, max_layer_count>;

@@ -8,16 +8,12 @@ namespace {
 
 constexpr std::string_view record_magic = "VXCR";
 
-auto get_completeness(const SegmentRecord& record) {
-  std::size_t layer_count = 0;
-  for (const FrameRecord& frame : record.frames) layer_count += frame.layer_count;
-  return std::tuple(record.frames.size(), layer_count, record.size, record.hash);
-}
-
 }  // namespace
 
-bool is_less_complete(const SegmentRecord& left, const SegmentRecord& right) {
-  return get_completeness(left) < get_completeness(right);
+std::size_t SegmentRecord::count_layers() const {
+  std::size_t layer_count = 0;
+  for (const FrameRecord& frame : frames) layer_count += frame.layer_count;
+  return layer_count;
 }
 
 std::string serialize_record(const SegmentRecord& record) {

@@ -60,6 +60,7 @@ struct SegmentRecord {
   std::uint64_t size = 0;
   std::vector<FrameRecord> frames;
   SegmentId get_id() const { return {key, hash}; }
+  std::size_t count_layers() const;
   bool operator==(const SegmentRecord&) const = default;
   static auto get_fields(auto& self) {
     return std::tie(self.key, self.hash, self.size, self.frames);
@@ -67,7 +68,9 @@ struct SegmentRecord {
 };
 
 // Orders two recordings of one interval: by frames, then layers, then bytes.
-bool is_less_complete(const SegmentRecord& left, const SegmentRecord& right);
+inline auto get_completeness(const SegmentRecord& record) {
+  return std::tuple(record.frames.size(), record.count_layers(), record.size, record.hash);
+}
 
 // The serialized form has a version and a checksum.
 std::string serialize_record(const SegmentRecord& record);

@@ -1,11 +1,10 @@
 #include "cli/replay_actions.h"
 
 #include <fmt/chrono.h>
-#include <boost/algorithm/string/predicate.hpp>
 
 #include "cluster/control/json_types.h"
-#include "node/replay/archive_export.h"
 #include "node/replay/archive_verifier.h"
+#include "node/replay/gap_report.h"
 
 namespace voxcast {
 namespace {
@@ -29,6 +28,22 @@ void print_frame(const ReplayOptions& options, const StageName& stage, const Fra
        {"full_layer_count", frame.full_layer_count}},
       fmt::format("{}  {}  {:2}/{} layers  {}", frame.capture_time.time_since_epoch().count(), hash,
                   frame.layer_count, frame.full_layer_count, stage));
+}
+
+Json make_gap_list(const std::vector<IntervalRange>& gaps) {
+  Json list = Json::array();
+  for (const IntervalRange& gap : gaps) {
+    list.push_back({{"stage", gap.stage},
+                    {"start_time_us", get_interval_start(gap.first_interval_index)},
+                    {"duration_s", gap.count_intervals()}});
+  }
+  return list;
+}
+
+std::string describe_missing_media(const std::vector<IntervalRange>& gaps,
+                                   std::uint64_t frame_count) {
+  return (gaps.empty() ? "" : "\nGaps: " + describe_gaps(gaps)) +
+         (frame_count == 0 ? "" : fmt::format("\nThe recording lacks {} frames", frame_count));
 }
 
 // Returns the latest selected show.
@@ -57,12 +72,16 @@ Status run_replay_list(ArchiveReader& reader, const ReplayOptions& options) {
                                                  get_interval_start(show.first_interval_index));
     const auto start = static_cast<std::time_t>(
         to_seconds(get_interval_start(show.first_interval_index).time_since_epoch()));
+    const auto gaps = reader.list_inner_gaps(show);
+    VOXCAST_RETURN_IF_ERROR(gaps);
     entries.push_back({{"show", show.first_interval_index},
                        {"stage", show.stage},
                        {"start_time_us", get_interval_start(show.first_interval_index)},
-                       {"duration_s", duration.count()}});
+                       {"duration_s", duration.count()},
+                       {"gaps", make_gap_list(*gaps)}});
     table += fmt::format("\n{:<12} {:%F %T}  {:02}:{:%M:%S}  {}", show.first_interval_index,
                          fmt::gmtime(start), duration / 1h, duration, show.stage);
+    if (!gaps->empty()) table += "\n  Gaps: " + describe_gaps(*gaps);
   }
   print_result(options, {{"shows", entries}}, table);
   return {};
@@ -97,30 +116,53 @@ Status run_replay_verify(ArchiveReader& reader, const ReplayOptions& options) {
   VOXCAST_RETURN_IF_ERROR(ranges);
   const Result<ArchiveVerification> result = verify_archive(reader, *ranges);
   VOXCAST_RETURN_IF_ERROR(result);
-  print_result(
-      options,
-      {{"segment_count", result->segment_count},
-       {"frame_count", result->frame_count},
-       {"audio_packet_count", result->audio_packet_count},
-       {"under_replicated_segment_count", result->under_replicated_segment_count},
-       {"failures", result->failures}},
-      fmt::format(
-          "Checked {} frames and {} audio packets in {} segments: {} failed, {} lack a copy",
-          result->frame_count, result->audio_packet_count, result->segment_count,
-          result->failures.size(), result->under_replicated_segment_count));
+  print_result(options,
+               {{"segment_count", result->segment_count},
+                {"frame_count", result->frame_count},
+                {"audio_packet_count", result->audio_packet_count},
+                {"under_replicated_segment_count", result->under_replicated_segment_count},
+                {"repaired_copy_count", result->repaired_copy_count},
+                {"missing_frame_count", result->missing_frame_count},
+                {"gaps", make_gap_list(result->gaps)},
+                {"failures", result->failures}},
+               fmt::format("Checked {} frames and {} audio packets in {} segments: {} failed, {} "
+                           "lacked a copy, {} copies repaired{}",
+                           result->frame_count, result->audio_packet_count, result->segment_count,
+                           result->failures.size(), result->under_replicated_segment_count,
+                           result->repaired_copy_count,
+                           describe_missing_media(result->gaps, result->missing_frame_count)));
   if (result->failures.empty()) return {};
   return make_error(ErrorCode::Corrupt, fmt::format("{}", fmt::join(result->failures, "\n")));
 }
 
 Status run_replay_export(ArchiveReader& reader, const ReplayOptions& options) {
+  ExportOptions export_options = options.export_options;
+  const Result<ExportFormat> format = choose_export_format(export_options.output_path);
+  VOXCAST_RETURN_IF_ERROR(format);
+  export_options.format = *format;
   const Result<ReplayRange> range = select_one_range(reader, options);
   VOXCAST_RETURN_IF_ERROR(range);
-  const Result<std::uint64_t> frame_count = boost::iends_with(options.output_path, ".vxc")
-                                                ? export_vxc(reader, *range, options.output_path)
-                                                : export_ply(reader, *range, options.output_path);
-  VOXCAST_RETURN_IF_ERROR(frame_count);
-  print_result(options, {{"frame_count", *frame_count}},
-               fmt::format("Wrote {} frames to {}", *frame_count, options.output_path));
+  const Result<ExportSummary> summary = export_range(reader, *range, export_options);
+  VOXCAST_RETURN_IF_ERROR(summary);
+  const std::string amount =
+      *format == ExportFormat::Wav
+          ? fmt::format("{:.1f} s of sound",
+                        to_seconds(summary->audio_packet_count * audio_packet_duration))
+          : fmt::format("{} frames", summary->frame_count);
+  std::string text = fmt::format("Wrote {} to {}", amount, export_options.output_path.string());
+  if (summary->off_air_frame_count > 0)
+    text += fmt::format("\nOmitted the time of {} off-air frames", summary->off_air_frame_count);
+  if (summary->reduced_frame_count > 0)
+    text += fmt::format(", and the layers of {} frames that refer to them",
+                        summary->reduced_frame_count);
+  print_result(options,
+               {{"frame_count", summary->frame_count},
+                {"audio_packet_count", summary->audio_packet_count},
+                {"off_air_frame_count", summary->off_air_frame_count},
+                {"reduced_frame_count", summary->reduced_frame_count},
+                {"missing_frame_count", summary->missing_frame_count},
+                {"gaps", make_gap_list(summary->gaps)}},
+               text + describe_missing_media(summary->gaps, summary->missing_frame_count));
   return {};
 }
 

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "node/replay/archive_export.h"
 #include "node/replay/rebroadcast.h"
 
 // The actions of `voxcast replay`. Each prints its result.
@@ -8,7 +9,7 @@ namespace voxcast {
 struct ReplayOptions {
   ReplaySelection selection;
   RebroadcastOptions rebroadcast;
-  std::string output_path;
+  ExportOptions export_options;
   bool prints_json = false;
 };
 

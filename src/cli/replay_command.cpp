@@ -40,11 +40,11 @@ CommandRunner add_replay_command(CLI::App& command) {
       add_action("frames", "List the frames of a show, by default the latest, with their hashes",
                  run_replay_frames),
       selection);
-  add_selection_options(
-      add_action("verify",
-                 "Check every copy of the selected shows, by default all, and decode them",
-                 run_replay_verify),
-      selection);
+  add_selection_options(add_action("verify",
+                                   "Check every copy of the selected shows, by default all, decode "
+                                   "them, and repair bad copies",
+                                   run_replay_verify),
+                        selection);
 
   CLI::App& follow =
       add_action("follow", "Print frames, with their hashes, as they are reported archived",
@@ -57,8 +57,13 @@ CommandRunner add_replay_command(CLI::App& command) {
       add_action("export", "Write a show, by default the latest, to files", run_replay_export);
   add_selection_options(export_action, selection);
   export_action
-      .add_option("-o,--output", options->output_path, "A .vxc file, or a directory for PLY files")
+      .add_option("-o,--output", options->export_options.output_path,
+                  "A .vxc file, a .wav file, or a directory for PLY files")
       ->required();
+  export_action.add_flag("--include-off-air", options->export_options.includes_off_air,
+                         "Also write what was captured in rehearsal or on hold");
+  export_action.add_flag("--allow-gaps", options->export_options.allows_gaps,
+                         "Write the range even if the archive lacks seconds of it");
 
   CLI::App& broadcast = add_action(
       "broadcast", "Play a show, by default the latest, as a live stage", run_replay_broadcast);

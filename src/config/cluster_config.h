@@ -35,6 +35,7 @@ struct RigConfig {
 struct EncoderConfig {
   int thread_count = 8;
   int spare_stage_count = 1;
+  int spool_duration_s = 900;
 };
 
 struct RelayConfig {

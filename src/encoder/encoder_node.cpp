@@ -36,6 +36,7 @@ void EncoderNode::set_membership(TimePoint now, const Membership& membership) {
   timebase_.set_membership(now, membership);
   publisher_.set_stages(membership.stages);
   assigned_stages_ = compute_assigned_stages(membership, options_.name);
+  has_archive_node_ = std::ranges::count(membership.nodes, Role::Archive, &NodeRecord::role) > 0;
   std::erase_if(running_stages_, [&](const auto& entry) {
     const StageRecord* record = find_stage(membership, entry.first);
     return record == nullptr || !has_same_capture_settings(*record, entry.second.record);
@@ -58,12 +59,14 @@ void EncoderNode::publish_layer(TimePoint now, const StageName& name, SharedLaye
     stage.status.frame_age = cluster_now - capture_time;
     ++stage.status.frame_count;
   }
-  publisher_.publish_layer(now, cluster_now, name, std::move(layer));
+  publisher_.publish_layer(now, cluster_now, name, layer);
+  spool_media(now, name, capture_time, std::move(layer));
 }
 
 void EncoderNode::publish_audio(TimePoint now, const StageName& name, AudioPacket packet) {
   if (!running_stages_.contains(name) || !accept_capture_time(now, packet.capture_time)) return;
-  publisher_.publish_audio(now, timebase_.get_cluster_time(now), name, std::move(packet));
+  publisher_.publish_audio(now, timebase_.get_cluster_time(now), name, packet);
+  spool_media(now, name, packet.capture_time, packet);
 }
 
 void EncoderNode::start_drain(TimePoint) {
@@ -195,6 +198,14 @@ void EncoderNode::submit_frame(TimePoint now, RunningStage& stage, CapturedFrame
       stage.effort_controller.start_frame(now, frame, layer_limit, stage.rigs->get_socket_delay());
   stage.status.reduced_frame_count += !stage.effort_controller.has_full_effort();
   stage.pipeline->submit_frame(std::move(frame), parameters);
+}
+
+void EncoderNode::spool_media(TimePoint now, const StageName& name, ClusterTime capture_time,
+                              std::variant<SharedLayer, AudioPacket> content) {
+  if (options_.spool == nullptr || !has_archive_node_) return;
+  options_.spool->record_media(
+      now, {name, timebase_.get_cluster_time(now),
+            is_capture_on_air(publisher_.get_stage_state(name), capture_time), std::move(content)});
 }
 
 bool EncoderNode::accept_capture_time(TimePoint now, ClusterTime capture_time) {

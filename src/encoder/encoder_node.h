@@ -4,6 +4,7 @@
 #include <map>
 
 #include "backbone/backbone_publisher.h"
+#include "backbone/media_recorder.h"
 #include "cluster/timebase.h"
 #include "codec/frame_encoder.h"
 #include "encoder/effort_controller.h"
@@ -29,6 +30,7 @@ struct EncoderNodeOptions {
   // refused, unless the subscriber has no other source: less detail is better than no frames.
   std::size_t spare_stage_count = 1;
   TimebaseOptions timebase;
+  MediaRecorder* spool = nullptr;  // Used while the cluster has an archive node.
 };
 
 struct EncoderStageStatus {
@@ -95,6 +97,8 @@ class EncoderNode : public ConnectionHandler, private BackbonePublisher::Listene
   void start_stage(TimePoint now, const StageRecord& record);
   void submit_frame(TimePoint now, RunningStage& stage, CapturedFrame frame);
   bool accept_capture_time(TimePoint now, ClusterTime capture_time);
+  void spool_media(TimePoint now, const StageName& name, ClusterTime capture_time,
+                   std::variant<SharedLayer, AudioPacket> content);
 
   Transport& transport_;
   EncoderNodeOptions options_;
@@ -104,6 +108,7 @@ class EncoderNode : public ConnectionHandler, private BackbonePublisher::Listene
   Membership membership_;
   std::vector<StageName> assigned_stages_;
   std::map<StageName, RunningStage> running_stages_;
+  bool has_archive_node_ = false;
   bool is_draining_ = false;
   std::uint64_t rejected_timestamp_count_ = 0;
   std::uint64_t unexpected_request_count_ = 0;

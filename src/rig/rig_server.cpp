@@ -10,7 +10,7 @@
 namespace voxcast {
 namespace {
 
-// A socket may hold this much, or one message if that is larger, before messages are skipped.
+// A socket may hold this much, or one image if that is larger, before images are skipped.
 constexpr std::size_t min_queue_limit = 64 * 1024;
 // After a pause, audio older than this is skipped: it could not reach a viewer in time.
 constexpr Duration max_audio_backlog = 10 * audio_packet_duration;
@@ -166,11 +166,12 @@ ByteSpan RigServer::serialize_image(const RigImage& image) {
 
 void RigServer::send_image(TimePoint now, ClusterTime capture_time, ByteSpan image) {
   ++status_.image_count;
+  image_queue_limit_ = std::max(min_queue_limit, image.size());
   const Bytes header = make_rig_image_header(capture_time);
   for (const auto& [connection, subscriber] : subscribers_) {
     const ImageLimits& limits = subscriber.limits;
     if (is_frame_skipped(limits, frame_rate_hz_, capture_time)) continue;
-    if (!admit_message(connection, image.size())) continue;
+    if (!admit_message(connection, image.size(), image_queue_limit_)) continue;
     const std::optional<Bytes> subsample =
         limit_sample_count(image, now - subscriber.request_time < limits.lease_duration
                                       ? limits.max_sample_count
@@ -184,13 +185,17 @@ void RigServer::send_image(TimePoint now, ClusterTime capture_time, ByteSpan ima
 
 void RigServer::send_to_subscribers(ByteSpan header, ByteSpan body) {
   const std::array parts = {header, body};
+  // Images alone can fill a socket to twice their limit, which must not cost any audio.
+  const std::size_t queue_limit = 2 * image_queue_limit_ + min_queue_limit;
   for (const auto& [connection, subscriber] : subscribers_) {
-    if (admit_message(connection, body.size())) transport_.send_message(connection, parts);
+    if (admit_message(connection, body.size(), queue_limit))
+      transport_.send_message(connection, parts);
   }
 }
 
-bool RigServer::admit_message(ConnectionId connection, std::size_t body_size) {
-  if (transport_.get_queued_size(connection) <= std::max(min_queue_limit, body_size)) return true;
+bool RigServer::admit_message(ConnectionId connection, std::size_t body_size,
+                              std::size_t queue_limit) {
+  if (transport_.get_queued_size(connection) <= queue_limit) return true;
   status_.skipped_message_count += body_size > 0;
   return false;
 }

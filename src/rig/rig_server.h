@@ -79,7 +79,7 @@ class RigServer : public ConnectionHandler {
   void send_image(TimePoint now, ClusterTime capture_time, ByteSpan image);
   void send_to_subscribers(ByteSpan header, ByteSpan body);
   // Returns false, and counts a skipped message, if the connection's socket is full.
-  bool admit_message(ConnectionId connection, std::size_t body_size);
+  bool admit_message(ConnectionId connection, std::size_t body_size, std::size_t queue_limit);
 
   Transport& transport_;
   RigServerOptions options_;
@@ -93,6 +93,7 @@ class RigServer : public ConnectionHandler {
   TimePoint next_read_time_ = no_timeout;
   TimePoint next_heartbeat_time_ = no_timeout;
   Bytes image_buffer_;
+  std::size_t image_queue_limit_ = 0;  // For the last image.
   bool is_draining_ = false;
   RigServerStatus status_;
 };

@@ -265,16 +265,6 @@ TEST(ArchiveService, RepairsSegmentsWithTheFewestCopiesFirst) {
   EXPECT_NE(emptied.disk.written_paths[0].find(single_copy_name), std::string::npos);
 }
 
-int request_status(VirtualArchive& archive, Role role, const std::string& target,
-                   const std::string& body) {
-  VirtualHttpClient client(archive.clock, archive.servers, role, "c");
-  return archive.clock
-      .wait_for_callback<Result<HttpResponse>>([&](auto callback) {
-        client.send_request({"a"}, Role::Archive, {.target = target, .body = body}, 1s, callback);
-      })
-      ->status;
-}
-
 TEST(ArchiveService, DeletesOnlyTheShowThatAnOperatorNames) {
   VirtualArchive archive;
   archive.record_for(3500ms);
@@ -285,11 +275,11 @@ TEST(ArchiveService, DeletesOnlyTheShowThatAnOperatorNames) {
   ASSERT_TRUE(*archive.list_shows() == shows);
 
   archive.stop_node(archive.nodes[1]);
-  EXPECT_EQ(request_status(archive, Role::Archive, archive_routes::delete_show,
-                           serialize_fields(shows[0])),
+  EXPECT_EQ(archive.request_status(Role::Archive, archive_routes::delete_show,
+                                   serialize_fields(shows[0])),
             403);
-  EXPECT_EQ(request_status(archive, Role::Operator, archive_routes::delete_show,
-                           serialize_fields(shows[0])),
+  EXPECT_EQ(archive.request_status(Role::Operator, archive_routes::delete_show,
+                                   serialize_fields(shows[0])),
             200);
   archive.start_node(archive.nodes[1]);
   archive.clock.advance_by(3s);
@@ -303,8 +293,8 @@ TEST(ArchiveService, ANodeThatMissedADeletionDoesNotRestoreTheShowAfterManifestL
   VirtualArchive archive;
   archive.record_for(3500ms);
   archive.stop_node(archive.nodes[1]);
-  ASSERT_EQ(request_status(archive, Role::Operator, archive_routes::delete_show,
-                           serialize_fields(archive.list_shows()->at(0))),
+  ASSERT_EQ(archive.request_status(Role::Operator, archive_routes::delete_show,
+                                   serialize_fields(archive.list_shows()->at(0))),
             200);
   archive.clock.advance_by(5s);
 
@@ -322,10 +312,10 @@ TEST(ArchiveService, RefusesOtherRoles) {
   VirtualArchive archive;
   archive.record_for(1500ms);
   const std::string record = serialize_fields(archive.list_segments()->at(0));
-  EXPECT_EQ(request_status(archive, Role::Operator, archive_routes::read_segment, record), 200);
-  EXPECT_EQ(request_status(archive, Role::Operator, archive_routes::store_segment, record), 403);
+  EXPECT_EQ(archive.request_status(Role::Operator, archive_routes::read_segment, record), 200);
+  EXPECT_EQ(archive.request_status(Role::Operator, archive_routes::store_segment, record), 403);
   for (const Role role : {Role::Viewer, Role::Rig, Role::Encoder, Role::Relay, Role::Control}) {
-    EXPECT_EQ(request_status(archive, role, archive_routes::read_segment, record), 403);
+    EXPECT_EQ(archive.request_status(role, archive_routes::read_segment, record), 403);
   }
 }
 

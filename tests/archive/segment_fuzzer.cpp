@@ -2,7 +2,9 @@
 
 #include "archive/archive_fields.h"
 #include "archive/report_feed.h"
-#include "archive/segment.h"
+#include "archive/segment_summary.h"
+#include "archive/show.h"
+#include "archive/spool/spool_routes.h"
 #include "archive/storage/sealed_file.h"
 
 extern "C" int LLVMFuzzerTestOneInput(const std::uint8_t* data, std::size_t size) {
@@ -10,6 +12,9 @@ extern "C" int LLVMFuzzerTestOneInput(const std::uint8_t* data, std::size_t size
   const std::string_view input = as_string_view({data, size});
   std::ignore = parse_segment(input);
   std::ignore = parse_fields<ReportPage>(std::string(input));
+  std::ignore = parse_fields<SpoolClaim>(std::string(input));
+  std::ignore = parse_fields<SegmentSummary>(std::string(input));
+  std::ignore = parse_fields<ShowEvent>(std::string(input));
 
   // A valid checksum takes the input past the envelope.
   if (const auto record = parse_record(seal_file("VXCR", input))) {

@@ -1,5 +1,8 @@
 #include <gtest/gtest.h>
 
+#include "archive/form_selector.h"
+#include "archive/segment_merger.h"
+#include "archive/segment_summary.h"
 #include "archive/test_segments.h"
 
 namespace voxcast {
@@ -42,6 +45,62 @@ TEST(SegmentCutter, UsesKeyFormsWhereAReferenceIsMissing) {
   const std::vector<Segment> later = cutter.cut_segments(1);
   ASSERT_EQ(later.size(), 1U);
   EXPECT_EQ(describe_forms(later[0]), "KKK");
+}
+
+// A spool's recording of interval 0. Each digit of layer_counts describes one frame.
+Segment make_recording(std::string_view layer_counts, StreamId stream_id, Duration offset = {}) {
+  SegmentCutter cutter("main");
+  for (int frame_index = 0; frame_index < std::ssize(layer_counts); ++frame_index) {
+    const ClusterTime time(frame_index * test_frame_interval + offset);
+    for (int layer_index = 0; layer_index < layer_counts[frame_index] - '0'; ++layer_index)
+      cutter.add_layer(make_archive_test_layer(time, layer_index, stream_id));
+  }
+  return cutter.cut_segments_with_both_forms(0).at(0);
+}
+
+TEST(SegmentCutter, TheFirstOnAirFrameIsInKeyForm) {
+  Segment segment = make_recording("3333", 1);
+  segment.off_air_times = {ClusterTime(), ClusterTime(test_frame_interval)};
+  EXPECT_EQ(describe_forms(select_stored_forms(segment)), "KKK KDD KKK KDD");
+}
+
+TEST(SegmentMerger, TakesWholeFramesAndChangesStreamInKeyForm) {
+  const Segment primary_spool = make_recording("3323033", 1);
+  const Segment merged =
+      merge_segments(std::array{select_stored_forms(primary_spool),
+                                make_recording("0030300", 2, 7ms), primary_spool},
+                     test_frame_interval);
+  EXPECT_EQ(describe_forms(merged), "KKK KDD KKK KKK KKK KKK KDD");
+  std::string stream_ids;
+  for (const ArchivedFrame& frame : merged.frames) {
+    for (const SharedLayer& layer : frame) stream_ids += std::to_string(layer->frame_id.stream_id);
+  }
+  EXPECT_EQ(stream_ids, "111111222111222111111");
+}
+
+TEST(SegmentMerger, NeverKeepsADeltaFormWithoutItsReference) {
+  const Segment merged = merge_segments(
+      std::array{select_stored_forms(make_recording("323", 1)), make_recording("030", 2)},
+      test_frame_interval);
+  EXPECT_EQ(describe_forms(merged), "KKK KKK K");
+}
+
+TEST(SegmentSummary, IsIncompleteWithoutAnyOneFrameLayerOrAudioPacket) {
+  const auto is_complete = [](const Segment& segment) {
+    return summarize_segment(segment).is_complete(test_frame_interval);
+  };
+  for (const Duration offset : {0ms, 5ms, 50ms, 99ms}) {
+    EXPECT_TRUE(is_complete(make_recording("3333333333", 1, offset)));
+    for (int index = 0; index < 20; ++index) {
+      std::string layer_counts(10, '3');
+      layer_counts[index / 2] = index % 2 == 0 ? '0' : '2';
+      EXPECT_FALSE(is_complete(make_recording(layer_counts, 1, offset))) << layer_counts;
+    }
+  }
+  Segment segment = cut_test_segments({"main", 5})[0];
+  EXPECT_TRUE(is_complete(segment));
+  segment.audio_packets.pop_back();
+  EXPECT_FALSE(is_complete(segment));
 }
 
 TEST(Segment, RoundTripsFramesAudioAndOffAirTimes) {

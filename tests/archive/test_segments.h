@@ -24,6 +24,15 @@ inline SharedLayer make_archive_test_layer(ClusterTime capture_time, int layer_i
                    .slices = std::vector(layer_index == 0 ? 1 : 2, slice)});
 }
 
+// The audio packets of the frame interval that starts at capture_time.
+inline std::vector<AudioPacket> make_test_audio(ClusterTime capture_time) {
+  std::vector<AudioPacket> packets;
+  for (Duration offset{}; offset < test_frame_interval; offset += audio_packet_duration)
+    packets.push_back(
+        {.source_id = 7, .capture_time = capture_time + offset, .payload = {1, 2, 3}});
+  return packets;
+}
+
 // The recording of a node that was subscribed from start_time on.
 inline std::vector<Segment> cut_test_segments(const SegmentKey& key, ClusterTime start_time = {}) {
   SegmentCutter cutter(key.stage);
@@ -32,7 +41,7 @@ inline std::vector<Segment> cut_test_segments(const SegmentKey& key, ClusterTime
     if (time < start_time) continue;
     for (int layer_index = 0; layer_index < 3; ++layer_index)
       cutter.add_layer(make_archive_test_layer(time, layer_index));
-    cutter.add_audio({.source_id = 7, .capture_time = time, .payload = {1, 2, 3}});
+    for (const AudioPacket& packet : make_test_audio(time)) cutter.add_audio(packet);
   }
   return cutter.cut_segments(key.interval_index);
 }

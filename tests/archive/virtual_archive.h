@@ -81,8 +81,9 @@ class VirtualArchive {
   static inline const StageName stage = "main <stage>/..";
 
   explicit VirtualArchive(std::uint64_t seed = 1) : clock(seed) {
+    membership.stages = {{.name = stage, .frame_rate_hz = 1 / to_seconds(test_frame_interval)}};
     for (const char* name : {"a", "b", "c"}) {
-      membership_.nodes.push_back({.name = name, .role = Role::Archive, .address = {name}});
+      membership.nodes.push_back({.name = name, .role = Role::Archive, .address = {name}});
       nodes.push_back(
           {name, MemoryDisk(clock), VirtualHttpClient(clock, servers, Role::Archive, name)});
     }
@@ -92,9 +93,15 @@ class VirtualArchive {
   void start_node(Node& node) {
     node.service =
         std::make_unique<ArchiveService>(node.client, store, node.disk, node.name, ++run_count_);
-    node.service->set_membership(membership_);
+    node.service->set_membership(membership);
     clock.machines.push_back(node.service.get());
     connect_node(node);
+  }
+
+  void broadcast_membership() {
+    for (Node& node : nodes) {
+      if (node.service) node.service->set_membership(membership);
+    }
   }
 
   void connect_node(Node& node) {
@@ -143,6 +150,16 @@ class VirtualArchive {
         [&](auto callback) { client.list_shows(callback); });
   }
 
+  // Returns the HTTP status of node a.
+  int request_status(Role role, const std::string& target, const std::string& body) {
+    VirtualHttpClient caller(clock, servers, role, "c");
+    return clock
+        .wait_for_callback<Result<HttpResponse>>([&](auto callback) {
+          caller.send_request({"a"}, Role::Archive, {.target = target, .body = body}, 1s, callback);
+        })
+        ->status;
+  }
+
   void expect_replay(const SegmentRecord& record) {
     const auto segment = clock.wait_for_callback<Result<Segment>>(
         [&](auto callback) { client.read_segment(record.get_id(), callback); });
@@ -160,9 +177,9 @@ class VirtualArchive {
   ArchiveClient client{operator_client, {{"a"}, {"b"}, {"c"}}};
   std::deque<SegmentRecord> reports;
   std::size_t recorded_count = 0;
+  Membership membership;
 
  private:
-  Membership membership_;
   std::uint64_t run_count_ = 0;
 };
 

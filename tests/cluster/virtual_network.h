@@ -52,7 +52,7 @@ class VirtualNetwork {
       if (!peers_.contains(connection)) return;
       Bytes message;
       for (const ByteSpan part : parts) message.insert(message.end(), part.begin(), part.end());
-      EXPECT_LE(message.size(), max_datagram_message_size);
+      EXPECT_LE(message.size(), max_message_size);
       sent_size += message.size();
       Host& peer = *peers_[connection];
       transmit(peer, message, [=, &peer] {
@@ -72,12 +72,14 @@ class VirtualNetwork {
       });
     }
 
-    std::size_t get_queued_size(ConnectionId) const override { return 0; }
+    std::size_t get_queued_size(ConnectionId) const override { return queued_size; }
     Duration get_busy_time(TimePoint) const override {
       return std::clamp(network_.time_, busy_start_time_, busy_end_time_) - busy_start_time_;
     }
 
     NodeRecord record;
+    std::size_t max_message_size = max_datagram_message_size;
+    std::size_t queued_size = 0;  // Reported for every connection.
     Duration clock_offset{};
     double clock_drift_ppm = 0;
     std::size_t sent_size = 0;

@@ -9,6 +9,7 @@ from pathlib import Path
 
 FILE_HEADER_SIZE, RECORD_SIZE_SIZE, RECORD_CHECKSUM_SIZE = 8, 4, 8
 FRAME_RECORD_TYPE, CAPTURE_TIME_OFFSET = 1, 9
+EXPORT_COMMAND = ["replay", "export", "--include-off-air", "--allow-gaps"]
 EXPORT_DURATION_US = 2_000_000  # Bounds the size of the temporary PLY files.
 
 compute_xxh3 = ctypes.CDLL("libxxhash.so.0").XXH3_64bits
@@ -42,7 +43,7 @@ def hash_frame_records(contents):
 def export_hashes(cluster, stage):
     with tempfile.TemporaryDirectory() as directory:
         path = Path(directory) / "show.vxc"
-        result = cluster.run_command("replay", "export", "--stage", stage, "-o", path)
+        result = cluster.run_command(*EXPORT_COMMAND, "--stage", stage, "-o", path)
         if result.returncode != 0:
             return {"hashes": [], "error": result.stderr.strip()}
         return {"hashes": list(hash_frame_records(path.read_bytes())), "error": ""}
@@ -52,7 +53,7 @@ def compare_archived_frame(cluster, pattern, report):
     """Seeks to the frame of a `replay follow` line, and compares its points with the rig's input."""
     with tempfile.TemporaryDirectory() as directory:
         selection = ["--stage", report["stage"], "--at", report["capture_time_us"], "--duration", 0.001]
-        cluster.run_command("replay", "export", *selection, "-o", directory).check_returncode()
+        cluster.run_command(*EXPORT_COMMAND, *selection, "-o", directory).check_returncode()
         (path,) = Path(directory).iterdir()
         return report | pattern.compare_ply_file(path)
 
@@ -65,7 +66,7 @@ def decode_checksums(cluster, pattern, replay, displayed_frames):
         with tempfile.TemporaryDirectory() as directory:
             path, ply_directory = Path(directory) / "show.vxc", Path(directory) / "frames"
             selection = ["--stage", replay["stage"], "--at", times[0], "--duration", (times[-1] - times[0] + 10) / 1e6]
-            cluster.run_command("replay", "export", *selection, "-o", path).check_returncode()
+            cluster.run_command(*EXPORT_COMMAND, *selection, "-o", path).check_returncode()
             for layer_count in {count for time_us, count in displayed if times[0] <= time_us <= times[-1]}:
                 cluster.run_command("decode", path, "-o", ply_directory, "--layers", layer_count).check_returncode()
                 for time_us, ply_path in zip(times, sorted(ply_directory.iterdir()), strict=True):

@@ -100,6 +100,25 @@ TEST_F(RigSubscriberTest, ReceivesFramesAtTheStagesRate) {
   EXPECT_EQ(get_rig_status().health, RigHealth::Misaligned);
 }
 
+TEST_F(RigSubscriberTest, ReceivesAudioBehindAQueuedImageButNotOnAStalledSocket) {
+  start_rig({.audio_source = make_music_source()});
+  network_.run_for(5s);
+  RigImage image{.calibration = {.width = 1000, .height = 100}};
+  for (int index = 0; index < 100'000; ++index)
+    image.append_sample(index % 1000, index / 1000, 1000, {});
+  rig_host_.max_message_size = SIZE_MAX;
+  ASSERT_TRUE(rig_->publish_image(rig_host_.get_time(), rig_host_.get_time(), image));
+  const auto count_packets = [&](std::size_t queued_size) {
+    rig_host_.queued_size = queued_size;
+    network_.run_for(10ms);
+    encoder_.packets.clear();
+    network_.run_for(200ms);
+    return encoder_.packets.size();
+  };
+  EXPECT_EQ(count_packets(400'000), 10U);
+  EXPECT_EQ(count_packets(4'000'000), 0U);
+}
+
 TEST_F(RigSubscriberTest, ReportsACutOffRigAndReconnects) {
   network_.isolate_host("rig");
   network_.run_for(10s);

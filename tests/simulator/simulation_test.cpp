@@ -2,27 +2,10 @@
 
 #include <gtest/gtest.h>
 
-#include "scenario/metrics/evaluation.h"
-#include "scenario/plan_from_text.h"
+#include "simulator/small_simulation.h"
 
 namespace voxcast {
 namespace {
-
-struct SmallSimulation {
-  explicit SmallSimulation(const std::string& text)
-      : plan(make_plan_from_text("duration_s = 6\nscale.test = {viewer_count = 4, rigs_per_stage = "
-                                 "2, points_per_frame = 5000}\n" +
-                                 text)) {}
-
-  MetricValues get_metrics() const {
-    return evaluate_run(RunContext(plan, record, catalog)).audience.metrics;
-  }
-
-  Plan plan;
-  ContentSampleCache cache;
-  ContentCatalog catalog = *ContentCatalog::create(plan, cache, CatalogSampling::SegmentKind);
-  RunRecord record = run_simulation(plan, catalog);
-};
 
 TEST(Simulation, RecordDoesNotDependOnThreadCount) {
   const SmallSimulation simulation(R"(

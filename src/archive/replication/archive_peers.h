@@ -8,6 +8,8 @@ namespace voxcast {
 
 inline constexpr std::size_t archive_copy_count = 3;
 inline constexpr std::size_t archive_quorum_size = 2;
+// The third holder is waited for, but a slow one must not hold up the report.
+inline constexpr Quorum holder_quorum = {archive_quorum_size, 50ms};
 
 // The archive nodes as one of them sees them. A call to the node itself skips the network.
 class ArchivePeers {

@@ -38,11 +38,13 @@ std::set<IntervalIndex> list_unreported_intervals(const StoredBucket& files,
 
 }  // namespace
 
-ArchiveRepairer::ArchiveRepairer(Manifest& manifest, ManifestMonitor& monitor, SegmentStore& store,
+ArchiveRepairer::ArchiveRepairer(Manifest& manifest, ManifestMonitor& monitor,
+                                 ShowEventLog& event_log, SegmentStore& store,
                                  SegmentReplica& replica, SegmentCommitter& committer,
                                  ArchivePeers& peers, TaskTimer& timer)
     : manifest_(manifest),
       monitor_(monitor),
+      event_log_(event_log),
       store_(store),
       replica_(replica),
       committer_(committer),
@@ -64,13 +66,23 @@ Task<Status> ArchiveRepairer::sweep_periodically() {
   }
 }
 
+void ArchiveRepairer::request_sweep(const SegmentKey& key) {
+  requested_sweep_counts_[{key.stage, get_bucket_start(key.interval_index)}] = 2;
+}
+
 Task<Status> ArchiveRepairer::sweep_archive(std::uint64_t epoch) {
   if (std::exchange(is_full_sweep_requested_, false) || !monitor_.is_synchronized())
     start_indexes_.clear();
+  for (auto& [key, count] : requested_sweep_counts_) {
+    start_indexes_[key.stage] = std::min(start_indexes_[key.stage], key.interval_index);
+    --count;
+  }
+  std::erase_if(requested_sweep_counts_, [](const auto& entry) { return entry.second == 0; });
+  if (!monitor_.is_synchronized()) VOXCAST_CO_RETURN_IF_ERROR(co_await restore_manifest());
+  monitor_.mark_synchronized(epoch);
 
   Pass pass{.max_copy_count = 1};
   VOXCAST_CO_RETURN_IF_ERROR(co_await sweep_stages(pass));
-  monitor_.mark_synchronized(epoch);
   if (pass.deferred_count > 0) {
     pass = {.max_copy_count = SIZE_MAX};
     VOXCAST_CO_RETURN_IF_ERROR(co_await sweep_stages(pass));
@@ -92,7 +104,7 @@ Task<Status> ArchiveRepairer::sweep_stages(Pass& pass) {
 }
 
 Task<Status> ArchiveRepairer::sweep_stage(Pass& pass, StageName stage) {
-  if (!monitor_.is_synchronized()) VOXCAST_CO_RETURN_IF_ERROR(co_await restore_tombstones(stage));
+  VOXCAST_CO_RETURN_IF_ERROR(co_await apply_events(stage));
   const auto stored_starts = co_await store_.list_buckets(stage);
   VOXCAST_CO_RETURN_IF_ERROR(stored_starts);
   IntervalIndex next_index = start_indexes_[stage];
@@ -149,20 +161,55 @@ Task<Status> ArchiveRepairer::sweep_bucket(Pass& pass, SegmentKey bucket_key) {
   co_return Status();
 }
 
-// Without them, a node that missed a deletion would restore the show into a rebuilt manifest.
-Task<Status> ArchiveRepairer::restore_tombstones(StageName stage) {
-  const auto shows = co_await store_.list_tombstones(stage);
-  VOXCAST_CO_RETURN_IF_ERROR(shows);
-  for (const Show& show : *shows) VOXCAST_CO_RETURN_IF_ERROR(co_await manifest_.delete_show(show));
+// Adds what the manifest lacks of this node's disk. Replay waits for this, so it repairs nothing.
+Task<Status> ArchiveRepairer::restore_manifest() {
+  const auto stages = co_await store_.list_stages();
+  VOXCAST_CO_RETURN_IF_ERROR(stages);
+  std::vector<Task<Status>> tasks;
+  for (const StageName& stage : *stages) {
+    VOXCAST_CO_RETURN_IF_ERROR(co_await apply_events(stage));
+    const auto starts = co_await store_.list_buckets(stage);
+    VOXCAST_CO_RETURN_IF_ERROR(starts);
+    for (const IntervalIndex start : *starts) {
+      if (!monitor_.get_coverage()
+               .list_gaps({stage, start, start + intervals_per_bucket - 1})
+               .empty())
+        tasks.push_back(restore_uncovered_bucket({stage, start}));
+    }
+  }
+  co_return co_await run_in_batches(std::move(tasks));
+}
+
+Task<Status> ArchiveRepairer::restore_uncovered_bucket(SegmentKey bucket_key) {
+  const Result<StoredBucket> files = co_await store_.list_bucket(bucket_key);
+  VOXCAST_CO_RETURN_IF_ERROR(files);
+  if (!files->empty()) VOXCAST_CO_RETURN_IF_ERROR(co_await restore_bucket(bucket_key, *files));
+  co_return Status();
+}
+
+// Extends the sweep to each deletion that is new to this run, whichever node received it.
+Task<Status> ArchiveRepairer::apply_events(StageName stage) {
+  VOXCAST_CO_RETURN_IF_ERROR(co_await event_log_.synchronize_stage(stage));
+  for (const ShowEvent& event : event_log_.get_events(stage)) {
+    if (event.kind != ShowEvent::Kind::Deletion) continue;
+    monitor_.remove_coverage(event.range);
+    if (!seen_deletions_.insert(event).second) continue;
+    start_indexes_[stage] =
+        std::min(start_indexes_[stage], get_bucket_start(event.range.first_interval_index));
+  }
   co_return Status();
 }
 
 // Returns the manifest's bucket, after adding the entries that it has lost.
 Task<Result<ManifestBucket>> ArchiveRepairer::restore_bucket(SegmentKey bucket_key,
                                                              const StoredBucket& files) {
+  const std::uint64_t epoch = monitor_.get_epoch();
   while (true) {
     Result<ManifestBucket> bucket = co_await manifest_.read_bucket(bucket_key);
     VOXCAST_CO_RETURN_IF_ERROR(bucket);
+    for (const auto& [index, entry] : bucket->entries) {
+      if (entry.is_reported) monitor_.add_coverage(epoch, entry.id.key);
+    }
     const auto entries = co_await find_lost_entries(bucket_key.stage, files, *bucket);
     VOXCAST_CO_RETURN_IF_ERROR(entries);
     if (entries->empty()) co_return bucket;
@@ -190,17 +237,12 @@ Task<Result<std::vector<ManifestEntry>>> ArchiveRepairer::find_lost_entries(
 Task<Status> ArchiveRepairer::remove_deleted_files(StageName stage, const StoredBucket& files,
                                                    ManifestBucket& bucket) {
   for (const Show& show : bucket.deleted_shows) {
-    auto deleted_files = files | std::views::filter([&](const auto& entry) {
-                           return show.contains_interval(entry.first);
-                         });
-    for (const auto& [index, stored] : deleted_files) {
-      // A commit that was under way during the deletion may have added an entry since.
-      if (bucket.entries.erase(index) > 0)
-        VOXCAST_CO_RETURN_IF_ERROR(co_await manifest_.delete_show(show));
+    const auto is_deleted = [&](const auto& entry) { return show.contains_interval(entry.first); };
+    // A commit that was under way during the deletion may have added an entry since.
+    if (std::erase_if(bucket.entries, is_deleted) > 0)
+      VOXCAST_CO_RETURN_IF_ERROR(co_await manifest_.add_event({show, ShowEvent::Kind::Deletion}));
+    for (const auto& [index, stored] : files | std::views::filter(is_deleted))
       VOXCAST_CO_RETURN_IF_ERROR(co_await store_.remove_interval({stage, index}, stored));
-    }
-    // A full disk must not stop the deletion that frees it; the show's next bucket tries again.
-    if (!deleted_files.empty()) std::ignore = co_await store_.write_tombstone(show);
   }
   co_return Status();
 }

@@ -2,6 +2,7 @@
 
 #include "archive/replication/manifest_monitor.h"
 #include "archive/replication/segment_committer.h"
+#include "archive/replication/show_event_log.h"
 
 namespace voxcast {
 
@@ -19,14 +20,16 @@ struct RepairStatus {
 // and removes the files of deleted shows.
 class ArchiveRepairer {
  public:
-  ArchiveRepairer(Manifest& manifest, ManifestMonitor& monitor, SegmentStore& store,
-                  SegmentReplica& replica, SegmentCommitter& committer, ArchivePeers& peers,
-                  TaskTimer& timer);
+  ArchiveRepairer(Manifest& manifest, ManifestMonitor& monitor, ShowEventLog& event_log,
+                  SegmentStore& store, SegmentReplica& replica, SegmentCommitter& committer,
+                  ArchivePeers& peers, TaskTimer& timer);
 
   // Never returns.
   Task<Status> sweep_periodically();
   // Other sweeps cover only the newest buckets, and those from the first one that failed.
   void request_full_sweep() { is_full_sweep_requested_ = true; }
+  // Makes the next two sweeps cover key, since the first may precede its report.
+  void request_sweep(const SegmentKey& key);
   const RepairStatus& get_status() const { return status_; }
 
  private:
@@ -42,7 +45,9 @@ class ArchiveRepairer {
   Task<Status> sweep_stages(Pass& pass);
   Task<Status> sweep_stage(Pass& pass, StageName stage);
   Task<Status> sweep_bucket(Pass& pass, SegmentKey bucket_key);
-  Task<Status> restore_tombstones(StageName stage);
+  Task<Status> restore_manifest();
+  Task<Status> restore_uncovered_bucket(SegmentKey bucket_key);
+  Task<Status> apply_events(StageName stage);
   Task<Result<ManifestBucket>> restore_bucket(SegmentKey bucket_key, const StoredBucket& files);
   Task<Result<std::vector<ManifestEntry>>> find_lost_entries(StageName stage,
                                                              const StoredBucket& files,
@@ -56,6 +61,7 @@ class ArchiveRepairer {
 
   Manifest& manifest_;
   ManifestMonitor& monitor_;
+  ShowEventLog& event_log_;
   SegmentStore& store_;
   SegmentReplica& replica_;
   SegmentCommitter& committer_;
@@ -63,6 +69,8 @@ class ArchiveRepairer {
   TaskTimer& timer_;
   bool is_full_sweep_requested_ = false;
   std::map<StageName, IntervalIndex> start_indexes_;
+  std::map<SegmentKey, int> requested_sweep_counts_;  // By the key of a bucket.
+  std::set<ShowEvent> seen_deletions_;
   RepairStatus status_;
 };
 

@@ -52,6 +52,10 @@ Task<Status> ArchiveScrubber::scrub_interval(SegmentKey key) {
         from_seconds(static_cast<double>(record->size) / scrubbed_bytes_per_second));
     co_return Status();
   }
+  co_return co_await repair_interval(key);
+}
+
+Task<Status> ArchiveScrubber::repair_interval(SegmentKey key) {
   const auto entry = co_await manifest_.read_entry(key);
   VOXCAST_CO_RETURN_IF_ERROR(entry);
   if (!entry->has_value())

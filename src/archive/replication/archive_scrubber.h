@@ -19,6 +19,8 @@ class ArchiveScrubber {
 
   // Never returns.
   Task<Status> scrub_periodically();
+  // Replaces a damaged or missing copy by that of another node.
+  Task<Status> repair_interval(SegmentKey key);
   const ScrubStatus& get_status() const { return status_; }
 
  private:

@@ -9,6 +9,7 @@ constexpr Duration incomplete_renewal_interval = 200ms;
 // For the last node: to write any marker, and then to sweep its disk.
 constexpr Duration silent_node_timeout = 2s;
 constexpr Duration sweeping_node_timeout = 30s;
+constexpr int renewals_per_coverage_write = 10;
 
 }  // namespace
 
@@ -37,24 +38,38 @@ Task<Status> ManifestMonitor::renew_marker() {
   auto markers = co_await manifest_.read_markers();
   VOXCAST_CO_RETURN_IF_ERROR(markers);
   const std::int64_t stored_revision = (*markers)[peers_.get_own_name()].revision;
-  const bool starts_epoch = stored_revision < last_revision_;
-  if (starts_epoch) {
-    first_revision_ = last_revision_ = INT64_MAX;
-    is_synchronized_ = is_complete_ = false;
-  } else {
-    is_complete_ |= have_enough_nodes_synchronized(*markers);
-  }
-  const auto marker =
-      co_await manifest_.swap_marker(peers_.get_own_name(), {is_synchronized_, stored_revision});
+  if (stored_revision < last_revision_) co_return co_await start_epoch(stored_revision);
+  is_complete_ |= have_enough_nodes_synchronized(*markers);
+  std::optional<std::vector<IntervalRange>> ranges;
+  if (++renewal_count_ % renewals_per_coverage_write == 0) ranges = coverage_.list_ranges();
+  const auto marker = co_await manifest_.swap_marker(
+      peers_.get_own_name(), {is_synchronized_, stored_revision}, std::move(ranges));
   VOXCAST_CO_RETURN_IF_ERROR(marker);
   last_revision_ = marker->revision;
-  if (starts_epoch) {
-    ++epoch_;
-    waited_duration_ = {};
-    first_revision_ = last_revision_;
-    is_synchronized_ = false;  // A sweep of the previous epoch may have ended during the swap.
-  }
   co_return Status();
+}
+
+Task<Status> ManifestMonitor::start_epoch(std::int64_t stored_revision) {
+  first_revision_ = last_revision_ = INT64_MAX;
+  is_synchronized_ = is_complete_ = false;
+  // Control nodes remove the markers when single entries may be lost, which voids the coverage.
+  Result<std::vector<IntervalRange>> ranges = std::vector<IntervalRange>();
+  if (stored_revision != 0) ranges = co_await manifest_.read_coverage(peers_.get_own_name());
+  VOXCAST_CO_RETURN_IF_ERROR(ranges);
+  const auto marker =
+      co_await manifest_.swap_marker(peers_.get_own_name(), {false, stored_revision}, *ranges);
+  VOXCAST_CO_RETURN_IF_ERROR(marker);
+  ++epoch_;
+  waited_duration_ = {};
+  first_revision_ = last_revision_ = marker->revision;
+  is_synchronized_ = false;  // A sweep of the previous epoch may have ended during the swap.
+  coverage_ = {};
+  for (const IntervalRange& range : *ranges) coverage_.add_range(range);
+  co_return Status();
+}
+
+void ManifestMonitor::add_coverage(std::uint64_t epoch, const SegmentKey& key) {
+  if (epoch == epoch_) coverage_.add_range({key.stage, key.interval_index, key.interval_index});
 }
 
 bool ManifestMonitor::have_enough_nodes_synchronized(

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "archive/coverage_index.h"
 #include "archive/replication/archive_peers.h"
 #include "archive/storage/manifest.h"
 
@@ -12,6 +13,9 @@ namespace voxcast {
 // happened before. The manifest is complete once the nodes have compared it with their disks and
 // written their markers in this epoch. A reported segment has two commit records, so one node is
 // only waited for until a timeout; that wait covers another node's lost disk.
+//
+// A node also stores, with its marker, which intervals it has seen reported in the manifest. A
+// rollback reverts that coverage too, so after a restart only the rest of the disk is compared.
 class ManifestMonitor {
  public:
   ManifestMonitor(Manifest& manifest, const ArchivePeers& peers, TaskTimer& timer)
@@ -28,7 +32,14 @@ class ManifestMonitor {
   // Call after a sweep that began in epoch has found each of this node's commit records listed.
   void mark_synchronized(std::uint64_t epoch) { is_synchronized_ |= epoch == epoch_; }
 
+  // The intervals that the manifest of this epoch is known to list as reported.
+  const CoverageIndex& get_coverage() const { return coverage_; }
+  // Call for a reported entry whose read began in epoch.
+  void add_coverage(std::uint64_t epoch, const SegmentKey& key);
+  void remove_coverage(const IntervalRange& range) { coverage_.remove_range(range); }
+
  private:
+  Task<Status> start_epoch(std::int64_t stored_revision);
   Task<Status> renew_marker();
   bool have_enough_nodes_synchronized(const std::map<NodeName, SyncMarker>& markers) const;
 
@@ -40,6 +51,8 @@ class ManifestMonitor {
   std::int64_t first_revision_ = INT64_MAX;
   std::int64_t last_revision_ = INT64_MAX;
   Duration waited_duration_{};  // Since the start of the epoch.
+  CoverageIndex coverage_;
+  std::uint64_t renewal_count_ = 0;
   bool is_synchronized_ = false;
   bool is_complete_ = false;
 };

@@ -1,20 +1,12 @@
 #include "archive/replication/segment_committer.h"
 
-#include <algorithm>
-
-#include <fmt/core.h>
-
 #include "archive/archive_fields.h"
 #include "archive/archive_routes.h"
 
 namespace voxcast {
 namespace {
 
-// Longer than a commit normally takes, so that only one holder does the writes.
-constexpr Duration turn_duration = 300ms;
 constexpr Duration manifest_poll_interval = 100ms;
-// The third holder is waited for, but a slow one must not hold up the report.
-constexpr Quorum holder_quorum = {archive_quorum_size, 50ms};
 constexpr Duration retry_interval = 250ms;
 constexpr int max_attempt_count = 20;
 // During an outage each attempt ends in a timeout and costs a new connection.
@@ -24,10 +16,12 @@ constexpr std::size_t max_unsaved_candidate_count = 64;
 
 }  // namespace
 
-SegmentCommitter::SegmentCommitter(Manifest& manifest, SegmentReplica& replica, ArchivePeers& peers,
+SegmentCommitter::SegmentCommitter(Manifest& manifest, SegmentReplica& replica,
+                                   CandidateSelector& selector, ArchivePeers& peers,
                                    TaskTimer& timer, ReportCallback handle_report)
     : manifest_(manifest),
       replica_(replica),
+      selector_(selector),
       peers_(peers),
       timer_(timer),
       handle_report_(std::move(handle_report)) {}
@@ -85,7 +79,7 @@ Task<Status> SegmentCommitter::commit_interval(SegmentKey key) {
 }
 
 Task<Status> SegmentCommitter::wait_for_turn(SegmentKey key) {
-  const Duration delay = (co_await survey_candidates(key)).own_turn * turn_duration;
+  const Duration delay = co_await selector_.compute_commit_delay(key);
   for (Duration waited{}; waited < delay; waited += manifest_poll_interval) {
     co_await timer_.sleep_for(manifest_poll_interval);
     const auto entry = co_await manifest_.read_entry(key);
@@ -95,37 +89,14 @@ Task<Status> SegmentCommitter::wait_for_turn(SegmentKey key) {
   co_return Status();
 }
 
-Task<SegmentCommitter::CandidateSurvey> SegmentCommitter::survey_candidates(SegmentKey key) {
-  const std::vector<NodeRecord> holders = peers_.get_holders(key.stage);
-  const auto answers = co_await peers_.call_peers(
-      holders, {archive_routes::find_candidate, serialize_fields(key)}, holder_quorum);
-  CandidateSurvey survey;
-  int candidate_count = 0;
-  for (std::size_t index = 0; index < holders.size(); ++index) {
-    if (holders[index].name == peers_.get_own_name()) survey.own_turn = candidate_count;
-    const auto candidate = parse_fields<std::optional<SegmentRecord>>(answers[index]);
-    if (candidate) ++survey.answer_count;
-    if (!candidate || !candidate->has_value()) continue;
-    ++candidate_count;
-    if (!survey.best_candidate || is_less_complete(*survey.best_candidate, **candidate))
-      survey.best_candidate = *candidate;
-  }
-  co_return survey;
-}
-
 Task<Result<ManifestEntry>> SegmentCommitter::propose_segment(SegmentKey key) {
-  const CandidateSurvey survey = co_await survey_candidates(key);
-  // Alone, a node cannot know that its candidate has a gap.
-  if (survey.answer_count < archive_quorum_size)
-    co_return make_error(ErrorCode::Unavailable, "fewer than two archive nodes answer");
-  if (!survey.best_candidate) {
-    co_return make_error(
-        ErrorCode::NotFound,
-        fmt::format("no holder has a candidate for interval {}", key.interval_index));
-  }
-  VOXCAST_CO_RETURN_IF_ERROR(
-      co_await call_quorum(archive_routes::store_segment, survey.best_candidate->get_id()));
-  co_return co_await manifest_.swap_entry({survey.best_candidate->get_id()});
+  const Result<SegmentId> id = co_await selector_.select_segment(key);
+  VOXCAST_CO_RETURN_IF_ERROR(id);
+  const Status store_status = co_await call_quorum(archive_routes::store_segment, *id);
+  // The sources of a merged candidate keep their recordings until the report.
+  if (!active_keys_.contains(key)) replica_.remove_candidate(key);
+  VOXCAST_CO_RETURN_IF_ERROR(store_status);
+  co_return co_await manifest_.swap_entry({*id});
 }
 
 Task<Result<SegmentRecord>> SegmentCommitter::fetch_record(SegmentId id) {

@@ -2,22 +2,22 @@
 
 #include <set>
 
-#include "archive/replication/segment_replica.h"
+#include "archive/replication/candidate_selector.h"
 #include "archive/storage/manifest.h"
 
 namespace voxcast {
 
 // Takes an interval from candidates to a report (promise P4). Any holder may run these steps, at
 // the same time as the others and after a crash at any point:
-//   1. The most complete candidate is synced on two machines, after a short wait for the third.
+//   1. The CandidateSelector's segment is synced on two machines, after a short wait for the third.
 //   2. A compare-and-swap in the manifest makes it the interval's only segment.
 //   3. Two holders verify their copies and sync a commit record; then the segment is reported.
 class SegmentCommitter {
  public:
   using ReportCallback = std::function<void(const SegmentRecord& record)>;
 
-  SegmentCommitter(Manifest& manifest, SegmentReplica& replica, ArchivePeers& peers,
-                   TaskTimer& timer, ReportCallback handle_report);
+  SegmentCommitter(Manifest& manifest, SegmentReplica& replica, CandidateSelector& selector,
+                   ArchivePeers& peers, TaskTimer& timer, ReportCallback handle_report);
 
   // Retries for a while, then leaves the candidate on the disk for ArchiveRepairer.
   Task<Status> commit_candidate(SerializedSegment candidate);
@@ -30,20 +30,14 @@ class SegmentCommitter {
   bool is_report_pending(const SegmentKey& key) const { return pending_report_keys_.contains(key); }
 
  private:
-  struct CandidateSurvey {
-    std::optional<SegmentRecord> best_candidate;
-    int own_turn = 0;  // The number of holders that will try before this node.
-    std::size_t answer_count = 0;
-  };
-
   Task<Status> wait_for_turn(SegmentKey key);
-  Task<CandidateSurvey> survey_candidates(SegmentKey key);
   Task<Result<ManifestEntry>> propose_segment(SegmentKey key);
   Task<Result<SegmentRecord>> fetch_record(SegmentId id);
   Task<Status> call_quorum(const char* target, SegmentId id);
 
   Manifest& manifest_;
   SegmentReplica& replica_;
+  CandidateSelector& selector_;
   ArchivePeers& peers_;
   TaskTimer& timer_;
   ReportCallback handle_report_;

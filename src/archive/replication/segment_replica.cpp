@@ -12,29 +12,33 @@ namespace voxcast {
 
 void SegmentReplica::add_candidate(SerializedSegment segment) {
   candidates_[segment.record.key] = {segment.record,
-                                     std::make_shared<std::string>(std::move(segment.contents))};
+                                     std::make_shared<std::string>(std::move(segment.contents)),
+                                     segment.audio_slots};
 }
 
 Task<Status> SegmentReplica::save_candidate(SegmentKey key) {
   const auto candidate = candidates_.find(key);
   if (candidate == candidates_.end()) co_return Status();
-  VOXCAST_CO_RETURN_IF_ERROR(
-      co_await store_.write_segment(candidate->second.record.get_id(), candidate->second.contents));
-  candidates_.erase(key);
+  const SegmentId id = candidate->second.record.get_id();
+  VOXCAST_CO_RETURN_IF_ERROR(co_await store_.write_segment(id, candidate->second.contents));
+  // A merged candidate may have replaced it during the write.
+  if (candidates_.contains(key) && candidates_[key].record.hash == id.hash) candidates_.erase(key);
   co_return Status();
 }
 
-Task<Result<std::optional<SegmentRecord>>> SegmentReplica::find_candidate(SegmentKey key) {
-  if (candidates_.contains(key)) co_return std::optional(candidates_[key].record);
+Task<Result<std::optional<SegmentSummary>>> SegmentReplica::find_candidate(SegmentKey key) {
+  if (candidates_.contains(key))
+    co_return std::optional(SegmentSummary{candidates_[key].record, candidates_[key].audio_slots});
   if (const auto committed = co_await store_.read_commit_record(key))
-    co_return std::optional(*committed);
+    co_return std::optional(SegmentSummary{.record = *committed, .is_committed = true});
 
   Result<StoredBucket> bucket = co_await store_.list_bucket(key);
   VOXCAST_CO_RETURN_IF_ERROR(bucket);
-  std::optional<SegmentRecord> best;
+  std::optional<SegmentSummary> best;
   for (const std::uint64_t hash : (*bucket)[key.interval_index].segment_hashes) {
-    const Result<SegmentRecord> record = co_await read_record({key, hash});
-    if (record && (!best || is_less_complete(*best, *record))) best = *record;
+    const Result<SegmentSummary> summary = co_await summarize_file({key, hash});
+    if (summary && (!best || get_completeness(best->record) < get_completeness(summary->record)))
+      best = *summary;
   }
   co_return best;
 }
@@ -76,13 +80,19 @@ Task<Result<SegmentRecord>> SegmentReplica::read_record(SegmentId id) {
     co_return candidate->second.record;
   const Result<SegmentRecord> committed = co_await store_.read_commit_record(id.key);
   if (committed && committed->hash == id.hash) co_return committed;
+  const Result<SegmentSummary> summary = co_await summarize_file(id);
+  VOXCAST_CO_RETURN_IF_ERROR(summary);
+  co_return summary->record;
+}
 
+Task<Result<SegmentSummary>> SegmentReplica::summarize_file(SegmentId id) {
   const Result<SharedContents> contents = co_await read_segment(id);
   VOXCAST_CO_RETURN_IF_ERROR(contents);
   const Result<Segment> segment = parse_segment(**contents);
   VOXCAST_CO_RETURN_IF_ERROR(segment);
-  const SegmentRecord record = serialize_segment(*segment).record;
-  if (record.get_id() == id) co_return record;
+  const SerializedSegment serialized = serialize_segment(*segment);
+  if (serialized.record.get_id() == id)
+    co_return SegmentSummary{serialized.record, serialized.audio_slots};
   co_return make_error(
       ErrorCode::Corrupt,
       fmt::format("the file of interval {} holds another segment", id.key.interval_index));

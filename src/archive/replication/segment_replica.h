@@ -1,7 +1,7 @@
 #pragma once
 
 #include "archive/replication/archive_peers.h"
-#include "archive/segment.h"
+#include "archive/segment_summary.h"
 #include "archive/storage/segment_store.h"
 
 namespace voxcast {
@@ -13,14 +13,14 @@ class SegmentReplica {
  public:
   SegmentReplica(SegmentStore& store, ArchivePeers& peers) : store_(store), peers_(peers) {}
 
-  // A candidate is this node's own recording of an interval that is not yet reported.
+  // A candidate is this node's own or merged recording of an interval that is not yet reported.
   void add_candidate(SerializedSegment segment);
   void remove_candidate(const SegmentKey& key) { candidates_.erase(key); }
   // Moves a candidate from memory to the disk.
   Task<Status> save_candidate(SegmentKey key);
 
   // Returns the committed segment of an interval, or else the most complete candidate.
-  Task<Result<std::optional<SegmentRecord>>> find_candidate(SegmentKey key);
+  Task<Result<std::optional<SegmentSummary>>> find_candidate(SegmentKey key);
   // Makes the segment durable here, fetching it if necessary. Fails with Conflict if this node has
   // committed another segment for the interval.
   Task<Status> store_segment(SegmentId id);
@@ -39,8 +39,10 @@ class SegmentReplica {
   struct Candidate {
     SegmentRecord record;
     SharedContents contents;
+    std::uint64_t audio_slots = 0;
   };
 
+  Task<Result<SegmentSummary>> summarize_file(SegmentId id);
   Task<Status> write_commit_record(SegmentId id);
   Task<Status> check_no_conflict(SegmentId id);
   Task<Result<SharedContents>> fetch_segment(SegmentId id);

@@ -20,11 +20,17 @@ Error make_file_system_error(std::string_view operation, const std::filesystem::
                     fmt::format("cannot {} {}: {}", operation, path.string(), error.message()));
 }
 
-Result<std::vector<std::string>> list_names(const std::filesystem::path& directory) {
+// Removes the temporary files from before start_time: a crash has interrupted their writes.
+Result<std::vector<std::string>> list_names(const std::filesystem::path& directory,
+                                            std::filesystem::file_time_type start_time) {
   std::vector<std::string> names;
   std::error_code error;
   for (std::filesystem::directory_iterator entry(directory, error), end; !error && entry != end;
        entry.increment(error)) {
+    std::error_code ignored_error;
+    if (entry->path().extension() == ".tmp" && entry->last_write_time(ignored_error) < start_time &&
+        std::filesystem::remove(entry->path(), ignored_error))
+      continue;
     names.push_back(entry->path().filename());
   }
   if (error && error != std::errc::no_such_file_or_directory)
@@ -65,7 +71,9 @@ void FileDisk::list_directory(std::string path,
                               Callback<Result<std::vector<std::string>>> callback) {
   run_job(std::move(callback), [=, this] {
     if (path.empty()) update_free_size();
-    return list_names(root_ / path);
+    // The root is shared with the node's other files.
+    return list_names(root_ / path,
+                      path.empty() ? std::filesystem::file_time_type::min() : start_time_);
   });
 }
 

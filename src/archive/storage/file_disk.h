@@ -37,6 +37,7 @@ class FileDisk : public Disk {
   EventLoop& loop_;
   std::filesystem::path root_;
   std::uint64_t reserved_size_;
+  const std::filesystem::file_time_type start_time_ = std::chrono::file_clock::now();
   std::atomic<std::uint64_t> free_size_ = 0;
   std::mutex directory_mutex_;
   std::set<std::filesystem::path> durable_directories_;

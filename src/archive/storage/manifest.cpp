@@ -12,10 +12,14 @@ namespace {
 
 const std::string entry_prefix = std::string(control_routes::archive_key_prefix) + "segments/";
 const std::string tombstone_prefix = std::string(control_routes::archive_key_prefix) + "deleted/";
+const std::string start_prefix = std::string(control_routes::archive_key_prefix) + "starts/";
+const std::string coverage_prefix = std::string(control_routes::archive_key_prefix) + "coverage/";
 const std::string marker_prefix = control_routes::archive_marker_prefix;
 
 // One transaction then crosses over five hours of a show.
 constexpr IntervalIndex max_skip_step_count = 64;
+// Bounds a value to about 30 KB.
+constexpr std::size_t max_coverage_range_count = 2000;
 
 std::string format_flag(bool value) { return value ? "1" : "0"; }
 
@@ -56,6 +60,27 @@ Result<std::vector<ManifestEntry>> parse_entries(const std::vector<KeyValue>& va
   return entries;
 }
 
+std::string make_event_key(const ShowEvent& event) {
+  const auto& [stage, first_index, last_index] = event.range;
+  return make_key(event.kind == ShowEvent::Kind::Deletion ? tombstone_prefix : start_prefix,
+                  {stage, first_index}) +
+         "-" + format_interval_index(last_index);
+}
+
+KeyRange make_stage_range(const std::string& prefix, const StageName& stage) {
+  return make_prefix_range(prefix + encode_stage_name(stage) + "/");
+}
+
+// Skips a value that differs from its key: a damaged tombstone would delete other shows.
+std::set<ShowEvent> parse_events(const std::vector<KeyValue>& values, ShowEvent::Kind kind) {
+  std::set<ShowEvent> events;
+  for (const KeyValue& value : values) {
+    const Result<IntervalRange> range = parse_fields<IntervalRange>(value.value);
+    if (range && make_event_key({*range, kind}) == value.key) events.insert({*range, kind});
+  }
+  return events;
+}
+
 }  // namespace
 
 bool ManifestBucket::is_deleted(IntervalIndex index) const {
@@ -92,17 +117,14 @@ Task<Result<ManifestBucket>> Manifest::read_bucket(SegmentKey key) {
   const IntervalIndex start = get_bucket_start(key.interval_index);
   const auto result = co_await store_.await_transaction(
       {.reads = {make_entry_range({key.stage, start}, start + intervals_per_bucket - 1),
-                 make_prefix_range(tombstone_prefix + encode_stage_name(key.stage) + "/")}});
+                 make_stage_range(tombstone_prefix, key.stage)}});
   VOXCAST_CO_RETURN_IF_ERROR(result);
   auto entries = parse_entries(result->reads[0]);
   VOXCAST_CO_RETURN_IF_ERROR(entries);
   ManifestBucket bucket;
   for (ManifestEntry& entry : *entries) bucket.entries.emplace(entry.id.key.interval_index, entry);
-  for (const KeyValue& tombstone : result->reads[1]) {
-    const Result<Show> show = parse_fields<Show>(tombstone.value);
-    VOXCAST_CO_RETURN_IF_ERROR(show);
-    bucket.deleted_shows.push_back(*show);
-  }
+  for (const ShowEvent& event : parse_events(result->reads[1], ShowEvent::Kind::Deletion))
+    bucket.deleted_shows.push_back(event.range);
   co_return bucket;
 }
 
@@ -128,12 +150,13 @@ Task<Result<std::optional<IntervalIndex>>> Manifest::find_first_interval(Segment
   co_return co_await find_interval(make_entry_range(first_key, max_interval_index));
 }
 
-Task<Result<IntervalIndex>> Manifest::find_show_end(SegmentKey key) {
+Task<Result<IntervalIndex>> Manifest::find_show_end(SegmentKey key, IntervalIndex max_index) {
   while (true) {
-    const Result<IntervalIndex> index = co_await skip_within_show(key);
+    const Result<IntervalIndex> index = co_await skip_within_show(key, max_index);
     VOXCAST_CO_RETURN_IF_ERROR(index);
-    KeyRange range =
-        make_entry_range({key.stage, *index + 1}, *index + max_intervals_between_segments);
+    if (*index == max_index) co_return index;
+    KeyRange range = make_entry_range({key.stage, *index + 1},
+                                      std::min(max_index, *index + max_intervals_between_segments));
     range.is_descending = true;
     const auto later_index = co_await find_interval(std::move(range));
     VOXCAST_CO_RETURN_IF_ERROR(later_index);
@@ -143,7 +166,7 @@ Task<Result<IntervalIndex>> Manifest::find_show_end(SegmentKey key) {
 }
 
 // Advances in steps of the largest gap within a show, for as long as each step finds an entry.
-Task<Result<IntervalIndex>> Manifest::skip_within_show(SegmentKey key) {
+Task<Result<IntervalIndex>> Manifest::skip_within_show(SegmentKey key, IntervalIndex max_index) {
   Transaction transaction;
   for (IntervalIndex count = 1; count <= max_skip_step_count; ++count) {
     transaction.reads.push_back({make_key(
@@ -151,19 +174,29 @@ Task<Result<IntervalIndex>> Manifest::skip_within_show(SegmentKey key) {
   }
   const auto result = co_await store_.await_transaction(std::move(transaction));
   VOXCAST_CO_RETURN_IF_ERROR(result);
-  const auto step_count =
-      std::ranges::find_if(result->reads, std::ranges::empty) - result->reads.begin();
+  const auto step_count = std::min<IntervalIndex>(
+      std::ranges::find_if(result->reads, std::ranges::empty) - result->reads.begin(),
+      (max_index - key.interval_index) / max_intervals_between_segments);
   co_return key.interval_index + (step_count * max_intervals_between_segments);
 }
 
-Task<Status> Manifest::delete_show(Show show) {
-  const SegmentKey first_key{show.stage, show.first_interval_index};
-  const std::string tombstone_key =
-      make_key(tombstone_prefix, first_key) + "-" + format_interval_index(show.last_interval_index);
-  VOXCAST_CO_RETURN_IF_ERROR(co_await store_.await_transaction(
-      {.puts = {{tombstone_key, serialize_fields(show)}},
-       .deletes = {make_entry_range(first_key, show.last_interval_index)}}));
+Task<Status> Manifest::add_event(ShowEvent event) {
+  const auto& [stage, first_index, last_index] = event.range;
+  Transaction transaction{.puts = {{make_event_key(event), serialize_fields(event.range)}}};
+  if (event.kind == ShowEvent::Kind::Deletion)
+    transaction.deletes = {make_entry_range({stage, first_index}, last_index)};
+  VOXCAST_CO_RETURN_IF_ERROR(co_await store_.await_transaction(std::move(transaction)));
   co_return Status();
+}
+
+Task<Result<std::set<ShowEvent>>> Manifest::read_events(StageName stage) {
+  const auto result =
+      co_await store_.await_transaction({.reads = {make_stage_range(tombstone_prefix, stage),
+                                                   make_stage_range(start_prefix, stage)}});
+  VOXCAST_CO_RETURN_IF_ERROR(result);
+  std::set<ShowEvent> events = parse_events(result->reads[0], ShowEvent::Kind::Deletion);
+  events.merge(parse_events(result->reads[1], ShowEvent::Kind::Start));
+  co_return events;
 }
 
 Task<Result<std::map<NodeName, SyncMarker>>> Manifest::read_markers() {
@@ -176,11 +209,26 @@ Task<Result<std::map<NodeName, SyncMarker>>> Manifest::read_markers() {
   co_return markers;
 }
 
-Task<Result<SyncMarker>> Manifest::swap_marker(NodeName node_name, SyncMarker marker) {
+Task<Result<std::vector<IntervalRange>>> Manifest::read_coverage(NodeName node_name) {
+  const auto result = co_await store_.await_transaction({.reads = {{coverage_prefix + node_name}}});
+  VOXCAST_CO_RETURN_IF_ERROR(result);
+  for (const KeyValue& value : result->reads[0]) {
+    if (auto ranges = parse_fields<std::vector<IntervalRange>>(value.value)) co_return ranges;
+  }
+  co_return std::vector<IntervalRange>();
+}
+
+Task<Result<SyncMarker>> Manifest::swap_marker(NodeName node_name, SyncMarker marker,
+                                               std::optional<std::vector<IntervalRange>> coverage) {
   const std::string key = marker_prefix + node_name;
-  const auto result =
-      co_await store_.await_transaction({.conditions = {{key, marker.revision}},
-                                         .puts = {{key, format_flag(marker.is_synchronized)}}});
+  Transaction transaction{.conditions = {{key, marker.revision}},
+                          .puts = {{key, format_flag(marker.is_synchronized)}}};
+  if (coverage) {
+    std::ranges::sort(*coverage, std::greater(), &IntervalRange::count_intervals);
+    coverage->resize(std::min(coverage->size(), max_coverage_range_count));
+    transaction.puts.push_back({coverage_prefix + node_name, serialize_fields(*coverage)});
+  }
+  const auto result = co_await store_.await_transaction(std::move(transaction));
   VOXCAST_CO_RETURN_IF_ERROR(result);
   if (!result->has_succeeded)
     co_return make_error(ErrorCode::Conflict, key + " was changed concurrently");

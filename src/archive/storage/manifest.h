@@ -1,6 +1,7 @@
 #pragma once
 
 #include <map>
+#include <set>
 
 #include "archive/show.h"
 #include "cluster/key_value_store.h"
@@ -42,19 +43,23 @@ class Manifest {
   Task<Result<std::vector<StageName>>> list_stages();
   // Returns the first interval of first_key.stage that has an entry, from first_key on.
   Task<Result<std::optional<IntervalIndex>>> find_first_interval(SegmentKey first_key);
-  // Returns the last interval of the show that has an entry for key.
-  Task<Result<IntervalIndex>> find_show_end(SegmentKey key);
-  // Removes the show's entries and leaves a tombstone, which makes each node remove its files.
-  Task<Status> delete_show(Show show);
+  // Returns the last interval, at most max_index, of the show that has an entry for key.
+  Task<Result<IntervalIndex>> find_show_end(SegmentKey key, IntervalIndex max_index);
+  // A deletion also removes the show's entries. Its tombstone makes each node remove its files.
+  Task<Status> add_event(ShowEvent event);
+  Task<Result<std::set<ShowEvent>>> read_events(StageName stage);
 
   Task<Result<std::map<NodeName, SyncMarker>>> read_markers();
   // Fails with Conflict unless the stored marker still has marker.revision. Returns the new one.
-  Task<Result<SyncMarker>> swap_marker(NodeName node_name, SyncMarker marker);
+  // With coverage, the same transaction stores its longest ranges for read_coverage().
+  Task<Result<SyncMarker>> swap_marker(NodeName node_name, SyncMarker marker,
+                                       std::optional<std::vector<IntervalRange>> coverage);
+  Task<Result<std::vector<IntervalRange>>> read_coverage(NodeName node_name);
 
  private:
   Task<Result<std::vector<ManifestEntry>>> read_entries(KeyRange range);
   Task<Result<std::optional<IntervalIndex>>> find_interval(KeyRange range);
-  Task<Result<IntervalIndex>> skip_within_show(SegmentKey key);
+  Task<Result<IntervalIndex>> skip_within_show(SegmentKey key, IntervalIndex max_index);
 
   KeyValueStore& store_;
 };

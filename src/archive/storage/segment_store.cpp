@@ -2,6 +2,7 @@
 
 #include <fmt/core.h>
 
+#include "archive/archive_fields.h"
 #include "archive/storage/archive_names.h"
 #include "archive/storage/sealed_file.h"
 
@@ -13,6 +14,8 @@ constexpr std::size_t max_pending_count = 96;
 constexpr std::string_view segment_extension = ".vxs";
 constexpr std::string_view commit_extension = ".commit";
 constexpr std::string_view tombstone_extension = ".deleted";
+constexpr std::string_view start_extension = ".start";
+constexpr std::string_view event_magic = "VXEV";
 
 std::string get_bucket_path(const SegmentKey& key) {
   return encode_stage_name(key.stage) + "/" +
@@ -39,17 +42,6 @@ void add_file_name(StoredBucket& bucket, std::string_view name) {
         parse_name_number(suffix.substr(1, suffix.size() - 1 - segment_extension.size()), 16);
     if (hash) bucket[*index].segment_hashes.push_back(*hash);
   }
-}
-
-std::optional<Show> parse_tombstone_name(const StageName& stage, std::string_view name) {
-  const std::size_t dash_index = name.find('-');
-  if (dash_index == std::string_view::npos || !name.ends_with(tombstone_extension))
-    return std::nullopt;
-  name.remove_suffix(tombstone_extension.size());
-  const auto first_index = parse_name_number(name.substr(0, dash_index));
-  const auto last_index = parse_name_number(name.substr(dash_index + 1));
-  if (!first_index || !last_index) return std::nullopt;
-  return Show{stage, *first_index, *last_index};
 }
 
 }  // namespace
@@ -124,22 +116,29 @@ Task<Status> SegmentStore::remove_interval(SegmentKey key, StoredInterval files)
   co_return Status();
 }
 
-Task<Status> SegmentStore::write_tombstone(const Show& show) {
+Task<Status> SegmentStore::write_event(const ShowEvent& event) {
+  const auto& [stage, first_index, last_index] = event.range;
   return write_file(
-      fmt::format("{}/{}-{}{}", encode_stage_name(show.stage),
-                  format_interval_index(show.first_interval_index),
-                  format_interval_index(show.last_interval_index), tombstone_extension),
-      std::make_shared<std::string>());
+      fmt::format("{}/{}-{}{}", encode_stage_name(stage), format_interval_index(first_index),
+                  format_interval_index(last_index),
+                  event.kind == ShowEvent::Kind::Deletion ? tombstone_extension : start_extension),
+      std::make_shared<std::string>(seal_file(event_magic, serialize_fields(event))));
 }
 
-Task<Result<std::vector<Show>>> SegmentStore::list_tombstones(StageName stage) {
+Task<Result<std::vector<ShowEvent>>> SegmentStore::list_events(StageName stage) {
   const auto names = co_await list_directory(encode_stage_name(stage));
   VOXCAST_CO_RETURN_IF_ERROR(names);
-  std::vector<Show> shows;
+  std::vector<ShowEvent> events;
   for (const std::string& name : *names) {
-    if (const auto show = parse_tombstone_name(stage, name)) shows.push_back(*show);
+    if (!name.ends_with(tombstone_extension) && !name.ends_with(start_extension)) continue;
+    const auto contents = co_await read_file(encode_stage_name(stage) + "/" + name);
+    VOXCAST_CO_RETURN_IF_ERROR(contents);
+    const Result<std::string_view> body = unseal_file(event_magic, **contents);
+    if (!body) continue;
+    const Result<ShowEvent> event = parse_fields<ShowEvent>(std::string(*body));
+    if (event && event->range.stage == stage) events.push_back(*event);
   }
-  co_return shows;
+  co_return events;
 }
 
 Task<Result<std::vector<StageName>>> SegmentStore::list_stages() {

@@ -27,9 +27,10 @@ class SegmentStore {
   Task<Status> write_commit_record(SegmentRecord record);
   Task<Result<SegmentRecord>> read_commit_record(SegmentKey key);
   Task<Status> remove_interval(SegmentKey key, StoredInterval files);
-  // A tombstone is the empty file STAGE/FIRST-LAST.deleted.
-  Task<Status> write_tombstone(const Show& show);
-  Task<Result<std::vector<Show>>> list_tombstones(StageName stage);
+  // An event is the file STAGE/FIRST-LAST.deleted or STAGE/FIRST-LAST.start.
+  Task<Status> write_event(const ShowEvent& event);
+  // Omits a file without a valid checksum.
+  Task<Result<std::vector<ShowEvent>>> list_events(StageName stage);
 
   Task<Result<std::vector<StageName>>> list_stages();
   // Returns the first interval of each bucket, in order.

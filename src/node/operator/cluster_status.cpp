@@ -52,9 +52,11 @@ void add_relay_stage(Json& summary, const Json& stage) {
 }
 
 void add_archive_stage(Json& summary, const Json& stage) {
-  // One node's report suffices, so the smallest lag counts.
-  Json& lag = summary["archive_lag_seconds"];
-  if (lag.is_null() || stage["archive_lag_seconds"] < lag) lag = stage["archive_lag_seconds"];
+  // One node's report suffices, so the smallest value counts.
+  for (const char* key : {"archive_lag_seconds", "archive_gap_seconds"}) {
+    const Json value = stage.value(key, Json());
+    if (summary[key].is_null() || value < summary[key]) summary[key] = value;
+  }
 }
 
 }  // namespace
@@ -89,7 +91,8 @@ Json summarize_stage(const StageRecord& stage, const Json& nodes) {
                   {"levels", Json::array()},
                   {"freezes_total", 0},
                   {"viewer_frame_age_seconds", 0},
-                  {"archive_lag_seconds", nullptr}};
+                  {"archive_lag_seconds", nullptr},
+                  {"archive_gap_seconds", nullptr}};
   for (const Json& node : nodes) {
     for (const Json& node_stage : node.value("stages", Json::array())) {
       if (node_stage["name"] != stage.name) continue;

@@ -26,6 +26,13 @@ std::string describe_rigs(const Json& rigs) {
   return join_parts(parts);
 }
 
+std::string describe_archive_progress(const Json& stage) {
+  const std::string lag = fmt::format("{:.1f} s behind", get_number(stage, "archive_lag_seconds"));
+  if (stage["archive_gap_seconds"] <= 0) return lag;
+  return fmt::format("{}; {} s missing from the latest show", lag,
+                     get_number(stage, "archive_gap_seconds"));
+}
+
 std::string describe_levels(const Json& levels) {
   std::vector<std::string> parts;
   for (std::size_t layer_count = levels.size(); layer_count-- > 0;) {
@@ -42,9 +49,7 @@ std::string format_stage(const Json& stage) {
                                           get_text(stage, "primary_encoder"))
                             : "no frames";
   const std::string archive =
-      stage["archive_lag_seconds"].is_null()
-          ? "no archive node"
-          : fmt::format("{:.1f} s behind", get_number(stage, "archive_lag_seconds"));
+      stage["archive_lag_seconds"].is_null() ? "no archive node" : describe_archive_progress(stage);
   const int late_viewer_count = stage.value("late_viewer_count", 0);
   const std::string late_viewers =
       late_viewer_count > 0

@@ -1,73 +1,243 @@
 #include "node/replay/archive_export.h"
 
+#include <fmt/format.h>
+#include <boost/algorithm/string/case_conv.hpp>
+
+#include "archive/form_selector.h"
+#include "audio/wav_writer.h"
 #include "formats/parallel_frame_decoder.h"
 #include "formats/ply_sequence_writer.h"
 #include "formats/vxc_file.h"
+#include "node/replay/gap_report.h"
+#include "node/replay/segment_audio_decoder.h"
+#include "node/replay/staging_directory.h"
+#include "runtime/clock.h"
 
 namespace voxcast {
 namespace {
 
-Error make_empty_range_error() {
-  return make_error(ErrorCode::NotFound, "the selected range has no frame");
+// After a machine has died, the seconds that it was committing are reported within this time.
+constexpr Duration max_gap_wait = 5s;
+constexpr Duration gap_poll_interval = 250ms;
+
+// For any time of the interval, whether or not it has media.
+bool is_near_off_air_media(const Segment& segment, ClusterTime time) {
+  constexpr Duration max_distance = 100ms;
+  const auto next = std::ranges::lower_bound(segment.off_air_times, time - max_distance);
+  return next != segment.off_air_times.end() && *next <= time + max_distance;
 }
+
+class Exporter {
+ public:
+  Exporter(ArchiveReader& reader, const ReplayRange& range, const ExportOptions& options)
+      : reader_(reader), range_(range), options_(options) {}
+
+  Result<ExportSummary> export_range() {
+    VOXCAST_RETURN_IF_ERROR(check_gaps());
+    if (options_.format == ExportFormat::Vxc) VOXCAST_RETURN_IF_ERROR(write_vxc());
+    if (options_.format == ExportFormat::Wav) VOXCAST_RETURN_IF_ERROR(write_wav());
+    if (options_.format == ExportFormat::Ply) VOXCAST_RETURN_IF_ERROR(write_ply());
+    summary_.missing_frame_count = missing_frames_.count_missing_frames();
+    return summary_;
+  }
+
+ private:
+  // True if the media on both sides of gap was off air.
+  Result<bool> is_gap_off_air(const IntervalRange& gap) {
+    int off_air_side_count = 0;
+    const ReplayRange surroundings{gap.stage, get_interval_start(gap.first_interval_index - 1),
+                                   get_interval_start(gap.last_interval_index + 2)};
+    const Status status = reader_.visit_segments(surroundings, [&](const SegmentId& id) -> Status {
+      if (gap.contains_interval(id.key.interval_index)) return {};
+      const Result<Segment> segment = reader_.read_segment(id);
+      VOXCAST_RETURN_IF_ERROR(segment);
+      off_air_side_count += is_near_off_air_media(
+          *segment, get_interval_start(std::max(id.key.interval_index, gap.first_interval_index)));
+      return {};
+    });
+    if (!status && status.error().code != ErrorCode::NotFound) return status.error();
+    return off_air_side_count == 2;
+  }
+
+  Status find_gaps() {
+    const auto gaps = reader_.list_gaps(range_.get_intervals());
+    VOXCAST_RETURN_IF_ERROR(gaps);
+    expected_segment_count_ = range_.get_intervals().count_intervals() - count_intervals(*gaps);
+    summary_.gaps.clear();
+    for (const IntervalRange& gap : *gaps) {
+      const Result<bool> is_omitted = options_.includes_off_air ? false : is_gap_off_air(gap);
+      VOXCAST_RETURN_IF_ERROR(is_omitted);
+      if (!*is_omitted) summary_.gaps.push_back(gap);
+    }
+    return {};
+  }
+
+  Status check_gaps() {
+    if (range_.start_time >= range_.end_time) return make_empty_range_error();
+    for (const TimePoint deadline = get_monotonic_time() + max_gap_wait;
+         get_monotonic_time() < deadline;) {
+      VOXCAST_RETURN_IF_ERROR(find_gaps());
+      if (summary_.gaps.empty() || options_.allows_gaps) return {};
+      reader_.get_client().get_loop().run_for(gap_poll_interval);
+    }
+    return make_error(ErrorCode::NotFound,
+                      fmt::format("the selected range has {}; --allow-gaps exports the rest",
+                                  describe_gaps(summary_.gaps)));
+  }
+
+  Error make_empty_range_error() const {
+    if (summary_.off_air_frame_count > 0 && on_air_frame_count_ == 0) {
+      return make_error(ErrorCode::NotFound,
+                        "the selected range was captured off air; --include-off-air exports it");
+    }
+    return make_error(ErrorCode::NotFound,
+                      fmt::format("the selected range has no {}",
+                                  options_.format == ExportFormat::Wav ? "sound" : "frame"));
+  }
+
+  bool is_selected(const Segment& segment, ClusterTime capture_time) const {
+    return range_.contains_time(capture_time) && !segment.is_off_air(capture_time);
+  }
+
+  Status visit_segments(const std::function<Status(const Segment&)>& write_segment) {
+    std::uint64_t segment_count = 0;
+    VOXCAST_RETURN_IF_ERROR(reader_.visit_segments(range_, [&](const SegmentId& id) -> Status {
+      Result<Segment> segment = reader_.read_segment(id);
+      VOXCAST_RETURN_IF_ERROR(segment);
+      if (options_.includes_off_air) segment->off_air_times.clear();
+      ++segment_count;
+      count_frames(*segment);
+      return write_segment(*segment);
+    }));
+    if (segment_count >= expected_segment_count_) return {};
+    return make_error(ErrorCode::NotFound,
+                      fmt::format("{} s of the selected range were deleted during the export",
+                                  expected_segment_count_ - segment_count));
+  }
+
+  void count_frames(const Segment& segment) {
+    for (const ArchivedFrame& frame : segment.frames) {
+      const ClusterTime capture_time = get_capture_time(frame);
+      if (is_selected(segment, capture_time)) {
+        ++on_air_frame_count_;
+        missing_frames_.add_frame(capture_time);
+      } else if (range_.contains_time(capture_time)) {
+        ++summary_.off_air_frame_count;
+        missing_frames_.interrupt_sequence();
+      }
+    }
+  }
+
+  Status write_vxc() {
+    Result<VxcWriter> writer = VxcWriter::create(options_.output_path);
+    VOXCAST_RETURN_IF_ERROR(writer);
+    VOXCAST_RETURN_IF_ERROR(visit_segments([&](const Segment& segment) -> Status {
+      for (const AudioPacket& packet : segment.audio_packets) {
+        if (!is_selected(segment, packet.capture_time)) continue;
+        VOXCAST_RETURN_IF_ERROR(writer->write_audio(packet));
+        ++summary_.audio_packet_count;
+      }
+      FormSelector selector;
+      for (const ArchivedFrame& frame : segment.frames) {
+        if (!is_selected(segment, get_capture_time(frame))) continue;
+        // In an earlier release's segment, the first on-air frame may refer to an off-air one.
+        const ArchivedFrame layers =
+            segment.off_air_times.empty() ? frame : selector.select_forms(frame);
+        if (!layers.empty()) VOXCAST_RETURN_IF_ERROR(writer->write_frame(layers));
+        summary_.reduced_frame_count += layers.size() < frame.size();
+        ++summary_.frame_count;
+      }
+      return {};
+    }));
+    return summary_.frame_count == 0 ? make_empty_range_error() : writer->finish();
+  }
+
+  Status write_wav() {
+    StagingDirectory staging(options_.output_path.parent_path());
+    VOXCAST_RETURN_IF_ERROR(staging.create_directories());
+    auto writer = WavWriter::create(staging.get_path() / options_.output_path.filename(), range_.end_time - range_.start_time);
+    VOXCAST_RETURN_IF_ERROR(writer);
+    SegmentAudioDecoder decoder;
+    VOXCAST_RETURN_IF_ERROR(visit_segments([&](const Segment& segment) -> Status {
+      for (int slot_index = 0; slot_index < audio_slots_per_segment; ++slot_index) {
+        const ClusterTime time =
+            get_interval_start(segment.key.interval_index) + slot_index * audio_packet_duration;
+        if (!is_selected(segment, time)) continue;
+        AudioBlock block;
+        if (decoder.decode_block(segment, time, block)) {
+          ++summary_.audio_packet_count;
+          VOXCAST_RETURN_IF_ERROR(writer->write_block(block));
+        } else if (!is_near_off_air_media(segment, time)) {
+          VOXCAST_RETURN_IF_ERROR(writer->write_block({}));
+        }
+      }
+      return {};
+    }));
+    VOXCAST_RETURN_IF_ERROR(writer->finish());
+    return summary_.audio_packet_count == 0 ? make_empty_range_error() : staging.move_files();
+  }
+
+  Status write_ply() {
+    StagingDirectory staging(options_.output_path);
+    VOXCAST_RETURN_IF_ERROR(staging.create_directories());
+    const Result<PlySequenceWriter> output = PlySequenceWriter::open(options_.output_path);
+    VOXCAST_RETURN_IF_ERROR(output);
+    // The frame count is not known until the export ends.
+    VOXCAST_RETURN_IF_ERROR(output->check_no_frame_remains(0));
+    const Result<PlySequenceWriter> writer = PlySequenceWriter::open(staging.get_path());
+    VOXCAST_RETURN_IF_ERROR(writer);
+    ParallelFrameDecoder decoder;
+    VOXCAST_RETURN_IF_ERROR(visit_segments([&](const Segment& segment) -> Status {
+      // The frames before the last selected one are its references.
+      std::span<const ArchivedFrame> frames = segment.frames;
+      while (!frames.empty() && !is_selected(segment, get_capture_time(frames.back())))
+        frames = frames.first(frames.size() - 1);
+      for (const ArchivedFrame& frame : frames) {
+        const bool is_written = is_selected(segment, get_capture_time(frame));
+        const auto write_frame = [&, is_written, index = summary_.frame_count](
+                                     const Status& status, const PointCloud& points) {
+          return status && is_written ? writer->write_frame(index, points) : status;
+        };
+        VOXCAST_RETURN_IF_ERROR(decoder.add_frame(frame, write_frame));
+        summary_.frame_count += is_written;
+      }
+      return {};
+    }));
+    VOXCAST_RETURN_IF_ERROR(decoder.flush());
+    return summary_.frame_count == 0 ? make_empty_range_error() : staging.move_files();
+  }
+
+  ArchiveReader& reader_;
+  const ReplayRange& range_;
+  const ExportOptions& options_;
+  std::uint64_t expected_segment_count_ = 0;
+  std::uint64_t on_air_frame_count_ = 0;
+  MissingFrameCounter missing_frames_;
+  ExportSummary summary_;
+};
 
 }  // namespace
 
-Result<std::uint64_t> export_vxc(ArchiveReader& reader, ReplayRange range,
-                                 const std::filesystem::path& output_path) {
-  range.start_time = get_interval_start(get_interval_index(range.start_time));
-  Result<VxcWriter> writer = VxcWriter::create(output_path);
-  VOXCAST_RETURN_IF_ERROR(writer);
-  std::uint64_t frame_count = 0;
-  const auto export_segment = [&](const SegmentId& id) -> Status {
-    const Result<Segment> segment = reader.read_segment(id);
-    VOXCAST_RETURN_IF_ERROR(segment);
-    for (const AudioPacket& packet : segment->audio_packets) {
-      if (range.contains_time(packet.capture_time))
-        VOXCAST_RETURN_IF_ERROR(writer->write_audio(packet));
-    }
-    for (const ArchivedFrame& frame : segment->frames) {
-      if (!range.contains_time(frame[0]->frame_id.capture_time)) break;
-      VOXCAST_RETURN_IF_ERROR(writer->write_frame(frame));
-      ++frame_count;
-    }
-    return {};
-  };
-  VOXCAST_RETURN_IF_ERROR(reader.visit_segments(range, export_segment));
-  if (frame_count == 0) return make_empty_range_error();
-  VOXCAST_RETURN_IF_ERROR(writer->finish());
-  return frame_count;
+Result<ExportFormat> choose_export_format(const std::filesystem::path& output_path) {
+  const std::string extension = boost::to_lower_copy(output_path.extension().string());
+  if (extension == ".vxc") return ExportFormat::Vxc;
+  if (extension == ".wav") return ExportFormat::Wav;
+  std::error_code ignored_error;
+  if (!output_path.empty() &&
+      (extension.empty() || std::filesystem::is_directory(output_path, ignored_error)))
+    return ExportFormat::Ply;
+  return make_error(ErrorCode::InvalidInput,
+                    fmt::format("--output {:?} has the unknown extension {:?}; use .vxc, .wav, or "
+                                "end it with / for a directory of PLY files",
+                                output_path.string(), extension));
 }
 
-Result<std::uint64_t> export_ply(ArchiveReader& reader, const ReplayRange& range,
-                                 const std::filesystem::path& output_directory) {
-  const Result<PlySequenceWriter> writer = PlySequenceWriter::open(output_directory);
-  VOXCAST_RETURN_IF_ERROR(writer);
-  // The frame count is not known until the export ends.
-  VOXCAST_RETURN_IF_ERROR(writer->check_no_frame_remains(0));
-  ParallelFrameDecoder decoder;
-  std::uint64_t frame_count = 0;
-  const auto export_segment = [&](const SegmentId& id) -> Status {
-    const Result<Segment> segment = reader.read_segment(id);
-    VOXCAST_RETURN_IF_ERROR(segment);
-    for (const ArchivedFrame& frame : segment->frames) {
-      const ClusterTime capture_time = frame[0]->frame_id.capture_time;
-      if (capture_time >= range.end_time) break;
-      // The frames before the range are the references of those in it.
-      const bool is_selected = capture_time >= range.start_time;
-      const auto write_frame = [&, is_selected, index = frame_count](const Status& status,
-                                                                     const PointCloud& points) {
-        return status && is_selected ? writer->write_frame(index, points) : status;
-      };
-      VOXCAST_RETURN_IF_ERROR(decoder.add_frame(frame, write_frame));
-      frame_count += is_selected;
-    }
-    return {};
-  };
-  VOXCAST_RETURN_IF_ERROR(reader.visit_segments(range, export_segment));
-  VOXCAST_RETURN_IF_ERROR(decoder.flush());
-  if (frame_count == 0) return make_empty_range_error();
-  return frame_count;
+Result<ExportSummary> export_range(ArchiveReader& reader, ReplayRange range,
+                                   const ExportOptions& options) {
+  reader.cancel_on_termination_signals();
+  if (options.format == ExportFormat::Vxc)
+    range.start_time = get_interval_start(get_interval_index(range.start_time));
+  return Exporter(reader, range, options).export_range();
 }
 
 }  // namespace voxcast

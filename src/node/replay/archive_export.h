@@ -2,16 +2,35 @@
 
 #include "node/replay/archive_reader.h"
 
-// Both return the number of frames written.
 namespace voxcast {
 
-// Copies the stored frames and audio bit for bit. The file starts at the key frame that begins the
-// segment of range.start_time. After an error, an existing file is unchanged.
-Result<std::uint64_t> export_vxc(ArchiveReader& reader, ReplayRange range,
-                                 const std::filesystem::path& output_path);
+enum class ExportFormat : std::uint8_t {
+  Vxc,  // The stored frames and audio, bit for bit, from the start of the range's first second.
+  Wav,  // The sound, with silence for missing packets.
+  Ply,  // Exactly the frames of the range, one file each.
+};
 
-// Decodes exactly the frames in range, one PLY file each.
-Result<std::uint64_t> export_ply(ArchiveReader& reader, const ReplayRange& range,
-                                 const std::filesystem::path& output_directory);
+// Chooses by the extension. A directory, or a path without an extension, gets PLY files.
+Result<ExportFormat> choose_export_format(const std::filesystem::path& output_path);
+
+struct ExportOptions {
+  std::filesystem::path output_path;
+  ExportFormat format = ExportFormat::Vxc;
+  bool includes_off_air = false;
+  bool allows_gaps = false;
+};
+
+struct ExportSummary {
+  std::uint64_t frame_count = 0;
+  std::uint64_t audio_packet_count = 0;
+  std::uint64_t off_air_frame_count = 0;  // Omitted.
+  std::uint64_t reduced_frame_count = 0;  // Without the layers that refer to an omitted frame.
+  std::uint64_t missing_frame_count = 0;  // Including those of gaps.
+  std::vector<IntervalRange> gaps;
+};
+
+// After an error, SIGINT, SIGTERM or SIGHUP, the output is as it was before.
+Result<ExportSummary> export_range(ArchiveReader& reader, ReplayRange range,
+                                   const ExportOptions& options);
 
 }  // namespace voxcast

@@ -1,6 +1,7 @@
 #include "node/replay/archive_reader.h"
 
 #include <algorithm>
+#include <csignal>
 
 #include <fmt/format.h>
 
@@ -21,12 +22,15 @@ Task<Outcome> await_completion(Completion<Outcome> completion) {
   co_return co_await completion;
 }
 
-ReplayRange make_range(const ReplaySelection& selection, const StageName& stage,
-                       IntervalIndex show_id) {
-  ReplayRange range{stage,
-                    get_interval_start(show_id) + from_seconds(selection.from_s.value_or(0))};
-  if (selection.at_us) range.start_time = ClusterTime(Duration(*selection.at_us));
-  if (selection.duration_s) range.end_time = range.start_time + from_seconds(*selection.duration_s);
+ReplayRange make_range(const ReplaySelection& selection, const Show& show) {
+  const ClusterTime show_start_time = get_interval_start(show.first_interval_index);
+  const ClusterTime start_time = selection.at_us
+                                     ? ClusterTime(Duration(*selection.at_us))
+                                     : show_start_time + from_seconds(selection.from_s.value_or(0));
+  ReplayRange range{show.stage, std::max(start_time, show_start_time),
+                    get_interval_start(show.last_interval_index + 1)};
+  if (selection.duration_s)
+    range.end_time = std::min(range.end_time, start_time + from_seconds(*selection.duration_s));
   return range;
 }
 
@@ -34,9 +38,11 @@ bool is_selected(const ReplaySelection& selection, const Show& show) {
   const IntervalIndex index = selection.at_us
                                   ? get_interval_index(ClusterTime(Duration(*selection.at_us)))
                                   : show.first_interval_index;
+  // Within one stage, a time shortly before a show selects it too.
+  const IntervalIndex max_lead_count = selection.stage ? max_intervals_between_segments : 0;
   return selection.stage.value_or(show.stage) == show.stage &&
          selection.show_id.value_or(show.first_interval_index) == show.first_interval_index &&
-         show.contains_interval(index);
+         index + max_lead_count >= show.first_interval_index && index <= show.last_interval_index;
 }
 
 }  // namespace
@@ -50,6 +56,7 @@ template <typename Value, typename... Arguments>
 Result<Value> ArchiveReader::call_with_retries(auto method, const Arguments&... arguments) {
   const TimePoint deadline = get_monotonic_time() + retry_duration;
   for (int attempt_count = 1;; ++attempt_count) {
+    if (is_canceled_) return make_error(ErrorCode::Unavailable, "interrupted by a signal");
     Completion<Result<Value>> completion;
     (archive_.*method)(arguments..., completion.make_callback());
     Result<Value> result = client_.run_task(await_completion(completion));
@@ -67,18 +74,26 @@ Result<std::vector<Show>> ArchiveReader::list_shows() {
   return shows;
 }
 
+Result<std::vector<IntervalRange>> ArchiveReader::list_gaps(const IntervalRange& range) {
+  return call_with_retries<std::vector<IntervalRange>>(&ArchiveClient::list_gaps, range);
+}
+
+Result<std::vector<IntervalRange>> ArchiveReader::list_inner_gaps(const IntervalRange& range) {
+  auto gaps = list_gaps(range);
+  if (gaps && !gaps->empty() && gaps->back().first_interval_index == range.last_interval_index)
+    gaps->pop_back();
+  return gaps;
+}
+
 Result<std::vector<ReplayRange>> ArchiveReader::resolve_selection(
     const ReplaySelection& selection) {
-  if (selection.stage && selection.at_us)
-    return std::vector{make_range(selection, *selection.stage, 0)};
   const Result<std::vector<Show>> shows = list_shows();
   VOXCAST_RETURN_IF_ERROR(shows);
   std::vector<ReplayRange> ranges;
   for (const Show& show : *shows) {
     if (!is_selected(selection, show)) continue;
-    ReplayRange& range =
-        ranges.emplace_back(make_range(selection, show.stage, show.first_interval_index));
-    range.end_time = std::min(range.end_time, get_interval_start(show.last_interval_index + 1));
+    ranges.push_back(make_range(selection, show));
+    if (selection.stage && selection.at_us) break;
   }
   if (!ranges.empty()) return ranges;
   return make_error(ErrorCode::NotFound,
@@ -100,9 +115,7 @@ Status ArchiveReader::visit_segments(const ReplayRange& range,
     if (page->empty()) return status;
     for (const SegmentId& id : *page) {
       const IntervalIndex index = id.key.interval_index;
-      const bool starts_next_show =
-          index >= next_key.interval_index + max_intervals_between_segments;
-      if (starts_next_show || get_interval_start(index) >= range.end_time) return status;
+      if (get_interval_start(index) >= range.end_time) return status;
       status = visit_segment(id);
       VOXCAST_RETURN_IF_ERROR(status);
       next_key.interval_index = index + 1;
@@ -138,14 +151,21 @@ Status ArchiveReader::delete_show(const StageName& stage, IntervalIndex show_id)
   const auto ranges = resolve_selection({.stage = stage, .show_id = show_id});
   VOXCAST_RETURN_IF_ERROR(ranges);
   const Show show{stage, show_id, get_interval_index(ranges->front().end_time) - 1};
-  // One node suffices; telling all of them frees their disks at once.
-  Status status = make_error(ErrorCode::Unavailable, "no archive node accepted the deletion");
-  for (const Address& address : addresses_) {
-    if (client_.run_task(call_node(client_.get_network(), address, Role::Archive,
-                                   {archive_routes::delete_show, serialize_fields(show)})))
-      status = {};
+  // One node suffices, but each that answers has put the tombstone on its disk.
+  const auto answers = client_.run_task(client_.call_nodes(
+      addresses_, Role::Archive,
+      {archive_routes::delete_show, serialize_fields(show), archive_routes::transfer_timeout}));
+  if (std::ranges::any_of(answers, &Result<std::string>::has_value)) return {};
+  return make_error(ErrorCode::Unavailable, "no archive node confirmed the deletion");
+}
+
+void ArchiveReader::cancel_on_termination_signals() {
+  for (const int signal_number : {SIGINT, SIGTERM, SIGHUP}) {
+    // As under nohup, an ignored SIGHUP stays ignored.
+    if (signal_number == SIGHUP && std::signal(SIGHUP, SIG_IGN) == SIG_IGN) continue;
+    client_.get_loop().add_signal_handler(signal_number,
+                                          [this](TimePoint) { is_canceled_ = true; });
   }
-  return status;
 }
 
 }  // namespace voxcast

@@ -21,6 +21,10 @@ struct ReplayRange {
   ClusterTime end_time = ClusterTime::max();
 
   bool contains_time(ClusterTime time) const { return start_time <= time && time < end_time; }
+  // Requires start_time < end_time.
+  IntervalRange get_intervals() const {
+    return {stage, get_interval_index(start_time), get_interval_index(end_time - 1us)};
+  }
 };
 
 // Blocking access to the archive. Each call retries for a few seconds, which outlasts an election.
@@ -33,8 +37,10 @@ class ArchiveReader {
 
   // Oldest first.
   Result<std::vector<Show>> list_shows();
-  // Returns a range for each selected show, oldest first; at least one. With a stage and
-  // a capture time, it does not list the shows, so its time is independent of their length.
+  Result<std::vector<IntervalRange>> list_gaps(const IntervalRange& range);
+  // The same without a gap of only the last interval, which a show in progress is committing.
+  Result<std::vector<IntervalRange>> list_inner_gaps(const IntervalRange& range);
+  // Returns a range for each selected show, oldest first; at least one.
   Result<std::vector<ReplayRange>> resolve_selection(const ReplaySelection& selection);
   // Holds one page of the manifest at a time. Fails with NotFound if the range has no segment.
   Status visit_segments(const ReplayRange& range, const SegmentVisitor& visit_segment);
@@ -43,6 +49,8 @@ class ArchiveReader {
   // Calls visit_record for each new report until duration is over.
   Status follow_reports(Duration duration, const RecordVisitor& visit_record);
   Status delete_show(const StageName& stage, IntervalIndex show_id);
+  // Makes every call fail once the process has received SIGINT, SIGTERM or SIGHUP.
+  void cancel_on_termination_signals();
 
   OperatorClient& get_client() { return client_; }
   const std::vector<Address>& get_addresses() const { return addresses_; }
@@ -54,6 +62,7 @@ class ArchiveReader {
   OperatorClient& client_;
   std::vector<Address> addresses_;
   ArchiveClient archive_;
+  bool is_canceled_ = false;
 };
 
 }  // namespace voxcast

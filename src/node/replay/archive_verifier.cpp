@@ -10,6 +10,7 @@
 #include "archive/replication/archive_peers.h"
 #include "archive/storage/sealed_file.h"
 #include "codec/frame_decoder.h"
+#include "node/replay/gap_report.h"
 
 namespace voxcast {
 namespace {
@@ -30,6 +31,33 @@ std::vector<Address> list_reachable_addresses(ArchiveReader& reader) {
     if (answers[index]) addresses.push_back(reader.get_addresses()[index]);
   }
   return addresses;
+}
+
+// Returns the intact copies. If there are too few, asks the other nodes to repair theirs.
+std::vector<std::string> read_and_repair_copies(ArchiveReader& reader,
+                                                const std::vector<Address>& addresses,
+                                                const SegmentId& id,
+                                                ArchiveVerification& verification) {
+  auto answers = call_archives(
+      reader.get_client(), addresses,
+      {archive_routes::read_segment, serialize_fields(id), archive_routes::transfer_timeout});
+  std::vector<std::string> copies;
+  std::vector<Address> failed_addresses;
+  for (std::size_t index = 0; index < answers.size(); ++index) {
+    if (answers[index] && compute_archive_hash(*answers[index]) == id.hash) {
+      copies.push_back(std::move(*answers[index]));
+    } else {
+      failed_addresses.push_back(addresses[index]);
+    }
+  }
+  if (copies.size() >= std::min(archive_copy_count, reader.get_addresses().size())) return copies;
+  ++verification.under_replicated_segment_count;
+  const HttpCall repair{archive_routes::repair_segment, serialize_fields(id.key),
+                        archive_routes::transfer_timeout};
+  verification.repaired_copy_count +=
+      std::ranges::count_if(call_archives(reader.get_client(), failed_addresses, repair),
+                            &Result<std::string>::has_value);
+  return copies;
 }
 
 struct FetchedSegment {
@@ -72,28 +100,30 @@ void verify_batch(std::vector<FetchedSegment>& batch, std::vector<std::string>& 
 Result<ArchiveVerification> verify_archive(ArchiveReader& reader,
                                            const std::vector<ReplayRange>& ranges) {
   const std::vector<Address> addresses = list_reachable_addresses(reader);
-  const std::size_t expected_copy_count =
-      std::min(archive_copy_count, reader.get_addresses().size());
   ArchiveVerification verification;
   std::vector<FetchedSegment> batch;
+  MissingFrameCounter missing_frames;
   const auto verify_segment = [&](const SegmentId& id) -> Status {
-    auto copies = call_archives(
-        reader.get_client(), addresses,
-        {archive_routes::read_segment, serialize_fields(id), archive_routes::transfer_timeout});
-    std::erase_if(
-        copies, [&](const auto& copy) { return !copy || compute_archive_hash(*copy) != id.hash; });
+    const auto copies = read_and_repair_copies(reader, addresses, id, verification);
     batch.push_back({id.key, reader.read_record(id),
-                     copies.empty() ? reader.read_segment(id) : parse_segment(*copies[0])});
+                     copies.empty() ? reader.read_segment(id) : parse_segment(copies[0])});
     const auto& [key, record, segment] = batch.back();
     ++verification.segment_count;
     verification.frame_count += record ? record->frames.size() : 0;
     verification.audio_packet_count += segment ? segment->audio_packets.size() : 0;
-    verification.under_replicated_segment_count += copies.size() < expected_copy_count;
+    if (record) {
+      for (const FrameRecord& frame : record->frames) missing_frames.add_frame(frame.capture_time);
+    }
     if (batch.size() == batch_segment_count) verify_batch(batch, verification.failures);
     return {};
   };
-  for (const ReplayRange& range : ranges)
+  for (const ReplayRange& range : ranges) {
     VOXCAST_RETURN_IF_ERROR(reader.visit_segments(range, verify_segment));
+    verification.missing_frame_count += std::exchange(missing_frames, {}).count_missing_frames();
+    const auto gaps = reader.list_inner_gaps(range.get_intervals());
+    VOXCAST_RETURN_IF_ERROR(gaps);
+    verification.gaps.insert(verification.gaps.end(), gaps->begin(), gaps->end());
+  }
   verify_batch(batch, verification.failures);
   return verification;
 }

@@ -2,7 +2,6 @@
 
 #include <algorithm>
 
-#include "audio/opus_codec.h"
 #include "rig/sources/point_cloud_image.h"
 
 namespace voxcast {
@@ -14,18 +13,13 @@ constexpr IntervalIndex lead_interval_count = 2;
 // Recorded and new frame times may differ by rounding and jitter.
 constexpr Duration frame_time_tolerance = 4ms;
 
-bool is_off_air(const Segment& segment, ClusterTime capture_time) {
-  return std::ranges::binary_search(segment.off_air_times, capture_time);
-}
-
 }  // namespace
 
-SegmentPlayer::SegmentPlayer(double voxel_size_m)
-    : voxel_size_m_(voxel_size_m), audio_decoder_(make_opus_decoder()) {}
+SegmentPlayer::SegmentPlayer(double voxel_size_m) : voxel_size_m_(voxel_size_m) {}
 
 bool SegmentPlayer::add_segment(Segment segment) {
   const bool is_skipped = std::ranges::all_of(segment.frames, [&](const ArchivedFrame& frame) {
-    return is_off_air(segment, frame[0]->frame_id.capture_time);
+    return segment.is_off_air(get_capture_time(frame));
   });
   std::unique_lock lock(mutex_);
   queue_has_space_.wait(lock, [this] { return is_closed_ || queue_.size() < queue_capacity; });
@@ -51,12 +45,12 @@ Result<RigImage> SegmentPlayer::read_image(ClusterTime capture_time) {
   const auto [segment, recorded_time] = find_position(capture_time);
   for (const ArchivedFrame& frame :
        segment != nullptr ? segment->frames : std::span<const ArchivedFrame>()) {
-    const ClusterTime frame_time = frame[0]->frame_id.capture_time;
+    const ClusterTime frame_time = get_capture_time(frame);
     if (frame_time <= decoder_.get_reference().frame_id.capture_time) continue;
     if (frame_time > recorded_time + frame_time_tolerance) break;
     // An off-air frame is decoded only as the reference of the next one.
     const Status status = decoder_.decode(make_frame_units(frame, Form::Delta), points_);
-    if (!status || is_off_air(*segment, frame_time)) points_.clear();
+    if (!status || segment->is_off_air(frame_time)) points_.clear();
     VOXCAST_RETURN_IF_ERROR(status);
   }
   return make_point_cloud_image(points_, voxel_size_m_);
@@ -64,16 +58,8 @@ Result<RigImage> SegmentPlayer::read_image(ClusterTime capture_time) {
 
 bool SegmentPlayer::read_block(ClusterTime capture_time, AudioBlock& output) {
   const auto [segment, recorded_time] = find_position(capture_time);
-  if (segment == nullptr || is_off_air(*segment, recorded_time)) return false;
-  const AudioPacket* chosen = nullptr;
-  for (const AudioPacket& packet : segment->audio_packets) {
-    if (packet.capture_time == recorded_time &&
-        (chosen == nullptr || packet.source_id == audio_source_id_))
-      chosen = &packet;
-  }
-  if (chosen == nullptr) return false;
-  audio_source_id_ = chosen->source_id;
-  return audio_decoder_->decode_packet(chosen->payload, output);
+  return segment != nullptr && !segment->is_off_air(recorded_time) &&
+         audio_decoder_.decode_block(*segment, recorded_time, output);
 }
 
 SegmentPlayer::Position SegmentPlayer::find_position(ClusterTime capture_time) {

@@ -8,6 +8,7 @@
 #include "archive/segment.h"
 #include "audio/audio_source.h"
 #include "codec/frame_decoder.h"
+#include "node/replay/segment_audio_decoder.h"
 #include "rig/image_source.h"
 
 namespace voxcast {
@@ -49,8 +50,7 @@ class SegmentPlayer : public ImageSource, public AudioSource {
   std::map<IntervalIndex, Segment> playing_segments_;  // By the interval in which they play.
   FrameDecoder decoder_;
   PointCloud points_;
-  std::unique_ptr<AudioDecoder> audio_decoder_;
-  std::uint32_t audio_source_id_ = 0;
+  SegmentAudioDecoder audio_decoder_;
 };
 
 }  // namespace voxcast

@@ -14,7 +14,9 @@ nlohmann::json describe_archive(const ArchiveNodeStatus& status, const FileDisk&
   nlohmann::json stages = nlohmann::json::array();
   for (const ArchiveStageStatus& stage : status.stages) {
     stages.push_back(describe_subscriber(stage.subscriber));
-    stages.back().update({{"name", stage.name}, {"archive_lag_seconds", to_seconds(stage.lag)}});
+    stages.back().update({{"name", stage.name},
+                          {"archive_lag_seconds", to_seconds(stage.lag)},
+                          {"archive_gap_seconds", stage.missing_interval_count}});
   }
   const ArchiveServiceStatus& service = status.service;
   const Status& failure = service.write_status ? service.repair.sweep_status : service.write_status;

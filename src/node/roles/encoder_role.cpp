@@ -4,6 +4,7 @@
 #include "encoder/heap_reserve.h"
 #include "formats/point_renderer.h"
 #include "node/roles/roles.h"
+#include "node/roles/threaded_spool.h"
 
 namespace voxcast {
 namespace {
@@ -68,11 +69,13 @@ class EncoderRole {
   explicit EncoderRole(RoleHost& host)
       : host_(host),
         process_(host.get_process()),
+        spool_(process_, {.max_duration = process_.get_node().encoder.spool_duration_s * 1s}),
         node_(process_.get_network(),
               {.name = process_.get_node().name,
                .spare_stage_count =
                    static_cast<std::size_t>(process_.get_node().encoder.spare_stage_count),
-               .timebase = host.get_timebase_options()},
+               .timebase = host.get_timebase_options(),
+               .spool = &spool_},
               [this](const StageRecord& stage) { return make_pipeline(stage); }) {}
 
   void run_node() {
@@ -111,7 +114,11 @@ class EncoderRole {
       stages.push_back(describe_encoder_stage(
           stage, pipeline ? pipeline->get_status() : CapturePipelineStatus()));
     }
+    const SpoolStatus& spool = spool_.get_status();
     return {{"stages", stages},
+            {"error", spool.write_status ? "" : "spool: " + spool.write_status.error().message},
+            {"spooled_segment_count", spool.segment_count},
+            {"dropped_spool_segments_total", spool.dropped_segment_count},
             {"rejected_timestamps_total", status.rejected_timestamp_count},
             {"unexpected_requests_total", status.unexpected_request_count}};
   }
@@ -133,6 +140,7 @@ class EncoderRole {
   NodeProcess& process_;
   std::map<StageName, std::weak_ptr<CapturePipeline>> pipelines_;
   WorkerPool background_worker_{1};
+  ThreadedSpool spool_;
   EncoderNode node_;
 };
 

@@ -1,3 +1,4 @@
+#include "archive/spool/spool.h"
 #include "encoder/capture_encoder.h"
 #include "encoder/encoder_node.h"
 #include "scenario/quality/codec_cost_model.h"
@@ -147,16 +148,21 @@ class EncoderProcess : public RoleProcess {
   explicit EncoderProcess(SimulatedNode& node)
       : RoleProcess(node),
         random_(node.get_run_random()),
-        encoder_(transport, {.name = node.plan.name, .timebase = get_timebase_options()},
+        spool_(node.disk, {}),
+        encoder_(transport,
+                 {.name = node.plan.name, .timebase = get_timebase_options(), .spool = &spool_},
                  [this](const StageRecord& stage) {
                    return std::make_unique<CatalogPipeline>(node_, encoder_, stage,
                                                             random_.draw_bits());
                  }) {
+    add_state_machine(spool_);
+    http.set_handler(std::bind_front(&Spool::handle_request, &spool_));
     start_role(encoder_);
   }
 
  private:
   Random random_;
+  Spool spool_;
   EncoderNode encoder_;
 };
 

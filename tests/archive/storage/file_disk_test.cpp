@@ -5,6 +5,7 @@
 
 #include <gtest/gtest.h>
 
+#include "runtime/file.h"
 #include "runtime/temporary_directory.h"
 
 namespace {
@@ -48,6 +49,22 @@ TEST(FileDisk, FailsIfAnyFsyncFails) {
     EXPECT_EQ(std::filesystem::exists(root / "stage/bucket/segment"),
               number >= expected_fsync_count);
   }
+}
+
+TEST(FileDisk, RemovesOnlyTheTemporaryFilesOfEarlierRuns) {
+  const TemporaryDirectory root;
+  std::filesystem::create_directory(root / "bucket");
+  for (const auto& [name, age] : {std::pair("old.tmp", 1h), {"new.tmp", -1h}, {"old.vxs", 1h}}) {
+    ASSERT_TRUE(write_file(root / "bucket" / name, {}, {.is_durable = false}));
+    std::filesystem::last_write_time(root / "bucket" / name, std::chrono::file_clock::now() - age);
+  }
+  EventLoop loop;
+  FileDisk disk(loop, root.get_path(), 0);
+  std::vector<std::string> names;
+  disk.list_directory("bucket", [&](TimePoint, const auto& result) { names = *result; });
+  ASSERT_TRUE(loop.run_until([&] { return !names.empty(); }, 60s));
+  EXPECT_EQ(names, (std::vector<std::string>{"new.tmp", "old.vxs"}));
+  EXPECT_FALSE(std::filesystem::exists(root / "bucket/old.tmp"));
 }
 
 TEST(FileDisk, LeavesTheReservedSpaceFree) {

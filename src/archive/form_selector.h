@@ -1,0 +1,24 @@
+#pragma once
+
+#include "archive/segment.h"
+#include "codec/frame_units.h"
+
+namespace voxcast {
+
+// Reduces consecutive frames to one form for each slice, so that they decode in order.
+class FormSelector {
+ public:
+  // Uses preferred_form where it is present and decodable after the previous result, and otherwise
+  // the other form. The result ends before the first layer with a slice that has neither.
+  ArchivedFrame select_forms(const ArchivedFrame& layers, Form preferred_form = Form::Delta);
+  StreamId get_previous_stream_id() const { return previous_.frame_id.stream_id; }
+
+ private:
+  DecodedUnits previous_;
+};
+
+// Returns segment as the archive stores it: in delta form wherever possible, except for the first
+// frame after off-air ones, so that the on-air part decodes alone.
+Segment select_stored_forms(Segment segment);
+
+}  // namespace voxcast

@@ -1,0 +1,176 @@
+#include "archive/replication/candidate_selector.h"
+
+#include <algorithm>
+
+#include <fmt/core.h>
+
+#include "archive/archive_fields.h"
+#include "archive/archive_routes.h"
+#include "archive/segment_merger.h"
+
+namespace voxcast {
+namespace {
+
+// Longer than a commit normally takes, so that only one holder does the writes.
+constexpr Duration turn_duration = 300ms;
+// For the survey of an incomplete interval. It spans two TCP retransmissions.
+constexpr Duration survey_timeout = 800ms;
+// A spool's segment has both forms, and shares the venue's uplink with the show.
+constexpr Duration spool_read_timeout = 20s;
+// Outlasts the reboot of an encoder's machine or an outage of its network.
+constexpr Duration max_source_wait = 10min;
+
+}  // namespace
+
+void CandidateSelector::set_membership(const Membership& membership) {
+  for (const StageRecord& stage : membership.stages)
+    frame_rates_hz_[stage.name] = stage.frame_rate_hz;
+}
+
+Task<Duration> CandidateSelector::compute_commit_delay(SegmentKey key) {
+  const Survey survey = co_await survey_nodes(key, {}, holder_quorum);
+  const bool is_complete = std::ranges::any_of(survey.offers, [&](const Offer& offer) {
+    return offer.summary.is_complete(get_frame_interval(key.stage));
+  });
+  const auto own_offer = std::ranges::find(survey.offers, peers_.get_own_name(),
+                                           [](const Offer& offer) { return offer.node.name; });
+  co_return (own_offer - survey.offers.begin()) *
+      (is_complete ? turn_duration : turn_duration + survey_timeout);
+}
+
+Task<Result<SegmentId>> CandidateSelector::select_segment(SegmentKey key) {
+  const Duration frame_interval = get_frame_interval(key.stage);
+  Survey survey;
+  for (const bool asks_all_nodes : {false, true}) {
+    if (asks_all_nodes) {
+      survey = co_await survey_nodes(key, spools_.get_encoders(), {1, survey_timeout});
+    } else {
+      survey = co_await survey_nodes(key, {}, holder_quorum);
+    }
+    if (survey.holder_answer_count < archive_quorum_size)
+      co_return make_error(ErrorCode::Unavailable, "fewer than two archive nodes answer");
+    std::ranges::stable_sort(survey.offers, std::greater(), [&](const Offer& offer) {
+      return std::tuple(offer.node.role == Role::Archive, offer.summary.is_committed,
+                        get_completeness(offer.summary.record));
+    });
+    if (survey.offers.empty() || survey.offers[0].node.role != Role::Archive) continue;
+    const SegmentSummary& best = survey.offers[0].summary;
+    if (best.is_committed || best.is_complete(frame_interval)) co_return best.record.get_id();
+  }
+  if (survey.silent_source_name && should_wait_for_source(key, survey.offers)) {
+    co_return make_error(ErrorCode::Unavailable,
+                         fmt::format("waiting for {}, which may hold more of interval {}",
+                                     *survey.silent_source_name, key.interval_index));
+  }
+  std::vector<Offer> needed_offers;
+  for (const Offer& offer : survey.offers) {
+    const auto contains_offer = [&](const Offer& other) {
+      return other.summary.contains_recording(offer.summary, frame_interval);
+    };
+    if (std::ranges::none_of(needed_offers, contains_offer)) needed_offers.push_back(offer);
+  }
+  if (needed_offers.size() == 1 && needed_offers[0].node.role == Role::Archive)
+    co_return needed_offers[0].summary.record.get_id();
+  // A spool without further frames still has the key forms that follow another stream's frame.
+  std::erase_if(needed_offers, [](const Offer& offer) { return offer.node.role == Role::Encoder; });
+  std::ranges::copy_if(survey.offers, std::back_inserter(needed_offers),
+                       [](const Offer& offer) { return offer.node.role == Role::Encoder; });
+  co_return co_await merge_offers(key, std::move(needed_offers));
+}
+
+Duration CandidateSelector::get_frame_interval(const StageName& stage) const {
+  const auto rate = frame_rates_hz_.find(stage);
+  return from_seconds(1 /
+                      (rate == frame_rates_hz_.end() ? StageRecord().frame_rate_hz : rate->second));
+}
+
+Task<CandidateSelector::Survey> CandidateSelector::survey_nodes(SegmentKey key,
+                                                                std::vector<NodeRecord> encoders,
+                                                                Quorum quorum) {
+  std::vector<NodeRecord> nodes = peers_.get_holders(key.stage);
+  std::vector<Task<Result<std::string>>> calls;
+  for (const NodeRecord& holder : nodes)
+    calls.push_back(
+        peers_.call_peer(holder, {archive_routes::find_candidate, serialize_fields(key)}));
+  for (const NodeRecord& encoder : encoders) {
+    nodes.push_back(encoder);
+    calls.push_back(
+        spools_.call_spool(encoder, {spool_routes::find_segment, serialize_fields(key)}));
+  }
+  const auto answers = co_await gather_results(timer_, std::move(calls), quorum);
+  Survey survey;
+  for (std::size_t index = 0; index < nodes.size(); ++index) {
+    const NodeRecord& node = nodes[index];
+    const auto summary = parse_fields<std::optional<SegmentSummary>>(answers[index]);
+    if (summary && summary->has_value()) survey.offers.push_back({node, **summary});
+    if (summary && node.role == Role::Archive) ++survey.holder_answer_count;
+    if (!summary && node.role == Role::Encoder && spools_.is_source(node.name, key.stage))
+      survey.silent_source_name = node.name;
+  }
+  co_return survey;
+}
+
+// A silent encoder is not awaited if the others show that it was not the only source of anything.
+bool CandidateSelector::should_wait_for_source(const SegmentKey& key,
+                                               const std::vector<Offer>& offers) {
+  const Duration frame_interval = get_frame_interval(key.stage);
+  SegmentSummary recorded{{key}}, spooled{{key}};
+  for (const auto& [node, summary] : offers)
+    (node.role == Role::Archive ? recorded : spooled).add_recording(summary, frame_interval);
+  const bool was_subscribed = recorded.is_continuous(frame_interval) ||
+                              ((!spooled.record.frames.empty() || spooled.audio_slots != 0) &&
+                               recorded.contains_recording(spooled, frame_interval, 1));
+  const bool has_primary_spool =
+      spooled.is_continuous(frame_interval) &&
+      std::ranges::any_of(spooled.record.frames,
+                          [](const FrameRecord& frame) { return frame.layer_count > 1; });
+  return !was_subscribed && !has_primary_spool && continue_waiting(key);
+}
+
+Task<Result<SegmentId>> CandidateSelector::merge_offers(SegmentKey key, std::vector<Offer> offers) {
+  std::vector<Segment> recordings;
+  for (const Offer& offer : offers) {
+    const Result<std::string> contents = co_await fetch_offer(offer);
+    Result<Segment> segment = contents ? parse_segment(*contents) : contents.error();
+    if (!segment && continue_waiting(key))
+      co_return make_error(ErrorCode::Unavailable, segment.error().message);
+    if (segment && segment->key == key) recordings.push_back(std::move(*segment));
+  }
+  if (recordings.empty()) {
+    co_return make_error(ErrorCode::NotFound,
+                         fmt::format("no node has a recording of interval {}", key.interval_index));
+  }
+  SerializedSegment merged =
+      serialize_segment(merge_segments(recordings, get_frame_interval(key.stage)));
+  // Without a spool's key forms, an inserted frame cuts the delta forms after it off their
+  // reference.
+  const auto& [best_node, best] = offers[0];
+  if (best_node.role == Role::Archive && merged.record.count_layers() < best.record.count_layers())
+    co_return best.record.get_id();
+  const SegmentId id = merged.record.get_id();
+  replica_.add_candidate(std::move(merged));
+  co_return id;
+}
+
+Task<Result<std::string>> CandidateSelector::fetch_offer(const Offer& offer) {
+  const SegmentId id = offer.summary.record.get_id();
+  if (offer.node.role == Role::Encoder) {
+    return spools_.call_spool(
+        offer.node, {spool_routes::read_segment, serialize_fields(id.key), spool_read_timeout});
+  }
+  return peers_.call_peer(offer.node, {archive_routes::read_segment, serialize_fields(id),
+                                       archive_routes::transfer_timeout});
+}
+
+// Returns false from max_source_wait after the first call for key.
+bool CandidateSelector::continue_waiting(const SegmentKey& key) {
+  const auto [entry, is_new] = has_wait_expired_.emplace(key, false);
+  if (is_new) {
+    timer_.start_timer(max_source_wait, [this, key](TimePoint, const Error&) {
+      if (has_wait_expired_.contains(key)) has_wait_expired_[key] = true;
+    });
+  }
+  return !entry->second;
+}
+
+}  // namespace voxcast

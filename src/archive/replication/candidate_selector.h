@@ -1,0 +1,51 @@
+#pragma once
+
+#include "archive/replication/segment_replica.h"
+#include "archive/spool/spool_client.h"
+
+namespace voxcast {
+
+// Chooses the segment to commit for an interval. A report is final, so unless a holder's candidate
+// is complete, it asks every holder and spool, and merges what they hold.
+class CandidateSelector {
+ public:
+  CandidateSelector(SegmentReplica& replica, ArchivePeers& peers, SpoolClient& spools,
+                    TaskTimer& timer)
+      : replica_(replica), peers_(peers), spools_(spools), timer_(timer) {}
+
+  void set_membership(const Membership& membership);
+
+  // Returns how long this node should leave the commit to the holders that rank before it.
+  Task<Duration> compute_commit_delay(SegmentKey key);
+  // A merged segment becomes this node's candidate. Fails with Unavailable while an encoder that
+  // may hold missing frames does not answer, and with NotFound if no node has a recording.
+  Task<Result<SegmentId>> select_segment(SegmentKey key);
+  void handle_report(const SegmentKey& key) { has_wait_expired_.erase(key); }
+
+ private:
+  struct Offer {
+    NodeRecord node;
+    SegmentSummary summary;
+  };
+  struct Survey {
+    std::vector<Offer> offers;  // The holders' in rank order, then the spools'.
+    std::size_t holder_answer_count = 0;
+    std::optional<NodeName> silent_source_name;
+  };
+
+  Duration get_frame_interval(const StageName& stage) const;
+  Task<Survey> survey_nodes(SegmentKey key, std::vector<NodeRecord> encoders, Quorum quorum);
+  bool should_wait_for_source(const SegmentKey& key, const std::vector<Offer>& offers);
+  Task<Result<SegmentId>> merge_offers(SegmentKey key, std::vector<Offer> offers);
+  Task<Result<std::string>> fetch_offer(const Offer& offer);
+  bool continue_waiting(const SegmentKey& key);
+
+  SegmentReplica& replica_;
+  ArchivePeers& peers_;
+  SpoolClient& spools_;
+  TaskTimer& timer_;
+  std::map<StageName, double> frame_rates_hz_;
+  std::map<SegmentKey, bool> has_wait_expired_;  // For the intervals that have waited for a node.
+};
+
+}  // namespace voxcast

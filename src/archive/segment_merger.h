@@ -1,0 +1,15 @@
+#pragma once
+
+#include <span>
+
+#include "archive/segment.h"
+
+namespace voxcast {
+
+// Combines recordings of one interval, at least one, into a segment in stored form. Each capture is
+// taken whole from the recording in which the most of its layers decode, so the layers and
+// references of two streams never mix. A tie keeps the stream, and then prefers that of the
+// earliest recording. List the spools last.
+Segment merge_segments(std::span<const Segment> recordings, Duration frame_interval);
+
+}  // namespace voxcast

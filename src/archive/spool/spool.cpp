@@ -1,0 +1,254 @@
+#include "archive/spool/spool.h"
+
+#include <algorithm>
+
+#include <fmt/core.h>
+
+#include "archive/archive_fields.h"
+#include "archive/storage/archive_names.h"
+#include "cluster/http_call.h"
+
+namespace voxcast {
+namespace {
+
+constexpr const char* spool_directory = "spool";
+constexpr Duration update_interval = 100ms;
+// From a cut. The archive normally reports within a third of this.
+constexpr Duration write_delay = 800ms;
+constexpr Duration write_retry_interval = 1s;
+// From a cut or the previous claim. Longer than a commit with an unresponsive node.
+constexpr Duration claim_delay = 2s;
+// Each archive node claims once a second, so backfill takes about 30 MB/s of the venue's uplink.
+constexpr std::size_t max_claim_size = 8 << 20;
+constexpr std::size_t max_claim_count = 8;
+
+std::string get_spool_path(const SegmentKey& key) {
+  return fmt::format("{}/{}.{}", spool_directory, encode_stage_name(key.stage),
+                     format_interval_index(key.interval_index));
+}
+
+std::optional<SegmentKey> parse_spool_name(std::string_view name) {
+  const std::size_t dot_index = name.find('.');
+  const auto stage = decode_stage_name(name.substr(0, dot_index));
+  const auto index = parse_name_number(name.substr(dot_index + 1));
+  if (!stage || !index || *index >= max_interval_index) return std::nullopt;
+  return SegmentKey{*stage, *index};
+}
+
+std::size_t count_payload_bytes(const Segment& segment) {
+  std::size_t size = segment.audio_packets.size() * max_audio_payload_size;
+  for (const ArchivedFrame& frame : segment.frames) {
+    for (const SharedLayer& layer : frame) {
+      for (const EncodedSlice& slice : layer->slices) {
+        for (const Form form : all_forms) size += slice.get_payload(form).size();
+      }
+    }
+  }
+  return size;
+}
+
+Error make_absent_error(const SegmentKey& key) {
+  return make_error(ErrorCode::NotFound, get_spool_path(key) + " is not in the spool");
+}
+
+}  // namespace
+
+Spool::Spool(Disk& disk, const SpoolOptions& options) : disk_(disk), options_(options) {
+  tasks_.start_task(load_entries(), [this](const Status& status) {
+    is_loaded_ = true;
+    status_.write_status = status;
+  });
+}
+
+void Spool::record_media(TimePoint now, RecordedMedia media) {
+  cluster_time_offset_ = media.publish_time.time_since_epoch() - now.time_since_epoch();
+  next_update_time_ = std::min(next_update_time_, now + update_interval);
+  SegmentCutter& cutter = cutters_.try_emplace(media.stage, media.stage).first->second;
+  if (const SharedLayer* layer = std::get_if<SharedLayer>(&media.content)) {
+    cutter.add_layer(*layer);
+    if (!media.is_on_air) cutter.mark_off_air((*layer)->frame_id.capture_time);
+  } else {
+    const AudioPacket& packet = std::get<AudioPacket>(media.content);
+    cutter.add_audio(packet);
+    if (!media.is_on_air) cutter.mark_off_air(packet.capture_time);
+  }
+}
+
+void Spool::handle_request(TimePoint now, HttpRequest request, HttpResponder responder) {
+  tasks_.start_task(serve_request(now, std::move(request)),
+                    [responder = std::move(responder)](Result<std::string> body) {
+                      responder(make_http_response(std::move(body), "application/octet-stream"));
+                    });
+}
+
+void Spool::start_flush(TimePoint now) {
+  for (auto& [stage, cutter] : cutters_) cut_segments(now, cutter, max_interval_index);
+  start_writes(no_timeout);
+}
+
+SpoolStatus Spool::get_status() const {
+  SpoolStatus status = status_;
+  status.segment_count = entries_.size();
+  return status;
+}
+
+void Spool::handle_timeout(TimePoint now) {
+  if (now < next_update_time_) return;
+  next_update_time_ = now + update_interval;
+  const ClusterTime cut_time(now.time_since_epoch() + cluster_time_offset_ - segment_cut_delay);
+  if (cut_time >= get_interval_start(1)) {
+    for (auto& [stage, cutter] : cutters_)
+      cut_segments(now, cutter, get_interval_index(cut_time) - 1);
+  }
+  // Each attempt on a full disk costs the serialization of a segment.
+  if (!status_.write_status && now < last_write_time_ + write_retry_interval) return;
+  last_write_time_ = now;
+  start_writes(now);
+}
+
+void Spool::cut_segments(TimePoint now, SegmentCutter& cutter, IntervalIndex last_index) {
+  for (const Segment& segment : cutter.cut_segments_with_both_forms(last_index)) {
+    entries_.try_emplace(segment.key,
+                         Entry{segment, summarize_segment(segment), count_payload_bytes(segment),
+                               now + write_delay, now + claim_delay});
+    enforce_limits(segment.key.stage);
+  }
+}
+
+void Spool::enforce_limits(const StageName& stage) {
+  const std::size_t initial_count = entries_.size();
+  auto oldest = entries_.lower_bound({stage, 0});
+  for (auto count = std::distance(oldest, entries_.upper_bound({stage, max_interval_index}));
+       count * segment_duration > options_.max_duration; --count) {
+    oldest = remove_entry(oldest);
+  }
+  std::size_t memory_size = 0;
+  for (const auto& [key, entry] : entries_) memory_size += entry.segment ? entry.size : 0;
+  while (memory_size > options_.max_memory_size && oldest != entries_.end()) {
+    const bool is_in_memory = oldest->second.segment.has_value();
+    if (is_in_memory) memory_size -= oldest->second.size;
+    oldest = is_in_memory ? remove_entry(oldest) : std::next(oldest);
+  }
+  status_.dropped_segment_count += initial_count - entries_.size();
+}
+
+// A file that survives its removal is loaded by the next run, and released again.
+Spool::EntryMap::iterator Spool::remove_entry(EntryMap::iterator entry) {
+  if (!entry->second.segment)
+    disk_.remove_file(get_spool_path(entry->first), [](TimePoint, const Status&) {});
+  write_queue_.erase(entry->first);
+  return entries_.erase(entry);
+}
+
+// The least recently claimed come first, so an interval that cannot be committed blocks no other.
+SpoolClaim Spool::claim_segments(TimePoint now) {
+  std::set<StageName> stages;
+  for (const auto& [stage, cutter] : cutters_) {
+    if (cutter.get_first_open_interval()) stages.insert(stage);
+  }
+  std::multimap<TimePoint, SegmentKey> due_keys;
+  for (const auto& [key, entry] : entries_) {
+    stages.insert(key.stage);
+    if (entry.claim_time <= now) due_keys.emplace(entry.claim_time, key);
+  }
+  SpoolClaim claim{.stages = {stages.begin(), stages.end()}};
+  std::size_t size = 0;
+  for (const auto& [time, key] : due_keys) {
+    if (size >= max_claim_size || claim.keys.size() == max_claim_count) break;
+    claim.keys.push_back(key);
+    size += entries_[key].size;
+    entries_[key].claim_time = now + claim_delay;
+  }
+  return claim;
+}
+
+Task<Status> Spool::load_entries() {
+  Completion<Result<std::vector<std::string>>> completion;
+  disk_.list_directory(spool_directory, completion.make_callback());
+  const Result<std::vector<std::string>> names = co_await completion;
+  VOXCAST_CO_RETURN_IF_ERROR(names);
+  for (const std::string& name : *names) {
+    if (const auto key = parse_spool_name(name)) entries_.try_emplace(*key);
+  }
+  co_return Status();
+}
+
+// Writes each stage's segments, from the first whose write_time is at most max_write_time.
+void Spool::start_writes(TimePoint max_write_time) {
+  const StageName* overdue_stage = nullptr;
+  for (const auto& [key, entry] : entries_) {
+    if (!entry.segment || entry.write_time <= max_write_time) overdue_stage = &key.stage;
+    if (entry.segment && overdue_stage != nullptr && *overdue_stage == key.stage)
+      write_queue_.insert(key);
+  }
+  if (write_queue_.empty() || std::exchange(is_writing_, true)) return;
+  tasks_.start_task(write_segments(), [this](const Status&) { is_writing_ = false; });
+}
+
+Task<Status> Spool::write_segments() {
+  while (!write_queue_.empty()) {
+    const SegmentKey key = *write_queue_.begin();
+    Completion<Status> completion;
+    disk_.write_file(
+        get_spool_path(key),
+        std::make_shared<std::string>(serialize_segment(*entries_[key].segment).contents),
+        completion.make_callback());
+    status_.write_status = co_await completion;
+    VOXCAST_CO_RETURN_IF_ERROR(status_.write_status);
+    const auto [entry, was_removed] = entries_.try_emplace(key);
+    entry->second.segment.reset();
+    write_queue_.erase(key);
+    if (was_removed) remove_entry(entry);
+  }
+  co_return Status();
+}
+
+Task<Result<std::string>> Spool::serve_request(TimePoint now, HttpRequest request) {
+  if (request.peer_role != Role::Archive)
+    co_return make_error(ErrorCode::PermissionDenied, request.target + " requires role archive");
+  if (request.target == spool_routes::claim_segments)
+    co_return serialize_fields(claim_segments(now));
+  const Result<SegmentKey> key = parse_fields<SegmentKey>(request.body);
+  VOXCAST_CO_RETURN_IF_ERROR(key);
+  // The caller may have cut the interval a moment before this node would.
+  if (cutters_.contains(key->stage))
+    cut_segments(now, cutters_.at(key->stage), key->interval_index);
+
+  if (request.target == spool_routes::read_segment) co_return co_await read_segment(*key);
+  if (request.target == spool_routes::release_segment) {
+    if (entries_.contains(*key)) remove_entry(entries_.find(*key));
+    if (entries_.empty()) status_.write_status = {};
+    co_return std::string();
+  }
+  if (request.target != spool_routes::find_segment)
+    co_return make_error(ErrorCode::NotFound, "unknown target " + request.target);
+  if (!is_loaded_) co_return make_error(ErrorCode::Unavailable, "the spool is listing its files");
+  if (entries_.contains(*key) && !entries_[*key].summary) {
+    const Result<std::string> contents = co_await read_segment(*key);
+    if (entries_.contains(*key)) VOXCAST_CO_RETURN_IF_ERROR(contents);
+  }
+  co_return serialize_fields(entries_.contains(*key) ? entries_[*key].summary : std::nullopt);
+}
+
+// Completes the entry of an earlier run's file, and removes that of a damaged file.
+Task<Result<std::string>> Spool::read_segment(SegmentKey key) {
+  if (!entries_.contains(key)) co_return make_absent_error(key);
+  if (const auto& segment = entries_[key].segment) co_return serialize_segment(*segment).contents;
+  Completion<Result<SharedContents>> completion;
+  disk_.read_file(get_spool_path(key), completion.make_callback());
+  const Result<SharedContents> contents = co_await completion;
+  if (!contents && contents.error().code != ErrorCode::NotFound) co_return contents.error();
+  const auto entry = entries_.find(key);
+  if (entry == entries_.end()) co_return make_absent_error(key);
+  const Result<Segment> segment = contents ? parse_segment(**contents) : contents.error();
+  if (!segment || segment->key != key) {
+    ++status_.dropped_segment_count;
+    remove_entry(entry);
+    co_return make_absent_error(key);
+  }
+  entry->second.summary = summarize_segment(*segment);
+  entry->second.size = (*contents)->size();
+  co_return **contents;
+}
+
+}  // namespace voxcast

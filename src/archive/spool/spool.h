@@ -1,0 +1,77 @@
+#pragma once
+
+#include "archive/disk.h"
+#include "archive/segment_cutter.h"
+#include "archive/segment_summary.h"
+#include "archive/spool/spool_routes.h"
+#include "backbone/media_recorder.h"
+#include "core/state_machine.h"
+#include "core/task.h"
+#include "transport/http.h"
+
+namespace voxcast {
+
+struct SpoolOptions {
+  Duration max_duration = 15min;            // For each stage.
+  std::size_t max_memory_size = 512 << 20;  // Of the segments that the disk has not taken.
+};
+
+struct SpoolStatus {
+  std::size_t segment_count = 0;
+  std::uint64_t dropped_segment_count = 0;  // Over a limit of SpoolOptions, or damaged.
+  Status write_status;
+};
+
+// Keeps each second that an encoder node has published, in both forms, until the archive has
+// reported it. That normally happens while the segment is still in memory; once one is overdue, the
+// stage's segments go to the disk. Over a limit, the oldest is dropped.
+class Spool : public MediaRecorder, public StateMachine {
+ public:
+  Spool(Disk& disk, const SpoolOptions& options);
+
+  void record_media(TimePoint now, RecordedMedia media) override;
+  // The HttpHandler for spool_routes::prefix.
+  void handle_request(TimePoint now, HttpRequest request, HttpResponder responder);
+  // For a node that stops: cuts and writes all that it holds.
+  void start_flush(TimePoint now);
+  bool is_writing() const { return is_writing_; }
+  SpoolStatus get_status() const;
+
+  void handle_timeout(TimePoint now) override;
+  TimePoint get_next_timeout() const override { return next_update_time_; }
+
+ private:
+  struct Entry {
+    std::optional<Segment> segment;         // Until it is on the disk.
+    std::optional<SegmentSummary> summary;  // Absent for a file of an earlier run.
+    std::size_t size = 0;                   // 0 for such a file.
+    TimePoint write_time;
+    TimePoint claim_time = TimePoint::min();  // From which it may be claimed.
+  };
+  using EntryMap = std::map<SegmentKey, Entry>;
+
+  void cut_segments(TimePoint now, SegmentCutter& cutter, IntervalIndex last_index);
+  void enforce_limits(const StageName& stage);
+  EntryMap::iterator remove_entry(EntryMap::iterator entry);
+  SpoolClaim claim_segments(TimePoint now);
+  Task<Status> load_entries();
+  void start_writes(TimePoint max_write_time);
+  Task<Status> write_segments();
+  Task<Result<std::string>> serve_request(TimePoint now, HttpRequest request);
+  Task<Result<std::string>> read_segment(SegmentKey key);
+
+  Disk& disk_;
+  SpoolOptions options_;
+  std::map<StageName, SegmentCutter> cutters_;
+  EntryMap entries_;
+  std::set<SegmentKey> write_queue_;  // Keys of entries_ that are in memory.
+  Duration cluster_time_offset_{};    // The cluster time minus the local time.
+  TimePoint next_update_time_ = no_timeout;
+  TimePoint last_write_time_ = TimePoint::min();
+  bool is_loaded_ = false;
+  bool is_writing_ = false;
+  SpoolStatus status_;  // Without segment_count.
+  TaskGroup tasks_;
+};
+
+}  // namespace voxcast

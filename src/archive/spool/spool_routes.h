@@ -1,0 +1,26 @@
+#pragma once
+
+#include "archive/segment_record.h"
+
+// The HTTPS interface of an encoder node's spool, for archive nodes. Each comment gives the request
+// and the response body.
+namespace voxcast {
+
+// Intervals that the caller should commit, or release if they are already reported.
+struct SpoolClaim {
+  std::vector<SegmentKey> keys;
+  std::vector<StageName> stages;  // Every stage of which the spool holds or records anything.
+  static auto get_fields(auto& self) { return std::tie(self.keys, self.stages); }
+};
+
+namespace spool_routes {
+
+inline constexpr const char* prefix = "/spool/";
+inline constexpr const char* claim_segments = "/spool/claim";  // Nothing -> SpoolClaim.
+inline constexpr const char* find_segment =
+    "/spool/find";  // SegmentKey -> optional SegmentSummary.
+inline constexpr const char* read_segment = "/spool/read";        // SegmentKey -> the segment file.
+inline constexpr const char* release_segment = "/spool/release";  // SegmentKey -> nothing.
+
+}  // namespace spool_routes
+}  // namespace voxcast

@@ -1,0 +1,31 @@
+#pragma once
+
+#include <variant>
+
+#include "codec/encoded_frame.h"
+#include "core/audio_packet.h"
+#include "protocol/node_messages.h"
+
+namespace voxcast {
+
+// Whether the audience receives a capture while the stage has this state.
+inline bool is_capture_on_air(const StageStateVersion& state, ClusterTime capture_time) {
+  return state.state == StageState::Live && capture_time >= state.change_time;
+}
+
+struct RecordedMedia {
+  StageName stage;
+  ClusterTime publish_time;
+  bool is_on_air = true;
+  std::variant<SharedLayer, AudioPacket> content;
+};
+
+// Receives all that an encoder node publishes. A call must not block.
+class MediaRecorder {
+ public:
+  virtual ~MediaRecorder() = default;
+  // now is media.publish_time on this machine's clock.
+  virtual void record_media(TimePoint now, RecordedMedia media) = 0;
+};
+
+}  // namespace voxcast

@@ -1,0 +1,216 @@
+#include "archive/spool/spool.h"
+
+#include "archive/archive_fields.h"
+#include "archive/archive_routes.h"
+#include "archive/virtual_archive.h"
+
+namespace voxcast::testing_services {
+namespace {
+
+// A VirtualArchive whose stage has a primary encoder, and a standby that encodes the base layer.
+class SpoolTest : public testing::Test, protected VirtualArchive {
+ protected:
+  struct Encoder {
+    NodeName name;
+    StreamId stream_id;
+    int layer_count;
+    MemoryDisk disk;
+    std::optional<Spool> spool;
+  };
+
+  void SetUp() override {
+    for (Encoder* encoder : {&primary, &standby}) {
+      membership.nodes.push_back(
+          {.name = encoder->name, .role = Role::Encoder, .address = {encoder->name}});
+      start_encoder(*encoder);
+    }
+    broadcast_membership();
+    follow_reports();
+    capture_frames();
+  }
+
+  void start_encoder(Encoder& encoder, const SpoolOptions& options = {}) {
+    stop_encoder(encoder);
+    clock.machines.push_back(&encoder.spool.emplace(encoder.disk, options));
+    servers[encoder.name] = std::bind_front(&Spool::handle_request, &*encoder.spool);
+  }
+
+  void stop_encoder(Encoder& encoder) {
+    if (!encoder.spool) return;
+    servers.erase(encoder.name);
+    std::erase(clock.machines, &*encoder.spool);
+    encoder.spool.reset();
+    ++encoder.disk.power_loss_count;
+  }
+
+  void capture_frames() {
+    if (!is_capturing_) return;
+    const ClusterTime time = get_cluster_time();
+    for (Encoder* encoder : {&primary, &standby}) {
+      if (!encoder->spool) continue;
+      for (int index = 0; index < encoder->layer_count; ++index) {
+        encoder->spool->record_media(
+            clock.now,
+            {stage, time, true, make_archive_test_layer(time, index, encoder->stream_id)});
+      }
+      for (const AudioPacket& packet : make_test_audio(time))
+        encoder->spool->record_media(clock.now, {stage, time, true, packet});
+    }
+    clock.run_after(test_frame_interval, [this] { capture_frames(); });
+  }
+
+  // Records to the end of the current interval.
+  void end_capture() {
+    record_for(segment_duration - clock.now.time_since_epoch() % segment_duration - 1ms);
+    is_capturing_ = false;
+    record_for(1ms);
+  }
+
+  void stop_archive() {
+    for (Node& node : nodes) stop_node(node);
+  }
+  void start_archive() {
+    for (Node& node : nodes) start_node(node);
+  }
+
+  // Counts the reports that are bit-identical to an uninterrupted recording.
+  std::size_t count_complete_reports() const {
+    return std::ranges::count_if(reports, [](const SegmentRecord& report) {
+      return report == serialize_segment(cut_test_segments(report.key)[0]).record;
+    });
+  }
+
+  void expect_empty_spools() {
+    for (const Encoder* encoder : {&primary, &standby}) {
+      EXPECT_EQ(encoder->spool->get_status().segment_count, 0U) << encoder->name;
+      EXPECT_TRUE(encoder->disk.files.empty()) << encoder->name;
+    }
+  }
+
+  Encoder primary{"primary", 1, 3, MemoryDisk(clock)};
+  Encoder standby{"standby", 2, 1, MemoryDisk(clock)};
+
+ private:
+  bool is_capturing_ = true;
+};
+
+TEST_F(SpoolTest, WritesNothingWhileTheArchiveReports) {
+  record_for(10s);
+  end_capture();
+  clock.advance_by(1s);
+  EXPECT_EQ(count_complete_reports(), recorded_count);
+  EXPECT_TRUE(primary.disk.written_paths.empty());
+  expect_empty_spools();
+}
+
+TEST_F(SpoolTest, SlowTenMinutesWithoutArchiveNodesAreBackfilled) {
+  record_for(2300ms);
+  stop_archive();
+  record_for(10min);
+  start_archive();
+  record_for(90s);
+  end_capture();
+  clock.advance_by(2s);
+  EXPECT_EQ(count_complete_reports(), recorded_count);
+  expect_empty_spools();
+}
+
+TEST_F(SpoolTest, BackfillsAfterEveryArchiveDiskWasFull) {
+  for (Node& node : nodes) node.disk.is_full = true;
+  record_for(80s);
+  for (Node& node : nodes) node.disk.is_full = false;
+  end_capture();
+  clock.advance_by(20s);
+  EXPECT_EQ(count_complete_reports(), recorded_count);
+  expect_empty_spools();
+}
+
+TEST_F(SpoolTest, WaitsForARebootingPrimaryInsteadOfCommittingTheStandbysBaseLayer) {
+  stop_archive();
+  record_for(5s);
+  end_capture();
+  clock.advance_by(1s);
+  stop_encoder(primary);
+  start_archive();
+  clock.advance_by(20s);
+  EXPECT_TRUE(reports.empty());
+  start_encoder(primary);
+  clock.advance_by(6s);
+  EXPECT_EQ(count_complete_reports(), recorded_count);
+  expect_empty_spools();
+}
+
+TEST_F(SpoolTest, SlowLossOfThePrimaryCommitsTheStandbysFramesInTheEnd) {
+  stop_archive();
+  end_capture();
+  stop_encoder(primary);
+  start_archive();
+  clock.advance_by(10min + 20s);
+  ASSERT_EQ(reports.size(), 1U);
+  EXPECT_EQ(reports[0].frames.size(), 10U);
+}
+
+TEST_F(SpoolTest, DropsTheOldestSegmentsOverItsDuration) {
+  for (Encoder* encoder : {&primary, &standby}) start_encoder(*encoder, {.max_duration = 10s});
+  stop_archive();
+  record_for(14s);
+  end_capture();
+  clock.advance_by(1s);
+  EXPECT_EQ(primary.disk.files.size(), 10U);
+  EXPECT_EQ(primary.spool->get_status().dropped_segment_count, 5U);
+  start_archive();
+  clock.advance_by(6s);
+  EXPECT_EQ(count_complete_reports(), 10U);
+  EXPECT_EQ(list_segments()->at(0).key.interval_index, 5U);
+}
+
+TEST_F(SpoolTest, KeepsSegmentsInBoundedMemoryWhileItsDiskFails) {
+  for (Encoder* encoder : {&primary, &standby})
+    start_encoder(*encoder, {.max_memory_size = 90'000});
+  primary.disk.is_full = standby.disk.is_stalled = true;
+  stop_archive();
+  record_for(19s);
+  end_capture();
+  clock.advance_by(1s);
+  EXPECT_FALSE(primary.spool->get_status().write_status);
+  EXPECT_EQ(primary.spool->get_status().dropped_segment_count, 15U);
+  start_archive();
+  clock.advance_by(6s);
+  EXPECT_EQ(count_complete_reports(), 5U);
+  standby.disk.is_stalled = false;
+  clock.advance_by(3s);
+  expect_empty_spools();
+}
+
+TEST_F(SpoolTest, ADamagedFileCostsOnlyTheFineLayersOfItsInterval) {
+  stop_archive();
+  record_for(5s);
+  end_capture();
+  SharedContents& contents = primary.disk.files.begin()->second;
+  contents = std::make_shared<std::string>(contents->substr(1));
+  start_archive();
+  clock.advance_by(10s);
+  EXPECT_EQ(reports.size(), recorded_count);
+  EXPECT_EQ(count_complete_reports(), recorded_count - 1);
+  expect_empty_spools();
+}
+
+TEST_F(SpoolTest, DoesNotBackfillADeletedShow) {
+  record_for(1500ms);
+  stop_archive();
+  record_for(5s);
+  end_capture();
+  clock.advance_by(1s);
+  for (Encoder* encoder : {&primary, &standby}) stop_encoder(*encoder);
+  start_archive();
+  ASSERT_EQ(request_status(Role::Operator, archive_routes::delete_show,
+                           serialize_fields(Show{stage, 0, 9})),
+            200);
+  for (Encoder* encoder : {&primary, &standby}) start_encoder(*encoder);
+  clock.advance_by(8s);
+  EXPECT_EQ(reports.size(), 1U);
+  expect_empty_spools();
+}
+
+}  // namespace
+}  // namespace voxcast::testing_services

@@ -1,0 +1,121 @@
+"""Outages of the archive, gaps, separate shows and exports."""
+
+import json
+import os
+import signal
+import time
+import wave
+
+import pytest
+
+from conftest import manage_cluster
+from local_cluster import read_json_lines, wait_until
+
+ARCHIVE_NAMES = ["archive-1", "archive-2", "archive-3"]
+
+
+@pytest.fixture(scope="module")
+def cluster(tmp_path_factory):
+    yield from manage_cluster(tmp_path_factory.mktemp("cluster"), ["--rigs", 1, "--points", 5000, "--relays", 1])
+
+
+def get_cluster_second(cluster):
+    return int(wait_until(lambda: cluster.get_node("encoder-1").get("cluster_time_seconds")))
+
+
+def select_seconds(first_second, duration_s):
+    return ["--stage", "main", "--at", first_second * 10**6, "--duration", duration_s]
+
+
+def list_capture_times(cluster, selection):
+    output = cluster.run_command("replay", "frames", *selection, "--json", check=False).stdout
+    return [frame["capture_time_us"] for frame in read_json_lines(output)]
+
+
+def wait_for_second(cluster, second):
+    wait_until(lambda: list_capture_times(cluster, select_seconds(second, 1)), timeout_s=30)
+
+
+def pause_nodes(cluster, names, duration_s):
+    """Returns the seconds from before the pause until after it, once the last is reported."""
+    process_ids = [cluster.get_process_id(name) for name in names]
+    first_second = get_cluster_second(cluster)
+    wait_for_second(cluster, first_second)
+    for process_id in process_ids:
+        os.killpg(process_id, signal.SIGSTOP)
+    time.sleep(duration_s)
+    for process_id in process_ids:
+        os.killpg(process_id, signal.SIGCONT)
+    last_second = get_cluster_second(cluster) + 2
+    wait_for_second(cluster, last_second)
+    return range(first_second, last_second + 1)
+
+
+def run_replay(cluster, *arguments):
+    return json.loads(cluster.run_command("replay", *arguments, "--json").stdout)
+
+
+def test_backfills_a_pause_of_every_archive_node(cluster):
+    for second in pause_nodes(cluster, ARCHIVE_NAMES, 5):
+        wait_for_second(cluster, second)
+    wait_until(lambda: not list(cluster.directory.glob("data/encoder-*/spool/*")))
+
+
+def test_verify_repairs_a_damaged_copy(cluster):
+    second = get_cluster_second(cluster)
+    [commit_path] = wait_until(lambda: list(cluster.directory.glob(f"data/archive-2/*/*/*{second}.commit")))
+    wait_for_second(cluster, second)
+    selection = select_seconds(second, 1)
+    wait_until(lambda: run_replay(cluster, "verify", *selection)["under_replicated_segment_count"] == 0)
+    for path in commit_path.parent.glob(f"*{second}.*.vxs"):
+        path.write_bytes(b"damaged")
+    assert run_replay(cluster, "verify", *selection)["under_replicated_segment_count"] == 1
+    assert run_replay(cluster, "verify", *selection)["under_replicated_segment_count"] == 0
+
+
+def test_exports_sound_and_refuses_unknown_extensions(cluster, tmp_path):
+    second = get_cluster_second(cluster)
+    wait_for_second(cluster, second)
+    run_replay(cluster, "export", *select_seconds(second, 1), "-o", tmp_path / "sound.WAV")
+    with wave.open(str(tmp_path / "sound.WAV")) as sound:
+        assert (sound.getnchannels(), sound.getframerate(), sound.getnframes()) == (2, 48000, 48000)
+        assert max(memoryview(sound.readframes(48000)).cast("h")) > 1000
+    result = cluster.run_command("replay", "export", "-o", tmp_path / "show.mp4", check=False)
+    assert result.returncode != 0 and "unknown extension" in result.stderr
+    assert os.listdir(tmp_path) == ["sound.WAV"]
+
+
+@pytest.mark.parametrize("output_name", ["frames", "show.vxc", "sound.wav"])
+def test_an_interrupted_export_leaves_nothing(cluster, tmp_path, output_name):
+    # While one segment is unreadable, the export keeps retrying with its output open.
+    wait_for_second(cluster, get_cluster_second(cluster) - 1)
+    second = list_capture_times(cluster, [])[-1] // 10**6
+    wait_until(lambda: len(list(cluster.directory.glob(f"data/archive-*/*/*/*{second}.commit"))) == 3)
+    contents = {path: path.read_bytes() for path in cluster.directory.glob(f"data/archive-*/*/*/*{second}.*.vxs")}
+    try:
+        for path in contents:
+            path.write_bytes(b"damaged")
+        export = cluster.start_command("replay", "export", "-o", tmp_path / output_name)
+        wait_until(lambda: os.listdir(tmp_path))
+        export.send_signal(signal.SIGINT)
+    finally:
+        for path, original_contents in contents.items():
+            path.write_bytes(original_contents)
+    assert export.wait(30) != 0
+    assert os.listdir(tmp_path) == []
+
+
+def test_every_command_reports_a_gap(cluster, tmp_path):
+    rig_names = [node["name"] for node in cluster.get_status()["nodes"] if node["role"] == "rig"]
+    seconds = pause_nodes(cluster, rig_names, 2.5)
+    selection = select_seconds(seconds.start, len(seconds))
+    result = cluster.run_command("replay", "export", *selection, "-o", tmp_path / "show.vxc", check=False)
+    assert result.returncode == 1 and "s missing" in result.stderr
+    assert os.listdir(tmp_path) == []
+
+    summary = run_replay(cluster, "export", *selection, "--allow-gaps", "-o", tmp_path / "show.vxc")
+    assert summary["gaps"] and summary["missing_frame_count"] >= 70
+    verification = run_replay(cluster, "verify", *selection)
+    assert all(verification[key] == summary[key] for key in ["gaps", "missing_frame_count"])
+    assert summary["gaps"][0] in run_replay(cluster, "list")["shows"][-1]["gaps"]
+    wait_until(lambda: "s missing" in cluster.run_command("status").stdout)
