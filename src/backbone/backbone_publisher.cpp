@@ -62,6 +62,12 @@ void BackbonePublisher::set_cluster_load(const StageName& name,
   if (!std::exchange(stage.cluster_load, load) && load) update_subscriptions(stage);
 }
 
+void BackbonePublisher::set_offers_all_layers(const StageName& name, bool offers_all_layers) {
+  Stage& stage = stages_.at(name);
+  if (std::exchange(stage.offers_all_layers, offers_all_layers) != offers_all_layers)
+    update_subscriptions(stage);
+}
+
 void BackbonePublisher::publish_layer(TimePoint now, ClusterTime cluster_now, const StageName& name,
                                       SharedLayer layer) {
   if (layer->layer_index >= layer_limit_) return;
@@ -251,7 +257,11 @@ void BackbonePublisher::update_subscription(const Stage& stage, Subscription& su
         make_media_sender(transport_, subscription.connection, stage.store,
                           {.mode = SenderMode::Backbone, .transport_kind = subscription.peer.kind});
   }
-  subscription.sender->set_layer_limit(subscription.get_layer_count());
+  const bool gets_all_layers = stage.offers_all_layers && subscription.peer.role == Role::Relay &&
+                               subscription.request.fallback_priority == 0;
+  subscription.sender->set_layer_limit(
+      gets_all_layers ? std::clamp<int>(subscription.request.layer_limit, 1, max_layer_count)
+                      : subscription.get_layer_count());
   subscription.sender->set_earliest_capture_time(get_earliest_capture_time(
       stage.state, subscription.peer.role, subscription.request.stage_state));
 }

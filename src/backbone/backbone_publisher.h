@@ -39,6 +39,9 @@ class BackbonePublisher : public StateMachine {
   void merge_stage_state(const StageName& name, const StageStateVersion& state);
   void set_source_state(const StageName& name, SourceState source_state);
   void set_cluster_load(const StageName& name, const std::optional<AdmissionLoad>& load);
+  // While true, a relay of the tree that subscribes to the base layer gets all layers up to its
+  // layer_limit, so that it holds whole frames when it fails over to this node.
+  void set_offers_all_layers(const StageName& name, bool offers_all_layers);
   void publish_layer(TimePoint now, ClusterTime cluster_now, const StageName& name,
                      SharedLayer layer);
   void publish_audio(TimePoint now, ClusterTime cluster_now, const StageName& name,
@@ -91,6 +94,7 @@ class BackbonePublisher : public StateMachine {
     StageStateVersion state;
     SourceState source_state = SourceState::Idle;
     std::optional<AdmissionLoad> cluster_load;
+    bool offers_all_layers = false;
     std::vector<Subscription*> subscriptions;
   };
 

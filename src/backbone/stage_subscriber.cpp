@@ -274,6 +274,8 @@ void StageSubscriber::send_requests(TimePoint now, std::size_t needed_link_count
     const std::unique_ptr<UpstreamLink>& link = links_[index];
     SubscribeRequest request = request_;
     request.level = index < needed_link_count ? get_usable_level() : SubscriptionLevel::None;
+    // A standby encoder may send more than the level, up to layer_limit.
+    if (request_.level == SubscriptionLevel::Base) request.layer_limit = 1;
     // Each relay must count once in the sum of each encoder.
     if (link.get() != active_link && !(link->is_encoder() && active_link->is_encoder())) {
       request.subtree_load = {};

@@ -36,6 +36,7 @@ struct EncoderConfig {
   int thread_count = 8;
   int spare_stage_count = 1;
   int spool_duration_s = 900;
+  std::string standby_layers = "auto";  // "auto", "all" or "base".
 };
 
 struct RelayConfig {

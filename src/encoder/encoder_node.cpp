@@ -21,6 +21,14 @@ bool has_same_capture_settings(StageRecord record, const StageRecord& other) {
   return record == other;
 }
 
+bool has_spare_encoder(const Membership& membership) {
+  const std::size_t stage_count =
+      membership.stages.size() -
+      std::ranges::count(membership.stages, StageState::Ended, &StageRecord::state);
+  return std::cmp_greater(std::ranges::count(membership.nodes, Role::Encoder, &NodeRecord::role),
+                          encoders_per_stage * stage_count);
+}
+
 }  // namespace
 
 EncoderNode::EncoderNode(Transport& transport, EncoderNodeOptions options,
@@ -36,6 +44,7 @@ void EncoderNode::set_membership(TimePoint now, const Membership& membership) {
   timebase_.set_membership(now, membership);
   publisher_.set_stages(membership.stages);
   assigned_stages_ = compute_assigned_stages(membership, options_.name);
+  has_spare_encoder_ = has_spare_encoder(membership);
   has_archive_node_ = std::ranges::count(membership.nodes, Role::Archive, &NodeRecord::role) > 0;
   std::erase_if(running_stages_, [&](const auto& entry) {
     const StageRecord* record = find_stage(membership, entry.first);
@@ -152,6 +161,12 @@ bool EncoderNode::is_assigned(const StageName& name) const {
   return std::ranges::count(assigned_stages_, name) > 0;
 }
 
+bool EncoderNode::encodes_unrequested_layers() const {
+  if (options_.standby_layers == StandbyLayers::Auto)
+    return has_spare_encoder_ && running_stages_.size() == 1;
+  return options_.standby_layers == StandbyLayers::All;
+}
+
 // Starts or stops the stage, and tells its subscribers whether it has frames.
 void EncoderNode::update_stage(TimePoint now, const StageRecord& record) {
   const StageName& name = record.name;
@@ -170,6 +185,7 @@ void EncoderNode::update_stage(TimePoint now, const StageRecord& record) {
     stage.rigs->limit_images(now, stage.effort_controller.get_image_limits());
     if (now >= stage.stop_time) running_stages_.erase(match);
   }
+  publisher_.set_offers_all_layers(name, encodes_unrequested_layers());
   publisher_.set_cluster_load(name, publisher_.sum_subscriber_load(name));
   publisher_.set_source_state(name, is_streaming ? SourceState::Streaming : SourceState::Idle);
 }
@@ -193,7 +209,9 @@ void EncoderNode::start_stage(TimePoint now, const StageRecord& record) {
 }
 
 void EncoderNode::submit_frame(TimePoint now, RunningStage& stage, CapturedFrame frame) {
-  const int layer_limit = get_layer_limit(publisher_.get_demand(stage.record.name));
+  const int layer_limit = encodes_unrequested_layers()
+                              ? max_layer_count
+                              : get_layer_limit(publisher_.get_demand(stage.record.name));
   const FrameParameters parameters =
       stage.effort_controller.start_frame(now, frame, layer_limit, stage.rigs->get_socket_delay());
   stage.status.reduced_frame_count += !stage.effort_controller.has_full_effort();

@@ -24,6 +24,13 @@ class StagePipeline {
 
 using StagePipelineFactory = std::function<std::unique_ptr<StagePipeline>(const StageRecord&)>;
 
+// What a node encodes of a stage while no subscriber needs its fine layers.
+enum class StandbyLayers : std::uint8_t {
+  Auto,  // All if it is the node's only stage and the pool has over two encoders for each stage.
+  All,   // A failover loses no detail, for twice the CPU (journal/standby-layers.md).
+  Base,
+};
+
 struct EncoderNodeOptions {
   NodeName name;
   // Stages that the node takes as a standby beyond those assigned to it. Further requests are
@@ -31,6 +38,7 @@ struct EncoderNodeOptions {
   std::size_t spare_stage_count = 1;
   TimebaseOptions timebase;
   MediaRecorder* spool = nullptr;  // Used while the cluster has an archive node.
+  StandbyLayers standby_layers = StandbyLayers::Auto;
 };
 
 struct EncoderStageStatus {
@@ -93,6 +101,7 @@ class EncoderNode : public ConnectionHandler, private BackbonePublisher::Listene
   bool accept_subscription(const PeerInfo& peer, const SubscribeRequest& request) override;
   void handle_subscription_change(TimePoint now, const StageName& name) override;
   bool is_assigned(const StageName& name) const;
+  bool encodes_unrequested_layers() const;
   void update_stage(TimePoint now, const StageRecord& record);
   void start_stage(TimePoint now, const StageRecord& record);
   void submit_frame(TimePoint now, RunningStage& stage, CapturedFrame frame);
@@ -108,6 +117,7 @@ class EncoderNode : public ConnectionHandler, private BackbonePublisher::Listene
   Membership membership_;
   std::vector<StageName> assigned_stages_;
   std::map<StageName, RunningStage> running_stages_;
+  bool has_spare_encoder_ = false;
   bool has_archive_node_ = false;
   bool is_draining_ = false;
   std::uint64_t rejected_timestamp_count_ = 0;

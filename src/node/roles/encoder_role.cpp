@@ -64,6 +64,11 @@ HttpResponse render_preview(const FusedFrame& frame) {
              : make_http_response(png.error());
 }
 
+StandbyLayers parse_standby_layers(std::string_view name) {
+  if (name == "all") return StandbyLayers::All;
+  return name == "base" ? StandbyLayers::Base : StandbyLayers::Auto;
+}
+
 class EncoderRole {
  public:
   explicit EncoderRole(RoleHost& host)
@@ -75,7 +80,8 @@ class EncoderRole {
                .spare_stage_count =
                    static_cast<std::size_t>(process_.get_node().encoder.spare_stage_count),
                .timebase = host.get_timebase_options(),
-               .spool = &spool_},
+               .spool = &spool_,
+               .standby_layers = parse_standby_layers(process_.get_node().encoder.standby_layers)},
               [this](const StageRecord& stage) { return make_pipeline(stage); }) {}
 
   void run_node() {
