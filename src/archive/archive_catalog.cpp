@@ -50,8 +50,6 @@ Task<Result<std::vector<SegmentId>>> ArchiveCatalog::list_segments(SegmentKey fi
     }
     first_key.interval_index = get_bucket_start(**first_index) + intervals_per_bucket;
   }
-  // A control node finds a damaged entry only by reading it, and then resets the markers.
-  VOXCAST_CO_RETURN_IF_ERROR(co_await monitor_.check_completeness());
   co_return ids;
 }
 

@@ -31,6 +31,16 @@ Task<Result<std::string>> invoke_method(Object& object, Task<Outcome> (Object::*
   co_return make_body(co_await (object.*method)(std::move(*argument)));
 }
 
+// What is captured just after a stage has ended belongs to the show that ended, and a rehearsal to
+// the show that follows it. The interval of the change goes to the show that is on air in it.
+std::optional<ShowEvent> find_show_start(const StageRecord& stage) {
+  const ShowBoundary& boundary = stage.show;
+  if (stage.state == StageState::Ended || boundary.end_time <= ClusterTime()) return std::nullopt;
+  const IntervalIndex index =
+      get_interval_index(boundary.end_time) + (boundary.start_time == boundary.end_time ? 0 : 1);
+  return ShowEvent{{stage.name, index, index}, ShowEvent::Kind::Start};
+}
+
 Error make_permission_error(Role role, const std::string& target) {
   return make_error(ErrorCode::PermissionDenied,
                     "role " + std::string(get_role_name(role)) + " may not request " + target);
@@ -67,6 +77,9 @@ void ArchiveService::set_membership(const Membership& membership) {
   peers_.set_membership(membership);
   spools_.set_membership(membership);
   selector_.set_membership(membership);
+  for (const StageRecord& stage : membership.stages) {
+    if (const auto event = find_show_start(stage)) event_log_.add_event(*event);
+  }
   // This node may have become a holder of another stage.
   if (peers_.rank_peers({}) != previous_peers) repairer_.request_full_sweep();
   if (std::exchange(has_started_, true)) return;

@@ -17,7 +17,8 @@ Result<WavWriter> WavWriter::create(const std::filesystem::path& path, Duration 
   constexpr Duration max_wav_duration = 6h;
   SF_INFO format{.samplerate = audio_sample_rate_hz,
                  .channels = audio_channel_count,
-                 .format = (max_duration > max_wav_duration ? SF_FORMAT_RF64 : SF_FORMAT_WAV) | SF_FORMAT_PCM_16};
+                 .format = (max_duration > max_wav_duration ? SF_FORMAT_RF64 : SF_FORMAT_WAV) |
+                           SF_FORMAT_PCM_16};
   SNDFILE* file = sf_open(path.c_str(), SFM_WRITE, &format);
   if (file == nullptr) return make_write_error(sf_strerror(nullptr));
   sf_command(file, SFC_SET_CLIPPING, nullptr, SF_TRUE);

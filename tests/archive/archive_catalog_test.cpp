@@ -3,6 +3,33 @@
 namespace voxcast::testing_services {
 namespace {
 
+void set_stage_state(VirtualArchive& archive, StageState state) {
+  StageRecord& stage = archive.membership.stages[0];
+  stage.show.record_change(stage.state, state, archive.get_cluster_time());
+  stage.state = state;
+  archive.broadcast_membership();
+}
+
+TEST(ArchiveCatalog, EndAndRehearsalSeparateShowsButAHoldDoesNot) {
+  VirtualArchive archive;
+  archive.record_for(500ms);
+  for (const StageState state : {StageState::Hold, StageState::Live, StageState::Ended,
+                                 StageState::Live, StageState::Rehearsal, StageState::Live}) {
+    archive.record_for(5s);
+    set_stage_state(archive, state);
+  }
+  archive.record_for(5s);
+  const StageName& stage = VirtualArchive::stage;
+  const std::vector<Show> expected_shows = {{stage, 0, 19}, {stage, 20, 25}, {stage, 26, 34}};
+  EXPECT_TRUE(*archive.list_shows() == expected_shows);
+
+  for (VirtualArchive::Node& node : archive.nodes) archive.stop_node(node);
+  archive.store.entries.clear();
+  for (VirtualArchive::Node& node : archive.nodes) archive.start_node(node);
+  archive.clock.advance_by(2s);
+  EXPECT_TRUE(*archive.list_shows() == expected_shows);
+}
+
 TEST(ArchiveCatalog, ReportsTheGapsOfAShow) {
   VirtualArchive archive;
   archive.record_for(3500ms);

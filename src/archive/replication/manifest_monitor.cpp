@@ -52,7 +52,7 @@ Task<Status> ManifestMonitor::renew_marker() {
 Task<Status> ManifestMonitor::start_epoch(std::int64_t stored_revision) {
   first_revision_ = last_revision_ = INT64_MAX;
   is_synchronized_ = is_complete_ = false;
-  // Control nodes remove the markers when single entries may be lost, which voids the coverage.
+  // A recovery of etcd removes the markers, which voids the coverage.
   Result<std::vector<IntervalRange>> ranges = std::vector<IntervalRange>();
   if (stored_revision != 0) ranges = co_await manifest_.read_coverage(peers_.get_own_name());
   VOXCAST_CO_RETURN_IF_ERROR(ranges);

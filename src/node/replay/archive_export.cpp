@@ -155,7 +155,8 @@ class Exporter {
   Status write_wav() {
     StagingDirectory staging(options_.output_path.parent_path());
     VOXCAST_RETURN_IF_ERROR(staging.create_directories());
-    auto writer = WavWriter::create(staging.get_path() / options_.output_path.filename(), range_.end_time - range_.start_time);
+    auto writer = WavWriter::create(staging.get_path() / options_.output_path.filename(),
+                                    range_.end_time - range_.start_time);
     VOXCAST_RETURN_IF_ERROR(writer);
     SegmentAudioDecoder decoder;
     VOXCAST_RETURN_IF_ERROR(visit_segments([&](const Segment& segment) -> Status {
