@@ -34,4 +34,21 @@ add_custom_command(OUTPUT ${asset_directory}/index.html
 add_custom_target(web_assets ALL DEPENDS ${asset_directory}/index.html)
 add_dependencies(web_assets web_core)
 
+# The embeddable player, as an npm package.
+set(player_directory ${CMAKE_CURRENT_BINARY_DIR}/player)
+set(player_package ${PROJECT_BINARY_DIR}/share/voxcast/voxcast-player-${PROJECT_VERSION}.tgz)
+add_custom_command(OUTPUT ${player_package}
+  COMMAND ${CMAKE_COMMAND} -E env VOXCAST_BUILD_DIRECTORY=${PROJECT_BINARY_DIR}
+          ${NPM_PROGRAM} run --silent build:player
+  COMMAND node_modules/.bin/tsc --project tsconfig.player.json --outDir ${player_directory}/types
+  COMMAND ${NPM_PROGRAM} --prefix ${player_directory} pkg set version=${PROJECT_VERSION}
+  COMMAND ${NPM_PROGRAM} pack --silent ${player_directory}
+          --pack-destination ${PROJECT_BINARY_DIR}/share/voxcast
+  DEPENDS ${asset_directory}/index.html player/package.json tsconfig.player.json
+  WORKING_DIRECTORY ${CMAKE_CURRENT_SOURCE_DIR}
+  VERBATIM)
+add_custom_target(web_player ALL DEPENDS ${player_package})
+add_dependencies(web_player web_assets)
+
+install(FILES ${player_package} DESTINATION ${CMAKE_INSTALL_DATADIR}/voxcast)
 install(DIRECTORY ${asset_directory} DESTINATION ${CMAKE_INSTALL_DATADIR}/voxcast)

@@ -1,25 +1,49 @@
-import { existsSync } from "node:fs";
 import { resolve } from "node:path";
-import { defineConfig } from "vite";
+import { build } from "esbuild";
+import { defineConfig, type BuildOptions, type Plugin } from "vite";
 
 const buildDirectory = resolve(process.env.VOXCAST_BUILD_DIRECTORY ?? "../build/release");
+const target = "es2022";
 
-export default defineConfig({
-  base: "./",
-  resolve: {
-    alias: {
-      "@wasm": resolve(buildDirectory, "web/wasm"),
+/** Makes `import text from "./module.ts?script"` the text of that module with its imports. */
+const embeddedScripts: Plugin = {
+  name: "embedded-scripts",
+  async load(id) {
+    if (!id.endsWith("?script")) return;
+    const { outputFiles } = await build({
+      entryPoints: [id.slice(0, id.lastIndexOf("?"))],
       // The package's entry point also subclasses Worker, which an audio worklet lacks.
-      "opus-decoder/synchronous": resolve("node_modules/opus-decoder/src/OpusDecoder.js"),
-    },
+      alias: {
+        "opus-decoder/synchronous": resolve("node_modules/opus-decoder/src/OpusDecoder.js"),
+      },
+      bundle: true,
+      charset: "utf8",
+      minify: true,
+      target,
+      write: false,
+    });
+    return `export default ${JSON.stringify(outputFiles[0]?.text)};`;
   },
-  worker: { format: "es" },
-  build: {
-    target: "es2022",
-    outDir: resolve(buildDirectory, "share/voxcast/web"),
-    emptyOutDir: true,
-    assetsInlineLimit: 0,
-    chunkSizeWarningLimit: 600, // three.js alone takes 480 kB.
-    rollupOptions: { input: ["index.html", "dashboard/index.html"].filter(existsSync) },
-  },
-});
+};
+
+const pageBuild: BuildOptions = {
+  outDir: resolve(buildDirectory, "share/voxcast/web"),
+  assetsInlineLimit: 0,
+  chunkSizeWarningLimit: 700, // three.js alone takes 480 kB.
+  rollupOptions: { input: ["index.html", "dashboard/index.html"] },
+};
+
+/** One file with all but three.js, so that it works under any bundler, and without one. */
+const playerBuild: BuildOptions = {
+  outDir: resolve(buildDirectory, "web/player"),
+  lib: { entry: "src/player/index.ts", formats: ["es"], fileName: "voxcast-player" },
+  rollupOptions: { external: ["three"], output: { inlineDynamicImports: true } },
+};
+
+export default defineConfig(({ mode }) => ({
+  base: "./",
+  plugins: [embeddedScripts],
+  publicDir: mode === "player" ? "player" : "public",
+  resolve: { alias: { "@wasm": resolve(buildDirectory, "web/wasm") } },
+  build: { target, emptyOutDir: true, ...(mode === "player" ? playerBuild : pageBuild) },
+}));

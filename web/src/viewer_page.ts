@@ -1,82 +1,41 @@
-import type { CoreModule } from "./core_module";
-import { FrameQueue } from "./frame_queue";
-import type { ClientStatus, DecodedFrame, WorkerCommand, WorkerEvent } from "./messages";
+import type { Player } from "./player";
 import { StageRenderer } from "./render/stage_renderer";
 import { getElement } from "./ui/elements";
-import { describeStatus, showNotice } from "./ui/notice";
+import { describeError, describeStatus, showNotice, showStageState } from "./ui/notice";
 import { SoundControls } from "./ui/sound_controls";
 import { StagePicker } from "./ui/stage_picker";
-import { StatisticsPanel, type FrameReport } from "./ui/statistics_panel";
+import { StatisticsPanel } from "./ui/statistics_panel";
 import { bindVrButton } from "./ui/vr_button";
+import { ScreenWakeLock } from "./ui/wake_lock";
 
-/** Leaves only the base layer and audio, which flow under any limit. */
-const HIDDEN_PAGE_LIMIT_MBPS = 0.001;
+/** Connects player to the renderer and the controls of index.html. */
+export function startViewerPage(player: Player): void {
+  const renderer = new StageRenderer(getElement("stage-canvas", HTMLCanvasElement), player);
+  const statistics = new StatisticsPanel();
+  const stagePicker = new StagePicker((stage) => player.switchStage(stage));
+  const sound = new SoundControls((level) => player.setVolume(level));
+  const wakeLock = new ScreenWakeLock();
 
-/** Connects the worker's frames and status to the renderer and the controls. */
-export class ViewerPage {
-  private readonly renderer = new StageRenderer(getElement("stage-canvas", HTMLCanvasElement));
-  private readonly bandwidthLimit = getElement("bandwidth-limit", HTMLSelectElement);
-  private readonly statistics = new StatisticsPanel();
-  private readonly stagePicker = new StagePicker((stage) =>
-    this.postCommand({ type: "switchStage", stage }),
+  const bandwidthLimit = getElement("bandwidth-limit", HTMLSelectElement);
+  bandwidthLimit.onchange = () => player.setBandwidthLimit(Number(bandwidthLimit.value));
+  getElement("reset-view-button", HTMLButtonElement).onclick = () => renderer.resetView();
+  void bindVrButton(
+    () => sound.startSoundUnlessMuted(),
+    (session) => renderer.attachXrSession(session),
   );
-  private readonly sound: SoundControls;
-  private readonly frames: FrameQueue;
 
-  constructor(
-    private readonly worker: Worker,
-    module: WebAssembly.Module,
-    core: CoreModule,
-  ) {
-    this.sound = new SoundControls(module, (port) =>
-      this.postCommand({ type: "attachAudio", port }, [port]),
-    );
-    this.frames = new FrameQueue(core, (buffer) =>
-      this.postCommand({ type: "recycleBuffer", buffer }, [buffer]),
-    );
-    this.bandwidthLimit.onchange = document.onvisibilitychange = () => this.sendBandwidthLimit();
-    this.sendBandwidthLimit();
-    void bindVrButton((session) => this.renderer.attachXrSession(session));
-    this.renderer.startLoop(() =>
-      this.frames.presentDueFrame((frame, ageMs) => this.showFrame(frame, ageMs)),
-    );
-  }
-
-  handleEvent(event: WorkerEvent): void {
-    if (event.type === "frame") this.frames.addFrame(event.frame);
-    else this.showStatus(event.status);
-  }
-
-  private showFrame(frame: DecodedFrame, ageMs: number): void {
-    this.renderer.setPoints(frame);
-    const { captureTimeMs, layerCount, pointCount } = frame;
-    const report: FrameReport = { captureTimeMs, ageMs, layerCount, pointCount };
-    this.statistics.addFrame(report);
-    window.dispatchEvent(new CustomEvent("voxcastframe", { detail: report }));
-  }
-
-  private showStatus(status: ClientStatus): void {
+  player.addEventListener("frame", ({ frame }) => {
+    statistics.addFrame(frame);
+    window.dispatchEvent(new CustomEvent("voxcastframe", { detail: frame }));
+  });
+  player.addEventListener("status", ({ status }) => {
     const notice = describeStatus(status);
     showNotice(notice);
-    this.renderer.setNotice(notice.title);
-    if (["off_air", "ended", "denied"].includes(status.state)) this.renderer.clearPoints();
-    this.statistics.updateStatus(status);
-    this.stagePicker.updateStatus(status);
-    this.sound.updateStatus(status);
-    const delayMs = this.sound.getOutputDelayMs();
-    if (delayMs !== undefined) this.postCommand({ type: "setAudioOutputDelay", delayMs });
-    this.postCommand({ type: "setHeadPose", pose: this.renderer.getHeadPose() });
-  }
-
-  private sendBandwidthLimit(): void {
-    const isVisible = !document.hidden || this.renderer.isInHeadset();
-    const megabitsPerSecond = isVisible
-      ? Number(this.bandwidthLimit.value)
-      : HIDDEN_PAGE_LIMIT_MBPS;
-    this.postCommand({ type: "setBandwidthLimit", megabitsPerSecond });
-  }
-
-  private postCommand(command: WorkerCommand, transfer: Transferable[] = []): void {
-    this.worker.postMessage(command, transfer);
-  }
+    showStageState(status.stageState);
+    renderer.setNotice(notice.title);
+    statistics.updateStatus(status);
+    stagePicker.updateStatus(status);
+    wakeLock.setEnabled(status.state === "playing");
+  });
+  player.addEventListener("error", ({ error }) => showNotice(describeError(error)));
 }

@@ -5,7 +5,8 @@ import { mkdtempSync, readFileSync, rmSync, writeFileSync } from "node:fs";
 import { tmpdir } from "node:os";
 import { join, resolve } from "node:path";
 
-const program = resolve(process.env.VOXCAST_BUILD_DIRECTORY ?? "../build/release", "bin/voxcast");
+export const buildDirectory = resolve(process.env.VOXCAST_BUILD_DIRECTORY ?? "../build/release");
+const program = join(buildDirectory, "bin/voxcast");
 
 /** A small `voxcast up` cluster in a temporary directory. */
 export class LiveCluster {

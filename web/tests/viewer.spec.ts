@@ -3,6 +3,7 @@ import { once } from "node:events";
 import { existsSync, readFileSync } from "node:fs";
 import { chromium, expect, test, type BrowserContext } from "@playwright/test";
 import { LiveCluster } from "./live_cluster";
+import { expectSound, installSoundMeter } from "./sound_meter";
 import { ViewerProbe } from "./viewer_probe";
 
 const HTML_STAGE = `<img src=x onerror="alert(1)"> & côté`;
@@ -102,38 +103,27 @@ test("a bandwidth limit lowers the detail until it is removed", async ({ page })
 });
 
 test("plays sound after a click, and the volume slider mutes it", async ({ page }) => {
-  await page.addInitScript(() => {
-    window.GainNode = class extends GainNode {
-      constructor(context: BaseAudioContext, options?: GainOptions) {
-        super(context, options);
-        const analyser = new AnalyserNode(context, { fftSize: 32768 });
-        this.connect(analyser);
-        Reflect.set(window, "measurePeak", () => {
-          const samples = new Float32Array(analyser.fftSize);
-          analyser.getFloatTimeDomainData(samples);
-          return Math.max(...samples);
-        });
-      }
-    };
-  });
+  await installSoundMeter(page);
   await startPlayback();
   await page.getByRole("button", { name: "Sound" }).click();
-  await expect.poll(() => page.evaluate("measurePeak()")).toBeGreaterThan(0.02);
+  await expectSound(page);
   await page.getByLabel("Volume").fill("0");
   await expect.poll(() => page.evaluate("measurePeak()")).toBeLessThan(0.001);
 });
 
-test("draws the performer for both eyes of an emulated WebXR headset", async ({ page }) => {
+test("an emulated WebXR headset gets a picture for both eyes, and sound", async ({ page }) => {
   await page.addInitScript({ path: "node_modules/iwer/build/iwer.min.js" });
   await page.addInitScript(`
     window.headset = new IWER.XRDevice(IWER.metaQuest3, { stereoEnabled: true });
     headset.installRuntime();`);
+  await installSoundMeter(page);
   await startPlayback();
   await page.getByRole("button", { name: "Enter VR" }).click();
   await expect(page.locator("#vr-button")).toHaveText("Exit VR");
   await viewer.waitForFrame();
   await viewer.expectMovingPicture((column) => column < 64);
   await viewer.expectMovingPicture((column) => column >= 64);
+  await expectSound(page);
   await page.evaluate("headset.activeSession.end()");
   await expect(page.locator("#vr-button")).toHaveText("Enter VR");
   await viewer.waitForFrame();

@@ -1,5 +1,5 @@
 import { expect, type Page } from "@playwright/test";
-import type { FrameReport } from "../src/ui/statistics_panel";
+import type { FrameReport } from "../src/player";
 
 declare global {
   interface Window {

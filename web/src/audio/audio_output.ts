@@ -1,7 +1,9 @@
 import { toClockMs } from "../clock";
+import { createScriptUrl } from "../embedded_script";
 import type { AudioCommand } from "../messages";
-import workletUrl from "./audio_worklet?worker&url";
+import workletScript from "./audio_worklet.ts?script";
 
+const workletUrl = createScriptUrl(workletScript);
 const SAMPLE_RATE_HZ = 48000;
 /** Time constant of a volume change; a step would click. */
 const VOLUME_RAMP_S = 0.02;
@@ -11,6 +13,16 @@ export class AudioOutput {
   private readonly context = new AudioContext({ sampleRate: SAMPLE_RATE_HZ });
   private readonly volume = new GainNode(this.context, { gain: 0 });
   private playout?: AudioWorkletNode;
+
+  constructor() {
+    // Without this, an iPhone's silent switch mutes the show.
+    const session: unknown = Reflect.get(navigator, "audioSession");
+    if (session) Reflect.set(session, "type", "playback");
+    // A phone call or a change of device suspends the context.
+    this.context.onstatechange = () => {
+      if (!["running", "closed"].includes(this.context.state)) void this.context.resume();
+    };
+  }
 
   /** Returns the port on which the worker sends packets, bypassing the rendering thread. */
   async startPlayout(module: WebAssembly.Module): Promise<MessagePort> {
@@ -47,6 +59,14 @@ export class AudioOutput {
       type: "setPlayoutOffset",
       offsetMs: outputTimeMs + playoutOffsetMs - 1000 * contextTime,
     });
+  }
+
+  clearPackets(): void {
+    this.postCommand({ type: "clearPackets" });
+  }
+
+  closeOutput(): void {
+    void this.context.close();
   }
 
   private postCommand(command: AudioCommand, transfer: Transferable[] = []): void {

@@ -18,7 +18,7 @@ const vertexShader = /* glsl */ `
   void main() {
     vec3 center = uintBitsToFloat(point.xyz);
     vec4 colorAndSize = vec4((uvec4(point.w) >> uvec4(0, 8, 16, 24)) & 255u);
-    float edge = voxelSize * exp2(colorAndSize.w);
+    float edge = voxelSize * exp2(colorAndSize.w) * length(modelViewMatrix[0].xyz);
     vec4 viewPosition = modelViewMatrix * vec4(center, 1.0);
     float edgePixels = 0.5 * edge * viewportHeight * projectionMatrix[1][1] / -viewPosition.z;
     gl_PointSize = max(1.5, float(DIAMETER) * edgePixels);
@@ -98,8 +98,9 @@ export class PointSplats extends THREE.Group {
     1,
   );
 
-  constructor() {
+  constructor(hasReflection: boolean) {
     super();
+    this.reflection.visible = hasReflection;
     this.visible = false;
     this.reflection.scale.y = -1;
     this.blend.renderOrder = -1; // Before the light beams, which add to it.
@@ -119,19 +120,42 @@ export class PointSplats extends THREE.Group {
       pass.geometry.setDrawRange(0, pointCount);
       pass.voxelSize.value = voxelSize;
     }
-    this.selectReflectionPoints(pointCount, voxelSize);
+    if (this.reflection.visible) this.selectReflectionPoints(pointCount, voxelSize);
   }
 
   /** Enables blending if any of a sample of the points is large enough on the screen. */
   setHeadPose({ position, pixelsPerRadian }: HeadPose): void {
-    const pointCount = this.visible ? this.opaque.geometry.drawRange.count : 0;
     const head = new THREE.Vector3(...position);
-    const center = new THREE.Vector3();
     this.blend.visible = false;
-    for (let index = 0; index < pointCount; index += Math.ceil(pointCount / 64)) {
-      const edge = this.opaque.voxelSize.value * 2 ** (this.points.getW(index) >>> 24);
-      const distance = center.fromArray(this.coordinates, index * WORDS_PER_POINT).distanceTo(head);
+    this.visitSample(64, (center, edge) => {
+      const distance = center.distanceTo(head);
       this.blend.visible ||= edge * pixelsPerRadian >= MIN_BLENDED_EDGE_PIXELS * distance;
+    });
+  }
+
+  /** Returns the bounds of a sample of the points. */
+  computeBounds(): THREE.Box3 {
+    const bounds = new THREE.Box3();
+    this.visitSample(2048, (center) => bounds.expandByPoint(center));
+    return bounds;
+  }
+
+  dispose(): void {
+    for (const pass of [this.opaque, this.blend, this.reflection]) {
+      pass.geometry.dispose();
+      pass.material.dispose();
+    }
+  }
+
+  private visitSample(
+    sampleCount: number,
+    visit: (center: THREE.Vector3, edge: number) => void,
+  ): void {
+    const pointCount = this.visible ? this.opaque.geometry.drawRange.count : 0;
+    const center = new THREE.Vector3();
+    for (let index = 0; index < pointCount; index += Math.ceil(pointCount / sampleCount)) {
+      const edge = this.opaque.voxelSize.value * 2 ** (this.points.getW(index) >>> 24);
+      visit(center.fromArray(this.coordinates, index * WORDS_PER_POINT), edge);
     }
   }
 

@@ -1,4 +1,4 @@
-import type { ClientStatus, ViewerState } from "../messages";
+import { PlayerError, type PlayerStatus, type StageState, type ViewerState } from "../player";
 import { getElement } from "./elements";
 
 export interface Notice {
@@ -11,9 +11,10 @@ function formatSentence(text: string): string {
   return `${text.charAt(0).toUpperCase()}${text.slice(1)}.`;
 }
 
-export function describeStatus(status: ClientStatus): Notice {
+export function describeStatus(status: PlayerStatus): Notice {
   const { state, stageState, relay, lastError, refusalCause, isLate } = status;
-  if (isLate) return { state, title: "The picture arrives too late", text: formatSentence(lastError) };
+  if (isLate)
+    return { state, title: "The picture arrives too late", text: formatSentence(lastError) };
   switch (state) {
     case "playing":
       return { state, title: "", text: "" };
@@ -47,11 +48,42 @@ export function describeStatus(status: ClientStatus): Notice {
   }
 }
 
+export function describeError(error: unknown): Notice {
+  const state = "failed";
+  switch (error instanceof PlayerError ? error.cause : "internal") {
+    case "download":
+      return {
+        state,
+        title: "The viewer did not load",
+        text: "Check your connection, and reload this page.",
+      };
+    case "unsupported":
+      return {
+        state,
+        title: "This browser cannot play the show",
+        text: "It needs WebGL 2 and WebAssembly SIMD. Turn on graphics acceleration, or use a current Chrome or Firefox.",
+      };
+    case "internal":
+      console.error(error);
+      return { state, title: "The viewer has stopped", text: "Reload this page to continue." };
+  }
+}
+
+/** A screen reader announces every assignment, so an unchanged text is not assigned. */
+function setText(id: string, text: string): void {
+  const element = getElement(id, HTMLElement);
+  if (element.textContent !== text) element.textContent = text;
+}
+
 export function showNotice({ state, title, text }: Notice): void {
   if (document.body.dataset.state !== state) document.body.dataset.state = state;
-  for (const [id, content] of Object.entries({ "notice-title": title, "notice-text": text })) {
-    const element = getElement(id, HTMLElement);
-    // A screen reader announces every assignment.
-    if (element.textContent !== content) element.textContent = content;
-  }
+  setText("notice-title", title);
+  setText("notice-text", text);
+}
+
+/** Crew also get a picture while the stage is off air. */
+export function showStageState(stageState: StageState): void {
+  const labels = { live: "Live", hold: "On hold", rehearsal: "Rehearsal", ended: "Ended" };
+  setText("stage-state", labels[stageState]);
+  getElement("stage-state", HTMLElement).classList.toggle("live", stageState === "live");
 }

@@ -1,5 +1,12 @@
-import type { ClientStatus } from "../messages";
+import type { PlayerStatus } from "../player";
 import { getElement } from "./elements";
+
+/** Makes a reload return to stage. */
+function storeStageInUrl(stage: string): void {
+  const parameters = new URLSearchParams(location.hash.slice(1));
+  parameters.set("stage", stage);
+  history.replaceState(null, "", `#${parameters}`);
+}
 
 /** The list of the stages that the ticket allows. */
 export class StagePicker {
@@ -10,10 +17,11 @@ export class StagePicker {
     this.select.onchange = () => {
       this.shownContent = "";
       switchStage(this.select.value);
+      storeStageInUrl(this.select.value);
     };
   }
 
-  updateStatus({ stage, stages }: ClientStatus): void {
+  updateStatus({ stage, stages }: PlayerStatus): void {
     // Replacing the options would close an open list.
     const content = JSON.stringify([stage, stages]);
     if (content === this.shownContent) return;

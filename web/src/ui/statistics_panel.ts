@@ -1,15 +1,7 @@
-import type { ClientStatus } from "../messages";
+import type { FrameReport, PlayerStatus } from "../player";
 import { bindToggleButton, getElement } from "./elements";
 
 const UPDATE_INTERVAL_MS = 1000;
-
-/** The detail of the "voxcastframe" event, which the window receives for each displayed frame. */
-export interface FrameReport {
-  captureTimeMs: number;
-  ageMs: number;
-  layerCount: number;
-  pointCount: number;
-}
 
 /** The optional overlay with playback figures. */
 export class StatisticsPanel {
@@ -27,7 +19,7 @@ export class StatisticsPanel {
     this.frames.push(report);
   }
 
-  updateStatus(status: ClientStatus): void {
+  updateStatus(status: PlayerStatus): void {
     const elapsedMs = performance.now() - this.intervalStart.timeMs;
     if (elapsedMs < UPDATE_INTERVAL_MS) return;
     const frame = this.frames.at(-1);

@@ -2,6 +2,7 @@ import { getElement } from "./elements";
 
 /** Enables the Enter VR button if a headset is available, and otherwise says why it is not. */
 export async function bindVrButton(
+  startSound: () => void,
   attachSession: (session: XRSession) => Promise<void>,
 ): Promise<void> {
   const button = getElement("vr-button", HTMLButtonElement);
@@ -14,6 +15,7 @@ export async function bindVrButton(
   button.disabled = false;
   button.onclick = async () => {
     if (session) return session.end();
+    startSound(); // The user gesture may have expired once the session starts.
     session = await xr.requestSession("immersive-vr", { requiredFeatures: ["local-floor"] });
     session.addEventListener("end", () => {
       session = undefined;

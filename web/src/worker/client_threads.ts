@@ -1,5 +1,11 @@
+import { createScriptUrl } from "../embedded_script";
 import type { DecoderSetup, JoinOptions, WorkerCommand } from "../messages";
+import decoderScript from "./decoder_worker.ts?script";
 import { PeerConnections } from "./peer_connections";
+import workerScript from "./worker.ts?script";
+
+const workerUrl = createScriptUrl(workerScript);
+const decoderUrl = createScriptUrl(decoderScript);
 
 /**
  * The main thread's side of the client: one worker for the protocol, one for the decoder, and the
@@ -7,10 +13,8 @@ import { PeerConnections } from "./peer_connections";
  */
 export class ClientThreads {
   /** Takes each WorkerCommand, and posts each WorkerEvent. */
-  readonly worker = new Worker(new URL("./worker.ts", import.meta.url), { type: "module" });
-  private readonly decoder = new Worker(new URL("./decoder_worker.ts", import.meta.url), {
-    type: "module",
-  });
+  readonly worker = new Worker(workerUrl);
+  private readonly decoder = new Worker(decoderUrl);
   private readonly peers =
     "RTCPeerConnection" in self ? new PeerConnections(this.worker) : undefined;
 

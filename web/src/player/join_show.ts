@@ -1,0 +1,74 @@
+import coreUrl from "@wasm/voxcast_core.wasm?url";
+import { CoreModule } from "../core_module";
+import type { WorkerEvent } from "../messages";
+import { ResumeTokenStore } from "../resume_token_store";
+import { ClientThreads } from "../worker/client_threads";
+import type { Player } from "./player";
+import { PlayerError } from "./player_error";
+
+export interface ShowOptions {
+  /** The show's HTTP or HTTPS address, such as "https://live.example.com". */
+  url: string;
+  ticket: string;
+  /** Default: the first stage that the ticket allows. */
+  stage?: string;
+  /** Also draws the performers mirrored in the floor. Default: false. */
+  hasReflection?: boolean;
+}
+
+function throwDownloadError(reason: unknown): never {
+  throw new PlayerError("download", reason);
+}
+
+async function compileCore(): Promise<WebAssembly.Module> {
+  const response = await fetch(coreUrl).catch(throwDownloadError);
+  if (!response.ok) throwDownloadError(`${response.url} has HTTP status ${response.status}`);
+  const bytes = await response.arrayBuffer().catch(throwDownloadError);
+  try {
+    return await WebAssembly.compile(bytes);
+  } catch (reason) {
+    throw new PlayerError("unsupported", reason);
+  }
+}
+
+/**
+ * Starts to join a show, and returns without waiting for admission: the player's "statechange"
+ * events report that. Rejects with a PlayerError, or with a TypeError for an invalid url.
+ */
+export async function joinShow(options: ShowOptions): Promise<Player> {
+  const { origin, protocol } = new URL(options.url);
+  if (!/^https?:$/.test(protocol)) throw new TypeError(`url ${options.url} is not HTTP or HTTPS`);
+  const ticket = options.ticket.trim();
+
+  // The worker joins while three.js and the audio decoder are still loading.
+  const playerImport = import("./player").catch(throwDownloadError);
+  const earlyEvents: (WorkerEvent | PlayerError)[] = [];
+  let handleEvent = (event: WorkerEvent | PlayerError): void => void earlyEvents.push(event);
+  const threads = new ClientThreads((message) => handleEvent(new PlayerError("internal", message)));
+  const tokenStore = new ResumeTokenStore(ticket);
+  threads.worker.onmessage = ({ data }: MessageEvent<WorkerEvent>) => {
+    if (data.type === "status") tokenStore.saveToken(data.status.resumeToken);
+    handleEvent(data);
+  };
+  const startClient = async (): Promise<WebAssembly.Module> => {
+    const module = await compileCore();
+    const stage = options.stage ?? "";
+    threads.startClient(module, { origin, ticket, stage, resumeToken: tokenStore.token });
+    return module;
+  };
+
+  try {
+    const [module, { Player }] = await Promise.all([startClient(), playerImport]);
+    const core = await CoreModule.instantiate(module, {});
+    const player = new Player(threads, module, core, options.hasReflection ?? false);
+    // A later task, so that the caller can add its listeners first.
+    setTimeout(() => {
+      handleEvent = (event) => player.handleClientEvent(event);
+      earlyEvents.splice(0).forEach(handleEvent);
+    });
+    return player;
+  } catch (error) {
+    threads.stopClient();
+    throw error;
+  }
+}

@@ -1,0 +1,188 @@
+import * as THREE from "three";
+import { AudioOutput } from "../audio/audio_output";
+import type { CoreModule } from "../core_module";
+import { FrameQueue } from "../frame_queue";
+import type { ClientStatus, DecodedFrame, WorkerCommand, WorkerEvent } from "../messages";
+import { PointSplats } from "../render/point_splats";
+import type { ClientThreads } from "../worker/client_threads";
+import { computeHeadPose } from "./head_pose";
+import { PlayerError } from "./player_error";
+
+/** Leaves only the base layer and audio, which flow under any limit. */
+const HIDDEN_PAGE_LIMIT_MBPS = 0.001;
+
+export type PlayerStatus = Omit<ClientStatus, "resumeToken" | "playoutOffsetMs">;
+
+export interface FrameReport {
+  captureTimeMs: number;
+  ageMs: number;
+  layerCount: number;
+  pointCount: number;
+}
+
+export interface PlayerEvents extends THREE.Object3DEventMap {
+  /** The state, the stage, the stage's state, the list of stages or the last error has changed. */
+  statechange: { status: PlayerStatus };
+  /** Ten times a second. */
+  status: { status: PlayerStatus };
+  /** update() has taken a new frame. */
+  frame: { frame: FrameReport };
+  error: { error: PlayerError };
+}
+
+function serializeState(status: PlayerStatus): string {
+  const { state, stage, stageState, stages, lastError, isLate } = status;
+  return JSON.stringify([state, stage, stageState, stages, lastError, isLate]);
+}
+
+/**
+ * The performers, in meters with y up and the audience at +z; the origin is the center of the
+ * stage's floor. Add it to a scene, and move, rotate or uniformly scale it like any other object.
+ */
+export class Player extends THREE.Object3D<PlayerEvents> {
+  /** Absent until the first "status" event. */
+  status?: PlayerStatus;
+  private readonly splats: PointSplats;
+  private readonly frames: FrameQueue;
+  private audio?: AudioOutput;
+  private renderer?: THREE.WebGLRenderer;
+  private bandwidthLimitMbps = 0;
+  private needsHeadPose = true;
+  private wasCleared = false;
+  private isDisposed = false;
+
+  /** @internal */
+  constructor(
+    private readonly threads: ClientThreads,
+    private readonly module: WebAssembly.Module,
+    core: CoreModule,
+    hasReflection: boolean,
+  ) {
+    super();
+    this.splats = new PointSplats(hasReflection);
+    this.add(this.splats);
+    this.frames = new FrameQueue(core, (buffer) =>
+      this.postCommand({ type: "recycleBuffer", buffer }, [buffer]),
+    );
+    document.addEventListener("visibilitychange", this.sendBandwidthLimit);
+    this.sendBandwidthLimit();
+  }
+
+  /** Call in each animation frame, before rendering. Returns whether the picture has changed. */
+  update(renderer: THREE.WebGLRenderer, camera: THREE.PerspectiveCamera): boolean {
+    let hasChanged = this.wasCleared;
+    this.wasCleared = false;
+    if (this.isDisposed) return hasChanged;
+    this.renderer = renderer;
+    this.frames.presentDueFrame((frame, ageMs) => {
+      hasChanged = true;
+      this.showFrame(frame, ageMs);
+    });
+    const pose = computeHeadPose(renderer, camera, this);
+    this.splats.setHeadPose(pose);
+    if (this.needsHeadPose) this.postCommand({ type: "setHeadPose", pose });
+    this.needsHeadPose = false;
+    return hasChanged;
+  }
+
+  /**
+   * level runs from 0 to 1. The first call starts the sound, which needs a user gesture and a
+   * secure context.
+   */
+  setVolume(level: number): void {
+    if (this.isDisposed || !isSecureContext) return;
+    if (!this.audio) {
+      this.audio = new AudioOutput();
+      this.audio.startPlayout(this.module).then(
+        (port) => this.postCommand({ type: "attachAudio", port }, [port]),
+        (reason: unknown) => {
+          this.stopAudio(); // The next call tries again.
+          reportError(reason);
+        },
+      );
+    }
+    this.audio.setVolume(THREE.MathUtils.clamp(level, 0, 1));
+  }
+
+  /** If the relay refuses stage, the current one continues and status.lastError says why. */
+  switchStage(stage: string): void {
+    this.postCommand({ type: "switchStage", stage });
+  }
+
+  /** 0 removes the limit. */
+  setBandwidthLimit(megabitsPerSecond: number): void {
+    this.bandwidthLimitMbps = megabitsPerSecond;
+    this.sendBandwidthLimit();
+  }
+
+  /** Returns the approximate bounds of the displayed points, in this object's coordinates. */
+  computeBounds(): THREE.Box3 {
+    return this.splats.computeBounds();
+  }
+
+  /** Leaves the show, and releases the workers, the sound and the GPU's buffers. */
+  dispose(): void {
+    this.isDisposed = true;
+    document.removeEventListener("visibilitychange", this.sendBandwidthLimit);
+    this.threads.stopClient();
+    this.stopAudio();
+    this.clearMedia();
+    this.splats.dispose();
+    this.removeFromParent();
+  }
+
+  /** @internal */
+  handleClientEvent(event: WorkerEvent | PlayerError): void {
+    if (this.isDisposed) return;
+    if (event instanceof PlayerError) {
+      this.dispose();
+      this.dispatchEvent({ type: "error", error: event });
+    } else if (event.type === "frame") {
+      this.frames.addFrame(event.frame);
+    } else {
+      this.updateStatus(event.status);
+    }
+  }
+
+  private showFrame(frame: DecodedFrame, ageMs: number): void {
+    this.splats.setPoints(frame);
+    const { captureTimeMs, layerCount, pointCount } = frame;
+    this.dispatchEvent({ type: "frame", frame: { captureTimeMs, ageMs, layerCount, pointCount } });
+  }
+
+  private updateStatus(status: ClientStatus): void {
+    if (this.audio) {
+      if (status.playoutOffsetMs !== undefined) this.audio.setPlayoutOffset(status.playoutOffsetMs);
+      this.postCommand({ type: "setAudioOutputDelay", delayMs: this.audio.getOutputDelayMs() });
+    }
+    if (["off_air", "ended", "denied"].includes(status.state)) this.clearMedia();
+    this.needsHeadPose = true;
+    const hasChanged = !this.status || serializeState(this.status) !== serializeState(status);
+    // Applications log statuses, and the token is a credential.
+    Reflect.deleteProperty(status, "resumeToken");
+    this.status = status;
+    if (hasChanged) this.dispatchEvent({ type: "statechange", status });
+    this.dispatchEvent({ type: "status", status });
+  }
+
+  private clearMedia(): void {
+    this.wasCleared ||= this.splats.visible;
+    this.splats.visible = false;
+    this.audio?.clearPackets();
+  }
+
+  private stopAudio(): void {
+    this.audio?.closeOutput();
+    this.audio = undefined;
+  }
+
+  private readonly sendBandwidthLimit = (): void => {
+    const isVisible = !document.hidden || this.renderer?.xr.isPresenting;
+    const megabitsPerSecond = isVisible ? this.bandwidthLimitMbps : HIDDEN_PAGE_LIMIT_MBPS;
+    this.postCommand({ type: "setBandwidthLimit", megabitsPerSecond });
+  };
+
+  private postCommand(command: WorkerCommand, transfer: Transferable[] = []): void {
+    this.threads.worker.postMessage(command, transfer);
+  }
+}

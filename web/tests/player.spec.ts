@@ -1,0 +1,94 @@
+import { execFileSync, spawnSync } from "node:child_process";
+import { copyFileSync, mkdirSync, readdirSync, symlinkSync, writeFileSync } from "node:fs";
+import { join, resolve } from "node:path";
+import { expect, test } from "@playwright/test";
+import { preview, type PreviewServer } from "vite";
+import { buildDirectory, LiveCluster } from "./live_cluster";
+import { expectSound, installSoundMeter } from "./sound_meter";
+
+let cluster: LiveCluster;
+let siteDirectory: string;
+let site: PreviewServer;
+
+/** Lays out a venue's site as `npm install` would, from the packed player. */
+function installExample() {
+  const packageDirectory = join(siteDirectory, "node_modules/voxcast-player");
+  mkdirSync(packageDirectory, { recursive: true });
+  const archiveDirectory = join(buildDirectory, "share/voxcast");
+  const archiveName = readdirSync(archiveDirectory).find((name) => name.endsWith(".tgz")) ?? "";
+  const archivePath = join(archiveDirectory, archiveName);
+  execFileSync("tar", ["-xf", archivePath, "-C", packageDirectory, "--strip-components=1"]);
+  for (const name of ["three", "@types"]) {
+    symlinkSync(resolve("node_modules", name), join(siteDirectory, "node_modules", name));
+  }
+  copyFileSync("../examples/web/index.html", join(siteDirectory, "index.html"));
+}
+
+function getShowOptions() {
+  return {
+    url: cluster.getUrl("browser").origin,
+    ticket: cluster.runCommand("ticket", "--stage", "*"),
+  };
+}
+
+test.beforeAll(async () => {
+  cluster = new LiveCluster(["main"], 1);
+  siteDirectory = join(cluster.directory, "site");
+  installExample();
+  site = await preview({
+    configFile: false,
+    build: { outDir: siteDirectory },
+    preview: { host: "127.0.0.1", port: 0, cors: true },
+  });
+  await cluster.startNodes();
+});
+test.afterAll(() => Promise.all([site.close(), cluster.stopNodes()]));
+
+test("the example shows a moving picture with sound on another origin", async ({ page }) => {
+  await installSoundMeter(page);
+  await page.goto(`${site.resolvedUrls?.local[0]}#${new URLSearchParams(getShowOptions())}`);
+  await expect(page.locator("output")).toHaveText("playing");
+  const firstPicture = await page.locator("canvas").screenshot();
+  await expect
+    .poll(async () => firstPicture.equals(await page.locator("canvas").screenshot()))
+    .toBe(false);
+  await page.getByRole("button", { name: "Sound" }).click();
+  await expectSound(page);
+});
+
+test("a player that is loaded from a third origin leaves on dispose()", async ({ page }) => {
+  const siteUrl = site.resolvedUrls?.local[0] ?? "";
+  writeFileSync(
+    join(siteDirectory, "empty.html"),
+    `<script type="importmap">{"imports": {"three": "${siteUrl}node_modules/three/build/three.module.js"}}</script>`,
+  );
+  await page.goto(`${siteUrl.replace("127.0.0.1", "localhost")}empty.html`);
+  await page.evaluate(`import("${siteUrl}node_modules/voxcast-player/voxcast-player.js")
+    .then(async ({ joinShow }) => void (window.player = await joinShow(${JSON.stringify(getShowOptions())})))`);
+  const countViewers = () =>
+    JSON.parse(cluster.runCommand("status", "--json")).stages[0].viewer_count;
+  await expect.poll(countViewers).toBe(1);
+  await page.evaluate("player.dispose()");
+  await expect.poll(countViewers, { timeout: 5000 }).toBe(0);
+  await expect.poll(() => page.workers().length).toBe(0);
+});
+
+test("the package's types accept correct code and reject a misspelled state", () => {
+  const checkTypes = (state: string) => {
+    writeFileSync(
+      join(siteDirectory, "check.ts"),
+      `import { Scene } from "three";
+       import { joinShow } from "voxcast-player";
+       const player = await joinShow({ url: "https://example.com", ticket: "" });
+       new Scene().add(player);
+       player.addEventListener("statechange", ({ status }) => status.state === "${state}");`,
+    );
+    const options = "--strict --noEmit --target es2022 --module preserve --types webxr check.ts";
+    return spawnSync(resolve("node_modules/.bin/tsc"), options.split(" "), {
+      cwd: siteDirectory,
+      encoding: "utf8",
+    }).stdout;
+  };
+  expect(checkTypes("playing")).toBe("");
+  expect(checkTypes("plaing")).toContain("have no overlap");
+});
