@@ -46,42 +46,43 @@ PointCloud from_draco_cloud(const draco::PointCloud& cloud) {
   return points;
 }
 
+double measure_call(const auto& call) {
+  return measure_milliseconds([&] {
+    const draco::Status status = call();
+    if (!status.ok()) throw std::runtime_error("Draco: " + status.error_msg_string());
+  });
+}
+
 }  // namespace
 
 // The conversions to and from Draco's own point cloud are not timed.
 Metrics measure_draco(const VoxelFrames& frames, int repeat_count) {
   Metrics metrics;
   const double weight = 1.0 / frames.size();
-  for (const std::vector<Voxel>& voxels : frames) {
-    const auto cloud = to_draco_cloud(voxels);
-    draco::EncoderBuffer buffer;
-    std::unique_ptr<draco::PointCloud> decoded;
-    double encode_ms = HUGE_VAL, decode_ms = HUGE_VAL;
-    for (int repetition = 0; repetition < repeat_count; ++repetition) {
+  FrameTimes encode_times, decode_times;
+  for (int repetition = 1; repetition <= repeat_count; ++repetition) {
+    for (std::size_t index = 0; index < frames.size(); ++index) {
+      const auto cloud = to_draco_cloud(frames[index]);
       draco::Encoder encoder;
       encoder.SetEncodingMethod(draco::POINT_CLOUD_KD_TREE_ENCODING);
       encoder.SetSpeedOptions(10, 10);
-      buffer.Clear();
-      decoded = std::make_unique<draco::PointCloud>();
-      draco::Status status;
-      encode_ms = std::min(encode_ms, measure_milliseconds([&] {
-                             status = encoder.EncodePointCloudToBuffer(*cloud, &buffer);
-                           }));
+      draco::EncoderBuffer buffer;
+      encode_times.add_time(
+          index, measure_call([&] { return encoder.EncodePointCloudToBuffer(*cloud, &buffer); }));
       draco::DecoderBuffer input;
       input.Init(buffer.data(), buffer.size());
-      decode_ms = std::min(decode_ms, measure_milliseconds([&] {
-                             if (status.ok())
-                               status =
-                                   draco::Decoder().DecodeBufferToGeometry(&input, decoded.get());
-                           }));
-      if (!status.ok()) throw std::runtime_error("Draco: " + status.error_msg_string());
+      draco::PointCloud decoded;
+      decode_times.add_time(index, measure_call([&] {
+                              return draco::Decoder().DecodeBufferToGeometry(&input, &decoded);
+                            }));
+      if (repetition < repeat_count) continue;
+      add_distortion(measure_distortion(frames[index], from_draco_cloud(decoded)), weight, metrics);
+      metrics["bytes"] += weight * buffer.size();
+      metrics["bits_per_point"] += weight * 8 * buffer.size() / frames[index].size();
     }
-    add_distortion(measure_distortion(voxels, from_draco_cloud(*decoded)), weight, metrics);
-    metrics["encode_ms"] += weight * encode_ms;
-    metrics["decode_ms"] += weight * decode_ms;
-    metrics["bytes"] += weight * buffer.size();
-    metrics["bits_per_point"] += weight * 8 * buffer.size() / voxels.size();
   }
+  metrics["encode_ms"] = encode_times.get_typical_milliseconds();
+  metrics["decode_ms"] = decode_times.get_typical_milliseconds();
   return metrics;
 }
 

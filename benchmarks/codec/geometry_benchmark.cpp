@@ -11,10 +11,10 @@
 namespace voxcast::codec {
 namespace {
 
-double measure_fastest_milliseconds(const auto& work) {
-  double time_ms = HUGE_VAL;
-  for (int count = 0; count < 15; ++count) time_ms = std::min(time_ms, measure_milliseconds(work));
-  return time_ms;
+double measure_median_milliseconds(const auto& work) {
+  FrameTimes times;
+  for (int count = 0; count < 15; ++count) times.add_time(0, measure_milliseconds(work));
+  return times.get_typical_milliseconds();
 }
 
 // levels[0] holds the voxels.
@@ -24,12 +24,12 @@ void report_coder(const std::vector<OctreeLevel>& levels) {
   for (int index = 1; index < std::ssize(levels); ++index) {
     const OctreeLevel& level = levels[index];
     Bytes stream, decoded(level.occupancy.size());
-    encode_ms += measure_fastest_milliseconds([&] {
+    encode_ms += measure_median_milliseconds([&] {
       stream.clear();
       coder.encode_occupancy({index, level.positions}, level.occupancy.data(), stream);
     });
     bool is_complete = false;
-    decode_ms += measure_fastest_milliseconds([&] {
+    decode_ms += measure_median_milliseconds([&] {
       is_complete = coder.decode_occupancy({index, level.positions}, stream, decoded.data());
     });
     if (!is_complete || decoded != level.occupancy)
@@ -49,7 +49,7 @@ void report_upsampler(const std::vector<OctreeLevel>& levels, const std::vector<
     double time_ms = 0;
     for (int index = missing_count; index > 0; --index) {
       level.occupancy.resize(level.positions.size());
-      time_ms += measure_fastest_milliseconds([&] {
+      time_ms += measure_median_milliseconds([&] {
         upsampler.predict_occupancy({index, level.positions}, model_index, level.occupancy.data());
       });
       level.positions = list_children(level);

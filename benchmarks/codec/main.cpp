@@ -1,5 +1,7 @@
 // Measures the codec and Draco on the same shuffled voxels; see docs/performance/codec.md.
 
+#include <malloc.h>
+
 #include <fmt/core.h>
 #include <tbb/global_control.h>
 #include <tbb/parallel_for.h>
@@ -16,8 +18,6 @@
 namespace voxcast {
 namespace {
 
-constexpr double min_luma_psnr_db = 38;
-
 struct Options {
   std::vector<std::filesystem::path> inputs;
   std::string motion = "sway", lighting = "static";
@@ -26,7 +26,7 @@ struct Options {
   std::optional<double> unfused_voxel_size_m;
   std::filesystem::path save_directory;
   int frame_count = 5, repeat_count = 5, thread_count = 1, simd_bits = 512;
-  std::optional<int> quality;
+  int quality = default_quality;
   bool has_prefixes = false, skips_draco = false, is_json = false;
 };
 
@@ -57,9 +57,12 @@ void print_report(const Metrics& voxcast, const Metrics& draco,
   fmt::print("{:24}{:>12}{:>12}{:>8}\n", "", "voxcast", "draco", "ratio");
   for (const auto& [name, value] : voxcast) {
     fmt::print("{:24}{:12.3f}", name, value);
-    if (draco.contains(name)) fmt::print("{:12.3f}", draco.at(name));
-    if (draco.contains(name) && (name.ends_with("_ms") || name == "bytes"))
-      fmt::print("{:8.2f}", draco.at(name) / value);
+    for (const auto& [draco_name, draco_value] : draco) {
+      if (!name.ends_with(draco_name)) continue;
+      fmt::print("{:12.3f}", draco_value);
+      if (name.ends_with("_ms") || draco_name == "bytes")
+        fmt::print("{:8.2f}", draco_value / value);
+    }
     fmt::print("\n");
   }
   if (!prefixes.empty()) print_metrics_table("layers", prefixes);
@@ -73,11 +76,13 @@ void run_benchmark(const Options& options) {
     if (voxels.empty()) throw std::runtime_error("a frame has no points");
     Random(1).shuffle_range(voxels);
   }
+  // Draco allocates in every call. With freed memory kept, it pays no page faults for that.
+  mallopt(M_MMAP_MAX, 0);
+  mallopt(M_TRIM_THRESHOLD, -1);
   limit_simd_width(options.simd_bits);
   const tbb::global_control thread_limit(tbb::global_control::max_allowed_parallelism,
                                          options.thread_count);
-  FrameEncoderOptions encoder_options{
-      .quality = options.quality ? *options.quality : find_quality(frames, min_luma_psnr_db)};
+  FrameEncoderOptions encoder_options{.quality = options.quality};
   if (options.thread_count > 1) {
     encoder_options.parallel_for = [](int count, const auto& task) {
       tbb::parallel_for(0, count, task);
@@ -85,7 +90,14 @@ void run_benchmark(const Options& options) {
   }
 
   Metrics voxcast = measure_key_forms(frames, encoder_options, options.repeat_count), draco;
-  if (!options.skips_draco) draco = measure_draco(frames, options.repeat_count);
+  if (!options.skips_draco) {
+    draco = measure_draco(frames, options.repeat_count);
+    FrameEncoderOptions equal_options = encoder_options;
+    equal_options.quality = find_quality({frames[0]}, draco.at("luma_psnr_db"));
+    const Metrics equal = measure_key_forms(frames, equal_options, options.repeat_count);
+    for (const std::string name : {"quality", "luma_psnr_db", "bytes", "encode_ms", "decode_ms"})
+      voxcast["equal_luma_" + name] = equal.at(name);
+  }
   if (frames.size() > 1)
     voxcast.merge(measure_delta_chain(frames, encoder_options, options.repeat_count));
   std::vector<Metrics> prefixes;
@@ -108,10 +120,10 @@ int main(int argument_count, char** arguments) try {
   app.add_option("PLY", options.inputs,
                  "Frames, or directories of them. Default: a generated, fused scene");
   app.add_flag("--json", options.is_json, "Print JSON");
-  app.add_option("--quality", options.quality, "Default: the lowest with 38 dB luma PSNR");
+  app.add_option("--quality", options.quality, "Color quality of the top layer");
   app.add_flag("--prefixes", options.has_prefixes, "Add the rate and distortion of every prefix");
   app.add_flag("--no-draco", options.skips_draco, "Measure Voxcast only");
-  app.add_option("--repeats", options.repeat_count, "Report the fastest of this many runs")
+  app.add_option("--repeats", options.repeat_count, "Report the median of this many runs")
       ->check(CLI::PositiveNumber);
   app.add_option("--threads", options.thread_count, "Encoder threads")->check(CLI::PositiveNumber);
   app.add_option("--simd-bits", options.simd_bits, "The widest vectors to use")

@@ -9,6 +9,16 @@
 
 namespace voxcast {
 
+double FrameTimes::get_typical_milliseconds() const {
+  double sum_ms = 0;
+  for (const auto& [frame_index, times_ms] : times_ms_) {
+    std::vector<double> sorted_ms = times_ms;
+    std::ranges::sort(sorted_ms);
+    sum_ms += sorted_ms[(sorted_ms.size() - 1) / 2];
+  }
+  return sum_ms / times_ms_.size();
+}
+
 void print_metrics_table(std::string_view index_name, const std::vector<Metrics>& rows) {
   fmt::print("\n{:>6}", index_name);
   for (const auto& [name, value] : rows[0]) fmt::print("  {}", name);

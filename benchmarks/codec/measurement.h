@@ -14,7 +14,7 @@
 // Every measurement checks what it decodes, and throws std::runtime_error on a wrong result.
 namespace voxcast {
 
-// Means per frame, by name. A frame's time is the fastest of its repetitions.
+// Means per frame, by name.
 using Metrics = std::map<std::string, double>;
 
 double measure_milliseconds(const auto& work) {
@@ -23,6 +23,19 @@ double measure_milliseconds(const auto& work) {
   return std::chrono::duration<double, std::milli>(std::chrono::steady_clock::now() - start)
       .count();
 }
+
+// The times of the frames of a sequence that is processed repeatedly.
+class FrameTimes {
+ public:
+  void add_time(std::size_t frame_index, double time_ms) {
+    times_ms_[frame_index].push_back(time_ms);
+  }
+  // Returns the mean of the frames' medians.
+  double get_typical_milliseconds() const;
+
+ private:
+  std::map<std::size_t, std::vector<double>> times_ms_;
+};
 
 auto get_or_throw(auto result) {
   if (!result) throw std::runtime_error(result.error().message);

@@ -113,20 +113,22 @@ Metrics measure_key_forms(const VoxelFrames& frames, const FrameEncoderOptions& 
   TimedCodec codec(options);
   Metrics metrics{{"quality", options.quality}};
   const double weight = 1.0 / frames.size();
-  for (const std::vector<Voxel>& voxels : frames) {
-    double encode_ms = HUGE_VAL, decode_ms = HUGE_VAL;
-    for (int count = 0; count < repeat_count; ++count)
-      encode_ms = std::min(encode_ms, codec.encode_frame(voxels, true));
-    for (int count = 0; count < repeat_count; ++count)
-      decode_ms = std::min(decode_ms, codec.decode_frame(Form::Key));
-    add_distortion(codec.measure_color_distortion(voxels), weight, metrics);
-    metrics["encode_ms"] += weight * encode_ms;
-    metrics["decode_ms"] += weight * decode_ms;
-    metrics["bytes"] += weight * codec.count_bytes(Form::Key);
-    metrics["bits_per_point"] += weight * 8 * codec.count_bytes(Form::Key) / voxels.size();
-    metrics["decoder_mib"] = codec.get_decoder_mebibytes();
-    metrics["point_count"] += weight * voxels.size();
+  FrameTimes encode_times, decode_times;
+  for (int repetition = 1; repetition <= repeat_count; ++repetition) {
+    for (std::size_t index = 0; index < frames.size(); ++index) {
+      const std::vector<Voxel>& voxels = frames[index];
+      encode_times.add_time(index, codec.encode_frame(voxels, true));
+      decode_times.add_time(index, codec.decode_frame(Form::Key));
+      if (repetition < repeat_count) continue;
+      add_distortion(codec.measure_color_distortion(voxels), weight, metrics);
+      metrics["bytes"] += weight * codec.count_bytes(Form::Key);
+      metrics["bits_per_point"] += weight * 8 * codec.count_bytes(Form::Key) / voxels.size();
+      metrics["point_count"] += weight * voxels.size();
+    }
   }
+  metrics["encode_ms"] = encode_times.get_typical_milliseconds();
+  metrics["decode_ms"] = decode_times.get_typical_milliseconds();
+  metrics["decoder_mib"] = codec.get_decoder_mebibytes();
   return metrics;
 }
 
@@ -135,22 +137,24 @@ Metrics measure_delta_chain(const VoxelFrames& frames, const FrameEncoderOptions
   TimedCodec codec(options);
   Metrics metrics;
   const double weight = 1.0 / (frames.size() - 1);
-  std::vector<double> encode_ms(frames.size(), HUGE_VAL), decode_ms = encode_ms;
+  FrameTimes encode_times, decode_times;
   for (int repetition = 1; repetition <= repeat_count; ++repetition) {
-    for (std::size_t index = 0; index < frames.size(); ++index) {
-      encode_ms[index] = std::min(encode_ms[index], codec.encode_frame(frames[index], index == 0));
-      decode_ms[index] = std::min(decode_ms[index], codec.decode_frame(Form::Delta));
-      if (index == 0 || repetition < repeat_count) continue;
+    codec.encode_frame(frames[0], true);
+    codec.decode_frame(Form::Key);
+    for (std::size_t index = 1; index < frames.size(); ++index) {
+      encode_times.add_time(index, codec.encode_frame(frames[index], false));
+      decode_times.add_time(index, codec.decode_frame(Form::Delta));
+      if (repetition < repeat_count) continue;
       const double luma_psnr_db = to_psnr_db(codec.measure_color_distortion(frames[index]).luma);
-      metrics["both_forms_encode_ms"] += weight * encode_ms[index];
       metrics["both_forms_key_bytes"] += weight * codec.count_bytes(Form::Key);
-      metrics["delta_decode_ms"] += weight * decode_ms[index];
       metrics["delta_bytes"] += weight * codec.count_bytes(Form::Delta);
       metrics["delta_luma_psnr_db"] += weight * luma_psnr_db;
       metrics["delta_to_intra_ratio"] += weight * codec.count_bytes(Form::Delta) /
                                          estimate_intra_bytes(frames[index], options, luma_psnr_db);
     }
   }
+  metrics["both_forms_encode_ms"] = encode_times.get_typical_milliseconds();
+  metrics["delta_decode_ms"] = decode_times.get_typical_milliseconds();
   return metrics;
 }
 
@@ -160,12 +164,12 @@ std::vector<Metrics> measure_prefixes(const VoxelFrames& frames, const FrameEnco
   for (const std::vector<Voxel>& voxels : frames) codec.encode_frame(voxels, false);
   std::vector<Metrics> prefixes;
   for (int limit = 1; limit <= std::ssize(codec.get_layers()); ++limit) {
-    double decode_ms = HUGE_VAL;
+    FrameTimes times;
     for (int count = 0; count < repeat_count; ++count)
-      decode_ms = std::min(decode_ms, codec.decode_frame(Form::Key, limit));
+      times.add_time(0, codec.decode_frame(Form::Key, limit));
     prefixes.push_back({{"key_bytes", codec.count_bytes(Form::Key, limit)},
                         {"delta_bytes", codec.count_bytes(Form::Delta, limit)},
-                        {"decode_ms", decode_ms},
+                        {"decode_ms", times.get_typical_milliseconds()},
                         {"point_count", codec.get_points().size()}});
     add_distortion(measure_distortion(frames.back(), codec.get_points()), 1, prefixes.back());
   }
