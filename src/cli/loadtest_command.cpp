@@ -86,6 +86,24 @@ void add_cluster_options(CLI::App& command, LoadTestArguments& arguments, CLI::O
   });
 }
 
+void add_browser_options(CLI::App& command, LoadTestArguments& arguments) {
+  arguments.scenario.runs_browsers = true;
+  command
+      .add_option("--browser-viewers", arguments.scenario.browser_viewer_count,
+                  "Replaces the scale's browser_viewer_count")
+      ->check(CLI::Range(0, max_browser_viewer_count));
+  static const std::map<std::string, BrowserTransport> transports = {
+      {"srtp", BrowserTransport::Srtp},
+      {"data-channel", BrowserTransport::DataChannel},
+      {"websocket", BrowserTransport::WebSocket}};
+  command
+      .add_option_function<std::string>(
+          "--browser-transport",
+          [&](const std::string& name) { arguments.run.browser_transport = transports.at(name); },
+          "Hides the browser features that better transports need; default: srtp")
+      ->check(CLI::IsMember(transports));
+}
+
 CommandRunner add_loadtest_command(CLI::App& command) {
   auto arguments = std::make_shared<LoadTestArguments>();
   add_scenario_options(command, arguments->scenario);
@@ -93,6 +111,7 @@ CommandRunner add_loadtest_command(CLI::App& command) {
       .add_option("--viewer-threads", arguments->run.viewer_thread_count,
                   "Threads of the load generator; default: by viewers and cores")
       ->check(CLI::Range(1, 1024));
+  add_browser_options(command, *arguments);
   add_cluster_options(
       command, *arguments,
       command.add_option("--output-directory", arguments->output_directory,

@@ -27,12 +27,15 @@ Result<Plan> load_plan(const ScenarioOptions& options) {
       return make_error(ErrorCode::NotFound, path.string() + ": its directory does not exist");
     }
   }
-  const Result<Scenario> scenario = load_scenario(options.scenario_path);
+  Result<Scenario> scenario = load_scenario(options.scenario_path);
   VOXCAST_RETURN_IF_ERROR(scenario);
+  for (auto& [name, scale] : scenario->scales) {
+    scale.browser_viewer_count = options.browser_viewer_count.value_or(scale.browser_viewer_count);
+  }
   const bool uses_only_scale = options.scale_name.empty() && scenario->scales.size() == 1;
   return make_plan(*scenario,
                    uses_only_scale ? scenario->scales.begin()->first : options.scale_name,
-                   options.seed);
+                   options.seed, options.runs_browsers);
 }
 
 }  // namespace voxcast

@@ -13,6 +13,8 @@ struct ScenarioOptions {
   std::string scenario_path;
   std::string scale_name;
   std::optional<std::uint64_t> seed;
+  bool runs_browsers = false;
+  std::optional<int> browser_viewer_count;  // Replaces the scale's.
   std::string report_path;
   std::string seconds_csv_path;
 };

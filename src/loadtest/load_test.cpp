@@ -6,6 +6,8 @@
 #include <spdlog/spdlog.h>
 
 #include "config/config_file.h"
+#include "loadtest/browser/browser_audience.h"
+#include "loadtest/browser/network_namespace.h"
 #include "loadtest/cluster/cluster_observer.h"
 #include "loadtest/cluster/managed_cluster.h"
 #include "loadtest/cluster/process_inspection.h"
@@ -97,6 +99,8 @@ class LoadTest {
         {options_.part_index, options_.part_count, options_.viewer_thread_count, owns_cluster()});
     VOXCAST_RETURN_IF_ERROR(audience);
     audience_ = std::move(*audience);
+    VOXCAST_RETURN_IF_ERROR(browsers_.start_browsers(
+        config_, nodes_, network_, options_.browser_transport, directory_.path / "browsers"));
     if (!runs_rigs()) return {};
     spdlog::info("rendering rig images");
     return capture_->precompute_images(get_available_memory_size() * image_memory_fraction,
@@ -133,6 +137,7 @@ class LoadTest {
     cluster_->start_timeline(time_zero_);
     observer_->start_observing(time_zero_);
     audience_->start_viewers(time_zero_);
+    browsers_.start_viewers(time_zero_);
     if (runs_rigs()) capture_->start_capture(time_zero_);
     spdlog::info("the timeline of {} s starts in {:.1f} s", to_seconds(plan_.duration),
                  to_seconds(time_zero_ - now));
@@ -158,6 +163,9 @@ class LoadTest {
 
   Status write_record() {
     check_scheduling_delay("viewer", audience_->finish_run(record_), record_);
+    if (plan_.scale.browser_viewer_count > 0) {
+      check_scheduling_delay("browser_link", browsers_.finish_run(record_), record_);
+    }
     store_decode_time_scales(audience_->get_decode_time_scales(), record_);
     if (runs_rigs()) VOXCAST_RETURN_IF_ERROR(collect_captures());
     VOXCAST_RETURN_IF_ERROR(observer_->finish_run(record_));
@@ -192,6 +200,7 @@ class LoadTest {
   std::optional<ClusterTime> first_timestamp_;
   std::unique_ptr<CaptureSource> capture_;
   std::unique_ptr<Audience> audience_;
+  BrowserAudience browsers_;
   std::unique_ptr<ClusterObserver> observer_;
   std::optional<ManagedCluster> cluster_;
   TimePoint time_zero_;
@@ -208,9 +217,18 @@ Status run_load_test(const Plan& plan, const LoadTestOptions& options,
     return make_error(ErrorCode::Conflict,
                       "output directory " + directory.path.string() + " is not empty");
   }
+  const bool owns_cluster = options.cluster_config_path.empty();
+  if (plan.scale.browser_viewer_count > 0) {
+    if (!owns_cluster) {
+      return make_error(ErrorCode::InvalidInput,
+                        "browser viewers cannot run with --cluster; pass --browser-viewers 0");
+    }
+    // The browsers' devices and routes must not change this machine's network.
+    VOXCAST_RETURN_IF_ERROR(enter_network_namespace());
+    VOXCAST_RETURN_IF_ERROR(enable_loopback_device());
+  }
   const Result<LoopbackSubnet> subnet = reserve_loopback_subnet();
   VOXCAST_RETURN_IF_ERROR(subnet);
-  const bool owns_cluster = options.cluster_config_path.empty();
   const Result<ClusterConfig> config =
       owns_cluster ? provision_cluster(plan, *subnet, directory.path / "cluster")
                    : load_config(options.cluster_config_path);

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "loadtest/browser/page_probe.h"
 #include "loadtest/run_directory.h"
 #include "scenario/plan/plan.h"
 
@@ -13,10 +14,11 @@ struct LoadTestOptions {
   int part_count = 1;
   std::optional<ClusterTime> start_time;  // Of the timeline. Default: as soon as possible.
   int viewer_thread_count = 0;            // 0: chosen from the number of viewers and cores.
+  BrowserTransport browser_transport = BrowserTransport::Srtp;
 };
 
 // Executes the plan on real processes and writes what score_run() needs to directory, which must be
-// empty or absent.
+// empty or absent. With browser viewers, the calling thread enters a new network namespace.
 Status run_load_test(const Plan& plan, const LoadTestOptions& options,
                      const RunDirectory& directory);
 

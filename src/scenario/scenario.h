@@ -25,6 +25,9 @@ struct UniformRange {
   bool operator==(const UniformRange&) const = default;
 };
 
+inline constexpr int max_browser_viewer_count = 256;
+inline constexpr const char* browser_cohort_name = "browser";
+
 struct ScaleSpec {
   int cycle_count = 1;
   int stage_count = 1;
@@ -35,6 +38,7 @@ struct ScaleSpec {
   int archive_count = 3;
   int viewer_count = 10;
   int decoding_viewer_count = 1;
+  int browser_viewer_count = 0;  // In addition to viewer_count.
   double relay_egress_mbps = 10'000;
 };
 
@@ -175,6 +179,11 @@ struct Scenario {
   std::vector<CohortSpec> cohorts;
   std::vector<EventSpec> events;
   std::vector<Criterion> criteria;
+
+  // The index after the last cohort stands for the browser viewers of all cohorts.
+  std::string get_cohort_name(std::size_t index) const {
+    return index < cohorts.size() ? cohorts[index].name : browser_cohort_name;
+  }
 };
 
 }  // namespace voxcast

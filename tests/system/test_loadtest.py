@@ -12,6 +12,7 @@ import pytest
 from local_cluster import PROGRAM, wait_until
 
 FAULT_SCENARIO = Path(__file__).with_name("load_test_faults.toml")
+BROWSER_SCENARIO = Path(__file__).with_name("load_test_browsers.toml")
 SMALL_SCENARIO = """
 name = "small"
 duration_s = 5
@@ -149,3 +150,13 @@ def test_parts_on_an_existing_cluster_merge_into_one_report(tmp_path, new_cluste
     assert report["metrics"]["admitted_fraction"] == 1
     assert report["metrics"]["invalid_frame_count"] == 0
     assert report["diagnostics"]["checksum_verified_frame_count"] > 0
+
+
+@pytest.mark.parametrize("transport", ["srtp", "websocket"])
+def test_scores_a_real_browser_behind_its_link(tmp_path, transport):
+    if subprocess.run(["unshare", "--map-root-user", "--net", "ip", "tuntap", "add", "mode", "tun"]).returncode != 0:
+        pytest.skip("network namespaces or TUN devices are unavailable")
+    _, report = read_report(BROWSER_SCENARIO, tmp_path, "--browser-transport", transport)
+    assert [criterion["status"] for criterion in report["criteria"]] == ["pass"] * 3
+    assert report["diagnostics"]["checksum_verified_frame_count"] > 0
+    assert (report["diagnostics"]["browser_udp_fraction"] > 0) == (transport == "srtp")

@@ -47,6 +47,10 @@ class BrowserTransport final : public Transport {
   std::size_t get_queued_size(ConnectionId id) const override {
     return host_get_queued_size(static_cast<std::uint32_t>(id));
   }
+  // WebRTC takes four, after up to three for the relay's description.
+  int get_handshake_round_trip_count(TransportKind kind) const override {
+    return kind == TransportKind::Datagram ? 7 : Transport::get_handshake_round_trip_count(kind);
+  }
 
  private:
   std::uint32_t last_id_ = 0;

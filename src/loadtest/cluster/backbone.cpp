@@ -40,9 +40,7 @@ Result<std::unique_ptr<Backbone>> Backbone::start(const ClusterConfig& config,
     shard.thread.get_loop().add_state_machine(shard.udp_proxy.emplace(
         network, udp_shard_count > 1 ? large_cluster_poll_interval : poll_interval));
   }
-  const auto identify_node = [&](Ipv4Endpoint client) {
-    return directory.find_by_direct_ip(client.ip);
-  };
+  const auto identify_node = [&](Ipv4Endpoint client) { return directory.find_by_ip(client.ip); };
 
   for (int index = 0; index < std::ssize(config.nodes); ++index) {
     const bool is_control = config.nodes[index].role == Role::Control;

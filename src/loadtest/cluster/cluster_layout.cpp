@@ -10,6 +10,7 @@ namespace {
 // Below the ephemeral range, so that no other socket takes a port while its node is down.
 constexpr std::uint16_t node_port = 7500;
 constexpr std::uint16_t etcd_peer_port = 7501;
+constexpr std::uint16_t web_port = 7502;
 constexpr std::uint16_t reservation_port = 7499;
 // Nodes use 127.N.0.0/17 and their proxies 127.N.128.0/17. Viewers use 127.128.0.0/9.
 constexpr std::uint32_t proxy_ip_offset = 1 << 15;
@@ -74,6 +75,9 @@ Result<ClusterConfig> make_load_test_config(const Plan& plan, const LoopbackSubn
     NodeConfig& node = config.nodes.emplace_back(make_node_config(plan, plan.nodes[index]));
     VOXCAST_RETURN_IF_ERROR(
         allocate_addresses(subnet.first_ip + index, node_port, node.listen, node.advertise));
+    if (node.role == Role::Relay && plan.scale.browser_viewer_count > 0) {
+      node.relay.web_listen = Address{node.listen.host, web_port};
+    }
     if (node.role != Role::Control) continue;
     VOXCAST_RETURN_IF_ERROR(allocate_addresses(subnet.first_ip + index, etcd_peer_port,
                                                node.control.peer_listen,
@@ -121,9 +125,10 @@ std::optional<int> NodeDirectory::find_by_direct_endpoint(Ipv4Endpoint endpoint)
   return find_index(direct_indices_, endpoint);
 }
 
-std::optional<int> NodeDirectory::find_by_direct_ip(std::uint32_t ip) const {
-  const auto match =
-      std::ranges::find(entries_, ip, [](const Entry& entry) { return entry.direct.ip; });
+std::optional<int> NodeDirectory::find_by_ip(std::uint32_t ip) const {
+  const auto match = std::ranges::find_if(entries_, [&](const Entry& entry) {
+    return entry.direct.ip == ip || entry.advertised.ip == ip;
+  });
   if (match == entries_.end()) return std::nullopt;
   return match - entries_.begin();
 }

@@ -42,7 +42,7 @@ class NodeDirectory {
   std::optional<int> find_by_advertised_address(const SocketAddress& address) const;
   std::optional<int> find_by_configured_address(const Address& address) const;
   std::optional<int> find_by_direct_endpoint(Ipv4Endpoint endpoint) const;
-  std::optional<int> find_by_direct_ip(std::uint32_t ip) const;
+  std::optional<int> find_by_ip(std::uint32_t ip) const;
 
  private:
   std::vector<Entry> entries_;

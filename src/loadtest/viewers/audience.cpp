@@ -36,6 +36,7 @@ std::vector<int> select_links(const Plan& plan, int part_index, int part_count) 
   for (int viewer_index = 0; const LinkPlan& link : plan.links) {
     indices.push_back(std::exchange(viewer_index, viewer_index + link.viewer_count));
   }
+  std::erase_if(indices, [&](int index) { return plan.viewers[index].is_browser; });
   std::ranges::stable_sort(indices, {},
                            [&](int index) { return plan.viewers[index].region_index; });
   std::vector<int> part(indices.begin() + indices.size() * part_index / part_count,
@@ -116,6 +117,12 @@ class LinkGroup {
 
 }  // namespace
 
+Result<std::string> sign_viewer_ticket(const ClusterConfig& config, const Plan& plan) {
+  return sign_ticket(
+      config, {.stages = {StageName(any_stage)}},
+      std::chrono::ceil<std::chrono::seconds>(plan.duration) + ticket_lifetime_margin);
+}
+
 Result<std::unique_ptr<Audience>> Audience::create(const ClusterConfig& config,
                                                    const NodeDirectory& directory,
                                                    NetworkState& network,
@@ -156,13 +163,10 @@ Status Audience::prepare_shard(Shard& shard, const ClusterConfig& config,
 
   const ScopedLibraryContext library_context;
   const Plan& plan = context_.plan;
-  const auto lifetime =
-      std::chrono::ceil<std::chrono::seconds>(plan.duration) + ticket_lifetime_margin;
   for (const int first_index : shard.first_viewer_indices) {
     const int viewer_count = plan.links[plan.viewers[first_index].link_index].viewer_count;
     for (std::string& ticket : std::span(context_.tickets).subspan(first_index, viewer_count)) {
-      Result<std::string> signed_ticket =
-          sign_ticket(config, {.stages = {StageName(any_stage)}}, lifetime);
+      Result<std::string> signed_ticket = sign_viewer_ticket(config, plan);
       VOXCAST_RETURN_IF_ERROR(signed_ticket);
       ticket = std::move(*signed_ticket);
     }

@@ -16,7 +16,9 @@ struct AudienceOptions {
   bool is_loopback = true;
 };
 
-// Runs a plan's viewers on several threads.
+Result<std::string> sign_viewer_ticket(const ClusterConfig& config, const Plan& plan);
+
+// Runs a plan's native viewers on several threads.
 class Audience {
  public:
   // Signs a ticket for each viewer and starts the threads. All references must outlive the

@@ -150,7 +150,8 @@ std::unique_ptr<ViewerDecoder> create_calibrated_decoder(const DecodeCalibration
 }
 
 std::uint64_t compute_point_checksum(std::span<const Point> points) {
-  return XXH3_64bits(points.data(), points.size_bytes());
+  // The page probe computes the same in JavaScript, which lacks fast 64-bit multiplication.
+  return XXH32(points.data(), points.size_bytes(), 0);
 }
 
 }  // namespace voxcast

@@ -32,6 +32,8 @@ ScaleSpec read_scale(TableReader reader) {
   reader.read_value("viewer_count", scale.viewer_count, Limits{0, max_viewer_count});
   reader.read_value("decoding_viewer_count", scale.decoding_viewer_count,
                     Limits{0, max_viewer_count});
+  reader.read_value("browser_viewer_count", scale.browser_viewer_count,
+                    Limits{0, max_browser_viewer_count});
   reader.read_value("relay_egress_mbps", scale.relay_egress_mbps, Limits{.min = 0.001});
   reader.reject_unknown_keys();
   return scale;
@@ -130,7 +132,9 @@ Criterion read_criterion(TableReader& reader, const Scenario& scenario) {
   reader.read_value("metric", criterion.metric, metric_names);
   reader.read_optional("min", criterion.min, signed_limits);
   reader.read_optional("max", criterion.max, signed_limits);
-  criterion.cohort_indices = reader.read_name_list("cohorts", collect_names(scenario.cohorts));
+  auto cohort_names = collect_names(scenario.cohorts);
+  cohort_names.emplace_back(browser_cohort_name);
+  criterion.cohort_indices = reader.read_name_list("cohorts", cohort_names);
   if (std::array<double, 2> window_s{}; reader.read_numbers("window_s", window_s)) {
     criterion.window = {from_seconds(window_s[0]), from_seconds(window_s[1])};
     if (window_s[0] >= window_s[1]) {

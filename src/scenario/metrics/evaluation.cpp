@@ -32,6 +32,13 @@ struct GroupAccumulator {
   std::vector<AudienceMetrics> scope_metrics;
   TimeSeries time_series;
 
+  void add_viewer(const ViewerTimeline& timeline, const std::vector<IntervalSet>& scopes) {
+    for (std::size_t index = 0; index < scopes.size(); ++index) {
+      scope_metrics[index].add_viewer(timeline, scopes[index]);
+    }
+    time_series.add_viewer(timeline);
+  }
+
   void merge_from(const GroupAccumulator& other) {
     for (std::size_t index = 0; index < scope_metrics.size(); ++index) {
       scope_metrics[index].merge_from(other.scope_metrics[index]);
@@ -46,25 +53,23 @@ struct GroupAccumulator {
   }
 };
 
-// Returns one accumulator for each cohort, followed by one for all viewers.
+// Returns one accumulator for each cohort, then one for the browser viewers and one for all.
 std::vector<GroupAccumulator> accumulate_viewers(const RunContext& context,
                                                  const std::vector<IntervalSet>& scopes) {
+  const std::size_t cohort_count = context.plan.scenario.cohorts.size();
   std::vector<GroupAccumulator> groups(
-      context.plan.scenario.cohorts.size() + 1,
+      cohort_count + 2,
       {std::vector<AudienceMetrics>(scopes.size()), TimeSeries(context.plan.duration)});
   tbb::combinable<std::vector<GroupAccumulator>> thread_groups([&] { return groups; });
   tbb::parallel_for_each(context.record.viewers, [&](const ViewerRecord& viewer) {
     const ViewerTimeline timeline(context, viewer);
-    GroupAccumulator& group = thread_groups.local()[timeline.plan.cohort_index];
-    for (std::size_t index = 0; index < scopes.size(); ++index) {
-      group.scope_metrics[index].add_viewer(timeline, scopes[index]);
-    }
-    group.time_series.add_viewer(timeline);
+    thread_groups.local()[timeline.plan.cohort_index].add_viewer(timeline, scopes);
+    if (timeline.plan.is_browser) thread_groups.local()[cohort_count].add_viewer(timeline, scopes);
   });
   thread_groups.combine_each([&](const std::vector<GroupAccumulator>& parts) {
     for (std::size_t index = 0; index + 1 < groups.size(); ++index) {
       groups[index].merge_from(parts[index]);
-      groups.back().merge_from(parts[index]);
+      if (index < cohort_count) groups.back().merge_from(parts[index]);
     }
   });
   return groups;
@@ -108,15 +113,16 @@ Evaluation evaluate_run(const RunContext& context) {
 
   Evaluation evaluation{.audience = groups.back().make_evaluation(cluster_values.front()),
                         .has_exited_node = !context.record.exited_nodes.empty()};
-  for (int index = 0; index < cohort_count; ++index) {
+  for (int index = 0; index < cohort_count + (plan.scale.browser_viewer_count > 0 ? 1 : 0);
+       ++index) {
     evaluation.cohorts.push_back(groups[index].make_evaluation(cluster_values.front()));
   }
   for (const Criterion& criterion : plan.scenario.criteria) {
     const auto scope_index =
         std::ranges::find(scopes, expand_window(plan, criterion.window)) - scopes.begin();
     std::vector<std::optional<double>> group_values;
-    for (const int group_index :
-         criterion.cohort_indices.empty() ? std::vector{cohort_count} : criterion.cohort_indices) {
+    for (const int group_index : criterion.cohort_indices.empty() ? std::vector{cohort_count + 1}
+                                                                  : criterion.cohort_indices) {
       MetricValues values = cluster_values[scope_index];
       groups[group_index].scope_metrics[scope_index].write_values(values);
       group_values.push_back(values[criterion.metric]);

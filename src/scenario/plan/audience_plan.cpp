@@ -88,6 +88,27 @@ void assign_decoding_viewers(Plan& plan) {
   for (const auto& [rank, index] : ranked_viewers) plan.viewers[index].is_decoding = true;
 }
 
+// Round-robin over the cohorts.
+void add_browser_viewers(Plan& plan) {
+  constexpr double headless_refresh_rate_hz = 60;
+  const Scenario& scenario = plan.scenario;
+  Random random = Random(plan.seed).derive_stream("browsers");
+  std::vector<int> region_indices =
+      allocate_proportionally(collect_weights(scenario.regions, &RegionSpec::viewer_fraction),
+                              plan.scale.browser_viewer_count);
+  random.shuffle_range(region_indices);
+  for (int index = 0; index < plan.scale.browser_viewer_count; ++index) {
+    const int cohort_index = index % static_cast<int>(scenario.cohorts.size());
+    const Random viewer_random = random.derive_stream(index);
+    plan.links.push_back(
+        draw_link(viewer_random.derive_stream("link"), scenario.cohorts[cohort_index].link));
+    plan.links.back().viewer_count = 1;
+    plan.viewers.push_back(draw_viewer(viewer_random, plan, cohort_index, region_indices[index]));
+    plan.viewers.back().is_browser = true;
+    plan.viewers.back().display_rate_hz = headless_refresh_rate_hz;
+  }
+}
+
 }  // namespace
 
 void add_audience(Plan& plan) {
@@ -117,6 +138,7 @@ void add_audience(Plan& plan) {
     plan.viewers.push_back(draw_viewer(viewer_random, plan, cohort_index, region_index));
   }
   assign_decoding_viewers(plan);
+  add_browser_viewers(plan);
 }
 
 }  // namespace voxcast

@@ -178,7 +178,7 @@ Duration Plan::get_region_delay(int region_index, int other_region_index) const 
 }
 
 Result<Plan> make_plan(Scenario scenario, const std::string& scale_name,
-                       std::optional<std::uint64_t> seed) {
+                       std::optional<std::uint64_t> seed, bool runs_browsers) {
   if (!scenario.scales.contains(scale_name)) {
     std::string message =
         fmt::format("scenario {} has no scale \"{}\"; its scales are:", scenario.name, scale_name);
@@ -187,6 +187,12 @@ Result<Plan> make_plan(Scenario scenario, const std::string& scale_name,
   }
   Plan plan{.scenario = std::move(scenario), .scale_name = scale_name};
   plan.scale = plan.scenario.scales.at(scale_name);
+  if (!runs_browsers) plan.scale.browser_viewer_count = 0;
+  if (plan.scale.browser_viewer_count > 0 &&
+      std::ranges::count(plan.scenario.cohorts, browser_cohort_name, &CohortSpec::name) > 0) {
+    return make_error(ErrorCode::InvalidInput,
+                      "with a browser_viewer_count above 0, no cohort may be named \"browser\"");
+  }
   plan.seed = seed.value_or(plan.scenario.seed);
   plan.cycle_duration = from_seconds(plan.scenario.duration_s);
   plan.duration = plan.scale.cycle_count * plan.cycle_duration;

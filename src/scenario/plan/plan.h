@@ -56,6 +56,7 @@ struct ViewerPlan {
   std::uint64_t seed = 0;
   std::vector<int> contact_node_indices;  // The relays that it knows; first contact first.
   bool is_decoding = false;
+  bool is_browser = false;  // These follow the others in Plan::viewers, each on a link of its own.
   double decoder_slowdown = 1;
   double display_rate_hz = 90;
   Duration display_phase{};
@@ -111,8 +112,8 @@ struct Plan {
   Duration get_region_delay(int region_index, int other_region_index) const;
 };
 
-// seed replaces the scenario's.
+// seed replaces the scenario's. Unless runs_browsers, browser_viewer_count is taken as 0.
 Result<Plan> make_plan(Scenario scenario, const std::string& scale_name,
-                       std::optional<std::uint64_t> seed = {});
+                       std::optional<std::uint64_t> seed = {}, bool runs_browsers = false);
 
 }  // namespace voxcast

@@ -31,6 +31,12 @@ struct ViewerRecord {
   bool operator==(const ViewerRecord&) const = default;
 };
 
+inline void add_received_size(std::vector<std::uint32_t>& sizes, RunTime time, std::size_t size) {
+  const std::size_t second = time / 1s;
+  if (second >= sizes.size()) sizes.resize(second + 1);
+  sizes[second] += size;
+}
+
 struct CaptureRecord {
   ClusterTime timestamp;         // As stamped by a rig. Frames are matched to the nearest one.
   RunTime time{};                // The true instant of the capture.

@@ -19,7 +19,7 @@ std::string describe_criterion(const Scenario& scenario, const Criterion& criter
   if (criterion.min) text += fmt::format(" >= {}", *criterion.min);
   if (criterion.max) text += fmt::format(" <= {}", *criterion.max);
   for (const int index : criterion.cohort_indices) {
-    text += fmt::format(" [{}]", scenario.cohorts[index].name);
+    text += fmt::format(" [{}]", scenario.get_cohort_name(index));
   }
   if (criterion.window) {
     text += fmt::format(" {}-{} s", to_seconds(criterion.window->begin),

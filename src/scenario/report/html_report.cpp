@@ -140,12 +140,12 @@ std::string format_chart(const RunContext& context, const Evaluation& evaluation
   return html + "</svg>\n";
 }
 
-std::string format_legend(const RunContext& context) {
+std::string format_legend(const RunContext& context, const Evaluation& evaluation) {
   const Plan& plan = context.plan;
   std::string html = "<p>";
-  for (std::size_t index = 0; index < plan.scenario.cohorts.size(); ++index) {
+  for (std::size_t index = 0; index < evaluation.cohorts.size(); ++index) {
     html += fmt::format(R"(<span style="color:{}">&#9632;</span> {} &ensp;)",
-                        get_cohort_color(index), escape_html(plan.scenario.cohorts[index].name));
+                        get_cohort_color(index), escape_html(plan.scenario.get_cohort_name(index)));
   }
   html += "</p><p>";
   for (int index = 0;
@@ -177,7 +177,9 @@ std::string format_group_table(const Scenario& scenario, const Evaluation& evalu
                                std::string_view title, std::span<const std::string_view> row_names,
                                CellGetter get_cell) {
   std::string html = fmt::format("<h2>{}</h2><table><tr><th><th>All viewers", title);
-  for (const CohortSpec& cohort : scenario.cohorts) html += "<th>" + escape_html(cohort.name);
+  for (std::size_t index = 0; index < evaluation.cohorts.size(); ++index) {
+    html += "<th>" + escape_html(scenario.get_cohort_name(index));
+  }
   for (std::size_t row_index = 0; row_index < row_names.size(); ++row_index) {
     html += fmt::format("\n<tr><td>{}<td>{}", row_names[row_index],
                         format_metric_value(get_cell(evaluation.audience, row_index)));
@@ -203,7 +205,7 @@ std::string format_html_report(const RunContext& context, const Evaluation& eval
   for (const std::string& reason : context.record.invalid_reasons) {
     html += fmt::format("<p class=\"invalid\">{}</p>\n", escape_html(reason));
   }
-  html += format_legend(context);
+  html += format_legend(context, evaluation);
   for (const Chart& chart : charts) html += format_chart(context, evaluation, chart);
   html += format_criteria(scenario, evaluation);
   html += format_group_table(

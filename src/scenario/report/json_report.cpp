@@ -53,7 +53,7 @@ Json make_criterion(const Scenario& scenario, const CriterionResult& result) {
   if (criterion.min) json["min"] = *criterion.min;
   if (criterion.max) json["max"] = *criterion.max;
   for (const int index : criterion.cohort_indices) {
-    json["cohorts"].push_back(scenario.cohorts[index].name);
+    json["cohorts"].push_back(scenario.get_cohort_name(index));
   }
   if (criterion.window) {
     json["window_s"] = {to_seconds(criterion.window->begin), to_seconds(criterion.window->end)};
@@ -90,7 +90,7 @@ std::string format_json_report(const RunContext& context, const Evaluation& eval
                {"events", Json::array()},
                {"diagnostics", context.record.diagnostics}};
   for (std::size_t index = 0; index < evaluation.cohorts.size(); ++index) {
-    const std::string& name = plan.scenario.cohorts[index].name;
+    const std::string name = plan.scenario.get_cohort_name(index);
     json["cohorts"][name] = make_metrics(evaluation.cohorts[index].metrics);
     json["cohort_details"][name] = make_details(evaluation.cohorts[index]);
   }

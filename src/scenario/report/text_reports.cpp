@@ -50,7 +50,7 @@ std::string format_summary(const RunContext& context, const Evaluation& evaluati
         format_metric_value(result.value), describe_criterion(scenario, result.criterion));
   }
   for (std::size_t index = 0; index < evaluation.cohorts.size(); ++index) {
-    text += format_group_line(scenario.cohorts[index].name, evaluation.cohorts[index]);
+    text += format_group_line(scenario.get_cohort_name(index), evaluation.cohorts[index]);
   }
   text += format_group_line("all viewers", evaluation.audience);
   for (const std::string& name : context.record.exited_nodes) {

@@ -20,25 +20,8 @@ EmulatedViewer::EmulatedViewer(const Plan& plan, int viewer_index, ViewerOptions
       time_zero_(time_zero),
       options_(std::move(options)),
       record_{.viewer_index = viewer_index} {
-  const ViewerPlan& viewer = plan.viewers[viewer_index];
-  for (const ViewerEvent& event : viewer.events) {
-    const Interval interval = event.ramp.interval;
-    if (event.kind == EventKind::StageSwitch) {
-      steps_.push_back({interval.begin, Action::SwitchStage, event.stage_index});
-    } else if (event.kind == EventKind::AddressChange) {
-      steps_.push_back({interval.begin, Action::ChangeAddress});
-    } else if (event.kind == EventKind::ViewerPause) {
-      steps_.push_back({interval.begin, Action::Pause});
-      steps_.push_back({interval.end, Action::Resume});
-    }
-  }
-  for (const SessionPlan& session : viewer.sessions) {
-    steps_.push_back({session.interval.begin, Action::Join});
-    steps_.push_back(
-        {session.interval.end, session.is_leave_silent ? Action::LeaveSilently : Action::Leave});
-  }
-  steps_.push_back({infinite_run_time, Action::Leave});
-  std::ranges::stable_sort(steps_, {}, &Step::time);
+  steps_ = list_viewer_steps(plan.viewers[viewer_index]);
+  steps_.push_back({infinite_run_time, ViewerAction::Leave});
   std::ranges::reverse(steps_);
   next_step_time_ = steps_.back().time;
 }
@@ -92,7 +75,7 @@ TimePoint EmulatedViewer::get_next_timeout() const {
 void EmulatedViewer::advance_to(TimePoint now) {
   const RunTime time = std::max(now_, now - time_zero_);
   while (next_step_time_ <= time) {
-    if (steps_.back().action == Action::Join && decoding_session_ &&
+    if (steps_.back().action == ViewerAction::Join && decoding_session_ &&
         decoding_session_->is_decoder_busy()) {
       next_step_time_ = time + join_retry_interval;
       break;
@@ -105,24 +88,24 @@ void EmulatedViewer::advance_to(TimePoint now) {
   now_ = time;
 }
 
-void EmulatedViewer::execute_step(const Step& step) {
+void EmulatedViewer::execute_step(const ViewerStep& step) {
   if (session_ && pause_count_ > 0) session_->resume_playback(now_);
   switch (step.action) {
-    case Action::Join:
+    case ViewerAction::Join:
       return join_show();
-    case Action::Leave:
-    case Action::LeaveSilently:
-      return leave_show(step.action == Action::LeaveSilently);
-    case Action::Pause:
+    case ViewerAction::Leave:
+    case ViewerAction::LeaveSilently:
+      return leave_show(step.action == ViewerAction::LeaveSilently);
+    case ViewerAction::Pause:
       if (++pause_count_ == 1 && session_) session_->handle_timeout(now_);
       return;
-    case Action::Resume:
+    case ViewerAction::Resume:
       if (--pause_count_ == 0) resume_session();
       return;
-    case Action::SwitchStage:
+    case ViewerAction::SwitchStage:
       if (session_) session_->switch_stage(now_, step.stage_index);
       return;
-    case Action::ChangeAddress:
+    case ViewerAction::ChangeAddress:
       return endpoint_.change_address();
   }
 }
@@ -152,9 +135,8 @@ void EmulatedViewer::resume_session() {
 }
 
 void EmulatedViewer::count_received_message(std::size_t message_size) {
-  const std::size_t second = now_ / 1s;
-  if (second >= record_.received_sizes.size()) record_.received_sizes.resize(second + 1);
-  record_.received_sizes[second] += message_size + datagram_overhead_size + udp_ipv4_header_size;
+  add_received_size(record_.received_sizes, now_,
+                    message_size + datagram_overhead_size + udp_ipv4_header_size);
 }
 
 }  // namespace voxcast

@@ -7,6 +7,7 @@
 #include "scenario/plan/plan.h"
 #include "scenario/record/run_record.h"
 #include "scenario/viewer/viewer_environment.h"
+#include "scenario/viewer/viewer_steps.h"
 
 namespace voxcast {
 
@@ -34,23 +35,8 @@ class EmulatedViewer : public ConnectionHandler {
   TimePoint get_next_timeout() const override;
 
  private:
-  enum class Action : std::uint8_t {
-    Join,
-    Leave,
-    LeaveSilently,
-    Pause,
-    Resume,
-    SwitchStage,
-    ChangeAddress
-  };
-  struct Step {
-    RunTime time;
-    Action action;
-    int stage_index = 0;
-  };
-
   void advance_to(TimePoint now);
-  void execute_step(const Step& step);
+  void execute_step(const ViewerStep& step);
   void join_show();
   void leave_show(bool is_silent);
   void resume_session();
@@ -64,7 +50,7 @@ class EmulatedViewer : public ConnectionHandler {
   RunTime next_step_time_;
   std::unique_ptr<EmulatedSession> session_;
   int pause_count_ = 0;
-  std::vector<Step> steps_;                             // The next one is last.
+  std::vector<ViewerStep> steps_;                       // The next one is last.
   std::unique_ptr<EmulatedSession> decoding_session_;   // Has left, but its last decode still runs.
   std::vector<std::function<void()>> deferred_inputs_;  // Arrived during a pause.
   std::size_t deferred_size_ = 0;

@@ -2,12 +2,8 @@
 
 #include "core/bytes.h"
 #include "transport/socket_address.h"
-#include "transport/transport.h"
 
 namespace voxcast {
-
-// A WebRTC data channel adds up to 68 bytes to a message: a DTLS record, SCTP headers and padding.
-inline constexpr std::size_t max_udp_payload_size = max_datagram_message_size + 68;
 
 // Where a DatagramEndpoint sends: a UdpSocket, or an emulated link.
 class DatagramSink {

@@ -4,8 +4,8 @@
 #include <vector>
 
 #include "transport/datagram/datagram_run.h"
-#include "transport/datagram/datagram_sink.h"
 #include "transport/datagram/udp_counters.h"
+#include "transport/transport.h"
 
 namespace voxcast {
 
@@ -16,11 +16,11 @@ class SendBatch {
 
   // Returns max_datagram_size bytes. A datagram that was built there is added without a copy.
   MutableByteSpan get_free_space() { return {buffer_.data() + size_, max_datagram_size}; }
-  // Requires !is_full(), and 1 to max_udp_payload_size bytes.
+  // Requires !is_full(), and 1 to max_datagram_size bytes.
   void add_datagram(const SocketAddress& destination, ByteSpan datagram,
                     std::uint32_t local_ipv4 = 0);
   bool is_full() const {
-    return runs_.size() == max_run_count || size_ + max_udp_payload_size > buffer_.size();
+    return runs_.size() == max_run_count || size_ + max_datagram_size > buffer_.size();
   }
   std::span<const DatagramRun> get_runs() const { return runs_; }
   void clear();

@@ -91,7 +91,7 @@ class BatchedUdpSocket final : public UdpSocket, private StateMachine {
   MutableByteSpan get_send_buffer() override { return buffers_.send_batch.get_free_space(); }
 
   void send_datagram(const SocketAddress& destination, ByteSpan datagram) override {
-    if (datagram.empty() || datagram.size() > max_udp_payload_size) return;
+    if (datagram.empty() || datagram.size() > max_datagram_size) return;
     if (buffers_.sending_socket != this) {
       buffers_.flush_output();
       buffers_.sending_socket = this;

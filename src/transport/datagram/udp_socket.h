@@ -25,7 +25,7 @@ struct UdpSocketOptions {
 
 // A UDP socket on an EventLoop. Sends are batched (sendmmsg, GSO) until the end of the loop's
 // iteration, and receives too (recvmmsg, GRO). The sockets of one loop share their buffers, so
-// thousands of them are cheap. Datagrams hold at most max_udp_payload_size bytes.
+// thousands of them are cheap. Datagrams hold at most max_datagram_size bytes.
 class UdpSocket : public DatagramSink {
  public:
   // datagram is valid only during the call. The receiver may destroy the socket.

@@ -22,7 +22,7 @@ WebRtcSession::WebRtcSession(TimePoint now, DtlsAcceptor::AcceptedSession handsh
       handshake_deadline_(now + transport_handshake_timeout) {}
 
 void WebRtcSession::send_message(std::span<const ByteSpan> parts) {
-  if (get_total_size(parts) > max_datagram_message_size) return;
+  if (get_total_size(parts) > max_downlink_message_size) return;
   if (srtp_payload_type_) return send_srtp_packet(*srtp_payload_type_, parts);
   ++sent_channel_message_count_;
   association_.send_message(parts);

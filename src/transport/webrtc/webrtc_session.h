@@ -22,7 +22,7 @@ class WebRtcSession : private SctpAssociation::Handler {
 
   WebRtcSession(TimePoint now, DtlsAcceptor::AcceptedSession handshake, DatagramSink& sink);
 
-  // Drops a message that exceeds max_datagram_message_size.
+  // Drops a message that exceeds max_downlink_message_size.
   void send_message(std::span<const ByteSpan> parts);
   void send_close_alert() { records_.send_close_alert(); }
   // Returns the messages in a datagram of DTLS records.

@@ -26,14 +26,14 @@ TEST_F(WebRtcEndpointTest, CarriesMessagesOfEverySizeAsAViewersDatagrams) {
   send_packet(make_data_packet(1, "join"));
   EXPECT_THAT(relay.messages, ElementsAre("join"));
 
-  for (std::string text = "x"; text.size() <= max_datagram_message_size; text += 'x') {
+  for (std::string text = "x"; text.size() <= max_downlink_message_size; text += 'x') {
     send_text(text);
     ByteSpan chunks = ByteSpan(browser.sctp_packets.back()).subspan(sctp_header_size);
     ASSERT_EQ(as_string_view(pop_sctp_chunk(chunks)->value.subspan(12)), text);
-    ASSERT_LE(sent_sizes.back(), max_udp_payload_size);
+    ASSERT_LE(sent_sizes.back(), max_datagram_size);
   }
   sent_sizes.clear();
-  send_text(std::string(max_datagram_message_size + 1, 'x'));
+  send_text(std::string(max_downlink_message_size + 1, 'x'));
   EXPECT_THAT(sent_sizes, SizeIs(0));
 }
 
