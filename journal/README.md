@@ -57,6 +57,8 @@ from when they were measured; the current ones are in [docs/performance](../docs
 
 | Entry | Subject |
 |---|---|
+| [ticket-seats](ticket-seats.md) | One viewer for each ticket, without a coordinator |
+| [ticket-lifetime](ticket-lifetime.md) | Expiry, revocation, and a hold across a partition |
 | [scenario-metrics](scenario-metrics.md) | One set of metrics for both engines |
 | [strict-checks](strict-checks.md) | Checks that could not fail, and what replaced them |
 | [quality-scoring](quality-scoring.md) | Scoring displayed frames by sampling |

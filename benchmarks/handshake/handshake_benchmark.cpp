@@ -102,7 +102,9 @@ void report_access_checks() {
   const std::string ticket =
       *issue_ticket(keys.private_key_pem, claims, std::chrono::system_clock::now() + 1h);
   const std::string resume_token = verifier->issue_resume_token({claims});
-  report_operation("ticket check", [&] { return verifier->verify_ticket(ticket); });
+  report_operation("ticket check", [&] {
+    return std::holds_alternative<ValidTicket>(verifier->verify_ticket(ticket));
+  });
   report_operation("resume token check",
                    [&] { return verifier->verify_resume_token(resume_token); });
 }

@@ -1,8 +1,11 @@
-#include <fmt/core.h>
+#include <fmt/format.h>
+#include <boost/algorithm/string/trim.hpp>
 
 #include "cli/cluster_options.h"
 #include "config/config_file.h"
+#include "node/operator/ticket_control.h"
 #include "node/provisioning.h"
+#include "security/tickets.h"
 
 namespace voxcast {
 namespace {
@@ -11,9 +14,12 @@ struct TicketOptions {
   std::filesystem::path config_path;
   Ticket ticket;
   std::uint32_t lifetime_s = 24 * 3600;
+  std::vector<std::string> revoked_tickets;
 };
 
 Status print_ticket(const TicketOptions& options) {
+  if (options.ticket.stages.empty())
+    return make_error(ErrorCode::InvalidInput, "--stage is required");
   const Result<ClusterConfig> config = load_config(options.config_path);
   VOXCAST_RETURN_IF_ERROR(config);
   const Result<std::string> token =
@@ -23,26 +29,52 @@ Status print_ticket(const TicketOptions& options) {
   return {};
 }
 
+Status run_revocation(const TicketOptions& options) {
+  std::vector<std::string> ids = options.revoked_tickets;
+  for (std::string& id : ids) {
+    boost::trim_right_if(id, boost::is_any_of("\r\n"));  // From a file with CRLF line endings.
+    id = read_ticket_id(id).value_or(id);
+  }
+  const auto client = OperatorClient::create(options.config_path);
+  VOXCAST_RETURN_IF_ERROR(client);
+  const auto silent_relays = (*client)->run_task(revoke_tickets(**client, ids));
+  VOXCAST_RETURN_IF_ERROR(silent_relays);
+  for (const std::string& id : ids) fmt::print("Revoked {:?}\n", id);
+  if (!silent_relays->empty())
+    fmt::print("These relays are unreachable, and apply it when they return: {}\n",
+               fmt::join(*silent_relays, ", "));
+  return {};
+}
+
 CommandRunner add_ticket_command(CLI::App& command) {
   const auto options = std::make_shared<TicketOptions>();
   const std::map<std::string, std::uint32_t> seconds_per_unit = {
       {"s", 1}, {"m", 60}, {"h", 3600}, {"d", 86400}};
   add_config_option(command, options->config_path);
-  command
-      .add_option("--stage", options->ticket.stages,
-                  "Stage that the ticket admits to, or * for all; may be repeated")
-      ->required();
+  command.add_option("--stage", options->ticket.stages,
+                     "Stage that the ticket admits to, or * for all; may be repeated");
   command
       .add_option("--valid-for", options->lifetime_s,
                   "Time until the ticket expires: seconds, or with a unit as in 90m, 4h or 2d")
       ->transform(CLI::AsNumberWithUnit(seconds_per_unit));
   command.add_option("--id", options->ticket.id, "Ticket identifier; random by default");
+  command
+      .add_option("--seats", options->ticket.seat_count, "Devices that may watch at the same time")
+      ->check(CLI::Range(1U, max_seat_count));
   command.add_flag("--crew", options->ticket.is_crew,
                    "Also admit to a stage in rehearsal or on hold");
-  return [options] { return report_status(print_ticket(*options)); };
+  CLI::App* const revoke =
+      command.add_subcommand("revoke", "End a ticket's sessions, and refuse it from now on")
+          ->fallthrough();
+  revoke->add_option("tickets", options->revoked_tickets, "Tickets, or their ids (the claim jti)")
+      ->required();
+  return [options, revoke] {
+    return report_status(revoke->parsed() ? run_revocation(*options) : print_ticket(*options));
+  };
 }
 
-const CommandRegistration registration("ticket", "Issue a viewer's ticket and print it",
+const CommandRegistration registration("ticket",
+                                       "Issue a viewer's ticket and print it, or revoke one",
                                        add_ticket_command);
 
 }  // namespace

@@ -8,9 +8,6 @@
 namespace voxcast {
 namespace {
 
-// Everyone at a demonstration shares one ticket.
-constexpr int demo_sessions_per_ticket = 1000;
-
 std::string quote_for_shell(const std::string& word) {
   if (word.find_first_of(" \t\n!\"#$&'()*;<>?[\\]^`{|}~") == std::string::npos) return word;
   return "'" + boost::replace_all_copy(word, "'", R"('\'')") + "'";
@@ -34,8 +31,7 @@ void print_instructions(const ClusterConfig& config, const LocalShowEndpoints& e
 }
 
 CommandRunner add_up_command(CLI::App& command) {
-  const auto prepare_config = add_cluster_directory_options(
-      command, {.relay = {.max_sessions_per_ticket = demo_sessions_per_ticket}});
+  const auto prepare_config = add_cluster_directory_options(command, {});
   return [prepare_config] {
     const Result<ClusterConfig> config = prepare_config();
     if (!config) return report_status(config.error());

@@ -43,7 +43,7 @@ struct RelayConfig {
   double egress_mbps = 1000;
   int max_viewer_count = 2000;
   double failover_reserve_fraction = 0.5;
-  int max_sessions_per_ticket = 4;
+  int max_sessions_per_ticket = 1;
   int thread_count = 1;
   std::optional<Address> web_listen;
   std::string web_url;  // Defaults to the origin of web_listen.
@@ -73,6 +73,7 @@ struct ClusterConfig {
   std::filesystem::path data_directory;  // Each node uses the subdirectory with its name.
   std::vector<StageRecord> stages;
   std::vector<NodeConfig> nodes;
+  std::string ticket_audience;  // This venue's name in a ticket's claim aud.
 
   // Returns null if no node has this name.
   const NodeConfig* find_node(const NodeName& name) const;

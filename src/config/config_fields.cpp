@@ -67,6 +67,7 @@ void visit_relay_fields(ConfigFieldVisitor& visitor, RelayConfig& relay) {
 void visit_cluster_fields(ConfigFieldVisitor& visitor, ClusterConfig& config) {
   visitor.visit_path("credentials_directory", config.credentials_directory);
   visitor.visit_path("data_directory", config.data_directory);
+  visitor.visit_text("ticket_audience", config.ticket_audience, {});
 }
 
 void visit_stage_fields(ConfigFieldVisitor& visitor, StageRecord& stage) {

@@ -180,6 +180,7 @@ void EncoderNode::update_stage(TimePoint now, const StageRecord& record) {
     RunningStage& stage = match->second;
     if (is_needed) stage.stop_time = now + stop_delay;
     is_streaming = stage.status.is_streaming = now < std::min(stage.idle_time, stage.stop_time);
+    stage.rigs->set_stage_state(publisher_.get_stage_state(name));
     stage.rigs->set_misaligned_rigs(stage.pipeline->get_misaligned_rigs());
     stage.effort_controller.check_backlog(now, stage.rigs->get_socket_delay());
     stage.rigs->limit_images(now, stage.effort_controller.get_image_limits());
@@ -199,12 +200,16 @@ void EncoderNode::start_stage(TimePoint now, const StageRecord& record) {
   const auto handle_audio = [this, &stage](TimePoint now, AudioPacket packet) {
     publish_audio(now, stage.record.name, std::move(packet));
   };
-  stage.rigs =
-      std::make_unique<RigSubscriber>(transport_, timebase_,
-                                      RigSubscriberOptions{.stage = record.name,
-                                                           .frame_rate_hz = record.frame_rate_hz,
-                                                           .handle_frame = handle_frame,
-                                                           .handle_audio = handle_audio});
+  const auto handle_stage_state = [this, &stage](const StageStateVersion& state) {
+    publisher_.merge_stage_state(stage.record.name, state);
+  };
+  stage.rigs = std::make_unique<RigSubscriber>(
+      transport_, timebase_,
+      RigSubscriberOptions{.stage = record.name,
+                           .frame_rate_hz = record.frame_rate_hz,
+                           .handle_frame = handle_frame,
+                           .handle_audio = handle_audio,
+                           .handle_stage_state = handle_stage_state});
   stage.rigs->set_membership(now, membership_);
 }
 

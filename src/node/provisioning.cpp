@@ -103,7 +103,8 @@ Result<std::string> sign_ticket(const ClusterConfig& config, const Ticket& ticke
   const Result<std::string> private_key =
       read_text_file(CredentialDirectory{config.credentials_directory}.get_ticket_private_key());
   VOXCAST_RETURN_IF_ERROR(private_key);
-  return issue_ticket(*private_key, ticket, std::chrono::system_clock::now() + lifetime);
+  return issue_ticket(*private_key, ticket, std::chrono::system_clock::now() + lifetime,
+                      config.ticket_audience);
 }
 
 }  // namespace voxcast

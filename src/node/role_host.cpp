@@ -2,7 +2,9 @@
 
 #include <spdlog/spdlog.h>
 
+#include "cluster/control/control_routes.h"
 #include "cluster/control/json_types.h"
+#include "cluster/control/revocations.h"
 #include "runtime/clock.h"
 #include "runtime/state_file.h"
 
@@ -78,6 +80,14 @@ void RoleHost::run_callbacks(const RoleCallbacks& role) {
   EventLoop& loop = process_.get_loop();
   process_.get_network().set_handler(role.handler);
   process_.serve_status([this](TimePoint now) { return get_status(now); });
+  process_.get_network().add_route(
+      control_routes::revoke_tickets, {Role::Operator},
+      [this](TimePoint, const HttpRequest& request, const HttpResponder& respond) {
+        const Result<std::vector<std::string>> ids = parse_ticket_ids(request.body);
+        if (!ids) return respond(make_http_response(ids.error()));
+        follower_.add_revoked_tickets(*ids);
+        respond({});
+      });
   role.set_membership(get_monotonic_time());
   const auto save_timebase = [&](TimePoint now) {
     save_file(timebase_file_name, dump_json(role.timebase.get_time_to_persist(now)));

@@ -39,7 +39,12 @@ RelayBackbone::RelayBackbone(Transport& transport, AdmissionBudget& budget,
       name_(options.name),
       broadcast_update_(std::move(broadcast_update)),
       timebase_(transport, options.name, options.timebase),
-      publisher_(transport, *this, max_child_count) {
+      publisher_(transport, *this, max_child_count),
+      seats_(transport, options.name,
+             [this](TimePoint now, const std::vector<Eviction>& evictions) {
+               budget_.remove_expired_sessions(evictions);
+               broadcast_update_(now, ShardEvictions{evictions});
+             }) {
   budget_.set_withheld_count(budget_.get_load().spare_count);
 }
 
@@ -47,6 +52,7 @@ void RelayBackbone::set_membership(TimePoint now, const Membership& membership) 
   if (membership_ && *membership_ == membership) return;
   membership_ = std::make_shared<const Membership>(membership);
   timebase_.set_membership(now, membership);
+  seats_.set_membership(membership_);
   publisher_.set_stages(membership.stages);
   std::erase_if(stages_,
                 [&](const auto& entry) { return find_stage(membership, entry.first) == nullptr; });
@@ -63,6 +69,10 @@ void RelayBackbone::set_membership(TimePoint now, const Membership& membership) 
 void RelayBackbone::handle_report(TimePoint now, const ShardReport& report) {
   reports_[report.shard_index] = report;
   level_update_time_ = now;
+  seats_.report_seats(now, report.seats);
+  for (const auto& [name, state] : report.forwarded_states) {
+    if (stages_.contains(name)) publisher_.merge_stage_state(name, state);
+  }
   // Shard 0 shares this thread.
   if (report.shard_index != 0) return;
   cpu_layer_limit_ = report.layer_limit;
@@ -99,12 +109,14 @@ RelayStatus RelayBackbone::get_status() const {
 }
 
 void RelayBackbone::handle_connected(TimePoint now, ConnectionId connection, const PeerInfo& peer) {
+  if (seats_.handle_connected(connection, peer)) return;
   if (timebase_.handle_connected(now, connection, peer)) return;
   for (auto& [name, stage] : stages_) stage.subscriber->handle_connected(now, connection);
   publisher_.handle_connected(connection, peer);
 }
 
 void RelayBackbone::handle_message(TimePoint now, ConnectionId connection, ByteSpan message) {
+  if (seats_.handle_message(now, connection, message)) return;
   const bool is_handled = std::ranges::any_of(stages_,
                                               [&](auto& entry) {
                                                 return entry.second.subscriber->handle_message(
@@ -116,7 +128,7 @@ void RelayBackbone::handle_message(TimePoint now, ConnectionId connection, ByteS
 }
 
 void RelayBackbone::handle_closed(TimePoint now, ConnectionId connection, const Error&) {
-  if (timebase_.handle_closed(now, connection)) return;
+  if (seats_.handle_closed(connection) || timebase_.handle_closed(now, connection)) return;
   for (auto& [name, stage] : stages_) stage.subscriber->handle_closed(now, connection);
   publisher_.handle_closed(now, connection);
 }
@@ -125,6 +137,7 @@ void RelayBackbone::handle_timeout(TimePoint now) {
   if (now < get_next_timeout()) return;
   timebase_.handle_timeout(now);
   publisher_.handle_timeout(now);
+  seats_.handle_timeout(now);
   if (now >= load_update_time_) {
     load_update_time_ = now + load_update_interval;
     propagate_load(now);
@@ -132,6 +145,7 @@ void RelayBackbone::handle_timeout(TimePoint now) {
   if (now >= level_update_time_) {
     level_update_time_ = no_timeout;
     for (auto& [name, stage] : stages_) update_level(now, name, stage);
+    propagate_state(now);  // A report may have forwarded a stage state.
   }
   for (auto& [name, stage] : stages_) {
     const SourceState previous_state = stage.subscriber->get_source_state();
@@ -142,7 +156,7 @@ void RelayBackbone::handle_timeout(TimePoint now) {
 
 TimePoint RelayBackbone::get_next_timeout() const {
   TimePoint timeout = std::min({level_update_time_, load_update_time_, timebase_.get_next_timeout(),
-                                publisher_.get_next_timeout()});
+                                publisher_.get_next_timeout(), seats_.get_next_timeout()});
   for (const auto& [name, stage] : stages_) {
     timeout = std::min(timeout, stage.subscriber->get_next_timeout());
   }

@@ -7,6 +7,7 @@
 #include "backbone/stage_subscriber.h"
 #include "relay/relay_options.h"
 #include "relay/reserve_tracker.h"
+#include "relay/seats/seat_exchange.h"
 #include "relay/shard_messages.h"
 #include "relay/viewers/admission_budget.h"
 
@@ -63,6 +64,7 @@ class RelayBackbone : public ConnectionHandler, private BackbonePublisher::Liste
   UpdateCallback broadcast_update_;
   Timebase timebase_;
   BackbonePublisher publisher_;
+  SeatExchange seats_;
   std::map<StageName, Stage> stages_;
   StageId next_stage_id_ = 1;
   std::shared_ptr<const Membership> membership_;

@@ -10,7 +10,7 @@ struct AdmissionOptions {
   // The share of both limits that only viewers with a resume token may use. 0.5 covers the loss of
   // half of the relays.
   double failover_reserve_fraction = 0.5;
-  std::size_t max_sessions_per_ticket = 4;  // On this relay; standby sessions count separately.
+  std::size_t max_sessions_per_ticket = 1;  // The least Ticket::seat_count.
 };
 
 struct RelayOptions {

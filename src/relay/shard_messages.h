@@ -7,6 +7,7 @@
 #include "cluster/membership.h"
 #include "cluster/timebase_clock.h"
 #include "core/audio_packet.h"
+#include "protocol/seat_messages.h"
 #include "relay/relay_status.h"
 
 // The values that a RelayBackbone and its ViewerShards exchange, possibly between threads.
@@ -43,14 +44,21 @@ struct ShardAudio {
   AudioPacket packet;
 };
 
+struct ShardEvictions {
+  std::vector<Eviction> evictions;
+};
+
 // Every shard must get every update, in order.
-using ShardUpdate = std::variant<ShardConfiguration, ShardLayer, ShardAudio>;
+using ShardUpdate = std::variant<ShardConfiguration, ShardLayer, ShardAudio, ShardEvictions>;
 
 // Sent a few times a second, and at once when a stage's demand rises or layer_limit changes.
 struct ShardReport {
   std::size_t shard_index = 0;
   std::map<StageId, AudienceStatus> audiences;
   SessionCounters sessions;
+  std::vector<Seat> seats;  // Empty except once per SeatReport::interval.
+  // From the StageProofs that arrived since the last report.
+  std::map<StageName, StageStateVersion> forwarded_states;
   double egress_mbps = 0;
   bool is_overloaded = false;
   int layer_limit = max_layer_count;  // Both as in CpuGovernor.

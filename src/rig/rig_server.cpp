@@ -60,7 +60,25 @@ void RigServer::set_membership(TimePoint now, const Membership& membership) {
   const NodeRecord* node = find_node(membership, options_.node_name);
   if (node == nullptr) return;
   const StageRecord* stage = find_stage(membership, node->stage);
-  if (stage != nullptr) frame_rate_hz_ = stage->frame_rate_hz;
+  if (stage == nullptr) return;
+  frame_rate_hz_ = stage->frame_rate_hz;
+  if (stage_state_.stage != stage->name) stage_state_ = {stage->name};
+  if (stage_state_.state.merge_local({stage->state, stage->state_change_time, stage->show}))
+    broadcast_stage_state();
+}
+
+void RigServer::handle_stage_state(ConnectionId connection, const RigStageState& update) {
+  if (encoder_connections_.contains(connection) && update.stage == stage_state_.stage &&
+      stage_state_.state.merge_remote(update.state)) {
+    broadcast_stage_state();
+  }
+}
+
+// A full queue does not skip this message. A version with time zero outranks no other.
+void RigServer::broadcast_stage_state() {
+  if (stage_state_.state.change_time == ClusterTime()) return;
+  for (const ConnectionId connection : encoder_connections_)
+    send_control_message(transport_, connection, stage_state_);
 }
 
 void RigServer::start_drain(TimePoint /*now*/) {
@@ -82,11 +100,14 @@ void RigServer::handle_connected(TimePoint now, ConnectionId connection, const P
     transport_.close_connection(connection);
   } else if (peer.role == Role::Encoder && peer.kind == TransportKind::WebSocket) {
     encoder_connections_.insert(connection);
+    broadcast_stage_state();
   }
 }
 
 void RigServer::handle_message(TimePoint now, ConnectionId connection, ByteSpan message) {
-  if (get_message_type(message) != MessageType::RigSubscribe) {
+  if (const auto update = parse_message<RigStageState>(message)) {
+    handle_stage_state(connection, *update);
+  } else if (get_message_type(message) != MessageType::RigSubscribe) {
     timebase_.handle_message(now, connection, message);
   } else if (encoder_connections_.contains(connection) && !is_draining_) {
     if (!subscribers_.contains(connection)) next_heartbeat_time_ = now;

@@ -9,6 +9,7 @@
 #include "audio/audio_source.h"
 #include "audio/opus_codec.h"
 #include "cluster/timebase.h"
+#include "protocol/rig_stage_state.h"
 #include "rig/image_source.h"
 #include "rig/image_subsampling.h"
 
@@ -71,6 +72,8 @@ class RigServer : public ConnectionHandler {
     TimePoint request_time;
   };
 
+  void handle_stage_state(ConnectionId connection, const RigStageState& update);
+  void broadcast_stage_state();
   void read_sources(TimePoint now);
   // Both publish what is due and return the time of the next read.
   ClusterTime read_image_source(TimePoint now, ClusterTime cluster_time);
@@ -84,6 +87,7 @@ class RigServer : public ConnectionHandler {
   Transport& transport_;
   RigServerOptions options_;
   Timebase timebase_;
+  RigStageState stage_state_;
   double frame_rate_hz_ = StageRecord{}.frame_rate_hz;
   std::set<ConnectionId> encoder_connections_;
   std::map<ConnectionId, Subscriber> subscribers_;

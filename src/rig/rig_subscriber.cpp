@@ -30,6 +30,8 @@ constexpr int max_socket_delay_ratio = 8;
 constexpr int backlog_allowance_factor = 5;
 // A cut that starts during a backlog is still detected within the 2 s of P3.
 constexpr Duration max_backlog_allowance = 1s;
+// A stage state from further in the future would outrank the operator's next change.
+constexpr Duration max_stage_state_lead = 1s;
 
 }  // namespace
 
@@ -65,6 +67,25 @@ void RigSubscriber::set_membership(TimePoint now, const Membership& membership) 
   for (Subscription& subscription : previous) {
     close_connections(subscription);
     mark_dead(subscription);
+  }
+}
+
+void RigSubscriber::set_stage_state(const StageStateVersion& state) {
+  if (std::exchange(stage_state_, state) == state) return;
+  for (const Subscription& subscription : subscriptions_) send_stage_state(subscription);
+}
+
+void RigSubscriber::send_stage_state(const Subscription& subscription) {
+  if (subscription.connection == 0 || stage_state_.change_time == ClusterTime()) return;
+  send_control_message(transport_, subscription.connection,
+                       RigStageState{options_.stage, stage_state_});
+}
+
+void RigSubscriber::handle_stage_state(TimePoint now, ByteSpan message) const {
+  const auto update = parse_message<RigStageState>(message);
+  if (update && update->stage == options_.stage && options_.handle_stage_state &&
+      update->state.change_time <= timebase_.get_cluster_time(now) + max_stage_state_lead) {
+    options_.handle_stage_state(update->state);
   }
 }
 
@@ -110,6 +131,7 @@ bool RigSubscriber::handle_connected(TimePoint now, ConnectionId connection) {
   subscription->connection = connection;
   subscription->delay_estimator = SocketDelayEstimator(now);
   send_subscribe_message(now, *subscription);
+  send_stage_state(*subscription);
   return true;
 }
 
@@ -120,6 +142,7 @@ bool RigSubscriber::handle_message(TimePoint now, ConnectionId connection, ByteS
   if (!timebase_.is_synchronized()) return true;
   const auto type = get_message_type(message);
   if (type == MessageType::RigHeartbeat) handle_heartbeat(now, *subscription, message);
+  if (type == MessageType::RigStageState) handle_stage_state(now, message);
   if (type == MessageType::RigImage) handle_image(now, *subscription, message);
   if (type == MessageType::RigAudio) handle_audio(now, *subscription, message);
   return true;

@@ -7,6 +7,7 @@
 
 #include "cluster/timebase.h"
 #include "core/audio_packet.h"
+#include "protocol/rig_stage_state.h"
 #include "rig/frame_matcher.h"
 #include "rig/rig_messages.h"
 #include "rig/socket_delay_estimator.h"
@@ -34,9 +35,10 @@ struct RigSubscriberOptions {
   // How long a frame waits for other rigs after its first image: the spread of sensor latencies
   // (about 20 ms) plus network and scheduling jitter.
   Duration max_rig_wait = 50ms;
-  // Neither callback may destroy the RigSubscriber.
+  // No callback may destroy the RigSubscriber.
   std::function<void(TimePoint now, CapturedFrame frame)> handle_frame;
   std::function<void(TimePoint now, AudioPacket packet)> handle_audio;
+  std::function<void(const StageStateVersion& state)> handle_stage_state;  // Optional.
 };
 
 // An encoder's subscriptions to the rigs and audio sources of one stage. It reconnects to silent
@@ -51,6 +53,8 @@ class RigSubscriber : public StateMachine {
   ~RigSubscriber() override;
 
   void set_membership(TimePoint now, const Membership& membership);
+  // Passes a changed state on to the rigs, and through them to their other encoders.
+  void set_stage_state(const StageStateVersion& state);
   // Takes CapturePipelineStatus::misaligned_rigs.
   void set_misaligned_rigs(std::vector<NodeName> rig_names);
   // The sample counts of limits are those of all rigs together, and its times are ignored. Call
@@ -95,6 +99,8 @@ class RigSubscriber : public StateMachine {
   void update_socket_delay();
   void handle_image(TimePoint now, Subscription& subscription, ByteSpan message);
   void handle_audio(TimePoint now, Subscription& subscription, ByteSpan message);
+  void handle_stage_state(TimePoint now, ByteSpan message) const;
+  void send_stage_state(const Subscription& subscription);
   bool check_capture_time(TimePoint now, Subscription& subscription, ClusterTime capture_time);
   static void record_fault(TimePoint now, Subscription& subscription, RigHealth health);
   void emit_frames(TimePoint now);
@@ -103,6 +109,7 @@ class RigSubscriber : public StateMachine {
   const Timebase& timebase_;
   RigSubscriberOptions options_;
   FrameMatcher matcher_;
+  StageStateVersion stage_state_;
   std::vector<Subscription> subscriptions_;  // Sorted by rig name.
   std::vector<NodeName> misaligned_rigs_;
   ImageLimits image_limits_;  // Of each rig.

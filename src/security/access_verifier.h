@@ -3,8 +3,10 @@
 #include <algorithm>
 #include <string>
 #include <string_view>
+#include <variant>
 #include <vector>
 
+#include "core/bytes.h"
 #include "core/identity.h"
 #include "core/result.h"
 #include "core/time.h"
@@ -13,13 +15,15 @@ namespace voxcast {
 
 // A join message, which is one datagram, carries either a ticket or a resume token.
 inline constexpr std::size_t max_token_size = 1024;
+inline constexpr std::uint32_t max_seat_count = 1'000'000;
 inline constexpr std::string_view any_stage = "*";
 
 // What a viewer may watch.
 struct Ticket {
-  std::string id;                 // Relays limit the concurrent sessions of one id.
+  std::string id;
   std::vector<StageName> stages;  // May contain any_stage.
   bool is_crew = false;           // May watch a stage that is not live.
+  std::uint32_t seat_count = 1;   // Concurrent viewers in the whole cluster.
   bool operator==(const Ticket&) const = default;
 
   bool allows_stage(std::string_view stage) const {
@@ -28,25 +32,47 @@ struct Ticket {
   }
 };
 
-// Proof that some relay admitted a viewer. It is valid after the ticket itself has expired, and
-// its expiry is on the cluster timebase, so a wall-clock step cannot break a failover.
+struct ValidTicket {
+  Ticket ticket;
+  Duration remaining_lifetime{};
+};
+
+enum class TicketFault : std::uint8_t {
+  Malformed,
+  TooLong,
+  InvalidSignature,
+  WrongAudience,
+  NotYetValid,
+  Expired,
+};
+
+using TicketVerdict = std::variant<ValidTicket, TicketFault>;
+
+// Proof that some relay admitted a viewer. Its times are on the cluster timebase, so a wall-clock
+// step cannot break a failover.
 struct ResumeGrant {
   Ticket ticket;
-  std::uint64_t viewer_id = 0;  // Chosen at the first admission; the same on every relay.
-  ClusterTime expiry_time;
+  std::uint64_t viewer_id = 0;  // The same on every relay.
+  ClusterTime admission_time;   // When the ticket itself was accepted.
+  ClusterTime claim_time;       // When viewer_id took a seat; a page reload takes it again.
+  ClusterTime ticket_expiry_time;
   bool operator==(const ResumeGrant&) const = default;
 };
 
-// A relay's view of tickets and resume tokens. Thread-safe. An error never quotes the token.
+// A relay's view of tickets and of what other relays have signed. Thread-safe. An error never
+// quotes the token.
 class AccessVerifier {
  public:
   virtual ~AccessVerifier() = default;
 
-  // Checks the signature and the expiry.
-  virtual Result<Ticket> verify_ticket(std::string_view token) const = 0;
+  // Checks the signature and the claims; times are compared with the wall clock.
+  virtual TicketVerdict verify_ticket(std::string_view token) const = 0;
   virtual std::string issue_resume_token(const ResumeGrant& grant) const = 0;
-  // Checks the signature. The caller compares expiry_time with the cluster time.
+  // Checks only the signature, as does verify_stage_proof().
   virtual Result<ResumeGrant> verify_resume_token(std::string_view token) const = 0;
+  virtual std::string issue_stage_proof(ByteSpan payload) const = 0;
+  // Returns the payload.
+  virtual Result<std::string> verify_stage_proof(std::string_view token) const = 0;
 };
 
 }  // namespace voxcast

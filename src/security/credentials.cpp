@@ -60,11 +60,9 @@ bool sign_certificate(X509& certificate, const X509& issuer, EVP_PKEY& issuer_ke
          X509_sign(&certificate, &issuer_key, EVP_sha256()) > 0;
 }
 
-Status verify_signature_and_expiry(X509& certificate, X509& authority) {
-  const OpenSslPointer<X509_STORE, X509_STORE_free> store(X509_STORE_new());
+Status verify_signature_and_expiry(X509& certificate, X509_STORE& authorities) {
   const OpenSslPointer<X509_STORE_CTX, X509_STORE_CTX_free> context(X509_STORE_CTX_new());
-  X509_STORE_add_cert(store.get(), &authority);
-  X509_STORE_CTX_init(context.get(), store.get(), &certificate, nullptr);
+  X509_STORE_CTX_init(context.get(), &authorities, &certificate, nullptr);
   if (X509_verify_cert(context.get()) == 1) return {};
   ERR_clear_error();
   return make_error(
@@ -147,8 +145,8 @@ Result<Credentials> load_credentials(const CredentialPaths& paths) {
 }
 
 Result<CertificateIdentity> verify_credentials(const Credentials& credentials) {
-  const auto authority = parse_certificate(credentials.ca_certificate_pem);
-  VOXCAST_RETURN_IF_ERROR(authority);
+  const OpenSslPointer<X509_STORE, X509_STORE_free> authorities(X509_STORE_new());
+  VOXCAST_RETURN_IF_ERROR(add_trusted_certificates(*authorities, credentials.ca_certificate_pem));
   if (credentials.own.certificate_pem.empty()) return CertificateIdentity{};
 
   const auto certificate = parse_certificate(credentials.own.certificate_pem);
@@ -159,7 +157,7 @@ Result<CertificateIdentity> verify_credentials(const Credentials& credentials) {
     return make_openssl_error(ErrorCode::InvalidInput,
                               "the private key does not belong to the certificate");
   }
-  VOXCAST_RETURN_IF_ERROR(verify_signature_and_expiry(**certificate, **authority));
+  VOXCAST_RETURN_IF_ERROR(verify_signature_and_expiry(**certificate, *authorities));
   return read_identity(**certificate);
 }
 

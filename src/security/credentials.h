@@ -39,7 +39,7 @@ Result<CertifiedKey> issue_certificate(const CertifiedKey& authority,
 
 // What one process trusts and presents. A viewer has only ca_certificate_pem.
 struct Credentials {
-  std::string ca_certificate_pem;
+  std::string ca_certificate_pem;  // One or more certificates, all of which are trusted.
   CertifiedKey own;
 };
 

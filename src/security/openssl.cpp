@@ -47,6 +47,29 @@ Error make_openssl_error(ErrorCode code, const std::string& message) {
   return make_error(code, reason ? message + ": " + reason : message);
 }
 
+std::vector<std::string> split_pem_blocks(const std::string& pem) {
+  constexpr std::string_view marker = "-----BEGIN ";
+  std::vector<std::string> blocks;
+  for (std::size_t start = pem.find(marker); start != std::string::npos;) {
+    const std::size_t end = pem.find(marker, start + marker.size());
+    blocks.push_back(pem.substr(start, end - start));
+    start = end;
+  }
+  if (blocks.empty()) blocks.push_back(pem);
+  return blocks;
+}
+
+Status add_trusted_certificates(X509_STORE& store, const std::string& pem) {
+  for (const std::string& block : split_pem_blocks(pem)) {
+    const auto certificate = parse_certificate(block);
+    if (!certificate)
+      return make_error(ErrorCode::InvalidInput, "CA certificate: " + certificate.error().message);
+    if (X509_STORE_add_cert(&store, certificate->get()) != 1)
+      return make_openssl_error(ErrorCode::Unavailable, "cannot trust a CA certificate");
+  }
+  return {};
+}
+
 Result<CertificatePointer> parse_certificate(const std::string& pem) {
   return parse_pem<CertificatePointer>(pem, PEM_read_bio_X509, "a certificate");
 }

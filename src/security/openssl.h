@@ -30,6 +30,12 @@ using SslPointer = OpenSslPointer<SSL, SSL_free>;
 // Appends the reason of this thread's first OpenSSL error to message, and clears the error queue.
 Error make_openssl_error(ErrorCode code, const std::string& message);
 
+// Splits pem before each BEGIN line but the first. Returns at least one element.
+std::vector<std::string> split_pem_blocks(const std::string& pem);
+// Adds every certificate of pem.
+Status add_trusted_certificates(X509_STORE& store, const std::string& pem);
+
+// Each reads the first block of its kind.
 Result<CertificatePointer> parse_certificate(const std::string& pem);
 Result<KeyPointer> parse_private_key(const std::string& pem);
 Result<KeyPointer> parse_public_key(const std::string& pem);

@@ -3,12 +3,11 @@
 #include <openssl/ec.h>
 #include <openssl/err.h>
 
-#include <fmt/core.h>
+#include <fmt/format.h>
 #include <jwt/jwt.hpp>
 
-#include "core/byte_reader.h"
-#include "core/byte_writer.h"
 #include "security/openssl.h"
+#include "security/resume_grant_codec.h"
 
 namespace voxcast {
 namespace {
@@ -16,6 +15,12 @@ namespace {
 constexpr std::size_t resume_secret_size = 32;
 constexpr std::size_t random_ticket_id_size = 12;
 constexpr int p256_scalar_size = 32;
+// A shop that sets nbf to the time of sale may have a clock that is ahead of the relay's.
+constexpr double not_before_leeway_s = 60;
+constexpr double max_lifetime_s = 100 * 365 * 86400.0;  // Keeps any exp within a Duration.
+// No resume token contains a colon, so neither kind of token is valid as the other.
+constexpr std::string_view stage_proof_domain = "stage-proof:";
+constexpr std::string_view resume_token_domain;
 
 std::string encode_base64url(ByteSpan bytes) {
   std::string text = jwt::base64_encode(as_string_view(bytes).data(), bytes.size());
@@ -27,14 +32,15 @@ std::string decode_base64url(std::string_view text) {
   return jwt::base64_uri_decode(text.data(), text.size());
 }
 
-std::string generate_random_text(std::size_t entropy_size) {
-  Bytes bytes(entropy_size);
+Bytes generate_random_bytes(std::size_t size) {
+  Bytes bytes(size);
   fill_random_bytes(bytes);
-  return encode_base64url(bytes);
+  return bytes;
 }
 
-Error make_denial(std::string message) {
-  return make_error(ErrorCode::PermissionDenied, std::move(message));
+// Hexadecimal, since an id that starts with '-' would be an option on a command line.
+std::string generate_ticket_id() {
+  return fmt::format("{:02x}", fmt::join(generate_random_bytes(random_ticket_id_size), ""));
 }
 
 struct SignedText {
@@ -56,9 +62,8 @@ std::optional<SignedText> split_token(std::string_view token) {
 }
 
 // Used instead of cpp-jwt's check, which parses the JSON first and the PEM key on every call.
-bool has_es256_signature(const SignedText& token, EVP_PKEY& public_key) {
-  const std::string raw_signature = decode_base64url(token.signature);
-  if (raw_signature.size() != 2 * p256_scalar_size) return false;
+bool has_es256_signature(std::string_view text, const std::string& raw_signature,
+                         EVP_PKEY& public_key) {
   // JWS stores the two scalars side by side (RFC 7518, section 3.4); OpenSSL takes DER.
   const std::uint8_t* const scalars = as_byte_span(raw_signature).data();
   const OpenSslPointer<ECDSA_SIG, ECDSA_SIG_free> signature(ECDSA_SIG_new());
@@ -71,8 +76,8 @@ bool has_es256_signature(const SignedText& token, EVP_PKEY& public_key) {
   const OpenSslPointer<EVP_MD_CTX, EVP_MD_CTX_free> context(EVP_MD_CTX_new());
   const bool is_valid =
       EVP_DigestVerifyInit(context.get(), nullptr, EVP_sha256(), nullptr, &public_key) == 1 &&
-      EVP_DigestVerify(context.get(), der.data(), der.size(), as_byte_span(token.text).data(),
-                       token.text.size()) == 1;
+      EVP_DigestVerify(context.get(), der.data(), der.size(), as_byte_span(text).data(),
+                       text.size()) == 1;
   ERR_clear_error();
   return is_valid;
 }
@@ -91,88 +96,109 @@ Status check_ticket_fields(const Ticket& ticket) {
                   max_name_size));
 }
 
-Result<Ticket> read_ticket_claims(std::string_view token) {
+// Returns a value other than an object if the payload is not a JSON object.
+nlohmann::json parse_claims(const SignedText& token) {
+  const std::string_view payload = token.text.substr(token.text.find('.') + 1);
+  return nlohmann::json::parse(decode_base64url(payload), nullptr, false);
+}
+
+// RFC 7519, section 4.1.3: aud is a string or an array of strings.
+bool allows_audience(const nlohmann::json& claims, const std::string& audience) {
+  const auto claim = claims.find("aud");
+  if (claim == claims.end()) return true;
+  const auto names = claim->is_array() ? claim->get<std::vector<std::string>>()
+                                       : std::vector{claim->get<std::string>()};
+  return !audience.empty() && std::ranges::count(names, audience) > 0;
+}
+
+TicketVerdict check_claims(const nlohmann::json& claims, const std::string& audience) {
   try {
-    const nlohmann::json claims =
-        jwt::decode(std::string(token), jwt::params::algorithms({"ES256"}),
-                    jwt::params::verify(false))
-            .payload()
-            .create_json_obj();
-    const double now_s =
-        std::chrono::duration<double>(std::chrono::system_clock::now().time_since_epoch()).count();
-    if (now_s >= claims.at("exp").get<double>()) return make_denial("the ticket has expired");
-    if (now_s < claims.value("nbf", 0.0)) return make_denial("the ticket is not valid yet");
+    const double seat_count = claims.value("seats", 1.0);
+    if (seat_count < 1 || seat_count > max_seat_count || seat_count != std::floor(seat_count))
+      return TicketFault::Malformed;
     Ticket ticket{.id = claims.at("jti").get<std::string>(),
                   .stages = claims.at("stages").get<std::vector<StageName>>(),
-                  .is_crew = claims.value("crew", false)};
-    if (const Status status = check_ticket_fields(ticket); !status) {
-      return make_denial(status.error().message);
-    }
-    return ticket;
-  } catch (const std::exception&) {
-    // The exception's message may quote the ticket.
-    return make_denial(
-        "the ticket needs the claims jti (string), exp (number) and stages (array of strings), and "
-        "may have nbf (number) and crew (boolean)");
+                  .is_crew = claims.value("crew", false),
+                  .seat_count = static_cast<std::uint32_t>(seat_count)};
+    if (!check_ticket_fields(ticket)) return TicketFault::Malformed;
+    if (!allows_audience(claims, audience)) return TicketFault::WrongAudience;
+    const double now_s =
+        std::chrono::duration<double>(std::chrono::system_clock::now().time_since_epoch()).count();
+    const double lifetime_s = claims.at("exp").get<double>() - now_s;
+    if (lifetime_s <= 0) return TicketFault::Expired;
+    if (now_s + not_before_leeway_s < claims.value("nbf", 0.0)) return TicketFault::NotYetValid;
+    return ValidTicket{std::move(ticket), from_seconds(std::min(lifetime_s, max_lifetime_s))};
+  } catch (const nlohmann::json::exception&) {
+    return TicketFault::Malformed;
   }
 }
 
 class SignatureVerifier : public AccessVerifier {
  public:
-  SignatureVerifier(KeyPointer ticket_key, std::string resume_secret)
-      : ticket_key_(std::move(ticket_key)), resume_secret_(std::move(resume_secret)) {}
+  SignatureVerifier(std::vector<KeyPointer> ticket_keys, std::string resume_secret,
+                    std::string audience)
+      : ticket_keys_(std::move(ticket_keys)),
+        resume_secret_(std::move(resume_secret)),
+        audience_(std::move(audience)) {}
 
-  Result<Ticket> verify_ticket(std::string_view token) const override {
-    if (token.empty()) return make_denial("a ticket is required");
+  TicketVerdict verify_ticket(std::string_view token) const override {
+    if (token.size() > max_token_size) return TicketFault::TooLong;
     const std::optional<SignedText> parts = split_token(token);
-    if (!parts) {
-      return make_denial(
-          fmt::format("the ticket is not a JWT of at most {} bytes", max_token_size));
-    }
-    if (!has_es256_signature(*parts, *ticket_key_)) {
-      return make_denial("the ticket is not signed with this venue's ES256 key");
-    }
-    return read_ticket_claims(token);
+    if (!parts || std::ranges::count(token, '.') != 2) return TicketFault::Malformed;
+    const std::string signature = decode_base64url(parts->signature);
+    if (signature.size() != 2 * p256_scalar_size) return TicketFault::Malformed;
+    const bool is_signed = std::ranges::any_of(ticket_keys_, [&](const KeyPointer& key) {
+      return has_es256_signature(parts->text, signature, *key);
+    });
+    if (!is_signed) return TicketFault::InvalidSignature;
+    return check_claims(parse_claims(*parts), audience_);
   }
 
   // The binary form keeps a resume token shorter than the ticket that it replaces.
   std::string issue_resume_token(const ResumeGrant& grant) const override {
-    Bytes payload;
-    ByteWriter writer(payload);
-    writer.write<std::uint64_t>(grant.viewer_id);
-    writer.write<std::int64_t>(grant.expiry_time.time_since_epoch().count());
-    writer.write<std::uint8_t>(grant.ticket.is_crew);
-    writer.write_string(grant.ticket.id);
-    for (const StageName& stage : grant.ticket.stages) writer.write_string(stage);
-    const std::string text = encode_base64url(payload);
-    return text + "." + compute_resume_signature(text);
+    return sign_payload(resume_token_domain, serialize_resume_grant(grant));
   }
 
   Result<ResumeGrant> verify_resume_token(std::string_view token) const override {
-    const std::optional<SignedText> parts = split_token(token);
-    if (!parts || !is_equal_in_constant_time(as_byte_span(parts->signature),
-                                             as_byte_span(compute_resume_signature(parts->text)))) {
-      return make_denial("the resume token is not signed by a relay of this cluster");
-    }
-    const std::string payload = decode_base64url(parts->text);
-    ByteReader reader(as_byte_span(payload));
-    ResumeGrant grant;
-    grant.viewer_id = reader.read<std::uint64_t>();
-    grant.expiry_time = ClusterTime(Duration(reader.read<std::int64_t>()));
-    grant.ticket.is_crew = reader.read<std::uint8_t>() != 0;
-    grant.ticket.id = reader.read_string();
-    while (reader.get_remaining_size() > 0) grant.ticket.stages.emplace_back(reader.read_string());
-    if (reader.has_failed()) return make_denial("the resume token has an unknown format");
-    return grant;
+    const Result<std::string> payload = verify_payload(resume_token_domain, token);
+    VOXCAST_RETURN_IF_ERROR(payload);
+    return parse_resume_grant(as_byte_span(*payload));
+  }
+
+  std::string issue_stage_proof(ByteSpan payload) const override {
+    return sign_payload(stage_proof_domain, payload);
+  }
+
+  Result<std::string> verify_stage_proof(std::string_view token) const override {
+    return verify_payload(stage_proof_domain, token);
   }
 
  private:
-  std::string compute_resume_signature(std::string_view text) const {
-    return encode_base64url(compute_hmac_sha256(as_byte_span(resume_secret_), as_byte_span(text)));
+  std::string compute_signature(std::string_view domain, std::string_view text) const {
+    const std::string message = std::string(domain).append(text);
+    return encode_base64url(
+        compute_hmac_sha256(as_byte_span(resume_secret_), as_byte_span(message)));
   }
 
-  KeyPointer ticket_key_;
+  std::string sign_payload(std::string_view domain, ByteSpan payload) const {
+    const std::string text = encode_base64url(payload);
+    return text + "." + compute_signature(domain, text);
+  }
+
+  Result<std::string> verify_payload(std::string_view domain, std::string_view token) const {
+    const std::optional<SignedText> parts = split_token(token);
+    if (!parts ||
+        !is_equal_in_constant_time(as_byte_span(parts->signature),
+                                   as_byte_span(compute_signature(domain, parts->text)))) {
+      return make_error(ErrorCode::PermissionDenied,
+                        "the token is not signed by a relay of this cluster");
+    }
+    return decode_base64url(parts->text);
+  }
+
+  std::vector<KeyPointer> ticket_keys_;
   std::string resume_secret_;
+  std::string audience_;
 };
 
 Result<KeyPointer> require_p256_key(Result<KeyPointer> key, const std::string& key_name) {
@@ -191,20 +217,24 @@ Result<TicketKeyPair> create_ticket_key_pair() {
   return TicketKeyPair{format_private_key(**key), format_public_key(**key)};
 }
 
-std::string create_resume_secret() { return generate_random_text(resume_secret_size); }
+std::string create_resume_secret() {
+  return encode_base64url(generate_random_bytes(resume_secret_size));
+}
 
 Result<std::string> issue_ticket(const std::string& private_key_pem, const Ticket& ticket,
-                                 std::chrono::system_clock::time_point expiry_time) {
+                                 std::chrono::system_clock::time_point expiry_time,
+                                 const std::string& audience) {
   VOXCAST_RETURN_IF_ERROR(
       require_p256_key(parse_private_key(private_key_pem), "ticket private key"));
-  const std::string id =
-      ticket.id.empty() ? generate_random_text(random_ticket_id_size) : ticket.id;
+  const std::string id = ticket.id.empty() ? generate_ticket_id() : ticket.id;
   VOXCAST_RETURN_IF_ERROR(check_ticket_fields({id, ticket.stages}));
   std::string token;
   try {
     jwt::jwt_object object{jwt::params::algorithm("ES256"), jwt::params::secret(private_key_pem)};
     object.add_claim("jti", id).add_claim("exp", expiry_time).add_claim("stages", ticket.stages);
     if (ticket.is_crew) object.add_claim("crew", true);
+    if (ticket.seat_count != 1) object.add_claim("seats", ticket.seat_count);
+    if (!audience.empty()) object.add_claim("aud", audience);
     token = object.signature();
   } catch (const std::exception& exception) {
     return make_error(ErrorCode::InvalidInput,
@@ -219,10 +249,25 @@ Result<std::string> issue_ticket(const std::string& private_key_pem, const Ticke
   return token;
 }
 
+std::optional<std::string> read_ticket_id(std::string_view token) {
+  const std::optional<SignedText> parts = split_token(token);
+  if (!parts) return std::nullopt;
+  const nlohmann::json claims = parse_claims(*parts);
+  const auto id = claims.find("jti");
+  if (id == claims.end() || !id->is_string()) return std::nullopt;
+  return id->get<std::string>();
+}
+
 Result<std::unique_ptr<AccessVerifier>> create_access_verifier(
-    const std::string& ticket_public_key_pem, const std::string& resume_secret) {
-  auto key = require_p256_key(parse_public_key(ticket_public_key_pem), "ticket public key");
-  VOXCAST_RETURN_IF_ERROR(key);
+    const std::string& ticket_public_key_pem, const std::string& resume_secret,
+    const std::string& audience) {
+  std::vector<KeyPointer> keys;
+  for (const std::string& pem : split_pem_blocks(ticket_public_key_pem)) {
+    auto key = require_p256_key(parse_public_key(pem),
+                                fmt::format("ticket public key {}", keys.size() + 1));
+    VOXCAST_RETURN_IF_ERROR(key);
+    keys.push_back(*std::move(key));
+  }
   // A line ending or BOM that an editor added on one relay must not change the key.
   std::string secret = resume_secret;
   std::erase_if(secret,
@@ -232,7 +277,7 @@ Result<std::unique_ptr<AccessVerifier>> create_access_verifier(
                       fmt::format("the resume secret has {} printable characters, fewer than {}",
                                   secret.size(), resume_secret_size));
   }
-  return {std::make_unique<SignatureVerifier>(*std::move(key), std::move(secret))};
+  return {std::make_unique<SignatureVerifier>(std::move(keys), std::move(secret), audience)};
 }
 
 }  // namespace voxcast

@@ -21,14 +21,10 @@ Status use_certified_key(SSL_CTX& context, const CertifiedKey& own) {
 Result<SslContextPointer> create_cluster_context(const SSL_METHOD* method,
                                                  const Credentials& credentials,
                                                  OSSL_LIB_CTX* library) {
-  const auto authority = parse_certificate(credentials.ca_certificate_pem);
-  if (!authority) {
-    return make_error(ErrorCode::InvalidInput, "CA certificate: " + authority.error().message);
-  }
   SslContextPointer context(SSL_CTX_new_ex(library, nullptr, method));
-  if (!context || !X509_STORE_add_cert(SSL_CTX_get_cert_store(context.get()), authority->get())) {
-    return make_openssl_error(ErrorCode::Unavailable, "cannot create a TLS context");
-  }
+  if (!context) return make_openssl_error(ErrorCode::Unavailable, "cannot create a TLS context");
+  VOXCAST_RETURN_IF_ERROR(add_trusted_certificates(*SSL_CTX_get_cert_store(context.get()),
+                                                   credentials.ca_certificate_pem));
   if (!credentials.own.certificate_pem.empty()) {
     VOXCAST_RETURN_IF_ERROR(use_certified_key(*context, credentials.own));
   }

@@ -97,7 +97,7 @@ def main():
     cluster_descriptor = open_tunnel(f"link{link_index}", f"198.18.{link_index}.1")
     unshare_network()
     viewer_descriptor = open_tunnel("access", f"198.18.{link_index}.{VIEWER_HOST_NUMBER}")
-    run_ip("route add 192.0.2.0/24 dev access")
+    run_ip("route add 192.168.2.0/24 dev access")
     parent_id = os.getpid()
     if os.fork():
         os.execvp(command[0], command)

@@ -47,7 +47,7 @@ class Viewer:
 
     def issue_ticket(self, lifetime_s):
         options = [f"--stage=stage-{index}" for index in self.stage_indexes] + ["--crew"] * self.is_crew
-        return self.recorder.cluster.issue_ticket("--valid-for", lifetime_s, *options)
+        return self.recorder.cluster.issue_ticket("--valid-for", lifetime_s if self.recorder.has_expiring_tickets else "1d", *options)
 
     def build_native_command(self):
         cluster = self.recorder.cluster

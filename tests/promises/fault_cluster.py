@@ -20,7 +20,7 @@ PROBE_NODE = "rig-probe"  # Runs record_timebase.py, as the only rig of stage-pr
 CLONE_NEWNET = 0x40000000
 DISCARD_TABLE = 7
 ETCD_PORT_INDEX, WEB_PORT_INDEX = 1, 2
-SERVER_NETWORK = "192.0.2.0/25"
+SERVER_NETWORK = "192.168.2.0/25"
 PARTITION_SELECTORS = {
     "partition": ["from {}", "to {}"],
     "drop_inbound": ["to {}"],
@@ -47,7 +47,7 @@ def unshare_network():
 def enter_cluster_network():
     """Moves this process to a private network, in which DISCARD_TABLE drops packets without an error."""
     unshare_network()
-    run_ip("address add 192.0.2.250/24 dev lo")
+    run_ip("address add 192.168.2.250/24 dev lo")
     run_ip("link add discard up arp off type veth peer name discard-peer")
     run_ip("link set discard-peer up")
     run_ip(f"route add default dev discard table {DISCARD_TABLE}")
@@ -71,7 +71,7 @@ class FaultCluster:
         counts = {"control": 3, "archive": 3, "rig": profile.stage_count}
         counts |= {"encoder": profile.encoder_count, "relay": profile.relay_count}
         self.nodes = [f"{role}-{index}" for role, count in counts.items() for index in range(count)] + [PROBE_NODE]
-        self.hosts = {node: f"192.0.2.{self.nodes.index(node.replace('control', 'archive'))}" for node in self.nodes}
+        self.hosts = {node: f"192.168.2.{self.nodes.index(node.replace('control', 'archive'))}" for node in self.nodes}
         self.regions = [self.list_nodes("relay")[index :: profile.region_count] for index in range(profile.region_count)]
         self.environment = {**os.environ, "VOXCAST_CONFIG": str(directory / "voxcast.toml")}
         self.processes = {}
@@ -86,7 +86,7 @@ class FaultCluster:
 
     def add_node(self, role, profile):
         node = f"{role}-{sum(name.startswith(role) for name in self.hosts)}"
-        self.hosts[node] = f"192.0.2.{len(self.hosts)}"
+        self.hosts[node] = f"192.168.2.{len(self.hosts)}"
         self.nodes.append(node)
         self.write_config(profile)
         self.start_nodes([node])

@@ -26,6 +26,8 @@ class RunRecorder:
     def __init__(self, output_directory, profile_name, seed, edge_length, other_library_path):
         self.other_library_path = other_library_path
         self.output_directory, self.profile, self.seed = output_directory, PROFILES[profile_name], seed
+        # A rehearsal ends the access of an expired ticket, so a run has only one of the two.
+        self.has_expiring_tickets = seed % 2 == 1
         self.cluster = FaultCluster(output_directory / "cluster", self.profile)
         self.pattern_path = compile_pattern(output_directory / "source_pattern.so")
         self.pattern = SourcePattern(self.pattern_path, edge_length)

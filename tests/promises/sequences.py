@@ -68,10 +68,15 @@ def fail_storage(recorder, generator):
         yield wait_until(recorder.verify_three_copies, "three copies of every segment")
 
 
+def draw_off_air_state(recorder, generator):
+    state = generator.choice(OFF_AIR_STATES)
+    return "hold" if recorder.has_expiring_tickets else state
+
+
 def change_stage_states(recorder, generator):
     while True:
         yield time.sleep(generator.uniform(8, 16))
-        with recorder.record_off_air(generator.randrange(recorder.profile.stage_count), generator.choice(OFF_AIR_STATES)):
+        with recorder.record_off_air(generator.randrange(recorder.profile.stage_count), draw_off_air_state(recorder, generator)):
             time.sleep(generator.uniform(0.5, 4))
 
 
@@ -82,7 +87,7 @@ def restart_while_off_air(recorder, generator):
         with contextlib.ExitStack() as stale_fault:
             fault = generator.choice(["pause", "partition", "silent_crash"])
             stale_fault.enter_context(recorder.record_fault(cluster.list_nodes(stale_role), fault, is_outage=True))
-            with recorder.record_off_air(0, generator.choice(OFF_AIR_STATES)):
+            with recorder.record_off_air(0, draw_off_air_state(recorder, generator)):
                 with recorder.record_fault(cluster.list_nodes("control"), "crash"):
                     with recorder.record_fault(cluster.list_nodes(restarted_role), "crash", is_outage=True):
                         time.sleep(0.1)
@@ -95,7 +100,7 @@ def lose_etcd_while_off_air(recorder, generator):
     """All of etcd returns empty, or from disks on which the stage is live. Then all encoders and relays restart."""
     cluster = recorder.cluster
     for fault in cycle_shuffled(generator, ["old_disk", "empty_disk"]):
-        with recorder.record_off_air(0, generator.choice(OFF_AIR_STATES)):
+        with recorder.record_off_air(0, draw_off_air_state(recorder, generator)):
             with recorder.record_fault(cluster.list_nodes("control"), fault):
                 time.sleep(generator.uniform(0, 2))
             with recorder.record_fault(cluster.list_nodes("encoder", "relay"), "crash", is_outage=True):

@@ -2,6 +2,8 @@
 
 #include "protocol/clock_estimator.h"
 #include "protocol/node_messages.h"
+#include "protocol/rig_stage_state.h"
+#include "protocol/seat_messages.h"
 
 namespace voxcast {
 namespace {
@@ -39,8 +41,9 @@ extern "C" int LLVMFuzzerTestOneInput(const std::uint8_t* data, std::size_t size
   using namespace voxcast;
   check_round_trips<ClockPing, ClockPong, JoinRequest, JoinResponse, SessionStatus,
                     DirectoryRequest, RelayList, StageList, PlaybackReport, EgressLoad,
-                    AccessDenial, StageProofRequest, StageProof, TimebaseRequest, TimebaseResponse,
-                    SubscribeRequest, PublisherStatus>({data, size});
+                    AccessDenial, StageProofRequest, StageProof, SeatReport, SeatResponse,
+                    RigStageState, TimebaseRequest, TimebaseResponse, SubscribeRequest,
+                    PublisherStatus>({data, size});
   check_clock_estimator({data, size});
   return 0;
 }

@@ -5,14 +5,6 @@ namespace {
 
 class RelayBackboneTest : public RelayClusterFixture {
  protected:
-  // Only informed_node gets the new membership.
-  ClusterTime set_stage_state(StageState state, const NodeName& informed_node) {
-    membership.stages[0].state = state;
-    membership.stages[0].state_change_time = get_cluster_time();
-    send_membership(informed_node);
-    return get_cluster_time();
-  }
-
   // Returns how many media packets a peer gets for a subscription.
   int count_subscribed_packets(TestViewer& peer, std::uint32_t fallback_priority = 0) {
     peer.send_message(SubscribeRequest{

@@ -69,6 +69,15 @@ class RelayClusterFixture : public testing::Test {
     for (const NodeRecord& node : membership.nodes) send_membership(node.name);
   }
 
+  // Only informed_node gets the new membership.
+  ClusterTime set_stage_state(StageState state, const NodeName& informed_node) {
+    StageRecord& stage = membership.stages[0];
+    stage.show.record_change(std::exchange(stage.state, state), state, get_cluster_time());
+    stage.state_change_time = get_cluster_time();
+    send_membership(informed_node);
+    return get_cluster_time();
+  }
+
   TestViewer& connect_peer(const NodeName& server_name, Role role = Role::Viewer,
                            NodeName name = "") {
     if (name.empty()) name = "peer-" + std::to_string(viewers.size());

@@ -10,18 +10,28 @@ namespace voxcast {
 // Tokens are keys of tables, so the tests need no cryptography.
 class TableVerifier : public AccessVerifier {
  public:
-  Result<Ticket> verify_ticket(std::string_view token) const override {
+  TicketVerdict verify_ticket(std::string_view token) const override {
     ++verification_count;
-    return find_entry(tickets, token);
+    const Result<Ticket> ticket = find_entry(tickets, token);
+    if (!ticket) return TicketFault::InvalidSignature;
+    return ValidTicket{*ticket, ticket_lifetime};
   }
   std::string issue_resume_token(const ResumeGrant& grant) const override {
-    return grants_.emplace("grant-" + std::to_string(grant.viewer_id), grant).first->first;
+    return grants_.emplace("grant-" + std::to_string(grants_.size()), grant).first->first;
   }
   Result<ResumeGrant> verify_resume_token(std::string_view token) const override {
     return find_entry(grants_, token);
   }
+  std::string issue_stage_proof(ByteSpan payload) const override {
+    return proofs_.emplace("proof-" + std::to_string(proofs_.size()), as_string_view(payload))
+        .first->first;
+  }
+  Result<std::string> verify_stage_proof(std::string_view token) const override {
+    return find_entry(proofs_, token);
+  }
 
   std::map<std::string, Ticket> tickets;
+  Duration ticket_lifetime = 24h;  // From each verification.
   mutable int verification_count = 0;
 
  private:
@@ -34,6 +44,7 @@ class TableVerifier : public AccessVerifier {
   }
 
   mutable std::map<std::string, ResumeGrant> grants_;
+  mutable std::map<std::string, std::string> proofs_;
 };
 
 // One connection to one node. It records what arrives, and has none of a client's recovery logic.
@@ -107,6 +118,8 @@ class TestViewer : public ConnectionHandler {
     if (auto parsed = parse_message<ClockPong>(message)) status = parsed->status;
     if (auto parsed = parse_message<RelayList>(message)) relay_list = *parsed;
     if (auto parsed = parse_message<StageList>(message)) stage_list = *parsed;
+    if (auto parsed = parse_message<StageProof>(message)) stage_proof = *parsed;
+    if (auto parsed = parse_message<AccessDenial>(message)) denial_cause = parsed->cause;
   }
 
   void handle_timeout(TimePoint now) override {
@@ -125,6 +138,8 @@ class TestViewer : public ConnectionHandler {
   SessionStatus status;
   RelayList relay_list;
   StageList stage_list;
+  StageProof stage_proof;
+  std::optional<JoinResult> denial_cause;
   std::map<MessageType, int> message_counts;
   std::map<ClusterTime, Frame> frames;
   std::set<ClusterTime> audio_times;

@@ -5,6 +5,7 @@
 #include "runtime/temporary_directory.h"
 #include "security/openssl.h"
 #include "security/test_cluster.h"
+#include "security/tls_context.h"
 
 namespace voxcast {
 namespace {
@@ -34,6 +35,17 @@ std::string convert_to_windows_text(const std::string& text) {
 TEST_F(CredentialsTest, KeepsRoleAndNameAndProtectsTheKey) {
   EXPECT_EQ(*verify_credentials(*save_and_load(rig)), (CertificateIdentity{Role::Rig, "rig-1"}));
   EXPECT_EQ(std::filesystem::status(paths.private_key).permissions(), std::filesystem::perms(0600));
+}
+
+TEST_F(CredentialsTest, TrustsEveryAuthorityOfTheFile) {
+  const TestCluster next_cluster;
+  const std::string both =
+      next_cluster.authority.certificate_pem + cluster.authority.certificate_pem;
+  EXPECT_TRUE(verify_credentials({both, rig}));
+  EXPECT_TRUE(verify_credentials({both, next_cluster.create_credentials(Role::Rig).own}));
+  EXPECT_FALSE(verify_credentials({both, TestCluster().create_credentials(Role::Rig).own}));
+  const auto context = create_cluster_context(TLS_method(), {both});
+  EXPECT_EQ(sk_X509_OBJECT_num(X509_STORE_get0_objects(SSL_CTX_get_cert_store(context->get()))), 2);
 }
 
 TEST_F(CredentialsTest, AcceptsCrlfAndABom) {

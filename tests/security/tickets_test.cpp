@@ -4,6 +4,8 @@
 
 #include <jwt/jwt.hpp>
 
+#include "security/resume_grant_codec.h"
+
 namespace voxcast {
 namespace {
 
@@ -24,47 +26,104 @@ struct TicketsTest : testing::Test {
     return object.signature();
   }
 
-  Result<Ticket> verify_patched_claims(const char* patch) const {
-    return verifier->verify_ticket(sign_claims(patch, "ES256", keys.private_key_pem));
+  std::string sign_patched_claims(const std::string& patch) const {
+    return sign_claims(patch.c_str(), "ES256", keys.private_key_pem);
+  }
+
+  Ticket read_claims(const std::string& token) const {
+    return std::get<ValidTicket>(verifier->verify_ticket(token)).ticket;
+  }
+
+  std::optional<TicketFault> find_fault(const std::string& token) const {
+    const TicketVerdict verdict = verifier->verify_ticket(token);
+    if (const auto* fault = std::get_if<TicketFault>(&verdict)) return *fault;
+    return std::nullopt;
   }
 
   TicketKeyPair keys = *create_ticket_key_pair();
   std::string secret = create_resume_secret();
   std::unique_ptr<AccessVerifier> verifier = *create_access_verifier(keys.public_key_pem, secret);
-  Ticket ticket{"order-7", {"main", "Bühne \"2\""}, true};
-  ResumeGrant grant{ticket, 42, ClusterTime(123s)};
+  Ticket ticket{"order-7", {"main", "Bühne \"2\""}, true, 3};
+  ResumeGrant grant{ticket, 42, ClusterTime(123s), ClusterTime(124s), ClusterTime(125s)};
 };
 
 TEST_F(TicketsTest, KeepsItsClaims) {
-  EXPECT_EQ(*verifier->verify_ticket(*issue_for(ticket)), ticket);
+  EXPECT_EQ(read_claims(*issue_for(ticket)), ticket);
+  EXPECT_EQ(read_ticket_id(*issue_for(ticket)), ticket.id);
+  EXPECT_FALSE(read_ticket_id("order.7.a"));
   EXPECT_TRUE(ticket.allows_stage("main"));
   EXPECT_FALSE(ticket.allows_stage("side"));
-  EXPECT_TRUE(verify_patched_claims("{}")->allows_stage("side"));
-  EXPECT_FALSE(verify_patched_claims("{}")->is_crew);
+  EXPECT_TRUE(read_claims(sign_patched_claims("{}")).allows_stage("side"));
+  EXPECT_EQ(read_claims(sign_patched_claims(R"({"exp": 1e300})")),
+            (Ticket{"order-7", {"*"}, false, 1}));
+  const auto valid = std::get<ValidTicket>(verifier->verify_ticket(*issue_for(ticket)));
+  EXPECT_NEAR(to_seconds(valid.remaining_lifetime), 3600, 60);
 }
 
 TEST_F(TicketsTest, TicketsWithoutAnIdGetDistinctOnes) {
   ticket.id.clear();
-  EXPECT_NE(verifier->verify_ticket(*issue_for(ticket))->id,
-            verifier->verify_ticket(*issue_for(ticket))->id);
+  EXPECT_NE(read_claims(*issue_for(ticket)).id, read_claims(*issue_for(ticket)).id);
 }
 
-TEST_F(TicketsTest, RefusesAnExpiredTicketAndInvalidClaims) {
-  EXPECT_THAT(verifier->verify_ticket(*issue_for(ticket, -1s)).error().message,
-              HasSubstr("expired"));
-  for (const char* patch : {R"({"exp": null})", R"({"exp": "never"})", R"({"exp": -1})",
-                            R"({"nbf": 8e9})", R"({"jti": null})", R"({"jti": ""})",
-                            R"({"stages": []})", R"({"stages": "main"})", R"({"crew": "false"})"}) {
-    EXPECT_FALSE(verify_patched_claims(patch)) << patch;
+TEST_F(TicketsTest, NamesTheFaultOfATicket) {
+  EXPECT_EQ(find_fault(*issue_for(ticket, -1s)), TicketFault::Expired);
+  EXPECT_EQ(find_fault(sign_patched_claims(R"({"exp": -1})")), TicketFault::Expired);
+  EXPECT_EQ(find_fault(std::string(1236, 'a')), TicketFault::TooLong);
+  for (const char* token : {"", "not.a.ticket"})
+    EXPECT_EQ(find_fault(token), TicketFault::Malformed);
+  for (const char* patch :
+       {R"({"exp": null})", R"({"exp": "never"})", R"({"jti": null})", R"({"jti": ""})",
+        R"({"stages": []})", R"({"stages": "main"})", R"({"crew": "false"})", R"({"seats": 0})",
+        R"({"seats": 1.5})", R"({"seats": 1e10})", R"({"aud": 1})"}) {
+    EXPECT_EQ(find_fault(sign_patched_claims(patch)), TicketFault::Malformed) << patch;
   }
 }
 
+TEST_F(TicketsTest, ToleratesAShopClockThatIsAhead) {
+  const auto find_fault_with_skew = [&](int skew_s) {
+    return find_fault(
+        sign_patched_claims(nlohmann::json{{"nbf", std::time(nullptr) + skew_s}}.dump()));
+  };
+  EXPECT_EQ(find_fault_with_skew(55), std::nullopt);
+  EXPECT_EQ(find_fault_with_skew(600), TicketFault::NotYetValid);
+}
+
+TEST_F(TicketsTest, ChecksTheAudienceIfPresent) {
+  EXPECT_EQ(find_fault(sign_patched_claims(R"({"aud": "north"})")), TicketFault::WrongAudience);
+  verifier = *create_access_verifier(keys.public_key_pem, secret, "north");
+  for (const char* patch : {"{}", R"({"aud": "north"})", R"({"aud": ["south", "north"]})"})
+    EXPECT_EQ(find_fault(sign_patched_claims(patch)), std::nullopt) << patch;
+  for (const char* patch : {R"({"aud": "North"})", R"({"aud": ["south"]})", R"({"aud": []})"})
+    EXPECT_EQ(find_fault(sign_patched_claims(patch)), TicketFault::WrongAudience) << patch;
+}
+
+TEST_F(TicketsTest, AcceptsEveryKeyOfTheFile) {
+  const TicketKeyPair next_keys = *create_ticket_key_pair();
+  const std::string both_keys =
+      "\xEF\xBB\xBF" + keys.public_key_pem + "# Next season\r\n" + next_keys.public_key_pem;
+  verifier = *create_access_verifier(both_keys, secret);
+  for (const std::string& key : {keys.private_key_pem, next_keys.private_key_pem})
+    EXPECT_EQ(find_fault(sign_claims("{}", "ES256", key)), std::nullopt);
+  EXPECT_THAT(
+      create_access_verifier(both_keys.substr(0, both_keys.size() - 40), secret).error().message,
+      HasSubstr("ticket public key 2"));
+}
+
 TEST_F(TicketsTest, RefusesAnotherKeyOrAlgorithm) {
-  EXPECT_FALSE(verifier->verify_ticket(
-      sign_claims("{}", "ES256", create_ticket_key_pair()->private_key_pem)));
-  EXPECT_FALSE(verifier->verify_ticket(sign_claims("{}", "HS256", keys.public_key_pem)));
-  EXPECT_FALSE(verifier->verify_ticket(sign_claims("{}", "none", "")));
+  EXPECT_EQ(find_fault(sign_claims("{}", "ES256", create_ticket_key_pair()->private_key_pem)),
+            TicketFault::InvalidSignature);
+  EXPECT_TRUE(find_fault(sign_claims("{}", "HS256", keys.public_key_pem)));
+  EXPECT_TRUE(find_fault(sign_claims("{}", "none", "")));
   EXPECT_FALSE(create_access_verifier(keys.private_key_pem, secret));
+}
+
+TEST_F(TicketsTest, StageProofCannotBeAlteredOrExchangedWithAResumeToken) {
+  std::string proof = verifier->issue_stage_proof(serialize_resume_grant(grant));
+  EXPECT_EQ(*verifier->verify_stage_proof(proof), as_string_view(serialize_resume_grant(grant)));
+  EXPECT_FALSE(verifier->verify_resume_token(proof));
+  EXPECT_FALSE(verifier->verify_stage_proof(verifier->issue_resume_token(grant)));
+  ++proof[0];
+  EXPECT_FALSE(verifier->verify_stage_proof(proof));
 }
 
 TEST_F(TicketsTest, RefusesEveryAlteredOrTruncatedTokenWithoutQuotingIt) {
@@ -76,9 +135,9 @@ TEST_F(TicketsTest, RefusesEveryAlteredOrTruncatedTokenWithoutQuotingIt) {
       non_ascii[index] = '\x80';
       for (const std::string& invalid : {altered, non_ascii, token.substr(0, index)}) {
         ASSERT_FALSE(verifier->verify_resume_token(invalid));
-        const Result<Ticket> result = verifier->verify_ticket(invalid);
-        ASSERT_FALSE(result);
-        ASSERT_THAT(result.error().message, Not(HasSubstr(token.substr(20, 12))));
+        ASSERT_TRUE(find_fault(invalid));
+        ASSERT_THAT(verifier->verify_resume_token(invalid).error().message,
+                    Not(HasSubstr(token.substr(20, 12))));
       }
     }
   }
@@ -91,7 +150,7 @@ TEST_F(TicketsTest, ResumeTokenIsValidOnlyOnRelaysWithTheSameSecret) {
   EXPECT_EQ(*sibling->verify_resume_token(token), grant);
   EXPECT_FALSE((*create_access_verifier(keys.public_key_pem, create_resume_secret()))
                    ->verify_resume_token(token));
-  EXPECT_FALSE(verifier->verify_ticket(token));
+  EXPECT_TRUE(find_fault(token));
   EXPECT_FALSE(verifier->verify_resume_token(*issue_for(ticket)));
   EXPECT_FALSE(create_access_verifier(keys.public_key_pem, "short"));
 }

@@ -66,10 +66,10 @@ export class LiveCluster {
   }
 
   /** Returns the viewer's URL with a new ticket for every stage. */
-  makeViewerUrl(stage = "main") {
+  makeViewerUrl(stage = "main", ...ticketOptions: string[]) {
     const url = this.getUrl("browser");
     url.hash = new URLSearchParams({
-      ticket: this.runCommand("ticket", "--stage", "*"),
+      ticket: this.runCommand("ticket", "--stage", "*", ...ticketOptions),
       stage,
     }).toString();
     return url.href;

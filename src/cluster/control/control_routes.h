@@ -19,6 +19,9 @@ inline constexpr const char* remove_stage = "/control/stages/remove";
 inline constexpr const char* reset_stage_time = "/control/stages/reset-time";
 // For encoders. Body: a StageRecord that etcd has lost; it is ignored unless it is the latest.
 inline constexpr const char* restore_stage = "/control/stages/restore";
+// For operators, and for encoders after etcd has lost a revocation. Body: format_ticket_ids().
+// Every other node accepts the same request from an operator, and applies it to its own view.
+inline constexpr const char* revoke_tickets = "/control/tickets/revoke";
 // For archive nodes: a serialized Transaction, whose keys all start with archive_key_prefix.
 inline constexpr const char* archive_transaction = "/control/archive-transaction";
 inline constexpr const char* archive_key_prefix = "/voxcast/archive/";

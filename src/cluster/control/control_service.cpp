@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "cluster/control/control_routes.h"
+#include "cluster/control/revocations.h"
 #include "cluster/control/transaction_codec.h"
 #include "cluster/http_call.h"
 
@@ -118,6 +119,8 @@ Task<Result<std::string>> ControlService::poll_membership(std::string known_vers
 }
 
 Task<Status> ControlService::change_membership(HttpRequest request) {
+  if (request.target == control_routes::revoke_tickets)
+    co_return co_await revoke_tickets(std::move(request));
   if (request.target == control_routes::register_node) {
     const Result<NodeRecord> node = parse_membership_json<NodeRecord>(request.body);
     VOXCAST_CO_RETURN_IF_ERROR(node);
@@ -143,6 +146,22 @@ Task<Status> ControlService::change_membership(HttpRequest request) {
   if (request.target == control_routes::remove_stage)
     co_return co_await membership_store_.remove_stage(request.body);
   co_return make_error(ErrorCode::NotFound, "unknown target " + request.target);
+}
+
+Task<Status> ControlService::revoke_tickets(HttpRequest request) {
+  if (request.peer_role != Role::Operator && request.peer_role != Role::Encoder)
+    co_return make_permission_error(request);
+  Result<std::vector<std::string>> ids = parse_ticket_ids(request.body);
+  VOXCAST_CO_RETURN_IF_ERROR(ids);
+  // An encoder repeats a refused write forever, and its list is already in force.
+  if (request.peer_role == Role::Operator &&
+      snapshot_.membership.revoked_tickets.size() >= max_revoked_ticket_count) {
+    co_return make_error(ErrorCode::InvalidInput,
+                         "the limit of " + std::to_string(max_revoked_ticket_count) +
+                             " revoked tickets is reached; remove the key of unwanted tickets from "
+                             "ticket.pub instead");
+  }
+  co_return co_await membership_store_.revoke_tickets(*std::move(ids));
 }
 
 Task<Result<std::string>> ControlService::execute_archive_transaction(std::string body) {

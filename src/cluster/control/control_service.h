@@ -28,6 +28,7 @@ class ControlService : public StateMachine {
   Task<Status> refresh_snapshot();
   Task<Result<std::string>> serve_request(HttpRequest request);
   Task<Result<std::string>> poll_membership(std::string known_version);
+  Task<Status> revoke_tickets(HttpRequest request);
   Task<Status> change_membership(HttpRequest request);
   Task<Result<std::string>> execute_archive_transaction(std::string body);
 

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "cluster/control/control_routes.h"
+#include "cluster/control/revocations.h"
 #include "cluster/topology.h"
 
 namespace voxcast {
@@ -68,7 +69,23 @@ Task<Status> MembershipFollower::poll_membership() {
     VOXCAST_CO_RETURN_IF_ERROR(co_await control_nodes_.call_any_node(
         {control_routes::restore_stage, format_membership_json(stage)}));
   }
+  co_return co_await restore_revocations();
+}
+
+Task<Status> MembershipFollower::restore_revocations() {
+  const std::vector<std::string> lost_ids = view_.list_lost_revocations();
+  for (std::span remaining(lost_ids); !remaining.empty();) {
+    const std::size_t count = std::min(remaining.size(), max_revocation_batch_size);
+    VOXCAST_CO_RETURN_IF_ERROR(co_await control_nodes_.call_any_node(
+        {control_routes::revoke_tickets, format_ticket_ids(remaining.first(count))}));
+    remaining = remaining.subspan(count);
+  }
   co_return Status();
+}
+
+void MembershipFollower::add_revoked_tickets(const std::vector<std::string>& ids) {
+  view_.add_revoked_tickets(ids);
+  callbacks_.handle_change();
 }
 
 Task<Status> MembershipFollower::register_node() {

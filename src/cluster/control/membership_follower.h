@@ -28,6 +28,8 @@ class MembershipFollower : public StateMachine {
   bool is_confirmed() const { return view_.is_confirmed(); }
   // Includes own_record, even before it is registered.
   Membership get_membership() const;
+  // Takes the result of parse_ticket_ids(), and works while etcd is unavailable.
+  void add_revoked_tickets(const std::vector<std::string>& ids);
   bool is_connected() const { return is_connected_; }
 
   void handle_timeout(TimePoint now) override { timer_.handle_timeout(now); }
@@ -37,6 +39,7 @@ class MembershipFollower : public StateMachine {
   Task<Status> follow_membership();
   Task<Status> poll_membership();
   Task<Status> register_node();
+  Task<Status> restore_revocations();
   Task<Status> check_times_until_none_is_withheld();
 
   NodeGroupClient control_nodes_;

@@ -11,11 +11,12 @@ namespace voxcast {
 
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(NodeRecord, name, role, region, address, web_url, stage,
                                    has_images, has_audio)
-// Records that earlier releases stored lack is_removed.
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(ShowBoundary, end_time, start_time)
+// Records that earlier releases stored lack is_removed, show and revoked_tickets.
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(StageRecord, name, state, state_change_time,
                                                 frame_rate_hz, volume_m, voxel_size_m,
-                                                base_layer_cap_mbps, is_removed)
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Membership, nodes, stages)
+                                                base_layer_cap_mbps, is_removed, show)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(Membership, nodes, stages, revoked_tickets)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(MembershipSnapshot, store_id, revision, membership)
 
 Membership MembershipSnapshot::get_current_membership() const {

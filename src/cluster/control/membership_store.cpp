@@ -47,12 +47,15 @@ Task<Result<std::optional<MembershipSnapshot>>> MembershipStore::read_snapshot(
 
   transaction.reads.push_back(make_prefix_range(node_prefix));
   transaction.reads.push_back(make_prefix_range(stage_prefix));
+  transaction.reads.push_back(make_prefix_range(revoked_ticket_prefix));
   result = co_await store_.await_transaction(transaction);
   VOXCAST_CO_RETURN_IF_ERROR(result);
   snapshot = get_snapshot_version(*result);
   if (!snapshot) co_return make_error(ErrorCode::Unavailable, "etcd has no membership");
   VOXCAST_CO_RETURN_IF_ERROR(parse_entries(result->reads[2], snapshot->membership.nodes));
   VOXCAST_CO_RETURN_IF_ERROR(parse_entries(result->reads[3], snapshot->membership.stages));
+  for (KeyValue& entry : result->reads[4])
+    snapshot->membership.revoked_tickets.push_back(std::move(entry.value));
   co_return snapshot;
 }
 
@@ -74,12 +77,14 @@ Task<Status> MembershipStore::remove_node(NodeName name) {
 Task<Status> MembershipStore::put_stage(StageRecord stage) {
   const Result<StoredStage> stored = co_await read_stage(stage.name);
   VOXCAST_CO_RETURN_IF_ERROR(stored);
+  stage.show = stored->record.show;
   if (stored->record == stage) co_return Status();
   if (stored->record.state_change_time >= stage.state_change_time) {
     if (!stored->record.is_removed)
       co_return make_error(ErrorCode::Conflict, "stage \"" + stage.name + "\" has a later change");
     stage.state_change_time = stored->record.state_change_time + 1us;
   }
+  stage.show.record_change(stored->record.state, stage.state, stage.state_change_time);
   co_return co_await swap_stage(stored->revision, stage);
 }
 
@@ -110,6 +115,12 @@ Task<Status> MembershipStore::remove_stage(StageName name) {
                               .state_change_time = stored->record.state_change_time + 1us,
                               .is_removed = true};
   co_return co_await swap_stage(stored->revision, tombstone);
+}
+
+Task<Status> MembershipStore::revoke_tickets(std::vector<std::string> ids) {
+  Transaction change;
+  for (std::string& id : ids) change.puts.push_back({revoked_ticket_prefix + id, std::move(id)});
+  return apply_change(std::move(change));
 }
 
 Task<Result<MembershipStore::StoredStage>> MembershipStore::read_stage(StageName name) {

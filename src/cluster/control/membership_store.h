@@ -24,6 +24,8 @@ class MembershipStore {
   Task<Status> reset_change_time(StageRecord stage);
   // Leaves a tombstone, so that a node that missed the removal cannot restore the stage.
   Task<Status> remove_stage(StageName name);
+  // Takes the result of parse_ticket_ids().
+  Task<Status> revoke_tickets(std::vector<std::string> ids);
 
  private:
   struct StoredStage {

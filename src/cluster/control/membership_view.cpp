@@ -31,7 +31,7 @@ MembershipView::MembershipView(CachedMembership cache)
 
 bool MembershipView::merge_stored_snapshot(MembershipSnapshot stored,
                                            std::optional<ClusterTime> cluster_now) {
-  const MembershipSnapshot known = std::move(merged_);
+  const MembershipSnapshot known = merged_;
   const bool was_confirmed = std::exchange(is_confirmed_, true);
   const bool supersedes_cache =
       !was_confirmed && stored.store_id == known.store_id && stored.revision >= known.revision;
@@ -82,6 +82,19 @@ std::vector<StageRecord> MembershipView::list_lost_stages() const {
   return stages;
 }
 
+void MembershipView::add_revoked_tickets(const std::vector<std::string>& ids) {
+  std::vector<std::string>& revoked_tickets = merged_.membership.revoked_tickets;
+  std::ranges::set_union(std::exchange(revoked_tickets, {}), ids,
+                         std::back_inserter(revoked_tickets));
+}
+
+std::vector<std::string> MembershipView::list_lost_revocations() const {
+  std::vector<std::string> ids;
+  std::ranges::set_difference(merged_.membership.revoked_tickets,
+                              stored_.membership.revoked_tickets, std::back_inserter(ids));
+  return ids;
+}
+
 bool MembershipView::is_trusted(const StageRecord& stage) const {
   const bool is_live = stage.state == StageState::Live;
   return is_confirmed_ ||
@@ -89,7 +102,9 @@ bool MembershipView::is_trusted(const StageRecord& stage) const {
 }
 
 void MembershipView::rebuild_merged_snapshot() {
+  const std::vector<std::string> revoked_tickets = std::move(merged_.membership.revoked_tickets);
   merged_ = stored_;
+  add_revoked_tickets(revoked_tickets);
   std::vector<StageRecord>& stages = merged_.membership.stages;
   for (const StageRecord& later : later_stages_) {
     const auto stage = std::ranges::lower_bound(stages, later.name, {}, &StageRecord::name);

@@ -33,6 +33,8 @@ class MembershipView {
   // Both return true on a change. cluster_now is nullopt until the node is synchronized.
   bool merge_stored_snapshot(MembershipSnapshot stored, std::optional<ClusterTime> cluster_now);
   bool check_times(std::optional<ClusterTime> cluster_now);
+  // ids must be sorted. Like cached revocations, they stay in force whatever etcd holds.
+  void add_revoked_tickets(const std::vector<std::string>& ids);
   // Takes effect in the next check_times(), and never for a cache without a checksum.
   void raise_cache_trust(CacheTrust trust);
 
@@ -46,6 +48,8 @@ class MembershipView {
   Membership get_membership() const;
   // Returns the checked records that are later than the stored ones.
   std::vector<StageRecord> list_lost_stages() const;
+  // Returns the revoked tickets that etcd lacks.
+  std::vector<std::string> list_lost_revocations() const;
 
  private:
   bool is_trusted(const StageRecord& stage) const;

@@ -26,6 +26,8 @@ constexpr Duration restart_interval = 1s;
 constexpr Duration archive_stop_timeout = 3s;
 constexpr Duration exit_poll_interval = 20ms;
 constexpr std::chrono::days demo_ticket_lifetime{7};
+// Everyone at a demonstration shares one ticket.
+constexpr std::uint32_t demo_seat_count = 1000;
 
 // Edits only the addresses in the file's text, which keeps the user's comments and layout.
 Status move_taken_ports(ClusterConfig& config) {
@@ -68,7 +70,8 @@ Status print_recording_notes(const ClusterConfig& config) {
 
 Result<std::string> write_demo_ticket(const ClusterConfig& config) {
   Result<std::string> ticket =
-      sign_ticket(config, {.stages = {StageName(any_stage)}}, demo_ticket_lifetime);
+      sign_ticket(config, {.stages = {StageName(any_stage)}, .seat_count = demo_seat_count},
+                  demo_ticket_lifetime);
   VOXCAST_RETURN_IF_ERROR(ticket);
   VOXCAST_RETURN_IF_ERROR(
       write_file(CredentialDirectory{config.credentials_directory}.get_demo_ticket(),

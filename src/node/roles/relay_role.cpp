@@ -1,6 +1,7 @@
 #include <spdlog/spdlog.h>
 
 #include "config/credential_directory.h"
+#include "config/web_exposure.h"
 #include "node/roles/relay_status_json.h"
 #include "node/roles/roles.h"
 #include "node/roles/threaded_relay.h"
@@ -17,7 +18,7 @@ Result<std::unique_ptr<AccessVerifier>> load_access_verifier(const ClusterConfig
   VOXCAST_RETURN_IF_ERROR(ticket_key);
   const Result<std::string> resume_key = read_text_file(paths.get_resume_key());
   VOXCAST_RETURN_IF_ERROR(resume_key);
-  return create_access_verifier(*ticket_key, *resume_key);
+  return create_access_verifier(*ticket_key, *resume_key, config.ticket_audience);
 }
 
 Status serve_browsers(Network& network, const NodeConfig& node) {
@@ -52,6 +53,7 @@ RelayOptions make_relay_options(RoleHost& host) {
 
 Status run_relay_role(RoleHost& host) {
   NodeProcess& process = host.get_process();
+  VOXCAST_RETURN_IF_ERROR(check_web_exposure(process.get_node()));
   const auto verifier = load_access_verifier(process.get_config());
   VOXCAST_RETURN_IF_ERROR(verifier);
   VOXCAST_RETURN_IF_ERROR(serve_browsers(process.get_network(), process.get_node()));

@@ -12,7 +12,7 @@ constexpr Duration min_silence_duration = 1s;
 using DeviceKey = std::pair<std::string_view, std::string_view>;
 
 DeviceKey get_device_key(const ViewerSession& session) {
-  return {session.access.ticket->id, session.host};
+  return {session.access.grant->ticket.id, session.host};
 }
 
 }  // namespace
@@ -27,7 +27,7 @@ std::vector<ViewerSession*> update_abandoned_sessions(TimePoint now, SessionMap&
     if (is_silent(session)) connect_times.emplace(get_device_key(session), TimePoint::min());
   }
   for (const auto& [connection, session] : sessions) {
-    if (!session.access.ticket) continue;
+    if (!session.access.grant) continue;
     const auto entry = connect_times.find(get_device_key(session));
     if (entry != connect_times.end()) entry->second = std::max(entry->second, session.connect_time);
   }

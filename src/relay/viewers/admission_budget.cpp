@@ -15,6 +15,8 @@ constexpr double failover_overcommit_factor = 2;
 // they all return, the overcommitment still covers the loss of half of the relays.
 constexpr int reused_capacity_divisor = 4;
 constexpr Duration expired_session_hold_duration = 10min;
+// Sessions beyond a ticket's seats wait for eviction. This bounds the capacity that they take.
+constexpr std::size_t max_surplus_session_count = 3;
 
 std::int64_t compute_reserved_kbps(double base_layer_cap_mbps) {
   return std::llround(1000 * (base_layer_cap_mbps + AdmissionBudget::audio_cap_mbps));
@@ -41,7 +43,8 @@ AdmissionDecision AdmissionBudget::reserve_session(const AdmissionRequest& reque
       ++other_session_count;
     }
   }
-  if (other_session_count >= options_.max_sessions_per_ticket) return {JoinResult::SessionLimit};
+  if (other_session_count >= get_seat_limit(request.seat_count) + max_surplus_session_count)
+    return {JoinResult::SessionLimit};
   const JoinResult result = check_capacity(request, previous);
   if (is_refusal(result)) return {result};
 
@@ -51,7 +54,7 @@ AdmissionDecision AdmissionBudget::reserve_session(const AdmissionRequest& reque
   erase_reservation(previous.id);
   erase_reservation(request.replaced_id);
 
-  if (!request.is_standby) expiry_times_.erase(request.ticket_id);
+  if (!request.is_standby) expired_sessions_.erase(request.ticket_id);
   const Reservation reservation{
       .id = next_id_++,
       .viewer_id = request.viewer_id,
@@ -71,25 +74,46 @@ void AdmissionBudget::release_session(ReservationId id) {
   if (viewer_count_ < previous_viewer_count) ++withheld_count_;
 }
 
+std::uint32_t AdmissionBudget::get_seat_limit(std::uint32_t seat_count) const {
+  return std::max(seat_count, static_cast<std::uint32_t>(options_.max_sessions_per_ticket));
+}
+
 std::set<ReservationId> AdmissionBudget::get_superseded_ids() const {
   const std::scoped_lock lock(mutex_);
   return superseded_ids_;
 }
 
-void AdmissionBudget::add_expired_session(TimePoint now, const std::string& ticket_id) {
+void AdmissionBudget::add_expired_session(TimePoint now, const Seat& seat) {
   const std::scoped_lock lock(mutex_);
-  expiry_times_[ticket_id] = now;
+  expired_sessions_[seat.id.ticket_id] = {now, seat};
+}
+
+std::vector<Seat> AdmissionBudget::get_expired_seats() const {
+  const std::scoped_lock lock(mutex_);
+  std::vector<Seat> seats;
+  seats.reserve(expired_sessions_.size());
+  for (const auto& [ticket_id, session] : expired_sessions_) seats.push_back(session.seat);
+  return seats;
+}
+
+void AdmissionBudget::remove_expired_sessions(const std::vector<Eviction>& evictions) {
+  const std::scoped_lock lock(mutex_);
+  for (const Eviction& eviction : evictions) {
+    const auto match = expired_sessions_.find(eviction.id.ticket_id);
+    if (match != expired_sessions_.end() && match->second.seat.id == eviction.id)
+      expired_sessions_.erase(match);
+  }
 }
 
 std::size_t AdmissionBudget::count_withheld_for_expired_sessions(TimePoint now) {
   const std::scoped_lock lock(mutex_);
-  std::erase_if(expiry_times_, [&](const auto& entry) {
-    return now - entry.second > expired_session_hold_duration;
+  std::erase_if(expired_sessions_, [&](const auto& entry) {
+    return now - entry.second.expiry_time > expired_session_hold_duration;
   });
   const std::int64_t capacity =
       static_cast<std::int64_t>(viewer_count_) + count_spare_viewers(false, default_rate_kbps, {});
   // An upper bound would let each further group of sleeping viewers enlarge the show.
-  return clamp_count(std::ssize(expiry_times_) - capacity / reused_capacity_divisor);
+  return clamp_count(std::ssize(expired_sessions_) - capacity / reused_capacity_divisor);
 }
 
 double AdmissionBudget::get_egress_share_mbps(std::size_t viewer_count) const {

@@ -5,6 +5,7 @@
 #include <mutex>
 #include <set>
 
+#include "protocol/seat_messages.h"
 #include "protocol/viewer_messages.h"
 #include "relay/relay_options.h"
 #include "relay/relay_status.h"
@@ -22,6 +23,7 @@ struct AdmissionRequest {
   bool allows_redirect = false;
   double base_layer_cap_mbps = 0;
   ReservationId replaced_id = 0;  // The session's current reservation; released on success.
+  std::uint32_t seat_count = 1;   // As in Ticket.
 };
 
 struct AdmissionDecision {
@@ -42,12 +44,17 @@ class AdmissionBudget {
   // reconnecting viewer is never locked out and a copied resume token gains nothing.
   AdmissionDecision reserve_session(const AdmissionRequest& request);
   void release_session(ReservationId id);
-  // The owner of such a session closes and releases it.
+  // Returns how many viewers a ticket with seat_count may have under this relay's options.
+  std::uint32_t get_seat_limit(std::uint32_t seat_count) const;
+  // The owner of a superseded session closes and releases it.
   std::set<ReservationId> get_superseded_ids() const;
 
   // Call when an active session expires. Its viewer may only be asleep, and return with its resume
   // token after its capacity has gone to another.
-  void add_expired_session(TimePoint now, const std::string& ticket_id);
+  void add_expired_session(TimePoint now, const Seat& seat);
+  std::vector<Seat> get_expired_seats() const;
+  // An evicted viewer plays elsewhere or has lost its seat, so it will not return.
+  void remove_expired_sessions(const std::vector<Eviction>& evictions);
   // Returns for how many such viewers capacity must be withheld from new ones.
   std::size_t count_withheld_for_expired_sessions(TimePoint now);
 
@@ -68,6 +75,10 @@ class AdmissionBudget {
     std::uint64_t viewer_id = 0;
     std::int64_t rate_kbps = 0;  // 0 for a standby.
   };
+  struct ExpiredSession {
+    TimePoint expiry_time;
+    Seat seat;
+  };
   using TicketKey = std::pair<std::string, bool>;  // ticket_id and is_standby.
   using ReservationMap = std::multimap<TicketKey, Reservation>;
 
@@ -83,7 +94,8 @@ class AdmissionBudget {
   ReservationMap reservations_;
   std::map<ReservationId, ReservationMap::iterator> reservations_by_id_;
   std::set<ReservationId> superseded_ids_;
-  std::map<std::string, TimePoint> expiry_times_;  // By ticket, until it is admitted again.
+  // By ticket, until it is admitted again.
+  std::map<std::string, ExpiredSession> expired_sessions_;
   ReservationId next_id_ = 1;
   std::size_t viewer_count_ = 0;
   std::int64_t reserved_kbps_ = 0;

@@ -20,6 +20,38 @@ const ShardStage* find_requested_stage(const ShardConfiguration& configuration,
   return ended_stage;
 }
 
+JoinResult convert_fault(TicketFault fault) {
+  switch (fault) {
+    case TicketFault::Malformed:
+      return JoinResult::TicketMalformed;
+    case TicketFault::TooLong:
+      return JoinResult::TicketTooLong;
+    case TicketFault::WrongAudience:
+      return JoinResult::WrongAudience;
+    case TicketFault::NotYetValid:
+      return JoinResult::TicketNotYetValid;
+    case TicketFault::Expired:
+      return JoinResult::TicketExpired;
+    default:
+      return JoinResult::InvalidTicket;
+  }
+}
+
+// An expired ticket covers the show in which it expired, or the one that its viewer was waiting
+// for.
+bool has_access_expired(ClusterTime cluster_now, const ResumeGrant& grant,
+                        const StageStateVersion& stage) {
+  if (cluster_now < grant.ticket_expiry_time) return false;
+  if (stage.state == StageState::Ended ||
+      cluster_now >= grant.admission_time + JoinPolicy::resume_token_lifetime) {
+    return true;
+  }
+  const ShowBoundary& show = stage.show;
+  const bool was_valid_in_show =
+      show.end_time <= show.start_time && show.start_time < grant.ticket_expiry_time;
+  return show.end_time > grant.admission_time && !was_valid_in_show;
+}
+
 }  // namespace
 
 JoinDecision JoinPolicy::decide_join(TimePoint now, const ShardConfiguration& configuration,
@@ -29,35 +61,56 @@ JoinDecision JoinPolicy::decide_join(TimePoint now, const ShardConfiguration& co
       (configuration.is_draining && !(request.is_standby && access.reservation_id != 0))) {
     return {JoinResult::Unavailable};
   }
-  if (!verify_credentials(configuration.clock->get_cluster_time(now), request, access)) {
-    return {JoinResult::InvalidTicket};
-  }
-  const Ticket& ticket = *access.ticket;
+  const ClusterTime cluster_now = configuration.clock->get_cluster_time(now);
+  verify_credentials(cluster_now, request, access);
+  if (!access.grant) return {access.verification_failure};
+  ResumeGrant& grant = *access.grant;
+  if (!access.was_admitted && cluster_now >= grant.ticket_expiry_time)
+    return {JoinResult::TicketExpired};
+  const Ticket& ticket = grant.ticket;
   if (!request.stage.empty() && !ticket.allows_stage(request.stage)) {
     return {JoinResult::StageNotAllowed};
   }
   const ShardStage* stage = find_requested_stage(configuration, request.stage, ticket);
+  if (const auto cause = find_denial_cause(now, configuration, grant, stage)) return {*cause};
   if (stage == nullptr) return {JoinResult::UnknownStage};
 
   const AdmissionDecision decision =
       budget_.reserve_session({.ticket_id = ticket.id,
-                               .viewer_id = access.viewer_id,
+                               .viewer_id = grant.viewer_id,
                                .is_standby = request.is_standby,
                                .was_admitted = access.was_admitted,
                                .allows_redirect = request.allows_redirect,
                                .base_layer_cap_mbps = stage->base_layer_cap_mbps,
-                               .replaced_id = access.reservation_id});
+                               .replaced_id = access.reservation_id,
+                               .seat_count = ticket.seat_count});
   if (is_refusal(decision.result)) return {decision.result};
   access.reservation_id = decision.reservation_id;
   if (decision.result == JoinResult::Admitted && !access.was_admitted) {
     access.was_admitted = true;
-    access.grant_expiry_time = configuration.clock->get_cluster_time(now) + resume_token_lifetime;
+    grant.admission_time = grant.claim_time = cluster_now;
   }
   return {decision.result, stage->id};
 }
 
+std::optional<JoinResult> JoinPolicy::find_denial_cause(TimePoint now,
+                                                        const ShardConfiguration& configuration,
+                                                        const ResumeGrant& grant,
+                                                        const ShardStage* stage) const {
+  if (revoked_tickets_.contains(grant.ticket.id) ||
+      (configuration.membership &&
+       std::ranges::binary_search(configuration.membership->revoked_tickets, grant.ticket.id))) {
+    return JoinResult::TicketRevoked;
+  }
+  if (stage != nullptr &&
+      has_access_expired(configuration.clock->get_cluster_time(now), grant, stage->state)) {
+    return JoinResult::TicketExpired;
+  }
+  return std::nullopt;
+}
+
 std::string JoinPolicy::issue_resume_token(const ViewerAccess& access) const {
-  return verifier_.issue_resume_token({*access.ticket, access.viewer_id, access.grant_expiry_time});
+  return verifier_.issue_resume_token(*access.grant);
 }
 
 Duration JoinPolicy::draw_retry_delay(const ShardConfiguration& configuration) {
@@ -74,31 +127,36 @@ bool JoinPolicy::should_redirect(JoinResult result, const JoinRequest& request,
          (result == JoinResult::Full && !budget_.is_cluster_full());
 }
 
-bool JoinPolicy::verify_credentials(ClusterTime cluster_now, const JoinRequest& request,
+void JoinPolicy::verify_credentials(ClusterTime cluster_now, const JoinRequest& request,
                                     ViewerAccess& access) {
-  if (access.was_admitted || access.failed_verification_count >= max_failed_verification_count) {
-    return access.ticket.has_value();
-  }
+  if (access.was_admitted || access.failed_verification_count >= max_failed_verification_count)
+    return;
   if (!request.resume_token.empty()) {
     Result<ResumeGrant> grant = verifier_.verify_resume_token(request.resume_token);
-    if (grant && cluster_now < grant->expiry_time) {
-      access.ticket = std::move(grant->ticket);
-      access.viewer_id = grant->viewer_id;
+    if (grant && cluster_now < grant->admission_time + resume_token_lifetime) {
+      // Another run of the client, as after a reload or in a duplicated tab, is the newest viewer.
+      if (request.viewer_id != 0 && request.viewer_id != grant->viewer_id) {
+        grant->viewer_id = request.viewer_id;
+        grant->claim_time = cluster_now;
+      }
+      access.grant = *std::move(grant);
       access.was_admitted = true;
-      access.grant_expiry_time = grant->expiry_time;
-      return true;
+      return;
     }
+    access.verification_failure = JoinResult::InvalidTicket;
     ++access.failed_verification_count;
   }
-  if (!access.ticket && !request.ticket.empty()) {
-    if (Result<Ticket> ticket = verifier_.verify_ticket(request.ticket)) {
-      access.ticket = *std::move(ticket);
-      access.viewer_id = random_.draw_bits();
-    } else {
-      ++access.failed_verification_count;
-    }
+  if (access.grant || request.ticket.empty()) return;
+  TicketVerdict verdict = verifier_.verify_ticket(request.ticket);
+  if (auto* valid = std::get_if<ValidTicket>(&verdict)) {
+    access.grant = {.ticket = std::move(valid->ticket),
+                    .viewer_id = request.viewer_id != 0 ? request.viewer_id : random_.draw_bits(),
+                    .admission_time = cluster_now,
+                    .ticket_expiry_time = cluster_now + valid->remaining_lifetime};
+  } else {
+    access.verification_failure = convert_fault(std::get<TicketFault>(verdict));
+    ++access.failed_verification_count;
   }
-  return access.ticket.has_value();
 }
 
 }  // namespace voxcast

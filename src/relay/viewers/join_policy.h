@@ -9,10 +9,9 @@ namespace voxcast {
 
 // What one connection has proved and holds.
 struct ViewerAccess {
-  std::optional<Ticket> ticket;
-  std::uint64_t viewer_id = 0;
-  bool was_admitted = false;      // By this relay, or by another according to a resume token.
-  ClusterTime grant_expiry_time;  // Set at the first admission and never extended.
+  std::optional<ResumeGrant> grant;  // From a valid ticket or resume token.
+  bool was_admitted = false;         // By this relay, or by another according to a resume token.
+  JoinResult verification_failure = JoinResult::TicketMalformed;  // Why there is no grant.
   int failed_verification_count = 0;
   ReservationId reservation_id = 0;
 };
@@ -34,6 +33,13 @@ class JoinPolicy {
   // A refusal leaves access.reservation_id as it was.
   JoinDecision decide_join(TimePoint now, const ShardConfiguration& configuration,
                            const JoinRequest& request, ViewerAccess& access);
+  // Returns why the holder of grant may no longer watch stage, which is nullptr if unknown.
+  std::optional<JoinResult> find_denial_cause(TimePoint now,
+                                              const ShardConfiguration& configuration,
+                                              const ResumeGrant& grant,
+                                              const ShardStage* stage) const;
+  // For a revocation that another relay reports before this relay's membership has it.
+  void add_revoked_ticket(const std::string& ticket_id) { revoked_tickets_.insert(ticket_id); }
   // Requires access.was_admitted.
   std::string issue_resume_token(const ViewerAccess& access) const;
   // Random, so that refused viewers do not return together.
@@ -43,12 +49,13 @@ class JoinPolicy {
                        const ViewerAccess& access) const;
 
  private:
-  bool verify_credentials(ClusterTime cluster_now, const JoinRequest& request,
+  void verify_credentials(ClusterTime cluster_now, const JoinRequest& request,
                           ViewerAccess& access);
 
   const AccessVerifier& verifier_;
   AdmissionBudget& budget_;
   Random random_;
+  std::set<std::string> revoked_tickets_;
 };
 
 }  // namespace voxcast

@@ -52,13 +52,13 @@ void ViewerSession::limit_backfill(TimePoint now, ClusterTime cluster_now) {
 }
 
 bool ViewerSession::has_expired(TimePoint now) const {
-  return access.ticket ? now - receive_time > silence_timeout
-                       : now - connect_time > authentication_timeout;
+  return access.grant ? now - receive_time > silence_timeout
+                      : now - connect_time > authentication_timeout;
 }
 
 bool ViewerSession::apply_stage_state(const ShardStage* stage, bool is_draining) {
   const SessionStatus previous = status;
-  const bool is_crew = access.ticket->is_crew;
+  const bool is_crew = access.grant->ticket.is_crew;
   status.stage_state = stage != nullptr ? stage->state.state : StageState::Ended;
   status.is_media_allowed = status.stage_state == StageState::Live ||
                             (is_crew && status.stage_state != StageState::Ended);
@@ -91,6 +91,16 @@ SessionStatus ViewerSession::make_status(std::uint32_t directory_version) {
   ++status.sequence_number;
   status.directory_version = directory_version;
   return status;
+}
+
+Seat ViewerSession::make_seat(TimePoint now, ClusterTime cluster_now,
+                              const AdmissionBudget& budget) const {
+  const ResumeGrant& grant = *access.grant;
+  return {.id = {grant.ticket.id, grant.viewer_id, access.reservation_id},
+          .seat_count = budget.get_seat_limit(grant.ticket.seat_count),
+          .claim_time = grant.claim_time,
+          .receive_time = cluster_now - (now - receive_time),
+          .media_start_time = media_start_time};
 }
 
 void ViewerSession::add_to_audience(AudienceStatus& audience, bool is_egress_limited) const {

@@ -24,6 +24,8 @@ struct ViewerSession {
   // Updates sender_status. Requires a sender.
   StreamSample sample_stream();
   SessionStatus make_status(std::uint32_t directory_version);
+  // Requires a sender.
+  Seat make_seat(TimePoint now, ClusterTime cluster_now, const AdmissionBudget& budget) const;
   void add_to_audience(AudienceStatus& audience, bool is_egress_limited) const;
 
   ConnectionId connection = 0;
@@ -44,6 +46,8 @@ struct ViewerSession {
   bool was_redirected = false;
   bool is_abandoned = false;  // Set by update_abandoned_sessions(). The session then gets no media.
   ViewerAccess access;
+  std::optional<AccessDenial> denial;           // Once set, the answer to every control message.
+  std::optional<ClusterTime> media_start_time;  // As in Seat.
   SessionStatus status;
   MediaSenderStatus sender_status;
   // From the last PlaybackReport.

@@ -36,6 +36,7 @@ ViewerShard::ViewerShard(Transport& transport, const AccessVerifier& verifier,
                          AdmissionBudget& budget, const RelayOptions& options,
                          std::size_t shard_index, ReportCallback send_report)
     : transport_(transport),
+      verifier_(verifier),
       budget_(budget),
       send_report_(std::move(send_report)),
       join_policy_(verifier, budget, make_random(options, shard_index, "join")),
@@ -50,6 +51,8 @@ void ViewerShard::handle_update(TimePoint now, const ShardUpdate& update) {
     full_layer_count_ = layer->layer->full_layer_count;
   } else if (const auto* audio = std::get_if<ShardAudio>(&update)) {
     fan_out_.add_audio(now, configuration_.clock->get_cluster_time(now), *audio);
+  } else if (const auto* evictions = std::get_if<ShardEvictions>(&update)) {
+    evict_sessions(now, evictions->evictions);
   } else {
     apply_configuration(now, std::get<ShardConfiguration>(update));
     maintenance_time_ = std::min(maintenance_time_, now + maintenance_interval);
@@ -73,7 +76,9 @@ void ViewerShard::handle_message(TimePoint now, ConnectionId connection, ByteSpa
     ++report_.sessions.rate_limited_message_count;
   } else if (type == MessageType::MediaFeedback) {
     fan_out_.handle_feedback(now, connection, message);
-  } else if (message.size() <= max_datagram_message_size) {
+  } else if (session.denial) {
+    send_control_message(transport_, connection, *session.denial);
+  } else if (message.size() <= max_datagram_message_size || type == MessageType::JoinRequest) {
     handle_control_message(now, session, message);
   }
 }
@@ -97,6 +102,8 @@ TimePoint ViewerShard::get_next_timeout() const {
 void ViewerShard::apply_configuration(TimePoint now, const ShardConfiguration& configuration) {
   const ShardConfiguration previous = std::exchange(configuration_, configuration);
   directory_.apply_configuration(configuration);
+  if (configuration.membership != previous.membership || configuration.stages != previous.stages)
+    check_access(now);
   if (configuration.stages == previous.stages &&
       configuration.is_draining == previous.is_draining) {
     return;
@@ -125,7 +132,7 @@ void ViewerShard::handle_control_message(TimePoint now, ViewerSession& session, 
   } else if (auto request = parse_message<JoinRequest>(message)) {
     request->allows_redirect &= directory_.has_local_relay();
     handle_join(now, session, *request);
-  } else if (!session.access.ticket) {
+  } else if (!session.access.grant) {
     return;
   } else if (const auto ping = parse_message<ClockPing>(message)) {
     if (overload_.is_cpu_saturated() && !session.admit_pong(now)) return;
@@ -143,13 +150,15 @@ void ViewerShard::handle_control_message(TimePoint now, ViewerSession& session, 
     session.is_late = report->is_late;
     report_.audiences.at(session.stage_id).freeze_count +=
         std::min(report->freeze_count, max_reported_freeze_count);
+  } else {
+    handle_proof_message(now, session, message);
   }
 }
 
 void ViewerShard::handle_join(TimePoint now, ViewerSession& session, const JoinRequest& request) {
   if (request.request_id < session.newest_request_id) return;
   session.newest_request_id = request.request_id;
-  const bool was_authenticated = session.access.ticket.has_value();
+  const bool was_authenticated = session.access.grant.has_value();
   // An accepted request is answered again without effect; a refused one is decided again.
   JoinResult result = session.sender ? JoinResult::Admitted : JoinResult::Standby;
   if (request.request_id != session.accepted_request_id || session.stage_id == 0) {
@@ -162,7 +171,7 @@ void ViewerShard::handle_join(TimePoint now, ViewerSession& session, const JoinR
   send_control_message(transport_, session.connection,
                        make_response(now, session, request, result));
   fan_out_.send_pending(now, session.connection);
-  if (session.access.ticket && !was_authenticated) send_directory(session);
+  if (session.access.grant && !was_authenticated) send_directory(session);
 }
 
 JoinResponse ViewerShard::make_response(TimePoint now, ViewerSession& session,
@@ -243,7 +252,7 @@ void ViewerShard::send_status(TimePoint now, ViewerSession& session) {
 
 void ViewerShard::send_directory(const ViewerSession& session) {
   send_control_message(transport_, session.connection, directory_.draw_relay_list());
-  for (const StageList& list : directory_.make_stage_lists(*session.access.ticket)) {
+  for (const StageList& list : directory_.make_stage_lists(session.access.grant->ticket)) {
     send_control_message(transport_, session.connection, list);
   }
 }
@@ -254,7 +263,8 @@ void ViewerShard::run_maintenance(TimePoint now) {
   for (const auto& [connection, session] : sessions_) {
     const bool has_expired = session.has_expired(now);
     if (has_expired && session.sender && !session.is_abandoned) {
-      budget_.add_expired_session(now, session.access.ticket->id);
+      budget_.add_expired_session(
+          now, session.make_seat(now, configuration_.clock->get_cluster_time(now), budget_));
     }
     if (has_expired || superseded_ids.contains(session.access.reservation_id)) {
       expired_connections.insert(connection);
@@ -269,6 +279,11 @@ void ViewerShard::run_maintenance(TimePoint now) {
                                configuration_.is_draining);
   }
   overload_.update_egress_limits(now, budget_);
+  if (now >= seat_report_time_) {
+    seat_report_time_ = now + SeatReport::interval;
+    check_access(now);
+    collect_seats(now);
+  }
   send_report(now);
   maintenance_time_ = now + maintenance_interval;
 }
@@ -295,6 +310,8 @@ void ViewerShard::send_report(TimePoint now) {
                               overload_.is_egress_limited());
   }
   send_report_(now, report_);
+  report_.seats.clear();
+  report_.forwarded_states.clear();
 }
 
 }  // namespace voxcast

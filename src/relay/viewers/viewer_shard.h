@@ -45,11 +45,20 @@ class ViewerShard : public ConnectionHandler {
   SessionStatus make_status(TimePoint now, ViewerSession& session) const;
   void send_status(TimePoint now, ViewerSession& session);
   void send_directory(const ViewerSession& session);
+
+  // These five are in viewer_shard_access.cpp.
+  void handle_proof_message(TimePoint now, const ViewerSession& session, ByteSpan message);
+  void check_access(TimePoint now);
+  void collect_seats(TimePoint now);
+  void evict_sessions(TimePoint now, const std::vector<Eviction>& evictions);
+  void deny_session(ViewerSession& session, JoinResult cause);
+
   void run_maintenance(TimePoint now);
   void update_cpu_limits(TimePoint now);
   void send_report(TimePoint now);
 
   Transport& transport_;
+  const AccessVerifier& verifier_;
   AdmissionBudget& budget_;
   ReportCallback send_report_;
   JoinPolicy join_policy_;
@@ -61,6 +70,7 @@ class ViewerShard : public ConnectionHandler {
   int full_layer_count_ = 0;  // Of the last frame.
   TimePoint last_timeout_time_ = TimePoint::min();
   TimePoint maintenance_time_ = no_timeout;
+  TimePoint seat_report_time_ = TimePoint::min();
   ShardReport report_;  // Its counters are current; the rest is as last sent.
 };
 

@@ -69,6 +69,30 @@ TEST_F(ControlServiceTest, ANodeRegistersAndFollowsChanges) {
   EXPECT_EQ(put_stage(Role::Operator, {"main", StageState::Live, ClusterTime(4s)}), 409);
 }
 
+TEST_F(ControlServiceTest, RecordsTheBreakBetweenTwoShows) {
+  ClusterTime time;
+  for (const StageState state : {StageState::Ended, StageState::Rehearsal, StageState::Live,
+                                 StageState::Hold, StageState::Live})
+    ASSERT_EQ(put_stage(Role::Operator, {"main", state, time += 1s}), 200);
+  EXPECT_EQ(run_encoder({}).stages.at(0).show, (ShowBoundary{ClusterTime(2s), ClusterTime(3s)}));
+}
+
+TEST_F(ControlServiceTest, ARevocationOutlivesTheStoreAndAnEncoderRestoresIt) {
+  const std::string target = control_routes::revoke_tickets;
+  EXPECT_EQ(request_status(Role::Rig, "name", target, R"(["c"])"), 403);
+  for (const char* body : {"[]", R"([""])", "[1]", "c"})
+    EXPECT_EQ(request_status(Role::Operator, "name", target, body), 400) << body;
+  ASSERT_EQ(request_status(Role::Operator, "name", target, R"(["b", "a", "b"])"), 200);
+  clock.advance_by(1s);
+  store.entries.clear();
+  clock.advance_by(5s);
+  const std::vector<std::string> expected = {"a", "b"};
+  EXPECT_EQ(follower.get_membership().revoked_tickets, expected);
+  EXPECT_TRUE(run_encoder({}).revoked_tickets.empty());
+  run_encoder(follower.get_snapshot());
+  EXPECT_EQ(run_encoder({}).revoked_tickets, expected);
+}
+
 TEST_F(ControlServiceTest, AnOutageKeepsTheLastViewAndAnEmptyStoreIsRefilled) {
   const Membership expected = follower.get_membership();
   store.is_available = false;

@@ -14,11 +14,12 @@ class AbandonedSessionsTest : public testing::Test {
  protected:
   ViewerSession& add_session(const std::string& ticket_id, const std::string& host,
                              Duration connect_time) {
-    return sessions[sessions.size()] = {.host = host,
-                                        .connect_time = TimePoint(connect_time),
-                                        .receive_time = TimePoint(5s),
-                                        .sender = sender.get(),
-                                        .access = {.ticket = Ticket{.id = ticket_id}}};
+    return sessions[sessions.size()] = {
+               .host = host,
+               .connect_time = TimePoint(connect_time),
+               .receive_time = TimePoint(5s),
+               .sender = sender.get(),
+               .access = {.grant = ResumeGrant{.ticket = {.id = ticket_id}}}};
   }
   std::vector<ViewerSession*> update_sessions() {
     return update_abandoned_sessions(TimePoint(5s), sessions);

@@ -88,7 +88,7 @@ TEST(AdmissionBudget, WithholdsCapacityOnceForEachExpiredTicketBeyondAQuarter) {
   AdmissionBudget budget({.max_viewer_count = 80});
   const auto expire_sessions = [&](Duration time, int first_id, int end_id) {
     for (int id = first_id; id < end_id; ++id) {
-      budget.add_expired_session(TimePoint(time), std::to_string(id));
+      budget.add_expired_session(TimePoint(time), {.id = {std::to_string(id)}});
     }
     return budget.count_withheld_for_expired_sessions(TimePoint(time));
   };
@@ -102,8 +102,9 @@ TEST(AdmissionBudget, WithholdsCapacityOnceForEachExpiredTicketBeyondAQuarter) {
 
 TEST(AdmissionBudget, LimitsStandbySessionsPerTicket) {
   AdmissionBudget budget({.max_sessions_per_ticket = 1});
-  EXPECT_EQ(budget.reserve_session({"id", 1, true}).result, JoinResult::Standby);
-  EXPECT_EQ(budget.reserve_session({"id", 2, true}).result, JoinResult::SessionLimit);
+  for (std::uint64_t viewer_id = 1; viewer_id <= 4; ++viewer_id)
+    EXPECT_EQ(budget.reserve_session({"id", viewer_id, true}).result, JoinResult::Standby);
+  EXPECT_EQ(budget.reserve_session({"id", 5, true}).result, JoinResult::SessionLimit);
 }
 
 }  // namespace

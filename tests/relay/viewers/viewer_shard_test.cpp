@@ -58,7 +58,7 @@ TEST_F(ViewerShardTest, ServesEveryLayerToMoreViewersThanOneBatch) {
 TEST_F(ViewerShardTest, RefusesInvalidRequests) {
   start_cluster(1, 1);
   add_viewer("relay-0");
-  EXPECT_EQ(join_relay("relay-0", {}), JoinResult::InvalidTicket);
+  EXPECT_EQ(join_relay("relay-0", {}), JoinResult::TicketMalformed);
   EXPECT_EQ(join_relay("relay-0", {.ticket = "unknown"}), JoinResult::InvalidTicket);
   EXPECT_EQ(join_relay("relay-0", {.resume_token = issue_ticket()}), JoinResult::InvalidTicket);
   EXPECT_EQ(join_relay("relay-0", {.stage = "main", .ticket = issue_ticket({"side"})}),
@@ -168,16 +168,15 @@ TEST_F(ViewerShardTest, RestartedFarRelayAsksForAShortWaitAndServesSoon) {
 
 TEST_F(ViewerShardTest, RefusesAnExpiredResumeToken) {
   start_cluster(1, 1);
-  const std::string token = verifier.issue_resume_token({{"id", {"*"}}, 1, get_cluster_time()});
+  const std::string token = verifier.issue_resume_token(
+      {{"id", {"*"}}, 1, get_cluster_time() - JoinPolicy::resume_token_lifetime});
   EXPECT_EQ(join_relay("relay-0", {.resume_token = token}), JoinResult::InvalidTicket);
 }
 
-TEST_F(ViewerShardTest, LimitsSessionsPerTicketButLetsAViewerReconnect) {
-  admission.max_sessions_per_ticket = 1;
+TEST_F(ViewerShardTest, ReconnectingViewerReplacesItsSession) {
   start_cluster(1, 1);
   const std::string ticket = issue_ticket();
   EXPECT_EQ(join_relay("relay-0", {.ticket = ticket}), JoinResult::Admitted);
-  EXPECT_EQ(join_relay("relay-0", {.ticket = ticket}), JoinResult::SessionLimit);
   EXPECT_EQ(join_relay("relay-0", {.resume_token = viewers[0]->response->resume_token}),
             JoinResult::Admitted);
   network.run_for(200ms);

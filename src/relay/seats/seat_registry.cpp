@@ -1,0 +1,97 @@
+#include "relay/seats/seat_registry.h"
+
+#include <algorithm>
+
+#include "protocol/viewer_messages.h"
+
+namespace voxcast {
+namespace {
+
+constexpr Duration entry_lifetime = 5 * SeatReport::interval / 2;
+// The receive_time of a connected viewer's entry is never further behind that of another entry.
+constexpr Duration max_receive_lag = entry_lifetime + viewer_keepalive_interval + 500ms;
+// A failover takes media from two relays for a second or two.
+constexpr Duration max_media_overlap = 6s;
+// Exceeds the difference between two relays' readings of the timebase.
+constexpr Duration clock_margin = 100ms;
+
+// Both are sessions of one viewer id, which a modified client could use on many devices.
+bool is_replaced_by(const Seat& session, const Seat& other) {
+  if (other.receive_time - session.receive_time > max_receive_lag) return true;
+  return session.media_start_time && other.media_start_time > session.media_start_time &&
+         std::min(session.receive_time, other.receive_time) - *other.media_start_time >
+             max_media_overlap;
+}
+
+}  // namespace
+
+void SeatRegistry::add_seat(TimePoint now, ConnectionId relay, const Seat& seat) {
+  std::vector<Entry>& sessions = tickets_[seat.id.ticket_id][seat.id.viewer_id];
+  const auto match = std::ranges::find(sessions, relay, &Entry::relay);
+  Entry& entry = match != sessions.end() ? *match : sessions.emplace_back(Entry{relay});
+  entry.seat = seat;
+  entry.report_time = now;
+}
+
+SeatRegistry::EvictionsByRelay SeatRegistry::collect_evictions(TimePoint now) {
+  const auto erase_entries_if = [](Viewers& viewers, auto should_erase) {
+    for (auto& [viewer_id, sessions] : viewers) std::erase_if(sessions, should_erase);
+    std::erase_if(viewers, [](const auto& viewer) { return viewer.second.empty(); });
+  };
+  EvictionsByRelay evictions;
+  for (auto ticket = tickets_.begin(); ticket != tickets_.end();) {
+    Viewers& viewers = ticket->second;
+    erase_entries_if(viewers,
+                     [&](const Entry& entry) { return now - entry.report_time > entry_lifetime; });
+    for (auto& [viewer_id, sessions] : viewers) mark_moved_sessions(sessions);
+    if (viewers.size() > 1) mark_displaced_viewers(viewers);
+    erase_entries_if(viewers, [&](const Entry& entry) {
+      if (entry.eviction_cause)
+        evictions[entry.relay].push_back({entry.seat.id, *entry.eviction_cause});
+      return entry.eviction_cause.has_value();
+    });
+    ticket = viewers.empty() ? tickets_.erase(ticket) : std::next(ticket);
+  }
+  return evictions;
+}
+
+void SeatRegistry::mark_moved_sessions(std::vector<Entry>& sessions) {
+  for (Entry& entry : sessions) {
+    const auto is_replacement = [&](const Entry& other) {
+      return is_replaced_by(entry.seat, other.seat);
+    };
+    if (std::ranges::any_of(sessions, is_replacement)) entry.eviction_cause = EvictionCause::Moved;
+  }
+}
+
+void SeatRegistry::mark_displaced_viewers(Viewers& viewers) {
+  struct Claim {
+    std::vector<Entry>* sessions = nullptr;
+    ClusterTime time = ClusterTime::min();
+    ClusterTime receive_time = ClusterTime::min();
+  };
+  std::vector<Claim> claims;
+  for (auto& [viewer_id, sessions] : viewers) {
+    Claim& claim = claims.emplace_back(Claim{&sessions});
+    for (const Entry& entry : sessions) {
+      claim.time = std::max(claim.time, entry.seat.claim_time);
+      claim.receive_time = std::max(claim.receive_time, entry.seat.receive_time);
+    }
+  }
+  // The viewer id breaks a tie, so all registrars choose the same viewers.
+  std::ranges::stable_sort(claims, std::greater(), &Claim::time);
+  // A viewer that left before the newest one joined, as in a reload, occupies no seat. Nor does a
+  // silent one.
+  const ClusterTime presence_time =
+      std::max(claims.front().time + clock_margin,
+               std::ranges::max(claims, {}, &Claim::receive_time).receive_time - max_receive_lag);
+  std::uint32_t occupied_count = 0;
+  for (const Claim& claim : claims) {
+    for (Entry& entry : *claim.sessions) {
+      if (occupied_count >= entry.seat.seat_count) entry.eviction_cause = EvictionCause::Displaced;
+    }
+    if (claim.receive_time >= presence_time) ++occupied_count;
+  }
+}
+
+}  // namespace voxcast

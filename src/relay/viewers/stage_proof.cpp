@@ -1,0 +1,39 @@
+#include "relay/viewers/stage_proof.h"
+
+namespace voxcast {
+namespace {
+
+// The order of versions alone would not protect a relay that has restarted with an empty disk.
+constexpr Duration proof_lifetime = 3s;
+
+struct ProofPayload {
+  static constexpr MessageType type = MessageType::StageProof;
+  StageName stage;
+  StageStateVersion state;
+  ClusterTime issue_time;
+  static auto get_fields(auto& self) { return std::tie(self.stage, self.state, self.issue_time); }
+};
+
+}  // namespace
+
+StageProof issue_stage_proof(const AccessVerifier& verifier, ClusterTime cluster_now,
+                             const ShardStage& stage) {
+  return {verifier.issue_stage_proof(
+      serialize_message(ProofPayload{stage.name, stage.state, cluster_now}))};
+}
+
+std::optional<StageStateVersion> read_later_state(const AccessVerifier& verifier,
+                                                  ClusterTime cluster_now, const ShardStage& stage,
+                                                  const StageProof& proof) {
+  const Result<std::string> bytes = verifier.verify_stage_proof(proof.token);
+  if (!bytes) return std::nullopt;
+  const auto payload = parse_message<ProofPayload>(as_byte_span(*bytes));
+  if (!payload || payload->stage != stage.name ||
+      std::chrono::abs(cluster_now - payload->issue_time) > proof_lifetime ||
+      payload->state.change_time <= stage.state.change_time) {
+    return std::nullopt;
+  }
+  return payload->state;
+}
+
+}  // namespace voxcast

@@ -1,0 +1,17 @@
+#pragma once
+
+#include "protocol/viewer_messages.h"
+#include "relay/shard_messages.h"
+#include "security/access_verifier.h"
+
+// A stage's state in a form that relays can exchange through an untrusted viewer.
+namespace voxcast {
+
+StageProof issue_stage_proof(const AccessVerifier& verifier, ClusterTime cluster_now,
+                             const ShardStage& stage);
+// Returns the state in proof if a relay has just signed it for stage, and it is the later version.
+std::optional<StageStateVersion> read_later_state(const AccessVerifier& verifier,
+                                                  ClusterTime cluster_now, const ShardStage& stage,
+                                                  const StageProof& proof);
+
+}  // namespace voxcast

@@ -1,0 +1,87 @@
+// The part of ViewerShard that ends a viewer's access after its admission.
+#include <utility>
+
+#include "relay/viewers/stage_proof.h"
+#include "relay/viewers/viewer_shard.h"
+
+namespace voxcast {
+
+void ViewerShard::handle_proof_message(TimePoint now, const ViewerSession& session,
+                                       ByteSpan message) {
+  const ShardStage* stage = find_stage_configuration(session.stage_id);
+  if (stage == nullptr) return;
+  const ClusterTime cluster_now = configuration_.clock->get_cluster_time(now);
+  if (parse_message<StageProofRequest>(message)) {
+    send_control_message(transport_, session.connection,
+                         issue_stage_proof(verifier_, cluster_now, *stage));
+  } else if (const auto proof = parse_message<StageProof>(message)) {
+    const auto state = read_later_state(verifier_, cluster_now, *stage, *proof);
+    if (!state) return;
+    report_.forwarded_states[stage->name] = *state;
+    send_report(now);
+  }
+}
+
+void ViewerShard::check_access(TimePoint now) {
+  for (auto& [connection, session] : sessions_) {
+    if (session.stage_id == 0) continue;
+    const auto cause = join_policy_.find_denial_cause(now, configuration_, *session.access.grant,
+                                                      find_stage_configuration(session.stage_id));
+    if (cause) deny_session(session, *cause);
+  }
+}
+
+void ViewerShard::collect_seats(TimePoint now) {
+  if (!configuration_.clock) return;
+  const ClusterTime cluster_now = configuration_.clock->get_cluster_time(now);
+  if (report_.shard_index == 0) report_.seats = budget_.get_expired_seats();
+  for (auto& [connection, session] : sessions_) {
+    const bool has_media = session.sender && session.status.is_media_allowed &&
+                           fan_out_.get_newest_capture_time(now, session.stage_id);
+    if (!has_media) {
+      session.media_start_time.reset();
+    } else if (!session.media_start_time) {
+      session.media_start_time = cluster_now;
+    }
+    if (session.sender) report_.seats.push_back(session.make_seat(now, cluster_now, budget_));
+  }
+}
+
+void ViewerShard::evict_sessions(TimePoint now, const std::vector<Eviction>& evictions) {
+  std::unordered_map<ReservationId, const Eviction*> evictions_by_id;
+  for (const Eviction& eviction : evictions) {
+    if (eviction.cause == EvictionCause::Revoked) {
+      join_policy_.add_revoked_ticket(eviction.id.ticket_id);
+    } else {
+      evictions_by_id[eviction.id.reservation_id] = &eviction;
+    }
+  }
+  std::vector<ConnectionId> moved_connections;
+  for (auto& [connection, session] : sessions_) {
+    const auto match = evictions_by_id.find(session.access.reservation_id);
+    if (match == evictions_by_id.end() || !session.sender) continue;
+    if (match->second->cause == EvictionCause::Moved) {
+      moved_connections.push_back(connection);
+    } else {
+      deny_session(session, JoinResult::TicketInUse);
+    }
+  }
+  for (const ConnectionId connection : moved_connections) {
+    transport_.close_connection(connection);
+    erase_session(connection);
+  }
+  check_access(now);
+}
+
+// The connection stays open, since the denial may be lost.
+void ViewerShard::deny_session(ViewerSession& session, JoinResult cause) {
+  const ShardStage* stage = find_stage_configuration(std::exchange(session.stage_id, 0));
+  session.denial = {cause, stage != nullptr ? stage->state.state : StageState::Ended};
+  session.accepted_request_id.reset();
+  stop_stream(session);
+  budget_.release_session(std::exchange(session.access.reservation_id, 0));
+  ++report_.sessions.unauthorized_count;
+  send_control_message(transport_, session.connection, *session.denial);
+}
+
+}  // namespace voxcast
