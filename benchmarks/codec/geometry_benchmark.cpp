@@ -11,6 +11,8 @@
 namespace voxcast::codec {
 namespace {
 
+constexpr int max_missing_level_count = 4;
+
 double measure_median_milliseconds(const auto& work) {
   FrameTimes times;
   for (int count = 0; count < 15; ++count) times.add_time(0, measure_milliseconds(work));
@@ -44,7 +46,7 @@ void report_upsampler(const std::vector<OctreeLevel>& levels, const std::vector<
   Upsampler upsampler;
   const int model_index =
       upsampler.choose_model({1, levels[1].positions}, levels[1].occupancy.data());
-  for (int missing_count = 1; missing_count <= cell_level; ++missing_count) {
+  for (int missing_count = 1; missing_count <= max_missing_level_count; ++missing_count) {
     OctreeLevel level = levels[missing_count];
     double time_ms = 0;
     for (int index = missing_count; index > 0; --index) {
@@ -79,7 +81,7 @@ int main(int argument_count, char** arguments) try {
   voxcast::limit_simd_width(simd_bits);
   for (const auto& voxels : voxcast::read_voxel_frames(inputs)) {
     std::vector<OctreeLevel> levels{{get_positions(voxels)}};
-    while (levels.size() <= cell_level || levels.back().positions.size() > 1)
+    while (levels.size() <= max_missing_level_count || levels.back().positions.size() > 1)
       levels.push_back(build_parent_level(levels.back().positions));
     fmt::print("{} points\n", voxels.size());
     report_coder(levels);

@@ -8,7 +8,7 @@
 namespace voxcast {
 namespace {
 
-constexpr double cost_per_upsampled_point = 2;
+constexpr double cost_per_upsampled_point = 4.6;
 
 // Counts the points of frame if each upsampled level multiplies them by factor. If some fraction of
 // the slices has no fine unit, get_coarse_share(fraction) of the last unsliced layer counts too.
@@ -56,7 +56,11 @@ FrameUnits make_frame_units(std::span<const SharedLayer> layers, Form preferred_
 
 std::size_t get_max_point_count(const FrameUnits& frame) {
   // A slice without a fine unit displays its part of the last unsliced layer.
-  return count_points(frame, max_upsampling_factor, [](double) { return 1.0; });
+  const std::size_t count = count_points(frame, max_upsampling_factor, [](double) { return 1.0; });
+  // Predicted points may outnumber the exact ones that they replace.
+  return frame.min_node_level == 0
+             ? count
+             : std::max(count, std::min<std::size_t>(2 * count, frame.point_budget));
 }
 
 std::size_t estimate_point_count(const FrameUnits& frame) {
@@ -64,9 +68,21 @@ std::size_t estimate_point_count(const FrameUnits& frame) {
 }
 
 double get_decode_cost(const FrameUnit& unit) {
-  constexpr double unit_overhead = 200;
-  constexpr double delta_factor = 2.2;  // Measured: 1.6 to 3, depending on the content.
-  return unit_overhead + unit.point_count * (unit.form == Form::Delta ? delta_factor : 1.0);
+  const double point_count = unit.point_count;
+  const bool is_fast = unit.form == Form::Fast;
+  switch (unit.role.kind) {
+    case LayerKind::Geometry:
+      // The cost of a track includes predicting its points, which exact voxels make unnecessary.
+      return 1000 + point_count * ((is_fast ? 0.6 : 4.2) - (unit.role.node_level == 0 ? 0.6 : 0));
+    case LayerKind::ColorTrack:
+      return 2000 + point_count * (unit.form == Form::Delta ? 9 : 3.6) +
+             unit.payload_size * (is_fast ? 0.3 : 15);
+    default:
+      // Version 1, or the base layer.
+      return 200 + point_count * (unit.role.node_level > 0   ? 25
+                                  : unit.form == Form::Delta ? 2.2
+                                                             : 1);
+  }
 }
 
 double get_decode_cost(const FrameUnits& frame) {

@@ -1,12 +1,14 @@
 #include "encoder/capture_encoder.h"
 
 #include <algorithm>
+#include <cmath>
 
 namespace voxcast {
 namespace {
 
 // journal/capture-pipeline.md has the time and the bytes that this trades.
 constexpr double min_delta_saving = 0.1;
+constexpr std::size_t max_delta_point_count = 650'000;
 // A smaller base layer reaches more viewers of a relay that has lost egress capacity.
 constexpr double base_layer_target_fraction = 0.5;
 
@@ -17,6 +19,12 @@ std::size_t compute_base_layer_cap(const StageRecord& stage) {
   };
   const double ratio = get_frame_budget(stage) / get_frame_budget({});
   return std::max(min_base_layer_cap, static_cast<std::size_t>(ratio * default_base_layer_cap));
+}
+
+// Smaller voxels add layers at the top, and leave the lower rungs as they are with 4 mm voxels.
+int compute_cell_level(const StageRecord& stage) {
+  constexpr double max_cell_size_m = 0.07;  // Larger cells lack base quality.
+  return std::clamp(static_cast<int>(std::log2(max_cell_size_m / stage.voxel_size_m)), 4, 15);
 }
 
 }  // namespace
@@ -30,7 +38,10 @@ CaptureEncoder::CaptureEncoder(const StageRecord& stage, StreamId stream_id,
                 .max_base_layer_size = compute_base_layer_cap(stage),
                 .base_layer_target_fraction = base_layer_target_fraction,
                 .min_delta_saving = min_delta_saving,
-                .parallel_for = parallel_for}) {}
+                .parallel_for = parallel_for,
+                .cell_level = compute_cell_level(stage),
+                .max_delta_point_count = max_delta_point_count,
+                .has_fast_forms = true}) {}
 
 Status CaptureEncoder::encode_images(std::span<const RigImage> images,
                                      const FrameParameters& parameters,

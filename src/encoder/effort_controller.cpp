@@ -19,7 +19,7 @@ struct EffortLevel {
 constexpr EffortLevel effort_levels[] = {
     {.layer_limit = max_layer_count, .max_delay_frame_count = 1.5},
     {.layer_limit = max_layer_count, .max_delay_frame_count = 1.75},
-    {.layer_limit = 10, .max_delay_frame_count = 2.5},
+    {.layer_limit = 8, .max_delay_frame_count = 2.5},
     {.layer_limit = max_unfused_layer_count, .max_delay_frame_count = 1.5},
     {.layer_limit = 1, .max_delay_frame_count = 1.5},
     // P5 is checked at 15 frames a second, and P3 at 5.5.

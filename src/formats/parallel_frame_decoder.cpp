@@ -13,11 +13,34 @@ namespace {
 constexpr std::size_t max_batch_frame_count = 16 * 30;
 constexpr std::size_t max_batch_size = 128 << 20;
 
+bool lacks_a_unit(const SharedLayer& layer) {
+  return std::ranges::any_of(layer->slices, [](const EncodedSlice& slice) {
+    return slice.key_payload.empty() && slice.delta_payload.empty();
+  });
+}
+
+// A file that stores one rung lacks the color tracks of the lower ones. Their geometry then takes
+// its colors from the stored track, unless it is so coarse that those of the base layer suit it.
+FrameUnits select_stored_units(std::span<const SharedLayer> layers, int layer_limit) {
+  const int base_level = layers[0]->role.node_level;
+  int level = base_level;
+  for (const SharedLayer& layer : layers) {
+    if (layer->layer_index < layer_limit && layer->role.kind == LayerKind::Geometry)
+      level = layer->role.node_level;
+  }
+  if (level + 1 >= base_level || std::ranges::none_of(layers, lacks_a_unit))
+    return make_frame_units(layers, Form::Delta, layer_limit);
+  FrameUnits frame = make_frame_units(layers, Form::Delta);
+  if (!frame.units.empty() && frame.units.back().layer_index >= layer_limit)
+    frame.min_node_level = level;
+  return frame;
+}
+
 }  // namespace
 
 Status ParallelFrameDecoder::add_frame(std::vector<SharedLayer> layers,
                                        FrameConsumer consume_frame) {
-  FrameUnits units = make_frame_units(layers, Form::Delta, layer_limit_);
+  FrameUnits units = select_stored_units(layers, layer_limit_);
   if (chains_.empty() || std::ranges::count(units.units, Form::Delta, &FrameUnit::form) == 0) {
     chains_.emplace_back();
   }

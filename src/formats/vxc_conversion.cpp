@@ -21,6 +21,9 @@ namespace {
 
 // PLY files have no timestamps.
 constexpr double ply_frame_rate_hz = 30;
+// Larger than in a live stream, since every slice costs bytes and chains are encoded in parallel.
+constexpr std::size_t voxels_per_slice = 100'000;
+constexpr LayerMask top_rung = 1U << (max_layer_count - 1);
 
 Error prepend_path(const std::filesystem::path& path, const Error& error) {
   return make_error(error.code, fmt::format("{}: {}", path.string(), error.message));
@@ -105,11 +108,13 @@ Result<double> estimate_voxel_size(const PlySequence& sequence) {
   return estimator.estimate_voxel_size();
 }
 
-// A file is read in order, so it needs no key form where a delta form exists.
+// A file is read in order, so it needs no key form where a delta form exists. Only relays use
+// bounds.
 SharedLayer keep_smaller_forms(const EncodedLayer& layer) {
   auto copy = std::make_shared<EncodedLayer>(layer);
   for (EncodedSlice& slice : copy->slices) {
     if (!slice.delta_payload.empty()) slice.key_payload.clear();
+    slice.bounds = {};
   }
   return copy;
 }
@@ -124,7 +129,9 @@ struct EncodedCloud {
 class ChainEncoder {
  public:
   ChainEncoder(int quality, double voxel_size)
-      : encoder_({.quality = quality, .parallel_for = run_encoder_tasks}),
+      : encoder_({.quality = quality,
+                  .voxels_per_slice = voxels_per_slice,
+                  .parallel_for = run_encoder_tasks}),
         voxel_size_(voxel_size) {}
 
   Result<EncodedCloud> encode_cloud(const PlyCloud& cloud, std::size_t frame_index) {
@@ -147,7 +154,8 @@ class ChainEncoder {
                       voxelized.outside_grid_count, voxel_size_));
     }
     const FrameParameters parameters{
-        .capture_time = ClusterTime(from_seconds(frame_index / ply_frame_rate_hz))};
+        .capture_time = ClusterTime(from_seconds(frame_index / ply_frame_rate_hz)),
+        .rung_mask = top_rung};
     Result<FrameLayers> layers = encoder_.encode(voxelized.voxels, *grid, parameters);
     VOXCAST_RETURN_IF_ERROR(layers);
     for (SharedLayer& layer : *layers) layer = keep_smaller_forms(*layer);

@@ -79,9 +79,9 @@ Result<VxcReader> VxcReader::open(std::istream& input) {
   if (!status || !std::ranges::equal(header.read_bytes(sizeof(signature)), signature)) {
     return make_error(ErrorCode::InvalidInput, "not a .vxc file: the signature is missing");
   }
-  if (const auto version = header.read<std::uint32_t>(); version != vxc_version) {
+  if (const auto version = header.read<std::uint32_t>(); version < 1 || version > vxc_version) {
     return make_error(ErrorCode::InvalidInput,
-                      fmt::format(".vxc version {} is not supported; this program reads version {}",
+                      fmt::format(".vxc version {} is not supported; this program reads 1 to {}",
                                   version, vxc_version));
   }
   return reader;

@@ -14,7 +14,7 @@
 // time.
 namespace voxcast {
 
-inline constexpr std::uint32_t vxc_version = 1;
+inline constexpr std::uint32_t vxc_version = 2;
 
 class VxcWriter {
  public:

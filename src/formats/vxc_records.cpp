@@ -1,9 +1,14 @@
 #include "formats/vxc_records.h"
 
-#include "codec/limits.h"
+#include <algorithm>
+
+#include "codec/ladder.h"
 
 namespace voxcast {
 namespace {
+
+// Added to the layer count if the layers have roles. Those of bitstream version 1 have none.
+constexpr int has_roles_flag = 32;
 
 void write_time(ClusterTime time, ByteWriter writer) {
   writer.write_signed_varint(time.time_since_epoch().count());
@@ -43,8 +48,42 @@ EncodedSlice read_slice(Bounds& lower_bounds, ByteReader& reader) {
   slice.bounds = lower_bounds;
   slice.key_payload = read_payload(reader);
   slice.delta_payload = read_payload(reader);
-  if (slice.key_payload.empty() && slice.delta_payload.empty()) reader.set_failed();
   return slice;
+}
+
+bool has_payload(const EncodedSlice& slice) {
+  return !slice.key_payload.empty() || !slice.delta_payload.empty();
+}
+
+using SliceBounds = std::array<Bounds, max_slice_count>;
+
+void write_layer(const EncodedLayer& layer, bool has_roles, SliceBounds& bounds,
+                 ByteWriter writer) {
+  if (has_roles) {
+    if (std::ranges::none_of(layer.slices, has_payload)) return writer.write_varint(0);
+    writer.write_varint(1 + pack_layer_role(layer.role));
+  }
+  writer.write<float>(layer.voxel_size);
+  writer.write_varint(layer.slices.size());
+  for (std::size_t index = 0; index < layer.slices.size(); ++index)
+    write_slice(layer.slices[index], bounds[index], writer);
+}
+
+void read_layer(ByteReader& reader, bool has_roles, SliceBounds& bounds, EncodedLayer& layer) {
+  if (has_roles) {
+    const auto role_field = reader.read_varint<std::uint32_t>();
+    if (role_field == 0 && layer.layer_index > 0) return layer.slices.resize(1);
+    const std::optional<LayerRole> role = unpack_layer_role(role_field - 1, layer.layer_index);
+    if (!role) return reader.set_failed();
+    layer.role = *role;
+  }
+  layer.voxel_size = reader.read<float>();
+  const int slice_count = reader.read_varint<int>(max_slice_count);
+  for (int index = 0; index < slice_count; ++index)
+    layer.slices.push_back(read_slice(bounds[index], reader));
+  if (std::ranges::none_of(layer.slices, has_payload) ||
+      (!has_roles && !std::ranges::all_of(layer.slices, has_payload)))
+    reader.set_failed();
 }
 
 }  // namespace
@@ -54,35 +93,30 @@ void write_frame_record(std::span<const SharedLayer> layers, ByteWriter writer) 
   writer.write<StreamId>(base.frame_id.stream_id);
   write_time(base.frame_id.capture_time, writer);
   write_time(base.reference_time, writer);
-  writer.write_varint(base.layer_count);
+  const bool has_roles = std::ranges::any_of(
+      layers, [](const SharedLayer& layer) { return layer->role != LayerRole{}; });
+  writer.write_varint(base.layer_count + (has_roles ? has_roles_flag : 0));
   writer.write_varint(base.full_layer_count);
   writer.write_varint(layers.size());
-  std::array<Bounds, max_slice_count> bounds;
-  for (const SharedLayer& layer : layers) {
-    writer.write<float>(layer->voxel_size);
-    writer.write_varint(layer->slices.size());
-    for (std::size_t index = 0; index < layer->slices.size(); ++index) {
-      write_slice(layer->slices[index], bounds[index], writer);
-    }
-  }
+  SliceBounds bounds;
+  for (const SharedLayer& layer : layers) write_layer(*layer, has_roles, bounds, writer);
 }
 
 std::vector<SharedLayer> read_frame_record(ByteReader& reader) {
-  const EncodedLayer common{.frame_id = {reader.read<StreamId>(), read_time(reader)},
-                            .reference_time = read_time(reader),
-                            .layer_count = reader.read_varint<std::uint8_t>(max_layer_count),
-                            .full_layer_count = reader.read_varint<std::uint8_t>(max_layer_count)};
+  EncodedLayer common{.frame_id = {reader.read<StreamId>(), read_time(reader)},
+                      .reference_time = read_time(reader),
+                      .layer_count = reader.read_varint<std::uint8_t>(),
+                      .full_layer_count = reader.read_varint<std::uint8_t>(max_layer_count)};
+  const bool has_roles = common.layer_count >= has_roles_flag;
+  if (has_roles) common.layer_count -= has_roles_flag;
+  if (common.layer_count > max_layer_count) reader.set_failed();
   std::vector<SharedLayer> layers(reader.read_varint(common.layer_count));
   if (layers.empty()) reader.set_failed();
-  std::array<Bounds, max_slice_count> bounds;
+  SliceBounds bounds;
   for (std::size_t layer_index = 0; layer_index < layers.size(); ++layer_index) {
     auto layer = std::make_shared<EncodedLayer>(common);
     layer->layer_index = layer_index;
-    layer->voxel_size = reader.read<float>();
-    const int slice_count = reader.read_varint<int>(max_slice_count);
-    if (slice_count == 0) reader.set_failed();
-    for (int index = 0; index < slice_count; ++index)
-      layer->slices.push_back(read_slice(bounds[index], reader));
+    read_layer(reader, has_roles, bounds, *layer);
     layers[layer_index] = std::move(layer);
   }
   return layers;

@@ -4,8 +4,8 @@
 
 #include <xxhash.h>
 
-#include "codec/entropy/occupancy_model.h"
 #include "codec/frame_decoder.h"
+#include "codec/version1/occupancy_model.h"
 #include "formats/vxc_records.h"
 
 // Uses nothing but the decoder, so that it also compiles for arm64 and WebAssembly.
@@ -42,7 +42,7 @@ inline std::string compute_fixture_checksums(const FixtureFrames& frames) {
                std::to_string(checksum) + "\n";
     }
   }
-  const codec::OccupancyModels& models = codec::get_occupancy_models();
+  const auto& models = codec::version1::get_occupancy_models();
   std::uint32_t checksum = XXH32(&models.temporal, sizeof(models.temporal), 0);
   for (const auto& [distributions, indices] : models.spatial) {
     checksum =

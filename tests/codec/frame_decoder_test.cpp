@@ -47,7 +47,9 @@ TEST(FrameDecoderTest, AnyValidMixEqualsTheKeyForms) {
     Random random(seed);
     const FrameEncoderOptions options{.quality = 16 + 12 * seed,
                                       .max_base_layer_size = seed % 2 ? min_base_layer_cap : 800,
-                                      .voxels_per_slice = 1000 + random.draw_index(8000)};
+                                      .voxels_per_slice = 1000 + random.draw_index(8000),
+                                      .cell_level = seed % 3 == 2 ? 5 : 0,
+                                      .has_fast_forms = true};
     EXPECT_GT(check_random_mixes(130, 40, options, random), 100);
   }
 }
@@ -180,6 +182,43 @@ TEST_F(TwoFrameTest, NeedsExactlyOneOutputPointPerDecodedPoint) {
   EXPECT_EQ(decoder.decode(keys, std::span(points).subspan(1)).error().code,
             ErrorCode::LimitExceeded);
   EXPECT_EQ(*decoder.decode(keys, std::span(points)), points.size());
+}
+
+TEST(FrameDecoderTest, UpsamplesAsFarAsThePointBudgetAllows) {
+  const FrameLayers layers = encode_frame(make_sheet(200), {.voxels_per_slice = 5000});
+  FrameUnits frame = make_frame_units(layers, Form::Key, 7);
+  FrameDecoder decoder;
+  const std::size_t full_count = decode_frame(decoder, frame).size();
+  frame.point_budget = 0;
+  const std::size_t coded_count = decode_frame(decoder, frame).size();
+  EXPECT_GT(full_count, 3 * coded_count);
+  for (const double fraction : {0.4, 0.6, 0.9}) {
+    frame.point_budget = static_cast<std::uint32_t>(fraction * full_count);
+    const std::size_t count = decode_frame(decoder, frame).size();
+    EXPECT_LE(count, frame.point_budget);
+    EXPECT_GT(count, frame.point_budget - full_count / 4);
+  }
+}
+
+TEST(FrameDecoderTest, SlicesOpenNoSeamsInPredictedGeometry) {
+  const auto decode_positions = [](std::size_t voxels_per_slice) {
+    auto keys = get_sorted_keys(
+        decode_frame(encode_frame(make_sheet(200), {.voxels_per_slice = voxels_per_slice}), 7));
+    for (std::uint64_t& key : keys) key >>= 16;
+    return keys;
+  };
+  EXPECT_TRUE(decode_positions(3000) == decode_positions(1'000'000));
+}
+
+TEST(FrameDecoderTest, SliceWithoutItsTrackShowsItsGeometryWithCoarseColors) {
+  const std::vector<Voxel> voxels = make_sheet(100);
+  const FrameLayers layers = encode_frame(voxels, {.voxels_per_slice = 2500});
+  FrameUnits frame = make_frame_units(layers, Form::Key);
+  frame.units.pop_back();
+  FrameDecoder decoder;
+  const double psnr = expect_exact_geometry(decode_frame(decoder, frame), voxels);
+  EXPECT_GT(psnr, 26);
+  EXPECT_LT(psnr, 38);
 }
 
 TEST(FrameDecoderTest, PointsAreCubeCentersOnTheGrid) {

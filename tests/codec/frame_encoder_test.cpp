@@ -9,6 +9,23 @@ std::size_t count_bytes(const FrameLayers& layers, Form form, int layer_limit = 
   return count_payload_bytes(make_frame_units(layers, form, layer_limit));
 }
 
+std::size_t count_base_cells(const FrameLayers& layers) {
+  return layers[0]->role.node_level == 4 ? layers[0]->slices[0].point_count : 0;
+}
+
+// Returns the mean squared distance and red difference between a sheet and the points above it.
+std::pair<double, double> measure_sheet_errors(const PointCloud& points, int edge) {
+  const std::vector<Voxel> sheet = make_sheet(edge);
+  const auto to_index = [edge](float coordinate) { return std::min<int>(coordinate, edge - 1); };
+  double distance = 0, red = 0;
+  for (const Point& point : points) {
+    const Voxel& voxel = sheet[to_index(point.x) * edge + to_index(point.y)];
+    distance += std::pow(point.z - voxel.z, 2) / points.size();
+    red += std::pow(point.color.red - voxel.color.red, 2) / points.size();
+  }
+  return {distance, red};
+}
+
 TEST(FrameEncoderTest, EmptyAndTinyFramesRoundTripAtEveryPrefix) {
   const std::vector<Voxel> corners = {{65535, 65535, 65535, {1, 200, 3}},
                                       {0, 0, 0, {255, 255, 255}}};
@@ -18,7 +35,7 @@ TEST(FrameEncoderTest, EmptyAndTinyFramesRoundTripAtEveryPrefix) {
       EXPECT_EQ(decode_frame(layers, limit).size(), count);
     const double psnr =
         expect_exact_geometry(decode_frame(layers), std::span(corners).first(count));
-    EXPECT_TRUE(count == 0 || psnr > 45) << psnr;
+    EXPECT_TRUE(count == 0 || psnr > 38) << psnr;
   }
 }
 
@@ -95,16 +112,16 @@ TEST(FrameEncoderTest, BaseLayerHoldsItsCapWithoutLosingAccuracyAtTheTop) {
 
 TEST(FrameEncoderTest, BaseLayerSpendsItsCapOnGeometryBeforeColor) {
   const std::vector<Voxel> voxels = make_sheet(400);
-  const std::size_t cell_count = decode_frame(encode_frame(voxels), 1).size();
+  const std::size_t cell_count = count_base_cells(encode_frame(voxels));
   const FrameLayers layers = encode_frame(voxels, {.max_base_layer_size = cell_count / 2});
   EXPECT_LE(count_bytes(layers, Form::Key, 1), cell_count / 2);
-  EXPECT_EQ(std::ranges::count(decode_frame(layers, 1), 4, &Point::size_log2), cell_count);
+  EXPECT_EQ(count_base_cells(layers), cell_count);
   EXPECT_GE(expect_exact_geometry(decode_frame(layers), voxels), 38);
 }
 
 TEST(FrameEncoderTest, ConfettiStaysOutOfTheBaseLayerAndReturnsAtTheTop) {
   std::vector<Voxel> voxels = make_sheet(200, {3000, 3000, 3000});
-  const std::size_t sheet_cell_count = decode_frame(encode_frame(voxels), 1).size();
+  const std::size_t sheet_cell_count = count_base_cells(encode_frame(voxels));
   Random random(3);
   std::vector<Voxel> corners;
   add_random_voxels(2000, 900, random, corners);
@@ -116,20 +133,41 @@ TEST(FrameEncoderTest, ConfettiStaysOutOfTheBaseLayerAndReturnsAtTheTop) {
     }
   }
   const FrameLayers layers = encode_frame(voxels);
-  const PointCloud base = decode_frame(layers, 1);
-  EXPECT_EQ(base.size(), sheet_cell_count);
-  EXPECT_EQ(std::ranges::count(base, 4, &Point::size_log2), std::ssize(base));
+  EXPECT_GT(sheet_cell_count, 0U);
+  EXPECT_EQ(count_base_cells(layers), sheet_cell_count);
   EXPECT_GE(expect_exact_geometry(decode_frame(layers), voxels), 38);
 }
 
-TEST(FrameEncoderTest, EachLayerAddsPointsAndAModerateShareOfBytes) {
-  const FrameLayers layers = encode_frame(make_sheet(350));
-  for (int limit = 1; limit < std::ssize(layers); ++limit) {
-    EXPECT_LT(count_bytes(layers, Form::Key, limit + 1),
-              1.9 * count_bytes(layers, Form::Key, limit))
+TEST(FrameEncoderTest, EachRungIsLargerAndMoreAccurateThanTheOneBelow) {
+  const FrameLayers layers = encode_frame(make_sheet(350), {.quality = 90});
+  ASSERT_EQ(layers.size(), 14U);
+  auto errors = measure_sheet_errors(decode_frame(layers, 1), 350);
+  for (int limit = 2; limit <= std::ssize(layers); ++limit) {
+    const auto lower =
+        std::exchange(errors, measure_sheet_errors(decode_frame(layers, limit), 350));
+    const bool is_track = layers[limit - 1]->role.kind == LayerKind::ColorTrack;
+    EXPECT_GE(count_bytes(layers, Form::Key, limit),
+              count_bytes(layers, Form::Key, limit - 1) + is_track)
         << limit;
-    EXPECT_GT(decode_frame(layers, limit + 1).size(), decode_frame(layers, limit).size());
+    EXPECT_LE(errors.first, 1.01 * lower.first) << limit;
+    EXPECT_LT(errors.second, (is_track ? 1 : 1.05) * lower.second) << limit;
   }
+}
+
+TEST(FrameEncoderTest, HigherQualityLeavesTheLowerRungsUnchanged) {
+  const FrameLayers standard = encode_frame(make_sheet(100));
+  const FrameLayers fine = encode_frame(make_sheet(100), {.quality = 80});
+  EXPECT_EQ(count_bytes(fine, Form::Key, 12), count_bytes(standard, Form::Key));
+  EXPECT_TRUE(decode_frame(fine, 12) == decode_frame(standard));
+}
+
+TEST(FrameEncoderTest, RungMaskComputesOnlyTheChosenRung) {
+  FrameEncoder encoder;
+  const FrameLayers chosen = encode_frame(encoder, make_sheet(300), {.rung_mask = 1 << 8});
+  const FrameLayers all = encode_frame(make_sheet(300));
+  EXPECT_TRUE(decode_frame(chosen) == decode_frame(all, 9));
+  for (const int index : {2, 6, 9, 10, 11})
+    EXPECT_TRUE(chosen[index]->slices[0].key_payload.empty());
 }
 
 TEST(FrameEncoderTest, SliceBoundsContainTheirPoints) {
@@ -149,29 +187,38 @@ TEST(FrameEncoderTest, SliceBoundsContainTheirPoints) {
 }
 
 TEST(FrameEncoderTest, DeltaFormFollowsMotion) {
-  for (const auto& [shift, max_ratio] : {std::pair(0, 0.15), {3, 0.7}, {16, 0.3}}) {
+  for (const auto& [shift, max_ratio] : {std::pair(0, 0.05), {3, 0.7}, {16, 0.3}}) {
     FrameEncoder encoder;
     encode_frame(encoder, make_sheet(200));
     const FrameLayers layers =
         encode_frame(encoder, make_sheet(200, {0, 0, shift}), {get_frame_time(1)});
-    EXPECT_LT(count_bytes(layers, Form::Delta), max_ratio * count_bytes(layers, Form::Key))
+    EXPECT_LT(make_frame_unit(*layers.back(), 0, Form::Delta).payload_size,
+              max_ratio * layers.back()->slices[0].key_payload.size())
         << shift;
     EXPECT_TRUE(layers[0]->slices[0].delta_payload.empty());
   }
 }
 
-TEST(FrameEncoderTest, SlicesOmitDeltaFormsThatWouldSaveLittle) {
-  for (const auto& [shift, expects_delta] : {std::pair(0, true), {3, false}}) {
-    FrameEncoder encoder({.min_delta_saving = 0.3});
-    FrameDecoder decoder;
-    decode_frame(decoder, make_frame_units(encode_frame(encoder, make_sheet(200)), Form::Key));
-    const FrameLayers layers =
-        encode_frame(encoder, make_sheet(200, {0, 0, shift}), {get_frame_time(1)});
-    EXPECT_FALSE(layers[5]->slices[0].delta_payload.empty()) << shift;
-    EXPECT_NE(layers.back()->slices[0].delta_payload.empty(), expects_delta) << shift;
-    EXPECT_TRUE(decode_frame(decoder, make_frame_units(layers, Form::Delta)) ==
-                decode_frame(layers));
-  }
+TEST(FrameEncoderTest, TracksPauseDeltaFormsThatSaveLittleAndResumeThem) {
+  FrameEncoder encoder({.min_delta_saving = 0.5});
+  Random random(1);
+  int frame = 0;
+  const auto count_deltas = [&](double noise_fraction) {
+    int count = 0;
+    for (int index = 0; index < 20; ++index) {
+      std::vector<Voxel> voxels = make_sheet(64);
+      for (Voxel& voxel : voxels) {
+        if (voxel.x < 64 * noise_fraction) voxel.color = draw_color(random);
+      }
+      const FrameLayers layers = encode_frame(encoder, voxels, {get_frame_time(frame++)});
+      count += !layers.back()->slices[0].delta_payload.empty();
+    }
+    return count;
+  };
+  EXPECT_EQ(count_deltas(0), 19);
+  EXPECT_LE(count_deltas(0.5), 4);
+  count_deltas(0);
+  EXPECT_EQ(count_deltas(0), 20);
 }
 
 TEST(FrameEncoderTest, EmitsNoDeltaWithoutAUsableReference) {

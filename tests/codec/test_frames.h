@@ -48,12 +48,15 @@ inline void add_random_voxels(int count, int extent, Random& random, std::vector
 inline FrameUnits draw_units(const FrameLayers& layers, const DecodedUnits& previous,
                              Random& random) {
   FrameUnits frame{layers[0]->frame_id, layers[0]->reference_time};
+  if (random.draw_bernoulli(0.5)) frame.point_budget = random.draw_index(30'000);
   DecodedUnits current{.frame_id = frame.frame_id};
   const double omission_probability = random.draw_bernoulli(0.5) ? 0 : 0.08;
   for (const SharedLayer& layer : layers) {
     for (int slice = 0; slice < std::ssize(layer->slices); ++slice) {
       if (layer->layer_index > 0 && random.draw_bernoulli(omission_probability)) continue;
-      for (const Form form : {random.draw_bernoulli(0.8) ? Form::Delta : Form::Key, Form::Key}) {
+      for (const Form form :
+           {random.draw_bernoulli(0.7) ? Form::Delta : all_forms[random.draw_index(3)],
+            Form::Key}) {
         const FrameUnit unit = make_frame_unit(*layer, slice, form);
         if (!is_unit_decodable(unit, frame.reference_time, current, previous)) continue;
         frame.units.push_back(unit);

@@ -2,7 +2,7 @@
 
 #include <cstring>
 
-#include "codec/bitstream/unit_format.h"
+#include "codec/bitstream/unit_checksum.h"
 
 namespace voxcast {
 

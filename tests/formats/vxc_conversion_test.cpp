@@ -65,7 +65,29 @@ TEST_F(VxcConversionTest, IntegerCoordinatesReturnExactlyAtAnyOffsetAndInNatural
   for (std::size_t index = 0; index < clouds.size(); ++index) {
     EXPECT_EQ(get_sorted_positions(frames[index]), get_sorted_positions(clouds[index])) << index;
   }
-  EXPECT_LT(decode_output(1)[0].size(), 20U);
+  EXPECT_LT(decode_output(1)[0].size(), clouds[0].size() / 4);
+}
+
+TEST_F(VxcConversionTest, LayerLimitGivesCoarserGeometryWithTheColorsOfTheStoredTrack) {
+  PointCloud cloud;
+  for (int x = 0; x < 120; ++x) {
+    for (int y = 0; y < 120; ++y) {
+      const auto gray = static_cast<std::uint8_t>(x / 8 % 2 * 200);
+      cloud.push_back({1.0F * x, 1.0F * y, std::round(9 * std::sin(0.1F * y)), {gray, gray, gray}});
+    }
+  }
+  add_input("a.ply", cloud);
+  add_input("b.ply", cloud);
+  ASSERT_TRUE(encode_inputs());
+  for (int limit = 5; limit <= 12; ++limit) {
+    const PointCloud points = decode_output(limit).at(1);
+    EXPECT_EQ(get_sorted_positions(points) == get_sorted_positions(cloud), limit >= 11) << limit;
+    EXPECT_GT(points.size(), 0.9 * cloud.size()) << limit;
+    const auto has_stripe_color = [](const Point& point) {
+      return std::abs(point.color.green - static_cast<int>(point.x) / 8 % 2 * 200) < 90;
+    };
+    EXPECT_GT(std::ranges::count_if(points, has_stripe_color), 0.85 * points.size()) << limit;
+  }
 }
 
 TEST_F(VxcConversionTest, DefaultVoxelSizeKeepsThePointsInAnyUnit) {

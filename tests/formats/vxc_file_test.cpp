@@ -73,9 +73,9 @@ TEST(VxcFixtureTest, Version1StaysReadable) {
 }
 
 TEST_F(VxcFileTest, NamesAnUnsupportedVersion) {
-  contents[4] = 2;
+  contents[4] = 3;
   EXPECT_EQ(read_records(contents).error().message,
-            ".vxc version 2 is not supported; this program reads version 1");
+            ".vxc version 3 is not supported; this program reads 1 to 2");
 }
 
 }  // namespace

@@ -2,20 +2,21 @@
 
 #include <cmath>
 
-#include "codec/limits.h"
-#include "codec/octree/frame_tree.h"
+#include "codec/geometry/upsampler.h"
 
 namespace voxcast::codec {
+namespace {
 
-ColorSteps FrameHeader::get_color_steps(int level) const {
-  // An error at a higher level spreads to more voxels. In 1/256, for levels 1 to 6 and above.
-  constexpr int level_factors[] = {256, 158, 80, 42, 22, 12};
-  int factor = level_factors[std::min<int>(level, std::size(level_factors)) - 1];
-  if (level > cell_level) factor = factor * (2 + base_coarseness % 2) / 2 << base_coarseness / 2;
-  ColorSteps steps = voxel_steps;
-  for (int& step : steps) step = std::clamp(step * factor / 256, min_color_step, max_color_step);
-  return steps;
+// A round number has trailing zero bytes, which the varint then omits.
+void write_double(double value, ByteWriter writer) {
+  writer.write_varint(__builtin_bswap64(std::bit_cast<std::uint64_t>(value)));
 }
+
+double read_double(ByteReader& reader) {
+  return std::bit_cast<double>(__builtin_bswap64(reader.read_varint()));
+}
+
+}  // namespace
 
 bool is_valid_grid(const VoxelGrid& grid) {
   return grid.voxel_size >= std::numeric_limits<float>::min() &&
@@ -27,38 +28,43 @@ bool is_valid_grid(const VoxelGrid& grid) {
 
 void write_frame_header(const FrameHeader& header, ByteWriter writer) {
   writer.write<std::uint8_t>(bitstream_version);
-  writer.write<std::uint32_t>(header.frame_tag);
-  for (const double origin : header.grid.origin) writer.write<double>(origin);
-  writer.write<double>(header.grid.voxel_size);
-  for (const int step : header.voxel_steps) writer.write_varint(step);
-  writer.write_varint(header.base_coarseness);
+  writer.write<std::uint16_t>(header.frame_tag);
+  for (const double origin : header.grid.origin) write_double(origin, writer);
+  write_double(header.grid.voxel_size, writer);
+  writer.write_varint(header.has_root + 2 * header.has_isolated_voxels +
+                      4 * header.upsampler_model_index);
   writer.write_varint(header.root_level);
   for (int axis = 0; axis < 3; ++axis)
     writer.write_varint(get_coordinate(header.root_position, axis));
-  writer.write<PackedColor>(header.root_color);
-  writer.write_varint(header.tree_slice_count);
-  writer.write_varint(header.has_isolated_voxels);
+  writer.write_varint(header.cell_level);
+  writer.write_varint(header.partition.slice_count - 1);
+  for (int index = 0; index + 1 < header.partition.slice_count; ++index) {
+    const auto [axis, coordinate] = header.partition.cuts[index];
+    writer.write_varint(3 * (coordinate >> header.cell_level) + axis);
+  }
 }
 
 FrameHeader read_frame_header(ByteReader& reader) {
   if (reader.read<std::uint8_t>() != bitstream_version) reader.set_failed();
   FrameHeader header;
-  header.frame_tag = reader.read<std::uint32_t>();
-  for (double& origin : header.grid.origin) origin = reader.read<double>();
-  header.grid.voxel_size = reader.read<double>();
-  for (int& step : header.voxel_steps) step = reader.read_varint<int>(max_color_step);
-  header.base_coarseness = reader.read_varint<int>(max_base_coarseness);
+  header.frame_tag = reader.read<std::uint16_t>();
+  for (double& origin : header.grid.origin) origin = read_double(reader);
+  header.grid.voxel_size = read_double(reader);
+  const int flags = reader.read_varint<int>(4 * upsampler_model_count - 1);
+  header.has_root = (flags & 1) != 0;
+  header.has_isolated_voxels = (flags & 2) != 0;
+  header.upsampler_model_index = flags / 4;
   header.root_level = reader.read_varint<int>(max_level);
-  for (int axis = 0; axis < 3; ++axis) {
+  for (int axis = 0; axis < 3; ++axis)
     header.root_position |= reader.read_varint(0xffff >> header.root_level) << (16 * axis);
+  header.cell_level = reader.read_varint<int>(header.root_level);
+  const int cut_count = reader.read_varint<int>(max_slice_count - 1 - header.has_isolated_voxels);
+  header.partition.slice_count = cut_count + 1;
+  for (int index = 0; index < cut_count; ++index) {
+    const int cut = reader.read_varint<int>(3 * (max_grid_extent >> header.cell_level) + 2);
+    header.partition.cuts[index] = {cut % 3, cut / 3 << header.cell_level};
   }
-  header.root_color = reader.read<PackedColor>();
-  header.tree_slice_count = reader.read_varint<int>(max_slice_count);
-  header.has_isolated_voxels = reader.read_varint(1) != 0;
-  if (!is_valid_grid(header.grid) || header.root_level <= slice_top_level ||
-      header.tree_slice_count == 0 || header.get_slice_count() > max_slice_count) {
-    reader.set_failed();
-  }
+  if (!is_valid_grid(header.grid)) reader.set_failed();
   return header;
 }
 

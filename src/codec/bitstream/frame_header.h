@@ -1,35 +1,28 @@
 #pragma once
 
-#include "codec/color/color_batch.h"
+#include "codec/octree/slice_partition.h"
 #include "core/byte_reader.h"
 #include "core/byte_writer.h"
 #include "core/points.h"
 
 namespace voxcast::codec {
 
-inline constexpr std::uint8_t bitstream_version = 1;
-
-// Lower layers refine the trunk; this one and the higher ones refine the slices.
-inline constexpr int first_sliced_layer = 6;
-
-inline constexpr int max_base_coarseness = 16;
+inline constexpr std::uint8_t bitstream_version = 2;
 
 // The parameters of a frame, at the start of its base layer.
 struct FrameHeader {
-  std::uint32_t frame_tag = 0;  // Tells apart frames whose base layers are otherwise equal.
+  std::uint16_t frame_tag = 0;  // Tells apart frames whose base layers are otherwise equal.
   VoxelGrid grid;
-  ColorSteps voxel_steps{};  // The quantizer steps for the colors of level 0.
-  int base_coarseness = 0;   // Enlarges the steps above cell_level by this many half octaves.
+  bool has_root = false;  // False if the octree is empty.
   int root_level = 0;
   Position root_position = 0;
-  PackedColor root_color = 0;  // 0 if the octree is empty.
-  int tree_slice_count = 1;
+  int cell_level = 0;  // Slices consist of these nodes, whose base colors predict every track.
+  int upsampler_model_index = 0;
+  SlicePartition partition;
   bool has_isolated_voxels = false;  // They form one more slice, the last.
 
-  int get_slice_count() const { return tree_slice_count + has_isolated_voxels; }
-  // Returns the steps for the colors of the children of a node of level.
-  ColorSteps get_color_steps(int level) const;
-  ColorSteps get_correction_steps() const { return get_color_steps(cell_level - 1); }
+  int get_slice_count() const { return partition.slice_count + has_isolated_voxels; }
+  std::span<const Position> get_roots() const { return {&root_position, has_root}; }
 };
 
 // True if every voxel of grid has a finite float position.

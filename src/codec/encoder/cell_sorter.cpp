@@ -149,7 +149,7 @@ void CellGrouper::assign_voxels(std::span<const Voxel> voxels) {
   std::uint32_t first_voxel = 0;
   for (const std::uint32_t index : used_table_indices_) {
     const std::uint32_t count = std::exchange(table_values_[index], first_voxel);
-    parts_.push_back({to_morton_code(get_ancestor(table_keys_[index], cell_level)),
+    parts_.push_back({to_morton_code(get_ancestor(table_keys_[index], min_cell_level)),
                       {&voxels_[first_voxel], count},
                       count - table_particle_counts_[index]});
     first_voxel += count;

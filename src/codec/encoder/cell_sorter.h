@@ -10,7 +10,9 @@
 
 namespace voxcast::codec {
 
-inline constexpr std::size_t cell_volume = 1 << (3 * cell_level);
+// The sort groups voxels by their ancestors of this level.
+inline constexpr int min_cell_level = 4;
+inline constexpr std::size_t cell_volume = 1 << (3 * min_cell_level);
 
 struct CellVoxel {
   std::uint32_t code;  // Within the cell.

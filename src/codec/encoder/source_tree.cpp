@@ -79,13 +79,13 @@ HWY_INLINE std::uint32_t merge_siblings(Code* codes, NodeRange children,
 // ends holds the index after the last node of each level so far; sorted is the next cell.
 void build_cell_levels(SortedCell& sorted, SourceLevel* levels, std::uint32_t* ends) {
   auto count = static_cast<std::uint32_t>(sorted.voxel_count);
-  for (int level = 0; level < cell_level; ++level) {
+  for (int level = 0; level < min_cell_level; ++level) {
     const NodeRange children{ends[level], ends[level] + count};
     ends[level] = children.end;
     count = merge_siblings(sorted.codes.data(), children, levels[level].colors.data(),
                            levels[level + 1], ends[level + 1]);
   }
-  ++ends[cell_level];
+  ++ends[min_cell_level];
 }
 
 std::uint32_t build_coarse_level(MortonCode* codes, const SourceLevel& children,
@@ -136,22 +136,23 @@ SourceTreeBuilder::NodeCounts SourceTreeBuilder::build_cells(std::size_t first_c
   // No level has more nodes than voxels, so the ranges of different tasks cannot overlap.
   NodeCounts begins;
   begins.fill(first_cell == 0 || first_cell == end_cell ? 0 : cells_[first_cell].first_voxel);
-  begins[cell_level] = first_cell;
+  begins[min_cell_level] = first_cell;
   NodeCounts ends = begins;
   SortedCell sorted;
   for (std::size_t cell = first_cell; cell < end_cell; ++cell) {
     sorter_.sort_cell(cells_[cell], sorted, &tree_.levels[0].colors[ends[0]]);
     HWY_DYNAMIC_DISPATCH(build_cell_levels)(sorted, tree_.levels.data(), ends.data());
   }
-  for (int level = 0; level <= cell_level; ++level) ends[level] -= begins[level];
+  for (int level = 0; level <= min_cell_level; ++level) ends[level] -= begins[level];
   return ends;
 }
 
-void SourceTreeBuilder::build_coarse_levels() {
+void SourceTreeBuilder::build_coarse_levels(int min_root_level) {
   codes_.clear();
   for (const Cell& cell : cells_) codes_.push_back(cell.code);
   int& level = tree_.root_level;
-  for (level = cell_level; level == cell_level || tree_.levels[level].node_count > 1; ++level) {
+  for (level = min_cell_level; level < min_root_level || tree_.levels[level].node_count > 1;
+       ++level) {
     SourceLevel& parents = tree_.levels[level + 1];
     reserve_level(parents, tree_.levels[level].node_count);
     parents.node_count =
@@ -161,7 +162,7 @@ void SourceTreeBuilder::build_coarse_levels() {
 }
 
 const SourceTree& SourceTreeBuilder::build(std::span<const Voxel> voxels,
-                                           std::size_t max_base_layer_size,
+                                           std::size_t max_base_layer_size, int min_root_level,
                                            const ParallelFor& parallel_for) {
   constexpr std::size_t max_task_count = 8, min_voxels_per_task = 25'000;
   const std::size_t task_count =
@@ -170,7 +171,7 @@ const SourceTree& SourceTreeBuilder::build(std::span<const Voxel> voxels,
   sorter_.assign_voxels(voxels, static_cast<int>(task_count), parallel_for);
   extract_isolated_voxels(max_base_layer_size);
   tree_.levels[0].colors.reserve(voxels.size());
-  for (int level = 1; level <= cell_level; ++level)
+  for (int level = 1; level <= min_cell_level; ++level)
     reserve_level(tree_.levels[level], voxels.size());
 
   std::array<NodeCounts, max_task_count> node_counts{};
@@ -182,11 +183,11 @@ const SourceTree& SourceTreeBuilder::build(std::span<const Voxel> voxels,
   } else {
     node_counts[0] = build_cells(0, cells_.size());
   }
-  for (int level = 0; level <= cell_level; ++level) {
+  for (int level = 0; level <= min_cell_level; ++level) {
     tree_.levels[level].node_count = 0;
     for (const NodeCounts& counts : node_counts) tree_.levels[level].node_count += counts[level];
   }
-  build_coarse_levels();
+  build_coarse_levels(min_root_level);
   return tree_;
 }
 

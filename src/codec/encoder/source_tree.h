@@ -10,8 +10,8 @@
 
 namespace voxcast::codec {
 
-// Siblings are consecutive. Below cell_level, there are unused indices between groups of cells that
-// different tasks built.
+// Siblings are consecutive. Below min_cell_level, there are unused indices between groups of cells
+// that different tasks built.
 struct SourceLevel {
   std::uint32_t node_count = 0;
   AlignedBuffer<PackedColor> colors;  // The unweighted mean of the children's colors.
@@ -22,7 +22,7 @@ struct SourceLevel {
 // The encoder's input as an exact octree, each level in Morton order.
 struct SourceTree {
   std::array<SourceLevel, max_level + 1> levels;
-  int root_level = 0;  // Above cell_level. It has no node if the frame is empty.
+  int root_level = 0;  // It has no node if the frame is empty.
   Position root_position = 0;
   // Sparse content that the octree omits so that its cells fit the base layer; in Morton order.
   std::vector<MortonVoxel> isolated_voxels;
@@ -32,14 +32,14 @@ class SourceTreeBuilder {
  public:
   // The result is valid until the next call. An empty parallel_for builds it as one task.
   const SourceTree& build(std::span<const Voxel> voxels, std::size_t max_base_layer_size,
-                          const ParallelFor& parallel_for);
+                          int min_root_level, const ParallelFor& parallel_for);
 
  private:
-  using NodeCounts = std::array<std::uint32_t, cell_level + 1>;
+  using NodeCounts = std::array<std::uint32_t, min_cell_level + 1>;
 
   void extract_isolated_voxels(std::size_t max_base_layer_size);
   NodeCounts build_cells(std::size_t first_cell, std::size_t end_cell);
-  void build_coarse_levels();
+  void build_coarse_levels(int min_root_level);
 
   SourceTree tree_;
   CellSorter sorter_;

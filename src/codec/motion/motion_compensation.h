@@ -1,32 +1,30 @@
 #pragma once
 
-#include "codec/entropy/occupancy_context.h"
-#include "codec/motion/reference_window.h"
+#include "codec/motion/motion_field.h"
+#include "codec/motion/node_locator.h"
 
 namespace voxcast::codec {
 
-// From this level up, blocks have a color offset. At level 1 it would cost more than it saves.
-inline constexpr int min_color_offset_level = 2;
+// The leaves of one unit of a color track, from which the same unit of the next frame predicts.
+struct TrackReference {
+  void assign_leaves(const NodeTree& tree, int leaf_level);
 
-struct BlockMotion {
-  MotionVector vector{};
-  MotionVector color_offset{};   // Added to vector for the colors, in quarters of a child edge.
-  std::uint8_t match_class = 0;  // 0: the block is not predicted, and vector is unused.
+  int level = 0;
+  std::vector<Position> positions;
+  // By 1 + the leaf's index: 10 bits of each channel and a count of 1, in 16-bit fields, so that
+  // one multiplication weights them all. Entry 0 is 0.
+  AlignedBuffer<std::uint64_t> samples;
 };
 
-// Returns the slot that slot 0 moves to.
-inline std::size_t get_odd_axes(MotionVector vector) {
-  return (vector[0] & 1) << 2 | (vector[1] & 1) << 1 | (vector[2] & 1);
-}
+class MotionCompensator {
+ public:
+  // Interpolates a color from reference for each node of tree at reference.level. reference has a
+  // leaf, and the blocks of motion lie 2 to 8 levels above the leaves.
+  void predict_colors(const NodeTree& tree, const TrackReference& reference,
+                      const MotionField& motion, ColorVector* colors);
 
-// Returns the offset to the node that slot 0 moves to, modulo the window's edge.
-inline Position get_node_offset(MotionVector vector) {
-  return make_position(vector[0] >> 1 & 31, vector[1] >> 1 & 31, vector[2] >> 1 & 31);
-}
-
-// Sets the predicted occupancy and match class of the block's nodes, and sets their child colors in
-// level to those of the reference. Returns the reference slices that it read.
-SliceMask predict_block(const Block& block, const BlockMotion& motion, ReferenceWindow& window,
-                        Level& level, OccupancyPrediction& prediction);
+ private:
+  NodeLocator locator_;
+};
 
 }  // namespace voxcast::codec

@@ -1,15 +1,25 @@
 #pragma once
 
-#include "codec/octree/subtree.h"
+#include "codec/octree/node_tree.h"
 #include "core/points.h"
 
 namespace voxcast::codec {
 
-// Writes one point per node of a level. Returns the end of the output.
-Point* write_nodes(const Level& nodes, NodeRange range, int level, const VoxelGrid& grid,
-                   Point* output);
+// Maps the coordinates of one level to the centers of its cubes: coordinate * scale + offset.
+struct LevelTransform {
+  LevelTransform(const VoxelGrid& grid, int level)
+      : scale(static_cast<float>(grid.voxel_size * (1 << level))), size_log2(level) {
+    const double center_offset = grid.voxel_size * (((1 << level) - 1) / 2.0);
+    for (int axis = 0; axis < 3; ++axis) {
+      offsets[axis] = static_cast<float>(grid.origin[axis] + center_offset);
+    }
+  }
+  float scale;
+  std::array<float, 3> offsets;
+  std::uint32_t size_log2;
+};
 
-// Writes the get_point_count() points that subtree displays. Returns the end of the output.
-Point* write_subtree(const Subtree& subtree, const VoxelGrid& grid, Point* output);
+// Writes nodes.node_count points.
+void write_points(const TreeLevel& nodes, const LevelTransform& transform, Point* output);
 
 }  // namespace voxcast::codec

@@ -9,9 +9,6 @@ namespace voxcast::codec {
 // A node of level L is a cube of 2^L voxels per edge; voxels are level 0.
 inline constexpr int max_level = 16;
 
-// The base layer displays nodes of this level, called cells, if they fit its cap.
-inline constexpr int cell_level = 4;
-
 // A node's coordinates in units of its own edge: x in bits 0-15, y in 16-31, z in 32-47.
 using Position = std::uint64_t;
 
@@ -28,6 +25,12 @@ constexpr Position get_ancestor(Position position, int level_difference) {
   const int mask = 0xffff >> level_difference;
   return position >> level_difference & make_position(mask, mask, mask);
 }
+
+// Consecutive nodes of one level.
+struct NodeRange {
+  std::uint32_t begin = 0, end = 0;
+  std::uint32_t size() const { return end - begin; }
+};
 
 // A child's slot is 4x + 2y + z. Bit S of a node's occupancy is set if slot S has a child.
 inline constexpr int slot_count = 8;

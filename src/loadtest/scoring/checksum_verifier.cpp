@@ -9,11 +9,10 @@ namespace voxcast {
 namespace {
 
 std::optional<std::uint64_t> compute_expected_checksum(const FrameLayers& layers,
-                                                       const DecodedSlices& slices) {
-  FrameUnits frame = make_frame_units(layers, Form::Key);
-  std::erase_if(frame.units, [&](const FrameUnit& unit) {
-    return (slices[unit.layer_index] >> unit.slice_index & 1) == 0;
-  });
+                                                       const DecodedSlices& slices,
+                                                       std::uint32_t point_budget) {
+  FrameUnits frame = make_frame_units(layers, Form::Key, slices);
+  frame.point_budget = point_budget;
   thread_local FrameDecoder decoder;
   thread_local PointCloud points;
   if (!decoder.decode(frame, points)) return std::nullopt;
@@ -32,19 +31,20 @@ ChecksumVerifier::ChecksumVerifier(const StreamRecording& recording,
         ++unverified_frame_count_;
         continue;
       }
-      expected_checksums_.try_emplace({frame.frame_id, frame.slices});
+      expected_checksums_.try_emplace({frame.frame_id, frame.slices, frame.point_budget});
       ++verified_frame_count_;
     }
   }
   tbb::parallel_for_each(expected_checksums_, [&](auto& entry) {
-    const auto& [frame_id, slices] = entry.first;
+    const auto& [frame_id, slices, point_budget] = entry.first;
     if (const Result<FrameLayers> layers = recording.read_layers(*recording.find_frame(frame_id)))
-      entry.second = compute_expected_checksum(*layers, slices);
+      entry.second = compute_expected_checksum(*layers, slices, point_budget);
   });
 }
 
 bool ChecksumVerifier::is_checksum_correct(const DisplayRecord& frame) const {
-  const auto expected = expected_checksums_.find({frame.frame_id, frame.slices});
+  const auto expected =
+      expected_checksums_.find({frame.frame_id, frame.slices, frame.point_budget});
   return expected == expected_checksums_.end() || expected->second == frame.checksum;
 }
 

@@ -20,8 +20,9 @@ class ChecksumVerifier {
   std::size_t get_unverified_frame_count() const { return unverified_frame_count_; }
 
  private:
-  // The value is absent if the recorded layers do not decode.
-  std::map<std::pair<FrameId, DecodedSlices>, std::optional<std::uint64_t>> expected_checksums_;
+  // The key ends with the point budget. The value is absent if the recorded layers do not decode.
+  std::map<std::tuple<FrameId, DecodedSlices, std::uint32_t>, std::optional<std::uint64_t>>
+      expected_checksums_;
   std::size_t verified_frame_count_ = 0;
   std::size_t unverified_frame_count_ = 0;
 };

@@ -171,7 +171,8 @@ FrameQuality RecordedQuality::score_frame(const CaptureRecord& /*capture*/,
   const RecordedFrame& recorded = *match->second.recorded;
   // Points whose checksum cannot be verified may be any points.
   if (frame.checksum && !recorded.has_slices(frame.slices)) return unmatched_frame_quality;
-  return match->second.measurement->get_quality(frame.slices, recorded.slice_layout);
+  return match->second.measurement->get_quality(frame.slices, recorded.slice_layout,
+                                                frame.upsampled_percent);
 }
 
 std::optional<double> RecordedQuality::get_particle_recall(

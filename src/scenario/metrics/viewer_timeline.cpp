@@ -1,5 +1,7 @@
 #include "scenario/metrics/viewer_timeline.h"
 
+#include "scenario/quality/frame_measurement.h"
+
 namespace voxcast {
 namespace {
 
@@ -100,13 +102,12 @@ ViewerTimeline::Conditions ViewerTimeline::get_conditions(RunTime time) const {
 
 ScoredFrame ViewerTimeline::score_frame(const DisplayRecord& frame,
                                         const Conditions& conditions) const {
-  ScoredFrame scored{
-      .display_time = frame.display_time,
-      .capture_time = frame.display_time,
-      .stage_index = frame.stage_index,
-      .relay_node_index = frame.relay_node_index,
-      .layer_count = max_layer_count - static_cast<int>(std::ranges::count(frame.slices, 0)),
-      .audio_offset = frame.audio_offset};
+  ScoredFrame scored{.display_time = frame.display_time,
+                     .capture_time = frame.display_time,
+                     .stage_index = frame.stage_index,
+                     .relay_node_index = frame.relay_node_index,
+                     .layer_count = count_decoded_layers(frame.slices),
+                     .audio_offset = frame.audio_offset};
   const CaptureRecord* capture = context.find_capture(frame);
   if (!capture) return scored;
 

@@ -13,6 +13,6 @@ Duration estimate_decode_time(const FrameUnits& frame);
 Duration estimate_fusion_time(std::size_t sample_count);
 
 // Of this layer alone, with the delta forms that a live encoder computes.
-Duration estimate_encode_time(const EncodedLayer& layer);
+Duration estimate_encode_time(const EncodedLayer& layer, bool key_only = false);
 
 }  // namespace voxcast

@@ -89,12 +89,15 @@ ContentCatalog::PrefixCost compute_prefix_cost(const FrameLayers& layers, int la
                                                Form form, double frame_rate_hz) {
   constexpr double packet_overhead_size =
       datagram_overhead_size + media_header_size + udp_ipv4_header_size;
-  const FrameUnits units = make_frame_units(layers, form, layer_count);
+  FrameUnits units = make_frame_units(layers, form, layer_count);
+  const Duration upsampled_time = estimate_decode_time(units);
+  units.point_budget = 0;
   const double payload_size = count_payload_bytes(units);
   const double wire_size =
       payload_size + std::ceil(payload_size / fragment_size) * packet_overhead_size;
   return {.rate_mbps = wire_size * 8 * frame_rate_hz / 1e6,
-          .decode_time = estimate_decode_time(units)};
+          .decode_time = estimate_decode_time(units),
+          .upsampling_time = upsampled_time - estimate_decode_time(units)};
 }
 
 }  // namespace
@@ -161,7 +164,10 @@ void ContentCatalog::compute_prefix_costs() {
       if (other.span_index != group.span_index) continue;
       const PrefixCost cost =
           compute_prefix_cost(other.sample->layers, layer_count, form, frame_rate_hz);
-      if (&other == &group) mean_cost.decode_time = cost.decode_time;
+      if (&other == &group) {
+        mean_cost.decode_time = cost.decode_time;
+        mean_cost.upsampling_time = cost.upsampling_time;
+      }
       mean_cost.rate_mbps += cost.rate_mbps * other.frame_count;
       frame_count += other.frame_count;
     }
@@ -171,7 +177,8 @@ void ContentCatalog::compute_prefix_costs() {
   for (FrameGroup& group : groups_) {
     for (int layer_count = 1; layer_count <= std::ssize(group.sample->layers); ++layer_count) {
       group.prefix_costs.push_back({compute_cost(group, layer_count, Form::Key),
-                                    compute_cost(group, layer_count, Form::Delta)});
+                                    compute_cost(group, layer_count, Form::Delta),
+                                    compute_cost(group, layer_count, Form::Fast)});
     }
   }
 }
@@ -187,19 +194,24 @@ const ContentCatalog::FrameGroup& ContentCatalog::get_group(int stage_index,
 FrameQuality ContentCatalog::score_frame(const CaptureRecord& capture,
                                          const DisplayRecord& frame) const {
   const ContentSample& sample = get_frame(frame.stage_index, capture.frame_index);
-  return sample.measurement.get_quality(frame.slices, sample.slice_layout);
+  return sample.measurement.get_quality(frame.slices, sample.slice_layout, frame.upsampled_percent);
 }
 
 FrameQuality ContentCatalog::get_best_quality(int stage_index, const CaptureRecord& capture,
                                               double rate_mbps, Duration decode_duration) const {
   const FrameGroup& group = get_group(stage_index, capture.frame_index);
-  std::size_t layer = group.prefix_costs.size() - 1;
-  const auto fits_budget = [&](const PrefixCost& cost) {
-    return cost.rate_mbps <= rate_mbps &&
-           cost.decode_time * decode_time_scales_[layer] <= decode_duration;
-  };
-  while (layer > 0 && std::ranges::none_of(group.prefix_costs[layer], fits_budget)) --layer;
-  return group.sample->measurement.prefix_qualities[layer];
+  for (int layer = static_cast<int>(group.prefix_costs.size()) - 1;; --layer) {
+    double upsampled_fraction = layer == 0 ? 0 : -1;
+    for (const PrefixCost& cost : group.prefix_costs[layer]) {
+      const double spare_time_s =
+          to_seconds(decode_duration) / decode_time_scales_[layer] - to_seconds(cost.decode_time);
+      if ((layer > 0 && cost.rate_mbps > rate_mbps) || spare_time_s < 0) continue;
+      upsampled_fraction = std::clamp(spare_time_s / to_seconds(cost.upsampling_time + 1us),
+                                      upsampled_fraction, 1.0);
+    }
+    if (upsampled_fraction >= 0)
+      return group.sample->measurement.get_rung_quality(layer, upsampled_fraction);
+  }
 }
 
 std::optional<double> ContentCatalog::get_particle_recall(

@@ -34,7 +34,8 @@ class ContentCatalog : public QualityModel {
 
   struct PrefixCost {
     double rate_mbps = 0;
-    Duration decode_time{};
+    Duration decode_time{};  // Without upsampling.
+    Duration upsampling_time{};
   };
 
   struct FrameGroup {
@@ -42,7 +43,8 @@ class ContentCatalog : public QualityModel {
     int frame_count = 0;
     ContentSampleKey key;
     SharedContentSample sample;
-    std::vector<std::array<PrefixCost, 2>> prefix_costs;  // By highest layer, then by Form.
+    std::vector<std::array<PrefixCost, all_forms.size()>>
+        prefix_costs;  // By highest layer, then by Form.
   };
 
   const FrameGroup& get_group(int stage_index, std::int64_t frame_index) const;

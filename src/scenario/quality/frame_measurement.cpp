@@ -3,11 +3,46 @@
 #include <algorithm>
 #include <bit>
 #include <cmath>
+#include <utility>
 
 #include "codec/frame_decoder.h"
+#include "codec/ladder.h"
 #include "scenario/quality/capture_reference.h"
 
 namespace voxcast {
+namespace {
+
+// Averages squared errors. The mean of equal qualities is exactly that quality.
+class QualityMean {
+ public:
+  void add_quality(const FrameQuality& quality, double weight) {
+    if (weight <= 0 && last_weight_ > 0) return;
+    if (last_weight_ > 0 && (quality.geometry_error_mm != last_.geometry_error_mm ||
+                             quality.luma_psnr_db != last_.luma_psnr_db))
+      add_last_quality();
+    last_ = quality;
+    last_weight_ += weight;
+  }
+
+  FrameQuality get_mean() {
+    if (weight_sum_ == 0) return last_;
+    add_last_quality();
+    return {std::sqrt(geometry_sum_ / weight_sum_), to_luma_psnr_db(luma_sum_ / weight_sum_)};
+  }
+
+ private:
+  void add_last_quality() {
+    geometry_sum_ += last_weight_ * last_.geometry_error_mm * last_.geometry_error_mm;
+    luma_sum_ += last_weight_ * to_luma_squared_error(last_.luma_psnr_db);
+    weight_sum_ += std::exchange(last_weight_, 0);
+  }
+
+  FrameQuality last_;
+  double last_weight_ = 0;
+  double geometry_sum_ = 0, luma_sum_ = 0, weight_sum_ = 0;
+};
+
+}  // namespace
 
 void SliceLayout::add_layer(const EncodedLayer& layer) {
   if (layer.slices.size() <= 1 || layer.layer_index > first_sliced_layer) return;
@@ -26,25 +61,46 @@ int count_decoded_layers(const DecodedSlices& slices) {
   return count;
 }
 
-FrameQuality FrameMeasurement::get_quality(const DecodedSlices& slices,
-                                           const SliceLayout& layout) const {
-  const int layer_count = std::min<int>(count_decoded_layers(slices), prefix_qualities.size());
-  if (layer_count == 0) return unmatched_frame_quality;
-  if (layer_count <= layout.first_sliced_layer ||
-      std::popcount(slices[layer_count - 1]) >= layout.slice_count) {
-    return prefix_qualities[layer_count - 1];
-  }
-  double squared_geometry_error = 0;
-  double squared_luma_error = 0;
+int compute_upsampled_percent(const FrameUnits& frame) {
+  PointCounter counter;
+  for (const FrameUnit& unit : frame.units) counter.add_unit(unit);
+  const double coded_count = counter.count_points(1, counter.get_coarse_fraction());
+  const double full_count =
+      counter.count_points(typical_upsampling_factor, counter.get_coarse_fraction());
+  if (frame.point_budget >= full_count || full_count == coded_count) return 100;
+  return static_cast<int>(100 * std::max(frame.point_budget - coded_count, 0.0) /
+                          (full_count - coded_count));
+}
+
+FrameQuality FrameMeasurement::get_rung_quality(int layer_index, double upsampled_fraction) const {
+  QualityMean mean;
+  mean.add_quality(prefix_qualities[layer_index], upsampled_fraction);
+  mean.add_quality(coded_qualities[layer_index], 1 - upsampled_fraction);
+  return mean.get_mean();
+}
+
+FrameQuality FrameMeasurement::get_quality(const DecodedSlices& slices, const SliceLayout& layout,
+                                           int upsampled_percent) const {
+  if (slices[0] == 0) return unmatched_frame_quality;
+  QualityMean mean;
+  FrameQuality quality;
+  unsigned previous_layers = 0;
   for (int slice = 0; slice < layout.slice_count; ++slice) {
-    int depth = layout.first_sliced_layer;
-    while (depth < layer_count && (slices[depth] >> slice & 1) != 0) ++depth;
-    const FrameQuality& quality = depth > 0 ? prefix_qualities[depth - 1] : unmatched_frame_quality;
-    const double weight = layout.point_fractions[slice];
-    squared_geometry_error += weight * quality.geometry_error_mm * quality.geometry_error_mm;
-    squared_luma_error += weight * to_luma_squared_error(quality.luma_psnr_db);
+    unsigned layers = 1;
+    for (int index = 1; index < std::ssize(prefix_qualities); ++index)
+      layers |= (slices[index] >> (index < layout.first_sliced_layer ? 0 : slice) & 1) << index;
+    if (std::exchange(previous_layers, layers) != layers) {
+      const int top_layer = std::bit_width(layers) - 1;
+      const int color_layer = std::bit_width(layers & ~geometry_layers) - 1;
+      quality = get_rung_quality(top_layer, upsampled_percent / 100.0);
+      // The rung of a geometry layer was measured with the track just below it.
+      if (color_layer < top_layer - 1)
+        quality.luma_psnr_db =
+            get_rung_quality(color_layer, upsampled_percent / 100.0).luma_psnr_db;
+    }
+    mean.add_quality(quality, layout.point_fractions[slice]);
   }
-  return {std::sqrt(squared_geometry_error), to_luma_psnr_db(squared_luma_error)};
+  return mean.get_mean();
 }
 
 Result<FrameMeasurement> measure_frame(std::span<const SharedLayer> layers,
@@ -60,10 +116,22 @@ Result<FrameMeasurement> measure_frame(std::span<const SharedLayer> layers,
   FrameMeasurement measurement;
   FrameDecoder decoder;
   PointCloud decoded;
-  for (int layer_count = 1; layer_count <= std::ssize(layers); ++layer_count) {
-    VOXCAST_RETURN_IF_ERROR(
-        decoder.decode(make_frame_units(layers, Form::Key, layer_count), decoded));
+  for (const SharedLayer& layer : layers) {
+    if (layer->role.kind == LayerKind::Geometry)
+      measurement.geometry_layers |= 1U << layer->layer_index;
+    FrameUnits frame = make_frame_units(layers, Form::Key, layer->layer_index + 1);
+    if (frame.units.back().layer_index < layer->layer_index) {
+      measurement.prefix_qualities.push_back(measurement.prefix_qualities.back());
+      measurement.coded_qualities.push_back(measurement.coded_qualities.back());
+      continue;
+    }
+    VOXCAST_RETURN_IF_ERROR(decoder.decode(frame, decoded));
     measurement.prefix_qualities.push_back(reference.measure_quality(decoded));
+    measurement.coded_qualities.push_back(measurement.prefix_qualities.back());
+    if (layer->role.upsampling_depth == 0) continue;
+    frame.point_budget = 0;
+    VOXCAST_RETURN_IF_ERROR(decoder.decode(frame, decoded));
+    measurement.coded_qualities.back() = reference.measure_quality(decoded);
   }
   const PointCloud particles = scene.get_particles(scene_time_s);
   measurement.particle_count = particles.size();

@@ -23,18 +23,25 @@ struct SliceLayout {
 // Returns the index after the highest layer that has a slice.
 int count_decoded_layers(const DecodedSlices& slices);
 
+// Returns which share of the points that upsampling could add the point budget of frame allows.
+int compute_upsampled_percent(const FrameUnits& frame);
+
 // The measured quality of one encoded frame.
 struct FrameMeasurement {
-  std::vector<FrameQuality> prefix_qualities;  // Entry L is for layers 0 to L. Never empty.
+  std::vector<FrameQuality> prefix_qualities;  // By the highest layer of a rung. Never empty.
   std::size_t particle_count = 0;
-  std::size_t recalled_particle_count = 0;  // With every layer.
+  std::size_t recalled_particle_count = 0;                       // With every layer.
+  std::vector<FrameQuality> coded_qualities = prefix_qualities;  // The same without upsampling.
+  LayerMask geometry_layers = 0;                                 // These have no colors.
 
   // Returns the quality of slices of a similar frame that has this layout. Where slices differ in
   // depth, squared errors are averaged by point count.
-  FrameQuality get_quality(const DecodedSlices& slices, const SliceLayout& layout) const;
+  FrameQuality get_quality(const DecodedSlices& slices, const SliceLayout& layout,
+                           int upsampled_percent = 100) const;
+  FrameQuality get_rung_quality(int layer_index, double upsampled_fraction) const;
 };
 
-// Decodes each prefix of layers and compares it with what rig_indices captured at scene_time_s.
+// Decodes each rung of layers and compares it with what rig_indices captured at scene_time_s.
 Result<FrameMeasurement> measure_frame(std::span<const SharedLayer> layers,
                                        const SceneGenerator& scene, double scene_time_s,
                                        std::span<const int> rig_indices);

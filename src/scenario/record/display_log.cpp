@@ -12,6 +12,7 @@ constexpr std::uint8_t slices_changed_flag = 2;
 constexpr std::uint8_t complete_references_flag = 4;
 constexpr std::uint8_t checksum_flag = 8;
 constexpr std::uint8_t audio_flag = 16;
+constexpr std::uint8_t upsampling_changed_flag = 32;
 
 void write_slice_changes(ByteWriter& writer, const DecodedSlices& slices,
                          const DecodedSlices& last) {
@@ -48,6 +49,9 @@ void read_record(ByteReader& reader, DisplayRecord& record) {
   record.checksum.reset();
   record.audio_offset.reset();
   if (flags & checksum_flag) record.checksum = reader.read<std::uint64_t>();
+  record.point_budget =
+      flags & checksum_flag ? reader.read_varint<std::uint32_t>() : max_frame_point_count;
+  if (flags & upsampling_changed_flag) record.upsampled_percent = reader.read_varint<int>(100);
   if (flags & audio_flag) record.audio_offset = Duration(reader.read_signed_varint());
 }
 
@@ -68,12 +72,14 @@ void DisplayLog::append_record(const DisplayRecord& record) {
                                   record.stage_index != last.stage_index ||
                                   record.relay_node_index != last.relay_node_index;
   const bool have_slices_changed = record.slices != last.slices;
+  const bool has_upsampling_changed = record.upsampled_percent != last.upsampled_percent;
   ByteWriter writer(bytes_);
   writer.write<std::uint8_t>((has_source_changed ? source_changed_flag : 0) |
                              (have_slices_changed ? slices_changed_flag : 0) |
                              (record.has_complete_references ? complete_references_flag : 0) |
                              (record.checksum ? checksum_flag : 0) |
-                             (record.audio_offset ? audio_flag : 0));
+                             (record.audio_offset ? audio_flag : 0) |
+                             (has_upsampling_changed ? upsampling_changed_flag : 0));
   writer.write_signed_varint((record.display_time - last.display_time).count());
   writer.write_signed_varint((record.frame_id.capture_time - last.frame_id.capture_time).count());
   if (has_source_changed) {
@@ -83,6 +89,8 @@ void DisplayLog::append_record(const DisplayRecord& record) {
   }
   if (have_slices_changed) write_slice_changes(writer, record.slices, last.slices);
   if (record.checksum) writer.write<std::uint64_t>(*record.checksum);
+  if (record.checksum) writer.write_varint(record.point_budget);
+  if (has_upsampling_changed) writer.write_varint(record.upsampled_percent);
   if (record.audio_offset) writer.write_signed_varint(record.audio_offset->count());
   last_record_ = record;
 }

@@ -18,6 +18,8 @@ struct DisplayRecord {
   bool has_complete_references = true;    // According to the harness's own checker.
   std::optional<std::uint64_t> checksum;  // Of the decoded points; decoding viewers only.
   std::optional<Duration> audio_offset;   // Capture time of the audio playing minus the frame's.
+  int upsampled_percent = 100;  // Of the points that upsampling without a budget would add.
+  std::uint32_t point_budget = max_frame_point_count;  // Recorded only with a checksum.
   bool operator==(const DisplayRecord&) const = default;
 };
 

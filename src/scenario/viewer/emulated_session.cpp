@@ -1,5 +1,7 @@
 #include "scenario/viewer/emulated_session.h"
 
+#include "scenario/quality/frame_measurement.h"
+
 namespace voxcast {
 namespace {
 
@@ -165,7 +167,9 @@ void EmulatedSession::finish_decode(RunTime now) {
       .frame_id = decode.frame->frame_id,
       .relay_node_index = relay_node_index_,
       .has_complete_references = has_succeeded && reference_checker_.check_decode(*decode.frame),
-      .checksum = decode.outcome->checksum};
+      .checksum = decode.outcome->checksum,
+      .upsampled_percent = compute_upsampled_percent(*decode.frame),
+      .point_budget = decode.frame->point_budget};
   for (const FrameUnit& unit : decode.frame->units) {
     record.slices[unit.layer_index] |= 1U << unit.slice_index;
   }

@@ -97,7 +97,7 @@ class CatalogPipeline : public StagePipeline {
   }
 
   void encode_layer(int layer_index) {
-    spend_cpu_time(estimate_encode_time(*job_->sample->layers[layer_index]),
+    spend_cpu_time(estimate_encode_time(*job_->sample->layers[layer_index], job_->key_only),
                    [=, this] { finish_layer(layer_index); });
   }
 

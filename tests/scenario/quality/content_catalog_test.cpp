@@ -33,7 +33,8 @@ TEST(ContentCatalog, BestQualityFollowsRateAndDecodeBudget) {
   DecodeTimeScales slow_scales;
   slow_scales.fill(1e6);
   catalog.set_decode_time_scales(slow_scales);
-  EXPECT_EQ(get_best_error(1000, 25ms), qualities.front().geometry_error_mm);
+  EXPECT_EQ(get_best_error(1000, 25ms),
+            catalog.get_frame(0, 0).measurement.coded_qualities.front().geometry_error_mm);
 }
 
 TEST(ContentCatalog, SamplesEachSegmentAndRepeatsCycles) {

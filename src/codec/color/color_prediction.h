@@ -1,0 +1,21 @@
+#pragma once
+
+#include "codec/color/color_transform.h"
+
+// Predicts the colors of children from the gradient between their parent's face neighbors. In each
+// function, nodes has colors, neighbors and children.
+namespace voxcast::codec {
+
+// Predicts the coefficient of each split, and sums each node's differences from its neighbors.
+void predict_coefficients(const TreeLevel& nodes, ColorVector* coefficients,
+                          ColorVector* contrasts);
+
+void interpolate_child_colors(const TreeLevel& nodes, ColorVector* child_colors);
+
+// Colors one set of children of node_count nodes from another: each child in destination gets the
+// color of the nearest children of the same node in source.
+void transfer_child_colors(std::uint32_t node_count, const Refinement& source,
+                           const ColorVector* source_colors, const Refinement& destination,
+                           ColorVector* destination_colors);
+
+}  // namespace voxcast::codec

@@ -1,0 +1,154 @@
+#include "codec/decoder/region_decoder.h"
+
+#include "codec/color/color_prediction.h"
+#include "codec/color/fast_values.h"
+
+namespace voxcast::codec {
+
+void RegionDecoder::start_trunk(const FrameHeader& header) {
+  region_.start_trunk(header.root_level, header.get_roots());
+  region_.set_upsampler_model(header.upsampler_model_index);
+  cell_level_ = header.cell_level;
+  has_cells_ = false;
+  color_level_ = max_level;
+}
+
+void RegionDecoder::start_slice(const RegionDecoder& trunk, const VoxelBox& box) {
+  region_.start_slice(trunk.region_, box);
+  cell_level_ = trunk.cell_level_;
+  has_cells_ = true;
+  color_level_ = std::max(trunk.color_level_, region_.get_exact_level());
+}
+
+void RegionDecoder::inherit_colors(const RegionDecoder& trunk) {
+  for (int level = color_level_; level <= cell_level_; ++level) {
+    ColorVector* colors = region_.get_tree()[level].colors.data();
+    for (const NodeRange cells : region_.get_cell_ranges()) {
+      const NodeRange nodes = trunk.get_tree().get_descendants(cell_level_, cells, level);
+      colors = std::copy_n(&trunk.get_tree()[level].colors[nodes.begin], nodes.size(), colors);
+    }
+  }
+}
+
+bool RegionDecoder::decode_base_layer(const FrameUnit& unit, ByteReader& reader) {
+  if (unit.role.node_level < cell_level_ || !decode_levels(unit, reader) ||
+      !decode_colors(unit, nullptr, reader))
+    return false;
+  store_cells();
+  return true;
+}
+
+bool RegionDecoder::decode_geometry(const FrameUnit& unit, ByteReader& reader) {
+  NodeTree& tree = region_.get_tree();
+  const int level = region_.get_exact_level();
+  const std::uint32_t node_count = tree[level].node_count;
+  const bool has_predicted_colors = color_level_ < level;
+  if (unit.role.node_level >= level) return false;
+  if (has_predicted_colors) {
+    const TreeLevel& children = tree[level - 1];
+    predicted_children_.occupancy.reserve(node_count);
+    predicted_colors_.reserve(children.node_count);
+    std::copy_n(tree[level].children.occupancy.data(), node_count,
+                predicted_children_.occupancy.data());
+    std::copy_n(children.colors.data(), children.node_count, predicted_colors_.data());
+  }
+  if (!decode_levels(unit, reader) || !reader.is_complete()) return false;
+  if (has_predicted_colors) {
+    transfer_child_colors(node_count, predicted_children_, predicted_colors_.data(),
+                          tree[level].children, tree[level - 1].colors.data());
+  }
+  store_cells();
+  return true;
+}
+
+bool RegionDecoder::decode_track(const FrameUnit& unit, const TrackReference* reference,
+                                 ByteReader& reader) {
+  const int leaf_level = unit.role.node_level, exact_level = region_.get_exact_level();
+  if (!has_cells_) return false;
+  if (leaf_level == exact_level - 1) {
+    if (region_.predict_children(exact_level) != unit.point_count) return false;
+    region_.get_tree().add_children(exact_level);
+  } else if (leaf_level != exact_level || get_tree()[leaf_level].node_count != unit.point_count) {
+    return false;
+  }
+  return decode_colors(unit, reference, reader);
+}
+
+bool RegionDecoder::decode_levels(const FrameUnit& unit, ByteReader& reader) {
+  NodeTree& tree = region_.get_tree();
+  for (int level = region_.get_exact_level(); level > unit.role.node_level; --level) {
+    if (!geometry_.read_level(region_, level, unit.form, reader) ||
+        tree.count_children(level) > unit.point_count)
+      return false;
+    region_.add_exact_level();
+  }
+  return region_.get_exact_level() == unit.role.node_level &&
+         tree[unit.role.node_level].node_count == unit.point_count;
+}
+
+bool RegionDecoder::decode_colors(const FrameUnit& unit, const TrackReference* reference,
+                                  ByteReader& reader) {
+  const int leaf_level = color_level_ = unit.role.node_level;
+  if (get_tree()[leaf_level].node_count == 0) return reader.is_complete();
+  predictor_.assign_geometry(region_.get_tree(), leaf_level, region_.get_cell_colors());
+  const TrackHeader header{reader.read<std::uint8_t>(), reader.read<std::uint8_t>()};
+  const int block_level = reference != nullptr ? reader.read_varint<int>(max_level) : 0;
+  if (std::max(header.luma_step_code, header.chroma_step_code) > max_step_code) return false;
+  predictor_.start_track(header);
+  if (unit.form == Form::Fast) return decode_fast_colors(reader);
+  BitReader bits(reader.read_bytes(reader.get_remaining_size()));
+  if (reference != nullptr) {
+    if (reference->level != leaf_level || reference->positions.empty() ||
+        block_level < leaf_level + 2 || block_level > leaf_level + 8)
+      return false;
+    motion_grid_.assign_blocks(get_tree(), block_level);
+    motion_.grid = &motion_grid_;
+    code_motion_field(bits, motion_);
+    predictor_.assign_reference(*reference, motion_);
+  }
+  predictor_.reconstruct_mean(code_mean(bits, Int16x4{}));
+  syntax_.start_track();
+  for (int level = predictor_.get_transform().get_top_level(); level > leaf_level; --level) {
+    LevelResiduals& residuals = predictor_.start_level(level);
+    if (reference != nullptr) {
+      syntax_.code_modes(bits, residuals);
+      residuals.apply_temporal_modes();
+    }
+    syntax_.code_values(bits, residuals);
+    predictor_.finish_level(level);
+  }
+  return bits.is_complete();
+}
+
+bool RegionDecoder::decode_fast_colors(ByteReader& reader) {
+  predictor_.reconstruct_mean(Int16x4{reader.read<std::int16_t>(), reader.read<std::int16_t>(),
+                                      reader.read<std::int16_t>(), 0});
+  for (int level = predictor_.get_transform().get_top_level(); level > color_level_; --level) {
+    read_fast_values(reader, predictor_.start_level(level).get_values());
+    predictor_.finish_level(level);
+  }
+  return reader.is_complete();
+}
+
+void RegionDecoder::store_cells() {
+  if (has_cells_ || region_.get_exact_level() > cell_level_) return;
+  region_.store_cell_colors(color_level_, cell_level_);
+  color_level_ = cell_level_;
+  has_cells_ = true;
+}
+
+int RegionDecoder::complete_colors(int min_node_level) {
+  const int level = std::max(std::min(color_level_, region_.get_exact_level()),
+                             std::min(min_node_level, cell_level_));
+  region_.interpolate_colors(color_level_, level);
+  return level;
+}
+
+bool RegionDecoder::upsample_level(int level, std::size_t max_node_count) {
+  if (region_.predict_children(level) > max_node_count) return false;
+  region_.get_tree().add_children(level);
+  region_.interpolate_colors(level, level - 1);
+  return true;
+}
+
+}  // namespace voxcast::codec

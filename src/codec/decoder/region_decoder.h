@@ -1,0 +1,53 @@
+#pragma once
+
+#include "codec/bitstream/frame_header.h"
+#include "codec/bitstream/geometry_stream.h"
+#include "codec/color/coefficient_syntax.h"
+#include "codec/color/track_predictor.h"
+
+namespace voxcast::codec {
+
+// Decodes the units of the trunk or of one slice. Each decode function consumes the rest of reader,
+// and returns false if the unit is invalid.
+class RegionDecoder {
+ public:
+  void start_trunk(const FrameHeader& header);
+  // Requires trunk.has_cells().
+  void start_slice(const RegionDecoder& trunk, const VoxelBox& box);
+  // Gives a slice without a color track the trunk's colors. Call before decoding its units.
+  void inherit_colors(const RegionDecoder& trunk);
+
+  bool decode_base_layer(const FrameUnit& unit, ByteReader& reader);
+  bool decode_geometry(const FrameUnit& unit, ByteReader& reader);
+  // reference is null for the key form.
+  bool decode_track(const FrameUnit& unit, const TrackReference* reference, ByteReader& reader);
+
+  bool has_cells() const { return has_cells_; }
+  const NodeTree& get_tree() const { return region_.get_tree(); }
+
+  // Returns the lowest decoded level from min_node_level up, after giving it colors.
+  int complete_colors(int min_node_level);
+  // Predicts level - 1 with its colors, unless it would have more than max_node_count nodes.
+  bool upsample_level(int level, std::size_t max_node_count);
+
+ private:
+  bool decode_levels(const FrameUnit& unit, ByteReader& reader);
+  bool decode_colors(const FrameUnit& unit, const TrackReference* reference, ByteReader& reader);
+  bool decode_fast_colors(ByteReader& reader);
+  void store_cells();
+
+  Region region_;
+  int cell_level_ = 0;
+  bool has_cells_ = false;
+  int color_level_ = 0;  // The lowest level with colors.
+
+  GeometryStream geometry_;
+  TrackPredictor predictor_;
+  CoefficientSyntax syntax_;
+  MotionGrid motion_grid_;
+  MotionField motion_;
+  Refinement predicted_children_;
+  AlignedBuffer<ColorVector> predicted_colors_;
+};
+
+}  // namespace voxcast::codec

@@ -1,0 +1,42 @@
+#pragma once
+
+#include <memory>
+#include <span>
+#include <string>
+
+#include "codec/encoded_frame.h"
+#include "core/byte_reader.h"
+#include "core/points.h"
+#include "core/result.h"
+
+namespace voxcast::codec {
+
+// Decodes the frames of one bitstream version. FrameDecoder has checked that their units are in
+// order, decodable and match their checksums.
+class VersionDecoder {
+ public:
+  virtual ~VersionDecoder() = default;
+  // Removes the points that it writes from the start of output. An error keeps the reference.
+  virtual Status decode(const FrameUnits& frame, std::span<Point>& output) = 0;
+};
+
+std::unique_ptr<VersionDecoder> make_version1_decoder();
+std::unique_ptr<VersionDecoder> make_version2_decoder();
+
+inline Error make_unit_error(ErrorCode code, const FrameUnit& unit, const char* problem) {
+  return make_error(code, "layer " + std::to_string(unit.layer_index) + ", slice " +
+                              std::to_string(unit.slice_index) + ": " + problem);
+}
+
+inline Error make_invalid_payload_error(const FrameUnit& unit) {
+  return make_unit_error(ErrorCode::Corrupt, unit, "the payload is invalid");
+}
+
+inline Status check_output_capacity(std::size_t point_count, std::span<const Point> output) {
+  if (point_count <= output.size()) return {};
+  return make_error(ErrorCode::LimitExceeded, "point_count " + std::to_string(point_count) +
+                                                  " exceeds the " + std::to_string(output.size()) +
+                                                  " points left in the output");
+}
+
+}  // namespace voxcast::codec

@@ -1,0 +1,133 @@
+#include "codec/encoder/region_encoder.h"
+
+#include "codec/color/color_prediction.h"
+
+namespace voxcast::codec {
+namespace {
+
+bool is_track(const UnitTask& unit) { return unit.plan->role.kind == LayerKind::ColorTrack; }
+
+// True if unit would try a delta form in the frame that is frame_offset after that of task.
+bool is_delta_due(const RegionTask& task, const UnitTask& unit, int frame_offset) {
+  return unit.may_have_delta && task.frame_index + frame_offset >=
+                                    task.history->tracks[unit.layer_index].next_delta_frame_index;
+}
+
+bool can_try_delta(const RegionTask& task, const UnitTask& unit) {
+  const RegionHistory::Track& track = task.history->tracks[unit.layer_index];
+  return is_delta_due(task, unit, 0) && track.frame_index == task.frame_index - 1;
+}
+
+}  // namespace
+
+void RegionEncoder::encode_region(const SourceRegion& trunk, const VoxelGrid& grid,
+                                  const RegionTask& task) {
+  source_.start_slice(trunk, task.box);
+  const NodeTree& tree = source_.get_tree();
+  int level = source_.get_region().get_exact_level();
+  const Bounds bounds = compute_bounds(tree[level].get_positions(), level, grid);
+  estimate_motion(task);
+  for (auto unit = task.units.begin(), end = unit; unit != task.units.end(); unit = end) {
+    const int node_level = unit->plan->role.node_level;
+    source_.load_levels(node_level);
+    end = std::find_if(unit + 1, task.units.end(), [&](const UnitTask& other) {
+      return !is_track(*unit) || !is_track(other) || other.plan->role.node_level != node_level;
+    });
+    if (!is_track(*unit)) {
+      for (; level > node_level; --level) source_.write_level(level, *unit->output);
+      unit->output->point_count = tree[level].node_count;
+    } else if (node_level < unit->plan->exact_level) {
+      encode_predicted_tracks(task, {unit, end});
+    } else {
+      encode_tracks(task, {unit, end}, source_.load_colors(node_level));
+    }
+  }
+  for (const UnitTask& unit : task.units) {
+    if (unit.plan->is_sliced) unit.output->bounds = bounds;
+  }
+}
+
+void RegionEncoder::estimate_motion(const RegionTask& task) {
+  // With fewer of the finest nodes for each cell, the vectors would cost more than they save.
+  constexpr std::uint32_t min_nodes_per_cell = 2;
+  has_motion_ = false;
+  const auto is_due_next = [&](const UnitTask& unit) { return is_delta_due(task, unit, 1); };
+  if (std::ranges::none_of(task.units, is_due_next)) return;
+  const int cell_level = source_.get_region().get_cell_colors().level;
+  const bool is_sliced = task.units[0].plan->is_sliced;
+  const int finest_level = cell_level - (is_sliced ? 3 : 1);
+  NodeTree& tree = source_.get_tree();
+  source_.load_levels(finest_level - 1);
+  if (tree[finest_level].node_count <= min_nodes_per_cell * tree[cell_level].node_count) return;
+
+  RegionHistory& history = *task.history;
+  motion_estimator_.start_frame(tree, finest_level, cell_level, source_.load_colors(finest_level));
+  has_motion_ =
+      history.motion_frame_index == task.frame_index - 1 &&
+      std::ranges::any_of(task.units, [&](const auto& unit) { return can_try_delta(task, unit); });
+  if (has_motion_) {
+    motion_estimator_.estimate_motion(history.motion,
+                                      std::min(cell_level + (is_sliced ? 1 : 2), max_level));
+  }
+  motion_estimator_.finish_frame(history.motion);
+  history.motion_frame_index = task.frame_index;
+}
+
+void RegionEncoder::encode_predicted_tracks(const RegionTask& task,
+                                            std::span<const UnitTask> units) {
+  NodeTree& tree = source_.get_tree();
+  const int level = units[0].plan->exact_level;
+  const auto swap_geometry = [&] {
+    std::swap(tree[level].children, exact_children_);
+    std::swap(tree[level - 1], exact_leaves_);
+  };
+  swap_geometry();
+  tree[level].children.occupancy.reserve(tree[level].node_count);
+  source_.get_region().predict_children(level);
+  tree.add_children(level);
+  transfer_child_colors(tree[level].node_count, exact_children_, source_.load_colors(level - 1),
+                        tree[level].children, tree[level - 1].colors.data());
+  encode_tracks(task, units, tree[level - 1].colors.data());
+  swap_geometry();
+}
+
+void RegionEncoder::encode_tracks(const RegionTask& task, std::span<const UnitTask> units,
+                                  ColorVector* colors) {
+  const int leaf_level = units[0].plan->role.node_level;
+  const std::uint32_t leaf_count = source_.get_tree()[leaf_level].node_count;
+  if (leaf_count == 0) return;
+  track_encoder_.assign_colors(source_.get_region(), leaf_level, colors);
+  track_encoder_.set_error_bounded(units[0].plan->exact_level == 0);
+  for (const UnitTask& unit : units) {
+    unit.output->point_count = leaf_count;
+    if (has_motion_ && can_try_delta(task, unit)) {
+      encode_with_reference(task, unit);
+    } else {
+      track_encoder_.encode_track(unit.plan->steps, *unit.output);
+    }
+    if (!is_delta_due(task, unit, 1)) continue;
+    RegionHistory::Track& track = task.history->tracks[unit.layer_index];
+    track.reference.assign_leaves(source_.get_tree(), leaf_level);
+    track.frame_index = task.frame_index;
+  }
+}
+
+void RegionEncoder::encode_with_reference(const RegionTask& task, const UnitTask& unit) {
+  // One failure may be a scene cut or a flash, so only repeated ones pause the delta forms.
+  constexpr int pause_frame_counts[] = {0, 0, 3, 7, 15};
+  RegionHistory::Track& track = task.history->tracks[unit.layer_index];
+  EncodedSlice& output = *unit.output;
+  MotionField& motion = motion_estimator_.quantize_motion(
+      task.history->motion, track.reference.level, get_step(unit.plan->steps.luma_step_code));
+  output.delta_payload = output.key_payload;
+  track_encoder_.encode_track(unit.plan->steps, track.reference, motion, output);
+  const double saving =
+      1 - static_cast<double>(output.delta_payload.size()) / output.key_payload.size();
+  if (saving <= 0) output.delta_payload.clear();
+  const bool has_failed = min_delta_saving_ > 0 && saving < min_delta_saving_;
+  track.failure_count =
+      has_failed ? std::min<int>(track.failure_count + 1, std::size(pause_frame_counts) - 1) : 0;
+  track.next_delta_frame_index = task.frame_index + 1 + pause_frame_counts[track.failure_count];
+}
+
+}  // namespace voxcast::codec

@@ -1,0 +1,67 @@
+#pragma once
+
+#include "codec/encoder/ladder_plan.h"
+#include "codec/encoder/motion_estimator.h"
+#include "codec/encoder/source_region.h"
+#include "codec/encoder/track_encoder.h"
+
+namespace voxcast::codec {
+
+// What a region keeps from one frame to the next.
+struct RegionHistory {
+  struct Track {
+    TrackReference reference;
+    std::int64_t frame_index = -1;  // Of reference.
+    int failure_count = 0;          // Of the last delta forms, which saved too little.
+    std::int64_t next_delta_frame_index = 0;
+  };
+
+  std::array<Track, max_layer_count> tracks;
+  MotionHistory motion;
+  std::int64_t motion_frame_index = -1;
+};
+
+// One unit to encode. Its key form, and its fast form if it gets one, start with room for a
+// checksum.
+struct UnitTask {
+  int layer_index = 0;
+  const LayerPlan* plan = nullptr;
+  EncodedSlice* output = nullptr;
+  bool may_have_delta = false;
+};
+
+// The units of one slice, or the color tracks of the trunk.
+struct RegionTask {
+  VoxelBox box;
+  std::vector<UnitTask> units;  // In layer order.
+  RegionHistory* history = nullptr;
+  // Delta forms refer only to the frame with the preceding index.
+  std::int64_t frame_index = 0;
+};
+
+// Holds the working memory of one thread.
+class RegionEncoder {
+ public:
+  explicit RegionEncoder(const FrameEncoderOptions& options)
+      : min_delta_saving_(options.min_delta_saving), track_encoder_(options.context_counts) {}
+
+  void encode_region(const SourceRegion& trunk, const VoxelGrid& grid, const RegionTask& task);
+
+ private:
+  void estimate_motion(const RegionTask& task);
+  // Both take consecutive tracks with the same geometry.
+  void encode_predicted_tracks(const RegionTask& task, std::span<const UnitTask> units);
+  void encode_tracks(const RegionTask& task, std::span<const UnitTask> units, ColorVector* colors);
+  void encode_with_reference(const RegionTask& task, const UnitTask& unit);
+
+  double min_delta_saving_;
+  SourceRegion source_;
+  TrackEncoder track_encoder_;
+  MotionEstimator motion_estimator_;
+  bool has_motion_ = false;
+  // The exact geometry, while the tree holds the predicted one.
+  Refinement exact_children_;
+  TreeLevel exact_leaves_;
+};
+
+}  // namespace voxcast::codec

@@ -1,0 +1,104 @@
+#include "codec/encoder/source_region.h"
+
+namespace voxcast::codec {
+
+void SourceRegion::start_trunk(const SourceTree& source) {
+  source_ = &source;
+  const std::uint32_t root_count = source.levels[source.root_level].node_count;
+  region_.start_trunk(source.root_level, {&source.root_position, root_count});
+  ranges_[source.root_level].assign(root_count, {0, 1});
+}
+
+void SourceRegion::start_slice(const SourceRegion& trunk, const VoxelBox& box) {
+  source_ = trunk.source_;
+  region_.start_slice(trunk.region_, box);
+  int level = region_.get_cell_colors().level;
+  ranges_[level].assign(region_.get_cell_ranges().begin(), region_.get_cell_ranges().end());
+  for (; level > region_.get_exact_level(); --level) find_child_ranges(level);
+}
+
+void SourceRegion::find_child_ranges(int level) {
+  const SourceLevel& nodes = source_->levels[level];
+  std::vector<NodeRange>& children = ranges_[level - 1];
+  children.clear();
+  const auto add_children = [&](std::uint32_t first, std::uint32_t last) {
+    if (children.empty() || children.back().end != nodes.first_children[first])
+      children.push_back({nodes.first_children[first]});
+    children.back().end = nodes.first_children[last] + bit_counts[nodes.occupancy[last]];
+  };
+  for (const NodeRange range : ranges_[level]) {
+    // Only the children of min_cell_level have gaps between them.
+    const std::uint32_t stride = level == min_cell_level ? 1 : range.size();
+    for (std::uint32_t node = range.begin; node < range.end; node += stride)
+      add_children(node, node + stride - 1);
+  }
+}
+
+void SourceRegion::load_levels(int level) {
+  for (int parent_level = region_.get_exact_level(); parent_level > level; --parent_level) {
+    std::uint8_t* occupancy = get_tree()[parent_level].children.occupancy.data();
+    for (const NodeRange range : ranges_[parent_level])
+      occupancy = std::copy_n(&source_->levels[parent_level].occupancy[range.begin], range.size(),
+                              occupancy);
+    get_tree().count_children(parent_level);
+    region_.add_exact_level();
+    find_child_ranges(parent_level);
+  }
+}
+
+ColorVector* SourceRegion::load_colors(int level) {
+  std::size_t count = 0;
+  for (const NodeRange range : ranges_[level]) count += range.size();
+  colors_.reserve(count);
+  const PackedColor* source = source_->levels[level].colors.data();
+  ColorVector* output = colors_.data();
+  for (const NodeRange range : ranges_[level])
+    output = std::transform(source + range.begin, source + range.end, output, to_color_vector);
+  return colors_.data();
+}
+
+int SourceRegion::choose_upsampler_model() {
+  constexpr std::uint32_t max_cell_count = 96;
+  const int cell_level = region_.get_exact_level();
+  const TreeLevel& cells = get_tree()[cell_level];
+  std::vector<Position> positions;
+  std::vector<std::uint8_t> occupancy;
+  const auto add_node = [&](const auto& self, int level, std::uint32_t node,
+                            Position position) -> void {
+    const SourceLevel& nodes = source_->levels[level];
+    if (level == 1) {
+      positions.push_back(position);
+      return occupancy.push_back(nodes.occupancy[node]);
+    }
+    std::uint32_t child = nodes.first_children[node];
+    for (unsigned slots = nodes.occupancy[node]; slots != 0; slots &= slots - 1)
+      self(self, level - 1, child++, 2 * position + slot_offsets[std::countr_zero(slots)]);
+  };
+  const std::uint32_t count = std::min(cells.node_count, max_cell_count);
+  for (std::uint32_t cell = (cells.node_count - count) / 2, end = cell + count; cell < end; ++cell)
+    add_node(add_node, cell_level, cell, cells.positions[cell]);
+  return upsampler_.choose_model({1, positions}, occupancy.data());
+}
+
+void SourceRegion::write_level(int level, EncodedSlice& slice) {
+  for (const Form form : {Form::Key, Form::Fast}) {
+    Bytes& payload = slice.get_payload(form);
+    if (!payload.empty()) geometry_.write_level(region_, level, form, ByteWriter(payload));
+  }
+}
+
+Bounds compute_bounds(std::span<const Position> positions, int level, const VoxelGrid& grid) {
+  Bounds bounds;
+  for (int axis = 0; axis < 3 && !positions.empty(); ++axis) {
+    int min = max_grid_extent, max = 0;
+    for (const Position position : positions) {
+      min = std::min(min, get_coordinate(position, axis));
+      max = std::max(max, get_coordinate(position, axis));
+    }
+    bounds.min[axis] = grid.origin[axis] + grid.voxel_size * ((min << level) - 0.5);
+    bounds.max[axis] = grid.origin[axis] + grid.voxel_size * (((max + 1) << level) - 0.5);
+  }
+  return bounds;
+}
+
+}  // namespace voxcast::codec

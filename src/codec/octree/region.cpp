@@ -1,0 +1,107 @@
+#include "codec/octree/region.h"
+
+#include "codec/color/color_prediction.h"
+
+namespace voxcast::codec {
+namespace {
+
+// One node beyond the reach of the upsampler, which also predicts the nodes that touch the box.
+constexpr int surroundings_width = 3;
+
+}  // namespace
+
+void Region::start_trunk(int level, std::span<const Position> positions) {
+  tree_.start_at_nodes(level, positions);
+  exact_level_ = surroundings_level_ = level;
+  cells_.level = max_level;
+  cells_.colors.clear();
+  box_ = {};
+  for (std::vector<Position>& nodes : surroundings_) nodes.clear();
+}
+
+void Region::start_slice(const Region& trunk, const VoxelBox& box) {
+  const int cell_level = cells_.level = trunk.cells_.level;
+  cells_.colors.clear();
+  exact_level_ = surroundings_level_ = trunk.exact_level_;
+  upsampler_model_index_ = trunk.upsampler_model_index_;
+  box_ = box;
+  cell_ranges_.clear();
+  positions_.clear();
+  for (std::vector<Position>& nodes : surroundings_) nodes.clear();
+  const TreeLevel& cells = trunk.tree_[cell_level];
+  for (std::uint32_t cell = 0; cell < cells.node_count; ++cell) {
+    if (!box.contains(cells.positions[cell], cell_level, 1)) continue;
+    if (box.contains(cells.positions[cell], cell_level)) {
+      if (cell_ranges_.empty() || cell_ranges_.back().end != cell) cell_ranges_.push_back({cell});
+      cell_ranges_.back().end = cell + 1;
+      positions_.push_back(cells.positions[cell]);
+      cells_.colors.push_back(trunk.cells_.colors[cell]);
+      continue;
+    }
+    const NodeRange nodes = trunk.tree_.get_descendants(cell_level, {cell, cell + 1}, exact_level_);
+    for (const Position node :
+         trunk.tree_[exact_level_].get_positions().subspan(nodes.begin, nodes.size())) {
+      if (box.contains(node, exact_level_, surroundings_width))
+        surroundings_[exact_level_].push_back(node);
+    }
+  }
+  tree_.start_at_nodes(cell_level, positions_);
+  for (int level = cell_level; level > exact_level_; --level) {
+    std::uint8_t* occupancy = tree_[level].children.occupancy.data();
+    for (const NodeRange range : cell_ranges_) {
+      const NodeRange nodes = trunk.tree_.get_descendants(cell_level, range, level);
+      occupancy =
+          std::copy_n(&trunk.tree_[level].children.occupancy[nodes.begin], nodes.size(), occupancy);
+    }
+    tree_.count_children(level);
+    tree_.add_children(level);
+  }
+}
+
+LevelNodes Region::get_level_nodes(int level) {
+  while (surroundings_level_ > level && !surroundings_[surroundings_level_].empty())
+    predict_surroundings();
+  return {level, tree_[level].get_positions(), surroundings_[level]};
+}
+
+std::uint32_t Region::predict_children(int level) {
+  upsampler_.predict_occupancy(get_level_nodes(level), upsampler_model_index_,
+                               tree_[level].children.occupancy.data());
+  return tree_.count_children(level);
+}
+
+void Region::interpolate_colors(int source_level, int level) {
+  for (; source_level > level; --source_level) {
+    tree_.link_neighbors(source_level);
+    interpolate_child_colors(tree_[source_level], tree_[source_level - 1].colors.data());
+  }
+}
+
+void Region::store_cell_colors(int base_level, int cell_level) {
+  interpolate_colors(base_level, cell_level);
+  const TreeLevel& cells = tree_[cell_level];
+  cells_.level = cell_level;
+  cells_.colors.assign(cells.colors.data(), cells.colors.data() + cells.node_count);
+}
+
+// The surroundings of the next level are the predicted children of those that touch the box.
+void Region::predict_surroundings() {
+  const int level = surroundings_level_--;
+  positions_.clear();
+  context_ = surroundings_[level];
+  std::ranges::copy_if(context_, std::back_inserter(positions_),
+                       [&](Position node) { return box_.contains(node, level, 1); });
+  std::ranges::copy_if(
+      tree_[level].get_positions(), std::back_inserter(context_),
+      [&](Position node) { return !box_.contains(node, level, -surroundings_width); });
+  occupancy_.resize(positions_.size());
+  upsampler_.predict_occupancy({level, positions_, context_}, upsampler_model_index_,
+                               occupancy_.data());
+  for (std::size_t node = 0; node < positions_.size(); ++node) {
+    for (unsigned slots = occupancy_[node]; slots != 0; slots &= slots - 1)
+      surroundings_[level - 1].push_back(2 * positions_[node] +
+                                         slot_offsets[std::countr_zero(slots)]);
+  }
+}
+
+}  // namespace voxcast::codec
