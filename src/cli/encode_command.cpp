@@ -18,7 +18,7 @@ Status run_encode(const VxcEncodeOptions& options) {
   fmt::print(stderr, "Wrote {}: {} frames, {} voxels of size {:g}, {} bytes\n",
              options.output_path.string(), summary->frame_count, summary->voxel_count,
              summary->voxel_size, summary->file_size);
-  if (summary->voxel_count < summary->point_count) {
+  if (!options.bitrate_mbps && summary->voxel_count < summary->point_count) {
     fmt::print(stderr,
                "Merged {} of {} points with another point in the same voxel (see --voxel-size)\n",
                summary->point_count - summary->voxel_count, summary->point_count);
@@ -49,10 +49,12 @@ CommandRunner add_encode_command(CLI::App& command) {
   command.add_option("--voxel-size", options->voxel_size,
                      "In the input's units. Default: 1 for integer coordinates, otherwise from the "
                      "spacing of the points");
-  command.add_option("--quality", options->quality, "Color quality; geometry is always lossless")
-      ->check(CLI::Range(1, 100));
+  command.add_option("--quality", options->quality, "Color quality")->check(CLI::Range(1, 100));
   command.add_option("--keyframe-interval", options->keyframe_interval,
                      "Every Nth frame decodes without earlier frames");
+  command.add_option("--bitrate", options->bitrate_mbps,
+                     "Store only the detail that fits this many Mbit/s at 30 frames per second. "
+                     "Default: lossless geometry");
   return [options] { return report_status(run_encode(*options)); };
 }
 

@@ -28,6 +28,8 @@ struct FrameEncoderOptions {
   // Color quality of the top layer, 1 to 100, whose geometry is always lossless. A quality above
   // the default adds layers and leaves the others unchanged.
   int quality = default_quality;
+  // Added to the color step codes of every layer; 12 doubles the steps.
+  int step_code_offset = 0;
   // The base layer's payload never exceeds this many bytes; at least min_base_layer_cap.
   std::size_t max_base_layer_size = default_base_layer_cap;
   // Above this share of max_base_layer_size, the base layer's colors get coarser as long as they

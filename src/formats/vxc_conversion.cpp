@@ -5,35 +5,28 @@
 #include <mutex>
 
 #include <fmt/format.h>
-#include <tbb/parallel_for.h>
 #include <tbb/parallel_pipeline.h>
 #include <tbb/task_arena.h>
 
-#include "codec/voxelize.h"
 #include "formats/parallel_frame_decoder.h"
 #include "formats/ply_sequence.h"
 #include "formats/ply_sequence_writer.h"
+#include "formats/vxc_chain_encoder.h"
 #include "formats/vxc_file.h"
 #include "formats/vxc_grid.h"
 
 namespace voxcast {
 namespace {
 
-// PLY files have no timestamps.
-constexpr double ply_frame_rate_hz = 30;
-// Larger than in a live stream, since every slice costs bytes and chains are encoded in parallel.
-constexpr std::size_t voxels_per_slice = 100'000;
-constexpr LayerMask top_rung = 1U << (max_layer_count - 1);
-
-Error prepend_path(const std::filesystem::path& path, const Error& error) {
-  return make_error(error.code, fmt::format("{}: {}", path.string(), error.message));
-}
-
 Status check_options(const VxcEncodeOptions& options,
                      std::span<const std::filesystem::path> paths) {
   if (options.voxel_size && !(std::isfinite(*options.voxel_size) && *options.voxel_size > 0)) {
     return make_error(ErrorCode::InvalidInput,
                       fmt::format("voxel size {} must be a positive number", *options.voxel_size));
+  }
+  if (options.bitrate_mbps && !(*options.bitrate_mbps > 0)) {
+    return make_error(ErrorCode::InvalidInput,
+                      fmt::format("bitrate {} must be a positive number", *options.bitrate_mbps));
   }
   if (options.keyframe_interval < 1) {
     return make_error(
@@ -91,11 +84,6 @@ Status map_in_order(std::size_t count, std::size_t concurrency,
   return status;
 }
 
-void run_encoder_tasks(int task_count, const std::function<void(int)>& task) {
-  // Without isolation, a thread that waits for these tasks would start another whole chain.
-  tbb::this_task_arena::isolate([&] { tbb::parallel_for(0, task_count, task); });
-}
-
 Result<double> estimate_voxel_size(const PlySequence& sequence) {
   VoxelSizeEstimator estimator;
   VOXCAST_RETURN_IF_ERROR(map_in_order<PlyCloud>(
@@ -107,69 +95,6 @@ Result<double> estimate_voxel_size(const PlySequence& sequence) {
       }));
   return estimator.estimate_voxel_size();
 }
-
-// A file is read in order, so it needs no key form where a delta form exists. Only relays use
-// bounds.
-SharedLayer keep_smaller_forms(const EncodedLayer& layer) {
-  auto copy = std::make_shared<EncodedLayer>(layer);
-  for (EncodedSlice& slice : copy->slices) {
-    if (!slice.delta_payload.empty()) slice.key_payload.clear();
-    slice.bounds = {};
-  }
-  return copy;
-}
-
-struct EncodedCloud {
-  FrameLayers layers;
-  std::size_t point_count = 0, non_finite_count = 0, clipped_color_count = 0;
-  std::string warning;
-};
-
-// Encodes a key frame and the deltas that follow it.
-class ChainEncoder {
- public:
-  ChainEncoder(int quality, double voxel_size)
-      : encoder_({.quality = quality,
-                  .voxels_per_slice = voxels_per_slice,
-                  .parallel_for = run_encoder_tasks}),
-        voxel_size_(voxel_size) {}
-
-  Result<EncodedCloud> encode_cloud(const PlyCloud& cloud, std::size_t frame_index) {
-    if (cloud.max_rounding_error > voxel_size_ / 4) {
-      return make_error(
-          ErrorCode::InvalidInput,
-          fmt::format(
-              "32-bit floats change its coordinates by up to {:g}, too much for voxel size {:g}; "
-              "move the cloud closer to the origin or use a larger --voxel-size",
-              cloud.max_rounding_error, voxel_size_));
-    }
-    const Result<VoxelGrid> grid = fit_voxel_grid(cloud.points, voxel_size_, grid_);
-    VOXCAST_RETURN_IF_ERROR(grid);
-    grid_ = *grid;
-    const VoxelizedCloud voxelized = voxelize_points(cloud.points, *grid);
-    if (voxelized.outside_grid_count > 0) {
-      return make_error(
-          ErrorCode::LimitExceeded,
-          fmt::format("{} points do not fit a grid with voxel size {:g}; use a larger --voxel-size",
-                      voxelized.outside_grid_count, voxel_size_));
-    }
-    const FrameParameters parameters{
-        .capture_time = ClusterTime(from_seconds(frame_index / ply_frame_rate_hz)),
-        .rung_mask = top_rung};
-    Result<FrameLayers> layers = encoder_.encode(voxelized.voxels, *grid, parameters);
-    VOXCAST_RETURN_IF_ERROR(layers);
-    for (SharedLayer& layer : *layers) layer = keep_smaller_forms(*layer);
-    return EncodedCloud{*std::move(layers), cloud.points.size(), cloud.non_finite_count,
-                        cloud.clipped_color_count, cloud.warning};
-  }
-
- private:
-  FrameEncoder encoder_;
-  double voxel_size_;
-  std::optional<VoxelGrid> grid_;
-};
-
-using EncodedChain = std::vector<EncodedCloud>;
 
 Status write_chain(const EncodedChain& chain, VxcWriter& writer, VxcEncodeSummary& summary) {
   for (const EncodedCloud& cloud : chain) {
@@ -192,23 +117,16 @@ Status encode_sequence(const PlySequence& sequence, const VxcEncodeOptions& opti
   const std::size_t chain_length = options.keyframe_interval;
   std::mutex progress_mutex;
   double encoded_count = 0;
-  const auto encode_chain = [&](std::size_t chain_index) -> Result<EncodedChain> {
-    ChainEncoder encoder(options.quality, summary.voxel_size);
-    EncodedChain chain;
-    const std::size_t end_index = std::min(frame_count, (chain_index + 1) * chain_length);
-    for (std::size_t index = chain_index * chain_length; index < end_index; ++index) {
-      const Result<PlyCloud> cloud = sequence.read_frame(index);
-      VOXCAST_RETURN_IF_ERROR(cloud);
-      Result<EncodedCloud> encoded = encoder.encode_cloud(*cloud, index);
-      if (!encoded) return prepend_path(sequence.get_paths()[index], encoded.error());
-      chain.push_back(*std::move(encoded));
+  VxcEncodeOptions chain_options = options;
+  chain_options.voxel_size = summary.voxel_size;
+  const auto produce_chain = [&](std::size_t chain_index) {
+    return encode_chain(sequence, chain_index * chain_length, chain_options, [&](double increment) {
       const std::scoped_lock lock(progress_mutex);
-      report_progress(++encoded_count / frame_count);
-    }
-    return chain;
+      report_progress(std::min((encoded_count += increment) / frame_count, 1.0));
+    });
   };
   return map_in_order<EncodedChain>(
-      (frame_count + chain_length - 1) / chain_length, choose_concurrency(sequence), encode_chain,
+      (frame_count + chain_length - 1) / chain_length, choose_concurrency(sequence), produce_chain,
       [&](const EncodedChain& chain) { return write_chain(chain, writer, summary); });
 }
 

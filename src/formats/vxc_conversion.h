@@ -18,13 +18,15 @@ struct VxcEncodeOptions {
   std::optional<double> voxel_size;  // Empty: see VoxelSizeEstimator.
   int quality = default_quality;
   int keyframe_interval = 30;
+  // Limits the size of each keyframe interval, at 30 frames per second. Empty: lossless geometry.
+  std::optional<double> bitrate_mbps;
 };
 
 struct VxcEncodeSummary {
   double voxel_size = 0;
   std::uint64_t frame_count = 0;
   std::uint64_t point_count = 0;       // Finite input points.
-  std::uint64_t voxel_count = 0;       // Fewer if points share a voxel.
+  std::uint64_t voxel_count = 0;       // Fewer if points share a voxel, or with a bitrate.
   std::uint64_t non_finite_count = 0;  // Dropped.
   std::uint64_t clipped_color_count = 0;
   std::uint64_t file_size = 0;

@@ -175,5 +175,55 @@ TEST_F(VxcConversionTest, AFailureExplainsItselfAndLeavesTheOutputIntact) {
   EXPECT_THAT(encode_inputs().error().message, HasSubstr("would replace an input"));
 }
 
+class VxcBitrateTest : public VxcConversionTest {
+ protected:
+  void add_textured_frame(int index) {
+    Random random(index);
+    PointCloud points;
+    for (const Voxel& voxel : make_sheet(90)) {
+      points.push_back({1.0F * voxel.x + index, 1.0F * voxel.y, 1.0F * voxel.z, voxel.color});
+      points.back().color.green = voxel.color.green / 2 + random.draw_index(100);
+    }
+    add_input(std::to_string(index) + ".ply", points);
+  }
+};
+
+TEST_F(VxcBitrateTest, FileFillsTheBitrateWithOneFrameOrSeveral) {
+  for (const std::size_t frame_count : {1, 2}) {
+    add_textured_frame(frame_count);
+    for (const double bitrate_mbps : {0.2, 0.35, 0.6}) {
+      options.bitrate_mbps = bitrate_mbps;
+      ASSERT_TRUE(encode_inputs());
+      const double actual_mbps =
+          std::filesystem::file_size(options.output_path) * 8 * 30 / 1e6 / frame_count;
+      EXPECT_LE(actual_mbps, bitrate_mbps);
+      EXPECT_GE(actual_mbps, 0.8 * bitrate_mbps);
+      const std::vector<PointCloud> frames = decode_output();
+      ASSERT_EQ(frames.size(), frame_count);
+      EXPECT_GT(frames.back().size(), 90 * 90 / 2);
+    }
+  }
+}
+
+TEST_F(VxcBitrateTest, AmpleBitrateGivesTheLosslessFile) {
+  add_textured_frame(0);
+  ASSERT_TRUE(encode_inputs());
+  const Bytes expected = *read_file(options.output_path);
+  options.bitrate_mbps = 100;
+  ASSERT_TRUE(encode_inputs());
+  EXPECT_EQ(*read_file(options.output_path), expected);
+}
+
+TEST_F(VxcBitrateTest, RefusesABitrateThatNoFileCanMeet) {
+  add_input("frame.ply", make_cloud(1, 0));
+  for (const double bitrate_mbps : {0.0, -1.0, std::nan(""), 0.001}) {
+    options.bitrate_mbps = bitrate_mbps;
+    EXPECT_THAT(
+        encode_inputs().error().message,
+        HasSubstr(bitrate_mbps > 0 ? "that the base layer needs" : "must be a positive number"));
+    EXPECT_FALSE(std::filesystem::exists(options.output_path));
+  }
+}
+
 }  // namespace
 }  // namespace voxcast

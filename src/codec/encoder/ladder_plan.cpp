@@ -53,8 +53,9 @@ class LadderBuilder {
   TrackHeader make_steps(double step, double chroma_factor) const {
     const auto to_step_code = [&](double levels) {
       const auto code = std::lround(qualities_per_octave * std::log2(16 * levels));
-      return static_cast<std::uint8_t>(
-          std::min<long>(code + std::max(default_quality - parameters_.quality, 0), max_step_code));
+      return static_cast<std::uint8_t>(std::clamp<long>(
+          code + parameters_.step_code_offset + std::max(default_quality - parameters_.quality, 0),
+          0, max_step_code));
     };
     return {to_step_code(step), to_step_code(step * chroma_factor)};
   }
@@ -99,7 +100,8 @@ LadderParameters choose_ladder_parameters(const SourceTree& source,
           find_surface_level(source, cell_level, previous_surface_level),
           options.has_fast_forms &&
               source.levels[cell_level - 4].node_count >=
-                  (previous.is_large_live_frame ? min_continued_large_count : min_large_count)};
+                  (previous.is_large_live_frame ? min_continued_large_count : min_large_count),
+          options.step_code_offset};
 }
 
 FormPlan plan_forms(const LadderParameters& parameters, std::span<const LayerPlan> ladder,

@@ -12,6 +12,7 @@ struct LadderParameters {
   int surface_level = 0;
   // The encoder has time for only a few tracks, and most decoders only for coarse ones.
   bool is_large_live_frame = false;
+  int step_code_offset = 0;
   bool operator==(const LadderParameters&) const = default;
 };
 

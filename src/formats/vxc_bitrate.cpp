@@ -1,0 +1,36 @@
+#include "formats/vxc_bitrate.h"
+
+namespace voxcast {
+namespace {
+
+// With colors up to this much coarser, a rung is still better than the one below it.
+constexpr int max_rung_offset = 4;
+// These cover the largest gap between two rungs, and the range below the base layer.
+constexpr int min_offset = -24, max_base_offset = 36;
+
+}  // namespace
+
+Result<OperatingPoint> choose_operating_point(double max_size, const SizeFunction& measure_size) {
+  const Result<std::size_t> full_size = measure_size({});
+  VOXCAST_RETURN_IF_ERROR(full_size);
+  if (*full_size <= max_size) return OperatingPoint{};
+
+  OperatingPoint point{.layer_limit = 1, .step_code_offset = max_rung_offset};
+  // Moves a field of point toward excessive_value as far as the size fits.
+  const auto bisect_field = [&](int OperatingPoint::* field, int excessive_value) -> Status {
+    while (std::abs(excessive_value - point.*field) > 1) {
+      OperatingPoint trial = point;
+      trial.*field = (point.*field + excessive_value) / 2;
+      const Result<std::size_t> size = measure_size(trial);
+      VOXCAST_RETURN_IF_ERROR(size);
+      (*size <= max_size ? point.*field : excessive_value) = trial.*field;
+    }
+    return {};
+  };
+  VOXCAST_RETURN_IF_ERROR(bisect_field(&OperatingPoint::layer_limit, max_layer_count + 1));
+  if (point.layer_limit == 1) point.step_code_offset = max_base_offset;
+  VOXCAST_RETURN_IF_ERROR(bisect_field(&OperatingPoint::step_code_offset, min_offset - 1));
+  return point;
+}
+
+}  // namespace voxcast

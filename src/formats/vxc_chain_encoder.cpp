@@ -1,0 +1,183 @@
+#include "formats/vxc_chain_encoder.h"
+
+#include <cmath>
+
+#include <fmt/format.h>
+#include <tbb/parallel_for.h>
+#include <tbb/task_arena.h>
+
+#include "codec/voxelize.h"
+#include "formats/vxc_bitrate.h"
+#include "formats/vxc_grid.h"
+#include "formats/vxc_records.h"
+
+namespace voxcast {
+namespace {
+
+// PLY files have no timestamps.
+constexpr double ply_frame_rate_hz = 30;
+// Larger than in a live stream, since every slice costs bytes and chains are encoded in parallel.
+constexpr std::size_t voxels_per_slice = 100'000;
+constexpr LayerMask top_rung = 1U << (max_layer_count - 1);
+constexpr double frame_bytes_per_mbps = 1e6 / 8 / ply_frame_rate_hz;
+
+void run_encoder_tasks(int task_count, const std::function<void(int)>& task) {
+  // Without isolation, a thread that waits for these tasks would start another whole chain.
+  tbb::this_task_arena::isolate([&] { tbb::parallel_for(0, task_count, task); });
+}
+
+// A file is read in order, so it needs no key form where a delta form exists. Only relays use
+// bounds.
+SharedLayer keep_smaller_forms(const EncodedLayer& layer) {
+  auto copy = std::make_shared<EncodedLayer>(layer);
+  for (EncodedSlice& slice : copy->slices) {
+    if (!slice.delta_payload.empty()) slice.key_payload.clear();
+    slice.bounds = {};
+  }
+  return copy;
+}
+
+struct InputFrame {
+  VoxelGrid grid;
+  std::vector<Voxel> voxels;
+  EncodedCloud description;  // Without layers.
+};
+
+Result<InputFrame> voxelize_cloud(const PlyCloud& cloud, double voxel_size,
+                                  const std::optional<VoxelGrid>& previous_grid) {
+  if (cloud.max_rounding_error > voxel_size / 4) {
+    return make_error(
+        ErrorCode::InvalidInput,
+        fmt::format(
+            "32-bit floats change its coordinates by up to {:g}, too much for voxel size {:g}; "
+            "move the cloud closer to the origin or use a larger --voxel-size",
+            cloud.max_rounding_error, voxel_size));
+  }
+  const Result<VoxelGrid> grid = fit_voxel_grid(cloud.points, voxel_size, previous_grid);
+  VOXCAST_RETURN_IF_ERROR(grid);
+  VoxelizedCloud voxelized = voxelize_points(cloud.points, *grid);
+  if (voxelized.outside_grid_count > 0) {
+    return make_error(
+        ErrorCode::LimitExceeded,
+        fmt::format("{} points do not fit a grid with voxel size {:g}; use a larger --voxel-size",
+                    voxelized.outside_grid_count, voxel_size));
+  }
+  return InputFrame{
+      *grid,
+      std::move(voxelized.voxels),
+      {{}, cloud.points.size(), cloud.non_finite_count, cloud.clipped_color_count, cloud.warning}};
+}
+
+// Returns an upper bound of the size of a file that holds only chain.
+std::size_t compute_file_size(const EncodedChain& chain) {
+  constexpr std::size_t max_file_overhead = 72, max_record_overhead = 16;
+  Bytes records;
+  for (const EncodedCloud& cloud : chain) write_frame_record(cloud.layers, ByteWriter(records));
+  return max_file_overhead + max_record_overhead * chain.size() + records.size();
+}
+
+class ChainEncoder {
+ public:
+  ChainEncoder(const PlySequence& sequence, std::size_t first_index,
+               const VxcEncodeOptions& options, const std::function<void(double)>& report_progress)
+      : sequence_(sequence),
+        first_index_(first_index),
+        options_(options),
+        report_progress_(report_progress),
+        cached_frames_(std::min<std::size_t>(options.keyframe_interval,
+                                             sequence.get_paths().size() - first_index)) {}
+
+  // progress_share is the fraction of the remaining progress that this pass reports.
+  Result<EncodedChain> encode_frames(const OperatingPoint& point, double progress_share = 1) {
+    FrameEncoder encoder({.quality = options_.quality,
+                          .step_code_offset = point.step_code_offset,
+                          .max_base_layer_size = max_base_layer_size_,
+                          .voxels_per_slice = voxels_per_slice,
+                          .parallel_for = run_encoder_tasks});
+    EncodedChain chain;
+    std::optional<VoxelGrid> grid;
+    for (std::size_t index = 0; index < cached_frames_.size(); ++index) {
+      const Result<InputFrame> frame = load_frame(index, grid);
+      VOXCAST_RETURN_IF_ERROR(frame);
+      grid = frame->grid;
+      const Result<FrameLayers> layers = encoder.encode(
+          frame->voxels, *grid,
+          {.capture_time = ClusterTime(from_seconds((first_index_ + index) / ply_frame_rate_hz)),
+           .layer_limit = point.layer_limit,
+           .rung_mask = top_rung});
+      if (!layers) return describe_error(index, layers.error());
+      EncodedCloud& cloud = chain.emplace_back(frame->description);
+      for (const SharedLayer& layer : *layers) cloud.layers.push_back(keep_smaller_forms(*layer));
+      report_progress_(progress_share * remaining_progress_);
+    }
+    remaining_progress_ *= 1 - progress_share;
+    return chain;
+  }
+
+  Result<EncodedChain> encode_at_bitrate(double bitrate_mbps) {
+    constexpr double pass_progress_share = 0.15;
+    constexpr double max_base_layer_share = 0.85;
+    const double max_frame_size = bitrate_mbps * frame_bytes_per_mbps;
+    const double max_size = max_frame_size * cached_frames_.size();
+    max_base_layer_size_ = static_cast<std::size_t>(std::clamp<double>(
+        max_base_layer_share * max_frame_size, min_base_layer_cap, default_base_layer_cap));
+    const Result<OperatingPoint> point =
+        choose_operating_point(max_size, [&](const OperatingPoint& trial) -> Result<std::size_t> {
+          const Result<EncodedChain> chain = encode_frames(trial, pass_progress_share);
+          VOXCAST_RETURN_IF_ERROR(chain);
+          return compute_file_size(*chain);
+        });
+    VOXCAST_RETURN_IF_ERROR(point);
+    Result<EncodedChain> chain = encode_frames(*point);
+    if (!chain || compute_file_size(*chain) <= max_size) return chain;
+    return describe_error(
+        0, {ErrorCode::LimitExceeded,
+            fmt::format("bitrate {} is below the {:.2g} Mbit/s that the base layer needs",
+                        bitrate_mbps,
+                        compute_file_size(*chain) / frame_bytes_per_mbps / chain->size())});
+  }
+
+ private:
+  Error describe_error(std::size_t index, const Error& error) const {
+    return prepend_path(sequence_.get_paths()[first_index_ + index], error);
+  }
+
+  // Keeps frames for further passes: as many as fit max_cached_voxel_count, and those of pipes.
+  Result<InputFrame> load_frame(std::size_t index, const std::optional<VoxelGrid>& previous_grid) {
+    constexpr std::size_t max_cached_voxel_count = 10'000'000;
+    if (cached_frames_[index]) return *cached_frames_[index];
+    const Result<PlyCloud> cloud = sequence_.read_frame(first_index_ + index);
+    VOXCAST_RETURN_IF_ERROR(cloud);
+    Result<InputFrame> frame = voxelize_cloud(*cloud, *options_.voxel_size, previous_grid);
+    if (!frame) return describe_error(index, frame.error());
+    loaded_voxel_count_ += frame->voxels.size();
+    std::error_code ignored;
+    if (options_.bitrate_mbps &&
+        (loaded_voxel_count_ <= max_cached_voxel_count ||
+         !std::filesystem::is_regular_file(sequence_.get_paths()[first_index_ + index], ignored))) {
+      cached_frames_[index] = *frame;
+    }
+    return frame;
+  }
+
+  const PlySequence& sequence_;
+  std::size_t first_index_;
+  const VxcEncodeOptions& options_;
+  const std::function<void(double)>& report_progress_;
+  std::vector<std::optional<InputFrame>> cached_frames_;  // One entry for each frame of the chain.
+  std::size_t loaded_voxel_count_ = 0;
+  std::size_t max_base_layer_size_ = default_base_layer_cap;
+  double remaining_progress_ = 1;  // Of each frame.
+};
+
+}  // namespace
+
+Result<EncodedChain> encode_chain(const PlySequence& sequence, std::size_t first_index,
+                                  const VxcEncodeOptions& options,
+                                  const std::function<void(double)>& report_progress) {
+  ChainEncoder encoder(sequence, first_index, options, report_progress);
+  return options.bitrate_mbps ? encoder.encode_at_bitrate(*options.bitrate_mbps)
+                              : encoder.encode_frames({});
+}
+
+}  // namespace voxcast
