@@ -88,7 +88,7 @@ def test_exports_sound_and_refuses_unknown_extensions(cluster, tmp_path):
 @pytest.mark.parametrize("output_name", ["frames", "show.vxc", "sound.wav"])
 def test_an_interrupted_export_leaves_nothing(cluster, tmp_path, output_name):
     # While one segment is unreadable, the export keeps retrying with its output open.
-    wait_for_second(cluster, get_cluster_second(cluster) - 1)
+    wait_for_second(cluster, get_cluster_second(cluster))
     second = list_capture_times(cluster, [])[-1] // 10**6
     wait_until(lambda: len(list(cluster.directory.glob(f"data/archive-*/*/*/*{second}.commit"))) == 3)
     contents = {path: path.read_bytes() for path in cluster.directory.glob(f"data/archive-*/*/*/*{second}.*.vxs")}
@@ -119,3 +119,24 @@ def test_every_command_reports_a_gap(cluster, tmp_path):
     assert all(verification[key] == summary[key] for key in ["gaps", "missing_frame_count"])
     assert summary["gaps"][0] in run_replay(cluster, "list")["shows"][-1]["gaps"]
     wait_until(lambda: "s missing" in cluster.run_command("status").stdout)
+
+
+def test_a_second_show_is_listed_and_exported_without_its_rehearsal(cluster, tmp_path):
+    wait_for_second(cluster, get_cluster_second(cluster))
+    cluster.run_command("stage", "rehearsal", "main")
+    wait_for_second(cluster, get_cluster_second(cluster) + 1)
+    cluster.run_command("stage", "live", "main")
+    last_second = get_cluster_second(cluster) + 1
+    wait_for_second(cluster, last_second)
+    [_, show] = run_replay(cluster, "list")["shows"]
+
+    selection = select_seconds(show["show"], last_second + 1 - show["show"])
+    everything = run_replay(cluster, "export", *selection, "--include-off-air", "-o", tmp_path / "all.vxc")
+    on_air = run_replay(cluster, "export", *selection, "-o", tmp_path / "show.vxc")
+    assert on_air["off_air_frame_count"] > 0 and on_air["reduced_frame_count"] == 0
+    assert on_air["frame_count"] + on_air["off_air_frame_count"] == everything["frame_count"]
+    run_replay(cluster, "export", *selection, "-o", tmp_path / "frames")
+    cluster.run_command("decode", tmp_path / "show.vxc", "-o", tmp_path / "decoded")
+    frames, decoded_frames = ({path.name: path.read_bytes() for path in (tmp_path / name).iterdir()}
+                              for name in ["frames", "decoded"])
+    assert len(frames) == on_air["frame_count"] and frames == decoded_frames

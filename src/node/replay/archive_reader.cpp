@@ -56,10 +56,10 @@ template <typename Value, typename... Arguments>
 Result<Value> ArchiveReader::call_with_retries(auto method, const Arguments&... arguments) {
   const TimePoint deadline = get_monotonic_time() + retry_duration;
   for (int attempt_count = 1;; ++attempt_count) {
-    if (is_canceled_) return make_error(ErrorCode::Unavailable, "interrupted by a signal");
     Completion<Result<Value>> completion;
     (archive_.*method)(arguments..., completion.make_callback());
     Result<Value> result = client_.run_task(await_completion(completion));
+    if (is_canceled_) return make_error(ErrorCode::Unavailable, "interrupted by a signal");
     if (result || result.error().code != ErrorCode::Unavailable || addresses_.empty()) {
       return result;
     }
