@@ -10,7 +10,8 @@ SharedLayer make_shared_layer(const ReceivedLayer& layer) {
                       .layer_count = layer.layer_count,
                       .full_layer_count = layer.full_layer_count,
                       .voxel_size = layer.voxel_size,
-                      .slices = std::vector<EncodedSlice>(layer.bounds.size())};
+                      .slices = std::vector<EncodedSlice>(layer.bounds.size()),
+                      .role = layer.units.front().role};
   for (const FrameUnit& unit : layer.units) {
     EncodedSlice& slice = result.slices[unit.slice_index];
     slice.get_payload(unit.form).assign(unit.payload.begin(), unit.payload.end());
