@@ -58,6 +58,17 @@ Level 1 has three quarters of the nodes and gets a 125-32-8 network; higher leve
 The aim was 1.4 ms for 300,000 points; this is 1.9. Five times the training, with 10% more weight on occupied slots, changed only the
 last row (2.58 before). Repeated prediction closes the gaps of a Kinect cloud, which then has up to 2.6 times its points.
 
+Nearest-neighbor errors hid a defect that the pictures showed. Where a flat surface lies along an axis, both halves of a node are just under
+50% likely, and whole patches vanished. Holes are counted in three projections of a fused dancer, with two levels predicted:
+
+| Rule | Holes, voxels | RMS error | Points over the original's |
+|---|---|---|---|
+| Positive logits | 1,069 | 0.613 | 1.12 |
+| Thresholds of -0.2, and -0.4 at level 1 | 51 | 0.647 | 1.27 |
+| **Chosen:** the likelier slot of each empty pair, along axes without a face neighbor | About 120 | 0.619 | 1.14 |
+
+The renderers cover the single missing voxels that remain.
+
 ## Printed fabric
 Generated clothes were much easier than real ones. With the print, version 1 needs 39.7 KB instead of 31.1 for a dancer, at 1.9 dB less
 luma. The demo show has it. Scenario files keep plain clothes, because their luma thresholds were set for those.

@@ -9,7 +9,7 @@ depth, which turns off the early depth test of mobile GPUs. Each frame was uploa
 | Option | Outcome |
 |---|---|
 | Depth pass, weighted sum, normalization | **Chosen for PNG files.** In the browser it needs a float render target for each eye, so it was not built there |
-| Opaque squares pushed back by two voxels, then soft discs blended in any order | **Chosen for the browser.** Where four discs meet, about 9% of the square's color remains, which was not visible in screenshots at 1 m |
+| Opaque squares pushed back by two voxels, then soft discs blended in any order | **Chosen for the browser.** Where four discs meet, about 5% of the square's color remains, which was not visible in screenshots at 1 m |
 | One pass with alpha to coverage | Not built: it needs multisampling, and smooths only the outline |
 
 The second pass doubles the vertices, so it is skipped while points are under two pixels, as from a headset's initial position. The outline

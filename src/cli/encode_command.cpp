@@ -15,8 +15,8 @@ Result<VxcEncodeSummary> encode_with_progress_bar(const VxcEncodeOptions& option
 Status run_encode(const VxcEncodeOptions& options) {
   const Result<VxcEncodeSummary> summary = encode_with_progress_bar(options);
   VOXCAST_RETURN_IF_ERROR(summary);
-  fmt::print(stderr, "Wrote {}: {} frames, {} voxels of size {:g}, {} bytes\n",
-             options.output_path.string(), summary->frame_count, summary->voxel_count,
+  fmt::print(stderr, "Wrote {}: {} frames, {} points, voxel size {:g}, {} bytes\n",
+             options.output_path.string(), summary->frame_count, summary->point_count,
              summary->voxel_size, summary->file_size);
   if (!options.bitrate_mbps && summary->voxel_count < summary->point_count) {
     fmt::print(stderr,

@@ -10,8 +10,8 @@ namespace voxcast {
 namespace {
 
 constexpr float infinity = std::numeric_limits<float>::infinity();
-// In edges of a point's cube. A disc as wide as the cube's diagonal covers it from every direction.
-constexpr float opaque_radius = 0.87F;
+// In edges of a point's cube. Opaque discs also cover a missing neighbor.
+constexpr float opaque_radius = 1.02F;
 constexpr float blend_radius = 1.35F;
 // Points this far behind the nearest one still belong to the same surface.
 constexpr float surface_thickness = 2;

@@ -24,13 +24,14 @@ TEST(PointRendererTest, NearerPointHidesTheOther) {
   EXPECT_EQ(render_center_pixel({}, 0), PointRenderOptions().background);
 }
 
-// A slope with one voxel in each column, in front of a blue point.
+// A slope with one voxel in each column but one, in front of a blue point.
 TEST(PointRendererTest, ThinSurfaceHasNoPinholes) {
   PointCloud points = {{0, 0, -12, blue, 3}};
   for (int x = -30; x <= 30; ++x) {
     for (int y = -30; y <= 30; ++y)
       points.push_back({1.0F * x, 1.0F * y, std::round(0.3F * x + 0.2F * y), red});
   }
+  std::erase_if(points, [](const Point& point) { return point.x == 1 && point.y == 1; });
   for (const float azimuth_degrees : {-40, 0, 17}) {
     const ColorRaster raster = render_points(
         points, {.width = 301, .height = 301, .voxel_size = 1, .azimuth_degrees = azimuth_degrees});

@@ -49,10 +49,14 @@ class Network {
     const std::vector<int>& sizes = options.layer_sizes;
     for (std::size_t index = 1; index + 1 < sizes.size(); ++index) {
       layers_.emplace_back(sizes[index], sizes[index - 1],
-                           index == 1 ? activation_fraction_bits : weight_fraction_bits, random);
+                           index == 1 ? activation_fraction_bits : dense_weight_fraction_bits,
+                           random);
       activations_.emplace_back(sizes[index], batch_size);
     }
-    layers_.emplace_back(sizes.end()[-2], sizes.back(), weight_fraction_bits, random);
+    layers_.emplace_back(
+        sizes.end()[-2], sizes.back(),
+        sizes.back() == prefix_count ? prefix_weight_fraction_bits : dense_weight_fraction_bits,
+        random);
   }
 
   // Returns the mean loss in bits.

@@ -106,7 +106,8 @@ class NodeBatch {
       }
     }
     constexpr Full128<std::int32_t> tag;
-    constexpr int shift = activation_fraction_bits + weight_fraction_bits - logit_fraction_bits;
+    constexpr int shift =
+        activation_fraction_bits + prefix_weight_fraction_bits - logit_fraction_bits;
     Store(Clamp(ShiftRight<shift>(add_lanes(sums)), Set(tag, -max_logit), Set(tag, max_logit - 1)),
           tag, logits);
   }

@@ -61,7 +61,7 @@ HWY_INLINE void evaluate_layer(const DenseLayer<input_count, unit_count>& layer,
   constexpr Rebind<Output, decltype(i32)> output_tag;
   for (std::size_t index = 0; index < vector_count; ++index) {
     if constexpr (sizeof(Output) == 2) {
-      const auto activations = Max(Zero(i32), ShiftRight<weight_fraction_bits>(sums[index]));
+      const auto activations = Max(Zero(i32), ShiftRight<dense_weight_fraction_bits>(sums[index]));
       Store(DemoteTo(output_tag, activations), output_tag, outputs + index * lane_count);
     } else {
       Store(sums[index], output_tag, outputs + index * lane_count);

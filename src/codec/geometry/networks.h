@@ -8,7 +8,8 @@ namespace voxcast::codec {
 
 // The weights of the first layer have the scale of activations.
 inline constexpr int activation_fraction_bits = 5;
-inline constexpr int weight_fraction_bits = 5;
+inline constexpr int dense_weight_fraction_bits = 6;
+inline constexpr int prefix_weight_fraction_bits = 5;
 
 // A first layer: for each value of each field of a context, the sum of the weights of its set bits.
 template <typename Inputs, int unit_count>

@@ -15,14 +15,40 @@ HWY_BEFORE_NAMESPACE();
 namespace voxcast::codec::HWY_NAMESPACE {
 namespace {
 
-// Selects the slots with positive logits or, if there are none, the first with the largest.
-HWY_INLINE std::uint8_t select_children(const std::int32_t* logits) {
+// Returns the slots whose logits exceed threshold.
+HWY_INLINE unsigned compare_logits(const std::int32_t* logits, std::int32_t threshold) {
   constexpr CappedTag<std::int32_t, slot_count> i32;
-  unsigned occupancy = 0;
+  unsigned slots = 0;
   for (std::size_t slot = 0; slot < slot_count; slot += Lanes(i32)) {
     std::uint8_t mask_bits[8];
-    StoreMaskBits(i32, Gt(Load(i32, logits + slot), Zero(i32)), mask_bits);
-    occupancy |= mask_bits[0] << slot;
+    StoreMaskBits(i32, Gt(Load(i32, logits + slot), Set(i32, threshold)), mask_bits);
+    slots |= mask_bits[0] << slot;
+  }
+  return slots;
+}
+
+// Returns a byte for each axis, which is 255 if the node has no face neighbor along that axis.
+HWY_INLINE unsigned find_normal_axes(const UpsamplerInputs::Context& context) {
+  constexpr int center = 12;
+  const unsigned neighbors = (context[center - 5] | context[center + 5]) >> 2 |
+                             (context[center - 1] | context[center + 1]) << 6 |
+                             (context[center] | context[center] >> 2) << 15;
+  return 255 * (~neighbors & 0x010101);
+}
+
+// Selects the slots with positive logits. Where a flat surface is equally likely to cross either of
+// two slots along its normal, that would leave a hole, so the likelier slot is added.
+HWY_INLINE std::uint8_t select_children(const std::int32_t* logits, unsigned normal_axes) {
+  constexpr int min_added_logit = -(1 << (activation_fraction_bits + dense_weight_fraction_bits));
+  unsigned occupancy = compare_logits(logits, 0);
+  const unsigned partners = (occupancy & 0x0f) << 4 | occupancy >> 4 | (occupancy & 0x33) << 10 |
+                            (occupancy & 0xcc) << 6 | (occupancy & 0x55) << 17 |
+                            (occupancy & 0xaa) << 15;
+  const unsigned uncertain_slots = compare_logits(logits, min_added_logit) & ~occupancy;
+  for (unsigned holes = 0x010101 * uncertain_slots & ~partners & normal_axes; holes != 0;
+       holes &= holes - 1) {
+    const int axis = std::countr_zero(holes) / 8, slot = std::countr_zero(holes) % 8;
+    if (logits[slot] >= logits[slot ^ get_slot_bit(axis)]) occupancy |= 1U << slot;
   }
   return occupancy != 0 ? occupancy : 1 << (std::max_element(logits, logits + slot_count) - logits);
 }
@@ -35,9 +61,11 @@ HWY_INLINE void predict_plane(const Network& network, const UpsamplerInputs inpu
   for (std::size_t first = 0; first < entries.size(); first += max_batch_size) {
     const auto batch = entries.subspan(first, std::min(max_batch_size, entries.size() - first));
     HWY_ALIGN std::int16_t activations[max_batch_size][coarse_unit_counts[0]];
+    unsigned normal_axes[max_batch_size];
     for (std::size_t index = 0; index < batch.size(); ++index) {
-      evaluate_layer(network.input, inputs.read_context(batch[index].column_index),
-                     activations[index]);
+      const UpsamplerInputs::Context context = inputs.read_context(batch[index].column_index);
+      normal_axes[index] = find_normal_axes(context);
+      evaluate_layer(network.input, context, activations[index]);
     }
     if constexpr (std::is_same_v<Network, CoarseUpsamplerNetwork>) {
       for (std::size_t index = 0; index < batch.size(); ++index)
@@ -46,7 +74,7 @@ HWY_INLINE void predict_plane(const Network& network, const UpsamplerInputs inpu
     for (std::size_t index = 0; index < batch.size(); ++index) {
       HWY_ALIGN std::int32_t logits[slot_count];
       evaluate_layer(network.output, activations[index], logits);
-      occupancy[batch[index].node_index] = select_children(logits);
+      occupancy[batch[index].node_index] = select_children(logits, normal_axes[index]);
     }
   }
 }

@@ -54,6 +54,25 @@ TEST(Upsampler, PredictsMostChildrenOfASphereAtEveryLevel) {
   }
 }
 
+// Its neighborhood does not tell in which half of each node the surface lies.
+TEST(Upsampler, LeavesNoHoleInAPlaneAlongAnyAxis) {
+  Upsampler upsampler;
+  for (int axis = 0; axis < 3; ++axis) {
+    Positions positions;
+    for (int index = 0; index < 25; ++index) {
+      const int coordinates[] = {index / 5, index % 5, 0, index / 5, index % 5};
+      positions.push_back(
+          make_position(coordinates[2 - axis], coordinates[3 - axis], coordinates[4 - axis]));
+    }
+    for (const auto& [level, model_index] : {std::pair{1, 0}, {1, 1}, {2, 0}, {3, 0}}) {
+      const unsigned center = predict_occupancy(upsampler, {level, positions}, model_index)[12];
+      for (int slot = 0; slot < slot_count; ++slot)
+        EXPECT_TRUE((center >> slot | center >> (slot ^ get_slot_bit(axis))) & 1)
+            << axis << " " << level;
+    }
+  }
+}
+
 TEST(Upsampler, ResultDoesNotDependOnThePartition) {
   Positions positions = make_sphere_positions(15, 500);
   positions.push_back(make_position(30'000, 30'000, 0));

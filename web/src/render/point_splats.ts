@@ -77,11 +77,11 @@ class SplatPass extends THREE.Points<THREE.BufferGeometry, THREE.ShaderMaterial>
 export class PointSplats extends THREE.Group {
   private readonly opaque = new SplatPass({
     fragmentShader: opaqueFragmentShader,
-    defines: { DIAMETER: 1.55, DEPTH_OFFSET: 2 },
+    defines: { DIAMETER: 2.05, DEPTH_OFFSET: 2 }, // Covers a missing point.
   });
   private readonly blend = new SplatPass({
     fragmentShader: blendFragmentShader,
-    defines: { DIAMETER: 2.7, DEPTH_OFFSET: 0 },
+    defines: { DIAMETER: 3, DEPTH_OFFSET: 0 },
     transparent: true,
     depthWrite: false,
   });
