@@ -54,9 +54,14 @@ constexpr Duration max_idle_socket_delay = 10ms;
 constexpr Duration probe_duration = 500ms;
 constexpr Duration max_probe_overload_duration = 30ms;
 constexpr Duration failed_probe_backoff = 2s;
-// The backoff ends early if the base layer shrinks to this share of its points, as after a scene
-// cut.
-constexpr double smaller_scene_fraction = 0.7;
+// Viewers see each failed probe as a change of detail, so a repeated one multiplies the backoff.
+constexpr int backoff_factor = 4;
+constexpr Duration max_backoff = 32s;
+// A CPU quota's burst allowance can hide an overload for this long.
+constexpr Duration max_probe_failure_delay = 5s;
+// The backoff ends early if the base layer's points or the delay shrink to this fraction, as after
+// a scene cut or the end of a CPU limit.
+constexpr double smaller_load_fraction = 0.7;
 
 }  // namespace
 
@@ -115,6 +120,8 @@ void EffortController::record_delay(TimePoint now, Duration delay) {
   const Duration elapsed = now - std::exchange(last_record_time_, now);
   const bool was_delayed = std::exchange(last_delay_, delay) > get_max_delay();
   if (delay > get_max_delay()) last_delay_time_ = now;
+  mean_delay_ +=
+      (delay - mean_delay_) * std::min(elapsed, probe_interval).count() / probe_interval.count();
   if (delay <= get_max_delay()) {
     overload_duration_ -= std::clamp(elapsed, 0us, overload_duration_);
   } else if (was_delayed) {
@@ -153,7 +160,18 @@ void EffortController::lower_effort(TimePoint now, Duration delay) {
   const bool is_probing = now < probe_end_time_;
   level_ = choose_lower_level(delay, is_probing);
   samples_per_base_point_ = min_samples_per_base_point;
-  if (is_probing) backoff_ = {level_, base_point_count_, now + failed_probe_backoff};
+  const bool follows_raise =
+      now < std::exchange(raise_time_, TimePoint::min()) + max_probe_failure_delay;
+  if (is_probing || (follows_raise && level_ <= unfused_level)) {
+    // A long stay at the base layer would be worse than the probes.
+    const bool is_repeated =
+        level_ <= unfused_level && now < backoff_.end_time + max_probe_failure_delay;
+    const Duration duration = is_repeated
+                                  ? std::min(backoff_factor * backoff_.duration, max_backoff)
+                                  : failed_probe_backoff;
+    backoff_ = {level_, base_point_count_, now + duration, duration,
+                is_repeated ? mean_delay_before_raise_ : 0us};
+  }
   // A level that fails during a backoff is not retried either. Beyond unfused_level, a further step
   // only drains the probe's backlog.
   if (level_ <= unfused_level) backoff_.level = level_;
@@ -172,15 +190,18 @@ void EffortController::raise_effort(TimePoint now) {
     samples_per_base_point_ *= sample_count_growth;
   } else {
     --level_;
+    if (now >= std::exchange(raise_time_, now) + max_probe_failure_delay)
+      mean_delay_before_raise_ = mean_delay_;
     samples_per_base_point_ = min_samples_per_base_point;
     next_probe_time_ = now + probe_interval;
   }
 }
 
 int EffortController::get_min_level(TimePoint now) const {
-  const bool is_scene_smaller =
-      base_point_count_ < smaller_scene_fraction * backoff_.base_point_count;
-  return now < backoff_.end_time && !is_scene_smaller ? backoff_.level : 0;
+  const bool is_load_smaller =
+      base_point_count_ < smaller_load_fraction * backoff_.base_point_count ||
+      mean_delay_ < smaller_load_fraction * backoff_.steady_delay;
+  return now < backoff_.end_time && !is_load_smaller ? backoff_.level : 0;
 }
 
 bool EffortController::has_fewest_samples() const {

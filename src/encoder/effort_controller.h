@@ -33,6 +33,8 @@ class EffortController {
     int level = 0;
     std::uint32_t base_point_count = 0;  // When the probe failed.
     TimePoint end_time = TimePoint::min();
+    Duration duration{};
+    Duration steady_delay{};  // Before the probe.
   };
 
   int get_min_level(TimePoint now) const;
@@ -61,7 +63,9 @@ class EffortController {
   TimePoint last_record_time_;
   TimePoint last_delay_time_ = TimePoint::min();  // Of a delay above get_max_delay().
 
-  TimePoint change_time_;  // When the effort last rose or fell.
+  TimePoint change_time_;                    // When the effort last rose or fell.
+  TimePoint raise_time_ = TimePoint::min();  // When level_ last fell.
+  Duration mean_delay_{}, mean_delay_before_raise_{};
   TimePoint next_probe_time_ = TimePoint::min();
   TimePoint probe_end_time_ = TimePoint::min();
   Backoff backoff_;

@@ -187,6 +187,20 @@ TEST_F(EffortControllerTest, SmallerSceneEndsTheBackoff) {
   EXPECT_TRUE(has_full_effort());
 }
 
+TEST_F(EffortControllerTest, PersistentOverloadHoldsItsLayersUntilTheDelayFalls) {
+  int change_count = 0, layer_limit = max_layer_count;
+  const auto get_delay = [&](FrameParameters parameters) {
+    change_count += std::exchange(layer_limit, parameters.layer_limit) != parameters.layer_limit;
+    return layer_limit == max_layer_count ? 70ms : 40ms;
+  };
+  run_frames(15s, get_delay);
+  change_count = 0;
+  run_frames(60s, get_delay);
+  EXPECT_LE(change_count, 4);
+  run_frames(1s, 15ms);
+  EXPECT_TRUE(has_full_effort());
+}
+
 TEST_F(EffortControllerTest, SocketDelayWithTheFewestSamplesPostponesAProbe) {
   while (get_max_sample_count() == unlimited_sample_count) run_frames(frame_interval, 300ms);
   const std::uint32_t fewest_sample_count = get_max_sample_count();
