@@ -330,6 +330,9 @@ void ViewerClient::send_viewer_report(TimePoint now) {
   ViewerReport report = playout_.get_report();
   report.bandwidth_limit_kbps = bandwidth_limit_kbps_;
   report.head_pose = head_pose_;
+  int stream_count = 0;
+  visit_receivers([&](const MediaReceiver&) { ++stream_count; });
+  report.other_stream_count = static_cast<std::uint8_t>(std::max(stream_count - 1, 0));
   visit_receivers([&](MediaReceiver& receiver) { receiver.set_viewer_report(now, report); });
 }
 

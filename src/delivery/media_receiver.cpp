@@ -7,6 +7,9 @@ namespace {
 
 // A backlog of frames arrives at once, and one message for each would fill a slow uplink.
 constexpr Duration min_frame_feedback_interval = 8ms;
+// A sender stops for a viewer that it does not hear, so a viewer also reports while nothing
+// arrives.
+constexpr Duration max_viewer_feedback_interval = 250ms;
 
 }  // namespace
 
@@ -50,6 +53,8 @@ void MediaReceiver::handle_timeout(TimePoint now) {
 void MediaReceiver::send_feedback(TimePoint now) {
   last_feedback_time_ = now;
   feedback_time_ = arrival_log_.fill_feedback(now, feedback_);
+  if (feedback_.viewer_report)
+    feedback_time_ = std::min(feedback_time_, now + max_viewer_feedback_interval);
   serialize_media_feedback(feedback_, feedback_message_);
   transport_->send_bytes(connection_, feedback_message_);
 }

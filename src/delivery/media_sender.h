@@ -37,14 +37,17 @@ struct MediaSenderStatus {
   std::uint64_t reported_packet_count = 0;  // As received or as lost.
   std::uint64_t lost_packet_count = 0;
   std::uint64_t sent_frame_count = 0;
-  int layer_count = 0;  // Of the last frame.
+  std::uint64_t skipped_frame_count = 0;  // For lack of budget.
+  std::uint64_t cut_frame_count = 0;      // Sent below the level, because of a backlog.
+  int layer_count = 0;                    // Of the last frame.
   // The wire rate that the sender would use without set_rate_limit(); for a max-min fair share.
   double demand_mbps = 0;
   double base_layer_mbps = 0;  // The part of demand_mbps for the base layer and audio.
+  double budget_mbps = 0;      // What rate control allows, whatever the content needs.
+  double congestion = 0;       // See ByteBudget.
   double capacity_mbps = 0;    // Estimate for the link.
   Duration round_trip_time{};
-  Duration queue_delay{};   // The standing queue toward the receiver.
-  Duration deadline_age{};  // From the viewer's report.
+  Duration queue_delay{};  // The standing queue toward the receiver.
 };
 
 // The sending end of one subscription: chooses, paces and repairs what a FrameStore holds. It
@@ -72,16 +75,11 @@ class MediaSender {
   // ClusterTime::max() suspends all media, repairs included.
   virtual void set_earliest_capture_time(ClusterTime capture_time) = 0;
   virtual void set_layer_limit(int layer_limit) = 0;
-  // Viewer mode: caps the mean wire rate, at first infinite. The base layer and audio are exempt.
+  // Viewer mode: caps the mean wire rate of all media and repairs, at first infinite. Below
+  // base_layer_mbps, up to two frames in three are skipped, evenly; audio continues.
   virtual void set_rate_limit(double /*rate_limit_mbps*/) {}
-  // Viewer mode: omits a stored frame that has not been sent yet.
-  virtual void skip_frame(std::uint64_t /*frame_index*/) {}
-  // Viewer mode: while the relay's egress drops packets, every base layer precedes all detail.
-  virtual void set_egress_congested(bool /*is_congested*/) {}
 
   virtual MediaSenderStatus get_status() const = 0;
-  // Equals get_status().sent_size, and is cheap enough to call for every frame.
-  virtual std::uint64_t get_sent_size() const = 0;
 };
 
 // transport and store must outlive the sender.

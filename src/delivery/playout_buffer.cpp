@@ -1,6 +1,7 @@
 #include "delivery/playout_buffer.h"
 
 #include <algorithm>
+#include <bit>
 
 #include "core/display_timing.h"
 
@@ -28,8 +29,26 @@ constexpr Duration decode_lead_time = 20ms;
 constexpr double upsampling_decode_load = 0.75;
 // After a longer interruption, the link may have changed.
 constexpr Duration max_resume_age = 1500ms;
+// A frame with this many layers fewer than its neighbors is not displayed, as long as 27 frames a
+// second remain.
+constexpr int min_flash_layer_count = 2;
+constexpr int max_omitted_frame_count = 2;    // Among the last 32.
+constexpr Duration replacement_margin = 3ms;  // For a timer that fires late.
 // Covers the error of the capturing rig's own clock estimate.
 constexpr Duration future_tolerance = 50ms;
+
+double count_points_with(PointCounter counter, const FrameUnit& unit) {
+  counter.add_unit(unit);
+  return counter.count_points(1, counter.get_coarse_fraction() > 0 ? 1 : 0);
+}
+
+// Geometry adds little to the picture without the color track above it.
+int count_colored_layers(const FrameUnits& frame) {
+  const auto unit = std::find_if(
+      frame.units.rbegin(), frame.units.rend(),
+      [](const FrameUnit& candidate) { return candidate.role.kind != LayerKind::Geometry; });
+  return unit == frame.units.rend() ? 0 : unit->layer_index + 1;
+}
 
 }  // namespace
 
@@ -60,6 +79,7 @@ void PlayoutBuffer::add_layer(TimePoint now, const ReceivedLayer& layer) {
   if (pending->layer_mask == 0) pending->frame.reference_time = layer.reference_time;
   for (const FrameUnit& unit : layer.units) {
     pending->decode_cost += get_decode_cost(unit);
+    pending->has_delta_form |= unit.form == Form::Delta;
     if (unit.form == Form::Delta) pending->frame.reference_time = layer.reference_time;
   }
   if (layer.storage && (pending->storage.empty() || pending->storage.back() != layer.storage)) {
@@ -103,7 +123,7 @@ void PlayoutBuffer::finish_decode(TimePoint now, bool has_succeeded, Duration de
     decode_probe_.add_frame(
         to_seconds(decode_duration) / to_seconds(frame_interval_.get_interval()),
         job_.frame.units.back().slice_count > 1);
-    last_display_time_ = std::max(now, job_.playout_time);
+    if (!is_job_hidden_) last_display_time_ = std::max(now, job_.playout_time);
   } else {
     reduced_frame_ = {job_.frame.frame_id.capture_time, 0};
   }
@@ -121,11 +141,12 @@ std::optional<Duration> PlayoutBuffer::get_playout_delay() const {
 ViewerReport PlayoutBuffer::get_report() const {
   const Duration max_display_age = std::min(
       playout_delay_.get_delay().value_or(max_frame_age) + max_playout_lateness, get_expiry_age());
-  const Duration deadline_age = max_display_age - decode_time_.predict_duration(job_cost_);
+  const Duration deadline_age = max_display_age - decode_time_.predict_duration(job_unit_cost_);
   return {.deadline_age = std::clamp(deadline_age, Duration{}, max_frame_age),
           .decode_rate = static_cast<std::uint32_t>(decode_probe_.get_rate_factor() *
                                                     decode_time_.get_decode_rate()),
-          .reduced_frame = reduced_frame_};
+          .reduced_frame = reduced_frame_,
+          .max_point_count = max_point_count_};
 }
 
 std::optional<ResumePoint> PlayoutBuffer::get_resume_point(TimePoint arrival_time) const {
@@ -166,6 +187,7 @@ TimePoint PlayoutBuffer::get_playout_time(const PendingFrame& pending) const {
   const TimePoint time = get_nominal_playout_time(pending);
   const Duration capture_gap = capture_time - last_capture_time_.value_or(capture_time);
   Duration max_advance = std::max(last_advance_ - max_playout_advance, Duration{});
+  if (is_job_hidden_) return last_display_time_ + max_display_interval;
   if (capture_gap >= 2 * frame_interval_.get_interval()) {
     const Duration lead_time =
         capture_gap > min_interruption_gap ? time - pending.last_arrival_time : Duration{};
@@ -176,8 +198,9 @@ TimePoint PlayoutBuffer::get_playout_time(const PendingFrame& pending) const {
 
 TimePoint PlayoutBuffer::get_latest_display_time(const PendingFrame& pending) const {
   const TimePoint playout_time = get_playout_time(pending);
-  return std::clamp(last_display_time_ + max_display_interval, playout_time,
-                    std::min(playout_time + max_playout_lateness, get_expiry_time(pending)));
+  return std::max(playout_time,
+                  std::min({last_display_time_ + max_display_interval,
+                            playout_time + max_playout_lateness, get_expiry_time(pending)}));
 }
 
 // While no frames arrive, the buffered ones are displayed late, which shortens the freeze that may
@@ -229,7 +252,57 @@ void PlayoutBuffer::update_next_decode_time() {
   const TimePoint finish_time = pending->is_complete() && !lacks_predecessor
                                     ? get_playout_time(*pending) - decode_lead_time
                                     : get_latest_display_time(*pending);
-  next_decode_time_ = finish_time - decode_time_.predict_duration(pending->decode_cost);
+  next_decode_time_ = finish_time - predict_decode_duration(*pending);
+  if (const auto* replacement = find_replacement(*pending, count_colored_layers(pending->frame))) {
+    next_decode_time_ = std::min(
+        next_decode_time_, get_replacement_deadline(*pending, *replacement) - replacement_margin);
+  }
+}
+
+Duration PlayoutBuffer::get_upsampling_time_limit() const {
+  return from_seconds(upsampling_decode_load * to_seconds(frame_interval_.get_interval()));
+}
+
+Duration PlayoutBuffer::predict_decode_duration(const PendingFrame& pending) const {
+  const Duration upsampled_duration = decode_time_.predict_duration(get_decode_cost(pending.frame));
+  return std::max(decode_time_.predict_duration(pending.decode_cost),
+                  std::min(upsampled_duration, get_upsampling_time_limit()));
+}
+
+// Returns a later frame to display instead of pending, if layer_count layers of it would be a flash
+// of coarse detail between two whole frames.
+const PlayoutBuffer::PendingFrame* PlayoutBuffer::find_replacement(const PendingFrame& pending,
+                                                                   int layer_count) const {
+  const int min_layer_count = layer_count + min_flash_layer_count;
+  if (last_layer_count_ < min_layer_count) return nullptr;
+  for (const PendingFrame& later : std::span(&pending + 1, &pending_frames_.back() + 1)) {
+    if (std::popcount(get_omitted_frame_mask(later)) > max_omitted_frame_count) break;
+    const int reference_layer_count = &later == &pending + 1 ? layer_count : 0;
+    const bool lacks_reference = std::ranges::any_of(later.frame.units, [&](const FrameUnit& unit) {
+      return unit.form == Form::Delta && unit.layer_index >= reference_layer_count;
+    });
+    if (later.is_complete() && !lacks_reference && later.sent_layer_count >= min_layer_count)
+      return &later;
+  }
+  return nullptr;
+}
+
+// Returns the latest start for the job of pending if replacement is to be displayed in time.
+TimePoint PlayoutBuffer::get_replacement_deadline(const PendingFrame& pending,
+                                                  const PendingFrame& replacement) const {
+  return last_display_time_ + max_display_interval - predict_decode_duration(replacement) -
+         decode_time_.predict_duration(replacement.has_delta_form
+                                           ? pending.decode_cost
+                                           : get_decode_cost(pending.frame.units.front()));
+}
+
+// Returns omitted_frame_mask_ as it would be if pending were the next job.
+std::uint32_t PlayoutBuffer::get_omitted_frame_mask(const PendingFrame& pending) const {
+  const ClusterTime capture_time = pending.frame.frame_id.capture_time;
+  const Duration interval = frame_interval_.get_interval();
+  const auto distance = std::clamp<std::int64_t>(
+      (capture_time - last_capture_time_.value_or(capture_time) + interval / 2) / interval, 1, 31);
+  return ((omitted_frame_mask_ + 1) << distance) - 2;
 }
 
 // A decoder that is behind gets half a frame interval, so that it catches up (F3). One slow decode
@@ -243,9 +316,23 @@ double PlayoutBuffer::compute_max_decode_cost(TimePoint now, const PendingFrame&
                   decode_time_.get_safe_cost(std::min(max_display_interval, lifetime)));
 }
 
+void PlayoutBuffer::record_arrival(TimePoint now, const PendingFrame& pending) {
+  // The missing layers of an incomplete frame would have arrived at some time after now.
+  const TimePoint arrival_time = pending.is_complete() ? pending.last_arrival_time : now;
+  const Duration transfer_time = arrival_time - std::min(pending.first_detail_time, arrival_time);
+  playout_delay_.add_frame(
+      arrival_time - to_local_time(pending.frame.frame_id.capture_time) +
+          std::max(decode_time_.predict_duration(job_cost_), min_decode_allowance),
+      transfer_time, round_trip_time_, std::min(get_expiry_age(), max_playout_delay));
+  // Only a repair that came too late calls for a lasting margin. A frame that is still arriving is
+  // just large, as at a scene cut, and one without any detail was cut off upstream.
+  const bool awaits_repair =
+      pending.count_prefix_layers() > 1 && now - pending.last_arrival_time > round_trip_time_;
+  if (!pending.is_complete() && awaits_repair) playout_delay_.add_missed_deadline();
+}
+
 void PlayoutBuffer::prepare_job(TimePoint now, PendingFrame& pending) {
   const ClusterTime capture_time = pending.frame.frame_id.capture_time;
-  const TimePoint local_capture_time = to_local_time(capture_time);
   job_.playout_time = get_smoothed_playout_time(now, pending);
 
   const int intact_layer_count = select_units(pending, compute_max_decode_cost(now, pending));
@@ -255,18 +342,19 @@ void PlayoutBuffer::prepare_job(TimePoint now, PendingFrame& pending) {
     reduced_frame_.reset();
   }
 
-  // The missing layers of an incomplete frame would have arrived at some time after now.
-  const TimePoint arrival_time = pending.is_complete() ? pending.last_arrival_time : now;
-  const Duration transfer_time = arrival_time - std::min(pending.first_detail_time, arrival_time);
-  playout_delay_.add_frame(
-      arrival_time - local_capture_time +
-          std::max(decode_time_.predict_duration(job_cost_), min_decode_allowance),
-      transfer_time, round_trip_time_, std::min(get_expiry_age(), max_playout_delay));
-  // Only a repair that came too late calls for a lasting margin. A frame that is still arriving is
-  // just large, as at a scene cut, and one without any detail was cut off upstream.
-  const bool awaits_repair =
-      pending.count_prefix_layers() > 1 && now - pending.last_arrival_time > round_trip_time_;
-  if (!pending.is_complete() && awaits_repair) playout_delay_.add_missed_deadline();
+  record_arrival(now, pending);
+
+  const int layer_count = count_colored_layers(job_.frame);
+  const PendingFrame* replacement = find_replacement(pending, layer_count);
+  is_job_hidden_ = replacement && now <= get_replacement_deadline(pending, *replacement);
+  omitted_frame_mask_ = get_omitted_frame_mask(pending) | is_job_hidden_;
+  if (is_job_hidden_) {
+    // The display gate shows only the newest frame that is due.
+    job_.playout_time = last_display_time_ + max_display_interval;
+    select_units(pending, replacement->has_delta_form ? pending.decode_cost + 1 : 0);
+  } else {
+    last_layer_count_ = layer_count;
+  }
   frame_interval_.add_frame(capture_time);
   last_advance_ = get_nominal_playout_time(pending) - job_.playout_time;
   layer_counts_.add_sample(intact_layer_count);
@@ -284,23 +372,31 @@ int PlayoutBuffer::select_units(const PendingFrame& pending, double max_cost) {
   job_units_ = {.frame_id = pending.frame.frame_id};
   job_cost_ = 0;
   int intact_layer_count = pending.count_prefix_layers();
+  const std::uint32_t point_budget =
+      max_point_count_ > 0 ? std::min<std::uint32_t>(max_point_count_, max_frame_point_count)
+                           : max_frame_point_count;
+  PointCounter points;
   for (const FrameUnit& unit : pending.frame.units) {
     if ((job_units_.slices[unit.layer_index] >> unit.slice_index & 1) != 0)
       continue;  // Other form.
     const double cost = get_decode_cost(unit);
-    if ((unit.layer_index > 0 && job_cost_ + cost > max_cost) ||
+    const bool exceeds_limit =
+        job_cost_ + cost > max_cost ||
+        (max_point_count_ > 0 && count_points_with(points, unit) > point_budget);
+    if ((unit.layer_index > 0 && exceeds_limit) ||
         !is_unit_decodable(unit, pending.frame.reference_time, job_units_, reference_)) {
       intact_layer_count = std::min<int>(intact_layer_count, unit.layer_index);
       continue;
     }
     job_.frame.units.push_back(unit);
     job_units_.add_unit(unit);
+    points.add_unit(unit);
     job_cost_ += cost;
   }
-  const Duration time_limit =
-      from_seconds(upsampling_decode_load * to_seconds(frame_interval_.get_interval()));
-  job_.frame.point_budget = max_frame_point_count;
-  limit_upsampling(std::min(max_cost, decode_time_.get_max_cost(time_limit)), job_.frame);
+  job_unit_cost_ = job_cost_;
+  job_.frame.point_budget = point_budget;
+  limit_upsampling(std::min(max_cost, decode_time_.get_max_cost(get_upsampling_time_limit())),
+                   job_.frame);
   job_cost_ = get_decode_cost(job_.frame);
   return intact_layer_count;
 }

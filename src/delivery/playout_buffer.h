@@ -39,6 +39,8 @@ class PlayoutBuffer {
   // no_timeout while a job is outstanding.
   TimePoint get_next_decode_time() const;
 
+  // Limits the points of each decoded frame, unless its base layer has more. 0: no limit.
+  void set_max_point_count(std::uint32_t point_count) { max_point_count_ = point_count; }
   // Holds the picture back for audio that cannot be heard sooner after its capture.
   void set_min_playout_delay(Duration min_delay) { playout_delay_.set_min_delay(min_delay); }
   // Returns the time from capture to playout, which audio follows; nothing before the first frame.
@@ -54,6 +56,7 @@ class PlayoutBuffer {
     std::uint32_t layer_mask = 0;  // Bit L: layer L has arrived.
     int sent_layer_count = 0;      // 0 until the last layer arrives.
     double decode_cost = 0;
+    bool has_delta_form = false;
     TimePoint first_detail_time = no_timeout;
     TimePoint last_arrival_time;
 
@@ -81,25 +84,38 @@ class PlayoutBuffer {
   PendingFrame* find_or_add_frame(const FrameId& frame_id);
   void update_next_decode_time();
   double compute_max_decode_cost(TimePoint now, const PendingFrame& pending) const;
+  const PendingFrame* find_replacement(const PendingFrame& pending, int layer_count) const;
+  TimePoint get_replacement_deadline(const PendingFrame& pending,
+                                     const PendingFrame& replacement) const;
+  Duration get_upsampling_time_limit() const;
+  Duration predict_decode_duration(const PendingFrame& pending) const;
+  std::uint32_t get_omitted_frame_mask(const PendingFrame& pending) const;
+  void record_arrival(TimePoint now, const PendingFrame& pending);
   void prepare_job(TimePoint now, PendingFrame& pending);
   int select_units(const PendingFrame& pending, double max_cost);
 
   Duration clock_offset_{};
   Duration clock_error_{};
   Duration round_trip_time_{};
+  std::uint32_t max_point_count_ = 0;
   std::vector<PendingFrame> pending_frames_;  // In increasing capture time.
   TimePoint base_arrival_time_;               // Of the last base layer.
   TimePoint next_decode_time_ = no_timeout;
 
   bool is_decoding_ = false;
   DecodeJob job_;
+  bool is_job_hidden_ = false;  // The next job has the same playout time.
   std::vector<std::shared_ptr<const std::uint8_t[]>> job_storage_;
   DecodedUnits job_units_;
   double job_cost_ = 0;
+  double job_unit_cost_ = 0;  // Without upsampling, which is optional.
 
   DecodedUnits reference_;                        // What the decoder holds.
   std::optional<ClusterTime> last_capture_time_;  // Of the last job.
   TimePoint last_display_time_;
+  int last_layer_count_ = 0;  // Of the last job that is displayed.
+  std::uint32_t omitted_frame_mask_ =
+      0;                               // Bit N: the Nth frame before the last job is not displayed.
   Duration last_advance_{};            // Of the last job, ahead of its nominal playout time.
   SampleWindow<int, 9> layer_counts_;  // Of the last jobs.
   std::optional<ReducedFrame> reduced_frame_;

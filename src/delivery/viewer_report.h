@@ -31,13 +31,15 @@ struct ReducedFrame {
 };
 
 // What a viewer tells its relay besides packet arrivals. PlayoutBuffer::get_report() fills all but
-// the last two fields.
+// the last three fields.
 struct ViewerReport {
   Duration deadline_age{};        // A layer that arrives later after its capture is not decoded.
   std::uint32_t decode_rate = 0;  // Decode cost (get_decode_cost) per millisecond; 0 if unknown.
   std::optional<ReducedFrame> reduced_frame;  // The most recent one.
+  std::uint32_t max_point_count = 0;          // Of a displayed frame; 0: no limit.
   std::uint32_t bandwidth_limit_kbps = 0;     // 0: none. The base layer and audio always flow.
   std::optional<HeadPose> head_pose;          // Absent: equal detail in every direction.
+  std::uint8_t other_stream_count = 0;        // Further relays that send media, as in a failover.
   bool operator==(const ViewerReport&) const = default;
 };
 

@@ -1,5 +1,7 @@
 #include "delivery/playout_buffer.h"
 
+#include <map>
+
 #include <gtest/gtest.h>
 
 #include "delivery/test_media.h"
@@ -90,6 +92,57 @@ TEST_F(PlayoutBufferTest, NeverCombinesLayersOfTwoStreams) {
   add_layers(60, {0});
   add_layers(60, {1}, 2);
   EXPECT_EQ(decode_next_frame(), 1u);
+}
+
+class PlayoutBufferFlashTest : public PlayoutBufferTest {
+ protected:
+  // Each digit is the number of layers that arrive of one frame, of four in key form. Returns the
+  // same digits for the frames that a later one does not supersede.
+  std::string play_frames(std::string_view layer_counts) {
+    std::map<TimePoint, char> displayed_counts;
+    TimePoint now;
+    for (int index = 0; index <= std::ssize(layer_counts); ++index) {
+      const bool is_end = index == std::ssize(layer_counts);
+      const TimePoint arrival_time((60 + index) * test_frame_interval + (is_end ? 1s : 10ms));
+      while (playout.get_next_decode_time() < arrival_time) {
+        now = std::max(now, playout.get_next_decode_time());
+        const DecodeJob* job = playout.start_decode(now);
+        displayed_counts[job->playout_time] = static_cast<char>('0' + job->frame.units.size());
+        playout.finish_decode(now += 1ms, true, 1ms);
+      }
+      now = arrival_time;
+      for (std::uint8_t layer = 0; !is_end && layer < layer_counts[index] - '0'; ++layer) {
+        const FrameUnit unit{.layer_index = layer, .point_count = 1000};
+        playout.add_layer(now, {.frame_id = {1, get_test_capture_time(60 + index)},
+                                .layer_index = layer,
+                                .is_last = layer == 3,
+                                .units = {&unit, 1}});
+      }
+    }
+    std::string counts;
+    TimePoint previous_time = displayed_counts.begin()->first;
+    for (const auto& [time, count] : displayed_counts) {
+      EXPECT_LT(time - std::exchange(previous_time, time), 83ms);
+      counts += count;
+    }
+    return counts;
+  }
+};
+
+TEST_F(PlayoutBufferFlashTest, HidesALoneCoarseFrame) {
+  EXPECT_EQ(play_frames("4414344"), "444344");
+}
+
+TEST_F(PlayoutBufferFlashTest, HidesTwoCoarseFramesInARow) {
+  EXPECT_EQ(play_frames("441244"), "4444");
+}
+
+TEST_F(PlayoutBufferFlashTest, DisplaysALongerRunOfCoarseFrames) {
+  EXPECT_EQ(play_frames("4411144"), "4411144");
+}
+
+TEST_F(PlayoutBufferFlashTest, HidesAtMostTwoFramesASecond) {
+  EXPECT_EQ(play_frames("44144144144"), "444444144");
 }
 
 TEST_F(PlayoutBufferTest, IgnoresDecodedExpiredAndFutureFrames) {

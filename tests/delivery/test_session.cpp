@@ -58,6 +58,7 @@ PlaybackSummary TestSession::run_for(Duration duration) {
   const std::size_t first_index = played_frames.size();
   const std::size_t initial_sent_size = downlink.sent_size;
   const TimePoint end_time = now + duration;
+  playout_.set_max_point_count(max_point_count);
   playout_.set_timing(test_start_time.time_since_epoch() - receiver_clock_offset, 5ms,
                       downlink.delay + uplink.delay);
   while ((now = std::clamp(get_next_event_time(), now, end_time)) < end_time) {

@@ -66,6 +66,7 @@ class TestSession {
   bool has_audio = true;
   double decode_nanoseconds_per_point = 40;  // In delta form; a full frame takes 10 ms.
   std::uint32_t bandwidth_limit_kbps = 0;
+  std::uint32_t max_point_count = 0;
   std::optional<HeadPose> head_pose;
 
   FrameStore store;

@@ -11,6 +11,9 @@ constexpr Duration reordering_tolerance = 12ms;
 constexpr Duration reordering_memory = 5s;
 // A gap is repeated for this long, which outlasts a burst of lost feedback.
 constexpr Duration gap_repeat_duration = 250ms;
+// A new gap is repeated sooner, since a frame has time for only one or two repairs.
+constexpr Duration new_gap_duration = 20ms;
+constexpr Duration new_gap_repeat_interval = 10ms;
 // Feedback is deferred only for a steady stream. This many messages are prompt at the start, after
 // a large block, and after frames have failed to trigger deferred feedback.
 constexpr int prompt_feedback_count = 12;
@@ -83,7 +86,9 @@ TimePoint ArrivalLog::fill_feedback(TimePoint now, MediaFeedback& feedback) {
     if (gap.report_time > now) return gap.report_time;
     feedback.gaps.push_back(gap.range);
   }
-  return gaps_.empty() ? no_timeout : now + max_feedback_delay;
+  if (gaps_.empty()) return no_timeout;
+  return now + (now - gaps_.back().report_time < new_gap_duration ? new_gap_repeat_interval
+                                                                  : max_feedback_delay);
 }
 
 bool ArrivalLog::is_feedback_deferred() const {

@@ -26,7 +26,7 @@ constexpr double repair_wait_factor = 3;
 constexpr double free_transfer_ms = 12;
 // Each run of incomplete frames adds a margin, which decays in about a minute.
 constexpr double extra_margin_step_ms = 15;
-constexpr double max_extra_margin_ms = 60;
+constexpr double max_extra_margin_ms = 120;
 constexpr double extra_margin_decay_ms = 0.01;
 constexpr int miss_separation_frame_count = 15;
 // Jitter is heavy-tailed: its peaks are about this multiple of its 75th percentile.

@@ -46,12 +46,11 @@ TimePoint BackboneSender::queue_frames(TimePoint now) {
   return open_block_ ? close_time_ : no_timeout;
 }
 
-Pacing BackboneSender::get_pacing() const { return {backbone_pacing_rate, max_burst_packet_count}; }
+Pacing BackboneSender::get_pacing() const { return {backbone_pacing_rate}; }
 
 bool BackboneSender::is_layer_within_backlog_limit(TimePoint now, const EncodedLayer& layer) const {
-  const Duration backlog =
-      transmitter_.predict_delay(now, transmitter_.get_link().get_recent_capacity()) +
-      transmitter_.get_feedback_lateness(now);
+  const Duration backlog = transmitter_.predict_delay(now, transmitter_.get_link().capacity) +
+                           transmitter_.get_feedback_lateness(now);
   const double layer_fraction =
       to_seconds(base_only_backlog - backlog) / to_seconds(base_only_backlog - full_detail_backlog);
   return layer.layer_index == 0 || layer.layer_index < layer_fraction * layer.layer_count;

@@ -48,6 +48,7 @@ TimePoint BlockTransmitter::send_due_packets(TimePoint now, const Pacing& pacing
 
 TimePoint BlockTransmitter::send_queued_bursts(TimePoint now, const Pacing& pacing,
                                                Priority last_priority) {
+  forms_trains_ = pacing.forms_trains;
   for (int priority = Urgent; priority <= last_priority; ++priority) {
     RingBuffer<FragmentRange>& queue = queues_[priority];
     while (!queue.empty()) {
@@ -58,16 +59,18 @@ TimePoint BlockTransmitter::send_queued_bursts(TimePoint now, const Pacing& paci
         continue;
       }
       TimePoint& send_time = priority == Urgent ? urgent_pacing_time_ : pacing_time_;
-      if (send_time > now + pacing_slack) return send_time;
+      // Several short urgent blocks may share one burst.
+      const double lead_size =
+          priority == Urgent ? (pacing.burst_packet_count - 1) * full_packet_size : 0;
+      const Duration lead_time = from_seconds(lead_size / pacing.rate);
+      if (send_time > now + lead_time + pacing_slack) return send_time - lead_time;
 
-      const std::uint32_t urgent_count = pacing.urgent_packet_interval > 0us ? 1 : pending.count;
-      const std::uint32_t count =
-          priority == Urgent ? urgent_count : std::min(pending.count, pacing.burst_packet_count);
-      const std::uint32_t size = send_burst(now, {pending.block_index, pending.first_index, count},
-                                            pacing.pads_blocks && queue.size() > 1);
-      send_time =
-          std::max(send_time, now) +
-          (priority == Urgent ? pacing.urgent_packet_interval : from_seconds(size / pacing.rate));
+      const std::uint32_t count = std::min(pending.count, pacing.burst_packet_count);
+      Pacing burst_pacing = pacing;
+      burst_pacing.pads_blocks &= queue.size() > 1;
+      const std::uint32_t size =
+          send_burst(now, {pending.block_index, pending.first_index, count}, burst_pacing);
+      send_time = std::max(send_time, now) + from_seconds(size / pacing.rate);
       pending.first_index += count;
       pending.count -= count;
       if (pending.count == 0) queue.pop_front();
@@ -84,6 +87,7 @@ bool BlockTransmitter::handle_feedback(TimePoint now, const MediaFeedback& feedb
     return false;
   process_arrivals(now, feedback);
   for (const SequenceGap& gap : feedback.gaps) process_gap(now, gap);
+  link_.update_loss(counters_.reported_packet_count, counters_.lost_packet_count);
   return true;
 }
 
@@ -117,12 +121,14 @@ void BlockTransmitter::switch_channel(const FrameStore& store, MediaChannel chan
   sent_packet_end_ = acknowledged_packet_end_ = gap_packet_end_ = 0;
 }
 
-Duration BlockTransmitter::predict_delay(TimePoint now, double capacity) const {
-  const double seconds_per_byte = link_.has_capacity_sample() ? 1 / capacity : 0;
-  const Duration path_delay = get_delays().get_path_delay();
-  TimePoint departure_time = acknowledged_packet_end_ == 0
-                                 ? TimePoint::min()
-                                 : acknowledged_send_time_ + get_delays().get_last_delay();
+Duration BlockTransmitter::predict_delay(TimePoint now, double drain_rate) const {
+  const LinkState& link = get_link();
+  const double seconds_per_byte = 1 / drain_rate;
+  const Duration path_delay = link.persistent_delay;
+  TimePoint departure_time =
+      acknowledged_packet_end_ == 0
+          ? TimePoint::min()
+          : acknowledged_send_time_ + std::max(link.last_delay - link.jitter, link.standing_delay);
   for (auto index = unacknowledged_burst_index_; index < bursts_.get_end_index(); ++index) {
     const Burst& burst = bursts_[index];
     const std::uint64_t acknowledged_count =
@@ -131,7 +137,8 @@ Duration BlockTransmitter::predict_delay(TimePoint now, double capacity) const {
     departure_time = std::max(departure_time, burst.send_time + path_delay) +
                      from_seconds(size * seconds_per_byte);
   }
-  return std::max(departure_time, now + path_delay) - now;
+  return std::max(departure_time, now + path_delay) - now +
+         from_seconds(static_cast<double>(get_unsent_size()) * seconds_per_byte);
 }
 
 Duration BlockTransmitter::get_feedback_lateness(TimePoint now) const {
@@ -140,8 +147,8 @@ Duration BlockTransmitter::get_feedback_lateness(TimePoint now) const {
   for (auto index = unacknowledged_burst_index_;
        bursts_.contains(index) && size < min_feedback_size; ++index) {
     size += bursts_[index].size;
-    const TimePoint earliest_time = std::max(
-        acknowledgment_time_, bursts_[index].send_time + get_delays().get_round_trip_time());
+    const TimePoint earliest_time =
+        std::max(acknowledgment_time_, bursts_[index].send_time + get_link().round_trip_time);
     due_time =
         std::min(due_time, earliest_time + (size < min_feedback_size ? max_sparse_feedback_delay
                                                                      : max_feedback_delay));
@@ -179,7 +186,7 @@ void BlockTransmitter::abandon_fragments(const FragmentRange& fragments) {
 }
 
 std::uint32_t BlockTransmitter::send_burst(TimePoint now, const FragmentRange& fragments,
-                                           bool is_padded) {
+                                           const Pacing& pacing) {
   static constexpr std::array<std::uint8_t, max_downlink_message_size> zeros{};
   OutgoingBlock& block = store_->get_block(blocks_[fragments.block_index].content);
   MediaPacket packet{
@@ -192,7 +199,8 @@ std::uint32_t BlockTransmitter::send_burst(TimePoint now, const FragmentRange& f
   for (std::uint32_t offset = 0; offset < fragments.count; ++offset) {
     const MutableByteSpan message = block.get_message(packet.fragment_index);
     std::ranges::copy(serialize_media_header(packet), message.begin());
-    const ByteSpan padding = is_padded ? ByteSpan(zeros).subspan(message.size()) : ByteSpan();
+    const ByteSpan padding =
+        pacing.pads_blocks ? ByteSpan(zeros).subspan(message.size()) : ByteSpan();
     const std::array<ByteSpan, 2> parts{message, padding};
     transport_->send_message(connection_, std::span(parts).first(padding.empty() ? 1 : 2));
     size += message.size() + padding.size();
@@ -200,18 +208,16 @@ std::uint32_t BlockTransmitter::send_burst(TimePoint now, const FragmentRange& f
     ++packet.fragment_index;
   }
 
-  // An urgent block has several bursts only at urgent_packet_interval, which is not the link's
-  // rate.
   const bool continues_train =
-      !block.get_content().is_urgent() && !bursts_.empty() &&
+      pacing.forms_trains && !bursts_.empty() &&
       bursts_.back().fragments.block_index == fragments.block_index &&
       bursts_.back().fragments.first_index + bursts_.back().fragments.count ==
           fragments.first_index;
   if (!continues_train) ++train_id_;
   if (bursts_.size() == max_burst_count) bursts_.pop_front();
   unacknowledged_burst_index_ = std::max(unacknowledged_burst_index_, bursts_.get_begin_index());
-  bursts_.push_back(
-      {fragments, sent_packet_end_, now, static_cast<std::uint32_t>(size), train_id_});
+  bursts_.push_back({fragments, sent_packet_end_, now, counters_.sent_size,
+                     static_cast<std::uint32_t>(size), train_id_});
   sent_packet_end_ += fragments.count;
   counters_.sent_packet_count += fragments.count;
   counters_.sent_size += size;
@@ -229,7 +235,7 @@ TimePoint BlockTransmitter::send_tail_probe(TimePoint now) {
   }
   const FragmentRange last = bursts_.back().fragments;
   if (!is_block_live(now, last.block_index)) return no_timeout;
-  const Duration timeout = get_delays().get_round_trip_time() + 2 * max_feedback_delay;
+  const Duration timeout = get_link().round_trip_time + 2 * max_feedback_delay;
   if (now >= bursts_.back().send_time + timeout) {
     send_burst(now, {last.block_index, last.first_index + last.count - 1, 1});
     ++counters_.repair_packet_count;
@@ -282,10 +288,13 @@ void BlockTransmitter::process_arrivals(TimePoint now, const MediaFeedback& feed
     while (bursts_[unacknowledged_burst_index_].get_end_packet_index() <= packet_index)
       ++unacknowledged_burst_index_;
     const Burst& burst = bursts_[unacknowledged_burst_index_];
-    link_.add_arrival(arrival, burst.send_time, burst.train_id);
     counters_.delivered_size += std::min<std::uint64_t>(
         arrival.received_size - std::exchange(received_size_, arrival.received_size),
         (packet_index + 1 - acknowledged_packet_end_) * full_packet_size);
+    const std::uint64_t burst_size = std::min<std::uint64_t>(
+        burst.size, (packet_index + 1 - burst.first_packet_index) * full_packet_size);
+    link_.add_packet({burst.send_time, arrival.receive_time_us, burst.train_id,
+                      burst.preceding_size + burst_size, counters_.delivered_size});
     acknowledged_send_time_ = burst.send_time;
     acknowledged_packet_end_ = packet_index + 1;
     if (acknowledged_packet_end_ == burst.get_end_packet_index()) ++unacknowledged_burst_index_;
@@ -293,10 +302,9 @@ void BlockTransmitter::process_arrivals(TimePoint now, const MediaFeedback& feed
   if (acknowledged_packet_end_ == previous_packet_end) return;
   counters_.reported_packet_count += acknowledged_packet_end_ - previous_packet_end;
   acknowledgment_time_ = now;
-  // TLS records hide the intervals between packets.
-  link_.update_estimates(
+  link_.update_state(
       std::max(now - acknowledged_send_time_ - Duration(feedback.delay_us), Duration{}),
-      is_reliable_ ? 0 : feedback.packet_interval_ns);
+      forms_trains_ ? feedback.packet_interval_ns : 0);
 }
 
 void BlockTransmitter::process_gap(TimePoint now, const SequenceGap& gap) {
@@ -329,7 +337,7 @@ void BlockTransmitter::repair_fragments(TimePoint now, const FragmentRange& frag
   if (!blocks_.contains(fragments.block_index)) return;
   BlockEntry& entry = blocks_[fragments.block_index];
   const TimePoint arrival_time =
-      now + get_delays().get_min_round_trip_time() / 2 + get_delays().get_recent_delay();
+      now + get_link().min_round_trip_time / 2 + get_link().standing_delay;
   if (arrival_time > entry.schedule.repair_deadline || fragments.count > entry.repair_allowance) {
     return abandon_fragments(fragments);
   }

@@ -5,6 +5,8 @@
 
 #include "delivery/frame_store.h"
 #include "delivery/sender/link_estimator.h"
+#include "delivery/sender/pacing.h"
+#include "delivery/wire/media_feedback.h"
 
 namespace voxcast {
 
@@ -18,17 +20,6 @@ struct BlockSchedule {
 struct AbandonedLayer {
   std::uint64_t frame_index = 0;
   int layer_index = 0;
-};
-
-// The most packets that one GSO system call carries: under 64 KiB.
-inline constexpr std::uint32_t max_burst_packet_count = 55;
-
-struct Pacing {
-  double rate = 0;  // Wire bytes per second.
-  std::uint32_t burst_packet_count = 0;
-  Duration urgent_packet_interval{};  // Zero: urgent blocks are not paced.
-  // A short packet ends a GSO batch, so padding lets consecutive blocks share one.
-  bool pads_blocks = false;
 };
 
 struct TransmitCounters {
@@ -57,22 +48,20 @@ class BlockTransmitter {
   // Returns false, with no effect, if feedback is of another channel or reports an unsent packet.
   bool handle_feedback(TimePoint now, const MediaFeedback& feedback);
 
-  void set_initial_capacity(double capacity) { link_.set_initial_capacity(capacity); }
   void drop_blocks_before(ClusterTime capture_time);
   // Drops the unsent rest of each block whose layers below layer_limit have been sent.
   void drop_unsent_layers(int layer_limit);
   // Drops every block and restarts the counters of the wire format.
   void switch_channel(const FrameStore& store, MediaChannel channel);
 
-  // Returns the delay, as DelayEstimator defines it, of a packet sent now behind all those in
-  // flight.
-  Duration predict_delay(TimePoint now, double capacity) const;
+  // Returns the delay, as LinkState defines it, of a packet behind all those that are in flight or
+  // unsent, if they drain at drain_rate.
+  Duration predict_delay(TimePoint now, double drain_rate) const;
   // Returns for how long feedback has been overdue.
   Duration get_feedback_lateness(TimePoint now) const;
   std::size_t get_unsent_size() const;
 
-  const LinkEstimator& get_link() const { return link_; }
-  const DelayEstimator& get_delays() const { return link_.get_delays(); }
+  const LinkState& get_link() const { return link_.get_state(); }
   const TransmitCounters& get_counters() const { return counters_; }
   // The caller empties the list.
   std::vector<AbandonedLayer>& get_abandoned_layers() { return abandoned_layers_; }
@@ -92,6 +81,7 @@ class BlockTransmitter {
     FragmentRange fragments;
     std::uint64_t first_packet_index = 0;  // A packet index is a sequence number that never wraps.
     TimePoint send_time;
+    std::uint64_t preceding_size = 0;  // Of all earlier bursts.
     std::uint32_t size = 0;
     std::uint32_t train_id = 0;
 
@@ -102,7 +92,8 @@ class BlockTransmitter {
   bool is_block_live(TimePoint now, std::uint64_t block_index) const;
   std::optional<AbandonedLayer> find_layer(const FragmentRange& fragments) const;
   void abandon_fragments(const FragmentRange& fragments);
-  std::uint32_t send_burst(TimePoint now, const FragmentRange& fragments, bool is_padded = false);
+  std::uint32_t send_burst(TimePoint now, const FragmentRange& fragments,
+                           const Pacing& pacing = {});
   TimePoint send_queued_bursts(TimePoint now, const Pacing& pacing, Priority last_priority);
   TimePoint send_tail_probe(TimePoint now);
   const Burst* find_sparse_base(TimePoint now) const;
@@ -132,6 +123,7 @@ class BlockTransmitter {
   TimePoint acknowledged_send_time_;
   TimePoint acknowledgment_time_ = TimePoint::min();
   std::uint32_t train_id_ = 0;
+  bool forms_trains_ = true;  // Of the last Pacing.
 
   LinkEstimator link_;
   TransmitCounters counters_;

@@ -1,29 +1,21 @@
 #include "delivery/sender/level_selector.h"
 
 #include <algorithm>
+#include <cmath>
+#include <limits>
 
 #include "codec/ladder.h"
 
 namespace voxcast {
 namespace {
 
+constexpr std::size_t key_form_index = 1;
 constexpr double cost_smoothing = 0.15;
 
 // The level holds while its cost is within this fraction of the budget.
 constexpr double hold_band = 0.07;
-// A small rise waits for the budget to prove itself; one from far below the budget does not.
-constexpr Duration small_raise_delay = 1s;
-constexpr Duration large_raise_delay = 100ms;
-constexpr double large_raise_size_scale = 0.75;
-constexpr double large_raise_decode_scale = 0.87;
-// A budget that has just fallen by this factor is likely to fall again, as on a cellular link.
-constexpr double large_fall_scale = 1.3;
-constexpr Duration large_fall_memory = 3s;
-constexpr Duration raise_delay_after_fall = 400ms;
-constexpr double raise_level_smoothing = 0.07;  // Per frame.
-// Short trains can overestimate a link, so one rise multiplies the size by at most this.
-constexpr double max_size_growth = 2.5;
-constexpr double min_growth_size = 16'000;
+// It rises once the unused levels of consecutive frames add up to this: a large rise comes at once.
+constexpr double min_unused_level_sum = 1.5;
 
 // The upper layers of this many frames may still be on their way.
 constexpr std::uint64_t max_sample_offset = 4;
@@ -41,13 +33,14 @@ void add_cost(FrameCost& sum, const FrameCost& cost, double scale) {
   sum.decode_cost += scale * cost.decode_cost;
 }
 
-void add_unit_cost(FrameCost& sum, const FrameUnit& unit, double scale) {
-  add_cost(sum, {static_cast<double>(unit.payload_size), get_decode_cost(unit)}, scale);
+FrameCost interpolate_cost(const FrameCost& from, const FrameCost& to, double weight) {
+  return {from.size + weight * (to.size - from.size),
+          from.decode_cost + weight * (to.decode_cost - from.decode_cost)};
 }
 
-void update_mean(FrameCost& mean, const FrameCost& sample, double weight) {
-  mean.size += weight * (sample.size - mean.size);
-  mean.decode_cost += weight * (sample.decode_cost - mean.decode_cost);
+// Returns which part of the way from low to high is within limit; low is.
+double find_fraction(double low, double high, double limit) {
+  return high <= limit ? 1 : (limit - low) / (high - low);
 }
 
 }  // namespace
@@ -68,111 +61,148 @@ CostSample find_cost_sample(const RingBuffer<StoredFrame>& frames, std::uint64_t
 
 void LevelSelector::add_frame(const StoredFrame& frame, const ViewFilter& view_filter,
                               double scale) {
-  for (int index = 0; index < frame.prefix_layer_count; ++index) {
-    const EncodedLayer& layer = *frame.layers[index];
-    LayerCosts costs;
-    int useful_count = 0;
-    for (int slice = 0; slice < std::ssize(layer.slices); ++slice) {
-      if (!view_filter.is_slice_useful(layer, layer.slices[slice])) continue;
-      add_unit_cost(costs.key, make_frame_unit(layer, slice, Form::Key), scale);
-      add_unit_cost(costs.delta, make_frame_unit(layer, slice, Form::Delta), scale);
-      ++useful_count;
-    }
-    LayerCosts& means = layer_costs_[index];
-    means.rung_layers = get_rung_layers(index, layer.role);
-    means.useful_fraction = static_cast<double>(useful_count) / layer.slices.size();
-    const bool is_new =
-        index >= known_layer_count_ || is_scene_cut(costs.key.decode_cost, means.key.decode_cost);
-    update_mean(means.key, costs.key, is_new ? 1 : cost_smoothing);
-    update_mean(means.delta, costs.delta, is_new ? 1 : cost_smoothing);
-  }
+  for (const SharedLayer& layer : frame.get_prefix()) update_rung(*layer, view_filter, scale);
   known_layer_count_ = std::max(known_layer_count_, frame.prefix_layer_count);
 }
 
-void LevelSelector::update_level(TimePoint now, const FrameCost& budget, bool needs_key_forms) {
-  first_key_layer_ = 0;
-  if (!needs_key_forms) choose_forms(budget);
-  apply_hysteresis(now, budget);
-  ramp_level_ = std::min(
-      level_, std::max(ramp_level_ + 1, find_level({min_growth_size, budget.decode_cost}, 0.5)));
-}
-
-void LevelSelector::apply_hysteresis(TimePoint now, const FrameCost& budget) {
-  const double target_level = find_level(budget, 1);
-  if (level_ > find_level(budget, large_fall_scale)) large_fall_time_ = now;
-  if (level_ > find_level(budget, 1 + hold_band)) level_ = target_level;
-  if (level_ >= find_level(budget, 1 - hold_band)) {
-    raise_start_time_.reset();
+void LevelSelector::update_rung(const EncodedLayer& layer, const ViewFilter& view_filter,
+                                double scale) {
+  FormCosts sample{};
+  int useful_count = 0;
+  double point_count = 0;
+  for (int slice = 0; slice < std::ssize(layer.slices); ++slice) {
+    if (!view_filter.is_slice_useful(layer, layer.slices[slice])) continue;
+    ++useful_count;
+    point_count += scale * layer.slices[slice].point_count;
+    for (std::size_t form = 0; form < sample.size(); ++form) {
+      const FrameUnit unit = make_frame_unit(layer, slice, preferred_forms[form]);
+      add_cost(sample[form], {static_cast<double>(unit.payload_size), get_decode_cost(unit)},
+               scale);
+    }
+  }
+  Rung& rung = rungs_[layer.layer_index];
+  rung.slice_count = std::max(useful_count, 1);
+  rung.useful_fraction = static_cast<double>(useful_count) / layer.slices.size();
+  const bool is_new = layer.layer_index >= known_layer_count_ ||
+                      is_scene_cut(sample[key_form_index].decode_cost,
+                                   rung.layer_costs[key_form_index].decode_cost);
+  for (std::size_t form = 0; form < sample.size(); ++form) {
+    rung.layer_costs[form] =
+        interpolate_cost(rung.layer_costs[form], sample[form], is_new ? 1 : cost_smoothing);
+  }
+  rung.point_count =
+      is_new ? point_count
+             : std::max(point_count, std::lerp(rung.point_count, point_count, cost_smoothing));
+  // select_rung() sends such a layer only with a color track above it.
+  if (layer.slices.size() > 1 && layer.role.kind == LayerKind::Geometry && layer.layer_index > 0) {
+    rung.costs = rungs_[layer.layer_index - 1].costs;
     return;
   }
-  raise_level_ += raise_level_smoothing * (target_level - raise_level_);
-  raise_level_ = raise_start_time_ ? std::min(raise_level_, target_level) : target_level;
-  if (!raise_start_time_) raise_start_time_ = now;
-  if (now - *raise_start_time_ < get_raise_delay(now, budget)) return;
-  const double max_size = std::max(max_size_growth * get_mean_size(level_), min_growth_size);
-  level_ = std::min(raise_level_, find_level({max_size, budget.decode_cost}, 1));
-  raise_start_time_.reset();
-}
-
-Duration LevelSelector::get_raise_delay(TimePoint now, const FrameCost& budget) const {
-  const FrameCost large_raise_cost{large_raise_size_scale * budget.size,
-                                   large_raise_decode_scale * budget.decode_cost};
-  if (level_ >= find_level(large_raise_cost, 1)) return small_raise_delay;
-  return now < large_fall_time_ + large_fall_memory ? raise_delay_after_fall : large_raise_delay;
-}
-
-double LevelSelector::find_level(const FrameCost& budget, double scale) const {
-  FrameCost remaining{budget.size * scale, budget.decode_cost * scale};
-  for (int index = 0; index < known_layer_count_; ++index) {
-    const FrameCost cost = get_cost(index);
-    double fraction = 1;
-    if (cost.size > remaining.size) fraction = remaining.size / cost.size;
-    if (cost.decode_cost > remaining.decode_cost)
-      fraction = std::min(fraction, remaining.decode_cost / cost.decode_cost);
-    if (fraction < 1) return std::max(index + fraction, 1.0);
-    remaining.size -= cost.size;
-    remaining.decode_cost -= cost.decode_cost;
+  rung.costs = {};
+  for (LayerMask mask = get_rung_layers(layer.layer_index, layer.role); mask != 0;
+       mask &= mask - 1) {
+    for (std::size_t form = 0; form < sample.size(); ++form) {
+      add_cost(rung.costs[form], rungs_[std::countr_zero(mask)].layer_costs[form], 1);
+    }
   }
-  return std::max(known_layer_count_, 1);
+  // The slices that the view filter holds back keep the track that the others no longer need.
+  if (layer.role.superseded_layers == 0) return;
+  double covered_fraction = rung.useful_fraction;
+  for (int index = layer.layer_index - 1; index > 0; --index) {
+    const Rung& lower = rungs_[index];
+    if ((layer.role.superseded_layers >> index & 1) == 0 ||
+        lower.useful_fraction <= covered_fraction)
+      continue;
+    for (std::size_t form = 0; form < sample.size(); ++form) {
+      add_cost(rung.costs[form], lower.layer_costs[form],
+               1 - covered_fraction / lower.useful_fraction);
+    }
+    covered_fraction = lower.useful_fraction;
+  }
 }
 
-double LevelSelector::get_mean_size(double level) const {
-  double size = 0;
-  for (int index = 0; index < known_layer_count_; ++index) {
-    size += get_cost(index).size * std::clamp(level - index, 0.0, 1.0);
-  }
-  return size;
+void LevelSelector::update_level(const FrameCost& budget, bool needs_key_forms) {
+  first_form_index_ = needs_key_forms ? key_form_index : 0;
+  const Choice best = find_choice(budget, 1);
+  const Choice held = find_choice(budget, 1 + hold_band, level_);
+  unused_level_sum_ = best.level > level_ ? unused_level_sum_ + best.level - level_ : 0;
+  const Choice& choice =
+      unused_level_sum_ > min_unused_level_sum || held.level < level_ ? best : held;
+  if (choice.level != level_) unused_level_sum_ = 0;
+  level_ = choice.level;
+  form_index_ = choice.form_index;
 }
 
-// Returns what the rung of a layer costs beyond the rung below it.
-FrameCost LevelSelector::get_cost(int layer_index) const {
-  const LayerCosts& top = layer_costs_[layer_index];
-  const LayerMask lower_rung = layer_index == 0 ? 0 : layer_costs_[layer_index - 1].rung_layers;
-  FrameCost sum;
-  for (LayerMask mask = top.rung_layers ^ lower_rung; mask != 0; mask &= mask - 1) {
-    const int index = std::countr_zero(mask);
-    const LayerCosts& costs = layer_costs_[index];
-    // The slices that the view filter holds back keep their lower rung.
-    const double share =
-        costs.useful_fraction > 0 ? top.useful_fraction / costs.useful_fraction : 0;
-    add_cost(sum, get_preferred_form(index) == Form::Key ? costs.key : costs.delta,
-             (top.rung_layers >> index & 1) != 0 ? share : -share);
-  }
-  return sum;
+// Slices differ a little in their points, so half a slice more keeps their count steady.
+double LevelSelector::get_level() const {
+  const double layer_count = std::floor(level_);
+  return level_ == layer_count
+             ? level_
+             : std::min(level_ + 0.5 / rungs_[static_cast<int>(layer_count)].slice_count,
+                        layer_count + 1);
 }
 
-// Uses the fewest key forms that give the highest level.
-void LevelSelector::choose_forms(const FrameCost& budget) {
-  int best_layer = known_layer_count_;
-  double best_level = 0;
-  for (first_key_layer_ = known_layer_count_;
-       first_key_layer_ > 0 && best_level < known_layer_count_; --first_key_layer_) {
-    const double level = find_level(budget, 1);
-    if (level <= best_level) continue;
-    best_level = level;
-    best_layer = first_key_layer_;
+double LevelSelector::get_max_size(double decode_cost) const {
+  return get_cost(find_choice({std::numeric_limits<double>::infinity(), decode_cost}, 1)).size;
+}
+
+double LevelSelector::get_next_size(int layer_count, double decode_cost) const {
+  const double size = get_mean_size(layer_count);
+  for (int index = layer_count; index < known_layer_count_; ++index) {
+    const auto costs = std::span(rungs_[index].costs).subspan(first_form_index_);
+    const auto cost = std::ranges::find_if(
+        costs, [&](const FrameCost& candidate) { return candidate.decode_cost <= decode_cost; });
+    if (cost != costs.end() && cost->size > size) return cost->size;
   }
-  first_key_layer_ = best_layer;
+  return get_max_size(decode_cost);
+}
+
+FrameCost LevelSelector::get_cost(const Choice& choice) const {
+  const double level = std::clamp<double>(choice.level, 1, std::max(known_layer_count_, 1));
+  const auto layer_count = static_cast<int>(level);
+  const FrameCost& cost = rungs_[layer_count - 1].costs[choice.form_index];
+  if (level == layer_count) return cost;
+  return interpolate_cost(cost, rungs_[layer_count].costs[choice.form_index], level - layer_count);
+}
+
+// Returns the highest level up to max_level whose mean cost is within scale times budget, in the
+// first form that reaches it.
+LevelSelector::Choice LevelSelector::find_choice(const FrameCost& budget, double scale,
+                                                 double max_level) const {
+  // This limit is strict, so the hold band lies below it.
+  const double max_point_count = max_point_count_ * scale / (1 + hold_band);
+  for (int count = 1; max_point_count > 0 && count < known_layer_count_; ++count) {
+    const Rung& rung = rungs_[count];
+    if (rung.point_count <= max_point_count) continue;
+    // The coarse points remain until every slice has replaced them.
+    const double fraction =
+        std::max(max_point_count - rungs_[count - 1].point_count, 0.0) / rung.point_count;
+    max_level =
+        std::min(max_level, count + std::floor(fraction * rung.slice_count) / rung.slice_count);
+  }
+  Choice best{.form_index = first_form_index_};
+  for (std::size_t form = first_form_index_; form < preferred_forms.size(); ++form) {
+    const double level =
+        find_level({budget.size * scale, budget.decode_cost * scale}, form, max_level);
+    if (level > best.level) best = {level, form};
+  }
+  return best;
+}
+
+// Searches from the top, since a rung may cost less than the one below it.
+double LevelSelector::find_level(const FrameCost& budget, std::size_t form_index,
+                                 double max_level) const {
+  for (int count = std::min(known_layer_count_, static_cast<int>(max_level)); count > 0; --count) {
+    const FrameCost& cost = rungs_[count - 1].costs[form_index];
+    if (cost.size > budget.size || cost.decode_cost > budget.decode_cost) continue;
+    if (count == known_layer_count_ || count == max_level) return count;
+    const Rung& next = rungs_[count];
+    const double fraction = std::min(
+        find_fraction(cost.size, next.costs[form_index].size, budget.size),
+        find_fraction(cost.decode_cost, next.costs[form_index].decode_cost, budget.decode_cost));
+    return std::min(count + std::floor(fraction * next.slice_count) / next.slice_count, max_level);
+  }
+  return 1;
 }
 
 }  // namespace voxcast

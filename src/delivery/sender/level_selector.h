@@ -26,46 +26,51 @@ CostSample find_cost_sample(const RingBuffer<StoredFrame>& frames, std::uint64_t
 // a little. A level counts layers: 7.25 is seven layers and a quarter of the slices of the eighth.
 class LevelSelector {
  public:
-  // Updates the mean cost of each layer in both forms, with scale times the costs of frame.
+  // Updates the mean cost of each layer in each form, with scale times the costs of frame.
   void add_frame(const StoredFrame& frame, const ViewFilter& view_filter, double scale);
   // Call once per frame.
-  void update_level(TimePoint now, const FrameCost& budget, bool needs_key_forms);
-  // Lets the next update choose the highest level that fits its budget.
-  void skip_ramp() { level_ = ramp_level_ = std::max(known_layer_count_, 1); }
+  void update_level(const FrameCost& budget, bool needs_key_forms);
+  // Excludes the rungs that code more points. 0: no limit.
+  void set_max_point_count(std::uint32_t point_count) { max_point_count_ = point_count; }
 
-  double get_level() const { return ramp_level_; }
-  // A key form is larger than a delta but decodes faster, so a viewer that is limited by its
-  // decoder gets its top layers in key form.
-  Form get_preferred_form(int layer_index) const {
-    return layer_index < first_key_layer_ ? Form::Delta : Form::Key;
-  }
-  // Returns the highest level whose mean cost is within scale times budget; at least 1.
-  double find_level(const FrameCost& budget, double scale) const;
-  double get_mean_size(double level) const;
+  double get_level() const;
+  // A form that decodes faster is larger, so a viewer gets it only if its decoder needs it.
+  Form get_preferred_form() const { return preferred_forms[form_index_]; }
+  // Returns the mean size of the highest level within decode_cost.
+  double get_max_size(double decode_cost) const;
+  double get_mean_size(double level) const { return get_cost({level, form_index_}).size; }
+  // Returns the mean size of the next rung above layer_count layers within decode_cost.
+  double get_next_size(int layer_count, double decode_cost) const;
 
  private:
-  struct LayerCosts {
-    FrameCost key;
-    FrameCost delta;  // With the key form of each slice that has no delta.
-    LayerMask rung_layers = 0;
-    double useful_fraction = 1;  // Of the slices.
+  static constexpr std::array preferred_forms = {Form::Delta, Form::Key, Form::Fast};
+  using FormCosts = std::array<FrameCost, preferred_forms.size()>;
+
+  struct Rung {
+    FormCosts layer_costs;  // Smoothed, of its top layer alone.
+    FormCosts costs;
+    double point_count = 0;      // A recent peak.
+    double useful_fraction = 1;  // Of the top layer's slices.
+    int slice_count = 1;         // The useful ones.
+  };
+  struct Choice {
+    double level = 1;
+    std::size_t form_index = 0;
   };
 
-  FrameCost get_cost(int layer_index) const;
-  void apply_hysteresis(TimePoint now, const FrameCost& budget);
-  Duration get_raise_delay(TimePoint now, const FrameCost& budget) const;
-  void choose_forms(const FrameCost& budget);
+  void update_rung(const EncodedLayer& layer, const ViewFilter& view_filter, double scale);
+  FrameCost get_cost(const Choice& choice) const;
+  Choice find_choice(const FrameCost& budget, double scale,
+                     double max_level = max_layer_count) const;
+  double find_level(const FrameCost& budget, std::size_t form_index, double max_level) const;
 
-  std::array<LayerCosts, max_layer_count> layer_costs_{};
-  int first_key_layer_ = max_layer_count;
+  std::array<Rung, max_layer_count> rungs_{};
   int known_layer_count_ = 0;
-  double level_ = 1;
-  double ramp_level_ = 1;  // Follows level_ up by one layer per frame, which spreads the key forms.
-  // Since raise_start_time_, every frame's budget has allowed a higher level. raise_level_ follows
-  // that level down at once, and up slowly.
-  std::optional<TimePoint> raise_start_time_;
-  double raise_level_ = 0;
-  TimePoint large_fall_time_ = TimePoint::min();
+  std::uint32_t max_point_count_ = 0;
+  double level_ = 1;  // A whole number of slices.
+  std::size_t form_index_ = 0;
+  std::size_t first_form_index_ = 0;
+  double unused_level_sum_ = 0;  // Over the last consecutive frames whose budget allowed more.
 };
 
 }  // namespace voxcast

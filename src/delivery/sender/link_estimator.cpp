@@ -2,179 +2,197 @@
 
 #include <algorithm>
 #include <array>
+#include <cmath>
 #include <utility>
+
+#include "delivery/wire/media_feedback.h"
 
 namespace voxcast {
 namespace {
 
-constexpr double min_capacity = to_bytes_per_second(0.05);
-constexpr double max_capacity = to_bytes_per_second(2000);
+constexpr Duration interval_duration = 25ms;  // One frame at 30 fps.
+constexpr Duration standing_window = 90ms;
+constexpr Duration capacity_window = 400ms;
+// Within this time, every viewer on a link has backed off from a queue, which then drains.
+constexpr Duration persistent_window = 1s;
+// The minimum transit time rises by one part in this many, which exceeds any clock's drift.
+constexpr int clock_drift_divisor = 2000;
 
-constexpr Duration train_window = 400ms;
-constexpr std::size_t min_train_count = 3;
-constexpr std::size_t max_train_count = 32;
-// The recent capacity covers trains that took this long to arrive, or to be sent if that is fewer.
-constexpr Duration recent_window = 80ms;
+constexpr Duration jitter_per_compression = 250ms;
+constexpr double jitter_smoothing = 0.03;
 
-// A queue that has stood for this window has kept the link busy, with this flow or with others.
-constexpr Duration sole_flow_window = 90ms;
-constexpr double sole_flow_busy_fraction = 0.85;
-
-// A link is fading while adjacent packets arrive below this fraction of its capacity.
+// A link fades while adjacent packets arrive below this fraction of its capacity.
 constexpr double fade_threshold = 0.9;
-constexpr Duration forecast_horizon = 50ms;    // Beyond one round trip: the next frame's transfer.
-constexpr double min_forecast_fraction = 0.2;  // The extrapolation of a step would be negative.
-constexpr Duration forecast_lifetime = 100ms;
-// Two equal samples do not prove that a fade has ended.
-constexpr Duration forecast_recovery_duration = 150ms;
+constexpr Duration forecast_horizon = 80ms;  // Beyond one round trip.
+constexpr double min_forecast_rate = to_bytes_per_second(6);
+constexpr Duration decline_memory = 12s;
 
-// Gives about 3 ms on a wired link, and 70 ms under jitter with a 99th percentile of 120 ms.
-constexpr double jitter_seconds_per_compression = 0.2;
-constexpr double compression_smoothing = 0.03;
-
-// A backlog that arrives faster was read from the socket buffer of a receiver that had been
-// suspended.
-constexpr double max_backlog_rate = to_bytes_per_second(100);
+constexpr std::uint64_t min_loss_packet_count = 12;
 
 double compute_rate(double size, double seconds) {
-  return std::clamp(size / std::max(seconds, 1e-9), min_capacity, max_capacity);
+  return std::clamp(size / std::max(seconds, 1e-9), 1.0, max_link_capacity);
 }
 
 }  // namespace
 
-void LinkEstimator::add_arrival(const PacketArrival& arrival, TimePoint send_time,
-                                std::uint32_t train_id) {
-  const Duration interval(
-      std::max(0, subtract_wrapped(arrival.receive_time_us, last_arrival_.receive_time_us)));
-  receive_time_ += interval;
-  delays_.add_packet(send_time, receive_time_);
-  const std::uint32_t size = arrival.received_size - last_arrival_.received_size;
-  const bool shows_capacity =
-      !delays_.is_in_backlog() || size < max_backlog_rate * to_seconds(interval);
-  if (train_id == last_train_id_ && shows_capacity) {
-    if (trains_.empty() || trains_.back().id != train_id) {
-      if (trains_.size() == max_train_count) trains_.pop_front();
-      trains_.push_back({.id = train_id, .send_time = send_time});
-    }
-    trains_.back().size += size;
-    trains_.back().seconds += to_seconds(interval);
-    trains_.back().end_receive_time = receive_time_;
-    trains_.back().end_received_size = arrival.received_size;
+void LinkEstimator::add_packet(const AcknowledgedPacket& packet) {
+  const Duration gap(
+      std::max(0, subtract_wrapped(packet.receive_time_us, last_packet_.receive_time_us)));
+  receive_time_ += gap;
+  const Duration transit_time = receive_time_ - packet.send_time.time_since_epoch();
+  const Duration drift = (packet.send_time - last_packet_.send_time) / clock_drift_divisor;
+  min_transit_time_ =
+      intervals_.empty() ? transit_time : std::min(transit_time, min_transit_time_ + drift);
+  state_.last_delay = transit_time - min_transit_time_;
+
+  if (intervals_.empty() ||
+      packet.send_time - intervals_.back().first_packet.send_time >= interval_duration) {
+    if (std::ssize(intervals_) > persistent_window / interval_duration) intervals_.pop_front();
+    intervals_.push_back({packet, receive_time_, transit_time});
   }
-  last_arrival_ = arrival;
-  last_train_id_ = train_id;
+  Interval& interval = intervals_.back();
+  interval.min_transit_time = std::min(interval.min_transit_time, transit_time);
+  if (packet.train_id == last_packet_.train_id) {
+    interval.train_size += static_cast<double>(packet.delivered_size - last_packet_.delivered_size);
+    interval.train_seconds += to_seconds(gap);
+  }
+  // A receiver that was suspended reads its backlog at once, which says nothing about the link.
+  if (state_.last_delay > max_frame_age / 2) {
+    interval.train_seconds =
+        std::max(interval.train_seconds, interval.train_size / state_.capacity);
+  }
+  last_packet_ = packet;
 }
 
-void LinkEstimator::update_estimates(Duration round_trip_time, std::uint32_t packet_interval_ns) {
-  delays_.update_estimates(round_trip_time,
-                           from_seconds(compression_ * jitter_seconds_per_compression));
-  if (trains_.empty()) return;
-  while (trains_.size() > min_train_count &&
-         trains_.back().send_time - trains_.front().send_time > train_window) {
-    trains_.pop_front();
+void LinkEstimator::update_state(Duration round_trip_time, std::uint32_t packet_interval_ns) {
+  state_.round_trip_time = round_trip_time;
+  state_.min_round_trip_time = min_round_trip_time_ =
+      std::min(min_round_trip_time_, round_trip_time);
+  const std::uint64_t first_index = find_window_start(standing_window);
+  state_.standing_delay = find_min_delay(first_index);
+  state_.persistent_delay =
+      std::min(find_min_delay(find_window_start(persistent_window)), max_frame_age);
+  update_capacity();
+  update_rates(first_index);
+  update_safe_capacity(packet_interval_ns);
+}
+
+// Returns the last interval that started to arrive at least window ago. In receive time, a jitter
+// spike is an instant, while a growing queue soon fills a window.
+std::uint64_t LinkEstimator::find_window_start(Duration window) const {
+  std::uint64_t index = intervals_.get_end_index() - 1;
+  while (index > intervals_.get_begin_index() &&
+         intervals_.back().receive_time - intervals_[index].receive_time < window) {
+    --index;
   }
-  capacity_ = compute_median_capacity();
-  update_forecast(packet_interval_ns);
-  // One low mean is a jitter spike if the trains that it delayed then arrive at once.
-  const double mean_capacity = compute_mean_capacity();
-  recent_capacity_ = std::min(
-      capacity_, std::max(mean_capacity, std::exchange(last_mean_capacity_, mean_capacity)));
-  compression_ += compression_smoothing * (compute_compression() - compression_);
-  safe_capacity_ = std::min(recent_capacity_, forecast_capacity_);
+  return index;
+}
+
+Duration LinkEstimator::find_min_delay(std::uint64_t first_index) const {
+  Duration delay = state_.last_delay;
+  for (auto index = first_index; index < intervals_.get_end_index(); ++index) {
+    delay = std::min(delay, intervals_[index].min_transit_time - min_transit_time_);
+  }
+  return std::max(delay, Duration{});
+}
+
+// The median is weighted by size, since timestamp noise matters less in a long train.
+void LinkEstimator::update_capacity() {
+  std::array<std::pair<double, double>, capacity_window / interval_duration> rates_and_sizes;
+  std::size_t count = 0;
+  double total_size = 0;
+  for (auto index = intervals_.get_end_index();
+       count < rates_and_sizes.size() && index-- > intervals_.get_begin_index();) {
+    const Interval& interval = intervals_[index];
+    if (std::max(last_packet_.send_time - interval.first_packet.send_time,
+                 intervals_.back().receive_time - interval.receive_time) > capacity_window)
+      break;
+    if (interval.train_size == 0) continue;
+    rates_and_sizes[count++] = {compute_rate(interval.train_size, interval.train_seconds),
+                                interval.train_size};
+    total_size += interval.train_size;
+  }
+  if (count == 0) return;
+  const auto samples = std::span(rates_and_sizes).first(count);
+  std::ranges::sort(samples);
+  // Jitter lets trains arrive faster than the capacity allows and a queue does not, so their
+  // compression measures jitter even while a queue stands.
+  double slower_size = 0;
+  double compression = 0;
+  for (const auto& [rate, size] : samples) {
+    if (slower_size < total_size / 2) state_.capacity = rate;
+    slower_size += size;
+    compression += (1 - state_.capacity / rate) * size / total_size;
+  }
+  state_.jitter =
+      from_seconds(std::lerp(to_seconds(state_.jitter),
+                             compression * to_seconds(jitter_per_compression), jitter_smoothing));
+}
+
+void LinkEstimator::update_rates(std::uint64_t first_index) {
+  const Interval &first = intervals_[first_index], &last = intervals_.back();
+  if (&first == &last) return;
+  const AcknowledgedPacket &begin = first.first_packet, &end = last.first_packet;
+  state_.send_rate = compute_rate(static_cast<double>(end.sent_size - begin.sent_size),
+                                  to_seconds(end.send_time - begin.send_time));
+  state_.receive_rate = compute_rate(static_cast<double>(end.delivered_size - begin.delivered_size),
+                                     to_seconds(last.receive_time - first.receive_time));
+  double size = 0;
+  double seconds = 0;
+  for (auto index = first_index; index + 1 < intervals_.get_end_index(); ++index) {
+    size += intervals_[index].train_size;
+    seconds += intervals_[index].train_seconds;
+  }
+  state_.train_rate = size > 0 ? compute_rate(size, seconds) : state_.capacity;
 }
 
 // Feedback is a round trip old when the next frame reaches the bottleneck. While a link fades, that
-// is long enough to queue several frames, so its decline is extrapolated over that time.
-void LinkEstimator::update_forecast(std::uint32_t packet_interval_ns) {
-  const Duration elapsed = std::max<Duration>(receive_time_ - instant_capacity_time_, 10ms);
-  if (packet_interval_ns == 0) {
-    if (elapsed > forecast_lifetime) forecast_capacity_ = max_capacity;
+// is long enough to queue several frames, so its decline is extrapolated. On a link whose rate
+// often changes, a decline predicts nothing.
+void LinkEstimator::update_safe_capacity(std::uint32_t packet_interval_ns) {
+  const Duration elapsed = std::max(receive_time_ - packet_rate_time_, interval_duration / 2);
+  if (packet_interval_ns > 0) {
+    const double rate =
+        std::min(state_.capacity, compute_rate(full_packet_size, packet_interval_ns * 1e-9));
+    const double previous_rate =
+        std::clamp(std::exchange(packet_rate_, rate), rate, state_.capacity);
+    packet_rate_time_ = receive_time_;
+    recent_decline_ *= std::exp(-to_seconds(elapsed) / to_seconds(decline_memory));
+    if (rate < fade_threshold * state_.capacity) {
+      const double slope = (previous_rate - rate) / to_seconds(elapsed) *
+                           std::exp(-recent_decline_ * recent_decline_);
+      const double extrapolated_rate =
+          rate - slope * to_seconds(state_.min_round_trip_time + forecast_horizon);
+      // Two equal samples do not prove that the fade has ended.
+      forecast_rate_ = std::max(std::min(extrapolated_rate, forecast_rate_ / fade_threshold),
+                                std::min(rate, min_forecast_rate));
+      recent_decline_ += 1 - rate / previous_rate;
+    } else {
+      forecast_rate_ = max_link_capacity;
+    }
+  } else if (elapsed > standing_window) {
+    forecast_rate_ = max_link_capacity;
+  }
+  // Without a queue, a slow train is jitter.
+  const bool has_queue =
+      state_.standing_delay > state_.persistent_delay + state_.jitter + interval_duration;
+  state_.safe_capacity = std::min(
+      {state_.capacity, forecast_rate_, has_queue ? state_.train_rate : max_link_capacity});
+}
+
+void LinkEstimator::update_loss(std::uint64_t reported_packet_count,
+                                std::uint64_t lost_packet_count) {
+  const std::uint64_t packet_count = reported_packet_count - reported_packet_count_;
+  if (packet_count < min_loss_packet_count ||
+      abs(last_packet_.send_time - loss_sample_time_) < interval_duration)
     return;
-  }
-  const double line_rate = compute_rate(full_packet_size, packet_interval_ns * 1e-9);
-  line_rates_.add_sample(line_rate);
-  const double capacity = std::min(capacity_, line_rate);
-  const double slope = std::min(capacity - instant_capacity_, 0.0) / to_seconds(elapsed);
-  const Duration horizon = delays_.get_min_round_trip_time() + forecast_horizon;
-  const double extrapolated_capacity = std::min(
-      capacity + slope * to_seconds(horizon),
-      forecast_capacity_ + capacity * to_seconds(elapsed) / to_seconds(forecast_recovery_duration));
-  forecast_capacity_ =
-      capacity > fade_threshold * capacity_
-          ? max_capacity
-          : std::max({extrapolated_capacity, min_forecast_fraction * capacity, min_capacity});
-  instant_capacity_ = capacity;
-  instant_capacity_time_ = receive_time_;
-}
-
-double LinkEstimator::get_busy_fraction() const {
-  return std::min(compute_receive_rate(train_window) / get_line_rate(), 1.0);
-}
-
-// Just after a drop, get_capacity() is still that of the faster link.
-bool LinkEstimator::is_sole_flow() const {
-  return compute_receive_rate(sole_flow_window) >
-         sole_flow_busy_fraction *
-             std::min(compute_line_rate(recent_capacity_), forecast_capacity_);
-}
-
-// Batched delivery would make the rate of adjacent packets infinite, hence the bound.
-double LinkEstimator::compute_line_rate(double capacity) const {
-  return std::clamp(line_rates_.get_quantile(0.4), capacity, 4 * capacity);
-}
-
-// Measures from the end of the last train that was sent at least window before the newest one.
-double LinkEstimator::compute_receive_rate(Duration window) const {
-  if (trains_.size() < 2) return max_capacity;
-  auto index = trains_.get_end_index() - 2;
-  while (index > trains_.get_begin_index() &&
-         trains_.back().send_time - trains_[index].send_time < window)
-    --index;
-  const Train& train = trains_[index];
-  return compute_rate(last_arrival_.received_size - train.end_received_size,
-                      to_seconds(receive_time_ - train.end_receive_time));
-}
-
-// Weighted by size, since timestamp noise matters less in a long train.
-double LinkEstimator::compute_median_capacity() const {
-  std::array<std::pair<double, double>, max_train_count> rates_and_sizes;
-  const auto samples = std::span(rates_and_sizes).first(trains_.size());
-  double remaining_size = 0;
-  for (std::size_t offset = 0; offset < samples.size(); ++offset) {
-    const Train& train = trains_[trains_.get_begin_index() + offset];
-    samples[offset] = {compute_rate(train.size, train.seconds), train.size};
-    remaining_size += train.size / 2;
-  }
-  std::ranges::sort(samples);
-  for (const auto& [rate, size] : samples) {
-    remaining_size -= size;
-    if (remaining_size <= 0) return rate;
-  }
-  return samples.back().first;
-}
-
-// Returns the fraction of time by which trains arrived faster than the capacity allows. Jitter does
-// that and a queue does not, so it measures jitter even while a queue stands.
-double LinkEstimator::compute_compression() const {
-  double size = 0;
-  double excess_size = 0;
-  for (auto index = trains_.get_begin_index(); index < trains_.get_end_index(); ++index) {
-    size += trains_[index].size;
-    excess_size += std::max(trains_[index].size - trains_[index].seconds * capacity_, 0.0);
-  }
-  return size > 0 ? excess_size / size : 0;
-}
-
-double LinkEstimator::compute_mean_capacity() const {
-  double size = 0;
-  double seconds = 0;
-  for (auto index = trains_.get_end_index();
-       seconds < to_seconds(recent_window) && index-- > trains_.get_begin_index();) {
-    size += trains_[index].size;
-    seconds += trains_[index].seconds;
-    if (trains_.back().send_time - trains_[index].send_time >= recent_window) break;
-  }
-  return compute_rate(size, seconds);
+  const std::uint64_t lost_count =
+      lost_packet_count - std::exchange(lost_packet_count_, lost_packet_count);
+  if (loss_fractions_.size() == 0) loss_fractions_.add_sample(0);
+  loss_fractions_.add_sample(static_cast<double>(lost_count) / static_cast<double>(packet_count));
+  state_.standing_loss = loss_fractions_.get_quantile(0);
+  reported_packet_count_ = reported_packet_count;
+  loss_sample_time_ = last_packet_.send_time;
 }
 
 }  // namespace voxcast

@@ -1,83 +1,65 @@
 #pragma once
 
 #include <cstdint>
-#include <limits>
-#include <optional>
 
-#include "core/time.h"
 #include "delivery/ring_buffer.h"
 #include "delivery/sample_window.h"
-#include "delivery/sender/delay_estimator.h"
-#include "delivery/sender/wire_rate.h"
-#include "delivery/wire/media_feedback.h"
+#include "delivery/sender/link_state.h"
 
 namespace voxcast {
 
-// Estimates a path's capacity and delay from receive timestamps. The packets of a block leave
-// faster than the bottleneck forwards them, so the rate at which such a train arrives is the
-// bottleneck's, however little of it the stream uses. Rates are in wire bytes per second.
+struct AcknowledgedPacket {
+  TimePoint send_time;
+  std::uint32_t receive_time_us = 0;  // On the receiver's clock. Wraps.
+  std::uint32_t train_id = 0;         // Equal for packets that left faster than the link's rate.
+  std::uint64_t sent_size = 0;        // Wire bytes so far, with this packet.
+  std::uint64_t delivered_size = 0;   // The part of sent_size that arrived.
+};
+
+// Derives a LinkState from receive timestamps. The packets of a block leave faster than the
+// bottleneck forwards them, so such a train arrives at the bottleneck's rate, however little of the
+// link the stream uses.
 class LinkEstimator {
  public:
-  // Raises the capacity that is assumed before the first train.
-  void set_initial_capacity(double capacity) {
-    capacity_ = recent_capacity_ = safe_capacity_ = std::max(capacity_, capacity);
-  }
-  // Call in sequence order. Packets with the same train_id were sent without an idle time.
-  void add_arrival(const PacketArrival& arrival, TimePoint send_time, std::uint32_t train_id);
-  // Call after the arrivals of one feedback message.
-  void update_estimates(Duration round_trip_time, std::uint32_t packet_interval_ns);
+  // Call in sequence order.
+  void add_packet(const AcknowledgedPacket& packet);
+  // Call after the packets of one feedback message, if it had any.
+  void update_state(Duration round_trip_time, std::uint32_t packet_interval_ns);
+  // Call after each feedback message, with the connection's totals.
+  void update_loss(std::uint64_t reported_packet_count, std::uint64_t lost_packet_count);
 
-  const DelayEstimator& get_delays() const { return delays_; }
-
-  bool has_capacity_sample() const { return !trains_.empty(); }
-  // The median over recent trains: jitter, which stretches or compresses a train, cancels out.
-  double get_capacity() const { return capacity_; }
-  // The rate at which the bottleneck forwards adjacent packets. It exceeds get_capacity() if other
-  // flows' packets fall inside the trains.
-  double get_line_rate() const { return compute_line_rate(capacity_); }
-  // The mean over the last few trains, at most get_capacity(): noisy, but quick to show a drop.
-  double get_recent_capacity() const { return recent_capacity_; }
-
-  // What the link can carry during the next frame: the recent capacity, less a decline in progress.
-  double get_safe_capacity() const { return safe_capacity_; }
-
-  // Returns the fraction of the line rate that this stream has recently received.
-  double get_busy_fraction() const;
-  // True if this stream alone fills the link, so that any queue is its own.
-  bool is_sole_flow() const;
+  const LinkState& get_state() const { return state_; }
 
  private:
-  struct Train {
-    std::uint32_t id = 0;
-    double size = 0;
-    double seconds = 0;
-    TimePoint send_time;
-    Duration end_receive_time{};
-    std::uint32_t end_received_size = 0;
+  // The packets of about one frame.
+  struct Interval {
+    AcknowledgedPacket first_packet;
+    Duration receive_time{};      // Of first_packet, without wraparound.
+    Duration min_transit_time{};  // Includes the offset between the two clocks.
+    double train_size = 0;
+    double train_seconds = 0;
   };
 
-  void update_forecast(std::uint32_t packet_interval_ns);
-  double compute_line_rate(double capacity) const;
-  double compute_receive_rate(Duration window) const;
-  double compute_compression() const;
-  double compute_median_capacity() const;
-  double compute_mean_capacity() const;
+  std::uint64_t find_window_start(Duration window) const;
+  Duration find_min_delay(std::uint64_t first_index) const;
+  void update_capacity();
+  void update_rates(std::uint64_t first_index);
+  void update_safe_capacity(std::uint32_t packet_interval_ns);
 
-  // Below the slowest link that the product is designed for; the first feedback replaces it.
-  double capacity_ = to_bytes_per_second(4);
-  double recent_capacity_ = capacity_;
-  double safe_capacity_ = capacity_;
-  double last_mean_capacity_ = 0;
-  double compression_ = 0;       // Smoothed; see compute_compression().
-  double instant_capacity_ = 0;  // From the last packet interval that was reported.
-  Duration instant_capacity_time_{};
-  double forecast_capacity_ = std::numeric_limits<double>::infinity();
-  SampleWindow<double, 7> line_rates_;
-  RingBuffer<Train> trains_;
-  PacketArrival last_arrival_;
-  std::optional<std::uint32_t> last_train_id_;
-  Duration receive_time_{};  // last_arrival_.receive_time_us without wraparound.
-  DelayEstimator delays_;
+  LinkState state_;
+  RingBuffer<Interval> intervals_;
+  AcknowledgedPacket last_packet_;
+  Duration receive_time_{};  // Of last_packet_, without wraparound.
+  Duration min_transit_time_{};
+  Duration min_round_trip_time_ = Duration::max();
+  double packet_rate_ = max_link_capacity;  // From the last packet interval.
+  double recent_decline_ = 0;               // A decaying sum of its relative declines.
+  double forecast_rate_ = max_link_capacity;
+  Duration packet_rate_time_{};
+  std::uint64_t reported_packet_count_ = 0;  // These three are of the last loss sample.
+  std::uint64_t lost_packet_count_ = 0;
+  TimePoint loss_sample_time_;
+  SampleWindow<double, 5> loss_fractions_;
 };
 
 }  // namespace voxcast

@@ -8,6 +8,8 @@ namespace {
 
 // Bounds the memory that a WebSocket peer which stops reading can hold.
 constexpr std::size_t max_socket_queue_size = 256 << 10;
+// A viewer that has left cannot be told from one whose uplink is down, and which still watches.
+constexpr Duration viewer_feedback_timeout = 6s;
 
 // Among the frames with a base layer, returns the first to arrive of those captured from min_time
 // on, or else the newest. Returns the end index if there is none.
@@ -63,6 +65,7 @@ void SenderBase::send_pending(TimePoint now) {
 bool SenderBase::handle_feedback(TimePoint now, ByteSpan message) {
   if (!parse_media_feedback(message, feedback_) || !transmitter_.handle_feedback(now, feedback_))
     return false;
+  if (feedback_.viewer_report) viewer_expiry_time_ = now + viewer_feedback_timeout;
   process_abandoned_layers();
   apply_feedback(now, feedback_);
   send_pending(now);
@@ -72,6 +75,7 @@ bool SenderBase::handle_feedback(TimePoint now, ByteSpan message) {
 void SenderBase::switch_stage(const FrameStore& store, MediaChannel channel) {
   store_ = &store;
   transmitter_.switch_channel(store, channel);
+  viewer_expiry_time_ = no_timeout;
   needs_restart_ = true;
 }
 
@@ -88,7 +92,7 @@ void SenderBase::set_layer_limit(int layer_limit) {
 
 MediaSenderStatus SenderBase::get_status() const {
   const TransmitCounters& counters = transmitter_.get_counters();
-  const DelayEstimator& delays = transmitter_.get_delays();
+  const LinkState& link = transmitter_.get_link();
   return {.sent_size = counters.sent_size,
           .delivered_size = counters.delivered_size,
           .sent_packet_count = counters.sent_packet_count,
@@ -97,9 +101,9 @@ MediaSenderStatus SenderBase::get_status() const {
           .lost_packet_count = counters.lost_packet_count,
           .sent_frame_count = sent_frame_count_,
           .layer_count = last_layer_count_,
-          .capacity_mbps = to_megabits_per_second(transmitter_.get_link().get_capacity()),
-          .round_trip_time = delays.get_min_round_trip_time() + delays.get_path_delay(),
-          .queue_delay = delays.get_standing_delay()};
+          .capacity_mbps = to_megabits_per_second(link.capacity),
+          .round_trip_time = link.min_round_trip_time,
+          .queue_delay = link.standing_delay};
 }
 
 void SenderBase::queue_block(const BlockContent& content) {
@@ -111,18 +115,19 @@ void SenderBase::queue_block(const BlockContent& content) {
 
 bool SenderBase::is_frame_sendable(TimePoint now, const StoredFrame& frame) const {
   return frame.frame_id.capture_time >= options_.earliest_capture_time &&
-         now - frame.local_capture_time <= get_max_age() && !is_socket_backed_up();
+         now - frame.local_capture_time <= get_max_age() && !is_receiver_unresponsive(now);
 }
 
-bool SenderBase::is_socket_backed_up() const {
-  return options_.transport_kind == TransportKind::WebSocket &&
-         transport_->get_queued_size(connection_) > max_socket_queue_size;
+bool SenderBase::is_receiver_unresponsive(TimePoint now) const {
+  return now > viewer_expiry_time_ ||
+         (options_.transport_kind == TransportKind::WebSocket &&
+          transport_->get_queued_size(connection_) > max_socket_queue_size);
 }
 
 Duration SenderBase::get_max_age() const {
   if (options_.mode == SenderMode::Backbone) return max_backbone_age;
   return max_frame_age -
-         std::min(transmitter_.get_delays().get_min_round_trip_time(), max_frame_age / 2) / 2;
+         std::min(transmitter_.get_link().min_round_trip_time, max_frame_age / 2) / 2;
 }
 
 void SenderBase::restart_stream() {
@@ -172,8 +177,7 @@ TimePoint SenderBase::queue_overdue_audio(TimePoint now) {
   while (audio.contains(audio_index_)) {
     const StoredAudio& oldest = audio[audio_index_];
     if (now < oldest.arrival_time + max_wait) return oldest.arrival_time + max_wait;
-    if (is_socket_backed_up() ||
-        !can_arrive_in_time(now, oldest.local_capture_time, max_audio_payload_size)) {
+    if (is_receiver_unresponsive(now)) {
       ++audio_index_;
     } else {
       schedule_block({}, ClusterTime::max(), oldest.local_capture_time);

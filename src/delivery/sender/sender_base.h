@@ -20,7 +20,6 @@ class SenderBase : public MediaSender {
   void set_earliest_capture_time(ClusterTime capture_time) final;
   void set_layer_limit(int layer_limit) final;
   MediaSenderStatus get_status() const override;
-  std::uint64_t get_sent_size() const final { return transmitter_.get_counters().sent_size; }
 
  protected:
   // Discards all state that refers to frames. resumed_layer_count is 0 without a resume point.
@@ -30,11 +29,6 @@ class SenderBase : public MediaSender {
   virtual void queue_base_layers(TimePoint /*now*/) {}
   virtual void apply_feedback(TimePoint /*now*/, const MediaFeedback& /*feedback*/) {}
   virtual void handle_abandoned_layer(const AbandonedLayer& /*layer*/) {}
-  // False if a payload of size bytes would arrive too late to be played.
-  virtual bool can_arrive_in_time(TimePoint /*now*/, TimePoint /*local_capture_time*/,
-                                  double /*size*/) const {
-    return true;
-  }
   // Returns how long audio may wait for a base layer to travel with.
   virtual Duration get_max_audio_wait() const { return {}; }
   virtual Pacing get_pacing() const = 0;
@@ -51,12 +45,13 @@ class SenderBase : public MediaSender {
   const FrameStore* store_;
   MediaSenderOptions options_;
   BlockTransmitter transmitter_;
+  int last_layer_count_ = 0;  // Of the last frame.
 
  private:
   // Returns false while all media is suspended.
   bool prepare_to_send(TimePoint now);
   Duration get_max_age() const;
-  bool is_socket_backed_up() const;
+  bool is_receiver_unresponsive(TimePoint now) const;
   void restart_stream();
   void process_abandoned_layers();
   TimePoint queue_overdue_audio(TimePoint now);
@@ -67,11 +62,11 @@ class SenderBase : public MediaSender {
   ConnectionId connection_;
   bool needs_restart_ = true;
   TimePoint next_timeout_ = no_timeout;
+  TimePoint viewer_expiry_time_ = no_timeout;
   std::uint64_t first_frame_index_ = 0;
   std::uint64_t arrival_index_ = 0;
   std::uint64_t audio_index_ = 0;  // Of the first packet not yet queued.
   std::uint64_t sent_frame_count_ = 0;
-  int last_layer_count_ = 0;
 
   MediaFeedback feedback_;  // Reused, to avoid allocations.
 };

@@ -13,32 +13,32 @@ UnitSelector::Selection UnitSelector::select_units(const StoredFrame& frame,
                                                    const BlockContent& content) const {
   Selection selection{.content = content, .units = {.frame_id = frame.frame_id}};
   add_base_units(frame, selection.units);
-  visit_units(frame.get_prefix().subspan(1), slices, Form::Key, [&](FrameUnit unit) {
-    const EncodedLayer& layer = *frame.layers[unit.layer_index];
-    unit = make_frame_unit(layer, unit.slice_index, levels.get_preferred_form(unit.layer_index));
-    if (!is_unit_decodable(unit, layer.reference_time, selection.units,
-                           references_.get_reference()))
-      unit = make_frame_unit(layer, unit.slice_index, Form::Key);
-    selection.cost.size += unit.payload_size;
-    selection.cost.decode_cost += get_decode_cost(unit);
-    selection.content.add_unit(unit);
-    selection.units.add_unit(unit);
-    if (unit.form == Form::Delta) selection.delta_layer_mask |= 1U << unit.layer_index;
-  });
+  visit_units(frame.get_prefix().subspan(1), slices, levels.get_preferred_form(),
+              [&](FrameUnit unit) {
+                const EncodedLayer& layer = *frame.layers[unit.layer_index];
+                if (!is_unit_decodable(unit, layer.reference_time, selection.units,
+                                       references_.get_reference()))
+                  unit = make_frame_unit(layer, unit.slice_index, Form::Key);
+                selection.cost.size += unit.payload_size;
+                selection.cost.decode_cost += get_decode_cost(unit);
+                selection.content.add_unit(unit);
+                selection.units.add_unit(unit);
+                if (unit.form == Form::Delta) selection.delta_layer_mask |= 1U << unit.layer_index;
+              });
   return selection;
 }
 
-void UnitSelector::add_detail_units(const StoredFrame& frame, const LevelSelector& levels,
-                                    const ViewFilter& view_filter, DetailLimit limit,
-                                    BlockContent& content) {
+SelectedDetail UnitSelector::add_detail_units(const StoredFrame& frame, const LevelSelector& levels,
+                                              const ViewFilter& view_filter, DetailLimit limit,
+                                              BlockContent& content) {
   constexpr double level_step = 0.25;
   // The base layer announced layer 1, and the viewer would wait for it.
   constexpr double min_level = 2;
   const SliceFilter is_useful = [&](const EncodedLayer& layer, const EncodedSlice& slice) {
     return view_filter.is_slice_useful(layer, slice);
   };
-  for (double level = std::min<double>(levels.get_level(), limit.layer_count);;
-       level = level_step * (std::ceil(level / level_step) - 1)) {
+  const double max_level = std::min<double>(levels.get_level(), limit.layer_count);
+  for (double level = max_level;; level = level_step * (std::ceil(level / level_step) - 1)) {
     const Selection selection =
         select_units(frame, select_rung(frame.get_prefix(), level, is_useful), levels, content);
     if (level > min_level && (selection.cost.size > limit.cost.size ||
@@ -46,7 +46,7 @@ void UnitSelector::add_detail_units(const StoredFrame& frame, const LevelSelecto
       continue;
     content = selection.content;
     if (content.layer_end > 0) references_.add_frame(selection.units, selection.delta_layer_mask);
-    return;
+    return {selection.cost.size, level < max_level};
   }
 }
 

@@ -18,13 +18,19 @@ struct DetailLimit {
   FrameCost cost;                     // Without it.
 };
 
+struct SelectedDetail {
+  double size = 0;
+  bool is_cut = false;  // By DetailLimit::cost.
+};
+
 // Chooses the slices of each frame's detail, and for each a form that the viewer can decode.
 class UnitSelector {
  public:
   // Adds the useful units of the current level to content, within limit; those of layer 1 whatever
   // they cost. Call in capture order, and send content unless it stays empty.
-  void add_detail_units(const StoredFrame& frame, const LevelSelector& levels,
-                        const ViewFilter& view_filter, DetailLimit limit, BlockContent& content);
+  SelectedDetail add_detail_units(const StoredFrame& frame, const LevelSelector& levels,
+                                  const ViewFilter& view_filter, DetailLimit limit,
+                                  BlockContent& content);
 
   // See ReferenceTracker.
   void reduce_frame(const ReducedFrame& frame) { references_.reduce_frame(frame); }

@@ -10,12 +10,6 @@ namespace {
 constexpr std::size_t streams_per_batch = 16;
 constexpr int any_layer_count = std::numeric_limits<int>::max();
 
-double sum_key_sizes(const EncodedLayer& layer) {
-  std::size_t size = 0;
-  for (const EncodedSlice& slice : layer.slices) size += slice.key_payload.size();
-  return static_cast<double>(size);
-}
-
 }  // namespace
 
 void FanOut::add_layer(TimePoint now, ClusterTime cluster_now, const ShardLayer& layer) {
@@ -26,8 +20,6 @@ void FanOut::add_layer(TimePoint now, ClusterTime cluster_now, const ShardLayer&
     return stage.schedule_streams(now,
                                   stage.store.get_frames()[arrival.frame_index].prefix_layer_count);
   }
-  stage.frame_rate_limiter.limit_frame(arrival.frame_index, sum_key_sizes(*layer.layer),
-                                       stage.store.get_frame_interval(), base_layer_limits_);
   stage.has_new_base_layer = true;
   stage.schedule_streams(now, any_layer_count);
 }
@@ -68,7 +60,6 @@ MediaSender& FanOut::start_stream(ConnectionId connection, StageId stage_id,
   } else {
     sender = make_media_sender(transport_, connection, stage.store, options);
   }
-  stage.frame_rate_limiter.add_sender(*sender);
   locations_[connection] = {&stage, stage.streams.size()};
   stage.streams.push_back({.connection = connection, .sender = std::move(sender)});
   return *stage.streams.back().sender;
@@ -126,7 +117,6 @@ std::unique_ptr<MediaSender> FanOut::remove_stream(ConnectionId connection) {
   locations_.erase(location);
   std::unique_ptr<MediaSender> sender = std::move(stage->streams.back().sender);
   stage->streams.pop_back();
-  stage->frame_rate_limiter.remove_sender(*sender);
   return sender;
 }
 

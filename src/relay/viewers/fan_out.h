@@ -6,7 +6,6 @@
 #include "core/random.h"
 #include "delivery/media_sender.h"
 #include "relay/shard_messages.h"
-#include "relay/viewers/frame_rate_limiter.h"
 
 namespace voxcast {
 
@@ -29,7 +28,6 @@ class FanOut {
   // valid until stop_stream(). The caller configures it, and then calls send_pending().
   MediaSender& start_stream(ConnectionId connection, StageId stage_id,
                             const MediaSenderOptions& options);
-  void set_base_layer_limits(const BaseLayerLimits& limits) { base_layer_limits_ = limits; }
   // A full egress queue drops the end of each pass. A new order moves that loss to other streams.
   void shuffle_streams(Random& random);
   // These ignore a connection without a stream.
@@ -56,7 +54,6 @@ class FanOut {
 
     FrameStore store;
     std::vector<Stream> streams;
-    FrameRateLimiter frame_rate_limiter;
     bool has_new_base_layer = false;
     TimePoint timeout = no_timeout;  // Has expired if that of any stream has.
     std::size_t next_stream_index = 0;
@@ -70,7 +67,6 @@ class FanOut {
   std::unique_ptr<MediaSender> remove_stream(ConnectionId connection);
 
   Transport& transport_;
-  BaseLayerLimits base_layer_limits_;
   std::map<StageId, Stage> stages_;
   std::unordered_map<ConnectionId, StreamLocation> locations_;
 };

@@ -1,5 +1,6 @@
 #include "relay/viewers/overload_controller.h"
 
+#include "delivery/sender/wire_rate.h"
 #include "relay/viewers/load_announcer.h"
 
 namespace voxcast {
@@ -28,8 +29,13 @@ void OverloadController::update_egress_limits(TimePoint now, const AdmissionBudg
 
 void OverloadController::apply_limits(MediaSender& sender) const {
   sender.set_layer_limit(cpu_.get_layer_limit());
-  sender.set_egress_congested(egress_.is_congested());
-  sender.set_rate_limit(egress_.get_rate_limit_mbps());
+  double limit_mbps = egress_.get_rate_limit_mbps();
+  if (cpu_.get_frame_fraction() < 1) {
+    limit_mbps = std::min(
+        limit_mbps, std::lerp(to_megabits_per_second(fixed_overhead_rate),
+                              sender.get_status().base_layer_mbps, cpu_.get_frame_fraction()));
+  }
+  sender.set_rate_limit(limit_mbps);
 }
 
 void OverloadController::fill_report(ShardReport& report) const {
@@ -41,7 +47,6 @@ void OverloadController::fill_report(ShardReport& report) const {
 }
 
 void OverloadController::apply_limits_to_sessions() {
-  fan_out_.set_base_layer_limits({egress_.get_rate_limit_mbps(), cpu_.get_frame_fraction()});
   for (const auto& [connection, session] : sessions_) {
     if (session.sender) apply_limits(*session.sender);
   }

@@ -46,7 +46,7 @@ TEST(BlockAssembler, YieldsEachLayerOnceAsThePrefixGrows) {
   for (const PayloadMode mode : {PayloadMode::Keep, PayloadMode::Discard}) {
     BlockAssembler assembler(mode);
     EXPECT_EQ(add_fragments(assembler, 0, {2, 1, 0, 0, 7, 6, 5, 4, 3}),
-              (std::vector{0, 0, 1, 0, 0, 0, 0, 2}));
+              (std::vector{0, 0, 1, 0, 0, 0, 0, 0, 2}));
     EXPECT_EQ(add_fragments(assembler, 0, {0, 1, 2}), (std::vector{0, 0, 0}));
   }
 }

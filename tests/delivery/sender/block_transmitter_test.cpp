@@ -34,23 +34,24 @@ class BlockTransmitterTest : public testing::Test {
   FrameStore store;
   BlockTransmitter transmitter{transport, 1, TransportKind::Datagram, store, 0};
   Pacing slow_pacing{.rate = 100.0 * full_packet_size, .burst_packet_count = 2};
+  Pacing fast_pacing{.rate = max_link_capacity};
 };
 
 TEST_F(BlockTransmitterTest, SendsUrgentBlocksAheadOfPacedOnesAndDropsExpiredOnes) {
   add_block(10, false);
   EXPECT_EQ(transmitter.send_due_packets(TimePoint(0ms), slow_pacing), TimePoint(20ms));
-  add_block(3, true);
+  add_block(2, true);
   transmitter.send_due_packets(TimePoint(1ms), slow_pacing);
   transmitter.send_due_packets(TimePoint(20ms), slow_pacing);
   EXPECT_EQ(transmitter.send_due_packets(TimePoint(301ms), slow_pacing), no_timeout);
-  EXPECT_EQ(block_indexes, (std::vector{0, 0, 1, 1, 1, 0, 0}));
+  EXPECT_EQ(block_indexes, (std::vector{0, 0, 1, 1, 0, 0}));
 }
 
-TEST_F(BlockTransmitterTest, SpacesUrgentPacketsIfThePacingHasAnInterval) {
-  slow_pacing.urgent_packet_interval = 4ms;
+TEST_F(BlockTransmitterTest, PacesAnUrgentBlockThatExceedsOneBurst) {
+  slow_pacing.burst_packet_count = 1;
   add_block(3, true);
-  EXPECT_EQ(transmitter.send_due_packets(TimePoint(0ms), slow_pacing), TimePoint(4ms));
-  EXPECT_EQ(transmitter.send_due_packets(TimePoint(4ms), slow_pacing), TimePoint(8ms));
+  EXPECT_EQ(transmitter.send_due_packets(TimePoint(0ms), slow_pacing), TimePoint(10ms));
+  EXPECT_EQ(transmitter.send_due_packets(TimePoint(10ms), slow_pacing), TimePoint(20ms));
   EXPECT_EQ(block_indexes.size(), 2u);
 }
 
@@ -74,13 +75,13 @@ TEST_F(BlockTransmitterTest, DoesNotRepeatABaseLayerWithNoDetailOrMuchDetail) {
 }
 
 TEST_F(BlockTransmitterTest, DoesNotMeasureTheCapacityFromPacketsThatItSpaced) {
-  slow_pacing.urgent_packet_interval = 4ms;
+  slow_pacing = {.rate = 250.0 * full_packet_size, .burst_packet_count = 1, .forms_trains = false};
   add_block(2, true);
   for (const Duration time : {0ms, 4ms}) transmitter.send_due_packets(TimePoint(time), slow_pacing);
   EXPECT_TRUE(transmitter.handle_feedback(
       TimePoint(30ms), {.arrivals = {{initial_sequence_number, 0, 1200},
                                      {initial_sequence_number + 1, 4000, 1400}}}));
-  EXPECT_FALSE(transmitter.get_link().has_capacity_sample());
+  EXPECT_EQ(transmitter.get_link().capacity, max_link_capacity);
 }
 
 TEST_F(BlockTransmitterTest, DropsOnlyUnsentLayersAboveALimit) {
@@ -94,18 +95,18 @@ TEST_F(BlockTransmitterTest, DropsOnlyUnsentLayersAboveALimit) {
 
 TEST_F(BlockTransmitterTest, DoesNotSendARepairThatWouldArriveLate) {
   add_block(4, true);
-  transmitter.send_due_packets(TimePoint(0ms), slow_pacing);
+  transmitter.send_due_packets(TimePoint(0ms), fast_pacing);
   EXPECT_TRUE(report_loss(TimePoint(150ms), 4));
-  transmitter.send_due_packets(TimePoint(150ms), slow_pacing);
+  transmitter.send_due_packets(TimePoint(150ms), fast_pacing);
   EXPECT_EQ(block_indexes.size(), 4u);
 }
 
 TEST_F(BlockTransmitterTest, RepairsARepeatedGapOnce) {
   add_block(4, true);
-  transmitter.send_due_packets(TimePoint(0ms), slow_pacing);
+  transmitter.send_due_packets(TimePoint(0ms), fast_pacing);
   for (const Duration time : {20ms, 30ms}) {
     EXPECT_TRUE(report_loss(TimePoint(time), 4));
-    transmitter.send_due_packets(TimePoint(time), slow_pacing);
+    transmitter.send_due_packets(TimePoint(time), fast_pacing);
   }
   EXPECT_EQ(block_indexes.size(), 7u);
 }
@@ -113,7 +114,7 @@ TEST_F(BlockTransmitterTest, RepairsARepeatedGapOnce) {
 TEST_F(BlockTransmitterTest, BoundsTheRepairsThatFeedbackCanCause) {
   add_block(50, true);
   for (int round = 0; round < 100; ++round) {
-    transmitter.send_due_packets(TimePoint(1ms), slow_pacing);
+    transmitter.send_due_packets(TimePoint(1ms), fast_pacing);
     report_loss(TimePoint(1ms), static_cast<std::uint32_t>(block_indexes.size()));
   }
   EXPECT_LT(block_indexes.size(), 125u);
@@ -121,7 +122,7 @@ TEST_F(BlockTransmitterTest, BoundsTheRepairsThatFeedbackCanCause) {
 
 TEST_F(BlockTransmitterTest, RejectsFeedbackForUnsentPacketsOrAnotherChannel) {
   add_block(4, true);
-  transmitter.send_due_packets(TimePoint(0ms), slow_pacing);
+  transmitter.send_due_packets(TimePoint(0ms), fast_pacing);
   EXPECT_FALSE(report_loss(TimePoint(20ms), 5));
   EXPECT_FALSE(transmitter.handle_feedback(TimePoint(20ms), {.channel = 1}));
 }

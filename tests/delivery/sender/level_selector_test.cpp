@@ -11,36 +11,40 @@ class LevelSelectorTest : public testing::Test {
  protected:
   LevelSelectorTest() { selector.add_frame(make_test_frame(0), {}, 1); }
 
-  // Returns the mean frame size of the level after duration.
+  // Returns the level after duration.
   double run_with_budget(double size, Duration duration) {
-    for (const TimePoint end_time = now + duration; now < end_time; now += test_frame_interval)
-      selector.update_level(now, {size, 1e9}, false);
-    return selector.get_mean_size(selector.get_level());
+    for (Duration time{}; time < duration; time += test_frame_interval)
+      selector.update_level({size, 1e9}, false);
+    return selector.get_level();
   }
 
   LevelSelector selector;
-  TimePoint now;
 };
 
 TEST_F(LevelSelectorTest, HoldsWhileTheBudgetVariesALittleAndFallsAtOnce) {
-  EXPECT_NEAR(run_with_budget(30'000, 1s), 30'000, 1);
-  EXPECT_NEAR(run_with_budget(29'000, 2s), 30'000, 1);
-  EXPECT_NEAR(run_with_budget(31'000, 2s), 30'000, 1);
-  EXPECT_NEAR(run_with_budget(20'000, 1ms), 20'000, 1);
+  const double level = run_with_budget(30'000, 1s);
+  EXPECT_NEAR(selector.get_mean_size(level), 30'000, 1000);
+  EXPECT_EQ(run_with_budget(28'500, 2s), level);
+  EXPECT_EQ(run_with_budget(30'000, 2s), level);
+  EXPECT_NEAR(selector.get_mean_size(run_with_budget(20'000, 1ms)), 20'000, 1000);
 }
 
 TEST_F(LevelSelectorTest, DelaysASmallRiseLongerThanALargeOne) {
-  run_with_budget(20'000, 2s);
-  EXPECT_NEAR(run_with_budget(23'000, 900ms), 20'000, 1);
-  EXPECT_NEAR(run_with_budget(23'000, 200ms), 23'000, 1);
-  EXPECT_NEAR(run_with_budget(46'000, 250ms), 46'000, 1);
+  const double level = run_with_budget(20'000, 2s);
+  EXPECT_EQ(run_with_budget(21'100, 200ms), level);
+  EXPECT_GT(run_with_budget(21'100, 800ms), level);
+  EXPECT_NEAR(selector.get_mean_size(run_with_budget(46'000, 100ms)), 46'000, 1500);
 }
 
-TEST_F(LevelSelectorTest, DelaysALargeRiseAfterARecentFall) {
-  run_with_budget(40'000, 2s);
-  run_with_budget(20'000, 1s);
-  EXPECT_NEAR(run_with_budget(40'000, 350ms), 20'000, 1);
-  EXPECT_NEAR(run_with_budget(40'000, 200ms), 40'000, 1);
+TEST_F(LevelSelectorTest, FindsARungAboveOneThatExceedsTheBudget) {
+  StoredFrame frame = make_test_frame(0, 4);
+  EncodedLayer track = *frame.layers[3];
+  track.role = {.kind = LayerKind::ColorTrack, .parent_distance = 2, .superseded_layers = 0b100};
+  track.slices[0].delta_payload.resize(500);
+  frame.layers[3] = std::make_shared<EncodedLayer>(track);
+  selector = {};
+  selector.add_frame(frame, {}, 1);
+  EXPECT_EQ(run_with_budget(5000, 1s), 4);
 }
 
 TEST(CostSample, ScalesTheLastCompleteFrameByTheBaseLayerAfterASceneCut) {

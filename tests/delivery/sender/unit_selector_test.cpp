@@ -13,7 +13,7 @@ class UnitSelectorTest : public testing::Test {
  protected:
   UnitSelectorTest() {
     levels.add_frame(make_test_frame(0), {}, 1);
-    levels.skip_ramp();
+    levels.update_level({1e9, 1e9}, false);
   }
 
   BlockContent select_next_frame(const DetailLimit& limit = {.cost = unlimited_cost}) {
@@ -41,7 +41,7 @@ TEST_F(UnitSelectorTest, RestartsTheChainsThatAReducedFrameBroke) {
 }
 
 TEST_F(UnitSelectorTest, SendsAFractionOfTheTopLayer) {
-  levels.update_level({}, {levels.get_mean_size(6.55), 1e9}, false);
+  levels.update_level({levels.get_mean_size(6.55), 1e9}, false);
   const BlockContent content = select_next_frame();
   EXPECT_EQ(content.layer_end, 7);
   EXPECT_EQ(content.key_slices[6], 0x0f);

@@ -116,15 +116,17 @@ TEST_F(ViewerSenderTest, DoesNotTreatReorderingAsLoss) {
   EXPECT_EQ(sender->get_status().repair_packet_count, initial_repair_count);
 }
 
-TEST_F(ViewerSenderTest, SendsOnlyBaseLayerAndAudioWhileFeedbackIsLost) {
+TEST_F(ViewerSenderTest, SendsBaseLayerAndAudioWithoutFeedbackAndThenNothing) {
   run_for(2s);
   uplink.loss_probability = 1;
   EXPECT_LT(run_for(1s).max_interval, 100ms);
   received_audio.clear();
-  const PlaybackSummary summary = run_for(25s);
+  const PlaybackSummary summary = run_for(4800ms);
   EXPECT_GT(summary.frame_rate_hz, 29.9);
   EXPECT_LT(summary.downlink_mbps, 1);
-  EXPECT_NEAR(received_audio.size(), 1250, 2);
+  EXPECT_NEAR(received_audio.size(), 240, 2);
+  run_for(700ms);
+  EXPECT_EQ(run_for(20s).downlink_mbps, 0);
   uplink.loss_probability = 0;
   run_for(1s);
   EXPECT_EQ(run_for(1s).min_layer_count, test_layer_count);
@@ -163,13 +165,11 @@ TEST_F(ViewerSenderTest, ReclaimsAThirdOfTheLinkBehindAQueueThatDoesNotDrain) {
   EXPECT_EQ(run_for(1s).min_layer_count, test_layer_count);
 }
 
-TEST_F(ViewerSenderTest, SendsFewFramesOnlyWhileFeedbackShowsAQueueThatOutlastsThem) {
+TEST_F(ViewerSenderTest, SendsNoDetailIntoAQueueThatOutlastsFramesAndResumesWithoutFeedback) {
   run_for(2s);
   downlink.delay += max_frame_age;
   run_for(2s);
-  const std::uint64_t frame_count = sender->get_status().sent_frame_count;
-  run_for(1s);
-  EXPECT_NEAR(sender->get_status().sent_frame_count - frame_count, 6, 1);
+  EXPECT_LT(run_for(1s).downlink_mbps, 1);
   downlink.delay -= max_frame_age;
   uplink.loss_probability = 1;
   run_for(1s);
@@ -206,11 +206,11 @@ TEST_F(ViewerSenderTest, CatchesUpWithinHalfASecondOfADecoderSlowingThreefold) {
   EXPECT_LT(run_for(1s).max_age, initial_age + max_playout_lateness + 40ms);
 }
 
-TEST_F(ViewerSenderTest, SendsTopLayersInKeyFormIfTheirDeltasDecodeTooSlowly) {
+TEST_F(ViewerSenderTest, SendsKeyFormsIfTheDeltasDecodeTooSlowly) {
   decode_nanoseconds_per_point = 130;
   run_for(4s);
   EXPECT_EQ(played_frames.back().slices[test_layer_count - 1], 0xff);
-  EXPECT_EQ(played_frames.back().key_unit_count, 9);
+  EXPECT_EQ(played_frames.back().key_unit_count, 36);
 }
 
 TEST_F(ViewerSenderTest, SendsKeyFormsOnTheFirstFrameOfANewStream) {
@@ -242,12 +242,12 @@ TEST_F(ViewerSenderTest, ResumesWithTheMissedBaseLayersAndThePreviousDetail) {
             2);
 }
 
-TEST_F(ViewerSenderTest, ResumesAtHalfOfALinkThatDroppedDuringTheFailover) {
+TEST_F(ViewerSenderTest, ResumesWithoutAQueueOnALinkThatDroppedDuringTheFailover) {
   run_for(2s);
-  downlink.rate_mbps = 14;
+  downlink.rate_mbps = 8;
   replace_sender();
-  run_for(200ms);
-  EXPECT_NEAR(run_for(300ms).downlink_mbps, 7.5, 1.5);
+  EXPECT_LT(run_for(500ms).max_interval, 100ms);
+  EXPECT_LT(downlink.drain_time - now, 50ms);
 }
 
 TEST_F(ViewerSenderTest, KeepsItsLevelThroughAStageSwitch) {
@@ -269,14 +269,15 @@ TEST_F(ViewerSenderTest, PlaysOnWhileOnlyBaseLayersReachTheRelay) {
   EXPECT_EQ(played_frames.back().layer_count, test_layer_count);
 }
 
-TEST_F(ViewerSenderTest, RaisesDetailGraduallyIfTheLinkDroppedWhileItWasMissingUpstream) {
+TEST_F(ViewerSenderTest, RestoresDetailWithoutAQueueIfTheLinkDroppedWhileItWasMissingUpstream) {
   run_for(3s);
   source_layer_count = 1;
   run_for(300ms);
   downlink.rate_mbps = 10;
   run_for(700ms);
   source_layer_count = test_layer_count;
-  EXPECT_NEAR(run_for(500ms).downlink_mbps, 4, 1);
+  EXPECT_LT(run_for(500ms).downlink_mbps, 9);
+  EXPECT_LT(downlink.drain_time - now, 50ms);
   run_for(4s);
   EXPECT_GT(run_for(1s).downlink_mbps, 7.5);
 }
@@ -289,19 +290,32 @@ TEST_F(ViewerSenderTest, ObeysRateLimitsDownToTheBaseLayerAndReportsItsDemand) {
   bandwidth_limit_kbps = 3000;
   run_for(500ms);
   EXPECT_NEAR(run_for(1s).downlink_mbps, 2.6, 0.4);
-  sender->set_rate_limit(0);
+  sender->set_rate_limit(sender->get_status().base_layer_mbps);
   EXPECT_GT(run_for(1s).frame_rate_hz, 29);
   EXPECT_EQ(played_frames.back().layer_count, 1);
 }
 
-TEST_F(ViewerSenderTest, OmitsASkippedFrame) {
+TEST_F(ViewerSenderTest, SkipsFramesButNoAudioBelowTheRateOfTheBaseLayer) {
+  sender->set_rate_limit(0.7);
   run_for(2s);
-  const std::uint64_t first_index = store.get_frames().get_end_index();
-  const std::uint64_t initial_count = sender->get_status().sent_frame_count;
-  sender->skip_frame(first_index);
+  received_audio.clear();
+  const PlaybackSummary summary = run_for(2s);
+  EXPECT_LE(summary.downlink_mbps, 0.7);
+  EXPECT_GT(summary.frame_rate_hz, 16);
+  EXPECT_LT(summary.max_interval, 100ms);
+  EXPECT_NEAR(received_audio.size(), 100, 3);
+  EXPECT_GT(sender->get_status().skipped_frame_count, 40u);
+}
+
+TEST_F(ViewerSenderTest, SendsOnlyWhatTheViewersPointLimitAllows) {
+  run_for(2s);
+  max_point_count = 40'000;  // Layer 5 has 32,000 points.
+  run_for(40ms);
+  EXPECT_LE(std::popcount(played_frames.back().slices[6]), 2);
   run_for(1s);
-  EXPECT_EQ(sender->get_status().sent_frame_count - initial_count,
-            store.get_frames().get_end_index() - first_index - 1);
+  const PlaybackSummary summary = run_for(1s);
+  EXPECT_GE(summary.min_layer_count, 6);
+  EXPECT_LT(summary.downlink_mbps, 7);
 }
 
 TEST_F(ViewerSenderTest, PadsABacklogOfBaseLayersIntoOneBatchAtALayerLimitOfOne) {

@@ -1,0 +1,255 @@
+#include "delivery/sender/byte_budget.h"
+
+#include <cmath>
+#include <utility>
+
+#include "delivery/wire/media_feedback.h"
+
+// journal/byte-budget.md has the effect of each number.
+namespace voxcast {
+namespace {
+
+// The rest absorbs the variation of frame sizes.
+constexpr double max_share = 0.85;
+// The trains of a faster link are too short to measure, and no stream needs more.
+constexpr double max_capacity = to_bytes_per_second(200);
+
+// Congestion rises from 0 at either threshold to 1 at twice the threshold. A faster stream has a
+// lower threshold for the queue, so it yields first.
+constexpr Duration min_queue_threshold = 8ms;
+constexpr double tolerated_queue_size = 6000;
+constexpr double loss_threshold = 0.085;
+
+// The time in which a congested stream approaches its target.
+constexpr Duration response_time = 130ms;
+// The part of its achieved rate that it keeps, so that the queue drains: max_share, less one
+// point for each 10 ms of queue, down to this.
+constexpr double min_drain_factor = 0.68;
+// A download's slow start briefly takes the whole link, so a target is at least this part of the
+// stream's recent share.
+constexpr double min_retained_fraction = 0.55;
+// Added to each stream's target, which favors the slower ones.
+constexpr double fairness_rate = to_bytes_per_second(0.3);
+// Per second. It grows with the square of the time without congestion, over acceleration_time.
+constexpr double rate_increase = to_bytes_per_second(0.8);
+constexpr Duration acceleration_time = 3s;
+
+// A download takes whatever a stream yields, and keeps its queue. The share then grows by
+// reclaim_increase a second, up to a limit that halves at a persistent delay of half_share_delay.
+constexpr double reclaim_increase = 0.4;
+constexpr Duration half_share_delay = 130ms;
+
+// Fifty new streams fit 100 Mbit/s. The rate then grows by a factor of e in each rise_time.
+constexpr double initial_rate = to_bytes_per_second(1.5);
+constexpr Duration rise_time = 400ms;
+// A resumed stream takes at most this share at first, since its neighbors may be resuming too.
+constexpr double resumed_share = 0.35;
+// Every viewer on a link gets a heavier scene at once, so a rate that is not used stops growing.
+constexpr double max_unused_factor = 2;
+
+// A frame shrinks by a factor of e for each cut_time by which its wait exceeds max_queue_delay, or
+// lifetime_fraction of the wait that would make it late.
+constexpr double lifetime_fraction = 0.8;
+constexpr Duration max_queue_delay = 60ms;
+constexpr Duration cut_time = 50ms;
+// Overdue feedback is a stalled link or only lost feedback, so it counts as part of a wait.
+constexpr double lateness_weight = 0.5;
+
+// After congestive loss, as at a policer or a shallow buffer, packets leave at min_burst_gain times
+// the rate, in bursts of burst_duration. The gain then grows by a factor of e in burst_growth_time.
+constexpr double min_burst_gain = 1.3;
+constexpr double max_burst_gain = 50;
+constexpr Duration burst_duration = 4ms;
+constexpr Duration burst_growth_time = 15s;
+// A train shows the capacity only if it leaves faster than the bottleneck forwards it.
+constexpr double train_gain = 2;
+
+constexpr Duration excess_smoothing_time = 1s;
+// Only the allowance or the capacity takes the frame rate below the first fraction (P5). Below the
+// second, the gaps would be freezes.
+constexpr double protected_frame_fraction = 0.75;
+constexpr double min_frame_fraction = 1.0 / 3;
+
+double divide_durations(Duration left, Duration right) {
+  return to_seconds(left) / to_seconds(right);
+}
+
+double to_congestion(double threshold_ratio) { return std::clamp(threshold_ratio - 1, 0.0, 1.0); }
+
+// Moves value down toward target, by the fraction weight of their logarithmic distance.
+void lower_value(double& value, double target, double weight) {
+  if (target < value) value *= std::pow(target / value, std::min(weight, 1.0));
+}
+
+}  // namespace
+
+ByteBudget::ByteBudget(double skip_phase)
+    : share_(max_share),
+      rate_(initial_rate),
+      burst_gain_(max_burst_gain),
+      frame_credit_(skip_phase),
+      min_excess_delay_(-max_queue_delay) {}
+
+void ByteBudget::resume_rate(double rate) {
+  rate_ = std::max(rate_, rate);
+  rate_capacity_ = rate_ / resumed_share;
+}
+
+void ByteBudget::update_rate(TimePoint now, const LinkState& link, const Demand& demand) {
+  link_ = link;
+  // A longer time without feedback is no evidence of anything.
+  const Duration elapsed = std::min(now - update_time_.value_or(now), max_sparse_feedback_delay);
+  update_time_ = now;
+  follow_capacity();
+  if (link.send_rate == 0) return;
+
+  const Duration queue_delay = link.standing_delay - link.persistent_delay - link.jitter;
+  const double loss_congestion = to_congestion(link.standing_loss / loss_threshold);
+  congestion_ = std::max(to_congestion(divide_durations(queue_delay, get_queue_threshold())),
+                         loss_congestion);
+  if (congestion_ > 0) {
+    lower_rate(demand, congestion_ * divide_durations(elapsed, response_time));
+    lower_value(burst_gain_, min_burst_gain, loss_congestion * divide_durations(elapsed, cut_time));
+  }
+  mean_share_ = std::lerp(mean_share_, std::min(rate_ / get_capacity(), max_share),
+                          divide_durations(elapsed, acceleration_time));
+  raise_rate(demand, (1 - congestion_) * to_seconds(elapsed));
+  rate_ = std::max(std::min(rate_, get_share_rate()), fixed_overhead_rate);
+}
+
+// A stream that has seen no congestion may still share its link, so it keeps only its fraction of a
+// capacity that falls.
+void ByteBudget::follow_capacity() {
+  if (link_.capacity == max_link_capacity) return;
+  const double previous_capacity = std::exchange(rate_capacity_, get_capacity());
+  if (rate_capacity_ >= previous_capacity) return;
+  rate_ = std::max(rate_ * rate_capacity_ / previous_capacity, std::min(rate_, initial_rate));
+}
+
+void ByteBudget::lower_rate(const Demand& demand, double weight) {
+  const double line_rate = std::min(link_.train_rate, get_capacity());
+  // Frames that were cut show only which fraction of the offered bytes arrives.
+  const double delivered_rate =
+      link_.receive_rate * std::max(demand.usable_rate / link_.send_rate, 1.0);
+  const double achieved_rate =
+      std::max(delivered_rate + fairness_rate, min_retained_fraction * mean_share_ * line_rate);
+  const double drain_factor = std::max(
+      max_share - to_seconds(link_.standing_delay - link_.persistent_delay), min_drain_factor);
+  // A stream that has the link to itself keeps its share.
+  const double achieved_share = std::min(achieved_rate / line_rate, 1.0);
+  lower_value(share_, achieved_share * std::max(drain_factor, achieved_share), weight);
+  lower_value(rate_, drain_factor * achieved_rate, weight);
+  uncongested_seconds_ *= std::max(1 - weight, 0.0);
+}
+
+void ByteBudget::raise_rate(const Demand& demand, double seconds) {
+  uncongested_seconds_ += seconds;
+  burst_gain_ =
+      std::min(burst_gain_ * (1 + seconds / to_seconds(burst_growth_time)), max_burst_gain);
+  const double age = uncongested_seconds_ / to_seconds(acceleration_time);
+  // Without a buffer, an overshoot costs packets instead of time, so the approach is slower.
+  double increase =
+      rate_increase * (1 + age * age) * std::cbrt(burst_gain_ / max_burst_gain) / get_capacity();
+  // A queue that drains is not a download's.
+  if (max_share * link_.receive_rate < link_.send_rate) {
+    increase += reclaim_increase *
+                to_congestion(divide_durations(link_.persistent_delay, get_queue_threshold()));
+  }
+  share_ = std::min(share_ + increase * seconds, max_share);
+  if (rate_ < std::max({max_unused_factor * link_.send_rate,
+                        demand.next_layer_rate / min_drain_factor, initial_rate})) {
+    rate_ += std::min(get_share_rate() - rate_, rate_) * seconds / to_seconds(rise_time);
+  }
+}
+
+void ByteBudget::start_frame(Duration frame_interval, double base_size, std::uint64_t sent_size,
+                             const RateLimits& limits) {
+  frame_interval_ = frame_interval;
+  base_size_ = std::max(base_size, 1.0);
+  const double sent_rate = static_cast<double>(sent_size - std::exchange(sent_size_, sent_size)) /
+                           to_seconds(frame_interval);
+  const double budgeted_rate = to_wire_rate(std::exchange(budgeted_size_, 0), frame_interval);
+  excess_rate_ = std::lerp(excess_rate_, sent_rate - budgeted_rate,
+                           divide_durations(frame_interval, excess_smoothing_time));
+
+  const double charged_rate = std::max(excess_rate_, 0.0);
+  const double link_rate =
+      rate_ - limits.other_stream_count * to_wire_rate(base_size, frame_interval);
+  mean_size_ = to_frame_size(
+      std::min({link_rate, limits.allowance, limits.detail_limit}) - charged_rate, frame_interval);
+
+  const auto to_fraction = [&](double rate) {
+    return to_frame_size(rate, frame_interval) / base_size_;
+  };
+  // Base layers may use more of a link than detail does, and what the headers and audio leave.
+  const double max_rate = std::min(
+      limits.allowance, std::sqrt(max_share) * get_capacity() + charged_rate - excess_rate_);
+  const double link_fraction = std::max(to_fraction(link_rate - charged_rate), 1 - congestion_);
+  frame_fraction_ =
+      std::max({std::min({to_fraction(max_rate - charged_rate), link_fraction, 1.0}),
+                std::min(to_fraction(max_rate), protected_frame_fraction), min_frame_fraction});
+}
+
+bool ByteBudget::admit_frame(const Backlog& backlog) {
+  // After a cut, detail returns over a few frames, which spreads its key forms.
+  min_excess_delay_ =
+      std::min(compute_excess_delay(backlog), 2 * max_queue_delay) - max_queue_delay;
+  // A queue that outlasts every frame gets fewer, the longer it is.
+  frame_credit_ +=
+      frame_fraction_ / std::max(divide_durations(link_.standing_delay, max_frame_age), 1.0);
+  if (frame_credit_ < 1) return false;
+  frame_credit_ -= 1;
+  budgeted_size_ += base_size_;
+  return true;
+}
+
+void ByteBudget::charge_detail(double size) {
+  budgeted_size_ += std::clamp(mean_size_ / max_share - base_size_, 0.0, size);
+}
+
+double ByteBudget::get_detail_limit(const Backlog& backlog) const {
+  const double factor = std::exp(-divide_durations(compute_excess_delay(backlog), cut_time));
+  return to_frame_size(factor * max_share * get_drain_rate(), frame_interval_) - base_size_;
+}
+
+double ByteBudget::get_share_rate() const {
+  const Duration delay = std::max(link_.persistent_delay - min_queue_threshold, Duration{});
+  return std::min(share_, max_share / (1 + divide_durations(delay, half_share_delay))) *
+         get_capacity();
+}
+
+// Whoever else uses the link, a decline of its capacity lowers every share alike.
+double ByteBudget::get_drain_rate() const {
+  const double safe_fraction = std::min(link_.safe_capacity / get_capacity(), 1.0);
+  return std::max(safe_fraction * rate_ / max_share, fixed_overhead_rate);
+}
+
+bool ByteBudget::is_burst_limited() const { return burst_gain_ < max_burst_gain; }
+
+Pacing ByteBudget::get_pacing() const {
+  const double rate = burst_gain_ * std::max(rate_, initial_rate);
+  const double packet_count = std::ceil(rate * to_seconds(burst_duration) / full_packet_size);
+  return {.rate = std::min(rate, train_gain * std::max(link_.capacity, initial_rate)),
+          .burst_packet_count =
+              static_cast<std::uint32_t>(std::min<double>(packet_count, max_burst_packet_count)),
+          .forms_trains = rate > get_capacity()};
+}
+
+double ByteBudget::get_capacity() const {
+  return std::clamp(link_.capacity, fixed_overhead_rate, max_capacity);
+}
+
+Duration ByteBudget::get_queue_threshold() const {
+  return min_queue_threshold + from_seconds(tolerated_queue_size / std::max(rate_, initial_rate));
+}
+
+// Returns by how much the backlog exceeds the wait that a frame may have.
+Duration ByteBudget::compute_excess_delay(const Backlog& backlog) const {
+  const Duration delay =
+      backlog.queue_delay + from_seconds(lateness_weight * to_seconds(backlog.feedback_lateness));
+  const Duration allowed_delay =
+      std::min(link_.persistent_delay + max_queue_delay, from_seconds(lifetime_fraction * to_seconds(backlog.max_delay)));
+  return std::max(delay - allowed_delay, min_excess_delay_);
+}
+
+}  // namespace voxcast
