@@ -7,8 +7,6 @@
 
 namespace voxcast {
 
-struct ViewerRateControl;
-
 // The receiving end of one subscription: reassembles media and sends feedback to the MediaSender.
 // A relay or archive passes each layer to make_shared_layer(), a viewer to its PlayoutBuffer.
 // Make a new receiver for each channel, that is, for each new sender or stage switch.
@@ -33,7 +31,6 @@ class MediaReceiver {
   ConnectionId connection_;
   TimePoint feedback_time_ = no_timeout;
   TimePoint last_feedback_time_ = TimePoint::min();
-  std::shared_ptr<ViewerRateControl> rate_control_;
   ArrivalLog arrival_log_;
   BlockAssembler assembler_;
   MediaFeedback feedback_;

@@ -40,7 +40,6 @@ struct ViewerReport {
   std::uint32_t bandwidth_limit_kbps = 0;     // 0: none. The base layer and audio always flow.
   std::optional<HeadPose> head_pose;          // Absent: equal detail in every direction.
   std::uint8_t other_stream_count = 0;        // Further relays that send media, as in a failover.
-  std::uint32_t requested_kbps = 0;           // From the MediaReceiver's ByteBudget; 0 if unknown.
   bool operator==(const ViewerReport&) const = default;
 };
 

@@ -198,9 +198,6 @@ std::uint32_t BlockTransmitter::send_burst(TimePoint now, const FragmentRange& f
   std::size_t size = fragments.count * wire_overhead_size;
   for (std::uint32_t offset = 0; offset < fragments.count; ++offset) {
     const MutableByteSpan message = block.get_message(packet.fragment_index);
-    if (is_rate_controlled_by_viewer)
-      packet.sequence_number = (packet.sequence_number & 0xffff) |
-                               static_cast<std::uint32_t>(now.time_since_epoch() / 1ms) << 16;
     std::ranges::copy(serialize_media_header(packet), message.begin());
     const ByteSpan padding =
         pacing.pads_blocks ? ByteSpan(zeros).subspan(message.size()) : ByteSpan();

@@ -248,7 +248,8 @@ Duration ByteBudget::compute_excess_delay(const Backlog& backlog) const {
   const Duration delay =
       backlog.queue_delay + from_seconds(lateness_weight * to_seconds(backlog.feedback_lateness));
   const Duration allowed_delay =
-      std::min(link_.persistent_delay + max_queue_delay, from_seconds(lifetime_fraction * to_seconds(backlog.max_delay)));
+      std::min(link_.persistent_delay + max_queue_delay,
+               from_seconds(lifetime_fraction * to_seconds(backlog.max_delay)));
   return std::max(delay - allowed_delay, min_excess_delay_);
 }
 

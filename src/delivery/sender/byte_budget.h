@@ -43,7 +43,6 @@ class ByteBudget {
 
   // Continues at a rate that the link has recently carried.
   void resume_rate(double rate);
-  void set_rate(double rate) { rate_ = rate; }
   // Call after each feedback message.
   void update_rate(TimePoint now, const LinkState& link, const Demand& demand);
 

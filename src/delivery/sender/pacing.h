@@ -7,9 +7,6 @@ namespace voxcast {
 // The most packets that one GSO system call carries: under 64 KiB.
 inline constexpr std::uint32_t max_burst_packet_count = 55;
 
-// Moves ByteBudget's rate law into the MediaReceiver. See journal/byte-budget.md.
-inline constexpr bool is_rate_controlled_by_viewer = false;
-
 struct Pacing {
   double rate = 0;  // Wire bytes per second.
   std::uint32_t burst_packet_count = max_burst_packet_count;

@@ -123,8 +123,6 @@ void ViewerSender::apply_feedback(TimePoint now, const MediaFeedback& feedback) 
                              ? to_bytes_per_second(report.bandwidth_limit_kbps / 1000.0)
                              : unlimited_rate;
   limits_.other_stream_count = report.other_stream_count;
-  if (report.requested_kbps > 0)
-    budget_.set_rate(to_bytes_per_second(report.requested_kbps / 1000.0));
   report_ = report;
 }
 

@@ -19,7 +19,6 @@ void write_report(ByteWriter& writer, const ViewerReport& report) {
   writer.write_varint(report.decode_rate);
   writer.write_varint(report.bandwidth_limit_kbps);
   writer.write_varint(report.max_point_count);
-  writer.write_varint(report.requested_kbps);
   writer.write_varint(report.other_stream_count);
   if (report.reduced_frame) {
     write_capture_time(writer, report.reduced_frame->capture_time);
@@ -42,7 +41,6 @@ std::optional<ViewerReport> read_report(ByteReader& reader) {
   report.decode_rate = reader.read_varint<std::uint32_t>();
   report.bandwidth_limit_kbps = reader.read_varint<std::uint32_t>();
   report.max_point_count = reader.read_varint<std::uint32_t>();
-  report.requested_kbps = reader.read_varint<std::uint32_t>();
   report.other_stream_count = reader.read_varint<std::uint8_t>();
   if ((flags & has_reduced_frame_flag) != 0) {
     report.reduced_frame = {read_capture_time(reader),
