@@ -143,7 +143,7 @@ void set_node_level(int node_level, int surface_level, LayerRole& role) {
 
 std::vector<LayerPlan> plan_ladder(const LadderParameters& parameters) {
   // With this step, even white noise keeps 38 dB.
-  constexpr double default_top_step = 7.55, top_chroma_factor = 1.4;
+  constexpr double default_top_step = 7.55, top_chroma_factor = 1.25;
   const int cell_level = parameters.cell_level;
   LadderBuilder ladder(parameters);
   ladder.add_base_layer(12, 0.8);
@@ -163,8 +163,8 @@ std::vector<LayerPlan> plan_ladder(const LadderParameters& parameters) {
     ladder.add_track(1, 22, 0.62);
     ladder.add_track(1, 13, 0.85);
     ladder.add_geometry(cell_level - 3);
-    ladder.add_track(1, 19, 1);
-    ladder.add_track(1, 11.3, 1.3);
+    ladder.add_track(1, 19, 0.85);
+    ladder.add_track(1, 11.3, 1);
   }
   ladder.add_geometry(cell_level - 4);
   ladder.add_track(0, default_top_step, top_chroma_factor);

@@ -90,19 +90,6 @@ HWY_INLINE std::size_t list_present_lanes(const Plane& shapes, std::size_t first
 
 }  // namespace
 
-void find_coded_tiles(const ColorBatch& batch, const CoefficientPlanes& values,
-                      ColorContexts& state) {
-  state.coded_tiles = 0;
-  for (std::size_t lane = 0; lane < batch.lane_count; lane += Lanes(i16)) {
-    for (int channel = 0; channel < channel_count; ++channel) {
-      Vector bits = Zero(i16);
-      for (const Plane& plane : values[channel]) bits = Or(bits, Load(i16, plane.lanes + lane));
-      state.coded_tiles |= !AllTrue(i16, Eq(bits, Zero(i16)))
-                           << (8 * get_context_group(channel) + lane / tile_size);
-    }
-  }
-}
-
 std::size_t prepare_color_run(const ColorBatch& batch, const CoefficientPlanes& values, int split,
                               int context_group, int gain, ColorContexts& state) {
   if (context_group == 1) {
@@ -132,13 +119,7 @@ HWY_AFTER_NAMESPACE();
 #if HWY_ONCE
 namespace voxcast::codec::version1 {
 
-HWY_EXPORT(find_coded_tiles);
 HWY_EXPORT(prepare_color_run);
-
-void find_coded_tiles(const ColorBatch& batch, const CoefficientPlanes& values,
-                      ColorContexts& state) {
-  HWY_DYNAMIC_DISPATCH(find_coded_tiles)(batch, values, state);
-}
 
 std::span<const std::int16_t> prepare_color_run(const ColorBatch& batch,
                                                 const CoefficientPlanes& values, int split,

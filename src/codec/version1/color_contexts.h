@@ -19,10 +19,6 @@ struct ColorContexts {
   std::uint16_t coded_tiles;
 };
 
-// Sets state.coded_tiles to the tiles that have a nonzero value.
-void find_coded_tiles(const ColorBatch& batch, const CoefficientPlanes& values,
-                      ColorContexts& state);
-
 // Returns the lanes in which split has a coded value of context_group, and sets their
 // state.contexts, converted to scales by gain. values holds every run that precedes this one.
 std::span<const std::int16_t> prepare_color_run(const ColorBatch& batch,

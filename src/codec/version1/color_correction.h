@@ -6,18 +6,6 @@
 // base layer that was quantized coarsely to fit its cap. A correction codes that error once.
 namespace voxcast::codec::version1 {
 
-// The quantized difference between two colors, one value per channel.
-inline void quantize_color_difference(PackedColor color, PackedColor target, ColorSteps steps,
-                                      std::int16_t* difference) {
-  const Channels channels = unpack_channels(color), target_channels = unpack_channels(target);
-  for (int channel = 0; channel < channel_count; ++channel) {
-    const int error = target_channels[channel] - channels[channel];
-    const int step = steps[get_context_group(channel)];
-    difference[channel] =
-        static_cast<std::int16_t>((error + (error < 0 ? -step : step) / 2) / step);
-  }
-}
-
 inline PackedColor add_color_difference(PackedColor color, const std::int16_t* difference,
                                         ColorSteps steps) {
   Channels channels = unpack_channels(color);

@@ -8,21 +8,12 @@
 // errors and reference_errors come from analyze_colors.
 namespace voxcast::codec::version1 {
 
-// Quantizes for the key form alone.
-void quantize_colors(const ColorBatch& batch, const CoefficientPlanes& errors,
-                     CoefficientPlanes& coefficients);
-
 // Sets batch.static_masks from the predictions of its nodes.
 inline void mark_static_nodes(const NodePrediction* predictions, ColorBatch& batch) {
   std::transform(
       predictions, predictions + batch.lane_count, batch.static_masks.lanes,
       [](NodePrediction node) { return node.match_class == match_class_count - 1 ? -1 : 0; });
 }
-
-// Chooses each tile's temporal mode and quantizes for both forms.
-TemporalModes quantize_color_residuals(const ColorBatch& batch, const CoefficientPlanes& errors,
-                                       const CoefficientPlanes& reference_errors,
-                                       CoefficientPlanes& residuals, int previous_mode);
 
 // Computes the coefficients from the residuals; the two may be the same object.
 void add_temporal_prediction(const ColorBatch& batch, const CoefficientPlanes& reference_errors,

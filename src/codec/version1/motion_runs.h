@@ -22,15 +22,6 @@ class MotionRuns {
     return {class_changes_, vector_changes_, color_offsets_};
   }
 
-  void set_motion(std::size_t block_index, const BlockMotion& motion, const BlockMotion& previous) {
-    class_changes_[block_index] = motion.match_class - previous.match_class;
-    for (int axis = 0; axis < 3; ++axis) {
-      vector_changes_[3 * block_index + axis] = motion.vector[axis] - previous.vector[axis];
-      if (!color_offsets_.empty())
-        color_offsets_[3 * block_index + axis] = motion.color_offset[axis];
-    }
-  }
-
   BlockMotion get_motion(std::size_t block_index, const BlockMotion& previous) const {
     BlockMotion motion;
     motion.match_class =

@@ -49,7 +49,7 @@ struct Wavefront {
   std::uint32_t lower_indices[3][wavefront_size];
 };
 
-// The traversal that the encoder and the decoder share. coder.code_nibble(node, nibble_index,
+// The traversal of a wavefront. coder.code_nibble(node, nibble_index,
 // spatial distribution, coding distribution) returns the nibble.
 template <bool is_delta, typename Coder>
 struct GroupCoder {
@@ -194,23 +194,6 @@ struct NibbleDecoder {
   std::array<std::uint32_t, occupancy_lane_count> states;
 };
 
-struct IntervalCollector {
-  template <typename Distribution>
-  HWY_INLINE std::size_t code_nibble(std::size_t node, int half, SpatialDistribution spatial,
-                                     const Distribution& distribution) {
-    const std::size_t nibble = occupancy[node] >> (4 * half) & 15;
-    *key_intervals++ = spatial.get_interval(nibble);
-    if constexpr (!std::is_same_v<Distribution, SpatialDistribution>) {
-      *delta_intervals++ = distribution.get_interval(nibble);
-    }
-    return nibble;
-  }
-  void finish_wavefront() {}
-
-  const std::uint8_t* occupancy;
-  SymbolInterval *key_intervals, *delta_intervals;
-};
-
 }  // namespace
 
 void decode_occupancy(const OccupancySegment& segment, OccupancyStream& stream) {
@@ -221,11 +204,6 @@ void decode_occupancy(const OccupancySegment& segment, OccupancyStream& stream) 
   stream.states = decoder.states;
 }
 
-void collect_intervals(const OccupancySegment& segment, const std::uint8_t* occupancy,
-                       SymbolInterval* key_intervals, SymbolInterval* delta_intervals) {
-  code_segment(segment, IntervalCollector{occupancy, key_intervals, delta_intervals});
-}
-
 }  // namespace voxcast::codec::version1::HWY_NAMESPACE
 HWY_AFTER_NAMESPACE();
 
@@ -233,7 +211,6 @@ HWY_AFTER_NAMESPACE();
 namespace voxcast::codec::version1 {
 
 HWY_EXPORT(decode_occupancy);
-HWY_EXPORT(collect_intervals);
 
 void OccupancyReader::reset(ByteSpan input) {
   stream_.word_count = (input.size() + 1) / 2;
@@ -251,64 +228,6 @@ void OccupancyReader::read_segment(const OccupancySegment& segment) {
 bool OccupancyReader::is_complete() const {
   return stream_.position == stream_.word_count &&
          std::ranges::count(stream_.states, min_occupancy_state) == occupancy_lane_count;
-}
-
-SymbolInterval* OccupancyWriter::append_nodes(std::size_t node_count) {
-  interval_count_ += 2 * node_count;
-  intervals_.resize(std::max(intervals_.size(), interval_count_));
-  return intervals_.data() + interval_count_ - 2 * node_count;
-}
-
-void write_occupancy(const OccupancySegment& segment, const std::uint8_t* occupancy,
-                     OccupancyWriter& key_writer, OccupancyWriter& delta_writer) {
-  SymbolInterval* key_intervals = key_writer.append_nodes(segment.nodes.size());
-  SymbolInterval* delta_intervals =
-      delta_writer.append_nodes(segment.prediction ? segment.nodes.size() : 0);
-  HWY_DYNAMIC_DISPATCH(collect_intervals)(segment, occupancy, key_intervals, delta_intervals);
-}
-
-ByteSpan OccupancyWriter::finish() {
-  const std::size_t max_word_count = interval_count_ + 2 * occupancy_lane_count;
-  words_.reserve(max_word_count);
-  std::uint16_t* const end = &words_[max_word_count];
-  std::uint16_t* cursor = end;
-  std::array<std::uint32_t, occupancy_lane_count> states;
-  states.fill(min_occupancy_state);
-  for (std::size_t index = interval_count_; index-- > 0;) {
-    const auto [start, frequency] = intervals_[index];
-    std::uint32_t state = states[3];
-    const unsigned is_full = state >> (32 - nibble_probability_bits) >= frequency;
-    cursor[-1] = static_cast<std::uint16_t>(state);
-    cursor -= is_full;
-    state >>= 16 * is_full;
-    state = (state / frequency << nibble_probability_bits) + state % frequency + start;
-    states = {state, states[0], states[1], states[2]};
-  }
-  cursor -= 2 * occupancy_lane_count;
-  std::memcpy(cursor, states.data(), sizeof(states));
-  return {reinterpret_cast<const std::uint8_t*>(cursor),
-          reinterpret_cast<const std::uint8_t*>(end)};
-}
-
-int choose_occupancy_model(const std::uint8_t* occupancy, const Neighbors& neighbors,
-                           std::uint32_t node_count) {
-  constexpr std::uint32_t sample_count = 128;
-  const auto& models = get_occupancy_models().spatial;
-  const NeighborPointers pointers(neighbors, 0);
-  std::array<std::int64_t, occupancy_model_count> log_likelihoods{};
-  for (std::uint32_t node = 0; node < node_count; node += node_count / sample_count + 1) {
-    const NodeContext context =
-        compute_node_context(occupancy, pointers, node, pointers.get_upper_terms(node));
-    const unsigned first = occupancy[node] & 15, second = occupancy[node] >> 4;
-    for (int index = 0; index < occupancy_model_count; ++index) {
-      const int likelihood =
-          models[index].get_frequency(0, context.get_first_context(), first) *
-          models[index].get_frequency(1, context.get_second_context(first), second);
-      // The bits of a float are a piecewise linear logarithm.
-      log_likelihoods[index] += std::bit_cast<std::int32_t>(static_cast<float>(likelihood));
-    }
-  }
-  return static_cast<int>(std::ranges::max_element(log_likelihoods) - log_likelihoods.begin());
 }
 
 }  // namespace voxcast::codec::version1

@@ -56,26 +56,4 @@ struct SymbolInterval {
   std::uint16_t start, frequency;
 };
 
-class OccupancyWriter {
- public:
-  void reset() { interval_count_ = 0; }
-  // Returns storage for the intervals of node_count more nodes.
-  SymbolInterval* append_nodes(std::size_t node_count);
-  // The result is valid until reset.
-  ByteSpan finish();
-
- private:
-  std::vector<SymbolInterval> intervals_;
-  std::size_t interval_count_ = 0;
-  AlignedBuffer<std::uint16_t> words_;
-};
-
-// Codes occupancy, indexed by node, in the key form and, with a prediction, in the delta form.
-void write_occupancy(const OccupancySegment& segment, const std::uint8_t* occupancy,
-                     OccupancyWriter& key_writer, OccupancyWriter& delta_writer);
-
-// Returns the index of the model that codes a sample of a level's nodes in the fewest bits.
-int choose_occupancy_model(const std::uint8_t* occupancy, const Neighbors& neighbors,
-                           std::uint32_t node_count);
-
 }  // namespace voxcast::codec::version1

@@ -4,7 +4,7 @@
 
 namespace voxcast::codec::version1 {
 
-// Each model was trained on one kind of surface. The encoder picks one per segment.
+// Each model was trained on one kind of surface. Each segment names one.
 inline constexpr int occupancy_model_count = 12;
 // Contexts with similar statistics share a distribution, which keeps a model in the L1 cache.
 inline constexpr int distributions_per_nibble = 192;
@@ -24,11 +24,6 @@ struct OccupancyModel {
 
   std::size_t get_distribution_index(std::size_t nibble_index, unsigned context) const {
     return nibble_index * distributions_per_nibble + distribution_indices[context];
-  }
-
-  int get_frequency(int nibble_index, unsigned context, unsigned nibble) const {
-    const auto& starts = distributions[get_distribution_index(nibble_index, context)].starts;
-    return (nibble == 15 ? 1 << nibble_probability_bits : starts[nibble + 1]) - starts[nibble];
   }
 };
 

@@ -43,16 +43,11 @@ Frequencies compute_frequencies(int table_index) {
 void build_table(int table_index, ValueTables& tables) {
   const Frequencies frequencies = compute_frequencies(table_index);
   const int first_entry = table_index * value_state_count;
-  ValueTables::EncoderEntry* encoder_entries = &tables.encoder_entries[table_index * 256];
   // Spreads each symbol evenly: its occurrence N goes to the fraction (N + 1/2) / frequency.
   std::array<std::uint32_t, value_state_count> spread;
   int state_count = 0;
   for (int index = 0; index < std::ssize(frequencies); ++index) {
     const int frequency = frequencies[index];
-    if (frequency == 0) continue;
-    const int max_bit_count = value_state_bits + 1 - std::bit_width<unsigned>(frequency);
-    encoder_entries[index] = {(max_bit_count << 16) - (frequency << max_bit_count),
-                              first_entry + state_count - frequency};
     for (int occurrence = 0; occurrence < frequency; ++occurrence) {
       spread[state_count++] = ((2 * occurrence + 1) << 16) / frequency << 8 | index;
     }
@@ -68,10 +63,8 @@ void build_table(int table_index, ValueTables& tables) {
     tables.decoder_entries[first_entry + state] = {
         static_cast<std::int8_t>(index + escape_symbol), static_cast<std::uint8_t>(bit_count),
         static_cast<std::uint16_t>((reduced_state << bit_count) - value_state_count)};
-    tables.encoder_states[encoder_entries[index].next_state_index + reduced_state] =
-        state + value_state_count;
   }
-  tables.escape_entries[table_index] = std::exchange(encoder_entries[0], {});
+
 }
 
 struct InitializedTables : ValueTables {

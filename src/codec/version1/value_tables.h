@@ -22,9 +22,7 @@ inline constexpr int escape_symbol = -128;
 // A context is an estimate of the mean magnitude in units of 1/64. A gain corrects the contexts of
 // a whole segment, and their product, the scale, selects the table.
 inline constexpr int max_context = 2047;
-inline constexpr int context_unit = 64;
 inline constexpr int max_scale = 4095;
-inline constexpr int unit_gain = 4096;
 
 constexpr int to_gain(std::uint8_t gain_code) { return gain_code * gain_code / 2; }
 
@@ -37,17 +35,9 @@ struct ValueTables {
     std::uint8_t bit_count;
     std::uint16_t next_state_base;
   };
-  struct EncoderEntry {
-    std::int32_t
-        bit_count_bias;  // (state + bit_count_bias) >> 16 bits are written; 0 outside the alphabet.
-    std::int32_t next_state_index;  // Plus the state without those bits.
-  };
 
   std::array<std::uint16_t, max_scale + 1> first_entries;  // By scale.
   std::array<DecoderEntry, value_table_count * value_state_count> decoder_entries;
-  std::array<EncoderEntry, value_table_count * 256> encoder_entries;  // By symbol - escape_symbol.
-  std::array<EncoderEntry, value_table_count> escape_entries;
-  std::array<std::uint16_t, value_table_count * value_state_count> encoder_states;
 };
 
 const ValueTables& get_value_tables();
