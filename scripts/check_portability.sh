@@ -1,12 +1,17 @@
 #!/usr/bin/env bash
-# Usage: check_portability.sh                  The fixture decodes to the committed checksums on every
+# Usage: check_portability.sh                  The fixtures decode to the committed checksums on every
 #                                              x86-64 SIMD target, on arm64 and in WebAssembly.
 #        check_portability.sh --time FILE.vxc  Prints each frame's decode time with native 128-bit
 #                                              SIMD and in WebAssembly.
 set -euo pipefail
 root=$(cd "$(dirname "$0")/.." && pwd)
 build_directory=$root/build/portability
-fixture=$root/tests/codec/fixtures/version1
+
+check_fixtures() {
+  for fixture in "$root"/tests/codec/fixtures/*.vxc; do
+    "$@" <"$fixture" | diff "${fixture%.vxc}.txt" -
+  done
+}
 
 build_decoder() {
   local name=$1
@@ -29,12 +34,12 @@ if [[ ${1-} == --time ]]; then
   exit
 fi
 
-run_wasm_decoder <"$fixture.vxc" | diff "$fixture.txt" -
+check_fixtures run_wasm_decoder
 echo "WebAssembly: the checksums match"
 
 build_decoder arm64 -DCMAKE_SYSTEM_NAME=Linux -DCMAKE_CXX_COMPILER=aarch64-linux-gnu-g++ \
   -DCMAKE_EXE_LINKER_FLAGS=-static
-qemu-aarch64 "$build_directory/arm64/bin/decode_fixture" <"$fixture.vxc" | diff "$fixture.txt" -
+check_fixtures qemu-aarch64 "$build_directory/arm64/bin/decode_fixture"
 echo "arm64: the checksums match"
 
 cd "$root"

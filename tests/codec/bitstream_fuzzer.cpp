@@ -1,15 +1,19 @@
 // The input selects units of two valid frames and then edits their fields and payloads. Checksums
 // are recomputed, so every edit reaches the parsers.
 
+#include "codec/fixture_checksums.h"
 #include "codec/test_frames.h"
 #include "codec/unit_mutation.h"
+#include "runtime/file.h"
 
 namespace voxcast {
 namespace {
 
-// Has slices, isolated voxels, a color correction and motion.
+// Has slices, isolated voxels, motion and fast forms.
 std::array<FrameLayers, 2> encode_frames() {
-  FrameEncoder encoder({.max_base_layer_size = min_base_layer_cap, .voxels_per_slice = 1500});
+  FrameEncoder encoder({.max_base_layer_size = min_base_layer_cap,
+                        .voxels_per_slice = 1500,
+                        .has_fast_forms = true});
   Random random(1);
   std::array<FrameLayers, 2> frames;
   for (int index = 0; index < 2; ++index) {
@@ -20,13 +24,19 @@ std::array<FrameLayers, 2> encode_frames() {
   return frames;
 }
 
+// The working directory must be the root of the repository.
+std::array<FrameLayers, 2> read_version1_frames() {
+  const FixtureFrames frames = parse_fixture(*read_file("tests/codec/fixtures/version1.vxc"));
+  return {frames[0], frames[1]};
+}
+
 void apply_edit(ByteReader& input, MutableFrame& frame) {
   const std::size_t index = input.read<std::uint8_t>() % frame.payloads.size();
   FrameUnit& unit = frame.frame.units[index];
   Bytes& payload = frame.payloads[index];
   const auto argument = input.read<std::uint16_t>();
   const std::size_t offset = argument % (payload.size() + 1);
-  switch (input.read<std::uint8_t>() % 12) {
+  switch (input.read<std::uint8_t>() % 14) {
     case 0:
       unit.layer_index = argument;
       break;
@@ -48,6 +58,13 @@ void apply_edit(ByteReader& input, MutableFrame& frame) {
     case 6:
       payload.resize(offset);
       break;
+    case 7:
+      unit.role =
+          unpack_layer_role(argument, unit.layer_index % max_layer_count).value_or(unit.role);
+      break;
+    case 8:
+      frame.frame.min_node_level = argument;
+      break;
     default:
       const ByteSpan bytes = input.read_sized_bytes();
       payload.resize(std::max(payload.size(), offset + bytes.size()));
@@ -57,7 +74,8 @@ void apply_edit(ByteReader& input, MutableFrame& frame) {
 }
 
 void run_input(ByteReader input) {
-  static const std::array<FrameLayers, 2> frames = encode_frames();
+  static const std::array versions = {encode_frames(), read_version1_frames()};
+  const std::array<FrameLayers, 2>& frames = versions[input.read<std::uint8_t>() % 4 == 3];
   static FrameDecoder decoder;
   static PointCloud points(70'000);
   Random random(input.read<std::uint8_t>());

@@ -4,6 +4,7 @@
 
 #include <xxhash.h>
 
+#include "codec/color/coefficient_model.h"
 #include "codec/frame_decoder.h"
 #include "codec/version1/occupancy_model.h"
 #include "formats/vxc_records.h"
@@ -24,8 +25,21 @@ inline FixtureFrames parse_fixture(ByteSpan contents) {
   return frames;
 }
 
-// Returns one line for each prefix and form, with a checksum of every frame's vertex buffer, and
-// one for the trained tables, of which no fixture uses all.
+// Covers the trained tables of a bitstream version, of which no fixture uses all.
+inline std::uint32_t compute_table_checksum(int version) {
+  if (version == 2)
+    return XXH32(&codec::get_initial_coefficient_model(), sizeof(codec::CoefficientModel), 0);
+  const auto& models = codec::version1::get_occupancy_models();
+  std::uint32_t checksum = XXH32(&models.temporal, sizeof(models.temporal), 0);
+  for (const auto& [distributions, indices] : models.spatial) {
+    checksum =
+        XXH32(&distributions, sizeof(distributions), XXH32(&indices, sizeof(indices), checksum));
+  }
+  return checksum;
+}
+
+// Returns one line for each rung and form, with a checksum of every frame's vertex buffer, and one
+// for the trained tables.
 inline std::string compute_fixture_checksums(const FixtureFrames& frames) {
   std::string lines;
   FrameDecoder decoder;
@@ -42,13 +56,8 @@ inline std::string compute_fixture_checksums(const FixtureFrames& frames) {
                std::to_string(checksum) + "\n";
     }
   }
-  const auto& models = codec::version1::get_occupancy_models();
-  std::uint32_t checksum = XXH32(&models.temporal, sizeof(models.temporal), 0);
-  for (const auto& [distributions, indices] : models.spatial) {
-    checksum =
-        XXH32(&distributions, sizeof(distributions), XXH32(&indices, sizeof(indices), checksum));
-  }
-  return lines + "tables " + std::to_string(checksum) + "\n";
+  const int version = frames[0][0]->slices[0].key_payload[sizeof(std::uint32_t)];
+  return lines + "tables " + std::to_string(compute_table_checksum(version)) + "\n";
 }
 
 }  // namespace voxcast

@@ -16,12 +16,14 @@ class SimdTargetTest : public testing::TestWithParam<std::int64_t> {
   void TearDown() override { hwy::SetSupportedTargetsForTest(0); }
 };
 
-// The fixture freezes version 1 and is never regenerated. It has slices, a truncated base layer
-// with a color correction, isolated voxels, motion, an empty frame and audio.
+// Each fixture freezes a bitstream version and is never regenerated. Both have slices, a truncated
+// base layer, isolated voxels, motion and an empty frame.
 TEST_P(SimdTargetTest, FixtureDecodesToTheCommittedChecksums) {
-  EXPECT_EQ(
-      compute_fixture_checksums(parse_fixture(*read_file("tests/codec/fixtures/version1.vxc"))),
-      *read_text_file("tests/codec/fixtures/version1.txt"));
+  for (const std::string path :
+       {"tests/codec/fixtures/version1", "tests/codec/fixtures/version2"}) {
+    EXPECT_EQ(compute_fixture_checksums(parse_fixture(*read_file(path + ".vxc"))),
+              *read_text_file(path + ".txt"));
+  }
 }
 
 Bytes encode_sequences() {

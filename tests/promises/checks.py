@@ -28,13 +28,15 @@ MAX_CONCEALMENT_S = 0.15  # 120 ms of concealment, then a fade; see docs/audio.m
 MAX_ENCODER_SKEW_US = 25_000  # Between two encoders' timestamps of one capture; see docs/watching.md.
 # A standby or overloaded encoder subsamples its input and emits at most 6 layers; see docs/capture.md.
 MAX_SUBSAMPLED_LAYER_COUNT, MAX_SUBSAMPLED_MISSING_FRACTION = 6, 0.15
+# A frame that ends with one of these layers may have any lower color track, or none.
+GEOMETRY_LAYER_COUNTS = [5, 8, 11]
 MAX_COLOR_MEAN_SQUARE_ERROR = 32
 MAX_BASE_COLOR_MEAN_SQUARE_ERROR = 128  # At the lowest effort, a base cube's color is the mean of about 5 samples.
 
 
 def is_source_frame(record, frame):
     missing_fraction = MAX_SUBSAMPLED_MISSING_FRACTION if frame["layer_count"] <= MAX_SUBSAMPLED_LAYER_COUNT else 0
-    max_color_error = MAX_BASE_COLOR_MEAN_SQUARE_ERROR if frame["layer_count"] == 1 else MAX_COLOR_MEAN_SQUARE_ERROR
+    max_color_error = MAX_BASE_COLOR_MEAN_SQUARE_ERROR if frame["layer_count"] in [1, 2, *GEOMETRY_LAYER_COUNTS] else MAX_COLOR_MEAN_SQUARE_ERROR
     return (
         frame["wrong_point_count"] == 0
         and frame["missing_voxel_count"] <= missing_fraction * record["voxel_count"]
@@ -79,8 +81,10 @@ def compare_checksums(record):
     for viewer in record["viewers"] if record["checksums"] else []:
         for frame in viewer["frame"]:
             if has_single_slice(record, frame) and frame["layer_count"] <= layer_counts.get(frame["capture_time_us"], -1):
-                expected = record["checksums"].get(f"{frame['capture_time_us']}/{frame['layer_count']}")
-                yield viewer, frame, frame["checksum"] == expected
+                point_count, checksum = record["checksums"].get(f"{frame['capture_time_us']}/{frame['layer_count']}", [0, None])
+                # A viewer that lacks time upsamples fewer levels, each of which at least doubles the points.
+                if 2 * frame["point_count"] > point_count and frame["layer_count"] not in GEOMETRY_LAYER_COUNTS:
+                    yield viewer, frame, frame["checksum"] == checksum
 
 
 def check_p1_checksums(record):

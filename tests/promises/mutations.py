@@ -24,7 +24,7 @@ def remove_events(record, kind, duration_s):
 
 def flip_checksum_bit(record):
     frames = get_viewer(record)["frame"]
-    record["checksums"] = {f"{frame['capture_time_us']}/{frame['layer_count']}": frame["checksum"] for frame in frames}
+    record["checksums"] = {f"{frame['capture_time_us']}/{frame['layer_count']}": [frame["point_count"], frame["checksum"]] for frame in frames}
     next(frame for _, frame, _ in checks.compare_checksums(record))["checksum"] ^= 1
 
 

@@ -20,9 +20,9 @@ function installRecorder({ patternBytes, edgeLength }) {
   const pattern = new WebAssembly.Instance(new WebAssembly.Module(Uint8Array.from(patternBytes))).exports;
   const resultAddress = pattern.memory.grow(PAGE_COUNT) * 65536;
   const pointsAddress = resultAddress + 4 * FIELDS.length;
-  function compareFrame({ buffer, pointCount }) {
+  function compareFrame({ buffer, pointCount }, layerCount) {
     new Uint8Array(pattern.memory.buffer).set(new Uint8Array(buffer, 0, 16 * pointCount), pointsAddress);
-    pattern.compare_frame(edgeLength, pointsAddress, pointCount, resultAddress);
+    pattern.compare_frame(edgeLength, pointsAddress, pointCount, layerCount, resultAddress);
     const values = new Int32Array(pattern.memory.buffer, resultAddress);
     return Object.fromEntries(FIELDS.map((name, index) => [name, values[index]]));
   }
@@ -51,7 +51,7 @@ function installRecorder({ patternBytes, edgeLength }) {
       display_delay_s: 0,
       capture_time_us: Math.round(detail.captureTimeMs * 1000),
       layer_count: detail.layerCount,
-      ...compareFrame(decodedFrames.get(detail.captureTimeMs)),
+      ...compareFrame(decodedFrames.get(detail.captureTimeMs), detail.layerCount),
     });
     decodedFrames.delete(detail.captureTimeMs);
   });

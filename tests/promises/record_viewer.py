@@ -73,7 +73,7 @@ def record_events(library, viewer, pattern, display_delay_s):
             tick_time = now
         display_time_us = c_int64(display_delay_s and int((time.clock_gettime(time.CLOCK_BOOTTIME) + display_delay_s) * 1e6))
         if library.voxcast_viewer_get_frame(viewer, display_time_us, byref(frame)):
-            fields = pattern.compare_frame(c_void_p(frame.points), frame.point_count)
+            fields = pattern.compare_frame(c_void_p(frame.points), frame.point_count, frame.layer_count)
             fields |= {"layer_count": frame.layer_count, "point_count": frame.point_count, "age_us": frame.age_us}
             fields["display_delay_s"] = display_delay_s
             print_event("frame", now, return_time=time.time(), capture_time_us=frame.capture_time_us, **fields)

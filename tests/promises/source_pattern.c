@@ -1,13 +1,16 @@
 /* A moving height field with one voxel per column, and a comparison of displayed points with it.
- * Every correct frame is a set of disjoint cubes over these voxels, whatever its encoder, layers
- * and slices. The file uses no libc, so that it also compiles to WebAssembly for the browser. */
+ * Every correct frame has its points in a set of disjoint cubes over these voxels, whatever its
+ * encoder, layers and slices: the nodes of its exact geometry. The file uses no libc, so that it
+ * also compiles to WebAssembly for the browser. */
 #include <stdint.h>
 
 enum {
   kFrameCount = 32,
   kMaxEdgeLength = 700, /* 2.8 m, within the default stage volume. */
   kMaxDepth = 50,
-  kFloorMargin = 8, /* The rig raises a recording by 1% of the height of the volume. */
+  kFloorMargin = 8,     /* The rig raises a recording by 1% of the height of the volume. */
+  kGridHalfWidth = 500, /* In voxels, for the default stage volume. */
+  kVoxelsPerSlice = 40000,
   /* Green and blue encode the frame and stage indexes, in steps far above the quantizer's. */
   kColorOffset = 32,
   kColorStep = 16,
@@ -81,16 +84,40 @@ static int decode_color_level(const Point* points, int point_count, int channel)
   return level < 0 ? 0 : level;
 }
 
-/* Marks the voxels in the cube of point, and returns its squared color error. */
-static int compare_point(int edge_length, const Point* point, uint8_t* is_covered,
-                         Comparison* result) {
-  const int size = 1 << point->size_log2;
-  const int origin[3] = {edge_length / 2, -kFloorMargin, kMaxDepth / 2};
+/* Consecutive points within one node of exact geometry. */
+typedef struct {
+  int size;
   int low[3];
+  int point_count;
+  int color_sums[3];
+} Cube;
+
+/* Returns the octree level down to which the geometry of all slices must be exact. */
+static int get_exact_level(int edge_length, int layer_count, int point_count) {
+  static const int kLevels[] = {4, 4, 3, 3, 3, 2, 2, 2, 1, 1, 1};
+  const int voxel_count = edge_length * edge_length;
+  const int level = layer_count > 10 ? 0 : kLevels[layer_count];
+  /* Slices may be on different rungs, unless the frame is complete. */
+  return level < 2 && voxel_count >= kVoxelsPerSlice && point_count != voxel_count ? 2 : level;
+}
+
+static Cube find_cube(int edge_length, const Point* point, int exact_level) {
+  const int origin[3] = {edge_length / 2, -kFloorMargin, kMaxDepth / 2};
+  const int grid_offsets[3] = {kGridHalfWidth, 0, kGridHalfWidth};
+  const float center = (float)((1 << point->size_log2) - 1) / 2;
+  Cube cube = {.size = 1 << (point->size_log2 > exact_level ? point->size_log2 : exact_level)};
   for (int axis = 0; axis < 3; ++axis) {
-    low[axis] =
-        origin[axis] + round_to_int(point->position[axis] / kVoxelSizeM - (float)(size - 1) / 2);
+    const int low = round_to_int(point->position[axis] / kVoxelSizeM - center) + grid_offsets[axis];
+    cube.low[axis] = (low & -cube.size) - grid_offsets[axis] + origin[axis];
   }
+  return cube;
+}
+
+/* Marks the voxels in cube, and returns its squared color error. */
+static int compare_cube(int edge_length, const Cube* cube, uint8_t* is_covered,
+                        Comparison* result) {
+  const int size = cube->size;
+  const int* low = cube->low;
   int voxel_count = 0;
   int overlap_count = 0;
   int color_sums[3] = {0, 0, 0};
@@ -108,7 +135,8 @@ static int compare_point(int edge_length, const Point* point, uint8_t* is_covere
   result->wrong_point_count += voxel_count == 0 || overlap_count > 0;
   int square_error = 0;
   for (int channel = 0; channel < 3 && voxel_count > 0; ++channel) {
-    const int error = point->color[channel] - color_sums[channel] / voxel_count;
+    const int error =
+        cube->color_sums[channel] / cube->point_count - color_sums[channel] / voxel_count;
     square_error += error * error;
   }
   return square_error;
@@ -128,7 +156,8 @@ uint32_t compute_checksum(const void* points, int point_count, int stride) {
 }
 
 /* edge_length must be odd, so that the center is a voxel, and at most kMaxEdgeLength. */
-void compare_frame(int edge_length, const Point* points, int point_count, Comparison* result) {
+void compare_frame(int edge_length, const Point* points, int point_count, int layer_count,
+                   Comparison* result) {
   static uint8_t is_covered[kMaxEdgeLength * kMaxEdgeLength];
   *result = (Comparison){.missing_voxel_count = edge_length * edge_length};
   if (point_count == 0) return;
@@ -139,8 +168,19 @@ void compare_frame(int edge_length, const Point* points, int point_count, Compar
   result->stage_index = code / kFrameCount;
   result->frame_index = code % kFrameCount;
   int64_t square_error = 0;
-  for (int index = 0; index < point_count; ++index) {
-    square_error += compare_point(edge_length, &points[index], is_covered, result);
+  const int exact_level = get_exact_level(edge_length, layer_count, point_count);
+  for (int index = 0; index < point_count;) {
+    Cube cube = find_cube(edge_length, &points[index], exact_level);
+    for (; index < point_count && cube.point_count < cube.size * cube.size * cube.size; ++index) {
+      const Cube next = find_cube(edge_length, &points[index], exact_level);
+      if (next.low[0] != cube.low[0] || next.low[1] != cube.low[1] || next.low[2] != cube.low[2])
+        break;
+      ++cube.point_count;
+      for (int channel = 0; channel < 3; ++channel)
+        cube.color_sums[channel] += points[index].color[channel];
+    }
+    square_error +=
+        (int64_t)cube.point_count * compare_cube(edge_length, &cube, is_covered, result);
   }
   result->color_mean_square_error = (int)(square_error / 3 / point_count);
 }

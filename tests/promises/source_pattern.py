@@ -9,6 +9,7 @@ import wave
 from pathlib import Path
 
 FRAME_COUNT = 32
+FULL_LAYER_COUNT = 12
 MAX_STAGE_COUNT = 3
 POINT_SIZE = 16
 SAMPLE_RATE_HZ = 48000
@@ -46,19 +47,21 @@ class SourcePattern:
             self.library.generate_frame(self.edge_length, stage_index, frame_index, points)
             (directory / f"{frame_index}.ply").write_bytes("\n".join(header).encode() + points.raw)
 
-    def compare_frame(self, points, point_count):
+    def compare_frame(self, points, point_count, layer_count):
         result = (ctypes.c_int * len(COMPARISON_FIELDS))()
-        self.library.compare_frame(self.edge_length, points, point_count, result)
+        self.library.compare_frame(self.edge_length, points, point_count, layer_count, result)
         return dict(zip(COMPARISON_FIELDS, result))
 
     def compare_ply_file(self, path):
         """An exported file omits size_log2, so it must have every layer."""
         points = [point + b"\0" for (point,) in struct.iter_unpack(f"{POINT_SIZE - 1}s", read_ply_body(path))]
-        return self.compare_frame(b"".join(points), len(points))
+        return self.compare_frame(b"".join(points), len(points), FULL_LAYER_COUNT)
 
     def compute_ply_checksum(self, path):
+        """Returns the point count and the checksum."""
         body = read_ply_body(path)
-        return self.library.compute_checksum(body, len(body) // (POINT_SIZE - 1), POINT_SIZE - 1)
+        point_count = len(body) // (POINT_SIZE - 1)
+        return [point_count, self.library.compute_checksum(body, point_count, POINT_SIZE - 1)]
 
 
 def write_tone(path, stage_index):

@@ -6,6 +6,9 @@
 
 namespace voxcast::codec {
 
+// The leaves of a color track lie at most this many levels below the exact geometry.
+inline constexpr int max_predicted_depth = 2;
+
 // The first bytes of a color track.
 struct TrackHeader {
   std::uint8_t luma_step_code = 0, chroma_step_code = 0;

@@ -56,6 +56,7 @@ bool RegionDecoder::decode_geometry(const FrameUnit& unit, ByteReader& reader) {
   if (has_predicted_colors) {
     transfer_child_colors(node_count, predicted_children_, predicted_colors_.data(),
                           tree[level].children, tree[level - 1].colors.data());
+    color_level_ = level - 1;
   }
   store_cells();
   return true;
@@ -64,14 +65,14 @@ bool RegionDecoder::decode_geometry(const FrameUnit& unit, ByteReader& reader) {
 bool RegionDecoder::decode_track(const FrameUnit& unit, const TrackReference* reference,
                                  ByteReader& reader) {
   const int leaf_level = unit.role.node_level, exact_level = region_.get_exact_level();
-  if (!has_cells_) return false;
-  if (leaf_level == exact_level - 1) {
-    if (region_.predict_children(exact_level) != unit.point_count) return false;
-    region_.get_tree().add_children(exact_level);
-  } else if (leaf_level != exact_level || get_tree()[leaf_level].node_count != unit.point_count) {
+  if (!has_cells_ || leaf_level > exact_level || leaf_level < exact_level - max_predicted_depth)
     return false;
+  for (int level = exact_level; level > leaf_level; --level) {
+    if (region_.predict_children(level) > unit.point_count) return false;
+    region_.get_tree().add_children(level);
   }
-  return decode_colors(unit, reference, reader);
+  return get_tree()[leaf_level].node_count == unit.point_count &&
+         decode_colors(unit, reference, reader);
 }
 
 bool RegionDecoder::decode_levels(const FrameUnit& unit, ByteReader& reader) {

@@ -25,12 +25,12 @@ class LadderBuilder {
     geometry_index_ = static_cast<int>(layers_.size()) - 1;
   }
 
-  // Adds a track with leaves predicted_depth levels below the geometry, which is 0 or 1.
+  // Adds a track with leaves predicted_depth levels below the geometry.
   void add_track(int predicted_depth, double step, double chroma_factor) {
     constexpr double step_ratio_per_level = 1.4;  // Of a sparse frame.
     const int exact_level = layers_.back().exact_level;
-    if (predicted_depth > 0 && exact_level <= parameters_.surface_level)
-      return add_track(0, step / step_ratio_per_level, chroma_factor);
+    if (predicted_depth > 0 && exact_level - predicted_depth < parameters_.surface_level)
+      return add_track(predicted_depth - 1, step / step_ratio_per_level, chroma_factor);
     superseded_layers_ = track_layers_;
     track_layers_ |= 1U << layers_.size();
     add_layer(LayerKind::ColorTrack, exact_level, exact_level - predicted_depth).steps =
@@ -96,8 +96,10 @@ LadderParameters choose_ladder_parameters(const SourceTree& source,
   constexpr std::uint32_t min_large_count = 270'000, min_continued_large_count = 230'000;
   const int cell_level = choose_cell_level(source, options);
   const int previous_surface_level = previous.cell_level == 0 ? max_level : previous.surface_level;
-  return {options.quality, cell_level,
+  return {options.quality,
+          cell_level,
           find_surface_level(source, cell_level, previous_surface_level),
+          options.has_fast_forms,
           options.has_fast_forms &&
               source.levels[cell_level - 4].node_count >=
                   (previous.is_large_live_frame ? min_continued_large_count : min_large_count),
@@ -160,10 +162,11 @@ std::vector<LayerPlan> plan_ladder(const LadderParameters& parameters) {
     ladder.add_track(1, 20, 0.6);
     ladder.add_geometry(cell_level - 2);
     ladder.start_slices();
-    ladder.add_track(1, 22, 0.62);
-    ladder.add_track(1, 13, 0.85);
+    ladder.add_track(1, 20, 0.66);
+    ladder.add_track(2, 19, 1);
     ladder.add_geometry(cell_level - 3);
-    ladder.add_track(1, 19, 0.85);
+    // A slow decoder needs fine colors on few points.
+    parameters.is_live ? ladder.add_track(0, 6.3, 1.1) : ladder.add_track(1, 15, 0.95);
     ladder.add_track(1, 11.3, 1);
   }
   ladder.add_geometry(cell_level - 4);

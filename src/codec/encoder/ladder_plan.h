@@ -10,6 +10,7 @@ struct LadderParameters {
   int cell_level = 0;
   // The frame is too sparse below this level for its children to be predicted.
   int surface_level = 0;
+  bool is_live = false;
   // The encoder has time for only a few tracks, and most decoders only for coarse ones.
   bool is_large_live_frame = false;
   int step_code_offset = 0;

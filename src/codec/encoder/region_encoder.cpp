@@ -1,6 +1,7 @@
 #include "codec/encoder/region_encoder.h"
 
 #include "codec/color/color_prediction.h"
+#include "codec/encoder/color_resampling.h"
 
 namespace voxcast::codec {
 namespace {
@@ -77,17 +78,26 @@ void RegionEncoder::encode_predicted_tracks(const RegionTask& task,
                                             std::span<const UnitTask> units) {
   NodeTree& tree = source_.get_tree();
   const int level = units[0].plan->exact_level;
+  const int leaf_level = units[0].plan->role.node_level;
   const auto swap_geometry = [&] {
     std::swap(tree[level].children, exact_children_);
-    std::swap(tree[level - 1], exact_leaves_);
+    for (int index = leaf_level; index < level; ++index)
+      std::swap(tree[index], exact_levels_[index - leaf_level]);
   };
   swap_geometry();
   tree[level].children.occupancy.reserve(tree[level].node_count);
-  source_.get_region().predict_children(level);
-  tree.add_children(level);
+  for (int parent_level = level; parent_level > leaf_level; --parent_level) {
+    source_.get_region().predict_children(parent_level);
+    tree.add_children(parent_level);
+  }
   transfer_child_colors(tree[level].node_count, exact_children_, source_.load_colors(level - 1),
                         tree[level].children, tree[level - 1].colors.data());
-  encode_tracks(task, units, tree[level - 1].colors.data());
+  if (leaf_level < level - 1) {
+    source_.get_region().interpolate_colors(level - 1, leaf_level);
+    resample_colors(exact_levels_[0].get_positions(), source_.load_colors(leaf_level), locator_,
+                    tree[leaf_level]);
+  }
+  encode_tracks(task, units, tree[leaf_level].colors.data());
   swap_geometry();
 }
 

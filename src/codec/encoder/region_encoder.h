@@ -61,7 +61,8 @@ class RegionEncoder {
   bool has_motion_ = false;
   // The exact geometry, while the tree holds the predicted one.
   Refinement exact_children_;
-  TreeLevel exact_leaves_;
+  std::array<TreeLevel, max_predicted_depth> exact_levels_;  // From the leaves up.
+  NodeLocator locator_;
 };
 
 }  // namespace voxcast::codec
