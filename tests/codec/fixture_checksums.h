@@ -6,6 +6,7 @@
 
 #include "codec/color/coefficient_model.h"
 #include "codec/frame_decoder.h"
+#include "codec/geometry/networks.h"
 #include "codec/version1/occupancy_model.h"
 #include "formats/vxc_records.h"
 
@@ -25,10 +26,22 @@ inline FixtureFrames parse_fixture(ByteSpan contents) {
   return frames;
 }
 
-// Covers the trained tables of a bitstream version, of which no fixture uses all.
-inline std::uint32_t compute_table_checksum(int version) {
-  if (version == 2)
-    return XXH32(&codec::get_initial_coefficient_model(), sizeof(codec::CoefficientModel), 0);
+// These two cover the trained tables of a bitstream version, of which no fixture uses all.
+inline std::uint32_t hash_version2_tables() {
+  std::uint32_t checksum = 0;
+  const auto add_table = [&](const auto& table) {
+    checksum = XXH32(&table, sizeof(table), checksum);
+  };
+  add_table(codec::get_initial_coefficient_model());
+  for (int index = 0; index < codec::coder_model_count; ++index)
+    add_table(codec::get_coder_network(index));
+  for (int index = 0; index < codec::upsampler_model_count; ++index)
+    add_table(codec::get_fine_upsampler_network(index));
+  for (const int level : {2, 3}) add_table(codec::get_coarse_upsampler_network(level));
+  return checksum;
+}
+
+inline std::uint32_t hash_version1_tables() {
   const auto& models = codec::version1::get_occupancy_models();
   std::uint32_t checksum = XXH32(&models.temporal, sizeof(models.temporal), 0);
   for (const auto& [distributions, indices] : models.spatial) {
@@ -57,7 +70,8 @@ inline std::string compute_fixture_checksums(const FixtureFrames& frames) {
     }
   }
   const int version = frames[0][0]->slices[0].key_payload[sizeof(std::uint32_t)];
-  return lines + "tables " + std::to_string(compute_table_checksum(version)) + "\n";
+  return lines + "tables " +
+         std::to_string(version == 1 ? hash_version1_tables() : hash_version2_tables()) + "\n";
 }
 
 }  // namespace voxcast

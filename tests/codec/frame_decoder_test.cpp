@@ -186,7 +186,7 @@ TEST_F(TwoFrameTest, NeedsExactlyOneOutputPointPerDecodedPoint) {
 
 TEST(FrameDecoderTest, UpsamplesAsFarAsThePointBudgetAllows) {
   const FrameLayers layers = encode_frame(make_sheet(200), {.voxels_per_slice = 5000});
-  FrameUnits frame = make_frame_units(layers, Form::Key, 7);
+  FrameUnits frame = make_frame_units(layers, Form::Key, 6);
   FrameDecoder decoder;
   const std::size_t full_count = decode_frame(decoder, frame).size();
   frame.point_budget = 0;

@@ -64,7 +64,6 @@ void build_table(int table_index, ValueTables& tables) {
         static_cast<std::int8_t>(index + escape_symbol), static_cast<std::uint8_t>(bit_count),
         static_cast<std::uint16_t>((reduced_state << bit_count) - value_state_count)};
   }
-
 }
 
 struct InitializedTables : ValueTables {
