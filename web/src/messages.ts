@@ -20,6 +20,8 @@ export interface DecodedPoints {
   buffer: ArrayBuffer;
   pointCount: number;
   voxelSize: number;
+  /** The decoder upsampled only as far as this many points allow. */
+  pointBudget?: number;
 }
 
 export interface DecodedFrame extends DecodedPoints {

@@ -4,7 +4,8 @@
 #include "host_interface.h"
 
 WASM_IMPORT("publishPoints")
-void host_publish_points(const void* points, std::size_t point_count, double voxel_size);
+void host_publish_points(const void* points, std::size_t point_count, double voxel_size,
+                         std::uint32_t point_budget);
 
 namespace voxcast {
 
@@ -15,7 +16,7 @@ WASM_EXPORT("decodeFrame") bool decode_frame(const std::uint8_t* job, std::size_
   const FrameUnits frame = restore_decode_job({job, size});
   const Result<VoxelGrid> grid = read_voxel_grid(frame.units.front().payload);
   if (!grid || !decoder.decode(frame, points)) return false;
-  host_publish_points(points.data(), points.size(), grid->voxel_size);
+  host_publish_points(points.data(), points.size(), grid->voxel_size, frame.point_budget);
   return true;
 }
 

@@ -42,6 +42,7 @@ const handleWorkerEvent = ({ data: { type, status, frame } }) => {
   const hasChecksum = decodedFrameCount++ % FRAMES_PER_CHECKSUM === 0;
   decodedFrames.set(frame.captureTimeMs, {
     description: [...frame.description],
+    pointBudget: frame.pointBudget,
     checksum: hasChecksum ? computeChecksum(frame) : undefined,
   });
 };

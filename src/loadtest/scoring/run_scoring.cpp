@@ -1,7 +1,10 @@
 #include "loadtest/scoring/run_scoring.h"
 
+#include <tbb/parallel_for_each.h>
+
 #include <fmt/format.h>
 
+#include "codec/frame_units.h"
 #include "loadtest/scoring/recorded_quality.h"
 #include "scenario/report/report.h"
 
@@ -59,6 +62,24 @@ Result<RunRecord> merge_parts(const Plan& plan, std::span<const RunDirectory> pa
   return record;
 }
 
+// A page reveals a frame's slices and point budget, but not the point counts of its units. Only a
+// frame with a checksum has its budget recorded, and stands for the frames up to the next one.
+void fill_upsampled_percents(const StreamRecording& recording, ViewerRecord& browser) {
+  int percent = 100;
+  for (DisplayRecord& frame : std::exchange(browser.frames, {}).decode_records()) {
+    const RecordedFrame* recorded = recording.find_frame(frame.frame_id);
+    if (frame.checksum && recorded && recorded->has_slices(frame.slices)) {
+      if (const Result<FrameLayers> layers = recording.read_layers(*recorded)) {
+        FrameUnits units = make_frame_units(*layers, Form::Key, frame.slices);
+        units.point_budget = frame.point_budget;
+        percent = compute_upsampled_percent(units);
+      }
+    }
+    frame.upsampled_percent = percent;
+    browser.frames.append_record(frame);
+  }
+}
+
 }  // namespace
 
 void store_decode_time_scales(const DecodeTimeScales& scales, RunRecord& record) {
@@ -74,6 +95,10 @@ Result<int> score_run(const Plan& plan, std::span<const RunDirectory> parts,
   VOXCAST_RETURN_IF_ERROR(record);
   const Result<StreamRecording> recording = StreamRecording::open(parts.front().get_streams_path());
   VOXCAST_RETURN_IF_ERROR(recording);
+  tbb::parallel_for_each(record->viewers, [&](ViewerRecord& viewer) {
+    if (plan.viewers.at(viewer.viewer_index).is_browser)
+      fill_upsampled_percents(*recording, viewer);
+  });
   Result<Bytes> delivery_flags = read_file(parts.front().get_rig_deliveries_path());
   VOXCAST_RETURN_IF_ERROR(delivery_flags);
   const RigDeliveries deliveries{std::move(*delivery_flags)};

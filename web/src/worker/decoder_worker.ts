@@ -4,11 +4,11 @@ import { POINT_SIZE, type DecodeRequest, type DecodeResult, type DecoderSetup } 
 
 async function serveRequests({ module, port }: DecoderSetup): Promise<void> {
   let points: Uint8Array;
-  let voxelSize = 0;
+  let parameters = { voxelSize: 0, pointBudget: 0 };
   const core: CoreModule = await CoreModule.instantiate(module, {
-    publishPoints: (pointer, pointCount, frameVoxelSize) => {
+    publishPoints: (pointer, pointCount, voxelSize, pointBudget) => {
       points = core.viewBytes(pointer, pointCount * POINT_SIZE);
-      voxelSize = frameVoxelSize;
+      parameters = { voxelSize, pointBudget };
     },
   });
 
@@ -20,7 +20,7 @@ async function serveRequests({ module, port }: DecoderSetup): Promise<void> {
     new Uint8Array(buffer).set(points);
     const pointCount = points.length / POINT_SIZE;
     const durationMs = performance.now() - startTimeMs;
-    const result = { hasSucceeded, durationMs, points: { buffer, pointCount, voxelSize } };
+    const result = { hasSucceeded, durationMs, points: { buffer, pointCount, ...parameters } };
     port.postMessage(result satisfies DecodeResult, [buffer]);
   };
 }
