@@ -7,6 +7,7 @@
 #include "codec/color/coefficient_model.h"
 #include "codec/frame_decoder.h"
 #include "codec/geometry/networks.h"
+#include "codec/geometry/upsampler.h"
 #include "codec/version1/occupancy_model.h"
 #include "formats/vxc_records.h"
 
