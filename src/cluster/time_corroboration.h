@@ -3,7 +3,7 @@
 #include <optional>
 #include <span>
 
-#include "protocol/timebase_messages.h"
+#include "protocol/node_messages.h"
 
 // Keeps one node's timebase file or wall clock from moving the cluster time.
 namespace voxcast {

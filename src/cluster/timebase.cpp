@@ -64,7 +64,7 @@ std::vector<std::size_t> order_sources(const NodeList& nodes, std::size_t own_in
 
 }  // namespace
 
-void Timebase::Source::add_sample(TimePoint now, const NodeTimeResponse& response) {
+void Timebase::Source::add_sample(TimePoint now, const TimebaseResponse& response) {
   ++sample_count;
   estimator.add_sample(now, {response.request_send_time, response.reading.time});
   shortest_round_trips.back() =
@@ -129,15 +129,15 @@ bool Timebase::handle_connected(TimePoint now, ConnectionId connection, const Pe
 }
 
 bool Timebase::handle_message(TimePoint now, ConnectionId connection, ByteSpan message) {
-  if (const auto request = parse_message<NodeTimeRequest>(message)) {
+  if (const auto request = parse_message<TimebaseRequest>(message)) {
     if (node_connections_.contains(connection)) {
       apply_reading(now, node_connections_[connection], request->reading);
       send_control_message(transport_, connection,
-                           NodeTimeResponse{request->send_time, get_reading(now)});
+                           TimebaseResponse{request->send_time, get_reading(now)});
     }
     return true;
   }
-  if (const auto response = parse_message<NodeTimeResponse>(message)) {
+  if (const auto response = parse_message<TimebaseResponse>(message)) {
     if (Source* source = find_source(connection)) handle_response(now, *source, *response);
     return true;
   }
@@ -223,10 +223,10 @@ void Timebase::stop_polling(Source& source) {
 }
 
 void Timebase::send_request(TimePoint now, const Source& source) {
-  send_control_message(transport_, source.connection, NodeTimeRequest{now, get_reading(now)});
+  send_control_message(transport_, source.connection, TimebaseRequest{now, get_reading(now)});
 }
 
-void Timebase::handle_response(TimePoint now, Source& source, const NodeTimeResponse& response) {
+void Timebase::handle_response(TimePoint now, Source& source, const TimebaseResponse& response) {
   source.response_time = now;
   source.is_synchronized = response.reading.is_synchronized;
   apply_reading(now, source.node.name, response.reading);
@@ -261,7 +261,7 @@ void Timebase::slew_clock(TimePoint now, const Source& source, Duration source_e
 }
 
 void Timebase::apply_reading(TimePoint now, const NodeName& sender_name,
-                             const NodeTimeReading& reading) {
+                             const TimebaseReading& reading) {
   if (reading.is_synchronized) {
     // The sender's clock has only advanced since the reading, however long that was in transit.
     apply_lower_bound(now, reading.time);
@@ -319,7 +319,7 @@ void Timebase::step_clock(TimePoint now, ClusterTime time) {
   clock_ = {.slew_start_time = now, .start_offset = offset, .target_offset = offset};
 }
 
-NodeTimeReading Timebase::get_reading(TimePoint now) const {
+TimebaseReading Timebase::get_reading(TimePoint now) const {
   if (!clock_) {
     return {.time = options_.persisted_time,
             .wall_time = ClusterTime(now.time_since_epoch() + options_.wall_clock_offset)};

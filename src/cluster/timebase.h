@@ -73,7 +73,7 @@ class Timebase : public StateMachine {
                                                     Duration::max()};  // Sorted.
     ClockEstimator estimator;
 
-    void add_sample(TimePoint now, const NodeTimeResponse& response);
+    void add_sample(TimePoint now, const TimebaseResponse& response);
     // Returns how far queues may have moved the estimate.
     Duration get_uncertainty(TimePoint now) const;
     bool is_responsive(TimePoint now) const;
@@ -91,15 +91,15 @@ class Timebase : public StateMachine {
   void poll_source(TimePoint now, Source& source);
   void stop_polling(Source& source);
   void send_request(TimePoint now, const Source& source);
-  void handle_response(TimePoint now, Source& source, const NodeTimeResponse& response);
+  void handle_response(TimePoint now, Source& source, const TimebaseResponse& response);
   void slew_clock(TimePoint now, const Source& source, Duration source_error);
-  void apply_reading(TimePoint now, const NodeName& sender_name, const NodeTimeReading& reading);
+  void apply_reading(TimePoint now, const NodeName& sender_name, const TimebaseReading& reading);
   void apply_lower_bound(TimePoint now, ClusterTime time);
   bool should_start_timebase(TimePoint now) const;
   ClusterTime compute_start_time(TimePoint now) const;
   void start_clock(TimePoint now, ClusterTime time);
   void step_clock(TimePoint now, ClusterTime time);
-  NodeTimeReading get_reading(TimePoint now) const;
+  TimebaseReading get_reading(TimePoint now) const;
 
   Transport& transport_;
   NodeName node_name_;

@@ -8,15 +8,27 @@
 // Control messages between nodes. A node ignores them from a viewer.
 namespace voxcast {
 
+// One node's statement that it persisted a time far ahead of the running timebase.
+struct TimeClaim {
+  NodeName node_name;
+  ClusterTime persisted_time;
+  ClusterTime expiry_time;
+  static auto get_fields(auto& self) {
+    return std::tie(self.node_name, self.persisted_time, self.expiry_time);
+  }
+};
+
 // What a node knows about the cluster timebase.
 struct TimebaseReading {
   bool is_synchronized = false;
-  // The time of sending if is_synchronized; otherwise the earliest time at which a new timebase
-  // may start.
+  // The time of sending if is_synchronized; otherwise the node's persisted time, or zero.
   ClusterTime time;
-  Duration queuing_error{};  // As in TimebaseClock.
+  Duration queuing_error{};        // As in TimebaseClock.
+  ClusterTime wall_time;           // Only until is_synchronized.
+  std::optional<TimeClaim> claim;  // Only if is_synchronized.
   static auto get_fields(auto& self) {
-    return std::tie(self.is_synchronized, self.time, self.queuing_error);
+    return std::tie(self.is_synchronized, self.time, self.queuing_error, self.wall_time,
+                    self.claim);
   }
 };
 

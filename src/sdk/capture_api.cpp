@@ -26,7 +26,12 @@ struct voxcast_rig {
       status_.store({status.is_synchronized, static_cast<uint32_t>(status.subscriber_count),
                      status.image_count});
     });
-    thread_ = std::thread([this] { run_rig_server(host_, *server_); });
+    thread_ = std::thread([this] {
+      run_rig_server(host_, *server_);
+      status_.store({});
+      const std::scoped_lock lock(mutex_);
+      exit_status_ = process_->get_exit_status();
+    });
   }
 
   ~voxcast_rig() {
@@ -38,6 +43,7 @@ struct voxcast_rig {
   Status publish_image(TimePoint capture_time, RigImage image) {
     const TimePoint call_time = get_monotonic_time();
     const std::scoped_lock lock(mutex_);
+    VOXCAST_RETURN_IF_ERROR(exit_status_);
     if (capture_time <= newest_capture_time_ || capture_time > call_time) {
       return make_error(ErrorCode::InvalidInput,
                         fmt::format("capture_time_us {} must exceed the previous one and be at "
@@ -69,6 +75,7 @@ struct voxcast_rig {
   std::unique_ptr<RigServer> server_;
   AtomicSnapshot<voxcast_rig_status> status_;
   std::mutex mutex_;
+  Status exit_status_;
   std::optional<RigImage> pending_image_;
   TimePoint newest_capture_time_ = TimePoint::min();
   std::thread thread_;

@@ -295,7 +295,7 @@ TEST_F(TimebaseTest, IgnoresTheTimeOfAViewer) {
   Timebase& timebase = nodes["relay-0"]->timebase;
   const TimePoint now = network.get_host("relay-0").get_time();
   const ClusterTime future_time = timebase.get_cluster_time(now) + 1h;
-  const Bytes request = serialize_message(NodeTimeRequest{.reading = {true, future_time}});
+  const Bytes request = serialize_message(TimebaseRequest{.reading = {true, future_time}});
   timebase.handle_connected(now, 1000, {.role = Role::Viewer});
   timebase.handle_message(now, 1000, request);
   EXPECT_EQ(timebase.get_cluster_time(now), future_time - 1h);

@@ -63,6 +63,7 @@ Status run_player_rig(OperatorClient& client, const ReplayRange& range,
   RoleHost host(**process);
   run_rig_server(host, *make_rig_server(host, {.image_source = player, .audio_source = player}));
   player->close_queue();
+  VOXCAST_RETURN_IF_ERROR((*process)->get_exit_status());
   return feeder.get();
 }
 
@@ -95,6 +96,8 @@ Status rebroadcast_show(OperatorClient& client, const ReplayRange& range,
     VOXCAST_RETURN_IF_ERROR(client.run_task(set_stage_state(client, stage.name, StageState::Live)));
 
   Status status = run_player_rig(client, range, options, stage.voxel_size_m);
+  // The rig's name, and possibly the stage, belong to another rebroadcast that is running.
+  if (!status && status.error().code == ErrorCode::Conflict) return status;
   // The rig may have failed before it registered.
   std::ignore =
       client.run_task(client.change_membership(control_routes::remove_node, options.rig_name));
