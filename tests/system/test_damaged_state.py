@@ -166,6 +166,8 @@ def test_etcd_forms_again_from_one_intact_member_or_none(show):
         show.cluster.start_nodes()
         assert show.cluster.run_command("stage", "list").stdout.split() == ["hold", "main"]
         assert (show.data / names[0] / "etcd.damaged-1/member/snap/db").read_bytes() == damaged_contents
+        # A member that replays the log of a recovered one instead of copying its database can differ from it.
+        assert names == CONTROL_NAMES or all(any(show.data.glob(f"{name}/etcd/member/snap/*.snap")) for name in names)
         show.cluster.run_command("stage", "live", "main")
         show.assert_is_intact()
         assert sorted(path.parent.name for path in show.data.glob("*/etcd.damaged-1")) == names

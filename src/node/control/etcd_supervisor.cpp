@@ -200,7 +200,12 @@ Task<Status> EtcdSupervisor::take_snapshot(std::vector<std::string> arguments) {
   arguments.emplace_back("--snapshot-count=1");
   const auto process = ChildProcess::start_process({.arguments = std::move(arguments)});
   VOXCAST_CO_RETURN_IF_ERROR(process);
-  while ((*process)->is_running() && !has_snapshot(data_directory_ / "member"))
+  // etcd ignores a snapshot until its log has a commit index as high, which an election writes.
+  const auto has_usable_snapshot = [this] {
+    return has_snapshot(data_directory_ / "member") &&
+           read_log_position(wal_directory_).term > stopped_log_position_.term;
+  };
+  while ((*process)->is_running() && !has_usable_snapshot())
     co_await timer_.sleep_for(check_interval);
   co_await timer_.sleep_for(restart_delay);  // etcd then records the snapshot in its log.
   co_return Status();
