@@ -14,6 +14,7 @@ from when they were measured; the current ones are in [docs/performance](../docs
 | [handshake-cost](handshake-cost.md) | The CPU cost of a join, against its roofline |
 | [handshake-round-trips](handshake-round-trips.md) | Two round trips from a hello to the first frame |
 | [control-nodes](control-nodes.md) | Authorization in front of etcd, and restarts from old or empty disks |
+| [damaged-state](damaged-state.md) | Checksums, and why no single node's time or version wins |
 | [archive-commit](archive-commit.md) | Choosing one of three recordings, and making it durable |
 | [command-times](command-times.md) | Timing every command, and using all cores for files |
 

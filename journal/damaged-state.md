@@ -54,7 +54,8 @@ The revision check was meant for damage that no checksum covers. Its first catch
 zeroed databases: the intact member had revision 63 and the two that had just joined it 48. etcd does not flush its commit index,
 so after a kill `--force-new-cluster` dropped a log entry that the database had applied. The new members replayed the log
 without it, and from then on every compare-and-swap had different results on different members. It needs a cluster without a snapshot, that
-is, under 1,000 entries. A recovery now takes a snapshot first, so that new members copy the database.
+is, under 1,000 entries. A recovery now takes a snapshot first, so that new members copy the database. The first attempt
+waited only for the snapshot file, and still diverged: etcd ignores a snapshot beyond its log's commit index, so it must win an election too.
 
 Also found: fmt 9 aborts in `{:?}` on some invalid UTF-8, so printing a damaged key crashed the process.
 
