@@ -34,6 +34,7 @@ bool is_from_future(const ScheduledFrame& frame, TimePoint now) {
 bool DisplayGate::add_frame(TimePoint now, const ScheduledFrame& frame) {
   if (!extend_reference_chain(frame)) return false;
   if (!is_later_capture(frame.frame_id, newest_id_)) return false;
+  if (frame.playout_time > frame.local_capture_time + max_frame_age) return false;  // Hidden.
   if (is_from_future(frame, now) || is_late(frame, now)) return false;
   if (pending_count_ == capacity) {
     if (get_next_playout_time() > now) return false;

@@ -1,7 +1,6 @@
 #include "delivery/playout_buffer.h"
 
 #include <algorithm>
-#include <bit>
 
 #include "core/display_timing.h"
 
@@ -29,10 +28,6 @@ constexpr Duration decode_lead_time = 20ms;
 constexpr double upsampling_decode_load = 0.75;
 // After a longer interruption, the link may have changed.
 constexpr Duration max_resume_age = 1500ms;
-// A frame with this many layers fewer than its neighbors is not displayed, as long as 27 frames a
-// second remain.
-constexpr int min_flash_layer_count = 2;
-constexpr int max_omitted_frame_count = 2;    // Among the last 32.
 constexpr Duration replacement_margin = 3ms;  // For a timer that fires late.
 // Covers the error of the capturing rig's own clock estimate.
 constexpr Duration future_tolerance = 50ms;
@@ -40,14 +35,6 @@ constexpr Duration future_tolerance = 50ms;
 double count_points_with(PointCounter counter, const FrameUnit& unit) {
   counter.add_unit(unit);
   return counter.count_points(1, counter.get_coarse_fraction() > 0 ? 1 : 0);
-}
-
-// Geometry adds little to the picture without the color track above it.
-int count_colored_layers(const FrameUnits& frame) {
-  const auto unit = std::find_if(
-      frame.units.rbegin(), frame.units.rend(),
-      [](const FrameUnit& candidate) { return candidate.role.kind != LayerKind::Geometry; });
-  return unit == frame.units.rend() ? 0 : unit->layer_index + 1;
 }
 
 }  // namespace
@@ -123,7 +110,8 @@ void PlayoutBuffer::finish_decode(TimePoint now, bool has_succeeded, Duration de
     decode_probe_.add_frame(
         to_seconds(decode_duration) / to_seconds(frame_interval_.get_interval()),
         job_.frame.units.back().slice_count > 1);
-    if (!is_job_hidden_) last_display_time_ = std::max(now, job_.playout_time);
+    if (!flash_filter_.is_last_frame_hidden())
+      last_display_time_ = std::max(now, job_.playout_time);
   } else {
     reduced_frame_ = {job_.frame.frame_id.capture_time, 0};
   }
@@ -187,8 +175,7 @@ TimePoint PlayoutBuffer::get_playout_time(const PendingFrame& pending) const {
   const TimePoint time = get_nominal_playout_time(pending);
   const Duration capture_gap = capture_time - last_capture_time_.value_or(capture_time);
   Duration max_advance = std::max(last_advance_ - max_playout_advance, Duration{});
-  if (is_job_hidden_) return last_display_time_ + max_display_interval;
-  if (capture_gap >= 2 * frame_interval_.get_interval()) {
+  if (capture_gap >= 2 * frame_interval_.get_interval() || flash_filter_.is_last_frame_hidden()) {
     const Duration lead_time =
         capture_gap > min_interruption_gap ? time - pending.last_arrival_time : Duration{};
     max_advance = std::max({max_advance, max_playout_advance, lead_time});
@@ -218,7 +205,7 @@ TimePoint PlayoutBuffer::get_smoothed_playout_time(TimePoint now,
 }
 
 // Returns null if a frame of another stream with the same capture time has its base layer.
-PlayoutBuffer::PendingFrame* PlayoutBuffer::find_or_add_frame(const FrameId& frame_id) {
+PendingFrame* PlayoutBuffer::find_or_add_frame(const FrameId& frame_id) {
   if (pending_frames_.size() > max_pending_frame_count) {
     pending_frames_.erase(pending_frames_.begin());
     update_next_decode_time();
@@ -253,7 +240,7 @@ void PlayoutBuffer::update_next_decode_time() {
                                     ? get_playout_time(*pending) - decode_lead_time
                                     : get_latest_display_time(*pending);
   next_decode_time_ = finish_time - predict_decode_duration(*pending);
-  if (const auto* replacement = find_replacement(*pending, count_colored_layers(pending->frame))) {
+  if (const auto* replacement = find_replacement(*pending, pending->frame)) {
     next_decode_time_ = std::min(
         next_decode_time_, get_replacement_deadline(*pending, *replacement) - replacement_margin);
   }
@@ -269,22 +256,11 @@ Duration PlayoutBuffer::predict_decode_duration(const PendingFrame& pending) con
                   std::min(upsampled_duration, get_upsampling_time_limit()));
 }
 
-// Returns a later frame to display instead of pending, if layer_count layers of it would be a flash
-// of coarse detail between two whole frames.
-const PlayoutBuffer::PendingFrame* PlayoutBuffer::find_replacement(const PendingFrame& pending,
-                                                                   int layer_count) const {
-  const int min_layer_count = layer_count + min_flash_layer_count;
-  if (last_layer_count_ < min_layer_count) return nullptr;
-  for (const PendingFrame& later : std::span(&pending + 1, &pending_frames_.back() + 1)) {
-    if (std::popcount(get_omitted_frame_mask(later)) > max_omitted_frame_count) break;
-    const int reference_layer_count = &later == &pending + 1 ? layer_count : 0;
-    const bool lacks_reference = std::ranges::any_of(later.frame.units, [&](const FrameUnit& unit) {
-      return unit.form == Form::Delta && unit.layer_index >= reference_layer_count;
-    });
-    if (later.is_complete() && !lacks_reference && later.sent_layer_count >= min_layer_count)
-      return &later;
-  }
-  return nullptr;
+// units are those of pending that would be decoded.
+const PendingFrame* PlayoutBuffer::find_replacement(const PendingFrame& pending,
+                                                    const FrameUnits& units) const {
+  return flash_filter_.find_replacement(units, {&pending + 1, &pending_frames_.back() + 1},
+                                        frame_interval_.get_interval());
 }
 
 // Returns the latest start for the job of pending if replacement is to be displayed in time.
@@ -294,15 +270,6 @@ TimePoint PlayoutBuffer::get_replacement_deadline(const PendingFrame& pending,
          decode_time_.predict_duration(replacement.has_delta_form
                                            ? pending.decode_cost
                                            : get_decode_cost(pending.frame.units.front()));
-}
-
-// Returns omitted_frame_mask_ as it would be if pending were the next job.
-std::uint32_t PlayoutBuffer::get_omitted_frame_mask(const PendingFrame& pending) const {
-  const ClusterTime capture_time = pending.frame.frame_id.capture_time;
-  const Duration interval = frame_interval_.get_interval();
-  const auto distance = std::clamp<std::int64_t>(
-      (capture_time - last_capture_time_.value_or(capture_time) + interval / 2) / interval, 1, 31);
-  return ((omitted_frame_mask_ + 1) << distance) - 2;
 }
 
 // A decoder that is behind gets half a frame interval, so that it catches up (F3). One slow decode
@@ -344,16 +311,12 @@ void PlayoutBuffer::prepare_job(TimePoint now, PendingFrame& pending) {
 
   record_arrival(now, pending);
 
-  const int layer_count = count_colored_layers(job_.frame);
-  const PendingFrame* replacement = find_replacement(pending, layer_count);
-  is_job_hidden_ = replacement && now <= get_replacement_deadline(pending, *replacement);
-  omitted_frame_mask_ = get_omitted_frame_mask(pending) | is_job_hidden_;
-  if (is_job_hidden_) {
-    // The display gate shows only the newest frame that is due.
-    job_.playout_time = last_display_time_ + max_display_interval;
+  const PendingFrame* replacement = find_replacement(pending, job_.frame);
+  const bool is_hidden = replacement && now <= get_replacement_deadline(pending, *replacement);
+  flash_filter_.add_frame(job_.frame, is_hidden, frame_interval_.get_interval());
+  if (is_hidden) {
+    job_.playout_time = to_local_time(capture_time) + 2 * max_frame_age;
     select_units(pending, replacement->has_delta_form ? pending.decode_cost + 1 : 0);
-  } else {
-    last_layer_count_ = layer_count;
   }
   frame_interval_.add_frame(capture_time);
   last_advance_ = get_nominal_playout_time(pending) - job_.playout_time;

@@ -2,10 +2,10 @@
 
 #include <optional>
 
-#include "codec/ladder.h"
 #include "delivery/frame_interval_estimator.h"
 #include "delivery/receiver/decode_probe.h"
 #include "delivery/receiver/decode_time_model.h"
+#include "delivery/receiver/flash_filter.h"
 #include "delivery/receiver/playout_delay.h"
 #include "delivery/receiver/received_media.h"
 #include "delivery/viewer_report.h"
@@ -14,8 +14,10 @@
 namespace voxcast {
 
 struct DecodeJob {
-  FrameUnits frame;        // Decodable after the last job that succeeded; has the base layer.
-  TimePoint playout_time;  // Display the result from this time on, or at once if it has passed.
+  FrameUnits frame;  // Decodable after the last job that succeeded; has the base layer.
+  // Display the result from this time on, or at once if it has passed. It is over max_frame_age
+  // after the capture of a frame that is only a reference.
+  TimePoint playout_time;
 };
 
 // A viewer's jitter buffer. It collects layers from any number of MediaReceivers and decides when
@@ -50,30 +52,6 @@ class PlayoutBuffer {
   std::optional<ResumePoint> get_resume_point(TimePoint arrival_time) const;
 
  private:
-  struct PendingFrame {
-    FrameUnits frame;
-    std::vector<std::shared_ptr<const std::uint8_t[]>> storage;
-    std::uint32_t layer_mask = 0;  // Bit L: layer L has arrived.
-    int sent_layer_count = 0;      // 0 until the last layer arrives.
-    double decode_cost = 0;
-    bool has_delta_form = false;
-    TimePoint first_detail_time = no_timeout;
-    TimePoint last_arrival_time;
-
-    bool has_base_layer() const { return (layer_mask & 1) != 0; }
-    // Returns the layer count of the highest rung that has arrived.
-    int count_prefix_layers() const {
-      for (auto unit = frame.units.rbegin(); unit != frame.units.rend(); ++unit) {
-        if ((get_rung_layers(unit->layer_index, unit->role) & ~layer_mask) == 0)
-          return unit->layer_index + 1;
-      }
-      return 0;
-    }
-    bool is_complete() const {
-      return sent_layer_count > 0 && count_prefix_layers() >= sent_layer_count;
-    }
-  };
-
   TimePoint to_local_time(ClusterTime time) const;
   Duration get_expiry_age() const;
   TimePoint get_expiry_time(const PendingFrame& pending) const;
@@ -84,12 +62,11 @@ class PlayoutBuffer {
   PendingFrame* find_or_add_frame(const FrameId& frame_id);
   void update_next_decode_time();
   double compute_max_decode_cost(TimePoint now, const PendingFrame& pending) const;
-  const PendingFrame* find_replacement(const PendingFrame& pending, int layer_count) const;
+  const PendingFrame* find_replacement(const PendingFrame& pending, const FrameUnits& units) const;
   TimePoint get_replacement_deadline(const PendingFrame& pending,
                                      const PendingFrame& replacement) const;
   Duration get_upsampling_time_limit() const;
   Duration predict_decode_duration(const PendingFrame& pending) const;
-  std::uint32_t get_omitted_frame_mask(const PendingFrame& pending) const;
   void record_arrival(TimePoint now, const PendingFrame& pending);
   void prepare_job(TimePoint now, PendingFrame& pending);
   int select_units(const PendingFrame& pending, double max_cost);
@@ -104,7 +81,6 @@ class PlayoutBuffer {
 
   bool is_decoding_ = false;
   DecodeJob job_;
-  bool is_job_hidden_ = false;  // The next job has the same playout time.
   std::vector<std::shared_ptr<const std::uint8_t[]>> job_storage_;
   DecodedUnits job_units_;
   double job_cost_ = 0;
@@ -113,15 +89,13 @@ class PlayoutBuffer {
   DecodedUnits reference_;                        // What the decoder holds.
   std::optional<ClusterTime> last_capture_time_;  // Of the last job.
   TimePoint last_display_time_;
-  int last_layer_count_ = 0;  // Of the last job that is displayed.
-  std::uint32_t omitted_frame_mask_ =
-      0;                               // Bit N: the Nth frame before the last job is not displayed.
   Duration last_advance_{};            // Of the last job, ahead of its nominal playout time.
   SampleWindow<int, 9> layer_counts_;  // Of the last jobs.
   std::optional<ReducedFrame> reduced_frame_;
   FrameIntervalEstimator frame_interval_;
   DecodeTimeModel decode_time_;
   DecodeProbe decode_probe_;
+  FlashFilter flash_filter_;
   PlayoutDelay playout_delay_;
 };
 

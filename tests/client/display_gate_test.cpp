@@ -27,6 +27,14 @@ TEST(DisplayGateTest, SkipsToTheNewestDueFrame) {
   EXPECT_TRUE(gate.is_pending(ClusterTime(66ms)));
 }
 
+TEST(DisplayGateTest, KeepsAHiddenFrameOnlyAsAReference) {
+  DisplayGate gate;
+  ScheduledFrame hidden = make_key_frame(0ms);
+  hidden.playout_time = TimePoint(2 * max_frame_age);
+  EXPECT_FALSE(gate.add_frame(now, hidden));
+  EXPECT_TRUE(gate.add_frame(now, make_delta_frame(33ms, 0ms)));
+}
+
 TEST(DisplayGateTest, RejectsAWholeChainAfterAMissingReference) {
   DisplayGate gate;
   EXPECT_TRUE(gate.add_frame(now, make_key_frame(0ms)));

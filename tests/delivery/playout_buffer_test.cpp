@@ -97,7 +97,7 @@ TEST_F(PlayoutBufferTest, NeverCombinesLayersOfTwoStreams) {
 class PlayoutBufferFlashTest : public PlayoutBufferTest {
  protected:
   // Each digit is the number of layers that arrive of one frame, of four in key form. Returns the
-  // same digits for the frames that a later one does not supersede.
+  // same digits for the frames that are displayed.
   std::string play_frames(std::string_view layer_counts) {
     std::map<TimePoint, char> displayed_counts;
     TimePoint now;
@@ -107,7 +107,8 @@ class PlayoutBufferFlashTest : public PlayoutBufferTest {
       while (playout.get_next_decode_time() < arrival_time) {
         now = std::max(now, playout.get_next_decode_time());
         const DecodeJob* job = playout.start_decode(now);
-        displayed_counts[job->playout_time] = static_cast<char>('0' + job->frame.units.size());
+        if (job->playout_time < now + max_frame_age)
+          displayed_counts[job->playout_time] = static_cast<char>('0' + job->frame.units.size());
         playout.finish_decode(now += 1ms, true, 1ms);
       }
       now = arrival_time;

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <cmath>
 #include <limits>
+#include <utility>
 
 #include "codec/ladder.h"
 
@@ -61,6 +62,11 @@ CostSample find_cost_sample(const RingBuffer<StoredFrame>& frames, std::uint64_t
 
 void LevelSelector::add_frame(const StoredFrame& frame, const ViewFilter& view_filter,
                               double scale) {
+  // Another ladder gives the layer indices other meanings.
+  const int full_layer_count =
+      frame.layers[0] ? frame.layers[0]->full_layer_count : full_layer_count_;
+  if (std::exchange(full_layer_count_, full_layer_count) != full_layer_count)
+    known_layer_count_ = 0;
   for (const SharedLayer& layer : frame.get_prefix()) update_rung(*layer, view_filter, scale);
   known_layer_count_ = std::max(known_layer_count_, frame.prefix_layer_count);
 }

@@ -66,6 +66,7 @@ class LevelSelector {
 
   std::array<Rung, max_layer_count> rungs_{};
   int known_layer_count_ = 0;
+  int full_layer_count_ = 0;
   std::uint32_t max_point_count_ = 0;
   double level_ = 1;  // A whole number of slices.
   std::size_t form_index_ = 0;

@@ -24,7 +24,8 @@ void OutgoingBlock::assign_content(const FrameStore& store, const BlockContent& 
     add_payload(packet.payload, content.layer_begin);
   }
   for (int index = content.layer_begin; index < content.layer_end; ++index) {
-    if ((content.key_slices[index] | content.delta_slices[index]) == 0) continue;
+    if ((content.key_slices[index] | content.delta_slices[index] | content.fast_slices[index]) == 0)
+      continue;
     add_layer(*store.get_frames()[*content.frame_index].layers[index]);
   }
   serialize_block_header(header_, serialized_header_);

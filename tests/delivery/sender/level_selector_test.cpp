@@ -47,6 +47,16 @@ TEST_F(LevelSelectorTest, FindsARungAboveOneThatExceedsTheBudget) {
   EXPECT_EQ(run_with_budget(5000, 1s), 4);
 }
 
+TEST_F(LevelSelectorTest, ForgetsTheRungsOfAnEarlierLadder) {
+  EXPECT_EQ(run_with_budget(1e6, 1s), test_layer_count);
+  StoredFrame frame = make_test_frame(1, 4);
+  EncodedLayer base_layer = *frame.layers[0];
+  base_layer.full_layer_count = 4;
+  frame.layers[0] = std::make_shared<EncodedLayer>(base_layer);
+  selector.add_frame(frame, {}, 1);
+  EXPECT_EQ(run_with_budget(1e6, 1ms), 4);
+}
+
 TEST(CostSample, ScalesTheLastCompleteFrameByTheBaseLayerAfterASceneCut) {
   RingBuffer<StoredFrame> frames;
   frames.push_back(make_test_frame(0));

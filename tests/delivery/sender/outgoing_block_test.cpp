@@ -49,5 +49,16 @@ TEST(BlockCache, ReturnsTheRequestedUnitsOnHitsAndAfterEvictions) {
   }
 }
 
+TEST(OutgoingBlock, CarriesALayerThatIsOnlyInFastForm) {
+  FrameStore store;
+  EncodedLayer layer = *make_test_layer(1, 0, 1);
+  layer.slices[0].fast_payload = {1, 2, 3};
+  store.add_layer({}, test_start_time, std::make_shared<EncodedLayer>(layer));
+  BlockContent content{.frame_index = 0};
+  content.add_unit(make_frame_unit(layer, 0, Form::Fast));
+  EXPECT_EQ(read_payloads(store.get_block(content)),
+            std::vector<Bytes>{layer.slices[0].fast_payload});
+}
+
 }  // namespace
 }  // namespace voxcast

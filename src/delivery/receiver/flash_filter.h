@@ -1,0 +1,28 @@
+#pragma once
+
+#include "delivery/receiver/pending_frame.h"
+
+namespace voxcast {
+
+// Finds frames that would be a flash of coarse detail between two whole ones. Viewers mind that
+// more than a frame that is held for longer.
+class FlashFilter {
+ public:
+  // Returns the first of later_frames that can be displayed instead of frame, or null.
+  const PendingFrame* find_replacement(const FrameUnits& frame,
+                                       std::span<const PendingFrame> later_frames,
+                                       Duration frame_interval) const;
+  // Call for each decoded frame.
+  void add_frame(const FrameUnits& frame, bool is_hidden, Duration frame_interval);
+
+  bool is_last_frame_hidden() const { return (omitted_frame_mask_ & 1) != 0; }
+
+ private:
+  std::uint32_t extend_mask(ClusterTime capture_time, Duration frame_interval) const;
+
+  std::optional<ClusterTime> last_capture_time_;
+  int displayed_layer_count_ = 0;
+  std::uint32_t omitted_frame_mask_ = 0;  // Bit N: the Nth frame before the last is not displayed.
+};
+
+}  // namespace voxcast
