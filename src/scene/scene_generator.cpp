@@ -1,12 +1,17 @@
 #include "scene/scene_generator.h"
 
 #include "scene/camera/sample_shader.h"
+#include "scene/camera/stage_backdrop.h"
 #include "scene/show_timeline.h"
 #include "scene/stage_lights.h"
 
 namespace voxcast {
 namespace scene {
 namespace {
+
+// A real camera's view of the floor has about this many times the samples of a performer.
+constexpr double backdrop_sample_ratio = 6;
+constexpr float empty_stage_focal_length = 250;
 
 // Returns the focal length at which the rigs deliver the segment's share of points_per_frame,
 // averaged over its poses. The covered pixels grow with the square of the focal length.
@@ -56,7 +61,7 @@ class SceneGenerator::Implementation {
 
   const scene::ShowTimeline& get_timeline() const { return timeline_; }
 
-  LabeledImage render_image(int rig_index, double time_s, bool has_ground_truth) const {
+  LabeledImage render_image(int rig_index, double time_s, const CameraErrors& errors, bool has_ground_truth) const {
     const SceneDescription& description = timeline_.get_description();
     const scene::ShowInstant instant = timeline_.find_instant(time_s);
     const SceneSegment& segment = timeline_.get_segment(instant);
@@ -72,9 +77,24 @@ class SceneGenerator::Implementation {
       scene::sample_particles(timeline_.build_particles(instant), camera, lights, visibility,
                               samples);
       scene::sample_surfaces(mesh, lights, visibility, samples);
+      if (errors.has_floor) {
+        scene::sample_backdrop(camera, description.volume_m, scene::backdrop_sample_ratio * mean_sample_count, samples);
+      }
     }
-    return sensor_.measure_samples(samples, camera, description.get_sensor(rig_index), rig_index,
+    return sensor_.measure_samples(samples, camera, description.get_sensor(rig_index), errors, rig_index,
                                    time_s, has_ground_truth);
+  }
+
+  std::vector<RigImage> render_empty_stage(int rig_index, const CameraErrors& errors, int image_count) const {
+    const SceneDescription& description = timeline_.get_description();
+    const scene::RigCamera camera(description, rig_index, scene::empty_stage_focal_length);
+    std::vector<scene::IdealSample> samples;
+    scene::sample_backdrop(camera, description.volume_m, max_rig_image_sample_count, samples);
+    std::vector<RigImage> images;
+    for (int index = 1; index <= image_count; ++index) {
+      images.push_back(sensor_.measure_samples(samples, camera, description.get_sensor(rig_index), errors, rig_index, -index, false).image);
+    }
+    return images;
   }
 
  private:
@@ -86,12 +106,16 @@ class SceneGenerator::Implementation {
 SceneGenerator::SceneGenerator(SceneDescription description)
     : implementation_(std::make_shared<Implementation>(std::move(description))) {}
 
-RigImage SceneGenerator::render_image(int rig_index, double time_s) const {
-  return implementation_->render_image(rig_index, time_s, false).image;
+RigImage SceneGenerator::render_image(int rig_index, double time_s, const CameraErrors& errors) const {
+  return implementation_->render_image(rig_index, time_s, errors, false).image;
+}
+
+std::vector<RigImage> SceneGenerator::render_empty_stage(int rig_index, const CameraErrors& errors, int image_count) const {
+  return implementation_->render_empty_stage(rig_index, errors, image_count);
 }
 
 LabeledImage SceneGenerator::render_labeled_image(int rig_index, double time_s) const {
-  return implementation_->render_image(rig_index, time_s, true);
+  return implementation_->render_image(rig_index, time_s, {}, true);
 }
 
 std::vector<RigImage> SceneGenerator::render_all_images(double time_s) const {

@@ -24,7 +24,7 @@ class DepthSensor {
 
   // The noise depends on rig_index and time_s. Without has_ground_truth only the image is set.
   LabeledImage measure_samples(std::span<const IdealSample> samples, const RigCamera& camera,
-                               const SensorModel& model, int rig_index, double time_s,
+                               const SensorModel& model, const CameraErrors& errors, int rig_index, double time_s,
                                bool has_ground_truth) const;
 
  private:

@@ -1,0 +1,39 @@
+#pragma once
+
+#include <array>
+#include <cstdint>
+
+#include "core/byte_reader.h"
+#include "core/byte_writer.h"
+#include "core/rig_image.h"
+
+namespace voxcast {
+
+inline constexpr int pose_parameter_count = 6;
+inline constexpr int depth_term_count = 7;
+inline constexpr int geometry_parameter_count = pose_parameter_count + depth_term_count;
+
+// What a rig applies to its images, to cancel the errors that its calibration leaves.
+struct RigCorrection {
+  // A translation in meters and a rotation vector about the camera in radians, both in stage
+  // coordinates; then the weights of get_depth_terms(), whose sum is added to a depth in meters.
+  std::array<float, geometry_parameter_count> geometry{};
+  std::array<float, 3> log_color_gains{};
+  bool is_misaligned = false;  // The error is too large for fusion, until it has been corrected.
+  std::uint32_t version = 0;   // A rig adopts a correction with a higher version than its own.
+  bool operator==(const RigCorrection&) const = default;
+};
+
+inline std::array<float, depth_term_count> get_depth_terms(float slope_x, float slope_y, float depth_m) {
+  constexpr float typical_depth_m = 4;
+  return {1, slope_x, slope_y, slope_x * slope_x, slope_x * slope_y, slope_y * slope_y, depth_m - typical_depth_m};
+}
+
+// Leaves an orthographic image unchanged.
+void apply_correction(const RigCorrection& correction, RigImage& image);
+
+void write_correction(ByteWriter& writer, const RigCorrection& correction);
+// Fails reader for a value that no camera's error could have.
+RigCorrection read_correction(ByteReader& reader);
+
+}  // namespace voxcast

@@ -1,0 +1,55 @@
+#include "calibration/image_rectifier.h"
+
+#include <cmath>
+
+#include <gmock/gmock.h>
+
+namespace voxcast {
+namespace {
+
+// The color camera is 10 cm to the right of the depth camera, and has twice its resolution.
+const RawCalibration calibration{.depth = {101, 101, 100, 100, 50, 50},
+                                 .color = {201, 201, 200, 200, 100, 100},
+                                 .depth_to_stage = {1, 0, 0, 0, 0, 1, 0, 0, 0, 0, 1, 0},
+                                 .depth_to_color = {1, 0, 0, -0.1, 0, 1, 0, 0, 0, 0, 1, 0}};
+
+class ImageRectifierTest : public testing::Test {
+ protected:
+  PointCloud rectify_images(const RawCalibration& cameras) const {
+    PointCloud points;
+    unproject_rig_image(*ImageRectifier::create(cameras)->rectify_images(depths_, colors_), points);
+    return points;
+  }
+
+  std::vector<std::uint16_t> depths_ = std::vector<std::uint16_t>(101 * 101);
+  std::vector<Color> colors_ = std::vector<Color>(201 * 201);
+};
+
+TEST_F(ImageRectifierTest, UndistortsASampleAndFindsItsColor) {
+  RawCalibration distorted = calibration;
+  distorted.depth.distortion = {-0.625};          // k1 moves x = 0.4 to 0.36.
+  distorted.color.distortion = {0, 0, 0.5, 0.5};  // p1 and p2 move (0.3, 0) to (0.435, 0.045).
+  depths_[50 * 101 + 86] = 1000;
+  colors_[109 * 201 + 187] = {1, 2, 3};
+  const PointCloud points = rectify_images(distorted);
+  ASSERT_EQ(points.size(), 1U);
+  EXPECT_NEAR(points[0].x, 0.4, 1e-4);
+  EXPECT_EQ(points[0].color, (Color{1, 2, 3}));
+}
+
+TEST_F(ImageRectifierTest, DropsASampleThatIsHiddenFromTheColorCamera) {
+  depths_[50 * 101 + 60] = 1000;
+  depths_[50 * 101 + 55] = 2000;
+  EXPECT_THAT(rectify_images(calibration), testing::ElementsAre(testing::Field(&Point::z, 1)));
+}
+
+TEST_F(ImageRectifierTest, RefusesAnInvalidCalibration) {
+  RawCalibration invalid = calibration;
+  invalid.color.distortion[7] = NAN;
+  EXPECT_THAT(ImageRectifier::create(invalid).error().message, testing::HasSubstr("distortion"));
+  invalid.depth.width = 0;
+  EXPECT_THAT(ImageRectifier::create(invalid).error().message, testing::HasSubstr("width 0"));
+}
+
+}  // namespace
+}  // namespace voxcast

@@ -1,0 +1,129 @@
+#include "calibration/rig_calibrator.h"
+
+#include <cmath>
+
+#include <gmock/gmock.h>
+
+#include "scene/scene_generator.h"
+
+namespace voxcast {
+namespace {
+
+using testing::ElementsAre;
+using testing::IsEmpty;
+
+// Rigs that apply each proposed correction to their next image.
+struct CalibratedStage {
+  CalibratedStage(const SceneDescription& description, CameraErrors errors = {})
+      : scene(description), errors(errors), corrections(description.rig_count), bumps(description.rig_count) {}
+
+  RigImage capture_image(int rig_index) const {
+    RigImage image = scene.render_image(rig_index, time_s, errors);
+    apply_correction(bumps[rig_index], image);
+    apply_correction(corrections[rig_index], image);
+    return image;
+  }
+
+  // Returns the misaligned rigs.
+  std::vector<int> calibrate_frames(int frame_count, double interval_s = 0.2) {
+    std::vector<int> misaligned_rigs;
+    for (int frame = 0; frame < frame_count; ++frame, time_s += interval_s) {
+      std::vector<RigImage> images(corrections.size());
+      std::vector<CalibrationView> views;
+      for (int rig = 0; rig < std::ssize(images); ++rig) {
+        images[rig] = capture_image(rig);
+        views.push_back({std::to_string(rig), &images[rig], corrections[rig]});
+      }
+      misaligned_rigs.clear();
+      for (const auto& [name, calibration] : calibrator.add_frame(views)) {
+        corrections[std::stoi(name)] = calibration.correction;
+        if (calibration.correction.is_misaligned) misaligned_rigs.push_back(std::stoi(name));
+      }
+    }
+    return misaligned_rigs;
+  }
+
+  // Returns the RMS distance in mm, and the relative error of red, against a camera without errors.
+  std::pair<double, double> measure_errors(int rig_index) const {
+    PointCloud points, expected_points;
+    unproject_rig_image(capture_image(rig_index), points);
+    unproject_rig_image(scene.render_image(rig_index, time_s), expected_points);
+    double squared_distance_sum = 0, red_sum = 0, expected_red_sum = 0;
+    for (std::size_t index = 0; index < expected_points.size(); ++index) {
+      const Point point = points[index], expected = expected_points[index];
+      squared_distance_sum += std::pow(std::hypot(point.x - expected.x, point.y - expected.y, point.z - expected.z), 2);
+      red_sum += point.color.red;
+      expected_red_sum += expected.color.red;
+    }
+    return {1000 * std::sqrt(squared_distance_sum / expected_points.size()), red_sum / expected_red_sum - 1};
+  }
+
+  SceneGenerator scene;
+  CameraErrors errors;
+  std::vector<RigCorrection> corrections, bumps;
+  RigCalibrator calibrator;
+  double time_s = 0;
+};
+
+const SceneDescription dance_scene{.segments = {{.motion = Motion::Dance, .performer_count = 3}},
+                                   .sensor = {.depth_noise_mm = 3, .color_noise_levels = 4, .dropout_fraction = 0.03}};
+
+TEST(RigCalibratorTest, RemovesDepthBiasAndMatchesColorGains) {
+  CalibratedStage stage(dance_scene, {.depth_bias_mm = 10, .color_gain_error = 0.15});
+  const auto measure_stage = [&] {
+    double mean_error_mm = 0;
+    std::vector<double> red_errors;
+    for (int rig = 0; rig < 12; ++rig) {
+      const auto [error_mm, red_error] = stage.measure_errors(rig);
+      mean_error_mm += error_mm / 12;
+      red_errors.push_back(red_error);
+    }
+    return std::pair(mean_error_mm, std::ranges::max(red_errors) - std::ranges::min(red_errors));
+  };
+  EXPECT_THAT(measure_stage(), testing::Pair(testing::Gt(5), testing::Gt(0.15)));
+  EXPECT_THAT(stage.calibrate_frames(15), IsEmpty());
+  EXPECT_FALSE(stage.calibrator.is_converging());
+  EXPECT_THAT(measure_stage(), testing::Pair(testing::Lt(1.2), testing::Lt(0.02)));
+}
+
+TEST(RigCalibratorTest, FlagsOnlyABumpedCameraUntilItIsCorrectedSlow) {
+  // Two translations, and a rotation by 0.7 degrees.
+  for (const auto& [parameter_index, value] : {std::pair(0, 0.05F), {2, -0.03F}, {4, 0.012F}}) {
+    CalibratedStage stage(dance_scene, {.has_floor = parameter_index == 0});
+    stage.calibrate_frames(3);
+    stage.bumps[5].geometry[parameter_index] = value;
+    EXPECT_THAT(stage.calibrate_frames(2), ElementsAre(5)) << parameter_index;
+    EXPECT_THAT(stage.calibrate_frames(8), IsEmpty()) << parameter_index;
+    EXPECT_LT(stage.measure_errors(5).first, 2) << parameter_index;
+    EXPECT_LT(stage.measure_errors(4).first, 2) << parameter_index;
+  }
+}
+
+TEST(RigCalibratorTest, CameraThatMovedTooFarStaysMisaligned) {
+  CalibratedStage stage(dance_scene);
+  stage.bumps[2].geometry[0] = 10;
+  EXPECT_THAT(stage.calibrate_frames(5), ElementsAre(2));
+}
+
+TEST(RigCalibratorTest, RaisesNoAlarmForFourSparseRigsThroughoutTheDemo) {
+  SceneDescription description = make_demo_scene(1);
+  description.rig_count = 4;
+  description.points_per_frame = 20'000;
+  CalibratedStage stage(description);
+  for (int second = 0; second < 120; ++second) EXPECT_THAT(stage.calibrate_frames(1, 1), IsEmpty()) << second;
+  for (int rig = 0; rig < 4; ++rig) EXPECT_LT(stage.measure_errors(rig).first, 4);
+}
+
+TEST(RigCalibratorTest, RarelyChangesTheCorrectionsOfASteadyStageSlow) {
+  CalibratedStage stage(make_demo_scene(2));
+  stage.calibrate_frames(64, 1);
+  const std::vector<RigCorrection> settled = stage.corrections;
+  for (int second = 0; second < 64; ++second) EXPECT_THAT(stage.calibrate_frames(1, 1), IsEmpty()) << second;
+  for (int rig = 0; rig < 12; ++rig) {
+    EXPECT_LE(stage.corrections[rig].version - settled[rig].version, 8U);
+    EXPECT_LT(stage.measure_errors(rig).first, 2);
+  }
+}
+
+}  // namespace
+}  // namespace voxcast
