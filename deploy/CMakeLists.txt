@@ -2,6 +2,7 @@ foreach(role control rig encoder relay archive)
   configure_file(systemd/role.service.in voxcast-${role}@.service @ONLY)
   install(FILES ${CMAKE_CURRENT_BINARY_DIR}/voxcast-${role}@.service DESTINATION lib/systemd/system)
 endforeach()
+install(FILES systemd/voxcast-audio@.service DESTINATION lib/systemd/system)
 install(FILES completion.bash RENAME voxcast
         DESTINATION ${CMAKE_INSTALL_DATADIR}/bash-completion/completions)
 install(FILES 60-voxcast.conf DESTINATION lib/sysctl.d)
@@ -18,6 +19,7 @@ set(CPACK_DEBIAN_PACKAGE_SECTION video)
 set(CPACK_DEBIAN_PACKAGE_DESCRIPTION "Cluster nodes, operator commands, the browser viewer and the C API.")
 set(CPACK_DEBIAN_PACKAGE_DEPENDS "adduser, etcd-server")
 set(CPACK_DEBIAN_PACKAGE_RECOMMENDS "libfaketime") # For clock_step in `voxcast loadtest`.
+set(CPACK_DEBIAN_PACKAGE_SUGGESTS "alsa-utils") # For voxcast-audio@.service.
 set(CPACK_DEBIAN_PACKAGE_SHLIBDEPS ON)
 set(CPACK_DEBIAN_PACKAGE_CONTROL_EXTRA ${CMAKE_CURRENT_SOURCE_DIR}/debian/postinst)
 include(CPack)

@@ -36,6 +36,7 @@ struct BenchmarkOptions {
   std::string measurement;
   std::vector<std::string> scene_names = {"static", "sway", "walk", "dance", "trio", "confetti"};
   SceneDescription scene;
+  CameraSetup cameras;
   int frame_count = 60;
   int thread_count = 4;
   int layer_limit = max_layer_count;
@@ -62,7 +63,7 @@ Json measure_scene(const BenchmarkOptions& options, const std::string& name) {
   if (options.measurement == "speed") {
     return measure_speed(scene, options.frame_count, options.thread_count, options.layer_limit);
   }
-  const RateMeasurement rate = measure_rate(scene, options.frame_count);
+  const RateMeasurement rate = measure_rate(scene, options.cameras, options.frame_count);
   const PrefixRate& all_layers = rate.prefixes.back();
   Json result = all_layers;
   result["prefixes"] = rate.prefixes;
@@ -101,6 +102,11 @@ int run_benchmark(int argument_count, char** arguments) {
   app.add_option("--points", options.scene.points_per_frame)->check(CLI::PositiveNumber);
   app.add_option("--rigs", options.scene.rig_count)->check(CLI::PositiveNumber);
   app.add_option("--depth-noise-mm", options.scene.sensor.depth_noise_mm);
+  app.add_option("--calibration-error-mm", options.scene.sensor.calibration_error_mm);
+  app.add_flag("--floor", options.cameras.errors.has_floor, "rate only");
+  app.add_option("--depth-bias-mm", options.cameras.errors.depth_bias_mm, "rate only");
+  app.add_option("--color-gain-error", options.cameras.errors.color_gain_error, "rate only");
+  app.add_option("--calibration-frames", options.cameras.calibration_frame_count, "rate only");
   app.add_option("--frames", options.frame_count)->check(CLI::PositiveNumber);
   app.add_option("--threads", options.thread_count, "speed only");
   app.add_option("--layers", options.layer_limit, "speed only; a standby encodes 1")

@@ -20,7 +20,13 @@ struct RateMeasurement {
   double particle_recall = 1;
 };
 
-RateMeasurement measure_rate(const SceneGenerator& scene, int frame_count);
+struct CameraSetup {
+  CameraErrors errors;
+  int calibration_frame_count = 15;  // Before the measurement, as when an encoder starts.
+};
+
+RateMeasurement measure_rate(const SceneGenerator& scene, const CameraSetup& setup,
+                             int frame_count);
 
 // Latencies run from the submission of a frame's images; the other times are CPU time per frame.
 struct SpeedMeasurement {

@@ -2,9 +2,11 @@
 #include <cmath>
 #include <stdexcept>
 
+#include "calibration/rig_calibrator.h"
 #include "codec/frame_decoder.h"
 #include "encoder/capture_encoder.h"
 #include "measurements.h"
+#include "rig/sources/scene_camera.h"
 #include "scenario/quality/capture_reference.h"
 
 namespace voxcast {
@@ -90,14 +92,47 @@ class RateAccumulator {
   double particle_count_ = 0, recalled_count_ = 0;
 };
 
+class CalibratedRigs {
+ public:
+  CalibratedRigs(const SceneGenerator& scene, const CameraSetup& setup)
+      : corrections_(scene.get_description().rig_count) {
+    for (int rig = 0; rig < std::ssize(corrections_); ++rig)
+      cameras_.emplace_back(scene, rig, setup.errors);
+    RigCalibrator calibrator;
+    for (int frame = 0; frame < setup.calibration_frame_count; ++frame) {
+      const std::vector<RigImage> images = capture_images(rehearsal_start_s + 0.2 * frame);
+      std::vector<CalibrationView> views;
+      for (std::size_t rig = 0; rig < images.size(); ++rig)
+        views.push_back({std::to_string(rig), &images[rig], corrections_[rig]});
+      for (const auto& [name, calibration] : calibrator.add_frame(views))
+        corrections_[std::stoi(name)] = calibration.correction;
+    }
+  }
+
+  std::vector<RigImage> capture_images(double time_s) const {
+    std::vector<RigImage> images;
+    for (std::size_t rig = 0; rig < cameras_.size(); ++rig)
+      apply_correction(corrections_[rig], images.emplace_back(cameras_[rig].capture_image(time_s)));
+    return images;
+  }
+
+ private:
+  static constexpr double rehearsal_start_s = 100;  // Other poses than those that are measured.
+
+  std::vector<SceneCamera> cameras_;
+  std::vector<RigCorrection> corrections_;
+};
+
 }  // namespace
 
-RateMeasurement measure_rate(const SceneGenerator& scene, int frame_count) {
+RateMeasurement measure_rate(const SceneGenerator& scene, const CameraSetup& setup,
+                             int frame_count) {
+  const CalibratedRigs rigs(scene, setup);
   CaptureEncoder encoder({}, 1);
   RateAccumulator accumulator(scene, frame_count);
   for (int index = -warmup_frame_count; index < frame_count; ++index) {
     const double time_s = (index + warmup_frame_count) / benchmark_frame_rate_hz;
-    const auto layers = encoder.encode_images(scene.render_all_images(time_s),
+    const auto layers = encoder.encode_images(rigs.capture_images(time_s),
                                               {.capture_time = ClusterTime(from_seconds(time_s))});
     if (!layers) throw std::runtime_error(layers.error().message);
     if (index < 0) continue;

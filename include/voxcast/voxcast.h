@@ -198,6 +198,32 @@ VOXCAST_API voxcast_result voxcast_rig_publish_image(voxcast_rig* rig, int64_t c
                                                      const voxcast_calibration* calibration,
                                                      const uint16_t* depths, const uint8_t* colors);
 
+/* A camera with lens distortion, in OpenCV's rational model. */
+typedef struct voxcast_lens {
+  uint16_t width, height;
+  float focal_x, focal_y, center_x, center_y; /* In pixels. */
+  float distortion[8];                        /* k1, k2, p1, p2, k3, k4, k5, k6. */
+} voxcast_lens;
+
+typedef struct voxcast_raw_calibration {
+  voxcast_lens depth, color;
+  float depth_unit_m;
+  float depth_to_stage[12], depth_to_color[12]; /* Row-major 3x4 matrices, in meters. */
+} voxcast_raw_calibration;
+
+/* Like voxcast_rig_publish_image(), for distorted images of a depth camera and a separate color
+ * camera, each of its own size. It undistorts and aligns them on the calling thread, and drops the
+ * samples that the color camera cannot see. */
+VOXCAST_API voxcast_result voxcast_rig_publish_raw_images(
+    voxcast_rig* rig, int64_t capture_time_us, const voxcast_raw_calibration* calibration,
+    const uint16_t* depths, const uint8_t* colors);
+
+/* For a rig with audio = "driver". Appends frame_count frames of live 48 kHz sound, each a left and
+ * a right sample, without blocking. Call it from one thread, at least every 10 ms. Sound that
+ * arrives faster than real time is dropped. */
+VOXCAST_API voxcast_result voxcast_rig_publish_audio(voxcast_rig* rig, const int16_t* samples,
+                                                     uint32_t frame_count);
+
 /* Real-time. */
 VOXCAST_API void voxcast_rig_get_status(const voxcast_rig* rig, voxcast_rig_status* status);
 

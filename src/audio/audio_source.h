@@ -30,4 +30,7 @@ Result<std::unique_ptr<AudioSource>> open_audio_file_source(const std::filesyste
 // resamples it to follow the drift of the writer's clock. Does not close file_descriptor.
 std::unique_ptr<AudioSource> make_pcm_stream_source(int file_descriptor);
 
+// The same for a named pipe, which is created if it is missing. Writers may come and go.
+Result<std::unique_ptr<AudioSource>> open_pcm_pipe_source(const std::filesystem::path& path);
+
 }  // namespace voxcast

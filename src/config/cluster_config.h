@@ -28,8 +28,9 @@ struct RigConfig {
   int camera_count = 12;
   int points_per_frame = 300'000;  // Of the whole generated scene.
   int scene_seed = 1;
-  std::string audio = "none";  // "generated", "file", "stdin" or "none".
+  std::string audio = "none";  // "generated", "file", "stdin", "pipe", "driver" or "none".
   std::filesystem::path audio_path;
+  double audio_delay_ms = 0;
 };
 
 struct EncoderConfig {

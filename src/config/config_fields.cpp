@@ -34,8 +34,9 @@ void visit_rig_fields(ConfigFieldVisitor& visitor, RigConfig& rig) {
                        {up_axis_names.begin(), up_axis_names.end()});
     visitor.visit_numbers("recording_position_m", rig.recording.position_m, {-100, 100});
   }
-  visitor.visit_text("audio", rig.audio, {"generated", "file", "stdin", "none"});
-  if (rig.audio == "file") {
+  visitor.visit_text("audio", rig.audio, {"generated", "file", "stdin", "pipe", "driver", "none"});
+  if (rig.audio != "none") visitor.visit_number("audio_delay_ms", rig.audio_delay_ms, {-100, 1000});
+  if (rig.audio == "file" || rig.audio == "pipe") {
     visitor.require_key("audio_path");
     visitor.visit_path("audio_path", rig.audio_path);
   }

@@ -8,13 +8,10 @@
 #include "encoder/bounded_queue_worker.h"
 #include "encoder/capture_encoder.h"
 #include "encoder/thread_pool.h"
-#include "fusion/rig_alignment.h"
 #include "runtime/clock.h"
 
 namespace voxcast {
 namespace {
-
-constexpr Duration alignment_check_interval = 1s;
 
 // The base layer of this many samples takes about half a millisecond, so that waking two threads
 // would be much of its cost.
@@ -27,6 +24,20 @@ JobOptions choose_job_options(const CapturedFrame& frame, const FrameParameters&
   // An overloaded encoder, which omits delta forms, cannot afford them.
   return {.queue_capacity = parameters.key_only ? 1U : 5U,
           .prefers_calling_thread = frame.is_subsampled && sample_count <= max_inline_sample_count};
+}
+
+// Moves the images of misaligned rigs to the end, and returns the others. If those are no majority,
+// it returns all.
+std::span<const RigImage> partition_aligned_images(CapturedFrame& frame) {
+  std::size_t aligned_count = 0;
+  for (std::size_t index = 0; index < frame.calibrations.size(); ++index) {
+    if (frame.calibrations[index].correction.is_misaligned) continue;
+    std::swap(frame.images[index], frame.images[aligned_count]);
+    std::swap(frame.rig_names[index], frame.rig_names[aligned_count]);
+    std::swap(frame.calibrations[index], frame.calibrations[aligned_count++]);
+  }
+  return std::span(frame.images)
+      .first(2 * aligned_count > frame.images.size() ? aligned_count : frame.images.size());
 }
 
 int count_available_cores() {
@@ -59,6 +70,8 @@ class CapturePipeline::Implementation {
     return status_;
   }
 
+  CalibrationWorker& get_calibration_worker() { return calibration_worker_; }
+
   std::shared_ptr<const FusedFrame> get_preview_frame() const {
     const std::lock_guard lock(mutex_);
     return preview_frame_;
@@ -79,15 +92,12 @@ class CapturePipeline::Implementation {
   void fuse_frame(FusionJob job, bool is_superseded) {
     if (is_superseded) job.parameters.layer_limit = 1;
     const TimePoint start_time = get_monotonic_time();
-    const auto frame =
-        std::make_shared<const FusedFrame>(encoder_.fuse_images(job.frame.images, job.parameters));
+    const auto frame = std::make_shared<const FusedFrame>(
+        encoder_.fuse_images(partition_aligned_images(job.frame), job.parameters));
     const std::size_t dropped_count =
         encoding_worker_.submit_job({frame, job.parameters, get_monotonic_time() - start_time},
                                     choose_job_options(job.frame, job.parameters));
-    // An overloaded encoder omits the alignment check along with the delta forms.
-    if (!job.parameters.key_only && !job.frame.is_subsampled &&
-        job.frame.capture_time >= next_alignment_check_time_)
-      check_alignment(job.frame);
+    calibration_worker_.offer_frame(std::move(job.frame));
 
     const std::lock_guard lock(mutex_);
     preview_frame_ = frame;
@@ -95,16 +105,6 @@ class CapturePipeline::Implementation {
     status_.outside_sample_count += frame->outside_sample_count;
     status_.sample_count = frame->sample_count;
     status_.voxel_count = frame->voxels.size();
-  }
-
-  void check_alignment(const CapturedFrame& frame) {
-    next_alignment_check_time_ = frame.capture_time + alignment_check_interval;
-    std::vector<NodeName> misaligned_rigs;
-    for (const std::size_t index : find_misaligned_images(frame.images)) {
-      misaligned_rigs.push_back(frame.rig_names[index]);
-    }
-    const std::lock_guard lock(mutex_);
-    status_.misaligned_rigs = std::move(misaligned_rigs);
   }
 
   void encode_frame(EncodingJob job, bool is_superseded) {
@@ -121,7 +121,7 @@ class CapturePipeline::Implementation {
   LayerCallback emit_layer_;
   ThreadPool thread_pool_;
   CaptureEncoder encoder_;
-  ClusterTime next_alignment_check_time_ = ClusterTime::min();  // Used by fusion_worker_.
+  CalibrationWorker calibration_worker_;
 
   mutable std::mutex mutex_;  // Guards the following two.
   CapturePipelineStatus status_;
@@ -141,6 +141,10 @@ void CapturePipeline::submit_frame(CapturedFrame frame, const FrameParameters& p
 }
 
 CapturePipelineStatus CapturePipeline::get_status() const { return implementation_->get_status(); }
+
+CalibrationWorker& CapturePipeline::get_calibration_worker() {
+  return implementation_->get_calibration_worker();
+}
 
 std::shared_ptr<const FusedFrame> CapturePipeline::get_preview_frame() const {
   return implementation_->get_preview_frame();

@@ -6,6 +6,7 @@
 
 #include "cluster/membership.h"
 #include "codec/frame_encoder.h"
+#include "encoder/calibration_worker.h"
 #include "fusion/frame_fuser.h"
 #include "rig/captured_frame.h"
 
@@ -24,7 +25,6 @@ struct CapturePipelineStatus {
   std::size_t sample_count = 0;            // Of the last frame, as are the next two.
   std::size_t voxel_count = 0;
   Duration encode_duration{};
-  std::vector<NodeName> misaligned_rigs;
   std::string error;  // Of the last frame; empty on success.
 };
 
@@ -43,6 +43,7 @@ class CapturePipeline {
   void submit_frame(CapturedFrame frame, const FrameParameters& parameters);
 
   CapturePipelineStatus get_status() const;
+  CalibrationWorker& get_calibration_worker();
   // Returns the frame fused last, or null before the first. For a picture:
   // encode_png(render_points(get_fused_points(*frame))).
   std::shared_ptr<const FusedFrame> get_preview_frame() const;

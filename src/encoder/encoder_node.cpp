@@ -181,7 +181,7 @@ void EncoderNode::update_stage(TimePoint now, const StageRecord& record) {
     if (is_needed) stage.stop_time = now + stop_delay;
     is_streaming = stage.status.is_streaming = now < std::min(stage.idle_time, stage.stop_time);
     stage.rigs->set_stage_state(publisher_.get_stage_state(name));
-    stage.rigs->set_misaligned_rigs(stage.pipeline->get_misaligned_rigs());
+    stage.rigs->propose_corrections(now, stage.pipeline->get_proposed_corrections());
     stage.effort_controller.check_backlog(now, stage.rigs->get_socket_delay());
     stage.rigs->limit_images(now, stage.effort_controller.get_image_limits());
     if (now >= stage.stop_time) running_stages_.erase(match);

@@ -19,7 +19,7 @@ class StagePipeline {
  public:
   virtual ~StagePipeline() = default;
   virtual void submit_frame(CapturedFrame frame, const FrameParameters& parameters) = 0;
-  virtual std::vector<NodeName> get_misaligned_rigs() const { return {}; }
+  virtual std::map<NodeName, RigCorrection> get_proposed_corrections() const { return {}; }
 };
 
 using StagePipelineFactory = std::function<std::unique_ptr<StagePipeline>(const StageRecord&)>;

@@ -22,6 +22,9 @@ class RoleHost {
     handle_membership_ = std::move(handler);
   }
 
+  // Writes a state file in the data directory, without waiting for the disk.
+  void save_file(const char* file_name, std::string contents);
+
   // Runs the event loop until EventLoop::stop(), then until role has drained or stop() is called
   // again. The members of get_details, if given, are added to the node's status. Call it once.
   template <typename RoleLogic>
@@ -48,7 +51,6 @@ class RoleHost {
   void run_callbacks(const RoleCallbacks& role);
   void handle_membership_change();
   nlohmann::json get_status(TimePoint now) const;
-  void save_file(const char* file_name, std::string contents);
 
   NodeProcess& process_;
   TimebaseOptions timebase_options_;

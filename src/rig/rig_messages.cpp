@@ -26,22 +26,30 @@ Duration read_timed_header(ByteReader& reader) {
   return read_timestamp(reader);
 }
 
+RigCorrection read_optional_correction(ByteReader& reader) {
+  const RigCorrection correction = read_correction(reader);
+  return reader.has_failed() ? RigCorrection() : correction;
+}
+
 }  // namespace
 
-Bytes make_rig_subscribe_message(const ImageLimits& limits) {
+Bytes make_rig_subscribe_message(const RigSubscribeMessage& fields) {
   Bytes message = {static_cast<std::uint8_t>(MessageType::RigSubscribe)};
   ByteWriter writer(message);
-  writer.write<std::uint32_t>(limits.max_sample_count);
-  writer.write<std::uint16_t>(limits.max_frame_rate_hz);
-  writer.write<std::int64_t>(limits.frame_time.time_since_epoch().count());
-  writer.write<std::uint32_t>(limits.fallback_sample_count);
-  writer.write<std::int64_t>(limits.lease_duration.count());
+  writer.write<std::uint32_t>(fields.max_sample_count);
+  writer.write<std::uint16_t>(fields.max_frame_rate_hz);
+  writer.write<std::int64_t>(fields.frame_time.time_since_epoch().count());
+  writer.write<std::uint32_t>(fields.fallback_sample_count);
+  writer.write<std::int64_t>(fields.lease_duration.count());
+  write_correction(writer, fields.proposed_correction);
   return message;
 }
 
 Bytes make_rig_heartbeat_message(const RigHeartbeat& heartbeat) {
   Bytes message = make_timed_header(MessageType::RigHeartbeat, heartbeat.send_time);
   message.push_back(heartbeat.precedes_subsampled_image);
+  ByteWriter writer(message);
+  write_correction(writer, heartbeat.correction);
   return message;
 }
 
@@ -55,7 +63,7 @@ Bytes make_rig_audio_header(const AudioPacket& packet) {
   return header;
 }
 
-ImageLimits parse_rig_subscribe_message(ByteSpan message) {
+RigSubscribeMessage parse_rig_subscribe_message(ByteSpan message) {
   ByteReader reader(message);
   reader.read<std::uint8_t>();
   const auto max_sample_count = reader.read<std::uint32_t>();
@@ -65,15 +73,17 @@ ImageLimits parse_rig_subscribe_message(ByteSpan message) {
   const auto fallback_sample_count = reader.read<std::uint32_t>();
   const Duration lease_duration = read_timestamp(reader);
   if (reader.has_failed())
-    return {.max_sample_count = max_sample_count, .fallback_sample_count = max_sample_count};
-  return {max_sample_count, max_frame_rate_hz, frame_time, fallback_sample_count, lease_duration};
+    return {{.max_sample_count = max_sample_count, .fallback_sample_count = max_sample_count}};
+  return {{max_sample_count, max_frame_rate_hz, frame_time, fallback_sample_count, lease_duration},
+          read_optional_correction(reader)};
 }
 
 std::optional<RigHeartbeat> parse_rig_heartbeat_message(ByteSpan message) {
   ByteReader reader(message);
   const TimePoint send_time(read_timed_header(reader));
   if (reader.has_failed()) return std::nullopt;
-  return RigHeartbeat{send_time, reader.read<std::uint8_t>() != 0};
+  return RigHeartbeat{send_time, reader.read<std::uint8_t>() != 0,
+                      read_optional_correction(reader)};
 }
 
 std::optional<RigImageMessage> parse_rig_image_message(ByteSpan message) {

@@ -2,6 +2,7 @@
 
 #include <optional>
 
+#include "calibration/rig_correction.h"
 #include "core/audio_packet.h"
 #include "protocol/message_type.h"
 #include "rig/image_subsampling.h"
@@ -11,10 +12,10 @@
 //   RigSubscribe  encoder to rig; the ImageLimits: uint32 max_sample_count, uint16
 //                 max_frame_rate_hz, int64 frame_time in microseconds, uint32
 //                 fallback_sample_count, int64 lease_duration in microseconds. A repeat replaces
-//                 them
+//                 them. Then the RigCorrection that the encoder proposes
 //   RigHeartbeat  int64 send time in microseconds, on the rig's monotonic clock; uint8 1 if the
-//                 image that follows is subsampled. It precedes each image, and also shows that a
-//                 rig whose camera delivers nothing is reachable
+//                 image that follows is subsampled; the rig's RigCorrection. It precedes each
+//                 image, and also shows that a rig whose camera delivers nothing is reachable
 //   RigImage      int64 capture time in microseconds, serialized image
 //   RigAudio      int64 capture time in microseconds, uint32 source_id, Opus packet
 //
@@ -26,6 +27,11 @@ inline constexpr Duration max_rig_heartbeat_interval = 50ms;
 struct RigHeartbeat {
   TimePoint send_time;
   bool precedes_subsampled_image = false;
+  RigCorrection correction;
+};
+
+struct RigSubscribeMessage : ImageLimits {
+  RigCorrection proposed_correction;
 };
 
 struct RigImageMessage {
@@ -33,7 +39,7 @@ struct RigImageMessage {
   ByteSpan serialized_image;  // Points into the message.
 };
 
-Bytes make_rig_subscribe_message(const ImageLimits& limits);
+Bytes make_rig_subscribe_message(const RigSubscribeMessage& fields);
 Bytes make_rig_heartbeat_message(const RigHeartbeat& heartbeat);
 // The serialized image follows the result.
 Bytes make_rig_image_header(ClusterTime capture_time);
@@ -41,7 +47,7 @@ Bytes make_rig_image_header(ClusterTime capture_time);
 Bytes make_rig_audio_header(const AudioPacket& packet);
 
 // A field that message lacks sets no limit.
-ImageLimits parse_rig_subscribe_message(ByteSpan message);
+RigSubscribeMessage parse_rig_subscribe_message(ByteSpan message);
 std::optional<RigHeartbeat> parse_rig_heartbeat_message(ByteSpan message);
 std::optional<RigImageMessage> parse_rig_image_message(ByteSpan message);
 std::optional<AudioPacket> parse_rig_audio_message(ByteSpan message);

@@ -36,12 +36,27 @@ RigServer::RigServer(Transport& transport, RigServerOptions options)
 }
 
 std::optional<ClusterTime> RigServer::publish_image(TimePoint now, TimePoint captured_at,
-                                                    const RigImage& image) {
-  return publish_serialized_image(now, captured_at, serialize_image(image));
+                                                    RigImage image) {
+  return publish_corrected_image(now, captured_at,
+                                 serialize_image(correct_image(std::move(image))));
+}
+
+std::optional<ClusterTime> RigServer::publish_camera_image(TimePoint now, TimePoint captured_at,
+                                                           const RigImage& image) {
+  return publish_corrected_image(now, captured_at,
+                                 serialize_image(corrector_.correct_camera_image(now, image)));
 }
 
 std::optional<ClusterTime> RigServer::publish_serialized_image(TimePoint now, TimePoint captured_at,
                                                                ByteSpan image) {
+  if (corrector_.get_correction().version == 0)
+    return publish_corrected_image(now, captured_at, image);
+  Result<RigImage> parsed = parse_rig_image(image);
+  return parsed ? publish_image(now, captured_at, *std::move(parsed)) : std::nullopt;
+}
+
+std::optional<ClusterTime> RigServer::publish_corrected_image(TimePoint now, TimePoint captured_at,
+                                                              ByteSpan image) {
   if (!timebase_.is_synchronized() || captured_at > now) return std::nullopt;
   const ClusterTime capture_time = timebase_.get_cluster_time(now) - (now - captured_at);
   if (capture_time <= last_image_time_) return std::nullopt;
@@ -62,6 +77,7 @@ void RigServer::set_membership(TimePoint now, const Membership& membership) {
   const StageRecord* stage = find_stage(membership, node->stage);
   if (stage == nullptr) return;
   frame_rate_hz_ = stage->frame_rate_hz;
+  corrector_.set_volume(stage->volume_m);
   if (stage_state_.stage != stage->name) stage_state_ = {stage->name};
   if (stage_state_.state.merge_local({stage->state, stage->state_change_time, stage->show}))
     broadcast_stage_state();
@@ -111,7 +127,9 @@ void RigServer::handle_message(TimePoint now, ConnectionId connection, ByteSpan 
     timebase_.handle_message(now, connection, message);
   } else if (encoder_connections_.contains(connection) && !is_draining_) {
     if (!subscribers_.contains(connection)) next_heartbeat_time_ = now;
-    subscribers_[connection] = {parse_rig_subscribe_message(message), now};
+    const RigSubscribeMessage request = parse_rig_subscribe_message(message);
+    subscribers_[connection] = {request, now};
+    corrector_.adopt_correction(request.proposed_correction);
   }
 }
 
@@ -125,7 +143,7 @@ void RigServer::handle_timeout(TimePoint now) {
   timebase_.handle_timeout(now);
   if (timebase_.is_synchronized()) read_sources(now);
   if (now >= next_heartbeat_time_) {
-    send_to_subscribers(make_rig_heartbeat_message({now}), {});
+    send_to_subscribers(make_rig_heartbeat_message({now, false, corrector_.get_correction()}), {});
     next_heartbeat_time_ = subscribers_.empty() ? no_timeout : now + max_rig_heartbeat_interval;
   }
 }
@@ -154,9 +172,9 @@ ClusterTime RigServer::read_image_source(TimePoint now, ClusterTime cluster_time
   if (const ClusterTime capture_time = get_frame_time(frame_index);
       capture_time > last_image_time_) {
     last_image_time_ = capture_time;
-    const auto image = options_.image_source->read_image(capture_time);
+    auto image = options_.image_source->read_image(capture_time);
     status_.source_error = image ? "" : image.error().message;
-    if (image) send_image(now, capture_time, serialize_image(*image));
+    if (image) send_image(now, capture_time, serialize_image(correct_image(*std::move(image))));
   }
   return get_frame_time(frame_index + 1);
 }
@@ -171,11 +189,17 @@ ClusterTime RigServer::read_audio_source(ClusterTime cluster_time) {
   for (; capture_time < end_time; capture_time += audio_packet_duration) {
     AudioBlock block;
     if (options_.audio_source->read_block(capture_time, block)) {
-      publish_audio({source_id, capture_time, audio_encoder_->encode_block(block)});
+      const ClusterTime timestamp = audio_delay_line_.shift_block(capture_time, block);
+      publish_audio({source_id, timestamp, audio_encoder_->encode_block(block)});
     }
   }
   next_audio_time_ = end_time;
   return end_time + audio_packet_duration;
+}
+
+RigImage RigServer::correct_image(RigImage image) const {
+  apply_correction(corrector_.get_correction(), image);
+  return image;
 }
 
 ByteSpan RigServer::serialize_image(const RigImage& image) {
@@ -198,7 +222,8 @@ void RigServer::send_image(TimePoint now, ClusterTime capture_time, ByteSpan ima
                                       ? limits.max_sample_count
                                       : limits.fallback_sample_count);
     const std::array<ByteSpan, 2> parts = {header, subsample ? *subsample : image};
-    transport_.send_bytes(connection, make_rig_heartbeat_message({now, subsample.has_value()}));
+    transport_.send_bytes(connection, make_rig_heartbeat_message({now, subsample.has_value(),
+                                                                  corrector_.get_correction()}));
     transport_.send_message(connection, parts);
   }
   if (!subscribers_.empty()) next_heartbeat_time_ = now + max_rig_heartbeat_interval;

@@ -6,10 +6,12 @@
 #include <set>
 #include <string>
 
+#include "audio/audio_delay_line.h"
 #include "audio/audio_source.h"
 #include "audio/opus_codec.h"
 #include "cluster/timebase.h"
 #include "protocol/rig_stage_state.h"
+#include "rig/image_corrector.h"
 #include "rig/image_source.h"
 #include "rig/image_subsampling.h"
 
@@ -22,6 +24,7 @@ struct RigServerOptions {
   std::shared_ptr<ImageSource> image_source;
   // Read and encoded every 20 ms. Without one, the host may call publish_audio().
   std::shared_ptr<AudioSource> audio_source;
+  Duration audio_delay{};  // Of audio_source against the images. It may be negative.
   std::uint64_t seed = 0;  // Determines the audio source_id; must differ between runs.
 };
 
@@ -44,8 +47,10 @@ class RigServer : public ConnectionHandler {
   // Sends an image that was captured at the local time captured_at, and returns its timestamp.
   // Sends and returns nothing while the timebase is not synchronized, or if captured_at is after
   // now or does not increase.
-  std::optional<ClusterTime> publish_image(TimePoint now, TimePoint captured_at,
-                                           const RigImage& image);
+  std::optional<ClusterTime> publish_image(TimePoint now, TimePoint captured_at, RigImage image);
+  // The same, after removing the background and cropping to the volume.
+  std::optional<ClusterTime> publish_camera_image(TimePoint now, TimePoint captured_at,
+                                                  const RigImage& image);
   // The same for the output of serialize_rig_image().
   std::optional<ClusterTime> publish_serialized_image(TimePoint now, TimePoint captured_at,
                                                       ByteSpan image);
@@ -57,6 +62,7 @@ class RigServer : public ConnectionHandler {
   void start_drain(TimePoint now);
   bool is_drained() const { return is_draining_; }
   RigServerStatus get_status() const;
+  ImageCorrector& get_corrector() { return corrector_; }
   Timebase& get_timebase() { return timebase_; }
   const Timebase& get_timebase() const { return timebase_; }
 
@@ -74,10 +80,13 @@ class RigServer : public ConnectionHandler {
 
   void handle_stage_state(ConnectionId connection, const RigStageState& update);
   void broadcast_stage_state();
+  std::optional<ClusterTime> publish_corrected_image(TimePoint now, TimePoint captured_at,
+                                                     ByteSpan image);
   void read_sources(TimePoint now);
   // Both publish what is due and return the time of the next read.
   ClusterTime read_image_source(TimePoint now, ClusterTime cluster_time);
   ClusterTime read_audio_source(ClusterTime cluster_time);
+  RigImage correct_image(RigImage image) const;
   ByteSpan serialize_image(const RigImage& image);
   void send_image(TimePoint now, ClusterTime capture_time, ByteSpan image);
   void send_to_subscribers(ByteSpan header, ByteSpan body);
@@ -91,7 +100,9 @@ class RigServer : public ConnectionHandler {
   double frame_rate_hz_ = StageRecord{}.frame_rate_hz;
   std::set<ConnectionId> encoder_connections_;
   std::map<ConnectionId, Subscriber> subscribers_;
+  ImageCorrector corrector_;
   std::optional<AudioEncoder> audio_encoder_;
+  AudioDelayLine audio_delay_line_{options_.audio_delay};
   ClusterTime last_image_time_ = ClusterTime::min();
   std::optional<ClusterTime> next_audio_time_;
   TimePoint next_read_time_ = no_timeout;

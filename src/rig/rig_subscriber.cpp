@@ -30,13 +30,15 @@ constexpr int max_socket_delay_ratio = 8;
 constexpr int backlog_allowance_factor = 5;
 // A cut that starts during a backlog is still detected within the 2 s of P3.
 constexpr Duration max_backlog_allowance = 1s;
+constexpr std::size_t min_steady_rigs_per_omitted_rig = 3;
 // A stage state from further in the future would outrank the operator's next change.
 constexpr Duration max_stage_state_lead = 1s;
 
 }  // namespace
 
 std::string_view get_rig_health_name(RigHealth health) {
-  constexpr std::string_view names[] = {"healthy", "dead", "late", "misaligned", "clock_ahead"};
+  constexpr std::string_view names[] = {"healthy",     "dead", "late",          "misaligned",
+                                        "clock_ahead", "slow", "unsynchronized"};
   return names[static_cast<int>(health)];
 }
 
@@ -89,8 +91,16 @@ void RigSubscriber::handle_stage_state(TimePoint now, ByteSpan message) const {
   }
 }
 
-void RigSubscriber::set_misaligned_rigs(std::vector<NodeName> rig_names) {
-  misaligned_rigs_ = std::move(rig_names);
+void RigSubscriber::propose_corrections(TimePoint now,
+                                        const std::map<NodeName, RigCorrection>& corrections) {
+  for (Subscription& subscription : subscriptions_) {
+    const auto entry = corrections.find(subscription.rig.name);
+    if (entry == corrections.end() ||
+        entry->second.version <= subscription.proposed_correction.version)
+      continue;
+    subscription.proposed_correction = entry->second;
+    if (subscription.connection != 0) send_subscribe_message(now, subscription);
+  }
 }
 
 void RigSubscriber::limit_images(TimePoint now, ImageLimits limits) {
@@ -115,9 +125,10 @@ std::vector<RigStatus> RigSubscriber::get_status() const {
   std::vector<RigStatus> statuses;
   for (const Subscription& subscription : subscriptions_) {
     RigStatus& status = statuses.emplace_back(subscription.status);
-    if (status.health == RigHealth::Healthy && std::ranges::count(misaligned_rigs_, status.name)) {
-      status.health = RigHealth::Misaligned;
-    }
+    if (status.health != RigHealth::Healthy) continue;
+    if (!subscription.timing.is_synchronized()) status.health = RigHealth::Unsynchronized;
+    if (subscription.timing.is_slow()) status.health = RigHealth::Slow;
+    if (status.correction.is_misaligned) status.health = RigHealth::Misaligned;
   }
   return statuses;
 }
@@ -238,6 +249,13 @@ void RigSubscriber::handle_heartbeat(TimePoint now, Subscription& subscription, 
   const std::optional<RigHeartbeat> heartbeat = parse_rig_heartbeat_message(message);
   if (!heartbeat) return;
   subscription.is_next_image_subsampled = heartbeat->precedes_subsampled_image;
+  if (std::exchange(subscription.status.correction, heartbeat->correction) !=
+      heartbeat->correction) {
+    subscription.correction_change_time = subscription.last_capture_time;
+  }
+  if (heartbeat->correction.version >= subscription.proposed_correction.version) {
+    subscription.proposed_correction = heartbeat->correction;
+  }
   subscription.delay_estimator.record_message(now, heartbeat->send_time);
   update_socket_delay();
 }
@@ -263,6 +281,11 @@ void RigSubscriber::handle_image(TimePoint now, Subscription& subscription, Byte
   }
   if (!check_capture_time(now, subscription, fields->capture_time)) return;
   ++status.image_count;
+  subscription.last_capture_time = fields->capture_time;
+  subscription.timing.add_capture(fields->capture_time, matcher_.get_frame_time(),
+                                  options_.frame_rate_hz,
+                                  !is_overloaded() && socket_delay_ < min_backlog_delay);
+  if (is_omitted_for_frame_rate(subscription)) return matcher_.remove_rig(status.name);
   if (subscription.is_next_image_subsampled)
     subscription.last_subsampled_time = fields->capture_time;
   const auto record_late_image = [&] {
@@ -315,6 +338,30 @@ void RigSubscriber::record_fault(TimePoint now, Subscription& subscription, RigH
   subscription.fault_expiry_time = now + fault_report_duration;
 }
 
+// A view that is missing from some frames makes the picture flicker, but with few other views its
+// omission would leave a hole.
+bool RigSubscriber::is_omitted_for_frame_rate(const Subscription& subscription) const {
+  if (!subscription.timing.is_slow()) return false;
+  std::size_t steady_count = 0, slow_count = 0;
+  for (const Subscription& other : subscriptions_) {
+    if (other.rig.has_images && other.status.health != RigHealth::Dead)
+      ++(other.timing.is_slow() ? slow_count : steady_count);
+  }
+  return steady_count >= min_steady_rigs_per_omitted_rig * slow_count;
+}
+
+void RigSubscriber::add_calibrations(CapturedFrame& frame) const {
+  frame.calibrations.assign(frame.images.size(), {.is_comparable = false});
+  for (const Subscription& subscription : subscriptions_) {
+    const auto name = std::ranges::find(frame.rig_names, subscription.rig.name);
+    if (name == frame.rig_names.end()) continue;
+    frame.calibrations[name - frame.rig_names.begin()] = {
+        subscription.status.correction,
+        subscription.timing.is_synchronized() &&
+            frame.capture_time > subscription.correction_change_time};
+  }
+}
+
 void RigSubscriber::emit_frames(TimePoint now) {
   const auto poll_frame = [&] { return matcher_.poll_frame(now - get_extra_rig_wait()); };
   for (std::optional<CapturedFrame> next_frame = poll_frame(); next_frame;) {
@@ -329,6 +376,7 @@ void RigSubscriber::emit_frames(TimePoint now) {
           return subscription.last_subsampled_time >= frame.capture_time;
         });
     frame.is_subsampled = 2 * subsampled_count > frame.images.size();
+    add_calibrations(frame);
     options_.handle_frame(now, std::move(frame));
   }
 }

@@ -8,15 +8,24 @@
 #include "cluster/timebase.h"
 #include "core/audio_packet.h"
 #include "protocol/rig_stage_state.h"
+#include "rig/camera_timing.h"
 #include "rig/frame_matcher.h"
 #include "rig/rig_messages.h"
 #include "rig/socket_delay_estimator.h"
 
 namespace voxcast {
 
-enum class RigHealth : std::uint8_t { Healthy, Dead, Late, Misaligned, ClockAhead };
+enum class RigHealth : std::uint8_t {
+  Healthy,
+  Dead,
+  Late,
+  Misaligned,
+  ClockAhead,
+  Slow,
+  Unsynchronized
+};
 
-// Returns "healthy", "dead", "late", "misaligned" or "clock_ahead".
+// Returns the enumerator's name in snake case.
 std::string_view get_rig_health_name(RigHealth health);
 
 struct RigStatus {
@@ -27,6 +36,7 @@ struct RigStatus {
   std::uint64_t image_count = 0;
   std::uint64_t late_image_count = 0;
   std::uint64_t rejected_message_count = 0;  // Malformed, or stamped in the future.
+  RigCorrection correction;
 };
 
 struct RigSubscriberOptions {
@@ -55,8 +65,8 @@ class RigSubscriber : public StateMachine {
   void set_membership(TimePoint now, const Membership& membership);
   // Passes a changed state on to the rigs, and through them to their other encoders.
   void set_stage_state(const StageStateVersion& state);
-  // Takes CapturePipelineStatus::misaligned_rigs.
-  void set_misaligned_rigs(std::vector<NodeName> rig_names);
+  // Sends each rig its entry, if that has a higher version than the rig's correction.
+  void propose_corrections(TimePoint now, const std::map<NodeName, RigCorrection>& corrections);
   // The sample counts of limits are those of all rigs together, and its times are ignored. Call
   // this at least every 50 ms, since it also renews the lease on full images.
   void limit_images(TimePoint now, ImageLimits limits);
@@ -84,6 +94,12 @@ class RigSubscriber : public StateMachine {
     SocketDelayEstimator delay_estimator;  // Of heartbeats.
     bool is_next_image_subsampled = false;
     ClusterTime last_subsampled_time = ClusterTime::min();  // The capture time of such an image.
+    CameraTiming timing;
+    RigCorrection
+        proposed_correction;  // The newest one known, which a rig with an empty disk gets back.
+    ClusterTime last_capture_time = ClusterTime::min();
+    ClusterTime correction_change_time =
+        ClusterTime::min();  // Later captures have status.correction.
     RigStatus status;
   };
 
@@ -103,6 +119,8 @@ class RigSubscriber : public StateMachine {
   void send_stage_state(const Subscription& subscription);
   bool check_capture_time(TimePoint now, Subscription& subscription, ClusterTime capture_time);
   static void record_fault(TimePoint now, Subscription& subscription, RigHealth health);
+  bool is_omitted_for_frame_rate(const Subscription& subscription) const;
+  void add_calibrations(CapturedFrame& frame) const;
   void emit_frames(TimePoint now);
 
   Transport& transport_;
@@ -111,8 +129,7 @@ class RigSubscriber : public StateMachine {
   FrameMatcher matcher_;
   StageStateVersion stage_state_;
   std::vector<Subscription> subscriptions_;  // Sorted by rig name.
-  std::vector<NodeName> misaligned_rigs_;
-  ImageLimits image_limits_;  // Of each rig.
+  ImageLimits image_limits_;                 // Of each rig.
   TimePoint lease_renewal_time_ = TimePoint::min();
   Duration socket_delay_{};
   // Of the last frame without a backlog, which would make healthy rigs miss frames.

@@ -51,6 +51,9 @@ struct CaptureSpec {
   UniformRange dropout_fraction;
   UniformRange outlier_fraction;
   UniformRange calibration_error_mm;
+  bool has_floor = false;
+  UniformRange depth_bias_mm;
+  UniformRange color_gain_error;
   UniformRange rig_clock_drift_ppm;
   std::uint64_t first_frame_index = 0;
   std::int64_t first_timestamp_us = 0;

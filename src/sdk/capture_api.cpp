@@ -1,5 +1,9 @@
 #include <voxcast/voxcast.h>
 
+#include <fcntl.h>
+#include <unistd.h>
+
+#include <climits>
 #include <mutex>
 #include <thread>
 
@@ -7,20 +11,56 @@
 #include <spdlog/sinks/stdout_sinks.h>
 #include <spdlog/spdlog.h>
 
+#include "calibration/image_rectifier.h"
 #include "client/native/atomic_snapshot.h"
 #include "config/config_file.h"
 #include "node/roles/rig_hosting.h"
 #include "rig/rig_server.h"
 #include "runtime/clock.h"
+#include "runtime/file.h"
 #include "sdk/api_errors.h"
 
 using namespace voxcast;
 
+namespace {
+
+struct AudioInput {
+  std::shared_ptr<AudioSource> source;
+  FileDescriptor read_end, write_end;  // Of the pipe from the application, for audio = "driver".
+};
+
+Result<AudioInput> open_audio_input(const RigConfig& rig) {
+  if (rig.audio != "driver") {
+    auto source = open_audio_source(rig);
+    VOXCAST_RETURN_IF_ERROR(source);
+    return AudioInput{*std::move(source)};
+  }
+  int ends[2];
+  if (pipe2(ends, O_CLOEXEC | O_NONBLOCK) != 0) return make_errno_error("create the audio pipe");
+  return AudioInput{make_pcm_stream_source(ends[0]), FileDescriptor(ends[0]),
+                    FileDescriptor(ends[1])};
+}
+
+LensCalibration convert_lens(const voxcast_lens& lens) {
+  return {lens.width,
+          lens.height,
+          lens.focal_x,
+          lens.focal_y,
+          lens.center_x,
+          lens.center_y,
+          std::to_array(lens.distortion)};
+}
+
+}  // namespace
+
 // A rig node whose images come from the application's thread.
 struct voxcast_rig {
  public:
-  explicit voxcast_rig(std::unique_ptr<NodeProcess> process)
-      : process_(std::move(process)), host_(*process_), server_(make_rig_server(host_, {})) {
+  voxcast_rig(std::unique_ptr<NodeProcess> process, AudioInput audio)
+      : audio_(std::move(audio)),
+        process_(std::move(process)),
+        host_(*process_),
+        server_(make_rig_server(host_, {.audio_source = audio_.source})) {
     process_->get_loop().start_periodic_timer(status_interval, [this](TimePoint) {
       const RigServerStatus status = server_->get_status();
       status_.store({status.is_synchronized, static_cast<uint32_t>(status.subscriber_count),
@@ -57,6 +97,36 @@ struct voxcast_rig {
     return {};
   }
 
+  Result<RigImage> rectify_images(const RawCalibration& calibration, const uint16_t* depths,
+                                  const uint8_t* colors) {
+    const std::scoped_lock lock(rectifier_mutex_);
+    if (!rectifier_ || rectifier_->get_calibration() != calibration) {
+      Result<ImageRectifier> rectifier = ImageRectifier::create(calibration);
+      VOXCAST_RETURN_IF_ERROR(rectifier);
+      rectifier_ = *std::move(rectifier);
+    }
+    const auto count_pixels = [](const LensCalibration& lens) {
+      return std::size_t{lens.width} * lens.height;
+    };
+    return rectifier_->rectify_images(
+        {depths, count_pixels(calibration.depth)},
+        {reinterpret_cast<const Color*>(colors), count_pixels(calibration.color)});
+  }
+
+  Status publish_audio(ByteSpan samples) const {
+    if (!audio_.write_end.is_open()) {
+      return make_error(ErrorCode::InvalidInput,
+                        "the rig's configuration must have audio = \"driver\"");
+    }
+    // A write of up to PIPE_BUF bytes is atomic, so a full pipe drops only whole frames.
+    for (std::size_t offset = 0; offset < samples.size(); offset += PIPE_BUF) {
+      if (write(audio_.write_end.get(), &samples[offset],
+                std::min<std::size_t>(PIPE_BUF, samples.size() - offset)) < 0)
+        break;
+    }
+    return {};
+  }
+
   voxcast_rig_status get_status() const { return status_.load(); }
 
  private:
@@ -67,9 +137,12 @@ struct voxcast_rig {
     const std::optional<RigImage> image = std::exchange(pending_image_, std::nullopt);
     const TimePoint capture_time = newest_capture_time_;
     lock.unlock();
-    server_->publish_image(get_monotonic_time(), capture_time, *image);
+    server_->publish_camera_image(get_monotonic_time(), capture_time, *image);
   }
 
+  AudioInput audio_;
+  std::mutex rectifier_mutex_;
+  std::optional<ImageRectifier> rectifier_;
   std::unique_ptr<NodeProcess> process_;
   RoleHost host_;
   std::unique_ptr<RigServer> server_;
@@ -98,7 +171,9 @@ voxcast_result voxcast_rig_open(const char* config_path, const char* node_name, 
     VOXCAST_RETURN_IF_ERROR(config);
     auto process = NodeProcess::create(*config, node_name, Role::Rig);
     VOXCAST_RETURN_IF_ERROR(process);
-    *rig = new voxcast_rig(*std::move(process));
+    Result<AudioInput> audio = open_audio_input((*process)->get_node().rig);
+    VOXCAST_RETURN_IF_ERROR(audio);
+    *rig = new voxcast_rig(*std::move(process), *std::move(audio));
     return {};
   });
 }
@@ -124,6 +199,31 @@ voxcast_result voxcast_rig_publish_image(voxcast_rig* rig, int64_t capture_time_
                                 {reinterpret_cast<const Color*>(colors), pixel_count});
     VOXCAST_RETURN_IF_ERROR(image);
     return rig->publish_image(TimePoint(Duration(capture_time_us)), *std::move(image));
+  });
+}
+
+voxcast_result voxcast_rig_publish_raw_images(voxcast_rig* rig, int64_t capture_time_us,
+                                              const voxcast_raw_calibration* calibration,
+                                              const uint16_t* depths, const uint8_t* colors) {
+  return run_api_call([&]() -> Status {
+    if (!calibration || !depths || !colors)
+      return make_error(ErrorCode::InvalidInput, "calibration, depths and colors must not be null");
+    auto image =
+        rig->rectify_images({convert_lens(calibration->depth), convert_lens(calibration->color),
+                             calibration->depth_unit_m, std::to_array(calibration->depth_to_stage),
+                             std::to_array(calibration->depth_to_color)},
+                            depths, colors);
+    VOXCAST_RETURN_IF_ERROR(image);
+    return rig->publish_image(TimePoint(Duration(capture_time_us)), *std::move(image));
+  });
+}
+
+voxcast_result voxcast_rig_publish_audio(voxcast_rig* rig, const int16_t* samples,
+                                         uint32_t frame_count) {
+  return run_api_call([&]() -> Status {
+    if (!samples) return make_error(ErrorCode::InvalidInput, "samples must not be null");
+    return rig->publish_audio({reinterpret_cast<const uint8_t*>(samples),
+                               sizeof(int16_t) * audio_channel_count * frame_count});
   });
 }
 

@@ -2,6 +2,8 @@
 
 #include <unistd.h>
 
+#include <fstream>
+
 #include <gmock/gmock.h>
 #include <sndfile.hh>
 
@@ -85,6 +87,19 @@ TEST(FileSourceTest, CenterChannelIsEquallyLoudInBothEarsInEachChannelOrder) {
     for (const float sample : read_signal(**open_audio_file_source(path), start_time, 10))
       energies[sample_index++ % 2] += sample * sample;
     EXPECT_NEAR(energies[0] / energies[1], 1, 0.01) << std::hex << format;
+  }
+}
+
+TEST(PcmPipeSourceTest, CreatesItsPipeAndReadsSuccessiveWriters) {
+  const TemporaryDirectory directory;
+  EXPECT_THAT(open_pcm_pipe_source(directory.get_path()).error().message,
+              testing::HasSubstr("not a named pipe"));
+  const auto source = open_pcm_pipe_source(directory / "sound.pcm");
+  for (int writer_index = 0; writer_index < 2; ++writer_index) {
+    std::ofstream(directory / "sound.pcm") << std::string(4 * 4800, '\x20');
+    const std::vector<float> samples = read_signal(**source, start_time + writer_index * 200ms, 10);
+    ASSERT_GT(samples.size(), 6000U);
+    EXPECT_NEAR(samples[6000], 0.251, 0.001);
   }
 }
 

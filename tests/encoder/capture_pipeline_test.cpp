@@ -23,7 +23,7 @@ CapturedFrame capture_frame(int frame_index) {
   return frame;
 }
 
-TEST(CapturePipelineTest, EncodesTheFusedFrameAndInspectsTheRigs) {
+TEST(CapturePipelineTest, EncodesTheFusedFrameAndCountsOutsideSamples) {
   FrameLayers layers;
   CapturePipeline pipeline({.thread_count = 1},
                            [&](const SharedLayer& layer) { layers.push_back(layer); });
@@ -41,7 +41,25 @@ TEST(CapturePipelineTest, EncodesTheFusedFrameAndInspectsTheRigs) {
   for (const Voxel& voxel : fused_frame->voxels) positions.insert({voxel.x, voxel.y, voxel.z});
   EXPECT_EQ(points.size(), positions.size());
   EXPECT_GE(pipeline.get_status().outside_sample_count, frame.images[4].depths.size());
-  EXPECT_THAT(pipeline.get_status().misaligned_rigs, testing::ElementsAre("rig-4"));
+}
+
+TEST(CapturePipelineTest, FlagsAMovedRigAndThenLeavesItOut) {
+  CapturePipeline pipeline({.thread_count = 1}, [](const SharedLayer&) {});
+  CapturedFrame frame = capture_frame(0);
+  frame.images[4].calibration.camera_to_stage[3] += 10;
+  frame.calibrations.resize(frame.images.size());
+  std::size_t expected_sample_count = 0;
+  for (const RigImage& image : frame.images)
+    expected_sample_count += &image == &frame.images[4] ? 0 : image.depths.size();
+  for (int index = 0; index < 3000 && pipeline.get_status().sample_count != expected_sample_count;
+       ++index) {
+    frame.capture_time += 1s;
+    pipeline.submit_frame(frame, {.capture_time = frame.capture_time, .layer_limit = 1});
+    std::this_thread::sleep_for(20ms);
+    frame.calibrations[4].correction =
+        pipeline.get_calibration_worker().get_status().rigs["rig-4"].correction;
+  }
+  EXPECT_EQ(pipeline.get_status().sample_count, expected_sample_count);
 }
 
 TEST(CapturePipelineTest, EncodesASmallSubsampledFrameOnTheCallingThread) {

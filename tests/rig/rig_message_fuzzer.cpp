@@ -1,8 +1,10 @@
+#include "calibration/background_model.h"
+#include "calibration/rig_calibrator.h"
 #include "fusion/frame_fuser.h"
 #include "rig/image_subsampling.h"
 #include "rig/rig_messages.h"
 
-// Any image that parses must also be safe to fuse, whatever its calibration.
+// Any image that parses must also be safe to fuse and compare, whatever its calibration.
 extern "C" int LLVMFuzzerTestOneInput(const std::uint8_t* data, std::size_t size) {
   voxcast::parse_rig_audio_message({data, size});
   voxcast::parse_rig_subscribe_message({data, size});
@@ -12,6 +14,9 @@ extern "C" int LLVMFuzzerTestOneInput(const std::uint8_t* data, std::size_t size
   const auto image = voxcast::parse_rig_image(message->serialized_image);
   if (!image) return 0;
   voxcast::subsample_rig_image(*image, image->depths.size() * 2 / 3);
+  voxcast::crop_to_volume(*image, {4, 4, 3});
+  voxcast::RigCalibrator().add_frame(
+      std::vector<voxcast::CalibrationView>{{"a", &*image}, {"b", &*image}});
   voxcast::FrameFuser fuser;
   for (int frame_index = 0; frame_index < 2; ++frame_index) fuser.fuse_images({&*image, 1});
   return 0;

@@ -96,8 +96,71 @@ class RigSubscriberTest : public testing::Test {
 TEST_F(RigSubscriberTest, ReceivesFramesAtTheStagesRate) {
   EXPECT_EQ(count_frames_during(2s), 60U);
   EXPECT_EQ(get_rig_status().health, RigHealth::Healthy);
-  encoder_.subscriber.set_misaligned_rigs({"rig"});
-  EXPECT_EQ(get_rig_status().health, RigHealth::Misaligned);
+}
+
+TEST_F(RigSubscriberTest, RigAppliesACorrectionAndGetsItBackAfterLosingItsDisk) {
+  RigCorrection correction{.is_misaligned = true, .version = 1};
+  correction.geometry[pose_parameter_count] = 0.005F;
+  encoder_.subscriber.propose_corrections(encoder_host_.get_time(), {{"rig", correction}});
+  for (int run = 0; run < 2; ++run) {
+    ASSERT_GT(count_frames_during(5s), 0U);
+    EXPECT_EQ(get_rig_status().health, RigHealth::Misaligned);
+    EXPECT_EQ(encoder_.frames.back().images[0].depths[0], 1005);
+    EXPECT_EQ(encoder_.frames.back().calibrations[0].correction, correction);
+    start_rig({.image_source = std::make_shared<RowImageSource>()});
+  }
+}
+
+// Three further rigs capture at the stage's frame times, and "rig" at other times.
+class CameraTimingTest : public RigSubscriberTest {
+ protected:
+  void run_camera(double frame_rate_hz, Duration offset) {
+    for (const char* name : {"rig-a", "rig-b", "rig-c"}) {
+      if (others_.contains(name)) continue;
+      VirtualNetwork::Host& host =
+          network_.add_host({.name = name, .role = Role::Rig, .stage = "main"});
+      membership_.nodes.push_back(host.record);
+      RigServer& server =
+          others_
+              .try_emplace(name, host,
+                           RigServerOptions{.node_name = name,
+                                            .image_source = std::make_shared<RowImageSource>()})
+              .first->second;
+      host.set_handler(&server);
+      server.set_membership(host.get_time(), membership_);
+    }
+    for (NodeRecord& node : membership_.nodes) node.has_images = node.role == Role::Rig;
+    encoder_.timebase.set_membership(encoder_host_.get_time(), membership_);
+    encoder_.subscriber.set_membership(encoder_host_.get_time(), membership_);
+    start_rig({});
+    network_.run_for(6s - get_cluster_time().time_since_epoch() % 1s + offset);
+    for (int index = 0; index < 5 * frame_rate_hz; ++index) {
+      if (index == 3 * frame_rate_hz) encoder_.frames.clear();
+      rig_->publish_image(rig_host_.get_time(), rig_host_.get_time(), make_row_image());
+      network_.run_for(from_seconds(1 / frame_rate_hz));
+    }
+  }
+
+  std::map<NodeName, RigServer> others_;
+};
+
+TEST_F(CameraTimingTest, ReportsASlowCameraAndOmitsItFromEveryFrame) {
+  for (const double frame_rate_hz : {25, 15, 5}) {
+    run_camera(frame_rate_hz, 0ms);
+    EXPECT_EQ(get_rig_status().health, RigHealth::Slow) << frame_rate_hz;
+    EXPECT_NEAR(encoder_.frames.size(), 60, 1);
+    for (const CapturedFrame& frame : encoder_.frames) ASSERT_EQ(frame.images.size(), 3U);
+    run_camera(30, 0ms);
+    EXPECT_EQ(get_rig_status().health, RigHealth::Healthy);
+    EXPECT_EQ(encoder_.frames.back().images.size(), 4U);
+  }
+}
+
+TEST_F(CameraTimingTest, ReportsACameraWithoutGenlock) {
+  run_camera(30, 10ms);
+  EXPECT_EQ(get_rig_status().health, RigHealth::Unsynchronized);
+  EXPECT_FALSE(encoder_.frames.back().calibrations[0].is_comparable);
+  EXPECT_EQ(encoder_.subscriber.get_status().at(1).health, RigHealth::Healthy);
 }
 
 TEST_F(RigSubscriberTest, ReceivesAudioBehindAQueuedImageButNotOnAStalledSocket) {

@@ -1,4 +1,6 @@
+#include <fcntl.h>
 #include <poll.h>
+#include <sys/stat.h>
 #include <unistd.h>
 
 #include <algorithm>
@@ -28,9 +30,13 @@ constexpr double correction_time_frames = 5.0 * audio_sample_rate_hz;
 
 class PcmStreamSource : public AudioSource {
  public:
-  explicit PcmStreamSource(int file_descriptor)
+  PcmStreamSource(int file_descriptor, bool owns_descriptor)
       : file_descriptor_(file_descriptor),
+        owns_descriptor_(owns_descriptor),
         resampler_([this](std::span<float> output) { pop_frames(output); }) {}
+  ~PcmStreamSource() override {
+    if (owns_descriptor_) close(file_descriptor_);
+  }
 
   bool read_block(ClusterTime capture_time, AudioBlock& output) override {
     // What was written while this process was paused is stale.
@@ -103,6 +109,7 @@ class PcmStreamSource : public AudioSource {
   }
 
   int file_descriptor_;
+  bool owns_descriptor_;
   std::array<std::uint8_t, 4096> input_{};  // Starts with input_size_ bytes of a partial frame.
   std::size_t input_size_ = 0;
   bool has_ended_ = false;
@@ -118,7 +125,20 @@ class PcmStreamSource : public AudioSource {
 }  // namespace
 
 std::unique_ptr<AudioSource> make_pcm_stream_source(int file_descriptor) {
-  return std::make_unique<PcmStreamSource>(file_descriptor);
+  return std::make_unique<PcmStreamSource>(file_descriptor, false);
+}
+
+Result<std::unique_ptr<AudioSource>> open_pcm_pipe_source(const std::filesystem::path& path) {
+  const auto make_pipe_error = [&] {
+    return make_error(ErrorCode::Io, path.string() + ": " + std::generic_category().message(errno));
+  };
+  if (mkfifo(path.c_str(), 0600) != 0 && errno != EEXIST) return make_pipe_error();
+  if (std::error_code ignored; !is_fifo(path, ignored))
+    return make_error(ErrorCode::InvalidInput, path.string() + " is not a named pipe");
+  // Being a writer too, this process never reads an end of file.
+  const int file_descriptor = open(path.c_str(), O_RDWR | O_CLOEXEC);
+  if (file_descriptor < 0) return make_pipe_error();
+  return {std::make_unique<PcmStreamSource>(file_descriptor, true)};
 }
 
 }  // namespace voxcast

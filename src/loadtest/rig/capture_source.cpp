@@ -5,6 +5,7 @@
 #include <deque>
 
 #include <tbb/parallel_for.h>
+#include <tbb/parallel_for_each.h>
 
 #include "loadtest/harness_thread.h"
 #include "runtime/clock.h"
@@ -26,8 +27,15 @@ constexpr Duration image_retention = 5s;
 Result<std::unique_ptr<CaptureSource>> CaptureSource::create(const Plan& plan,
                                                              ClusterTime min_timebase_start) {
   auto source = std::make_unique<CaptureSource>(plan);
-  for (const StagePlan& stage : plan.stages) source->scenes_.emplace_back(stage.scene);
+  std::vector<SceneGenerator> scenes;
+  for (const StagePlan& stage : plan.stages) scenes.emplace_back(stage.scene);
   source->rig_node_indices_ = plan.get_node_indices(Role::Rig);
+  source->cameras_.resize(plan.nodes.size());
+  tbb::parallel_for_each(source->rig_node_indices_, [&](int node_index) {
+    const NodePlan& rig = plan.nodes[node_index];
+    source->cameras_[node_index].emplace(scenes[rig.stage_index], rig.role_index,
+                                         rig.camera_errors);
+  });
   source->feeds_.resize(plan.nodes.size());
   source->is_precomputed_.resize(count_scene_frames(plan));
 
@@ -94,10 +102,9 @@ Result<std::uint64_t> CaptureSource::render_frames(std::span<const int> scene_fr
   tbb::parallel_for(std::size_t{0}, statuses.size(), [&](std::size_t task_index) {
     const int frame_index = scene_frame_indices[task_index / rig_count];
     const int node_index = rig_node_indices_[task_index % rig_count];
-    const NodePlan& rig = plan_.nodes[node_index];
     const double time_s = frame_index / plan_.scenario.capture.frame_rate_hz;
     Bytes image;
-    serialize_rig_image(scenes_[rig.stage_index].render_image(rig.role_index, time_s), image);
+    serialize_rig_image(cameras_[node_index]->capture_image(time_s), image);
     total_size += image.size();
     statuses[task_index] = get_feed(node_index).write_image(frame_index, image);
   });

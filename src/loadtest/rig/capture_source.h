@@ -4,8 +4,8 @@
 #include <vector>
 
 #include "loadtest/rig/rig_feed.h"
+#include "rig/sources/scene_camera.h"
 #include "scenario/plan/plan.h"
-#include "scene/scene_generator.h"
 
 namespace voxcast {
 
@@ -34,9 +34,9 @@ class CaptureSource {
 
   const Plan& plan_;
   std::vector<int> rig_node_indices_;
-  std::vector<SceneGenerator> scenes_;
-  std::vector<std::unique_ptr<RigFeed>> feeds_;  // By node index.
-  std::vector<bool> is_precomputed_;             // By scene frame.
+  std::vector<std::optional<SceneCamera>> cameras_;  // By node.
+  std::vector<std::unique_ptr<RigFeed>> feeds_;      // By node index.
+  std::vector<bool> is_precomputed_;                 // By scene frame.
   std::atomic<int> underrun_count_ = 0;
   std::jthread render_thread_;
 };

@@ -3,7 +3,7 @@
 #include <cmath>
 
 #include "config/config_file.h"
-#include "node/role_host.h"
+#include "node/roles/rig_hosting.h"
 #include "rig/rig_server.h"
 #include "runtime/clock.h"
 
@@ -26,6 +26,7 @@ class RigPlayer : public ConnectionHandler {
         settings_(feed.get_settings()),
         clock_rate_(1 + settings_.clock_drift_ppm * 1e-6) {}
 
+  ImageCorrector& get_corrector() { return server_.get_corrector(); }
   Timebase& get_timebase() { return server_.get_timebase(); }
   void set_membership(TimePoint now, const Membership& membership) {
     server_.set_membership(to_rig_time(now), membership);
@@ -130,6 +131,7 @@ Status run_rig_player(const std::filesystem::path& config_path, const NodeName& 
   if (make_node_record((*process)->get_node()).has_audio)
     options.audio_source = make_music_source();
   RigPlayer player((*process)->get_network(), std::move(options), **feed);
+  persist_calibration(host, player.get_corrector());
   host.run_role(player);
   return {};
 }

@@ -19,23 +19,29 @@ class ThreadedStagePipeline : public StagePipeline {
   void submit_frame(CapturedFrame frame, const FrameParameters& parameters) override {
     pipeline_->submit_frame(std::move(frame), parameters);
   }
-  std::vector<NodeName> get_misaligned_rigs() const override {
-    return pipeline_->get_status().misaligned_rigs;
+  std::map<NodeName, RigCorrection> get_proposed_corrections() const override {
+    std::map<NodeName, RigCorrection> corrections;
+    for (const auto& [name, rig] : pipeline_->get_calibration_worker().get_status().rigs)
+      corrections[name] = rig.correction;
+    return corrections;
   }
 
  private:
   std::shared_ptr<CapturePipeline> pipeline_;
 };
 
-Json describe_encoder_stage(const EncoderStageStatus& stage,
-                            const CapturePipelineStatus& pipeline) {
+Json describe_encoder_stage(const EncoderStageStatus& stage, const CapturePipelineStatus& pipeline,
+                            CalibrationStatus calibration) {
   Json rigs = Json::array();
   for (const RigStatus& rig : stage.rigs) {
     rigs.push_back({{"name", rig.name},
                     {"health", get_rig_health_name(rig.health)},
                     {"is_healthy", rig.health == RigHealth::Healthy},
                     {"latency_seconds", to_seconds(rig.latency)},
-                    {"late_images_total", rig.late_image_count}});
+                    {"late_images_total", rig.late_image_count},
+                    {"correction_version", rig.correction.version}});
+    if (const auto distance_m = calibration.rigs[rig.name].surface_distance_m)
+      rigs.back()["surface_distance_meters"] = *distance_m;
   }
   return {{"name", stage.name},
           {"state", stage.state.state},
@@ -44,6 +50,7 @@ Json describe_encoder_stage(const EncoderStageStatus& stage,
           {"is_live", stage.state.state == StageState::Live},
           {"subscriber_count", stage.subscribers.size()},
           {"rigs", rigs},
+          {"is_calibrating", calibration.is_converging},
           {"error", pipeline.error},
           {"sample_count", pipeline.sample_count},
           {"sample_limit",
@@ -91,6 +98,13 @@ class EncoderRole {
         [this](TimePoint, const HttpRequest& request, const HttpResponder& respond) {
           serve_preview(request.body, respond);
         });
+    process_.get_network().add_route(
+        calibration_route, {Role::Operator},
+        [this](TimePoint, const HttpRequest& request, const HttpResponder& respond) {
+          if (const auto pipeline = find_pipeline(request.body))
+            pipeline->get_calibration_worker().restart_calibration();
+          respond({});
+        });
     host_.run_role(node_, [this](TimePoint) { return describe_node(); });
   }
 
@@ -118,7 +132,8 @@ class EncoderRole {
     for (const EncoderStageStatus& stage : status.stages) {
       const auto pipeline = find_pipeline(stage.name);
       stages.push_back(describe_encoder_stage(
-          stage, pipeline ? pipeline->get_status() : CapturePipelineStatus()));
+          stage, pipeline ? pipeline->get_status() : CapturePipelineStatus(),
+          pipeline ? pipeline->get_calibration_worker().get_status() : CalibrationStatus()));
     }
     const SpoolStatus& spool = spool_.get_status();
     return {{"stages", stages},

@@ -1,16 +1,27 @@
 #include "node/roles/rig_hosting.h"
 
+#include <unistd.h>
+
+#include <spdlog/spdlog.h>
 #include <nlohmann/json.hpp>
+
+#include "node/roles/roles.h"
+#include "runtime/state_file.h"
 
 namespace voxcast {
 namespace {
 
-nlohmann::json describe_rig(const RigServerStatus& status) {
+constexpr const char* correction_file_name = "correction.bin";
+constexpr const char* background_file_name = "background.bin";
+
+nlohmann::json describe_rig(RigServer& server) {
+  const RigServerStatus status = server.get_status();
   return {{"subscriber_count", status.subscriber_count},
           {"sample_count", status.sample_count},
           {"images_total", status.image_count},
           {"audio_packets_total", status.audio_packet_count},
           {"skipped_messages_total", status.skipped_message_count},
+          {"background", server.get_corrector().get_background_state()},
           {"error", status.source_error}};
 }
 
@@ -20,11 +31,47 @@ std::unique_ptr<RigServer> make_rig_server(RoleHost& host, RigServerOptions opti
   options.node_name = host.get_process().get_node().name;
   options.timebase = host.get_timebase_options();
   options.seed = generate_run_seed();
-  return std::make_unique<RigServer>(host.get_process().get_network(), std::move(options));
+  options.audio_delay = from_milliseconds(host.get_process().get_node().rig.audio_delay_ms);
+  Network& network = host.get_process().get_network();
+  auto server = std::make_unique<RigServer>(network, std::move(options));
+  ImageCorrector& corrector = server->get_corrector();
+  persist_calibration(host, corrector);
+  network.add_route(background_route, {Role::Operator},
+                    [&corrector](TimePoint now, const HttpRequest&, const HttpResponder& respond) {
+                      corrector.start_background_capture(now);
+                      respond({});
+                    });
+  return server;
+}
+
+void persist_calibration(RoleHost& host, ImageCorrector& corrector) {
+  for (const auto& [file_name, restore_state] :
+       {std::pair(correction_file_name, &ImageCorrector::restore_correction),
+        {background_file_name, &ImageCorrector::restore_background}}) {
+    const Result<StateFile> file =
+        read_state_file(host.get_process().get_data_directory() / file_name);
+    const Status status =
+        file ? (corrector.*restore_state)(as_byte_span(file->contents)) : file.error();
+    if (!status && status.error().code != ErrorCode::NotFound)
+      spdlog::warn("{}: {}", file_name, status.error().message);
+  }
+  const auto save_file = [&host](const char* file_name, const Bytes& bytes) {
+    host.save_file(file_name, std::string(as_string_view(bytes)));
+  };
+  corrector.set_state_handlers({std::bind_front(save_file, correction_file_name),
+                                std::bind_front(save_file, background_file_name)});
+}
+
+Result<std::unique_ptr<AudioSource>> open_audio_source(const RigConfig& rig) {
+  if (rig.audio == "generated") return make_music_source();
+  if (rig.audio == "file") return open_audio_file_source(rig.audio_path);
+  if (rig.audio == "stdin") return make_pcm_stream_source(STDIN_FILENO);
+  if (rig.audio == "pipe") return open_pcm_pipe_source(rig.audio_path);
+  return std::unique_ptr<AudioSource>();
 }
 
 void run_rig_server(RoleHost& host, RigServer& server) {
-  host.run_role(server, [&](TimePoint) { return describe_rig(server.get_status()); });
+  host.run_role(server, [&](TimePoint) { return describe_rig(server); });
 }
 
 }  // namespace voxcast

@@ -1,5 +1,3 @@
-#include <unistd.h>
-
 #include <spdlog/spdlog.h>
 
 #include "cluster/topology.h"
@@ -33,13 +31,6 @@ Result<std::shared_ptr<ImageSource>> open_stage_image_source(RoleHost& host, con
   return std::shared_ptr<ImageSource>(source);
 }
 
-Result<std::unique_ptr<AudioSource>> open_audio_source(const RigConfig& rig) {
-  if (rig.audio == "generated") return make_music_source();
-  if (rig.audio == "file") return open_audio_file_source(rig.audio_path);
-  if (rig.audio == "stdin") return make_pcm_stream_source(STDIN_FILENO);
-  return std::unique_ptr<AudioSource>();
-}
-
 }  // namespace
 
 Result<std::unique_ptr<ImageSource>> open_image_source(const RigConfig& rig,
@@ -70,6 +61,10 @@ Status run_rig_role(RoleHost& host) {
   const RigConfig& rig = host.get_process().get_node().rig;
   auto image_source = open_stage_image_source(host, rig);
   VOXCAST_RETURN_IF_ERROR(image_source);
+  if (rig.audio == "driver") {
+    return make_error(ErrorCode::InvalidInput,
+                      "a rig with audio = \"driver\" is run through the capture API");
+  }
   auto audio_source = open_audio_source(rig);
   VOXCAST_RETURN_IF_ERROR(audio_source);
   run_rig_server(host, *make_rig_server(host, {.image_source = std::move(*image_source),

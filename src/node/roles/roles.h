@@ -9,6 +9,10 @@ namespace voxcast {
 
 // On an encoder, for operators. Body: a stage name. Returns a PNG of a recent frame.
 inline constexpr const char* preview_route = "/preview";
+// On an encoder, for operators. Body: a stage name. Restarts the estimation of its rigs' errors.
+inline constexpr const char* calibration_route = "/calibrate";
+// On a rig, for operators. Body: any. Starts a capture of the empty stage.
+inline constexpr const char* background_route = "/capture-background";
 
 // Returns null for a rig without images.
 Result<std::unique_ptr<ImageSource>> open_image_source(const RigConfig& rig,

@@ -49,6 +49,9 @@ CaptureSpec read_capture(TableReader reader) {
   reader.read_value("dropout_fraction", capture.dropout_fraction, fraction_limits);
   reader.read_value("outlier_fraction", capture.outlier_fraction, fraction_limits);
   reader.read_value("calibration_error_mm", capture.calibration_error_mm, Limits{0, 1000});
+  reader.read_value("has_floor", capture.has_floor);
+  reader.read_value("depth_bias_mm", capture.depth_bias_mm, Limits{0, 1000});
+  reader.read_value("color_gain_error", capture.color_gain_error, fraction_limits);
   reader.read_value("rig_clock_drift_ppm", capture.rig_clock_drift_ppm, drift_limits);
   reader.read_value("first_frame_index", capture.first_frame_index);
   reader.read_value("first_timestamp_us", capture.first_timestamp_us, Limits{0, 1e18});

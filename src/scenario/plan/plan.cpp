@@ -60,6 +60,9 @@ void add_stage(Plan& plan, int stage_index) {
     stage.scene.rig_sensors.push_back(draw_sensor(random, capture));
     rig.sensor_latency = from_milliseconds(draw_value(random, capture.sensor_latency_ms));
     rig.clock_drift_ppm = draw_value(random, capture.rig_clock_drift_ppm);
+    Random error_random(rig.seed);
+    rig.camera_errors = {capture.has_floor, draw_value(error_random, capture.depth_bias_mm),
+                         draw_value(error_random, capture.color_gain_error)};
     stage.sensor_latency = std::max(stage.sensor_latency, rig.sensor_latency);
   }
   plan.stages.push_back(std::move(stage));

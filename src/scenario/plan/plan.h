@@ -26,6 +26,7 @@ struct NodePlan {
   Duration sensor_latency{};   // Rigs only.
   double clock_drift_ppm = 0;  // Rigs only.
   bool has_audio = false;      // Rigs only.
+  CameraErrors camera_errors;  // Rigs only.
 };
 
 struct StagePlan {

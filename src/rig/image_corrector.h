@@ -1,0 +1,53 @@
+#pragma once
+
+#include <functional>
+#include <optional>
+
+#include "calibration/background_model.h"
+#include "calibration/rig_correction.h"
+#include "core/time.h"
+
+namespace voxcast {
+
+// Prepares a rig's images for fusion: removes a camera's background, applies the correction that
+// the encoders estimate, and crops a camera's view to the stage's volume.
+class ImageCorrector {
+ public:
+  // Each is called after a change, with what the matching restore method takes.
+  struct StateHandlers {
+    std::function<void(const Bytes&)> save_correction = [](const Bytes&) {};
+    std::function<void(const Bytes&)> save_background = [](const Bytes&) {};
+  };
+
+  void set_state_handlers(StateHandlers handlers) { handlers_ = std::move(handlers); }
+  Status restore_correction(ByteSpan bytes);
+  Status restore_background(ByteSpan bytes);
+
+  void set_volume(const std::array<double, 3>& volume_m) { volume_m_ = volume_m; }
+  // Ignores a correction whose version is not higher than the current one.
+  void adopt_correction(const RigCorrection& correction);
+  // The next camera images, which must show the empty stage, replace the background. The capture
+  // fails unless they come within seconds, since performers may be on the stage later.
+  void start_background_capture(TimePoint now);
+
+  const RigCorrection& get_correction() const { return correction_; }
+  // "none", "incomplete" during or after a failed capture, "current", or "outdated" if the camera
+  // has moved since its capture.
+  const char* get_background_state() const;
+
+  RigImage correct_camera_image(TimePoint now, const RigImage& image);
+
+ private:
+  void add_empty_stage_image(const RigImage& image);
+  void save_correction() const;
+
+  StateHandlers handlers_;
+  RigCorrection correction_;
+  std::optional<std::array<double, 3>> volume_m_;
+  std::optional<BackgroundModel> background_;
+  bool is_background_outdated_ = false;
+  std::optional<std::vector<RigImage>> empty_stage_images_;
+  TimePoint capture_deadline_;
+};
+
+}  // namespace voxcast

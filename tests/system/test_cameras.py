@@ -1,0 +1,80 @@
+"""Drives a mock camera through the capture API, and calibrates generated rigs."""
+
+import ctypes
+import struct
+import threading
+
+import pytest
+
+from local_cluster import BUILD_DIRECTORY, wait_until
+
+SIZE = 64
+LENS = struct.pack("<2H12f", SIZE, SIZE, 400, 400, 32, 32, *[0] * 8)
+# The camera is 2 m in front of the stage's center, at a height of 1 m.
+POSES = [1, 0, 0, 0, 0, -1, 0, 1, 0, 0, -1, 2] + [1, 0, 0, 0, 0, 1, 0, 0, 0, 0, 1, 0]
+CALIBRATION = LENS + LENS + struct.pack("<25f", 0.001, *POSES)
+WALL = struct.pack("<H", 2500) * SIZE**2
+BOX_BEFORE_WALL = (struct.pack("<H", 2000) * SIZE**2)[: SIZE**2] + WALL[SIZE**2 :]
+
+
+class MockDriver:
+    """Publishes self.depths and sound 30 times a second."""
+
+    def __init__(self, config_path):
+        self.library = ctypes.CDLL(str(BUILD_DIRECTORY / "lib/libvoxcast.so"))
+        self.library.voxcast_get_time_us.restype = ctypes.c_int64
+        self.rig = ctypes.c_void_p()
+        assert self.library.voxcast_rig_open(bytes(config_path), b"camera-1", ctypes.byref(self.rig)) == 0
+        self.depths = BOX_BEFORE_WALL
+        self.stop_event = threading.Event()
+        self.thread = threading.Thread(target=self.publish_frames)
+
+    def __enter__(self):
+        self.thread.start()
+        return self
+
+    def __exit__(self, *_):
+        self.stop_event.set()
+        self.thread.join()
+        self.library.voxcast_rig_close(self.rig)
+
+    def publish_frames(self):
+        while not self.stop_event.wait(1 / 30):
+            time_us = ctypes.c_int64(self.library.voxcast_get_time_us())
+            self.library.voxcast_rig_publish_raw_images(self.rig, time_us, CALIBRATION, self.depths, b"\x80" * 3 * SIZE**2)
+            self.library.voxcast_rig_publish_audio(self.rig, b"\x00\x10" * 3200, 1600)
+
+
+def test_camera_loses_its_background_and_keeps_that_after_a_restart(cluster, tmp_path):
+    with cluster.config_path.open("a") as config:
+        config.write("\n[stages.studio]\n[nodes.camera-1]\nrole = 'rig'\nstage = 'studio'\n")
+        config.write(f"images = 'camera'\naudio = 'driver'\nlisten = '{cluster.host}:7850'\n")
+    cluster.run_command("init", "--directory", cluster.directory)
+    cluster.run_command("stage", "add", "studio")
+    cluster.run_command("stage", "live", "studio")
+
+    def list_displayed_depths():
+        path = tmp_path / "frame.ply"
+        if not cluster.watch_stage("--stage", "studio", "--ply", path, duration_s=0.7).get("point_count"):
+            return None
+        points = struct.iter_unpack("<3f3B", path.read_bytes().split(b"end_header\n", 1)[1])
+        return {round(2 * point[2]) / 2 for point in points}
+
+    with MockDriver(cluster.config_path) as driver:
+        wait_until(lambda: list_displayed_depths() == {0, -0.5})
+        assert cluster.get_node("camera-1")["audio_packets_total"] > 0
+        assert "is live" in cluster.run_command("stage", "calibrate", "studio", "--empty", check=False).stderr
+        driver.depths = WALL
+        cluster.run_command("stage", "hold", "studio")
+        assert "1 cameras" in cluster.run_command("stage", "calibrate", "studio", "--empty").stdout
+    cluster.run_command("stage", "live", "studio")
+    with MockDriver(cluster.config_path):
+        assert wait_until(list_displayed_depths) == {0}
+
+
+def test_calibration_reports_each_rig(new_cluster):
+    new_cluster.start_nodes("--rigs", 6, "--points", 40000, "--encoders", 1, "--relays", 1, "--archives", 0)
+    lines = new_cluster.run_command("stage", "calibrate", "main").stdout.splitlines()
+    assert len(lines) == 6
+    assert all(float(line.split()[2]) < 5 for line in lines)
+    assert "does not exist" in new_cluster.run_command("stage", "calibrate", "other", check=False).stderr
