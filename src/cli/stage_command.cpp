@@ -82,8 +82,8 @@ CommandRunner add_stage_command(CLI::App& command) {
   CLI::App* calibrate = command.add_subcommand(
       "calibrate", "Correct the rigs' poses, depths and colors while someone is on the stage");
   calibrate->add_option("name", *name, "Stage name")->required();
-  const CLI::Option* empty_flag =
-      calibrate->add_flag("--empty", "Instead, capture the empty stage as the cameras' background");
+  const CLI::Option* empty_flag = calibrate->add_flag("--empty")->description(
+      "Instead, capture the empty stage as the cameras' background");
   return make_operator_runner(
       command, [&command, name, empty_flag](OperatorClient& client) -> Status {
         const std::string& action = command.get_subcommands().front()->get_name();

@@ -21,13 +21,22 @@ HWY_INLINE Floats load_depths(const std::uint16_t* depths) {
   return ConvertTo(floats, PromoteTo(ints, LoadU(hn::Rebind<std::uint16_t, IntTag>(), depths)));
 }
 
+HWY_INLINE Ints load_pixels(const std::uint32_t* pixels) {
+  return BitCast(ints, LoadU(hn::RebindToUnsigned<IntTag>(), pixels));
+}
+
 // Returns the second half of each PackedSample.
-HWY_INLINE Ints pack_attributes(const CameraCalibration& camera, const std::uint16_t* depths,
-                                const Color* colors) {
+HWY_INLINE Ints pack_attributes(const CameraCalibration& camera, const std::uint32_t* pixels,
+                                const std::uint16_t* depths, const Color* colors) {
   const Floats depth = load_depths(depths);
-  const Floats step =
-      Min(AbsDiff(depth, load_depths(depths - 1)), AbsDiff(depth, load_depths(depths + 1)));
-  const auto is_connected = Lt(step, Mul(depth, Set(floats, max_depth_step / camera.focal_x)));
+  const Floats max_step = Mul(depth, Set(floats, max_depth_step / camera.focal_x));
+  const auto is_connected_to = [&](int offset) HWY_ATTR {
+    const auto is_adjacent =
+        Eq(load_pixels(pixels + offset), Add(load_pixels(pixels), Set(ints, offset)));
+    return And(RebindMask(floats, is_adjacent),
+               Lt(AbsDiff(depth, load_depths(depths + offset)), max_step));
+  };
+  const auto is_connected = Or(is_connected_to(-1), is_connected_to(1));
   const Ints support = camera.model == CameraModel::Orthographic
                            ? Set(ints, static_cast<int>(Support::Finished))
                            : IfThenElseZero(RebindMask(ints, is_connected),
@@ -73,7 +82,7 @@ void pack_samples(const CameraCalibration camera, const StageGrid& grid, ImageSa
   const Float4 extent = to_float4(grid.extent << fraction_bit_count);
   const Ints low_half = Set(ints, UINT16_MAX);
   for (std::size_t index = 0; index < image.sample_count; index += Lanes(ints)) {
-    const Ints pixel = BitCast(ints, LoadU(hn::RebindToUnsigned<IntTag>(), &image.pixels[index]));
+    const Ints pixel = load_pixels(&image.pixels[index + 1]);
     const Floats column = ConvertTo(floats, And(pixel, low_half));
     const Floats row = ConvertTo(floats, And(hn::ShiftRight<16>(pixel), low_half));
     const Floats z = Mul(load_depths(&image.depths[index + 1]), Set(floats, camera.depth_unit_m));
@@ -103,8 +112,9 @@ void pack_samples(const CameraCalibration camera, const StageGrid& grid, ImageSa
     StoreU(Or(first_brick, outside_bits), ints, &image.first_bricks[index]);
     StoreU(Or(last_brick, outside_bits), ints, &image.last_bricks[index]);
     StoreInterleaved2(packed,
-                      pack_attributes(camera, &image.depths[index + 1], &image.colors[index]), ints,
-                      &image.samples[index].position);
+                      pack_attributes(camera, &image.pixels[index + 1], &image.depths[index + 1],
+                                      &image.colors[index]),
+                      ints, &image.samples[index].position);
     image.outside_count -= CountTrue(floats, is_inside);
   }
 }
@@ -130,7 +140,7 @@ void find_ranges(ImageSamples& image) {
 }
 
 void convert_image(const RigImage& source, const StageGrid& grid, ImageSamples& image) {
-  expand_runs(source.runs, image.pixels.data());
+  expand_runs(source.runs, &image.pixels[1]);
   pack_samples(source.calibration, grid, image);
   find_ranges(image);
 }

@@ -33,7 +33,7 @@ struct ImageSamples {
   std::vector<std::int32_t> range_starts;
   std::size_t range_count = 0;
 
-  // The image, padded: the column and row of each pixel in 16 bits each, and depths from index 1.
+  // The image, padded: pixels (column and row, 16 bits each) and depths start at index 1.
   std::vector<std::uint32_t> pixels;
   std::vector<std::uint16_t> depths;
   std::vector<Color> colors;

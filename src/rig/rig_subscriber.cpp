@@ -140,6 +140,7 @@ bool RigSubscriber::handle_connected(TimePoint now, ConnectionId connection) {
   std::erase(subscription->attempts, connection);
   close_connections(*subscription);
   subscription->connection = connection;
+  subscription->timing = {};
   subscription->delay_estimator = SocketDelayEstimator(now);
   send_subscribe_message(now, *subscription);
   send_stage_state(*subscription);
@@ -242,7 +243,8 @@ void RigSubscriber::send_subscribe_message(TimePoint now, const Subscription& su
   ImageLimits limits = image_limits_;
   limits.lease_duration =
       subscription.delay_estimator.get_arrival_time() + max_unread_duration - now;
-  transport_.send_bytes(subscription.connection, make_rig_subscribe_message(limits));
+  transport_.send_bytes(subscription.connection,
+                        make_rig_subscribe_message({limits, subscription.proposed_correction}));
 }
 
 void RigSubscriber::handle_heartbeat(TimePoint now, Subscription& subscription, ByteSpan message) {
@@ -282,9 +284,10 @@ void RigSubscriber::handle_image(TimePoint now, Subscription& subscription, Byte
   if (!check_capture_time(now, subscription, fields->capture_time)) return;
   ++status.image_count;
   subscription.last_capture_time = fields->capture_time;
-  subscription.timing.add_capture(fields->capture_time, matcher_.get_frame_time(),
-                                  options_.frame_rate_hz,
-                                  !is_overloaded() && socket_delay_ < min_backlog_delay);
+  subscription.timing.add_capture(
+      fields->capture_time, matcher_.get_frame_time(), options_.frame_rate_hz,
+      !is_overloaded() && image_limits_.max_frame_rate_hz == ImageLimits().max_frame_rate_hz &&
+          socket_delay_ < min_backlog_delay);
   if (is_omitted_for_frame_rate(subscription)) return matcher_.remove_rig(status.name);
   if (subscription.is_next_image_subsampled)
     subscription.last_subsampled_time = fields->capture_time;

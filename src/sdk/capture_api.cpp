@@ -26,7 +26,8 @@ namespace {
 
 struct AudioInput {
   std::shared_ptr<AudioSource> source;
-  FileDescriptor read_end, write_end;  // Of the pipe from the application, for audio = "driver".
+  FileDescriptor read_end{-1},
+      write_end{-1};  // Of the pipe from the application, for audio = "driver".
 };
 
 Result<AudioInput> open_audio_input(const RigConfig& rig) {

@@ -8,6 +8,7 @@
 #include "core/result.h"
 #include "scenario/link/link_plan.h"
 #include "scenario/scenario.h"
+#include "scene/scene_generator.h"
 
 namespace voxcast {
 
