@@ -24,6 +24,7 @@ from when they were measured; the current ones are in [docs/performance](../docs
 |---|---|
 | [scene-generator](scene-generator.md) | Rendering performers for twelve rigs |
 | [fusion](fusion.md) | Thin surfaces from noisy samples, without flicker |
+| [camera-errors](camera-errors.md) | Removing the floor, depth bias, pose errors and color gains |
 | [capture-pipeline](capture-pipeline.md) | The speed of fusion and encoding |
 | [encoder-overload](encoder-overload.md) | Effort levels for an encoder without enough CPU |
 | [heavy-scenes](heavy-scenes.md) | Crowds and confetti on shared cores |

@@ -26,7 +26,11 @@ RigImage subsample_rig_image(const RigImage& image, std::size_t max_sample_count
     // A constant stride would alias with the row width, and leave whole columns without a sample.
     const std::size_t begin = pair * image.depths.size() / pair_count;
     const std::size_t end = (pair + 1) * image.depths.size() / pair_count;
-    const std::size_t first_index = begin + random.draw_index(end - begin - 1);
+    std::size_t first_index = begin + random.draw_index(end - begin - 1);
+    for (; first_index >= run_start + run->pixel_count; ++run) run_start += run->pixel_count;
+    // Only samples of one run support each other.
+    first_index -=
+        first_index + 1 == run_start + run->pixel_count && first_index > std::max(begin, run_start);
     for (const std::size_t index : {first_index, first_index + 1}) {
       for (; index >= run_start + run->pixel_count; ++run) run_start += run->pixel_count;
       result.append_sample(run->first_column + index - run_start, run->row, image.depths[index],

@@ -4,8 +4,6 @@ import ctypes
 import struct
 import threading
 
-import pytest
-
 from local_cluster import BUILD_DIRECTORY, wait_until
 
 SIZE = 64
