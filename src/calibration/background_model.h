@@ -32,6 +32,7 @@ class BackgroundModel {
 };
 
 // Returns the samples of a pinhole image that are inside the volume and at or above min_height_m.
-RigImage crop_to_volume(const RigImage& image, const std::array<double, 3>& volume_m, float min_height_m = 0);
+RigImage crop_to_volume(const RigImage& image, const std::array<double, 3>& volume_m,
+                        float min_height_m = 0);
 
 }  // namespace voxcast

@@ -13,7 +13,8 @@ inline Position3 transform_position(const std::array<float, 12>& matrix, Positio
   Position3 result;
   for (int row = 0; row < 3; ++row) {
     const float* weights = &matrix[4 * row];
-    result[row] = weights[0] * position[0] + weights[1] * position[1] + weights[2] * position[2] + weights[3];
+    result[row] =
+        weights[0] * position[0] + weights[1] * position[1] + weights[2] * position[2] + weights[3];
   }
   return result;
 }
@@ -23,7 +24,9 @@ struct PixelRay {
   int column, row;
   float slope_x, slope_y;
 
-  Position3 get_position(float depth_m) const { return {slope_x * depth_m, slope_y * depth_m, depth_m}; }
+  Position3 get_position(float depth_m) const {
+    return {slope_x * depth_m, slope_y * depth_m, depth_m};
+  }
 };
 
 // Calls visit(sample_index, PixelRay) for each sample of a pinhole image, in order.
@@ -35,7 +38,8 @@ void visit_sample_rays(const RigImage& image, auto visit) {
     const float slope_y = (run.row - camera.center_y) / camera.focal_y;
     for (int offset = 0; offset < run.pixel_count; ++offset) {
       const int column = run.first_column + offset;
-      visit(first_index + offset, PixelRay{column, run.row, (column - camera.center_x) * slope_step, slope_y});
+      visit(first_index + offset,
+            PixelRay{column, run.row, (column - camera.center_x) * slope_step, slope_y});
     }
     first_index += run.pixel_count;
   }

@@ -32,7 +32,8 @@ class ImageRectifier {
   const RawCalibration& get_calibration() const { return calibration_; }
   // Each array has its camera's pixels in row-major order. Drops the samples that the color camera
   // cannot see.
-  Result<RigImage> rectify_images(std::span<const std::uint16_t> depths, std::span<const Color> colors) const;
+  Result<RigImage> rectify_images(std::span<const std::uint16_t> depths,
+                                  std::span<const Color> colors) const;
 
  private:
   RawCalibration calibration_;

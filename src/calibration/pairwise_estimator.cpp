@@ -17,8 +17,10 @@ constexpr double outlier_median_factor = 2;
 
 }  // namespace
 
-PairwiseEstimator::PairwiseEstimator(const Parameters& prior_deviations, double measurement_deviation)
-    : prior_information_(prior_deviations.array().square().inverse()), measurement_deviation_(measurement_deviation) {}
+PairwiseEstimator::PairwiseEstimator(const Parameters& prior_deviations,
+                                     double measurement_deviation)
+    : prior_information_(prior_deviations.array().square().inverse()),
+      measurement_deviation_(measurement_deviation) {}
 
 void PairwiseEstimator::add_rig(const Parameters& initial_parameters) {
   const Eigen::Index size = estimate_.size() + initial_parameters.size();
@@ -39,10 +41,12 @@ void PairwiseEstimator::add_measurements(std::span<const Measurement> measuremen
   const Eigen::Index count = prior_information_.size(), rig_count = estimate_.size() / count;
   std::vector<std::vector<double>> magnitudes(rig_count);
   for (const Measurement& measurement : measurements) {
-    for (const int rig : measurement.rig_indices) magnitudes[rig].push_back(std::abs(compute_residual(measurement)));
+    for (const int rig : measurement.rig_indices)
+      magnitudes[rig].push_back(std::abs(compute_residual(measurement)));
   }
   std::vector<double> outlier_scales;
-  for (auto& values : magnitudes) outlier_scales.push_back(outlier_median_factor * select_median(values));
+  for (auto& values : magnitudes)
+    outlier_scales.push_back(outlier_median_factor * select_median(values));
 
   information_ *= retention_factor;
   const Eigen::VectorXd prior = prior_information_.replicate(rig_count, 1);
@@ -54,13 +58,17 @@ void PairwiseEstimator::add_measurements(std::span<const Measurement> measuremen
   for (const Measurement& measurement : measurements) {
     const auto& [rigs, gradients, offset] = measurement;
     const double residual = compute_residual(measurement);
-    const double scale = std::max({outlier_scales[rigs[0]], outlier_scales[rigs[1]], measurement_deviation_ / 4});
-    const double weight = 1 / ((1 + std::pow(residual / scale, 2)) * std::pow(measurement_deviation_, 2));
+    const double scale =
+        std::max({outlier_scales[rigs[0]], outlier_scales[rigs[1]], measurement_deviation_ / 4});
+    const double weight =
+        1 / ((1 + std::pow(residual / scale, 2)) * std::pow(measurement_deviation_, 2));
     for (const int side : {0, 1}) {
       const Parameters weighted = (side == 0 ? weight : -weight) * gradients[side];
       gradient.segment(rigs[side] * count, count) += weighted * residual;
-      information_.block(rigs[side] * count, rigs[0] * count, count, count).noalias() += weighted * gradients[0].transpose();
-      information_.block(rigs[side] * count, rigs[1] * count, count, count).noalias() -= weighted * gradients[1].transpose();
+      information_.block(rigs[side] * count, rigs[0] * count, count, count).noalias() +=
+          weighted * gradients[0].transpose();
+      information_.block(rigs[side] * count, rigs[1] * count, count, count).noalias() -=
+          weighted * gradients[1].transpose();
     }
   }
   Eigen::MatrixXd total_information = information_;
@@ -75,7 +83,8 @@ PairwiseEstimator::Parameters PairwiseEstimator::get_parameters(int rig_index) c
 
 double PairwiseEstimator::compute_residual(const Measurement& measurement) const {
   const auto& [rigs, gradients, offset] = measurement;
-  return offset + gradients[0].dot(get_parameters(rigs[0])) - gradients[1].dot(get_parameters(rigs[1]));
+  return offset + gradients[0].dot(get_parameters(rigs[0])) -
+         gradients[1].dot(get_parameters(rigs[1]));
 }
 
 }  // namespace voxcast

@@ -16,7 +16,8 @@ using Measurement = PairwiseEstimator::Measurement;
 constexpr int converging_frame_count = 15;
 // In the order of RigCorrection::geometry.
 constexpr std::array<float, geometry_parameter_count> geometry_prior_deviations = {
-    0.005F, 0.005F, 0.005F, 0.002F, 0.002F, 0.002F, 0.008F, 0.02F, 0.02F, 0.03F, 0.03F, 0.03F, 0.001F};
+    0.005F, 0.005F, 0.005F, 0.002F, 0.002F, 0.002F, 0.008F,
+    0.02F,  0.02F,  0.03F,  0.03F,  0.03F,  0.001F};
 constexpr double distance_deviation_m = 0.003;
 constexpr double log_gain_prior_deviation = 0.1;
 constexpr double log_color_deviation = 0.1;
@@ -38,24 +39,29 @@ Parameters to_parameters(std::span<const float> values) {
 }
 
 // Returns each image's median distance to the images that are not ignored.
-std::vector<std::optional<float>> compute_median_distances(std::span<const SurfaceMatch> matches, const std::vector<bool>& is_ignored) {
+std::vector<std::optional<float>> compute_median_distances(std::span<const SurfaceMatch> matches,
+                                                           const std::vector<bool>& is_ignored) {
   std::vector<std::vector<float>> distances(is_ignored.size());
   for (const SurfaceMatch& match : matches) {
-    const float distance_m = match.patches ? std::abs(match.get_distance_m()) : free_space_distance_m;
+    const float distance_m =
+        match.patches ? std::abs(match.get_distance_m()) : free_space_distance_m;
     for (const int side : {0, 1}) {
-      if (!is_ignored[match.image_indices[1 - side]]) distances[match.image_indices[side]].push_back(distance_m);
+      if (!is_ignored[match.image_indices[1 - side]])
+        distances[match.image_indices[side]].push_back(distance_m);
     }
   }
   std::vector<std::optional<float>> medians;
   for (std::vector<float>& values : distances) {
-    medians.push_back(values.size() < min_match_count ? std::nullopt : std::optional(select_median(values)));
+    medians.push_back(values.size() < min_match_count ? std::nullopt
+                                                      : std::optional(select_median(values)));
   }
   return medians;
 }
 
 // Takes the worst image first, since it also raises the distances of its neighbors. A majority of
 // the images must agree with each other.
-std::vector<bool> find_outlying_images(std::span<const SurfaceMatch> matches, std::size_t image_count) {
+std::vector<bool> find_outlying_images(std::span<const SurfaceMatch> matches,
+                                       std::size_t image_count) {
   std::vector<bool> is_outlying(image_count);
   std::vector<std::optional<float>> medians = compute_median_distances(matches, is_outlying);
   while (image_count > 0) {
@@ -67,7 +73,8 @@ std::vector<bool> find_outlying_images(std::span<const SurfaceMatch> matches, st
     std::size_t agreeing_count = 0;
     for (std::size_t index = 0; index < image_count; ++index) {
       if (is_outlying[index]) medians[index].reset();
-      agreeing_count += medians[index] && min_misaligned_distance_ratio * *medians[index] <= worst_distance_m;
+      agreeing_count +=
+          medians[index] && min_misaligned_distance_ratio * *medians[index] <= worst_distance_m;
     }
     if (2 * agreeing_count > image_count) continue;
     is_outlying[worst_index] = false;
@@ -100,7 +107,8 @@ class RigCalibrator::Implementation {
 
     std::map<NodeName, RigCalibration> calibrations;
     for (int index = 0; index < std::ssize(views); ++index) {
-      calibrations[views[index].rig_name] = {propose_correction(views[index], index, matches), distances_m[index]};
+      calibrations[views[index].rig_name] = {propose_correction(views[index], index, matches),
+                                             distances_m[index]};
     }
     return calibrations;
   }
@@ -119,9 +127,11 @@ class RigCalibrator::Implementation {
   };
 
   RigState& find_or_add_rig(const CalibrationView& view) {
-    const auto [entry, is_new] = rigs_.try_emplace(view.rig_name, RigState{static_cast<int>(rigs_.size())});
+    const auto [entry, is_new] =
+        rigs_.try_emplace(view.rig_name, RigState{static_cast<int>(rigs_.size())});
     if (is_new) {
-      if (view.correction.is_misaligned) entry->second.outlying_frame_count = min_misaligned_frame_count;
+      if (view.correction.is_misaligned)
+        entry->second.outlying_frame_count = min_misaligned_frame_count;
       geometry_.add_rig(to_parameters(view.correction.geometry));
       color_.add_rig(to_parameters(view.correction.log_color_gains));
     }
@@ -132,7 +142,8 @@ class RigCalibrator::Implementation {
     int& frame_count = view.rig->outlying_frame_count;
     if (is_outlying != (frame_count > 0)) remaining_converging_count_ = converging_frame_count;
     // Earlier frames show the camera's old pose, or were matched with too large an error.
-    if (is_outlying || frame_count > 0) geometry_.reset_rig(view.rig->index, to_parameters(view.correction.geometry));
+    if (is_outlying || frame_count > 0)
+      geometry_.reset_rig(view.rig->index, to_parameters(view.correction.geometry));
     frame_count = is_outlying ? std::min(frame_count + 1, min_misaligned_frame_count) : 0;
   }
 
@@ -142,37 +153,48 @@ class RigCalibrator::Implementation {
       const std::array pair = {&views[match.image_indices[0]], &views[match.image_indices[1]]};
       if (!match.patches || !pair[0]->has_overlap || !pair[1]->has_overlap) continue;
       const std::array rig_indices = {pair[0]->rig->index, pair[1]->rig->index};
-      Measurement& distance = distances.emplace_back(Measurement{rig_indices, {}, match.get_distance_m()});
+      Measurement& distance =
+          distances.emplace_back(Measurement{rig_indices, {}, match.get_distance_m()});
       for (const int side : {0, 1}) {
         Parameters& gradient = distance.gradients[side];
-        gradient = ((*match.patches)[side].jacobian.transpose() * match.get_normal()).cast<double>();
+        gradient =
+            ((*match.patches)[side].jacobian.transpose() * match.get_normal()).cast<double>();
         // An outlying rig moves toward the others, and not they toward it.
         if (pair[1 - side]->rig->outlying_frame_count > 0) gradient.setZero();
         // Its error is one of pose, which the depth terms would partly absorb.
         if (pair[side]->rig->outlying_frame_count > 0) gradient.tail(depth_term_count).setZero();
-        distance.offset -= (side == 0 ? 1 : -1) * gradient.dot(to_parameters(pair[side]->correction.geometry));
+        distance.offset -=
+            (side == 0 ? 1 : -1) * gradient.dot(to_parameters(pair[side]->correction.geometry));
       }
       if (pair[0]->rig->outlying_frame_count + pair[1]->rig->outlying_frame_count > 0) continue;
       for (int channel = 0; channel < 3; ++channel) {
-        const float first = (*match.patches)[0].color[channel], second = (*match.patches)[1].color[channel];
-        if (std::min(first, second) < min_color_value || std::max(first, second) > max_color_value) continue;
+        const float first = (*match.patches)[0].color[channel],
+                    second = (*match.patches)[1].color[channel];
+        if (std::min(first, second) < min_color_value || std::max(first, second) > max_color_value)
+          continue;
         const Parameters gradient = Eigen::Vector3d::Unit(channel);
-        color_ratios.push_back({rig_indices, {gradient, gradient},
-             std::log(first / second) - pair[0]->correction.log_color_gains[channel] + pair[1]->correction.log_color_gains[channel]});
+        color_ratios.push_back({rig_indices,
+                                {gradient, gradient},
+                                std::log(first / second) -
+                                    pair[0]->correction.log_color_gains[channel] +
+                                    pair[1]->correction.log_color_gains[channel]});
       }
     }
     geometry_.add_measurements(distances);
     color_.add_measurements(color_ratios);
   }
 
-  RigCorrection propose_correction(const View& view, int image_index, std::span<const SurfaceMatch> matches) const {
+  RigCorrection propose_correction(const View& view, int image_index,
+                                   std::span<const SurfaceMatch> matches) const {
     RigCorrection correction = view.correction;
     correction.is_misaligned = view.rig->outlying_frame_count >= min_misaligned_frame_count;
     // One outlying frame may be an accident.
-    if (!view.has_overlap || (view.rig->outlying_frame_count > 0 && !correction.is_misaligned)) return view.correction;
+    if (!view.has_overlap || (view.rig->outlying_frame_count > 0 && !correction.is_misaligned))
+      return view.correction;
 
     const Parameters geometry = geometry_.get_parameters(view.rig->index);
-    const Eigen::Matrix<float, geometry_parameter_count, 1> change = (geometry - to_parameters(correction.geometry)).cast<float>();
+    const Eigen::Matrix<float, geometry_parameter_count, 1> change =
+        (geometry - to_parameters(correction.geometry)).cast<float>();
     double squared_shift_sum = 0, patch_count = 0;
     for (const SurfaceMatch& match : matches) {
       if (!match.patches || match.image_indices[0] != image_index) continue;
@@ -180,9 +202,11 @@ class RigCalibrator::Implementation {
       squared_shift_sum += std::pow(patch.normal.dot(patch.jacobian * change), 2);
       ++patch_count;
     }
-    if (squared_shift_sum > patch_count * std::pow(min_applied_shift_m, 2)) std::ranges::copy(geometry, correction.geometry.begin());
+    if (squared_shift_sum > patch_count * std::pow(min_applied_shift_m, 2))
+      std::ranges::copy(geometry, correction.geometry.begin());
     const Parameters gains = color_.get_parameters(view.rig->index);
-    if ((gains - to_parameters(correction.log_color_gains)).cwiseAbs().maxCoeff() > min_applied_log_gain) {
+    if ((gains - to_parameters(correction.log_color_gains)).cwiseAbs().maxCoeff() >
+        min_applied_log_gain) {
       std::ranges::copy(gains, correction.log_color_gains.begin());
     }
     correction.version += correction != view.correction;
@@ -191,7 +215,8 @@ class RigCalibrator::Implementation {
 
   std::map<NodeName, RigState> rigs_;
   PairwiseEstimator geometry_{to_parameters(geometry_prior_deviations), distance_deviation_m};
-  PairwiseEstimator color_{Eigen::Vector3d::Constant(log_gain_prior_deviation), log_color_deviation};
+  PairwiseEstimator color_{Eigen::Vector3d::Constant(log_gain_prior_deviation),
+                           log_color_deviation};
   Random random_{1};
   int remaining_converging_count_ = converging_frame_count;
 };
@@ -199,7 +224,8 @@ class RigCalibrator::Implementation {
 RigCalibrator::RigCalibrator() : implementation_(std::make_unique<Implementation>()) {}
 RigCalibrator::~RigCalibrator() = default;
 
-std::map<NodeName, RigCalibration> RigCalibrator::add_frame(std::span<const CalibrationView> views) {
+std::map<NodeName, RigCalibration> RigCalibrator::add_frame(
+    std::span<const CalibrationView> views) {
   return implementation_->add_frame(views);
 }
 

@@ -24,9 +24,16 @@ struct RigCorrection {
   bool operator==(const RigCorrection&) const = default;
 };
 
-inline std::array<float, depth_term_count> get_depth_terms(float slope_x, float slope_y, float depth_m) {
+inline std::array<float, depth_term_count> get_depth_terms(float slope_x, float slope_y,
+                                                           float depth_m) {
   constexpr float typical_depth_m = 4;
-  return {1, slope_x, slope_y, slope_x * slope_x, slope_x * slope_y, slope_y * slope_y, depth_m - typical_depth_m};
+  return {1,
+          slope_x,
+          slope_y,
+          slope_x * slope_x,
+          slope_x * slope_y,
+          slope_y * slope_y,
+          depth_m - typical_depth_m};
 }
 
 // Leaves an orthographic image unchanged.

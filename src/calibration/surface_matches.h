@@ -26,12 +26,17 @@ struct SurfaceMatch {
 
   // The mean of the two normals, along which the patches of an aligned pair have no distance even
   // on a curved surface.
-  Eigen::Vector3f get_normal() const { return ((*patches)[0].normal + (*patches)[1].normal).normalized(); }
-  float get_distance_m() const { return get_normal().dot((*patches)[0].center - (*patches)[1].center); }
+  Eigen::Vector3f get_normal() const {
+    return ((*patches)[0].normal + (*patches)[1].normal).normalized();
+  }
+  float get_distance_m() const {
+    return get_normal().dot((*patches)[0].center - (*patches)[1].center);
+  }
 };
 
 // Projects random patches of each pinhole image into the others. It skips the floor, which would
 // outweigh the performers and hide a horizontal shift.
-std::vector<SurfaceMatch> find_surface_matches(std::span<const RigImage* const> images, Random& random);
+std::vector<SurfaceMatch> find_surface_matches(std::span<const RigImage* const> images,
+                                               Random& random);
 
 }  // namespace voxcast

@@ -61,7 +61,8 @@ class SceneGenerator::Implementation {
 
   const scene::ShowTimeline& get_timeline() const { return timeline_; }
 
-  LabeledImage render_image(int rig_index, double time_s, const CameraErrors& errors, bool has_ground_truth) const {
+  LabeledImage render_image(int rig_index, double time_s, const CameraErrors& errors,
+                            bool has_ground_truth) const {
     const SceneDescription& description = timeline_.get_description();
     const scene::ShowInstant instant = timeline_.find_instant(time_s);
     const SceneSegment& segment = timeline_.get_segment(instant);
@@ -78,21 +79,26 @@ class SceneGenerator::Implementation {
                               samples);
       scene::sample_surfaces(mesh, lights, visibility, samples);
       if (errors.has_floor) {
-        scene::sample_backdrop(camera, description.volume_m, scene::backdrop_sample_ratio * mean_sample_count, samples);
+        scene::sample_backdrop(camera, description.volume_m,
+                               scene::backdrop_sample_ratio * mean_sample_count, samples);
       }
     }
-    return sensor_.measure_samples(samples, camera, description.get_sensor(rig_index), errors, rig_index,
-                                   time_s, has_ground_truth);
+    return sensor_.measure_samples(samples, camera, description.get_sensor(rig_index), errors,
+                                   rig_index, time_s, has_ground_truth);
   }
 
-  std::vector<RigImage> render_empty_stage(int rig_index, const CameraErrors& errors, int image_count) const {
+  std::vector<RigImage> render_empty_stage(int rig_index, const CameraErrors& errors,
+                                           int image_count) const {
     const SceneDescription& description = timeline_.get_description();
     const scene::RigCamera camera(description, rig_index, scene::empty_stage_focal_length);
     std::vector<scene::IdealSample> samples;
     scene::sample_backdrop(camera, description.volume_m, max_rig_image_sample_count, samples);
     std::vector<RigImage> images;
     for (int index = 1; index <= image_count; ++index) {
-      images.push_back(sensor_.measure_samples(samples, camera, description.get_sensor(rig_index), errors, rig_index, -index, false).image);
+      images.push_back(sensor_
+                           .measure_samples(samples, camera, description.get_sensor(rig_index),
+                                            errors, rig_index, -index, false)
+                           .image);
     }
     return images;
   }
@@ -106,11 +112,13 @@ class SceneGenerator::Implementation {
 SceneGenerator::SceneGenerator(SceneDescription description)
     : implementation_(std::make_shared<Implementation>(std::move(description))) {}
 
-RigImage SceneGenerator::render_image(int rig_index, double time_s, const CameraErrors& errors) const {
+RigImage SceneGenerator::render_image(int rig_index, double time_s,
+                                      const CameraErrors& errors) const {
   return implementation_->render_image(rig_index, time_s, errors, false).image;
 }
 
-std::vector<RigImage> SceneGenerator::render_empty_stage(int rig_index, const CameraErrors& errors, int image_count) const {
+std::vector<RigImage> SceneGenerator::render_empty_stage(int rig_index, const CameraErrors& errors,
+                                                         int image_count) const {
   return implementation_->render_empty_stage(rig_index, errors, image_count);
 }
 

@@ -34,7 +34,8 @@ class SceneGenerator {
 
   RigImage render_image(int rig_index, double time_s, const CameraErrors& errors = {}) const;
   // Returns images of the floor and the rear wall alone, at a fixed focal length.
-  std::vector<RigImage> render_empty_stage(int rig_index, const CameraErrors& errors, int image_count) const;
+  std::vector<RigImage> render_empty_stage(int rig_index, const CameraErrors& errors,
+                                           int image_count) const;
   // Returns render_image() of every rig.
   std::vector<RigImage> render_all_images(double time_s) const;
   // The image equals that of render_image().

@@ -15,7 +15,10 @@ using testing::IsEmpty;
 // Rigs that apply each proposed correction to their next image.
 struct CalibratedStage {
   CalibratedStage(const SceneDescription& description, CameraErrors errors = {})
-      : scene(description), errors(errors), corrections(description.rig_count), bumps(description.rig_count) {}
+      : scene(description),
+        errors(errors),
+        corrections(description.rig_count),
+        bumps(description.rig_count) {}
 
   RigImage capture_image(int rig_index) const {
     RigImage image = scene.render_image(rig_index, time_s, errors);
@@ -51,11 +54,13 @@ struct CalibratedStage {
     double squared_distance_sum = 0, red_sum = 0, expected_red_sum = 0;
     for (std::size_t index = 0; index < expected_points.size(); ++index) {
       const Point point = points[index], expected = expected_points[index];
-      squared_distance_sum += std::pow(std::hypot(point.x - expected.x, point.y - expected.y, point.z - expected.z), 2);
+      squared_distance_sum +=
+          std::pow(std::hypot(point.x - expected.x, point.y - expected.y, point.z - expected.z), 2);
       red_sum += point.color.red;
       expected_red_sum += expected.color.red;
     }
-    return {1000 * std::sqrt(squared_distance_sum / expected_points.size()), red_sum / expected_red_sum - 1};
+    return {1000 * std::sqrt(squared_distance_sum / expected_points.size()),
+            red_sum / expected_red_sum - 1};
   }
 
   SceneGenerator scene;
@@ -65,8 +70,9 @@ struct CalibratedStage {
   double time_s = 0;
 };
 
-const SceneDescription dance_scene{.segments = {{.motion = Motion::Dance, .performer_count = 3}},
-                                   .sensor = {.depth_noise_mm = 3, .color_noise_levels = 4, .dropout_fraction = 0.03}};
+const SceneDescription dance_scene{
+    .segments = {{.motion = Motion::Dance, .performer_count = 3}},
+    .sensor = {.depth_noise_mm = 3, .color_noise_levels = 4, .dropout_fraction = 0.03}};
 
 TEST(RigCalibratorTest, RemovesDepthBiasAndMatchesColorGains) {
   CalibratedStage stage(dance_scene, {.depth_bias_mm = 10, .color_gain_error = 0.15});
@@ -110,7 +116,8 @@ TEST(RigCalibratorTest, RaisesNoAlarmForFourSparseRigsThroughoutTheDemo) {
   description.rig_count = 4;
   description.points_per_frame = 20'000;
   CalibratedStage stage(description);
-  for (int second = 0; second < 120; ++second) EXPECT_THAT(stage.calibrate_frames(1, 1), IsEmpty()) << second;
+  for (int second = 0; second < 120; ++second)
+    EXPECT_THAT(stage.calibrate_frames(1, 1), IsEmpty()) << second;
   for (int rig = 0; rig < 4; ++rig) EXPECT_LT(stage.measure_errors(rig).first, 4);
 }
 
@@ -118,7 +125,8 @@ TEST(RigCalibratorTest, RarelyChangesTheCorrectionsOfASteadyStageSlow) {
   CalibratedStage stage(make_demo_scene(2));
   stage.calibrate_frames(64, 1);
   const std::vector<RigCorrection> settled = stage.corrections;
-  for (int second = 0; second < 64; ++second) EXPECT_THAT(stage.calibrate_frames(1, 1), IsEmpty()) << second;
+  for (int second = 0; second < 64; ++second)
+    EXPECT_THAT(stage.calibrate_frames(1, 1), IsEmpty()) << second;
   for (int rig = 0; rig < 12; ++rig) {
     EXPECT_LE(stage.corrections[rig].version - settled[rig].version, 8U);
     EXPECT_LT(stage.measure_errors(rig).first, 2);

@@ -43,15 +43,19 @@ class SystematicError {
  public:
   SystematicError(const CameraCalibration& camera, const CameraErrors& errors, Random random) {
     constexpr double radians_per_focal_length = 3;
-    for (int channel = 0; channel < 3; ++channel) gains_[channel] += errors.color_gain_error * random.draw_uniform(-1, 1);
+    for (int channel = 0; channel < 3; ++channel)
+      gains_[channel] += errors.color_gain_error * random.draw_uniform(-1, 1);
     if (errors.depth_bias_mm == 0) return;
     const double direction = random.draw_uniform(0, two_pi), phase = random.draw_uniform(0, two_pi);
     const double step = radians_per_focal_length / camera.focal_x;
     for (int column = 0; column < camera.width; ++column) {
-      column_waves_.emplace_back(std::polar(errors.depth_bias_mm / 1000, phase + (column - camera.center_x) * step * std::cos(direction)));
+      column_waves_.emplace_back(
+          std::polar(errors.depth_bias_mm / 1000,
+                     phase + (column - camera.center_x) * step * std::cos(direction)));
     }
     for (int row = 0; row < camera.height; ++row) {
-      row_waves_.emplace_back(std::polar(1.0, (row - camera.center_y) * step * std::sin(direction)));
+      row_waves_.emplace_back(
+          std::polar(1.0, (row - camera.center_y) * step * std::sin(direction)));
     }
   }
 
@@ -89,7 +93,8 @@ CameraCalibration DepthSensor::add_calibration_error(CameraCalibration calibrati
 }
 
 LabeledImage DepthSensor::measure_samples(std::span<const IdealSample> samples,
-                                          const RigCamera& camera, const SensorModel& model, const CameraErrors& errors, int rig_index, double time_s,
+                                          const RigCamera& camera, const SensorModel& model,
+                                          const CameraErrors& errors, int rig_index, double time_s,
                                           bool has_ground_truth) const {
   Random random = random_.derive_stream(rig_index).derive_stream(std::llround(time_s * 1e6));
   LabeledImage result;
@@ -107,15 +112,17 @@ LabeledImage DepthSensor::measure_samples(std::span<const IdealSample> samples,
   const auto color_sigma = static_cast<float>(model.color_noise_levels / UINT8_MAX);
   const Float4 sigmas = {color_sigma, color_sigma, color_sigma, depth_sigma_m};
 
-  const SystematicError systematic_error(camera.get_calibration(), errors, random_.derive_stream("systematic error").derive_stream(rig_index));
+  const SystematicError systematic_error(
+      camera.get_calibration(), errors,
+      random_.derive_stream("systematic error").derive_stream(rig_index));
   for (const IdealSample& sample : samples) {
     const std::uint64_t bits = random.draw_bits();
     if (bits >> fault_shift < dropout_end) continue;
     const auto get_normal = [&](int index) {
       return normal_values_[(bits >> (index * normal_index_bit_count)) % normal_values_.size()];
     };
-    Float4 values =
-        systematic_error.distort_sample(sample) + sigmas * Float4{get_normal(1), get_normal(2), get_normal(3), get_normal(0)};
+    Float4 values = systematic_error.distort_sample(sample) +
+                    sigmas * Float4{get_normal(1), get_normal(2), get_normal(3), get_normal(0)};
     const bool is_outlier = bits >> fault_shift < outlier_end;
     if (is_outlier)
       values[3] = random.draw_uniform(RigCamera::min_depth_m, camera.get_max_depth_m());

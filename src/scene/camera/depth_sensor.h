@@ -24,8 +24,8 @@ class DepthSensor {
 
   // The noise depends on rig_index and time_s. Without has_ground_truth only the image is set.
   LabeledImage measure_samples(std::span<const IdealSample> samples, const RigCamera& camera,
-                               const SensorModel& model, const CameraErrors& errors, int rig_index, double time_s,
-                               bool has_ground_truth) const;
+                               const SensorModel& model, const CameraErrors& errors, int rig_index,
+                               double time_s, bool has_ground_truth) const;
 
  private:
   static constexpr int normal_index_bit_count = 12;
