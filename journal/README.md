@@ -16,6 +16,9 @@ from when they were measured; the current ones are in [docs/performance](../docs
 | [control-nodes](control-nodes.md) | Authorization in front of etcd, and restarts from old or empty disks |
 | [damaged-state](damaged-state.md) | Checksums, and why no single node's time or version wins |
 | [archive-commit](archive-commit.md) | Choosing one of three recordings, and making it durable |
+| [spool](spool.md) | Backfilling the archive from the encoders, and when a second is final |
+| [standby-layers](standby-layers.md) | A standby encoder with every layer, and its cost |
+| [replay](replay.md) | Separate shows, gaps, deletion, restart and a rebroadcast's audio |
 | [command-times](command-times.md) | Timing every command, and using all cores for files |
 
 ## Capture and codec

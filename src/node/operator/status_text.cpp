@@ -27,7 +27,7 @@ std::string describe_rigs(const Json& rigs) {
 }
 
 std::string describe_archive_progress(const Json& stage) {
-  const std::string lag = fmt::format("{:.1f} s behind", get_number(stage, "archive_lag_seconds"));
+  std::string lag = fmt::format("{:.1f} s behind", get_number(stage, "archive_lag_seconds"));
   if (stage["archive_gap_seconds"] <= 0) return lag;
   return fmt::format("{}; {} s missing from the latest show", lag,
                      get_number(stage, "archive_gap_seconds"));
