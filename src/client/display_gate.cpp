@@ -15,15 +15,6 @@ bool is_later_capture(const FrameId& frame, const FrameId& previous) {
   return frame.capture_time > previous.capture_time + skew;
 }
 
-TimePoint get_deadline(const ScheduledFrame& frame) {
-  const TimePoint earliest_capture_time = frame.local_capture_time - frame.clock_error;
-  return earliest_capture_time + max_frame_age - display_margin;
-}
-
-bool is_late(const ScheduledFrame& frame, TimePoint display_time) {
-  return display_time > get_deadline(frame);
-}
-
 // Accepting one such frame would block every frame captured before its timestamp.
 bool is_from_future(const ScheduledFrame& frame, TimePoint now) {
   return frame.local_capture_time - frame.clock_error > now + display_margin;
@@ -35,7 +26,7 @@ bool DisplayGate::add_frame(TimePoint now, const ScheduledFrame& frame) {
   if (!extend_reference_chain(frame)) return false;
   if (!is_later_capture(frame.frame_id, newest_id_)) return false;
   if (frame.playout_time > frame.local_capture_time + max_frame_age) return false;  // Hidden.
-  if (is_from_future(frame, now) || is_late(frame, now)) return false;
+  if (is_from_future(frame, now) || now > get_deadline(frame)) return false;
   if (pending_count_ == capacity) {
     if (get_next_playout_time() > now) return false;
     remove_oldest_frames(1);  // The display is slow or has stopped.
@@ -55,7 +46,7 @@ std::optional<ScheduledFrame> DisplayGate::select_frame(TimePoint display_time) 
   if (due_count == 0) return std::nullopt;
   const ScheduledFrame frame = pending_[due_count - 1];
   remove_oldest_frames(due_count);
-  if (is_late(frame, display_time)) return std::nullopt;
+  if (display_time > get_deadline(frame)) return std::nullopt;
   return frame;
 }
 
@@ -67,6 +58,11 @@ bool DisplayGate::is_pending(ClusterTime capture_time) const {
 
 TimePoint DisplayGate::get_next_playout_time() const {
   return pending_count_ == 0 ? no_timeout : pending_.front().playout_time;
+}
+
+TimePoint DisplayGate::get_deadline(const ScheduledFrame& frame) const {
+  const TimePoint earliest_capture_time = frame.local_capture_time - frame.clock_error;
+  return earliest_capture_time + max_frame_age - margin_;
 }
 
 void DisplayGate::remove_oldest_frames(std::size_t count) {

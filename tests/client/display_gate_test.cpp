@@ -106,5 +106,13 @@ TEST(DisplayGateTest, KeepsOrderAndDeadlineForAnyInputWithinTheClockError) {
   EXPECT_GT(displayed_count, 500);
 }
 
+TEST(DisplayGateTest, ShowsTheLatestReadyFrameToADriverThatSelectsOneRefreshAhead) {
+  const TimePoint ready_time(get_max_ready_age(0us));
+  DisplayGate gate(DisplayGate::rig_clock_margin);
+  ASSERT_TRUE(gate.add_frame(ready_time, make_key_frame(0ms)));
+  EXPECT_FALSE(DisplayGate(gate).select_frame(TimePoint(385ms)));
+  EXPECT_TRUE(gate.select_frame(ready_time + 2 * max_refresh_wait));
+}
+
 }  // namespace
 }  // namespace voxcast

@@ -94,7 +94,6 @@ export interface DecodeRequest {
 
 export interface DecodeResult {
   hasSucceeded: boolean;
-  durationMs: number;
   points: DecodedPoints;
 }
 

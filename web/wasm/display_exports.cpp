@@ -5,7 +5,8 @@
 namespace voxcast {
 namespace {
 
-DisplayGate gate;
+// The page selects each frame for the time of the refresh that will show it.
+DisplayGate gate(DisplayGate::rig_clock_margin);
 
 }  // namespace
 

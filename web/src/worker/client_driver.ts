@@ -22,6 +22,7 @@ export class ClientDriver implements ConnectionHandler {
   private core!: CoreModule;
   private connections!: ConnectionSet;
   private decoderPort!: MessagePort;
+  private decodeStartTimeMs = 0;
   /** The result of the last decode, until it is published. */
   private decodedPoints?: DecodedPoints;
   private readonly freeBuffers: ArrayBuffer[] = [];
@@ -136,11 +137,14 @@ export class ClientDriver implements ConnectionHandler {
   }
 
   private startDecode(job: Uint8Array<ArrayBuffer>): void {
+    this.decodeStartTimeMs = performance.now();
     const buffer = this.freeBuffers.pop() ?? new ArrayBuffer(0);
     this.decoderPort.postMessage({ job, buffer } satisfies DecodeRequest, [job.buffer, buffer]);
   }
 
-  private finishDecode({ hasSucceeded, durationMs, points }: DecodeResult): void {
+  private finishDecode({ hasSucceeded, points }: DecodeResult): void {
+    // Includes both thread switches, which delay the frame as much as the decode itself.
+    const durationMs = performance.now() - this.decodeStartTimeMs;
     this.decodedPoints = points;
     this.core.exports.handleDecodeResult(hasSucceeded, durationMs);
     if (this.decodedPoints) this.freeBuffers.push(points.buffer);

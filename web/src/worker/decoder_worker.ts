@@ -13,14 +13,12 @@ async function serveRequests({ module, port }: DecoderSetup): Promise<void> {
   });
 
   port.onmessage = ({ data: { job, buffer } }: MessageEvent<DecodeRequest>) => {
-    const startTimeMs = performance.now();
     points = new Uint8Array();
     const hasSucceeded = core.exports.decodeFrame(core.writeBytes(job), job.length) === 1;
     if (buffer.byteLength < points.length) buffer = new ArrayBuffer(1.25 * points.length);
     new Uint8Array(buffer).set(points);
     const pointCount = points.length / POINT_SIZE;
-    const durationMs = performance.now() - startTimeMs;
-    const result = { hasSucceeded, durationMs, points: { buffer, pointCount, ...parameters } };
+    const result = { hasSucceeded, points: { buffer, pointCount, ...parameters } };
     port.postMessage(result satisfies DecodeResult, [buffer]);
   };
 }
