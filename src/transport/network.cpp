@@ -1,6 +1,5 @@
 #include "transport/network.h"
 
-#include "security/tls_context.h"
 #include "transport/datagram/udp_transport.h"
 #include "transport/resolver.h"
 #include "transport/stream/certificate_watcher.h"
@@ -48,7 +47,7 @@ class SocketNetwork final : public Network {
   }
 
   Status open_listener(const Address& listen_address) {
-    const Result<SocketAddress> address = resolve_local_address(loop_, listen_address);
+    const Result<SocketAddress> address = resolve_local_address(listen_address);
     VOXCAST_RETURN_IF_ERROR(address);
     for (int attempt_count = 1;; ++attempt_count) {
       auto server = HttpServer::open(
@@ -63,7 +62,7 @@ class SocketNetwork final : public Network {
   }
 
   Result<std::uint16_t> open_web_listener(const WebListenerOptions& options) override {
-    const Result<SocketAddress> address = resolve_local_address(loop_, options.listen_address);
+    const Result<SocketAddress> address = resolve_local_address(options.listen_address);
     VOXCAST_RETURN_IF_ERROR(address);
     if (!options.certificate_path.empty() || !options.private_key_path.empty()) {
       const auto watcher = std::make_shared<CertificateWatcher>(
@@ -206,16 +205,14 @@ class SocketNetwork final : public Network {
   std::unique_ptr<HttpServer> web_server_;
 };
 
-Result<TlsClientSettings> make_tls_settings(EventLoop& loop, const NetworkOptions& options) {
-  auto context = create_cluster_context(TLS_method(), options.credentials);
+Result<TlsClientSettings> make_tls_settings(const NetworkOptions& options) {
+  auto context = create_cluster_tls_context(options.credentials);
   VOXCAST_RETURN_IF_ERROR(context);
-  SSL_CTX_set_min_proto_version(context->get(), TLS1_2_VERSION);
-  offer_cluster_protocol(**context);
   TlsClientSettings settings{.context = *std::move(context)};
   std::string source_host = options.source_ip;
   if (source_host.empty() && options.listen_address) source_host = options.listen_address->host;
   if (source_host.empty()) return settings;
-  const Result<SocketAddress> source_address = resolve_local_address(loop, {source_host, 0});
+  const Result<SocketAddress> source_address = resolve_local_address({source_host, 0});
   VOXCAST_RETURN_IF_ERROR(source_address);
   settings.source_address = *source_address;
   return settings;
@@ -231,7 +228,7 @@ Result<std::unique_ptr<Network>> Network::create(EventLoop& loop, const NetworkO
   }
   const auto dtls_context = create_dtls_context(options.credentials);
   VOXCAST_RETURN_IF_ERROR(dtls_context);
-  const Result<TlsClientSettings> tls_settings = make_tls_settings(loop, options);
+  const Result<TlsClientSettings> tls_settings = make_tls_settings(options);
   VOXCAST_RETURN_IF_ERROR(tls_settings);
   auto network = std::make_unique<SocketNetwork>(
       loop, options.credentials, *dtls_context, *tls_settings,

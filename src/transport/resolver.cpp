@@ -1,52 +1,184 @@
 #include "transport/resolver.h"
 
 #include <algorithm>
+#include <map>
+#include <mutex>
+#include <utility>
 
 #include <boost/asio/io_context.hpp>
 #include <boost/asio/ip/tcp.hpp>
+#include <boost/asio/post.hpp>
+
+#include "runtime/clock.h"
+#include "runtime/platform.h"
 
 namespace voxcast {
 namespace {
 
-using Resolver = boost::asio::ip::tcp::resolver;
+namespace asio = boost::asio;
 
-ResolvedAddresses convert_results(const Address& address, const boost::system::error_code& error,
-                                  const Resolver::results_type& results) {
-  if (error || results.empty()) {
-    return make_error(ErrorCode::Unavailable,
-                      "cannot resolve host \"" + address.host + "\": " + error.message());
-  }
-  std::vector<SocketAddress> addresses;
-  for (const auto& entry : results)
-    addresses.push_back(to_socket_address(*entry.endpoint().data()));
-  return addresses;
+// Several times the names of the largest cluster.
+constexpr std::size_t max_cached_host_count = 4096;
+
+Error make_lookup_error(const std::string& host, const std::string& reason) {
+  return make_error(ErrorCode::Unavailable, "cannot resolve host \"" + host + "\": " + reason);
 }
+
+ResolvedAddresses query_system_resolver(const std::string& host) {
+  try {
+    asio::io_context context;
+    boost::system::error_code error;
+    std::vector<SocketAddress> addresses;
+    for (const auto& entry : asio::ip::tcp::resolver(context).resolve(host, "0", error))
+      addresses.push_back(to_socket_address(*entry.endpoint().data()));
+    if (addresses.empty()) return make_lookup_error(host, error.message());
+    return addresses;
+  } catch (const boost::system::system_error& error) {
+    return make_lookup_error(host, error.code().message());
+  }
+}
+
+class CachingResolver final : public Resolver {
+ public:
+  CachingResolver(EventLoop& loop, LookupFunction look_up_host)
+      : loop_(loop), look_up_host_(std::move(look_up_host)) {}
+
+  ~CachingResolver() override {
+    const std::scoped_lock lock(lifetime_->mutex);
+    lifetime_->has_ended = true;
+  }
+
+  void resolve_address(TimePoint now, const Address& address, Callback callback) override {
+    Request request{address.port, std::move(callback)};
+    if (const std::optional<SocketAddress> numeric_address = to_socket_address(address))
+      return post_answer(std::move(request), std::vector{*numeric_address});
+    Host& host = find_or_add_host(address.host);
+    if (now < host.expiry_time) return post_answer(std::move(request), host.addresses);
+    host.requests.push_back(std::move(request));
+    if (host.lookup_count == 0) host.stale_answer_time = now + stale_answer_timeout;
+    if (host.lookup_count == 0 ||
+        (now >= host.retry_time && host.lookup_count < max_lookups_per_host)) {
+      ++host.lookup_count;
+      host.retry_time = now + lookup_retry_interval;
+      start_lookup(address.host);
+    }
+    if (!host.addresses.empty()) schedule_stale_answer(address.host, host.stale_answer_time - now);
+  }
+
+ private:
+  struct Request {
+    std::uint16_t port;
+    Callback callback;
+  };
+
+  struct Host {
+    std::vector<SocketAddress> addresses;  // Of the last successful lookup.
+    TimePoint expiry_time = TimePoint::min();
+    TimePoint stale_answer_time, retry_time;
+    int lookup_count = 0;  // Running now.
+    std::vector<Request> requests;
+  };
+
+  // Shared with threads and tasks. The loop exists until has_ended is set.
+  struct Lifetime {
+    std::mutex mutex;
+    bool has_ended = false;
+  };
+
+  Host& find_or_add_host(const std::string& name) {
+    if (hosts_.size() >= max_cached_host_count && !hosts_.contains(name)) {
+      const auto oldest = std::ranges::min_element(hosts_, {}, [](const auto& entry) {
+        return std::pair(entry.second.lookup_count, entry.second.expiry_time);
+      });
+      if (oldest->second.lookup_count == 0) hosts_.erase(oldest);
+    }
+    return hosts_[name];
+  }
+
+  void start_lookup(const std::string& name) {
+    const bool has_started =
+        start_detached_thread([this, name, lifetime = lifetime_, look_up_host = look_up_host_,
+                               &context = loop_.get_io_context()] {
+          const ResolvedAddresses result = look_up_host(name);
+          const std::scoped_lock lock(lifetime->mutex);
+          if (lifetime->has_ended) return;
+          asio::post(context, [this, name, lifetime, result] {
+            if (!lifetime->has_ended) finish_lookup(name, result);
+          });
+        });
+    if (!has_started) finish_lookup(name, make_lookup_error(name, "cannot start a thread"));
+  }
+
+  void finish_lookup(const std::string& name, const ResolvedAddresses& result) {
+    Host& host = hosts_.at(name);
+    --host.lookup_count;
+    if (result) {
+      host.addresses = *result;
+      host.expiry_time = get_monotonic_time() + cache_duration;
+    }
+    answer_requests(host, host.addresses.empty() ? result : host.addresses);
+  }
+
+  void schedule_stale_answer(const std::string& name, Duration delay) {
+    loop_.start_timer(delay, [this, name, lifetime = lifetime_](TimePoint) {
+      if (lifetime->has_ended) return;
+      const auto entry = hosts_.find(name);
+      if (entry != hosts_.end() && !entry->second.addresses.empty())
+        answer_requests(entry->second, entry->second.addresses);
+    });
+  }
+
+  void answer_requests(Host& host, const ResolvedAddresses& answer) {
+    for (Request& request : std::exchange(host.requests, {}))
+      post_answer(std::move(request), answer);
+  }
+
+  void post_answer(Request request, ResolvedAddresses answer) {
+    if (answer) {
+      for (SocketAddress& address : *answer) address.port = request.port;
+    }
+    loop_.post([callback = std::move(request.callback), answer = std::move(answer)](TimePoint) {
+      callback(answer);
+    });
+  }
+
+  EventLoop& loop_;
+  LookupFunction look_up_host_;
+  std::shared_ptr<Lifetime> lifetime_ = std::make_shared<Lifetime>();
+  std::map<std::string, Host> hosts_;
+};
+
+class LoopResolver : public asio::execution_context::service {
+ public:
+  static inline asio::execution_context::id id;
+
+  explicit LoopResolver(asio::execution_context& context) : service(context) {}
+
+  std::unique_ptr<Resolver> resolver;
+
+ private:
+  // Callbacks own sockets, which must be destroyed before Asio's other services.
+  void shutdown() override { resolver.reset(); }
+};
 
 }  // namespace
 
-void resolve_address(EventLoop& loop, const Address& address,
-                     std::function<void(const ResolvedAddresses&)> callback) {
-  if (const std::optional<SocketAddress> numeric_address = to_socket_address(address)) {
-    return loop.post([callback = std::move(callback), numeric_address](TimePoint) {
-      callback(std::vector{*numeric_address});
-    });
-  }
-  const auto resolver = std::make_shared<Resolver>(loop.get_io_context());
-  resolver->async_resolve(
-      address.host, std::to_string(address.port),
-      [resolver, address, callback = std::move(callback)](const auto& error, const auto& results) {
-        callback(convert_results(address, error, results));
-      });
+std::unique_ptr<Resolver> Resolver::create(EventLoop& loop, LookupFunction look_up_host) {
+  return std::make_unique<CachingResolver>(loop, std::move(look_up_host));
 }
 
-Result<SocketAddress> resolve_local_address(EventLoop& loop, const Address& address) {
-  boost::system::error_code error;
-  const auto results =
-      Resolver(loop.get_io_context()).resolve(address.host, std::to_string(address.port), error);
-  const ResolvedAddresses addresses = convert_results(address, error, results);
+void resolve_address(EventLoop& loop, const Address& address, Resolver::Callback callback) {
+  auto& resolver = asio::use_service<LoopResolver>(loop.get_io_context()).resolver;
+  if (!resolver) resolver = Resolver::create(loop, query_system_resolver);
+  resolver->resolve_address(get_monotonic_time(), address, std::move(callback));
+}
+
+Result<SocketAddress> resolve_local_address(const Address& address) {
+  const ResolvedAddresses addresses = query_system_resolver(address.host);
   VOXCAST_RETURN_IF_ERROR(addresses);
   const auto ipv4_address = std::ranges::find_if(*addresses, &SocketAddress::is_ipv4);
-  return ipv4_address == addresses->end() ? addresses->front() : *ipv4_address;
+  return SocketAddress{ipv4_address == addresses->end() ? addresses->front().ip : ipv4_address->ip,
+                       address.port};
 }
 
 }  // namespace voxcast

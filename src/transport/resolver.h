@@ -1,6 +1,7 @@
 #pragma once
 
 #include <functional>
+#include <memory>
 #include <vector>
 
 #include "runtime/event_loop.h"
@@ -11,11 +12,34 @@ namespace voxcast {
 // Never an empty list.
 using ResolvedAddresses = Result<std::vector<SocketAddress>>;
 
-// Calls callback on the loop, after returning. A DNS name is looked up on another thread.
-void resolve_address(EventLoop& loop, const Address& address,
-                     std::function<void(const ResolvedAddresses&)> callback);
+// A DNS cache on an EventLoop. Each lookup has its own thread, for which neither another lookup nor
+// the destructor waits. If a lookup fails or is slow, the host's last good addresses are used.
+class Resolver {
+ public:
+  using Callback = std::function<void(const ResolvedAddresses&)>;
+  // Blocks. It runs on several threads at once, and may outlive the Resolver. Ports are ignored.
+  using LookupFunction = std::function<ResolvedAddresses(const std::string& host)>;
+
+  // Addresses are used without a lookup for this long. getaddrinfo() does not report the DNS TTL.
+  static constexpr Duration cache_duration = 5s;
+  // Older addresses are used once their lookup has taken this long (RFC 8767).
+  static constexpr Duration stale_answer_timeout = 50ms;
+  // A request starts another lookup if the newest one is this old, since a lost query takes 5 s.
+  static constexpr Duration lookup_retry_interval = 1s;
+  static constexpr int max_lookups_per_host = 4;
+
+  static std::unique_ptr<Resolver> create(EventLoop& loop, LookupFunction look_up_host);
+  // Discards the pending callbacks. Call it outside them.
+  virtual ~Resolver() = default;
+
+  // Calls callback on the loop, after returning.
+  virtual void resolve_address(TimePoint now, const Address& address, Callback callback) = 0;
+};
+
+// Uses the Resolver that the objects of loop share, which asks the operating system.
+void resolve_address(EventLoop& loop, const Address& address, Resolver::Callback callback);
 
 // Blocks, so it is only for start-up. Prefers IPv4.
-Result<SocketAddress> resolve_local_address(EventLoop& loop, const Address& address);
+Result<SocketAddress> resolve_local_address(const Address& address);
 
 }  // namespace voxcast

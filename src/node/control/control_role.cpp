@@ -49,7 +49,7 @@ void add_member_routes(NodeProcess& process, const Address& etcd_address, KeyVal
 Status run_control_role(NodeProcess& process, bool forces_new_cluster) {
   Address etcd_address{"127.0.0.1"};
   const Result<SocketAddress> peer_address =
-      resolve_local_address(process.get_loop(), process.get_node().control.peer_listen);
+      resolve_local_address(process.get_node().control.peer_listen);
   VOXCAST_RETURN_IF_ERROR(peer_address);
   Network& network = process.get_network();
   EtcdStore etcd_store(network, etcd_address);

@@ -1,5 +1,7 @@
 #include "transport/stream/cluster_alpn.h"
 
+#include "security/tls_context.h"
+
 namespace voxcast {
 namespace {
 
@@ -19,9 +21,12 @@ int select_context(SSL* ssl, int* /*alert*/, void* cluster_context) {
 
 }  // namespace
 
-void offer_cluster_protocol(SSL_CTX& client_context) {
-  SSL_CTX_set_alpn_protos(&client_context, as_byte_span(protocol_list).data(),
-                          protocol_list.size());
+Result<SslContextPointer> create_cluster_tls_context(const Credentials& credentials) {
+  auto context = create_cluster_context(TLS_method(), credentials);
+  VOXCAST_RETURN_IF_ERROR(context);
+  SSL_CTX_set_min_proto_version(context->get(), TLS1_2_VERSION);
+  SSL_CTX_set_alpn_protos(context->get(), as_byte_span(protocol_list).data(), protocol_list.size());
+  return context;
 }
 
 void accept_cluster_protocol(SSL_CTX& web_context, SSL_CTX& cluster_context) {

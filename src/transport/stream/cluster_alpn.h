@@ -6,7 +6,8 @@
 // certificate to native clients, which identify themselves by an ALPN protocol (RFC 7301).
 namespace voxcast {
 
-void offer_cluster_protocol(SSL_CTX& client_context);
+// Returns a TLS context whose clients offer the protocol.
+Result<SslContextPointer> create_cluster_tls_context(const Credentials& credentials);
 // Makes web_context present the certificate of cluster_context, which must outlive its handshakes,
 // to a client that offers the protocol. No client certificate is requested.
 void accept_cluster_protocol(SSL_CTX& web_context, SSL_CTX& cluster_context);

@@ -1,0 +1,35 @@
+#include "runtime/platform.h"
+
+#include <system_error>
+#include <thread>
+
+#ifdef _WIN32
+#include <windows.h>
+// After windows.h.
+#include <timeapi.h>
+#endif
+
+namespace voxcast {
+
+void PreciseTimerScope::request_precision([[maybe_unused]] bool is_required) {
+#ifdef _WIN32
+  (is_required ? timeBeginPeriod : timeEndPeriod)(1);
+#endif
+}
+
+bool start_detached_thread(std::function<void()> job) {
+#ifdef _WIN32
+  static const char address_in_library = 0;
+  HMODULE library = nullptr;
+  GetModuleHandleExA(GET_MODULE_HANDLE_EX_FLAG_FROM_ADDRESS | GET_MODULE_HANDLE_EX_FLAG_PIN,
+                     &address_in_library, &library);
+#endif
+  try {
+    std::thread(std::move(job)).detach();
+    return true;
+  } catch (const std::system_error&) {
+    return false;
+  }
+}
+
+}  // namespace voxcast

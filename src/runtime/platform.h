@@ -1,0 +1,24 @@
+#pragma once
+
+#include <functional>
+
+// What the threads of a viewer need from the operating system, beyond the standard library.
+namespace voxcast {
+
+// While one exists, timers have a resolution of 1 ms or better. Windows defaults to 15.6 ms.
+class PreciseTimerScope {
+ public:
+  PreciseTimerScope() { request_precision(true); }
+  ~PreciseTimerScope() { request_precision(false); }
+  PreciseTimerScope(const PreciseTimerScope&) = delete;
+  PreciseTimerScope& operator=(const PreciseTimerScope&) = delete;
+
+ private:
+  static void request_precision(bool is_required);
+};
+
+// Runs job on a thread that nothing joins, and returns false if none can be started. The library
+// that holds this code is never unloaded afterwards; on ELF platforms, "-z nodelete" ensures that.
+bool start_detached_thread(std::function<void()> job);
+
+}  // namespace voxcast
