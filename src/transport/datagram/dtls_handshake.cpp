@@ -198,7 +198,10 @@ void DtlsHandshake::send_flight(DatagramSink& sink, const SocketAddress& destina
 bool DtlsHandshake::is_complete() const { return SSL_is_init_finished(ssl_.get()); }
 
 bool DtlsHandshake::has_keys() const {
-  return is_complete() || SSL_get_state(ssl_.get()) == TLS_ST_CW_FINISHED;
+  // A client has its keys once it has sent Finished. SSL_get_state() would tell the same, but its
+  // numbers differ between the versions of OpenSSL 3 that may be loaded.
+  std::uint8_t unused_byte = 0;
+  return is_complete() || (expected_role_ && SSL_get_finished(ssl_.get(), &unused_byte, 1) > 0);
 }
 
 Result<SrtpSessionParameters> DtlsHandshake::export_session(
