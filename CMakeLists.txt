@@ -2,11 +2,16 @@ cmake_minimum_required(VERSION 3.25)
 project(voxcast VERSION 0.1.0 DESCRIPTION "Live volumetric video" LANGUAGES C CXX)
 
 option(VOXCAST_BUILD_TESTS "Build the tests" ON)
+option(VOXCAST_VIEWER_ONLY "Build only libvoxcast_viewer, without the dependencies of a node" OFF)
 option(VOXCAST_BUILD_FUZZERS "Build the libFuzzer targets; requires Clang" OFF)
 set(VOXCAST_SANITIZERS "" CACHE STRING "Value for -fsanitize=, such as address,undefined")
 
 include(GNUInstallDirs)
 include(cmake/compiler_options.cmake)
+if(VOXCAST_VIEWER_ONLY)
+  include(cmake/viewer_only.cmake)
+  return()
+endif()
 include(cmake/dependencies.cmake)
 include(cmake/targets.cmake)
 

@@ -1,4 +1,5 @@
-/* Voxcast C API: watch a live volumetric show, or publish a depth camera as a rig.
+/* Voxcast C API: watch a live volumetric show, or publish a depth camera as a rig. libvoxcast
+ * has every function; libvoxcast_viewer has those before the heading "Capture".
  *
  * Text is null-terminated UTF-8. Stage coordinates are meters, right-handed, with y up, the origin
  * at the center of the floor and the audience toward +z. A pointer must not be null unless its
@@ -15,7 +16,14 @@
 extern "C" {
 #endif
 
+#if !defined(_WIN32)
 #define VOXCAST_API __attribute__((visibility("default")))
+#elif defined(VOXCAST_BUILDING_LIBRARY)
+#define VOXCAST_API __declspec(dllexport)
+#else
+#define VOXCAST_API __declspec(dllimport)
+#endif
+
 #define VOXCAST_NAME_CAPACITY 65 /* 64 bytes and the terminator. */
 #define VOXCAST_AUDIO_SAMPLE_RATE_HZ 48000
 #define VOXCAST_AUDIO_CHANNEL_COUNT 2
@@ -31,7 +39,8 @@ typedef enum voxcast_result {
 /* Describes the last failure on the calling thread. The library owns the text. */
 VOXCAST_API const char* voxcast_get_last_error(void);
 
-/* Real-time. Reads the local clock of this API: CLOCK_BOOTTIME, in microseconds. */
+/* Real-time. Reads the local clock of this API, in microseconds: CLOCK_BOOTTIME, or on Windows
+ * QueryPerformanceCounter(). */
 VOXCAST_API int64_t voxcast_get_time_us(void);
 
 /* Viewer */

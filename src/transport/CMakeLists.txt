@@ -7,3 +7,5 @@ if(CMAKE_SYSTEM_PROCESSOR STREQUAL "x86_64")
   find_library(IPSEC_MB_LIBRARY IPSec_MB REQUIRED)
   target_link_libraries(voxcast_transport PRIVATE ${IPSEC_MB_LIBRARY})
 endif()
+# Only cmake/viewer_only.cmake compiles it.
+set_source_files_properties(datagram/udp_socket_portable.cpp PROPERTIES HEADER_FILE_ONLY ON)

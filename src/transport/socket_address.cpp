@@ -1,8 +1,5 @@
 #include "transport/socket_address.h"
 
-#include <arpa/inet.h>
-#include <netinet/in.h>
-
 #include <algorithm>
 #include <cstring>
 

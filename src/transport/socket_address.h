@@ -1,13 +1,12 @@
 #pragma once
 
-#include <sys/socket.h>
-
 #include <array>
 #include <compare>
 #include <cstdint>
 #include <optional>
 
 #include "core/address.h"
+#include "transport/socket_api.h"
 
 namespace voxcast {
 

@@ -5,6 +5,11 @@
 #include <cmath>
 #include <cstdio>
 
+#ifdef _WIN32
+#include <fcntl.h>
+#include <io.h>
+#endif
+
 #include "codec/fixture_checksums.h"
 
 namespace voxcast {
@@ -34,6 +39,9 @@ int print_decode_times(const FixtureFrames& frames) {
 }  // namespace voxcast
 
 int main(int argument_count, char** arguments) {
+#ifdef _WIN32
+  for (std::FILE* stream : {stdin, stdout}) _setmode(_fileno(stream), _O_BINARY);
+#endif
   voxcast::Bytes contents;
   for (int byte = 0; (byte = std::getchar()) != EOF;) contents.push_back(byte);
   const voxcast::FixtureFrames frames = voxcast::parse_fixture(contents);

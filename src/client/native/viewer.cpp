@@ -14,8 +14,9 @@
 #include "client/viewer_client.h"
 #include "codec/frame_decoder.h"
 #include "runtime/clock.h"
+#include "runtime/platform.h"
 #include "security/access_verifier.h"
-#include "transport/network.h"
+#include "transport/client_network.h"
 
 namespace voxcast {
 namespace {
@@ -71,11 +72,12 @@ class ThreadedViewer final : public Viewer, EventLoop::Flushable {
   }
 
   Status start_threads(ViewerOptions options, const std::string& ca_certificate_pem) {
-    auto network = Network::create(network_loop_, {.credentials = {ca_certificate_pem}});
+    auto network = ClientNetwork::create(network_loop_, ca_certificate_pem);
     VOXCAST_RETURN_IF_ERROR(network);
     network_ = *std::move(network);
     client_.emplace(*network_, std::move(options));
     network_->set_handler(*client_);
+    network_loop_.add_state_machine(*client_);
     network_loop_.add_flushable(*this);
     network_loop_.post([this](TimePoint now) { client_->start(now); });
     network_loop_.start_periodic_timer(exchange_interval, [this](TimePoint now) {
@@ -186,9 +188,11 @@ class ThreadedViewer final : public Viewer, EventLoop::Flushable {
     stages_ = client_->get_stages();
   }
 
+  PreciseTimerScope precise_timers_;
+
   // Network thread.
   EventLoop network_loop_;
-  std::unique_ptr<Network> network_;
+  std::unique_ptr<ClientNetwork> network_;
   std::optional<ViewerClient> client_;
   StageName audio_stage_;
 

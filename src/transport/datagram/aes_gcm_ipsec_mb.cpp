@@ -1,6 +1,6 @@
 #include "transport/datagram/aes_gcm.h"
 
-#ifdef __x86_64__
+#if defined(__x86_64__) && !defined(VOXCAST_WITHOUT_IPSEC_MB)
 
 #define NO_COMPAT_IMB_API_053  // Its macro SHA1 conflicts with OpenSSL.
 #include <intel-ipsec-mb.h>

@@ -1,7 +1,5 @@
 #include "transport/stream/tcp_stream.h"
 
-#include <netinet/tcp.h>
-
 #include <fmt/core.h>
 #include <boost/asio/post.hpp>
 #include <boost/asio/ssl/stream.hpp>
@@ -75,14 +73,10 @@ class AsioTcpStream final : public TcpStream, public std::enable_shared_from_thi
   }
 
   void set_kernel_backlog_limit(int size) override {
-    set_socket_option(socket_.native_handle(), IPPROTO_TCP, TCP_NOTSENT_LOWAT, size);
+    limit_unsent_size(socket_.native_handle(), size);
   }
 
-  bool select_bbr() override {
-    constexpr std::string_view name = "bbr";
-    return setsockopt(socket_.native_handle(), IPPROTO_TCP, TCP_CONGESTION, name.data(),
-                      name.size()) == 0;
-  }
+  bool select_bbr() override { return select_congestion_control(socket_.native_handle(), "bbr"); }
 
   void set_max_record_size(int size) override {
     if (!tls_) return;
@@ -135,9 +129,9 @@ class AsioTcpStream final : public TcpStream, public std::enable_shared_from_thi
     candidates_.erase(candidates_.begin());
     socket_.close(error);
     socket_.open(to_tcp_endpoint(destination).protocol(), error);
-    if (!error) fcntl(socket_.native_handle(), F_SETFD, FD_CLOEXEC);
+    if (!error) disable_inheritance(socket_.native_handle());
     if (!error && source_address_ && source_address_->is_ipv4() == destination.is_ipv4()) {
-      set_socket_option(socket_.native_handle(), IPPROTO_IP, IP_BIND_ADDRESS_NO_PORT, 1);
+      defer_port_selection(socket_.native_handle());
       socket_.bind(to_tcp_endpoint(*source_address_), error);
     }
     if (error) return connect_to_next_candidate(error, callback);

@@ -1,0 +1,35 @@
+#include "transport/socket_option.h"
+
+#include <fcntl.h>
+
+namespace voxcast {
+
+#ifdef _WIN32
+
+void disable_inheritance(NativeSocket descriptor) {
+  SetHandleInformation(reinterpret_cast<HANDLE>(descriptor), HANDLE_FLAG_INHERIT, 0);
+}
+
+void limit_unsent_size(NativeSocket, int) {}
+bool select_congestion_control(NativeSocket, std::string_view) { return false; }
+void defer_port_selection(NativeSocket) {}
+
+#else
+
+void disable_inheritance(NativeSocket descriptor) { fcntl(descriptor, F_SETFD, FD_CLOEXEC); }
+
+void limit_unsent_size(NativeSocket descriptor, int size) {
+  set_socket_option(descriptor, IPPROTO_TCP, TCP_NOTSENT_LOWAT, size);
+}
+
+bool select_congestion_control(NativeSocket descriptor, std::string_view name) {
+  return setsockopt(descriptor, IPPROTO_TCP, TCP_CONGESTION, name.data(), name.size()) == 0;
+}
+
+void defer_port_selection(NativeSocket descriptor) {
+  set_socket_option(descriptor, IPPROTO_IP, IP_BIND_ADDRESS_NO_PORT, 1);
+}
+
+#endif
+
+}  // namespace voxcast
