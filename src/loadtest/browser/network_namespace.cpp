@@ -77,8 +77,8 @@ Result<FileDescriptor> open_tunnel(const TunnelOptions& options) {
   VOXCAST_RETURN_IF_ERROR(configure_device(name, SIOCSIFNETMASK,
                                            {.ifru_netmask = make_generic_address(tunnel_netmask)}));
   VOXCAST_RETURN_IF_ERROR(configure_device(name, SIOCSIFMTU, {.ifru_mtu = options.mtu}));
-  VOXCAST_RETURN_IF_ERROR(
-      configure_device(name, SIOCSIFTXQLEN, {.ifru_ivalue = tunnel_queue_length}));
+  // A user namespace may not change this, and keeps the default of 500 packets.
+  std::ignore = configure_device(name, SIOCSIFTXQLEN, {.ifru_ivalue = tunnel_queue_length});
   VOXCAST_RETURN_IF_ERROR(configure_device(name, SIOCSIFFLAGS, {.ifru_flags = IFF_UP}));
   if (!options.is_default_route) return tunnel;
   const sockaddr any_address = make_generic_address(INADDR_ANY);
