@@ -35,6 +35,7 @@ struct StageRecord {
   double base_layer_cap_mbps = 1;  // On the wire, without audio.
   bool is_removed = false;         // A tombstone, which only a MembershipSnapshot holds.
   ShowBoundary show;               // Set by the control nodes.
+  int color_quality = 60;          // Of the top layer, as in FrameEncoderOptions.
   bool operator==(const StageRecord&) const = default;
 };
 

@@ -79,6 +79,7 @@ void visit_stage_fields(ConfigFieldVisitor& visitor, StageRecord& stage) {
   visitor.visit_numbers("volume_m", stage.volume_m, {0.1, 60});
   visitor.visit_number("voxel_size_m", stage.voxel_size_m, {0.001, 0.05});
   visitor.visit_number("base_layer_cap_mbps", stage.base_layer_cap_mbps, {0.25, 20});
+  visitor.visit_integer("color_quality", stage.color_quality, {1, 100});
 }
 
 void visit_node_fields(ConfigFieldVisitor& visitor, NodeConfig& node) {

@@ -2,6 +2,7 @@
 // are recomputed, so every edit reaches the parsers.
 
 #include "codec/fixture_checksums.h"
+#include "codec/ladder.h"
 #include "codec/test_frames.h"
 #include "codec/unit_mutation.h"
 #include "runtime/file.h"

@@ -2,6 +2,7 @@
 
 #include <gtest/gtest.h>
 
+#include "codec/ladder.h"
 #include "rig/image_subsampling.h"
 #include "scenario/metrics/viewer_timeline.h"
 #include "scenario/quality/frame_measurement.h"
@@ -41,6 +42,38 @@ TEST(CaptureEncoderTest, BaseLayerHasBaseQualityWhenTheRigsSubsample) {
     for (RigImage& image : images) image = subsample_rig_image(image, sample_count / images.size());
     EXPECT_LE(measure_base_error_mm(scene, images, 1), max_base_quality_error_mm) << sample_count;
   }
+}
+
+TEST(CaptureEncoderTest, ColorQualityAddsLayersForFastLinks) {
+  const std::vector<RigImage> images =
+      SceneGenerator({.points_per_frame = 60'000}).render_all_images(0);
+  const FrameLayers standard = *CaptureEncoder({}, 1).encode_images(images, {});
+  const FrameLayers fine = *CaptureEncoder({.color_quality = 90}, 1).encode_images(images, {});
+  const std::size_t standard_size = count_payload_bytes(make_frame_units(standard, Form::Key));
+  EXPECT_EQ(count_payload_bytes(make_frame_units(fine, Form::Key, standard.size())), standard_size);
+  EXPECT_GT(count_payload_bytes(make_frame_units(fine, Form::Key)), 1.5 * standard_size);
+}
+
+TEST(CaptureEncoderTest, SlowTwoMillimeterStageKeepsTheLowerRungsAndAddsFinerOnes) {
+  const SceneGenerator scene(
+      {.segments = {{.motion = Motion::Dance}}, .points_per_frame = 600'000});
+  const std::vector<RigImage> images = scene.render_all_images(0);
+  const std::array rig_indices = {0, 1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11};
+  const FrameLayers standard = *CaptureEncoder({}, 1).encode_images(images, {});
+  const FrameLayers fine = *CaptureEncoder({.voxel_size_m = 0.002}, 1).encode_images(images, {});
+  EXPECT_GT(estimate_point_count(make_frame_units(fine, Form::Key)), 400'000U);
+  const auto expected = measure_frame(standard, scene, 0, rig_indices)->prefix_qualities;
+  const auto actual = measure_frame(fine, scene, 0, rig_indices)->prefix_qualities;
+  for (int count = 1; count <= std::ssize(standard); ++count) {
+    const RungCost expected_cost = get_rung_cost(standard, select_rung(standard, count), Form::Key);
+    const RungCost cost = get_rung_cost(fine, select_rung(fine, count), Form::Key);
+    // Smaller voxels keep more of the sensor noise, which costs bytes.
+    EXPECT_LT(cost.size, 1.75 * expected_cost.size) << count;
+    EXPECT_LT(cost.decode_cost, 1.6 * expected_cost.decode_cost) << count;
+    EXPECT_LT(actual[count - 1].geometry_error_mm, expected[count - 1].geometry_error_mm) << count;
+    EXPECT_GT(actual[count - 1].luma_psnr_db, expected[count - 1].luma_psnr_db - 1.2) << count;
+  }
+  EXPECT_GT(actual.back().luma_psnr_db, expected.back().luma_psnr_db);
 }
 
 TEST(CaptureEncoderTest, OnlyALargeSceneTakesTheSecondHalfOfTheBaseLayerCap) {

@@ -15,7 +15,8 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(ShowBoundary, end_time, start_time)
 // Records that earlier releases stored lack is_removed, show and revoked_tickets.
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(StageRecord, name, state, state_change_time,
                                                 frame_rate_hz, volume_m, voxel_size_m,
-                                                base_layer_cap_mbps, is_removed, show)
+                                                base_layer_cap_mbps, is_removed, show,
+                                                color_quality)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(Membership, nodes, stages, revoked_tickets)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(MembershipSnapshot, store_id, revision, membership)
 

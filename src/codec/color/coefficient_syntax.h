@@ -97,12 +97,13 @@ auto& get_chroma_context(Contexts& contexts, Int16x4 activity, Energy energy) {
                             [energy_classes[energy.chroma]][activity_classes[activity[0]] / 4];
 }
 
-// Codes the values of one node that has a nonzero one.
+// Codes the values of one node that has a nonzero one. The coder is no member, since it would
+// then live in memory with the arrays.
 template <typename Coder, bool is_temporal>
 class NodeSyntax {
  public:
-  NodeSyntax(Coder& coder, TileContexts& contexts, LevelResiduals& level, NodeRange splits)
-      : coder_(coder), contexts_(contexts), values_(&level.values[splits.begin], splits.size()) {
+  [[gnu::always_inline]] NodeSyntax(TileContexts& contexts, LevelResiduals& level, NodeRange splits)
+      : contexts_(contexts), values_(&level.values[splits.begin], splits.size()) {
     // A value tends to have the sign of its hint: the spatial prediction, or what rounding took
     // from the temporal one.
     for (std::uint32_t index = 0; index < max_split_count; ++index) {
@@ -121,27 +122,27 @@ class NodeSyntax {
   }
 
   // Returns the sum of the magnitudes for luma, and for chroma.
-  [[gnu::always_inline]] Int16x4 code_node(Int16x4 activity, Energy energy) {
+  [[gnu::always_inline]] Int16x4 code_node(Coder& coder, Int16x4 activity, Energy energy) {
     Int16x4 any{};
     if constexpr (!Coder::is_reader) {
       for (const Int16x4 value : values_) any |= value;
     }
     const int luma_class = activity_classes[activity[0] / 2U + energy.luma];
     const bool has_chroma =
-        coder_.code_bit(get_chroma_context(contexts_, activity, energy), (any[1] | any[2]) != 0);
+        coder.code_bit(get_chroma_context(contexts_, activity, energy), (any[1] | any[2]) != 0);
     const bool has_luma =
         !has_chroma ||
-        coder_.code_bit(contexts_.has_luma[luma_class][count_classes[values_.size()]], any[0] != 0);
-    const int luma_sum = has_luma ? code_channels<0, 1>(luma_class) : 0;
+        coder.code_bit(contexts_.has_luma[luma_class][count_classes[values_.size()]], any[0] != 0);
+    const int luma_sum = has_luma ? code_channels<0, 1>(coder, luma_class) : 0;
     if (!has_chroma) return make_int16x4(luma_sum, 0, 0);
     const int chroma_class = activity_classes[(activity[1] + activity[2]) / 2U + energy.chroma];
-    return make_int16x4(luma_sum, code_channels<1, 3>(chroma_class), 0);
+    return make_int16x4(luma_sum, code_channels<1, 3>(coder, chroma_class), 0);
   }
 
  private:
   // At least one of the values is nonzero. Returns the sum of their magnitudes.
   template <int first_channel, int end_channel>
-  [[gnu::always_inline]] int code_channels(int scale_class) {
+  [[gnu::always_inline]] int code_channels(Coder& coder, int scale_class) {
     constexpr std::uint8_t remaining_classes[] = {0, 0, 1, 2, 2, 2, 2, 2, 2, 2, 2, 2, 2, 2};
     int sum = 0;
     int remaining_count = static_cast<int>(values_.size()) * (end_channel - first_channel);
@@ -156,15 +157,16 @@ class NodeSyntax {
             sum == 0 ? remaining_classes[remaining_count - 1] : 3 + (sum > 1) + (sum > 3);
         const bool is_implied = (--remaining_count | sum) == 0;
         if (!is_implied &&
-            !coder_.code_bit(contexts_.is_nonzero[kind][scale_class][hint_class][progress],
-                             value != 0))
+            !coder.code_bit(contexts_.is_nonzero[kind][scale_class][hint_class][progress],
+                            value != 0))
           continue;
         const bool is_hint_negative = hints_[split][channel] < 0;
-        const bool has_other_sign = coder_.code_bit(
+        const bool has_other_sign = coder.code_bit(
             contexts_
                 .has_other_sign[kind][hint_class][kind > 2 && (previous < 0) != is_hint_negative],
             (value < 0) != is_hint_negative);
         const int magnitude = code_magnitude(
+            coder,
             contexts_
                 .is_larger[first_channel][scale_class][(sum > 1) + (sum > 4) + (hint_class > 1)],
             std::abs(value));
@@ -178,15 +180,15 @@ class NodeSyntax {
     return std::min(sum, 255);
   }
 
-  [[gnu::always_inline]] int code_magnitude(Probability (&is_larger)[4], int magnitude) {
+  [[gnu::always_inline]] int code_magnitude(Coder& coder, Probability (&is_larger)[4],
+                                            int magnitude) {
     constexpr int max_unary_magnitude = 12;
     for (int count = 1; count < max_unary_magnitude; ++count) {
-      if (!coder_.code_bit(is_larger[std::min(count - 1, 3)], magnitude > count)) return count;
+      if (!coder.code_bit(is_larger[std::min(count - 1, 3)], magnitude > count)) return count;
     }
-    return max_unary_magnitude + code_escape(coder_, magnitude - max_unary_magnitude);
+    return max_unary_magnitude + code_escape(coder, magnitude - max_unary_magnitude);
   }
 
-  Coder& coder_;
   TileContexts& contexts_;
   std::span<Int16x4> values_;
   std::array<Int16x4, max_split_count> hints_, hint_classes_;
@@ -266,8 +268,8 @@ class CoefficientSyntax {
       Probability& context = get_node_context(contexts, has_leaf_children, splits.size(),
                                               activities[node], energies[node]);
       if (!coder.code_bit(context, has_values)) continue;
-      energies_.add_node(node, NodeSyntax<Coder, is_temporal>(coder, contexts, level, splits)
-                                   .code_node(activities[node], energies[node]));
+      energies_.add_node(node, NodeSyntax<Coder, is_temporal>(contexts, level, splits)
+                                   .code_node(coder, activities[node], energies[node]));
     }
     shared_coder = coder;
   }
