@@ -67,22 +67,22 @@ std::size_t estimate_point_count(const FrameUnits& frame) {
   return count_points(frame, typical_upsampling_factor, std::identity());
 }
 
+// A cost of 1 is 5 ns on the reference machine; journal/codec-version-2.md has the fit.
 double get_decode_cost(const FrameUnit& unit) {
   const double point_count = unit.point_count;
-  const bool is_fast = unit.form == Form::Fast;
-  switch (unit.role.kind) {
-    case LayerKind::Geometry:
-      // The cost of a track includes predicting its points, which exact voxels make unnecessary.
-      return 1000 + point_count * ((is_fast ? 0.6 : 4.2) - (unit.role.node_level == 0 ? 0.6 : 0));
-    case LayerKind::ColorTrack:
-      return 2000 + point_count * (unit.form == Form::Delta ? 9 : 3.6) +
-             unit.payload_size * (is_fast ? 0.3 : 15);
-    default:
-      // Version 1, or the base layer.
-      return 200 + point_count * (unit.role.node_level > 0   ? 25
-                                  : unit.form == Form::Delta ? 2.2
-                                                             : 1);
+  if (unit.role.kind == LayerKind::Combined) {
+    const double version1_cost = unit.form == Form::Delta ? 2.2 : 1;
+    return 200 + point_count * (unit.role.node_level > 0 ? 16 : version1_cost);
   }
+  if (unit.role.kind == LayerKind::Geometry) {
+    // The cost of a track includes predicting its points, which sliced geometry mostly replaces.
+    const double coded_cost = unit.slice_count > 1 ? 1.2 : 3.3;
+    return 400 + point_count * (unit.form == Form::Fast ? 0.35 : coded_cost);
+  }
+  if (unit.form == Form::Fast) return 1000 + 2.5 * point_count + 0.3 * unit.payload_size;
+  const double motion_cost = unit.form == Form::Delta ? 5.4 : 0;
+  return 1000 + point_count * (motion_cost + (unit.role.node_level > 0 ? 6.8 : 5.6)) +
+         15.0 * unit.payload_size;
 }
 
 double get_decode_cost(const FrameUnits& frame) {

@@ -69,7 +69,7 @@ TEST(CaptureEncoderTest, SlowTwoMillimeterStageKeepsTheLowerRungsAndAddsFinerOne
     const RungCost cost = get_rung_cost(fine, select_rung(fine, count), Form::Key);
     // Smaller voxels keep more of the sensor noise, which costs bytes.
     EXPECT_LT(cost.size, 1.75 * expected_cost.size) << count;
-    EXPECT_LT(cost.decode_cost, 1.6 * expected_cost.decode_cost) << count;
+    EXPECT_LT(cost.decode_cost, 1.75 * expected_cost.decode_cost) << count;
     EXPECT_LT(actual[count - 1].geometry_error_mm, expected[count - 1].geometry_error_mm) << count;
     EXPECT_GT(actual[count - 1].luma_psnr_db, expected[count - 1].luma_psnr_db - 1.2) << count;
   }

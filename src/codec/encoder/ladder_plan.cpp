@@ -109,8 +109,8 @@ LadderParameters choose_ladder_parameters(const SourceTree& source,
 FormPlan plan_forms(const LadderParameters& parameters, std::span<const LayerPlan> ladder,
                     LayerMask needed_layers, const SourceTree& source,
                     const FrameEncoderOptions& options) {
-  // With more bytes of geometry, a rung in fast form would take a link of over 25 Mbit/s.
-  constexpr std::uint32_t max_fast_node_count = 45'000;
+  // With more bytes of geometry, a rung in fast form would take a link of over 40 Mbit/s.
+  constexpr std::uint32_t max_fast_node_count = 70'000;
   // A slow decoder cannot finish more in any form.
   constexpr std::uint32_t max_fast_point_count = 230'000;
   FormPlan forms;
@@ -125,13 +125,9 @@ FormPlan plan_forms(const LadderParameters& parameters, std::span<const LayerPla
     if (is_track && (is_popular || !parameters.is_large_live_frame) &&
         (delta_point_count += point_count) <= options.max_delta_point_count)
       forms.delta_layers |= 1U << index;
-    // Of tracks with the same points, the fast form of the best decodes about as fast as any.
-    const bool has_better_track =
-        is_track && std::ranges::any_of(ladder.subspan(index + 1), [&](const LayerPlan& other) {
-          return other.role.node_level == layer.role.node_level &&
-                 source.levels[other.exact_level + 1].node_count <= max_fast_node_count;
-        });
-    if (options.has_fast_forms && !has_better_track && point_count <= max_fast_point_count &&
+    // Predicting points takes longer than reading their exact geometry in fast form.
+    const bool is_exact = layer.role.node_level == layer.exact_level;
+    if (options.has_fast_forms && is_exact && point_count <= max_fast_point_count &&
         source.levels[layer.exact_level + 1].node_count <= max_fast_node_count)
       forms.fast_layers |= 1U << index;
   }
