@@ -11,9 +11,14 @@ struct DashboardOptions {
   std::string listen = format_address({"127.0.0.1", default_dashboard_port});
   std::string certificate_path;
   std::string private_key_path;
+  bool prints_read_token = false;
 };
 
 Status serve_dashboard(OperatorClient& client, const DashboardOptions& options) {
+  if (options.prints_read_token) {
+    fmt::print("{}\n", make_dashboard_token(client, DashboardAccess::Read));
+    return {};
+  }
   const Result<Address> address = parse_address(options.listen);
   VOXCAST_RETURN_IF_ERROR(address);
   DashboardServer server(client);
@@ -35,6 +40,9 @@ CommandRunner add_dashboard_command(CLI::App& command) {
   certificate->needs(
       command.add_option("--private-key", options->private_key_path, "The certificate's PEM key")
           ->needs(certificate));
+  command.add_flag(
+      "--print-read-token", options->prints_read_token,
+      "Print a token that cannot change stages, for Prometheus or a wall display, and exit");
   return make_operator_runner(
       command, [options](OperatorClient& client) { return serve_dashboard(client, *options); });
 }

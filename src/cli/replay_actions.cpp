@@ -3,6 +3,7 @@
 #include <fmt/chrono.h>
 
 #include "cluster/control/json_types.h"
+#include "cluster/control/membership_json.h"
 #include "node/replay/archive_verifier.h"
 #include "node/replay/gap_report.h"
 
@@ -53,8 +54,8 @@ Result<ReplayRange> select_one_range(ArchiveReader& reader, const ReplayOptions&
   for (const ReplayRange& range : *ranges) {
     if (range.stage == ranges->back().stage) continue;
     return make_error(ErrorCode::InvalidInput,
-                      fmt::format("both stage {:?} and stage {:?} match; choose one with --stage",
-                                  range.stage, ranges->back().stage));
+                      fmt::format("both stage {} and stage {} match; choose one with --stage",
+                                  quote_text(range.stage), quote_text(ranges->back().stage)));
   }
   return ranges->back();
 }
@@ -171,7 +172,7 @@ Status run_replay_broadcast(ArchiveReader& reader, const ReplayOptions& options)
   VOXCAST_RETURN_IF_ERROR(range);
   const StageName& target = options.rebroadcast.target_stage;
   print_result(options, {{"stage", target}},
-               fmt::format("Broadcasting on stage {:?}; press Ctrl-C to stop", target));
+               fmt::format("Broadcasting on stage {}; press Ctrl-C to stop", quote_text(target)));
   std::fflush(stdout);
   return rebroadcast_show(reader.get_client(), *range, options.rebroadcast);
 }

@@ -2,6 +2,7 @@
 #include <boost/algorithm/string/trim.hpp>
 
 #include "cli/cluster_options.h"
+#include "cluster/control/membership_json.h"
 #include "config/config_file.h"
 #include "node/operator/ticket_control.h"
 #include "node/provisioning.h"
@@ -39,7 +40,7 @@ Status run_revocation(const TicketOptions& options) {
   VOXCAST_RETURN_IF_ERROR(client);
   const auto silent_relays = (*client)->run_task(revoke_tickets(**client, ids));
   VOXCAST_RETURN_IF_ERROR(silent_relays);
-  for (const std::string& id : ids) fmt::print("Revoked {:?}\n", id);
+  for (const std::string& id : ids) fmt::print("Revoked {}\n", quote_text(id));
   if (!silent_relays->empty())
     fmt::print("These relays are unreachable, and apply it when they return: {}\n",
                fmt::join(*silent_relays, ", "));

@@ -11,6 +11,7 @@
 #include "cluster/http_call.h"
 #include "node/metrics_format.h"
 #include "node/provisioning.h"
+#include "node/stage_rates.h"
 #include "runtime/clock.h"
 #include "runtime/directory.h"
 
@@ -93,22 +94,26 @@ Task<Status> NodeProcess::check_name_is_unique(Address address) {
 }
 
 void NodeProcess::serve_status(const StatusProvider& get_status) {
-  const auto get_full_status = [this, get_status,
+  const auto rates = std::make_shared<StageRates>();
+  const auto get_full_status = [this, get_status, rates,
                                 start_time = get_monotonic_time()](TimePoint now) {
     nlohmann::json status = get_status(now);
     status.update({{"name", node_.name},
                    {"role", node_.role},
                    {"process_id", getpid()},
                    {"uptime_seconds", to_seconds(now - start_time)}});
+    rates->add_rates(status);
     return status;
   };
+  loop_.start_periodic_timer(StageRates::sample_interval,
+                             [=](TimePoint now) { rates->add_sample(get_full_status(now)); });
   network_->add_route("/status", {Role::Operator},
                       [=](TimePoint now, const HttpRequest&, const HttpResponder& respond) {
                         respond({.body = dump_json(get_full_status(now))});
                       });
   network_->add_route("/metrics", {Role::Operator},
                       [=](TimePoint now, const HttpRequest&, const HttpResponder& respond) {
-                        respond({.content_type = "text/plain; version=0.0.4",
+                        respond({.content_type = metrics_content_type,
                                  .body = format_metrics(get_full_status(now))});
                       });
   const auto serve_health = [=](TimePoint now, const HttpRequest&, const HttpResponder& respond) {

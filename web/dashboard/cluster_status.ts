@@ -1,6 +1,10 @@
-/** The parts of `voxcast status --json` that the dashboard shows. */
+export type Severity = "info" | "warning" | "critical";
+
+/** The parts of `voxcast status --json` that the dashboard shows, and the server's history. */
 export interface ClusterStatus {
-  has_control_quorum: boolean;
+  alarms: { severity: Severity; message: string; advice: string }[];
+  /** Newest first. */
+  events: { time_seconds: number; severity: Severity; message: string }[];
   spare_viewer_count: number;
   stages: StageSummary[];
   nodes: NodeStatus[];
@@ -19,6 +23,15 @@ export interface StageSummary {
   viewer_frame_age_seconds: number;
   freezes_total: number;
   archive_lag_seconds: number | null;
+  samples: StageSample[];
+}
+
+export interface StageSample {
+  time_seconds: number;
+  viewer_count: number;
+  mean_layer_count: number;
+  freezes_per_second: number;
+  cluster_egress_mbps: number;
 }
 
 export interface NodeStatus {
@@ -30,6 +43,7 @@ export interface NodeStatus {
   is_ready: boolean;
   state: string;
   activity: string;
+  /** As last reported, if the node is unreachable. */
   stages?: {
     name: string;
     viewer_count?: number;

@@ -8,7 +8,7 @@ export function createElement(tag: string, children: Content[], className = ""):
   return element;
 }
 
-export function createBadge(text: string, severity: "good" | "warning" | "bad"): HTMLElement {
+export function createBadge(text: string, severity: "good" | "warning" | "critical"): HTMLElement {
   return createElement("span", [text], `badge ${severity}`);
 }
 
@@ -22,6 +22,12 @@ export function createTable(headings: string[], rows: Content[][]): HTMLElement 
     createRow("th", headings),
     ...rows.map((row) => createRow("td", row)),
   ]);
+}
+
+export function getElement(selector: string): HTMLElement {
+  const element = document.querySelector<HTMLElement>(selector);
+  if (!element) throw new Error(`the page has no element ${selector}`);
+  return element;
 }
 
 /** Makes target equal to source by replacing only what differs, which keeps layout work small. */

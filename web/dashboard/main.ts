@@ -1,32 +1,45 @@
 import type { ClusterStatus, NodeStatus } from "./cluster_status";
-import { createBadge, createElement, createTable, patchChildren, type Content } from "./elements";
+import {
+  createBadge,
+  createElement,
+  createTable,
+  getElement,
+  patchChildren,
+  type Content,
+} from "./elements";
+import { describeFailure, fetchPreview, fetchStatus } from "./server_api";
 import { StagePanel } from "./stage_panel";
 
 const REFRESH_INTERVAL_MS = 1000;
-const REQUEST_TIMEOUT_MS = 15_000;
 
 const stagePanels = new Map<string, StagePanel>();
-const nodeSection = createElement("section", []);
-const mainElement = document.querySelector("main");
+let lastUpdateTime: Date | undefined;
 
-async function requestData(path: string, body: string): Promise<Response> {
-  const token = new URLSearchParams(location.hash.slice(1)).get("token") ?? "";
-  const response = await fetch(path, {
-    method: "POST",
-    body,
-    headers: { Authorization: `Bearer ${token}` },
-    signal: AbortSignal.timeout(REQUEST_TIMEOUT_MS),
-  });
-  if (!response.ok) throw new Error(await response.text());
-  return response;
+function showContent(selector: string, ...content: Content[]): void {
+  patchChildren(getElement(selector), createElement("div", content));
 }
 
-function showSummary(...content: Content[]): void {
-  document.getElementById("summary")?.replaceChildren(...content);
+function showAlarms(alarms: ClusterStatus["alarms"]): void {
+  document.title = `${alarms.length > 0 ? `(${alarms.length}) ` : ""}Voxcast dashboard`;
+  showContent(
+    "#alarms",
+    ...alarms.map(({ severity, message, advice }) =>
+      createElement("p", [createElement("strong", [message]), advice], severity),
+    ),
+  );
+}
+
+function showEvents(events: ClusterStatus["events"]): void {
+  const rows = events.map(({ time_seconds: timeS, severity, message }) => [
+    new Date(timeS * 1000).toLocaleTimeString(),
+    severity === "info" ? "" : createBadge(severity, severity),
+    message,
+  ]);
+  showContent("#events", rows.length > 0 ? createTable(["Time", "", "Event"], rows) : "None");
 }
 
 function renderNodeRow(node: NodeStatus): Content[] {
-  const severity = node.is_ready ? "good" : node.is_reachable ? "warning" : "bad";
+  const severity = node.is_ready ? "good" : node.is_reachable ? "warning" : "critical";
   return [
     node.name,
     node.role,
@@ -39,16 +52,19 @@ function renderNodeRow(node: NodeStatus): Content[] {
 
 function showStatus(status: ClusterStatus): void {
   const readyCount = status.nodes.filter((node) => node.is_ready).length;
-  showSummary(
+  showAlarms(status.alarms);
+  showEvents(status.events);
+  showContent(
+    "#summary",
+    status.alarms.length === 0 ? createBadge("no alarms", "good") : "",
     createBadge(
       `${readyCount} of ${status.nodes.length} nodes ready`,
-      readyCount === status.nodes.length ? "good" : "bad",
+      readyCount === status.nodes.length ? "good" : "critical",
     ),
     createBadge(
       `room for ${status.spare_viewer_count.toLocaleString()} more viewers`,
       status.spare_viewer_count > 0 ? "good" : "warning",
     ),
-    status.has_control_quorum ? "" : createBadge("etcd has no quorum", "bad"),
   );
   for (const [name, panel] of stagePanels) {
     if (status.stages.some((stage) => stage.name === name)) continue;
@@ -56,39 +72,42 @@ function showStatus(status: ClusterStatus): void {
     stagePanels.delete(name);
   }
   for (const stage of status.stages) {
-    const panel = stagePanels.get(stage.name) ?? new StagePanel();
-    if (!stagePanels.has(stage.name)) nodeSection.before(panel.element);
+    const panel = stagePanels.get(stage.name) ?? new StagePanel(stage.name);
+    if (!stagePanels.has(stage.name)) getElement("#stages").append(panel.element);
     stagePanels.set(stage.name, panel);
     panel.showStatus(stage, status.nodes);
   }
-  patchChildren(
-    nodeSection,
-    createElement("section", [
-      createTable(
-        ["Node", "Role", "Region", "Address", "State", "Activity"],
-        status.nodes.map(renderNodeRow),
-      ),
-    ]),
+  const nodes = [...status.nodes].sort(
+    (left, right) => Number(left.is_ready) - Number(right.is_ready),
+  );
+  showContent(
+    "#nodes",
+    createTable(
+      ["Node", "Role", "Region", "Address", "State", "Activity"],
+      nodes.map(renderNodeRow),
+    ),
   );
 }
 
 async function refreshStatus(): Promise<void> {
   try {
-    showStatus((await (await requestData("/api/status", "")).json()) as ClusterStatus);
-    mainElement?.classList.remove("stale");
+    showStatus(await fetchStatus());
+    lastUpdateTime = new Date();
+    getElement("main").classList.remove("stale");
   } catch (error) {
-    showSummary(createBadge(`No current data. ${String(error)}`, "bad"));
-    mainElement?.classList.add("stale");
+    const age = lastUpdateTime ? ` since ${lastUpdateTime.toLocaleTimeString()}` : "";
+    showContent(
+      "#summary",
+      createBadge(`No current data${age}. ${describeFailure(error)}`, "critical"),
+    );
+    showAlarms([]);
+    document.title = "(no data) Voxcast dashboard";
+    getElement("main").classList.add("stale");
   }
 }
 
 async function refreshPreviews(): Promise<void> {
-  // A stage without a preview already shows the badge "no frames".
-  await Promise.allSettled(
-    [...stagePanels].map(async ([name, panel]) =>
-      panel.showPreview(await (await requestData("/api/preview", name)).blob()),
-    ),
-  );
+  await Promise.all([...stagePanels].map(([name, panel]) => panel.showPreview(fetchPreview(name))));
 }
 
 async function refreshPeriodically(refresh: () => Promise<void>): Promise<never> {
@@ -98,6 +117,5 @@ async function refreshPeriodically(refresh: () => Promise<void>): Promise<never>
   }
 }
 
-mainElement?.append(nodeSection);
 void refreshPeriodically(refreshStatus);
 void refreshPeriodically(refreshPreviews);

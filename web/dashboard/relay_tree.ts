@@ -1,8 +1,8 @@
 import type { NodeStatus, StageSummary } from "./cluster_status";
-import { createElement } from "./elements";
+import { createBadge, createElement, type Content } from "./elements";
 
 interface TreeEntry {
-  label: string;
+  label: Content;
   parentName?: string;
 }
 
@@ -14,11 +14,21 @@ export function renderRelayTree(stage: StageSummary, nodes: NodeStatus[]): HTMLE
     const parentName = carried?.upstreams?.find((upstream) => upstream.is_parent)?.name;
     if (!carried || (parentName === undefined && node.role !== "encoder")) continue;
     const audience = carried.viewer_count ? ` · ${carried.viewer_count} viewers` : "";
-    entries.set(node.name, { label: node.name + audience, parentName });
+    const label = node.is_ready
+      ? node.name + audience
+      : createBadge(`${node.name} ${node.state}`, node.is_reachable ? "warning" : "critical");
+    entries.set(node.name, { label, parentName });
   }
-  // The children of an unreachable node appear at the top level.
-  for (const entry of entries.values()) {
-    if (!entries.has(entry.parentName ?? "")) entry.parentName = undefined;
+  // Reports of different ages can form a cycle, or name a parent that is gone. Such a node appears
+  // at the top level.
+  for (const [name, entry] of entries) {
+    const ancestors = new Set<string>();
+    let ancestor = entry.parentName;
+    while (ancestor !== undefined && !ancestors.has(ancestor)) {
+      ancestors.add(ancestor);
+      ancestor = entries.get(ancestor)?.parentName;
+    }
+    if (ancestors.has(name) || !entries.has(entry.parentName ?? "")) entry.parentName = undefined;
   }
 
   const renderChildren = (parentName?: string): HTMLElement =>

@@ -1,13 +1,18 @@
 import type { NodeStatus, StageSummary } from "./cluster_status";
 import { createBadge, createElement, createTable, patchChildren } from "./elements";
+import { renderPlots } from "./plots";
 import { renderRelayTree } from "./relay_tree";
+import { StageControls } from "./stage_controls";
 
 function renderFigures(stage: StageSummary): HTMLElement {
   const figures = {
     Viewers: stage.viewer_count.toLocaleString(),
-    "Oldest frame on screen": `${(stage.viewer_frame_age_seconds * 1000).toFixed(0)} ms`,
+    "Oldest frame on screen":
+      stage.is_streaming && stage.viewer_count > 0
+        ? `${(stage.viewer_frame_age_seconds * 1000).toFixed(0)} ms`
+        : "–",
     Freezes: stage.freezes_total.toLocaleString(),
-    Points: stage.point_count.toLocaleString(),
+    Points: stage.is_streaming ? stage.point_count.toLocaleString() : "–",
     Encoders: String(stage.encoders.length),
     "Archive lag":
       stage.archive_lag_seconds === null
@@ -39,24 +44,26 @@ export class StagePanel {
   private readonly preview = document.createElement("canvas");
   private readonly details = createElement("div", []);
   private readonly tree = createElement("div", [], "tree");
-  readonly element = createElement("section", [
-    this.heading,
-    createElement(
-      "div",
-      [
-        this.preview,
-        this.details,
-        createElement("div", [createElement("h3", ["Relay tree"]), this.tree]),
-      ],
-      "columns",
-    ),
-  ]);
+  private readonly plots = createElement("div", [], "plots");
+  private readonly controls: StageControls;
+  private isStreaming = false;
+  readonly element: HTMLElement;
+
+  constructor(name: string) {
+    this.controls = new StageControls(name);
+    const tree = createElement("div", [createElement("h3", ["Relay tree"]), this.tree]);
+    this.element = createElement("section", [
+      createElement("header", [this.heading, this.controls.element]),
+      createElement("div", [this.preview, this.details, tree], "columns"),
+      this.plots,
+    ]);
+  }
 
   showStatus(stage: StageSummary, nodes: NodeStatus[]): void {
     this.heading.replaceChildren(
       createElement("h2", [stage.name]),
       createBadge(stage.state, stage.state === "live" ? "good" : "warning"),
-      stage.is_streaming ? "" : createBadge("no frames", "bad"),
+      stage.is_streaming ? "" : createBadge("no frames", "critical"),
     );
     this.details.replaceChildren(
       renderFigures(stage),
@@ -65,14 +72,20 @@ export class StagePanel {
       ...stage.rigs.map((rig) =>
         rig.is_healthy
           ? createBadge(rig.name, "good")
-          : createBadge(`${rig.name} ${rig.health}`, "bad"),
+          : createBadge(`${rig.name} ${rig.health}`, "critical"),
       ),
     );
+    this.controls.showState(stage.state);
+    this.plots.replaceChildren(...renderPlots(stage.samples));
+    this.isStreaming = stage.is_streaming;
     patchChildren(this.tree, createElement("div", [renderRelayTree(stage, nodes)]));
   }
 
-  async showPreview(png: Blob): Promise<void> {
-    const bitmap = await createImageBitmap(png);
+  /** Dims the last picture while there is no current one. */
+  async showPreview(png: Promise<Blob>): Promise<void> {
+    const bitmap = await png.then((blob) => createImageBitmap(blob)).catch(() => undefined);
+    this.preview.classList.toggle("stale", !bitmap || !this.isStreaming);
+    if (!bitmap) return;
     this.preview.width = bitmap.width;
     this.preview.height = bitmap.height;
     this.preview.getContext("2d")?.drawImage(bitmap, 0, 0);

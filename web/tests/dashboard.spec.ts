@@ -1,3 +1,6 @@
+import { execFileSync } from "node:child_process";
+import { once } from "node:events";
+import { readFileSync } from "node:fs";
 import { expect, test } from "@playwright/test";
 import type { ClusterStatus } from "../dashboard/cluster_status";
 import { LiveCluster } from "./live_cluster";
@@ -25,9 +28,81 @@ test("shows a stage's name as text, its preview, its state and a dead rig", asyn
   cluster.runCommand("stage", "hold", STAGE_NAME);
   await expect(page.getByText("hold", { exact: true })).toBeVisible();
   cluster.signalNode("rig-3", "SIGSTOP");
-  await expect(page.getByText("rig-3 dead")).toBeVisible();
+  await expect(page.getByText("rig-3 dead", { exact: true })).toBeVisible();
   await expect(page.getByRole("row", { name: /^rig-3/ })).toContainText("down");
   cluster.signalNode("rig-3", "SIGCONT");
+});
+
+test("changes a stage's state only after a confirmation", async ({ page }) => {
+  cluster.runCommand("stage", "hold", STAGE_NAME);
+  await page.goto(cluster.getUrl("Dashboard").href);
+  let requestCount = 0;
+  page.on("request", (request) => (requestCount += Number(request.url().endsWith("/api/stage"))));
+  page.once("dialog", (dialog) => dialog.dismiss());
+  await page.getByRole("button", { name: "End" }).click();
+  page.once("dialog", (dialog) => dialog.accept());
+  await page.getByRole("button", { name: "Go live" }).click();
+  await expect(page.getByText("live", { exact: true })).toBeVisible();
+  expect(cluster.runCommand("stage", "list")).toMatch(/^live/);
+  expect(requestCount).toBe(1);
+});
+
+test("refuses a change with the read-only token", async ({ page }) => {
+  const token = cluster.runCommand("dashboard", "--print-read-token");
+  await page.goto(`${cluster.getUrl("Dashboard").origin}/#token=${token}`);
+  page.once("dialog", (dialog) => dialog.accept());
+  await page.getByRole("button", { name: "End" }).click();
+  await expect(page.locator("output")).toContainText("read-only");
+  expect(cluster.runCommand("stage", "list")).not.toMatch(/^ended/);
+});
+
+test("reports the same alarms on the page, in `status` and as metrics", async ({ page }) => {
+  cluster.runCommand("stage", "live", STAGE_NAME);
+  const url = cluster.getUrl("Dashboard");
+  await page.goto(url.href);
+  await expect(page.locator(".tree")).toContainText("encoder-1");
+  cluster.signalNode("encoder-1", "SIGSTOP");
+  const alarm = page.getByRole("alert").getByText("Live without frames");
+  await expect(alarm).toBeInViewport();
+  await expect(page.getByRole("alert").getByText("Down: encoder-1")).toBeInViewport();
+  await expect(page.locator(".tree")).toContainText("encoder-1 down");
+  expect(cluster.runCommand("status")).toMatch(/^CRITICAL +Live without frames/);
+
+  const token = cluster.runCommand("dashboard", "--print-read-token");
+  const headers = { Authorization: `Bearer ${token}` };
+  const metrics = await (await page.request.get(`${url.origin}/metrics`, { headers })).text();
+  execFileSync("promtool", ["check", "metrics"], { input: metrics });
+  const listMetricNames = (text: string) => new Set(text.match(/voxcast_\w+/g));
+  expect(listMetricNames(metrics)).toEqual(
+    listMetricNames(readFileSync("../deploy/prometheus/alerts.yml", "utf8")),
+  );
+
+  cluster.signalNode("encoder-1", "SIGKILL");
+  await expect(page.locator("#events")).toContainText("encoder-1 restarted");
+  await expect(alarm).toHaveCount(0);
+  await expect(page.locator(".plots polyline").first()).toHaveAttribute("points", /,.+,/);
+});
+
+test("marks its data stale while the server hangs, and recovers after a restart", async ({
+  page,
+}) => {
+  const first = await cluster.startDashboard(`${cluster.host}:0`);
+  let { server } = first;
+  try {
+    await page.goto(first.url.href);
+    await expect(page.locator("h2")).toHaveText(STAGE_NAME);
+    server.kill("SIGSTOP");
+    await expect(page.locator("#summary")).toContainText("server does not answer", {
+      timeout: 8000,
+    });
+    await expect(page.locator("main")).toHaveClass("stale");
+    server.kill("SIGKILL");
+    await once(server, "exit");
+    ({ server } = await cluster.startDashboard(first.url.host));
+    await expect(page.locator("main")).not.toHaveClass("stale");
+  } finally {
+    server.kill("SIGKILL");
+  }
 });
 
 test("shows nothing without the access token", async ({ page }) => {

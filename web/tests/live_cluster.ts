@@ -41,6 +41,19 @@ export class LiveCluster {
     return execFileSync(program, parameters, { env, encoding: "utf8" }).trim();
   }
 
+  /** Resolves once the server has printed its URL. */
+  async startDashboard(listenAddress: string) {
+    const server = spawn(program, [
+      "dashboard",
+      "--config",
+      this.configPath,
+      "--listen",
+      listenAddress,
+    ]);
+    const [output] = await once(server.stdout, "data");
+    return { server, url: new URL(String(output).trim()) };
+  }
+
   async startNodes() {
     const supervisor = spawn(program, ["up", "--directory", this.directory], {
       stdio: ["ignore", "pipe", "inherit"],

@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 
+#include "cluster/control/membership_json.h"
 #include "node/operator/operator_client.h"
 #include "runtime/clock.h"
 #include "runtime/directory.h"
@@ -30,7 +31,7 @@ Status LocalCluster::start_node(const NodeName& name, std::vector<std::string> e
   const NodeConfig* node = config_.find_node(name);
   if (node == nullptr)
     return make_error(ErrorCode::NotFound,
-                      fmt::format("{} has no node {:?}", config_.path.string(), name));
+                      fmt::format("{} has no node {}", config_.path.string(), quote_text(name)));
   kill_node(name);
   VOXCAST_RETURN_IF_ERROR(create_durable_directories(get_log_path(name).parent_path()));
   std::vector<std::string> arguments = {executable_path_};

@@ -68,7 +68,7 @@ Result<ClusterConfig> make_local_config(const std::filesystem::path& directory,
     VOXCAST_RETURN_IF_ERROR(validate_stage_name(stage));
     if (std::ranges::count(layout.stages, stage) > 1) {
       return make_error(ErrorCode::InvalidInput,
-                        fmt::format("stage name {:?} is given twice", stage));
+                        fmt::format("stage name {} is given twice", quote_text(stage)));
     }
     builder.add_stage(stage);
   }

@@ -3,6 +3,7 @@
 #include <set>
 
 #include "cluster/control/json_types.h"
+#include "node/operator/alarms.h"
 #include "node/operator/status_text.h"
 
 namespace voxcast {
@@ -36,7 +37,9 @@ void keep_maximum(Json& maximum, const Json& value) {
 
 void add_encoder_stage(Json& summary, const Json& node, const Json& stage) {
   summary["encoders"].push_back(node["name"]);
-  if (!summary["primary_encoder"].is_null() && !stage["is_primary"]) return;
+  const bool is_better = stage["is_streaming"] == summary["is_streaming"] ? stage["is_primary"]
+                                                                          : stage["is_streaming"];
+  if (!summary["primary_encoder"].is_null() && !is_better) return;
   summary["primary_encoder"] = node["name"];
   for (const char* key : {"rigs", "point_count", "is_streaming"}) summary[key] = stage[key];
 }
@@ -45,6 +48,8 @@ void add_relay_stage(Json& summary, const Json& stage) {
   add_count(summary["viewer_count"], stage["viewer_count"]);
   add_count(summary["late_viewer_count"], stage.value("late_viewer_count", Json(0)));
   add_count(summary["freezes_total"], stage["freezes_total"]);
+  summary["freezes_per_second"] =
+      summary.value("freezes_per_second", 0.0) + stage.value("freezes_per_second", 0.0);
   keep_maximum(summary["viewer_frame_age_seconds"], stage["viewer_frame_age_seconds"]);
   for (std::size_t index = 0; index < stage["levels"].size(); ++index) {
     add_count(summary["levels"][index]["viewer_count"], stage["levels"][index]["viewer_count"]);
@@ -90,6 +95,7 @@ Json summarize_stage(const StageRecord& stage, const Json& nodes) {
                   {"late_viewer_count", 0},
                   {"levels", Json::array()},
                   {"freezes_total", 0},
+                  {"freezes_per_second", 0},
                   {"viewer_frame_age_seconds", 0},
                   {"archive_lag_seconds", nullptr},
                   {"archive_gap_seconds", nullptr}};
@@ -102,7 +108,35 @@ Json summarize_stage(const StageRecord& stage, const Json& nodes) {
       if (role == Role::Archive) add_archive_stage(summary, node_stage);
     }
   }
+  // The nodes keep reporting the figures of their last frame.
+  if (!summary["is_streaming"]) summary["point_count"] = summary["viewer_frame_age_seconds"] = 0;
   return summary;
+}
+
+Json summarize_cluster(std::vector<StageRecord> stages, Json nodes, bool has_control_quorum) {
+  Json spare_viewer_count = 0;
+  for (const Json& node : nodes) {
+    add_count(spare_viewer_count, node.value("spare_viewer_count", 0));
+    if (has_control_quorum) continue;
+    // The configuration file lacks the stages that were added later.
+    for (const Json& stage : node.value("stages", Json::array())) {
+      const StageName name = stage["name"];
+      if (std::ranges::count(stages, name, &StageRecord::name) == 0)
+        stages.push_back({.name = name});
+    }
+  }
+  Json summaries = Json::array();
+  for (const StageRecord& stage : stages) {
+    summaries.push_back(summarize_stage(stage, nodes));
+    if (!has_control_quorum && collect_node_states(stage.name, nodes).empty())
+      summaries.back()["state"] = "unknown";
+  }
+  Json status = {{"has_control_quorum", has_control_quorum},
+                 {"spare_viewer_count", spare_viewer_count},
+                 {"stages", std::move(summaries)},
+                 {"nodes", std::move(nodes)}};
+  status["alarms"] = derive_alarms(status);
+  return status;
 }
 
 Task<Result<Json>> fetch_node_status(HttpClient& client, NodeRecord node) {
@@ -132,17 +166,7 @@ Task<Json> collect_cluster_status(OperatorClient& client) {
   const Result<Membership> current = co_await client.fetch_membership();
   const Membership membership = current ? *current : make_initial_membership(client.get_config());
   Json nodes = co_await collect_node_statuses(client, membership.nodes);
-  Json spare_viewer_count = 0;
-  for (const Json& node : nodes) add_count(spare_viewer_count, node.value("spare_viewer_count", 0));
-  Json stages = Json::array();
-  for (const StageRecord& stage : membership.stages) {
-    stages.push_back(summarize_stage(stage, nodes));
-    if (!current) stages.back()["state"] = "unknown";
-  }
-  co_return Json{{"has_control_quorum", current.has_value()},
-                 {"spare_viewer_count", spare_viewer_count},
-                 {"stages", std::move(stages)},
-                 {"nodes", std::move(nodes)}};
+  co_return summarize_cluster(membership.stages, std::move(nodes), current.has_value());
 }
 
 }  // namespace voxcast

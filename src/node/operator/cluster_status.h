@@ -27,5 +27,7 @@ std::map<NodeName, StageState> collect_node_states(const StageName& name,
 
 // nodes holds each node's status document. docs/monitoring.md describes the result.
 nlohmann::json summarize_stage(const StageRecord& stage, const nlohmann::json& nodes);
+nlohmann::json summarize_cluster(std::vector<StageRecord> stages, nlohmann::json nodes,
+                                 bool has_control_quorum);
 
 }  // namespace voxcast

@@ -15,6 +15,7 @@ Result<std::unique_ptr<OperatorClient>> OperatorClient::create(const ClusterConf
   auto network = Network::create(client->loop_, {.credentials = *credentials});
   VOXCAST_RETURN_IF_ERROR(network);
   client->config_ = config;
+  client->credentials_ = *credentials;
   client->network_ = std::move(*network);
   client->control_addresses_ = config.get_advertised_addresses(Role::Control);
   client->loop_.add_state_machine(client->timer_);

@@ -18,6 +18,7 @@ class OperatorClient {
   static Result<std::unique_ptr<OperatorClient>> create(const std::filesystem::path& config_path);
 
   const ClusterConfig& get_config() const { return config_; }
+  const Credentials& get_credentials() const { return credentials_; }
   EventLoop& get_loop() { return loop_; }
   Network& get_network() { return *network_; }
   TaskTimer& get_timer() { return timer_; }
@@ -42,6 +43,7 @@ class OperatorClient {
 
  private:
   ClusterConfig config_;
+  Credentials credentials_;
   EventLoop loop_;
   std::unique_ptr<Network> network_;
   std::vector<Address> control_addresses_;  // Starting with the node that answered last.

@@ -20,7 +20,8 @@ constexpr Duration calibration_timeout = 30s;
 Result<Membership> fetch_membership_with_stage(OperatorClient& client, const StageName& name) {
   Result<Membership> membership = client.run_task(fetch_membership_with_retries(client));
   if (membership && !find_stage(*membership, name))
-    return make_error(ErrorCode::NotFound, fmt::format("stage {:?} does not exist", name));
+    return make_error(ErrorCode::NotFound,
+                      fmt::format("stage {} does not exist", quote_text(name)));
   return membership;
 }
 
@@ -51,9 +52,9 @@ Result<std::size_t> capture_empty_stage(OperatorClient& client, const StageName&
   VOXCAST_RETURN_IF_ERROR(membership);
   if (find_stage(*membership, name)->state == StageState::Live) {
     return make_error(ErrorCode::Conflict,
-                      fmt::format("stage {:?} is live, and anyone on it would become background; "
+                      fmt::format("stage {} is live, and anyone on it would become background; "
                                   "set it to rehearsal or hold first",
-                                  name));
+                                  quote_text(name)));
   }
   std::vector<NodeRecord> rigs = membership->nodes;
   std::erase_if(rigs, [&](const NodeRecord& node) {
@@ -107,9 +108,9 @@ Result<std::vector<RigCalibrationReport>> calibrate_stage(OperatorClient& client
     }
   }
   return make_error(ErrorCode::Timeout,
-                    fmt::format("no encoder calibrated stage {:?} within {} s; it must not be "
+                    fmt::format("no encoder calibrated stage {} within {} s; it must not be "
                                 "ended, and its rigs must deliver images",
-                                name, to_seconds(calibration_timeout)));
+                                quote_text(name), to_seconds(calibration_timeout)));
 }
 
 }  // namespace voxcast

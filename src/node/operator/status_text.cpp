@@ -106,6 +106,11 @@ std::string_view describe_node_state(const Json& node) {
 
 std::string format_status_text(const Json& status) {
   std::string text;
+  for (const Json& alarm : status["alarms"]) {
+    text += fmt::format("{:<9} {}\n{:<9} {}\n\n",
+                        alarm["severity"] == "critical" ? "CRITICAL" : "WARNING",
+                        get_text(alarm, "message"), "", get_text(alarm, "advice"));
+  }
   if (!status["has_control_quorum"])
     text += "etcd has no quorum; listing the nodes of the configuration file.\n\n";
   for (const Json& stage : status["stages"]) text += format_stage(stage);

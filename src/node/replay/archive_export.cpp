@@ -5,6 +5,7 @@
 
 #include "archive/form_selector.h"
 #include "audio/wav_writer.h"
+#include "cluster/control/membership_json.h"
 #include "formats/parallel_frame_decoder.h"
 #include "formats/ply_sequence_writer.h"
 #include "formats/vxc_file.h"
@@ -228,9 +229,9 @@ Result<ExportFormat> choose_export_format(const std::filesystem::path& output_pa
       (extension.empty() || std::filesystem::is_directory(output_path, ignored_error)))
     return ExportFormat::Ply;
   return make_error(ErrorCode::InvalidInput,
-                    fmt::format("--output {:?} has the unknown extension {:?}; use .vxc, .wav, or "
+                    fmt::format("--output {} has the unknown extension {}; use .vxc, .wav, or "
                                 "end it with / for a directory of PLY files",
-                                output_path.string(), extension));
+                                quote_text(output_path.string()), quote_text(extension)));
 }
 
 Result<ExportSummary> export_range(ArchiveReader& reader, ReplayRange range,

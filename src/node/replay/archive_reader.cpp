@@ -7,6 +7,7 @@
 
 #include "archive/archive_fields.h"
 #include "archive/archive_routes.h"
+#include "cluster/control/membership_json.h"
 #include "runtime/clock.h"
 
 namespace voxcast {
@@ -105,8 +106,8 @@ Status ArchiveReader::visit_segments(const ReplayRange& range,
                                      const SegmentVisitor& visit_segment) {
   Status status = make_error(
       ErrorCode::NotFound,
-      fmt::format("stage {:?} has no recording in the range that starts at capture time {} us",
-                  range.stage, range.start_time.time_since_epoch().count()));
+      fmt::format("stage {} has no recording in the range that starts at capture time {} us",
+                  quote_text(range.stage), range.start_time.time_since_epoch().count()));
   SegmentKey next_key{range.stage, get_interval_index(range.start_time)};
   while (true) {
     const auto page =

@@ -9,6 +9,7 @@
 #include "archive/archive_routes.h"
 #include "archive/replication/archive_peers.h"
 #include "archive/storage/sealed_file.h"
+#include "cluster/control/membership_json.h"
 #include "codec/frame_decoder.h"
 #include "node/replay/gap_report.h"
 
@@ -88,7 +89,7 @@ void verify_batch(std::vector<FetchedSegment>& batch, std::vector<std::string>& 
                     [&](std::size_t index) { statuses[index] = verify_frames(batch[index]); });
   for (std::size_t index = 0; index < batch.size(); ++index) {
     if (statuses[index]) continue;
-    failures.push_back(fmt::format("stage {:?}, interval {}: {}", batch[index].key.stage,
+    failures.push_back(fmt::format("stage {}, interval {}: {}", quote_text(batch[index].key.stage),
                                    batch[index].key.interval_index,
                                    statuses[index].error().message));
   }

@@ -1,0 +1,40 @@
+import type { ClusterStatus } from "./cluster_status";
+
+/** The server answers from memory, so a longer wait means that it or the network has stalled. */
+const READ_TIMEOUT_MS = 2500;
+/** The server waits for etcd, and then for every node. */
+const CHANGE_TIMEOUT_MS = 60_000;
+
+/** The server's own explanation of a refusal. */
+class ServerError extends Error {}
+
+async function callServer(path: string, body: string, timeoutMs: number): Promise<Response> {
+  const token = new URLSearchParams(location.hash.slice(1)).get("token") ?? "";
+  const response = await fetch(path, {
+    method: "POST",
+    body,
+    headers: { Authorization: `Bearer ${encodeURIComponent(token)}` },
+    signal: AbortSignal.timeout(timeoutMs),
+  });
+  if (!response.ok) throw new ServerError(await response.text());
+  return response;
+}
+
+export async function fetchStatus(): Promise<ClusterStatus> {
+  return (await (await callServer("/api/status", "", READ_TIMEOUT_MS)).json()) as ClusterStatus;
+}
+
+export async function fetchPreview(stageName: string): Promise<Blob> {
+  return (await callServer("/api/preview", stageName, READ_TIMEOUT_MS)).blob();
+}
+
+export async function setStageState(name: string, state: string): Promise<void> {
+  await callServer("/api/stage", JSON.stringify({ name, state }), CHANGE_TIMEOUT_MS);
+}
+
+/** Returns a sentence for an error that a function of this module threw. */
+export function describeFailure(error: unknown): string {
+  return error instanceof ServerError
+    ? `The server reports: ${error.message.trim()}.`
+    : "The dashboard server does not answer. Check that “voxcast dashboard” runs.";
+}
