@@ -26,6 +26,8 @@ constexpr Duration min_interruption_gap = 150ms;
 constexpr Duration decode_lead_time = 20ms;
 // Upsampling uses what the units leave of this fraction of the frame interval.
 constexpr double upsampling_decode_load = 0.75;
+// Its points grow by at most this factor a frame, so they do not follow the cost of each frame.
+constexpr double upsampling_growth = 1.04;
 // After a longer interruption, the link may have changed.
 constexpr Duration max_resume_age = 1500ms;
 constexpr Duration replacement_margin = 3ms;  // For a timer that fires late.
@@ -357,9 +359,12 @@ int PlayoutBuffer::select_units(const PendingFrame& pending, double max_cost) {
     job_cost_ += cost;
   }
   job_unit_cost_ = job_cost_;
-  job_.frame.point_budget = point_budget;
-  limit_upsampling(std::min(max_cost, decode_time_.get_max_cost(get_upsampling_time_limit())),
-                   job_.frame);
+  job_.frame.point_budget = static_cast<std::uint32_t>(
+      std::min<double>(point_budget, upsampling_growth * upsampling_point_budget_));
+  limit_upsampling(decode_time_.get_max_cost(get_upsampling_time_limit()), job_.frame);
+  upsampling_point_budget_ = std::max<double>(job_.frame.point_budget,
+                                              points.count_points(1, points.get_coarse_fraction()));
+  limit_upsampling(max_cost, job_.frame);
   job_cost_ = get_decode_cost(job_.frame);
   return intact_layer_count;
 }

@@ -84,6 +84,7 @@ class PlayoutBuffer {
   std::vector<std::shared_ptr<const std::uint8_t[]>> job_storage_;
   DecodedUnits job_units_;
   double job_cost_ = 0;
+  double upsampling_point_budget_ = max_frame_point_count;
   double job_unit_cost_ = 0;  // Without upsampling, which is optional.
 
   DecodedUnits reference_;                        // What the decoder holds.
