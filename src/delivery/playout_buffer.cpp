@@ -25,7 +25,7 @@ constexpr Duration min_interruption_gap = 150ms;
 // A complete frame is decoded this early, which absorbs a decode that takes longer than predicted.
 constexpr Duration decode_lead_time = 20ms;
 // Upsampling uses what the units leave of this fraction of the frame interval.
-constexpr double upsampling_decode_load = 0.75;
+constexpr double upsampling_decode_load = 0.85;
 // Its points grow by at most this factor a frame, so they do not follow the cost of each frame.
 constexpr double upsampling_growth = 1.04;
 // After a longer interruption, the link may have changed.

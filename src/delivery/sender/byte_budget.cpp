@@ -27,7 +27,7 @@ constexpr Duration response_time = 130ms;
 constexpr double min_drain_factor = 0.68;
 // A download's slow start briefly takes the whole link, so a target is at least this part of the
 // stream's recent share.
-constexpr double min_retained_fraction = 0.55;
+constexpr double min_retained_fraction = 0.65;
 // Added to each stream's target, which favors the slower ones.
 constexpr double fairness_rate = to_bytes_per_second(0.3);
 // Per second. It grows with the square of the time without congestion, over acceleration_time.
@@ -52,8 +52,6 @@ constexpr double max_unused_factor = 2;
 constexpr double lifetime_fraction = 0.8;
 constexpr Duration max_queue_delay = 60ms;
 constexpr Duration cut_time = 50ms;
-// Overdue feedback is a stalled link or only lost feedback, so it counts as part of a wait.
-constexpr double lateness_weight = 0.5;
 
 // After congestive loss, as at a policer or a shallow buffer, packets leave at min_burst_gain times
 // the rate, in bursts of burst_duration. The gain then grows by a factor of e in burst_growth_time.
@@ -67,7 +65,7 @@ constexpr double train_gain = 2;
 constexpr Duration excess_smoothing_time = 1s;
 // Only the allowance or the capacity takes the frame rate below the first fraction (P5). Below the
 // second, the gaps would be freezes.
-constexpr double protected_frame_fraction = 0.75;
+constexpr double protected_frame_fraction = 0.85;
 constexpr double min_frame_fraction = 1.0 / 3;
 
 double divide_durations(Duration left, Duration right) {
@@ -245,8 +243,7 @@ Duration ByteBudget::get_queue_threshold() const {
 
 // Returns by how much the backlog exceeds the wait that a frame may have.
 Duration ByteBudget::compute_excess_delay(const Backlog& backlog) const {
-  const Duration delay =
-      backlog.queue_delay + from_seconds(lateness_weight * to_seconds(backlog.feedback_lateness));
+  const Duration delay = backlog.queue_delay + backlog.feedback_lateness;
   const Duration allowed_delay =
       std::min(link_.persistent_delay + max_queue_delay,
                from_seconds(lifetime_fraction * to_seconds(backlog.max_delay)));
