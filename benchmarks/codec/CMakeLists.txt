@@ -16,7 +16,7 @@ add_executable(geometry_benchmark geometry_benchmark.cpp)
 target_link_libraries(geometry_benchmark PRIVATE codec_measurement)
 
 add_executable(rate_distortion rate_distortion.cpp)
-target_link_libraries(rate_distortion PRIVATE codec_measurement)
+target_link_libraries(rate_distortion PRIVATE codec_measurement voxcast_encoder)
 
 find_library(DRACO_LIBRARY draco REQUIRED)
 add_executable(codec_benchmark main.cpp draco_measurement.cpp voxcast_measurement.cpp)

@@ -37,6 +37,10 @@ class FrameTimes {
   std::map<std::size_t, std::vector<double>> times_ms_;
 };
 
+inline void throw_on_error(const auto& result) {
+  if (!result) throw std::runtime_error(result.error().message);
+}
+
 auto get_or_throw(auto result) {
   if (!result) throw std::runtime_error(result.error().message);
   return *std::move(result);

@@ -13,6 +13,8 @@
 #include <nlohmann/json.hpp>
 
 #include "codec/frame_units.h"
+#include "codec/voxelize.h"
+#include "encoder/capture_encoder.h"
 #include "formats/ply.h"
 #include "formats/ply_sequence_writer.h"
 #include "formats/vxc_file.h"
@@ -36,7 +38,7 @@ struct Options {
   std::vector<double> bitrates;
   Path reference_path;
   std::size_t measured_frame_count = 3;
-  bool is_json = false;
+  bool is_live = false, is_json = false;
 };
 
 void run_program(Arguments arguments) {
@@ -68,12 +70,16 @@ class CurveMeasurement {
 
   // The sizes are those of the payloads that each layer count needs.
   Curve measure_layers() const {
-    encode_file({});
+    options_.is_live ? encode_live_ladder() : encode_file({});
     std::ifstream input(file_path_, std::ios::binary);
     VxcReader reader = get_or_throw(VxcReader::open(input));
     std::vector<FrameLayers> frames;
     while (frames.size() < input_paths_.size())
       frames.push_back(std::get<FrameLayers>(get_or_throw(reader.read_record())));
+    for (const SharedLayer& layer : frames[0]) {
+      if (layer->slices[0].key_payload.empty())
+        throw std::runtime_error("the program stores only one rung; use --bitrates or --live");
+    }
     Curve curve(std::ranges::max(frames, {}, &FrameLayers::size).size());
     for (int limit = 1; limit <= std::ssize(curve); ++limit) {
       std::size_t size = 0;
@@ -95,6 +101,21 @@ class CurveMeasurement {
   }
 
  private:
+  void encode_live_ladder() const {
+    CaptureEncoder encoder({}, 0);
+    VxcWriter writer = get_or_throw(VxcWriter::create(file_path_));
+    FrameParameters parameters;
+    for (const Path& path : input_paths_) {
+      FusedFrame frame{.grid = {.voxel_size = 1}};
+      frame.voxels = voxelize_points(get_or_throw(read_ply_file(path)).points, frame.grid).voxels;
+      FrameLayers layers;
+      throw_on_error(encoder.encode_frame(frame, parameters, [&](SharedLayer layer) { layers.push_back(std::move(layer)); }));
+      throw_on_error(writer.write_frame(layers));
+      parameters.capture_time += 33ms;
+    }
+    throw_on_error(writer.finish());
+  }
+
   void encode_file(Arguments arguments) const {
     arguments.insert(arguments.begin(), {options_.program, "encode", "-o", file_path_});
     std::ranges::copy(options_.encode_options, std::back_inserter(arguments));
@@ -208,6 +229,7 @@ int main(int argument_count, char** arguments) try {
   app.add_option("--measured-frames", options.measured_frame_count,
                  "Evenly spaced frames whose errors are measured")
       ->check(CLI::PositiveNumber);
+  app.add_flag("--live", options.is_live, "Encode with this build's live encoder")->excludes("--bitrates", "--encode-option");
   app.add_flag("--json", options.is_json, "Print JSON");
   CLI11_PARSE(app, argument_count, arguments);
   std::ranges::sort(options.bitrates);

@@ -9,10 +9,6 @@
 namespace voxcast {
 namespace {
 
-void throw_on_error(const auto& result) {
-  if (!result) throw std::runtime_error(result.error().message);
-}
-
 double get_heap_size() {
   const struct mallinfo2 heap = mallinfo2();
   return heap.uordblks + heap.hblkhd;
