@@ -160,6 +160,11 @@ VOXCAST_API void voxcast_viewer_set_head_pose(voxcast_viewer* viewer,
 VOXCAST_API void voxcast_viewer_set_bandwidth_limit(voxcast_viewer* viewer,
                                                     double megabits_per_second);
 
+/* Real-time. Limits the points of a frame to what the GPU can draw; 0, the default, removes the
+ * limit. Only frames that are already decoded, and the few thousand points of the base layer, may
+ * exceed it. */
+VOXCAST_API void voxcast_viewer_set_max_point_count(voxcast_viewer* viewer, uint32_t point_count);
+
 /* Real-time. */
 VOXCAST_API void voxcast_viewer_get_status(const voxcast_viewer* viewer,
                                            voxcast_viewer_status* status);

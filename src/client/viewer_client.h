@@ -41,6 +41,8 @@ class ViewerClient : public ConnectionHandler {
   void switch_stage(TimePoint now, const StageName& stage);
   // Asks the relay for at most this rate; 0 removes the limit. The base layer always flows.
   void set_bandwidth_limit(TimePoint now, double megabits_per_second);
+  // Limits the points of later decode jobs; 0 removes the limit. Only a base layer may exceed it.
+  void set_max_point_count(std::uint32_t point_count) { playout_.set_max_point_count(point_count); }
   // Lets the relay withhold detail that is out of view or too distant to resolve.
   void set_head_pose(TimePoint now, const std::optional<HeadPose>& head_pose);
 

@@ -86,6 +86,7 @@ struct CohortSpec {
   std::string name = "viewers";
   double fraction = 1;
   UniformRange decoder_slowdown{1};
+  UniformRange max_point_count{0};  // 0: no limit.
   UniformRange join_window_s;
   std::optional<UniformRange> leave_window_s;
   std::optional<UniformRange> mean_session_s;

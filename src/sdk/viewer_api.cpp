@@ -111,6 +111,10 @@ void voxcast_viewer_set_bandwidth_limit(voxcast_viewer* viewer, double megabits_
   viewer->core->set_bandwidth_limit(megabits_per_second);
 }
 
+void voxcast_viewer_set_max_point_count(voxcast_viewer* viewer, uint32_t point_count) {
+  viewer->core->set_max_point_count(point_count);
+}
+
 void voxcast_viewer_get_status(const voxcast_viewer* viewer, voxcast_viewer_status* status) {
   const ViewerStatus current = viewer->core->get_status();
   const ViewerStatistics& statistics = current.statistics;

@@ -26,6 +26,17 @@ TEST(Simulation, FaultsBeyondThePromisesShowInTheMetrics) {
   EXPECT_GE(metrics[Metric::ArchiveMismatchCount], 30);
 }
 
+// A frame that exceeds the budget is not displayed, so it would spoil its second.
+TEST(Simulation, ViewersPlayWithinTheirPointBudget) {
+  const SmallSimulation simulation("cohorts = [{name = 'a', max_point_count = 3000}]");
+  for (const ViewerRecord& viewer : simulation.record.viewers) {
+    const int layer_count = count_decoded_layers(viewer.frames.decode_records().back().slices);
+    EXPECT_GT(layer_count, 1);
+    EXPECT_LT(layer_count, simulation.catalog.get_frame(0, 0).layers.size());
+  }
+  EXPECT_EQ(simulation.get_metrics()[Metric::GoodSecondFraction], 1);
+}
+
 TEST(Simulation, ViewersFollowTheirPlan) {
   const SmallSimulation simulation(R"(audience.clock_offset_ms = -9000
     cohorts = [{name = 'a', join_window_s = 1, leave_window_s = 5}]

@@ -129,5 +129,11 @@ def test_lists_stages_switches_stage_and_limits_bandwidth(library_directory, clu
     assert not get_new_layer_count()
     assert library.voxcast_viewer_switch_stage(viewer, b"main") == 0
     wait_until(lambda: get_new_layer_count() > 1)
+    max_point_count = frame.point_count // 2
+    library.voxcast_viewer_set_max_point_count(viewer, ctypes.c_uint32(max_point_count))
+    wait_until(lambda: get_new_layer_count() and frame.point_count <= max_point_count)
+    for _ in range(10):
+        wait_until(get_new_layer_count)
+        assert frame.point_count <= max_point_count
     library.voxcast_viewer_set_bandwidth_limit(viewer, ctypes.c_double(0.05))
     wait_until(lambda: get_new_layer_count() == 1)

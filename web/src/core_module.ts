@@ -32,6 +32,7 @@ interface CoreExports {
   publishMedia(canDecode: boolean): number;
   switchStage(stage: Pointer): void;
   setBandwidthLimit(megabitsPerSecond: number): void;
+  setMaxPointCount(pointCount: number): void;
   setAudioOutputDelay(delayMs: number): void;
   setHeadPose(...components: number[]): void;
   reportStatus(): void;

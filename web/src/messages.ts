@@ -102,6 +102,7 @@ export type WorkerCommand =
   | PeerEvent
   | { type: "switchStage"; stage: string }
   | { type: "setBandwidthLimit"; megabitsPerSecond: number }
+  | { type: "setMaxPointCount"; pointCount: number }
   | { type: "setHeadPose"; pose: HeadPose }
   | { type: "attachAudio"; port: MessagePort }
   | { type: "setAudioOutputDelay"; delayMs: number }

@@ -138,6 +138,10 @@ WASM_EXPORT("setBandwidthLimit") void set_bandwidth_limit(double megabits_per_se
   client->set_bandwidth_limit(read_clock(), megabits_per_second);
 }
 
+WASM_EXPORT("setMaxPointCount") void set_max_point_count(std::uint32_t point_count) {
+  client->set_max_point_count(point_count);
+}
+
 WASM_EXPORT("setAudioOutputDelay") void set_audio_output_delay(double delay_ms) {
   client->set_audio_output_delay(from_milliseconds(delay_ms));
 }

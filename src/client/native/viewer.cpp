@@ -122,6 +122,7 @@ class ThreadedViewer final : public Viewer, EventLoop::Flushable {
   void set_bandwidth_limit(double megabits_per_second) override {
     bandwidth_limit_mbps_ = megabits_per_second;
   }
+  void set_max_point_count(std::uint32_t point_count) override { max_point_count_ = point_count; }
   ViewerStatus get_status() const override { return status_.load(); }
 
   std::vector<StageListEntry> get_stages() const override {
@@ -154,6 +155,7 @@ class ThreadedViewer final : public Viewer, EventLoop::Flushable {
     }
     client_->set_head_pose(now, head_pose_.load());
     client_->set_bandwidth_limit(now, bandwidth_limit_mbps_);
+    client_->set_max_point_count(max_point_count_);
   }
 
   void decode_audio(TimePoint now) {
@@ -210,6 +212,7 @@ class ThreadedViewer final : public Viewer, EventLoop::Flushable {
   std::atomic<Duration> audio_output_delay_{};
   std::atomic<Duration> audio_pull_duration_{};
   std::atomic<double> bandwidth_limit_mbps_ = 0;
+  std::atomic<std::uint32_t> max_point_count_ = 0;
   mutable std::mutex stages_mutex_;
   std::vector<StageListEntry> stages_;
 

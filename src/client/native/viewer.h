@@ -52,6 +52,7 @@ class Viewer {
   virtual void switch_stage(std::string_view stage) = 0;
   virtual void set_head_pose(const std::optional<HeadPose>& head_pose) = 0;
   virtual void set_bandwidth_limit(double megabits_per_second) = 0;
+  virtual void set_max_point_count(std::uint32_t point_count) = 0;
 
   virtual ViewerStatus get_status() const = 0;
   virtual std::vector<StageListEntry> get_stages() const = 0;

@@ -11,6 +11,7 @@ struct WatchOptions {
   ViewerOptions viewer;
   std::string ca_certificate_pem;
   double bandwidth_limit_mbps = 0;  // 0: none.
+  std::uint32_t max_point_count = 0;  // 0: no limit.
   double duration_s = 0;            // 0: until the show ends.
   bool prints_json = false;
   // Where to save the last displayed frame; each may be empty.

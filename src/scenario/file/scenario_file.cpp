@@ -112,6 +112,7 @@ CohortSpec read_cohort(TableReader& reader, const Scenario& scenario, const std:
   CohortSpec cohort{.name = read_unique_name(reader, scenario.cohorts)};
   reader.read_value("fraction", cohort.fraction, fraction_limits);
   reader.read_value("decoder_slowdown", cohort.decoder_slowdown, Limits{0, 10'000});
+  reader.read_value("max_point_count", cohort.max_point_count, Limits{1, 1e9});
   reader.read_value("join_window_s", cohort.join_window_s);
   reader.read_optional("leave_window_s", cohort.leave_window_s);
   reader.read_optional("mean_session_s", cohort.mean_session_s, Limits{.min = 0.01});

@@ -12,6 +12,12 @@ struct FrameQuality {
   double luma_psnr_db = 0;       // Finite.
 };
 
+struct ViewerBudget {
+  double rate_mbps = 0;  // On the wire.
+  Duration decode_duration{};  // On this host.
+  std::uint32_t max_point_count = 0;  // 0: no limit.
+};
+
 // Scores what viewers displayed. The metrics call it from several threads, score_frame() and
 // get_best_quality() once for each displayed frame.
 class QualityModel {
@@ -20,10 +26,9 @@ class QualityModel {
 
   virtual FrameQuality score_frame(const CaptureRecord& capture,
                                    const DisplayRecord& frame) const = 0;
-  // Returns the best operating point that needs at most rate_mbps on the wire and decode_duration
-  // on this host; the base layer if none does.
+  // Returns the best operating point that fits budget; the base layer if none does.
   virtual FrameQuality get_best_quality(int stage_index, const CaptureRecord& capture,
-                                        double rate_mbps, Duration decode_duration) const = 0;
+                                        const ViewerBudget& budget) const = 0;
   // Called for frames that have a checksum: does it equal that of a loss-free decode?
   virtual bool is_checksum_correct(const DisplayRecord& frame) const = 0;
   // Returns nothing if no frame captured in the intervals has particles.

@@ -54,6 +54,7 @@ ViewerPlan draw_viewer(Random random, const Plan& plan, int cohort_index, int re
   const CohortSpec& cohort = plan.scenario.cohorts[cohort_index];
   const int watched_stage_count =
       std::max(1, plan.scale.stage_count - audience.initially_unwatched_stage_count);
+  Random point_count_random = random.derive_stream("max_point_count");
   return {.cohort_index = cohort_index,
           .region_index = region_index,
           .link_index = static_cast<int>(plan.links.size()) - 1,
@@ -61,6 +62,7 @@ ViewerPlan draw_viewer(Random random, const Plan& plan, int cohort_index, int re
           .seed = random.draw_bits(),
           .contact_node_indices = draw_contacts(random, plan, region_index),
           .decoder_slowdown = draw_value(random, cohort.decoder_slowdown),
+.max_point_count = static_cast<std::uint32_t>(draw_value(point_count_random, cohort.max_point_count)),
           .display_rate_hz = draw_value(random, audience.display_rate_hz),
           .display_phase = from_seconds(random.draw_uniform()),
           .clock_offset = from_milliseconds(draw_value(random, audience.clock_offset_ms)),

@@ -60,6 +60,7 @@ struct ViewerPlan {
   bool is_decoding = false;
   bool is_browser = false;  // These follow the others in Plan::viewers, each on a link of its own.
   double decoder_slowdown = 1;
+  std::uint32_t max_point_count = 0;  // 0: no limit.
   double display_rate_hz = 90;
   Duration display_phase{};
   Duration clock_offset{};

@@ -91,13 +91,21 @@ ContentCatalog::PrefixCost compute_prefix_cost(const FrameLayers& layers, int la
       datagram_overhead_size + media_header_size + udp_ipv4_header_size;
   FrameUnits units = make_frame_units(layers, form, layer_count);
   const Duration upsampled_time = estimate_decode_time(units);
+  const std::size_t upsampled_point_count = estimate_point_count(units);
   units.point_budget = 0;
   const double payload_size = count_payload_bytes(units);
   const double wire_size =
       payload_size + std::ceil(payload_size / fragment_size) * packet_overhead_size;
   return {.rate_mbps = wire_size * 8 * frame_rate_hz / 1e6,
           .decode_time = estimate_decode_time(units),
-          .upsampling_time = upsampled_time - estimate_decode_time(units)};
+          .upsampling_time = upsampled_time - estimate_decode_time(units),
+.coded_point_count = estimate_point_count(units), .upsampled_point_count = upsampled_point_count};
+}
+
+// Returns the share of the upsampling that fits max_point_count; negative if even none does.
+double compute_drawable_fraction(const ContentCatalog::PrefixCost& cost, double max_point_count) {
+  if (max_point_count == 0 || cost.upsampled_point_count <= max_point_count) return 1;
+  return (max_point_count - cost.coded_point_count) / (cost.upsampled_point_count - cost.coded_point_count + 1);
 }
 
 }  // namespace
@@ -159,19 +167,17 @@ void ContentCatalog::compute_prefix_costs() {
   const double frame_rate_hz = plan_->scenario.capture.frame_rate_hz;
   const auto compute_cost = [&](const FrameGroup& group, int layer_count, Form form) {
     PrefixCost mean_cost;
+    double rate_sum_mbps = 0;
     int frame_count = 0;
     for (const FrameGroup& other : groups_) {
       if (other.span_index != group.span_index) continue;
       const PrefixCost cost =
           compute_prefix_cost(other.sample->layers, layer_count, form, frame_rate_hz);
-      if (&other == &group) {
-        mean_cost.decode_time = cost.decode_time;
-        mean_cost.upsampling_time = cost.upsampling_time;
-      }
-      mean_cost.rate_mbps += cost.rate_mbps * other.frame_count;
+      if (&other == &group) mean_cost = cost;
+      rate_sum_mbps += cost.rate_mbps * other.frame_count;
       frame_count += other.frame_count;
     }
-    mean_cost.rate_mbps /= frame_count;
+    mean_cost.rate_mbps = rate_sum_mbps / frame_count;
     return mean_cost;
   };
   for (FrameGroup& group : groups_) {
@@ -198,19 +204,20 @@ FrameQuality ContentCatalog::score_frame(const CaptureRecord& capture,
 }
 
 FrameQuality ContentCatalog::get_best_quality(int stage_index, const CaptureRecord& capture,
-                                              double rate_mbps, Duration decode_duration) const {
+                                              const ViewerBudget& budget) const {
   const FrameGroup& group = get_group(stage_index, capture.frame_index);
   for (int layer = static_cast<int>(group.prefix_costs.size()) - 1;; --layer) {
-    double upsampled_fraction = layer == 0 ? 0 : -1;
+    double upsampled_fraction = -1;
     for (const PrefixCost& cost : group.prefix_costs[layer]) {
       const double spare_time_s =
-          to_seconds(decode_duration) / decode_time_scales_[layer] - to_seconds(cost.decode_time);
-      if ((layer > 0 && cost.rate_mbps > rate_mbps) || spare_time_s < 0) continue;
+          to_seconds(budget.decode_duration) / decode_time_scales_[layer] - to_seconds(cost.decode_time);
+      if ((layer > 0 && cost.rate_mbps > budget.rate_mbps) || spare_time_s < 0) continue;
       upsampled_fraction = std::clamp(spare_time_s / to_seconds(cost.upsampling_time + 1us),
                                       upsampled_fraction, 1.0);
     }
-    if (upsampled_fraction >= 0)
-      return group.sample->measurement.get_rung_quality(layer, upsampled_fraction);
+    upsampled_fraction = std::min(upsampled_fraction, compute_drawable_fraction(group.prefix_costs[layer][0], budget.max_point_count));
+    if (upsampled_fraction >= 0 || layer == 0)
+      return group.sample->measurement.get_rung_quality(layer, std::max(upsampled_fraction, 0.0));
   }
 }
 

@@ -29,6 +29,7 @@ EmulatedSession::EmulatedSession(RunTime now, const Plan& plan, ViewerOptions op
       audio_(now, has_audio_player(plan, record.viewer_index), record.audio_gaps),
       unanswered_request_time_(now) {
   record_.sessions.push_back({.interval = {now}});
+  client_.set_max_point_count(viewer_.max_point_count);
   client_.start(clock_.get_local_time(now));
 }
 
@@ -174,10 +175,12 @@ void EmulatedSession::finish_decode(RunTime now) {
     record.slices[unit.layer_index] |= 1U << unit.slice_index;
   }
 
+  const bool is_drawable = viewer_.max_point_count == 0 ||
+ estimate_point_count(*decode.frame) <= std::max(viewer_.max_point_count, decode.frame->units[0].point_count);
   const TimePoint local_time = clock_.get_local_time(now);
   const std::optional<ScheduledFrame> frame = client_.handle_decode_result(
       local_time, has_succeeded, decode.check_time - decode.start_time);
-  if (!frame || !gate_.add_frame(local_time, *frame)) return;
+  if (!frame || !is_drawable || !gate_.add_frame(local_time, *frame)) return;
   record.stage_index = stage_indices_.at(frame->stage_switch_count);
   std::erase_if(decoded_frames_, [&](const DisplayRecord& decoded) {
     return !gate_.is_pending(decoded.frame_id.capture_time);

@@ -2,6 +2,8 @@
 
 #include <gtest/gtest.h>
 
+#include "codec/frame_units.h"
+
 namespace voxcast {
 namespace {
 
@@ -21,7 +23,7 @@ TEST(ContentCatalog, BestQualityFollowsRateAndDecodeBudget) {
   ContentCatalog catalog = *ContentCatalog::create(plan, cache);
   const std::vector<FrameQuality>& qualities = catalog.get_frame(0, 0).measurement.prefix_qualities;
   const auto get_best_error = [&](double rate_mbps, Duration decode_time) {
-    return catalog.get_best_quality(0, {}, rate_mbps, decode_time).geometry_error_mm;
+    return catalog.get_best_quality(0, {}, {rate_mbps, decode_time}).geometry_error_mm;
   };
 
   EXPECT_LT(qualities.back().geometry_error_mm, qualities.front().geometry_error_mm);
@@ -35,6 +37,22 @@ TEST(ContentCatalog, BestQualityFollowsRateAndDecodeBudget) {
   catalog.set_decode_time_scales(slow_scales);
   EXPECT_EQ(get_best_error(1000, 25ms),
             catalog.get_frame(0, 0).measurement.coded_qualities.front().geometry_error_mm);
+}
+
+TEST(ContentCatalog, BestQualityFollowsThePointBudget) {
+  const Plan plan = make_small_plan({{}});
+  ContentSampleCache cache;
+  const ContentCatalog catalog = *ContentCatalog::create(plan, cache);
+  const auto get_best_error = [&](std::uint32_t max_point_count) {
+    return catalog.get_best_quality(0, {}, {1000, 25ms, max_point_count}).geometry_error_mm;
+  };
+  const ContentSample& sample = catalog.get_frame(0, 0);
+  const std::size_t point_count = estimate_point_count(make_frame_units(sample.layers, Form::Key));
+
+  EXPECT_EQ(get_best_error(point_count), get_best_error(0));
+  EXPECT_GT(get_best_error(point_count / 4), get_best_error(0));
+  EXPECT_LT(get_best_error(point_count / 4), get_best_error(1));
+  EXPECT_EQ(get_best_error(1), sample.measurement.coded_qualities[0].geometry_error_mm);
 }
 
 TEST(ContentCatalog, SamplesEachSegmentAndRepeatsCycles) {

@@ -3,6 +3,7 @@ import { AudioOutput } from "../audio/audio_output";
 import type { CoreModule } from "../core_module";
 import { FrameQueue } from "../frame_queue";
 import type { ClientStatus, DecodedFrame, WorkerCommand, WorkerEvent } from "../messages";
+import { PointBudget } from "../render/point_budget";
 import { PointSplats } from "../render/point_splats";
 import type { ClientThreads } from "../worker/client_threads";
 import { computeHeadPose } from "./head_pose";
@@ -47,6 +48,8 @@ export class Player extends THREE.Object3D<PlayerEvents> {
   private audio?: AudioOutput;
   private renderer?: THREE.WebGLRenderer;
   private bandwidthLimitMbps = 0;
+  private pointBudget?: PointBudget;
+  private pointCount = 0;
   private needsHeadPose = true;
   private wasCleared = false;
   private isDisposed = false;
@@ -66,6 +69,7 @@ export class Player extends THREE.Object3D<PlayerEvents> {
     );
     document.addEventListener("visibilitychange", this.sendBandwidthLimit);
     this.sendBandwidthLimit();
+    this.setMaxPointCount("auto");
   }
 
   /** Call in each animation frame, before rendering. Returns whether the picture has changed. */
@@ -78,6 +82,12 @@ export class Player extends THREE.Object3D<PlayerEvents> {
       hasChanged = true;
       this.showFrame(frame, ageMs);
     });
+    const drawnPointCount = this.visible && this.splats.visible ? this.pointCount : 0;
+    this.pointBudget?.addRefresh(
+      performance.now(),
+      drawnPointCount,
+      renderer.xr.getSession()?.frameRate,
+    );
     const pose = computeHeadPose(renderer, camera, this);
     this.splats.setHeadPose(pose);
     if (this.needsHeadPose) this.postCommand({ type: "setHeadPose", pose });
@@ -115,6 +125,14 @@ export class Player extends THREE.Object3D<PlayerEvents> {
     this.sendBandwidthLimit();
   }
 
+  /** 0 removes the limit. With "auto", the default, it falls while display refreshes are missed. */
+  setMaxPointCount(limit: number | "auto"): void {
+    const sendLimit = (count: number): void =>
+      this.postCommand({ type: "setMaxPointCount", pointCount: Math.min(count, 2 ** 31) });
+    this.pointBudget = limit === "auto" ? new PointBudget(sendLimit) : undefined;
+    sendLimit(limit === "auto" ? 0 : limit);
+  }
+
   /** Returns the approximate bounds of the displayed points, in this object's coordinates. */
   computeBounds(): THREE.Box3 {
     return this.splats.computeBounds();
@@ -147,6 +165,7 @@ export class Player extends THREE.Object3D<PlayerEvents> {
   private showFrame(frame: DecodedFrame, ageMs: number): void {
     this.splats.setPoints(frame);
     const { captureTimeMs, layerCount, pointCount } = frame;
+    this.pointCount = pointCount;
     this.dispatchEvent({ type: "frame", frame: { captureTimeMs, ageMs, layerCount, pointCount } });
   }
 

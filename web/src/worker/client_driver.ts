@@ -51,6 +51,9 @@ export class ClientDriver implements ConnectionHandler {
       case "setBandwidthLimit":
         this.core.exports.setBandwidthLimit(command.megabitsPerSecond);
         break;
+      case "setMaxPointCount":
+        this.core.exports.setMaxPointCount(command.pointCount);
+        break;
       case "setHeadPose": {
         const { position, forward, fieldOfViewRad, pixelsPerRadian } = command.pose;
         this.core.exports.setHeadPose(...position, ...forward, fieldOfViewRad, pixelsPerRadian);
