@@ -20,3 +20,6 @@ WebGL's timer queries are optional, so the page counts late refreshes instead. A
 four seconds. Each failed increase doubles the wait for the next, which keeps late refreshes under 1% in the display model of
 `point_budget.spec.ts`. A display that itself slows to 30 Hz looks like an overloaded GPU until the budget reaches its minimum; the page then
 takes the observed rate as the display's.
+
+Decoding gets 25 ms of a frame instead of 28.7, which leaves time to draw. In one simulation of `weak_headset.toml`, that cost weak
+headsets half a layer (9.4 to 8.9), kept their good seconds, and lowered their age drift from 32 to 23 ms.

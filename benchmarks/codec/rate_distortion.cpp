@@ -109,7 +109,8 @@ class CurveMeasurement {
       FusedFrame frame{.grid = {.voxel_size = 1}};
       frame.voxels = voxelize_points(get_or_throw(read_ply_file(path)).points, frame.grid).voxels;
       FrameLayers layers;
-      throw_on_error(encoder.encode_frame(frame, parameters, [&](SharedLayer layer) { layers.push_back(std::move(layer)); }));
+      throw_on_error(encoder.encode_frame(
+          frame, parameters, [&](SharedLayer layer) { layers.push_back(std::move(layer)); }));
       throw_on_error(writer.write_frame(layers));
       parameters.capture_time += 33ms;
     }
@@ -229,7 +230,8 @@ int main(int argument_count, char** arguments) try {
   app.add_option("--measured-frames", options.measured_frame_count,
                  "Evenly spaced frames whose errors are measured")
       ->check(CLI::PositiveNumber);
-  app.add_flag("--live", options.is_live, "Encode with this build's live encoder")->excludes("--bitrates", "--encode-option");
+  app.add_flag("--live", options.is_live, "Encode with this build's live encoder")
+      ->excludes("--bitrates", "--encode-option");
   app.add_flag("--json", options.is_json, "Print JSON");
   CLI11_PARSE(app, argument_count, arguments);
   std::ranges::sort(options.bitrates);

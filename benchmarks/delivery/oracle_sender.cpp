@@ -97,7 +97,7 @@ class OracleViewer {
     const FrameQuality best = broadcast_.catalog.get_best_quality(
         0, capture,
         {0.6 * get_min_fair_share_mbps(link, {time - 2s, time - 100ms}, link.viewer_count),
-        from_milliseconds(25 / viewer_.get_decoder_slowdown(time))});
+         from_milliseconds(25 / viewer_.get_decoder_slowdown(time))});
     const auto& qualities =
         broadcast_.catalog.get_frame(0, frame_index).measurement.prefix_qualities;
     const auto sufficient = std::ranges::find_if(qualities, [&](const FrameQuality& quality) {

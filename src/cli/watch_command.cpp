@@ -81,7 +81,8 @@ CommandRunner add_watch_command(CLI::App& command) {
   command
       .add_option("--bandwidth-limit", watch.bandwidth_limit_mbps, "Limit in Mbit/s; 0 for none")
       ->check(CLI::Range(0.0, 1e6));
-  command.add_option("--max-point-count", watch.max_point_count, "Points in a frame; 0 for no limit");
+  command.add_option("--max-point-count", watch.max_point_count,
+                     "Points in a frame; 0 for no limit");
   command
       .add_option("--duration", watch.duration_s,
                   "Stop after this many seconds; 0 runs until Ctrl-C or the show's end")

@@ -15,9 +15,10 @@ class LayerQualityModel : public QualityModel {
     return get_quality(std::ranges::count(frame.slices, 1));
   }
   // Each layer takes 4 Mbit/s and 2 ms.
-  FrameQuality get_best_quality(int, const CaptureRecord&, const ViewerBudget& budget) const override {
-    return get_quality(
-        static_cast<int>(std::min({5.0, budget.rate_mbps / 4, to_milliseconds(budget.decode_duration) / 2})));
+  FrameQuality get_best_quality(int, const CaptureRecord&,
+                                const ViewerBudget& budget) const override {
+    return get_quality(static_cast<int>(
+        std::min({5.0, budget.rate_mbps / 4, to_milliseconds(budget.decode_duration) / 2})));
   }
   bool is_checksum_correct(const DisplayRecord& frame) const override {
     return frame.checksum == correct_checksum;

@@ -11,7 +11,7 @@ namespace voxcast {
 namespace {
 
 // Fractions of the frame interval that the viewer's decoder may use: on average, and for one frame.
-constexpr double mean_decode_load = 0.86;
+constexpr double mean_decode_load = 0.75;
 constexpr double peak_decode_load = 1.15;
 
 // A small frame's base layer waits this long for its detail, which halves the cost of sending it.

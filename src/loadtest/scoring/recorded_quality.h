@@ -23,7 +23,8 @@ class RecordedQuality : public QualityModel {
   double get_unrecorded_fraction() const { return unrecorded_fraction_; }
 
   FrameQuality score_frame(const CaptureRecord& capture, const DisplayRecord& frame) const override;
-  FrameQuality get_best_quality(int stage_index, const CaptureRecord& capture, const ViewerBudget& budget) const override {
+  FrameQuality get_best_quality(int stage_index, const CaptureRecord& capture,
+                                const ViewerBudget& budget) const override {
     return catalog_.get_best_quality(stage_index, capture, budget);
   }
   bool is_checksum_correct(const DisplayRecord& frame) const override {

@@ -13,8 +13,8 @@ struct FrameQuality {
 };
 
 struct ViewerBudget {
-  double rate_mbps = 0;  // On the wire.
-  Duration decode_duration{};  // On this host.
+  double rate_mbps = 0;               // On the wire.
+  Duration decode_duration{};         // On this host.
   std::uint32_t max_point_count = 0;  // 0: no limit.
 };
 

@@ -124,8 +124,10 @@ ScoredFrame ViewerTimeline::score_frame(const DisplayRecord& frame,
       conditions.fair_share_mbps,
       context.get_min_relay_share_mbps(
           frame.relay_node_index, {frame.display_time - fair_share_window, frame.display_time}));
-  const FrameQuality best = context.quality.get_best_quality(
-      frame.stage_index, *capture, {usable_share_fraction * scored.fair_share_mbps, conditions.decode_budget, plan.max_point_count});
+  const FrameQuality best =
+      context.quality.get_best_quality(frame.stage_index, *capture,
+                                       {usable_share_fraction * scored.fair_share_mbps,
+                                        conditions.decode_budget, plan.max_point_count});
   scored.deficit_db =
       std::max({0.0, best.luma_psnr_db - scored.quality.luma_psnr_db,
                 get_geometry_loss_db(scored.quality.geometry_error_mm, best.geometry_error_mm)});

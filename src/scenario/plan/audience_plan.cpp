@@ -62,7 +62,8 @@ ViewerPlan draw_viewer(Random random, const Plan& plan, int cohort_index, int re
           .seed = random.draw_bits(),
           .contact_node_indices = draw_contacts(random, plan, region_index),
           .decoder_slowdown = draw_value(random, cohort.decoder_slowdown),
-.max_point_count = static_cast<std::uint32_t>(draw_value(point_count_random, cohort.max_point_count)),
+          .max_point_count =
+              static_cast<std::uint32_t>(draw_value(point_count_random, cohort.max_point_count)),
           .display_rate_hz = draw_value(random, audience.display_rate_hz),
           .display_phase = from_seconds(random.draw_uniform()),
           .clock_offset = from_milliseconds(draw_value(random, audience.clock_offset_ms)),

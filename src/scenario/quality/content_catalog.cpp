@@ -99,13 +99,15 @@ ContentCatalog::PrefixCost compute_prefix_cost(const FrameLayers& layers, int la
   return {.rate_mbps = wire_size * 8 * frame_rate_hz / 1e6,
           .decode_time = estimate_decode_time(units),
           .upsampling_time = upsampled_time - estimate_decode_time(units),
-.coded_point_count = estimate_point_count(units), .upsampled_point_count = upsampled_point_count};
+          .coded_point_count = estimate_point_count(units),
+          .upsampled_point_count = upsampled_point_count};
 }
 
 // Returns the share of the upsampling that fits max_point_count; negative if even none does.
 double compute_drawable_fraction(const ContentCatalog::PrefixCost& cost, double max_point_count) {
   if (max_point_count == 0 || cost.upsampled_point_count <= max_point_count) return 1;
-  return (max_point_count - cost.coded_point_count) / (cost.upsampled_point_count - cost.coded_point_count + 1);
+  return (max_point_count - cost.coded_point_count) /
+         (cost.upsampled_point_count - cost.coded_point_count + 1);
 }
 
 }  // namespace
@@ -209,13 +211,15 @@ FrameQuality ContentCatalog::get_best_quality(int stage_index, const CaptureReco
   for (int layer = static_cast<int>(group.prefix_costs.size()) - 1;; --layer) {
     double upsampled_fraction = -1;
     for (const PrefixCost& cost : group.prefix_costs[layer]) {
-      const double spare_time_s =
-          to_seconds(budget.decode_duration) / decode_time_scales_[layer] - to_seconds(cost.decode_time);
+      const double spare_time_s = to_seconds(budget.decode_duration) / decode_time_scales_[layer] -
+                                  to_seconds(cost.decode_time);
       if ((layer > 0 && cost.rate_mbps > budget.rate_mbps) || spare_time_s < 0) continue;
       upsampled_fraction = std::clamp(spare_time_s / to_seconds(cost.upsampling_time + 1us),
                                       upsampled_fraction, 1.0);
     }
-    upsampled_fraction = std::min(upsampled_fraction, compute_drawable_fraction(group.prefix_costs[layer][0], budget.max_point_count));
+    upsampled_fraction =
+        std::min(upsampled_fraction,
+                 compute_drawable_fraction(group.prefix_costs[layer][0], budget.max_point_count));
     if (upsampled_fraction >= 0 || layer == 0)
       return group.sample->measurement.get_rung_quality(layer, std::max(upsampled_fraction, 0.0));
   }

@@ -56,7 +56,8 @@ class ContentCatalog : public QualityModel {
   void set_decode_time_scales(const DecodeTimeScales& scales) { decode_time_scales_ = scales; }
 
   FrameQuality score_frame(const CaptureRecord& capture, const DisplayRecord& frame) const override;
-  FrameQuality get_best_quality(int stage_index, const CaptureRecord& capture, const ViewerBudget& budget) const override;
+  FrameQuality get_best_quality(int stage_index, const CaptureRecord& capture,
+                                const ViewerBudget& budget) const override;
   // Always false: the catalog has no loss-free decode of a real stream to compare with.
   bool is_checksum_correct(const DisplayRecord&) const override { return false; }
   std::optional<double> get_particle_recall(std::span<const Interval> intervals) const override;

@@ -175,8 +175,10 @@ void EmulatedSession::finish_decode(RunTime now) {
     record.slices[unit.layer_index] |= 1U << unit.slice_index;
   }
 
-  const bool is_drawable = viewer_.max_point_count == 0 ||
- estimate_point_count(*decode.frame) <= std::max(viewer_.max_point_count, decode.frame->units[0].point_count);
+  const bool is_drawable =
+      viewer_.max_point_count == 0 ||
+      estimate_point_count(*decode.frame) <=
+          std::max(viewer_.max_point_count, decode.frame->units[0].point_count);
   const TimePoint local_time = clock_.get_local_time(now);
   const std::optional<ScheduledFrame> frame = client_.handle_decode_result(
       local_time, has_succeeded, decode.check_time - decode.start_time);
