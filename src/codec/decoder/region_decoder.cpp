@@ -71,11 +71,8 @@ bool RegionDecoder::decode_track(const FrameUnit& unit, const TrackReference* re
     if (region_.predict_children(level) > unit.point_count) return false;
     region_.get_tree().add_children(level);
   }
-  if (get_tree()[leaf_level].node_count != unit.point_count ||
-      !decode_colors(unit, reference, reader))
-    return false;
-  region_.store_cell_colors(exact_level, exact_level);
-  return true;
+  return get_tree()[leaf_level].node_count == unit.point_count &&
+         decode_colors(unit, reference, reader);
 }
 
 bool RegionDecoder::decode_levels(const FrameUnit& unit, ByteReader& reader) {

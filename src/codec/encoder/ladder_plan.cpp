@@ -31,6 +31,7 @@ class LadderBuilder {
     const int exact_level = layers_.back().exact_level;
     if (predicted_depth > 0 && exact_level - predicted_depth < parameters_.surface_level)
       return add_track(predicted_depth - 1, step / step_ratio_per_level, chroma_factor);
+    superseded_layers_ = track_layers_;
     track_layers_ |= 1U << layers_.size();
     add_layer(LayerKind::ColorTrack, exact_level, exact_level - predicted_depth).steps =
         make_steps(step, chroma_factor);
@@ -42,7 +43,7 @@ class LadderBuilder {
 
  private:
   LayerPlan& add_layer(LayerKind kind, int exact_level, int node_level) {
-    const int distance = 1;
+    const int distance = std::max(static_cast<int>(layers_.size()) - geometry_index_, 1);
     LayerRole role{kind, static_cast<std::uint8_t>(distance), superseded_layers_};
     set_node_level(node_level, parameters_.surface_level, role);
     return layers_.emplace_back(role, exact_level, is_sliced_);
@@ -145,13 +146,25 @@ std::vector<LayerPlan> plan_ladder(const LadderParameters& parameters) {
   LadderBuilder ladder(parameters);
   ladder.add_base_layer(12, 0.8);
   ladder.add_geometry(cell_level - 1);
-  // A single chain: each track refines the colors of the one below it.
-  ladder.add_geometry(cell_level - 2);
-  ladder.start_slices();
-  ladder.add_track(0, 20, 0.7);
-  ladder.add_track(1, 13, 0.9);
-  ladder.add_geometry(cell_level - 3);
-  ladder.add_track(0, 5.7, 1.2);
+  if (parameters.is_large_live_frame) {
+    ladder.add_track(1, 24, 0.7);
+    ladder.add_geometry(cell_level - 2);
+    ladder.start_slices();
+    ladder.add_track(1, 13, 0.9);
+    ladder.add_geometry(cell_level - 3);
+    ladder.add_track(0, 5.7, 1.2);
+  } else {
+    ladder.add_track(1, 40, 0.7);
+    ladder.add_track(1, 20, 0.6);
+    ladder.add_geometry(cell_level - 2);
+    ladder.start_slices();
+    ladder.add_track(1, 20, 0.66);
+    ladder.add_track(2, 19, 1);
+    ladder.add_geometry(cell_level - 3);
+    // A slow decoder needs fine colors on few points.
+    parameters.is_live ? ladder.add_track(0, 6.3, 1.1) : ladder.add_track(1, 15, 0.95);
+    ladder.add_track(1, 11.3, 1);
+  }
   ladder.add_geometry(cell_level - 4);
   ladder.add_track(0, default_top_step, top_chroma_factor);
   if (cell_level > 4) {

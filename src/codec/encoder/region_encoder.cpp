@@ -42,7 +42,6 @@ void RegionEncoder::encode_region(const SourceRegion& trunk, const VoxelGrid& gr
     } else {
       encode_tracks(task, {unit, end}, source_.load_colors(node_level));
     }
-    if (is_track(*unit)) source_.get_region().store_cell_colors(level, level);
   }
   for (const UnitTask& unit : task.units) {
     if (unit.plan->is_sliced) unit.output->bounds = bounds;
