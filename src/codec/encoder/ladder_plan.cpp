@@ -152,7 +152,7 @@ std::vector<LayerPlan> plan_ladder(const LadderParameters& parameters) {
     ladder.start_slices();
     ladder.add_track(1, 13, 0.9);
     ladder.add_geometry(cell_level - 3);
-    ladder.add_track(0, 5.7, 1.2);
+    ladder.add_track(0, 5.3, 1.25);
   } else {
     ladder.add_track(1, 40, 0.7);
     ladder.add_track(1, 20, 0.6);
@@ -162,7 +162,7 @@ std::vector<LayerPlan> plan_ladder(const LadderParameters& parameters) {
     ladder.add_track(2, 19, 1);
     ladder.add_geometry(cell_level - 3);
     // A slow decoder needs fine colors on few points.
-    parameters.is_live ? ladder.add_track(0, 6.3, 1.1) : ladder.add_track(1, 15, 0.95);
+    parameters.is_live ? ladder.add_track(0, 5.9, 1.15) : ladder.add_track(1, 15, 0.95);
     ladder.add_track(1, 11.3, 1);
   }
   ladder.add_geometry(cell_level - 4);
