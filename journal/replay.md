@@ -18,6 +18,13 @@ checkpoint on the node's disk would be wrong for an old disk or an old manifest.
 the marker's transaction: whatever reverts the entries reverts it too. Only buckets outside it are compared, six at a
 time, and repairs no longer precede the first answer. A full sweep still follows in the background.
 
+With 33 recorded hours, on real processes and a busy 32-core machine, the first listing came 33.5 s after the start, 32 s after
+the nodes were ready. In three runs under a higher load it now comes 0.8 s after they are ready, which took 7 s there. The first
+start after the upgrade took 100 s: it has no stored ranges yet, and it adds checksums to the whole manifest.
+
+Listing all shows for each seek, to find where its show ends, raised a seek from 60 ms to over 400 ms, since etcd visits
+every key of an open range. A seek with a stage and a time now follows only its own show forward.
+
 ## Deletion
 Killing every archive and control node just after `replay delete` did not reproduce a fault: the first sweep after the
 restart removed the files. Three other cases did, and `archive_recovery_test.cpp` has each:
@@ -31,6 +38,12 @@ restart removed the files. Three other cases did, and `archive_recovery_test.cpp
 A crash during a write also left a temporary file that no deletion removed. A later run now removes those.
 
 ## Audio of a rebroadcast
-The first guess was that decoding a frame delays the audio on the same thread. The rig's status showed 183 skipped messages
-in 8 s instead. A rig skipped any message while its socket held over 64 KiB, and a rebroadcast sends a whole stage as one image
-of a megabyte or more. Audio is now skipped only behind more than two images.
+It had two causes. A rig skipped any message while its socket held over 64 KiB, and a rebroadcast sends a whole stage as one
+image of a megabyte or more. Audio is now skipped only behind more than two images. The player also decoded on the rig's
+thread, which starves the sockets once a frame takes a frame interval. It now decodes four segments ahead on other threads.
+
+| A show of 300,000 points, watched for 4 s; real processes, one run each | Concealed audio packets |
+|---|---|
+| Before | 63 of 197 |
+| With the queue limit alone, in a passage of 285,000 voxels and with bitstream version 2 | 160 of 198 |
+| With both changes | 0 of 198 |

@@ -1,13 +1,16 @@
 #include "node/replay/segment_player.h"
 
 #include <algorithm>
+#include <utility>
 
+#include "codec/frame_decoder.h"
 #include "rig/sources/point_cloud_image.h"
 
 namespace voxcast {
 namespace {
 
-constexpr std::size_t queue_capacity = 8;
+// Also the number of decoding threads. A decoded second of 300,000 points takes up to 100 MB.
+constexpr std::size_t queue_capacity = 4;
 // Lets the encoders subscribe before the first frame.
 constexpr IntervalIndex lead_interval_count = 2;
 // Recorded and new frame times may differ by rounding and jitter.
@@ -15,7 +18,7 @@ constexpr Duration frame_time_tolerance = 4ms;
 
 }  // namespace
 
-SegmentPlayer::SegmentPlayer(double voxel_size_m) : voxel_size_m_(voxel_size_m) {}
+SegmentPlayer::SegmentPlayer(double voxel_size_m) : voxel_size_m_(voxel_size_m), image_(make_point_cloud_image({}, voxel_size_m)) {}
 
 bool SegmentPlayer::add_segment(Segment segment) {
   const bool is_skipped = std::ranges::all_of(segment.frames, [&](const ArchivedFrame& frame) {
@@ -24,7 +27,7 @@ bool SegmentPlayer::add_segment(Segment segment) {
   std::unique_lock lock(mutex_);
   queue_has_space_.wait(lock, [this] { return is_closed_ || queue_.size() < queue_capacity; });
   if (!is_closed_ && !is_skipped) {
-    queue_.push_back(std::move(segment));
+    queue_.push_back(std::async(std::launch::async, decode_segment, std::move(segment), voxel_size_m_));
     ++added_count_;
   }
   return !is_closed_;
@@ -42,24 +45,32 @@ bool SegmentPlayer::is_finished() {
 }
 
 Result<RigImage> SegmentPlayer::read_image(ClusterTime capture_time) {
-  const auto [segment, recorded_time] = find_position(capture_time);
-  for (const ArchivedFrame& frame :
-       segment != nullptr ? segment->frames : std::span<const ArchivedFrame>()) {
-    const ClusterTime frame_time = get_capture_time(frame);
-    if (frame_time <= decoder_.get_reference().frame_id.capture_time) continue;
-    if (frame_time > recorded_time + frame_time_tolerance) break;
-    // An off-air frame is decoded only as the reference of the next one.
-    const Status status = decoder_.decode(make_frame_units(frame, Form::Delta), points_);
-    if (!status || segment->is_off_air(frame_time)) points_.clear();
-    VOXCAST_RETURN_IF_ERROR(status);
+  const auto [decoded, recorded_time] = find_position(capture_time);
+  while (decoded != nullptr && !decoded->images.empty() &&
+         decoded->images.begin()->first <= recorded_time + frame_time_tolerance) {
+    image_ = std::move(decoded->images.extract(decoded->images.begin()).mapped());
   }
-  return make_point_cloud_image(points_, voxel_size_m_);
+  return image_;
 }
 
 bool SegmentPlayer::read_block(ClusterTime capture_time, AudioBlock& output) {
-  const auto [segment, recorded_time] = find_position(capture_time);
-  return segment != nullptr && !segment->is_off_air(recorded_time) &&
-         audio_decoder_.decode_block(*segment, recorded_time, output);
+  const auto [decoded, recorded_time] = find_position(capture_time);
+  return decoded != nullptr && !decoded->segment.is_off_air(recorded_time) &&
+         audio_decoder_.decode_block(decoded->segment, recorded_time, output);
+}
+
+SegmentPlayer::DecodedSegment SegmentPlayer::decode_segment(Segment segment, double voxel_size_m) {
+  std::map<ClusterTime, Result<RigImage>> images;
+  FrameDecoder decoder;
+  PointCloud points;
+  for (const ArchivedFrame& frame : std::exchange(segment.frames, {})) {
+    const ClusterTime frame_time = get_capture_time(frame);
+    const Status status = decoder.decode(make_frame_units(frame, Form::Delta), points);
+    // An off-air frame is decoded only as the reference of the next one.
+    if (segment.is_off_air(frame_time)) points.clear();
+    images.emplace(frame_time, status ? Result(make_point_cloud_image(points, voxel_size_m)) : status.error());
+  }
+  return {std::move(segment), std::move(images)};
 }
 
 SegmentPlayer::Position SegmentPlayer::find_position(ClusterTime capture_time) {
@@ -70,16 +81,16 @@ SegmentPlayer::Position SegmentPlayer::find_position(ClusterTime capture_time) {
   if (index >= *next_index_) {
     next_index_ = index + 1;
     const std::scoped_lock lock(mutex_);
-    if (!queue_.empty()) {
-      playing_segments_[index] = std::move(queue_.front());
+    if (!queue_.empty() && queue_.front().wait_for(0s) == std::future_status::ready) {
+      playing_segments_[index] = queue_.front().get();
       queue_.pop_front();
       queue_has_space_.notify_all();
     }
   }
   const auto playing = playing_segments_.find(index);
   if (playing == playing_segments_.end()) return {};
-  const Segment& segment = playing->second;
-  return {&segment, get_interval_start(segment.key.interval_index) +
+  DecodedSegment& decoded = playing->second;
+  return {&decoded, get_interval_start(decoded.segment.key.interval_index) +
                         (capture_time - get_interval_start(index))};
 }
 

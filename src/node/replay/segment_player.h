@@ -2,19 +2,20 @@
 
 #include <condition_variable>
 #include <deque>
+#include <future>
 #include <map>
 #include <mutex>
 
 #include "archive/segment.h"
 #include "audio/audio_source.h"
-#include "codec/frame_decoder.h"
 #include "node/replay/segment_audio_decoder.h"
 #include "rig/image_source.h"
 
 namespace voxcast {
 
 // Plays archived segments as a rig's sources, one in each second of the cluster timebase. One
-// thread adds segments and the rig's thread reads them.
+// thread adds segments and the rig's thread reads them. Each segment is decoded ahead on a
+// thread of its own, since a large frame takes longer than a frame interval.
 class SegmentPlayer : public ImageSource, public AudioSource {
  public:
   explicit SegmentPlayer(double voxel_size_m);
@@ -31,25 +32,29 @@ class SegmentPlayer : public ImageSource, public AudioSource {
   bool read_block(ClusterTime capture_time, AudioBlock& output) override;
 
  private:
+  struct DecodedSegment {
+    Segment segment;  // Without frames.
+    std::map<ClusterTime, Result<RigImage>> images;  // Those not played yet.
+  };
   struct Position {
-    const Segment* segment = nullptr;
+    DecodedSegment* decoded = nullptr;
     ClusterTime recorded_time;
   };
 
+  static DecodedSegment decode_segment(Segment segment, double voxel_size_m);
   Position find_position(ClusterTime capture_time);
 
   std::mutex mutex_;
   std::condition_variable queue_has_space_;
-  std::deque<Segment> queue_;
+  std::deque<std::future<DecodedSegment>> queue_;
   bool is_closed_ = false;
   std::size_t added_count_ = 0;
 
   // For the rig's thread only.
   double voxel_size_m_;
   std::optional<IntervalIndex> next_index_;
-  std::map<IntervalIndex, Segment> playing_segments_;  // By the interval in which they play.
-  FrameDecoder decoder_;
-  PointCloud points_;
+  std::map<IntervalIndex, DecodedSegment> playing_segments_;  // By the interval in which they play.
+  Result<RigImage> image_;  // Repeated until the next one is due.
   SegmentAudioDecoder audio_decoder_;
 };
 
