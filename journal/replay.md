@@ -22,8 +22,9 @@ With 33 recorded hours, on real processes and a busy 32-core machine, the first 
 the nodes were ready. In three runs under a higher load it now comes 0.8 s after they are ready, which took 7 s there. The first
 start after the upgrade took 100 s: it has no stored ranges yet, and it adds checksums to the whole manifest.
 
-Listing all shows for each seek, to find where its show ends, raised a seek from 60 ms to over 400 ms, since etcd visits
-every key of an open range. A seek with a stage and a time now follows only its own show forward.
+A seek just after that restart took 370 to 800 ms at a load average of 100, against 60 ms before the change at a load of 47.
+The guess was that listing all shows caused it, since etcd visits every key of an open range. A seek with a stage and a time now
+follows only its own show forward, but still took 370 and 510 ms. The load and the background sweep were not separated.
 
 ## Deletion
 Killing every archive and control node just after `replay delete` did not reproduce a fault: the first sweep after the
@@ -42,8 +43,8 @@ It had two causes. A rig skipped any message while its socket held over 64 KiB, 
 image of a megabyte or more. Audio is now skipped only behind more than two images. The player also decoded on the rig's
 thread, which starves the sockets once a frame takes a frame interval. It now decodes four segments ahead on other threads.
 
-| A show of 300,000 points, watched for 4 s; real processes, one run each | Concealed audio packets |
+| A show of 300,000 points, watched for 4 s; real processes | Concealed audio packets |
 |---|---|
 | Before | 63 of 197 |
 | With the queue limit alone, in a passage of 285,000 voxels and with bitstream version 2 | 160 of 198 |
-| With both changes | 0 of 198 |
+| With both changes; two runs, sampled in passages of 117,000 and 24,000 voxels | 0 of 198, 0 of 197 |

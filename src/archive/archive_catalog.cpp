@@ -53,6 +53,19 @@ Task<Result<std::vector<SegmentId>>> ArchiveCatalog::list_segments(SegmentKey fi
   co_return ids;
 }
 
+Task<Result<std::optional<IntervalRange>>> ArchiveCatalog::find_show_remainder(SegmentKey key) {
+  VOXCAST_CO_RETURN_IF_ERROR(co_await monitor_.check_completeness());
+  const auto entry = co_await manifest_.read_entry(key);
+  VOXCAST_CO_RETURN_IF_ERROR(entry);
+  if (!entry->has_value()) co_return std::optional<IntervalRange>();
+  const auto events = co_await event_log_.fetch_events(key.stage);
+  VOXCAST_CO_RETURN_IF_ERROR(events);
+  const Result<IntervalIndex> last_index =
+      co_await manifest_.find_show_end(key, find_show_limit(*events, key.interval_index));
+  VOXCAST_CO_RETURN_IF_ERROR(last_index);
+  co_return std::optional(IntervalRange{key.stage, key.interval_index, *last_index});
+}
+
 Task<Result<std::vector<IntervalRange>>> ArchiveCatalog::list_gaps(Show show) {
   const std::uint64_t epoch = monitor_.get_epoch();
   VOXCAST_CO_RETURN_IF_ERROR(co_await monitor_.check_completeness());

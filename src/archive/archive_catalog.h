@@ -15,6 +15,7 @@ class ArchiveCatalog {
   Task<Result<std::vector<Show>>> list_shows();
   // See ArchiveClient::list_segments().
   Task<Result<std::vector<SegmentId>>> list_segments(SegmentKey first_key);
+  Task<Result<std::optional<IntervalRange>>> find_show_remainder(SegmentKey key);
   Task<Result<std::vector<IntervalRange>>> list_gaps(Show show);
   // Returns the gaps' size in the stage's latest show, from memory: it lags by up to one sweep.
   std::uint64_t count_missing_intervals(const StageName& stage) const;

@@ -90,6 +90,13 @@ void ArchiveClient::list_shows(Callback<std::vector<Show>> callback) {
       std::move(callback));
 }
 
+void ArchiveClient::find_show_remainder(const SegmentKey& key,
+                                        Callback<std::optional<IntervalRange>> callback) {
+  implementation_->start_task(implementation_->fetch_value<std::optional<IntervalRange>>(
+                                  {archive_routes::find_show_remainder, serialize_fields(key)}),
+                              std::move(callback));
+}
+
 void ArchiveClient::list_gaps(const Show& show, Callback<std::vector<IntervalRange>> callback) {
   implementation_->start_task(implementation_->fetch_value<std::vector<IntervalRange>>(
                                   {archive_routes::list_gaps, serialize_fields(show),

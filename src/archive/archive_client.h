@@ -22,6 +22,8 @@ class ArchiveClient {
   ~ArchiveClient();
 
   void list_shows(Callback<std::vector<Show>> callback);
+  // Returns the range from key to the end of its show, or nothing if key is not recorded.
+  void find_show_remainder(const SegmentKey& key, Callback<std::optional<IntervalRange>> callback);
   // Returns the intervals of show that are not reported, in order.
   void list_gaps(const Show& show, Callback<std::vector<IntervalRange>> callback);
   // Returns the next page of reported segments of first_key.stage, from first_key on, in order. An

@@ -12,8 +12,10 @@ inline constexpr const char* list_shows = "/archive/shows";        // Nothing ->
 inline constexpr const char* delete_show = "/archive/delete";      // Show -> nothing.
 inline constexpr const char* list_segments = "/archive/segments";  // SegmentKey -> SegmentIds.
 inline constexpr const char* poll_reports = "/archive/reports";    // ReportCursor -> ReportPage.
-inline constexpr const char* list_gaps = "/archive/gaps";          // Show -> IntervalRanges.
-inline constexpr const char* repair_segment = "/archive/repair";   // SegmentKey -> nothing.
+inline constexpr const char* find_show_remainder =
+    "/archive/remainder";                                  // SegmentKey -> optional IntervalRange.
+inline constexpr const char* list_gaps = "/archive/gaps";  // Show -> IntervalRanges.
+inline constexpr const char* repair_segment = "/archive/repair";  // SegmentKey -> nothing.
 
 // For operators and archive nodes.
 inline constexpr const char* read_segment = "/archive/read";   // SegmentId -> the segment file.

@@ -127,6 +127,8 @@ Task<Result<std::string>> ArchiveService::serve_operator(std::string target, std
   if (target == archive_routes::list_segments) {
     co_return co_await invoke_method(catalog_, &ArchiveCatalog::list_segments, body);
   }
+  if (target == archive_routes::find_show_remainder)
+    co_return co_await invoke_method(catalog_, &ArchiveCatalog::find_show_remainder, body);
   if (target == archive_routes::list_gaps)
     co_return co_await invoke_method(catalog_, &ArchiveCatalog::list_gaps, body);
   if (target == archive_routes::repair_segment) {

@@ -88,6 +88,14 @@ Result<std::vector<IntervalRange>> ArchiveReader::list_inner_gaps(const Interval
 
 Result<std::vector<ReplayRange>> ArchiveReader::resolve_selection(
     const ReplaySelection& selection) {
+  if (selection.stage && selection.at_us) {
+    // Unlike a listing of the shows, this takes no longer in a larger archive.
+    const auto remainder = call_with_retries<std::optional<IntervalRange>>(
+        &ArchiveClient::find_show_remainder,
+        SegmentKey{*selection.stage, get_interval_index(ClusterTime(Duration(*selection.at_us)))});
+    VOXCAST_RETURN_IF_ERROR(remainder);
+    if (*remainder) return std::vector{make_range(selection, **remainder)};
+  }
   const Result<std::vector<Show>> shows = list_shows();
   VOXCAST_RETURN_IF_ERROR(shows);
   std::vector<ReplayRange> ranges;

@@ -18,7 +18,8 @@ constexpr Duration frame_time_tolerance = 4ms;
 
 }  // namespace
 
-SegmentPlayer::SegmentPlayer(double voxel_size_m) : voxel_size_m_(voxel_size_m), image_(make_point_cloud_image({}, voxel_size_m)) {}
+SegmentPlayer::SegmentPlayer(double voxel_size_m)
+    : voxel_size_m_(voxel_size_m), image_(make_point_cloud_image({}, voxel_size_m)) {}
 
 bool SegmentPlayer::add_segment(Segment segment) {
   const bool is_skipped = std::ranges::all_of(segment.frames, [&](const ArchivedFrame& frame) {
@@ -27,7 +28,8 @@ bool SegmentPlayer::add_segment(Segment segment) {
   std::unique_lock lock(mutex_);
   queue_has_space_.wait(lock, [this] { return is_closed_ || queue_.size() < queue_capacity; });
   if (!is_closed_ && !is_skipped) {
-    queue_.push_back(std::async(std::launch::async, decode_segment, std::move(segment), voxel_size_m_));
+    queue_.push_back(
+        std::async(std::launch::async, decode_segment, std::move(segment), voxel_size_m_));
     ++added_count_;
   }
   return !is_closed_;
@@ -68,7 +70,8 @@ SegmentPlayer::DecodedSegment SegmentPlayer::decode_segment(Segment segment, dou
     const Status status = decoder.decode(make_frame_units(frame, Form::Delta), points);
     // An off-air frame is decoded only as the reference of the next one.
     if (segment.is_off_air(frame_time)) points.clear();
-    images.emplace(frame_time, status ? Result(make_point_cloud_image(points, voxel_size_m)) : status.error());
+    images.emplace(frame_time,
+                   status ? Result(make_point_cloud_image(points, voxel_size_m)) : status.error());
   }
   return {std::move(segment), std::move(images)};
 }

@@ -33,7 +33,7 @@ class SegmentPlayer : public ImageSource, public AudioSource {
 
  private:
   struct DecodedSegment {
-    Segment segment;  // Without frames.
+    Segment segment;                                 // Without frames.
     std::map<ClusterTime, Result<RigImage>> images;  // Those not played yet.
   };
   struct Position {
@@ -54,7 +54,7 @@ class SegmentPlayer : public ImageSource, public AudioSource {
   double voxel_size_m_;
   std::optional<IntervalIndex> next_index_;
   std::map<IntervalIndex, DecodedSegment> playing_segments_;  // By the interval in which they play.
-  Result<RigImage> image_;  // Repeated until the next one is due.
+  Result<RigImage> image_;                                    // Repeated until the next one is due.
   SegmentAudioDecoder audio_decoder_;
 };
 
