@@ -11,6 +11,7 @@ from when they were measured; the current ones are in [docs/performance](../docs
 | [baseline](baseline.md) | The commit and figures that later gains are measured against |
 | [timebase](timebase.md) | A cluster clock that never steps back |
 | [transport](transport.md) | DTLS-SRTP as a state machine |
+| [browser-datagrams](browser-datagrams.md) | WebRTC without signaling, against WebSocket |
 | [handshake-cost](handshake-cost.md) | The CPU cost of a join, against its roofline |
 | [handshake-round-trips](handshake-round-trips.md) | Two round trips from a hello to the first frame |
 | [control-nodes](control-nodes.md) | Authorization in front of etcd, and restarts from old or empty disks |
@@ -68,6 +69,7 @@ from when they were measured; the current ones are in [docs/performance](../docs
 | [strict-checks](strict-checks.md) | Checks that could not fail, and what replaced them |
 | [quality-scoring](quality-scoring.md) | Scoring displayed frames by sampling |
 | [load-test-harness](load-test-harness.md) | Injecting faults and load from outside the nodes |
+| [browser-scoring](browser-scoring.md) | Real Chromium viewers behind emulated links |
 | [simulator](simulator.md) | Deterministic parallel simulation |
 | [random-scenarios](random-scenarios.md) | The defects that generated scenarios found |
 | [checker-mutations](checker-mutations.md) | Showing that each checker can fail |
