@@ -1,4 +1,6 @@
+import { readFileSync, writeFileSync } from "node:fs";
 import { resolve } from "node:path";
+import { brotliCompressSync, gzipSync } from "node:zlib";
 import { build } from "esbuild";
 import { defineConfig, type BuildOptions, type Plugin } from "vite";
 
@@ -26,6 +28,19 @@ const embeddedScripts: Plugin = {
   },
 };
 
+/** Writes the copies that a relay sends to a browser that accepts their content coding. */
+const compressedCopies: Plugin = {
+  name: "compressed-copies",
+  writeBundle({ dir = "" }, bundle) {
+    for (const name of Object.keys(bundle)) {
+      const path = resolve(dir, name);
+      const contents = readFileSync(path);
+      writeFileSync(`${path}.br`, brotliCompressSync(contents));
+      writeFileSync(`${path}.gzip`, gzipSync(contents, { level: 9 }));
+    }
+  },
+};
+
 const pageBuild: BuildOptions = {
   outDir: resolve(buildDirectory, "share/voxcast/web"),
   assetsInlineLimit: 0,
@@ -42,7 +57,7 @@ const playerBuild: BuildOptions = {
 
 export default defineConfig(({ mode }) => ({
   base: "./",
-  plugins: [embeddedScripts],
+  plugins: [embeddedScripts, mode !== "player" && compressedCopies],
   publicDir: mode === "player" ? "player" : "public",
   resolve: { alias: { "@wasm": resolve(buildDirectory, "web/wasm") } },
   build: { target, emptyOutDir: true, ...(mode === "player" ? playerBuild : pageBuild) },

@@ -3,6 +3,8 @@
 #include <map>
 #include <memory>
 
+#include <boost/beast/http/rfc7230.hpp>
+
 #include "runtime/file.h"
 
 namespace voxcast {
@@ -15,6 +17,27 @@ std::string get_content_type(const std::filesystem::path& path) {
       {".svg", "image/svg+xml"},  {".wasm", "application/wasm"}};
   const auto match = content_types.find(path.extension());
   return match == content_types.end() ? "application/octet-stream" : match->second;
+}
+
+// The build writes a compressed copy beside each asset, named after its content coding.
+HttpResponse select_response(const std::map<std::string, HttpResponse>& responses,
+                             const std::string& path, const HttpHeaders& request_headers) {
+  const auto plain = responses.find(path);
+  if (plain == responses.end()) return {404, "text/plain", "not found\n"};
+  const auto header = request_headers.find("accept-encoding");
+  // Browsers send no weights, and the identity coding is right for any client that does.
+  if (header == request_headers.end() || header->second.find(';') != std::string::npos)
+    return plain->second;
+  boost::beast::http::token_list codings(header->second);
+  for (const char* const coding : {"br", "gzip"}) {
+    const auto compressed = responses.find(path + "." + coding);
+    if (compressed == responses.end() || !codings.exists(coding)) continue;
+    HttpResponse response = compressed->second;
+    response.content_type = plain->second.content_type;
+    response.headers["Content-Encoding"] = coding;
+    return response;
+  }
+  return plain->second;
 }
 
 }  // namespace
@@ -35,23 +58,21 @@ Result<HttpHandler> load_web_assets(const std::filesystem::path& directory,
     const std::string path = "/" + entry.path().lexically_relative(directory).generic_string();
     // The names of bundled assets contain a hash of their contents.
     const char* const cache_control =
-        path.starts_with("/assets/") ? "max-age=31536000, immutable" : "no-cache";
-    (*responses)[path] = {
-        .content_type = get_content_type(entry.path()),
-        .body = std::move(*contents),
-        .headers = {{"Cache-Control", cache_control}, {"X-Content-Type-Options", "nosniff"}}};
+        path.starts_with("/assets/") ? "max-age=31536000, immutable" : short_cache_control;
+    (*responses)[path] = {.content_type = get_content_type(entry.path()),
+                          .body = std::move(*contents),
+                          .headers = {{"Cache-Control", cache_control},
+                                      {"X-Content-Type-Options", "nosniff"},
+                                      {"Vary", "Accept-Encoding"}}};
   }
   if (!responses->contains(index_path))
     return make_error(ErrorCode::NotFound,
                       "web asset " + directory.string() + index_path + " does not exist");
-  (*responses)["/"] = responses->at(index_path);
 
-  return HttpHandler(
-      [responses](TimePoint, const HttpRequest& request, const HttpResponder& respond) {
-        const auto match = responses->find(request.target.substr(0, request.target.find('?')));
-        respond(match == responses->end() ? HttpResponse{404, "text/plain", "not found\n"}
-                                          : match->second);
-      });
+  return HttpHandler([=](TimePoint, const HttpRequest& request, const HttpResponder& respond) {
+    const std::string path = request.target.substr(0, request.target.find('?'));
+    respond(select_response(*responses, path == "/" ? index_path : path, request.headers));
+  });
 }
 
 }  // namespace voxcast

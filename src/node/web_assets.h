@@ -6,6 +6,10 @@
 
 namespace voxcast {
 
+// For a response that may change. A CDN answers a crowd from its copy, also while no relay answers
+// it.
+inline constexpr const char* short_cache_control = "max-age=10, stale-if-error=86400";
+
 // Returns share/voxcast/web beside the executable's directory, in a build tree or an installation.
 std::filesystem::path get_web_asset_directory();
 

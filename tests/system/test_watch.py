@@ -1,4 +1,9 @@
+import contextlib
+import os
 import signal
+import socket
+
+import pytest
 
 from local_cluster import read_json_lines, wait_until
 
@@ -33,3 +38,16 @@ def test_names_an_unknown_stage(cluster):
 def test_says_how_to_start_without_a_cluster(new_cluster):
     result = new_cluster.run_command("watch", check=False)
     assert result.returncode == 1 and "voxcast up" in result.stderr
+
+
+@pytest.mark.parametrize("transport", ["udp", "websocket"])
+def test_joins_by_a_name_whose_first_addresses_do_not_answer(cluster, transport, tmp_path, monkeypatch):
+    host, port = cluster.get_node("relay-1")["address"].split(":")
+    silent_hosts = [f"127.62.{os.getpid() % 256}.{index}" for index in range(1, 4)]
+    (tmp_path / "hosts").write_text("".join(f"{address} show.test\n" for address in [*silent_hosts, host]))
+    monkeypatch.setitem(cluster.environment, "LD_PRELOAD", "libnss_wrapper.so")
+    monkeypatch.setitem(cluster.environment, "NSS_WRAPPER_HOSTS", str(tmp_path / "hosts"))
+    with contextlib.ExitStack() as listeners:
+        for address in silent_hosts:
+            listeners.enter_context(socket.create_server((address, int(port))))
+        cluster.run_command("watch", "--relay", f"show.test:{port}", "--transport", transport, "--duration", "4")

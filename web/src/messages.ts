@@ -58,6 +58,8 @@ export interface ClientStatus {
 export interface JoinOptions {
   /** Of the first relay, such as "https://relay-1.example.com". */
   origin: string;
+  /** Tried after origin. */
+  relayOrigins: string[];
   ticket: string;
   stage: string;
   /** From the ClientStatus of an earlier run with this ticket. */

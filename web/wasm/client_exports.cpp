@@ -71,13 +71,18 @@ TimePoint read_clock() { return advance_client_time(host_read_clock()); }
 
 }  // namespace
 
-// Returns false, and starts nothing, unless origin is an HTTP or HTTPS origin.
+// origins is separated by spaces. Returns false, and starts nothing, if none is HTTP or HTTPS.
 WASM_EXPORT("startClient")
-bool start_client(const char* origin, const char* ticket, const char* stage,
+bool start_client(const char* origins, const char* ticket, const char* stage,
                   const char* resume_token, std::uint32_t seed, bool has_webrtc) {
-  const Result<Address> address = parse_web_origin(origin);
-  if (!address) return false;
-  client.emplace(transport, ViewerOptions{.relay_addresses = {*address},
+  std::vector<Address> addresses;
+  for (std::string_view rest = origins; !rest.empty();) {
+    const std::string_view origin = rest.substr(0, rest.find(' '));
+    if (const Result<Address> address = parse_web_origin(origin)) addresses.push_back(*address);
+    rest.remove_prefix(std::min(origin.size() + 1, rest.size()));
+  }
+  if (addresses.empty()) return false;
+  client.emplace(transport, ViewerOptions{.relay_addresses = addresses,
                                           .ticket = ticket,
                                           .stage = stage,
                                           .transport_kind = has_webrtc ? TransportKind::Datagram

@@ -17,6 +17,7 @@
 #include "runtime/platform.h"
 #include "security/access_verifier.h"
 #include "transport/client_network.h"
+#include "transport/resolver.h"
 
 namespace voxcast {
 namespace {
@@ -49,6 +50,14 @@ Status validate_options(const ViewerOptions& options) {
   return {};
 }
 
+// Each address of the show's name is a relay of its own. The name comes last, for a later lookup.
+ViewerOptions expand_show_address(ViewerOptions options, const ResolvedAddresses& addresses) {
+  if (!addresses || addresses->size() == 1) return options;
+  for (const SocketAddress& address : *addresses)
+    options.relay_addresses.insert(options.relay_addresses.end() - 1, to_address(address));
+  return options;
+}
+
 Status decode_to_buffer(FrameDecoder& decoder, const FrameUnits& frame, VertexBuffer& buffer) {
   const Result<VoxelGrid> grid = read_voxel_grid(frame.units.front().payload);
   VOXCAST_RETURN_IF_ERROR(grid);
@@ -66,7 +75,9 @@ class ThreadedViewer final : public Viewer, EventLoop::Flushable {
     if (!network_thread_.joinable()) return;
     decode_loop_.stop();
     decode_thread_.join();
-    network_loop_.post([this](TimePoint) { client_->leave(); });
+    network_loop_.post([this](TimePoint) {
+      if (client_) client_->leave();
+    });
     network_loop_.stop();
     network_thread_.join();
   }
@@ -75,15 +86,12 @@ class ThreadedViewer final : public Viewer, EventLoop::Flushable {
     auto network = ClientNetwork::create(network_loop_, ca_certificate_pem);
     VOXCAST_RETURN_IF_ERROR(network);
     network_ = *std::move(network);
-    client_.emplace(*network_, std::move(options));
-    network_->set_handler(*client_);
-    network_loop_.add_state_machine(*client_);
-    network_loop_.add_flushable(*this);
-    network_loop_.post([this](TimePoint now) { client_->start(now); });
-    network_loop_.start_periodic_timer(exchange_interval, [this](TimePoint now) {
-      apply_controls(now);
-      decode_audio(now);
-      publish_status();
+    network_loop_.post([this, options = std::move(options)](TimePoint) {
+      if (options.relay_addresses.size() > 1) return start_client(options);
+      resolve_address(network_loop_, options.relay_addresses.front(),
+                      [this, options](const ResolvedAddresses& addresses) {
+                        start_client(expand_show_address(options, addresses));
+                      });
     });
     decode_thread_ = std::thread([this] { decode_loop_.run(); });
     network_thread_ = std::thread([this] { network_loop_.run(); });
@@ -131,6 +139,19 @@ class ThreadedViewer final : public Viewer, EventLoop::Flushable {
   }
 
  private:
+  void start_client(ViewerOptions options) {
+    client_.emplace(*network_, std::move(options));
+    network_->set_handler(*client_);
+    network_loop_.add_state_machine(*client_);
+    network_loop_.add_flushable(*this);
+    network_loop_.start_periodic_timer(exchange_interval, [this](TimePoint now) {
+      apply_controls(now);
+      decode_audio(now);
+      publish_status();
+    });
+    client_->start(get_monotonic_time());
+  }
+
   // Runs after each batch of network input, and starts the decode job that is due.
   void flush_output() override {
     if (!frames_.can_publish()) return;

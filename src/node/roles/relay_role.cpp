@@ -2,6 +2,7 @@
 
 #include "config/credential_directory.h"
 #include "config/web_exposure.h"
+#include "node/roles/relay_list_route.h"
 #include "node/roles/relay_status_json.h"
 #include "node/roles/roles.h"
 #include "node/roles/threaded_relay.h"
@@ -57,6 +58,7 @@ Status run_relay_role(RoleHost& host) {
   const auto verifier = load_access_verifier(process.get_config());
   VOXCAST_RETURN_IF_ERROR(verifier);
   VOXCAST_RETURN_IF_ERROR(serve_browsers(process.get_network(), process.get_node()));
+  serve_relay_list(host);
   ThreadedRelay relay(process.get_loop(), process.get_network(), **verifier,
                       make_relay_options(host));
   VOXCAST_RETURN_IF_ERROR(relay.start_threads(process.get_node().relay.thread_count));

@@ -5,7 +5,7 @@
 namespace voxcast {
 namespace {
 
-// The relay list that a venue hands out with a ticket: the first contact, another relay in the
+// The DNS answer for the show's name: the first contact, another relay in the
 // viewer's region and one elsewhere.
 std::vector<int> draw_contacts(Random& random, const Plan& plan, int region_index) {
   std::vector<int> local_relays, remote_relays;

@@ -5,6 +5,7 @@ import { ResumeTokenStore } from "../resume_token_store";
 import { ClientThreads } from "../worker/client_threads";
 import type { Player } from "./player";
 import { PlayerError } from "./player_error";
+import { fetchRelayOrigins } from "./relay_list";
 
 export interface ShowOptions {
   /** The show's HTTP or HTTPS address, such as "https://live.example.com". */
@@ -51,9 +52,15 @@ export async function joinShow(options: ShowOptions): Promise<Player> {
     handleEvent(data);
   };
   const startClient = async (): Promise<WebAssembly.Module> => {
-    const module = await compileCore();
+    const [module, relayOrigins] = await Promise.all([compileCore(), fetchRelayOrigins(origin)]);
     const stage = options.stage ?? "";
-    threads.startClient(module, { origin, ticket, stage, resumeToken: tokenStore.token });
+    threads.startClient(module, {
+      origin,
+      relayOrigins,
+      ticket,
+      stage,
+      resumeToken: tokenStore.token,
+    });
     return module;
   };
 

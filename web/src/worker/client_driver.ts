@@ -118,7 +118,8 @@ export class ClientDriver implements ConnectionHandler {
       addStatusStage: (name, state) =>
         this.status.stages?.push({ name: readText(name), state: readText(state) as StageState }),
     });
-    const texts = this.core.writeTexts(origin, ticket, stage, command.resumeToken ?? "");
+    const origins = [origin, ...command.relayOrigins].join(" ");
+    const texts = this.core.writeTexts(origins, ticket, stage, command.resumeToken ?? "");
     if (!this.core.exports.startClient(...texts, Math.random() * 2 ** 32, peerPort !== undefined)) {
       throw new Error(`origin ${origin} is not an HTTP or HTTPS origin`);
     }
