@@ -1,7 +1,7 @@
 #pragma once
 
-#include <array>
 #include <optional>
+#include <vector>
 
 #include "protocol/viewer_messages.h"
 
@@ -24,17 +24,15 @@ class PathProbe {
   TimePoint get_next_ping_time() const { return next_ping_time_; }
 
  private:
-  static constexpr int window_count = 5;
-
-  int get_window_index(TimePoint send_time) const;
+  bool is_queue_possible() const;
+  void end_run();
 
   ConnectionId connection_ = 0;  // 0 between runs.
   TimePoint start_time_;
   TimePoint next_ping_time_ = no_timeout;
   TimePoint next_run_time_ = TimePoint::min();
   Duration run_interval_{};
-  std::array<Duration, window_count> min_round_trips_{};  // By the send time of the ping.
-  int requested_padding_count_ = 0;
+  std::vector<Duration> window_minima_;  // Of the round trips, by the send time of the ping.
   int padding_count_ = 0;
 };
 

@@ -36,12 +36,12 @@ ScheduledFrame describe_decode_job(const DecodeJob& job) {
 ViewerClient::ViewerClient(Transport& transport, ViewerOptions options)
     : transport_(transport),
       options_(std::move(options)),
-      selector_(transport, options_, playout_, statistics_) {}
+      reconciler_(transport, options_, clock_, playout_, statistics_) {}
 
 void ViewerClient::start(TimePoint now) { update_sessions(now); }
 
 void ViewerClient::leave() {
-  selector_.stop();
+  reconciler_.close_sessions();
   path_probe_ = {};
   playout_.clear_frames();
 }
@@ -52,7 +52,7 @@ void ViewerClient::switch_stage(TimePoint now, const StageName& stage) {
   playout_.clear_frames();
   audio_packets_.clear();
   last_playout_time_.reset();
-  selector_.get_requester().switch_stage(now, stage);
+  reconciler_.switch_stage(now, stage);
   update_sessions(now);
 }
 
@@ -109,7 +109,7 @@ void ViewerClient::record_playback(TimePoint now, const ScheduledFrame& frame) {
 }
 
 void ViewerClient::send_playback_report(TimePoint now) {
-  const RelayConnection* primary = selector_.get_primary();
+  const RelaySession* primary = reconciler_.get_primary();
   if (!primary || now < next_playback_report_time_) return;
   playback_report_.is_late = statistics_.is_late;
   send_control_message(transport_, primary->get_id(), std::exchange(playback_report_, {}));
@@ -130,55 +130,54 @@ std::optional<ClusterTime> ViewerClient::get_playout_position(TimePoint now) con
 }
 
 std::string ViewerClient::get_last_error() const {
-  if (!statistics_.is_late) return selector_.get_requester().get_last_error();
+  if (!statistics_.is_late) return reconciler_.get_admission().get_last_error();
   return "frames arrive " + std::to_string(arrival_age_ / 1ms) +
          " ms after their capture, too old to be displayed; the limit on this connection is " +
          std::to_string(std::max(get_max_ready_age(statistics_.clock_error), 0us) / 1ms) + " ms";
 }
 
 const std::vector<StageListEntry>& ViewerClient::get_stages() const {
-  return selector_.get_pool().get_directory().get_stages();
+  return reconciler_.get_pool().directory.get_stages();
 }
 
 const char* ViewerClient::get_refusal_cause() const {
-  const std::optional<JoinResult> refusal = selector_.get_requester().get_last_refusal();
+  const std::optional<JoinResult> refusal = reconciler_.get_admission().get_last_refusal();
   return refusal ? get_refusal_name(*refusal) : "";
 }
 
 NodeName ViewerClient::get_relay_name() const {
-  const RelayConnection* primary = selector_.get_primary();
-  return primary ? primary->get_relay().name : NodeName();
+  const RelaySession* primary = reconciler_.get_primary();
+  return primary ? primary->relay_name : NodeName();
 }
 
 void ViewerClient::handle_connected(TimePoint now, ConnectionId id, const PeerInfo&) {
-  RelayConnection* connection = selector_.get_pool().find_connection(id);
-  if (!connection) return;
-  connection->handle_connected(now);
+  RelaySession* session = reconciler_.get_pool().find_session(id);
+  if (!session) return;
+  session->handle_connected(now);
   update_sessions(now);
 }
 
 void ViewerClient::handle_closed(TimePoint now, ConnectionId id, const Error& reason) {
-  RelayConnection* connection = selector_.get_pool().find_connection(id);
-  if (!connection) return;
-  selector_.get_requester().handle_closed(now, *connection, reason);
+  RelaySession* session = reconciler_.get_pool().find_session(id);
+  if (!session) return;
+  reconciler_.handle_closed(now, *session, reason);
   update_sessions(now);
 }
 
 void ViewerClient::handle_message(TimePoint now, ConnectionId id, ByteSpan message) {
-  RelayConnection* connection = selector_.get_pool().find_connection(id);
-  if (!connection) return;
-  connection->record_receive_time(now);
+  RelaySession* session = reconciler_.get_pool().find_session(id);
+  if (!session) return;
   statistics_.received_size += message.size();
-  if (is_media_message(get_message_type(message))) return handle_media(now, *connection, message);
+  if (is_media_message(get_message_type(message))) return handle_media(now, *session, message);
   if (get_message_type(message) == MessageType::Padding) return path_probe_.handle_padding(id);
-  handle_control_message(now, *connection, message);
+  handle_control_message(now, *session, message);
   update_sessions(now);
 }
 
-void ViewerClient::handle_media(TimePoint now, RelayConnection& connection, ByteSpan message) {
+void ViewerClient::handle_media(TimePoint now, RelaySession& session, ByteSpan message) {
   // Media that overtakes the first JoinResponse stays unacknowledged, so the relay repairs it.
-  if (!connection.get_receiver() || !clock_.has_estimate()) return;
-  const ReceivedMedia& media = connection.get_receiver()->handle_message(now, message);
+  if (!session.get_receiver() || !clock_.has_estimate()) return;
+  const ReceivedMedia& media = session.handle_media(now, message);
   if (media.layers.empty() && media.audio_packets.empty()) return;
 
   const ClusterTime latest_capture_time =
@@ -191,22 +190,24 @@ void ViewerClient::handle_media(TimePoint now, RelayConnection& connection, Byte
     if (layer.frame_id.capture_time > latest_capture_time) continue;
     playout_.add_layer(now, layer);
     statistics_.full_layer_count = layer.full_layer_count;
-    has_new_frame |=
-        layer.layer_index == 0 && connection.add_frame(now, layer.frame_id.capture_time, clock_);
+    has_new_frame |= layer.layer_index == 0 &&
+                     session.add_frame(layer.frame_id.capture_time,
+                                       clock_.is_too_old(now, clock_.get_cluster_time(now) -
+                                                                  layer.frame_id.capture_time));
   }
   if (!has_new_frame) return;
-  if (&connection == selector_.get_primary()) {
-    record_arrival_age(now, connection,
-                       clock_.get_cluster_time(now) - connection.get_newest_capture_time());
+  if (&session == reconciler_.get_primary()) {
+    record_arrival_age(now, session,
+                       clock_.get_cluster_time(now) - session.get_newest_capture_time());
   }
-  selector_.handle_frame(now, connection, clock_);
+  reconciler_.handle_frame(now, session);
 }
 
-void ViewerClient::record_arrival_age(TimePoint now, const RelayConnection& primary, Duration age) {
+void ViewerClient::record_arrival_age(TimePoint now, const RelaySession& primary, Duration age) {
   clock_.add_arrival_age(age);
   arrival_age_ = age;
   (clock_.is_too_old(now, age) ? late_arrival_time_ : timely_arrival_time_) = now;
-  if (clock_.needs_path_probe(now, primary.get_min_round_trip_time())) {
+  if (clock_.needs_path_probe(now, primary.get_detector().get_min_round_trip_time())) {
     path_probe_.start_run(now, primary.get_id());
   }
 }
@@ -219,62 +220,64 @@ void ViewerClient::add_audio_packet(TimePoint now, const AudioPacket& packet) {
   playout_.set_min_playout_delay(audio_delay_.get_min_picture_delay());
 }
 
-void ViewerClient::handle_control_message(TimePoint now, RelayConnection& connection,
-                                          ByteSpan message) {
-  RelayDirectory& directory = selector_.get_pool().get_directory();
+void ViewerClient::handle_control_message(TimePoint now, RelaySession& session, ByteSpan message) {
+  RelayDirectory& directory = reconciler_.get_pool().directory;
   if (const auto pong = parse_message<ClockPong>(message)) {
-    handle_pong(now, connection, *pong);
-    stage_forwarder_.request_proof(now, connection);
+    handle_pong(now, session, *pong);
+    stage_forwarder_.request_proof(now, session);
   } else if (const auto status = parse_message<SessionStatus>(message)) {
-    connection.handle_status(*status);
-    stage_forwarder_.request_proof(now, connection);
+    session.handle_status(*status);
+    stage_forwarder_.request_proof(now, session);
   } else if (const auto proof = parse_message<StageProof>(message)) {
-    stage_forwarder_.forward_proof(connection, *proof);
+    stage_forwarder_.forward_proof(session, *proof);
   } else if (const auto denial = parse_message<AccessDenial>(message)) {
-    selector_.get_requester().handle_denial(now, connection, *denial);
-  } else if (const auto load = parse_message<EgressLoad>(message)) {
-    connection.handle_load(now, *load);
+    reconciler_.handle_denial(now, session, *denial);
   } else if (const auto response = parse_join_response(message)) {
     if (response->clock) clock_.add_sample(now, *response->clock);
-    selector_.get_requester().handle_response(now, connection, *response);
+    reconciler_.handle_response(now, session, *response);
   } else if (const auto relay_list = parse_message<RelayList>(message)) {
-    connection.set_identity(relay_list->sender);
-    directory.handle_relay_list(connection.get_relay().address, *relay_list);
-    directory.add_round_trip_time(connection.get_relay(), connection.get_min_round_trip_time());
+    session.relay_name = relay_list->sender.name;
+    if (directory.handle_relay_list(session.relay, *relay_list)) request_directory(session);
   } else if (const auto stage_list = parse_message<StageList>(message)) {
     directory.handle_stage_list(*stage_list);
   }
 }
 
-void ViewerClient::handle_pong(TimePoint now, RelayConnection& connection, const ClockPong& pong) {
-  RelayDirectory& directory = selector_.get_pool().get_directory();
+void ViewerClient::handle_pong(TimePoint now, RelaySession& session, const ClockPong& pong) {
   clock_.add_sample(now, pong.clock);
-  connection.handle_pong(now, pong);
-  directory.add_round_trip_time(connection.get_relay(), connection.get_min_round_trip_time());
+  session.handle_pong(now, pong);
   if (const auto result =
-          path_probe_.handle_pong(now, connection.get_id(), pong.clock.request_send_time)) {
+          path_probe_.handle_pong(now, session.get_id(), pong.clock.request_send_time)) {
     clock_.set_path_round_trip_time(*result);
   }
-  if (&connection != selector_.get_primary() || !clock_.has_estimate()) return;
+  if (&session != reconciler_.get_primary() || !clock_.has_estimate()) return;
   // The relay may omit frames that would arrive too late.
-  const Duration age = pong.status.frame_age + connection.get_min_round_trip_time() / 2;
+  const Duration age = pong.status.frame_age + session.get_detector().get_min_round_trip_time() / 2;
   if (pong.status.frame_age > 0us && clock_.is_too_old(now, age))
-    record_arrival_age(now, connection, age);
-  if (!directory.has_version(pong.status.directory_version) ||
-      connection.get_relay().name.empty()) {
-    send_control_message(transport_, connection.get_id(), DirectoryRequest{});
+    record_arrival_age(now, session, age);
+  request_directory(session);
+}
+
+void ViewerClient::request_directory(const RelaySession& primary) {
+  if (primary.get_state() != SessionState::Primary) return;
+  const SessionStatus& status = primary.get_status();
+  const std::optional<DirectoryRequest> request =
+      reconciler_.get_pool().directory.make_request(status.directory_version);
+  // Any RelayList names its sender.
+  if (primary.relay_name.empty() || (request && !status.load.is_saturated())) {
+    send_control_message(transport_, primary.get_id(), request.value_or(DirectoryRequest{}));
   }
 }
 
 void ViewerClient::handle_timeout(TimePoint now) {
   last_timeout_time_ = now;
   if (now >= path_probe_.get_next_ping_time()) path_probe_.send_ping(now, transport_);
-  if (now >= selector_.get_next_timeout()) update_sessions(now);
+  if (now >= reconciler_.get_next_timeout()) update_sessions(now);
   visit_receivers([&](MediaReceiver& receiver) { receiver.handle_timeout(now); });
 }
 
 TimePoint ViewerClient::get_next_timeout() const {
-  TimePoint timeout = std::min(selector_.get_next_timeout(), path_probe_.get_next_ping_time());
+  TimePoint timeout = std::min(reconciler_.get_next_timeout(), path_probe_.get_next_ping_time());
   visit_receivers([&](const MediaReceiver& receiver) {
     timeout = std::min(timeout, receiver.get_next_timeout());
   });
@@ -284,11 +287,11 @@ TimePoint ViewerClient::get_next_timeout() const {
 }
 
 void ViewerClient::update_sessions(TimePoint now) {
-  selector_.update_sessions(now);
-  if (const RelayConnection* primary = selector_.get_primary()) {
+  reconciler_.reconcile_sessions(now);
+  if (const RelaySession* primary = reconciler_.get_primary()) {
     statistics_.stage_state = primary->get_status().stage_state;
     statistics_.transport_kind = primary->get_kind();
-    statistics_.round_trip_time = primary->get_min_round_trip_time();
+    statistics_.round_trip_time = primary->get_detector().get_min_round_trip_time();
   }
   if (clock_.has_estimate()) {
     statistics_.clock_error = clock_.get_error_bound(now);
@@ -299,14 +302,14 @@ void ViewerClient::update_sessions(TimePoint now) {
 }
 
 void ViewerClient::update_state(TimePoint now) {
-  const RelayConnection* primary = selector_.get_primary();
+  const RelaySession* primary = reconciler_.get_primary();
   ViewerState& state = statistics_.state;
   // An expired ticket lasts until the end of its show, which is no failure.
   const bool has_expired_with_show =
       statistics_.stage_state == StageState::Ended &&
-      selector_.get_requester().get_last_refusal() == JoinResult::TicketExpired;
-  if (selector_.get_refusal_state() && !has_expired_with_show) {
-    state = *selector_.get_refusal_state();
+      reconciler_.get_admission().get_last_refusal() == JoinResult::TicketExpired;
+  if (reconciler_.get_admission().get_refusal_state() && !has_expired_with_show) {
+    state = *reconciler_.get_admission().get_refusal_state();
   } else if (statistics_.stage_state == StageState::Ended) {
     state = ViewerState::Ended;
     last_playout_time_.reset();

@@ -7,7 +7,7 @@
 #include "client/audio_delay.h"
 #include "client/display_gate.h"
 #include "client/path_probe.h"
-#include "client/session/relay_selector.h"
+#include "client/session/session_reconciler.h"
 #include "client/session/stage_state_forwarder.h"
 #include "client/viewer_clock.h"
 #include "client/viewer_types.h"
@@ -69,9 +69,9 @@ class ViewerClient : public ConnectionHandler {
   const char* get_refusal_cause() const;
   // For ViewerOptions::resume_token. As secret as the ticket.
   const std::string& get_resume_token() const {
-    return selector_.get_requester().get_resume_token();
+    return reconciler_.get_admission().get_resume_token();
   }
-  const StageName& get_stage() const { return selector_.get_requester().get_stage(); }
+  const StageName& get_stage() const { return reconciler_.get_admission().get_stage(); }
   // Returns the stages that the ticket allows.
   const std::vector<StageListEntry>& get_stages() const;
   // Returns the name of the relay that sends media, or an empty name.
@@ -84,20 +84,21 @@ class ViewerClient : public ConnectionHandler {
   TimePoint get_next_timeout() const override;
 
  private:
-  void handle_media(TimePoint now, RelayConnection& connection, ByteSpan message);
+  void handle_media(TimePoint now, RelaySession& session, ByteSpan message);
   void add_audio_packet(TimePoint now, const AudioPacket& packet);
-  void handle_control_message(TimePoint now, RelayConnection& connection, ByteSpan message);
-  void handle_pong(TimePoint now, RelayConnection& connection, const ClockPong& pong);
-  void record_arrival_age(TimePoint now, const RelayConnection& primary, Duration age);
+  void handle_control_message(TimePoint now, RelaySession& session, ByteSpan message);
+  void handle_pong(TimePoint now, RelaySession& session, const ClockPong& pong);
+  void record_arrival_age(TimePoint now, const RelaySession& primary, Duration age);
+  void request_directory(const RelaySession& primary);
   void send_playback_report(TimePoint now);
   void update_sessions(TimePoint now);
   void update_state(TimePoint now);
   void send_viewer_report(TimePoint now);
   void record_playback(TimePoint now, const ScheduledFrame& frame);
-  // Calls visit with the MediaReceiver of the primary and of each candidate.
+  // Calls visit with the MediaReceiver of the primary and of each trial.
   void visit_receivers(auto visit) const {
-    for (const auto& connection : selector_.get_pool().get_connections()) {
-      if (MediaReceiver* receiver = connection->get_receiver()) visit(*receiver);
+    for (const auto& session : reconciler_.get_pool().get_sessions()) {
+      if (MediaReceiver* receiver = session->get_receiver()) visit(*receiver);
     }
   }
 
@@ -105,9 +106,9 @@ class ViewerClient : public ConnectionHandler {
   ViewerOptions options_;
   ViewerStatistics statistics_;
   PlayoutBuffer playout_;
-  RelaySelector selector_;
-  StageStateForwarder stage_forwarder_{transport_, selector_.get_pool()};
   ViewerClock clock_;
+  SessionReconciler reconciler_;
+  StageStateForwarder stage_forwarder_{transport_, reconciler_.get_pool()};
   PathProbe path_probe_;
   RingBuffer<AudioPacket> audio_packets_;
   AudioDelay audio_delay_;

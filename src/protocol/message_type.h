@@ -20,7 +20,6 @@ enum class MessageType : std::uint8_t {
   RelayList = 0x07,
   StageList = 0x08,
   PlaybackReport = 0x09,
-  EgressLoad = 0x0a,
   AccessDenial = 0x0b,
   StageProofRequest = 0x0c,
   StageProof = 0x0d,

@@ -65,6 +65,8 @@ struct JoinRequest {
   StageName stage;      // Empty: the first stage that the credentials allow.
   // A standby session receives no media and takes no capacity; its relay keeps the stage available.
   bool is_standby = false;
+  // Asks for only the base layer and audio. A copy of the request without it lifts that limit.
+  bool is_trial = false;
   // Permits the result Redirected. Set it only for the first relay that a new viewer reaches.
   bool allows_redirect = false;
   // Send resume_token if there is one, otherwise ticket: both may not fit one datagram. Neither is
@@ -77,8 +79,8 @@ struct JoinRequest {
   std::uint64_t viewer_id = 0;
   static auto get_fields(auto& self) {
     return std::tie(self.version, self.request_id, self.send_time, self.stage, self.is_standby,
-                    self.allows_redirect, self.ticket, self.resume_token, self.resume_point,
-                    self.viewer_id);
+                    self.is_trial, self.allows_redirect, self.ticket, self.resume_token,
+                    self.resume_point, self.viewer_id);
   }
 };
 
@@ -120,6 +122,29 @@ struct RelayContact {
   }
 };
 
+enum class OverloadLevel : std::uint8_t { Normal, ReducedDetail, BaseOnly, ReducedFrameRate };
+
+// The larger of a relay's egress load and CPU load. Up to 1, it is the part of the capacity that
+// full detail needs. From there it rises as detail is shed, to base_only_ratio when none is left.
+struct RelayLoad {
+  static constexpr double base_only_ratio = 5;
+
+  std::uint16_t percent = 0;
+  bool operator==(const RelayLoad&) const = default;
+  static auto get_fields(auto& self) { return std::tie(self.percent); }
+
+  double get_ratio() const { return percent / 100.0; }
+  OverloadLevel get_level() const {
+    if (get_ratio() < 1) return OverloadLevel::Normal;
+    if (get_ratio() < base_only_ratio - 1) return OverloadLevel::ReducedDetail;
+    return get_ratio() <= base_only_ratio ? OverloadLevel::BaseOnly
+                                          : OverloadLevel::ReducedFrameRate;
+  }
+  bool is_overloaded() const { return get_level() >= OverloadLevel::ReducedDetail; }
+  // Such a relay admits no new viewers, and answers few pings.
+  bool is_saturated() const { return get_level() >= OverloadLevel::BaseOnly; }
+};
+
 // Part of each ClockPong and JoinResponse. Also sent alone when stage_state or a flag changes.
 struct SessionStatus {
   static constexpr MessageType type = MessageType::SessionStatus;
@@ -133,8 +158,7 @@ struct SessionStatus {
   bool is_isolated = false;
   // The relay keeps sending but will exit soon: move to another relay, then close this session.
   bool is_draining = false;
-  // The relay sheds detail for lack of CPU or egress: prefer another relay, and send few pings.
-  bool is_overloaded = false;
+  RelayLoad load;  // With this viewer, even if the session is a standby.
   // Of the stage's newest base layer on this relay; absent if none is younger than max_frame_age.
   std::optional<ClusterTime> newest_capture_time;
   // Of the stage's last base layer when it reached this relay, even if that was too late to send
@@ -144,23 +168,8 @@ struct SessionStatus {
   std::uint32_t directory_version = 0;
   static auto get_fields(auto& self) {
     return std::tie(self.sequence_number, self.stage_state, self.is_media_allowed,
-                    self.is_source_idle, self.is_isolated, self.is_draining, self.is_overloaded,
+                    self.is_source_idle, self.is_isolated, self.is_draining, self.load,
                     self.newest_capture_time, self.frame_age, self.directory_version);
-  }
-};
-
-// Sent to every session at each interval while the base layers nearly fill the relay's egress. A
-// viewer moves to a standby whose arrival_percent is below its active session's departure_percent.
-struct EgressLoad {
-  static constexpr MessageType type = MessageType::EgressLoad;
-  static constexpr Duration interval = 400ms;
-  // Every viewer gets every frame up to this load. It is assumed for a relay that sends none.
-  static constexpr std::uint32_t min_percent = 90;
-  // The rate of the base layers relative to the capacity, with one more viewer.
-  std::uint32_t arrival_percent = min_percent;
-  std::uint32_t departure_percent = 0;  // Differs between viewers; 0 for a standby session.
-  static auto get_fields(auto& self) {
-    return std::tie(self.arrival_percent, self.departure_percent);
   }
 };
 
@@ -211,21 +220,29 @@ struct StageProof {
   static auto get_fields(auto& self) { return std::tie(self.token); }
 };
 
-// Requests the RelayList and the StageList.
+// Requests a page of the list of all relays. The first page is followed by the StageList.
 struct DirectoryRequest {
   static constexpr MessageType type = MessageType::DirectoryRequest;
-  static auto get_fields(auto&) { return std::tie(); }
+  std::uint32_t first_relay_index = 0;
+  static auto get_fields(auto& self) { return std::tie(self.first_relay_index); }
+};
+
+struct RelayListPage {
+  std::uint32_t first_index = 0;
+  bool is_last = false;
+  static auto get_fields(auto& self) { return std::tie(self.first_index, self.is_last); }
 };
 
 struct RelayList {
   static constexpr MessageType type = MessageType::RelayList;
   std::uint32_t directory_version = 0;
   RelayContact sender;
-  // A new random sample in each message, so that standbys taken in this order spread evenly. It
-  // alternates between the sender's region and the others, and may include dead relays.
+  // Without page, a random sample that alternates between the sender's region and the others. It
+  // may include dead relays.
   std::vector<RelayContact> other_relays;
+  std::optional<RelayListPage> page;
   static auto get_fields(auto& self) {
-    return std::tie(self.directory_version, self.sender, self.other_relays);
+    return std::tie(self.directory_version, self.sender, self.other_relays, self.page);
   }
 };
 

@@ -17,6 +17,9 @@ void add_audience(AudienceStatus& total, const AudienceStatus& part) {
                          total.viewer_count_by_layer_count.begin(), std::plus());
   total.max_frame_age = std::max(total.max_frame_age, part.max_frame_age);
   total.usable_layer_count = std::max(total.usable_layer_count, part.usable_layer_count);
+  total.budget_mbps += part.budget_mbps;
+  total.congested_viewer_count += part.congested_viewer_count;
+  total.max_queue_delay = std::max(total.max_queue_delay, part.max_queue_delay);
   total.freeze_count += part.freeze_count;
 }
 
@@ -27,6 +30,9 @@ void add_counters(SessionCounters& total, const SessionCounters& part) {
   total.unauthorized_count += part.unauthorized_count;
   total.rate_limited_message_count += part.rate_limited_message_count;
   total.sent_size += part.sent_size;
+  total.cut_frame_count += part.cut_frame_count;
+  total.skipped_frame_count += part.skipped_frame_count;
+  total.repair_packet_count += part.repair_packet_count;
 }
 
 }  // namespace
@@ -94,7 +100,7 @@ RelayStatus RelayBackbone::get_status() const {
                      .is_draining = is_draining_,
                      .admission = budget_.get_status()};
   for (const auto& [shard_index, report] : reports_) {
-    status.is_overloaded |= report.is_overloaded;
+    status.load.percent = std::max(status.load.percent, report.load.percent);
     status.egress_mbps += report.egress_mbps;
     add_counters(status.sessions, report.sessions);
   }
@@ -253,8 +259,8 @@ void RelayBackbone::propagate_load(TimePoint now) {
   const std::size_t withheld_count =
       std::max(reserve_tracker_.compute_withheld_count(now, own_load, cluster_load),
                budget_.count_withheld_for_expired_sessions(now));
-  const bool is_saturated =
-      std::ranges::any_of(reports_, [](const auto& entry) { return entry.second.is_saturated; });
+  const bool is_saturated = std::ranges::any_of(
+      reports_, [](const auto& entry) { return entry.second.load.is_saturated(); });
   budget_.set_withheld_count(is_saturated ? own_load.spare_count : withheld_count);
 }
 

@@ -5,6 +5,7 @@
 #include <vector>
 
 #include "backbone/backbone_status.h"
+#include "protocol/viewer_messages.h"
 
 // What relays report to the dashboard. Counters run from the node's start.
 namespace voxcast {
@@ -18,6 +19,9 @@ struct AudienceStatus {
   std::array<std::size_t, max_layer_count + 1> viewer_count_by_layer_count{};
   Duration max_frame_age{};  // On screen, among the viewers' latest reports.
   std::uint64_t freeze_count = 0;
+  double budget_mbps = 0;  // The sum of what rate control allows each viewer.
+  std::size_t congested_viewer_count = 0;
+  Duration max_queue_delay{};
   int usable_layer_count = 0;  // No viewer can be sent more for now.
 };
 
@@ -44,13 +48,17 @@ struct SessionCounters {
   std::uint64_t unauthorized_count = 0;  // Permanent refusals.
   std::uint64_t rate_limited_message_count = 0;
   std::uint64_t sent_size = 0;  // Media bytes on the wire.
+  // As in MediaSenderStatus.
+  std::uint64_t cut_frame_count = 0;
+  std::uint64_t skipped_frame_count = 0;
+  std::uint64_t repair_packet_count = 0;
 };
 
 struct RelayStatus {
   bool is_synchronized = false;
   bool is_draining = false;
-  bool is_overloaded = false;  // Egress or CPU is lowering some viewer's detail.
-  double egress_mbps = 0;      // Toward viewers.
+  RelayLoad load;          // Of the busiest shard.
+  double egress_mbps = 0;  // Toward viewers.
   AdmissionStatus admission;
   SessionCounters sessions;
   std::vector<RelayStageStatus> stages;  // Sorted by name.

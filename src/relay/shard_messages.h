@@ -60,9 +60,8 @@ struct ShardReport {
   // From the StageProofs that arrived since the last report.
   std::map<StageName, StageStateVersion> forwarded_states;
   double egress_mbps = 0;
-  bool is_overloaded = false;
-  int layer_limit = max_layer_count;  // Both as in CpuGovernor.
-  bool is_saturated = false;
+  RelayLoad load;
+  int layer_limit = max_layer_count;  // As in CpuGovernor.
 };
 
 }  // namespace voxcast

@@ -33,8 +33,11 @@ FakeCluster::FakeCluster(int near_relay_count, int far_relay_count, std::uint64_
   }
 }
 
-void FakeCluster::start_viewer(StageName stage) {
-  client.emplace(*this, ViewerOptions{.relay_addresses = {relays[0].contact.address},
+void FakeCluster::start_viewer(StageName stage, std::size_t contact_count) {
+  std::vector<Address> contacts;
+  while (contacts.size() < contact_count)
+    contacts.push_back(relays[contacts.size()].contact.address);
+  client.emplace(*this, ViewerOptions{.relay_addresses = contacts,
                                       .ticket = "ticket",
                                       .stage = std::move(stage),
                                       .seed = random_.draw_bits()});
@@ -130,12 +133,6 @@ void FakeCluster::broadcast_status(FakeRelay& relay) {
   }
 }
 
-void FakeCluster::broadcast_load(const FakeRelay& relay, const EgressLoad& load) {
-  for (const auto& [id, session] : sessions_) {
-    if (session.relay == &relay) send_control_message(*this, id + 1, load);
-  }
-}
-
 ClusterTime FakeCluster::get_cluster_time() const {
   return ClusterTime(now.time_since_epoch() + cluster_clock_offset);
 }
@@ -153,6 +150,12 @@ int FakeCluster::count_active_sessions() const {
       sessions_, [](const auto& entry) { return entry.second.sender != nullptr; }));
 }
 
+int FakeCluster::count_pending_handshakes(TransportKind kind) const {
+  return static_cast<int>(std::ranges::count_if(sessions_, [&](const auto& entry) {
+    return entry.second.kind == kind && !entry.second.is_established;
+  }));
+}
+
 ConnectionId FakeCluster::open_connection(TimePoint, const Address& address, TransportKind kind,
                                           Role) {
   const ConnectionId id = 2 * handshake_count++ + 1;
@@ -166,7 +169,7 @@ ConnectionId FakeCluster::open_connection(TimePoint, const Address& address, Tra
 void FakeCluster::attempt_handshake(ConnectionId id) {
   if (Session* session = find_reachable_session(id)) {
     session->is_established = true;
-    const int flight_count = session->kind == TransportKind::Datagram ? 2 : 6;
+    const int flight_count = 2 * get_handshake_round_trip_count(session->kind);
     events_.emplace(std::max(now, link.stall_end_time) +
                         flight_count * (link.one_way_delay + session->relay->extra_delay),
                     [this, id] { client->handle_connected(now, id, {}); });
@@ -189,6 +192,8 @@ void FakeCluster::send_message(ConnectionId id, std::span<const ByteSpan> parts)
   if (!session || !session->is_established) return;
   Bytes message;
   for (const ByteSpan part : parts) ByteWriter(message).write_bytes(part);
+  if (session->kind == TransportKind::Datagram && message.size() > link.max_udp_message_size)
+    return;
   if (is_from_viewer) {
     events_.emplace(now + link.one_way_delay + session->relay->extra_delay,
                     [=, this] { handle_viewer_message(id, message); });
@@ -225,6 +230,7 @@ void FakeCluster::handle_viewer_message(ConnectionId id, ByteSpan message) {
 
 void FakeCluster::handle_join(ConnectionId id, Session& session, const JoinRequest& request) {
   FakeRelay& relay = *session.relay;
+  if (request.is_trial) relay.status.load = relay.trial_load.value_or(relay.status.load);
   JoinResponse response{.request_id = request.request_id,
                         .result = request.is_standby ? JoinResult::Standby : relay.join_result,
                         .stage = request.stage.empty() ? "main" : request.stage,
@@ -243,16 +249,20 @@ void FakeCluster::handle_join(ConnectionId id, Session& session, const JoinReque
   send_control_message(*this, id, response);
   if (session.request_id == 0) send_directory(id, relay);
   if (is_refusal(response.result)) return;
+  if (session.sender && !request.is_trial) session.sender->set_layer_limit(max_layer_count);
   if (std::exchange(session.request_id, request.request_id) == request.request_id) return;
   if (response.result == JoinResult::Standby) return session.sender.reset();
   ++activation_count;
-  session.sender = make_media_sender(
-      *this, id, relay.stores[response.stage],
-      {.transport_kind = session.kind, .channel = static_cast<MediaChannel>(request.request_id)});
+  if (request.is_trial) ++trial_count;
+  session.sender = make_media_sender(*this, id, relay.stores[response.stage],
+                                     {.transport_kind = session.kind,
+                                      .channel = static_cast<MediaChannel>(request.request_id),
+                                      .layer_limit = request.is_trial ? 1 : max_layer_count});
 }
 
 void FakeCluster::send_directory(ConnectionId id, const FakeRelay& relay) {
   RelayList list{.sender = relay.contact};
+  if (sessions_[id - 1].request_id != 0) list.page = {.is_last = true};
   for (const FakeRelay& other : relays) {
     if (&other != &relay) list.other_relays.push_back(other.contact);
   }

@@ -16,7 +16,8 @@ struct FakeRelay {
   JoinResult join_result = JoinResult::Admitted;
   std::optional<RelayContact> redirect;
   SessionStatus status;
-  bool is_silent = false;  // Crashed, paused or cut off from the viewer.
+  std::optional<RelayLoad> trial_load;  // Replaces status.load at a trial, as when a crowd arrives.
+  bool is_silent = false;               // Crashed, paused or cut off from the viewer.
   bool has_source = true;
   Duration source_delay{};
   std::map<StageName, FrameStore> stores;
@@ -29,6 +30,8 @@ struct FakeAccessLink {
   double loss_probability = 0;
   TimePoint stall_end_time = TimePoint::min();  // Of the downlink.
   bool blocks_udp = false;
+  std::size_t max_udp_message_size = SIZE_MAX;
+  int udp_handshake_round_trip_count = 1;
 };
 
 struct DisplayEvent {
@@ -42,8 +45,8 @@ class FakeCluster : public Transport {
  public:
   FakeCluster(int near_relay_count, int far_relay_count, std::uint64_t seed = 1);
 
-  // The viewer knows only the first relay.
-  void start_viewer(StageName stage = "");
+  // The viewer knows only the first contact_count relays.
+  void start_viewer(StageName stage = "", std::size_t contact_count = 1);
   void run_for(Duration duration);
   // Returns the longest interval without a new frame in the run, including an open one.
   Duration measure_freeze(Duration duration);
@@ -51,18 +54,21 @@ class FakeCluster : public Transport {
   void restart_relay(FakeRelay& relay);
   void reset_connections(FakeRelay& relay);
   void broadcast_status(FakeRelay& relay);
-  void broadcast_load(const FakeRelay& relay, const EgressLoad& load);
   void publish_frame(FakeRelay& relay, ClusterTime capture_time);
   ClusterTime get_cluster_time() const;
   FakeRelay& get_primary_relay();
   int count_open_connections() const;
   int count_active_sessions() const;
+  int count_pending_handshakes(TransportKind kind) const;
 
   ConnectionId open_connection(TimePoint, const Address& address, TransportKind kind,
                                Role) override;
   void send_message(ConnectionId id, std::span<const ByteSpan> parts) override;
   void close_connection(ConnectionId id) override;
   std::size_t get_queued_size(ConnectionId) const override { return 0; }
+  int get_handshake_round_trip_count(TransportKind kind) const override {
+    return kind == TransportKind::Datagram ? link.udp_handshake_round_trip_count : 3;
+  }
 
   TimePoint now{1h};
   std::deque<FakeRelay> relays;
@@ -72,6 +78,7 @@ class FakeCluster : public Transport {
   bool is_ticket_expired = false;
   int handshake_count = 0;
   int activation_count = 0;
+  int trial_count = 0;  // The activations that asked for only the base layer.
   std::optional<ViewerClient> client;
   std::vector<DisplayEvent> displayed;
 

@@ -40,10 +40,10 @@ void check_clock_estimator(ByteSpan input) {
 extern "C" int LLVMFuzzerTestOneInput(const std::uint8_t* data, std::size_t size) {
   using namespace voxcast;
   check_round_trips<ClockPing, ClockPong, JoinRequest, JoinResponse, SessionStatus,
-                    DirectoryRequest, RelayList, StageList, PlaybackReport, EgressLoad,
-                    AccessDenial, StageProofRequest, StageProof, SeatReport, SeatResponse,
-                    RigStageState, TimebaseRequest, TimebaseResponse, SubscribeRequest,
-                    PublisherStatus>({data, size});
+                    DirectoryRequest, RelayList, StageList, PlaybackReport, AccessDenial,
+                    StageProofRequest, StageProof, SeatReport, SeatResponse, RigStageState,
+                    TimebaseRequest, TimebaseResponse, SubscribeRequest, PublisherStatus>(
+      {data, size});
   check_clock_estimator({data, size});
   return 0;
 }

@@ -151,8 +151,8 @@ TEST_F(RelayBackboneTest, ShedsLayersAndRefusesOnlyNewViewersWhileItsLoopIsSatur
   EXPECT_LT(encoder.sent_size - earlier_sent_size, fine_layer_size);
   EXPECT_EQ(viewer.compute_mean_layer_count(), 1);
   EXPECT_GE(viewer.frames.size(), 20U);
-  EXPECT_TRUE(viewer.status.is_overloaded);
-  EXPECT_TRUE(relays["relay-0"]->get_status().is_overloaded);
+  EXPECT_TRUE(viewer.status.load.is_overloaded());
+  EXPECT_TRUE(relays["relay-0"]->get_status().load.is_overloaded());
   EXPECT_EQ(request_join(connect_peer("relay-0"), {.ticket = issue_ticket()}), JoinResult::Full);
   EXPECT_EQ(request_join(connect_peer("relay-0"), {.resume_token = resume_token}),
             JoinResult::Admitted);

@@ -2,23 +2,47 @@
 
 #include <algorithm>
 
+#include "client/refusal_text.h"
+#include "core/random.h"
+#include "security/access_verifier.h"
+
 namespace voxcast {
 namespace {
 
 // Relays tried in one join attempt. Each hop costs a handshake, which a refused crowd repeats every
-// second. A viewer that was admitted before tries more relays.
+// second, so a retry has one hop less. A viewer that was admitted before tries more relays.
 constexpr int max_first_hop_count = 3;
-constexpr int max_retry_hop_count = 2;
 constexpr int max_resume_hop_count = 16;
 
 constexpr Duration permanent_refusal_backoff = 5s;
-constexpr Duration min_retry_delay = 250ms;
-// A starting relay is ready within a few round trips, and may be the only one alive.
-constexpr Duration min_startup_retry_delay = 50ms;
 // A relay that redirects has capacity, in case the other one is dead.
-constexpr Duration redirect_timeout = 300ms;
+constexpr Duration redirect_timeout = 240ms;
 
 }  // namespace
+
+AdmissionTracker::AdmissionTracker(const ViewerOptions& options, ViewerStatistics& statistics)
+    : options_(options),
+      statistics_(statistics),
+      stage_(options.stage),
+      resume_token_(options.resume_token.size() <= max_token_size ? options.resume_token : "") {
+  check_request_size();
+}
+
+JoinRequest AdmissionTracker::make_request(bool is_standby) const {
+  return {.stage = stage_,
+          .is_standby = is_standby,
+          .allows_redirect = !is_standby && !statistics_.first_response_time,
+          .ticket = resume_token_.empty() ? options_.ticket : "",
+          .resume_token = resume_token_,
+          .viewer_id = Random(options_.seed).derive_stream("viewer_id").draw_bits()};
+}
+
+void AdmissionTracker::switch_stage(const StageName& stage) {
+  stage_ = stage;
+  set_last_refusal(std::nullopt);
+  clear_refusal();
+  check_request_size();
+}
 
 void AdmissionTracker::start_attempt(TimePoint now) {
   if (std::exchange(is_attempt_running_, true)) return;
@@ -26,32 +50,83 @@ void AdmissionTracker::start_attempt(TimePoint now) {
   if (!statistics_.admission_time) statistics_.join_request_time = now;
 }
 
-void AdmissionTracker::handle_admission(TimePoint now) {
+void AdmissionTracker::handle_admission(TimePoint now, const JoinResponse& response) {
   if (!statistics_.admission_time) statistics_.admission_time = now;
-  is_attempt_running_ = false;
+  if (!response.resume_token.empty()) resume_token_ = response.resume_token;
+  stage_ = admitted_stage_ = response.stage;
+  if (std::exchange(is_attempt_running_, false) || refusal_count_ > 0)
+    set_last_refusal(std::nullopt);
   clear_refusal();
 }
 
-bool AdmissionTracker::handle_refusal(JoinResult result) {
-  if (is_permanent_refusal(result)) return false;
-  ++refusal_count_;
-  if (statistics_.admission_time) return refusal_count_ < max_resume_hop_count;
-  return refusal_count_ < (attempt_count_ == 1 ? max_first_hop_count : max_retry_hop_count);
+bool AdmissionTracker::correct_request(JoinResult result) {
+  const bool is_switching = !admitted_stage_.empty() && stage_ != admitted_stage_;
+  if (is_switching &&
+      (result == JoinResult::UnknownStage || result == JoinResult::StageNotAllowed ||
+       result == JoinResult::TicketExpired)) {
+    set_last_refusal(result);
+    stage_ = admitted_stage_;
+    return true;
+  }
+  return result == JoinResult::InvalidTicket && !std::exchange(resume_token_, {}).empty();
 }
 
-void AdmissionTracker::handle_redirect(JoinResult result) {
-  ++statistics_.redirect_count;
-  if (result != JoinResult::Full || statistics_.admission_time) return;
-  refusal_state_ = ViewerState::Full;
-  ++statistics_.refusal_count;
+RefusalAction AdmissionTracker::handle_refusal(TimePoint now, const JoinResponse& response,
+                                               bool has_redirect) {
+  const JoinResult result = response.result;
+  set_last_refusal(result);
+  const bool may_continue =
+      !is_permanent_refusal(result) && ++refusal_count_ < get_max_refusal_count();
+  if (may_continue && has_redirect) {
+    ++statistics_.redirect_count;
+    // A new viewer learns of a full relay at once, while it tries the next one.
+    if (result == JoinResult::Full && !statistics_.admission_time) {
+      refusal_state_ = ViewerState::Full;
+      ++statistics_.refusal_count;
+    }
+    return RefusalAction::FollowRedirect;
+  }
+  if (result == JoinResult::Redirected) return RefusalAction::RepeatRequest;
+  if (result == JoinResult::Unavailable || (may_continue && statistics_.admission_time)) {
+    return RefusalAction::TryOtherRelays;
+  }
+  fail_attempt(result, now + std::max(get_retry_delay(response), options_.retry_interval));
+  return RefusalAction::EndAttempt;
 }
 
-void AdmissionTracker::fail_attempt(TimePoint now, JoinResult result, TimePoint retry_time) {
+void AdmissionTracker::handle_connection_error(const Error& reason) {
+  if (refusal_state_) return;
+  last_refusal_.reset();
+  last_error_ = reason.message;
+}
+
+void AdmissionTracker::stop_attempts(JoinResult cause) {
+  set_last_refusal(cause);
+  fail_attempt(cause, no_timeout);
+}
+
+// No relay could answer a request that exceeds one datagram.
+void AdmissionTracker::check_request_size() {
+  if (stage_.size() > max_name_size) stop_attempts(JoinResult::UnknownStage);
+  if (options_.ticket.size() > max_token_size) stop_attempts(JoinResult::TicketTooLong);
+}
+
+void AdmissionTracker::set_last_refusal(std::optional<JoinResult> result) {
+  last_refusal_ = result;
+  last_error_ = result ? describe_refusal(*result, stage_) : "";
+}
+
+int AdmissionTracker::get_max_refusal_count() const {
+  if (statistics_.admission_time) return max_resume_hop_count;
+  return attempt_count_ == 1 ? max_first_hop_count : max_first_hop_count - 1;
+}
+
+void AdmissionTracker::fail_attempt(JoinResult result, TimePoint next_attempt_time) {
   const bool is_full = result == JoinResult::Full || result == JoinResult::SessionLimit;
   if (is_full) ++statistics_.refusal_count;
   if (statistics_.admission_time && !refusal_state_) ++statistics_.eviction_count;
   refusal_state_ = is_full ? ViewerState::Full : ViewerState::Denied;
-  next_attempt_time_ = std::max(retry_time, now + options_.retry_interval);
+  next_attempt_time_ = next_attempt_time;
   is_attempt_running_ = false;
   refusal_count_ = 0;
 }
@@ -65,9 +140,7 @@ void AdmissionTracker::clear_refusal() {
 Duration get_retry_delay(const JoinResponse& refusal) {
   if (is_permanent_refusal(refusal.result)) return permanent_refusal_backoff;
   if (refusal.result == JoinResult::Redirected) return redirect_timeout;
-  return std::max(refusal.retry_delay, refusal.result == JoinResult::Unavailable
-                                           ? min_startup_retry_delay
-                                           : min_retry_delay);
+  return std::max(refusal.retry_delay, min_retry_delay);
 }
 
 }  // namespace voxcast

@@ -5,33 +5,61 @@
 
 namespace voxcast {
 
-// Tracks a viewer's join attempts: how many relays one may try, when the next one starts, and what
-// the application is told. It updates the admission fields of ViewerStatistics.
+enum class RefusalAction : std::uint8_t {
+  FollowRedirect,
+  RepeatRequest,
+  TryOtherRelays,
+  EndAttempt
+};
+
+// Holds a viewer's stage and credentials, and tracks its join attempts: how many relays one may
+// try, when the next one starts, and what the application is told. It updates the admission fields
+// of ViewerStatistics.
 class AdmissionTracker {
  public:
-  AdmissionTracker(const ViewerOptions& options, ViewerStatistics& statistics)
-      : options_(options), statistics_(statistics) {}
+  AdmissionTracker(const ViewerOptions& options, ViewerStatistics& statistics);
 
+  JoinRequest make_request(bool is_standby) const;
+  // Allows an attempt at once.
+  void switch_stage(const StageName& stage);
   // Does nothing during an attempt.
   void start_attempt(TimePoint now);
-  void handle_admission(TimePoint now);
-  // Returns whether the attempt may go on to another relay.
-  bool handle_refusal(JoinResult result);
-  // A new viewer learns of a full relay at once, while it tries the next one.
-  void handle_redirect(JoinResult result);
-  // Enters state Full or Denied. The next attempt starts at retry_time or later.
-  void fail_attempt(TimePoint now, JoinResult result, TimePoint retry_time);
-  // Allows an attempt at once, as for another stage.
-  void clear_refusal();
+  void handle_admission(TimePoint now, const JoinResponse& response);
+  // Returns to the previous stage, or replaces an expired resume token with the ticket. Returns
+  // false if result calls for neither.
+  bool correct_request(JoinResult result);
+  // Takes the refusal of a request for media, while no other relay sends any.
+  RefusalAction handle_refusal(TimePoint now, const JoinResponse& response, bool has_redirect);
+  // Only switch_stage() starts another attempt, so two devices do not take a seat from each other.
+  void stop_attempts(JoinResult cause);
+  void handle_connection_error(const Error& reason);
 
+  const StageName& get_stage() const { return stage_; }
+  // Describes the latest refusal or failed handshake.
+  const std::string& get_last_error() const { return last_error_; }
+  // Returns the refusal that get_last_error() describes.
+  std::optional<JoinResult> get_last_refusal() const { return last_refusal_; }
+  const std::string& get_resume_token() const { return resume_token_; }
   TimePoint get_first_attempt_time() const { return first_attempt_time_; }
+  // no_timeout after stop_attempts().
   TimePoint get_next_attempt_time() const { return next_attempt_time_; }
   // Returns Full or Denied while refusals keep the viewer out.
   std::optional<ViewerState> get_refusal_state() const { return refusal_state_; }
 
  private:
+  int get_max_refusal_count() const;
+  void check_request_size();
+  void set_last_refusal(std::optional<JoinResult> result);
+  void fail_attempt(JoinResult result, TimePoint next_attempt_time);
+  void clear_refusal();
+
   const ViewerOptions& options_;
   ViewerStatistics& statistics_;
+  StageName stage_;
+  StageName admitted_stage_;
+  std::string resume_token_;
+  std::string last_error_;
+  std::optional<JoinResult> last_refusal_;
   std::optional<ViewerState> refusal_state_;
   TimePoint first_attempt_time_;
   TimePoint next_attempt_time_ = TimePoint::min();
@@ -39,6 +67,9 @@ class AdmissionTracker {
   unsigned attempt_count_ = 0;
   int refusal_count_ = 0;  // In this attempt.
 };
+
+// After a refusal or a closed connection.
+inline constexpr Duration min_retry_delay = 100ms;
 
 // Returns how long a relay gets no further request after its refusal.
 Duration get_retry_delay(const JoinResponse& refusal);

@@ -8,14 +8,11 @@
 
 namespace voxcast {
 
-// How much later than usual a frame or an answer may arrive, until the jitter is known to be lower.
-// It leaves a failover within 250 ms.
+// How much later than average a frame or an answer may arrive, until the jitter is known to be
+// lower. It leaves a failover within 250 ms.
 inline constexpr Duration max_jitter_margin = 55ms;
 
-// True if a frame that arrives now may miss its deadline.
-bool is_too_old_to_display(TimePoint now, ClusterTime capture_time, const ViewerClock& clock);
-
-// Learns the usual age, jitter and interval of the frames from one relay, and says when the next
+// Learns the mean age, jitter and interval of the frames from one relay, and says when the next
 // frame is overdue.
 class FreshnessMonitor {
  public:
@@ -23,8 +20,6 @@ class FreshnessMonitor {
   void restart(TimePoint now);
   // Takes each new base layer. One that is too old to be displayed counts as missing.
   void add_frame(TimePoint now, ClusterTime capture_time, const ViewerClock& clock);
-  // Ends the wait for the next frame, since the relay has stopped answering.
-  void set_overdue(TimePoint now) { overdue_time_ = now; }
 
   // Returns when the next frame counts as missing.
   TimePoint get_overdue_time() const { return overdue_time_; }
@@ -33,7 +28,7 @@ class FreshnessMonitor {
 
  private:
   TimePoint overdue_time_ = no_timeout;
-  std::optional<Duration> usual_age_;
+  std::optional<Duration> smoothed_age_;
   Duration jitter_margin_ = max_jitter_margin;
   FrameIntervalEstimator frame_interval_;
 };

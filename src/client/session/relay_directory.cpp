@@ -1,12 +1,12 @@
 #include "client/session/relay_directory.h"
 
 #include <algorithm>
+#include <utility>
 
 namespace voxcast {
 namespace {
 
-// Three relay lists. With 3/4 of all relays lost, the chance that none of these is left is 10^-6.
-constexpr std::size_t max_learned_relay_count = 48;
+constexpr std::size_t max_relay_count = 1024;
 
 }  // namespace
 
@@ -25,19 +25,33 @@ Result<Address> parse_web_origin(std::string_view url) {
 }
 
 RelayDirectory::RelayDirectory(const std::vector<Address>& initial_addresses,
-                               bool uses_web_addresses)
-    : initial_relay_count_(initial_addresses.size()), uses_web_addresses_(uses_web_addresses) {
-  for (const Address& address : initial_addresses) relays_.push_back({.address = address});
+                               bool uses_web_addresses, std::uint64_t seed)
+    : uses_web_addresses_(uses_web_addresses), random_(Random(seed).derive_stream("directory")) {
+  for (const Address& address : initial_addresses) {
+    relays_.push_back({.address = address, .is_initial = true});
+  }
 }
 
-void RelayDirectory::handle_relay_list(const Address& sender_address, const RelayList& list) {
-  relay_list_version_ = list.directory_version;
-  if (KnownRelay* sender = find_relay(sender_address)) {
-    sender->name = list.sender.name;
-    sender->region = list.sender.region;
-  }
+bool RelayDirectory::handle_relay_list(KnownRelay& sender, const RelayList& list) {
+  set_identity(sender, list.sender);
+  if (KnownRelay* entry = find_relay(sender.address)) set_identity(*entry, list.sender);
+  const std::size_t previous_count = relays_.size();
   for (const RelayContact& contact : list.other_relays) add_contact(contact);
-  rank_regions();
+  // Unlike a sample, a page has the same order for every viewer.
+  if (list.page && relays_.size() > previous_count) {
+    std::span learned(std::ranges::find(relays_, false, &KnownRelay::is_initial), relays_.end());
+    random_.shuffle_range(learned);
+  }
+  if (!list.page || list.directory_version != relay_list_version_ ||
+      list.page->first_index != next_relay_index_) {
+    return false;
+  }
+  *next_relay_index_ += static_cast<std::uint32_t>(list.other_relays.size());
+  if (!list.page->is_last) return true;
+  next_relay_index_.reset();
+  std::erase_if(relays_,
+                [](const KnownRelay& relay) { return !relay.is_listed && !relay.is_initial; });
+  return false;
 }
 
 void RelayDirectory::handle_stage_list(const StageList& list) {
@@ -61,19 +75,26 @@ KnownRelay* RelayDirectory::add_contact(const RelayContact& contact) {
   if (!address) return nullptr;
   KnownRelay* relay = find_relay(*address);
   if (!relay) {
-    if (relays_.size() == initial_relay_count_ + max_learned_relay_count) {
-      relays_.erase(relays_.begin() + static_cast<std::ptrdiff_t>(initial_relay_count_));
-    }
+    if (relays_.size() >= max_relay_count) relays_.pop_back();
     relays_.push_back({.address = *address});
     relay = &relays_.back();
   }
-  relay->name = contact.name;
-  relay->region = contact.region;
+  set_identity(*relay, contact);
+  if (contact.web_url.starts_with("https://")) {
+    if (const Result<Address> https_address = parse_web_origin(contact.web_url)) {
+      relay->https_address = std::make_shared<Address>(*https_address);
+    }
+  }
   return relay;
 }
 
-bool RelayDirectory::has_version(std::uint32_t version) const {
-  return relay_list_version_ == version && stage_list_version_ == version;
+std::optional<DirectoryRequest> RelayDirectory::make_request(std::uint32_t directory_version) {
+  if (std::exchange(relay_list_version_, directory_version) != directory_version) {
+    next_relay_index_ = 0;
+    for (KnownRelay& relay : relays_) relay.is_listed = false;
+  }
+  if (!next_relay_index_ && stage_list_version_ == directory_version) return std::nullopt;
+  return DirectoryRequest{next_relay_index_.value_or(0)};
 }
 
 KnownRelay* RelayDirectory::find_relay(const Address& address) {
@@ -82,38 +103,22 @@ KnownRelay* RelayDirectory::find_relay(const Address& address) {
 }
 
 void RelayDirectory::add_round_trip_time(const KnownRelay& relay, Duration round_trip_time) {
-  if (relay.name.empty()) return;
-  Duration& shortest = round_trip_times_.try_emplace(relay.region, Duration::max()).first->second;
-  if (round_trip_time >= shortest) return;
-  shortest = round_trip_time;
-  rank_regions();
+  if (relay.region_index == 0) return;
+  if (round_trip_time < regions_[home_region_index_].round_trip_time.value_or(Duration::max())) {
+    home_region_index_ = relay.region_index;
+  }
+  std::optional<Duration>& shortest = regions_[relay.region_index].round_trip_time;
+  shortest = std::min(shortest.value_or(round_trip_time), round_trip_time);
 }
 
-void RelayDirectory::rank_regions() {
-  std::multimap<Duration, std::string> ranking;
-  for (const auto& [region, round_trip_time] : round_trip_times_)
-    ranking.emplace(round_trip_time, region);
-  if (!ranking.empty()) home_region_ = ranking.begin()->second;
-  if (ranking.size() < 2) return;
-  const auto& [round_trip_time, region] = *std::next(ranking.begin());
-  const bool has_unmeasured_region = std::ranges::any_of(relays_, [&](const KnownRelay& relay) {
-    return !relay.name.empty() && !round_trip_times_.contains(relay.region);
-  });
-  fallback_region_ = region;
-  if (round_trip_time > distant_round_trip_time && has_unmeasured_region) fallback_region_.reset();
-}
-
-RegionClass RelayDirectory::classify_region(const KnownRelay& relay) const {
-  if (is_in_home_region(relay)) return RegionClass::Home;
-  const bool is_fallback = fallback_region_ ? relay.region == *fallback_region_
-                                            : !round_trip_times_.contains(relay.region);
-  return is_fallback ? RegionClass::Fallback : RegionClass::Other;
-}
-
-bool RelayDirectory::has_remote_relay() const {
-  return std::ranges::any_of(relays_, [&](const KnownRelay& relay) {
-    return !relay.name.empty() && relay.region != home_region_;
-  });
+void RelayDirectory::set_identity(KnownRelay& relay, const RelayContact& contact) {
+  relay.name_hash = std::hash<NodeName>()(contact.name) | 1;
+  relay.is_listed = true;
+  const auto region =
+      std::ranges::find(regions_.begin() + 1, regions_.end(), contact.region, &Region::name);
+  if (region - regions_.begin() > UINT8_MAX) return;
+  relay.region_index = static_cast<std::uint8_t>(region - regions_.begin());
+  if (region == regions_.end()) regions_.push_back({.name = contact.region});
 }
 
 }  // namespace voxcast

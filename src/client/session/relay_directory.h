@@ -1,11 +1,12 @@
 #pragma once
 
 #include <array>
-#include <map>
+#include <memory>
 #include <optional>
 #include <string>
 #include <vector>
 
+#include "core/random.h"
 #include "protocol/viewer_messages.h"
 
 namespace voxcast {
@@ -13,42 +14,49 @@ namespace voxcast {
 // Returns the host and port of an origin such as "https://relay.example.com".
 Result<Address> parse_web_origin(std::string_view url);
 
+// A load generator holds hundreds of these for each viewer, so names are reduced to numbers.
 struct KnownRelay {
+  const Address& get_address(TransportKind kind) const {
+    const bool uses_web_port =
+        kind == TransportKind::WebSocket && prefers_web_port && https_address;
+    return uses_web_port ? *https_address : address;
+  }
+  // An initial address may differ from the one that its relay advertises.
+  bool is_same_relay(const KnownRelay& other) const {
+    return name_hash != 0 && other.name_hash != 0 ? name_hash == other.name_hash
+                                                  : address == other.address;
+  }
+
   Address address;
-  NodeName name;  // Empty, like region, until a relay has named this address.
-  std::string region;
-  TimePoint retry_time = TimePoint::min();  // No connection is opened before this time.
+  // A network that blocks UDP may allow only port 443, so WebSocket attempts alternate with this.
+  std::shared_ptr<const Address> https_address;
+  bool prefers_web_port = true;
+  bool is_initial = false;        // From ViewerOptions, and never removed.
+  bool is_listed = false;         // In the current pass over the relay list.
+  std::uint8_t region_index = 0;  // 0, like name_hash, until a relay has named this address.
+  std::size_t name_hash = 0;
+  TimePoint retry_time = TimePoint::min();  // It gets no handshake or request before this time.
   // When a connection was last opened, by TransportKind.
   std::array<TimePoint, 2> attempt_times = {TimePoint::min(), TimePoint::min()};
 };
 
-// Frames from a relay at a longer round trip may be too old to display.
-inline constexpr Duration distant_round_trip_time = 150ms;
-
-enum class RegionClass : std::uint8_t {
-  Home,  // The region with the shortest round trip so far.
-  // The nearest other region. While that is distant or unknown, every region not yet measured.
-  Fallback,
-  Other,
-};
-
-// What relays have told a viewer about the cluster: other relays, and the stages of its ticket.
+// What relays have told a viewer about the cluster: all relays, and the stages of its ticket.
 class RelayDirectory {
  public:
-  RelayDirectory(const std::vector<Address>& initial_addresses, bool uses_web_addresses);
+  RelayDirectory(const std::vector<Address>& initial_addresses, bool uses_web_addresses,
+                 std::uint64_t seed);
 
-  // sender_address is the address at which this viewer reached the sender.
-  void handle_relay_list(const Address& sender_address, const RelayList& list);
+  // Names sender, which is a session's copy of its entry. Returns true if the next page is due.
+  bool handle_relay_list(KnownRelay& sender, const RelayList& list);
   void handle_stage_list(const StageList& list);
   // Adds or updates a relay. Returns null if contact has no usable address.
   KnownRelay* add_contact(const RelayContact& contact);
-  // True if the relay list and the whole stage list of this version have arrived.
-  bool has_version(std::uint32_t version) const;
+  // Returns nothing if all relays and stages of the primary's directory_version have arrived.
+  std::optional<DirectoryRequest> make_request(std::uint32_t directory_version);
 
   KnownRelay* find_relay(const Address& address);
   // Returns the least recently tried relay that satisfies is_eligible and is not backed off.
-  template <typename Predicate>
-  KnownRelay* select_relay(TimePoint now, TransportKind kind, Predicate is_eligible) {
+  KnownRelay* select_relay(TimePoint now, TransportKind kind, auto is_eligible) {
     const auto index = static_cast<std::size_t>(kind);
     KnownRelay* best = nullptr;
     for (KnownRelay& relay : relays_) {
@@ -59,25 +67,33 @@ class RelayDirectory {
   }
 
   void add_round_trip_time(const KnownRelay& relay, Duration round_trip_time);
-  RegionClass classify_region(const KnownRelay& relay) const;
-  bool is_in_home_region(const KnownRelay& relay) const {
-    return !relay.name.empty() && relay.region == home_region_;
+  // Returns the shortest round trip so far to any relay of the same region.
+  std::optional<Duration> get_round_trip_time(const KnownRelay& relay) const {
+    return regions_[relay.region_index].round_trip_time;
   }
-  bool has_remote_relay() const;
-  // False while RegionClass::Fallback stands for the regions not yet measured.
-  bool has_fallback_region() const { return fallback_region_.has_value(); }
+  // The home region is the one with the shortest round trip.
+  bool is_in_home_region(const KnownRelay& relay) const {
+    return relay.region_index == home_region_index_;
+  }
+  bool has_several_regions() const { return regions_.size() > 2; }
   const std::vector<StageListEntry>& get_stages() const { return stages_; }
 
  private:
-  void rank_regions();
+  struct Region {
+    std::string name;
+    std::optional<Duration> round_trip_time;
+  };
 
-  std::vector<KnownRelay> relays_;  // The initial addresses come first and are never evicted.
-  std::size_t initial_relay_count_;
+  void set_identity(KnownRelay& relay, const RelayContact& contact);
+
+  // The initial addresses, and then the others in a random order, so that viewers spread evenly.
+  std::vector<KnownRelay> relays_;
+  std::vector<Region> regions_{1};  // The first stands for an unknown region.
+  std::uint8_t home_region_index_ = 0;
   bool uses_web_addresses_;
-  std::map<std::string, Duration> round_trip_times_;  // The shortest of each region.
-  std::string home_region_;
-  std::optional<std::string> fallback_region_;  // Absent while unmeasured regions are preferred.
+  Random random_;
   std::optional<std::uint32_t> relay_list_version_;
+  std::optional<std::uint32_t> next_relay_index_;  // Absent once that version is complete.
   std::optional<std::uint32_t> stage_list_version_;
   std::vector<StageListEntry> stages_;
   StageList partial_stage_list_;

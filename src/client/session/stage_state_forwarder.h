@@ -2,7 +2,7 @@
 
 #include <map>
 
-#include "client/session/relay_pool.h"
+#include "client/session/session_pool.h"
 
 namespace voxcast {
 
@@ -11,16 +11,16 @@ namespace voxcast {
 // version is the later one.
 class StageStateForwarder {
  public:
-  StageStateForwarder(Transport& transport, const RelayPool& pool)
+  StageStateForwarder(Transport& transport, const SessionPool& pool)
       : transport_(transport), pool_(pool) {}
 
   // Call after each SessionStatus of source.
-  void request_proof(TimePoint now, const RelayConnection& source);
-  void forward_proof(const RelayConnection& source, const StageProof& proof);
+  void request_proof(TimePoint now, const RelaySession& source);
+  void forward_proof(const RelaySession& source, const StageProof& proof);
 
  private:
   Transport& transport_;
-  const RelayPool& pool_;
+  const SessionPool& pool_;
   std::map<ConnectionId, TimePoint> recent_request_times_;
 };
 

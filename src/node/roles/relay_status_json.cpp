@@ -19,6 +19,9 @@ Json describe_relay_stage(const RelayStageStatus& stage) {
                       {"standby_count", stage.audience.standby_count},
                       {"late_viewer_count", stage.audience.late_viewer_count},
                       {"levels", levels},
+                      {"budget_mbps", stage.audience.budget_mbps},
+                      {"congested_viewer_count", stage.audience.congested_viewer_count},
+                      {"max_queue_delay_seconds", to_seconds(stage.audience.max_queue_delay)},
                       {"viewer_frame_age_seconds", to_seconds(stage.audience.max_frame_age)},
                       {"freezes_total", stage.audience.freeze_count}});
   return description;
@@ -45,7 +48,9 @@ Json describe_relay(const RelayStatus& status) {
   Json stages = Json::array();
   for (const RelayStageStatus& stage : status.stages) stages.push_back(describe_relay_stage(stage));
   return {{"stages", stages},
-          {"is_overloaded", status.is_overloaded},
+          {"load_ratio", status.load.get_ratio()},
+          {"overload_level", static_cast<int>(status.load.get_level())},
+          {"is_overloaded", status.load.is_overloaded()},
           {"egress_mbps", status.egress_mbps},
           {"viewer_count", status.admission.viewer_count},
           {"spare_viewer_count", status.admission.spare_viewer_count},
@@ -55,6 +60,9 @@ Json describe_relay(const RelayStatus& status) {
           {"refusals_total", status.sessions.refused_count},
           {"unauthorized_joins_total", status.sessions.unauthorized_count},
           {"rate_limited_messages_total", status.sessions.rate_limited_message_count},
+          {"cut_frames_total", status.sessions.cut_frame_count},
+          {"skipped_frames_total", status.sessions.skipped_frame_count},
+          {"repair_packets_total", status.sessions.repair_packet_count},
           {"sent_bytes_total", status.sessions.sent_size}};
 }
 

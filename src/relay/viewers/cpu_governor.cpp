@@ -1,5 +1,9 @@
 #include "relay/viewers/cpu_governor.h"
 
+#include <cmath>
+
+#include "protocol/viewer_messages.h"
+
 namespace voxcast {
 namespace {
 
@@ -9,12 +13,12 @@ constexpr Duration min_sample_duration = 33ms;
 constexpr Duration overload_busy_duration = 120ms;
 // An overload that outlasts the viewers' playout delay sheds further layers until its backlog has
 // drained. Only the base layer is left after about 150 ms.
-constexpr Duration harmless_overload_duration = 70ms;
+constexpr Duration backlog_threshold = 70ms;
 constexpr Duration overload_duration_per_layer = 8ms;
 // A CPU quota shows only when it is exceeded, so the first increases are slow. Each one that causes
 // no overload shortens the interval by a sixth.
 constexpr Duration initial_increase_interval = 500ms;
-constexpr int saturated_level = 2;
+constexpr double utilization_gain = 0.1;
 constexpr double saturated_frame_fraction = 2.0 / 3;
 
 }  // namespace
@@ -38,12 +42,15 @@ void CpuGovernor::update_layer_limit(TimePoint now, Duration busy_time, int laye
     if (shed_layer_count_ > 0 && now >= next_increase_time_) restore_layer(now);
   }
   const auto backlog_layer_count = static_cast<int>(
-      std::max(overload_duration_ - harmless_overload_duration, 0us) / overload_duration_per_layer);
+      std::max(overload_duration_ - backlog_threshold, 0us) / overload_duration_per_layer);
   const int removed_count = shed_layer_count_ + backlog_layer_count;
   level_ = removed_count == 0 ? max_layer_count : layer_count - removed_count;
+  mean_utilization_ = std::lerp(mean_utilization_, utilization, utilization_gain);
+  const double shed_fraction =
+      std::min(removed_count, layer_count) / std::max(layer_count - 1.0, 1.0);
+  load_ = removed_count == 0 ? std::min(mean_utilization_, overload_utilization)
+                             : std::lerp(1.0, RelayLoad::base_only_ratio, shed_fraction);
 }
-
-bool CpuGovernor::is_saturated() const { return level_ <= saturated_level; }
 
 double CpuGovernor::get_frame_fraction() const { return level_ < 1 ? saturated_frame_fraction : 1; }
 

@@ -18,9 +18,8 @@ class CpuGovernor {
   void update_layer_limit(TimePoint now, Duration busy_time, int layer_count);
 
   int get_layer_limit() const { return std::max(level_, 1); }
-  bool is_limiting() const { return level_ < max_layer_count; }
-  // True if so little detail is left to shed that new viewers would endanger the base layer.
-  bool is_saturated() const;
+  // On the scale of RelayLoad.
+  double get_load() const { return load_; }
   // Below 1 if even the base layer of every frame is too much.
   double get_frame_fraction() const;
 
@@ -29,6 +28,8 @@ class CpuGovernor {
   void restore_layer(TimePoint now);
 
   UtilizationMeter meter_;
+  double mean_utilization_ = 0;
+  double load_ = 0;
   Duration overload_duration_{};  // Up to the last sample.
   int shed_layer_count_ = 0;      // The estimate of the layers that the CPU does not sustain.
   Duration increase_interval_{};

@@ -6,6 +6,8 @@
 #include <numeric>
 #include <utility>
 
+#include "protocol/viewer_messages.h"
+
 namespace voxcast {
 namespace {
 
@@ -98,9 +100,11 @@ void EgressGovernor::update_rate_limit(TimePoint now, std::span<const StreamSamp
 
   std::vector<double> demands_mbps(streams.size());
   std::ranges::transform(streams, demands_mbps.begin(), &StreamSample::demand_mbps);
-  rate_limit_mbps_ = compute_fair_rate_limit(
-      demands_mbps, bottleneck_ ? bottleneck_->budget_mbps : max_budget_mbps);
-  is_overloaded_ = !streams.empty() && std::ranges::max(demands_mbps) > rate_limit_mbps_;
+  const double budget_mbps = bottleneck_ ? bottleneck_->budget_mbps : max_budget_mbps;
+  rate_limit_mbps_ = compute_fair_rate_limit(demands_mbps, budget_mbps);
+  load_ = streams.empty() ? 0 : sum_streams(streams, &StreamSample::demand_mbps) / budget_mbps;
+  // A sender that is held below its demand cannot measure it, but the base layer's rate is exact.
+  if (load_ > 1) load_ = std::max(RelayLoad::base_only_ratio * base_layer_load_, 1.0);
 }
 
 bool EgressGovernor::has_loss() const {

@@ -34,12 +34,11 @@ class EgressGovernor {
 
   double get_rate_limit_mbps() const { return rate_limit_mbps_; }
   double get_egress_mbps() const { return egress_mbps_; }
-  // Returns the rate of all base layers divided by the egress capacity.
-  double get_base_layer_load() const { return base_layer_load_; }
-  bool is_overloaded() const { return is_overloaded_; }
+  // On the scale of RelayLoad.
+  double get_load() const { return load_; }
   // True if the cause is an egress below the configured one, or below the base layers.
   bool is_congested() const {
-    return is_overloaded_ && (bottleneck_.has_value() || base_layer_load_ > 1);
+    return load_ >= 1 && (bottleneck_.has_value() || base_layer_load_ > 1);
   }
   // True if the viewers together lost enough in the last interval to suspect a full egress queue.
   bool has_loss() const;
@@ -68,7 +67,7 @@ class EgressGovernor {
   std::optional<Bottleneck> bottleneck_;
   double base_layer_load_ = 0;
   double rate_limit_mbps_ = std::numeric_limits<double>::infinity();
-  bool is_overloaded_ = false;
+  double load_ = 0;
 };
 
 }  // namespace voxcast

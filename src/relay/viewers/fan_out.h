@@ -30,6 +30,7 @@ class FanOut {
                             const MediaSenderOptions& options);
   // A full egress queue drops the end of each pass. A new order moves that loss to other streams.
   void shuffle_streams(Random& random);
+  std::size_t get_stream_count() const { return locations_.size(); }
   // These ignore a connection without a stream.
   void stop_stream(ConnectionId connection);
   void send_pending(TimePoint now, ConnectionId connection);

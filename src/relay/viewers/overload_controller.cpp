@@ -1,7 +1,9 @@
 #include "relay/viewers/overload_controller.h"
 
+#include <algorithm>
+#include <cmath>
+
 #include "delivery/sender/wire_rate.h"
-#include "relay/viewers/load_announcer.h"
 
 namespace voxcast {
 
@@ -14,21 +16,28 @@ bool OverloadController::update_cpu_limits(TimePoint now, int layer_count) {
   return has_changed;
 }
 
-void OverloadController::update_egress_limits(TimePoint now, const AdmissionBudget& budget) {
+void OverloadController::update_egress_limits(TimePoint now, const AdmissionBudget& budget,
+                                              SessionCounters& counters) {
   std::vector<StreamSample> streams;
   for (auto& [connection, session] : sessions_) {
     if (!session.sender) continue;
+    const MediaSenderStatus previous = session.sender_status;
     streams.push_back(session.sample_stream());
-    sent_size_ += static_cast<std::uint64_t>(streams.back().sent_size);
+    const MediaSenderStatus& status = session.sender_status;
+    counters.sent_size += status.sent_size - previous.sent_size;
+    counters.cut_frame_count += status.cut_frame_count - previous.cut_frame_count;
+    counters.skipped_frame_count += status.skipped_frame_count - previous.skipped_frame_count;
+    counters.repair_packet_count += status.repair_packet_count - previous.repair_packet_count;
   }
   egress_.update_rate_limit(now, streams, budget.get_egress_share_mbps(streams.size()));
   if (egress_.has_loss()) fan_out_.shuffle_streams(random_);
   apply_limits_to_sessions();
-  if (now >= next_announcement_time_) send_load(now);
+  measured_stream_count_ = streams.size();
 }
 
-void OverloadController::apply_limits(MediaSender& sender) const {
-  sender.set_layer_limit(cpu_.get_layer_limit());
+void OverloadController::apply_limits(const ViewerSession& session) const {
+  MediaSender& sender = *session.sender;
+  sender.set_layer_limit(session.is_trial ? 1 : cpu_.get_layer_limit());
   double limit_mbps = egress_.get_rate_limit_mbps();
   if (cpu_.get_frame_fraction() < 1) {
     limit_mbps = std::min(
@@ -39,32 +48,27 @@ void OverloadController::apply_limits(MediaSender& sender) const {
 }
 
 void OverloadController::fill_report(ShardReport& report) const {
-  report.sessions.sent_size = sent_size_;
   report.egress_mbps = egress_.get_egress_mbps();
-  report.is_overloaded = egress_.is_overloaded() || cpu_.is_limiting();
+  report.load = get_load();
   report.layer_limit = cpu_.get_layer_limit();
-  report.is_saturated = cpu_.is_saturated();
 }
 
 void OverloadController::apply_limits_to_sessions() {
   for (const auto& [connection, session] : sessions_) {
-    if (session.sender) apply_limits(*session.sender);
+    if (session.sender) apply_limits(session);
   }
 }
 
-void OverloadController::send_load(TimePoint now) {
-  const double load_percent = 100 * egress_.get_base_layer_load();
-  if (load_percent <= EgressLoad::min_percent) return;
-  std::vector<ConnectionId> active_connections;
-  std::vector<ConnectionId> standby_connections;
-  for (const auto& [connection, session] : sessions_) {
-    if (session.stage_id == 0) continue;
-    (session.sender ? active_connections : standby_connections).push_back(connection);
-  }
-  // A viewer may have no standby with a lower load, so each announcement starts with other viewers.
-  random_.shuffle_range(active_connections);
-  announce_load(transport_, load_percent, active_connections, standby_connections);
-  next_announcement_time_ = now + EgressLoad::interval;
+RelayLoad OverloadController::get_load(int added_viewer_count) const {
+  const double growth =
+      measured_stream_count_ == 0
+          ? 1
+          : (static_cast<double>(fan_out_.get_stream_count()) + added_viewer_count) /
+                static_cast<double>(measured_stream_count_);
+  // A thread that is starved of CPU may remain so without any viewer.
+  const double load =
+      std::max(growth * egress_.get_load(), std::max(growth, 1.0) * cpu_.get_load());
+  return {static_cast<std::uint16_t>(std::clamp<double>(100 * load, 0, UINT16_MAX))};
 }
 
 }  // namespace voxcast

@@ -8,7 +8,7 @@
 namespace voxcast {
 
 // Keeps a ViewerShard within its egress and CPU (P5). It applies the governors' limits to the
-// sessions: detail falls first, then frames are skipped and viewers move to other relays.
+// sessions: detail falls first, then frames are skipped. Everything else reads its one RelayLoad.
 class OverloadController {
  public:
   OverloadController(Transport& transport, FanOut& fan_out, SessionMap& sessions, Random random)
@@ -17,21 +17,19 @@ class OverloadController {
   // Call at least every 100 ms. layer_count is the number of layers at full detail. Returns true if
   // the layer limit has changed.
   bool update_cpu_limits(TimePoint now, int layer_count);
-  // Call about every 100 ms.
-  void update_egress_limits(TimePoint now, const AdmissionBudget& budget);
-  // Call for a new sender.
-  void apply_limits(MediaSender& sender) const;
+  // Call about every 100 ms. Adds what the senders have sent since to counters.
+  void update_egress_limits(TimePoint now, const AdmissionBudget& budget,
+                            SessionCounters& counters);
+  // Call when a session's stream starts or its trial ends.
+  void apply_limits(const ViewerSession& session) const;
 
-  bool is_overloaded() const { return cpu_.is_limiting() || egress_.is_congested(); }
-  bool is_cpu_saturated() const { return cpu_.is_saturated(); }
-  bool is_egress_limited() const { return egress_.is_overloaded(); }
-  // The frames that a viewer missed in a failover must not displace the others' new frames.
-  bool allows_backfill() const { return egress_.get_base_layer_load() <= 1; }
+  // Includes the viewers that have come and gone since the last measurement, so that those who move
+  // here stop once the loads are even.
+  RelayLoad get_load(int added_viewer_count = 0) const;
   void fill_report(ShardReport& report) const;
 
  private:
   void apply_limits_to_sessions();
-  void send_load(TimePoint now);
 
   Transport& transport_;
   FanOut& fan_out_;
@@ -39,8 +37,7 @@ class OverloadController {
   Random random_;
   CpuGovernor cpu_;
   EgressGovernor egress_;
-  std::uint64_t sent_size_ = 0;
-  TimePoint next_announcement_time_ = TimePoint::min();
+  std::size_t measured_stream_count_ = 0;
 };
 
 }  // namespace voxcast

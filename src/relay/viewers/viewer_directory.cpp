@@ -7,14 +7,24 @@
 namespace voxcast {
 namespace {
 
-// With half of all relays lost, 1 list in 65,536 has no live one.
-constexpr std::size_t max_listed_relay_count = 16;
 constexpr std::size_t stage_list_header_size = 16;
 constexpr std::size_t stages_per_message =
     (max_downlink_message_size - stage_list_header_size) / (max_name_size + 2);
 
 RelayContact make_contact(const NodeRecord& node) {
   return {node.name, node.region, node.address, node.web_url};
+}
+
+// Updates list_size, the serialized size of list. Returns false if contact does not fit a message.
+bool append_contact(const RelayContact& contact, RelayList& list, std::size_t& list_size) {
+  Bytes bytes;
+  ByteWriter writer(bytes);
+  FieldCodec<RelayContact>::write_field(writer, contact);
+  list_size += bytes.size();
+  // The element count may take one more byte.
+  if (list_size >= max_downlink_message_size) return false;
+  list.other_relays.push_back(contact);
+  return true;
 }
 
 }  // namespace
@@ -34,16 +44,28 @@ void ViewerDirectory::apply_configuration(const ShardConfiguration& configuratio
 RelayList ViewerDirectory::draw_relay_list() {
   RelayList list{.directory_version = version_, .sender = own_contact_};
   const std::array samples = {shuffle_relays(local_relays_), shuffle_relays(remote_relays_)};
-  for (std::size_t index = 0;
-       list.other_relays.size() < max_listed_relay_count && index < max_listed_relay_count;
-       ++index) {
+  std::size_t size = serialize_message(list).size();
+  for (std::size_t index = 0; index < std::max(samples[0].size(), samples[1].size()); ++index) {
     for (const auto& sample : samples) {
-      if (index < sample.size()) list.other_relays.push_back(*sample[index]);
+      if (index < sample.size() && !append_contact(*sample[index], list, size)) return list;
     }
   }
-  while (!list.other_relays.empty() && serialize_message(list).size() > max_downlink_message_size) {
-    list.other_relays.pop_back();
+  return list;
+}
+
+RelayList ViewerDirectory::make_relay_page(std::uint32_t first_index) const {
+  RelayList list{.directory_version = version_, .sender = own_contact_, .page = {{first_index}}};
+  const std::size_t local_count = local_relays_.size();
+  std::size_t size = serialize_message(list).size();
+  for (std::size_t index = first_index; index < local_count + remote_relays_.size(); ++index) {
+    const RelayContact& contact =
+        index < local_count ? local_relays_[index] : remote_relays_[index - local_count];
+    if (!append_contact(contact, list, size)) {
+      list.page->is_last = list.other_relays.empty();
+      return list;
+    }
   }
+  list.page->is_last = true;
   return list;
 }
 

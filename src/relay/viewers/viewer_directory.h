@@ -19,6 +19,7 @@ class ViewerDirectory {
 
   // Each message fits one datagram.
   RelayList draw_relay_list();
+  RelayList make_relay_page(std::uint32_t first_index) const;
   std::vector<StageList> make_stage_lists(const Ticket& ticket) const;
   // Returns a relay of the same region, unless there is none or allows_other_region is true.
   std::optional<RelayContact> draw_redirect(bool allows_other_region);

@@ -26,7 +26,7 @@ struct ViewerSession {
   SessionStatus make_status(std::uint32_t directory_version);
   // Requires a sender.
   Seat make_seat(TimePoint now, ClusterTime cluster_now, const AdmissionBudget& budget) const;
-  void add_to_audience(AudienceStatus& audience, bool is_egress_limited) const;
+  void add_to_audience(AudienceStatus& audience, bool is_overloaded) const;
 
   ConnectionId connection = 0;
   TransportKind transport_kind = TransportKind::Datagram;
@@ -43,6 +43,8 @@ struct ViewerSession {
   StageId stage_id = 0;  // 0 unless the session is active or standby.
   std::optional<std::uint32_t> accepted_request_id;
   std::uint32_t newest_request_id = 0;
+  std::optional<JoinResult> refusal;  // Of that request.
+  bool is_trial = false;              // As in JoinRequest.
   bool was_redirected = false;
   bool is_abandoned = false;  // Set by update_abandoned_sessions(). The session then gets no media.
   ViewerAccess access;

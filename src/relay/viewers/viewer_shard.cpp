@@ -135,15 +135,15 @@ void ViewerShard::handle_control_message(TimePoint now, ViewerSession& session, 
   } else if (!session.access.grant) {
     return;
   } else if (const auto ping = parse_message<ClockPing>(message)) {
-    if (overload_.is_cpu_saturated() && !session.admit_pong(now)) return;
+    if (overload_.get_load().is_saturated() && !session.admit_pong(now)) return;
     send_control_message(
         transport_, session.connection,
         ClockPong{make_clock_sample(now, ping->send_time), make_status(now, session)});
-    if (ping->requests_padding && session.sender && !overload_.is_overloaded()) {
+    if (ping->requests_padding && session.sender && !overload_.get_load().is_saturated()) {
       send_padding(transport_, session.connection);
     }
-  } else if (parse_message<DirectoryRequest>(message)) {
-    send_directory(session);
+  } else if (const auto page = parse_message<DirectoryRequest>(message)) {
+    send_directory(session, directory_.make_relay_page(page->first_relay_index));
   } else if (const auto report = parse_message<PlaybackReport>(message); report && session.sender) {
     session.layer_count = std::min<int>(report->layer_count, max_layer_count);
     session.frame_age = std::min(report->frame_age, max_frame_age);
@@ -157,21 +157,29 @@ void ViewerShard::handle_control_message(TimePoint now, ViewerSession& session, 
 
 void ViewerShard::handle_join(TimePoint now, ViewerSession& session, const JoinRequest& request) {
   if (request.request_id < session.newest_request_id) return;
-  session.newest_request_id = request.request_id;
+  if (std::exchange(session.newest_request_id, request.request_id) != request.request_id)
+    session.refusal.reset();
   const bool was_authenticated = session.access.grant.has_value();
-  // An accepted request is answered again without effect; a refused one is decided again.
+  // A copy of a request gets the first answer again, since the viewer acts on only one. Only a
+  // relay that was unavailable decides again.
   JoinResult result = session.sender ? JoinResult::Admitted : JoinResult::Standby;
-  if (request.request_id != session.accepted_request_id || session.stage_id == 0) {
+  if (session.refusal) {
+    result = *session.refusal;
+  } else if (request.request_id != session.accepted_request_id || session.stage_id == 0) {
     const JoinDecision decision =
         join_policy_.decide_join(now, configuration_, request, session.access);
     result = decision.result;
     if (!session.sender || is_refusal(result)) count_join(report_.sessions, result, request);
+    if (is_refusal(result) && result != JoinResult::Unavailable) session.refusal = result;
     if (!is_refusal(result)) attach_session(now, session, request, decision.stage_id);
+  } else if (session.sender && !request.is_trial && std::exchange(session.is_trial, false)) {
+    overload_.apply_limits(session);
   }
   send_control_message(transport_, session.connection,
                        make_response(now, session, request, result));
   fan_out_.send_pending(now, session.connection);
-  if (session.access.grant && !was_authenticated) send_directory(session);
+  if (session.access.grant && !was_authenticated)
+    send_directory(session, directory_.draw_relay_list());
 }
 
 JoinResponse ViewerShard::make_response(TimePoint now, ViewerSession& session,
@@ -199,13 +207,16 @@ void ViewerShard::attach_session(TimePoint now, ViewerSession& session, const Jo
   if (request.is_standby) {
     stop_stream(session);
   } else {
+    session.is_trial = request.is_trial;
+    // The frames that a viewer missed in a failover must not displace the others' new frames.
+    const bool allows_backfill = overload_.get_load().get_level() < OverloadLevel::ReducedFrameRate;
     session.limit_backfill(now, configuration_.clock->get_cluster_time(now));
     session.sender = &fan_out_.start_stream(
         session.connection, stage_id,
         {.transport_kind = session.transport_kind,
          .channel = static_cast<MediaChannel>(request.request_id),
-         .resume_point = overload_.allows_backfill() ? request.resume_point : std::nullopt});
-    overload_.apply_limits(*session.sender);
+         .resume_point = allows_backfill ? request.resume_point : std::nullopt});
+    overload_.apply_limits(session);
   }
   session.apply_stage_state(find_stage_configuration(stage_id), configuration_.is_draining);
 
@@ -242,7 +253,7 @@ SessionStatus ViewerShard::make_status(TimePoint now, ViewerSession& session) co
   SessionStatus status = session.make_status(directory_.get_version());
   status.newest_capture_time = fan_out_.get_newest_capture_time(now, session.stage_id);
   status.frame_age = fan_out_.get_arrival_age(now, session.stage_id);
-  status.is_overloaded = overload_.is_overloaded();
+  status.load = overload_.get_load(session.sender ? 0 : 1);
   return status;
 }
 
@@ -250,8 +261,9 @@ void ViewerShard::send_status(TimePoint now, ViewerSession& session) {
   send_control_message(transport_, session.connection, make_status(now, session));
 }
 
-void ViewerShard::send_directory(const ViewerSession& session) {
-  send_control_message(transport_, session.connection, directory_.draw_relay_list());
+void ViewerShard::send_directory(const ViewerSession& session, const RelayList& relays) {
+  send_control_message(transport_, session.connection, relays);
+  if (relays.page && relays.page->first_index > 0) return;
   for (const StageList& list : directory_.make_stage_lists(session.access.grant->ticket)) {
     send_control_message(transport_, session.connection, list);
   }
@@ -278,7 +290,7 @@ void ViewerShard::run_maintenance(TimePoint now) {
     session->apply_stage_state(find_stage_configuration(session->stage_id),
                                configuration_.is_draining);
   }
-  overload_.update_egress_limits(now, budget_);
+  overload_.update_egress_limits(now, budget_, report_.sessions);
   if (now >= seat_report_time_) {
     seat_report_time_ = now + SeatReport::interval;
     check_access(now);
@@ -289,10 +301,10 @@ void ViewerShard::run_maintenance(TimePoint now) {
 }
 
 void ViewerShard::update_cpu_limits(TimePoint now) {
-  const bool was_overloaded = overload_.is_overloaded();
+  const bool was_saturated = overload_.get_load().is_saturated();
   if (!overload_.update_cpu_limits(now, full_layer_count_)) return;
   send_report(now);
-  if (overload_.is_overloaded() == was_overloaded) return;
+  if (overload_.get_load().is_saturated() == was_saturated) return;
   // Viewers probe a stalled relay until they learn of its overload, and pongs would come late.
   for (auto& [connection, session] : sessions_) {
     if (session.accepted_request_id) send_status(now, session);
@@ -306,8 +318,7 @@ void ViewerShard::send_report(TimePoint now) {
   }
   for (const auto& [connection, session] : sessions_) {
     if (session.stage_id != 0)
-      session.add_to_audience(report_.audiences.at(session.stage_id),
-                              overload_.is_egress_limited());
+      session.add_to_audience(report_.audiences.at(session.stage_id), report_.load.is_overloaded());
   }
   send_report_(now, report_);
   report_.seats.clear();

@@ -44,7 +44,7 @@ class ViewerShard : public ConnectionHandler {
   ClockSample make_clock_sample(TimePoint now, TimePoint request_send_time) const;
   SessionStatus make_status(TimePoint now, ViewerSession& session) const;
   void send_status(TimePoint now, ViewerSession& session);
-  void send_directory(const ViewerSession& session);
+  void send_directory(const ViewerSession& session, const RelayList& relays);
 
   // These five are in viewer_shard_access.cpp.
   void handle_proof_message(TimePoint now, const ViewerSession& session, ByteSpan message);

@@ -15,6 +15,9 @@ namespace {
 namespace asio = boost::asio;
 using boost::system::error_code;
 
+// An address that is silent for this long is tried again after the host's other addresses.
+constexpr Duration first_attempt_timeout = 250ms;
+
 class AsioTcpStream final : public TcpStream, public std::enable_shared_from_this<AsioTcpStream> {
  public:
   AsioTcpStream(EventLoop& loop, TcpSocket socket, std::shared_ptr<void> quota_slot)
@@ -37,6 +40,7 @@ class AsioTcpStream final : public TcpStream, public std::enable_shared_from_thi
     resolve_address(loop_, address, [self = shared_from_this()](const ResolvedAddresses& result) {
       if (!result) return self->fail_connection(result.error());
       self->candidates_ = *result;
+      self->short_attempt_count_ = result->size() > 1 ? result->size() : 0;
       self->resolved_event_.cancel();
     });
   }
@@ -135,11 +139,24 @@ class AsioTcpStream final : public TcpStream, public std::enable_shared_from_thi
       socket_.bind(to_tcp_endpoint(*source_address_), error);
     }
     if (error) return connect_to_next_candidate(error, callback);
+    if (short_attempt_count_ > 0) limit_attempt(destination);
     socket_.async_connect(to_tcp_endpoint(destination),
                           [self = shared_from_this(), callback](error_code error) {
+                            self->attempt_timer_.expires_at(asio::steady_timer::time_point::max());
                             if (error) return self->connect_to_next_candidate(error, callback);
                             self->start_handshake(asio::ssl::stream_base::client, callback);
                           });
+  }
+
+  void limit_attempt(const SocketAddress& destination) {
+    --short_attempt_count_;
+    attempt_timer_.expires_after(first_attempt_timeout);
+    attempt_timer_.async_wait([self = shared_from_this(), destination](error_code error) {
+      // The attempt may have ended after this handler was queued.
+      if (error || self->attempt_timer_.expiry() > std::chrono::steady_clock::now()) return;
+      self->candidates_.push_back(destination);
+      self->socket_.cancel(error);
+    });
   }
 
   void start_handshake(asio::ssl::stream_base::handshake_type side, const PeerCallback& callback) {
@@ -193,6 +210,8 @@ class AsioTcpStream final : public TcpStream, public std::enable_shared_from_thi
   std::optional<SocketAddress> source_address_;
   std::optional<Role> expected_role_;
   std::vector<SocketAddress> candidates_;
+  std::size_t short_attempt_count_ = 0;
+  asio::steady_timer attempt_timer_{loop_.get_io_context()};
 
   Bytes queued_bytes_;
   Bytes write_buffer_;

@@ -14,30 +14,44 @@ TEST(RelayDirectoryTest, ParsesWebOrigins) {
 }
 
 TEST(RelayDirectoryTest, BrowserIgnoresARelayWithoutAWebUrl) {
-  RelayDirectory directory({}, true);
+  RelayDirectory directory({}, true, 1);
   EXPECT_FALSE(directory.add_contact({.name = "a", .address = {"a", 1}}));
   EXPECT_TRUE(directory.add_contact({.name = "b", .address = {"b", 1}, .web_url = "https://b"}));
   EXPECT_TRUE(directory.find_relay({"b", 443}));
 }
 
-TEST(RelayDirectoryTest, EvictsTheOldestLearnedRelayButNoInitialAddress) {
-  RelayDirectory directory({{"first", 1}}, false);
-  for (std::uint16_t port = 1; port <= 200; ++port) directory.add_contact({.address = {"b", port}});
-  EXPECT_TRUE(directory.find_relay({"first", 1}));
-  EXPECT_FALSE(directory.find_relay({"b", 1}));
-  EXPECT_TRUE(directory.find_relay({"b", 200}));
+TEST(RelayDirectoryTest, CompleteListRemovesOtherRelaysButNoInitialAddress) {
+  RelayDirectory directory({{"first", 1}}, false, 1);
+  KnownRelay sender{.address = {"sender", 1}};
+  directory.add_contact({.address = {"removed", 1}});
+  EXPECT_EQ(directory.make_request(7)->first_relay_index, 0U);
+  EXPECT_TRUE(directory.handle_relay_list(sender, {7, {}, {{.address = {"a", 1}}}, {{0, false}}}));
+  EXPECT_EQ(directory.make_request(7)->first_relay_index, 1U);
+  EXPECT_TRUE(directory.find_relay({"removed", 1}));
+  EXPECT_FALSE(directory.handle_relay_list(sender, {7, {}, {{.address = {"b", 1}}}, {{1, true}}}));
+  EXPECT_FALSE(directory.find_relay({"removed", 1}));
+  for (const char* host : {"first", "a", "b"}) EXPECT_TRUE(directory.find_relay({host, 1}));
+}
+
+TEST(RelayDirectoryTest, NativeWebSocketStartsWithTheHttpsPort) {
+  RelayDirectory directory({}, false, 1);
+  const KnownRelay relay = *directory.add_contact({.address = {"a", 1}, .web_url = "https://a"});
+  EXPECT_EQ(relay.get_address(TransportKind::WebSocket), (Address{"a", 443}));
+  EXPECT_EQ(relay.get_address(TransportKind::Datagram), (Address{"a", 1}));
 }
 
 TEST(RelayDirectoryTest, PublishesOnlyACompleteStageListOfOneVersion) {
-  RelayDirectory directory({}, false);
-  directory.handle_relay_list({}, {.directory_version = 1});
+  RelayDirectory directory({}, false, 1);
+  KnownRelay sender;
+  directory.make_request(1);
+  directory.handle_relay_list(sender, {.directory_version = 1, .page = {{.is_last = true}}});
   directory.handle_stage_list({1, 2, 0, {{"a"}}});
   directory.handle_stage_list({2, 2, 1, {{"other version"}}});
   EXPECT_TRUE(directory.get_stages().empty());
-  EXPECT_FALSE(directory.has_version(1));
+  EXPECT_TRUE(directory.make_request(1));
   directory.handle_stage_list({1, 2, 1, {{"b"}}});
   EXPECT_EQ(directory.get_stages(), (std::vector<StageListEntry>{{"a"}, {"b"}}));
-  EXPECT_TRUE(directory.has_version(1));
+  EXPECT_FALSE(directory.make_request(1));
 }
 
 }  // namespace

@@ -4,6 +4,8 @@
 
 #include <cmath>
 
+#include "protocol/viewer_messages.h"
+
 namespace voxcast {
 namespace {
 
@@ -41,11 +43,12 @@ class CpuGovernorTest : public testing::Test {
 
 TEST_F(CpuGovernorTest, ShedsOnlyTheBacklogOfASingleStall) {
   run_frames(30, 0.85);
-  EXPECT_FALSE(governor.is_limiting());
+  EXPECT_NEAR(governor.get_load(), 0.85, 0.05);
+  EXPECT_EQ(governor.get_layer_limit(), max_layer_count);
   advance_time(4s, 4s);
   EXPECT_EQ(governor.get_layer_limit(), 1);
   run_frames(1, 0.85);
-  EXPECT_FALSE(governor.is_limiting());
+  EXPECT_EQ(governor.get_layer_limit(), max_layer_count);
 }
 
 TEST_F(CpuGovernorTest, KeepsMostLayersInASmallOverload) {
@@ -65,9 +68,9 @@ TEST_F(CpuGovernorTest, DrainsTheBacklogOfALargeOverloadAndRecovers) {
   max_backlog = {};
   run_frames(300, 3);
   EXPECT_LT(max_backlog, frame_interval);
-  EXPECT_FALSE(governor.is_saturated());
+  EXPECT_LT(governor.get_load(), RelayLoad::base_only_ratio - 1);
   run_frames(100, 0.5);
-  EXPECT_FALSE(governor.is_limiting());
+  EXPECT_EQ(governor.get_layer_limit(), max_layer_count);
 }
 
 TEST_F(CpuGovernorTest, SkipsFramesOnlyWhileTheBaseLayerIsTooMuch) {
@@ -75,7 +78,7 @@ TEST_F(CpuGovernorTest, SkipsFramesOnlyWhileTheBaseLayerIsTooMuch) {
   EXPECT_DOUBLE_EQ(30 * governor.get_frame_fraction(), 20);
   advance_time(frame_interval, frame_interval / 2);
   EXPECT_EQ(governor.get_frame_fraction(), 1);
-  EXPECT_TRUE(governor.is_saturated());
+  EXPECT_EQ(governor.get_load(), RelayLoad::base_only_ratio);
   EXPECT_EQ(governor.get_layer_limit(), 1);
 }
 

@@ -2,6 +2,8 @@
 
 #include <gtest/gtest.h>
 
+#include "protocol/viewer_messages.h"
+
 namespace voxcast {
 namespace {
 
@@ -44,7 +46,7 @@ TEST_F(EgressGovernorTest, IgnoresLossInASingleInterval) {
   for (const double loss : {0.0, 0.9, 0.0}) {
     link_loss = loss;
     run_for(100ms);
-    EXPECT_FALSE(governor.is_overloaded());
+    EXPECT_LT(governor.get_load(), 1);
   }
 }
 
@@ -53,14 +55,14 @@ TEST_F(EgressGovernorTest, ReactsToLossOnlyIfMostViewersShareIt) {
   for (const int viewer_count : {50, 90}) {
     lossy_viewer_count = viewer_count;
     run_for(500ms);
-    EXPECT_EQ(governor.is_overloaded(), viewer_count == 90);
+    EXPECT_EQ(governor.get_load() >= 1, viewer_count == 90);
   }
 }
 
 TEST_F(EgressGovernorTest, KeepsHalfOfTheDeliveredRateAndRecoversIfTheLossIsRandom) {
   link_loss = 0.2;
   for (int index = 0; index < 60; ++index) EXPECT_GE(run_for(100ms), 800);
-  EXPECT_FALSE(governor.is_overloaded());
+  EXPECT_LT(governor.get_load(), 1);
 }
 
 TEST_F(EgressGovernorTest, FindsAHiddenEgressLimitAndRecovers) {
@@ -69,16 +71,16 @@ TEST_F(EgressGovernorTest, FindsAHiddenEgressLimitAndRecovers) {
   EXPECT_NEAR(run_for(10s), 475, 25);
   egress_mbps = 10000;
   run_for(2500ms);
-  EXPECT_FALSE(governor.is_overloaded());
+  EXPECT_LT(governor.get_load(), 1);
 }
 
 TEST_F(EgressGovernorTest, StaysNearAnEgressThatIsBelowTheBaseLayers) {
-  EXPECT_DOUBLE_EQ(governor.get_base_layer_load(), 0.01);
+  EXPECT_DOUBLE_EQ(governor.get_load(), 2000.0 / 9200);
   egress_mbps = 65;
   run_for(2s);
   for (int index = 0; index < 100; ++index) {
     EXPECT_NEAR(run_for(100ms), 65, 7);
-    EXPECT_NEAR(governor.get_base_layer_load(), 100.0 / 65, 0.05);
+    EXPECT_NEAR(governor.get_load() / RelayLoad::base_only_ratio, 100.0 / 65, 0.05);
   }
 }
 

@@ -261,7 +261,48 @@ TEST_F(ViewerShardTest, LowersDetailEvenlyToFitTheEgress) {
     EXPECT_NEAR(viewer->compute_mean_layer_count(), 3, 0.4);
     EXPECT_LT(viewer->compute_max_freeze_ms(), 40);
   }
-  EXPECT_TRUE(get_relay_status().is_overloaded);
+  EXPECT_TRUE(get_relay_status().load.is_overloaded());
+}
+
+TEST_F(ViewerShardTest, LoadIsProportionalToTheViewersUntilDetailIsShed) {
+  admission.egress_mbps = 30;
+  fine_layer_size = 8000;
+  start_cluster(1, 1);
+  for (int viewer_count = 1; viewer_count <= 3; ++viewer_count) {
+    add_viewer("relay-0");
+    network.run_for(3s);
+    const RelayLoad load = get_relay_status().load;
+    EXPECT_NEAR(load.get_ratio(), 0.225 * viewer_count, 0.05);
+    EXPECT_EQ(load.get_level(), OverloadLevel::Normal);
+    EXPECT_NEAR(viewers[0]->status.load.percent, load.percent, 2);
+  }
+}
+
+TEST_F(ViewerShardTest, TrialGetsDetailOnlyAfterItsPromotion) {
+  start_cluster(1, 1);
+  TestViewer& viewer = connect_peer("relay-0");
+  ASSERT_EQ(request_join(viewer, {.is_trial = true, .ticket = issue_ticket()}),
+            JoinResult::Admitted);
+  network.run_for(1s);
+  EXPECT_EQ(viewer.compute_mean_layer_count(), 1);
+  viewer.send_message(JoinRequest{.request_id = 1});
+  viewer.send_message(JoinRequest{.request_id = 1, .is_trial = true});  // A reordered copy.
+  wait_until_stable(1s);
+  network.run_for(1s);
+  EXPECT_GT(viewer.compute_mean_layer_count(), full_layer_count - 0.2);
+}
+
+TEST_F(ViewerShardTest, CopyOfARefusedRequestIsNotAdmitted) {
+  start_cluster(1, 1);
+  TestViewer& viewer = connect_peer("relay-0");
+  const JoinRequest request{.request_id = 1, .stage = "side", .ticket = issue_ticket()};
+  ASSERT_EQ(request_join(viewer, request), JoinResult::UnknownStage);
+  membership.stages.push_back({.name = "side"});
+  broadcast_membership();
+  viewer.send_message(request);
+  network.run_for(200ms);
+  EXPECT_EQ(viewer.response->result, JoinResult::UnknownStage);
+  EXPECT_EQ(request_join(viewer, request), JoinResult::Admitted);
 }
 
 TEST_F(ViewerShardTest, ReportsWhatViewersDisplay) {

@@ -157,26 +157,38 @@ TEST_P(FailoverTest, RefusedStageSwitchDoesNotBlockAFailover) {
 }
 
 TEST_P(FailoverTest, OverloadedRelayIsLeftWithoutAFreeze) {
-  cluster.relays[0].status.is_overloaded = true;
+  cluster.relays[0].status.load = {300};
   EXPECT_LE(measure_freeze_ms(3500ms), 100);
   EXPECT_EQ(cluster.client->get_relay_name(), "relay-1");
 }
 
 TEST_P(FailoverTest, HandoverIsAbandonedIfItOverloadsTheNextRelay) {
-  cluster.relays[0].status.is_overloaded = true;
-  for (int step = 0; step < 300 && cluster.activation_count == 1; ++step) cluster.run_for(10ms);
-  cluster.run_for(400ms);
+  cluster.relays[0].status.load = {120};
+  for (FakeRelay& relay : cluster.relays) relay.trial_load = {130};
+  for (int step = 0; step < 20000 && cluster.activation_count == 1; ++step) cluster.run_for(1ms);
   ASSERT_EQ(cluster.count_active_sessions(), 2);
-  cluster.relays[1].status.is_overloaded = true;
-  cluster.broadcast_status(cluster.relays[1]);
   cluster.run_for(1s);
   EXPECT_EQ(get_statistics().failover_count, 0U);
   EXPECT_EQ(cluster.count_active_sessions(), 1);
 }
 
+TEST_P(FailoverTest, TrialCarriesTheBaseLayerUntilItsPromotion) {
+  cluster.relays[0].is_silent = true;
+  cluster.run_for(2s);
+  EXPECT_EQ(cluster.trial_count, cluster.activation_count - 1);
+  EXPECT_EQ(cluster.displayed.back().frame.layer_count, 3);
+}
+
+TEST_P(FailoverTest, StaysOnWebSocketWhereDatagramsCarryNoMedia) {
+  cluster.link.max_udp_message_size = 900;
+  EXPECT_LE(measure_freeze_ms(3s), 2000);
+  EXPECT_LE(measure_freeze_ms(25s), 100);
+  EXPECT_EQ(get_statistics().transport_kind, TransportKind::WebSocket);
+}
+
 TEST_P(FailoverTest, StallsInAnOverloadedClusterCauseNoTrialOrHandshake) {
   for (FakeRelay& relay : cluster.relays) {
-    relay.status.is_overloaded = true;
+    relay.status.load = {500};
     cluster.broadcast_status(relay);
   }
   for (int step = 0; step < 10; ++step) {

@@ -1,0 +1,265 @@
+#include "client/session/connection_planner.h"
+
+#include <algorithm>
+
+namespace voxcast {
+namespace {
+
+constexpr int standby_count = 2;
+// A region that has not been measured is tried in place of one that is farther than this.
+constexpr Duration unmeasured_round_trip_time = 150ms;
+// A redirect, or 100 ms in a relay's queue, spreads a crowd's standby handshakes over about 4 s.
+constexpr int deferral_factor = 40;
+
+// A step of a search outlasts a handshake within a region. While nothing answers, each step
+// doubles, since such handshakes cost the cluster nothing. With a fifth of a region dead, the first
+// step of a failover fails for one viewer in 15,000.
+constexpr Duration search_step_interval = 250ms;
+constexpr int join_search_width = 2;
+constexpr int failover_search_width = 6;
+constexpr int max_search_width = 16;
+// From this step on, a search in which no datagram session answers also tries WebSocket.
+constexpr int first_fallback_step = 2;
+constexpr int max_handshake_count = 2 * max_search_width;
+// For WebSocket and WebRTC. With more pending, Chromium delays each new WebSocket by seconds.
+constexpr int max_long_handshake_count = 8;
+// For each round trip of a handshake, beyond the path's own delay.
+constexpr Duration handshake_timeout = 400ms;
+
+// One more relay is tried at these intervals: in a stall with relays that answer, which suggests a
+// failure upstream, and while the primary is overloaded or on the fallback transport.
+constexpr Duration stall_alternative_interval = 800ms;
+constexpr Duration alternative_interval = 10s;
+
+bool is_connecting(const RelaySession& session) {
+  return session.get_state() == SessionState::Connecting;
+}
+
+bool has_failed(TimePoint now, const RelaySession& session) {
+  return session.get_detector().get_liveness(now) == Liveness::Dead ||
+         session.get_status().is_draining ||
+         session.relay.retry_time > now + max_startup_retry_delay;
+}
+
+}  // namespace
+
+ConnectionPlanner::ConnectionPlanner(SessionPool& pool, const SessionRanker& ranker,
+                                     const ViewerOptions& options)
+    : pool_(pool),
+      ranker_(ranker),
+      options_(options),
+      random_(Random(options.seed).derive_stream("standbys")) {}
+
+void ConnectionPlanner::handle_admission(TimePoint now, TimePoint join_start_time,
+                                         const RelaySession& session) {
+  const Duration round_trip_time = session.get_detector().get_min_round_trip_time();
+  const int round_trip_count = pool_.get_handshake_round_trip_count(session.get_kind()) + 1;
+  const Duration excess = now - join_start_time - round_trip_count * round_trip_time;
+  const Duration window = round_trip_time > unmeasured_round_trip_time
+                              ? 0us
+                              : std::clamp(deferral_factor * excess, 0us, alternative_interval);
+  first_standby_time_ = now + from_seconds(to_seconds(window) * random_.draw_uniform());
+  alternative_time_ = now;
+}
+
+KnownRelay* ConnectionPlanner::find_redirect_target(TimePoint now, const RelayContact& contact,
+                                                    TransportKind kind) {
+  KnownRelay* relay = pool_.directory.add_contact(contact);
+  return relay && relay->retry_time <= now && !has_session(now, *relay, kind) ? relay : nullptr;
+}
+
+void ConnectionPlanner::follow_redirect(TimePoint now, KnownRelay& relay, TransportKind kind) {
+  pool_.open_session(now, relay, kind);
+  search_step_time_ = now;
+  search_step_count_ = 1;
+}
+
+void ConnectionPlanner::end_search() {
+  search_step_count_ = 0;
+  search_step_time_ = TimePoint::min();
+  pool_.close_sessions_if(is_connecting);
+}
+
+TimePoint ConnectionPlanner::update_connections(TimePoint now) {
+  const RelaySession* primary = pool_.get_primary();
+  const bool is_playing = primary && !ranker_.get_stall_start_time();
+  if (is_playing && search_step_count_ > 0) end_search();
+  pool_.close_sessions_if([&](const RelaySession& session) {
+    if (&session == primary) return false;
+    // Like Liveness::Dead, this ignores the time for which the access link was down.
+    if (is_connecting(session)) return is_handshake_expired(pool_.link.answered_send_time, session);
+    return (primary && has_failed(now, session)) ||
+           (is_playing ? is_surplus_standby(now, session) : is_surplus_in_stall(session));
+  });
+  if (primary) {
+    if (primary->rank.health != SessionHealth::Lost && now >= first_standby_time_) {
+      for (const bool is_home : {true, false}) fill_group(now, is_home);
+    }
+    try_alternative(now, *primary);
+  }
+  return needs_search(now) ? run_search(now) : no_timeout;
+}
+
+bool ConnectionPlanner::needs_search(TimePoint now) const {
+  const RelaySession* primary = pool_.get_primary();
+  if (primary && primary->rank.health != SessionHealth::Lost) {
+    // A saturated primary answers too few pings to show that a standby is dead.
+    return primary->rank.health == SessionHealth::Overdue &&
+           primary->get_status().load.is_saturated() && pool_.get_sessions().size() > 1 &&
+           pool_.count_sessions([&](const RelaySession& session) {
+             return session.is_alive(now) || session.get_status().load.is_saturated();
+           }) == 1;
+  }
+  const RelaySession* trial = pool_.find_best_in_state(SessionState::Trial);
+  // A new session in the home region may be faster than a request to another.
+  if (trial && trial->rank.health == SessionHealth::Fresh &&
+      (!primary || trial->is_confirmed() || pool_.directory.is_in_home_region(trial->relay))) {
+    return false;
+  }
+  return !primary || pool_.count_sessions([&](const RelaySession& session) {
+    return session.is_confirmed() && session.rank.health != SessionHealth::Lost;
+  }) < standby_count;
+}
+
+TimePoint ConnectionPlanner::run_search(TimePoint now) {
+  const TransportKind kind = ranker_.get_preferred_transport(now);
+  const bool has_answer = pool_.count_sessions([&](const RelaySession& session) {
+    return session.get_kind() == kind && session.is_alive(now);
+  }) > 0;
+  // Relays that are isolated, full or starting pay for each handshake, so such a search slows down.
+  const Duration interval =
+      search_step_interval *
+      std::max((pool_.get_handshake_round_trip_count(kind) + 2) / 3,
+               has_answer ? std::min(search_step_count_ / 2, max_search_width) : 0);
+  if (now >= search_step_time_ + interval || pool_.get_sessions().empty()) {
+    int width = first_standby_time_ ? failover_search_width : join_search_width;
+    for (int step = 0; !has_answer && step < search_step_count_ && width < max_search_width;
+         ++step) {
+      width = std::min(2 * width, max_search_width);
+    }
+    open_handshakes(now, kind, first_standby_time_ || search_step_count_ > 0 ? width : 1);
+    const RelaySession* primary = pool_.get_primary();
+    if (options_.has_websocket_fallback && kind == TransportKind::Datagram && !has_answer &&
+        (search_step_count_ >= first_fallback_step || (primary && primary->get_kind() != kind))) {
+      open_handshakes(now, TransportKind::WebSocket, join_search_width);
+    }
+    ++search_step_count_;
+    search_step_time_ = now;
+  }
+  return search_step_time_ + interval;
+}
+
+void ConnectionPlanner::open_handshakes(TimePoint now, TransportKind kind, int count) {
+  RelayDirectory& directory = pool_.directory;
+  const auto is_pending = [&](const RelaySession& session) {
+    return is_connecting(session) && session.get_kind() == kind;
+  };
+  pool_.close_sessions_if([&](const RelaySession& session) {
+    return is_pending(session) && is_handshake_expired(now, session);
+  });
+  const int max_count = pool_.get_handshake_round_trip_count(kind) > 1 ? max_long_handshake_count
+                                                                       : max_handshake_count;
+  for (count = std::min(count, max_count - pool_.count_sessions(is_pending)); count > 0; --count) {
+    KnownRelay* relay = nullptr;
+    for (const bool requires_home : {search_step_count_ == 0, false}) {
+      relay = directory.select_relay(now, kind, [&](const KnownRelay& known) {
+        return (!requires_home || directory.is_in_home_region(known)) &&
+               !has_session(now, known, kind);
+      });
+      if (relay) break;
+    }
+    if (!relay) return;
+    pool_.open_session(now, *relay, kind);
+  }
+}
+
+// A relay whose session does not answer may have restarted, and would answer a new handshake.
+bool ConnectionPlanner::has_session(TimePoint now, const KnownRelay& relay,
+                                    TransportKind kind) const {
+  return pool_.count_sessions([&](const RelaySession& session) {
+    return session.get_kind() == kind && session.relay.is_same_relay(relay) &&
+           (is_connecting(session) || session.is_alive(now));
+  }) > 0;
+}
+
+bool ConnectionPlanner::is_handshake_expired(TimePoint now, const RelaySession& session) const {
+  const Duration round_trip_time =
+      pool_.directory.get_round_trip_time(session.relay).value_or(max_round_trip_time);
+  // A busy relay adds a round trip for its cookie.
+  return now >= session.get_open_time() + round_trip_time +
+                    pool_.get_handshake_round_trip_count(session.get_kind()) *
+                        (round_trip_time + handshake_timeout);
+}
+
+// Every session is probed during a stall, so a long search keeps only a few.
+bool ConnectionPlanner::is_surplus_in_stall(const RelaySession& session) const {
+  return pool_.count_sessions([&](const RelaySession& other) {
+    if (other.rank.health != SessionHealth::Lost) return other.rank <= session.rank;
+    return session.rank.health == SessionHealth::Lost &&
+           other.get_detector().get_receive_time() >= session.get_detector().get_receive_time();
+  }) > failover_search_width;
+}
+
+bool ConnectionPlanner::is_surplus_standby(TimePoint now, const RelaySession& session) const {
+  const RelaySession& primary = *pool_.get_primary();
+  const bool is_preferred_kind = session.get_kind() == ranker_.get_preferred_transport(now);
+  if (session.get_state() == SessionState::Trial) return false;
+  if (session.get_kind() != primary.get_kind()) return !is_preferred_kind;
+  if (session.relay.is_same_relay(primary.relay)) return true;
+  const bool is_home = pool_.directory.is_in_home_region(session.relay);
+  // Of two sessions of equal rank, the newer one is tested first.
+  return session.has_status() && pool_.count_sessions([&](const RelaySession& other) {
+    return is_in_group(other, is_home) && other.rank <= session.rank;
+  }) > get_group_size(is_home);
+}
+
+bool ConnectionPlanner::is_in_group(const RelaySession& session, bool is_home) const {
+  return pool_.directory.is_in_home_region(session.relay) == is_home &&
+         session.get_kind() == pool_.get_primary()->get_kind();
+}
+
+// The primary counts in its group.
+int ConnectionPlanner::get_group_size(bool is_home) const {
+  const int remote_count = pool_.directory.has_several_regions() ? 1 : 0;
+  return is_home ? 1 + standby_count - remote_count : remote_count;
+}
+
+// A full group gets one more session if a region may be nearer than those of its members.
+void ConnectionPlanner::fill_group(TimePoint now, bool is_home) {
+  RelayDirectory& directory = pool_.directory;
+  const TransportKind kind = pool_.get_primary()->get_kind();
+  const auto estimate_round_trip = [&](const KnownRelay& relay) {
+    return directory.get_round_trip_time(relay).value_or(unmeasured_round_trip_time);
+  };
+  int missing_count = get_group_size(is_home);
+  Duration shortest = Duration::max();
+  for (const auto& session : pool_.get_sessions()) {
+    if (!is_in_group(*session, is_home)) continue;
+    --missing_count;
+    shortest = std::min(shortest, estimate_round_trip(session->relay));
+  }
+  if (missing_count < 0 || (missing_count == 0 && is_home)) return;
+  KnownRelay* relay = directory.select_relay(now, kind, [&](const KnownRelay& known) {
+    return known.region_index != 0 && directory.is_in_home_region(known) == is_home &&
+           (missing_count > 0 || estimate_round_trip(known) < shortest) &&
+           known.attempt_times[static_cast<std::size_t>(kind)] <=
+               now - stall_alternative_interval &&
+           !has_session(now, known, kind);
+  });
+  if (relay) pool_.open_session(now, *relay, kind);
+}
+
+void ConnectionPlanner::try_alternative(TimePoint now, const RelaySession& primary) {
+  if (const std::optional<TimePoint> stall_start_time = ranker_.get_stall_start_time()) {
+    const Duration interval =
+        std::clamp((now - *stall_start_time) / 4, stall_alternative_interval, alternative_interval);
+    if (now < std::max(*stall_start_time, alternative_time_) + interval) return;
+  } else if (now < alternative_time_ + alternative_interval ||
+             !(primary.rank.has_fallback_transport || primary.get_status().load.is_overloaded())) {
+    return;
+  }
+  alternative_time_ = now;
+  open_handshakes(now, ranker_.get_preferred_transport(now), 1);
+}
+
+}  // namespace voxcast

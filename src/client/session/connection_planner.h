@@ -1,0 +1,48 @@
+#pragma once
+
+#include "client/session/session_ranker.h"
+
+namespace voxcast {
+
+// Opens and closes a viewer's connections. It keeps two sessions in the home region and one in the
+// nearest other region, and searches among all relays while no session helps.
+class ConnectionPlanner {
+ public:
+  ConnectionPlanner(SessionPool& pool, const SessionRanker& ranker, const ViewerOptions& options);
+
+  // Call at the first admission. A join that took longer than its round trips met a crowd, so the
+  // first standby handshakes wait for a random time that grows with the excess.
+  void handle_admission(TimePoint now, TimePoint join_start_time, const RelaySession& session);
+  // Returns null if the relay is unusable, backed off or connected already.
+  KnownRelay* find_redirect_target(TimePoint now, const RelayContact& contact, TransportKind kind);
+  // Counts as a step of the search.
+  void follow_redirect(TimePoint now, KnownRelay& relay, TransportKind kind);
+  // Abandons its handshakes. The next search starts at once, in the home region.
+  void end_search();
+  // Requires current ranks. Returns when to call again.
+  TimePoint update_connections(TimePoint now);
+
+ private:
+  bool needs_search(TimePoint now) const;
+  TimePoint run_search(TimePoint now);
+  void open_handshakes(TimePoint now, TransportKind kind, int count);
+  bool has_session(TimePoint now, const KnownRelay& relay, TransportKind kind) const;
+  bool is_handshake_expired(TimePoint now, const RelaySession& session) const;
+  bool is_surplus_in_stall(const RelaySession& session) const;
+  bool is_surplus_standby(TimePoint now, const RelaySession& session) const;
+  bool is_in_group(const RelaySession& session, bool is_home) const;
+  int get_group_size(bool is_home) const;
+  void fill_group(TimePoint now, bool is_home);
+  void try_alternative(TimePoint now, const RelaySession& primary);
+
+  SessionPool& pool_;
+  const SessionRanker& ranker_;
+  const ViewerOptions& options_;
+  Random random_;
+  std::optional<TimePoint> first_standby_time_;  // Absent until the first admission.
+  int search_step_count_ = 0;
+  TimePoint search_step_time_ = TimePoint::min();
+  TimePoint alternative_time_;  // Of the last attempt.
+};
+
+}  // namespace voxcast

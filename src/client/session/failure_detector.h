@@ -1,0 +1,62 @@
+#pragma once
+
+#include <optional>
+
+#include "core/time.h"
+#include "delivery/sample_window.h"
+
+namespace voxcast {
+
+enum class Liveness : std::uint8_t {
+  Alive,
+  Suspect,  // An answer is overdue and nothing else arrives. The access link may be the cause.
+  Dead,     // Other relays have answered much later requests.
+};
+
+// What a viewer's sessions together show about its access link.
+struct AccessLinkState {
+  Duration jitter_margin{};
+  TimePoint answered_send_time =
+      TimePoint::min();                        // Of the newest request that any relay answered.
+  TimePoint recovery_time = TimePoint::min();  // The end of the last time without an Alive session.
+};
+
+// Judges one relay by its answers to pings and requests, and measures their round trip.
+class FailureDetector {
+ public:
+  explicit FailureDetector(const AccessLinkState& link) : link_(link) {}
+
+  // round_trip_time is the estimate until the first sample.
+  void record_handshake(TimePoint now, Duration round_trip_time);
+  void record_request(TimePoint now) { request_time_ = request_time_.value_or(now); }
+  // A refusal has no send_time.
+  void record_answer(TimePoint now, std::optional<TimePoint> send_time);
+  void record_media(TimePoint now) { receive_time_ = now; }
+  // A saturated relay answers few pings, and sends in bursts.
+  void set_saturated(bool is_saturated) { is_saturated_ = is_saturated; }
+
+  Liveness get_liveness(TimePoint now) const;
+  // Both return no_timeout while no request is unanswered.
+  TimePoint get_answer_deadline() const;
+  TimePoint get_suspect_time() const;
+
+  TimePoint get_receive_time() const { return receive_time_; }
+  TimePoint get_answered_send_time() const { return answered_send_time_; }
+  Duration get_last_round_trip_time() const { return last_round_trip_time_; }
+  // Of the last few seconds.
+  Duration get_min_round_trip_time() const;
+
+ private:
+  const AccessLinkState& link_;
+  TimePoint receive_time_ = TimePoint::min();
+  std::optional<TimePoint> request_time_;  // Of the first request since the last answer.
+  TimePoint answered_send_time_ = TimePoint::min();
+  Duration last_round_trip_time_{};
+  SampleWindow<Duration, 16> round_trip_times_;
+  bool is_saturated_ = false;
+};
+
+// No relay at a longer round trip has frames that can be displayed.
+inline constexpr Duration max_round_trip_time = 500ms;
+
+}  // namespace voxcast

@@ -1,0 +1,147 @@
+#include "client/session/relay_session.h"
+
+#include <algorithm>
+
+namespace voxcast {
+namespace {
+
+// Frequent pings keep the clock error near half of the shortest round trip.
+constexpr Duration primary_ping_interval = 500ms;
+// While the source is idle, only pings show that the relay is alive.
+constexpr Duration idle_source_ping_interval = 100ms;
+constexpr Duration standby_ping_interval = viewer_keepalive_interval * 3 / 4;
+// One lost probe must leave a failover within 250 ms; a long outage needs only a few probes.
+constexpr Duration min_probe_interval = 25ms;
+constexpr Duration max_probe_interval = 250ms;
+// Probes back off slowly, because a loss burst drops a number of packets however far apart they
+// are.
+constexpr int probe_backoff_divisor = 8;
+
+}  // namespace
+
+RelaySession::RelaySession(TimePoint now, Transport& transport, const AccessLinkState& link,
+                           const KnownRelay& known_relay, TransportKind kind)
+    : relay(known_relay),
+      id_(transport.open_connection(now, relay.get_address(kind), kind, Role::Relay)),
+      detector_(link),
+      transport_(transport),
+      kind_(kind),
+      open_time_(now),
+      state_time_(now) {}
+
+void RelaySession::handle_connected(TimePoint now) {
+  state_ = SessionState::Idle;
+  detector_.record_handshake(now,
+                             (now - open_time_) / transport_.get_handshake_round_trip_count(kind_));
+}
+
+void RelaySession::send_request(TimePoint now, SessionState state, JoinRequest request,
+                                PayloadMode mode) {
+  cancel_request(TimePoint::min());
+  request.request_id = request_.request_id + 1;
+  request_ = std::move(request);
+  if (!request_.is_standby) {
+    receiver_ = std::make_unique<MediaReceiver>(
+        transport_, id_, static_cast<MediaChannel>(request_.request_id), mode);
+  }
+  state_ = state;
+  state_time_ = now;
+  is_request_pending_ = true;
+  send_request_or_ping(now);
+}
+
+void RelaySession::promote_trial(TimePoint now) {
+  state_ = SessionState::Primary;
+  state_time_ = now;
+  is_request_pending_ = std::exchange(request_.is_trial, false);
+  if (is_request_pending_) send_request_or_ping(now);
+}
+
+void RelaySession::cancel_request(TimePoint retry_time) {
+  state_ = std::min(state_, SessionState::Idle);
+  relay.retry_time = retry_time;
+  receiver_.reset();
+  is_request_pending_ = has_timely_frame_ = false;
+  newest_capture_time_ = previous_capture_time_ = ClusterTime::min();
+}
+
+bool RelaySession::handle_response(TimePoint now, const JoinResponse& response) {
+  if (!is_request_pending_ || response.request_id != request_.request_id) return false;
+  // A promotion has the identifier of its trial.
+  if (response.clock && response.clock->request_send_time < state_time_) return false;
+  // A starting relay decides each copy of a request again, so the first one after its start
+  // succeeds.
+  if (response.result == JoinResult::Unavailable &&
+      response.retry_delay <= max_startup_retry_delay && !request_.resume_token.empty()) {
+    return false;
+  }
+  is_request_pending_ = false;
+  state_time_ = now;
+  if (response.clock) {
+    handle_pong(now, {*response.clock, response.status});
+  } else {
+    detector_.record_answer(now, std::nullopt);
+  }
+  return true;
+}
+
+void RelaySession::handle_pong(TimePoint now, const ClockPong& pong) {
+  detector_.record_answer(now, pong.clock.request_send_time);
+  handle_status(pong.status);
+}
+
+void RelaySession::handle_status(const SessionStatus& status) {
+  if (status.sequence_number >= status_.sequence_number) status_ = status;
+  detector_.set_saturated(status_.load.is_saturated());
+}
+
+const ReceivedMedia& RelaySession::handle_media(TimePoint now, ByteSpan message) {
+  detector_.record_media(now);
+  return receiver_->handle_message(now, message);
+}
+
+bool RelaySession::add_frame(ClusterTime capture_time, bool is_too_old) {
+  if (capture_time <= newest_capture_time_) return false;
+  has_timely_frame_ = !is_too_old;
+  previous_capture_time_ = std::exchange(newest_capture_time_, capture_time);
+  return true;
+}
+
+TimePoint RelaySession::send_due_message(TimePoint now, std::optional<TimePoint> probe_start_time) {
+  if (state_ < SessionState::Standby) return now < relay.retry_time ? relay.retry_time : no_timeout;
+  if (now >= get_send_time(probe_start_time)) send_request_or_ping(now);
+  const TimePoint suspect_time = detector_.get_suspect_time();
+  return std::min(get_send_time(probe_start_time), now < suspect_time ? suspect_time : no_timeout);
+}
+
+TimePoint RelaySession::get_send_time(std::optional<TimePoint> probe_start_time) const {
+  const Duration primary_interval =
+      status_.is_source_idle ? idle_source_ping_interval : primary_ping_interval;
+  const TimePoint keepalive_time =
+      last_send_time_ + (receiver_ ? primary_interval : standby_ping_interval);
+  const TimePoint start_time =
+      std::min(probe_start_time.value_or(no_timeout), detector_.get_answer_deadline());
+  if (start_time == no_timeout) return keepalive_time;
+  // Few probes are in flight, so that they do not lengthen a queue in the access link or the relay.
+  const Duration min_interval =
+      status_.load.is_saturated()
+          ? max_probe_interval
+          : std::max(min_probe_interval, detector_.get_last_round_trip_time() / 2);
+  const Duration wait_duration = last_send_time_ - std::max(start_time, state_time_);
+  const Duration interval =
+      std::clamp(wait_duration / probe_backoff_divisor, min_interval, max_probe_interval);
+  return std::min(keepalive_time, std::max(start_time, last_send_time_ + interval));
+}
+
+void RelaySession::send_request_or_ping(TimePoint now) {
+  if (is_request_pending_) {
+    request_.send_time = now;
+    send_control_message(transport_, id_, request_);
+  } else {
+    send_control_message(transport_, id_, ClockPing{now});
+  }
+  last_send_time_ = now;
+  detector_.record_request(now);
+}
+
+}  // namespace voxcast

@@ -1,0 +1,200 @@
+#include "client/session/session_ranker.h"
+
+#include <algorithm>
+#include <cmath>
+#include <numbers>
+#include <utility>
+
+namespace voxcast {
+namespace {
+
+// If the primary has the missing frames, they were probably lost on the link and are being
+// repaired.
+constexpr Duration repair_timeout = 100ms;
+// A move to a saturated relay adds to its load, and the primary has usually shed enough by then.
+constexpr Duration saturated_trial_delay = 900ms;
+constexpr Duration demotion_duration = 4s;
+
+// A path may pass pings and drop media, as one with a small MTU does.
+constexpr Duration media_loss_timeout = 700ms;
+constexpr Duration datagram_retry_interval = 300s;
+
+// A session that carries media is replaced only by one whose cost is lower by this much.
+constexpr Duration cost_hysteresis = 10ms;
+// The penalty grows with the square of the load above light_load. Viewers thus leave for a light
+// relay of the same region from a load of about 0.85, and for one 80 ms farther away from 1.5.
+constexpr double light_load = 0.7;
+constexpr Duration full_load_cost = 50ms;
+constexpr Duration balance_interval = 500ms;
+// Allows for the error of two estimates of capacity.
+constexpr double max_departure_fraction = 0.97;
+
+}  // namespace
+
+SessionRanker::SessionRanker(SessionPool& pool, const ViewerClock& clock,
+                             const ViewerOptions& options)
+    : pool_(pool),
+      clock_(clock),
+      options_(options),
+      departure_quantile_(Random(options.seed).derive_stream("balance").draw_uniform()) {}
+
+void SessionRanker::restart_stream(TimePoint now) {
+  if (is_media_blocked_ && pool_.get_primary()->get_kind() == TransportKind::WebSocket) {
+    datagram_retry_time_ = now + datagram_retry_interval;
+  }
+  monitor_.restart(now);
+  departure_load_ = previous_load_ = 0;
+  stall_start_time_.reset();
+  media_loss_time_.reset();
+}
+
+bool SessionRanker::add_primary_frame(TimePoint now, ClusterTime capture_time) {
+  monitor_.add_frame(now, capture_time, clock_);
+  media_loss_time_.reset();
+  return stall_start_time_ && now < monitor_.get_overdue_time();
+}
+
+void SessionRanker::update_ranks(TimePoint now) {
+  update_link_state(now);
+  RelaySession* primary = pool_.get_primary();
+  if (primary) {
+    update_stall(now, *primary);
+    update_departure_load(now, *primary);
+    primary->rank.health = compute_health(now, *primary, primary);
+  }
+  for (const auto& session : pool_.get_sessions()) {
+    const bool is_demoted =
+        !session->get_receiver() && now < session->demotion_time + demotion_duration;
+    session->rank = {.health = compute_health(now, *session, primary),
+                     .is_draining = session->get_status().is_draining,
+                     .demotion_time = is_demoted ? session->demotion_time : TimePoint::min(),
+                     .has_fallback_transport = session->get_kind() != get_preferred_transport(now),
+                     .cost = compute_cost(*session)};
+  }
+}
+
+TransportKind SessionRanker::get_preferred_transport(TimePoint now) const {
+  const bool avoids_datagrams = is_media_blocked_ || now < datagram_retry_time_;
+  return avoids_datagrams && options_.has_websocket_fallback ? TransportKind::WebSocket
+                                                             : options_.transport_kind;
+}
+
+TimePoint SessionRanker::get_next_timeout() const {
+  return stall_start_time_ || !pool_.get_primary() ? no_timeout : monitor_.get_overdue_time();
+}
+
+void SessionRanker::update_link_state(TimePoint now) {
+  AccessLinkState& link = pool_.link;
+  link.jitter_margin = monitor_.get_jitter_margin();
+  if (is_link_down_) link.recovery_time = now;
+  is_link_down_ = true;
+  for (const auto& session : pool_.get_sessions()) {
+    const FailureDetector& detector = session->get_detector();
+    link.answered_send_time = std::max(link.answered_send_time, detector.get_answered_send_time());
+    if (session->is_alive(now)) is_link_down_ = false;
+    if (session->has_status()) {
+      pool_.directory.add_round_trip_time(session->relay, detector.get_min_round_trip_time());
+    }
+  }
+}
+
+void SessionRanker::update_stall(TimePoint now, const RelaySession& primary) {
+  // The primary is excused while no relay has media.
+  const bool is_excused =
+      primary.is_alive(now) && pool_.count_sessions([&](const RelaySession& session) {
+        return session.has_status() && has_media(session.get_status()) && session.is_alive(now);
+      }) == 0;
+  if (is_excused) monitor_.restart(now);
+  if (now < monitor_.get_overdue_time() && primary.is_alive(now)) {
+    stall_start_time_.reset();
+  } else if (!stall_start_time_) {
+    stall_start_time_ = now;
+  }
+
+  const bool loses_media = stall_start_time_ && primary.get_kind() == TransportKind::Datagram &&
+                           primary.is_alive(now) && has_newer_frames(primary, primary) &&
+                           reports_timely_media(now, primary);
+  media_loss_time_ = loses_media ? std::optional(media_loss_time_.value_or(now)) : std::nullopt;
+  is_media_blocked_ = loses_media && primary.get_detector().get_answered_send_time() >=
+                                         *media_loss_time_ + media_loss_timeout;
+}
+
+// The viewers of one relay take its load for different values, from nearly all of it down to its
+// negative. Those who then prefer another relay make up half of the difference between the two.
+void SessionRanker::update_departure_load(TimePoint now, const RelaySession& primary) {
+  if (now < next_balance_time_ || pool_.find_best_in_state(SessionState::Trial)) return;
+  next_balance_time_ = now + balance_interval;
+  // Unlike random draws, this sequence soon gives every viewer its turn.
+  departure_quantile_ = std::fmod(departure_quantile_ + std::numbers::phi, 1.0);
+  const double load = primary.get_status().load.get_ratio();
+  const double sustained_load = std::min(std::exchange(previous_load_, load), load);
+  departure_load_ = sustained_load * (max_departure_fraction - 2 * departure_quantile_);
+}
+
+SessionHealth SessionRanker::compute_health(TimePoint now, const RelaySession& session,
+                                            const RelaySession* primary) const {
+  using enum SessionHealth;
+  if (!session.is_alive(now)) return Lost;
+  if (!primary) return Fresh;
+  if (!stall_start_time_) {
+    const bool is_equivalent =
+        reports_timely_media(now, session) || !reports_timely_media(now, *primary);
+    return &session == primary || (session.has_status() && is_equivalent) ? Fresh : Unproven;
+  }
+  if (session.get_status().is_isolated) return Lost;
+  if (&session == primary) return Overdue;
+  const bool is_primary_lost = primary->rank.health == Lost;
+  if (session.get_state() != SessionState::Trial) {
+    // After an outage of the link, the primary needs a frame interval to show that it is alive.
+    const TimePoint recovery_time = session.has_status()
+                                        ? pool_.link.recovery_time + monitor_.get_frame_interval()
+                                        : TimePoint::min();
+    const bool is_current =
+        session.get_state() == SessionState::Idle ||
+        session.get_detector().get_receive_time() >= std::max(*stall_start_time_, recovery_time);
+    if (!is_current) return Lost;
+  }
+  // A new session would lose a round trip by asking for the relay's frames first.
+  if (!session.has_status()) return is_primary_lost ? Fresh : Unproven;
+  return can_end_stall(session, *primary) ? Fresh : Unproven;
+}
+
+bool SessionRanker::can_end_stall(const RelaySession& session, const RelaySession& primary) const {
+  Duration delay{};
+  if (primary.rank.health != SessionHealth::Lost && session.get_state() != SessionState::Trial) {
+    if (has_newer_frames(primary, primary)) delay = repair_timeout;
+    if (session.get_status().load.is_saturated()) delay = saturated_trial_delay;
+  }
+  const TimePoint unqueued_answer_time =
+      session.get_detector().get_answered_send_time() + get_path_round_trip_time(session);
+  return unqueued_answer_time >= *stall_start_time_ + delay && has_newer_frames(session, primary);
+}
+
+// One frame more may be only a lost packet, or another encoder's timestamp for the same capture.
+bool SessionRanker::has_newer_frames(const RelaySession& session,
+                                     const RelaySession& primary) const {
+  return session.get_status().newest_capture_time >
+         primary.get_newest_capture_time() + monitor_.get_frame_interval() * 3 / 2;
+}
+
+bool SessionRanker::reports_timely_media(TimePoint now, const RelaySession& session) const {
+  const SessionStatus& status = session.get_status();
+  return has_media(status) && status.newest_capture_time &&
+         !clock_.is_too_old(now, status.frame_age + get_path_round_trip_time(session) / 2);
+}
+
+Duration SessionRanker::compute_cost(const RelaySession& session) const {
+  const bool is_primary = session.get_state() == SessionState::Primary;
+  const double load =
+      std::max(is_primary ? departure_load_ : session.get_status().load.get_ratio(), light_load);
+  return get_path_round_trip_time(session) +
+         from_seconds(load * load * to_seconds(full_load_cost)) -
+         (session.get_receiver() ? cost_hysteresis : 0us);
+}
+
+Duration SessionRanker::get_path_round_trip_time(const RelaySession& session) const {
+  return pool_.directory.get_round_trip_time(session.relay)
+      .value_or(session.get_detector().get_min_round_trip_time());
+}
+
+}  // namespace voxcast

@@ -1,0 +1,60 @@
+#pragma once
+
+#include "client/session/freshness_monitor.h"
+#include "client/session/session_pool.h"
+
+namespace voxcast {
+
+// Notices when the primary stalls, and gives each session its SessionRank.
+//
+// Late frames alone do not count against the primary, since the access link may be the cause. All
+// relays share that link's queue, so once a standby answers a ping, whatever the primary had sent
+// by then has arrived or is lost. A standby outranks a stalled primary only with such an answer,
+// and only if that names frames which the primary has not delivered.
+class SessionRanker {
+ public:
+  SessionRanker(SessionPool& pool, const ViewerClock& clock, const ViewerOptions& options);
+
+  // Starts the wait for the first frame of a new primary or stage.
+  void restart_stream(TimePoint now);
+  // Call after each new base layer of the primary. Returns true if it ends a stall.
+  bool add_primary_frame(TimePoint now, ClusterTime capture_time);
+  // Updates the pool's AccessLinkState, the stall and every rank.
+  void update_ranks(TimePoint now);
+
+  // A stall lasts while the primary is not Alive, or a frame is overdue that it has not excused.
+  std::optional<TimePoint> get_stall_start_time() const { return stall_start_time_; }
+  // Returns WebSocket while datagrams reach this viewer but carry no media.
+  TransportKind get_preferred_transport(TimePoint now) const;
+  // Returns when the next stall starts unless a frame arrives.
+  TimePoint get_next_timeout() const;
+
+ private:
+  void update_link_state(TimePoint now);
+  void update_stall(TimePoint now, const RelaySession& primary);
+  void update_departure_load(TimePoint now, const RelaySession& primary);
+  SessionHealth compute_health(TimePoint now, const RelaySession& session,
+                               const RelaySession* primary) const;
+  bool can_end_stall(const RelaySession& session, const RelaySession& primary) const;
+  bool has_newer_frames(const RelaySession& session, const RelaySession& primary) const;
+  bool reports_timely_media(TimePoint now, const RelaySession& session) const;
+  Duration compute_cost(const RelaySession& session) const;
+  Duration get_path_round_trip_time(const RelaySession& session) const;
+
+  SessionPool& pool_;
+  const ViewerClock& clock_;
+  const ViewerOptions& options_;
+  FreshnessMonitor monitor_;
+  std::optional<TimePoint> stall_start_time_;
+  bool is_link_down_ = false;
+  // Since this time, the primary has reported frames and delivered none.
+  std::optional<TimePoint> media_loss_time_;
+  bool is_media_blocked_ = false;
+  TimePoint datagram_retry_time_ = TimePoint::min();
+  double departure_quantile_;
+  double departure_load_ = 0;  // Stands for the primary's load in its cost.
+  double previous_load_ = 0;
+  TimePoint next_balance_time_ = TimePoint::min();
+};
+
+}  // namespace voxcast

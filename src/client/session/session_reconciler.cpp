@@ -1,0 +1,215 @@
+#include "client/session/session_reconciler.h"
+
+#include <algorithm>
+
+namespace voxcast {
+namespace {
+
+using enum SessionState;
+
+// A trial gets the relay's newest frame at once, so this covers lost frames and their repair. It is
+// measured from the admission to the last answered ping, so an outage of the link does not count.
+constexpr Duration trial_timeout = 200ms;
+
+}  // namespace
+
+SessionReconciler::SessionReconciler(Transport& transport, const ViewerOptions& options,
+                                     const ViewerClock& clock, const PlayoutBuffer& playout,
+                                     ViewerStatistics& statistics)
+    : pool_(transport, options),
+      ranker_(pool_, clock, options),
+      planner_(pool_, ranker_, options),
+      admission_(options, statistics),
+      options_(options),
+      playout_(playout),
+      statistics_(statistics) {}
+
+void SessionReconciler::reconcile_sessions(TimePoint now) {
+  statistics_.standby_count = 0;
+  next_update_time_ = is_closed_ ? no_timeout : admission_.get_next_attempt_time();
+  if (next_update_time_ == no_timeout) pool_.close_all_sessions();
+  if (now < next_update_time_) return;
+
+  ranker_.update_ranks(now);
+  for (const auto& session : pool_.get_sessions()) {
+    if (session->get_state() == Trial && has_trial_won(now, *session)) promote_trial(now, *session);
+  }
+  for (const auto& session : pool_.get_sessions()) {
+    if (session->get_state() == Trial && has_trial_lost(*session))
+      request_state(now, *session, Standby);
+  }
+  if (!get_primary()) admission_.start_attempt(now);
+  if (RelaySession* session = select_new_trial(now)) request_state(now, *session, Trial);
+  next_update_time_ = planner_.update_connections(now);
+
+  for (const auto& session : pool_.get_sessions()) {
+    if (session->get_state() == Idle && get_primary() && now >= session->relay.retry_time) {
+      request_state(now, *session, Standby);
+    }
+    std::optional<TimePoint> probe_start_time;
+    if (get_primary()) {
+      probe_start_time = session->get_state() == Trial ? session->get_state_time()
+                                                       : ranker_.get_stall_start_time();
+    }
+    next_update_time_ =
+        std::min(next_update_time_, session->send_due_message(now, probe_start_time));
+    if (session->get_state() == Standby && session->is_confirmed() && session->is_alive(now)) {
+      ++statistics_.standby_count;
+    }
+  }
+}
+
+bool SessionReconciler::has_trial_won(TimePoint now, const RelaySession& trial) const {
+  if (!trial.is_confirmed()) return false;
+  const RelaySession* primary = get_primary();
+  // A relay closes a viewer's active session when it admits another.
+  if (!primary || trial.relay.is_same_relay(primary->relay)) return true;
+  if (trial.get_previous_capture_time() > primary->get_newest_capture_time()) return true;
+  if (trial.rank >= primary->rank) return false;
+  return ranker_.get_stall_start_time()
+             ? primary->get_detector().get_liveness(now) == Liveness::Dead
+             : trial.has_timely_frame() || !has_media(trial.get_status());
+}
+
+bool SessionReconciler::has_trial_lost(const RelaySession& trial) const {
+  // In a stall, the request may only be waiting in the queue of the access link.
+  if (!get_primary() || (!trial.is_confirmed() && ranker_.get_stall_start_time())) return false;
+  const SessionRank& primary_rank = get_primary()->rank;
+  return (trial.rank >= primary_rank && primary_rank.health != SessionHealth::Lost) ||
+         (trial.rank.health == SessionHealth::Fresh &&
+          trial.get_detector().get_answered_send_time() >= trial.get_state_time() + trial_timeout);
+}
+
+// Returns the best idle or standby session if it outranks the primary and every trial.
+RelaySession* SessionReconciler::select_new_trial(TimePoint now) const {
+  // Without a primary, a trial carries all layers.
+  const RelaySession* trial = pool_.find_best_in_state(Trial);
+  if (!get_primary() && trial && trial->rank.health != SessionHealth::Lost) return nullptr;
+  RelaySession* best = pool_.find_best_session([&](const RelaySession& session) {
+    return session.get_receiver() ||
+           (now >= session.relay.retry_time && session.rank.health != SessionHealth::Lost &&
+            !session.rank.is_draining);
+  });
+  return best && !best->get_receiver() ? best : nullptr;
+}
+
+void SessionReconciler::promote_trial(TimePoint now, RelaySession& trial) {
+  if (now != statistics_.admission_time) ++statistics_.failover_count;
+  if (RelaySession* primary = get_primary()) request_state(now, *primary, Standby);
+  trial.promote_trial(now);
+  ranker_.restart_stream(now);
+  ranker_.update_ranks(now);
+}
+
+void SessionReconciler::request_state(TimePoint now, RelaySession& session, SessionState state) {
+  JoinRequest request = admission_.make_request(state == Standby);
+  request.is_trial = state == Trial && get_primary();
+  if (state != Standby) {
+    request.resume_point =
+        playout_.get_resume_point(now + session.get_detector().get_min_round_trip_time());
+  } else if (session.get_receiver()) {
+    session.demotion_time = now;
+  }
+  session.send_request(now, state, std::move(request), options_.payload_mode);
+  ranker_.update_ranks(now);
+}
+
+TimePoint SessionReconciler::get_next_timeout() const {
+  return std::min(next_update_time_, ranker_.get_next_timeout());
+}
+
+void SessionReconciler::switch_stage(TimePoint now, const StageName& stage) {
+  admission_.switch_stage(stage);
+  repeat_requests(now);
+}
+
+// Call when the stage or the credentials have changed.
+void SessionReconciler::repeat_requests(TimePoint now) {
+  RelaySession* primary = get_primary();
+  // A primary that already owes a frame gets no more time for it.
+  if (primary && primary->has_timely_frame() && !ranker_.get_stall_start_time()) {
+    ranker_.restart_stream(now);
+  }
+  for (const auto& session : pool_.get_sessions()) session->cancel_request(TimePoint::min());
+  if (primary) request_state(now, *primary, Primary);
+}
+
+void SessionReconciler::close_sessions() {
+  is_closed_ = true;
+  next_update_time_ = no_timeout;
+  pool_.close_all_sessions();
+}
+
+void SessionReconciler::handle_frame(TimePoint now, const RelaySession& session) {
+  if (session.get_state() != Primary ||
+      ranker_.add_primary_frame(now, session.get_newest_capture_time())) {
+    reconcile_sessions(now);
+  }
+}
+
+void SessionReconciler::handle_response(TimePoint now, RelaySession& session,
+                                        const JoinResponse& response) {
+  if (!session.handle_response(now, response) || response.result == JoinResult::Standby) return;
+  const bool was_refused = statistics_.first_response_time.has_value();
+  if (!was_refused) statistics_.first_response_time = now;
+  if (response.result == JoinResult::TicketRevoked || response.result == JoinResult::TicketInUse) {
+    return admission_.stop_attempts(response.result);
+  }
+  if (is_refusal(response.result)) return handle_refusal(now, session, response);
+  if (!statistics_.admission_time) {
+    // Time that was lost to dead relays or blocked UDP does not indicate a crowd.
+    planner_.handle_admission(
+        now, was_refused ? admission_.get_first_attempt_time() : session.get_open_time(), session);
+  }
+  admission_.handle_admission(now, response);
+}
+
+void SessionReconciler::handle_refusal(TimePoint now, RelaySession& session,
+                                       const JoinResponse& response) {
+  // While the primary answers, another relay's refusal may only reflect its stale membership.
+  // StageNotAllowed depends on the ticket alone.
+  const RelaySession* primary = get_primary();
+  const bool has_other_primary =
+      primary && primary != &session && primary->is_alive(now - max_round_trip_time);
+  if ((!has_other_primary || response.result == JoinResult::StageNotAllowed) &&
+      admission_.correct_request(response.result)) {
+    return repeat_requests(now);
+  }
+  const bool was_standby = session.get_state() == Standby;
+  session.cancel_request(now + get_retry_delay(response));
+  if (was_standby || has_other_primary) return;
+
+  KnownRelay* target =
+      response.redirect ? planner_.find_redirect_target(now, *response.redirect, session.get_kind())
+                        : nullptr;
+  switch (admission_.handle_refusal(now, response, target != nullptr)) {
+    case RefusalAction::FollowRedirect:
+      return planner_.follow_redirect(now, *target, session.get_kind());
+    case RefusalAction::RepeatRequest:
+      return session.cancel_request(now);
+    case RefusalAction::EndAttempt:
+      // The next attempt reuses this session, which saves a full relay the handshake.
+      return pool_.close_sessions_if([&](const RelaySession& other) { return &other != &session; });
+    case RefusalAction::TryOtherRelays:
+      return;
+  }
+}
+
+void SessionReconciler::handle_denial(TimePoint now, RelaySession& session,
+                                      const AccessDenial& denial) {
+  if (!is_permanent_refusal(denial.cause)) return;
+  // Expiry depends on the stage's state, of which a standby may have a stale version.
+  if (denial.cause == JoinResult::TicketExpired && session.get_state() != Primary) {
+    return session.cancel_request(now + get_retry_delay({.result = denial.cause}));
+  }
+  statistics_.stage_state = denial.stage_state;
+  admission_.stop_attempts(denial.cause);
+}
+
+void SessionReconciler::handle_closed(TimePoint now, RelaySession& session, const Error& reason) {
+  if (!get_primary()) admission_.handle_connection_error(reason);
+  session.cancel_request(now + min_retry_delay);
+  pool_.close_session(session);
+}
+
+}  // namespace voxcast

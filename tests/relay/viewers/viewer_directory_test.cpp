@@ -1,0 +1,36 @@
+#include "relay/viewers/viewer_directory.h"
+
+#include <set>
+
+#include <gtest/gtest.h>
+
+namespace voxcast {
+namespace {
+
+TEST(ViewerDirectory, PagesFitAMessageAndListEveryOtherRelayOnce) {
+  Membership membership;
+  for (int index = 0; index < 300; ++index) {
+    const std::string name = "relay-" + std::to_string(1000 + index);
+    membership.nodes.push_back({.name = name,
+                                .role = Role::Relay,
+                                .region = index % 3 == 0 ? "near" : "far",
+                                .address = {name + ".example", 443}});
+  }
+  ViewerDirectory directory("relay-1000", Random(1));
+  directory.apply_configuration({.membership = std::make_shared<Membership>(membership)});
+  EXPECT_LE(serialize_message(directory.draw_relay_list()).size(), max_downlink_message_size);
+
+  std::set<NodeName> names;
+  for (bool is_last = false; !is_last;) {
+    const RelayList list = directory.make_relay_page(names.size());
+    ASSERT_LE(serialize_message(list).size(), max_downlink_message_size);
+    for (const RelayContact& contact : list.other_relays)
+      ASSERT_TRUE(names.insert(contact.name).second);
+    is_last = list.page.value().is_last;
+  }
+  EXPECT_EQ(names.size(), 299U);
+  EXPECT_TRUE(directory.make_relay_page(UINT32_MAX).other_relays.empty());
+}
+
+}  // namespace
+}  // namespace voxcast
