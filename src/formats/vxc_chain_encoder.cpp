@@ -6,6 +6,7 @@
 #include <tbb/parallel_for.h>
 #include <tbb/task_arena.h>
 
+#include "codec/frame_units.h"
 #include "codec/voxelize.h"
 #include "formats/vxc_bitrate.h"
 #include "formats/vxc_grid.h"
@@ -76,6 +77,19 @@ std::size_t compute_file_size(const EncodedChain& chain) {
   return max_file_overhead + max_record_overhead * chain.size() + records.size();
 }
 
+// Tells whether the lossless geometry of chain is as costly as that of a single depth camera.
+bool has_noisy_geometry(const EncodedChain& chain) {
+  constexpr double min_noisy_bits_per_voxel = 1.3;
+  double bit_count = 0, voxel_count = 0;
+  for (const EncodedCloud& cloud : chain) {
+    const FrameUnits frame = make_frame_units(cloud.layers, Form::Delta);
+    voxel_count += estimate_point_count(frame);
+    for (const FrameUnit& unit : frame.units)
+      bit_count += unit.role.kind == LayerKind::Geometry ? 8.0 * unit.payload_size : 0;
+  }
+  return bit_count > min_noisy_bits_per_voxel * voxel_count;
+}
+
 class ChainEncoder {
  public:
   ChainEncoder(const PlySequence& sequence, std::size_t first_index,
@@ -121,8 +135,13 @@ class ChainEncoder {
     const double max_size = max_frame_size * cached_frames_.size();
     max_base_layer_size_ = static_cast<std::size_t>(std::clamp<double>(
         max_base_layer_share * max_frame_size, min_base_layer_cap, default_base_layer_cap));
+    Result<EncodedChain> lossless_chain = encode_frames({}, pass_progress_share);
+    if (!lossless_chain || compute_file_size(*lossless_chain) <= max_size) {
+ report_progress_(remaining_progress_ * cached_frames_.size());
+ return lossless_chain;
+}
     const Result<OperatingPoint> point =
-        choose_operating_point(max_size, [&](const OperatingPoint& trial) -> Result<std::size_t> {
+        choose_operating_point(max_size, has_noisy_geometry(*lossless_chain), [&](const OperatingPoint& trial) -> Result<std::size_t> {
           const Result<EncodedChain> chain = encode_frames(trial, pass_progress_share);
           VOXCAST_RETURN_IF_ERROR(chain);
           return compute_file_size(*chain);

@@ -214,6 +214,19 @@ TEST_F(VxcBitrateTest, AmpleBitrateGivesTheLosslessFile) {
   EXPECT_EQ(*read_file(options.output_path), expected);
 }
 
+TEST_F(VxcBitrateTest, NoisyCloudGivesUpColorBeforeGeometry) {
+  Random random(1);
+  PointCloud points = make_cloud(1, 0);
+  for (Point& point : points) {
+    point.z += random.draw_index(3);
+    point.color.green = random.draw_index(256);
+  }
+  add_input("frame.ply", points);
+  options.bitrate_mbps = 0.8 * encode_inputs()->file_size * 8 * 30 / 1e6;
+  ASSERT_TRUE(encode_inputs());
+  EXPECT_EQ(get_sorted_positions(decode_output()[0]), get_sorted_positions(points));
+}
+
 TEST_F(VxcBitrateTest, RefusesABitrateThatNoFileCanMeet) {
   add_input("frame.ply", make_cloud(1, 0));
   for (const double bitrate_mbps : {0.0, -1.0, std::nan(""), 0.001}) {
