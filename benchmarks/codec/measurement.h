@@ -84,11 +84,11 @@ Metrics measure_draco(const VoxelFrames& frames, int repeat_count);
 // Returns the lowest quality at which every frame's key form has at least min_luma_psnr_db.
 int find_quality(const VoxelFrames& frames, double min_luma_psnr_db);
 
-// Intra-only coding: key forms without a reference.
+// Intra-only coding: key forms without a reference. Like Draco, it encodes one quality.
 Metrics measure_key_forms(const VoxelFrames& frames, const FrameEncoderOptions& options,
                           int repeat_count);
 
-// Encodes both forms and decodes the delta chain. The means leave out the first frame.
+// Encodes both forms of every rung and decodes the delta chain. The means omit the first frame.
 Metrics measure_delta_chain(const VoxelFrames& frames, const FrameEncoderOptions& options,
                             int repeat_count);
 

@@ -9,6 +9,8 @@
 namespace voxcast {
 namespace {
 
+constexpr LayerMask top_rung = 1U << (max_layer_count - 1);
+
 double get_heap_size() {
   const struct mallinfo2 heap = mallinfo2();
   return heap.uordblks + heap.hblkhd;
@@ -20,12 +22,14 @@ class TimedCodec {
   explicit TimedCodec(const FrameEncoderOptions& options) : encoder_(options) {}
 
   // Both return the elapsed milliseconds.
-  double encode_frame(const std::vector<Voxel>& voxels, bool key_only) {
+  double encode_frame(const std::vector<Voxel>& voxels, bool key_only,
+                      LayerMask rung_mask = 0xffff) {
     capture_time_ += 33ms;
     layers_.clear();
     return measure_milliseconds([&] {
       throw_on_error(encoder_.encode(
-          voxels, {.voxel_size = 1}, {.capture_time = capture_time_, .key_only = key_only},
+          voxels, {.voxel_size = 1},
+          {.capture_time = capture_time_, .key_only = key_only, .rung_mask = rung_mask},
           [&](SharedLayer layer) { layers_.push_back(std::move(layer)); }));
     });
   }
@@ -68,7 +72,7 @@ double estimate_intra_bytes(const std::vector<Voxel>& voxels, FrameEncoderOption
                             double luma_psnr_db) {
   const auto measure = [&] {
     TimedCodec codec(options);
-    codec.encode_frame(voxels, true);
+    codec.encode_frame(voxels, true, top_rung);
     codec.decode_frame(Form::Key);
     return std::pair(to_psnr_db(codec.measure_color_distortion(voxels).luma) - luma_psnr_db,
                      codec.count_bytes(Form::Key));
@@ -113,7 +117,7 @@ Metrics measure_key_forms(const VoxelFrames& frames, const FrameEncoderOptions& 
   for (int repetition = 1; repetition <= repeat_count; ++repetition) {
     for (std::size_t index = 0; index < frames.size(); ++index) {
       const std::vector<Voxel>& voxels = frames[index];
-      encode_times.add_time(index, codec.encode_frame(voxels, true));
+      encode_times.add_time(index, codec.encode_frame(voxels, true, top_rung));
       decode_times.add_time(index, codec.decode_frame(Form::Key));
       if (repetition < repeat_count) continue;
       add_distortion(codec.measure_color_distortion(voxels), weight, metrics);

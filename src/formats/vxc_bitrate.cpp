@@ -10,7 +10,8 @@ constexpr int min_offset = -24, max_base_offset = 36;
 
 }  // namespace
 
-Result<OperatingPoint> choose_operating_point(double max_size, bool is_noisy, const SizeFunction& measure_size) {
+Result<OperatingPoint> choose_operating_point(double max_size, bool is_noisy,
+                                              const SizeFunction& measure_size) {
   OperatingPoint point{.layer_limit = 1, .step_code_offset = max_rung_offset};
   // Moves a field of point toward excessive_value as far as the size fits.
   const auto bisect_field = [&](int OperatingPoint::* field, int excessive_value) -> Status {

@@ -137,11 +137,12 @@ class ChainEncoder {
         max_base_layer_share * max_frame_size, min_base_layer_cap, default_base_layer_cap));
     Result<EncodedChain> lossless_chain = encode_frames({}, pass_progress_share);
     if (!lossless_chain || compute_file_size(*lossless_chain) <= max_size) {
- report_progress_(remaining_progress_ * cached_frames_.size());
- return lossless_chain;
-}
-    const Result<OperatingPoint> point =
-        choose_operating_point(max_size, has_noisy_geometry(*lossless_chain), [&](const OperatingPoint& trial) -> Result<std::size_t> {
+      report_progress_(remaining_progress_ * cached_frames_.size());
+      return lossless_chain;
+    }
+    const Result<OperatingPoint> point = choose_operating_point(
+        max_size, has_noisy_geometry(*lossless_chain),
+        [&](const OperatingPoint& trial) -> Result<std::size_t> {
           const Result<EncodedChain> chain = encode_frames(trial, pass_progress_share);
           VOXCAST_RETURN_IF_ERROR(chain);
           return compute_file_size(*chain);

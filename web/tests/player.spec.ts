@@ -1,5 +1,12 @@
 import { execFileSync, spawnSync } from "node:child_process";
-import { copyFileSync, mkdirSync, readdirSync, symlinkSync, writeFileSync } from "node:fs";
+import {
+  copyFileSync,
+  mkdirSync,
+  readdirSync,
+  readFileSync,
+  symlinkSync,
+  writeFileSync,
+} from "node:fs";
 import { join, resolve } from "node:path";
 import { expect, test } from "@playwright/test";
 import { preview, type PreviewServer } from "vite";
@@ -54,6 +61,23 @@ test("the example shows a moving picture with sound on another origin", async ({
     .toBe(false);
   await page.getByRole("button", { name: "Sound" }).click();
   await expectSound(page);
+});
+
+test("points follow the application's limit", async ({ page }) => {
+  const probe = `window.player = player;
+    player.addEventListener("frame", ({ frame }) => (window.pointCount = frame.pointCount));
+    $&`;
+  const example = readFileSync(join(siteDirectory, "index.html"), "utf8");
+  writeFileSync(join(siteDirectory, "probe.html"), example.replace("const scene =", probe));
+  await page.goto(
+    `${site.resolvedUrls?.local[0]}probe.html#${new URLSearchParams(getShowOptions())}`,
+  );
+  const getPointCount = () => page.evaluate<number>("window.pointCount ?? 0");
+  await expect.poll(getPointCount).toBeGreaterThan(6000);
+  await page.evaluate("player.setMaxPointCount(3000)");
+  await expect.poll(getPointCount).toBeLessThanOrEqual(3000);
+  await page.evaluate("player.setMaxPointCount(0)");
+  await expect.poll(getPointCount).toBeGreaterThan(6000);
 });
 
 test("a player that is loaded from a third origin leaves on dispose()", async ({ page }) => {
