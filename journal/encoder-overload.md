@@ -119,3 +119,10 @@ do. The simulator still does not charge for draining a backlog, so it lacks thei
 Rigs took their pairs at a constant stride. On a source with rows of equal length, some sample limits put every pair in
 the same few columns, and the independent check saw a base layer without 47% of its surface. Each pair now has a
 pseudorandom offset within its share of the image.
+
+## Probes as flashes
+With both encoders at 80% of the CPU that they need, the controller tried the next level every 2 s, and a viewer saw 55
+quality switches a minute (simulated, bitstream version 1). A probe that fails again now multiplies the backoff by four, up to
+32 s, which left 5.3. The backoff ends as soon as the pipeline's delay falls by 30%, so the end of a limit that slowed every frame is
+still seen at once. A quota with a burst allowance gives no such sign, and detail then returns with the next probe. Levels
+below fusion keep the short backoff, since a long stay at the base layer is worse than a probe.

@@ -1,0 +1,28 @@
+# A statistical gate
+
+## Problem
+
+Each regression file ran on one seed, and sweeps reported single failing seeds. Fixes had begun to trade one seed for
+another, while nothing measured flicker, sound or a link with many viewers. Rate control had been tuned on a benchmark whose own
+viewer loop lacked failover.
+
+## Choices
+
+| Question | Options | Choice |
+|---|---|---|
+| What is stored | Every run, which allows paired tests; or each measure's mean and variance | The second. A paired test needs the stored seeds, and those would then be the seeds that everyone tunes on |
+| When it fails | Any measure beyond its 99% interval; or a corrected level | About 800 comparisons would mark four by chance in every run. The table shows all marks; the exit status uses failures and bad seconds, with Bonferroni's correction |
+| Generators | The C++ one drew dense short faults, the Python one long sequential faults | One draft of cluster and audience, and two timelines. A long scenario costs about five short ones, so it is drawn once in eight |
+| Speed | Optimize the simulator | Not done. The profile is flat: no function has over 7%. Runs share content samples, and take 3 CPU-seconds on average |
+
+Welch's interval is weak for rare failures: with none in the stored run, 50 seeds show a rise only from about six. The list of
+failing seeds is therefore always printed.
+
+## What it showed at once
+
+The old controllers failed 24 of 1,523 runs (12 seeds a file, and 600 generated scenarios). Half of the runs with 40 headsets
+on a link failed P5, and so did 7 of 12 with a download near the deadline. The scenario known as one failing seed, 435, failed on a
+quarter of its seeds. Its files, and those of seeds 144288 and 1192, are now in `scenarios/marginal`.
+
+Twice, a change passed every unit test and was caught by a few seeds of the gate: a response time that grew with the round trip
+(46% bad seconds in a venue), and blocks that omitted layers in fast form (35% in the arena).
