@@ -34,9 +34,8 @@ constexpr double fairness_rate = to_bytes_per_second(0.3);
 constexpr double rate_increase = to_bytes_per_second(0.8);
 constexpr Duration acceleration_time = 3s;
 
-// A download takes whatever a stream yields, and keeps its queue. The share then grows by
-// reclaim_increase a second, up to a limit that halves at a persistent delay of half_share_delay.
-constexpr double reclaim_increase = 0.4;
+// A download takes whatever a stream yields, and keeps its queue. The stream then regains its
+// recent share in a second, up to a limit that halves at this persistent delay.
 constexpr Duration half_share_delay = 130ms;
 
 // Fifty new streams fit 100 Mbit/s. The rate then grows by a factor of e in each rise_time.
@@ -150,7 +149,7 @@ void ByteBudget::raise_rate(const Demand& demand, double seconds) {
       rate_increase * (1 + age * age) * std::cbrt(burst_gain_ / max_burst_gain) / get_capacity();
   // A queue that drains is not a download's.
   if (max_share * link_.receive_rate < link_.send_rate) {
-    increase += reclaim_increase *
+    increase += mean_share_ *
                 to_congestion(divide_durations(link_.persistent_delay, get_queue_threshold()));
   }
   share_ = std::min(share_ + increase * seconds, max_share);
