@@ -36,6 +36,7 @@ from when they were measured; the current ones are in [docs/performance](../docs
 | [codec-compression](codec-compression.md) | The size of key and delta forms |
 | [base-layer-capacity](base-layer-capacity.md) | Base quality for large scenes within the cap |
 | [codec-speed](codec-speed.md) | Roofline, and the decoder's and encoder's optimizations |
+| [codec-version-2](codec-version-2.md) | Color tracks on predicted geometry, smooth motion, and the single chain that lost |
 | [geometry-networks](geometry-networks.md) | Integer networks that code and predict occupancy |
 | [splatting](splatting.md) | Drawing smooth surfaces, and the point budget |
 | [two-forms-or-keyframes](two-forms-or-keyframes.md) | Two forms of every frame, against periodic keyframes |
