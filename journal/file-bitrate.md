@@ -1,0 +1,9 @@
+# Meeting a bitrate in files
+
+Rungs are 1.3 to 2.7 times apart, and a file has only one to three slices, so choosing units as a relay does would leave up to half the budget
+unused. Alternating rungs costs a key form at each change. The encoder therefore bisects the rung and then one offset of all color steps, for a
+whole keyframe interval. That takes about ten passes, and files of loot use 95-99% of the budget.
+
+A rung is preferred to the one below it with steps up to 26% coarser. That was wrong for Kinect clouds, whose predicted geometry limits luma to
+31.6 dB at any rate: at 7.5 Mbit/s, exact geometry gives 36.3 dB. On loot the rung below reaches 39 dB, so the wider range applies only above
+1.3 bits of geometry a voxel. Measuring each candidate's distortion would decide better, at the cost of a decode and a neighbor search for each.
