@@ -9,6 +9,7 @@
 #include <unistd.h>
 
 #include <bit>
+#include <tuple>
 
 #include <fmt/core.h>
 
