@@ -1,6 +1,7 @@
 #!/usr/bin/env bash
 # Usage: check_portability.sh                  The fixtures decode to the committed checksums on every
-#                                              x86-64 SIMD target, on arm64 and in WebAssembly.
+#                                              x86-64 SIMD target, in WebAssembly, on arm64 and on
+#                                              Windows. The last two also play a live show.
 #        check_portability.sh --time FILE.vxc  Prints each frame's decode time with native 128-bit
 #                                              SIMD and in WebAssembly.
 set -euo pipefail
@@ -37,11 +38,13 @@ fi
 check_fixtures run_wasm_decoder
 echo "WebAssembly: the checksums match"
 
-build_decoder arm64 -DCMAKE_SYSTEM_NAME=Linux -DCMAKE_CXX_COMPILER=aarch64-linux-gnu-g++ \
-  -DCMAKE_EXE_LINKER_FLAGS=-static
-check_fixtures qemu-aarch64 "$build_directory/arm64/bin/decode_fixture"
-echo "arm64: the checksums match"
-
 cd "$root"
-cmake --build --preset release --target codec_test -- --quiet
+cmake --build --preset release --target codec_test viewer_probe voxcast -- --quiet
 build/release/bin/codec_test --gtest_filter='*SimdTargetTest.FixtureDecodes*'
+
+for platform in arm64 windows; do
+  scripts/build_viewer_dependencies.sh "$platform"
+  cmake --preset "viewer-$platform" -DCMAKE_CXX_COMPILER_LAUNCHER=ccache >/dev/null
+  cmake --build "build/viewer-$platform" -- --quiet
+done
+/usr/bin/python3 -m pytest tests/portability
