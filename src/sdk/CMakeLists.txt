@@ -43,6 +43,8 @@ configure_file(voxcast.pc.in voxcast.pc @ONLY)
 configure_file(voxcast_viewer.pc.in voxcast_viewer.pc @ONLY)
 
 voxcast_install_sdk()
+install(DIRECTORY ${PROJECT_SOURCE_DIR}/examples DESTINATION ${CMAKE_INSTALL_DATADIR}/voxcast
+        USE_SOURCE_PERMISSIONS COMPONENT sdk REGEX "/(node_modules|__pycache__)$" EXCLUDE)
 install(FILES ${static_library} TYPE LIB COMPONENT sdk)
 install(FILES ${CMAKE_CURRENT_BINARY_DIR}/voxcast.pc ${CMAKE_CURRENT_BINARY_DIR}/voxcast_viewer.pc
         DESTINATION ${CMAKE_INSTALL_LIBDIR}/pkgconfig COMPONENT sdk)

@@ -25,13 +25,15 @@ function(voxcast_add_shared_library name)
   install(TARGETS ${target} EXPORT voxcast-targets COMPONENT sdk)
 endfunction()
 
-# Installs the headers and the CMake package.
+# Installs the headers, the C# binding and the CMake package.
 function(voxcast_install_sdk)
   set(package_directory ${CMAKE_INSTALL_LIBDIR}/cmake/voxcast)
   configure_file(${CMAKE_CURRENT_FUNCTION_LIST_DIR}/voxcast-config.cmake.in voxcast-config.cmake @ONLY)
   write_basic_package_version_file(voxcast-config-version.cmake COMPATIBILITY SameMinorVersion)
   install(EXPORT voxcast-targets NAMESPACE voxcast:: DESTINATION ${package_directory} COMPONENT sdk)
   install(DIRECTORY ${PROJECT_SOURCE_DIR}/include/voxcast TYPE INCLUDE COMPONENT sdk)
+  install(DIRECTORY ${PROJECT_SOURCE_DIR}/bindings DESTINATION ${CMAKE_INSTALL_DATADIR}/voxcast
+          COMPONENT sdk)
   install(FILES ${CMAKE_CURRENT_BINARY_DIR}/voxcast-config.cmake
                 ${CMAKE_CURRENT_BINARY_DIR}/voxcast-config-version.cmake
           DESTINATION ${package_directory} COMPONENT sdk)

@@ -42,6 +42,12 @@ def test_the_installed_program_runs_a_show_without_root(installation):
             supervisor.kill()
 
 
+def test_contains_the_viewer_library_the_binding_and_the_examples(installation):
+    assert list(installation.rglob("libvoxcast_viewer.so"))
+    for path in ["bindings/csharp/Viewer.cs", "examples/CMakeLists.txt", "examples/viewer.c", "examples/web/index.html"]:
+        assert (installation / "share/voxcast" / path).is_file()
+
+
 @pytest.mark.parametrize(
     "words, expected",
     [("rep", ["replay"]), ("stage re", ["rehearsal", "remove"]), ("replay export --ou", ["--output"])],

@@ -3,6 +3,7 @@
 import ctypes
 import json
 import os
+import re
 import runpy
 import shlex
 import signal
@@ -35,7 +36,8 @@ def run_program(*command, **environment):
 def prefix(tmp_path_factory):
     directory = tmp_path_factory.mktemp("sdk")
     run_program("cmake", "--install", BUILD_DIRECTORY, "--component", "sdk", "--prefix", directory)
-    run_program("cmake", "-S", EXAMPLES, "-B", directory / "examples", f"-DCMAKE_PREFIX_PATH={directory}")
+    sources = directory / "share/voxcast/examples"
+    run_program("cmake", "-S", sources, "-B", directory / "examples", f"-DCMAKE_PREFIX_PATH={directory}")
     run_program("cmake", "--build", directory / "examples")
     package_file = next(directory.rglob("voxcast.pc"))
     flags = shlex.split(run_program("pkg-config", "--cflags", "--libs", package_file))
@@ -54,11 +56,31 @@ def viewer_arguments(cluster):
     return relay, cluster.credentials / "ca.crt", cluster.credentials / "demo.ticket"
 
 
-@pytest.mark.parametrize("name, table", [("libvoxcast.so", "--dynamic"), ("libvoxcast.a", "--extern-only")])
+@pytest.mark.parametrize(
+    "name, table",
+    [("libvoxcast.so", "--dynamic"), ("libvoxcast_viewer.so", "--dynamic"), ("libvoxcast.a", "--extern-only")],
+)
 def test_library_defines_only_api_symbols(library_directory, name, table):
     symbols = run_program("nm", table, "--defined-only", "--just-symbols", library_directory / name).split()
     assert "voxcast_viewer_connect" in symbols
     assert [symbol for symbol in symbols if not symbol.startswith("voxcast_")] == []
+
+
+def test_viewer_library_and_binding_have_the_viewer_half_of_the_api(prefix, library_directory):
+    def find_functions(source):
+        return set(re.findall(r"(?:VOXCAST_API|static extern) [\w* ]+ (voxcast_\w+)\(", source))
+
+    expected = find_functions((prefix / "include/voxcast/voxcast.h").read_text().split("/* Capture */")[0])
+    symbols = run_program("nm", "--dynamic", "--defined-only", "--just-symbols", library_directory / "libvoxcast_viewer.so")
+    assert set(symbols.split()) == expected
+    assert find_functions((prefix / "share/voxcast/bindings/csharp/NativeMethods.cs").read_text()) == expected
+    assert "-lvoxcast_viewer" in run_program("pkg-config", "--libs", library_directory / "pkgconfig/voxcast_viewer.pc")
+
+
+def test_viewer_library_needs_no_library_of_a_node(library_directory):
+    section = run_program("readelf", "--dynamic", library_directory / "libvoxcast_viewer.so")
+    names = set(re.findall(r"NEEDED.*\[lib(.+)\.so", section)) - {"c", "gcc_s", "m", "stdc++"}
+    assert names == {"IPSec_MB", "crypto", "fmt", "hwy", "opus", "ssl"}
 
 
 @pytest.mark.parametrize("name", ["example_viewer", "example_viewer_static", "pkg_config_viewer"])
@@ -73,6 +95,23 @@ def test_python_viewer_plays(library_directory, viewer_arguments):
     assert "with color" in run_program(*command, LD_LIBRARY_PATH=library_directory).splitlines()[59]
 
 
+def run_csharp_program(prefix, library_directory, source, arguments):
+    program = prefix / f"{source.stem}.exe"
+    run_program("mcs", "-warnaserror", f"-out:{program}", source, *prefix.glob("share/voxcast/bindings/csharp/*.cs"))
+    return run_program("mono", program, *arguments, LD_LIBRARY_PATH=library_directory)
+
+
+def test_csharp_viewer_plays(prefix, library_directory, viewer_arguments):
+    assert "frame 60: " in run_csharp_program(prefix, library_directory, EXAMPLES / "viewer.cs", viewer_arguments)
+
+
+def test_csharp_binding_works_and_has_the_struct_sizes_of_c(prefix, library_directory, viewer_arguments):
+    source = REPOSITORY / "tests/system/BindingTest.cs"
+    conditions = run_csharp_program(prefix, library_directory, source, viewer_arguments).splitlines()
+    (prefix / "sizes.c").write_text(f'#include <voxcast/voxcast.h>\n_Static_assert({" && ".join(conditions)}, "");')
+    run_program("cc", "-fsyntax-only", "-I", prefix / "include", prefix / "sizes.c")
+
+
 def test_real_time_calls_do_not_allocate(viewer_arguments):
     report = json.loads(run_program(BUILD_DIRECTORY / "bin/sdk_benchmark", *viewer_arguments, "--duration", "4"))
     assert report["point_count"]["count"] > 0 and report["played_audio_packet_count"] > 0
@@ -81,16 +120,39 @@ def test_real_time_calls_do_not_allocate(viewer_arguments):
         assert report[function]["allocation_count"] == 0
 
 
-def test_c_rig_reaches_a_viewer_at_its_calibrated_position(prefix, cluster, tmp_path):
+@pytest.fixture(scope="module")
+def studio_stage(cluster):
     with cluster.config_path.open("a") as config:
         config.write("\n[stages.studio]\n[nodes.camera-1]\nrole = 'rig'\nstage = 'studio'\n")
         config.write(f"images = 'camera'\nlisten = '{cluster.host}:7850'\n")
     cluster.run_command("init", "--directory", cluster.directory)
     cluster.run_command("stage", "add", "studio")
     cluster.run_command("stage", "live", "studio")
-    rig = subprocess.Popen([prefix / "examples/example_rig", cluster.config_path, "camera-1"], stdout=subprocess.PIPE)
-    cluster.processes.append(rig)
 
+
+@pytest.fixture
+def rig(prefix, cluster, studio_stage):
+    rig = subprocess.Popen([prefix / "examples/example_rig", cluster.config_path, "camera-1"], stdout=subprocess.PIPE)
+    yield rig
+    rig.terminate()
+    rig.wait(30)
+
+
+def test_opengl_viewer_draws_a_closed_surface_where_it_belongs(prefix, cluster, viewer_arguments, rig, tmp_path):
+    relay, certificate, _ = viewer_arguments
+    cluster.wait_until_playing("--stage", "studio")
+    ticket = cluster.run_command("ticket", "--stage", "studio").stdout
+    command = [prefix / "examples/example_opengl_viewer", relay, certificate.read_text(), ticket, tmp_path / "flag.ppm"]
+    run_program("xvfb-run", "--auto-servernum", *command)
+    pixels = list(struct.iter_unpack("3B", (tmp_path / "flag.ppm").read_bytes().removeprefix(b"P6\n800 600\n255\n")))
+    rows, columns = zip(*(divmod(index, 800) for index, color in enumerate(pixels) if any(color)))
+    # The flag measures 0.96 x 0.64 m, its center is 0.2 m above the camera, and a meter covers 214 pixels.
+    assert (min(columns), max(columns), min(rows), max(rows)) == pytest.approx((297, 503, 189, 326), abs=16)
+    interior = [pixels[800 * row + column] for row in range(205, 310) for column in range(315, 485)]
+    assert all(red > 200 and blue < 80 for red, _, blue in interior)
+
+
+def test_c_rig_reaches_a_viewer_at_its_calibrated_position(cluster, rig, tmp_path):
     ply_path = tmp_path / "flag.ply"
     wait_until(lambda: cluster.watch_stage("--stage", "studio", "--ply", ply_path)["point_count"] > 0)
     points = list(struct.iter_unpack("<3f3B", ply_path.read_bytes().split(b"end_header\n", 1)[1]))
@@ -137,3 +199,20 @@ def test_lists_stages_switches_stage_and_limits_bandwidth(library_directory, clu
         assert frame.point_count <= max_point_count
     library.voxcast_viewer_set_bandwidth_limit(viewer, ctypes.c_double(0.05))
     wait_until(lambda: get_new_layer_count() == 1)
+
+
+@pytest.mark.parametrize(
+    "ticket_size, stage, expected_cause", [(20, b"main", b"ticket_malformed"), (None, b"studio", b"wrong_stage")]
+)
+def test_reports_the_cause_of_a_refusal(
+    library_directory, cluster, viewer_arguments, studio_stage, request, ticket_size, stage, expected_cause
+):
+    library = ctypes.CDLL(library_directory / "libvoxcast_viewer.so")
+    library.voxcast_viewer_get_refusal_cause.restype = ctypes.c_char_p
+    relay, certificate, _ = viewer_arguments
+    ticket = cluster.run_command("ticket", "--stage", "main").stdout.encode()[:ticket_size]
+    options_type = runpy.run_path(EXAMPLES / "viewer.py")["ViewerOptions"]
+    options, viewer = options_type(relay.encode(), certificate.read_bytes(), ticket, stage), ctypes.c_void_p()
+    assert library.voxcast_viewer_connect(ctypes.byref(options), ctypes.byref(viewer)) == 0
+    request.addfinalizer(lambda: library.voxcast_viewer_close(viewer))
+    assert wait_until(lambda: library.voxcast_viewer_get_refusal_cause(viewer)) == expected_cause

@@ -1,0 +1,144 @@
+using System;
+using System.Runtime.InteropServices;
+using static Voxcast.NativeMethods;
+
+namespace Voxcast
+{
+    /// <summary>
+    /// Watches a live show. Different methods may run concurrently, except GetFrame(), CopyPoints() and GetPoint(),
+    /// which belong on one thread. Dispose() is safe at any time; later calls throw ObjectDisposedException.
+    /// </summary>
+    public sealed class Viewer : IDisposable
+    {
+        public const int AudioSampleRateHz = 48000;
+        public const int AudioChannelCount = 2;
+
+        readonly ViewerHandle handle;
+        Frame currentFrame;
+
+        /// <summary>Returns before the viewer is admitted, and throws VoxcastException for an invalid argument.</summary>
+        /// <param name="relayAddresses">"HOST:PORT", or several separated by commas.</param>
+        /// <param name="caCertificatePem">The contents of the cluster's ca.crt.</param>
+        /// <param name="ticket">The viewer's ticket.</param>
+        /// <param name="stage">Null selects the first stage that the ticket allows.</param>
+        /// <param name="transport">By default UDP, or WebSocket while UDP is blocked.</param>
+        public Viewer(string relayAddresses, string caCertificatePem, string ticket, string stage = null,
+                      Transport transport = Transport.Automatic)
+        {
+            GCHandle[] texts = Array.ConvertAll(new[] { relayAddresses, caCertificatePem, ticket, stage },
+                                                text => GCHandle.Alloc(EncodeText(text), GCHandleType.Pinned));
+            try
+            {
+                var options = new Options
+                {
+                    RelayAddresses = texts[0].AddrOfPinnedObject(),
+                    CaCertificatePem = texts[1].AddrOfPinnedObject(),
+                    Ticket = texts[2].AddrOfPinnedObject(),
+                    Stage = texts[3].AddrOfPinnedObject(),
+                    Transport = transport,
+                };
+                IntPtr viewer;
+                CheckResult(voxcast_viewer_connect(ref options, out viewer));
+                handle = new ViewerHandle(viewer);
+            }
+            finally
+            {
+                foreach (GCHandle text in texts) text.Free();
+            }
+        }
+
+        public void Dispose() => handle.Dispose();
+
+        /// <summary>Reads the clock of GetFrame() and PullAudio(), in microseconds.</summary>
+        public static long GetTimeUs() => voxcast_get_time_us();
+
+        /// <summary>
+        /// Selects the frame to show at displayTimeUs, where 0 means now. Returns true for a new frame, whose points
+        /// need uploading. Call it for every refresh of the display.
+        /// </summary>
+        public bool GetFrame(long displayTimeUs, out Frame frame)
+        {
+            bool isNew = voxcast_viewer_get_frame(handle, displayTimeUs, out frame) != 0;
+            currentFrame = frame;
+            return isNew;
+        }
+
+        /// <summary>Copies the selected frame's points, Point.Size bytes each. Replaces a null or short buffer.</summary>
+        public void CopyPoints(ref byte[] buffer)
+        {
+            int size = currentFrame.PointCount * Point.Size;
+            if (buffer == null || buffer.Length < size) buffer = new byte[2 * size];
+            bool isReferenced = false;
+            try
+            {
+                handle.DangerousAddRef(ref isReferenced);
+                if (size > 0) Marshal.Copy(currentFrame.Points, buffer, 0, size);
+            }
+            finally
+            {
+                if (isReferenced) handle.DangerousRelease();
+            }
+        }
+
+        /// <summary>Returns one point of the selected frame. CopyPoints() is much faster for all of them.</summary>
+        public Point GetPoint(int index)
+        {
+            if (index < 0 || index >= currentFrame.PointCount)
+                throw new ArgumentOutOfRangeException(nameof(index), index, $"PointCount is {currentFrame.PointCount}");
+            bool isReferenced = false;
+            try
+            {
+                handle.DangerousAddRef(ref isReferenced);
+                return Marshal.PtrToStructure<Point>(currentFrame.Points + index * Point.Size);
+            }
+            finally
+            {
+                if (isReferenced) handle.DangerousRelease();
+            }
+        }
+
+        /// <summary>
+        /// Fills samples with interleaved stereo, whose first sample is heard at outputTimeUs. Returns its capture
+        /// time, or -1 if it wrote silence for lack of audio.
+        /// </summary>
+        public long PullAudio(long outputTimeUs, float[] samples) =>
+            voxcast_viewer_pull_audio(handle, outputTimeUs, samples, (UIntPtr)(samples.Length / AudioChannelCount));
+
+        public void SwitchStage(string stage) => CheckResult(voxcast_viewer_switch_stage(handle, EncodeText(stage)));
+
+        /// <summary>Lets the relay withhold detail that is out of view or too distant to resolve.</summary>
+        public void SetHeadPose(HeadPose pose) => voxcast_viewer_set_head_pose(handle, ref pose);
+
+        public void ClearHeadPose() => voxcast_viewer_set_head_pose(handle, IntPtr.Zero);
+
+        /// <summary>0 removes the limit.</summary>
+        public void SetBandwidthLimit(double megabitsPerSecond) =>
+            voxcast_viewer_set_bandwidth_limit(handle, megabitsPerSecond);
+
+        /// <summary>0 removes the limit.</summary>
+        public void SetMaxPointCount(uint pointCount) => voxcast_viewer_set_max_point_count(handle, pointCount);
+
+        /// <summary>Unlike the C function, it allocates, so keep it off the audio thread.</summary>
+        public ViewerStatus GetStatus()
+        {
+            ViewerStatus status;
+            voxcast_viewer_get_status(handle, out status);
+            return status;
+        }
+
+        /// <summary>Identifies the refusal that LastError describes, such as "ticket_expired", or returns "".</summary>
+        public string GetRefusalCause() => DecodeText(voxcast_viewer_get_refusal_cause(handle));
+
+        /// <summary>Returns the stages that the ticket allows.</summary>
+        public Stage[] ListStages()
+        {
+            var stages = new Stage[0];
+            while (true)
+            {
+                int stageCount = (int)voxcast_viewer_list_stages(handle, stages, (UIntPtr)stages.Length);
+                if (stageCount == stages.Length) return stages;
+                stages = new Stage[stageCount];
+            }
+        }
+    }
+}
