@@ -125,4 +125,4 @@ With both encoders at 80% of the CPU that they need, the controller tried the ne
 quality switches a minute (simulated, bitstream version 1). A probe that fails again now multiplies the backoff by four, up to
 32 s, which left 5.3. The backoff ends as soon as the pipeline's delay falls by 30%, so the end of a limit that slowed every frame is
 still seen at once. A quota with a burst allowance gives no such sign, and detail then returns with the next probe. Levels
-below fusion keep the short backoff, since a long stay at the base layer is worse than a probe.
+without fusion keep the short backoff, since their seconds count as bad.

@@ -162,10 +162,8 @@ void EffortController::lower_effort(TimePoint now, Duration delay) {
   samples_per_base_point_ = min_samples_per_base_point;
   const bool follows_raise =
       now < std::exchange(raise_time_, TimePoint::min()) + max_probe_failure_delay;
-  if (is_probing || (follows_raise && level_ <= unfused_level)) {
-    // A long stay at the base layer would be worse than the probes.
-    const bool is_repeated =
-        level_ <= unfused_level && now < backoff_.end_time + max_probe_failure_delay;
+  if (is_probing || (follows_raise && level_ < unfused_level)) {
+    const bool is_repeated = now < backoff_.end_time + max_probe_failure_delay;
     const Duration duration = is_repeated
                                   ? std::min(backoff_factor * backoff_.duration, max_backoff)
                                   : failed_probe_backoff;
@@ -175,6 +173,9 @@ void EffortController::lower_effort(TimePoint now, Duration delay) {
   // A level that fails during a backoff is not retried either. Beyond unfused_level, a further step
   // only drains the probe's backlog.
   if (level_ <= unfused_level) backoff_.level = level_;
+  // A long stay without fusion would be worse than the probes.
+  if (backoff_.level >= unfused_level)
+    backoff_.end_time = std::min(backoff_.end_time, now + failed_probe_backoff);
   next_probe_time_ = now + probe_interval;
   probe_end_time_ = change_time_ = now;
   // The frames in the pipeline say nothing about the new level.

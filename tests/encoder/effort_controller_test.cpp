@@ -4,6 +4,8 @@
 
 #include <gtest/gtest.h>
 
+#include "encoder/capture_encoder.h"
+
 namespace voxcast {
 namespace {
 
@@ -198,6 +200,14 @@ TEST_F(EffortControllerTest, PersistentOverloadHoldsItsLayersUntilTheDelayFalls)
   run_frames(60s, get_delay);
   EXPECT_LE(change_count, 4);
   run_frames(1s, 15ms);
+  EXPECT_TRUE(has_full_effort());
+}
+
+TEST_F(EffortControllerTest, FusionReturnsSoonAfterALongOverloadWithoutAnySignOfItsEnd) {
+  run_frames(20s, [](FrameParameters parameters) {
+    return parameters.layer_limit > max_unfused_layer_count ? 100ms : 10ms;
+  });
+  run_frames(3s, 10ms);
   EXPECT_TRUE(has_full_effort());
 }
 
