@@ -1,4 +1,5 @@
 import os
+import re
 import signal
 import socket
 import subprocess
@@ -35,6 +36,11 @@ def test_restarts_nodes_avoids_taken_ports_and_leaves_no_process(new_cluster):
     address = cluster.get_node("relay-1")["address"]
     cluster.stop_nodes()
     wait_until(lambda: not list_cluster_processes(cluster), timeout_s=10)
+
+    peer_port = re.search(r"peer_listen = .*:(\d+)", cluster.config_path.read_text())[1]
+    with socket.create_server((cluster.host, int(peer_port))):
+        refusal = cluster.run_command("up", "--directory", cluster.directory, check=False)
+    assert f"port {peer_port} of control-1 is in use, and cannot change" in refusal.stderr
 
     cluster.config_path.write_text("# My comment\n" + cluster.config_path.read_text())
     with socket.socket(type=socket.SOCK_DGRAM) as other_program:

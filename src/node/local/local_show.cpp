@@ -40,6 +40,13 @@ Status move_taken_ports(ClusterConfig& config) {
       const Result<Address> address = allocator.allocate_address(listener->host, listener->port);
       VOXCAST_RETURN_IF_ERROR(address);
       if (address->port == listener->port) continue;
+      if (listener == &node.control.peer_listen &&
+          config.get_advertised_addresses(Role::Control).size() > 1 &&
+          std::filesystem::exists(config.data_directory / node.name / "etcd")) {
+        return make_error(ErrorCode::Conflict,
+                          fmt::format("port {} of {} is in use, and cannot change because etcd has stored it; stop the program that uses it",
+                                      listener->port, node.name));
+      }
       fmt::print("Port {} of {} is in use, so {} now has port {}\n", listener->port, node.name,
                  config.path.string(), address->port);
       for (const char quote : {'"', '\''})
