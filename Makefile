@@ -1,7 +1,7 @@
 JOB_COUNT ?= $(shell nproc)
 GATE_SEED ?= $(shell date +%s)
 
-.PHONY: build configure demo package test test-tools lint unit-test system-test web-test \
+.PHONY: build configure demo package check test test-tools lint unit-test system-test web-test \
         portability-test sanitizer-test gate
 # The tests that start clusters need the machine to themselves.
 .NOTPARALLEL:
@@ -19,6 +19,11 @@ demo: configure
 
 package: build
 	cpack --config build/release/CPackConfig.cmake
+
+# What to run before a commit.
+check: test-tools
+	ctest --preset release -j $(JOB_COUNT) --exclude-regex 'Slow|^simulator[.]'
+	scripts/lint.sh HEAD
 
 test: unit-test system-test web-test portability-test lint sanitizer-test
 

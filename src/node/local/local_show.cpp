@@ -44,7 +44,8 @@ Status move_taken_ports(ClusterConfig& config) {
           config.get_advertised_addresses(Role::Control).size() > 1 &&
           std::filesystem::exists(config.data_directory / node.name / "etcd")) {
         return make_error(ErrorCode::Conflict,
-                          fmt::format("port {} of {} is in use, and cannot change because etcd has stored it; stop the program that uses it",
+                          fmt::format("port {} of {} is in use, and cannot change because etcd has "
+                                      "stored it; stop the program that uses it",
                                       listener->port, node.name));
       }
       fmt::print("Port {} of {} is in use, so {} now has port {}\n", listener->port, node.name,
