@@ -34,9 +34,16 @@ The browser was the only client that a fan could use. It ran over TCP and had ne
   frames were on time. The page received 53 to 59 frames in 2 s and showed as few as 15. It selects a frame for the
   next refresh, 17 ms ahead, and the display gate's margin allowed for that step again. Arena's playout delay is near
   the limit, so frames decoded in time were dropped as late. The page's gate now keeps only the rig's clock error.
+  Before that fix, with 600 native viewers, SRTP scored 61.3% against 62.7% for CUBIC and 56.0% for BBR, and 20.5% with
+  bitstream version 2 on a saturated machine (native: 84.5%). Arena has not been run since the fix, and the data
+  channel has not been compared with SRTP in good seconds or relay CPU.
 
 ## Pending WebSocket handshakes
 
 `benchmarks/browser/network_change.toml` cuts the link for 2 s and changes the address, with 40 relays. Without a limit
 on pending handshakes, three Chromium viewers on WebSocket froze for 5.1, 7.6 and 9.5 s, and with WebRTC for 3.7, 4.0
 and 4.8 s (one run each, on a busy 8-core machine).
+
+The limit of eight pending handshakes has not been shown to help: with it, the same viewers froze for 6.8 to 9.4 s on
+WebSocket and 11.1 to 12.2 s with WebRTC, at a load average of 70. A likely cause is that handshakes begun during the
+outage hold every slot until they expire. The scenario's criterion of 4 s fails.
