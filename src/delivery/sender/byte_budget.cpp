@@ -73,6 +73,10 @@ double divide_durations(Duration left, Duration right) {
 
 double to_congestion(double threshold_ratio) { return std::clamp(threshold_ratio - 1, 0.0, 1.0); }
 
+Duration get_safe_delay(const Backlog& backlog) {
+  return from_seconds(lifetime_fraction * to_seconds(backlog.max_delay));
+}
+
 // Moves value down toward target, by the fraction weight of their logarithmic distance.
 void lower_value(double& value, double target, double weight) {
   if (target < value) value *= std::pow(target / value, std::min(weight, 1.0));
@@ -205,6 +209,8 @@ void ByteBudget::charge_detail(double size) {
 }
 
 double ByteBudget::get_detail_limit(const Backlog& backlog) const {
+  // Any detail would keep such a queue standing, and the base layers would be late too.
+  if (link_.standing_delay > std::max(get_safe_delay(backlog), max_queue_delay)) return 0;
   const double factor = std::exp(-divide_durations(compute_excess_delay(backlog), cut_time));
   return to_frame_size(factor * max_share * get_drain_rate(), frame_interval_) - base_size_;
 }
@@ -244,8 +250,7 @@ Duration ByteBudget::get_queue_threshold() const {
 Duration ByteBudget::compute_excess_delay(const Backlog& backlog) const {
   const Duration delay = backlog.queue_delay + backlog.feedback_lateness;
   const Duration allowed_delay =
-      std::min(link_.persistent_delay + max_queue_delay,
-               from_seconds(lifetime_fraction * to_seconds(backlog.max_delay)));
+      std::min(link_.persistent_delay + max_queue_delay, get_safe_delay(backlog));
   return std::max(delay - allowed_delay, min_excess_delay_);
 }
 
