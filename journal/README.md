@@ -55,6 +55,7 @@ from when they were measured; the current ones are in [docs/performance](../docs
 | [cpu-starvation](cpu-starvation.md) | Relays without enough CPU |
 | [cluster-scale](cluster-scale.md) | The whole cluster on real processes |
 | [rate-control](rate-control.md) | Packet trains against a delay gradient; shared links; view-dependent detail |
+| [byte-budget](byte-budget.md) | One law and one budget in place of the special cases; hiding coarse frames |
 | [competing-traffic](competing-traffic.md) | Downloads and other viewers on one link |
 | [repair-and-playout](repair-and-playout.md) | Loss repair, the playout delay and resuming after a failover |
 | [distant-viewers](distant-viewers.md) | Telling a long path from a queue, the datagram size, and late sound |
@@ -68,6 +69,7 @@ from when they were measured; the current ones are in [docs/performance](../docs
 |---|---|
 | [ticket-seats](ticket-seats.md) | One viewer for each ticket, without a coordinator |
 | [ticket-lifetime](ticket-lifetime.md) | Expiry, revocation, and a hold across a partition |
+| [simulation-gate](simulation-gate.md) | Judging scenarios by their statistics over many seeds |
 | [scenario-metrics](scenario-metrics.md) | One set of metrics for both engines |
 | [strict-checks](strict-checks.md) | Checks that could not fail, and what replaced them |
 | [quality-scoring](quality-scoring.md) | Scoring displayed frames by sampling |
