@@ -20,6 +20,8 @@ let cluster: LiveCluster;
 
 test.beforeAll(async () => {
   cluster = new LiveCluster(["main"], 2, interfaceAddress);
+  // Only UDP needs that address. The web port has no certificate, so it stays on loopback.
+  cluster.editConfig((text) => text.replace(/(?<=web_listen = .)[\d.]+/g, "127.0.0.1"));
   await cluster.startNodes();
 });
 test.afterAll(() => cluster.stopNodes());
