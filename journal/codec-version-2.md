@@ -58,6 +58,14 @@ Twelve layers with all delta forms took 146 ms on arena. A large live frame ther
 forms: 62 ms, in one task for each slice. That is still three times version 1. Its largest parts are the color entropy coder
 (16%), occupancy (15%), motion estimation (12%) and compensation (9%).
 
+That is too much for 8 cores of a family 25 EPYC with the whole cluster on them. In one load test of arena.toml each, version 1
+archived 26% of its frames complete and had 62% good seconds (an invalid run: the harness was late), and version 2 had 8% and 35%.
+Its encoder used only 2.2 cores, yet the median picture was that of the unfused effort level, which is not upsampled. The
+next step is to make the effort controller hold level 2, which omits the lossless geometry and the top track.
+
+On that machine, `trio` decodes 2.4 times as fast as Draco in key form and 1.4 times in delta form. All twelve layers with delta forms
+take 183 ms on one thread, 57 on four and 39 on eight (medians of three runs).
+
 ## 2 mm stages
 
 The cells move up one level, so the lower rungs have the same resolution as with 4 mm voxels. For one dancer with 600,000 samples,

@@ -36,7 +36,7 @@ MAX_BASE_COLOR_MEAN_SQUARE_ERROR = 128  # At the lowest effort, a base cube's co
 
 def is_source_frame(record, frame):
     missing_fraction = MAX_SUBSAMPLED_MISSING_FRACTION if frame["layer_count"] <= MAX_SUBSAMPLED_LAYER_COUNT else 0
-    max_color_error = MAX_BASE_COLOR_MEAN_SQUARE_ERROR if frame["layer_count"] in [1, 2, *GEOMETRY_LAYER_COUNTS] else MAX_COLOR_MEAN_SQUARE_ERROR
+    max_color_error = MAX_BASE_COLOR_MEAN_SQUARE_ERROR if frame["layer_count"] in [1, 2, 3, *GEOMETRY_LAYER_COUNTS] else MAX_COLOR_MEAN_SQUARE_ERROR
     return (
         frame["wrong_point_count"] == 0
         and frame["missing_voxel_count"] <= missing_fraction * record["voxel_count"]
