@@ -22,6 +22,18 @@ conda-forge offered OpenSSL 4.0 as DLLs for Windows, but no Opus. Debian's sourc
 system libraries, with the versions that the nodes use. They are fetched with private package lists, so the machine's apt
 configuration stays as it is. arm64 takes OpenSSL from the binary package, which saves the longest compilation.
 
+## The Windows compiler
+
+The best of 100 decodes of a key frame and a delta frame of 216,000 points each (`decode_fixture time`), on a busy machine:
+
+| Build | Key, ms | Delta, ms |
+|---|---|---|
+| Linux, Clang 19 | 8.0 | 13.7 |
+| Wine, MinGW's GCC 12 | 12.6 | 19.9 |
+| Wine, Clang 19 on MinGW's runtime (chosen) | 7.3 | 12.5 |
+
+Detail follows decode time, so GCC (commit 89bf68a) would cost Windows viewers detail. The arm64 build uses GCC; its speed is unknown.
+
 ## Comparing points on a live show
 
 Two viewers get different layers, and predict more or less detail according to their decode time. With a 150,000-point scene on a

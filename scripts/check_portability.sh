@@ -42,9 +42,13 @@ cd "$root"
 cmake --build --preset release --target codec_test viewer_probe voxcast -- --quiet
 build/release/bin/codec_test --gtest_filter='*SimdTargetTest.FixtureDecodes*'
 
-for platform in arm64 windows; do
-  scripts/build_viewer_dependencies.sh "$platform"
-  cmake --preset "viewer-$platform" -DCMAKE_CXX_COMPILER_LAUNCHER=ccache >/dev/null
-  cmake --build "build/viewer-$platform" -- --quiet
-done
+build_viewer() {
+  scripts/build_viewer_dependencies.sh "$1"
+  cmake --preset "viewer-$1" -DCMAKE_CXX_COMPILER_LAUNCHER=ccache >/dev/null
+  cmake --build "build/viewer-$1" -- --quiet
+}
+
+build_viewer arm64 &
+build_viewer windows
+wait $!
 /usr/bin/python3 -m pytest tests/portability
