@@ -59,6 +59,7 @@ from when they were measured; the current ones are in [docs/performance](../docs
 | [competing-traffic](competing-traffic.md) | Downloads and other viewers on one link |
 | [repair-and-playout](repair-and-playout.md) | Loss repair, the playout delay and resuming after a failover |
 | [distant-viewers](distant-viewers.md) | Telling a long path from a queue, the datagram size, and late sound |
+| [session-model](session-model.md) | One model each for failover and overload, and the ablation of their rules |
 | [viewer-failover](viewer-failover.md) | Distinguishing a failed relay from a congested link |
 | [embeddable-player](embeddable-player.md) | One module that works from any origin |
 | [viewer-threads](viewer-threads.md) | Which thread runs the display gate |

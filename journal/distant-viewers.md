@@ -17,13 +17,16 @@ frame is then 225 or 375 ms old, and no timestamp tells the two apart.
 | Keep the bound and remove the 50 ms of display margins | Not built. The example's bound alone is about 385 ms, and a margin of 10 ms has caused late frames before |
 | Assume symmetry once the minimum round trip has been constant, within 3 ms, for a second | Distant viewers played. But `join_behind_standing_queue.toml` had **486 late frames**: a download in congestion avoidance holds its queue constant to a packet |
 | The same, but the round trip must also stay constant under 2.3 Mbit/s of padding for 500 ms | One of 360 viewers on 30 seeds of that file still had late frames: its queue grew by only 2.7 ms |
-| 2.9 Mbit/s for 630 ms | Chosen |
+| 2.9 Mbit/s, and five windows of 210 ms that agree within 3 ms | Of recorded probes, 212 of 1,435 on a long path failed, and 0 of 1,764 behind a queue succeeded. One other seed had 3 late frames |
+| Only the last window must agree with the first two | 35 and 6; late frames on 4 of 40 seeds |
+| Five of at most eight windows must agree | About 45 and 0. One later seed had 18 late frames |
+| Six of at most nine | Chosen. The test is statistical, so a queue may still pass it |
 
-A link with a standing queue has no idle time, so the padding should add 15 ms to the queue at 80 Mbit/s, and more on slower links. The test
+A link with a standing queue has no idle time, so the padding should add 20 ms to the queue at 80 Mbit/s, and more on slower links. The test
 may miss a queue on a link of over 200 Mbit/s, where 300 ms takes 7.5 MB of buffer. The assumption that remains is that a path without a queue
 is asymmetric by at most 100 ms. The client uses it only as far as needed for 70 ms of slack, so near viewers keep the strict bound and never probe.
 
-The cost is 1.4 s until the first frame of a distant viewer.
+The cost is 1.6 s until the first frame of a distant viewer.
 
 ## Distant regions
 

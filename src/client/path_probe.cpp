@@ -7,10 +7,10 @@ namespace {
 
 constexpr Duration window_duration = 210ms;
 constexpr std::ptrdiff_t unloaded_window_count = 2;
-// Before the last of these windows, the padding adds 15 ms to a standing queue at 80 Mbit/s.
-constexpr std::ptrdiff_t min_window_count = 5;
+// Before the last of these windows, the padding adds 20 ms to a standing queue at 80 Mbit/s.
+constexpr std::ptrdiff_t min_window_count = 6;
 // Jitter may raise the minimum of a whole window, so a run goes on until that many agree.
-constexpr std::ptrdiff_t max_window_count = 8;
+constexpr std::ptrdiff_t max_window_count = 9;
 constexpr Duration max_window_jitter = 12ms;
 constexpr Duration max_round_trip_spread = 3ms;
 constexpr Duration ping_interval = 16ms;

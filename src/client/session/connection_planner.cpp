@@ -35,6 +35,12 @@ bool is_connecting(const RelaySession& session) {
   return session.get_state() == SessionState::Connecting;
 }
 
+// The first answer on a new session may be queued behind the search's own handshakes. Further
+// handshakes would sustain that queue.
+bool is_responsive(TimePoint now, const RelaySession& session) {
+  return session.is_alive(session.has_status() ? now : now - max_round_trip_time);
+}
+
 bool has_failed(TimePoint now, const RelaySession& session) {
   return session.get_detector().get_liveness(now) == Liveness::Dead ||
          session.get_status().is_draining ||
@@ -97,19 +103,12 @@ TimePoint ConnectionPlanner::update_connections(TimePoint now) {
     }
     try_alternative(now, *primary);
   }
-  return needs_search(now) ? run_search(now) : no_timeout;
+  return needs_search() ? run_search(now) : no_timeout;
 }
 
-bool ConnectionPlanner::needs_search(TimePoint now) const {
+bool ConnectionPlanner::needs_search() const {
   const RelaySession* primary = pool_.get_primary();
-  if (primary && primary->rank.health != SessionHealth::Lost) {
-    // A saturated primary answers too few pings to show that a standby is dead.
-    return primary->rank.health == SessionHealth::Overdue &&
-           primary->get_status().load.is_saturated() && pool_.get_sessions().size() > 1 &&
-           pool_.count_sessions([&](const RelaySession& session) {
-             return session.is_alive(now) || session.get_status().load.is_saturated();
-           }) == 1;
-  }
+  if (primary && primary->rank.health != SessionHealth::Lost) return false;
   const RelaySession* trial = pool_.find_best_in_state(SessionState::Trial);
   // A new session in the home region may be faster than a request to another.
   if (trial && trial->rank.health == SessionHealth::Fresh &&
@@ -124,7 +123,7 @@ bool ConnectionPlanner::needs_search(TimePoint now) const {
 TimePoint ConnectionPlanner::run_search(TimePoint now) {
   const TransportKind kind = ranker_.get_preferred_transport(now);
   const bool has_answer = pool_.count_sessions([&](const RelaySession& session) {
-    return session.get_kind() == kind && session.is_alive(now);
+    return session.get_kind() == kind && is_responsive(now, session);
   }) > 0;
   // Relays that are isolated, full or starting pay for each handshake, so such a search slows down.
   const Duration interval =
@@ -154,11 +153,20 @@ void ConnectionPlanner::open_handshakes(TimePoint now, TransportKind kind, int c
   const auto is_pending = [&](const RelaySession& session) {
     return is_connecting(session) && session.get_kind() == kind;
   };
-  pool_.close_sessions_if([&](const RelaySession& session) {
-    return is_pending(session) && is_handshake_expired(now, session);
-  });
   const int max_count = pool_.get_handshake_round_trip_count(kind) > 1 ? max_long_handshake_count
                                                                        : max_handshake_count;
+  // Restarting a handshake ends the backoff of its retransmissions, and many would fill the uplink.
+  const int pending_count = pool_.count_sessions(is_pending);
+  if (pending_count < failover_search_width || pending_count + count > max_count) {
+    pool_.close_sessions_if([&](const RelaySession& session) {
+      return is_pending(session) && is_handshake_expired(now, session);
+    });
+  }
+  // Handshakes that began in an outage of the link must not hold every slot after it.
+  if (pool_.count_sessions(is_pending) >= max_count) {
+    pool_.close_session(**std::ranges::find_if(
+        pool_.get_sessions(), [&](const auto& session) { return is_pending(*session); }));
+  }
   for (count = std::min(count, max_count - pool_.count_sessions(is_pending)); count > 0; --count) {
     KnownRelay* relay = nullptr;
     for (const bool requires_home : {search_step_count_ == 0, false}) {
@@ -178,7 +186,7 @@ bool ConnectionPlanner::has_session(TimePoint now, const KnownRelay& relay,
                                     TransportKind kind) const {
   return pool_.count_sessions([&](const RelaySession& session) {
     return session.get_kind() == kind && session.relay.is_same_relay(relay) &&
-           (is_connecting(session) || session.is_alive(now));
+           (is_connecting(session) || is_responsive(now, session));
   }) > 0;
 }
 

@@ -23,7 +23,7 @@ class ConnectionPlanner {
   TimePoint update_connections(TimePoint now);
 
  private:
-  bool needs_search(TimePoint now) const;
+  bool needs_search() const;
   TimePoint run_search(TimePoint now);
   void open_handshakes(TimePoint now, TransportKind kind, int count);
   bool has_session(TimePoint now, const KnownRelay& relay, TransportKind kind) const;

@@ -13,12 +13,14 @@ constexpr Duration saturated_dead_timeout = 2500ms;
 constexpr int message_gap_factor = 4;
 // A relay that is starved of CPU sends in bursts, with shorter gaps than this.
 constexpr Duration saturated_message_gap = 550ms;
+// A slower handshake has probably waited for a retransmission, or spanned a suspension.
+constexpr Duration max_initial_round_trip_time = 100ms;
 
 }  // namespace
 
 void FailureDetector::record_handshake(TimePoint now, Duration round_trip_time) {
   receive_time_ = now;
-  last_round_trip_time_ = std::min(round_trip_time, max_round_trip_time);
+  last_round_trip_time_ = std::min(round_trip_time, max_initial_round_trip_time);
 }
 
 void FailureDetector::record_answer(TimePoint now, std::optional<TimePoint> send_time) {

@@ -12,7 +12,7 @@ namespace {
 // repaired.
 constexpr Duration repair_timeout = 100ms;
 // A move to a saturated relay adds to its load, and the primary has usually shed enough by then.
-constexpr Duration saturated_trial_delay = 900ms;
+constexpr Duration saturated_trial_delay = 450ms;
 constexpr Duration demotion_duration = 4s;
 
 // A path may pass pings and drop media, as one with a small MTU does.
@@ -144,15 +144,9 @@ SessionHealth SessionRanker::compute_health(TimePoint now, const RelaySession& s
   if (session.get_status().is_isolated) return Lost;
   if (&session == primary) return Overdue;
   const bool is_primary_lost = primary->rank.health == Lost;
-  if (session.get_state() != SessionState::Trial) {
-    // After an outage of the link, the primary needs a frame interval to show that it is alive.
-    const TimePoint recovery_time = session.has_status()
-                                        ? pool_.link.recovery_time + monitor_.get_frame_interval()
-                                        : TimePoint::min();
-    const bool is_current =
-        session.get_state() == SessionState::Idle ||
-        session.get_detector().get_receive_time() >= std::max(*stall_start_time_, recovery_time);
-    if (!is_current) return Lost;
+  if (session.get_state() == SessionState::Standby &&
+      session.get_detector().get_receive_time() < *stall_start_time_) {
+    return Lost;
   }
   // A new session would lose a round trip by asking for the relay's frames first.
   if (!session.has_status()) return is_primary_lost ? Fresh : Unproven;

@@ -208,8 +208,12 @@ void SessionReconciler::handle_denial(TimePoint now, RelaySession& session,
 
 void SessionReconciler::handle_closed(TimePoint now, RelaySession& session, const Error& reason) {
   if (!get_primary()) admission_.handle_connection_error(reason);
-  session.cancel_request(now + min_retry_delay);
+  // A session that has merely expired, as in a suspension, is replaced at once.
+  const bool was_established =
+      session.is_confirmed() && now > session.get_open_time() + max_round_trip_time;
+  session.cancel_request(was_established ? now : now + min_retry_delay);
   pool_.close_session(session);
+  if (was_established && !get_primary()) planner_.end_search();
 }
 
 }  // namespace voxcast

@@ -32,8 +32,8 @@ constexpr double min_base_layer_fraction = 0.7;
 constexpr double initial_increase_fraction = 0.007;
 constexpr double increase_fraction_growth = 1.15;
 constexpr double max_increase_fraction = 0.3;
-// Applies while an overshoot would drop base layers, or feedback has yet to report one.
-constexpr double cautious_increase_fraction = 0.015;
+// Applies while an overshoot would drop base layers.
+constexpr double base_layer_increase_fraction = 0.015;
 // A delivered rate this far above the capacity shows that the bottleneck is gone.
 constexpr double recovered_capacity_factor = 1.15;
 
@@ -152,13 +152,10 @@ void EgressGovernor::increase_budget() {
   if (mean_loss_ < min_congestive_loss) peak_capacity_mbps = 0;
   const bool is_recovered =
       std::min(delivered_mbps_, egress_mbps_) > recovered_capacity_factor * capacity_mbps;
-  const bool awaits_feedback =
-      egress_mbps_ > std::max(capacity_mbps, recovered_capacity_factor * delivered_mbps_);
-  const bool is_cautious = base_layer_load_ > 1 || awaits_feedback;
-  increase_fraction =
-      is_recovered ? max_increase_fraction
-                   : std::min(increase_fraction * increase_fraction_growth,
-                              is_cautious ? cautious_increase_fraction : max_increase_fraction);
+  increase_fraction = is_recovered ? max_increase_fraction
+                                   : std::min(increase_fraction * increase_fraction_growth,
+                                              base_layer_load_ > 1 ? base_layer_increase_fraction
+                                                                   : max_increase_fraction);
   budget_mbps *= 1 + increase_fraction;
 }
 

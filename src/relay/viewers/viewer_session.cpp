@@ -103,7 +103,7 @@ Seat ViewerSession::make_seat(TimePoint now, ClusterTime cluster_now,
           .media_start_time = media_start_time};
 }
 
-void ViewerSession::add_to_audience(AudienceStatus& audience, bool is_overloaded) const {
+void ViewerSession::add_to_audience(AudienceStatus& audience, bool is_egress_limited) const {
   if (!sender) {
     ++audience.standby_count;
     return;
@@ -117,7 +117,7 @@ void ViewerSession::add_to_audience(AudienceStatus& audience, bool is_overloaded
   audience.max_queue_delay = std::max(audience.max_queue_delay, sender_status.queue_delay);
   audience.usable_layer_count =
       std::max(audience.usable_layer_count,
-               is_overloaded ? sender_status.layer_count + spare_layer_count : max_layer_count);
+               is_egress_limited ? sender_status.layer_count + spare_layer_count : max_layer_count);
 }
 
 }  // namespace voxcast

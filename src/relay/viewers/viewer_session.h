@@ -26,7 +26,7 @@ struct ViewerSession {
   SessionStatus make_status(std::uint32_t directory_version);
   // Requires a sender.
   Seat make_seat(TimePoint now, ClusterTime cluster_now, const AdmissionBudget& budget) const;
-  void add_to_audience(AudienceStatus& audience, bool is_overloaded) const;
+  void add_to_audience(AudienceStatus& audience, bool is_egress_limited) const;
 
   ConnectionId connection = 0;
   TransportKind transport_kind = TransportKind::Datagram;

@@ -313,12 +313,15 @@ void ViewerShard::update_cpu_limits(TimePoint now) {
 
 void ViewerShard::send_report(TimePoint now) {
   overload_.fill_report(report_);
+  // A lack of CPU limits the subscription by layer_limit instead.
+  const bool is_egress_limited =
+      report_.load.is_overloaded() && report_.layer_limit == max_layer_count;
   for (auto& [stage_id, audience] : report_.audiences) {
     audience = {.freeze_count = audience.freeze_count};
   }
   for (const auto& [connection, session] : sessions_) {
     if (session.stage_id != 0)
-      session.add_to_audience(report_.audiences.at(session.stage_id), report_.load.is_overloaded());
+      session.add_to_audience(report_.audiences.at(session.stage_id), is_egress_limited);
   }
   send_report_(now, report_);
   report_.seats.clear();
