@@ -51,7 +51,10 @@ void LocalCluster::signal_node(const NodeName& name, int signal_number) {
   if (processes_.contains(name)) processes_[name]->send_signal(signal_number);
 }
 
-void LocalCluster::kill_node(const NodeName& name) { processes_.erase(name); }
+void LocalCluster::kill_node(const NodeName& name) {
+  processes_.erase(name);
+  ready_nodes_.erase(name);
+}
 
 std::optional<pid_t> LocalCluster::get_process_id(const NodeName& name) const {
   if (!processes_.contains(name)) return std::nullopt;
@@ -75,6 +78,7 @@ Status LocalCluster::wait_until_ready(Duration timeout) {
   VOXCAST_RETURN_IF_ERROR(client);
   const TimePoint deadline = get_monotonic_time() + timeout;
   for (const auto& [name, process] : processes_) {
+    if (ready_nodes_.contains(name)) continue;
     const NodeConfig& node = *config_.find_node(name);
     while (!(*client)->run_task(
         call_node((*client)->get_network(), node.listen, node.role, {"/health"}))) {
@@ -90,6 +94,7 @@ Status LocalCluster::wait_until_ready(Duration timeout) {
       }
       (*client)->get_loop().run_for(readiness_poll_interval);
     }
+    ready_nodes_.insert(name);
   }
   return {};
 }

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <map>
+#include <set>
 
 #include "config/cluster_config.h"
 #include "node/child_process.h"
@@ -34,6 +35,7 @@ class LocalCluster {
   ClusterConfig config_;
   std::filesystem::path executable_path_;
   std::map<NodeName, std::unique_ptr<ChildProcess>> processes_;
+  std::set<NodeName> ready_nodes_;  // wait_until_ready() does not check these again.
 };
 
 }  // namespace voxcast
