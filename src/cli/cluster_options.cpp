@@ -87,6 +87,15 @@ void add_config_option(CLI::App& command, std::filesystem::path& config_path) {
       ->default_str(config_path.string());
 }
 
+CLI::Option* add_duration_option(CLI::App& command, const std::string& name,
+                                 std::uint32_t& duration_s, const std::string& description) {
+  const std::map<std::string, std::uint32_t> seconds_per_unit = {
+      {"s", 1}, {"m", 60}, {"h", 3600}, {"d", 86400}};
+  return command
+      .add_option(name, duration_s, description + ": seconds, or with a unit as in 90m, 4h or 2d")
+      ->transform(CLI::AsNumberWithUnit(seconds_per_unit));
+}
+
 CommandRunner make_operator_runner(CLI::App& command, std::function<Status(OperatorClient&)> run) {
   const auto config_path = std::make_shared<std::filesystem::path>();
   add_config_option(command, *config_path);

@@ -49,15 +49,10 @@ Status run_revocation(const TicketOptions& options) {
 
 CommandRunner add_ticket_command(CLI::App& command) {
   const auto options = std::make_shared<TicketOptions>();
-  const std::map<std::string, std::uint32_t> seconds_per_unit = {
-      {"s", 1}, {"m", 60}, {"h", 3600}, {"d", 86400}};
   add_config_option(command, options->config_path);
   command.add_option("--stage", options->ticket.stages,
                      "Stage that the ticket admits to, or * for all; may be repeated");
-  command
-      .add_option("--valid-for", options->lifetime_s,
-                  "Time until the ticket expires: seconds, or with a unit as in 90m, 4h or 2d")
-      ->transform(CLI::AsNumberWithUnit(seconds_per_unit));
+  add_duration_option(command, "--valid-for", options->lifetime_s, "Time until the ticket expires");
   command.add_option("--id", options->ticket.id, "Ticket identifier; random by default");
   command
       .add_option("--seats", options->ticket.seat_count, "Devices that may watch at the same time")

@@ -9,6 +9,7 @@
 
 #include "cluster/control/json_types.h"
 #include "cluster/http_call.h"
+#include "node/certificate_expiry.h"
 #include "node/metrics_format.h"
 #include "node/provisioning.h"
 #include "node/stage_rates.h"
@@ -21,6 +22,7 @@ namespace {
 constexpr const char* identity_route = "/identity";
 constexpr Duration identity_timeout = 1s;
 constexpr Duration identity_check_interval = 5s;
+constexpr Duration certificate_reload_interval = 1min;
 
 }  // namespace
 
@@ -95,12 +97,16 @@ Task<Status> NodeProcess::check_name_is_unique(Address address) {
 
 void NodeProcess::serve_status(const StatusProvider& get_status) {
   const auto rates = std::make_shared<StageRates>();
-  const auto get_full_status = [this, get_status, rates,
+  const auto expiry = std::make_shared<CertificateExpiry>(config_, node_);
+  loop_.start_periodic_timer(certificate_reload_interval,
+                             [expiry](TimePoint) { expiry->reload_certificates(); });
+  const auto get_full_status = [this, get_status, rates, expiry,
                                 start_time = get_monotonic_time()](TimePoint now) {
     nlohmann::json status = get_status(now);
     status.update({{"name", node_.name},
                    {"role", node_.role},
                    {"process_id", getpid()},
+                   {"certificates", expiry->describe_certificates()},
                    {"uptime_seconds", to_seconds(now - start_time)}});
     rates->add_rates(status);
     return status;

@@ -7,6 +7,7 @@
 #include "config/credential_directory.h"
 #include "runtime/directory.h"
 #include "runtime/file.h"
+#include "security/relay_issuer.h"
 #include "security/tickets.h"
 
 namespace voxcast {
@@ -64,6 +65,7 @@ Status issue_missing_credentials(const ClusterConfig& config) {
 
   std::vector<CertificateRequest> requests = {
       {.role = Role::Operator, .name = operator_certificate_name},
+      {.role = Role::Relay, .name = relay_issuer_name},
       {.role = Role::Rig, .name = rebroadcast_certificate_name}};
   for (const NodeConfig& node : config.nodes) requests.push_back(make_certificate_request(node));
   for (const CertificateRequest& request : requests) {

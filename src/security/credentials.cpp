@@ -3,10 +3,13 @@
 #include <openssl/err.h>
 #include <openssl/x509v3.h>
 
-#include <fmt/core.h>
+#include <algorithm>
+
+#include <fmt/format.h>
 
 #include "runtime/file.h"
 #include "security/openssl.h"
+#include "security/relay_issuer.h"
 
 namespace voxcast {
 namespace {
@@ -29,6 +32,16 @@ bool add_extension(X509& certificate, X509& issuer, int extension_id, const char
   return extension && X509_add_ext(&certificate, extension.get(), -1) == 1;
 }
 
+// The path length 0 forbids further delegation.
+bool add_proxy_extension(X509& certificate) {
+  const OpenSslPointer<PROXY_CERT_INFO_EXTENSION, PROXY_CERT_INFO_EXTENSION_free> extension(
+      PROXY_CERT_INFO_EXTENSION_new());
+  extension->proxyPolicy->policyLanguage = OBJ_nid2obj(NID_id_ppl_inheritAll);
+  extension->pcPathLengthConstraint = ASN1_INTEGER_new();
+  return ASN1_INTEGER_set(extension->pcPathLengthConstraint, 0) == 1 &&
+         X509_add1_ext_i2d(&certificate, NID_proxyCertInfo, extension.get(), 1, 0) == 1;
+}
+
 bool add_alternative_names(X509& certificate, const std::vector<std::string>& hosts) {
   if (hosts.empty()) return true;
   const OpenSslPointer<GENERAL_NAMES, GENERAL_NAMES_free> names(GENERAL_NAMES_new());
@@ -42,14 +55,13 @@ bool add_alternative_names(X509& certificate, const std::vector<std::string>& ho
   return X509_add1_ext_i2d(&certificate, NID_subject_alt_name, names.get(), 0, 0) == 1;
 }
 
-CertificatePointer create_unsigned_certificate(EVP_PKEY& key, std::chrono::days lifetime) {
+CertificatePointer create_unsigned_certificate(EVP_PKEY& key, std::chrono::seconds lifetime) {
   CertificatePointer certificate(X509_new());
   X509_set_version(certificate.get(), X509_VERSION_3);
   ASN1_INTEGER_set_uint64(X509_get_serialNumber(certificate.get()),
                           generate_random_number<std::uint64_t>() | 1);
   ASN1_TIME_set(X509_getm_notBefore(certificate.get()), validity_start_time);
-  X509_time_adj_ex(X509_getm_notAfter(certificate.get()), static_cast<int>(lifetime.count()), 0,
-                   nullptr);
+  X509_time_adj_ex(X509_getm_notAfter(certificate.get()), 0, lifetime.count(), nullptr);
   X509_set_pubkey(certificate.get(), &key);
   return certificate;
 }
@@ -60,9 +72,10 @@ bool sign_certificate(X509& certificate, const X509& issuer, EVP_PKEY& issuer_ke
          X509_sign(&certificate, &issuer_key, EVP_sha256()) > 0;
 }
 
-Status verify_signature_and_expiry(X509& certificate, X509_STORE& authorities) {
+Status verify_signature_and_expiry(X509& certificate, STACK_OF(X509) * chain,
+                                   X509_STORE& authorities) {
   const OpenSslPointer<X509_STORE_CTX, X509_STORE_CTX_free> context(X509_STORE_CTX_new());
-  X509_STORE_CTX_init(context.get(), &authorities, &certificate, nullptr);
+  X509_STORE_CTX_init(context.get(), &authorities, &certificate, chain);
   if (X509_verify_cert(context.get()) == 1) return {};
   ERR_clear_error();
   return make_error(
@@ -129,6 +142,62 @@ Result<CertifiedKey> issue_certificate(const CertifiedKey& authority,
   return CertifiedKey{format_certificate(certificate), format_private_key(**key)};
 }
 
+Result<std::string> generate_private_key() {
+  const auto key = generate_p256_key();
+  VOXCAST_RETURN_IF_ERROR(key);
+  return format_private_key(**key);
+}
+
+Result<std::string> derive_public_key(const std::string& private_key_pem) {
+  const auto key = parse_private_key(private_key_pem);
+  VOXCAST_RETURN_IF_ERROR(key);
+  return format_public_key(**key);
+}
+
+Result<NodeName> derive_enrolled_name(const std::string& public_key_pem) {
+  constexpr std::size_t hash_size = 8;
+  const auto key = parse_public_key(public_key_pem);
+  VOXCAST_RETURN_IF_ERROR(key);
+  const HmacDigest digest = compute_hmac_sha256(as_byte_span(enrolled_name_prefix),
+                                                as_byte_span(format_public_key(**key)));
+  return fmt::format("{}{:02x}", enrolled_name_prefix,
+                     fmt::join(std::span(digest).first(hash_size), ""));
+}
+
+Result<std::string> issue_proxy_certificate(const CertifiedKey& issuer,
+                                            const std::string& public_key_pem, const NodeName& name,
+                                            std::chrono::seconds lifetime) {
+  const auto parent = parse_certificate(issuer.certificate_pem);
+  VOXCAST_RETURN_IF_ERROR(parent);
+  const auto parent_key = parse_private_key(issuer.private_key_pem);
+  VOXCAST_RETURN_IF_ERROR(parent_key);
+  const auto key = parse_public_key(public_key_pem);
+  VOXCAST_RETURN_IF_ERROR(key);
+
+  const CertificatePointer certificate = create_unsigned_certificate(**key, lifetime);
+  if (X509_set_subject_name(certificate.get(), X509_get_subject_name(parent->get())) != 1 ||
+      !add_subject_field(*certificate, NID_commonName, name) ||
+      !add_proxy_extension(*certificate) ||
+      !sign_certificate(*certificate, **parent, **parent_key)) {
+    return make_openssl_error(
+        ErrorCode::InvalidInput,
+        fmt::format("cannot issue a proxy certificate for name \"{}\"", name));
+  }
+  return format_certificate(*certificate) + issuer.certificate_pem;
+}
+
+Result<std::chrono::sys_seconds> read_expiry_time(const std::string& pem) {
+  std::vector<std::chrono::sys_seconds> times;
+  for (const std::string& block : split_pem_blocks(pem)) {
+    const auto certificate = parse_certificate(block);
+    if (std::tm time{};
+        certificate && ASN1_TIME_to_tm(X509_get0_notAfter(certificate->get()), &time))
+      times.emplace_back(std::chrono::seconds(timegm(&time)));
+  }
+  if (times.empty()) return make_error(ErrorCode::InvalidInput, "expected a certificate in PEM");
+  return std::ranges::min(times);
+}
+
 Result<Credentials> load_credentials(const CredentialPaths& paths) {
   const auto authority = read_pem_file(paths.ca_certificate, parse_certificate);
   VOXCAST_RETURN_IF_ERROR(authority);
@@ -157,7 +226,9 @@ Result<CertificateIdentity> verify_credentials(const Credentials& credentials) {
     return make_openssl_error(ErrorCode::InvalidInput,
                               "the private key does not belong to the certificate");
   }
-  VOXCAST_RETURN_IF_ERROR(verify_signature_and_expiry(**certificate, *authorities));
+  const auto chain = parse_issuer_chain(credentials.own.certificate_pem);
+  VOXCAST_RETURN_IF_ERROR(chain);
+  VOXCAST_RETURN_IF_ERROR(verify_signature_and_expiry(**certificate, chain->get(), *authorities));
   return read_identity(**certificate);
 }
 

@@ -5,8 +5,11 @@
 #include <openssl/hmac.h>
 #include <openssl/pem.h>
 #include <openssl/rand.h>
+#include <openssl/x509v3.h>
 
 #include <cstdlib>
+
+#include "security/relay_issuer.h"
 
 namespace voxcast {
 namespace {
@@ -30,13 +33,25 @@ std::string format_pem(auto write_function) {
   return {data, static_cast<std::size_t>(size)};
 }
 
-std::string read_subject_field(const X509& certificate, int field_id) {
+std::string read_subject_field(const X509& certificate, int field_id, int previous_index = -1) {
   const X509_NAME* const subject = X509_get_subject_name(&certificate);
-  const int index = X509_NAME_get_index_by_NID(subject, field_id, -1);
+  const int index = X509_NAME_get_index_by_NID(subject, field_id, previous_index);
   if (index < 0) return {};
   const ASN1_STRING* const value = X509_NAME_ENTRY_get_data(X509_NAME_get_entry(subject, index));
   return {reinterpret_cast<const char*>(ASN1_STRING_get0_data(value)),
           static_cast<std::size_t>(ASN1_STRING_length(value))};
+}
+
+// OpenSSL has checked that the subject is the issuer's with one more CN.
+Result<CertificateIdentity> read_proxy_identity(const X509& certificate, Role role) {
+  constexpr int issuer_field_count = 2;
+  const NodeName name = read_subject_field(certificate, NID_commonName, issuer_field_count - 1);
+  if (role == Role::Relay && read_subject_field(certificate, NID_commonName) == relay_issuer_name &&
+      X509_NAME_entry_count(X509_get_subject_name(&certificate)) == issuer_field_count + 1 &&
+      name.starts_with(enrolled_name_prefix))
+    return CertificateIdentity{role, name};
+  return make_error(ErrorCode::PermissionDenied,
+                    "a proxy certificate must be from the relay issuer, for an enrolled relay");
 }
 
 }  // namespace
@@ -60,6 +75,7 @@ std::vector<std::string> split_pem_blocks(const std::string& pem) {
 }
 
 Status add_trusted_certificates(X509_STORE& store, const std::string& pem) {
+  X509_STORE_set_flags(&store, X509_V_FLAG_ALLOW_PROXY_CERTS);
   for (const std::string& block : split_pem_blocks(pem)) {
     const auto certificate = parse_certificate(block);
     if (!certificate)
@@ -68,6 +84,18 @@ Status add_trusted_certificates(X509_STORE& store, const std::string& pem) {
       return make_openssl_error(ErrorCode::Unavailable, "cannot trust a CA certificate");
   }
   return {};
+}
+
+Result<CertificateChainPointer> parse_issuer_chain(const std::string& pem) {
+  CertificateChainPointer chain(sk_X509_new_null());
+  for (const std::string& block : split_pem_blocks(pem)) {
+    if (!block.starts_with("-----BEGIN CERTIFICATE-")) continue;
+    auto certificate = parse_certificate(block);
+    VOXCAST_RETURN_IF_ERROR(certificate);
+    sk_X509_push(chain.get(), certificate->release());
+  }
+  X509_free(sk_X509_shift(chain.get()));
+  return chain;
 }
 
 Result<CertificatePointer> parse_certificate(const std::string& pem) {
@@ -109,6 +137,8 @@ Result<CertificateIdentity> read_identity(const X509& certificate) {
     return make_error(ErrorCode::PermissionDenied,
                       "certificate subject OU \"" + role_name + "\" is not a node role");
   }
+  if (X509_get_ext_by_NID(&certificate, NID_proxyCertInfo, -1) >= 0)
+    return read_proxy_identity(certificate, *role);
   return CertificateIdentity{*role, read_subject_field(certificate, NID_commonName)};
 }
 

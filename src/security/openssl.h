@@ -27,13 +27,19 @@ using KeyPointer = OpenSslPointer<EVP_PKEY, EVP_PKEY_free>;
 using SslContextPointer = OpenSslPointer<SSL_CTX, SSL_CTX_free>;
 using SslPointer = OpenSslPointer<SSL, SSL_free>;
 
+inline void free_certificate_chain(STACK_OF(X509) * chain) { sk_X509_pop_free(chain, X509_free); }
+using CertificateChainPointer = OpenSslPointer<STACK_OF(X509), free_certificate_chain>;
+
 // Appends the reason of this thread's first OpenSSL error to message, and clears the error queue.
 Error make_openssl_error(ErrorCode code, const std::string& message);
 
 // Splits pem before each BEGIN line but the first. Returns at least one element.
 std::vector<std::string> split_pem_blocks(const std::string& pem);
-// Adds every certificate of pem.
+// Adds every certificate of pem, and allows proxy certificates, which read_identity() restricts.
 Status add_trusted_certificates(X509_STORE& store, const std::string& pem);
+
+// Returns the certificates that follow the first one in pem.
+Result<CertificateChainPointer> parse_issuer_chain(const std::string& pem);
 
 // Each reads the first block of its kind.
 Result<CertificatePointer> parse_certificate(const std::string& pem);

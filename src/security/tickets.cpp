@@ -1,20 +1,17 @@
 #include "security/tickets.h"
 
-#include <openssl/ec.h>
-#include <openssl/err.h>
-
 #include <fmt/format.h>
 #include <jwt/jwt.hpp>
 
 #include "security/openssl.h"
 #include "security/resume_grant_codec.h"
+#include "security/signed_token.h"
 
 namespace voxcast {
 namespace {
 
 constexpr std::size_t resume_secret_size = 32;
 constexpr std::size_t random_ticket_id_size = 12;
-constexpr int p256_scalar_size = 32;
 // A shop that sets nbf to the time of sale may have a clock that is ahead of the relay's.
 constexpr double not_before_leeway_s = 60;
 constexpr double max_lifetime_s = 100 * 365 * 86400.0;  // Keeps any exp within a Duration.
@@ -28,10 +25,6 @@ std::string encode_base64url(ByteSpan bytes) {
   return text;
 }
 
-std::string decode_base64url(std::string_view text) {
-  return jwt::base64_uri_decode(text.data(), text.size());
-}
-
 Bytes generate_random_bytes(std::size_t size) {
   Bytes bytes(size);
   fill_random_bytes(bytes);
@@ -41,45 +34,6 @@ Bytes generate_random_bytes(std::size_t size) {
 // Hexadecimal, since an id that starts with '-' would be an option on a command line.
 std::string generate_ticket_id() {
   return fmt::format("{:02x}", fmt::join(generate_random_bytes(random_ticket_id_size), ""));
-}
-
-struct SignedText {
-  std::string_view text;
-  std::string_view signature;
-};
-
-// Splits a token at its last dot. The alphabet is checked here, because cpp-jwt's base64 decoder
-// indexes a table with a signed char.
-std::optional<SignedText> split_token(std::string_view token) {
-  constexpr std::string_view alphabet =
-      "ABCDEFGHIJKLMNOPQRSTUVWXYZabcdefghijklmnopqrstuvwxyz0123456789-_.";
-  const std::size_t dot_index = token.rfind('.');
-  if (token.size() > max_token_size || dot_index == std::string_view::npos ||
-      token.find_first_not_of(alphabet) != std::string_view::npos) {
-    return std::nullopt;
-  }
-  return SignedText{token.substr(0, dot_index), token.substr(dot_index + 1)};
-}
-
-// Used instead of cpp-jwt's check, which parses the JSON first and the PEM key on every call.
-bool has_es256_signature(std::string_view text, const std::string& raw_signature,
-                         EVP_PKEY& public_key) {
-  // JWS stores the two scalars side by side (RFC 7518, section 3.4); OpenSSL takes DER.
-  const std::uint8_t* const scalars = as_byte_span(raw_signature).data();
-  const OpenSslPointer<ECDSA_SIG, ECDSA_SIG_free> signature(ECDSA_SIG_new());
-  ECDSA_SIG_set0(signature.get(), BN_bin2bn(scalars, p256_scalar_size, nullptr),
-                 BN_bin2bn(scalars + p256_scalar_size, p256_scalar_size, nullptr));
-  Bytes der(i2d_ECDSA_SIG(signature.get(), nullptr));
-  std::uint8_t* der_end = der.data();
-  i2d_ECDSA_SIG(signature.get(), &der_end);
-
-  const OpenSslPointer<EVP_MD_CTX, EVP_MD_CTX_free> context(EVP_MD_CTX_new());
-  const bool is_valid =
-      EVP_DigestVerifyInit(context.get(), nullptr, EVP_sha256(), nullptr, &public_key) == 1 &&
-      EVP_DigestVerify(context.get(), der.data(), der.size(), as_byte_span(text).data(),
-                       text.size()) == 1;
-  ERR_clear_error();
-  return is_valid;
 }
 
 Status check_ticket_fields(const Ticket& ticket) {
@@ -94,12 +48,6 @@ Status check_ticket_fields(const Ticket& ticket) {
       ErrorCode::InvalidInput,
       fmt::format("a ticket needs an id and at least one stage, each of 1 to {} bytes",
                   max_name_size));
-}
-
-// Returns a value other than an object if the payload is not a JSON object.
-nlohmann::json parse_claims(const SignedText& token) {
-  const std::string_view payload = token.text.substr(token.text.find('.') + 1);
-  return nlohmann::json::parse(decode_base64url(payload), nullptr, false);
 }
 
 // RFC 7519, section 4.1.3: aud is a string or an array of strings.
@@ -143,7 +91,7 @@ class SignatureVerifier : public AccessVerifier {
 
   TicketVerdict verify_ticket(std::string_view token) const override {
     if (token.size() > max_token_size) return TicketFault::TooLong;
-    const std::optional<SignedText> parts = split_token(token);
+    const std::optional<SignedText> parts = split_token(token, max_token_size);
     if (!parts || std::ranges::count(token, '.') != 2) return TicketFault::Malformed;
     const std::string signature = decode_base64url(parts->signature);
     if (signature.size() != 2 * p256_scalar_size) return TicketFault::Malformed;
@@ -186,7 +134,7 @@ class SignatureVerifier : public AccessVerifier {
   }
 
   Result<std::string> verify_payload(std::string_view domain, std::string_view token) const {
-    const std::optional<SignedText> parts = split_token(token);
+    const std::optional<SignedText> parts = split_token(token, max_token_size);
     if (!parts ||
         !is_equal_in_constant_time(as_byte_span(parts->signature),
                                    as_byte_span(compute_signature(domain, parts->text)))) {
@@ -250,7 +198,7 @@ Result<std::string> issue_ticket(const std::string& private_key_pem, const Ticke
 }
 
 std::optional<std::string> read_ticket_id(std::string_view token) {
-  const std::optional<SignedText> parts = split_token(token);
+  const std::optional<SignedText> parts = split_token(token, max_token_size);
   if (!parts) return std::nullopt;
   const nlohmann::json claims = parse_claims(*parts);
   const auto id = claims.find("jti");

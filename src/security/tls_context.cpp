@@ -10,7 +10,9 @@ Status use_certified_key(SSL_CTX& context, const CertifiedKey& own) {
   VOXCAST_RETURN_IF_ERROR(certificate);
   const auto key = parse_private_key(own.private_key_pem);
   VOXCAST_RETURN_IF_ERROR(key);
-  if (SSL_CTX_use_cert_and_key(&context, certificate->get(), key->get(), nullptr, 1) != 1) {
+  const auto chain = parse_issuer_chain(own.certificate_pem);
+  VOXCAST_RETURN_IF_ERROR(chain);
+  if (SSL_CTX_use_cert_and_key(&context, certificate->get(), key->get(), chain->get(), 1) != 1) {
     return make_openssl_error(ErrorCode::InvalidInput, "cannot use the certificate and its key");
   }
   return {};

@@ -1,5 +1,6 @@
 #include <cstdlib>
 
+#include "security/join_token.h"
 #include "security/resume_grant_codec.h"
 #include "security/tickets.h"
 
@@ -13,6 +14,11 @@ extern "C" int LLVMFuzzerTestOneInput(const std::uint8_t* data, std::size_t size
       read_ticket_id(token).value_or("").size() > size) {
     std::abort();
   }
+  static const std::string issuer_key = create_ticket_key_pair()->public_key_pem;
+  const Result<JoinToken> join_token = parse_join_token(std::string(token));
+  if (verify_join_token(std::string(token), issuer_key) ||
+      (join_token && join_token->region.size() > size))
+    std::abort();
   const Result<ResumeGrant> grant = parse_resume_grant({data, size});
   if (grant && *parse_resume_grant(serialize_resume_grant(*grant)) != *grant) std::abort();
   return 0;

@@ -19,6 +19,8 @@ class ControlService : public StateMachine {
 
   // The outcome of the last read of the store, which needs a quorum.
   const Status& get_store_status() const { return store_status_; }
+  const Membership& get_membership() const { return snapshot_.membership; }
+  Task<Status> remove_node(NodeName name) { return membership_store_.remove_node(std::move(name)); }
 
  private:
   Task<Status> refresh_periodically();

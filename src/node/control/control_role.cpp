@@ -6,7 +6,10 @@
 #include "cluster/control/control_service.h"
 #include "cluster/control/etcd_store.h"
 #include "cluster/control/recovering_store.h"
+#include "cluster/control/relay_expiry.h"
 #include "node/control/etcd_supervisor.h"
+#include "node/enrollment/enrollment_service.h"
+#include "security/relay_issuer.h"
 #include "transport/resolver.h"
 
 namespace voxcast {
@@ -44,6 +47,16 @@ void add_member_routes(NodeProcess& process, const Address& etcd_address, KeyVal
                     });
 }
 
+// Returns none without a quorum: this node may be the one that is partitioned.
+std::vector<NodeRecord> list_enrolled_relays(const ControlService& service) {
+  std::vector<NodeRecord> relays = service.get_membership().nodes;
+  std::erase_if(relays, [&](const NodeRecord& node) {
+    return !service.get_store_status() || node.role != Role::Relay ||
+           !node.name.starts_with(enrolled_name_prefix);
+  });
+  return relays;
+}
+
 }  // namespace
 
 Status run_control_role(NodeProcess& process, bool forces_new_cluster) {
@@ -77,6 +90,10 @@ Status run_control_role(NodeProcess& process, bool forces_new_cluster) {
                     [&](TimePoint, HttpRequest request, HttpResponder responder) {
                       service.handle_request(std::move(request), std::move(responder));
                     });
+  network.add_route(enrollment_route, {Role::Viewer},
+                    [&](TimePoint, const HttpRequest& request, const HttpResponder& respond) {
+                      respond(make_http_response(serve_enrollment(process.get_config(), request)));
+                    });
   process.serve_status([&](TimePoint) {
     const Status& status = supervisor.get_member_status() ? service.get_store_status()
                                                           : supervisor.get_member_status();
@@ -86,7 +103,14 @@ Status run_control_role(NodeProcess& process, bool forces_new_cluster) {
 
   EventLoop& loop = process.get_loop();
   loop.add_state_machine(service);
+  TaskTimer timer;
+  TaskGroup tasks;
+  tasks.start_task(remove_expired_relays(
+      network, timer, [&] { return list_enrolled_relays(service); },
+      std::bind_front(&ControlService::remove_node, &service)));
+  loop.add_state_machine(timer);
   loop.run();
+  loop.remove_state_machine(timer);
   supervisor.stop_member();
   loop.remove_state_machine(service);
   return {};

@@ -13,6 +13,7 @@ namespace {
 using Json = nlohmann::json;
 
 constexpr double max_archive_lag_s = 10;
+constexpr double min_certificate_remaining_s = 14 * 86400;
 constexpr double min_free_disk_bytes = 20e9;
 constexpr double min_spare_viewer_fraction = 0.05;
 constexpr double max_late_viewer_fraction = 0.1;
@@ -161,6 +162,19 @@ Subjects find_damaged_disks(const Json& status) {
   });
 }
 
+Subjects find_expiring_certificates(const Json& status) {
+  Subjects subjects;
+  for (const Json& node : status["nodes"]) {
+    std::vector<std::string> names;
+    for (const Json& certificate : node.value("certificates", Json::array())) {
+      if (certificate["remaining_seconds"] < min_certificate_remaining_s)
+        names.push_back(certificate["name"]);
+    }
+    if (!names.empty()) subjects.push_back({node["name"], fmt::to_string(fmt::join(names, ", "))});
+  }
+  return subjects;
+}
+
 constexpr auto alarm_rules = std::to_array<AlarmRule>({
     {"NoRelay", "critical", "No relay is ready", "Start the relays. Nobody can watch.",
      find_cluster_without_relay},
@@ -200,6 +214,10 @@ constexpr auto alarm_rules = std::to_array<AlarmRule>({
      find_full_disks},
     {"ArchiveDiskDamaged", "warning", "Damaged segments found since the node's start",
      "They are repaired from other copies. Replace the disk after the show.", find_damaged_disks},
+    {"CertificateExpiring", "warning", "A certificate expires within 14 days",
+     "Renew the named certificate. An enrolled relay renews its own once it reaches a control "
+     "node.",
+     find_expiring_certificates},
 });
 
 std::string format_message(std::string_view summary, const Subjects& subjects) {

@@ -72,7 +72,13 @@ class DtlsContext {
   const X509* get_certificate() const { return SSL_CTX_get0_certificate(context_.get()); }
 
   std::size_t get_certificate_size() const {
-    return get_certificate() ? i2d_X509(get_certificate(), nullptr) : 0;
+    constexpr int length_field_size = 3;
+    std::size_t size = get_certificate() ? i2d_X509(get_certificate(), nullptr) : 0;
+    STACK_OF(X509)* chain = nullptr;
+    SSL_CTX_get0_chain_certs(context_.get(), &chain);
+    for (int index = 0; index < sk_X509_num(chain); ++index)
+      size += length_field_size + i2d_X509(sk_X509_value(chain, index), nullptr);
+    return size;
   }
 
  private:

@@ -61,6 +61,9 @@ TEST(Alarms, EachFaultRaisesOnlyItsOwnAlarm) {
       {"ViewersFreezing", make_status({{"/1/stages/0/freezes_per_second", 4}})},
       {"FramesTooOld", make_status({{"/1/stages/0/late_viewer_count", 11}})},
       {"ArchiveDegraded", make_status({{"/2/is_writable", false}})},
+      {"CertificateExpiring",
+       make_status(
+           {{"/1/certificates/0", Json{{"name", "web"}, {"remaining_seconds", 13 * 86400}}}})},
       {"ArchiveDiskLow", make_status({{"/2/free_disk_bytes", 19e9}})},
       {"ArchiveDiskDamaged", make_status({{"/2/damaged_segments_total", 1}})}};
   for (const std::string_view name : list_alarm_names())

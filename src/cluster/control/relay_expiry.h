@@ -1,0 +1,17 @@
+#pragma once
+
+#include "cluster/http_call.h"
+#include "cluster/membership.h"
+#include "core/task_timer.h"
+
+namespace voxcast {
+
+inline constexpr Duration relay_expiry_timeout = 10min;
+
+// Removes each of list_relays() that has failed every health check for relay_expiry_timeout. Never
+// ends. A removed relay that still runs, or returns, registers again.
+Task<Status> remove_expired_relays(HttpClient& client, TaskTimer& timer,
+                                   std::function<std::vector<NodeRecord>()> list_relays,
+                                   std::function<Task<Status>(NodeName)> remove_node);
+
+}  // namespace voxcast
