@@ -17,6 +17,8 @@ One run each, with `--rigs 3 --points 20000`, on 8 cores at a load average of ab
 | 100 | 13.5 s | 19.0 s |
 | 200 | 26.6 s | 38.5 s |
 
+Before the change, 100 relays took 18.6 s and 46.1 s of CPU time, at a load average of 53.
+
 ## The issuer
 
 Only the last option was built.

@@ -43,6 +43,7 @@ def test_relay_enrolls_serves_and_renews_after_its_token_has_expired(cluster, tm
 
     watch = cluster.start_command("watch", "--json", "--relay", node["address"])
     wait_until(lambda: read_json_lines(watch.stdout.readline())[0]["frame_count"])
+    wait_until(lambda: cluster.get_node(node["name"])["viewer_count"] == 1)
     assert relay.wait(30) == 0  # It exits only after a renewal.
     assert wait_until_registered(cluster, cluster.start_command(*arguments))["name"] == node["name"]
     watch.send_signal(signal.SIGINT)
