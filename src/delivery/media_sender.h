@@ -31,6 +31,7 @@ struct MediaSenderOptions {
 // Counters run from construction.
 struct MediaSenderStatus {
   std::uint64_t sent_size = 0;       // Bytes on the wire, with SRTP, UDP and IPv4 headers.
+  std::uint64_t parity_size = 0;     // The part that is parity.
   std::uint64_t delivered_size = 0;  // The part that feedback has confirmed.
   std::uint64_t sent_packet_count = 0;
   std::uint64_t repair_packet_count = 0;

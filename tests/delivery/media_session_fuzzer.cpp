@@ -1,5 +1,6 @@
 // Runs a sender, a receiver and a playout buffer under a script of operations: publish, deliver,
-// drop, reorder, corrupt or inject messages, and advance time. This reaches all three parsers.
+// drop, reorder, corrupt or inject messages, and advance time. This reaches all three parsers, and
+// the recovery from parity. Until a message is corrupted, every payload must arrive unchanged.
 #include <fuzzer/FuzzedDataProvider.h>
 
 #include <cstdlib>
@@ -32,7 +33,7 @@ class FuzzedSession {
   }
 
   void run_operation() {
-    switch (input_.ConsumeIntegralInRange(0, 7)) {
+    switch (input_.ConsumeIntegralInRange(0, 8)) {
       case 0:
         publish_frame(input_.ConsumeIntegral<std::uint8_t>());
         break;
@@ -48,6 +49,13 @@ class FuzzedSession {
         break;
       case 4:
         reconfigure_sender();
+        break;
+      case 5:  // Loss that makes the sender add parity to the next frames.
+        now_ += test_frame_interval;
+        publish_frame(0xff);
+        sender_->send_pending(now_);
+        drop_burst();
+        deliver_messages(255);
         break;
       default:  // An undisturbed frame, so that short scripts reach high levels.
         now_ += test_frame_interval;
@@ -77,11 +85,27 @@ class FuzzedSession {
     }
   }
 
+  static void check_payloads(const ReceivedLayer& layer) {
+    for (const FrameUnit& unit : layer.units) {
+      const ByteSpan expected =
+          get_test_payload(layer.frame_id, unit.layer_index, unit.slice_index, unit.form);
+      check_invariant(!layer.storage || as_string_view(unit.payload) == as_string_view(expected));
+    }
+  }
+
+  void drop_burst() {
+    const auto first =
+        downlink_.begin() + input_.ConsumeIntegralInRange<std::ptrdiff_t>(0, std::ssize(downlink_));
+    const auto count = input_.ConsumeIntegralInRange<std::ptrdiff_t>(1, 8);
+    downlink_.erase(first, first + std::min(count, downlink_.end() - first));
+  }
+
   void deliver_messages(int count) {
     for (int index = 0; index < count && !downlink_.empty(); ++index, downlink_.pop_front()) {
       for (const ReceivedLayer& layer : receiver_.handle_message(now_, downlink_.front()).layers) {
         playout_.add_layer(now_, layer);
         make_shared_layer(layer);
+        if (!has_corruption_) check_payloads(layer);
       }
     }
     for (int index = 0; index < count && !uplink_.empty(); ++index, uplink_.pop_front()) {
@@ -92,6 +116,7 @@ class FuzzedSession {
   void damage_queue(std::deque<Bytes>& queue) {
     switch (queue.empty() || queue.front().empty() ? 0 : input_.ConsumeIntegralInRange(0, 4)) {
       case 0:
+        has_corruption_ |= &queue == &downlink_;
         return queue.push_front(
             input_.ConsumeBytes<std::uint8_t>(input_.ConsumeIntegral<std::uint8_t>()));
       case 1:
@@ -101,6 +126,7 @@ class FuzzedSession {
       case 3:
         return queue.front().swap(queue[input_.ConsumeIntegral<std::uint8_t>() % queue.size()]);
       default:
+        has_corruption_ |= &queue == &downlink_;
         queue.front()[input_.ConsumeIntegral<std::uint8_t>() % queue.front().size()] =
             input_.ConsumeIntegral<std::uint8_t>();
     }
@@ -124,6 +150,7 @@ class FuzzedSession {
         return;
       default:
         sender_->switch_stage(store_, ++channel_);
+        has_corruption_ |= channel_ == 0;  // Queued packets may now match a later channel.
         receiver_ = MediaReceiver(receiver_transport_, 1, channel_);
     }
   }
@@ -151,6 +178,7 @@ class FuzzedSession {
   TimePoint now_;
   StreamId stream_id_ = 1;
   MediaChannel channel_ = 0;
+  bool has_corruption_ = false;
   std::optional<HeadPose> head_pose_;
   std::deque<Bytes> downlink_;
   std::deque<Bytes> uplink_;

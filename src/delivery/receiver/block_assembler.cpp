@@ -1,7 +1,6 @@
 #include "delivery/receiver/block_assembler.h"
 
 #include <algorithm>
-#include <cstring>
 #include <numeric>
 
 namespace voxcast {
@@ -10,6 +9,8 @@ namespace {
 // Beyond either limit the oldest incomplete block is dropped.
 constexpr std::size_t max_active_block_count = 64;
 constexpr std::size_t max_total_storage_size = 32 << 20;
+// Covers max_frame_age of two sources.
+constexpr std::size_t max_recent_audio_count = 2 * max_frame_age / audio_packet_duration;
 
 std::size_t sum_sizes(const BlockHeader& header, std::size_t first_index, std::size_t count) {
   const auto sizes = std::span(header.payload_sizes).subspan(first_index, count);
@@ -26,28 +27,11 @@ const ReceivedMedia& BlockAssembler::add_packet(const MediaPacket& packet) {
   media_.layers.clear();
   media_.audio_packets.clear();
   Block* block = find_or_add_block(packet);
-  if (block == nullptr || block->has_fragment.size() != packet.fragment_count ||
-      block->has_fragment[packet.fragment_index]) {
-    return media_;
-  }
-  block->has_fragment[packet.fragment_index] = true;
-  const std::size_t offset = packet.fragment_index * fragment_size;
-  if (packet.fragment_index + 1 == packet.fragment_count)
-    block->size = offset + packet.fragment.size();
-  const bool needs_bytes = payload_mode_ == PayloadMode::Keep || block->consumed_size == 0;
-  if (needs_bytes && offset < block->storage_size) {
-    std::memcpy(block->storage.get() + offset, packet.fragment.data(),
-                std::min(packet.fragment.size(), block->storage_size - offset));
-  }
-
-  while (block->prefix_fragment_count < packet.fragment_count &&
-         block->has_fragment[block->prefix_fragment_count]) {
-    ++block->prefix_fragment_count;
-  }
-  const std::size_t prefix_size =
-      std::min(block->size, block->prefix_fragment_count * fragment_size);
+  if (block == nullptr) return media_;
+  block->fragments.add_packet(packet);
+  const std::size_t prefix_size = block->fragments.get_prefix_size();
   if (prefix_size >= block->required_size) consume_prefix(*block, prefix_size);
-  if (prefix_size == block->size) finish_block(*block);
+  if (block->fragments.is_complete()) finish_block(*block);
   return media_;
 }
 
@@ -81,9 +65,7 @@ void BlockAssembler::advance_window(std::uint16_t block_id) {
 }
 
 BlockAssembler::Block& BlockAssembler::add_block(const MediaPacket& packet) {
-  const std::size_t size = packet.fragment_count * fragment_size;
-  const std::size_t storage_size =
-      payload_mode_ == PayloadMode::Keep ? size : std::min(size, max_viewer_header_size);
+  const std::size_t storage_size = packet.fragment_count * fragment_size;
   while (active_block_count_ == max_active_block_count ||
          total_storage_size_ + storage_size > max_total_storage_size) {
     finish_block(*std::ranges::max_element(blocks_, {}, [&](const Block& block) {
@@ -94,21 +76,18 @@ BlockAssembler::Block& BlockAssembler::add_block(const MediaPacket& packet) {
   Block& block = unused != blocks_.end() ? *unused : blocks_.emplace_back();
   block.is_active = true;
   block.id = packet.block_id;
-  block.size = size;
-  block.has_fragment.assign(packet.fragment_count, false);
-  block.storage = std::make_shared_for_overwrite<std::uint8_t[]>(storage_size);
-  block.storage_size = storage_size;
+  block.fragments.reset_block(packet.fragment_count);
   block.required_size = sizeof(std::uint16_t);
-  block.prefix_fragment_count = block.consumed_size = 0;
+  block.consumed_size = 0;
   block.consumed_layer_count = block.consumed_unit_count = block.consumed_bounds_count = 0;
   ++active_block_count_;
   total_storage_size_ += storage_size;
   return block;
 }
 
-// Parses the header and yields the audio, which the stored part of a block always contains.
+// Parses the header and yields the audio.
 bool BlockAssembler::consume_header(Block& block, std::size_t prefix_size) {
-  const ByteSpan prefix(block.storage.get(), std::min(prefix_size, block.storage_size));
+  const ByteSpan prefix(block.fragments.get_storage().get(), prefix_size);
   const std::size_t header_size = read_block_header_size(prefix);
   block.required_size = header_size;
   bool is_valid = true;
@@ -126,16 +105,21 @@ bool BlockAssembler::consume_header(Block& block, std::size_t prefix_size) {
   for (std::size_t index = 0; index < block.header.audio.size(); ++index) {
     const BlockHeader::Audio& audio = block.header.audio[index];
     const ByteSpan payload = prefix.subspan(block.consumed_size, block.header.payload_sizes[index]);
+    block.consumed_size += payload.size();
+    if (std::ranges::find(recent_audio_, audio) != recent_audio_.end()) continue;
+    if (recent_audio_.size() == max_recent_audio_count) recent_audio_.erase(recent_audio_.begin());
+    recent_audio_.push_back(audio);
     media_.audio_packets.push_back(
         {audio.source_id, audio.capture_time, Bytes(payload.begin(), payload.end())});
-    block.consumed_size += payload.size();
   }
+  if (payload_mode_ == PayloadMode::Discard) block.fragments.release_storage();
   return true;
 }
 
 void BlockAssembler::consume_prefix(Block& block, std::size_t prefix_size) {
   if (block.consumed_size == 0 && !consume_header(block, prefix_size)) return;
   BlockHeader& header = block.header;
+  const std::shared_ptr<std::uint8_t[]>& storage = block.fragments.get_storage();
   while (block.consumed_layer_count < header.layers.size()) {
     const BlockHeader::Layer& layer = header.layers[block.consumed_layer_count];
     std::size_t size_index = header.audio.size() + block.consumed_unit_count;
@@ -145,8 +129,7 @@ void BlockAssembler::consume_prefix(Block& block, std::size_t prefix_size) {
     const auto units = std::span(header.units).subspan(block.consumed_unit_count, layer.unit_count);
     for (FrameUnit& unit : units) {
       const std::size_t size = header.payload_sizes[size_index++];
-      if (payload_mode_ == PayloadMode::Keep)
-        unit.payload = {block.storage.get() + block.consumed_size, size};
+      if (storage) unit.payload = {storage.get() + block.consumed_size, size};
       block.consumed_size += size;
     }
     const auto bounds = std::span(header.bounds)
@@ -165,17 +148,17 @@ void BlockAssembler::consume_prefix(Block& block, std::size_t prefix_size) {
          .voxel_size = layer.voxel_size,
          .units = units,
          .bounds = bounds,
-         .storage = payload_mode_ == PayloadMode::Keep ? block.storage : nullptr});
+         .storage = storage});
   }
 }
 
 void BlockAssembler::finish_block(Block& block) {
   if (!block.is_active) return;
   block.is_active = false;
-  block.storage.reset();
+  block.fragments.release_storage();
   is_finished_[block.id % block_window] = true;
   --active_block_count_;
-  total_storage_size_ -= block.storage_size;
+  total_storage_size_ -= block.fragments.get_capacity();
 }
 
 }  // namespace voxcast

@@ -1,9 +1,9 @@
 #pragma once
 
 #include <bitset>
-#include <memory>
 #include <vector>
 
+#include "delivery/receiver/fragment_buffer.h"
 #include "delivery/receiver/received_media.h"
 #include "delivery/wire/block_header.h"
 #include "delivery/wire/media_packet.h"
@@ -27,11 +27,7 @@ class BlockAssembler {
   struct Block {
     bool is_active = false;
     std::uint16_t id = 0;
-    std::size_t prefix_fragment_count = 0;
-    std::size_t size = 0;  // An upper bound until the last fragment arrives.
-    std::vector<bool> has_fragment;
-    std::shared_ptr<std::uint8_t[]> storage;
-    std::size_t storage_size = 0;
+    FragmentBuffer fragments;
     // Parsing resumes when the prefix has required_size bytes.
     std::size_t required_size = 0;
     std::size_t consumed_size = 0;  // 0 until the header is parsed.
@@ -57,7 +53,8 @@ class BlockAssembler {
   std::size_t active_block_count_ = 0;
   std::size_t total_storage_size_ = 0;
   std::optional<std::uint16_t> newest_block_id_;
-  std::bitset<block_window> is_finished_;  // Indexed by identifier modulo block_window.
+  std::bitset<block_window> is_finished_;         // Indexed by identifier modulo block_window.
+  std::vector<BlockHeader::Audio> recent_audio_;  // A sender may repeat audio in a later block.
   ReceivedMedia media_;
 };
 

@@ -3,6 +3,7 @@
 #include <utility>
 
 #include "codec/frame_units.h"
+#include "delivery/receiver/playout_delay.h"
 
 namespace voxcast {
 namespace {
@@ -16,6 +17,13 @@ constexpr Duration full_detail_backlog = 120ms;
 constexpr Duration base_only_backlog = 250ms;
 
 }  // namespace
+
+BackboneSender::BackboneSender(Transport& transport, ConnectionId connection,
+                               const FrameStore& store, const MediaSenderOptions& options)
+    : SenderBase(transport, connection, store, options) {
+  // An archive can use a late repair, but the viewers behind a relay cannot.
+  transmitter_.set_parity_options({.max_repair_delay = max_playout_lateness});
+}
 
 void BackboneSender::reset_frames(int /*resumed_layer_count*/) {
   newest_frame_index_.reset();

@@ -9,7 +9,8 @@ namespace voxcast {
 // behind, it omits layers from the top down.
 class BackboneSender final : public SenderBase {
  public:
-  using SenderBase::SenderBase;
+  BackboneSender(Transport& transport, ConnectionId connection, const FrameStore& store,
+                 const MediaSenderOptions& options);
 
   int get_awaited_layer_count() const override { return 0; }
 

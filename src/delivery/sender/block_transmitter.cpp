@@ -52,9 +52,8 @@ TimePoint BlockTransmitter::send_queued_bursts(TimePoint now, const Pacing& paci
   for (int priority = Urgent; priority <= last_priority; ++priority) {
     RingBuffer<FragmentRange>& queue = queues_[priority];
     while (!queue.empty()) {
-      FragmentRange& pending = queue.front();
-      if (!is_block_live(now, pending.block_index)) {
-        abandon_fragments(pending);
+      if (!is_block_live(now, queue.front().block_index)) {
+        abandon_fragments(queue.front());
         queue.pop_front();
         continue;
       }
@@ -65,6 +64,8 @@ TimePoint BlockTransmitter::send_queued_bursts(TimePoint now, const Pacing& paci
       const Duration lead_time = from_seconds(lead_size / pacing.rate);
       if (send_time > now + lead_time + pacing_slack) return send_time - lead_time;
 
+      if (!blocks_[queue.front().block_index].parity) add_parity(now, queue);
+      FragmentRange& pending = queue.front();
       const std::uint32_t count = std::min(pending.count, pacing.burst_packet_count);
       Pacing burst_pacing = pacing;
       burst_pacing.pads_blocks &= queue.size() > 1;
@@ -77,6 +78,26 @@ TimePoint BlockTransmitter::send_queued_bursts(TimePoint now, const Pacing& paci
     }
   }
   return no_timeout;
+}
+
+// The front of queue is a whole block.
+void BlockTransmitter::add_parity(TimePoint now, RingBuffer<FragmentRange>& queue) {
+  const FragmentRange data = queue.front();
+  BlockEntry& entry = blocks_[data.block_index];
+  if (deferred_parity_) queues_[Detail].push_back(*std::exchange(deferred_parity_, std::nullopt));
+  const Duration lifetime = entry.schedule.repair_deadline - now;
+  const std::uint32_t row_count =
+      is_reliable_ ? 0 : parity_policy_.choose_row_count(data.count, lifetime, get_link());
+  const bool is_deferred = parity_policy_.get_options().defers_base_parity &&
+                           entry.content.is_urgent() && entry.content.frame_index &&
+                           !entry.content.is_last;
+  entry.parity.emplace(data.count, is_deferred ? std::min(row_count, data.count) : row_count);
+  if (row_count == 0) return;
+  if (is_deferred) {
+    deferred_parity_ = {data.block_index, data.count, entry.parity->get_packet_count()};
+  } else {
+    queue.front().count += entry.parity->get_packet_count();
+  }
 }
 
 bool BlockTransmitter::handle_feedback(TimePoint now, const MediaFeedback& feedback) {
@@ -104,6 +125,7 @@ void BlockTransmitter::drop_unsent_layers(int layer_limit) {
     const std::optional<AbandonedLayer> layer = find_layer(queue.front());
     if (layer && layer->layer_index >= layer_limit) {
       abandoned_layers_.push_back(*layer);
+      blocks_[queue.front().block_index].parity.emplace();
     } else {
       queue.push_back(queue.front());
     }
@@ -116,6 +138,7 @@ void BlockTransmitter::switch_channel(const FrameStore& store, MediaChannel chan
   blocks_.clear();
   for (RingBuffer<FragmentRange>& queue : queues_) queue.clear();
   bursts_.clear();
+  deferred_parity_.reset();
   abandoned_layers_.clear();
   unacknowledged_burst_index_ = bursts_.get_end_index();
   sent_packet_end_ = acknowledged_packet_end_ = gap_packet_end_ = 0;
@@ -133,7 +156,8 @@ Duration BlockTransmitter::predict_delay(TimePoint now, double drain_rate) const
     const Burst& burst = bursts_[index];
     const std::uint64_t acknowledged_count =
         std::max(acknowledged_packet_end_, burst.first_packet_index) - burst.first_packet_index;
-    const auto size = static_cast<double>(burst.size - acknowledged_count * full_packet_size);
+    const auto size = static_cast<double>(
+        burst.size - std::min<std::uint64_t>(burst.size, acknowledged_count * full_packet_size));
     departure_time = std::max(departure_time, burst.send_time + path_delay) +
                      from_seconds(size * seconds_per_byte);
   }
@@ -172,13 +196,14 @@ bool BlockTransmitter::is_block_live(TimePoint now, std::uint64_t block_index) c
   return now <= entry.schedule.expiry_time && store_->has_content(entry.content);
 }
 
-// Returns the lowest layer that needs the fragments; nothing for audio or an evicted frame.
+// Returns the lowest layer that needs the fragments; nothing for audio, parity or an evicted frame.
 std::optional<AbandonedLayer> BlockTransmitter::find_layer(const FragmentRange& fragments) const {
   if (!blocks_.contains(fragments.block_index)) return std::nullopt;
   const BlockContent& content = blocks_[fragments.block_index].content;
   if (!content.frame_index || !store_->has_content(content)) return std::nullopt;
-  return AbandonedLayer{*content.frame_index,
-                        store_->get_block(content).get_layer_index(fragments.first_index)};
+  const OutgoingBlock& block = store_->get_block(content);
+  if (fragments.first_index >= block.get_fragment_count()) return std::nullopt;
+  return AbandonedLayer{*content.frame_index, block.get_layer_index(fragments.first_index)};
 }
 
 void BlockTransmitter::abandon_fragments(const FragmentRange& fragments) {
@@ -204,6 +229,10 @@ std::uint32_t BlockTransmitter::send_burst(TimePoint now, const FragmentRange& f
     const std::array<ByteSpan, 2> parts{message, padding};
     transport_->send_message(connection_, std::span(parts).first(padding.empty() ? 1 : 2));
     size += message.size() + padding.size();
+    if (packet.fragment_index >= packet.fragment_count) {
+      counters_.parity_size += wire_overhead_size + message.size() + padding.size();
+      parity_policy_.count_parity_packet();
+    }
     ++packet.sequence_number;
     ++packet.fragment_index;
   }
@@ -301,6 +330,7 @@ void BlockTransmitter::process_arrivals(TimePoint now, const MediaFeedback& feed
   }
   if (acknowledged_packet_end_ == previous_packet_end) return;
   counters_.reported_packet_count += acknowledged_packet_end_ - previous_packet_end;
+  parity_policy_.add_packets(acknowledged_packet_end_ - previous_packet_end);
   acknowledgment_time_ = now;
   link_.update_state(
       std::max(now - acknowledged_send_time_ - Duration(feedback.delay_us), Duration{}),
@@ -318,6 +348,7 @@ void BlockTransmitter::process_gap(TimePoint now, const SequenceGap& gap) {
   if (gap_begin == gap_end) return;
   gap_packet_end_ = gap_end;
   counters_.lost_packet_count += gap_end - gap_begin;
+  parity_policy_.add_gap(gap_end - gap_begin, get_link());
 
   auto index = unacknowledged_burst_index_;
   while (index > bursts_.get_begin_index() && bursts_[index - 1].get_end_packet_index() > gap_begin)
@@ -336,10 +367,13 @@ void BlockTransmitter::process_gap(TimePoint now, const SequenceGap& gap) {
 void BlockTransmitter::repair_fragments(TimePoint now, const FragmentRange& fragments) {
   if (!blocks_.contains(fragments.block_index)) return;
   BlockEntry& entry = blocks_[fragments.block_index];
+  if (entry.parity->cover_loss(fragments.first_index, fragments.count)) return;
   const TimePoint arrival_time =
       now + get_link().min_round_trip_time / 2 + get_link().standing_delay;
   if (arrival_time > entry.schedule.repair_deadline || fragments.count > entry.repair_allowance) {
-    return abandon_fragments(fragments);
+    return abandon_fragments(
+        {fragments.block_index,
+         std::min(fragments.first_index, entry.parity->get_first_covered_index())});
   }
   entry.repair_allowance -= fragments.count;
   counters_.repair_packet_count += fragments.count;

@@ -6,6 +6,8 @@
 #include "delivery/frame_store.h"
 #include "delivery/sender/link_estimator.h"
 #include "delivery/sender/pacing.h"
+#include "delivery/sender/parity_coverage.h"
+#include "delivery/sender/parity_policy.h"
 #include "delivery/wire/media_feedback.h"
 
 namespace voxcast {
@@ -24,6 +26,7 @@ struct AbandonedLayer {
 
 struct TransmitCounters {
   std::uint64_t sent_size = 0;
+  std::uint64_t parity_size = 0;  // Part of sent_size.
   std::uint64_t delivered_size = 0;
   std::uint64_t sent_packet_count = 0;
   std::uint64_t repair_packet_count = 0;
@@ -31,8 +34,8 @@ struct TransmitCounters {
   std::uint64_t lost_packet_count = 0;
 };
 
-// Cuts blocks into packets, paces them, matches feedback to them and retransmits what can still
-// arrive in time. It keeps state per burst, not per packet.
+// Cuts blocks into packets, adds parity, paces them, matches feedback to them and retransmits what
+// can still arrive in time. It keeps state per burst, not per packet.
 class BlockTransmitter {
  public:
   BlockTransmitter(Transport& transport, ConnectionId connection, TransportKind transport_kind,
@@ -48,6 +51,7 @@ class BlockTransmitter {
   // Returns false, with no effect, if feedback is of another channel or reports an unsent packet.
   bool handle_feedback(TimePoint now, const MediaFeedback& feedback);
 
+  void set_parity_options(const ParityOptions& options) { parity_policy_.set_options(options); }
   void drop_blocks_before(ClusterTime capture_time);
   // Drops the unsent rest of each block whose layers below layer_limit have been sent.
   void drop_unsent_layers(int layer_limit);
@@ -62,6 +66,7 @@ class BlockTransmitter {
   std::size_t get_unsent_size() const;
 
   const LinkState& get_link() const { return link_.get_state(); }
+  const ParityPolicy& get_parity_policy() const { return parity_policy_; }
   const TransmitCounters& get_counters() const { return counters_; }
   // The caller empties the list.
   std::vector<AbandonedLayer>& get_abandoned_layers() { return abandoned_layers_; }
@@ -71,6 +76,7 @@ class BlockTransmitter {
     BlockSchedule schedule;
     std::uint32_t repair_allowance = 0;  // Packets that may still be retransmitted.
     BlockContent content;
+    std::optional<ParityCoverage> parity;  // Chosen when the block starts to leave.
   };
   struct FragmentRange {
     std::uint64_t block_index = 0;
@@ -92,6 +98,7 @@ class BlockTransmitter {
   bool is_block_live(TimePoint now, std::uint64_t block_index) const;
   std::optional<AbandonedLayer> find_layer(const FragmentRange& fragments) const;
   void abandon_fragments(const FragmentRange& fragments);
+  void add_parity(TimePoint now, RingBuffer<FragmentRange>& queue);
   std::uint32_t send_burst(TimePoint now, const FragmentRange& fragments,
                            const Pacing& pacing = {});
   TimePoint send_queued_bursts(TimePoint now, const Pacing& pacing, Priority last_priority);
@@ -126,6 +133,8 @@ class BlockTransmitter {
   bool forms_trains_ = true;  // Of the last Pacing.
 
   LinkEstimator link_;
+  ParityPolicy parity_policy_;
+  std::optional<FragmentRange> deferred_parity_;  // Follows the next block.
   TransmitCounters counters_;
   std::vector<AbandonedLayer> abandoned_layers_;
 };

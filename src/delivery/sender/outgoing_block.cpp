@@ -4,6 +4,7 @@
 
 #include "codec/frame_units.h"
 #include "delivery/frame_store.h"
+#include "delivery/wire/erasure_code.h"
 
 namespace voxcast {
 namespace {
@@ -34,6 +35,7 @@ void OutgoingBlock::assign_content(const FrameStore& store, const BlockContent& 
   std::size_t size = 0;
   for (Part& part : parts_) part.end_offset = size += part.bytes.size();
   has_fragment_.assign((size + fragment_size - 1) / fragment_size, false);
+  parity_messages_.clear();
   messages_.resize(std::max(messages_.size(), has_fragment_.size() * max_downlink_message_size));
 }
 
@@ -42,6 +44,11 @@ int OutgoingBlock::get_layer_index(std::uint32_t fragment_index) const {
 }
 
 MutableByteSpan OutgoingBlock::get_message(std::uint32_t fragment_index) {
+  return fragment_index < get_fragment_count() ? get_data_message(fragment_index)
+                                               : get_parity_message(fragment_index);
+}
+
+MutableByteSpan OutgoingBlock::get_data_message(std::size_t fragment_index) {
   const std::size_t begin_offset = fragment_index * fragment_size;
   const std::size_t end_offset = std::min(begin_offset + fragment_size, parts_.back().end_offset);
   const MutableByteSpan message(&messages_[fragment_index * max_downlink_message_size],
@@ -56,6 +63,26 @@ MutableByteSpan OutgoingBlock::get_message(std::uint32_t fragment_index) {
     output =
         std::copy_n(remainder.begin(), std::min(remainder.size(), end_offset - offset), output);
   }
+  return message;
+}
+
+MutableByteSpan OutgoingBlock::get_parity_message(std::size_t fragment_index) {
+  const std::size_t fragment_count = get_fragment_count();
+  const std::size_t parity_index = fragment_index - fragment_count;
+  if (parity_index >= parity_messages_.size()) parity_messages_.resize(parity_index + 1);
+  Bytes& message = parity_messages_[parity_index];
+  if (!message.empty()) return message;
+
+  const ParityPosition position = locate_parity(fragment_index, fragment_count);
+  std::vector<ByteSpan> columns;
+  columns.reserve(max_parity_column_count);
+  for (std::size_t index = position.group_index; index < fragment_count;
+       index += count_parity_groups(fragment_count)) {
+    columns.emplace_back(get_data_message(index).subspan(media_header_size));
+  }
+  const FragmentBytes parity = compute_parity(position.row_index, columns);
+  message.resize(media_header_size + columns.front().size());
+  std::copy_n(parity.begin(), columns.front().size(), &message[media_header_size]);
   return message;
 }
 

@@ -50,7 +50,8 @@ class OutgoingBlock {
   }
   // Returns the lowest layer that a receiver cannot use without this fragment.
   int get_layer_index(std::uint32_t fragment_index) const;
-  // The caller overwrites the first media_header_size bytes with its own header.
+  // The caller overwrites the first media_header_size bytes with its own header. An index from
+  // get_fragment_count() on selects parity, which is also computed only once.
   MutableByteSpan get_message(std::uint32_t fragment_index);
 
  private:
@@ -60,6 +61,8 @@ class OutgoingBlock {
     std::uint8_t layer_index = 0;
   };
 
+  MutableByteSpan get_data_message(std::size_t fragment_index);
+  MutableByteSpan get_parity_message(std::size_t fragment_index);
   void add_layer(const EncodedLayer& layer);
   void add_payload(ByteSpan payload, std::uint8_t layer_index);
   std::vector<Part>::const_iterator find_part(std::size_t offset) const;
@@ -70,6 +73,7 @@ class OutgoingBlock {
   std::vector<Part> parts_;
   std::vector<bool> has_fragment_;
   Bytes messages_;  // One for each fragment, max_downlink_message_size bytes apart.
+  std::vector<Bytes> parity_messages_;  // An element is empty until it is needed.
 };
 
 // The most recently used blocks of one FrameStore. Most viewers of a frame get one of a few.

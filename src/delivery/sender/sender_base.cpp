@@ -10,6 +10,8 @@ namespace {
 constexpr std::size_t max_socket_queue_size = 256 << 10;
 // A viewer that has left cannot be told from one whose uplink is down, and which still watches.
 constexpr Duration viewer_feedback_timeout = 6s;
+// The audio of the previous block, at 30 fps.
+constexpr std::size_t repeated_audio_count = 2;
 
 // Among the frames with a base layer, returns the first to arrive of those captured from min_time
 // on, or else the newest. Returns the end index if there is none.
@@ -94,6 +96,7 @@ MediaSenderStatus SenderBase::get_status() const {
   const TransmitCounters& counters = transmitter_.get_counters();
   const LinkState& link = transmitter_.get_link();
   return {.sent_size = counters.sent_size,
+          .parity_size = counters.parity_size,
           .delivered_size = counters.delivered_size,
           .sent_packet_count = counters.sent_packet_count,
           .repair_packet_count = counters.repair_packet_count,
@@ -199,6 +202,16 @@ ClusterTime SenderBase::add_pending_audio(BlockContent& content) {
     } else if (content.audio_count > 0) {
       break;  // A block has consecutive packets.
     }
+  }
+  const std::size_t max_count =
+      std::min(content.audio_count + repeated_audio_count, max_block_audio_count);
+  while (repeats_audio_ && content.audio_count > 0 && content.audio_count < max_count &&
+         audio.contains(content.first_audio_index - 1)) {
+    const ClusterTime capture_time = audio[content.first_audio_index - 1].packet.capture_time;
+    if (capture_time < options_.earliest_capture_time) break;
+    --content.first_audio_index;
+    ++content.audio_count;
+    oldest_time = std::min(oldest_time, capture_time);
   }
   return oldest_time;
 }

@@ -45,7 +45,8 @@ class SenderBase : public MediaSender {
   const FrameStore* store_;
   MediaSenderOptions options_;
   BlockTransmitter transmitter_;
-  int last_layer_count_ = 0;  // Of the last frame.
+  bool repeats_audio_ = false;  // Each audio packet is then also sent in the next block.
+  int last_layer_count_ = 0;    // Of the last frame.
 
  private:
   // Returns false while all media is suspended.

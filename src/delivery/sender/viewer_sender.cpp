@@ -14,6 +14,10 @@ namespace {
 constexpr double mean_decode_load = 0.75;
 constexpr double peak_decode_load = 1.15;
 
+// Of a frame's budget. journal/parity.md has the effect of both numbers.
+constexpr double max_parity_fraction = 0.3;
+constexpr double min_audio_repeat_loss = 0.01;
+
 // A small frame's base layer waits this long for its detail, which halves the cost of sending it.
 constexpr Duration max_base_layer_wait = 4ms;
 // Detail waits at least this long for its layers, since a viewer's deadline adapts to their delay.
@@ -185,10 +189,25 @@ void ViewerSender::update_level(std::uint64_t frame_index) {
   max_content_rate_ = to_wire_rate(level_selector_.get_max_size(decode_cost), interval);
   next_layer_rate_ =
       to_wire_rate(level_selector_.get_next_size(last_layer_count_, decode_cost), interval);
+  const TransmitCounters& counters = transmitter_.get_counters();
   budget_.start_frame(interval, level_selector_.get_mean_size(1),
-                      transmitter_.get_counters().sent_size, limits_);
-  level_selector_.update_level(make_frame_cost(budget_.get_mean_size()),
+                      counters.sent_size - counters.parity_size, limits_);
+  level_selector_.update_level(make_frame_cost(budget_.get_mean_size() - reserve_redundancy()),
                                unit_selector_.is_chain_unreliable());
+}
+
+// Returns the part of the mean frame size that parity takes. It is charged as a fraction, so that
+// it shrinks at once with the budget.
+double ViewerSender::reserve_redundancy() {
+  // Loss at a policer or an overloaded relay would only grow with more packets.
+  const bool is_allowed = !budget_.is_burst_limited() && options_.layer_limit > 1 &&
+                          limits_.allowance >= compute_demand(budget_.get_share_rate());
+  const double size = is_allowed ? budget_.get_mean_size() : 0;
+  const ParityPolicy& policy = transmitter_.get_parity_policy();
+  repeats_audio_ = is_allowed && policy.get_loss_fraction() > min_audio_repeat_loss;
+  transmitter_.set_parity_options(
+      {.max_packet_count = max_parity_fraction * size / fragment_size, .defers_base_parity = true});
+  return size * std::min(policy.get_parity_fraction(), max_parity_fraction);
 }
 
 void ViewerSender::resume_level(int layer_count) {

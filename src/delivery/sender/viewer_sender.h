@@ -41,6 +41,7 @@ class ViewerSender final : public SenderBase {
   Backlog get_backlog(TimePoint now, const StoredFrame& frame) const;
   int get_target_layer_count(const StoredFrame& frame) const;
   void update_level(std::uint64_t frame_index);
+  double reserve_redundancy();
   void resume_level(int layer_count);
   double compute_wire_rate(double level) const;
 

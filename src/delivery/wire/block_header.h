@@ -9,8 +9,7 @@
 // some layers of one frame, in order. Any prefix of a block yields the layers that it contains.
 namespace voxcast {
 
-// Both include the audio payloads. A backbone block also has bounds, and all forms of each slice.
-inline constexpr std::size_t max_viewer_header_size = 4096;
+// With the audio payloads. A backbone block has bounds, and all forms of each slice.
 inline constexpr std::size_t max_block_header_size = 16384;
 inline constexpr std::size_t max_block_audio_count = 8;
 

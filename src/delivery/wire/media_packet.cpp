@@ -35,9 +35,11 @@ std::optional<MediaPacket> parse_media_packet(ByteSpan message) {
   WireHeader header;
   std::memcpy(&header, message.data(), sizeof(header));
   const ByteSpan fragment = message.subspan(media_header_size);
-  if (header.type != MessageType::Media || header.fragment_count > max_fragment_count ||
-      header.fragment_index >= header.fragment_count ||
-      (header.fragment_index + 1 < header.fragment_count && fragment.size() != fragment_size)) {
+  const std::size_t index = header.fragment_index;
+  const std::size_t count = header.fragment_count;
+  if (header.type != MessageType::Media || count == 0 || count > max_fragment_count ||
+      (index >= count && locate_parity(index, count).row_index >= max_parity_row_count) ||
+      (fragment.size() != fragment_size && index + 1 != count && count > 1)) {
     return std::nullopt;
   }
   return MediaPacket{header.channel,        header.sequence_number, header.block_id,

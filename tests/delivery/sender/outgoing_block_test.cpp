@@ -1,5 +1,7 @@
 #include "delivery/sender/outgoing_block.h"
 
+#include <numeric>
+
 #include <gtest/gtest.h>
 
 #include "codec/frame_units.h"
@@ -10,22 +12,76 @@
 namespace voxcast {
 namespace {
 
-// Returns the payloads of a block's units, after reading its fragments in reverse order.
-std::vector<Bytes> read_payloads(OutgoingBlock& block) {
-  BlockAssembler assembler;
+// Returns the payloads of a block's units, after reading these fragments.
+std::vector<Bytes> read_payloads(OutgoingBlock& block, std::span<const std::uint16_t> indexes,
+                                 PayloadMode mode = PayloadMode::Keep) {
+  BlockAssembler assembler(mode);
   std::vector<Bytes> payloads;
-  const auto count = static_cast<std::uint16_t>(block.get_fragment_count());
-  for (std::uint16_t index = count; index-- > 0;) {
-    const ReceivedMedia& media =
-        assembler.add_packet({.fragment_index = index,
-                              .fragment_count = count,
-                              .fragment = block.get_message(index).subspan(media_header_size)});
+  for (const std::uint16_t index : indexes) {
+    const MutableByteSpan message = block.get_message(index);
+    const auto count = static_cast<std::uint16_t>(block.get_fragment_count());
+    std::ranges::copy(serialize_media_header({.fragment_index = index, .fragment_count = count}),
+                      message.begin());
+    const ReceivedMedia& media = assembler.add_packet(parse_media_packet(message).value());
     for (const ReceivedLayer& layer : media.layers) {
       for (const FrameUnit& unit : layer.units)
         payloads.emplace_back(unit.payload.begin(), unit.payload.end());
     }
   }
   return payloads;
+}
+
+// Reads the data fragments in reverse order.
+std::vector<Bytes> read_payloads(OutgoingBlock& block) {
+  std::vector<std::uint16_t> indexes(block.get_fragment_count());
+  std::iota(indexes.rbegin(), indexes.rend(), 0);
+  return read_payloads(block, indexes);
+}
+
+// Returns, in random order, the data and parity fragments that remain after each group has lost
+// row_count of them.
+std::vector<std::uint16_t> draw_received_indexes(Random& random, std::size_t fragment_count,
+                                                 std::size_t row_count) {
+  std::vector<std::size_t> loss_counts(count_parity_groups(fragment_count));
+  std::vector<std::uint16_t> indexes;
+  for (std::size_t index = 0; index < fragment_count + row_count * loss_counts.size(); ++index) {
+    indexes.push_back(static_cast<std::uint16_t>(index));
+    std::swap(indexes.back(), indexes[random.draw_index(indexes.size())]);
+  }
+  std::erase_if(indexes, [&](std::size_t index) {
+    const std::size_t group_index = index < fragment_count
+                                        ? index % loss_counts.size()
+                                        : locate_parity(index, fragment_count).group_index;
+    return loss_counts[group_index]++ < row_count;
+  });
+  return indexes;
+}
+
+TEST(OutgoingBlock, ParityReplacesExactlyAsManyLostFragmentsInAnyOrder) {
+  Random random(1);
+  for (int round = 0; round < 60; ++round) {
+    const std::size_t fragment_count = std::array{1, 2, 20, 128, 129, 300}[round % 6];
+    EncodedLayer layer = *make_test_layer(1, 0, 0);
+    Bytes& payload = layer.slices[0].key_payload;
+    payload.resize(fragment_count * fragment_size - 100 - random.draw_index(900));
+    for (std::uint8_t& byte : payload) byte = static_cast<std::uint8_t>(random.draw_bits());
+    FrameStore store;
+    store.add_layer({}, test_start_time, std::make_shared<EncodedLayer>(layer));
+    BlockContent content{.frame_index = 0};
+    content.add_unit(make_frame_unit(layer, 0, Form::Key));
+    OutgoingBlock& block = store.get_block(content);
+    ASSERT_EQ(block.get_fragment_count(), fragment_count);
+
+    std::vector<std::uint16_t> indexes =
+        draw_received_indexes(random, fragment_count, 1 + random.draw_index(max_parity_row_count));
+    ASSERT_TRUE(read_payloads(block, indexes) == std::vector<Bytes>{payload}) << round;
+    ASSERT_EQ(read_payloads(block, indexes, PayloadMode::Discard).size(), 1u) << round;
+    // A duplicate does not replace a fragment.
+    indexes.pop_back();
+    if (!indexes.empty()) indexes.push_back(std::ranges::max(indexes));
+    for (const PayloadMode mode : {PayloadMode::Keep, PayloadMode::Discard})
+      ASSERT_TRUE(read_payloads(block, indexes, mode).empty()) << round;
+  }
 }
 
 TEST(BlockCache, ReturnsTheRequestedUnitsOnHitsAndAfterEvictions) {

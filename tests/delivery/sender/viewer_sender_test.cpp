@@ -105,7 +105,8 @@ TEST_F(ViewerSenderTest, RepairsRandomLossWithoutLoweringDetail) {
   const PlaybackSummary summary = run_for(5s);
   EXPECT_GT(summary.frame_rate_hz, 29);
   EXPECT_GT(summary.mean_layer_count, test_layer_count - 0.3);
-  EXPECT_GT(sender->get_status().repair_packet_count, 100u);
+  EXPECT_GT(sender->get_status().lost_packet_count, 100u);
+  EXPECT_GT(sender->get_status().repair_packet_count, 0u);
 }
 
 TEST_F(ViewerSenderTest, DoesNotTreatReorderingAsLoss) {

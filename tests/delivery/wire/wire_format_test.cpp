@@ -32,6 +32,21 @@ TEST(MediaPacket, RejectsAShortInnerFragmentAndAnIndexOutOfRange) {
   EXPECT_FALSE(parse_media_packet(Bytes{0x40, 0, 0, 0, 0, 0, 0, 0, 3, 0, 3, 0, 0xaa}));
 }
 
+TEST(MediaPacket, AcceptsParityUpToTheRowLimitOfEachGroup) {
+  const auto is_valid = [](std::uint16_t fragment_index, std::uint16_t fragment_count) {
+    Bytes message(media_header_size + fragment_size);
+    std::ranges::copy(serialize_media_header(
+                          {.fragment_index = fragment_index, .fragment_count = fragment_count}),
+                      message.begin());
+    return parse_media_packet(message).has_value();
+  };
+  EXPECT_TRUE(is_valid(128 + 31, 128));
+  EXPECT_FALSE(is_valid(128 + 32, 128));
+  EXPECT_TRUE(is_valid(129 + 63, 129));
+  EXPECT_FALSE(is_valid(129 + 64, 129));
+  EXPECT_FALSE(is_valid(0, 0));
+}
+
 TEST(MediaFeedback, RoundTripsAcrossWraparoundAndRejectsEveryTruncation) {
   const MediaFeedback feedback{
       .channel = 3,
@@ -60,7 +75,7 @@ TEST(BlockHeader, TheLargestViewerHeaderFitsAndRoundTrips) {
   }
   Bytes bytes;
   serialize_block_header(header, bytes);
-  EXPECT_LE(bytes.size(), max_viewer_header_size);
+  EXPECT_LE(bytes.size(), max_block_header_size / 4);
   BlockHeader parsed;
   ASSERT_TRUE(parse_block_header(bytes, parsed));
   Bytes reserialized;

@@ -1,0 +1,48 @@
+#pragma once
+
+#include <cstdint>
+#include <limits>
+
+#include "delivery/sender/link_state.h"
+
+namespace voxcast {
+
+struct ParityOptions {
+  double max_packet_count = std::numeric_limits<double>::infinity();  // For one block.
+  // How much later than the original a retransmission may arrive, whatever the block's deadline.
+  Duration max_repair_delay = Duration::max();
+  // A base layer's parity follows the detail, so that one loss burst rarely takes both. It then
+  // needs no more packets than the base layer has.
+  bool defers_base_parity = false;
+};
+
+// Estimates the random loss of a path, and decides how much parity a block gets.
+class ParityPolicy {
+ public:
+  // Call with the packets that feedback reports as received or lost, then with each of its gaps.
+  void add_packets(std::uint64_t packet_count);
+  void add_gap(std::uint64_t packet_count, const LinkState& link);
+  // Call for each parity packet that is sent.
+  void count_parity_packet() { ++parity_packet_count_; }
+  void set_options(const ParityOptions& options) { options_ = options; }
+  const ParityOptions& get_options() const { return options_; }
+
+  // Returns the parity rows for each group of a block that must arrive within lifetime: the fewest
+  // with which, together with the retransmissions that fit that time, it almost certainly does.
+  std::uint32_t choose_row_count(std::uint32_t fragment_count, Duration lifetime,
+                                 const LinkState& link) const;
+
+  // Both are fractions of the recent packets.
+  double get_loss_fraction() const;
+  double get_parity_fraction() const;
+
+ private:
+  ParityOptions options_;
+  // Sums in which older packets count less.
+  double packet_count_ = 0;
+  double lost_packet_count_ = 0;
+  double gap_count_ = 0;
+  double parity_packet_count_ = 0;
+};
+
+}  // namespace voxcast
