@@ -68,3 +68,26 @@ The viewers that remain have a round trip of about 70 ms in the far region, with
 so they have three or four incomplete frames a second, and only two can be hidden within 27 frames a second. No rate or playout rule
 reaches them; they need repair without a round trip.
 
+## Result
+
+Old and new controllers on the same tree, with bitstream version 1 and the old failover, on unseen seeds: 7001-7020 for each of 77 files, each
+file's own seed, and 500 generated scenarios. The new side lacks only the last row of the first table.
+
+| | Old | New |
+|---|---|---|
+| Failed runs of 2,117 | 87 | 52 |
+| The same without the two venue files | 54 | 52 |
+| 50 headsets: runs that fail P5; bad seconds | 21 of 21; 92% | 0; 0.6% |
+| Seeds 144288, 435 and 1192 | 3 fail | Pass |
+| Busy Wi-Fi: switches; luma; error; frame rate | 239; 32.17 dB; 3.96 mm; 29.9 | 103; 32.10 dB; 4.12 mm; 29.6 |
+| Four viewers whose link drops in a failover: freeze; audio gap | 276 ms; 135 ms | 95 ms; 44 ms |
+| Narrow links in the same show: switches | 14 | 79 |
+| Named tuning numbers in `delivery/sender` | 121 | 78 |
+
+So the gain in failures is the venues'. No scenario fails more often beyond its 99% interval. Bad seconds fell beyond it in 16 of 78
+scenarios and rose in 13: by 0.2-1.8 points in eleven, such as `rate_drop` (0.06% to 0.92%) and `loss_and_jitter` (0.5% to 1.9%), and by
+about 3 in `relay_returns_before_link_stall` and `sold_out_starved_failover`. Switches fell in 24 and rose in 15.
+
+We did not trace these. `rate_drop` and `loss_and_jitter` were level with the old controller during tuning, and were not run again after two late
+changes: the rate falls with the capacity, and overdue feedback counts in full. Those are the first suspects. The narrow links had about 15
+switches before `LevelSelector` was rewritten, and have 9 with version 2.

@@ -28,6 +28,21 @@ TEST(Gate, RejectsAMissingFileAndAnEmptySelection) {
   EXPECT_FALSE(run_gate({}));
 }
 
+TEST(Gate, SlowSharedLinksAreNoWorseThanTheBaseline) {
+  const Result<GateSummary> baseline =
+      load_gate_summary(scenario_directory + "/gate_baseline.json");
+  ASSERT_TRUE(baseline) << baseline.error().message;
+  GateOptions options{.seed_count = 6};
+  for (const std::string name : {"links/shared_link_churn", "links/unsteady_links",
+                                 "marginal/venues", "marginal/download_near_deadline"}) {
+    ASSERT_TRUE(baseline->contains(name)) << name;
+    options.scenario_paths.push_back(std::filesystem::path(scenario_directory) / (name + ".toml"));
+  }
+  const Result<GateResult> result = run_gate(options);
+  ASSERT_TRUE(result) << result.error().message;
+  EXPECT_THAT(find_regressions(result->summary, *baseline), testing::IsEmpty());
+}
+
 // The gate judges the files in marginal/ by their failure rate.
 std::vector<std::string> list_passing_files() {
   std::vector<std::string> paths = list_scenario_files({scenario_directory});
