@@ -16,9 +16,9 @@ constexpr Duration max_refusal_duration = 500ms;
 // confirmed.
 ClusterTime get_earliest_capture_time(const StageStateVersion& state, Role role,
                                       const StageStateVersion& confirmed_state) {
-  const bool is_informed =
+  const bool has_confirmed_state =
       confirmed_state == state || confirmed_state.change_time > state.change_time;
-  if (is_informed || role == Role::Archive) return ClusterTime::min();
+  if (has_confirmed_state || role == Role::Archive) return ClusterTime::min();
   return state.state == StageState::Live ? state.change_time : ClusterTime::max();
 }
 

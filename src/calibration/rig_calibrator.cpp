@@ -159,9 +159,9 @@ class RigCalibrator::Implementation {
         Parameters& gradient = distance.gradients[side];
         gradient =
             ((*match.patches)[side].jacobian.transpose() * match.get_normal()).cast<double>();
-        // An outlying rig moves toward the others, and not they toward it.
+        // A match with an outlying rig corrects only that rig.
         if (pair[1 - side]->rig->outlying_frame_count > 0) gradient.setZero();
-        // Its error is one of pose, which the depth terms would partly absorb.
+        // An outlying rig has a pose error, which the depth terms would partly absorb.
         if (pair[side]->rig->outlying_frame_count > 0) gradient.tail(depth_term_count).setZero();
         distance.offset -=
             (side == 0 ? 1 : -1) * gradient.dot(to_parameters(pair[side]->correction.geometry));
@@ -188,7 +188,7 @@ class RigCalibrator::Implementation {
                                    std::span<const SurfaceMatch> matches) const {
     RigCorrection correction = view.correction;
     correction.is_misaligned = view.rig->outlying_frame_count >= min_misaligned_frame_count;
-    // One outlying frame may be an accident.
+    // Fewer than min_misaligned_frame_count outlying frames leave the correction unchanged.
     if (!view.has_overlap || (view.rig->outlying_frame_count > 0 && !correction.is_misaligned))
       return view.correction;
 

@@ -6,12 +6,12 @@ namespace voxcast {
 namespace {
 
 TEST(ReserveTracker, WithholdsEverythingUntilTheFirstSumOrATimeout) {
-  ReserveTracker informed;
+  ReserveTracker connected;
   ReserveTracker isolated;
-  for (ReserveTracker* tracker : {&informed, &isolated}) {
+  for (ReserveTracker* tracker : {&connected, &isolated}) {
     EXPECT_EQ(tracker->compute_withheld_count(TimePoint(0s), {100, 0}, std::nullopt), 100U);
   }
-  EXPECT_EQ(informed.compute_withheld_count(TimePoint(1s), {100, 0}, AdmissionLoad{}), 0U);
+  EXPECT_EQ(connected.compute_withheld_count(TimePoint(1s), {100, 0}, AdmissionLoad{}), 0U);
   EXPECT_EQ(isolated.compute_withheld_count(TimePoint(1s), {100, 0}, std::nullopt), 100U);
   EXPECT_EQ(isolated.compute_withheld_count(TimePoint(2s), {100, 0}, std::nullopt), 0U);
 }

@@ -8,12 +8,12 @@ constexpr int required_path_count = 2;
 // An encoder without frames may be cut off from rigs that others reach, so several are tried. After
 // the last frame, the limit grows until it has covered a pool of 60, in case most are cut off.
 int compute_idle_encoder_limit(Duration time_since_frame) {
-  constexpr int usual_limit = 6;
+  constexpr int default_limit = 6;
   constexpr Duration growth_start = 400ms;
   constexpr Duration growth_end = 2s;
   constexpr Duration time_per_encoder = 25ms;
-  if (time_since_frame < growth_start || time_since_frame > growth_end) return usual_limit;
-  return usual_limit + static_cast<int>((time_since_frame - growth_start) / time_per_encoder);
+  if (time_since_frame < growth_start || time_since_frame > growth_end) return default_limit;
+  return default_limit + static_cast<int>((time_since_frame - growth_start) / time_per_encoder);
 }
 
 }  // namespace

@@ -66,11 +66,11 @@ void PathSelector::compare_links(TimePoint now, std::span<UpstreamLink* const> l
       fail_over(now, *link);
       return;
     }
-    const bool is_promising =
+    const bool is_trial_candidate =
         now >= next_trial_time_ && !link->is_overloaded() &&
         is_comparable(frame_count, active.timely_frame_count) &&
         (degraded_window_count_ >= 2 || is_preferred(links, link, active_link_));
-    if (is_promising || active_link_->is_draining()) {
+    if (is_trial_candidate || active_link_->is_draining()) {
       trial_link_ = link;
       return;
     }

@@ -9,13 +9,14 @@
 namespace voxcast {
 namespace {
 
-// Relays tried in one join attempt. Each hop costs a handshake, which a refused crowd repeats every
-// second, so a retry has one hop less. A viewer that was admitted before tries more relays.
+// Relays tried in one join attempt. Each hop costs a handshake, which every refused viewer repeats
+// each second, so a retry has one hop less. max_resume_hop_count applies after an admission.
 constexpr int max_first_hop_count = 3;
 constexpr int max_resume_hop_count = 16;
 
 constexpr Duration permanent_refusal_backoff = 5s;
-// A relay that redirects has capacity, in case the other one is dead.
+// If a redirect's target does not answer in this time, the redirecting relay, which has capacity,
+// is asked again.
 constexpr Duration redirect_timeout = 240ms;
 
 }  // namespace

@@ -8,7 +8,8 @@ namespace {
 constexpr int standby_count = 2;
 // A region that has not been measured is tried in place of one that is farther than this.
 constexpr Duration unmeasured_round_trip_time = 150ms;
-// A redirect, or 100 ms in a relay's queue, spreads a crowd's standby handshakes over about 4 s.
+// Multiplies the join delay: a redirect, or 100 ms in a relay's queue, spreads the standby
+// handshakes of a join storm over about 4 s.
 constexpr int deferral_factor = 40;
 
 // A step of a search outlasts a handshake within a region. While nothing answers, each step

@@ -11,7 +11,8 @@ constexpr Duration first_frame_timeout = 400ms;
 constexpr Duration min_jitter_margin = 25ms;
 // The margin holds the peak lateness, and decays with a time constant of this many frames.
 constexpr int jitter_decay_divisor = 256;
-// The smoothed age rises slowly, so that a relay which falls behind does not become the norm.
+// Divisors of the frame age's moving average. age_rise_divisor is larger, so that a relay's growing
+// delay is detected before the average absorbs it.
 constexpr int age_rise_divisor = 64;
 constexpr int age_fall_divisor = 8;
 

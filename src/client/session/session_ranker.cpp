@@ -99,7 +99,7 @@ void SessionRanker::update_link_state(TimePoint now) {
 }
 
 void SessionRanker::update_stall(TimePoint now, const RelaySession& primary) {
-  // The primary is excused while no relay has media.
+  // No stall is attributed to a live primary while no relay has media.
   const bool is_excused =
       primary.is_alive(now) && pool_.count_sessions([&](const RelaySession& session) {
         return session.has_status() && has_media(session.get_status()) && session.is_alive(now);
@@ -119,12 +119,13 @@ void SessionRanker::update_stall(TimePoint now, const RelaySession& primary) {
                                          *media_loss_time_ + media_loss_timeout;
 }
 
-// The viewers of one relay take its load for different values, from nearly all of it down to its
-// negative. Those who then prefer another relay make up half of the difference between the two.
+// Sets departure_load_, the primary's load for ranking, to between about -1 and
+// max_departure_fraction times the reported load. It is uniform across viewers, so those that move
+// carry half of the load difference between two relays.
 void SessionRanker::update_departure_load(TimePoint now, const RelaySession& primary) {
   if (now < next_balance_time_ || pool_.find_best_in_state(SessionState::Trial)) return;
   next_balance_time_ = now + balance_interval;
-  // Unlike random draws, this sequence soon gives every viewer its turn.
+  // The golden-ratio sequence covers [0, 1) in fewer steps than random draws.
   departure_quantile_ = std::fmod(departure_quantile_ + std::numbers::phi, 1.0);
   const double load = primary.get_status().load.get_ratio();
   const double sustained_load = std::min(std::exchange(previous_load_, load), load);

@@ -126,7 +126,7 @@ void SessionReconciler::switch_stage(TimePoint now, const StageName& stage) {
 // Call when the stage or the credentials have changed.
 void SessionReconciler::repeat_requests(TimePoint now) {
   RelaySession* primary = get_primary();
-  // A primary that already owes a frame gets no more time for it.
+  // During a stall, the frame timeout is not restarted.
   if (primary && primary->has_timely_frame() && !ranker_.get_stall_start_time()) {
     ranker_.restart_stream(now);
   }
@@ -157,7 +157,8 @@ void SessionReconciler::handle_response(TimePoint now, RelaySession& session,
   }
   if (is_refusal(response.result)) return handle_refusal(now, session, response);
   if (!statistics_.admission_time) {
-    // Time that was lost to dead relays or blocked UDP does not indicate a crowd.
+    // The join duration estimates the cluster's load, so it excludes time spent on unreachable
+    // relays unless was_refused.
     planner_.handle_admission(
         now, was_refused ? admission_.get_first_attempt_time() : session.get_open_time(), session);
   }

@@ -35,14 +35,14 @@ std::uint64_t count_nearby_voxels(const Cell& cell, std::span<const Cell> cells)
 
 std::vector<bool> find_isolated_cells(std::span<const Cell> cells,
                                       std::size_t max_base_layer_size) {
-  const auto is_worth_isolating = [&](std::size_t count) {
+  const auto should_isolate_cells = [&](std::size_t count) {
     // An isolated cell takes about three bytes, and a cell on a surface about one.
     return cells.size() + 2 * count > max_base_layer_size && 12 * count > cells.size();
   };
   const double limit = compute_sparse_cell_limit(cells);
   const auto is_sparse = [limit](const Cell& cell) { return cell.surface_voxel_count <= limit; };
   std::vector<bool> flags(cells.size());
-  if (!is_worth_isolating(std::ranges::count_if(cells, is_sparse))) return flags;
+  if (!should_isolate_cells(std::ranges::count_if(cells, is_sparse))) return flags;
   std::size_t isolated_count = 0;
   for (std::size_t index = 0; index < cells.size(); ++index) {
     const Cell& cell = cells[index];
@@ -50,7 +50,7 @@ std::vector<bool> find_isolated_cells(std::span<const Cell> cells,
                    (is_sparse(cell) && count_nearby_voxels(cell, cells) <= limit);
     isolated_count += flags[index];
   }
-  return is_worth_isolating(isolated_count) ? flags : std::vector<bool>(cells.size());
+  return should_isolate_cells(isolated_count) ? flags : std::vector<bool>(cells.size());
 }
 
 }  // namespace voxcast::codec

@@ -9,7 +9,7 @@
 namespace voxcast {
 namespace {
 
-// The rest absorbs the variation of frame sizes.
+// Upper limit of share_, as a fraction of the capacity. The headroom absorbs frame size variation.
 constexpr double max_share = 0.85;
 // The trains of a faster link are too short to measure, and no stream needs more.
 constexpr double max_capacity = to_bytes_per_second(200);
@@ -22,20 +22,21 @@ constexpr double loss_threshold = 0.085;
 
 // The time in which a congested stream approaches its target.
 constexpr Duration response_time = 130ms;
-// The part of its achieved rate that it keeps, so that the queue drains: max_share, less one
-// point for each 10 ms of queue, down to this.
+// Lower limit of drain_factor, the fraction of achieved_rate that a congested stream keeps.
+// drain_factor is max_share less 0.01 for each 10 ms of queue delay.
 constexpr double min_drain_factor = 0.68;
 // A download's slow start briefly takes the whole link, so a target is at least this part of the
 // stream's recent share.
 constexpr double min_retained_fraction = 0.65;
-// Added to each stream's target, which favors the slower ones.
+// Added to delivered_rate in lower_rate(), so that slower streams decrease less.
 constexpr double fairness_rate = to_bytes_per_second(0.3);
-// Per second. It grows with the square of the time without congestion, over acceleration_time.
+// Additive increase per second, scaled by 1 + (uncongested_seconds_ / acceleration_time)^2.
 constexpr double rate_increase = to_bytes_per_second(0.8);
 constexpr Duration acceleration_time = 3s;
 
-// A download takes whatever a stream yields, and keeps its queue. The stream then regains its
-// recent share in a second, up to a limit that halves at this persistent delay.
+// The persistent_delay, beyond min_queue_threshold, at which the limit on share_ is half of
+// max_share. Beside a bulk TCP flow, whose queue never drains, share_ regains mean_share_ within a
+// second, up to that limit.
 constexpr Duration half_share_delay = 130ms;
 
 // Fifty new streams fit 100 Mbit/s. The rate then grows by a factor of e in each rise_time.
@@ -43,7 +44,8 @@ constexpr double initial_rate = to_bytes_per_second(1.5);
 constexpr Duration rise_time = 400ms;
 // A resumed stream takes at most this share at first, since its neighbors may be resuming too.
 constexpr double resumed_share = 0.35;
-// Every viewer on a link gets a heavier scene at once, so a rate that is not used stops growing.
+// rate_ stops growing at this multiple of send_rate, because a more complex scene raises the demand
+// of every viewer on a link at once.
 constexpr double max_unused_factor = 2;
 
 // A frame shrinks by a factor of e for each cut_time by which its wait exceeds max_queue_delay, or
@@ -58,12 +60,13 @@ constexpr double min_burst_gain = 1.3;
 constexpr double max_burst_gain = 50;
 constexpr Duration burst_duration = 4ms;
 constexpr Duration burst_growth_time = 15s;
-// A train shows the capacity only if it leaves faster than the bottleneck forwards it.
+// Maximum pacing rate as a multiple of the capacity. A packet train measures the capacity only if
+// it is sent faster than the bottleneck forwards it.
 constexpr double train_gain = 2;
 
 constexpr Duration excess_smoothing_time = 1s;
-// Only the allowance or the capacity takes the frame rate below the first fraction (P5). Below the
-// second, the gaps would be freezes.
+// Only the allowance or the capacity lowers frame_fraction_ below protected_frame_fraction (P5).
+// Below min_frame_fraction, the gaps between frames would count as freezes.
 constexpr double protected_frame_fraction = 0.85;
 constexpr double min_frame_fraction = 1.0 / 3;
 
@@ -98,7 +101,7 @@ void ByteBudget::resume_rate(double rate) {
 
 void ByteBudget::update_rate(TimePoint now, const LinkState& link, const Demand& demand) {
   link_ = link;
-  // A longer time without feedback is no evidence of anything.
+  // elapsed is capped, so that one sample after a feedback outage does not cause a large step.
   const Duration elapsed = std::min(now - update_time_.value_or(now), max_sparse_feedback_delay);
   update_time_ = now;
   follow_capacity();
@@ -118,8 +121,7 @@ void ByteBudget::update_rate(TimePoint now, const LinkState& link, const Demand&
   rate_ = std::max(std::min(rate_, get_share_rate()), fixed_overhead_rate);
 }
 
-// A stream that has seen no congestion may still share its link, so it keeps only its fraction of a
-// capacity that falls.
+// Scales rate_ down in proportion to a falling capacity: an uncongested link may still be shared.
 void ByteBudget::follow_capacity() {
   if (link_.capacity == max_link_capacity) return;
   const double previous_capacity = std::exchange(rate_capacity_, get_capacity());
@@ -129,14 +131,15 @@ void ByteBudget::follow_capacity() {
 
 void ByteBudget::lower_rate(const Demand& demand, double weight) {
   const double line_rate = std::min(link_.train_rate, get_capacity());
-  // Frames that were cut show only which fraction of the offered bytes arrives.
+  // If detail was dropped, send_rate is below usable_rate; the delivery ratio is applied to the
+  // latter.
   const double delivered_rate =
       link_.receive_rate * std::max(demand.usable_rate / link_.send_rate, 1.0);
   const double achieved_rate =
       std::max(delivered_rate + fairness_rate, min_retained_fraction * mean_share_ * line_rate);
   const double drain_factor = std::max(
       max_share - to_seconds(link_.standing_delay - link_.persistent_delay), min_drain_factor);
-  // A stream that has the link to itself keeps its share.
+  // On an unshared link achieved_share is near 1, so share_ does not decrease.
   const double achieved_share = std::min(achieved_rate / line_rate, 1.0);
   lower_value(share_, achieved_share * std::max(drain_factor, achieved_share), weight);
   lower_value(rate_, drain_factor * achieved_rate, weight);
@@ -148,10 +151,12 @@ void ByteBudget::raise_rate(const Demand& demand, double seconds) {
   burst_gain_ =
       std::min(burst_gain_ * (1 + seconds / to_seconds(burst_growth_time)), max_burst_gain);
   const double age = uncongested_seconds_ / to_seconds(acceleration_time);
-  // Without a buffer, an overshoot costs packets instead of time, so the approach is slower.
+  // A low burst_gain_ indicates a shallow buffer, where an overshoot causes loss, so it slows the
+  // increase.
   double increase =
       rate_increase * (1 + age * age) * std::cbrt(burst_gain_ / max_burst_gain) / get_capacity();
-  // A queue that drains is not a download's.
+  // A receive_rate well above send_rate means that the queue is draining, so persistent_delay is
+  // not caused by a competing flow.
   if (max_share * link_.receive_rate < link_.send_rate) {
     increase += mean_share_ *
                 to_congestion(divide_durations(link_.persistent_delay, get_queue_threshold()));
@@ -192,10 +197,11 @@ void ByteBudget::start_frame(Duration frame_interval, double base_size, std::uin
 }
 
 bool ByteBudget::admit_frame(const Backlog& backlog) {
-  // After a cut, detail returns over a few frames, which spreads its key forms.
+  // min_excess_delay_ falls by max_queue_delay per frame, which spreads the key forms of returning
+  // detail over several frames.
   min_excess_delay_ =
       std::min(compute_excess_delay(backlog), 2 * max_queue_delay) - max_queue_delay;
-  // A queue that outlasts every frame gets fewer, the longer it is.
+  // Above max_frame_age, the frame rate is inversely proportional to standing_delay.
   frame_credit_ +=
       frame_fraction_ / std::max(divide_durations(link_.standing_delay, max_frame_age), 1.0);
   if (frame_credit_ < 1) return false;
@@ -221,7 +227,7 @@ double ByteBudget::get_share_rate() const {
          get_capacity();
 }
 
-// Whoever else uses the link, a decline of its capacity lowers every share alike.
+// Scaled by safe_capacity / capacity, since a falling capacity slows all flows in proportion.
 double ByteBudget::get_drain_rate() const {
   const double safe_fraction = std::min(link_.safe_capacity / get_capacity(), 1.0);
   return std::max(safe_fraction * rate_ / max_share, fixed_overhead_rate);

@@ -39,7 +39,7 @@ FrameCost interpolate_cost(const FrameCost& from, const FrameCost& to, double we
           from.decode_cost + weight * (to.decode_cost - from.decode_cost)};
 }
 
-// Returns which part of the way from low to high is within limit; low is.
+// Returns the largest t in [0, 1] with lerp(low, high, t) <= limit. Requires low <= limit.
 double find_fraction(double low, double high, double limit) {
   return high <= limit ? 1 : (limit - low) / (high - low);
 }

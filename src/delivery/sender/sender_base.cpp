@@ -8,7 +8,7 @@ namespace {
 
 // Bounds the memory that a WebSocket peer which stops reading can hold.
 constexpr std::size_t max_socket_queue_size = 256 << 10;
-// A viewer that has left cannot be told from one whose uplink is down, and which still watches.
+// Media continues for this long without feedback, since only the viewer's uplink may be down.
 constexpr Duration viewer_feedback_timeout = 6s;
 // The audio of the previous block, at 30 fps.
 constexpr std::size_t repeated_audio_count = 2;

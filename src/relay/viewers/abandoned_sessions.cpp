@@ -6,8 +6,8 @@
 namespace voxcast {
 namespace {
 
-// A viewer that gets media sends feedback many times in this time.
-constexpr Duration min_silence_duration = 1s;
+// Spans many feedback intervals of a viewer that receives media.
+constexpr Duration max_feedback_gap = 1s;
 
 using DeviceKey = std::pair<std::string_view, std::string_view>;
 
@@ -18,13 +18,14 @@ DeviceKey get_device_key(const ViewerSession& session) {
 }  // namespace
 
 std::vector<ViewerSession*> update_abandoned_sessions(TimePoint now, SessionMap& sessions) {
-  const auto is_silent = [&](const ViewerSession& session) {
-    return session.sender && now - session.receive_time > min_silence_duration;
+  const auto is_feedback_overdue = [&](const ViewerSession& session) {
+    return session.sender && now - session.receive_time > max_feedback_gap;
   };
-  // The latest, of each device with a silent session.
+  // The latest connect_time of each device that has a session without recent feedback.
   std::map<DeviceKey, TimePoint> connect_times;
   for (const auto& [connection, session] : sessions) {
-    if (is_silent(session)) connect_times.emplace(get_device_key(session), TimePoint::min());
+    if (is_feedback_overdue(session))
+      connect_times.emplace(get_device_key(session), TimePoint::min());
   }
   for (const auto& [connection, session] : sessions) {
     if (!session.access.grant) continue;
@@ -33,8 +34,8 @@ std::vector<ViewerSession*> update_abandoned_sessions(TimePoint now, SessionMap&
   }
   std::vector<ViewerSession*> changed_sessions;
   for (auto& [connection, session] : sessions) {
-    const bool is_abandoned =
-        is_silent(session) && connect_times.at(get_device_key(session)) > session.receive_time;
+    const bool is_abandoned = is_feedback_overdue(session) &&
+                              connect_times.at(get_device_key(session)) > session.receive_time;
     if (std::exchange(session.is_abandoned, is_abandoned) != is_abandoned)
       changed_sessions.push_back(&session);
   }

@@ -112,7 +112,8 @@ std::size_t AdmissionBudget::count_withheld_for_expired_sessions(TimePoint now) 
   });
   const std::int64_t capacity =
       static_cast<std::int64_t>(viewer_count_) + count_spare_viewers(false, default_rate_kbps, {});
-  // An upper bound would let each further group of sleeping viewers enlarge the show.
+  // The count has no upper bound: otherwise each further group of suspended viewers would raise the
+  // total of admitted viewers.
   return clamp_count(std::ssize(expired_sessions_) - capacity / reused_capacity_divisor);
 }
 

@@ -9,14 +9,15 @@ namespace {
 
 // A frame interval: a relay works in one burst for each frame.
 constexpr Duration min_sample_duration = 33ms;
-// A sample in which an overload begins includes the idle time before it.
+// Busy time that marks a sample as overloaded even below overload_utilization: the first sample of
+// an overload includes the preceding idle time.
 constexpr Duration overload_busy_duration = 120ms;
-// An overload that outlasts the viewers' playout delay sheds further layers until its backlog has
-// drained. Only the base layer is left after about 150 ms.
+// Beyond backlog_threshold, about the viewers' playout delay, one more layer is shed for each
+// overload_duration_per_layer of overload. Only the base layer is left after about 150 ms.
 constexpr Duration backlog_threshold = 70ms;
 constexpr Duration overload_duration_per_layer = 8ms;
-// A CPU quota shows only when it is exceeded, so the first increases are slow. Each one that causes
-// no overload shortens the interval by a sixth.
+// Initial time between restored layers. It is long because a CPU quota is detectable only when
+// exceeded; restore_layer() shortens it by a sixth.
 constexpr Duration initial_increase_interval = 500ms;
 constexpr double utilization_gain = 0.1;
 constexpr double saturated_frame_fraction = 2.0 / 3;
@@ -30,7 +31,7 @@ void CpuGovernor::update_layer_limit(TimePoint now, Duration busy_time, int laye
   if (!sample || layer_count == 0) return;
   const auto [duration, utilization] = *sample;
 
-  // A single stall falls within one sample, and says nothing about capacity.
+  // Layers are shed from the second overloaded sample on, since an isolated stall affects only one.
   if (utilization >= overload_utilization || utilization * duration >= overload_busy_duration) {
     if (overload_duration_ > 0us) shed_layers(duration, layer_count);
     overload_duration_ += duration;
@@ -54,7 +55,8 @@ void CpuGovernor::update_layer_limit(TimePoint now, Duration busy_time, int laye
 
 double CpuGovernor::get_frame_fraction() const { return level_ < 1 ? saturated_frame_fraction : 1; }
 
-// Utilization does not show how large an overload is, but a larger one lasts longer.
+// Sheds one layer for each min_sample_duration in sample_duration. Utilization saturates at 1, so
+// only the duration measures the size of an overload.
 void CpuGovernor::shed_layers(Duration sample_duration, int layer_count) {
   const auto frame_count = static_cast<int>(sample_duration / min_sample_duration);
   shed_layer_count_ = std::min(shed_layer_count_ + frame_count, layer_count - 1);

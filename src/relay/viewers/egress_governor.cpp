@@ -48,7 +48,8 @@ double get_loss_fraction(const StreamSample& stream) {
          std::max({stream.reported_packet_count, stream.lost_packet_count, 1.0});
 }
 
-// Heavy loss for so many viewers at once is not on their own links.
+// Returns whether most streams exceed heavy_loss_fraction, which indicates loss at the relay's
+// egress rather than on access links.
 bool has_shared_loss(std::span<const StreamSample> streams) {
   constexpr std::size_t min_viewer_count = 5;
   constexpr double heavy_loss_fraction = 0.1;
@@ -83,7 +84,7 @@ double compute_fair_rate_limit(std::vector<double> demands_mbps, double budget_m
 void EgressGovernor::update_rate_limit(TimePoint now, std::span<const StreamSample> streams,
                                        double configured_mbps) {
   measure_streams(now, streams);
-  // Once a bottleneck has been found, less evidence shows that it is reached again.
+  // While is_congested(), has_loss() suffices without has_shared_loss().
   const bool is_lossy = has_loss() && (is_congested() || has_shared_loss(streams));
   lossy_interval_count_ = is_lossy ? lossy_interval_count_ + 1 : 0;
   const double base_layer_mbps = sum_streams(streams, &StreamSample::base_layer_mbps);

@@ -3,7 +3,8 @@
 namespace voxcast {
 namespace {
 
-// The order of versions alone would not protect a relay that has restarted with an empty disk.
+// Maximum age of a proof's issue_time. A relay that restarted with an empty disk has no change_time
+// by which to reject an old proof.
 constexpr Duration proof_lifetime = 3s;
 
 struct ProofPayload {
