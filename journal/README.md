@@ -17,6 +17,9 @@ from when they were measured; the current ones are in [docs/performance](../docs
 | [handshake-round-trips](handshake-round-trips.md) | Two round trips from a hello to the first frame |
 | [control-nodes](control-nodes.md) | Authorization in front of etcd, and restarts from old or empty disks |
 | [damaged-state](damaged-state.md) | Checksums, and why no single node's time or version wins |
+| [ticket-seats](ticket-seats.md) | One viewer for each ticket, without a coordinator |
+| [ticket-lifetime](ticket-lifetime.md) | Expiry, revocation, and a hold across a partition |
+| [relay-enrollment](relay-enrollment.md) | Join tokens, an issuer for relays only, and the start of 200 relays |
 | [archive-commit](archive-commit.md) | Choosing one of three recordings, and making it durable |
 | [spool](spool.md) | Backfilling the archive from the encoders, and when a second is final |
 | [standby-layers](standby-layers.md) | A standby encoder with every layer, and its cost |
@@ -69,8 +72,6 @@ from when they were measured; the current ones are in [docs/performance](../docs
 
 | Entry | Subject |
 |---|---|
-| [ticket-seats](ticket-seats.md) | One viewer for each ticket, without a coordinator |
-| [ticket-lifetime](ticket-lifetime.md) | Expiry, revocation, and a hold across a partition |
 | [simulation-gate](simulation-gate.md) | Judging scenarios by their statistics over many seeds |
 | [scenario-metrics](scenario-metrics.md) | One set of metrics for both engines |
 | [strict-checks](strict-checks.md) | Checks that could not fail, and what replaced them |
@@ -85,4 +86,3 @@ from when they were measured; the current ones are in [docs/performance](../docs
 | [soak](soak.md) | Memory and frame age over a long show |
 | [first-use](first-use.md) | The package under systemd, and caveats that were bugs |
 | [design-review](design-review.md) | The code reviews, and a verdict on each changed test |
-| [relay-enrollment](relay-enrollment.md) | Join tokens, an issuer for relays only, and the start of 200 relays |

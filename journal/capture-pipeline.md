@@ -37,7 +37,7 @@ microbenchmark took 0.61 ns with late store addresses and 0.50 ns with early one
 A standby voxelizes at most 64,000 unfiltered samples. Its base layer's geometry error is the same
 to 0.1 mm in six scenes, and its CPU time fell from 27 to 5 ms a frame.
 
-## Second round: three performers
+## Three performers
 
 Three performers took 89 ms of CPU time a frame on four cores, and a busy host lost fine layers. On one Zen 5 core
 the frame took 47 ms: 21 for fusion and 26 for the codec. The bounds count cycles as above, at 2.7 GHz:
@@ -102,7 +102,7 @@ returns to the previous limit. Its gain was not measured alone.
 With fusion and encoding in sequence, a busy machine fell to the base layer whenever fusion and the
 sort together exceeded the frame interval. They now overlap on two threads.
 
-## Misses of the first round
+## Misses of the first optimization pass
 
 The latency targets (base layer in 5 ms, last layer in 15 ms at p99, on four cores) were not met; the
 current figures are in `docs/performance/pipeline.md`. Fusion's serial parts take 0.15 ms and the

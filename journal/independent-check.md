@@ -4,7 +4,7 @@
 
 The scenario checkers were written beside the product and link its classes, so they can share its wrong assumptions.
 They also do not run the commands that an operator types. `tests/promises/` was written separately, and uses only the C
-API, the browser page and the command line. Its scenario files were written from the brief and the scenario format.
+API, the browser page and the command line. Its scenario files were written from the five promises and the scenario format.
 
 ## Promises and checks
 
@@ -37,10 +37,10 @@ error of 32, and 128 in the base layer. Correct runs reach 19 and 84; the last d
 voxels up to 6 layers, where an encoder may subsample; the most seen was 9.5%. It first replaced the exact check, which
 was a mistake. Both now run.
 
-## Third round
+## Third pass
 
-The earlier rounds had no address change, no change of membership, no loss of all of etcd, and no sound or stage list in
-the browser. Their scenarios had faults of a few seconds. This round added those as profiles, `sweep_scenarios.py` with
+The earlier passes had no address change, no change of membership, no loss of all of etcd, and no sound or stage list in
+the browser. Their scenarios had faults of a few seconds. The third pass added those as profiles, `sweep_scenarios.py` with
 faults of up to 33 s on regions and whole roles, 49 one-off scenarios at the edges of each field, and a scripted case
 for each caveat in the docs that could hide a wrong result.
 
@@ -70,7 +70,7 @@ Still open, in simulation unless stated:
 - **`recovery_max_ms` fails** if an address changes just before all relays pause for 33 s: 116 ms before in seed 1066,
   and 254 ms before, on a long round trip, in seed 5480. The whole pause then counts.
 - **P3 can fail** when a link with four viewers falls to 8 Mbit/s just as relays lose their source: 2,015 ms in seed 435.
-  It had 2,716 ms before this round, and passed until a9cb027.
+  It had 2,716 ms before the third pass, and passed until a9cb027.
 - At full size on real processes, ten decoding viewers share 8 cores with the cluster. Seed 5011 then has 14 viewer-seconds
   under 27 frames, and five gaps of 100 to 120 ms during drains. The slow seconds that were printed have recorder stalls
   of over 300 ms; three of the gaps have none. `stages`, seed 5003, had four such seconds when etcd resumed, and
@@ -89,7 +89,7 @@ Real processes, with 26,000 points unless stated. "Old library" means that every
 | 572b8f3 | Full size: `links` 5011. Browser: `failover` 8002, and `relays` 8001 with the old library | No violation; 395 ms |
 | a9cb027, the last | `overload` 9003. Browser: `links` 9002, and `relays` 9001 with the old library | No violation; 368 ms |
 
-The sweep failed 26 of about 490 seeds before this round, and 3 of 500 new ones on 5a6efcf: 5276, 5480, and 5389, which
+The sweep failed 26 of about 490 seeds before the third pass, and 3 of 500 new ones on 5a6efcf: 5276, 5480, and 5389, which
 passes since. The 13 older files here that need no trace passed on ffa0a0b. On a9cb027, 40 new seeds pass, as do 47 of the
 49 edge scenarios and 29 of the 33 seeds that had ever failed; the others are listed above.
 
@@ -113,7 +113,7 @@ A wrong guess: seed 196 of the sweep looked like a slow recovery, but its viewer
 Not covered: loss of unsynced writes (only the scenarios have it), fusion of several cameras against a known source,
 a suspended browser, the content of a rebroadcast after faults, and more than 22 recorded viewers.
 
-## Second round
+## Second pass
 
 | Defect | Found by | Before | After the fix |
 |---|---|---|---|
@@ -129,7 +129,7 @@ a suspended browser, the content of a rebroadcast after faults, and more than 22
 | `replay follow` exited after 5 s without the archive | `outages`, seed 1302 | | It continues |
 | The capture API logged to the application's standard output | The camera probe | | Changed; not checked again |
 
-Open at the end of that round:
+Open at the end of the second pass:
 
 - **P3 and P5 fail** in a sold-out show if all relays fall to 0.4 of their egress and one of four then crashes:
   2.8 to 4.8 s and 0 to 1 fps in simulation, before the last changes to the sender, which did not make it pass.
@@ -190,7 +190,7 @@ small files at the edges of the format, one was refused: `first_timestamp_us` of
 - Counting zero crossings took one audio block, right after a recorder stall, for another stage's tone.
 - The inserted color error was at first within the base layer's limit, so one run reported it as undetected.
 
-## First round
+## First pass
 
 It ran one stage on loopback, with one fault of each kind of machine at a time.
 
