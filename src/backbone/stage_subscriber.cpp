@@ -18,6 +18,9 @@ constexpr Duration max_path_lag = 150ms;
 // socket.
 constexpr Duration stall_threshold = 10ms;
 constexpr Duration stall_recovery_delay = 3ms;
+// A standby skips fusion, so its base layers lead those of a busy primary by up to three frames. It
+// would lag as much once it had taken over.
+constexpr Duration max_encoder_lag = 100ms;
 
 }  // namespace
 
@@ -177,7 +180,7 @@ void StageSubscriber::handle_layer(TimePoint now, UpstreamLink& link, const Shar
   if (layer->layer_index != 0) return;
 
   score.full_layer_count += std::min(layer->full_layer_count, request_.layer_limit);
-  if (lag < MediaMerger::overdue_delay) ++score.timely_frame_count;
+  if (lag < (link.is_encoder() ? max_encoder_lag : MediaMerger::overdue_delay)) ++score.timely_frame_count;
   if (lag < max_path_lag) link.record_fresh_frame(now, frame_interval_);
   if (!status_.newest_frame_id ||
       capture_time > status_.newest_frame_id->capture_time + frame_interval_ / 2) {

@@ -18,7 +18,7 @@ struct EffortLevel {
 // Only level 0 has delta forms. journal/encoder-overload.md has the cost of each level.
 constexpr EffortLevel effort_levels[] = {
     {.layer_limit = max_layer_count, .max_delay_frame_count = 1.5},
-    {.layer_limit = max_layer_count, .max_delay_frame_count = 1.75},
+    {.layer_limit = max_layer_count, .max_delay_frame_count = 2},
     {.layer_limit = 8, .max_delay_frame_count = 2.5},
     {.layer_limit = max_unfused_layer_count, .max_delay_frame_count = 1.5},
     {.layer_limit = 1, .max_delay_frame_count = 1.5},
@@ -149,7 +149,8 @@ int EffortController::choose_lower_level(Duration delay, bool is_probing) const 
       static_cast<int>(std::min<std::int64_t>(delay / get_max_delay(), max_level));
   if (socket_delay_ <= std::max(get_max_delay(), max_scheduling_jitter)) {
     // The pipeline is the bottleneck. A failed probe returns to the previous level.
-    return std::max(level_ + 1, is_probing ? 0 : std::min(level_ + step_count, unfused_level));
+    // Fusion ends only after the cheapest level with it has failed.
+    return std::max(level_ + 1, is_probing ? 0 : std::min(level_ + step_count, unfused_level - 1));
   }
   // Reading the images is the bottleneck. A standby gains nothing before unfused_level.
   const bool is_fusing = requested_layer_count_ > max_unfused_layer_count;

@@ -19,6 +19,14 @@ constexpr Duration max_trial_backoff = 32s;
 bool is_comparable(int count, int reference_count) { return 100 * count >= 85 * reference_count; }
 bool is_much_better(int count, int reference_count) { return 100 * count > 125 * reference_count; }
 
+// An encoder that omits its upper rungs lacks CPU for the scene, and so would the standby. If they
+// share a machine, subscribers that are split between them slow both.
+bool lacks_layers(const LinkScore& score, bool is_encoder) {
+  constexpr int min_encoder_layer_count = 3;  // Up to the first color track.
+  return is_much_better(score.full_layer_count, score.layer_count) &&
+         (!is_encoder || score.layer_count < min_encoder_layer_count * score.timely_frame_count);
+}
+
 bool is_preferred(std::span<UpstreamLink* const> links, UpstreamLink* link, UpstreamLink* other) {
   return std::ranges::find(links, link) < std::ranges::find(links, other);
 }
@@ -55,7 +63,7 @@ void PathSelector::fail_over(TimePoint now, UpstreamLink& link) {
 void PathSelector::compare_links(TimePoint now, std::span<UpstreamLink* const> links) {
   const LinkScore active = active_link_->get_score();
   const bool is_degraded = active_link_->get_level() == SubscriptionLevel::AllLayers &&
-                           is_much_better(active.full_layer_count, active.layer_count);
+                           lacks_layers(active, active_link_->is_encoder());
   // One degraded window is normal while an upstream node fails over.
   degraded_window_count_ = is_degraded ? degraded_window_count_ + 1 : 0;
 
@@ -69,7 +77,9 @@ void PathSelector::compare_links(TimePoint now, std::span<UpstreamLink* const> l
     const bool is_trial_candidate =
         now >= next_trial_time_ && !link->is_overloaded() &&
         is_comparable(frame_count, active.timely_frame_count) &&
-        (degraded_window_count_ >= 2 || is_preferred(links, link, active_link_));
+        (degraded_window_count_ >= 2 ||
+// A standby that has a machine of its own sends all layers unrequested.
+(link->is_encoder() && is_much_better(link->get_score().layer_count, active.layer_count)) || is_preferred(links, link, active_link_));
     if (is_trial_candidate || active_link_->is_draining()) {
       trial_link_ = link;
       return;
@@ -86,7 +96,12 @@ void PathSelector::finish_trial(TimePoint now, std::span<UpstreamLink* const> li
                          (is_preferred(links, link, active_link_)
                               ? is_comparable(trial.layer_count, active.layer_count)
                               : is_much_better(trial.layer_count, active.layer_count));
-  if (link->get_health() == LinkHealth::Delivering && (is_better || active_link_->is_draining())) {
+  // Of two encoders that omit layers, every subscriber takes the preferred one.
+  const bool ends_split = link->is_encoder() && active_link_->is_encoder() &&
+                          is_preferred(links, link, active_link_) && !lacks_layers(trial, true) &&
+                          !is_much_better(active.timely_frame_count - 1, trial.timely_frame_count) &&
+                          !is_comparable(active.complete_frame_count, active.timely_frame_count);
+  if (link->get_health() == LinkHealth::Delivering && (is_better || ends_split || active_link_->is_draining())) {
     activate_link(link);
   } else {
     postpone_trials(now);  // A failed trial backs off twice as fast.
