@@ -55,3 +55,9 @@ farther from those. For `trio` with 600,000 samples and 4 mm of pose error:
 | 9 | 72,965; 66,347 | 33.3; 32.1 | 33.7; 35.6 |
 
 Viewers see the true scene, so the correction stays on.
+
+## Sparse images
+
+With 20,000 samples from 12 rigs, correcting clean cameras made the picture worse: 5.25 to 5.52 mm from the true scene, and 37.2 to
+34.6 dB against the rigs' samples. A patch of such large pixels spans a limb's curvature. An aligned rig now moves only by more than its
+pixel size less 13 mm.

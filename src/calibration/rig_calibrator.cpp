@@ -33,6 +33,9 @@ constexpr std::size_t min_match_count = 40;
 // Smaller changes are not applied, so that a surface at rest keeps its voxels and colors.
 constexpr double min_applied_shift_m = 0.0004;
 constexpr double min_applied_log_gain = 0.008;
+// With larger pixels, a patch spans a limb's curvature, which biases the estimate. The smallest
+// applied shift of an aligned rig therefore grows by the excess.
+constexpr double max_unbiased_pixel_size_m = 0.013;
 
 Parameters to_parameters(std::span<const float> values) {
   return Eigen::VectorXf::Map(values.data(), std::ssize(values)).cast<double>();
@@ -195,14 +198,19 @@ class RigCalibrator::Implementation {
     const Parameters geometry = geometry_.get_parameters(view.rig->index);
     const Eigen::Matrix<float, geometry_parameter_count, 1> change =
         (geometry - to_parameters(correction.geometry)).cast<float>();
-    double squared_shift_sum = 0, patch_count = 0;
+    double squared_shift_sum = 0, patch_count = 0, pixel_size_sum_m = 0;
+    const CameraCalibration& camera = view.image->calibration;
+    const auto& pose = camera.camera_to_stage;
+    const Eigen::Vector3f camera_position(pose[3], pose[7], pose[11]);
     for (const SurfaceMatch& match : matches) {
       if (!match.patches || match.image_indices[0] != image_index) continue;
       const SurfacePatch& patch = match.patches->front();
       squared_shift_sum += std::pow(patch.normal.dot(patch.jacobian * change), 2);
+      pixel_size_sum_m += (patch.center - camera_position).norm() / camera.focal_x;
       ++patch_count;
     }
-    if (squared_shift_sum > patch_count * std::pow(min_applied_shift_m, 2))
+    const double excess_m = correction.is_misaligned ? 0 : pixel_size_sum_m / std::max(patch_count, 1.0) - max_unbiased_pixel_size_m;
+    if (squared_shift_sum > patch_count * std::pow(std::max(min_applied_shift_m, excess_m), 2))
       std::ranges::copy(geometry, correction.geometry.begin());
     const Parameters gains = color_.get_parameters(view.rig->index);
     if ((gains - to_parameters(correction.log_color_gains)).cwiseAbs().maxCoeff() >

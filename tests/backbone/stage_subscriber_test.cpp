@@ -83,6 +83,17 @@ TEST_F(StageSubscriberTest, EarlierStandbyDoesNotDisplaceThePrimary) {
   EXPECT_EQ(relays[leaf_name]->get_status().stages[0].subscriber.failover_count, 0U);
 }
 
+TEST_F(StageSubscriberTest, KeepsABusyPrimaryThatLagsAndOmitsItsTopLayer) {
+  start_show(2, 1);
+  const NodeName primary = get_ranked_name(Role::Encoder, 0);
+  encoder_behaviors[primary] = {.has_audio = true, .extra_latency = 70ms};
+  encoder_behaviors[primary].max_layer_count = full_layer_count - 1;
+  network.run_for(3s);
+  const RelayStatus status = relays[leaf_name]->get_status();
+  for (const UpstreamStatus& upstream : status.stages[0].subscriber.upstreams)
+    EXPECT_EQ(upstream.is_active, upstream.name == primary) << upstream.name;
+}
+
 TEST_F(StageSubscriberTest, StandbyCoversSlowFramesWithoutReplacingALivePrimary) {
   const TestViewer& viewer = start_show(2, 1);
   EncoderBehavior& primary = encoder_behaviors[get_ranked_name(Role::Encoder, 0)];

@@ -121,6 +121,14 @@ TEST(RigCalibratorTest, RaisesNoAlarmForFourSparseRigsThroughoutTheDemo) {
   for (int rig = 0; rig < 4; ++rig) EXPECT_LT(stage.measure_errors(rig).first, 4);
 }
 
+TEST(RigCalibratorTest, DoesNotMoveCorrectRigsWithLargePixels) {
+  SceneDescription description = dance_scene;
+  description.points_per_frame = 20'000;
+  CalibratedStage stage(description);
+  stage.calibrate_frames(20);
+  for (int rig = 0; rig < 12; ++rig) EXPECT_LT(stage.measure_errors(rig).first, 0.1);
+}
+
 TEST(RigCalibratorTest, RarelyChangesTheCorrectionsOfASteadyStageSlow) {
   CalibratedStage stage(make_demo_scene(2));
   stage.calibrate_frames(64, 1);
