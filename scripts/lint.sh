@@ -23,4 +23,5 @@ list_sources 'c\|cpp\|h' | xargs clang-format-19 --dry-run --Werror
 npm --prefix web run --silent lint
 # A file that only other builds compile, such as a fuzzer, borrows the flags of a neighbor.
 echo "$tidy_sources" | xargs -r -P "$(nproc)" -n 1 clang-tidy-19 -p build/release --quiet \
-  --extra-arg=-fno-caret-diagnostics --extra-arg=-Wno-unknown-attributes --extra-arg="-I$PWD/tests"
+  --extra-arg=-fno-caret-diagnostics --extra-arg=-Wno-unknown-attributes \
+  --extra-arg="-I$PWD/src" --extra-arg="-I$PWD/tests"

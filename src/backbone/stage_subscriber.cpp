@@ -180,7 +180,8 @@ void StageSubscriber::handle_layer(TimePoint now, UpstreamLink& link, const Shar
   if (layer->layer_index != 0) return;
 
   score.full_layer_count += std::min(layer->full_layer_count, request_.layer_limit);
-  if (lag < (link.is_encoder() ? max_encoder_lag : MediaMerger::overdue_delay)) ++score.timely_frame_count;
+  if (lag < (link.is_encoder() ? max_encoder_lag : MediaMerger::overdue_delay))
+    ++score.timely_frame_count;
   if (lag < max_path_lag) link.record_fresh_frame(now, frame_interval_);
   if (!status_.newest_frame_id ||
       capture_time > status_.newest_frame_id->capture_time + frame_interval_ / 2) {

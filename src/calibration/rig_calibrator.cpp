@@ -209,7 +209,10 @@ class RigCalibrator::Implementation {
       pixel_size_sum_m += (patch.center - camera_position).norm() / camera.focal_x;
       ++patch_count;
     }
-    const double excess_m = correction.is_misaligned ? 0 : pixel_size_sum_m / std::max(patch_count, 1.0) - max_unbiased_pixel_size_m;
+    const double excess_m =
+        correction.is_misaligned
+            ? 0
+            : pixel_size_sum_m / std::max(patch_count, 1.0) - max_unbiased_pixel_size_m;
     if (squared_shift_sum > patch_count * std::pow(std::max(min_applied_shift_m, excess_m), 2))
       std::ranges::copy(geometry, correction.geometry.begin());
     const Parameters gains = color_.get_parameters(view.rig->index);

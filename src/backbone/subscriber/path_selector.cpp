@@ -78,8 +78,10 @@ void PathSelector::compare_links(TimePoint now, std::span<UpstreamLink* const> l
         now >= next_trial_time_ && !link->is_overloaded() &&
         is_comparable(frame_count, active.timely_frame_count) &&
         (degraded_window_count_ >= 2 ||
-// A standby that has a machine of its own sends all layers unrequested.
-(link->is_encoder() && is_much_better(link->get_score().layer_count, active.layer_count)) || is_preferred(links, link, active_link_));
+         // A standby that has a machine of its own sends all layers unrequested.
+         (link->is_encoder() &&
+          is_much_better(link->get_score().layer_count, active.layer_count)) ||
+         is_preferred(links, link, active_link_));
     if (is_trial_candidate || active_link_->is_draining()) {
       trial_link_ = link;
       return;
@@ -97,11 +99,13 @@ void PathSelector::finish_trial(TimePoint now, std::span<UpstreamLink* const> li
                               ? is_comparable(trial.layer_count, active.layer_count)
                               : is_much_better(trial.layer_count, active.layer_count));
   // Of two encoders that omit layers, every subscriber takes the preferred one.
-  const bool ends_split = link->is_encoder() && active_link_->is_encoder() &&
-                          is_preferred(links, link, active_link_) && !lacks_layers(trial, true) &&
-                          !is_much_better(active.timely_frame_count - 1, trial.timely_frame_count) &&
-                          !is_comparable(active.complete_frame_count, active.timely_frame_count);
-  if (link->get_health() == LinkHealth::Delivering && (is_better || ends_split || active_link_->is_draining())) {
+  const bool ends_split =
+      link->is_encoder() && active_link_->is_encoder() && is_preferred(links, link, active_link_) &&
+      !lacks_layers(trial, true) &&
+      !is_much_better(active.timely_frame_count - 1, trial.timely_frame_count) &&
+      !is_comparable(active.complete_frame_count, active.timely_frame_count);
+  if (link->get_health() == LinkHealth::Delivering &&
+      (is_better || ends_split || active_link_->is_draining())) {
     activate_link(link);
   } else {
     postpone_trials(now);  // A failed trial backs off twice as fast.
