@@ -9,7 +9,8 @@ from pathlib import Path
 
 FILE_HEADER_SIZE, RECORD_SIZE_SIZE, RECORD_CHECKSUM_SIZE = 8, 4, 8
 FRAME_RECORD_TYPE, CAPTURE_TIME_OFFSET = 1, 9
-EXPORT_COMMAND = ["replay", "export", "--include-off-air", "--allow-gaps"]
+ON_AIR_EXPORT_COMMAND = ["replay", "export", "--allow-gaps"]
+EXPORT_COMMAND = [*ON_AIR_EXPORT_COMMAND, "--include-off-air"]
 EXPORT_DURATION_US = 2_000_000  # Bounds the size of the temporary PLY files.
 
 compute_xxh3 = ctypes.CDLL("libxxhash.so.0").XXH3_64bits
@@ -40,10 +41,10 @@ def hash_frame_records(contents):
             yield parse_signed_varint(body[CAPTURE_TIME_OFFSET:]), f"{compute_xxh3(body[1:], size - 1):016x}"
 
 
-def export_hashes(cluster, stage):
+def export_hashes(cluster, stage, command=EXPORT_COMMAND):
     with tempfile.TemporaryDirectory() as directory:
         path = Path(directory) / "show.vxc"
-        result = cluster.run_command(*EXPORT_COMMAND, "--stage", stage, "-o", path)
+        result = cluster.run_command(*command, "--stage", stage, "-o", path)
         if result.returncode != 0:
             return {"hashes": [], "error": result.stderr.strip()}
         return {"hashes": list(hash_frame_records(path.read_bytes())), "error": ""}
@@ -59,7 +60,7 @@ def compare_archived_frame(cluster, pattern, report):
 
 
 def decode_checksums(cluster, pattern, replay, displayed_frames):
-    """Yields ("TIME/LAYERS", checksum) for the frames of replay, at the layer counts that were displayed."""
+    """Yields ("TIME/LAYERS", [[point_count, checksum]]) for the frames of replay, at the layer counts that were displayed."""
     displayed = {(frame["capture_time_us"], frame["layer_count"]) for frame in displayed_frames}
     for _, group in itertools.groupby(dict(replay["hashes"]), lambda time_us: time_us // EXPORT_DURATION_US):
         times = list(group)
@@ -70,4 +71,4 @@ def decode_checksums(cluster, pattern, replay, displayed_frames):
             for layer_count in {count for time_us, count in displayed if times[0] <= time_us <= times[-1]}:
                 cluster.run_command("decode", path, "-o", ply_directory, "--layers", layer_count).check_returncode()
                 for time_us, ply_path in zip(times, sorted(ply_directory.iterdir()), strict=True):
-                    yield f"{time_us}/{layer_count}", pattern.compute_ply_checksum(ply_path)
+                    yield f"{time_us}/{layer_count}", [pattern.compute_ply_checksum(ply_path)]

@@ -22,6 +22,9 @@ VOXELS_PER_SLICE = 40_000
 FRAME_RATE_HZ = 30
 MAX_FRAME_AGE_S = 0.4
 MAX_DRAIN_FREEZE_S = 0.1
+MAX_SPOOL_DELAY_S = 2.5  # From a capture until its segment is on the disk; see docs/archive.md.
+# From a revocation or a second join until the denial, without and with relay faults; see docs/security.md.
+MAX_DENIAL_DELAYS_S = {"revoked": (1, 2), "shared": (3, 10)}
 MIN_STEADY_FRAME_RATE_HZ = 27
 MIN_BASE_FRAME_RATE_HZ = 15
 MAX_CONCEALMENT_S = 0.15  # 120 ms of concealment, then a fade; see docs/audio.md.
@@ -30,13 +33,14 @@ MAX_ENCODER_SKEW_US = 25_000  # Between two encoders' timestamps of one capture;
 MAX_SUBSAMPLED_LAYER_COUNT, MAX_SUBSAMPLED_MISSING_FRACTION = 6, 0.15
 # A frame that ends with one of these layers may have any lower color track, or none.
 GEOMETRY_LAYER_COUNTS = [5, 8, 11]
+COARSE_COLOR_LAYER_COUNTS = [1, 2, 3, *GEOMETRY_LAYER_COUNTS]  # The third layer has a luma step of 40.
 MAX_COLOR_MEAN_SQUARE_ERROR = 32
 MAX_BASE_COLOR_MEAN_SQUARE_ERROR = 128  # At the lowest effort, a base cube's color is the mean of about 5 samples.
 
 
 def is_source_frame(record, frame):
     missing_fraction = MAX_SUBSAMPLED_MISSING_FRACTION if frame["layer_count"] <= MAX_SUBSAMPLED_LAYER_COUNT else 0
-    max_color_error = MAX_BASE_COLOR_MEAN_SQUARE_ERROR if frame["layer_count"] in [1, 2, 3, *GEOMETRY_LAYER_COUNTS] else MAX_COLOR_MEAN_SQUARE_ERROR
+    max_color_error = MAX_BASE_COLOR_MEAN_SQUARE_ERROR if frame["layer_count"] in COARSE_COLOR_LAYER_COUNTS else MAX_COLOR_MEAN_SQUARE_ERROR
     return (
         frame["wrong_point_count"] == 0
         and frame["missing_voxel_count"] <= missing_fraction * record["voxel_count"]
@@ -75,16 +79,33 @@ def get_final_replays(record):
     return {replay["stage"]: replay for replay in record["replays"] if replay["label"] == "replay"}
 
 
+def precedes_encoder_crash(record, time):
+    """True if an encoder crashed before its spool wrote what was captured at time."""
+    faults = list_faults(record, time, time + MAX_SPOOL_DELAY_S, "encoder")
+    return any(fault["fault"] in ["crash", "silent_crash"] and time < fault["start"] + MAX_FRAME_AGE_S for fault in faults)
+
+
+def is_spooled(record, frame):
+    """True if the frame must be in a copied spool, whichever encoder published it."""
+    (start, end), time = record["spool_interval"], frame["capture_time"]
+    return start < time < end - MAX_SPOOL_DELAY_S and not precedes_encoder_crash(record, time)
+
+
 def compare_checksums(record):
-    """Yields (viewer, frame, is_equal) for each displayed frame whose layers were decoded from the archive."""
+    """Yields (viewer, frame, is_equal) for each displayed frame whose layers were decoded from the archive or the spools."""
     layer_counts = {report["capture_time_us"]: report["layer_count"] for report in record["reports"]["stage-0"]}
     for viewer in record["viewers"] if record["checksums"] else []:
         for frame in viewer["frame"]:
-            if has_single_slice(record, frame) and frame["layer_count"] <= layer_counts.get(frame["capture_time_us"], -1):
-                point_count, checksum = record["checksums"].get(f"{frame['capture_time_us']}/{frame['layer_count']}", [0, None])
+            versions = record["checksums"].get(f"{frame['capture_time_us']}/{frame['layer_count']}", [])
+            if [frame["point_count"], frame["checksum"]] in versions:
+                yield viewer, frame, True
+            elif has_single_slice(record, frame):
+                is_archived = frame["layer_count"] <= layer_counts.get(frame["capture_time_us"], -1)
+                is_archived &= frame["layer_count"] not in GEOMETRY_LAYER_COUNTS  # An export decodes with one track only.
                 # A viewer that lacks time upsamples fewer levels, each of which at least doubles the points.
-                if 2 * frame["point_count"] > point_count and frame["layer_count"] not in GEOMETRY_LAYER_COUNTS:
-                    yield viewer, frame, frame["checksum"] == checksum
+                is_fully_upsampled = all(2 * frame["point_count"] > point_count for point_count, _ in versions)
+                if is_fully_upsampled and (is_spooled(record, frame) if "spool_interval" in record else is_archived):
+                    yield viewer, frame, False
 
 
 def check_p1_checksums(record):
@@ -168,7 +189,8 @@ def check_archive_gaps(record):
             if is_missing and record["start"] < time < record["end"]:
                 # A crash of the whole cluster loses the segment that was being recorded.
                 faults = list_faults(record, time, time + MAX_RECOVERY_S, "rig")
-                if not faults + list_faults(record, time, time + MAX_FRAME_AGE_S, ("encoder", "relay")):
+                is_unspooled = "spool_interval" in record and precedes_encoder_crash(record, time)
+                if not is_unspooled and not faults + list_faults(record, time, time + MAX_FRAME_AGE_S, ("encoder", "relay")):
                     yield f"{describe_interval(record, {'name': stage}, time, time)}: capture_time_us {time_us} is missing"
 
 
@@ -221,6 +243,26 @@ def check_ticket_stages(record):
                 yield f"{context}: {event['kind']} of stage-{event['stage_index']}"
 
 
+def check_ticket_denials(record):
+    """A revoked ticket stops playing and admits no one. A shared ticket plays only for its newest viewer."""
+    for trial in record["ticket_trials"]:
+        first, second = trial["viewers"]
+        delay_s, fault_delay_s = MAX_DENIAL_DELAYS_S[trial["kind"]]
+        start = second["frame"][0]["time"] if trial["kind"] == "shared" and second["frame"] else trial["time"]
+        # A relay that is unreachable applies the denial when it returns.
+        faults = list_faults(record, start, start + delay_s, ("relay", "encoder", "control"))
+        deadline = max([start + fault_delay_s, *(fault["end"] + delay_s + 1 for fault in faults)]) if faults else start + delay_s
+        context = f"{trial['kind']} ticket of {describe_interval(record, first, start, trial['end'])}"
+        if late_times := [event["time"] for event in first["frame"] + first["audio"] if event["time"] > deadline]:
+            yield f"{context}: plays {max(late_times) - start:.3f} s later"
+        if deadline < trial["end"] and first["state"][-1]["state"] != "denied":
+            yield f"{context}: the last state is {first['state'][-1]['state']}"
+        if trial["kind"] == "revoked" and (second["frame"] or second["audio"]):
+            yield f"{context}: a new viewer displays {len(second['frame'])} frames"
+        if trial["kind"] == "shared" and (not second["frame"] or any(event["state"] == "denied" for event in second["state"])):
+            yield f"{context}: the newest viewer does not play"
+
+
 def check_stage_switches(record):
     """After 2 s of playback, only the last allowed stage that the viewer requested is displayed or heard."""
     for viewer in list_admitted_viewers(record):
@@ -240,6 +282,24 @@ def check_off_air(record):
                 events = [event for event in viewer[kind] if event["stage_index"] == interval["stage_index"]]
                 if leak_count := sum(is_captured_between(event, start, interval["end"]) for event in events):
                     yield f"{describe_interval(record, viewer, start, interval['end'])}: {leak_count} {kind} events"
+
+
+def check_on_air_exports(record):
+    """A default export has every reported frame that was captured on air, and none that was captured off air."""
+    for export in record["on_air_exports"]:
+        intervals = [interval for interval in record["off_air"] if export["stage"] == f"stage-{interval['stage_index']}"]
+        hashes = dict(export["hashes"])
+        context = describe_interval(record, {"name": "export"}, export["start"], export["end"])
+        times = [convert_capture_time(record, time_us) for time_us in hashes]
+        if leak_count := sum(interval["start"] < time < interval["end"] for time in times for interval in intervals):
+            yield f"{context}: {leak_count} frames were captured off air"
+        missing_count = 0
+        for report in record["reports"][export["stage"]][: export["report_count"]]:
+            time = convert_capture_time(record, report["capture_time_us"])
+            if time > record["start"] and not any(item["request_time"] - MAX_FRAME_AGE_S < time < item["live_time"] for item in intervals):
+                missing_count += hashes.get(report["capture_time_us"]) != report["hash"]
+        if missing_count:
+            yield f"{context}: {missing_count} reported on-air frames are missing or changed. {export['error']}"
 
 
 def check_live_start(record):
@@ -268,6 +328,11 @@ def check_coverage(record):
             yield f"the record has no {key}"
     if record["profile"] in SOLD_OUT_PROFILES and all(viewer["frame"] for viewer in record["viewers"]):
         yield "no viewer was refused"
+    if "spool_interval" in record:
+        spooled_count = sum(is_spooled(record, frame) for viewer in record["viewers"] for frame in viewer["frame"])
+        compared_count = len(list(compare_checksums(record)))
+        if compared_count <= 0.75 * spooled_count and record["voxel_count"] < VOXELS_PER_SLICE:
+            yield f"only {compared_count} of {spooled_count} spooled frames were compared"
     for stage, replay in get_final_replays(record).items():
         reported = {report["capture_time_us"] for report in record["reports"][stage]}
         times = {time_us: convert_capture_time(record, time_us) for time_us, _ in replay["hashes"]}

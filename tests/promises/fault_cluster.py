@@ -3,6 +3,7 @@
 import contextlib
 import json
 import os
+import random
 import shutil
 import signal
 import subprocess
@@ -19,6 +20,7 @@ PROGRAM = BUILD_DIRECTORY / "bin/voxcast"
 PROBE_NODE = "rig-probe"  # Runs record_timebase.py, as the only rig of stage-probe.
 CLONE_NEWNET = 0x40000000
 DISCARD_TABLE = 7
+PAGE_SIZE = 4096
 ETCD_PORT_INDEX, WEB_PORT_INDEX = 1, 2
 SERVER_NETWORK = "192.168.2.0/25"
 PARTITION_SELECTORS = {
@@ -65,8 +67,8 @@ def wait_until(condition, description, timeout_s=60):
 
 
 class FaultCluster:
-    def __init__(self, directory, profile):
-        self.directory = directory
+    def __init__(self, directory, profile, seed):
+        self.directory, self.corruption_generator = directory, random.Random(seed)
         self.stages = [f"stage-{index}" for index in range(profile.stage_count)]
         counts = {"control": 3, "archive": 3, "rig": profile.stage_count}
         counts |= {"encoder": profile.encoder_count, "relay": profile.relay_count}
@@ -182,7 +184,27 @@ class FaultCluster:
         shutil.copytree(self.directory / "data" / node, self.directory / "snapshots" / node)
         self.signal_nodes([node], signal.SIGCONT)
 
+    def corrupt_state_files(self, node):
+        """Damages every file of the node except recordings: JSON state, and etcd's log and database."""
+        generator = self.corruption_generator
+        for path in sorted((self.directory / "data" / node).rglob("*")):
+            if path.suffix not in [".json", ".wal"] and path.name != "db":
+                continue
+            contents = bytearray(path.read_bytes())
+            offset = generator.randrange(len(contents.rstrip(b"\0")) or 1)  # etcd preallocates its files.
+            digit_offsets = [index for index, byte in enumerate(contents) if chr(byte).isdigit()] if path.suffix == ".json" else []
+            match generator.choice(["flip_bit", "flip_bit", "truncate", "zero_page"]):
+                case "flip_bit" if contents:
+                    contents[generator.choice(digit_offsets or [offset])] ^= 1  # A changed digit is still valid JSON.
+                case "zero_page":
+                    contents[offset : offset + PAGE_SIZE] = bytes(len(contents[offset : offset + PAGE_SIZE]))
+                case _:
+                    del contents[offset:]
+            path.write_bytes(contents)
+
     def damage_disk(self, node, fault):
+        if fault == "corrupt_state":
+            return self.corrupt_state_files(node)
         data_directory = self.directory / "data" / node
         if fault == "corrupt_disk":
             for path in sorted([*data_directory.rglob("*.vxs"), *data_directory.rglob("*.commit")])[::3]:
@@ -225,7 +247,7 @@ class FaultCluster:
         with self.drop_packets(nodes, PARTITION_SELECTORS["partition"] if fault == "silent_crash" else []):
             self.stop_nodes(nodes, signal.SIGTERM if fault == "drain" else signal.SIGKILL)
             yield
-            for node in nodes if fault in DISK_FAULTS else []:
+            for node in nodes if fault in [*DISK_FAULTS, "corrupt_state"] else []:
                 self.damage_disk(node, fault)
         self.start_nodes([node for node in nodes if node in self.nodes])
 

@@ -24,8 +24,9 @@ def remove_events(record, kind, duration_s):
 
 def flip_checksum_bit(record):
     frames = get_viewer(record)["frame"]
-    record["checksums"] = {f"{frame['capture_time_us']}/{frame['layer_count']}": [frame["point_count"], frame["checksum"]] for frame in frames}
-    next(frame for _, frame, _ in checks.compare_checksums(record))["checksum"] ^= 1
+    record["checksums"] = {f"{frame['capture_time_us']}/{frame['layer_count']}": [[frame["point_count"], frame["checksum"]]] for frame in frames}
+    for frame in frames[:: checks.FRAME_RATE_HZ]:  # Some frames have no reference, such as those just before a crash.
+        frame["checksum"] ^= 1
 
 
 def add_wrong_point(record):
@@ -94,6 +95,13 @@ def leak_other_stage(record):
     get_frame(record)["stage_index"] = max(get_viewer(record)["stage_indexes"]) + 3
 
 
+def ignore_revocation(record):
+    record["faults"] = []
+    refused_viewer = {"frame": [], "audio": []}
+    viewer = get_viewer(record) | {"state": [{"state": "denied"}]}
+    record["ticket_trials"] = [{"kind": "revoked", "time": record["end"] - 1.1, "end": record["end"], "viewers": [viewer, refused_viewer]}]
+
+
 def ignore_stage_switch(record):
     get_viewer(record)["stage_indexes"].append(9)
     get_viewer(record)["switch_stage"].append({"time": record["end"] - 2.1, "stage_index": 9})
@@ -116,6 +124,12 @@ def leak_audio(record):
     capture_time = get_viewer(record)["audio"][-1]["capture_time"]
     add_off_air_interval(record, capture_time - 0.151, capture_time + 0.001)
     get_viewer(record)["frame"] = []
+
+
+def export_off_air_frames(record):
+    leak_frame(record)
+    record["off_air"][0]["start"] -= 5
+    record["on_air_exports"] = list(checks.get_final_replays(record).values())
 
 
 def delay_live_start(record):
@@ -150,9 +164,11 @@ MUTATIONS = {
     starve_base_layer: checks.check_p5_base_layer,
     lower_frame_rate: checks.check_steady_frame_rate,
     leak_other_stage: checks.check_ticket_stages,
+    ignore_revocation: checks.check_ticket_denials,
     ignore_stage_switch: checks.check_stage_switches,
     leak_frame: checks.check_off_air,
     leak_audio: checks.check_off_air,
+    export_off_air_frames: checks.check_on_air_exports,
     delay_live_start: checks.check_live_start,
     freeze_during_drain: checks.check_drain,
     remove_reports: checks.check_coverage,

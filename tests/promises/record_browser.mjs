@@ -51,6 +51,7 @@ function installRecorder({ patternBytes, edgeLength }) {
       display_delay_s: 0,
       capture_time_us: Math.round(detail.captureTimeMs * 1000),
       layer_count: detail.layerCount,
+      point_count: decodedFrames.get(detail.captureTimeMs).pointCount,
       ...compareFrame(decodedFrames.get(detail.captureTimeMs), detail.layerCount),
     });
     decodedFrames.delete(detail.captureTimeMs);

@@ -9,12 +9,13 @@ import subprocess
 import time
 from concurrent.futures import ThreadPoolExecutor
 
-from archive_reader import compare_archived_frame, decode_checksums, export_hashes, parse_json_lines
+from archive_reader import ON_AIR_EXPORT_COMMAND, compare_archived_frame, decode_checksums, export_hashes, parse_json_lines
 from audience import Viewer
 from checks import has_single_slice
 from fault_cluster import PROBE_NODE, PROGRAM, FaultCluster, wait_until
 from sequences import COMMON_SEQUENCES, PROFILES
 from source_pattern import SourcePattern, compile_pattern, write_tone
+from spool_reader import decode_spool_checksums
 from timeline import convert_capture_time
 
 FULL_LAYER_COUNT = 12
@@ -28,11 +29,12 @@ class RunRecorder:
         self.output_directory, self.profile, self.seed = output_directory, PROFILES[profile_name], seed
         # A rehearsal ends the access of an expired ticket, so a run has only one of the two.
         self.has_expiring_tickets = seed % 2 == 1
-        self.cluster = FaultCluster(output_directory / "cluster", self.profile)
+        self.cluster = FaultCluster(output_directory / "cluster", self.profile, seed)
         self.pattern_path = compile_pattern(output_directory / "source_pattern.so")
         self.pattern = SourcePattern(self.pattern_path, edge_length)
         self.record = {"profile": profile_name, "seed": seed, "voxel_count": edge_length**2, "checksums": {}}
         self.record |= {key: [] for key in ["viewers", "faults", "off_air", "replays", "verifications", "errors"]}
+        self.record |= {"ticket_trials": [], "on_air_exports": []}
         self.clients = contextlib.ExitStack()
         self.native_viewers, self.browsers = [], []
         for stage_index, stage in enumerate(self.cluster.stages):
@@ -99,6 +101,24 @@ class RunRecorder:
         replay = {"label": "replay", "stage": stage, "start": time.time(), "report_count": self.count_reports(stage)}
         self.record["replays"].append(replay | export_hashes(self.cluster, stage) | {"end": time.time()})
 
+    def record_on_air_export(self, stage):
+        export = {"stage": stage, "start": time.time(), "report_count": self.count_reports(stage)}
+        self.record["on_air_exports"].append(export | export_hashes(self.cluster, stage, ON_AIR_EXPORT_COMMAND) | {"end": time.time()})
+
+    @contextlib.contextmanager
+    def run_trial_viewer(self, name, relay, ticket):
+        """Runs a viewer of stage-0 that only check_ticket_denials() judges. Yields the path of its events."""
+        options = {"pattern_path": self.pattern_path, "edge_length": self.pattern.edge_length, "display_delay_s": 0}
+        options |= {"ticket": ticket, "stage": "stage-0", "transport": "auto"}
+        path = self.output_directory / f"{name}.jsonl"
+        with path.open("w") as output:
+            command = self.cluster.build_viewer_command("record_viewer.py", relay, **options)
+            process = subprocess.Popen(command, stdin=subprocess.DEVNULL, stdout=output)
+        try:
+            yield path
+        finally:
+            self.stop_client(name, process)
+
     def verify_three_copies(self):
         results = parse_json_lines(self.cluster.run_command("replay", "verify", "--json").stdout)
         self.record["verifications"] += results
@@ -145,11 +165,13 @@ class RunRecorder:
         complete_reports = [report for report in reports if report["layer_count"] == FULL_LAYER_COUNT]
         samples = random.Random(self.seed).sample(complete_reports, min(ARCHIVE_SAMPLE_COUNT, len(complete_reports)))
         self.record["archive_samples"] = [compare_archived_frame(self.cluster, self.pattern, item) for item in samples]
-        # The C API names neither a frame's encoder nor its slices, so there must be only one of each.
-        if self.profile.encoder_count == 1:
-            events = [event for viewer in self.record["viewers"] for event in load_events(self.output_directory, viewer)]
-            frames = [event for event in events if event["kind"] == "frame"]
-            frames = [frame for frame in frames if has_single_slice(self.record, frame)]
+        # The C API names neither a frame's slices nor its encoder, and the archive keeps only one encoder's version.
+        events = [event for viewer in self.record["viewers"] for event in load_events(self.output_directory, viewer)]
+        frames = [event for event in events if event["kind"] == "frame" and has_single_slice(self.record, event)]
+        if "spool_interval" in self.record:
+            self.record["checksums"] = decode_spool_checksums(self.cluster, self.pattern, frames)
+            shutil.rmtree(self.cluster.directory / "spools")
+        elif self.profile.encoder_count == 1:
             self.record["checksums"] = dict(decode_checksums(self.cluster, self.pattern, self.record["replays"][-1], frames))
 
     def record_show(self, duration_s):
@@ -197,7 +219,7 @@ def load_record(directory):
     lines = (directory / f"cluster/logs/{PROBE_NODE}.log").read_text().splitlines()
     exposures = [json.loads(line) for line in lines if '"exposure"' in line]
     record["exposures"] = [(exposure["capture_time_us"], exposure["time"]) for exposure in exposures]
-    for viewer in record["viewers"]:
+    for viewer in record["viewers"] + [viewer for trial in record["ticket_trials"] for viewer in trial["viewers"]]:
         events = load_events(directory, viewer)
         for event in events:
             if "capture_time_us" in event:

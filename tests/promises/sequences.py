@@ -7,6 +7,7 @@ import contextlib
 import dataclasses
 import itertools
 import math
+import shutil
 import time
 
 from fault_cluster import DISK_FAULTS, OUTAGE_FAULTS, PROCESS_FAULTS, wait_until
@@ -66,6 +67,71 @@ def fail_storage(recorder, generator):
                 recorder.record_replay(generator.choice(recorder.cluster.stages))
                 time.sleep(generator.uniform(0, 3))
         yield wait_until(recorder.verify_three_copies, "three copies of every segment")
+
+
+def fail_machines(recorder, generator):
+    """A machine that runs one node of each server role fails, or returns with a damaged disk."""
+    for fault in cycle_shuffled(generator, ["silent_crash", "pause", "partition", *DISK_FAULTS, "corrupt_state"]):
+        index = generator.randrange(3)
+        with recorder.record_fault([f"{role}-{index}" for role in ["archive", "control", "encoder", "relay"]], fault):
+            time.sleep(generator.choice([0.3, 3, 6]))
+        wait_until(recorder.verify_three_copies, "three copies of every segment")
+        yield time.sleep(generator.uniform(2, 3))
+
+
+def corrupt_state_files(recorder, generator):
+    for node in cycle_shuffled(generator, recorder.cluster.list_nodes("archive", "control", "encoder", "relay")):
+        with recorder.record_fault([node], "corrupt_state"):
+            time.sleep(0.1)
+        yield time.sleep(generator.uniform(1, 3))
+
+
+def fail_encoders_without_archive(recorder, generator):
+    """With the archive down, each encoder spools all that it publishes. The spools are copied before the backfill."""
+    cluster = recorder.cluster
+    with recorder.record_fault(cluster.list_nodes("archive"), "crash"):
+        start = time.time()
+        faults, encoders = cycle_shuffled(generator, PROCESS_FAULTS), cycle_shuffled(generator, cluster.list_nodes("encoder"))
+        while time.time() < recorder.record["end"]:
+            for node in [next(encoders), generator.choice(cluster.list_nodes("encoder", "relay"))]:
+                with recorder.record_fault([node], next(faults)):
+                    time.sleep(generator.choice([0.3, 1, 2.5]))
+                time.sleep(generator.uniform(1, 3))
+        time.sleep(3)  # Lets an encoder that was paused write its segments.
+        recorder.record["spool_interval"] = [start, time.time()]
+        for node in cluster.list_nodes("encoder"):
+            # Temporary files may vanish, and an encoder that never ran the stage has no spool.
+            with contextlib.suppress(shutil.Error, FileNotFoundError):
+                shutil.copytree(cluster.directory / "data" / node / "spool", cluster.directory / "spools" / node)
+    yield time.sleep(10)  # Lets the archive backfill.
+
+
+def export_repeatedly(recorder, generator):
+    """Faults then also begin in the middle of an export."""
+    while True:
+        recorder.record_on_air_export(generator.choice(recorder.cluster.stages))
+        yield time.sleep(generator.uniform(0, 1))
+
+
+def share_and_revoke_tickets(recorder, generator):
+    """A second viewer presents a playing viewer's ticket to another relay, in every other trial after its revocation."""
+    cluster = recorder.cluster
+    for index, kind in enumerate(cycle_shuffled(generator, ["revoked", "shared"])):
+        ticket = cluster.issue_ticket("--stage=stage-0", "--crew")
+        names, relays = [f"trial-{index}-first", f"trial-{index}-second"], generator.sample(cluster.list_nodes("relay"), 2)
+        with recorder.run_trial_viewer(names[0], relays[0], ticket) as first_path:
+            wait_until(lambda: '"frame"' in first_path.read_text(), f"a frame of {names[0]}")
+            time.sleep(generator.uniform(0, 2))
+            if kind == "revoked":
+                wait_until(lambda: cluster.run_command("ticket", "revoke", ticket).returncode == 0, "a revocation")
+            trial = {"kind": kind, "time": time.time(), "viewers": [{"name": name} for name in names]}
+            with recorder.run_trial_viewer(names[1], relays[1], ticket) as second_path:
+                wait_until(lambda: any(text in second_path.read_text() for text in ['"frame"', '"denied"']), f"a response to {names[1]}")
+                with contextlib.suppress(TimeoutError):  # check_ticket_denials() reports it.
+                    wait_until(lambda: '"denied"' in first_path.read_text(), f"the denial of {names[0]}", timeout_s=15)
+                time.sleep(2)
+                recorder.record["ticket_trials"].append(trial | {"end": time.time()})
+        yield
 
 
 def draw_off_air_state(recorder, generator):
@@ -222,6 +288,11 @@ PROFILES = {
     "roaming": Profile([change_addresses_during_failover, change_stage_states], has_links=True),
     "replacement": Profile([replace_machines, change_stage_states], viewer_count=6),
     "sold_out": Profile([fail_regions, change_stage_states], egress_mbps=10, viewer_count=22),
+    "machines": Profile([fail_machines, change_stage_states, export_repeatedly, share_and_revoke_tickets], encoder_count=3, viewer_count=6),
+    "corruption": Profile([corrupt_state_files, change_stage_states, export_repeatedly, share_and_revoke_tickets], viewer_count=6),
+    "tickets": Profile([*SINGLE_FAULT_SEQUENCES, share_and_revoke_tickets], viewer_count=6),
+    "two_encoders": Profile([fail_encoders_without_archive, change_stage_states, change_links], has_links=True),
+    "three_encoders": Profile([fail_encoders_without_archive, change_stage_states, change_links], encoder_count=3, has_links=True),
     "rollback": Profile([lose_etcd_while_off_air], viewer_count=6),
     "off_air": Profile([restart_while_off_air], viewer_count=6),
 }

@@ -1,0 +1,101 @@
+"""Decodes the key forms in the encoders' spools (docs/archive.md), as the reference for every encoder's frames."""
+
+import collections
+import ctypes
+import io
+import struct
+import tempfile
+from pathlib import Path
+
+from archive_reader import FRAME_RECORD_TYPE, parse_signed_varint
+from checks import GEOMETRY_LAYER_COUNTS
+
+SEGMENT_HEADER_SIZE, STREAM_ID_SIZE, POINT_SIZE_SIZE, BOUNDS_SIZE = 8, 8, 4, 24
+VXC_HEADER = b"\x89VXC" + struct.pack("<I", 2)
+END_RECORD_TYPE = 0
+OMITTED_LAYER = b"\0"
+
+compute_seeded_xxh3 = ctypes.CDLL("libxxhash.so.0").XXH3_64bits_withSeed
+compute_seeded_xxh3.argtypes = [ctypes.c_char_p, ctypes.c_size_t, ctypes.c_uint64]
+compute_seeded_xxh3.restype = ctypes.c_uint64
+
+
+def read_varint(stream):
+    value = shift = 0
+    while (byte := stream.read(1)[0]) >= 0x80:
+        value, shift = value | (byte & 0x7F) << shift, shift + 7
+    return value | byte << shift
+
+
+def read_layer_key_forms(stream, contents):
+    """Reads one layer of a frame record, and returns it without delta payloads."""
+    start, layer = stream.tell(), b""
+    if read_varint(stream) == 0:
+        return OMITTED_LAYER
+    stream.read(POINT_SIZE_SIZE)
+    for _ in range(read_varint(stream)):
+        flags, _ = read_varint(stream), read_varint(stream)
+        stream.read(flags % 2 * BOUNDS_SIZE)
+        stream.read(read_varint(stream))
+        layer += contents[start : stream.tell()] + b"\0"
+        stream.read(read_varint(stream))
+        start = stream.tell()
+    return layer
+
+
+def read_frame(stream, contents):
+    """Returns a frame record's capture_time_us, its bytes before the stored layer count, and its layers."""
+    start = stream.tell()
+    stream.read(STREAM_ID_SIZE)
+    for _ in range(4):  # Two times and two layer counts.
+        read_varint(stream)
+    header = contents[start : stream.tell()]
+    layers = [read_layer_key_forms(stream, contents) for _ in range(read_varint(stream))]
+    return parse_signed_varint(header[STREAM_ID_SIZE:]), header, layers
+
+
+def build_frame_records(header, layers):
+    """Yields a frame record for each color track that a viewer may have decoded with the geometry in layers."""
+    geometry_indexes = [0, 1, *(count - 1 for count in GEOMETRY_LAYER_COUNTS)]
+    track_indexes = [None, *(index for index in range(len(layers)) if index not in geometry_indexes)]
+    for track_index in track_indexes if len(layers) in GEOMETRY_LAYER_COUNTS else track_indexes[-1:]:
+        stored_layers = [layer if index in [*geometry_indexes, track_index] else OMITTED_LAYER for index, layer in enumerate(layers)]
+        yield header + bytes([len(layers)]) + b"".join(stored_layers)
+
+
+def read_segment_frames(path):
+    contents = path.read_bytes()
+    stream = io.BytesIO(contents)
+    stream.read(SEGMENT_HEADER_SIZE)
+    stream.read(read_varint(stream))  # The stage.
+    read_varint(stream)  # The second.
+    return [read_frame(stream, contents) for _ in range(read_varint(stream))]
+
+
+def write_vxc_file(path, frame_records):
+    contents, checksum = VXC_HEADER, 0
+    for body in [*(bytes([FRAME_RECORD_TYPE]) + record for record in frame_records), bytes([END_RECORD_TYPE])]:
+        checksum = compute_seeded_xxh3(body, len(body), checksum)
+        contents += struct.pack("<I", len(body)) + body + struct.pack("<Q", checksum)
+    path.write_bytes(contents)
+
+
+def decode_spool_checksums(cluster, pattern, displayed_frames):
+    """Maps "TIME/LAYERS" of each displayed frame of stage-0 to the [point_count, checksum] of each encoder's version."""
+    displayed_layer_counts, checksums = collections.defaultdict(set), collections.defaultdict(list)
+    for frame in displayed_frames:
+        displayed_layer_counts[frame["capture_time_us"]].add(frame["layer_count"])
+    for segment_path in cluster.directory.glob(f"spools/*/{b'stage-0'.hex()}.*[0-9]"):
+        records_by_layer_count = collections.defaultdict(list)
+        for time_us, header, layers in read_segment_frames(segment_path):
+            for layer_count in displayed_layer_counts[time_us]:
+                for record in build_frame_records(header, layers[:layer_count]) if layer_count <= len(layers) else []:
+                    records_by_layer_count[layer_count].append((time_us, record))
+        for layer_count, records in records_by_layer_count.items():
+            with tempfile.TemporaryDirectory() as directory:
+                path, ply_directory = Path(directory) / "segment.vxc", Path(directory) / "frames"
+                write_vxc_file(path, [record for _, record in records])
+                cluster.run_command("decode", path, "-o", ply_directory, "--layers", layer_count).check_returncode()
+                for (time_us, _), ply_path in zip(records, sorted(ply_directory.iterdir()), strict=True):
+                    checksums[f"{time_us}/{layer_count}"].append(pattern.compute_ply_checksum(ply_path))
+    return checksums
