@@ -80,6 +80,8 @@ TEST(Alarms, LossOfEveryArchiveNodeIsCriticalInMetrics) {
                                  R"(alarm="ArchiveLagging",subject="main"} 1)"));
   EXPECT_THAT(metrics,
               HasSubstr("voxcast_warning" + labels + R"(alarm="NodeDown",subject="archive-1"} 1)"));
+  EXPECT_THAT(format_alarm_metrics(Json::array()), HasSubstr("\nvoxcast_alarms{"))
+      << "the rule VoxcastAlarmsMissing reads this metric";
 }
 
 TEST(ClusterStatus, TakesStagesAndStatesFromNodesWithoutQuorum) {

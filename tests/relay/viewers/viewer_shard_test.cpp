@@ -184,6 +184,19 @@ TEST_F(ViewerShardTest, ReconnectingViewerReplacesItsSession) {
   EXPECT_EQ(get_relay_status().stages[0].audience.viewer_count, 1U);
 }
 
+TEST_F(ViewerShardTest, RefusesAFifthConcurrentSessionOfATicketButLetsAViewerReconnect) {
+  start_cluster(1, 1);
+  const std::string ticket = issue_ticket();
+  for (int index = 0; index < 4; ++index)
+    EXPECT_EQ(join_relay("relay-0", {.ticket = ticket}), JoinResult::Admitted);
+  EXPECT_EQ(join_relay("relay-0", {.ticket = ticket}), JoinResult::SessionLimit);
+  EXPECT_EQ(join_relay("relay-0", {.resume_token = viewers[3]->response->resume_token}),
+            JoinResult::Admitted);
+  network.run_for(3s);
+  EXPECT_FALSE(viewers.back()->is_closed);
+  EXPECT_EQ(get_relay_status().stages[0].audience.viewer_count, 1U);
+}
+
 TEST_F(ViewerShardTest, KeepsSendingToASilentViewerThenReleasesIt) {
   start_cluster(1, 1);
   const TestViewer& viewer = add_viewer("relay-0");
