@@ -11,7 +11,7 @@ FILE_HEADER_SIZE, RECORD_SIZE_SIZE, RECORD_CHECKSUM_SIZE = 8, 4, 8
 FRAME_RECORD_TYPE, CAPTURE_TIME_OFFSET = 1, 9
 ON_AIR_EXPORT_COMMAND = ["replay", "export", "--allow-gaps"]
 EXPORT_COMMAND = [*ON_AIR_EXPORT_COMMAND, "--include-off-air"]
-EXPORT_DURATION_US = 2_000_000  # Bounds the size of the temporary PLY files.
+EXPORT_DURATION_US = 1_000_000  # Any second may start a new show.
 
 compute_xxh3 = ctypes.CDLL("libxxhash.so.0").XXH3_64bits
 compute_xxh3.argtypes, compute_xxh3.restype = [ctypes.c_char_p, ctypes.c_size_t], ctypes.c_uint64
@@ -42,12 +42,22 @@ def hash_frame_records(contents):
 
 
 def export_hashes(cluster, stage, command=EXPORT_COMMAND):
-    with tempfile.TemporaryDirectory() as directory:
-        path = Path(directory) / "show.vxc"
-        result = cluster.run_command(*command, "--stage", stage, "-o", path)
-        if result.returncode != 0:
-            return {"hashes": [], "error": result.stderr.strip()}
-        return {"hashes": list(hash_frame_records(path.read_bytes())), "error": ""}
+    """Exports every show of the stage. Each rehearsal starts another, also between two exports."""
+    hashes, errors, exported_ids = [], [], set()
+    while (listing := cluster.run_command("replay", "list", "--json")).returncode == 0:
+        show_ids = {show["show"] for show in json.loads(listing.stdout)["shows"] if show["stage"] == stage} - exported_ids
+        if not show_ids:
+            break
+        exported_ids |= show_ids
+        for show_id in show_ids:
+            with tempfile.TemporaryDirectory() as directory:
+                path = Path(directory) / "show.vxc"
+                result = cluster.run_command(*command, "--stage", stage, "--show", show_id, "-o", path)
+                if result.returncode == 0:
+                    hashes += hash_frame_records(path.read_bytes())
+                else:
+                    errors.append(result.stderr)
+    return {"hashes": sorted(hashes), "error": " ".join([*errors, listing.stderr]).strip()}
 
 
 def compare_archived_frame(cluster, pattern, report):
