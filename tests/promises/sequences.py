@@ -113,25 +113,45 @@ def export_repeatedly(recorder, generator):
         yield time.sleep(generator.uniform(0, 1))
 
 
+def run_ticket_trial(recorder, generator, kind, inject_faults=contextlib.nullcontext):
+    """A second viewer presents a playing viewer's ticket to another relay; if kind is "revoked", after its revocation."""
+    cluster, trials = recorder.cluster, recorder.record["ticket_trials"]
+    ticket = cluster.issue_ticket("--stage=stage-0", "--crew")
+    names, relays = [f"trial-{len(trials)}-first", f"trial-{len(trials)}-second"], generator.sample(cluster.list_nodes("relay"), 2)
+    with recorder.run_trial_viewer(names[0], relays[0], ticket) as first_path:
+        wait_until(lambda: '"frame"' in first_path.read_text(), f"a frame of {names[0]}")
+        time.sleep(generator.uniform(0, 2))
+        if kind == "revoked":
+            wait_until(lambda: cluster.run_command("ticket", "revoke", ticket).returncode == 0, "a revocation")
+        trial = {"kind": kind, "time": time.time(), "viewers": [{"name": name} for name in names]}
+        with inject_faults(relays[1]), recorder.run_trial_viewer(names[1], relays[1], ticket) as path:
+            wait_until(lambda: any(text in path.read_text() for text in ['"frame"', '"denied"']), f"a response to {names[1]}")
+            with contextlib.suppress(TimeoutError):  # check_ticket_denials() reports it.
+                wait_until(lambda: '"denied"' in first_path.read_text(), f"the denial of {names[0]}", timeout_s=15)
+            time.sleep(2)
+            trials.append(trial | {"end": time.time()})
+
+
 def share_and_revoke_tickets(recorder, generator):
-    """A second viewer presents a playing viewer's ticket to another relay, in every other trial after its revocation."""
-    cluster = recorder.cluster
-    for index, kind in enumerate(cycle_shuffled(generator, ["revoked", "shared"])):
-        ticket = cluster.issue_ticket("--stage=stage-0", "--crew")
-        names, relays = [f"trial-{index}-first", f"trial-{index}-second"], generator.sample(cluster.list_nodes("relay"), 2)
-        with recorder.run_trial_viewer(names[0], relays[0], ticket) as first_path:
-            wait_until(lambda: '"frame"' in first_path.read_text(), f"a frame of {names[0]}")
-            time.sleep(generator.uniform(0, 2))
-            if kind == "revoked":
-                wait_until(lambda: cluster.run_command("ticket", "revoke", ticket).returncode == 0, "a revocation")
-            trial = {"kind": kind, "time": time.time(), "viewers": [{"name": name} for name in names]}
-            with recorder.run_trial_viewer(names[1], relays[1], ticket) as second_path:
-                wait_until(lambda: any(text in second_path.read_text() for text in ['"frame"', '"denied"']), f"a response to {names[1]}")
-                with contextlib.suppress(TimeoutError):  # check_ticket_denials() reports it.
-                    wait_until(lambda: '"denied"' in first_path.read_text(), f"the denial of {names[0]}", timeout_s=15)
-                time.sleep(2)
-                recorder.record["ticket_trials"].append(trial | {"end": time.time()})
-        yield
+    for kind in cycle_shuffled(generator, ["revoked", "shared"]):
+        yield run_ticket_trial(recorder, generator, kind)
+
+
+def roll_back_revocations(recorder, generator):
+    """After each revocation, the relay that is then asked returns with an earlier disk, as does etcd, or etcd is down."""
+
+    @contextlib.contextmanager
+    def inject_faults(relay):
+        with contextlib.ExitStack() as etcd_outage:
+            etcd_outage.enter_context(recorder.record_fault(recorder.cluster.list_nodes("control"), etcd_fault))
+            if etcd_fault != "crash":
+                etcd_outage.close()
+            with recorder.record_fault([relay], "old_disk"):
+                time.sleep(0.1)
+            yield
+
+    for etcd_fault in cycle_shuffled(generator, ["crash", "old_disk", "empty_disk"]):
+        yield run_ticket_trial(recorder, generator, "revoked", inject_faults)
 
 
 def draw_off_air_state(recorder, generator):
@@ -291,6 +311,7 @@ PROFILES = {
     "machines": Profile([fail_machines, change_stage_states, export_repeatedly, share_and_revoke_tickets], encoder_count=3, viewer_count=6),
     "corruption": Profile([corrupt_state_files, change_stage_states, export_repeatedly, share_and_revoke_tickets], viewer_count=6),
     "tickets": Profile([*SINGLE_FAULT_SEQUENCES, share_and_revoke_tickets], viewer_count=6),
+    "revocation": Profile([roll_back_revocations, change_stage_states], viewer_count=6),
     "two_encoders": Profile([fail_encoders_without_archive, change_stage_states, change_links], has_links=True),
     "three_encoders": Profile([fail_encoders_without_archive, change_stage_states, change_links], encoder_count=3, has_links=True),
     "rollback": Profile([lose_etcd_while_off_air], viewer_count=6),
