@@ -91,6 +91,11 @@ def is_spooled(record, frame):
     return start < time < end - MAX_SPOOL_DELAY_S and not precedes_encoder_crash(record, time)
 
 
+def lacks_color_track(frame):
+    """True for geometry with the colors of a lower rung, which `voxcast decode` cannot reproduce."""
+    return frame["layer_count"] in GEOMETRY_LAYER_COUNTS and frame["color_mean_square_error"] > MAX_COLOR_MEAN_SQUARE_ERROR
+
+
 def compare_checksums(record):
     """Yields (viewer, frame, is_equal) for each displayed frame whose layers were decoded from the archive or the spools."""
     layer_counts = {report["capture_time_us"]: report["layer_count"] for report in record["reports"]["stage-0"]}
@@ -99,9 +104,8 @@ def compare_checksums(record):
             versions = record["checksums"].get(f"{frame['capture_time_us']}/{frame['layer_count']}", [])
             if [frame["point_count"], frame["checksum"]] in versions:
                 yield viewer, frame, True
-            elif has_single_slice(record, frame):
+            elif has_single_slice(record, frame) and not lacks_color_track(frame):
                 is_archived = frame["layer_count"] <= layer_counts.get(frame["capture_time_us"], -1)
-                is_archived &= frame["layer_count"] not in GEOMETRY_LAYER_COUNTS  # An export decodes with one track only.
                 # A viewer that lacks time upsamples fewer levels, each of which at least doubles the points.
                 is_fully_upsampled = all(2 * frame["point_count"] > point_count for point_count, _ in versions)
                 if is_fully_upsampled and (is_spooled(record, frame) if "spool_interval" in record else is_archived):

@@ -8,7 +8,6 @@ import tempfile
 from pathlib import Path
 
 from archive_reader import FRAME_RECORD_TYPE, parse_signed_varint
-from checks import GEOMETRY_LAYER_COUNTS
 
 SEGMENT_HEADER_SIZE, STREAM_ID_SIZE, POINT_SIZE_SIZE, BOUNDS_SIZE = 8, 8, 4, 24
 VXC_HEADER = b"\x89VXC" + struct.pack("<I", 2)
@@ -54,15 +53,6 @@ def read_frame(stream, contents):
     return parse_signed_varint(header[STREAM_ID_SIZE:]), header, layers
 
 
-def build_frame_records(header, layers):
-    """Yields a frame record for each color track that a viewer may have decoded with the geometry in layers."""
-    geometry_indexes = [0, 1, *(count - 1 for count in GEOMETRY_LAYER_COUNTS)]
-    track_indexes = [None, *(index for index in range(len(layers)) if index not in geometry_indexes)]
-    for track_index in track_indexes if len(layers) in GEOMETRY_LAYER_COUNTS else track_indexes[-1:]:
-        stored_layers = [layer if index in [*geometry_indexes, track_index] else OMITTED_LAYER for index, layer in enumerate(layers)]
-        yield header + bytes([len(layers)]) + b"".join(stored_layers)
-
-
 def read_segment_frames(path):
     contents = path.read_bytes()
     stream = io.BytesIO(contents)
@@ -89,7 +79,8 @@ def decode_spool_checksums(cluster, pattern, displayed_frames):
         records_by_layer_count = collections.defaultdict(list)
         for time_us, header, layers in read_segment_frames(segment_path):
             for layer_count in displayed_layer_counts[time_us]:
-                for record in build_frame_records(header, layers[:layer_count]) if layer_count <= len(layers) else []:
+                if layer_count <= len(layers):
+                    record = header + bytes([layer_count]) + b"".join(layers[:layer_count])
                     records_by_layer_count[layer_count].append((time_us, record))
         for layer_count, records in records_by_layer_count.items():
             with tempfile.TemporaryDirectory() as directory:
