@@ -60,4 +60,4 @@ Viewers see the true scene, so the correction stays on.
 
 With 20,000 samples from 12 rigs, correcting clean cameras made the picture worse: 5.25 to 5.52 mm from the true scene, and 37.2 to
 34.6 dB against the rigs' samples. A patch of such large pixels spans a limb's curvature. An aligned rig now moves only by more than its
-pixel size less 13 mm.
+pixel size less 9 mm. With 13 mm, the nearer rigs still moved. Three dancers with 300,000 samples have pixels of 7-8 mm.

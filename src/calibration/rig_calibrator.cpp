@@ -35,7 +35,7 @@ constexpr double min_applied_shift_m = 0.0004;
 constexpr double min_applied_log_gain = 0.008;
 // With larger pixels, a patch spans a limb's curvature, which biases the estimate. The smallest
 // applied shift of an aligned rig therefore grows by the excess.
-constexpr double max_unbiased_pixel_size_m = 0.013;
+constexpr double max_unbiased_pixel_size_m = 0.009;
 
 Parameters to_parameters(std::span<const float> values) {
   return Eigen::VectorXf::Map(values.data(), std::ssize(values)).cast<double>();
