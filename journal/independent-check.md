@@ -23,7 +23,7 @@ API, the browser page and the command line. Its scenario files were written from
 
 ## Can the checks fail?
 
-Each run inserts 23 violations into its own record, one at a time, and requires that each is detected. Three broken
+Each run inserts 25 violations into its own record, one at a time, and requires that each is detected. Three broken
 builds of the library were also run, on about 6,000 frames each:
 
 | Defect | Exact check | Source check | Content check |
@@ -36,6 +36,86 @@ The source check works with any number of encoders and with head poses, but tole
 error of 32, and 128 in the base layer. Correct runs reach 19 and 84; the last defect gave 7. It also allows 15% missing
 voxels up to 6 layers, where an encoder may subsample; the most seen was 9.5%. It first replaced the exact check, which
 was a mistake. Both now run.
+
+## Fourth pass
+
+New promises, and what checks them:
+
+| Promise | Profiles | Check |
+|---|---|---|
+| P1 with several encoders | `two_encoders`, `three_encoders` | The archive is down, so each encoder spools all that it publishes. The checker removes the delta forms and decodes the key forms; a displayed frame must equal one encoder's, bit for bit |
+| The spools fill an outage of the whole archive | The same | Every displayed frame is archived after the backfill |
+| P3 and P4 when a machine with every server role fails | `machines` | The existing checks |
+| Damaged state files need no operator, and do not spread | `corruption`, `machines` | The same, after bit flips, truncations and zeroed pages in the JSON files and in etcd's log and database |
+| A default export has every reported on-air frame and no other | `machines`, `corruption` | Exports run back to back, so faults begin during them |
+| A revoked ticket stops and admits no one; a shared one plays for the newest viewer | Those two, `tickets`, `revocation` | Denial within 1 s and 3 s, or 2 s and 10 s during faults. `revocation` asks a relay with an earlier disk, while etcd is down, empty or rolled back |
+
+The archive cannot be the reference for two encoders, since it keeps one version of each frame. Frames that a viewer
+upsampled only partly still get only the source check: 6% of those in seed 20011. A run fails if that exceeds 25%.
+
+### Runs
+
+Real processes, 26,000 points, 15 to 45 s of faults. Builds shared the 8 cores, at load averages of 14 to 62, and only
+seed 20021 had priority over them. "Slow seconds" are viewer-seconds under 27 frames without a fault.
+
+| Profile, seed | Browser | Frames (exact) | Longest gap | Slow seconds | Other violations |
+|---|---|---|---|---|---|
+| `two_encoders` 20001, before parity | Yes | 20,052 (6,415) | 308 ms | 61 | A and B below |
+| `machines` 20002, before parity | Yes | 10,117 | 636 ms | 91 | B, C; 5 windows of 11 to 14 fps, with recorder stalls of 0.15 to 0.84 s |
+| `corruption` 20004, before parity | No | 11,375 | 130 ms | 5 | None |
+| `three_encoders` 20011 | Yes | 19,531 (9,054) | 180 ms | 20 | D |
+| `revocation` 20013 | No | 9,167 | 114 ms | 0 | None |
+| `switches` 20016 | Yes | 31,571 | 387 ms | 144 | 3 windows of 12 to 14 fps, at a load average of about 47 |
+| `sold_out` 20017 | Yes | 26,009 | 170 ms | 154 | E |
+| `machines` 20019 | Yes | 9,953 | 130 ms | 27 | None |
+| `two_encoders` 20021 | Yes | 13,053 (4,953) | 173 ms | 4 | None |
+| `machines` 20024 | Yes | 11,602 | 100 ms | 0 | None |
+| `off_air` 20026 | Yes | 4,559 | 430 ms | 0 | None |
+| `outages` 20027 | Yes | 9,784 | 872 ms | 0 | None |
+| `relays` 20028 | Yes | 12,355 (11,780) | 372 ms | 0 | None |
+| `rollback` 20030 | Yes | 5,714 | 241 ms | 0 | None |
+| `three_encoders` 20032 | Yes | 15,992 (7,154) | 173 ms | 10 | E; one gap of 113 ms in an encoder's drain, against 100 |
+
+The four slow seconds of seed 20021 are one second, of 23 to 25 frames, 3 s after the archive returned and began its
+backfill. Whether the backfill or the host delayed those frames is not known.
+
+| | Observation | Cause and result |
+|---|---|---|
+| A | Six displayed frames were never archived or reported | All archive nodes were down, the primary crashed 1 s later, and the starved standby had dropped them. docs/archive.md now states this limit, and the check excludes 2.5 s before such a crash |
+| B | Color errors of 50 to 59 at three layers, against a limit of 32 | That track has a luma step of 40, so the base layer's limit applies to it |
+| C | 1,306 reported frames were missing from an export | The checker was wrong: a rehearsal now starts a show, and it exported only the latest. It now exports each |
+| D | One frame of five layers equaled no reference | It has the reference's point count, exact geometry and the color error of the base layer, as after a lost track. `voxcast decode` cannot produce that mix: omitting the track from the file selects a lower rung. Such frames get the source check |
+| E | Two frames of 11 layers, with exact geometry, had color errors of 134 and 135, against 128 | Open. Probably base colors after a lost track, as in D, but compared with single voxels. The limit was not raised |
+
+### Compatibility with 6c8a6fd
+
+| Input | Result |
+|---|---|
+| A `voxcast up` directory of 12 nodes, with a recorded show and a hold | Starts unedited, keeps the stage's state, and sets no file aside. All 708 frames keep their hashes and verify. A stage that is not in voxcast.toml is removed, as before |
+| Its export, with the changelog's two options | Differs in one byte, the version. Without them, 131 off-air frames are omitted and the rest decodes |
+| Its .vxc file | Decodes to identical PLY files, with all layers and with four |
+| `viewer.c` and `rig.c` compiled against the old header, `viewer.py`, and an old ticket | Work with the new library. The old library is denied, with the reason |
+| Options of 25 commands, and exported symbols | None was removed |
+| 82 scenario files | All load. Seven need the changelog's step for `recovery_max_ms` |
+
+### Changes to tests
+
+| Change | Verdict |
+|---|---|
+| The relay's `SessionLimit` assertion was deleted | Restored, for the new limit of one seat and three surplus sessions |
+| No test tied `voxcast_alarms` in the alert rules to an exported metric | Restored |
+| The exact check skipped frames of 5, 8 and 11 layers, and the browser's frames lacked the `point_count` that it reads | Restored, except as in D |
+| The promise check allows the base layer's color error at 2, 3, 5, 8 and 11 layers | Accepted, now that the exact check covers those frames |
+| Two-voxel frames need 38 dB instead of 45 | Looser. Accepted: 38 dB is the documented floor, in both releases |
+| `DeltaFormFollowsMotion` measures the top track instead of the frame; a layer's bytes are no longer bounded by 1.9 times those below | Looser. Accepted: geometry has no delta form now, and each rung must be more accurate instead |
+| Seven scenarios lost `recovery_max_ms` | Accepted: the metric is now skipped without a fault, where it was always 0 |
+| Media flows for 5 s without feedback in its test, instead of 25 s | A changed behavior, which the changelog lists |
+| Tests of the delay estimator, in-flight limit, frame rate limiter and load announcer were deleted with their classes; three sender tests assert queue length or bytes instead of a rate | Accepted: tests of the byte budget, shared links and load ranking assert the outcomes |
+| `rig_alignment_test.cpp` was deleted | Accepted: tests/calibration flags only the moved camera, and raises no alarm throughout the demo |
+| The unit tests skip `scenarios/marginal` | Its five files are new; no existing file moved there |
+
+Not covered: full-size frames and so several slices, shared and revoked tickets in the browser, and the
+profiles without a run above, `tickets` among them.
 
 ## Third pass
 
