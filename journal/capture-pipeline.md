@@ -105,7 +105,7 @@ sort together exceeded the frame interval. They now overlap on two threads.
 ## Misses of the first optimization pass
 
 The latency targets (base layer in 5 ms, last layer in 15 ms at p99, on four cores) were not met; the
-current figures are in `docs/performance/pipeline.md`. Fusion's serial parts take 0.15 ms and the
+later figures are in [release-figures](release-figures.md#time). Fusion's serial parts take 0.15 ms and the
 codec's base layer 1.5 ms, so perfect scaling would put the base layer at about 4.8 ms. Eight threads
 instead of four gained only 1.5 ms. Waking idle workers and cold caches are the suspects for the
 rest; this was not confirmed. Binning each image on arrival could hide 0.6 ms and was not built.

@@ -102,7 +102,7 @@ The soak runs are in [soak.md](soak.md).
 Question for separate machines: etcd now restarts only from the newest log of all three members, and reads those logs itself. Does
 that still work, and does P4 still hold, when the machines really drop their page caches? It needs three machines and one for the show.
 
-It does; the figures are in `docs/performance/cluster.md`. `scenarios/control_faults.toml` had passed only one of five real runs, all
+It does; the figures are in [release-figures](release-figures.md#cluster-performance). `scenarios/control_faults.toml` had passed only one of five real runs, all
 on saturated cores. One run on that cluster's idle 8-core machine passed, with every frame archived. The causes are in
 [control-nodes.md](control-nodes.md#on-saturated-cores).
 

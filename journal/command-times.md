@@ -13,7 +13,7 @@ core: at that rate `replay verify` would need 42 minutes for a 3-hour show.
 | `encode`, one file | 146 | 47 | The voxel size estimate sorts with Highway |
 
 The codec changed between the two runs as well, so the ratios are not those of these changes alone: 23x on 16 cores cannot be.
-Current figures are in `docs/performance/clients.md`.
+Later figures are in [release-figures](release-figures.md#command-line).
 
 **Options not built.** Decoding one frame's slices on several threads would also speed up a seek, but the decoder is shared with
 WebAssembly and has no threads. A task for every write would need an unbounded queue of decoded frames.

@@ -96,7 +96,7 @@ because each stop of 30 to 60 ms counted as overload. An overloaded encoder now 
 Skipping frames only above a delay of 150 ms still failed one of four runs at 0.2 (2,101 ms) and all at 0.15. The two rigs
 that also send audio fell 200 ms behind while the median socket delay read 17 ms, and the controller kept asking for more
 samples. While images are limited, the longest delay now counts, up to eight times the median; a socket delay over 10 ms
-postpones probes; and the limit is 100 ms. `docs/performance/pipeline.md` has the result.
+postpones probes; and the limit is 100 ms. [release-figures](release-figures.md#capture-pipeline-performance) has the result.
 
 On a quiet family 25 EPYC, the old version also passed at 0.2. Three
 alternating pairs there, recovery in ms:

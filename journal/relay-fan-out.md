@@ -4,7 +4,7 @@
 
 At the baseline a relay had one thread, and already used GSO and `sendmmsg`. With 100 viewers at
 20 Mbit/s and GRO it delivered 4.1-5.2 Gbit/s per core, against a target of about 7. A base layer
-waited 17-19 ms at p99, against a target of 5. Current figures are in `docs/performance/relay.md`.
+waited 17-19 ms at p99, against a target of 5. Later figures are in [release-figures](release-figures.md#relay-performance).
 
 ## Roofline and profile
 
