@@ -41,9 +41,17 @@ def test_relay_enrolls_serves_and_renews_after_its_token_has_expired(cluster, tm
     remaining_s = {entry["name"]: entry["remaining_seconds"] for entry in node["certificates"]}
     assert 0 < remaining_s["node"] <= 30 < remaining_s["ca"]
 
-    watch = cluster.start_command("watch", "--json", "--relay", node["address"])
-    wait_until(lambda: read_json_lines(watch.stdout.readline())[0]["frame_count"])
-    wait_until(lambda: cluster.get_node(node["name"])["viewer_count"] == 1)
+    # A viewer moves to another relay if this one's subscription has not delivered a frame yet.
+    def start_served_viewer():
+        viewer = cluster.start_command("watch", "--json", "--relay", node["address"])
+        wait_until(lambda: read_json_lines(viewer.stdout.readline())[0]["frame_count"])
+        if cluster.get_node(node["name"])["viewer_count"] == 1:
+            return viewer
+        viewer.send_signal(signal.SIGINT)
+        viewer.wait(30)
+        return None
+
+    watch = wait_until(start_served_viewer)
     assert relay.wait(30) == 0  # It exits only after a renewal.
     assert wait_until_registered(cluster, cluster.start_command(*arguments))["name"] == node["name"]
     watch.send_signal(signal.SIGINT)
