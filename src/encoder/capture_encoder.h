@@ -8,7 +8,7 @@ namespace voxcast {
 
 // These layers have points of 16 mm or more, for which a subsample of the images serves as well as
 // fusion does.
-inline constexpr int max_unfused_layer_count = 6;
+inline constexpr int max_unfused_layer_count = 4;
 
 // Fuses and encodes a stage's images on the calling thread, with the settings of a live encoder.
 class CaptureEncoder {

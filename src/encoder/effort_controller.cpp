@@ -19,13 +19,14 @@ struct EffortLevel {
 constexpr EffortLevel effort_levels[] = {
     {.layer_limit = max_layer_count, .max_delay_frame_count = 1.5},
     {.layer_limit = max_layer_count, .max_delay_frame_count = 2},
-    {.layer_limit = 8, .max_delay_frame_count = 2.5},
+    {.layer_limit = 8, .max_delay_frame_count = 2.25},
+    {.layer_limit = 6, .max_delay_frame_count = 2.75},
     {.layer_limit = max_unfused_layer_count, .max_delay_frame_count = 1.5},
     {.layer_limit = 1, .max_delay_frame_count = 1.5},
     // P5 is checked at 15 frames a second, and P3 at 5.5.
     {.layer_limit = 1, .max_delay_frame_count = 1.5, .max_frame_rate_hz = 18},
     {.layer_limit = 1, .max_delay_frame_count = 1.5, .max_frame_rate_hz = 10}};
-constexpr int unfused_level = 3, subsampled_level = 4, max_level = std::size(effort_levels) - 1;
+constexpr int unfused_level = 4, subsampled_level = 5, max_level = std::size(effort_levels) - 1;
 
 // At subsampled_level, receiving the images is most of the cost, so the rigs send fewer samples.
 // Base quality needs about five for each point of the base layer.
@@ -47,7 +48,7 @@ constexpr Duration severe_excess_delay = 50ms;
 constexpr Duration max_severe_overload_duration = 100ms;
 
 // Spare capacity cannot be measured, so the controller probes the next higher effort.
-constexpr Duration probe_interval = 200ms;
+constexpr Duration probe_interval = 160ms;
 // A longer socket delay with the fewest samples shows that no capacity is spare. Since network
 // jitter looks the same, it postpones a probe by at most failed_probe_backoff.
 constexpr Duration max_idle_socket_delay = 10ms;
