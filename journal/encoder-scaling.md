@@ -28,7 +28,16 @@ The first guess, that the effort controller was too nervous, was wrong. Logs of 
 most of the time. The primary's base layer, which waits for fusion and for the previous frame, came over 40 ms after the standby's. That
 counted as a failure, so subscribers changed sides about every two seconds, each at its own time.
 
-The price: with only two encoders, a primary that is starved down to six unfused layers is no longer left for an idle standby.
+Those two good runs were luck: on a busier host, the same code had 30-34%, since it fell to the unfused level. A fused level of 6 layers now
+comes before that one, which has 4. All three at the same time, on seeds 20270201 to 20270203:
 
-What remains is CPU. Three performers do not fit with their top rung, so most of their frames have 7 of 9 layers. Next to try: encode
+| | Good seconds | Broadband error, mm | Weak headset error, mm |
+|---|---|---|---|
+| Baseline | 91%, 90%, 95% | 3.6, 3.6, 3.6 | 7.1, 7.4, 6.7 |
+| Without the level | 48%, 44%, 57% | 8.6, 8.6, 4.4 | 8.6, 8.6, 4.7 |
+| With it | 72%, 66%, 84% | 4.3, 4.5, 4.3 | 8.1, 8.2, 7.9 |
+
+The price: with only two encoders, a primary that is starved down to four unfused layers is no longer left for an idle standby.
+
+What remains is CPU. Three performers do not fit with their top rung, so most of their frames have 5 or 7 of 9 layers. Next to try: encode
 only the rungs that viewers use (`rung_mask`), and lower the priority of the encoder's threads.
