@@ -18,11 +18,6 @@ CaptureRecord Broadcast::get_capture(int frame_index) const {
   return {ClusterTime(time), time, frame_index};
 }
 
-int Broadcast::get_frame_index(const FrameId& frame_id) const {
-  return static_cast<int>(std::lround(to_seconds(frame_id.capture_time.time_since_epoch()) *
-                                      plan.scenario.capture.frame_rate_hz));
-}
-
 RunTime Broadcast::get_relay_arrival_time(int frame_index, int layer_index,
                                           int region_index) const {
   const ContentSample& sample = catalog.get_frame(0, frame_index);

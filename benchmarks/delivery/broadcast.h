@@ -13,7 +13,6 @@ class Broadcast {
   int get_frame_count() const;
   CaptureRecord get_capture(int frame_index) const;
   FrameId get_frame_id(int frame_index) const { return {1, get_capture(frame_index).timestamp}; }
-  int get_frame_index(const FrameId& frame_id) const;
   const FrameLayers& get_layers(int frame_index) const {
     return catalog.get_frame(0, frame_index).layers;
   }

@@ -19,6 +19,10 @@ constexpr Duration max_trial_backoff = 32s;
 bool is_comparable(int count, int reference_count) { return 100 * count >= 85 * reference_count; }
 bool is_much_better(int count, int reference_count) { return 100 * count > 125 * reference_count; }
 
+bool has_more_timely_frames(const LinkScore& score, const LinkScore& reference) {
+  return is_much_better(score.timely_frame_count - 1, reference.timely_frame_count);
+}
+
 // An encoder that omits its upper rungs lacks CPU for the scene, and so would the standby. If they
 // share a machine, subscribers that are split between them slow both.
 bool lacks_layers(const LinkScore& score, bool is_encoder) {
@@ -69,18 +73,18 @@ void PathSelector::compare_links(TimePoint now, std::span<UpstreamLink* const> l
 
   for (UpstreamLink* link : links) {
     if (link == active_link_ || link->get_health() != LinkHealth::Delivering) continue;
-    const int frame_count = link->get_score().timely_frame_count;
-    if (is_much_better(frame_count - 1, active.timely_frame_count)) {
+    const LinkScore score = link->get_score();
+    if (has_more_timely_frames(score, active)) {
       fail_over(now, *link);
       return;
     }
+    // A standby that has a machine of its own sends all layers unrequested.
+    const bool sends_more_layers =
+        link->is_encoder() && is_much_better(score.layer_count, active.layer_count);
     const bool is_trial_candidate =
         now >= next_trial_time_ && !link->is_overloaded() &&
-        is_comparable(frame_count, active.timely_frame_count) &&
-        (degraded_window_count_ >= 2 ||
-         // A standby that has a machine of its own sends all layers unrequested.
-         (link->is_encoder() &&
-          is_much_better(link->get_score().layer_count, active.layer_count)) ||
+        is_comparable(score.timely_frame_count, active.timely_frame_count) &&
+        (degraded_window_count_ >= 2 || sends_more_layers ||
          is_preferred(links, link, active_link_));
     if (is_trial_candidate || active_link_->is_draining()) {
       trial_link_ = link;
@@ -99,11 +103,10 @@ void PathSelector::finish_trial(TimePoint now, std::span<UpstreamLink* const> li
                               ? is_comparable(trial.layer_count, active.layer_count)
                               : is_much_better(trial.layer_count, active.layer_count));
   // Of two encoders that omit layers, every subscriber takes the preferred one.
-  const bool ends_split =
-      link->is_encoder() && active_link_->is_encoder() && is_preferred(links, link, active_link_) &&
-      !lacks_layers(trial, true) &&
-      !is_much_better(active.timely_frame_count - 1, trial.timely_frame_count) &&
-      !is_comparable(active.complete_frame_count, active.timely_frame_count);
+  const bool ends_split = link->is_encoder() && active_link_->is_encoder() &&
+                          is_preferred(links, link, active_link_) && !lacks_layers(trial, true) &&
+                          !has_more_timely_frames(active, trial) &&
+                          !is_comparable(active.complete_frame_count, active.timely_frame_count);
   if (link->get_health() == LinkHealth::Delivering &&
       (is_better || ends_split || active_link_->is_draining())) {
     activate_link(link);
