@@ -55,11 +55,13 @@ def find_processes(text):
 
 
 def test_no_fault_causes_a_wrong_frame_or_loses_an_archived_one(tmp_path):
-    _, report = read_report(FAULT_SCENARIO, tmp_path)
+    _, report = read_report(FAULT_SCENARIO, tmp_path, "--output-directory", tmp_path / "run")
     metrics, diagnostics = report["metrics"], report["diagnostics"]
     assert [criterion["status"] for criterion in report["criteria"]] == ["pass"] * 4
     assert metrics["freeze_max_ms"] > 500, "the pause of every relay had no effect"
-    assert metrics["archived_frame_fraction"] < 1, "the power loss of every archive node had no effect"
+    for name in ["archive-1", "archive-2", "archive-3"]:
+        start_count = (tmp_path / f"run/cluster/logs/{name}.log").read_text().count("listening on")
+        assert start_count >= 2, f"the power loss had no effect on {name}"
     assert diagnostics["checksum_verified_frame_count"] > 0
     assert diagnostics["replayed_segment_count"] > 0
     assert metrics["encoder_request_ratio"] == 0
