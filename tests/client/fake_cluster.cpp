@@ -23,13 +23,32 @@ SharedLayer make_layer(ClusterTime capture_time, std::uint8_t layer_index) {
 }  // namespace
 
 FakeCluster::FakeCluster(int near_relay_count, int far_relay_count, std::uint64_t seed)
-    : random_(seed) {
+    : random_(seed),
+      viewer_handler_([this](ConnectionId connection, ByteSpan message) {
+        if (!is_viewer_suspended) client->handle_message(now, 2 * connection - 1, message);
+      }),
+      relay_handler_([this](ConnectionId connection, ByteSpan message) {
+        handle_viewer_message(2 * connection - 1, message);
+      }) {
+  network_.set_time(now.time_since_epoch());
+  // The access link's delay toward the viewer is that of downlink_.
+  network_.get_delay = [this](const NodeRecord& source, const NodeRecord& destination) {
+    return source.name == viewer_host_.record.name
+               ? link.one_way_delay + get_relay(destination.name).extra_delay
+               : get_relay(source.name).extra_delay;
+  };
+  viewer_host_.ingress_link = &downlink_;
+  downlink_.draw_jitter = [this] {
+    return from_seconds(std::pow(random_.draw_uniform(), 20) * to_seconds(link.max_jitter));
+  };
   for (int index = 0; index < near_relay_count + far_relay_count; ++index) {
     const bool is_near = index < near_relay_count;
     const std::string name = "relay-" + std::to_string(index);
     relays.push_back({.contact = {name, is_near ? "near" : "far", {name, 1}},
                       .extra_delay = is_near ? 0ms : 45ms,
                       .source_delay = is_near ? 5ms : 40ms});
+    // send_directory() lists all relays in one message.
+    network_.add_host({.name = name}, &relay_handler_).max_message_size = SIZE_MAX;
   }
 }
 
@@ -45,7 +64,7 @@ void FakeCluster::start_viewer(StageName stage, std::size_t contact_count) {
 }
 
 void FakeCluster::run_for(Duration duration) {
-  for (const TimePoint end_time = now + duration; now < end_time; now += time_step) run_step();
+  for (const TimePoint end_time = now + duration; now < end_time;) run_step();
 }
 
 Duration FakeCluster::measure_freeze(Duration duration) {
@@ -64,7 +83,7 @@ void FakeCluster::run_step() {
     const ClusterTime capture_time = get_cluster_time() - (now - next_frame_time_);
     next_frame_time_ += 33333us;
     for (FakeRelay& relay : relays) {
-      events_.emplace(now + pipeline_delay + relay.source_delay, [this, &relay, capture_time] {
+      run_after(pipeline_delay + relay.source_delay, [this, &relay, capture_time] {
         if (relay.has_source) publish_frame(relay, capture_time);
       });
     }
@@ -73,12 +92,19 @@ void FakeCluster::run_step() {
     relays[0].stores["main"].add_audio(now, get_cluster_time(),
                                        {1, get_cluster_time() - audio_packet_duration, Bytes(240)});
   }
-  while (!events_.empty() && events_.begin()->first <= now)
-    events_.extract(events_.begin()).mapped()();
+  downlink_.delay = link.one_way_delay;
+  downlink_.stall_end_time = link.stall_end_time;
+  network_.run_due_events();
   for (auto& [id, session] : sessions_) {
     if (session.sender) session.sender->send_pending(now);
   }
-  if (client && !is_viewer_asleep) run_viewer();
+  if (client && !is_viewer_suspended) run_viewer();
+  now += time_step;
+  network_.set_time(now.time_since_epoch());
+}
+
+void FakeCluster::run_after(Duration delay, std::function<void()> action) {
+  network_.post_action(viewer_host_, delay, std::move(action));
 }
 
 void FakeCluster::run_viewer() {
@@ -120,7 +146,7 @@ void FakeCluster::restart_relay(FakeRelay& relay) {
 void FakeCluster::reset_connections(FakeRelay& relay) {
   for (const auto& [id, session] : sessions_) {
     if (session.relay != &relay) continue;
-    events_.emplace(now + link.one_way_delay, [this, id = id] {
+    run_after(link.one_way_delay, [this, id = id] {
       client->handle_closed(now, id, make_error(ErrorCode::Unavailable, "reset"));
     });
   }
@@ -137,9 +163,11 @@ ClusterTime FakeCluster::get_cluster_time() const {
   return ClusterTime(now.time_since_epoch() + cluster_clock_offset);
 }
 
-FakeRelay& FakeCluster::get_primary_relay() {
-  const auto relay = std::ranges::find(relays, client->get_relay_name(),
-                                       [](const FakeRelay& other) { return other.contact.name; });
+FakeRelay& FakeCluster::get_primary_relay() { return get_relay(client->get_relay_name()); }
+
+FakeRelay& FakeCluster::get_relay(const NodeName& name) {
+  const auto relay =
+      std::ranges::find(relays, name, [](const FakeRelay& other) { return other.contact.name; });
   return relays.at(relay - relays.begin());
 }
 
@@ -158,10 +186,10 @@ int FakeCluster::count_pending_handshakes(TransportKind kind) const {
 
 ConnectionId FakeCluster::open_connection(TimePoint, const Address& address, TransportKind kind,
                                           Role) {
-  const ConnectionId id = 2 * handshake_count++ + 1;
-  const auto relay = std::ranges::find(
-      relays, address, [](const FakeRelay& other) { return other.contact.address; });
-  sessions_[id] = {&*relay, kind};
+  ++handshake_count;
+  const ConnectionId id =
+      2 * network_.connect_hosts(viewer_host_, network_.get_host(address.host)) - 1;
+  sessions_[id] = {&get_relay(address.host), kind};
   attempt_handshake(id);
   return id;
 }
@@ -170,11 +198,11 @@ void FakeCluster::attempt_handshake(ConnectionId id) {
   if (Session* session = find_reachable_session(id)) {
     session->is_established = true;
     const int flight_count = 2 * get_handshake_round_trip_count(session->kind);
-    events_.emplace(std::max(now, link.stall_end_time) +
-                        flight_count * (link.one_way_delay + session->relay->extra_delay),
-                    [this, id] { client->handle_connected(now, id, {}); });
+    run_after(std::max(now, link.stall_end_time) - now +
+                  flight_count * (link.one_way_delay + session->relay->extra_delay),
+              [this, id] { client->handle_connected(now, id, {}); });
   } else if (sessions_.contains(id)) {
-    events_.emplace(now + 300ms, [this, id] { attempt_handshake(id); });
+    run_after(300ms, [this, id] { attempt_handshake(id); });
   }
 }
 
@@ -194,20 +222,9 @@ void FakeCluster::send_message(ConnectionId id, std::span<const ByteSpan> parts)
   for (const ByteSpan part : parts) ByteWriter(message).write_bytes(part);
   if (session->kind == TransportKind::Datagram && message.size() > link.max_udp_message_size)
     return;
-  if (is_from_viewer) {
-    events_.emplace(now + link.one_way_delay + session->relay->extra_delay,
-                    [=, this] { handle_viewer_message(id, message); });
-    return;
-  }
-  events_.emplace(now + session->relay->extra_delay, [=, this] {
-    const Duration jitter =
-        from_seconds(std::pow(random_.draw_uniform(), 20) * to_seconds(link.max_jitter));
-    last_delivery_time_ =
-        std::max({now + link.one_way_delay + jitter, last_delivery_time_, link.stall_end_time});
-    events_.emplace(last_delivery_time_, [=, this] {
-      if (!is_viewer_asleep) client->handle_message(now, id, message);
-    });
-  });
+  VirtualNetwork::Host& source =
+      is_from_viewer ? viewer_host_ : network_.get_host(session->relay->contact.name);
+  source.send_bytes((id + 1) / 2, message);
 }
 
 void FakeCluster::close_connection(ConnectionId id) { sessions_.erase(id); }

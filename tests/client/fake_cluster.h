@@ -3,8 +3,12 @@
 #include <deque>
 #include <functional>
 #include <map>
+#include <memory>
+#include <optional>
+#include <vector>
 
 #include "client/viewer_client.h"
+#include "cluster/virtual_network.h"
 #include "delivery/media_sender.h"
 
 namespace voxcast {
@@ -40,7 +44,8 @@ struct DisplayEvent {
   ScheduledFrame frame;
 };
 
-// Runs one ViewerClient against scripted relays in virtual time, and checks P2 at every tick.
+// Runs one ViewerClient against scripted relays in virtual time, and checks P2 at every tick. It is
+// the Transport of both ends, so that it can script the handshakes and drop messages by session.
 class FakeCluster : public Transport {
  public:
   FakeCluster(int near_relay_count, int far_relay_count, std::uint64_t seed = 1);
@@ -74,7 +79,7 @@ class FakeCluster : public Transport {
   std::deque<FakeRelay> relays;
   FakeAccessLink link;
   bool has_audio = false;  // From the first relay.
-  bool is_viewer_asleep = false;
+  bool is_viewer_suspended = false;
   bool is_ticket_expired = false;
   int handshake_count = 0;
   int activation_count = 0;
@@ -83,7 +88,7 @@ class FakeCluster : public Transport {
   std::vector<DisplayEvent> displayed;
 
  private:
-  // The viewer's end has an odd ConnectionId, and the relay's end the next even one.
+  // Connection N of network_ has the ConnectionId 2N - 1 at the viewer, and 2N at the relay.
   struct Session {
     FakeRelay* relay = nullptr;
     TransportKind kind = TransportKind::Datagram;
@@ -94,7 +99,9 @@ class FakeCluster : public Transport {
 
   void run_step();
   void run_viewer();
+  void run_after(Duration delay, std::function<void()> action);
   void attempt_handshake(ConnectionId id);
+  FakeRelay& get_relay(const NodeName& name);
   Session* find_reachable_session(ConnectionId id);
   void handle_viewer_message(ConnectionId id, ByteSpan message);
   void handle_join(ConnectionId id, Session& session, const JoinRequest& request);
@@ -102,9 +109,12 @@ class FakeCluster : public Transport {
 
   Random random_;
   DisplayGate gate_;
+  MessageHandler viewer_handler_;
+  MessageHandler relay_handler_;
+  VirtualLink downlink_;
+  VirtualNetwork network_;
+  VirtualNetwork::Host& viewer_host_ = network_.add_host({.name = "viewer"}, &viewer_handler_);
   std::map<ConnectionId, Session> sessions_;
-  std::multimap<TimePoint, std::function<void()>> events_;
-  TimePoint last_delivery_time_ = now;
   TimePoint next_frame_time_ = now;
   TimePoint next_tick_time_ = now;
 };

@@ -4,14 +4,36 @@
 
 #include <functional>
 #include <map>
+#include <optional>
 #include <set>
 
 #include "cluster/membership.h"
+#include "cluster/virtual_link.h"
 #include "transport/transport.h"
 
 namespace voxcast {
 
-// Connects ConnectionHandlers in virtual time. A host's address is its name.
+// Passes each message to a function, and ignores all other events.
+class MessageHandler : public ConnectionHandler {
+ public:
+  using Callback = std::function<void(ConnectionId connection, ByteSpan message)>;
+
+  explicit MessageHandler(Callback callback) : callback_(std::move(callback)) {}
+
+  void handle_message(TimePoint, ConnectionId connection, ByteSpan message) override {
+    callback_(connection, message);
+  }
+  void handle_connected(TimePoint, ConnectionId, const PeerInfo&) override {}
+  void handle_closed(TimePoint, ConnectionId, const Error&) override {}
+  void handle_timeout(TimePoint) override {}
+  TimePoint get_next_timeout() const override { return no_timeout; }
+
+ private:
+  Callback callback_;
+};
+
+// Connects ConnectionHandlers in virtual time. A host's address is its name. A message passes
+// should_drop, get_delay, and then the ingress_link of its destination.
 class VirtualNetwork {
  public:
   class Host : public Transport {
@@ -79,7 +101,8 @@ class VirtualNetwork {
 
     NodeRecord record;
     std::size_t max_message_size = max_datagram_message_size;
-    std::size_t queued_size = 0;  // Reported for every connection.
+    std::size_t queued_size = 0;          // Reported for every connection.
+    VirtualLink* ingress_link = nullptr;  // Shared by all connections.
     Duration clock_offset{};
     double clock_drift_ppm = 0;
     std::size_t sent_size = 0;
@@ -103,8 +126,17 @@ class VirtualNetwork {
 
     void transmit(Host& destination, ByteSpan message, std::function<void()> action) {
       if (network_.should_drop(record, destination.record, message)) return;
-      network_.events_.emplace(network_.time_ + network_.get_delay(record, destination.record),
-                               Event{&destination, std::move(action)});
+      if (destination.ingress_link != nullptr)
+        action =
+            std::bind_front(&Host::enter_link, &destination, message.size(), std::move(action));
+      network_.post_action(destination, network_.get_delay(record, destination.record),
+                           std::move(action));
+    }
+
+    void enter_link(std::size_t message_size, std::function<void()>& action) {
+      const TimePoint now(network_.time_);
+      if (const std::optional<TimePoint> time = ingress_link->add_message(now, message_size))
+        network_.post_action(*this, *time - now, std::move(action));
     }
 
     void schedule_timer() {
@@ -133,30 +165,36 @@ class VirtualNetwork {
     Duration timer_time_{};
   };
 
-  Host& add_host(NodeRecord record) {
+  Host& add_host(NodeRecord record, ConnectionHandler* handler = nullptr) {
     const NodeName name = record.name;
     record.address = {name, 1};
-    return hosts_.try_emplace(name, *this, std::move(record)).first->second;
+    Host& host = hosts_.try_emplace(name, *this, std::move(record)).first->second;
+    host.set_handler(handler);
+    return host;
   }
   Host& get_host(const NodeName& name) { return hosts_.at(name); }
   Duration get_time() const { return time_; }
+  Duration get_next_event_time() const {
+    return events_.empty() ? Duration::max() : events_.begin()->first;
+  }
+
+  // Establishes a connection without a handshake, and without calling either handler.
+  ConnectionId connect_hosts(Host& first, Host& second) {
+    const ConnectionId connection = ++connection_count_;
+    for (const auto& [host, peer] : {std::pair(&first, &second), std::pair(&second, &first)}) {
+      host->peers_[connection] = peer;
+      host->reported_connections_.insert(connection);
+    }
+    return connection;
+  }
 
   void run_for(Duration duration) {
-    const Duration end_time = time_ + duration;
     for (auto& [name, host] : hosts_) host.schedule_timer();
-    while (!events_.empty() && events_.begin()->first <= end_time) {
-      auto entry = events_.extract(events_.begin());
-      time_ = entry.key();
-      Host& host = *entry.mapped().host;
-      if (host.resume_time_ > time_) {
-        events_.emplace(host.resume_time_, std::move(entry.mapped()));
-      } else if (host.handler_ != nullptr) {
-        entry.mapped().action();
-        host.schedule_timer();
-      }
-    }
-    time_ = end_time;
+    run_events(time_ + duration);
   }
+  // For a fixture with its own time steps: events that were due earlier run late, at time.
+  void set_time(Duration time) { time_ = time; }
+  void run_due_events() { run_events(time_); }
 
   // Runs action in the host's process: late if it is paused, and never if it is dead.
   void post_action(Host& host, Duration delay, std::function<void()> action) {
@@ -184,6 +222,21 @@ class VirtualNetwork {
     Host* host;
     std::function<void()> action;
   };
+
+  void run_events(Duration end_time) {
+    while (get_next_event_time() <= end_time) {
+      auto entry = events_.extract(events_.begin());
+      time_ = std::max(time_, entry.key());
+      Host& host = *entry.mapped().host;
+      if (host.resume_time_ > time_) {
+        events_.emplace(host.resume_time_, std::move(entry.mapped()));
+      } else if (host.handler_ != nullptr) {
+        entry.mapped().action();
+        host.schedule_timer();
+      }
+    }
+    time_ = end_time;
+  }
 
   static bool drop_nothing(const NodeRecord&, const NodeRecord&, ByteSpan) { return false; }
 

@@ -14,43 +14,27 @@ TimePoint to_session_time(TimePoint receiver_time) {
 
 }  // namespace
 
-void TestLink::send_message(TimePoint now, Bytes message) {
-  ASSERT_LE(message.size(), max_datagram_message_size);
-  const std::size_t size = message.size() + wire_overhead_size;
-  sent_size += size;
-  ++sent_message_count;
-  const TimePoint refill_time =
-      std::max(now, policer_refill_time) + from_seconds(8e-6 * size / policer_mbps);
-  if (refill_time - now > from_seconds(8e-6 * 32'000 / policer_mbps)) return;
-  policer_refill_time = refill_time;
-  drain_time = std::max(now, drain_time) + from_seconds(8e-6 * size / rate_mbps);
-  if (random.draw_bernoulli(loss_probability)) return;
-  const Duration batch_wait = batch_interval - drain_time.time_since_epoch() % batch_interval;
-  messages.emplace(
-      drain_time + batch_wait + delay + (random.draw_bernoulli(reorder_probability) ? 10ms : 0ms),
-      std::move(message));
-}
-
 TestSession::TestSession(const MediaSenderOptions& options)
-    : sender_transport([this](Bytes message) { downlink.send_message(now, std::move(message)); }),
-      sender(make_media_sender(sender_transport, 1, store, options)),
-      mode_(options.mode),
-      receiver_transport_([this](Bytes message) { uplink.send_message(now, std::move(message)); }),
-      receiver_(receiver_transport_, 1, options.channel) {}
+    : mode_(options.mode), receiver_(receiver_transport_, connection_, options.channel) {
+  network_.get_delay = [](const NodeRecord&, const NodeRecord&) { return 0us; };
+  sender_transport.ingress_link = &uplink;
+  receiver_transport_.ingress_link = &downlink;
+  sender = make_media_sender(sender_transport, connection_, store, options);
+}
 
 void TestSession::switch_channel(MediaChannel channel) {
   sender->switch_stage(store, channel);
-  receiver_ = MediaReceiver(receiver_transport_, 1, channel);
+  receiver_ = MediaReceiver(receiver_transport_, connection_, channel);
   playout_.clear_frames();
 }
 
 void TestSession::replace_sender() {
   constexpr MediaChannel channel = 100;
   sender = make_media_sender(
-      sender_transport, 1, store,
+      sender_transport, connection_, store,
       {.channel = channel,
        .resume_point = playout_.get_resume_point(now + receiver_clock_offset + downlink.delay)});
-  receiver_ = MediaReceiver(receiver_transport_, 1, channel);
+  receiver_ = MediaReceiver(receiver_transport_, connection_, channel);
   sender->send_pending(now);
 }
 
@@ -62,10 +46,13 @@ PlaybackSummary TestSession::run_for(Duration duration) {
   playout_.set_timing(test_start_time.time_since_epoch() - receiver_clock_offset, 5ms,
                       downlink.delay + uplink.delay);
   while ((now = std::clamp(get_next_event_time(), now, end_time)) < end_time) {
+    network_.set_time(now.time_since_epoch());
     publish_media();
-    deliver_messages();
+    network_.run_due_events();
+    receiver_.handle_timeout(now + receiver_clock_offset);
     run_decoder();
   }
+  network_.set_time(now.time_since_epoch());
 
   PlaybackSummary summary{.downlink_mbps = 8e-6 * (downlink.sent_size - initial_sent_size) /
                                            to_seconds(duration)};
@@ -83,13 +70,10 @@ PlaybackSummary TestSession::run_for(Duration duration) {
 }
 
 TimePoint TestSession::get_next_event_time() const {
-  TimePoint time = std::min({frame_time_, audio_time_, decode_end_time_, sender->get_next_timeout(),
-                             to_session_time(receiver_.get_next_timeout()),
-                             to_session_time(playout_.get_next_decode_time())});
-  for (const TestLink* link : {&downlink, &uplink}) {
-    if (!link->messages.empty()) time = std::min(time, link->messages.begin()->first);
-  }
-  return time;
+  return std::min({frame_time_, audio_time_, decode_end_time_, sender->get_next_timeout(),
+                   to_session_time(receiver_.get_next_timeout()),
+                   to_session_time(playout_.get_next_decode_time()),
+                   TimePoint(network_.get_next_event_time())});
 }
 
 void TestSession::publish_media() {
@@ -112,24 +96,17 @@ void TestSession::publish_media() {
   ASSERT_GT(sender->get_next_timeout(), now);
 }
 
-void TestSession::deliver_messages() {
+void TestSession::receive_message(ByteSpan message) {
   const TimePoint receiver_now = now + receiver_clock_offset;
-  while (!downlink.messages.empty() && downlink.messages.begin()->first <= now) {
-    const Bytes message = std::move(downlink.messages.extract(downlink.messages.begin()).mapped());
-    const ReceivedMedia& media = receiver_.handle_message(receiver_now, message);
-    received_audio.insert(received_audio.end(), media.audio_packets.begin(),
-                          media.audio_packets.end());
-    for (const ReceivedLayer& layer : media.layers) {
-      if (mode_ == SenderMode::Viewer) {
-        playout_.add_layer(receiver_now, layer);
-      } else {
-        received_layers.push_back(make_shared_layer(layer));
-      }
+  const ReceivedMedia& media = receiver_.handle_message(receiver_now, message);
+  received_audio.insert(received_audio.end(), media.audio_packets.begin(),
+                        media.audio_packets.end());
+  for (const ReceivedLayer& layer : media.layers) {
+    if (mode_ == SenderMode::Viewer) {
+      playout_.add_layer(receiver_now, layer);
+    } else {
+      received_layers.push_back(make_shared_layer(layer));
     }
-  }
-  receiver_.handle_timeout(receiver_now);
-  while (!uplink.messages.empty() && uplink.messages.begin()->first <= now) {
-    sender->handle_feedback(now, uplink.messages.extract(uplink.messages.begin()).mapped());
   }
 }
 

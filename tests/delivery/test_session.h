@@ -1,32 +1,16 @@
 #pragma once
 
-#include <map>
+#include <memory>
+#include <optional>
+#include <vector>
 
+#include "cluster/virtual_network.h"
 #include "delivery/media_receiver.h"
 #include "delivery/media_sender.h"
 #include "delivery/playout_buffer.h"
 #include "delivery/test_media.h"
 
 namespace voxcast {
-
-// One direction of a link with an unlimited buffer.
-struct TestLink {
-  void send_message(TimePoint now, Bytes message);
-
-  double rate_mbps = 50;
-  Duration delay = 15ms;
-  double loss_probability = 0;
-  double reorder_probability = 0;
-  Duration batch_interval = 1us;  // Packets are handed over at multiples of this time.
-  double policer_mbps = 1e6;      // A token bucket of 32 KB.
-
-  Random random{7};
-  TimePoint drain_time;
-  TimePoint policer_refill_time;
-  std::size_t sent_size = 0;
-  std::size_t sent_message_count = 0;
-  std::multimap<TimePoint, Bytes> messages;
-};
 
 struct PlayedFrame {
   FrameId frame_id;
@@ -49,6 +33,13 @@ struct PlaybackSummary {
 // A source, a sender, a link and a receiver in virtual time. In viewer mode a modeled decoder
 // checks the payload and the references of every unit; in backbone mode the layers are collected.
 class TestSession {
+  // These precede sender_transport, whose initializer uses them.
+  VirtualNetwork network_;
+  MessageHandler sender_handler_{
+      [this](ConnectionId, ByteSpan message) { sender->handle_feedback(now, message); }};
+  MessageHandler receiver_handler_{
+      [this](ConnectionId, ByteSpan message) { receive_message(message); }};
+
  public:
   explicit TestSession(const MediaSenderOptions& options = {});
 
@@ -59,8 +50,9 @@ class TestSession {
   ClusterTime get_cluster_time() const { return test_start_time + now.time_since_epoch(); }
 
   TimePoint now;
-  TestLink downlink;
-  TestLink uplink;
+  VirtualLink downlink{
+      .rate_mbps = 50, .delay = 15ms, .batch_interval = 1us, .overhead_size = wire_overhead_size};
+  VirtualLink uplink = downlink;
   StreamId stream_id = 1;
   int source_layer_count = test_layer_count;
   bool has_audio = true;
@@ -70,7 +62,7 @@ class TestSession {
   std::optional<HeadPose> head_pose;
 
   FrameStore store;
-  CallbackTransport sender_transport;
+  VirtualNetwork::Host& sender_transport = network_.add_host({.name = "sender"}, &sender_handler_);
   std::unique_ptr<MediaSender> sender;
   std::vector<PlayedFrame> played_frames;
   std::vector<SharedLayer> received_layers;
@@ -79,11 +71,13 @@ class TestSession {
  private:
   TimePoint get_next_event_time() const;
   void publish_media();
-  void deliver_messages();
+  void receive_message(ByteSpan message);
   void run_decoder();
 
   SenderMode mode_;
-  CallbackTransport receiver_transport_;
+  VirtualNetwork::Host& receiver_transport_ =
+      network_.add_host({.name = "receiver"}, &receiver_handler_);
+  ConnectionId connection_ = network_.connect_hosts(sender_transport, receiver_transport_);
   MediaReceiver receiver_;
   PlayoutBuffer playout_;
   int frame_index_ = 0;

@@ -261,20 +261,20 @@ TEST_P(FailoverTest, UpstreamOutageCausesNoFailoverAndFewHandshakes) {
 }
 
 TEST_P(FailoverTest, RecoversWhenEveryRelayRestartsAtTheEndOfASleep) {
-  cluster.is_viewer_asleep = true;
+  cluster.is_viewer_suspended = true;
   cluster.run_for(10s);
   for (FakeRelay& relay : cluster.relays) cluster.restart_relay(relay);
-  cluster.is_viewer_asleep = false;
+  cluster.is_viewer_suspended = false;
   EXPECT_LE(measure_freeze_ms(3s), 1000);
   expect_steady_state();
 }
 
 TEST_P(FailoverTest, RecoversFromASleepThatOutlastsEverySession) {
-  cluster.is_viewer_asleep = true;
+  cluster.is_viewer_suspended = true;
   cluster.run_for(5s);
   for (FakeRelay& relay : cluster.relays) cluster.restart_relay(relay);
   cluster.run_for(5s);
-  cluster.is_viewer_asleep = false;
+  cluster.is_viewer_suspended = false;
   EXPECT_LE(measure_freeze_ms(3s), 300);
   expect_steady_state();
 }
@@ -316,7 +316,7 @@ void inject_random_fault(FakeCluster& cluster, Random& random) {
       cluster.link.loss_probability = is_on ? random.draw_uniform() : 0;
       break;
     case 7:
-      cluster.is_viewer_asleep = is_on;
+      cluster.is_viewer_suspended = is_on;
       break;
     default:
       cluster.client->switch_stage(cluster.now,
@@ -336,7 +336,7 @@ TEST_P(FailoverTest, PlaysWithinTwoSecondsOfTheEndOfRandomFaults) {
     relay.join_result = JoinResult::Admitted;
   }
   cluster.link = {};
-  cluster.is_viewer_asleep = false;
+  cluster.is_viewer_suspended = false;
   EXPECT_LE(measure_freeze_ms(4s), 2000);
   expect_steady_state();
 }
