@@ -21,8 +21,9 @@ build_decoder() {
   cmake --build "$build_directory/$name" -- --quiet
 }
 
+# With V8's fast API calls, a garbage collection inside a WASI call crashes Node.js 20 and 22.
 run_wasm_decoder() {
-  node --no-warnings "$root/tests/portability/run_wasi.mjs" \
+  node --no-warnings --no-turbo-fast-api-calls "$root/tests/portability/run_wasi.mjs" \
     "$build_directory/wasm/bin/decode_fixture" "$@"
 }
 
