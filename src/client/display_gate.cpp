@@ -15,6 +15,13 @@ bool is_later_capture(const FrameId& frame, const FrameId& previous) {
   return frame.capture_time > previous.capture_time + skew;
 }
 
+// Returns the latest time at which frame may be selected.
+TimePoint get_deadline(const ScheduledFrame& frame, Duration display_lead = {}) {
+  const TimePoint earliest_capture_time = frame.local_capture_time - frame.clock_error;
+  return earliest_capture_time + max_frame_age - rig_clock_margin -
+         std::max(display_lead, min_display_lead);
+}
+
 // Accepting one such frame would block every frame captured before its timestamp.
 bool is_from_future(const ScheduledFrame& frame, TimePoint now) {
   return frame.local_capture_time - frame.clock_error > now + display_margin;
@@ -38,7 +45,8 @@ bool DisplayGate::add_frame(TimePoint now, const ScheduledFrame& frame) {
   return true;
 }
 
-std::optional<ScheduledFrame> DisplayGate::select_frame(TimePoint display_time) {
+std::optional<ScheduledFrame> DisplayGate::select_frame(TimePoint now, Duration display_lead) {
+  const TimePoint display_time = now + display_lead;
   std::size_t due_count = 0;
   while (due_count < pending_count_ && pending_[due_count].playout_time <= display_time) {
     ++due_count;
@@ -46,7 +54,7 @@ std::optional<ScheduledFrame> DisplayGate::select_frame(TimePoint display_time) 
   if (due_count == 0) return std::nullopt;
   const ScheduledFrame frame = pending_[due_count - 1];
   remove_oldest_frames(due_count);
-  if (display_time > get_deadline(frame)) return std::nullopt;
+  if (now > get_deadline(frame, display_lead)) return std::nullopt;
   return frame;
 }
 
@@ -58,11 +66,6 @@ bool DisplayGate::is_pending(ClusterTime capture_time) const {
 
 TimePoint DisplayGate::get_next_playout_time() const {
   return pending_count_ == 0 ? no_timeout : pending_.front().playout_time;
-}
-
-TimePoint DisplayGate::get_deadline(const ScheduledFrame& frame) const {
-  const TimePoint earliest_capture_time = frame.local_capture_time - frame.clock_error;
-  return earliest_capture_time + max_frame_age - margin_;
 }
 
 void DisplayGate::remove_oldest_frames(std::size_t count) {

@@ -34,17 +34,10 @@ class DisplayGate {
   // Holds the longest playout delay at 30 frames per second.
   static constexpr std::size_t capacity = 12;
 
-  // The part of display_margin that remains if select_frame() is given the time at which the frame
-  // appears, not the time of the call.
-  static constexpr Duration rig_clock_margin = 16ms;
-
-  DisplayGate() = default;
-  explicit DisplayGate(Duration margin) : margin_(margin) {}
-
   // Call for every decoded frame, in decode order. Returns false if frame will never be displayed.
   bool add_frame(TimePoint now, const ScheduledFrame& frame);
-  // Returns the frame to show from display_time on, or nothing to keep the current one.
-  std::optional<ScheduledFrame> select_frame(TimePoint display_time);
+  // Returns the frame to show from now + display_lead on, or nothing to keep the current one.
+  std::optional<ScheduledFrame> select_frame(TimePoint now, Duration display_lead = {});
 
   // False once the frame was selected or dropped; a driver then reuses a dropped frame's buffer.
   bool is_pending(ClusterTime capture_time) const;
@@ -52,11 +45,9 @@ class DisplayGate {
   TimePoint get_next_playout_time() const;
 
  private:
-  TimePoint get_deadline(const ScheduledFrame& frame) const;
   void remove_oldest_frames(std::size_t count);
   bool extend_reference_chain(const ScheduledFrame& frame);
 
-  Duration margin_ = display_margin;
   std::array<ScheduledFrame, capacity> pending_;  // In increasing capture time.
   std::size_t pending_count_ = 0;
   FrameId newest_id_{.capture_time = ClusterTime::min()};  // Of any accepted frame.

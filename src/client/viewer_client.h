@@ -43,6 +43,8 @@ class ViewerClient : public ConnectionHandler {
   void set_bandwidth_limit(TimePoint now, double megabits_per_second);
   // Limits the points of later decode jobs; 0 removes the limit. Only a base layer may exceed it.
   void set_max_point_count(std::uint32_t point_count) { playout_.set_max_point_count(point_count); }
+  // Call with the display_lead that DisplayGate::select_frame() gets, unless that is 0.
+  void set_display_lead(Duration display_lead) { playout_.set_display_lead(display_lead); }
   // Lets the relay withhold detail that is out of view or too distant to resolve.
   void set_head_pose(TimePoint now, const std::optional<HeadPose>& head_pose);
 

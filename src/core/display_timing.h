@@ -5,9 +5,12 @@
 // The part of max_frame_age that a viewer needs after it has decoded a frame.
 namespace voxcast {
 
-// Allows for the step between selecting a frame and showing it, and for the rig's own error in
-// tracking the cluster timebase, which reaches 16 ms on a saturated network.
-inline constexpr Duration display_margin = 30ms;
+// A rig's own error in tracking the cluster timebase reaches this on a saturated network.
+inline constexpr Duration rig_clock_margin = 16ms;
+// The display lead is the time from selecting a frame to its appearance. Deadlines assume at least
+// this much, since a driver may not know its own.
+inline constexpr Duration min_display_lead = 14ms;
+inline constexpr Duration display_margin = rig_clock_margin + min_display_lead;
 // The wait for the next tick of a 60 Hz display.
 inline constexpr Duration max_refresh_wait = 17ms;
 // Both of the above, and 3 ms for the decode of a base layer or the error of a predicted decode.

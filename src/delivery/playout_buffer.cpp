@@ -33,6 +33,7 @@ constexpr Duration max_resume_age = 1500ms;
 constexpr Duration replacement_margin = 3ms;  // For a timer that fires late.
 // Covers the error of the capturing rig's own clock estimate.
 constexpr Duration future_tolerance = 50ms;
+constexpr Duration max_display_lead = 100ms;  // Twice that of a headset's compositor.
 
 double count_points_with(PointCounter counter, const FrameUnit& unit) {
   counter.add_unit(unit);
@@ -47,6 +48,11 @@ void PlayoutBuffer::set_timing(Duration clock_offset, Duration clock_error,
   clock_error_ = clock_error;
   round_trip_time_ = round_trip_time;
   update_next_decode_time();
+}
+
+void PlayoutBuffer::set_display_lead(Duration display_lead) {
+  display_lead_ = std::min(display_lead, max_display_lead);
+  playout_delay_.set_display_lead(display_lead_);
 }
 
 void PlayoutBuffer::add_layer(TimePoint now, const ReceivedLayer& layer) {
@@ -90,7 +96,7 @@ const DecodeJob* PlayoutBuffer::start_decode(TimePoint now) {
   while (get_next_decode_time() <= now) {
     const auto pending = std::ranges::find_if(pending_frames_, &PendingFrame::has_base_layer);
     const ClusterTime capture_time = pending->frame.frame_id.capture_time;
-    if (now <= get_expiry_time(*pending) + min_display_delay - display_margin) {
+    if (now + display_lead_ <= get_expiry_time(*pending) + min_display_delay - display_margin) {
       prepare_job(now, *pending);
     } else {
       reduced_frame_ = {capture_time, 0};
@@ -113,7 +119,7 @@ void PlayoutBuffer::finish_decode(TimePoint now, bool has_succeeded, Duration de
         to_seconds(decode_duration) / to_seconds(frame_interval_.get_interval()),
         job_.frame.units.back().slice_count > 1);
     if (!flash_filter_.is_last_frame_hidden())
-      last_display_time_ = std::max(now, job_.playout_time);
+      last_display_time_ = std::max(now + display_lead_, job_.playout_time);
   } else {
     reduced_frame_ = {job_.frame.frame_id.capture_time, 0};
   }
@@ -131,7 +137,8 @@ std::optional<Duration> PlayoutBuffer::get_playout_delay() const {
 ViewerReport PlayoutBuffer::get_report() const {
   const Duration max_display_age = std::min(
       playout_delay_.get_delay().value_or(max_frame_age) + max_playout_lateness, get_expiry_age());
-  const Duration deadline_age = max_display_age - decode_time_.predict_duration(job_unit_cost_);
+  const Duration deadline_age =
+      max_display_age - display_lead_ - decode_time_.predict_duration(job_unit_cost_);
   return {.deadline_age = std::clamp(deadline_age, Duration{}, max_frame_age),
           .decode_rate = static_cast<std::uint32_t>(decode_probe_.get_rate_factor() *
                                                     decode_time_.get_decode_rate()),
@@ -158,8 +165,10 @@ TimePoint PlayoutBuffer::to_local_time(ClusterTime time) const {
   return TimePoint(time.time_since_epoch() - clock_offset_);
 }
 
-// Returns the highest age at which a decode can end and the frame still be displayed for certain.
-Duration PlayoutBuffer::get_expiry_age() const { return get_max_ready_age(clock_error_); }
+// Returns the highest age at which a frame can be due, and still be displayed for certain.
+Duration PlayoutBuffer::get_expiry_age() const {
+  return get_max_ready_age(clock_error_) + std::min(display_lead_, min_display_lead);
+}
 
 TimePoint PlayoutBuffer::get_expiry_time(const PendingFrame& pending) const {
   return to_local_time(pending.frame.frame_id.capture_time) + get_expiry_age();
@@ -241,7 +250,7 @@ void PlayoutBuffer::update_next_decode_time() {
   const TimePoint finish_time = pending->is_complete() && !lacks_predecessor
                                     ? get_playout_time(*pending) - decode_lead_time
                                     : get_latest_display_time(*pending);
-  next_decode_time_ = finish_time - predict_decode_duration(*pending);
+  next_decode_time_ = finish_time - display_lead_ - predict_decode_duration(*pending);
   if (const auto* replacement = find_replacement(*pending, pending->frame)) {
     next_decode_time_ = std::min(
         next_decode_time_, get_replacement_deadline(*pending, *replacement) - replacement_margin);
@@ -268,7 +277,8 @@ const PendingFrame* PlayoutBuffer::find_replacement(const PendingFrame& pending,
 // Returns the latest start for the job of pending if replacement is to be displayed in time.
 TimePoint PlayoutBuffer::get_replacement_deadline(const PendingFrame& pending,
                                                   const PendingFrame& replacement) const {
-  return last_display_time_ + max_display_interval - predict_decode_duration(replacement) -
+  return last_display_time_ + max_display_interval - display_lead_ -
+         predict_decode_duration(replacement) -
          decode_time_.predict_duration(replacement.has_delta_form
                                            ? pending.decode_cost
                                            : get_decode_cost(pending.frame.units.front()));
@@ -304,7 +314,8 @@ void PlayoutBuffer::prepare_job(TimePoint now, PendingFrame& pending) {
   const ClusterTime capture_time = pending.frame.frame_id.capture_time;
   job_.playout_time = get_smoothed_playout_time(now, pending);
 
-  const int intact_layer_count = select_units(pending, compute_max_decode_cost(now, pending));
+  const int intact_layer_count =
+      select_units(pending, compute_max_decode_cost(now + display_lead_, pending));
   if (!pending.is_complete() || intact_layer_count < pending.sent_layer_count) {
     reduced_frame_ = {capture_time, static_cast<std::uint8_t>(intact_layer_count)};
   } else if (reduced_frame_ && capture_time - reduced_frame_->capture_time > max_frame_age) {

@@ -43,6 +43,8 @@ class PlayoutBuffer {
 
   // Limits the points of each decoded frame, unless its base layer has more. 0: no limit.
   void set_max_point_count(std::uint32_t point_count) { max_point_count_ = point_count; }
+  // Frames are decoded this much earlier: it is the time from selecting one to its appearance.
+  void set_display_lead(Duration display_lead);
   // Holds the picture back for audio that cannot be heard sooner after its capture.
   void set_min_playout_delay(Duration min_delay) { playout_delay_.set_min_delay(min_delay); }
   // Returns the time from capture to playout, which audio follows; nothing before the first frame.
@@ -74,6 +76,7 @@ class PlayoutBuffer {
   Duration clock_offset_{};
   Duration clock_error_{};
   Duration round_trip_time_{};
+  Duration display_lead_{};
   std::uint32_t max_point_count_ = 0;
   std::vector<PendingFrame> pending_frames_;  // In increasing capture time.
   TimePoint base_arrival_time_;               // Of the last base layer.

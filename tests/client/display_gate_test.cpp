@@ -108,10 +108,21 @@ TEST(DisplayGateTest, KeepsOrderAndDeadlineForAnyInputWithinTheClockError) {
 
 TEST(DisplayGateTest, ShowsTheLatestReadyFrameToADriverThatSelectsOneRefreshAhead) {
   const TimePoint ready_time(get_max_ready_age(0us));
-  DisplayGate gate(DisplayGate::rig_clock_margin);
+  DisplayGate gate;
   ASSERT_TRUE(gate.add_frame(ready_time, make_key_frame(0ms)));
-  EXPECT_FALSE(DisplayGate(gate).select_frame(TimePoint(385ms)));
-  EXPECT_TRUE(gate.select_frame(ready_time + 2 * max_refresh_wait));
+  EXPECT_FALSE(
+      DisplayGate(gate).select_frame(TimePoint(385ms) - max_refresh_wait, max_refresh_wait));
+  EXPECT_TRUE(gate.select_frame(ready_time + max_refresh_wait, max_refresh_wait));
+}
+
+TEST(DisplayGateTest, CountsTheDisplayLeadOnceAgainstTheDeadline) {
+  DisplayGate gate;
+  ASSERT_TRUE(gate.add_frame(now, make_key_frame(0ms)));
+  for (const auto& [display_lead, deadline] :
+       {std::pair(0ms, 370ms), {11ms, 370ms}, {17ms, 367ms}, {45ms, 339ms}}) {
+    EXPECT_TRUE(DisplayGate(gate).select_frame(TimePoint(deadline), display_lead));
+    EXPECT_FALSE(DisplayGate(gate).select_frame(TimePoint(deadline + 1us), display_lead));
+  }
 }
 
 }  // namespace

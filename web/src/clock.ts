@@ -1,3 +1,6 @@
+/** What an animation callback draws appears at the next refresh, at 60 Hz or faster. */
+export const DISPLAY_LEAD_MS = 17;
+
 /** Smaller differences between the two clocks come from rounding and from NTP slewing. */
 const MIN_SLEEP_MS = 50;
 

@@ -7,7 +7,7 @@ interface CoreExports {
   reserveArguments(size: number): Pointer;
 
   addFrame(nowMs: number, description: Pointer): void;
-  selectFrame(displayTimeMs: number): number;
+  selectFrame(nowMs: number, displayLeadMs: number): number;
   isFramePending(captureTimeMs: number): 0 | 1;
 
   addAudioPacket(sourceId: number, captureTimeMs: number, payload: Pointer, size: number): void;
@@ -33,6 +33,7 @@ interface CoreExports {
   switchStage(stage: Pointer): void;
   setBandwidthLimit(megabitsPerSecond: number): void;
   setMaxPointCount(pointCount: number): void;
+  setDisplayLead(leadMs: number): void;
   setAudioOutputDelay(delayMs: number): void;
   setHeadPose(...components: number[]): void;
   reportStatus(): void;

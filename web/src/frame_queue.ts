@@ -1,9 +1,6 @@
-import { readClockMs } from "./clock";
+import { DISPLAY_LEAD_MS, readClockMs } from "./clock";
 import type { CoreModule } from "./core_module";
 import type { DecodedFrame } from "./messages";
-
-/** What an animation callback draws appears at the next refresh, at 60 Hz or faster. */
-const PRESENTATION_DELAY_MS = 17;
 
 /** Holds the points of decoded frames while the C++ DisplayGate decides which to show. */
 export class FrameQueue {
@@ -22,10 +19,10 @@ export class FrameQueue {
 
   /** Calls showFrame if a new frame is due. The frame's buffer is valid only during that call. */
   presentDueFrame(showFrame: (frame: DecodedFrame, ageMs: number) => void): void {
-    const displayTimeMs = readClockMs() + PRESENTATION_DELAY_MS;
-    const captureTimeMs = this.core.exports.selectFrame(displayTimeMs);
+    const nowMs = readClockMs();
+    const captureTimeMs = this.core.exports.selectFrame(nowMs, DISPLAY_LEAD_MS);
     const frame = [...this.frames].find((pending) => pending.captureTimeMs === captureTimeMs);
-    if (frame) showFrame(frame, displayTimeMs - frame.localCaptureTimeMs);
+    if (frame) showFrame(frame, nowMs + DISPLAY_LEAD_MS - frame.localCaptureTimeMs);
     this.recycleFinishedFrames();
   }
 

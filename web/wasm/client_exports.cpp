@@ -147,6 +147,10 @@ WASM_EXPORT("setMaxPointCount") void set_max_point_count(std::uint32_t point_cou
   client->set_max_point_count(point_count);
 }
 
+WASM_EXPORT("setDisplayLead") void set_display_lead(double lead_ms) {
+  client->set_display_lead(from_milliseconds(lead_ms));
+}
+
 WASM_EXPORT("setAudioOutputDelay") void set_audio_output_delay(double delay_ms) {
   client->set_audio_output_delay(from_milliseconds(delay_ms));
 }

@@ -5,8 +5,7 @@
 namespace voxcast {
 namespace {
 
-// The page selects each frame for the time of the refresh that will show it.
-DisplayGate gate(DisplayGate::rig_clock_margin);
+DisplayGate gate;
 
 }  // namespace
 
@@ -15,8 +14,9 @@ WASM_EXPORT("addFrame") void add_frame(double now_ms, const ScheduledFrame* fram
 }
 
 // Returns the capture time of the frame to show, or NaN to keep the current one.
-WASM_EXPORT("selectFrame") double select_frame(double display_time_ms) {
-  const std::optional<ScheduledFrame> frame = gate.select_frame(to_time_point(display_time_ms));
+WASM_EXPORT("selectFrame") double select_frame(double now_ms, double display_lead_ms) {
+  const std::optional<ScheduledFrame> frame =
+      gate.select_frame(to_time_point(now_ms), from_milliseconds(display_lead_ms));
   return frame ? to_milliseconds(frame->frame_id.capture_time.time_since_epoch())
                : std::numeric_limits<double>::quiet_NaN();
 }

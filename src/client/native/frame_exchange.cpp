@@ -21,7 +21,7 @@ void FrameExchange::publish_frame(const ScheduledFrame& frame) {
 const DisplayedFrame* FrameExchange::select_frame(TimePoint now, TimePoint display_time) {
   queue_.consume_all([&](const ScheduledFrame& frame) { gate_.add_frame(now, frame); });
   displayed_frame_.is_new = false;
-  if (const std::optional<ScheduledFrame> frame = gate_.select_frame(display_time)) {
+  if (const std::optional<ScheduledFrame> frame = gate_.select_frame(now, display_time - now)) {
     for (Slot& slot : slots_) {
       ClusterTime expected_tag = frame->frame_id.capture_time;
       if (!slot.tag.compare_exchange_strong(expected_tag, in_use_tag)) continue;

@@ -100,7 +100,9 @@ class ThreadedViewer final : public Viewer, EventLoop::Flushable {
 
   const DisplayedFrame* select_frame(TimePoint display_time) override {
     const TimePoint now = get_monotonic_time();
-    return frames_.select_frame(now, std::max(now, display_time));
+    display_time = std::max(now, display_time);
+    display_lead_ = display_time - now;
+    return frames_.select_frame(now, display_time);
   }
 
   std::optional<ClusterTime> pull_audio(TimePoint output_time, std::span<float> output) override {
@@ -177,6 +179,7 @@ class ThreadedViewer final : public Viewer, EventLoop::Flushable {
     client_->set_head_pose(now, head_pose_.load());
     client_->set_bandwidth_limit(now, bandwidth_limit_mbps_);
     client_->set_max_point_count(max_point_count_);
+    client_->set_display_lead(display_lead_);
   }
 
   void decode_audio(TimePoint now) {
@@ -230,6 +233,7 @@ class ThreadedViewer final : public Viewer, EventLoop::Flushable {
   AtomicSnapshot<StageRequest> stage_request_;
   AtomicSnapshot<std::optional<HeadPose>> head_pose_;
   AtomicSnapshot<std::optional<Duration>> playout_offset_;  // Playout position minus local time.
+  std::atomic<Duration> display_lead_{};
   std::atomic<Duration> audio_output_delay_{};
   std::atomic<Duration> audio_pull_duration_{};
   std::atomic<double> bandwidth_limit_mbps_ = 0;

@@ -45,6 +45,7 @@ void PlayoutDelay::add_base_arrival(TimePoint now, Duration age) {
   base_ages_ms_.add_sample(static_cast<float>(to_milliseconds(age)));
   base_age_changes_ms_.add_sample(
       static_cast<float>(to_milliseconds(abs(age - std::exchange(last_base_age_, age)))));
+  age += display_lead_;
   if (!delay_) delay_ = age;
   if (age <= *delay_) return late_since_.reset();
   // Late frames are displayed on arrival, so this step is invisible, and it restores the audio.
@@ -65,7 +66,7 @@ void PlayoutDelay::add_frame(Duration ready_age, Duration transfer_time, Duratio
   frames_since_miss_ = std::min(frames_since_miss_ + 1, miss_separation_frame_count);
   extra_margin_ms_ = std::max(extra_margin_ms_ - extra_margin_decay_ms, 0.0);
   const Duration delay = delay_.value_or(ready_age);
-  const Duration target = std::max(compute_target(round_trip_time), min_delay_);
+  const Duration target = std::max(compute_target(round_trip_time) + display_lead_, min_delay_);
   const Duration error = std::min(target, max_delay) - delay;
   const Duration max_increase = error > large_increase_error ? large_increase : small_step;
   const Duration max_decrease = -error > large_decrease_error ? large_decrease : small_step;

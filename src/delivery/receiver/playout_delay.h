@@ -26,6 +26,8 @@ class PlayoutDelay {
   void add_missed_deadline();
 
   void set_min_delay(Duration min_delay) { min_delay_ = min_delay; }
+  // Adds to the delay. Its changes do not count as jitter.
+  void set_display_lead(Duration display_lead) { display_lead_ = display_lead; }
 
   // Returns nothing before the first base layer.
   std::optional<Duration> get_delay() const { return delay_; }
@@ -44,6 +46,7 @@ class PlayoutDelay {
   int frames_since_miss_ = 0;
   std::optional<TimePoint> late_since_;  // Every base layer since then missed its playout time.
   Duration min_delay_{};
+  Duration display_lead_{};
   std::optional<Duration> delay_;
 };
 

@@ -32,6 +32,15 @@ TEST(FrameExchangeTest, SlowRendererGetsTheNewestFrameOfAnUnbrokenChain) {
   EXPECT_FALSE(exchange.select_frame(TimePoint(3101ms), TimePoint(3101ms))->is_new);
 }
 
+TEST(FrameExchangeTest, PredictedDisplayTimeMayReachTheDeadline) {
+  for (const Duration display_time : {384ms, 385ms}) {
+    FrameExchange exchange;
+    publish_frame(exchange, make_key_frame(0ms));
+    EXPECT_EQ(exchange.select_frame(TimePoint(360ms), TimePoint(display_time)) != nullptr,
+              display_time <= max_frame_age - rig_clock_margin);
+  }
+}
+
 TEST(FrameExchangeTest, RenderThreadNeverSeesABufferThatIsBeingWritten) {
   constexpr Duration last_time = 5000us;
   FrameExchange exchange;

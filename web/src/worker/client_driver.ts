@@ -1,4 +1,4 @@
-import { readClockMs } from "../clock";
+import { DISPLAY_LEAD_MS, readClockMs } from "../clock";
 import { CoreModule } from "../core_module";
 import type {
   AudioCommand,
@@ -123,6 +123,7 @@ export class ClientDriver implements ConnectionHandler {
     if (!this.core.exports.startClient(...texts, Math.random() * 2 ** 32, peerPort !== undefined)) {
       throw new Error(`origin ${origin} is not an HTTP or HTTPS origin`);
     }
+    this.core.exports.setDisplayLead(DISPLAY_LEAD_MS);
     setInterval(() => this.publishStatus(), STATUS_INTERVAL_MS);
   }
 
