@@ -18,8 +18,11 @@ struct ContextCounts;
 // Calls task(0) to task(task_count - 1), on any threads, and returns when all have finished.
 using ParallelFor = std::function<void(int task_count, const std::function<void(int)>& task)>;
 
-// Called on the thread that called FrameEncoder::encode, once per layer, in order.
+// Called on the thread that passed it, once for each layer of a frame, in order.
 using LayerCallback = std::function<void(SharedLayer)>;
+
+// Encodes and emits the layers above one frame's base layer. The ParallelFor may be empty.
+using FineLayerJob = std::function<void(const ParallelFor&, const LayerCallback&)>;
 
 using FrameLayers = std::vector<SharedLayer>;
 
@@ -79,6 +82,14 @@ class FrameEncoder {
   // The same, with the layers collected.
   Result<FrameLayers> encode(std::span<const Voxel> voxels, const VoxelGrid& grid,
                              const FrameParameters& parameters);
+
+  // The first step of encode(). Returns the second, which is empty for a frame of one layer.
+  // Another thread may run these jobs, one at a time and in order, while later base layers are
+  // encoded. A job that is not run costs the next frame its delta forms. No job may outlive the
+  // encoder.
+  Result<FineLayerJob> encode_base_layer(std::span<const Voxel> voxels, const VoxelGrid& grid,
+                                         const FrameParameters& parameters,
+                                         const LayerCallback& emit_layer);
 
  private:
   class Implementation;

@@ -39,6 +39,43 @@ TEST(FrameEncoderTest, EmptyAndTinyFramesRoundTripAtEveryPrefix) {
   }
 }
 
+// Encodes four frames' base layers before any fine layer, and omits the job of skipped_index.
+std::vector<FrameLayers> encode_base_layers_first(int skipped_index) {
+  FrameEncoder encoder;
+  std::vector<FrameLayers> frames(4);
+  const auto store_layer = [&](const SharedLayer& layer) {
+    frames[layer->frame_id.capture_time.time_since_epoch() / 33ms].push_back(layer);
+  };
+  std::vector<FineLayerJob> jobs;
+  for (int index = 0; index < std::ssize(frames); ++index) {
+    jobs.push_back(*encoder.encode_base_layer(make_sheet(100, {index, 0, 0}), unit_grid,
+                                              {get_frame_time(index)}, store_layer));
+  }
+  for (int index = 0; index < std::ssize(frames); ++index) {
+    if (index != skipped_index) jobs[index]({}, store_layer);
+  }
+  return frames;
+}
+
+TEST(FrameEncoderTest, DeferredFineLayersEqualThoseOfOneStep) {
+  const std::vector<FrameLayers> frames = encode_base_layers_first(-1);
+  FrameEncoder encoder;
+  for (int index = 0; index < std::ssize(frames); ++index) {
+    const FrameLayers expected =
+        *encoder.encode(make_sheet(100, {index, 0, 0}), unit_grid, {get_frame_time(index)});
+    EXPECT_TRUE(
+        std::ranges::equal(frames[index], expected,
+                           [](const auto& layer, const auto& other) { return *layer == *other; }))
+        << index;
+  }
+}
+
+TEST(FrameEncoderTest, SkippedFineLayersCostOnlyTheNextFrameItsDeltaForms) {
+  const std::vector<FrameLayers> frames = encode_base_layers_first(1);
+  EXPECT_EQ(count_bytes(frames[2], Form::Delta), count_bytes(frames[2], Form::Key));
+  EXPECT_LT(count_bytes(frames[3], Form::Delta), count_bytes(frames[3], Form::Key));
+}
+
 TEST(FrameEncoderTest, SlowMillionPointsRoundTrip) {
   const std::vector<Voxel> voxels = make_sheet(1000);
   const FrameLayers layers = encode_frame(voxels);
