@@ -1,3 +1,5 @@
+import shutil
+
 import pytest
 
 from local_cluster import SMALL_SCENE, LocalCluster
@@ -11,6 +13,8 @@ def manage_cluster(directory, options):
         yield cluster
     finally:
         cluster.kill_processes()
+        # pytest keeps the directories of three runs, and each etcd member reserves over 100 MB.
+        shutil.rmtree(directory / "data", ignore_errors=True)
     assert "Sanitizer" not in cluster.read_logs()
 
 

@@ -154,7 +154,7 @@ def test_opengl_viewer_draws_a_closed_surface_where_it_belongs(prefix, cluster, 
 
 def test_c_rig_reaches_a_viewer_at_its_calibrated_position(cluster, rig, tmp_path):
     ply_path = tmp_path / "flag.ply"
-    wait_until(lambda: cluster.watch_stage("--stage", "studio", "--ply", ply_path)["point_count"] > 0)
+    wait_until(lambda: cluster.watch_stage("--stage", "studio", "--ply", ply_path).get("point_count", 0) > 0)
     points = list(struct.iter_unpack("<3f3B", ply_path.read_bytes().split(b"end_header\n", 1)[1]))
     columns = list(zip(*points))
     # A layer may mix two point densities, which would shift the mean position.
