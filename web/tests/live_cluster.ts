@@ -70,7 +70,7 @@ export class LiveCluster {
 
   async stopNodes() {
     if (this.supervisor?.kill("SIGINT")) await once(this.supervisor, "exit");
-    rmSync(this.directory, { recursive: true });
+    rmSync(this.directory, { recursive: true, maxRetries: 10 });
   }
 
   /** Returns the URL that `voxcast up` printed after label. */

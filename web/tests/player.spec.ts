@@ -81,6 +81,10 @@ test("points follow the application's limit", async ({ page }) => {
 });
 
 test("a player that is loaded from a third origin leaves on dispose()", async ({ page }) => {
+  const countViewers = () =>
+    JSON.parse(cluster.runCommand("status", "--json")).stages[0].viewer_count;
+  // The session of an earlier test's page may last until its timeout.
+  await expect.poll(countViewers, { timeout: 60_000 }).toBe(0);
   const siteUrl = site.resolvedUrls?.local[0] ?? "";
   writeFileSync(
     join(siteDirectory, "empty.html"),
@@ -89,8 +93,6 @@ test("a player that is loaded from a third origin leaves on dispose()", async ({
   await page.goto(`${siteUrl.replace("127.0.0.1", "localhost")}empty.html`);
   await page.evaluate(`import("${siteUrl}node_modules/voxcast-player/voxcast-player.js")
     .then(async ({ joinShow }) => void (window.player = await joinShow(${JSON.stringify(getShowOptions())})))`);
-  const countViewers = () =>
-    JSON.parse(cluster.runCommand("status", "--json")).stages[0].viewer_count;
   await expect.poll(countViewers).toBe(1);
   await page.evaluate("player.dispose()");
   await expect.poll(countViewers, { timeout: 5000 }).toBe(0);

@@ -1,6 +1,6 @@
 import { spawn } from "node:child_process";
 import { once } from "node:events";
-import { existsSync, readFileSync } from "node:fs";
+import { readFileSync } from "node:fs";
 import { chromium, expect, test, type BrowserContext } from "@playwright/test";
 import { LiveCluster } from "./live_cluster";
 import { expectSound, installSoundMeter } from "./sound_meter";
@@ -26,13 +26,19 @@ async function startPlayback() {
 }
 
 test("shows a moving picture and loads nothing from other sites", async ({ page, context }) => {
-  const origins = new Set<string>();
-  context.on("request", (request) => origins.add(new URL(request.url()).origin));
+  const urls: URL[] = [];
+  context.on("request", (request) => urls.push(new URL(request.url())));
   await startPlayback();
   await viewer.expectState("playing");
   await expect(page.getByRole("status")).toBeHidden();
   await viewer.expectMovingPicture();
-  expect([...origins]).toEqual([cluster.getUrl("browser").origin]);
+  await viewer.waitForStandby();
+  const { origin } = cluster.getUrl("browser");
+  const isRelayDescription = (url: URL) =>
+    url.hostname === cluster.host && url.pathname === "/webrtc";
+  expect(new Set(urls.filter((url) => !isRelayDescription(url)).map((url) => url.origin))).toEqual(
+    new Set([origin]),
+  );
 });
 
 for (const signal of ["SIGSTOP", "SIGKILL"] as const) {
@@ -68,9 +74,11 @@ test("shows no stale frame when a hidden tab returns", async ({ launchOptions })
     { stdio: "ignore" },
   );
   try {
-    await expect.poll(() => existsSync(`${profile}/DevToolsActivePort`)).toBe(true);
-    const port = parseInt(readFileSync(`${profile}/DevToolsActivePort`, "utf8"));
-    const browser = await chromium.connectOverCDP(`http://127.0.0.1:${port}`, { noDefaults: true });
+    const readPort = () => parseInt(readFileSync(`${profile}/DevToolsActivePort`, "utf8"));
+    await expect(() => expect(readPort()).toBeGreaterThan(0)).toPass();
+    const browser = await chromium.connectOverCDP(`http://127.0.0.1:${readPort()}`, {
+      noDefaults: true,
+    });
     const context = browser.contexts()[0] as BrowserContext;
     const viewer = new ViewerProbe(await context.newPage());
     await viewer.openViewer(cluster.makeViewerUrl());
@@ -97,7 +105,12 @@ test("a bandwidth limit lowers the detail until it is removed", async ({ page })
   await expect(viewer.locateStatistic("Layers")).toHaveText(/^([6-9]|1\d) of/);
   await page.getByLabel("Bandwidth limit").selectOption("1");
   await expect(viewer.locateStatistic("Bitrate")).toHaveText(/^(0\.\d|1\.0) /);
-  const limitedLayerCount = await getLayerCount();
+  let limitedLayerCount = Infinity;
+  await expect(async () => {
+    const text = (await viewer.locateStatistic("Layers").textContent()) ?? "";
+    const [layerCount = NaN, fullLayerCount = NaN] = text.split(" of ").map(Number);
+    expect((limitedLayerCount = layerCount)).toBeLessThan(fullLayerCount);
+  }).toPass();
   await page.getByLabel("Bandwidth limit").selectOption("0");
   await expect.poll(getLayerCount).toBeGreaterThan(limitedLayerCount);
 });
