@@ -7,10 +7,11 @@
 #include <hwy/foreach_target.h>
 #include <hwy/highway.h>
 
-#include "codec/version1/simd_operations-inl.h"
+#include "codec/simd_operations-inl.h"
 
 HWY_BEFORE_NAMESPACE();
 namespace voxcast::codec::version1::HWY_NAMESPACE {
+using namespace codec::HWY_NAMESPACE;
 namespace {
 
 constexpr ScalableTag<std::int16_t> i16;

@@ -9,12 +9,13 @@
 
 #include <hwy/highway.h>
 
-#include "codec/version1/simd_operations-inl.h"
+#include "codec/simd_operations-inl.h"
 
 #include "codec/version1/occupancy_coder.h"
 
 HWY_BEFORE_NAMESPACE();
 namespace voxcast::codec::version1::HWY_NAMESPACE {
+using namespace codec::HWY_NAMESPACE;
 
 constexpr std::uint32_t probability_mask = (1 << nibble_probability_bits) - 1;
 

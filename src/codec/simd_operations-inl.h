@@ -13,14 +13,14 @@
 #include <hwy/highway.h>
 
 HWY_BEFORE_NAMESPACE();
-namespace voxcast::codec::version1::HWY_NAMESPACE {
+namespace voxcast::codec::HWY_NAMESPACE {
 
 using namespace hwy::HWY_NAMESPACE;
 
 #if HWY_TARGET == HWY_WASM
 
 template <typename Lane>
-HWY_INLINE unsigned get_mask_bits(Mask128<Lane> mask) {
+HWY_INLINE unsigned get_mask_bits(auto, Mask128<Lane> mask) {
   static_assert(sizeof(Lane) == 2 || sizeof(Lane) == 4);
   return sizeof(Lane) == 2 ? wasm_i16x8_bitmask(mask.raw) : wasm_i32x4_bitmask(mask.raw);
 }
@@ -42,18 +42,24 @@ HWY_INLINE Indices shuffle_bytes(auto bytes, Indices indices) {
   return {wasm_i8x16_swizzle(bytes.raw, indices.raw)};
 }
 
-HWY_INLINE std::size_t count_true_lanes(auto, auto mask) {
-  return std::popcount(get_mask_bits(mask));
+HWY_INLINE std::size_t count_true_lanes(auto tag, auto mask) {
+  return std::popcount(get_mask_bits(tag, mask));
 }
 
 template <typename Lane>
 HWY_INLINE Vec128<Lane> compress_lanes(Vec128<Lane> lanes, Mask128<Lane> mask) {
   return shuffle_bytes(
-      lanes,
-      Vec128<Lane>{wasm_v128_load(&compression_shuffles<sizeof(Lane)>[get_mask_bits(mask)])});
+      lanes, Vec128<Lane>{wasm_v128_load(
+                 &compression_shuffles<sizeof(Lane)>[get_mask_bits(Full128<Lane>(), mask)])});
 }
 
 #else
+
+HWY_INLINE unsigned get_mask_bits(auto tag, auto mask) {
+  std::uint64_t bits = 0;
+  StoreMaskBits(tag, mask, reinterpret_cast<std::uint8_t*>(&bits));
+  return bits;
+}
 
 template <typename Indices>
 HWY_INLINE Indices shuffle_bytes(auto bytes, Indices indices) {
@@ -69,7 +75,7 @@ HWY_INLINE Vector compress_lanes(Vector lanes, auto mask) {
 
 #endif
 
-}  // namespace voxcast::codec::version1::HWY_NAMESPACE
+}  // namespace voxcast::codec::HWY_NAMESPACE
 HWY_AFTER_NAMESPACE();
 
 #endif
