@@ -14,39 +14,48 @@ HWY_BEFORE_NAMESPACE();
 namespace voxcast::codec::HWY_NAMESPACE {
 namespace {
 
+using namespace hwy::HWY_NAMESPACE;
+
 HWY_INLINE void for_each_voxel(const Cell& cell, const auto& visit) {
   for (const CellPart& part : cell.parts) {
     for (const CellVoxel voxel : part.voxels) visit(voxel);
   }
 }
 
-class CellBitmap {
- public:
-  HWY_INLINE explicit CellBitmap(const Cell& cell) {
-    for_each_voxel(cell, [&](CellVoxel voxel)
-                             HWY_ATTR { words_[voxel.code / 64] |= 1ULL << voxel.code % 64; });
-    for (std::size_t index = 0; index < words_.size(); ++index) {
-      first_ranks_[index] = count_;
-      count_ += std::popcount(words_[index]);
-    }
+// Sets one bit for each nonzero byte.
+template <std::size_t byte_count>
+HWY_INLINE void flag_nonzero_bytes(const std::uint8_t (&bytes)[byte_count], std::uint8_t* flags) {
+  constexpr CappedTag<std::uint8_t, byte_count> u8;
+  for (std::size_t index = 0; index < byte_count; index += Lanes(u8)) {
+    std::uint8_t bits[8];
+    StoreMaskBits(u8, Ne(LoadU(u8, bytes + index), Zero(u8)), bits);
+    std::memcpy(flags + index / 8, bits, Lanes(u8) / 8);
   }
+}
 
-  std::size_t get_count() const { return count_; }
-  HWY_INLINE std::size_t get_rank(std::uint32_t code) const {
-    return first_ranks_[code / 64] + std::popcount(words_[code / 64] & ((1ULL << code % 64) - 1));
+// Lists the occupancy of the nodes of level, and the codes of their children.
+HWY_INLINE void list_children(int level, const std::uint16_t* codes,
+                              const std::uint8_t* occupancy_by_code, SortedCell& sorted,
+                              std::uint16_t* child_codes) {
+  constexpr Full128<std::uint16_t> u16;
+  std::uint32_t child_count = 0;
+  for (std::size_t node = 0, end = sorted.node_counts[level]; node < end; ++node) {
+    const std::uint16_t code = codes[node];
+    const std::uint8_t occupancy = sorted.occupancy[level - 1][node] = occupancy_by_code[code];
+    const auto slots = PromoteTo(u16, LoadU(Full64<std::uint8_t>(), child_slots[occupancy].data()));
+    StoreU(Add(slots, ShiftLeft<3>(Set(u16, code))), u16, child_codes + child_count);
+    child_count += bit_counts[occupancy];
   }
+  sorted.node_counts[level - 1] = child_count;
+}
 
- private:
-  std::array<std::uint64_t, cell_volume / 64> words_{};
-  std::array<std::uint32_t, cell_volume / 64> first_ranks_;
-  std::uint32_t count_ = 0;
-};
-
-HWY_NOINLINE void average_duplicates(const Cell& cell, const CellBitmap& bitmap,
+HWY_NOINLINE void average_duplicates(const Cell& cell, std::span<const std::uint16_t> codes,
                                      PackedColor* colors) {
-  std::vector<ColorSum> sums(bitmap.get_count());
-  for_each_voxel(cell, [&](CellVoxel voxel)
-                           HWY_ATTR { sums[bitmap.get_rank(voxel.code)].add_color(voxel.color); });
+  std::uint16_t ranks[cell_volume];
+  for (std::size_t rank = 0; rank < codes.size(); ++rank) ranks[codes[rank]] = rank;
+  std::vector<ColorSum> sums(codes.size());
+  for_each_voxel(cell,
+                 [&](CellVoxel voxel) HWY_ATTR { sums[ranks[voxel.code]].add_color(voxel.color); });
   for (std::size_t rank = 0; rank < sums.size(); ++rank) {
     if (sums[rank].count > 1) colors[rank] = sums[rank].get_mean();
   }
@@ -87,14 +96,30 @@ void scatter_voxels(std::span<const Voxel> voxels, const std::uint32_t* table_in
 }
 
 void sort_cell_voxels(const Cell& cell, SortedCell& sorted, PackedColor* colors) {
-  const CellBitmap bitmap(cell);
-  sorted.voxel_count = bitmap.get_count();
+  static_assert(min_cell_level == 4);
+  // By code.
+  PackedColor dense_colors[cell_volume];
+  alignas(64) std::uint8_t level_1[512]{}, level_2[64], level_3[8], level_4[1];
   for_each_voxel(cell, [&](CellVoxel voxel) HWY_ATTR {
-    const std::size_t rank = bitmap.get_rank(voxel.code);
-    sorted.codes[rank] = voxel.code;
-    colors[rank] = voxel.color;
+    dense_colors[voxel.code] = voxel.color;
+    level_1[voxel.code / slot_count] |= 1 << voxel.code % slot_count;
   });
-  if (sorted.voxel_count < cell.voxel_count) average_duplicates(cell, bitmap, colors);
+  flag_nonzero_bytes(level_1, level_2);
+  flag_nonzero_bytes(level_2, level_3);
+  flag_nonzero_bytes(level_3, level_4);
+  const std::uint8_t* dense_levels[] = {level_1, level_2, level_3, level_4};
+  std::uint16_t odd_level_codes[cell_volume / slot_count + slot_count];
+  std::uint16_t *codes = sorted.codes.data(), *child_codes = odd_level_codes;
+  codes[0] = 0;
+  sorted.node_counts[min_cell_level] = 1;
+  for (int level = min_cell_level; level > 0; --level) {
+    list_children(level, codes, dense_levels[level - 1], sorted, child_codes);
+    std::swap(codes, child_codes);
+  }
+  const std::size_t voxel_count = sorted.node_counts[0];
+#pragma clang loop vectorize(disable) unroll_count(4)
+  for (std::size_t rank = 0; rank < voxel_count; ++rank) colors[rank] = dense_colors[codes[rank]];
+  if (voxel_count < cell.voxel_count) average_duplicates(cell, {codes, voxel_count}, colors);
 }
 
 }  // namespace voxcast::codec::HWY_NAMESPACE

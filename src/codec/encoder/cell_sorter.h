@@ -33,10 +33,12 @@ struct Cell {
   std::uint32_t surface_voxel_count;
 };
 
-// The distinct voxels of a cell in Morton order.
+// The distinct voxels of a cell and their ancestors, in Morton order.
 struct SortedCell {
-  std::size_t voxel_count;
-  std::array<std::uint16_t, cell_volume> codes;  // Within the cell.
+  std::array<std::uint32_t, min_cell_level + 1> node_counts;  // By level.
+  std::array<std::uint16_t, cell_volume + slot_count> codes;  // Of the voxels, within the cell.
+  // By the level of the children.
+  std::array<std::array<std::uint8_t, cell_volume / slot_count>, min_cell_level> occupancy;
 };
 
 // Groups voxels by cell with a counting sort.
@@ -60,7 +62,7 @@ class CellGrouper {
 };
 
 // Sorts voxels into Morton order: each task groups its share of the input by cell, and then a
-// bitmap for each cell gives every voxel its rank.
+// dense array for each cell orders its voxels.
 class CellSorter {
  public:
   // parallel_for may be empty if task_count is 1.
@@ -70,7 +72,7 @@ class CellSorter {
   // In Morton order.
   std::span<const Cell> get_cells() const { return cells_; }
 
-  // Writes sorted.voxel_count colors, with duplicates averaged. Thread-safe.
+  // Writes a color for each distinct voxel, with duplicates averaged. Thread-safe.
   void sort_cell(const Cell& cell, SortedCell& sorted, PackedColor* colors) const;
 
  private:

@@ -1,5 +1,7 @@
 #include "codec/encoder/source_tree.h"
 
+#include <algorithm>
+
 #include "codec/encoder/isolated_cells.h"
 #include "codec/simd_targets.h"
 
@@ -12,85 +14,55 @@ HWY_BEFORE_NAMESPACE();
 namespace voxcast::codec::HWY_NAMESPACE {
 namespace {
 
-constexpr std::size_t chunk_size = 512;
+constexpr std::size_t chunk_size = 128;
 
-// Running totals at the end of each parent. Differences give each parent's own, so that the loop
-// over the children has no branch. The channels are split over two words to leave room for carries.
-struct RunningTotals {
-  std::uint32_t luma_and_cr[chunk_size + 1];   // From bits 18 and 1.
-  std::uint32_t cb_and_count[chunk_size + 1];  // From bits 11 and 0.
-  std::uint8_t occupancy[chunk_size + 1];
-};
-
-// Vectorized by the compiler.
-HWY_INLINE void write_parents(const RunningTotals& totals, std::size_t count,
-                              std::uint32_t first_child, PackedColor* HWY_RESTRICT colors,
-                              std::uint8_t* HWY_RESTRICT occupancy,
-                              std::uint32_t* HWY_RESTRICT first_children) {
-  for (std::size_t index = 0; index < count; ++index) {
-    const std::uint32_t luma_and_cr = totals.luma_and_cr[index + 1] - totals.luma_and_cr[index];
-    const std::int32_t cb_and_count = totals.cb_and_count[index + 1] - totals.cb_and_count[index];
-    const float weight = 1 / static_cast<float>(cb_and_count & 0x7ff);
-    const auto get_mean = [weight](std::int32_t sum) -> PackedColor {
-      return static_cast<int>(sum * weight + 0.5F);
-    };
-    colors[index] = get_mean(luma_and_cr >> 18) << 21 | get_mean(cb_and_count >> 11) << 11 |
-                    get_mean(luma_and_cr >> 1 & 0xffff) << 1 | occupied_flag;
-    occupancy[index] = totals.occupancy[index + 1] ^ totals.occupancy[index];
-    first_children[index] = first_child + (totals.cb_and_count[index] & 0x7ff);
-  }
+// Leaves Y and Cr in place and moves Cb up by 32 bits, so that each has room for carries. Cr's is
+// below the bits of the count.
+constexpr int count_shift = 16;
+HWY_INLINE std::uint64_t spread_channels(std::uint64_t color) {
+  return (color * 0x1'0000'0001 & 0x001f'f800'ffe0'07fe) + (1 << count_shift);
 }
 
-// Appends the parents of children to parents at first_parent, replaces the start of codes with the
-// parents' codes, and returns their count.
-template <typename Code>
-HWY_INLINE std::uint32_t merge_siblings(Code* codes, NodeRange children,
-                                        const PackedColor* child_colors, SourceLevel& parents,
-                                        std::uint32_t first_parent) {
-  std::uint32_t parent_count = 0;
-  for (std::size_t begin = 0, end = 0; begin < children.size(); begin = end) {
-    end = std::min<std::size_t>(begin + chunk_size, children.size());
-    while (end < children.size() && codes[end] / slot_count == codes[end - 1] / slot_count) --end;
-    RunningTotals totals;
-    std::uint32_t luma_and_cr = totals.luma_and_cr[0] = 0,
-                  cb_and_count = totals.cb_and_count[0] = 0;
-    std::uint32_t occupancy = totals.occupancy[0] = 0;
-    std::size_t count = 0;
-    MortonCode previous_code = ~MortonCode{0};
-    for (std::size_t child = begin; child < end; ++child) {
-      const MortonCode code = codes[child];
-      const PackedColor color = child_colors[children.begin + child];
-      count += code / slot_count != previous_code;
-      codes[parent_count + count - 1] = previous_code = code / slot_count;
-      totals.luma_and_cr[count] = luma_and_cr += color >> 21 << 18 | (color & 0x7fe);
-      totals.cb_and_count[count] = cb_and_count += color & (0x1ff800 | occupied_flag);
-      totals.occupancy[count] = occupancy ^= 1U << code % slot_count;
-    }
-    const std::uint32_t first = first_parent + parent_count;
-    write_parents(totals, count, children.begin + begin, &parents.colors[first],
-                  &parents.occupancy[first], &parents.first_children[first]);
-    parent_count += count;
+// Vectorized by the compiler.
+HWY_INLINE void write_means(std::span<const std::uint64_t> sums, PackedColor* HWY_RESTRICT colors) {
+  for (const std::uint64_t sum : sums) {
+    const std::uint32_t low = sum, high = sum >> 32;
+    const float weight = 1 / static_cast<float>(static_cast<int>(low >> count_shift & 15));
+    const auto get_mean = [weight](int channel_sum) -> PackedColor {
+      return static_cast<int>(channel_sum * weight + 0.5F);
+    };
+    *colors++ = get_mean(low >> 21 | (high & 7) << 11) << 21 | get_mean(high >> 11) << 11 |
+                get_mean(low >> 1 & 0x1fff) << 1 | occupied_flag;
   }
-  return parent_count;
 }
 
 }  // namespace
 
-// ends holds the index after the last node of each level so far; sorted is the next cell.
-void build_cell_levels(SortedCell& sorted, SourceLevel* levels, std::uint32_t* ends) {
-  auto count = static_cast<std::uint32_t>(sorted.voxel_count);
-  for (int level = 0; level < min_cell_level; ++level) {
-    const NodeRange children{ends[level], ends[level] + count};
-    ends[level] = children.end;
-    count = merge_siblings(sorted.codes.data(), children, levels[level].colors.data(),
-                           levels[level + 1], ends[level + 1]);
+// Sets the first_children and the colors of nodes from their occupancy. A sum is the difference of
+// two running totals, so that no loop depends on a node's number of children.
+void average_children(NodeRange nodes, std::uint32_t first_child, const PackedColor* child_colors,
+                      SourceLevel& level) {
+  const std::uint8_t* occupancy = level.occupancy.data();
+  std::uint32_t* first_children = level.first_children.data();
+  for (std::size_t begin = nodes.begin; begin < nodes.end; begin += chunk_size) {
+    const std::size_t count = std::min(chunk_size, nodes.end - begin);
+    std::uint32_t ends[chunk_size], child_count = 0;
+    for (std::size_t index = 0; index < count; ++index) {
+      first_children[begin + index] = first_child + child_count;
+      ends[index] = child_count += bit_counts[occupancy[begin + index]];
+    }
+    std::uint64_t totals[chunk_size * slot_count + 1], sums[chunk_size], total = 0;
+    for (std::size_t child = 0; child < child_count; ++child)
+      totals[child + 1] = total += spread_channels(child_colors[first_child + child]);
+    total = 0;
+#pragma clang loop vectorize(disable)
+    for (std::size_t index = 0; index < count; ++index) {
+      sums[index] = totals[ends[index]] - total;
+      total = totals[ends[index]];
+    }
+    write_means({sums, count}, &level.colors[begin]);
+    first_child += child_count;
   }
-  ++ends[min_cell_level];
-}
-
-std::uint32_t build_coarse_level(MortonCode* codes, const SourceLevel& children,
-                                 SourceLevel& parents) {
-  return merge_siblings(codes, {0, children.node_count}, children.colors.data(), parents, 0);
 }
 
 }  // namespace voxcast::codec::HWY_NAMESPACE
@@ -108,8 +80,7 @@ void reserve_level(SourceLevel& level, std::size_t node_count) {
 
 }  // namespace
 
-HWY_EXPORT(build_cell_levels);
-HWY_EXPORT(build_coarse_level);
+HWY_EXPORT(average_children);
 
 void SourceTreeBuilder::extract_isolated_voxels(std::size_t max_base_layer_size) {
   const std::vector<bool> is_isolated =
@@ -124,11 +95,16 @@ void SourceTreeBuilder::extract_isolated_voxels(std::size_t max_base_layer_size)
       continue;
     }
     sorter_.sort_cell(cell, sorted, colors.data());
-    for (std::size_t index = 0; index < sorted.voxel_count; ++index) {
+    for (std::size_t index = 0; index < sorted.node_counts[0]; ++index) {
       tree_.isolated_voxels.push_back(
           {cell.code * cell_volume + sorted.codes[index], colors[index]});
     }
   }
+}
+
+void SourceTreeBuilder::complete_nodes(int level, NodeRange nodes, std::uint32_t first_child) {
+  HWY_DYNAMIC_DISPATCH(average_children)(nodes, first_child, tree_.levels[level - 1].colors.data(),
+                                         tree_.levels[level]);
 }
 
 SourceTreeBuilder::NodeCounts SourceTreeBuilder::build_cells(std::size_t first_cell,
@@ -141,8 +117,14 @@ SourceTreeBuilder::NodeCounts SourceTreeBuilder::build_cells(std::size_t first_c
   SortedCell sorted;
   for (std::size_t cell = first_cell; cell < end_cell; ++cell) {
     sorter_.sort_cell(cells_[cell], sorted, &tree_.levels[0].colors[ends[0]]);
-    HWY_DYNAMIC_DISPATCH(build_cell_levels)(sorted, tree_.levels.data(), ends.data());
+    for (int level = 1; level <= min_cell_level; ++level) {
+      std::copy_n(sorted.occupancy[level - 1].data(), sorted.node_counts[level],
+                  &tree_.levels[level].occupancy[ends[level]]);
+    }
+    for (int level = 0; level <= min_cell_level; ++level) ends[level] += sorted.node_counts[level];
   }
+  for (int level = 1; level <= min_cell_level; ++level)
+    complete_nodes(level, {begins[level], ends[level]}, begins[level - 1]);
   for (int level = 0; level <= min_cell_level; ++level) ends[level] -= begins[level];
   return ends;
 }
@@ -155,8 +137,16 @@ void SourceTreeBuilder::build_coarse_levels(int min_root_level) {
        ++level) {
     SourceLevel& parents = tree_.levels[level + 1];
     reserve_level(parents, tree_.levels[level].node_count);
-    parents.node_count =
-        HWY_DYNAMIC_DISPATCH(build_coarse_level)(codes_.data(), tree_.levels[level], parents);
+    std::uint32_t count = 0;
+    for (const MortonCode code : std::span(codes_).first(tree_.levels[level].node_count)) {
+      if (count == 0 || codes_[count - 1] != code / slot_count) {
+        codes_[count] = code / slot_count;
+        parents.occupancy[count++] = 0;
+      }
+      parents.occupancy[count - 1] |= 1 << code % slot_count;
+    }
+    parents.node_count = count;
+    complete_nodes(level + 1, {0, count}, 0);
   }
   tree_.root_position = codes_.empty() ? 0 : from_morton_code(codes_[0]);
 }

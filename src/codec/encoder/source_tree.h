@@ -38,6 +38,8 @@ class SourceTreeBuilder {
   using NodeCounts = std::array<std::uint32_t, min_cell_level + 1>;
 
   void extract_isolated_voxels(std::size_t max_base_layer_size);
+  // Requires the occupancy of nodes, and the colors of their children from first_child on.
+  void complete_nodes(int level, NodeRange nodes, std::uint32_t first_child);
   NodeCounts build_cells(std::size_t first_cell, std::size_t end_cell);
   void build_coarse_levels(int min_root_level);
 

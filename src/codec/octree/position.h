@@ -63,6 +63,27 @@ inline constexpr auto child_ranks = [] {
   return ranks;
 }();
 
+// child_slots[occupancy][rank] is the slot of a child, or 0 after the last.
+inline constexpr auto child_slots = [] {
+  std::array<std::array<std::uint8_t, slot_count>, 256> slots{};
+  for (int occupancy = 0; occupancy < 256; ++occupancy) {
+    for (int slot = 0; slot < slot_count; ++slot) {
+      if ((occupancy >> slot & 1) != 0) slots[occupancy][child_ranks[occupancy][slot]] = slot;
+    }
+  }
+  return slots;
+}();
+
+// The slot_offsets of child_slots.
+alignas(64) inline constexpr auto child_offsets = [] {
+  std::array<std::array<Position, slot_count>, 256> offsets{};
+  for (int occupancy = 0; occupancy < 256; ++occupancy) {
+    for (int rank = 0; rank < slot_count; ++rank)
+      offsets[occupancy][rank] = slot_offsets[child_slots[occupancy][rank]];
+  }
+  return offsets;
+}();
+
 // The slots on the path from the root to a node, three bits each.
 using MortonCode = std::uint64_t;
 
