@@ -2,6 +2,33 @@
 
 #include <algorithm>
 
+#include "codec/simd_targets.h"
+
+#undef HWY_TARGET_INCLUDE
+#define HWY_TARGET_INCLUDE "codec/octree/node_tree.cpp"
+#include <hwy/foreach_target.h>
+#include <hwy/highway.h>
+
+HWY_BEFORE_NAMESPACE();
+namespace voxcast::codec::HWY_NAMESPACE {
+
+void write_child_positions(const TreeLevel& parents, Position* children) {
+  constexpr hwy::HWY_NAMESPACE::CappedTag<Position, slot_count / 2> u64;
+  const std::uint8_t* occupancy = parents.children.occupancy.data();
+  const std::uint32_t* first_children = parents.children.first_children.data();
+  for (const Position parent : parents.get_positions()) {
+    const auto corner = Add(Set(u64, parent), Set(u64, parent));
+    const Position* offsets = child_offsets[*occupancy++].data();
+    Position* output = children + *first_children++;
+    for (std::size_t rank = 0; rank < slot_count; rank += Lanes(u64))
+      StoreU(Add(corner, Load(u64, offsets + rank)), u64, output + rank);
+  }
+}
+
+}  // namespace voxcast::codec::HWY_NAMESPACE
+HWY_AFTER_NAMESPACE();
+
+#if HWY_ONCE
 namespace voxcast::codec {
 namespace {
 
@@ -58,6 +85,8 @@ void link_children(const TreeLevel& parents, TreeLevel& children) {
 
 }  // namespace
 
+HWY_EXPORT(write_child_positions);
+
 void NodeTree::reset_level(int level, std::uint32_t node_count) {
   TreeLevel& nodes = levels_[level];
   nodes.node_count = node_count;
@@ -101,14 +130,8 @@ std::uint32_t NodeTree::count_children(int level) {
 
 void NodeTree::add_children(int level) {
   const TreeLevel& parents = levels_[level];
-  const std::uint8_t* occupancy = parents.children.occupancy.data();
-  const std::uint32_t* first_children = parents.children.first_children.data();
-  reset_level(level - 1, first_children[parents.node_count]);
-  Position* children = levels_[level - 1].positions.data();
-  for (const Position parent : parents.get_positions()) {
-    write_children(*occupancy++, children + *first_children++,
-                   [parent](int slot) { return 2 * parent + slot_offsets[slot]; });
-  }
+  reset_level(level - 1, parents.children.first_children[parents.node_count]);
+  HWY_DYNAMIC_DISPATCH(write_child_positions)(parents, levels_[level - 1].positions.data());
 }
 
 void NodeTree::link_neighbors(int level) {
@@ -130,3 +153,4 @@ NodeRange NodeTree::get_descendants(int level, NodeRange nodes, int descendant_l
 }
 
 }  // namespace voxcast::codec
+#endif

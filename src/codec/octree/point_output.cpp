@@ -1,37 +1,105 @@
 #include "codec/octree/point_output.h"
 
+#include <cstddef>
 #include <cstring>
 
-namespace voxcast::codec {
+#include "codec/simd_targets.h"
+
+#undef HWY_TARGET_INCLUDE
+#define HWY_TARGET_INCLUDE "codec/octree/point_output.cpp"
+#include <hwy/foreach_target.h>
+#include <hwy/highway.h>
+
+#include "codec/packed_lanes-inl.h"
+
+HWY_BEFORE_NAMESPACE();
+namespace voxcast::codec::HWY_NAMESPACE {
 namespace {
 
-using Uint16x4 [[gnu::vector_size(8)]] = std::uint16_t;
-using Uint8x4 [[gnu::vector_size(4)]] = std::uint8_t;
+// A vector holds the positions or the colors of group_size nodes, or half as many points.
+constexpr CappedTag<std::uint64_t, 8> u64;
+constexpr Repartition<std::int16_t, decltype(u64)> i16;
+constexpr Repartition<std::int32_t, decltype(u64)> i32;
+constexpr RebindToFloat<decltype(i32)> f32;
+constexpr std::size_t group_size = MaxLanes(u64);
 
-// Returns red, green and blue in the first three lanes. The factors have 14 fraction bits.
-Uint8x4 convert_to_rgb(ColorVector color) {
-  const Int16x4 chroma = (color - 2048) << 2;
-  const Int16x4 sums = broadcast_lane(color[0]) + 8 +
-                       multiply_high(broadcast_lane(chroma[1]), Int16x4{0, -3069, 30402, 0}) +
-                       multiply_high(broadcast_lane(chroma[2]), Int16x4{25802, -7670, 0, 0});
-  return __builtin_convertvector(clamp_lanes(sums >> 4, 0, 255), Uint8x4);
+// Returns red, green and blue in the low bytes of each 64-bit lane. The factors have 14 fraction
+// bits.
+HWY_INLINE Vec<decltype(i16)> convert_to_rgb(Vec<decltype(i16)> colors) {
+  const auto chroma = ShiftLeft<2>(Sub(colors, Set(i16, 2048)));
+  const auto cb_terms =
+      MulHigh(broadcast_in_quads<1>(chroma), repeat_quad(i16, Int16x4{0, -3069, 30402, 0}));
+  const auto cr_terms =
+      MulHigh(broadcast_in_quads<2>(chroma), repeat_quad(i16, Int16x4{25802, -7670, 0, 0}));
+  const auto sums = Add(Add(broadcast_in_quads<0>(colors), Set(i16, 8)), Add(cb_terms, cr_terms));
+  alignas(16) static constexpr std::uint64_t low_bytes[] = {0x8080'8080'8004'0200,
+                                                            0x8080'8080'800c'0a08};
+  return shuffle_bytes(Clamp(ShiftRight<4>(sums), Zero(i16), Set(i16, 255)),
+                       BitCast(i16, LoadDup128(u64, low_bytes)));
 }
+
+class PointWriter {
+ public:
+  explicit PointWriter(const LevelTransform& transform)
+      : sizes_(Set(i32, static_cast<std::int32_t>(transform.size_log2 << 24))) {
+    const auto [x, y, z] = transform.offsets;
+    // The last lane of a product and sum stays 0, for the color.
+    alignas(16) const float scales[] = {transform.scale, transform.scale, transform.scale, 0};
+    alignas(16) const float offsets[] = {x, y, z, 0};
+    scales_ = LoadDup128(f32, scales);
+    offsets_ = LoadDup128(f32, offsets);
+  }
+
+  HWY_INLINE void write_group(const Position* positions, const ColorVector* colors,
+                              Point* points) const {
+    static_assert(offsetof(Point, color) == 12 && offsetof(Point, size_log2) == 15);
+    constexpr Rebind<std::uint16_t, decltype(i32)> coordinate_tag;
+    constexpr RebindToUnsigned<decltype(i32)> u32;
+    constexpr Half<decltype(u32)> half;
+    const auto rgb = convert_to_rgb(Load(i16, reinterpret_cast<const std::int16_t*>(colors)));
+    const auto attributes = BitCast(u32, Or(BitCast(i32, rgb), sizes_));
+    const Vec<decltype(half)> halves[] = {LowerHalf(half, attributes), UpperHalf(half, attributes)};
+    for (std::size_t index = 0; index < 2; ++index) {
+      const std::size_t first = index * group_size / 2;
+      const auto coordinates = PromoteTo(
+          i32, Load(coordinate_tag, reinterpret_cast<const std::uint16_t*>(positions + first)));
+      const auto centers = Add(Mul(ConvertTo(f32, coordinates), scales_), offsets_);
+      StoreU(Or(centers, BitCast(f32, ShiftLeftBytes<12>(PromoteTo(u64, halves[index])))), f32,
+             reinterpret_cast<float*>(points + first));
+    }
+  }
+
+ private:
+  Vec<decltype(i32)> sizes_;
+  Vec<decltype(f32)> scales_, offsets_;
+};
 
 }  // namespace
 
-void write_points(const TreeLevel& nodes, const LevelTransform& transform, Point* output) {
-  const auto [scale, offsets, size_log2] = transform;
-  const Float4 offset_lanes = {offsets[0], offsets[1], offsets[2], 0};
+void write_point_groups(const TreeLevel& nodes, const LevelTransform& transform, Point* output) {
+  const PointWriter writer(transform);
+  const Position* positions = nodes.positions.data();
   const ColorVector* colors = nodes.colors.data();
-  for (const Position position : nodes.get_positions()) {
-    const Float4 center =
-        __builtin_convertvector(std::bit_cast<Uint16x4>(position), Float4) * scale + offset_lanes;
-    const Uint8x4 color = convert_to_rgb(*colors++);
-    auto* bytes = reinterpret_cast<std::uint8_t*>(output);
-    std::memcpy(bytes, &center, sizeof(center));
-    std::memcpy(bytes + offsetof(Point, color), &color, sizeof(color));
-    output++->size_log2 = size_log2;
-  }
+  const std::size_t rest_count = nodes.node_count % group_size, end = nodes.node_count - rest_count;
+  for (std::size_t node = 0; node < end; node += group_size)
+    writer.write_group(positions + node, colors + node, output + node);
+  if (rest_count == 0) return;
+  Point rest[group_size];
+  writer.write_group(positions + end, colors + end, rest);
+  std::memcpy(output + end, rest, rest_count * sizeof(Point));
+}
+
+}  // namespace voxcast::codec::HWY_NAMESPACE
+HWY_AFTER_NAMESPACE();
+
+#if HWY_ONCE
+namespace voxcast::codec {
+
+HWY_EXPORT(write_point_groups);
+
+void write_points(const TreeLevel& nodes, const LevelTransform& transform, Point* output) {
+  HWY_DYNAMIC_DISPATCH(write_point_groups)(nodes, transform, output);
 }
 
 }  // namespace voxcast::codec
+#endif
