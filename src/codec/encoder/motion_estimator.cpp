@@ -1,6 +1,8 @@
 #include "codec/encoder/motion_estimator.h"
 
+#include <algorithm>
 #include <cmath>
+#include <utility>
 
 namespace voxcast::codec {
 namespace {
@@ -8,9 +10,8 @@ namespace {
 constexpr Float4 position_lanes = {1, 1, 1, 0};
 
 Float4 to_coordinates(Position position) {
-  return __builtin_convertvector((Int32x4{get_coordinate(position, 0), get_coordinate(position, 1),
-                                          get_coordinate(position, 2), 0}),
-                                 Float4);
+  using Uint16x4 [[gnu::vector_size(8)]] = std::uint16_t;
+  return __builtin_convertvector(std::bit_cast<Uint16x4>(position), Float4);
 }
 
 // By occupancy: the centroid of the children, within a unit cube.
@@ -23,6 +24,43 @@ std::array<Float4, 256> compute_child_centroids() {
         centroids[occupancy] / (2.0F * bit_counts[occupancy]) + position_lanes / 4;
   }
   return centroids;
+}
+
+// Writes the centroid and luma of each node, and the number of its children as its weight.
+void describe_nodes(const TreeLevel& nodes, int level, const ColorVector* colors, Float4* features,
+                    float* weights) {
+  static const std::array<Float4, 256> child_centroids = compute_child_centroids();
+  const auto edge = static_cast<float>(1 << level);
+  const Float4 scales = {edge, edge, edge, 1.0F / 16};
+  const std::uint8_t* occupancy = nodes.children.occupancy.data();
+  for (const Position position : nodes.get_positions()) {
+    *features++ =
+        (to_coordinates(position | to_bits(*colors++) << 48) + child_centroids[*occupancy]) *
+        scales;
+    *weights++ = bit_counts[*occupancy++];
+  }
+}
+
+// Writes the weighted mean of each parent from features[1] on, and replaces the children's weights
+// with the parents'. No branch depends on a parent's number of children.
+void merge_features(const MotionHistory::Level& children, Float4* features, float* weights) {
+  const Float4* child_features = children.features.data();
+  const float* child_weights = weights;
+  std::size_t parent_count = 0;
+  Position parent = ~Position{0};
+  Float4 sum{}, weight_sum{};
+  for (const Position child : children.positions) {
+    const bool is_first = std::exchange(parent, get_ancestor(child, 1)) != get_ancestor(child, 1);
+    const Int32x4 kept_bits = Int32x4{} + (static_cast<int>(is_first) - 1);
+    const float weight = *child_weights++;
+    sum =
+        std::bit_cast<Float4>(std::bit_cast<Int32x4>(sum) & kept_bits) + *++child_features * weight;
+    weight_sum = std::bit_cast<Float4>(std::bit_cast<Int32x4>(weight_sum) & kept_bits) + weight;
+    parent_count += is_first;
+    features[parent_count] = sum;
+    weights[parent_count - 1] = weight_sum[0];
+  }
+  for (std::size_t index = 0; index < parent_count; ++index) features[index + 1] /= weights[index];
 }
 
 [[gnu::always_inline]] inline std::array<float, slot_count> compute_corner_weights(
@@ -44,7 +82,6 @@ Float4 get_level_scales(int level) {
 
 void MotionEstimator::start_frame(NodeTree& tree, int finest_level, int cell_level,
                                   const ColorVector* colors) {
-  static const std::array<Float4, 256> child_centroids = compute_child_centroids();
   tree_ = &tree;
   finest_level_ = finest_level;
   cell_level_ = cell_level;
@@ -56,25 +93,11 @@ void MotionEstimator::start_frame(NodeTree& tree, int finest_level, int cell_lev
     MotionHistory::Level& output = current_.levels[level - finest_level];
     output.positions.assign(nodes.get_positions().begin(), nodes.get_positions().end());
     output.features.resize(nodes.node_count + 1);
-    const auto edge = static_cast<float>(1 << level);
-    for (std::uint32_t node = 0; node < nodes.node_count && level == finest_level; ++node) {
-      const std::uint8_t occupancy = nodes.children.occupancy[node];
-      Float4 feature = (to_coordinates(nodes.positions[node]) + child_centroids[occupancy]) * edge;
-      feature[3] = colors[node][0] / 16.0F;
-      output.features[node + 1] = feature;
-      weights_[node] = bit_counts[occupancy];
-    }
-    for (std::uint32_t node = 0; node < nodes.node_count && level > finest_level; ++node) {
-      const Float4* child_features = &current_.levels[level - finest_level - 1].features[1];
-      const NodeRange children = nodes.children.get_children({node, node + 1});
-      Float4 sum{};
-      float weight = 0;
-      for (std::uint32_t child = children.begin; child < children.end; ++child) {
-        sum += child_features[child] * weights_[child];
-        weight += weights_[child];
-      }
-      output.features[node + 1] = sum / weight;
-      weights_[node] = weight;
+    if (level == finest_level) {
+      describe_nodes(nodes, level, colors, output.features.data() + 1, weights_.data());
+    } else {
+      merge_features(current_.levels[level - finest_level - 1], output.features.data(),
+                     weights_.data());
     }
   }
 }
@@ -85,18 +108,15 @@ void MotionEstimator::estimate_motion(const MotionHistory& previous, int block_l
   // Each level has about four times the samples of the one above it, so it takes a smaller share.
   constexpr std::uint32_t sample_strides[] = {1, 1, 5, 13};
   constexpr float smoothnesses[] = {1.2F, 0.18F, 0.027F, 0.004F};  // From the finest level up.
-  constexpr int iteration_count = 2;
   // The smoothnesses are for blocks of 32 voxels.
   const float block_scale = std::ldexp(1.0F, 2 * (5 - block_level));
   for (int level = cell_level_; level >= finest_level_; --level) {
     const MotionHistory::Level& reference = previous.levels[level - finest_level_];
     select_samples(level, sample_strides[cell_level_ - level]);
     locator_.add_nodes(reference.positions);
-    for (int iteration = 0; iteration < iteration_count; ++iteration) {
-      match_samples(level, reference);
-      solver_.update_vectors(grid_, constraints_, block_scale * smoothnesses[level - finest_level_],
-                             current_.vectors);
-    }
+    match_samples(level, reference);
+    solver_.update_vectors(grid_, constraints_, block_scale * smoothnesses[level - finest_level_],
+                           current_.vectors);
     locator_.remove_nodes();
   }
 }

@@ -1,5 +1,9 @@
 #pragma once
 
+#include <array>
+#include <cstdint>
+#include <vector>
+
 #include "codec/motion/motion_field.h"
 #include "codec/motion/node_locator.h"
 
@@ -7,13 +11,15 @@ namespace voxcast::codec {
 
 // The leaves of one unit of a color track, from which the same unit of the next frame predicts.
 struct TrackReference {
+  // By slot: 8 bits of each channel and a count of 1, so that one multiplication weights them all.
+  // An empty slot is 0.
+  using ChildSamples = std::array<std::uint32_t, slot_count>;
+
   void assign_leaves(const NodeTree& tree, int leaf_level);
 
-  int level = 0;
-  std::vector<Position> positions;
-  // By 1 + the leaf's index: 10 bits of each channel and a count of 1, in 16-bit fields, so that
-  // one multiplication weights them all. Entry 0 is 0.
-  AlignedBuffer<std::uint64_t> samples;
+  int level = 0;                        // Of the leaves.
+  std::vector<Position> positions;      // Of their parents.
+  AlignedBuffer<ChildSamples> samples;  // By 1 + the parent's index. Entry 0 is empty.
 };
 
 class MotionCompensator {
@@ -25,6 +31,8 @@ class MotionCompensator {
 
  private:
   NodeLocator locator_;
+  // By parent: the position of its slot 0 in the reference, in quarters of a leaf's edge.
+  AlignedBuffer<Int16x4> origins_;
 };
 
 }  // namespace voxcast::codec
