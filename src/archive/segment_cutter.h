@@ -20,9 +20,15 @@ class SegmentCutter {
   void add_layer(const SharedLayer& layer);
   void add_audio(const AudioPacket& packet);
   void mark_off_air(ClusterTime capture_time);
+  void add_segment(const Segment& segment);
   // Ignores media of end_index and later intervals from now on.
   void stop_at_interval(IntervalIndex end_index) { end_index_ = end_index; }
 
+  bool accepts_interval(IntervalIndex index) const {
+    return index >= first_uncut_index_ && index < end_index_;
+  }
+  // Returns the frame that a cut would now give for capture_time; empty if there is none.
+  ArchivedFrame get_frame(ClusterTime capture_time) const;
   std::optional<IntervalIndex> get_first_open_interval() const;
   // Both return the segments of the intervals up to and including last_index.
   std::vector<Segment> cut_segments(IntervalIndex last_index);

@@ -90,6 +90,7 @@ void SimulatedCluster::stop_node(int node_index, EventKind kind) {
   node.machine.is_powered &= kind == EventKind::Crash;
   node.endpoint.stop_process();
   node.disk.interrupt_changes();
+  if (!node.machine.is_powered) node.disk.erase_unsynced_files();
   if (node.plan.role == Role::Control) etcd_.stop_member(node_index);
   if (kind == EventKind::DiskLoss) {
     node.disk.erase_files();

@@ -4,6 +4,7 @@
 #include "archive/report_feed.h"
 #include "archive/segment_summary.h"
 #include "archive/show.h"
+#include "archive/spool/spool_log.h"
 #include "archive/spool/spool_routes.h"
 #include "archive/storage/sealed_file.h"
 
@@ -11,6 +12,7 @@ extern "C" int LLVMFuzzerTestOneInput(const std::uint8_t* data, std::size_t size
   using namespace voxcast;
   const std::string_view input = as_string_view({data, size});
   std::ignore = parse_segment(input);
+  std::ignore = parse_spool_log({}, input);
   std::ignore = parse_fields<ReportPage>(std::string(input));
   std::ignore = parse_fields<SpoolClaim>(std::string(input));
   std::ignore = parse_fields<SegmentSummary>(std::string(input));
@@ -23,6 +25,7 @@ extern "C" int LLVMFuzzerTestOneInput(const std::uint8_t* data, std::size_t size
   if (const auto segment = parse_segment(seal_file("VXSG", input))) {
     const std::string contents = serialize_segment(*segment).contents;
     if (serialize_segment(*parse_segment(contents)).contents != contents) std::abort();
+    std::ignore = parse_spool_log(segment->key, make_log_record(contents));
   }
   return 0;
 }

@@ -23,6 +23,15 @@ class MemoryDisk : public Disk {
     });
   }
 
+  void append_file(std::string path, SharedContents contents, Callback<Status> callback) override {
+    run_operation([=, this] {
+      if (is_full) return callback(clock_.now, make_error(ErrorCode::Io, "disk full"));
+      SharedContents& file = files[path];
+      file = std::make_shared<std::string>((file ? *file : "") + *contents);
+      callback(clock_.now, {});
+    });
+  }
+
   void read_file(std::string path, Callback<Result<SharedContents>> callback) override {
     run_operation([=, this] {
       if (files.contains(path)) return callback(clock_.now, files[path]);

@@ -36,6 +36,18 @@ GEOMETRY_LAYER_COUNTS = [5, 8, 11]
 COARSE_COLOR_LAYER_COUNTS = [1, 2, 3, *GEOMETRY_LAYER_COUNTS]  # The third layer has a luma step of 40.
 MAX_COLOR_MEAN_SQUARE_ERROR = 32
 MAX_BASE_COLOR_MEAN_SQUARE_ERROR = 128  # At the lowest effort, a base cube's color is the mean of about 5 samples.
+MAX_INTERPOLATION_MEAN_SQUARE_ERROR = 100  # What single voxels add to the error of their base cubes.
+MAX_TRACKLESS_FRAME_FRACTION = 0.01
+
+
+def has_base_colors(frame):
+    """True for a geometry layer with a correct base layer's colors, as displayed after the loss of a color track."""
+    cell_error = frame["cell_color_mean_square_error"]
+    return (
+        lacks_color_track(frame)
+        and cell_error <= MAX_BASE_COLOR_MEAN_SQUARE_ERROR
+        and frame["color_mean_square_error"] <= cell_error + MAX_INTERPOLATION_MEAN_SQUARE_ERROR
+    )
 
 
 def is_source_frame(record, frame):
@@ -44,7 +56,7 @@ def is_source_frame(record, frame):
     return (
         frame["wrong_point_count"] == 0
         and frame["missing_voxel_count"] <= missing_fraction * record["voxel_count"]
-        and frame["color_mean_square_error"] <= max_color_error
+        and (frame["color_mean_square_error"] <= max_color_error or has_base_colors(frame))
     )
 
 
@@ -79,16 +91,16 @@ def get_final_replays(record):
     return {replay["stage"]: replay for replay in record["replays"] if replay["label"] == "replay"}
 
 
-def precedes_encoder_crash(record, time):
-    """True if an encoder crashed before its spool wrote what was captured at time."""
-    faults = list_faults(record, time, time + MAX_SPOOL_DELAY_S, "encoder")
+def was_in_progress_at_crash(record, time):
+    """True if an encoder may have published only some layers of the capture at time."""
+    faults = list_faults(record, time, time + MAX_FRAME_AGE_S, "encoder")
     return any(fault["fault"] in ["crash", "silent_crash"] and time < fault["start"] + MAX_FRAME_AGE_S for fault in faults)
 
 
 def is_spooled(record, frame):
     """True if the frame must be in a copied spool, whichever encoder published it."""
     (start, end), time = record["spool_interval"], frame["capture_time"]
-    return start < time < end - MAX_SPOOL_DELAY_S and not precedes_encoder_crash(record, time)
+    return start < time < end - MAX_SPOOL_DELAY_S and not was_in_progress_at_crash(record, time)
 
 
 def lacks_color_track(frame):
@@ -193,8 +205,7 @@ def check_archive_gaps(record):
             if is_missing and record["start"] < time < record["end"]:
                 # A crash of the whole cluster loses the segment that was being recorded.
                 faults = list_faults(record, time, time + MAX_RECOVERY_S, "rig")
-                is_unspooled = "spool_interval" in record and precedes_encoder_crash(record, time)
-                if not is_unspooled and not faults + list_faults(record, time, time + MAX_FRAME_AGE_S, ("encoder", "relay")):
+                if not faults + list_faults(record, time, time + MAX_FRAME_AGE_S, ("encoder", "relay")):
                     yield f"{describe_interval(record, {'name': stage}, time, time)}: capture_time_us {time_us} is missing"
 
 
@@ -332,6 +343,9 @@ def check_coverage(record):
             yield f"the record has no {key}"
     if record["profile"] in SOLD_OUT_PROFILES and all(viewer["frame"] for viewer in record["viewers"]):
         yield "no viewer was refused"
+    frames = [frame for viewer in record["viewers"] for frame in viewer["frame"]]
+    if (trackless_count := sum(map(lacks_color_track, frames))) > MAX_TRACKLESS_FRAME_FRACTION * len(frames):
+        yield f"{trackless_count} of {len(frames)} frames lack a color track, and may escape the exact check"
     if "spool_interval" in record:
         spooled_count = sum(is_spooled(record, frame) for viewer in record["viewers"] for frame in viewer["frame"])
         compared_count = len(list(compare_checksums(record)))

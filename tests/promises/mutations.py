@@ -41,6 +41,14 @@ def change_colors(record):
     get_frame(record).update(layer_count=12, color_mean_square_error=33)
 
 
+def change_base_colors(record):
+    get_frame(record).update(layer_count=11, color_mean_square_error=129, cell_color_mean_square_error=129)
+
+
+def add_noise_to_base_colors(record):
+    get_frame(record).update(layer_count=11, color_mean_square_error=129, cell_color_mean_square_error=28)
+
+
 def repeat_frame(record):
     get_viewer(record)["frame"].append(get_frame(record))
 
@@ -151,6 +159,8 @@ MUTATIONS = {
     add_wrong_point: checks.check_p1_points,
     remove_voxel: checks.check_p1_points,
     change_colors: checks.check_p1_points,
+    change_base_colors: checks.check_p1_points,
+    add_noise_to_base_colors: checks.check_p1_points,
     repeat_frame: checks.check_p2_order,
     show_old_content: checks.check_p2_content,
     delay_frame: checks.check_p2_age,

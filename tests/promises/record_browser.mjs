@@ -15,6 +15,7 @@ function installRecorder({ patternBytes, edgeLength }) {
     "wrong_point_count",
     "missing_voxel_count",
     "color_mean_square_error",
+    "cell_color_mean_square_error",
     "checksum",
   ];
   const pattern = new WebAssembly.Instance(new WebAssembly.Module(Uint8Array.from(patternBytes))).exports;

@@ -97,7 +97,7 @@ def fail_encoders_without_archive(recorder, generator):
                 with recorder.record_fault([node], next(faults)):
                     time.sleep(generator.choice([0.3, 1, 2.5]))
                 time.sleep(generator.uniform(1, 3))
-        time.sleep(3)  # Lets an encoder that was paused write its segments.
+        time.sleep(4)  # Lets an encoder that was paused or restarted write its segments.
         recorder.record["spool_interval"] = [start, time.time()]
         for node in cluster.list_nodes("encoder"):
             # Temporary files may vanish, and an encoder that never ran the stage has no spool.

@@ -11,6 +11,8 @@ enum {
   kFloorMargin = 8,     /* The rig raises a recording by 1% of the height of the volume. */
   kGridHalfWidth = 500, /* In voxels, for the default stage volume. */
   kVoxelsPerSlice = 40000,
+  kCellLevel = 4,           /* The octree level of the base layer. */
+  kMaxTrackColorError = 32, /* MAX_COLOR_MEAN_SQUARE_ERROR of checks.py. */
   /* Green and blue encode the frame and stage indexes, in steps far above the quantizer's. */
   kColorOffset = 32,
   kColorStep = 16,
@@ -37,6 +39,7 @@ typedef struct {
   int wrong_point_count; /* Cubes that contain no voxel, or a voxel of another cube. */
   int missing_voxel_count;
   int color_mean_square_error;
+  int cell_color_mean_square_error; /* At kCellLevel; 0 if the above is within kMaxTrackColorError. */
   uint32_t checksum;
 } Comparison;
 
@@ -155,20 +158,11 @@ uint32_t compute_checksum(const void* points, int point_count, int stride) {
   return checksum;
 }
 
-/* edge_length must be odd, so that the center is a voxel, and at most kMaxEdgeLength. */
-void compare_frame(int edge_length, const Point* points, int point_count, int layer_count,
-                   Comparison* result) {
+/* Counts the wrong and missing geometry at exact_level, and returns the mean square color error. */
+static int compare_cubes(int edge_length, const Point* points, int point_count, int exact_level, Comparison* result) {
   static uint8_t is_covered[kMaxEdgeLength * kMaxEdgeLength];
-  *result = (Comparison){.missing_voxel_count = edge_length * edge_length};
-  if (point_count == 0) return;
-  result->checksum = compute_checksum(points, point_count, sizeof(Point));
   for (int index = 0; index < edge_length * edge_length; ++index) is_covered[index] = 0;
-  const int code = decode_color_level(points, point_count, 2) * kGreenLevelCount +
-                   decode_color_level(points, point_count, 1);
-  result->stage_index = code / kFrameCount;
-  result->frame_index = code % kFrameCount;
   int64_t square_error = 0;
-  const int exact_level = get_exact_level(edge_length, layer_count, point_count);
   for (int index = 0; index < point_count;) {
     Cube cube = find_cube(edge_length, &points[index], exact_level);
     for (; index < point_count && cube.point_count < cube.size * cube.size * cube.size; ++index) {
@@ -182,5 +176,21 @@ void compare_frame(int edge_length, const Point* points, int point_count, int la
     square_error +=
         (int64_t)cube.point_count * compare_cube(edge_length, &cube, is_covered, result);
   }
-  result->color_mean_square_error = (int)(square_error / 3 / point_count);
+  return (int)(square_error / 3 / point_count);
+}
+
+/* edge_length must be odd, so that the center is a voxel, and at most kMaxEdgeLength. */
+void compare_frame(int edge_length, const Point* points, int point_count, int layer_count,
+                   Comparison* result) {
+  *result = (Comparison){.missing_voxel_count = edge_length * edge_length};
+  if (point_count == 0) return;
+  result->checksum = compute_checksum(points, point_count, sizeof(Point));
+  const int code = decode_color_level(points, point_count, 2) * kGreenLevelCount +
+                   decode_color_level(points, point_count, 1);
+  result->stage_index = code / kFrameCount;
+  result->frame_index = code % kFrameCount;
+  Comparison cells = *result;
+  result->color_mean_square_error = compare_cubes(edge_length, points, point_count, get_exact_level(edge_length, layer_count, point_count), result);
+  if (result->color_mean_square_error > kMaxTrackColorError)
+    result->cell_color_mean_square_error = compare_cubes(edge_length, points, point_count, kCellLevel, &cells);
 }

@@ -15,7 +15,15 @@ POINT_SIZE = 16
 SAMPLE_RATE_HZ = 48000
 TONE_SPACING_HZ = 1000
 TONE_AMPLITUDE = 0.5
-COMPARISON_FIELDS = ["stage_index", "frame_index", "wrong_point_count", "missing_voxel_count", "color_mean_square_error", "checksum"]
+COMPARISON_FIELDS = [
+    "stage_index",
+    "frame_index",
+    "wrong_point_count",
+    "missing_voxel_count",
+    "color_mean_square_error",
+    "cell_color_mean_square_error",
+    "checksum",
+]
 PLY_PROPERTIES = ["float x", "float y", "float z", "uchar red", "uchar green", "uchar blue", "uchar size_log2"]
 COMPILE_COMMANDS = {
     ".so": "cc -shared -fPIC",

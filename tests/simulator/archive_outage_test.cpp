@@ -19,5 +19,17 @@ TEST(ArchiveOutage, SlowFaultsOfEveryArchiveNodeLoseNoFrameOrLayer) {
   }
 }
 
+TEST(ArchiveOutage, SlowCrashOfEachEncoderDuringItLosesOnlyTheFramesInProgress) {
+  const SmallSimulation simulation(
+      "criteria = [{metric = 'archived_frame_fraction', window_s = [1, 3.2], min = 1}]\n"
+      "events = [{at_s = 2.3, duration_s = 5, role = 'archive', select = 'all', kind = 'crash'},"
+      "{at_s = 3.3, duration_s = 1, role = 'encoder', select = 'all', kind = 'crash'}]",
+      14);
+  const Evaluation evaluation =
+      evaluate_run(RunContext(simulation.plan, simulation.record, simulation.catalog));
+  EXPECT_EQ(evaluation.criteria.at(0).value, 1);
+  EXPECT_EQ(evaluation.audience.metrics[Metric::ArchiveMismatchCount], 0);
+}
+
 }  // namespace
 }  // namespace voxcast

@@ -1,5 +1,6 @@
 """Outages of the archive, gaps, separate shows and exports."""
 
+import fcntl
 import json
 import os
 import signal
@@ -12,6 +13,7 @@ from conftest import manage_cluster
 from local_cluster import read_json_lines, wait_until
 
 ARCHIVE_NAMES = ["archive-1", "archive-2", "archive-3"]
+SECONDS_PER_BUCKET = 64
 
 
 @pytest.fixture(scope="module")
@@ -55,10 +57,31 @@ def run_replay(cluster, *arguments):
     return json.loads(cluster.run_command("replay", *arguments, "--json").stdout)
 
 
+def list_spooled_seconds(cluster):
+    return [int(path.name.split(".")[1]) for path in cluster.directory.glob(f"data/encoder-*/spool/{b'main'.hex()}.*")]
+
+
 def test_backfills_a_pause_of_every_archive_node(cluster):
     for second in pause_nodes(cluster, ARCHIVE_NAMES, 5):
         wait_for_second(cluster, second)
-    wait_until(lambda: not list(cluster.directory.glob("data/encoder-*/spool/*")))
+    wait_until(lambda: all(other > second for other in list_spooled_seconds(cluster)))
+    wait_until(lambda: all(path.suffix == ".log" for path in cluster.directory.glob("data/encoder-*/spool/*")))
+
+
+def test_a_crash_of_every_encoder_and_archive_node_keeps_the_last_frames(new_cluster):
+    cluster = new_cluster
+    cluster.start_nodes("--rigs", 1, "--points", 5000, "--relays", 1)
+    wait_for_second(cluster, get_cluster_second(cluster))
+    process_ids = [cluster.get_process_id(name) for name in [*ARCHIVE_NAMES, "encoder-1", "encoder-2"]]
+    # 20 frames take less time than the archive needs to report a second, or a spool to sync it.
+    first = cluster.get_node("encoder-1")
+    frame_count = first["stages"][0]["frames_total"] + 20
+    last = wait_until(lambda: (node := cluster.get_node("encoder-1"))["stages"][0]["frames_total"] >= frame_count and node)
+    for process_id in process_ids:
+        os.killpg(process_id, signal.SIGKILL)
+    start_s, end_s = first["cluster_time_seconds"], last["cluster_time_seconds"]
+    selection = ["--stage", "main", "--at", int(start_s * 10**6), "--duration", end_s - start_s]
+    wait_until(lambda: list_capture_times(cluster, selection), timeout_s=30)
 
 
 def test_verify_repairs_a_damaged_copy(cluster):
@@ -119,6 +142,29 @@ def test_every_command_reports_a_gap(cluster, tmp_path):
     assert all(verification[key] == summary[key] for key in ["gaps", "missing_frame_count"])
     assert summary["gaps"][0] in run_replay(cluster, "list")["shows"][-1]["gaps"]
     wait_until(lambda: "s missing" in cluster.run_command("status").stdout)
+
+
+def test_an_export_fails_if_its_show_is_deleted_meanwhile(cluster, tmp_path):
+    # The export lists one bucket at a time, so a deletion between two buckets fails none of its reads.
+    def find_bucket_start():
+        seconds = {time_us // 10**6 for time_us in list_capture_times(cluster, [])}
+        return next((second for second in seconds if second % SECONDS_PER_BUCKET == 0 and second - 1 in seconds), None)
+
+    selection = select_seconds(wait_until(find_bucket_start, timeout_s=2 * SECONDS_PER_BUCKET) - 1, 2)
+    [show] = run_replay(cluster, "list")["shows"]
+    output_path = tmp_path / "show.vxc"
+    os.mkfifo(output_path)
+    with open(output_path, "r+b", buffering=0) as pipe:
+        # One second is larger than this, so the export blocks within the first.
+        fcntl.fcntl(pipe, fcntl.F_SETPIPE_SZ, 4096)
+        export = cluster.start_command("replay", "export", *selection, "-o", output_path)
+        reader = open(output_path, "rb")
+        reader.read(100)
+    with reader:
+        cluster.run_command("replay", "delete", "--stage", "main", "--show", show["show"])
+        assert export.poll() is None
+        reader.read()
+    assert export.wait(30) == 1
 
 
 def test_a_second_show_is_listed_and_exported_without_its_rehearsal(cluster, tmp_path):

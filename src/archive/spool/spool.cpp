@@ -12,6 +12,7 @@ namespace voxcast {
 namespace {
 
 constexpr const char* spool_directory = "spool";
+constexpr const char* log_suffix = ".log";
 constexpr Duration update_interval = 100ms;
 // From a cut. The archive normally reports within a third of this.
 constexpr Duration write_delay = 800ms;
@@ -26,6 +27,8 @@ std::string get_spool_path(const SegmentKey& key) {
   return fmt::format("{}/{}.{}", spool_directory, encode_stage_name(key.stage),
                      format_interval_index(key.interval_index));
 }
+
+std::string get_log_path(const SegmentKey& key) { return get_spool_path(key) + log_suffix; }
 
 std::optional<SegmentKey> parse_spool_name(std::string_view name) {
   const std::size_t dot_index = name.find('.');
@@ -56,25 +59,36 @@ Error make_absent_error(const SegmentKey& key) {
 Spool::Spool(Disk& disk, const SpoolOptions& options) : disk_(disk), options_(options) {
   tasks_.start_task(load_entries(), [this](const Status& status) {
     is_loaded_ = true;
+    log_.enable_writes();
     status_.write_status = status;
   });
 }
 
 void Spool::record_media(TimePoint now, RecordedMedia media) {
   cluster_time_offset_ = media.publish_time.time_since_epoch() - now.time_since_epoch();
-  next_update_time_ = std::min(next_update_time_, now + update_interval);
-  SegmentCutter& cutter = cutters_.try_emplace(media.stage, media.stage).first->second;
-  if (const SharedLayer* layer = std::get_if<SharedLayer>(&media.content)) {
-    cutter.add_layer(*layer);
-    if (!media.is_on_air) cutter.mark_off_air((*layer)->frame_id.capture_time);
-  } else {
-    const AudioPacket& packet = std::get<AudioPacket>(media.content);
-    cutter.add_audio(packet);
-    if (!media.is_on_air) cutter.mark_off_air(packet.capture_time);
+  const SharedLayer* layer = std::get_if<SharedLayer>(&media.content);
+  const ClusterTime capture_time = layer != nullptr ? (*layer)->frame_id.capture_time
+                                         : std::get<AudioPacket>(media.content).capture_time;
+  const SegmentKey key{media.stage, get_interval_index(capture_time)};
+  SegmentCutter& cutter = cutters_.try_emplace(key.stage, key.stage).first->second;
+  if (!cutter.accepts_interval(key.interval_index)) return;
+  Segment& record = log_.get_pending_record(get_log_path(key), key);
+  if (!media.is_on_air) {
+    cutter.mark_off_air(capture_time);
+    record.off_air_times.push_back(capture_time);
   }
+  if (layer == nullptr)
+    return cutter.add_audio(record.audio_packets.emplace_back(std::get<AudioPacket>(media.content)));
+  cutter.add_layer(*layer);
+  std::erase_if(record.frames,
+                [&](const ArchivedFrame& frame) { return get_capture_time(frame) == capture_time; });
+  if (ArchivedFrame frame = cutter.get_frame(capture_time); !frame.empty())
+    record.frames.push_back(std::move(frame));
+  if ((*layer)->layer_index + 1 == (*layer)->layer_count) log_.start_flush();
 }
 
 void Spool::handle_request(TimePoint now, HttpRequest request, HttpResponder responder) {
+  reopen_recovered_segments(now);
   tasks_.start_task(serve_request(now, std::move(request)),
                     [responder = std::move(responder)](Result<std::string> body) {
                       responder(make_http_response(std::move(body), "application/octet-stream"));
@@ -82,6 +96,7 @@ void Spool::handle_request(TimePoint now, HttpRequest request, HttpResponder res
 }
 
 void Spool::start_flush(TimePoint now) {
+  is_stopping_ = true;
   for (auto& [stage, cutter] : cutters_) cut_segments(now, cutter, max_interval_index);
   start_writes(no_timeout);
 }
@@ -95,7 +110,10 @@ SpoolStatus Spool::get_status() const {
 void Spool::handle_timeout(TimePoint now) {
   if (now < next_update_time_) return;
   next_update_time_ = now + update_interval;
-  const ClusterTime cut_time(now.time_since_epoch() + cluster_time_offset_ - segment_cut_delay);
+  log_.start_flush();
+  reopen_recovered_segments(now);
+  if (!cluster_time_offset_) return;
+  const ClusterTime cut_time(now.time_since_epoch() + *cluster_time_offset_ - segment_cut_delay);
   if (cut_time >= get_interval_start(1)) {
     for (auto& [stage, cutter] : cutters_)
       cut_segments(now, cutter, get_interval_index(cut_time) - 1);
@@ -107,12 +125,15 @@ void Spool::handle_timeout(TimePoint now) {
 }
 
 void Spool::cut_segments(TimePoint now, SegmentCutter& cutter, IntervalIndex last_index) {
-  for (const Segment& segment : cutter.cut_segments_with_both_forms(last_index)) {
-    entries_.try_emplace(segment.key,
-                         Entry{segment, summarize_segment(segment), count_payload_bytes(segment),
-                               now + write_delay, now + claim_delay});
-    enforce_limits(segment.key.stage);
-  }
+  for (const Segment& segment : cutter.cut_segments_with_both_forms(last_index))
+    add_entry(now, segment);
+}
+
+void Spool::add_entry(TimePoint now, const Segment& segment) {
+  entries_.try_emplace(segment.key,
+                       Entry{segment, summarize_segment(segment), count_payload_bytes(segment),
+                             now + write_delay, now + claim_delay});
+  enforce_limits(segment.key.stage);
 }
 
 void Spool::enforce_limits(const StageName& stage) {
@@ -133,9 +154,13 @@ void Spool::enforce_limits(const StageName& stage) {
 }
 
 // A file that survives its removal is loaded by the next run, and released again.
+void Spool::remove_files(const SegmentKey& key) {
+  disk_.remove_file(get_spool_path(key), [](TimePoint, const Status&) {});
+  log_.remove_file(get_log_path(key));
+}
+
 Spool::EntryMap::iterator Spool::remove_entry(EntryMap::iterator entry) {
-  if (!entry->second.segment)
-    disk_.remove_file(get_spool_path(entry->first), [](TimePoint, const Status&) {});
+  remove_files(entry->first);
   write_queue_.erase(entry->first);
   return entries_.erase(entry);
 }
@@ -167,10 +192,56 @@ Task<Status> Spool::load_entries() {
   disk_.list_directory(spool_directory, completion.make_callback());
   const Result<std::vector<std::string>> names = co_await completion;
   VOXCAST_CO_RETURN_IF_ERROR(names);
+  Status status;
   for (const std::string& name : *names) {
-    if (const auto key = parse_spool_name(name)) entries_.try_emplace(*key);
+    const std::string_view stem = std::string_view(name).substr(0, name.rfind(log_suffix));
+    const std::optional<SegmentKey> key = parse_spool_name(stem);
+    if (!key) continue;
+    if (name.ends_with(log_suffix)) {
+      // An unreadable log stays on the disk for the next run.
+      if (Status recovery = co_await recover_log(*key); !recovery) status = std::move(recovery);
+    } else if (!std::ranges::binary_search(*names, name + log_suffix)) {
+      entries_.try_emplace(*key);
+    }
   }
+  co_return status;
+}
+
+// The interval may also have a segment file, and either file may hold more than the other.
+Task<Status> Spool::recover_log(SegmentKey key) {
+  const Result<SharedContents> log = co_await read_file(get_log_path(key));
+  const Result<SharedContents> file = co_await read_file(get_spool_path(key));
+  if (!file && file.error().code != ErrorCode::NotFound) co_return file.error();
+  if (!file) VOXCAST_CO_RETURN_IF_ERROR(log);
+  recovered_segments_.push_back(
+      parse_spool_log(key, (file ? make_log_record(**file) : "") + (log ? **log : "")));
   co_return Status();
+}
+
+// After a quick restart, this run still adds media to the newest recovered interval.
+void Spool::reopen_recovered_segments(TimePoint now) {
+  if (!is_loaded_ || recovered_segments_.empty()) return;
+  IntervalIndex newest_index = 0;
+  for (const Segment& segment : std::exchange(recovered_segments_, {})) {
+    const auto& [stage, index] = segment.key;
+    SegmentCutter& cutter = cutters_.try_emplace(stage, stage).first->second;
+    newest_index = std::max(newest_index, index);
+    if (segment.frames.empty() && segment.audio_packets.empty()) {
+      remove_files(segment.key);
+    } else if (cutter.accepts_interval(index)) {
+      cutter.add_segment(segment);
+    } else {
+      add_entry(now, segment);
+    }
+  }
+  if (!cluster_time_offset_)
+    cluster_time_offset_ = get_interval_start(newest_index).time_since_epoch() - now.time_since_epoch();
+}
+
+Task<Result<SharedContents>> Spool::read_file(std::string path) {
+  Completion<Result<SharedContents>> completion;
+  disk_.read_file(std::move(path), completion.make_callback());
+  co_return co_await completion;
 }
 
 // Writes each stage's segments, from the first whose write_time is at most max_write_time.
@@ -198,6 +269,8 @@ Task<Status> Spool::write_segments() {
     const auto [entry, was_removed] = entries_.try_emplace(key);
     entry->second.segment.reset();
     write_queue_.erase(key);
+    // The next run reopens only the intervals that have a log.
+    if (!is_stopping_) log_.remove_file(get_log_path(key));
     if (was_removed) remove_entry(entry);
   }
   co_return Status();
@@ -234,9 +307,7 @@ Task<Result<std::string>> Spool::serve_request(TimePoint now, HttpRequest reques
 Task<Result<std::string>> Spool::read_segment(SegmentKey key) {
   if (!entries_.contains(key)) co_return make_absent_error(key);
   if (const auto& segment = entries_[key].segment) co_return serialize_segment(*segment).contents;
-  Completion<Result<SharedContents>> completion;
-  disk_.read_file(get_spool_path(key), completion.make_callback());
-  const Result<SharedContents> contents = co_await completion;
+  const Result<SharedContents> contents = co_await read_file(get_spool_path(key));
   if (!contents && contents.error().code != ErrorCode::NotFound) co_return contents.error();
   const auto entry = entries_.find(key);
   if (entry == entries_.end()) co_return make_absent_error(key);

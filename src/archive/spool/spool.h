@@ -3,6 +3,7 @@
 #include "archive/disk.h"
 #include "archive/segment_cutter.h"
 #include "archive/segment_summary.h"
+#include "archive/spool/spool_log.h"
 #include "archive/spool/spool_routes.h"
 #include "backbone/media_recorder.h"
 #include "core/state_machine.h"
@@ -24,7 +25,7 @@ struct SpoolStatus {
 
 // Keeps each second that an encoder node has published, in both forms, until the archive has
 // reported it. That normally happens while the segment is still in memory; once one is overdue, the
-// stage's segments go to the disk. Over a limit, the oldest is dropped.
+// stage's segments go to the disk. A SpoolLog holds a copy of what is in memory. Over a limit, the oldest is dropped.
 class Spool : public MediaRecorder, public StateMachine {
  public:
   Spool(Disk& disk, const SpoolOptions& options);
@@ -51,10 +52,15 @@ class Spool : public MediaRecorder, public StateMachine {
   using EntryMap = std::map<SegmentKey, Entry>;
 
   void cut_segments(TimePoint now, SegmentCutter& cutter, IntervalIndex last_index);
+  void add_entry(TimePoint now, const Segment& segment);
   void enforce_limits(const StageName& stage);
+  void remove_files(const SegmentKey& key);
   EntryMap::iterator remove_entry(EntryMap::iterator entry);
   SpoolClaim claim_segments(TimePoint now);
   Task<Status> load_entries();
+  Task<Status> recover_log(SegmentKey key);
+  void reopen_recovered_segments(TimePoint now);
+  Task<Result<SharedContents>> read_file(std::string path);
   void start_writes(TimePoint max_write_time);
   Task<Status> write_segments();
   Task<Result<std::string>> serve_request(TimePoint now, HttpRequest request);
@@ -62,14 +68,18 @@ class Spool : public MediaRecorder, public StateMachine {
 
   Disk& disk_;
   SpoolOptions options_;
+  SpoolLog log_{disk_};
   std::map<StageName, SegmentCutter> cutters_;
   EntryMap entries_;
   std::set<SegmentKey> write_queue_;  // Keys of entries_ that are in memory.
-  Duration cluster_time_offset_{};    // The cluster time minus the local time.
-  TimePoint next_update_time_ = no_timeout;
+  // The cluster time minus the local time. Until this run records media, a lower bound.
+  std::optional<Duration> cluster_time_offset_;
+  std::vector<Segment> recovered_segments_;  // From the logs of an earlier run.
+  TimePoint next_update_time_;
   TimePoint last_write_time_ = TimePoint::min();
   bool is_loaded_ = false;
   bool is_writing_ = false;
+  bool is_stopping_ = false;
   SpoolStatus status_;  // Without segment_count.
   TaskGroup tasks_;
 };

@@ -1,6 +1,7 @@
 #include "archive/storage/file_disk.h"
 
 #include <algorithm>
+#include <fstream>
 
 #include <fmt/core.h>
 
@@ -55,8 +56,21 @@ void FileDisk::run_job(Callback<Outcome> callback, Job job) {
   });
 }
 
+// Each write uses a new temporary file, so a failed fsync is never repeated on the same pages.
 void FileDisk::write_file(std::string path, SharedContents contents, Callback<Status> callback) {
-  run_job(std::move(callback), [=, this] { return write_durably(root_ / path, *contents); });
+  run_job(std::move(callback), [=, this]() -> Status {
+    VOXCAST_RETURN_IF_ERROR(prepare_write(root_ / path, contents->size()));
+    return voxcast::write_file(root_ / path, as_byte_span(*contents));
+  });
+}
+
+void FileDisk::append_file(std::string path, SharedContents contents, Callback<Status> callback) {
+  run_job(std::move(callback), [=, this]() -> Status {
+    VOXCAST_RETURN_IF_ERROR(prepare_write(root_ / path, contents->size()));
+    std::ofstream file(root_ / path, std::ios::binary | std::ios::app);
+    if (file << *contents << std::flush) return {};
+    return make_errno_error("append to " + (root_ / path).string());
+  });
 }
 
 void FileDisk::read_file(std::string path, Callback<Result<SharedContents>> callback) {
@@ -86,16 +100,14 @@ void FileDisk::remove_file(std::string path, Callback<Status> callback) {
   });
 }
 
-// Each write uses a new temporary file, so a failed fsync is never repeated on the same pages.
-Status FileDisk::write_durably(const std::filesystem::path& path, const std::string& contents) {
+Status FileDisk::prepare_write(const std::filesystem::path& path, std::size_t size) {
   update_free_size();
-  if (free_size_ < reserved_size_ + contents.size()) {
+  if (free_size_ < reserved_size_ + size) {
     return make_error(ErrorCode::Io,
                       fmt::format("disk full: {} has {} bytes free, of which {} are reserved",
                                   root_.string(), free_size_.load(), reserved_size_));
   }
-  VOXCAST_RETURN_IF_ERROR(prepare_directory(path.parent_path()));
-  return voxcast::write_file(path, as_byte_span(contents));
+  return prepare_directory(path.parent_path());
 }
 
 // That a directory exists does not show that it is durable: another thread or an earlier run may

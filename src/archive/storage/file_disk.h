@@ -19,6 +19,7 @@ class FileDisk : public Disk {
   FileDisk(EventLoop& loop, std::filesystem::path root, std::uint64_t reserved_size);
 
   void write_file(std::string path, SharedContents contents, Callback<Status> callback) override;
+  void append_file(std::string path, SharedContents contents, Callback<Status> callback) override;
   void read_file(std::string path, Callback<Result<SharedContents>> callback) override;
   void list_directory(std::string path,
                       Callback<Result<std::vector<std::string>>> callback) override;
@@ -30,7 +31,7 @@ class FileDisk : public Disk {
  private:
   template <typename Outcome, typename Job>
   void run_job(Callback<Outcome> callback, Job job);
-  Status write_durably(const std::filesystem::path& path, const std::string& contents);
+  Status prepare_write(const std::filesystem::path& path, std::size_t size);
   Status prepare_directory(const std::filesystem::path& directory);
   void update_free_size();
 

@@ -16,6 +16,12 @@ void SimulatedDisk::write_file(std::string path, SharedContents contents,
   schedule_change(last_change_id_);
 }
 
+void SimulatedDisk::append_file(std::string path, SharedContents contents,
+                                Callback<Status> callback) {
+  write_file(std::move(path), std::move(contents), std::move(callback));
+  unfinished_changes_[last_change_id_].is_append = true;
+}
+
 void SimulatedDisk::remove_file(std::string path, Callback<Status> callback) {
   write_file(std::move(path), nullptr, std::move(callback));
 }
@@ -66,6 +72,10 @@ void SimulatedDisk::interrupt_changes() {
   }
 }
 
+void SimulatedDisk::erase_unsynced_files() {
+  for (const std::string& path : std::exchange(unsynced_paths_, {})) files_.erase(path);
+}
+
 std::size_t SimulatedDisk::get_memory_size() const {
   std::size_t size = 0;
   for (const auto& file : files_) {
@@ -95,7 +105,12 @@ Status SimulatedDisk::apply_change(const Change& change) {
   if (change.contents && is_full_) {
     return make_error(ErrorCode::Io, change.path + ": no space left on device");
   }
-  files_.erase(change.path);
+  if (change.is_append) {
+    unsynced_paths_.insert(change.path);
+  } else {
+    unsynced_paths_.erase(change.path);
+    files_.erase(change.path);
+  }
   if (change.contents) {
     files_[change.path].append_bytes(as_byte_span(*change.contents));
     written_size_ += change.contents->size();

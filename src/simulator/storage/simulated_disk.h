@@ -1,5 +1,8 @@
 #pragma once
 
+#include <map>
+#include <set>
+
 #include "archive/disk.h"
 #include "simulator/network/endpoint.h"
 
@@ -11,6 +14,7 @@ class SimulatedDisk : public Disk {
   SimulatedDisk(Endpoint& endpoint, Random random) : endpoint_(endpoint), random_(random) {}
 
   void write_file(std::string path, SharedContents contents, Callback<Status> callback) override;
+  void append_file(std::string path, SharedContents contents, Callback<Status> callback) override;
   void read_file(std::string path, Callback<Result<SharedContents>> callback) override;
   void list_directory(std::string path,
                       Callback<Result<std::vector<std::string>>> callback) override;
@@ -21,6 +25,8 @@ class SimulatedDisk : public Disk {
   void set_conditions(bool is_stalled, bool is_full);
   // For a process that stops: each unfinished change is applied or lost at random.
   void interrupt_changes();
+  // For a power loss: removes every file that append_file() has written.
+  void erase_unsynced_files();
   void erase_files() { files_.clear(); }
   std::uint64_t get_written_size() const { return written_size_; }
   std::size_t get_memory_size() const;
@@ -30,6 +36,7 @@ class SimulatedDisk : public Disk {
     std::string path;
     SharedContents contents;  // Null for a removal.
     Callback<Status> callback;
+    bool is_append = false;
   };
 
   Duration draw_latency(std::size_t size);
@@ -39,6 +46,7 @@ class SimulatedDisk : public Disk {
   Endpoint& endpoint_;
   Random random_;
   std::map<std::string, SparseBytes> files_;
+  std::set<std::string> unsynced_paths_;
   std::map<std::uint64_t, Change> unfinished_changes_;
   std::uint64_t last_change_id_ = 0;
   RunTime busy_until_ = -infinite_run_time;

@@ -94,8 +94,9 @@ class SpoolTest : public testing::Test, protected VirtualArchive {
   bool is_capturing_ = true;
 };
 
-TEST_F(SpoolTest, WritesNothingWhileTheArchiveReports) {
+TEST_F(SpoolTest, SyncsNothingWhileTheArchiveReports) {
   record_for(10s);
+  EXPECT_LE(primary.disk.files.size(), 2U);  // The logs of the unreported intervals.
   end_capture();
   clock.advance_by(1s);
   EXPECT_EQ(count_complete_reports(), recorded_count);
@@ -138,6 +139,62 @@ TEST_F(SpoolTest, WaitsForARebootingPrimaryInsteadOfCommittingTheStandbysBaseLay
   clock.advance_by(6s);
   EXPECT_EQ(count_complete_reports(), recorded_count);
   expect_empty_spools();
+}
+
+// The parameter is the time from the archive's failure to the crash of both encoders.
+class SpoolCrashTest : public SpoolTest, public testing::WithParamInterface<Duration> {};
+
+TEST_P(SpoolCrashTest, LosesNoPublishedFrame) {
+  record_for(4950ms - GetParam());
+  stop_archive();
+  record_for(GetParam());
+  for (Encoder* encoder : {&primary, &standby}) stop_encoder(*encoder);
+  end_capture();
+  for (Encoder* encoder : {&primary, &standby}) start_encoder(*encoder);
+  start_archive();
+  clock.advance_by(12s);
+  EXPECT_EQ(count_complete_reports(), 5U);
+  expect_empty_spools();
+}
+
+INSTANTIATE_TEST_SUITE_P(Delays, SpoolCrashTest, testing::Values(0ms, 1s, 2400ms, 4s));
+
+TEST_F(SpoolTest, RestartsWithinAnIntervalKeepTheFramesOfEveryRun) {
+  stop_encoder(standby);
+  stop_archive();
+  record_for(250ms);
+  SharedContents& log = primary.disk.files.begin()->second;
+  log = std::make_shared<std::string>(*log + log->substr(0, 30));  // A torn record.
+  start_encoder(primary);
+  record_for(270ms);
+  primary.spool->start_flush(clock.now);
+  record_for(30ms);
+  ASSERT_FALSE(primary.spool->is_writing());
+  start_encoder(primary);
+  end_capture();
+  start_encoder(standby);
+  start_archive();
+  clock.advance_by(10s);
+  EXPECT_EQ(count_complete_reports(), 1U);
+  expect_empty_spools();
+}
+
+TEST_F(SpoolTest, ADamagedByteOfALogCostsOneRecordAndKeepsOffAirTimes) {
+  record_for(450ms);
+  const ClusterTime time = get_cluster_time();
+  primary.spool->record_media(clock.now, {stage, time, false, make_archive_test_layer(time, 0)});
+  record_for(100ms);
+  const std::string log = *primary.disk.files.begin()->second;
+  ASSERT_EQ(parse_spool_log({stage, 0}, log).frames.size(), 7U);
+  for (std::size_t index = 0; index < log.size(); ++index) {
+    std::string damaged_log = log;
+    damaged_log[index] ^= 0x10;
+    const Segment segment = parse_spool_log({stage, 0}, damaged_log);
+    // The record of the partial frame also holds the next frame.
+    ASSERT_GE(segment.frames.size(), segment.is_off_air(time) ? 6U : 5U) << index;
+    for (const ArchivedFrame& frame : segment.frames)
+      ASSERT_EQ(segment.is_off_air(get_capture_time(frame)), get_capture_time(frame) == time);
+  }
 }
 
 TEST_F(SpoolTest, SlowLossOfThePrimaryCommitsTheStandbysFramesInTheEnd) {
