@@ -35,7 +35,8 @@ void SegmentCutter::add_segment(const Segment& segment) {
 
 ArchivedFrame SegmentCutter::get_frame(ClusterTime capture_time) const {
   const auto interval = open_intervals_.find(get_interval_index(capture_time));
-  if (interval == open_intervals_.end() || !interval->second.frames.contains(capture_time)) return {};
+  if (interval == open_intervals_.end() || !interval->second.frames.contains(capture_time))
+    return {};
   ArchivedFrame longest_prefix;
   for (const auto& [stream_id, slots] : interval->second.frames.at(capture_time)) {
     ArchivedFrame prefix(slots.begin(), std::find(slots.begin(), slots.end(), nullptr));

@@ -39,7 +39,8 @@ typedef struct {
   int wrong_point_count; /* Cubes that contain no voxel, or a voxel of another cube. */
   int missing_voxel_count;
   int color_mean_square_error;
-  int cell_color_mean_square_error; /* At kCellLevel; 0 if the above is within kMaxTrackColorError. */
+  int cell_color_mean_square_error; /* At kCellLevel; 0 if the above is within kMaxTrackColorError.
+                                     */
   uint32_t checksum;
 } Comparison;
 
@@ -159,7 +160,8 @@ uint32_t compute_checksum(const void* points, int point_count, int stride) {
 }
 
 /* Counts the wrong and missing geometry at exact_level, and returns the mean square color error. */
-static int compare_cubes(int edge_length, const Point* points, int point_count, int exact_level, Comparison* result) {
+static int compare_cubes(int edge_length, const Point* points, int point_count, int exact_level,
+                         Comparison* result) {
   static uint8_t is_covered[kMaxEdgeLength * kMaxEdgeLength];
   for (int index = 0; index < edge_length * edge_length; ++index) is_covered[index] = 0;
   int64_t square_error = 0;
@@ -190,7 +192,10 @@ void compare_frame(int edge_length, const Point* points, int point_count, int la
   result->stage_index = code / kFrameCount;
   result->frame_index = code % kFrameCount;
   Comparison cells = *result;
-  result->color_mean_square_error = compare_cubes(edge_length, points, point_count, get_exact_level(edge_length, layer_count, point_count), result);
+  result->color_mean_square_error =
+      compare_cubes(edge_length, points, point_count,
+                    get_exact_level(edge_length, layer_count, point_count), result);
   if (result->color_mean_square_error > kMaxTrackColorError)
-    result->cell_color_mean_square_error = compare_cubes(edge_length, points, point_count, kCellLevel, &cells);
+    result->cell_color_mean_square_error =
+        compare_cubes(edge_length, points, point_count, kCellLevel, &cells);
 }

@@ -67,8 +67,9 @@ Spool::Spool(Disk& disk, const SpoolOptions& options) : disk_(disk), options_(op
 void Spool::record_media(TimePoint now, RecordedMedia media) {
   cluster_time_offset_ = media.publish_time.time_since_epoch() - now.time_since_epoch();
   const SharedLayer* layer = std::get_if<SharedLayer>(&media.content);
-  const ClusterTime capture_time = layer != nullptr ? (*layer)->frame_id.capture_time
-                                         : std::get<AudioPacket>(media.content).capture_time;
+  const ClusterTime capture_time = layer != nullptr
+                                       ? (*layer)->frame_id.capture_time
+                                       : std::get<AudioPacket>(media.content).capture_time;
   const SegmentKey key{media.stage, get_interval_index(capture_time)};
   SegmentCutter& cutter = cutters_.try_emplace(key.stage, key.stage).first->second;
   if (!cutter.accepts_interval(key.interval_index)) return;
@@ -78,10 +79,12 @@ void Spool::record_media(TimePoint now, RecordedMedia media) {
     record.off_air_times.push_back(capture_time);
   }
   if (layer == nullptr)
-    return cutter.add_audio(record.audio_packets.emplace_back(std::get<AudioPacket>(media.content)));
+    return cutter.add_audio(
+        record.audio_packets.emplace_back(std::get<AudioPacket>(media.content)));
   cutter.add_layer(*layer);
-  std::erase_if(record.frames,
-                [&](const ArchivedFrame& frame) { return get_capture_time(frame) == capture_time; });
+  std::erase_if(record.frames, [&](const ArchivedFrame& frame) {
+    return get_capture_time(frame) == capture_time;
+  });
   if (ArchivedFrame frame = cutter.get_frame(capture_time); !frame.empty())
     record.frames.push_back(std::move(frame));
   if ((*layer)->layer_index + 1 == (*layer)->layer_count) log_.start_flush();
@@ -235,7 +238,8 @@ void Spool::reopen_recovered_segments(TimePoint now) {
     }
   }
   if (!cluster_time_offset_)
-    cluster_time_offset_ = get_interval_start(newest_index).time_since_epoch() - now.time_since_epoch();
+    cluster_time_offset_ =
+        get_interval_start(newest_index).time_since_epoch() - now.time_since_epoch();
 }
 
 Task<Result<SharedContents>> Spool::read_file(std::string path) {

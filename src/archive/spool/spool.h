@@ -25,7 +25,8 @@ struct SpoolStatus {
 
 // Keeps each second that an encoder node has published, in both forms, until the archive has
 // reported it. That normally happens while the segment is still in memory; once one is overdue, the
-// stage's segments go to the disk. A SpoolLog holds a copy of what is in memory. Over a limit, the oldest is dropped.
+// stage's segments go to the disk. A SpoolLog holds a copy of what is in memory. Over a limit, the
+// oldest is dropped.
 class Spool : public MediaRecorder, public StateMachine {
  public:
   Spool(Disk& disk, const SpoolOptions& options);

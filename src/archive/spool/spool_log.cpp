@@ -37,7 +37,8 @@ Task<Status> SpoolLog::apply_pending_changes() {
     } else {
       const auto entry = pending_records_.extract(pending_records_.begin());
       disk_.append_file(entry.key(),
-                        std::make_shared<std::string>(make_log_record(serialize_segment(entry.mapped()).contents)),
+                        std::make_shared<std::string>(
+                            make_log_record(serialize_segment(entry.mapped()).contents)),
                         completion.make_callback());
     }
     // The spool still holds the media, and reports a failing disk when a segment is overdue.

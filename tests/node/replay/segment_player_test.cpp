@@ -23,7 +23,8 @@ Duration measure_thread_cpu_time(const auto& action) {
   clock_gettime(CLOCK_THREAD_CPUTIME_ID, &start);
   action();
   clock_gettime(CLOCK_THREAD_CPUTIME_ID, &end);
-  return from_seconds(static_cast<double>(end.tv_sec - start.tv_sec) + 1e-9 * static_cast<double>(end.tv_nsec - start.tv_nsec));
+  return from_seconds(static_cast<double>(end.tv_sec - start.tv_sec) +
+                      1e-9 * static_cast<double>(end.tv_nsec - start.tv_nsec));
 }
 
 // Frame N is a noisy wall of edge_length + N rows.
@@ -55,7 +56,9 @@ TEST(SegmentPlayer, PlaysEveryFrameAndAudioPacketWithoutDecodingFramesOnTheReadi
   FrameDecoder decoder;
   PointCloud points;
   for (const ArchivedFrame& frame : segment.frames) {
-    const auto decode_frame = [&] { ASSERT_TRUE(decoder.decode(make_frame_units(frame, Form::Delta), points)); };
+    const auto decode_frame = [&] {
+      ASSERT_TRUE(decoder.decode(make_frame_units(frame, Form::Delta), points));
+    };
     decode_time = std::min(decode_time, measure_thread_cpu_time(decode_frame));
   }
   SegmentPlayer player(VoxelGrid().voxel_size);
@@ -72,13 +75,16 @@ TEST(SegmentPlayer, PlaysEveryFrameAndAudioPacketWithoutDecodingFramesOnTheReadi
   Duration read_time = Duration::max();
   for (int index = 0; index < frame_count; ++index) {
     Result<RigImage> image = RigImage();
-    read_time = std::min(read_time, measure_thread_cpu_time(
-        [&] { image = player.read_image(start_time + index * segment_duration / frame_count); }));
+    read_time =
+        std::min(read_time, measure_thread_cpu_time([&] {
+                   image = player.read_image(start_time + index * segment_duration / frame_count);
+                 }));
     ASSERT_TRUE(image);
     EXPECT_EQ(std::ssize(image->depths), edge_length * (edge_length + index));
   }
   EXPECT_LT(read_time.count(), decode_time.count());
-  for (Duration offset = audio_packet_duration; offset < segment_duration; offset += audio_packet_duration)
+  for (Duration offset = audio_packet_duration; offset < segment_duration;
+       offset += audio_packet_duration)
     EXPECT_TRUE(player.read_block(start_time + offset, block)) << offset.count();
   EXPECT_FALSE(player.read_block(start_time + 2 * segment_duration, block));
   EXPECT_TRUE(player.is_finished());
