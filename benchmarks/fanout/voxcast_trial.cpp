@@ -1,10 +1,8 @@
 #include <cmath>
 
 #include "delivery/media_receiver.h"
-#include "encoder/encoder_node.h"
+#include "fanout/relay_fixture.h"
 #include "fanout/trial.h"
-#include "node/roles/threaded_relay.h"
-#include "runtime/clock.h"
 #include "security/tickets.h"
 #include "transport/datagram/udp_transport.h"
 #include "transport/network.h"
@@ -38,7 +36,16 @@ class FrameLayout {
     return offsets_.at(unit.layer_index).at(unit.slice_index);
   }
 
-  SharedLayer make_layer(EncodedLayer layer, ByteSpan frame) const {
+  std::vector<EncodedLayer> make_layers(ByteSpan frame) const {
+    std::vector<EncodedLayer> layers(layer_count);
+    for (std::uint8_t index = 0; index < layer_count; ++index)
+      layers[index] = make_layer(index, frame);
+    return layers;
+  }
+
+ private:
+  EncodedLayer make_layer(std::uint8_t layer_index, ByteSpan frame) const {
+    EncodedLayer layer{.layer_index = layer_index};
     layer.layer_count = layer.full_layer_count = layer_count;
     layer.voxel_size = 0.004F;
     const std::vector<std::size_t>& offsets = offsets_[layer.layer_index];
@@ -50,54 +57,10 @@ class FrameLayout {
       slice.delta_payload = slice.key_payload;
       slice.reference_slices = 1U << index;
     }
-    return std::make_shared<EncodedLayer>(std::move(layer));
+    return layer;
   }
 
- private:
   std::array<std::vector<std::size_t>, layer_count> offsets_;
-};
-
-struct IdlePipeline : StagePipeline {
-  void submit_frame(CapturedFrame, const FrameParameters&) override {}
-};
-
-// An encoder node without rigs. It starts the cluster timebase at the monotonic time.
-class FrameSource {
- public:
-  FrameSource(Trial& trial, const FrameLayout& layout, Network& network,
-              const Membership& membership, Duration layer_interval)
-      : trial_(trial),
-        layout_(layout),
-        layer_interval_(layer_interval),
-        node_(network, {.name = "encoder"},
-              [](const StageRecord&) { return std::make_unique<IdlePipeline>(); }) {
-    network.set_handler(node_);
-    node_.set_membership(get_monotonic_time(), membership);
-    publish_frame(get_monotonic_time());
-  }
-
- private:
-  void publish_frame(TimePoint now) {
-    const FrameNumber number = get_frame_number(now);
-    const ClusterTime capture_time(now.time_since_epoch());
-    const ClusterTime reference_time = std::exchange(last_capture_time_, capture_time);
-    for (std::uint8_t index = 0; index < FrameLayout::layer_count; ++index) {
-      const EncodedLayer header{
-          .frame_id = {1, capture_time}, .reference_time = reference_time, .layer_index = index};
-      const SharedLayer layer = layout_.make_layer(header, trial_.get_workload().get_frame(number));
-      trial_.get_source_loop().start_timer(index * layer_interval_, [this, layer](TimePoint time) {
-        node_.publish_layer(time, stage_name, layer);
-      });
-    }
-    trial_.get_source_loop().start_timer(get_frame_time(number + 1) - get_monotonic_time(),
-                                         [this](TimePoint time) { publish_frame(time); });
-  }
-
-  Trial& trial_;
-  const FrameLayout& layout_;
-  Duration layer_interval_;
-  EncoderNode node_;
-  ClusterTime last_capture_time_;
 };
 
 // Joins one relay and sends what a ViewerClient sends, but compares units instead of decoding them.
@@ -183,26 +146,6 @@ class CheckingViewer : public ConnectionHandler {
   TimePoint control_time_;
 };
 
-Status serve_relay(const TrialOptions& options, const Credentials& credentials,
-                   const Membership& membership, const std::string& ticket_public_key_pem) {
-  const NodeRecord& record = membership.nodes.back();
-  EventLoop loop;
-  const auto network = Network::create(loop, {credentials, record.address});
-  VOXCAST_RETURN_IF_ERROR(network);
-  const auto verifier = create_access_verifier(ticket_public_key_pem, create_resume_secret());
-  VOXCAST_RETURN_IF_ERROR(verifier);
-  const std::size_t capacity = 4 * options.viewer_count;
-  const AdmissionOptions admission{.egress_mbps = options.bitrate_mbps * capacity,
-                                   .max_viewer_count = capacity,
-                                   .max_sessions_per_ticket = capacity};
-  ThreadedRelay relay(loop, **network, **verifier, {.name = record.name, .admission = admission});
-  VOXCAST_RETURN_IF_ERROR(relay.start_threads(options.sender_thread_count));
-  (*network)->set_handler(relay.get_node());
-  relay.get_node().set_membership(get_monotonic_time(), membership);
-  loop.run();
-  return {};
-}
-
 }  // namespace
 
 Result<TrialResult> run_voxcast_trial(const TrialOptions& options) {
@@ -223,14 +166,20 @@ Result<TrialResult> run_voxcast_trial(const TrialOptions& options) {
                  .address = {"127.0.0.1", (*network)->get_listen_port()}},
                 {.name = "relay", .role = Role::Relay, .address = relay_address}},
       .stages = {{.name = stage_name}}};
-  const auto server = fork_server([&] {
-    return serve_relay(options, create_credentials(Role::Relay), membership,
-                       ticket_keys.public_key_pem);
-  });
+  const std::size_t capacity = 4 * options.viewer_count;
+  const auto server = fork_relay({.membership = membership,
+                                  .credentials = create_credentials(Role::Relay),
+                                  .ticket_public_key_pem = ticket_keys.public_key_pem,
+                                  .admission = {.egress_mbps = options.bitrate_mbps * capacity,
+                                                .max_viewer_count = capacity,
+                                                .max_sessions_per_ticket = capacity},
+                                  .thread_count = options.sender_thread_count});
 
   const FrameLayout layout(trial.get_workload().get_frame_size());
-  FrameSource source(trial, layout, **network, membership,
-                     from_milliseconds(options.layer_interval_ms));
+  FrameSource source(trial.get_source_loop(), **network, membership,
+                     from_milliseconds(options.layer_interval_ms), [&](FrameNumber number) {
+                       return layout.make_layers(trial.get_workload().get_frame(number));
+                     });
   const CheckingViewer::Settings settings{
       .context = *create_dtls_context({authority.certificate_pem}),
       .relay_address = relay_address,

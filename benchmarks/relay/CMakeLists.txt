@@ -1,0 +1,2 @@
+add_executable(relay_benchmark main.cpp)
+target_link_libraries(relay_benchmark PRIVATE relay_fixture voxcast_loadtest CLI11::CLI11)
