@@ -1,18 +1,14 @@
 #include "loadtest/viewers/link_host.h"
 
+#include "core/prefetch.h"
 #include "scenario/viewer/emulated_viewer.h"
 #include "transport/datagram/datagram_endpoint.h"
 
 namespace voxcast {
 namespace {
 
-// The packet has waited for long enough to leave the cache.
-void prefetch_data(const HeldPacket& packet) {
-  constexpr std::size_t cache_line_size = 64;
-  for (std::size_t offset = 0; offset < packet.size; offset += cache_line_size) {
-    __builtin_prefetch(&packet.buffer[offset]);
-  }
-}
+// Bounds how far a viewer runs ahead of real time, as behind a stalled link.
+constexpr Duration max_viewer_lead = 100ms;
 
 }  // namespace
 
@@ -36,11 +32,9 @@ class LinkHost::Viewer final : public ViewerEndpoint, public DatagramSink {
 
   RunTime get_next_time() const { return std::min(endpoint_timeout_, viewer_timeout_); }
 
-  void handle_packet(RunTime now, const HeldPacket& packet) {
-    endpoint_->handle_datagram(
-        audience_.time_zero + now,
-        audience_.directory.get_entry(packet.node_index).advertised_socket_address,
-        packet.get_data());
+  void handle_packet(RunTime now, int node_index, ByteSpan datagram) {
+    endpoint_->handle_datagram(audience_.time_zero + now,
+        audience_.directory.get_entry(node_index).advertised_socket_address, datagram);
     update_timeouts();
   }
 
@@ -178,18 +172,28 @@ RunTime LinkHost::handle_run(RunTime send_time, int viewer_index, int node_index
   });
   for (const auto& [time, datagram] : departures) {
     if (random_.draw_bernoulli(loss_probability)) continue;
-    backbone_packets_.push_packet(
-        context_.packet_pool.make_packet(time + delay, node_index, viewer_index, datagram));
+    // A packet that reaches the link within a tick enters it at once, without a copy.
+    if (time + delay <= send_time + context_.audience.tick_interval) {
+      pass_backbone_packets(time + delay);
+      pass_into_downlink(time + delay, node_index, viewer_index, datagram);
+    } else {
+      backbone_packets_.push_packet(
+          context_.packet_pool.make_packet(time + delay, node_index, viewer_index, datagram));
+    }
   }
-  return get_next_response_time();
+  return advance_to(send_time);
 }
 
 RunTime LinkHost::advance_to(RunTime now) {
-  while (backbone_packets_.get_next_time() <= now)
-    pass_into_downlink(backbone_packets_.pop_packet());
-  const RunTime next_viewer_time =
-      advance_viewers(std::min(now + lookahead_, context_.audience.plan.duration));
+  pass_backbone_packets(now);
+  const RunTime next_viewer_time = advance_viewers(get_safe_time(now));
   return std::min(get_next_response_time(), next_viewer_time + lookahead_);
+}
+
+// Returns the time up to which no packet that enters the link from now on can reach a viewer.
+RunTime LinkHost::get_safe_time(RunTime now) const {
+  const RunTime queued_time = lookahead_ == 0us ? now : std::min(link_.get_min_downlink_arrival_time(), now + max_viewer_lead);
+  return std::min(std::max(now + lookahead_, queued_time), context_.audience.plan.duration);
 }
 
 // A response to a packet that has not entered the link yet needs a whole round trip.
@@ -213,16 +217,32 @@ void LinkHost::send_uplink(ViewerSockets::Binding binding, int viewer_index, int
   }
 }
 
-void LinkHost::pass_into_downlink(HeldPacket& packet) {
-  prefetch_data(packet);
-  const LinkDelivery delivery = link_.send_downlink(packet.due_time, packet.size);
-  if (delivery.copy_count == 0) return context_.packet_pool.release_packet(packet);
-  packet.due_time = delivery.arrival_time;
-  downlink_packets_.push_packet(packet);
-  if (delivery.copy_count > 1) {
-    downlink_packets_.push_packet(context_.packet_pool.make_packet(
-        packet.due_time, packet.node_index, packet.viewer_index, packet.get_data()));
+void LinkHost::pass_backbone_packets(RunTime now) {
+  while (backbone_packets_.get_next_time() <= now) {
+    HeldPacket& packet = backbone_packets_.pop_packet();
+    prefetch_bytes(packet.buffer.data(), packet.size);
+    pass_into_downlink(packet.due_time, packet.node_index, packet.viewer_index, packet.get_data());
+    context_.packet_pool.release_packet(packet);
   }
+}
+
+void LinkHost::pass_into_downlink(RunTime now, int node_index, int viewer_index, ByteSpan datagram) {
+  const auto [copy_count, arrival_time] = link_.send_downlink(now, datagram.size());
+  for (int copy_index = 0; copy_index < copy_count; ++copy_index) {
+    if (arrival_time <= get_safe_time(now)) {
+      advance_viewers(arrival_time);
+      deliver_packet(arrival_time, node_index, viewer_index, datagram);
+    } else {
+      downlink_packets_.push_packet(
+          context_.packet_pool.make_packet(arrival_time, node_index, viewer_index, datagram));
+    }
+  }
+}
+
+void LinkHost::deliver_packet(RunTime now, int node_index, int viewer_index, ByteSpan datagram) {
+  viewer_time_ = std::max(viewer_time_, now);
+  viewers_[viewer_index - first_viewer_index_]->handle_packet(viewer_time_, node_index, datagram);
+  context_.delivered_size += datagram.size();
 }
 
 RunTime LinkHost::advance_viewers(RunTime now) {
@@ -237,8 +257,7 @@ RunTime LinkHost::advance_viewers(RunTime now) {
       continue;
     }
     HeldPacket& packet = downlink_packets_.pop_packet();
-    viewers_[packet.viewer_index - first_viewer_index_]->handle_packet(viewer_time_, packet);
-    context_.delivered_size += packet.size;
+    deliver_packet(next_time, packet.node_index, packet.viewer_index, packet.get_data());
     context_.packet_pool.release_packet(packet);
   }
 }

@@ -37,7 +37,7 @@ struct ViewerThreadContext {
 // handles each packet and timeout with the time at which it was due, so the thread's tick interval
 // does not distort what the viewer measures. Nothing crosses the link in less than half
 // a round trip, so a viewer's events can be handled up to that much early or late with the same
-// result. That batches them, and loading a viewer into the cache costs more than running it.
+// result, and also up to the arrival of the last packet in the link. That batches them, and loading a viewer into the cache costs more than running it.
 class LinkHost {
  public:
   LinkHost(ViewerThreadContext& context, int first_viewer_index);
@@ -54,7 +54,10 @@ class LinkHost {
 
   void send_uplink(ViewerSockets::Binding binding, int viewer_index, int node_index,
                    ByteSpan datagram);
-  void pass_into_downlink(HeldPacket& packet);
+  void pass_backbone_packets(RunTime now);
+  void pass_into_downlink(RunTime now, int node_index, int viewer_index, ByteSpan datagram);
+  void deliver_packet(RunTime now, int node_index, int viewer_index, ByteSpan datagram);
+  RunTime get_safe_time(RunTime now) const;
   RunTime advance_viewers(RunTime now);
   RunTime get_next_response_time() const;
   Duration get_backbone_delay(int node_index) const;

@@ -24,6 +24,8 @@ class EmulatedLink {
   // A time earlier than that of the direction's previous packet counts as that time.
   LinkDelivery send_downlink(RunTime now, std::size_t udp_payload_size);
   LinkDelivery send_uplink(RunTime now, std::size_t udp_payload_size);
+  // No later call of send_downlink() yields an earlier arrival_time.
+  RunTime get_min_downlink_arrival_time() const { return downlink_.last_arrival_time; }
 
  private:
   struct Direction {
