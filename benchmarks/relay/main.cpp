@@ -87,9 +87,10 @@ void print_playback(const RunRecord& record, double viewer_seconds) {
       layer_count += static_cast<double>(frame.slices.rend() - top);
     }
   }
-  fmt::print("displayed: {:.2f} frames/s, {:.2f} layers; {:.2f} Mbit/s for each viewer with joins\n",
-             frame_count / viewer_seconds, layer_count / frame_count,
-             record.diagnostics.at("viewer_delivered_mbps") / record.viewers.size());
+  fmt::print(
+      "displayed: {:.2f} frames/s, {:.2f} layers; {:.2f} Mbit/s for each viewer with joins\n",
+      frame_count / viewer_seconds, layer_count / frame_count,
+      record.diagnostics.at("viewer_delivered_mbps") / record.viewers.size());
 }
 
 void run_benchmark(const BenchmarkOptions& options) {
@@ -101,23 +102,23 @@ void run_benchmark(const BenchmarkOptions& options) {
   if (const Status status = issue_missing_credentials(config); !status)
     throw std::runtime_error(status.error().message);
   const CredentialDirectory paths{config.credentials_directory};
-  Membership membership{.stages = {{.name = plan.stages.front().name,
-                                    .volume_m = plan.scenario.capture.volume_m}}};
+  Membership membership{
+      .stages = {{.name = plan.stages.front().name, .volume_m = plan.scenario.capture.volume_m}}};
   std::vector<Credentials> credentials;
   for (const Role role : {Role::Encoder, Role::Relay}) {
     const NodeConfig& node = config.nodes[plan.get_node_indices(role).front()];
     membership.nodes.push_back({.name = node.name, .role = role, .address = node.listen});
-    credentials.push_back(get_value(load_credentials({paths.get_ca_certificate(),
-                                                      paths.get_certificate(node.name),
-                                                      paths.get_private_key(node.name)})));
+    credentials.push_back(
+        get_value(load_credentials({paths.get_ca_certificate(), paths.get_certificate(node.name),
+                                    paths.get_private_key(node.name)})));
   }
-  const auto relay = fork_relay(
-      {.membership = membership,
-       .credentials = credentials.back(),
-       .ticket_public_key_pem = get_value(read_text_file(paths.get_ticket_public_key())),
-       .admission = {.egress_mbps = plan.scale.relay_egress_mbps,
-                     .max_viewer_count = 4 * plan.viewers.size()},
-       .thread_count = options.thread_count});
+  const auto relay =
+      fork_relay({.membership = membership,
+                  .credentials = credentials.back(),
+                  .ticket_public_key_pem = get_value(read_text_file(paths.get_ticket_public_key())),
+                  .admission = {.egress_mbps = plan.scale.relay_egress_mbps,
+                                .max_viewer_count = 4 * plan.viewers.size()},
+                  .thread_count = options.thread_count});
 
   const auto frames = encode_frames(plan, membership.stages.front(), options.scene_time_s);
   const NodeDirectory nodes = get_value(NodeDirectory::create(plan, config, false));

@@ -70,6 +70,11 @@ class MediaSender {
   // After send_pending(): a detail layer needs no further call unless it completes this many layers
   // of its frame. In viewer mode, audio needs one within max_viewer_audio_wait.
   virtual int get_awaited_layer_count() const = 0;
+  // After send_pending(): a new base layer needs a further call only after this time.
+  virtual Duration get_base_layer_wait() const { return {}; }
+  // Viewer mode: starts loading the sender's state into the cache. On a thread with hundreds of
+  // senders, the calls above would otherwise miss the cache for one line after another.
+  virtual void prefetch_state() const {}
 
   // Drops all that is unsent, keeps the link's estimates, and continues from store on channel.
   virtual void switch_stage(const FrameStore& store, MediaChannel channel) = 0;
@@ -79,6 +84,9 @@ class MediaSender {
   // Viewer mode: caps the mean wire rate of all media and repairs, at first infinite. Below
   // base_layer_mbps, up to two frames in three are skipped, evenly; audio continues.
   virtual void set_rate_limit(double /*rate_limit_mbps*/) {}
+  // Viewer mode: while set, the base layer of an uncongested stream waits for its detail, for up to
+  // a frame interval, so that a frame takes one send instead of two.
+  virtual void set_frame_batching(bool /*is_enabled*/) {}
 
   virtual MediaSenderStatus get_status() const = 0;
 };

@@ -4,6 +4,8 @@
 #include <cstdint>
 #include <vector>
 
+#include "core/prefetch.h"
+
 namespace voxcast {
 
 // A FIFO whose elements keep their index: the Nth element ever appended has index N. It allocates
@@ -33,6 +35,14 @@ class RingBuffer {
 
   void clear() {
     while (!empty()) pop_front();
+  }
+
+  // Prefetches the front, the last back_count elements and the slot that push_back() fills next.
+  void prefetch_ends(std::size_t back_count) const {
+    if (slots_.empty()) return;
+    prefetch_object(front());
+    for (auto index = end_index_ - std::min(back_count, size()); index <= end_index_; ++index)
+      prefetch_object((*this)[index]);
   }
 
  private:

@@ -5,14 +5,16 @@
 namespace voxcast {
 
 // Decides whether a frame's base layer and detail travel as one block, which halves the cost of
-// sending a small frame. The base layer then loses its priority at a full bottleneck, so the stream
-// must have been small for a while, without any sign of one.
+// sending a small frame. The base layer then loses its priority at a full bottleneck, so there must
+// have been no sign of one for a while.
 class BlockMergePolicy {
  public:
   // Call once per frame, with the mean payload bytes of a frame at the viewer's level.
   void add_frame(TimePoint now, double frame_size, bool is_congested);
 
   bool should_merge_blocks(TimePoint now) const { return now >= merge_time_; }
+
+  bool merges_large_frames = false;
 
  private:
   TimePoint merge_time_ = no_timeout;

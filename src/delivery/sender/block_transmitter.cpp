@@ -101,6 +101,7 @@ void BlockTransmitter::add_parity(TimePoint now, RingBuffer<FragmentRange>& queu
 }
 
 bool BlockTransmitter::handle_feedback(TimePoint now, const MediaFeedback& feedback) {
+  link_.prefetch_history();
   const auto is_unsent = [&](const PacketArrival& arrival) {
     return to_packet_index(arrival.sequence_number) >= static_cast<std::int64_t>(sent_packet_end_);
   };
@@ -188,6 +189,12 @@ std::size_t BlockTransmitter::get_unsent_size() const {
     }
   }
   return packet_count * full_packet_size;
+}
+
+void BlockTransmitter::prefetch_queues() const {
+  blocks_.prefetch_ends(1);
+  bursts_.prefetch_ends(bursts_.get_end_index() - unacknowledged_burst_index_);
+  for (const RingBuffer<FragmentRange>& queue : queues_) queue.prefetch_ends(0);
 }
 
 bool BlockTransmitter::is_block_live(TimePoint now, std::uint64_t block_index) const {

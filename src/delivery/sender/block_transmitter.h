@@ -64,6 +64,7 @@ class BlockTransmitter {
   // Returns for how long feedback has been overdue.
   Duration get_feedback_lateness(TimePoint now) const;
   std::size_t get_unsent_size() const;
+  void prefetch_queues() const;
 
   const LinkState& get_link() const { return link_.get_state(); }
   const ParityPolicy& get_parity_policy() const { return parity_policy_; }

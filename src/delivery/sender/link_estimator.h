@@ -29,6 +29,7 @@ class LinkEstimator {
   void update_loss(std::uint64_t reported_packet_count, std::uint64_t lost_packet_count);
 
   const LinkState& get_state() const { return state_; }
+  void prefetch_history() const { intervals_.prefetch_ends(intervals_.size()); }
 
  private:
   // The packets of about one frame.

@@ -64,15 +64,29 @@ void ViewerSender::reset_frames(int resumed_layer_count) {
 }
 
 int ViewerSender::get_awaited_layer_count() const {
+  if (frames_awaiting_detail_.empty() && batched_layer_count_ > 0) return batched_layer_count_;
   // A frame that waits has a timeout, unless media is suspended.
   if (frames_awaiting_detail_.empty() || get_next_timeout() == no_timeout)
     return std::numeric_limits<int>::max();
   return get_target_layer_count(store_->get_frames()[frames_awaiting_detail_.front().index]);
 }
 
+Duration ViewerSender::get_base_layer_wait() const {
+  return batched_layer_count_ > 0 ? store_->get_frame_interval() : 0us;
+}
+
+void ViewerSender::prefetch_state() const {
+  prefetch_object(*this);
+  transmitter_.prefetch_queues();
+}
+
 void ViewerSender::queue_base_layers(TimePoint now) {
   while (const LayerArrival* arrival = poll_layer_arrival()) {
-    if (arrival->layer_index == 0) start_frame(now, arrival->frame_index);
+    if (arrival->layer_index != 0) continue;
+    // A base layer that still waits for its detail must not be overtaken.
+    if (!frames_awaiting_detail_.empty() && !frames_awaiting_detail_.front().is_base_layer_queued)
+      queue_waiting_frame(now);
+    start_frame(now, arrival->frame_index);
   }
 }
 
@@ -93,8 +107,9 @@ TimePoint ViewerSender::queue_waiting_frame(TimePoint now) {
     const StoredFrame& frame = frames[waiting.index];
     if (frame.prefix_layer_count < get_target_layer_count(frame)) {
       if (!waiting.is_base_layer_queued) {
-        if (now < frame.arrival_time + max_base_layer_wait)
-          return frame.arrival_time + max_base_layer_wait;
+        const TimePoint base_layer_time =
+            frame.arrival_time + std::max(max_base_layer_wait, get_base_layer_wait());
+        if (now < base_layer_time && !frames.contains(waiting.index + 1)) return base_layer_time;
         queue_base_layer(waiting.index, false);
         waiting.is_base_layer_queued = true;
       }
@@ -249,6 +264,8 @@ void ViewerSender::start_frame(TimePoint now, std::uint64_t frame_index) {
                           budget_.get_congestion() > 0 || backlog.feedback_lateness > 0ms);
   const bool is_one_block =
       has_detail && merge_policy_.should_merge_blocks(now) && frames_awaiting_detail_.empty();
+  batched_layer_count_ =
+      is_one_block && merge_policy_.merges_large_frames ? get_target_layer_count(frame) : 0;
   if (!is_one_block) queue_base_layer(frame_index, !has_detail);
   if (has_detail) frames_awaiting_detail_.push_back({frame_index, !is_one_block});
 }

@@ -18,7 +18,12 @@ class ViewerSender final : public SenderBase {
                const MediaSenderOptions& options);
 
   void set_rate_limit(double rate_limit_mbps) override;
+  void set_frame_batching(bool is_enabled) override {
+    merge_policy_.merges_large_frames = is_enabled;
+  }
   int get_awaited_layer_count() const override;
+  Duration get_base_layer_wait() const override;
+  void prefetch_state() const override;
   MediaSenderStatus get_status() const override;
 
  private:
@@ -62,6 +67,8 @@ class ViewerSender final : public SenderBase {
   ClusterTime newest_capture_time_ = ClusterTime::min();
   int resumed_layer_count_ = 0;           // Until the first frame.
   std::uint64_t first_detail_index_ = 0;  // Earlier frames only fill the gap of a failover.
+  int batched_layer_count_ =
+      0;  // Of the last frame, if its base layer waited under frame batching.
   std::uint64_t skipped_frame_count_ = 0;
   std::uint64_t cut_frame_count_ = 0;
   RingBuffer<WaitingFrame> frames_awaiting_detail_;

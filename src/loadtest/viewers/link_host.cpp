@@ -34,7 +34,8 @@ class LinkHost::Viewer final : public ViewerEndpoint, public DatagramSink {
 
   void handle_packet(RunTime now, int node_index, ByteSpan datagram) {
     endpoint_->handle_datagram(audience_.time_zero + now,
-        audience_.directory.get_entry(node_index).advertised_socket_address, datagram);
+                               audience_.directory.get_entry(node_index).advertised_socket_address,
+                               datagram);
     update_timeouts();
   }
 
@@ -192,7 +193,9 @@ RunTime LinkHost::advance_to(RunTime now) {
 
 // Returns the time up to which no packet that enters the link from now on can reach a viewer.
 RunTime LinkHost::get_safe_time(RunTime now) const {
-  const RunTime queued_time = lookahead_ == 0us ? now : std::min(link_.get_min_downlink_arrival_time(), now + max_viewer_lead);
+  const RunTime queued_time =
+      lookahead_ == 0us ? now
+                        : std::min(link_.get_min_downlink_arrival_time(), now + max_viewer_lead);
   return std::min(std::max(now + lookahead_, queued_time), context_.audience.plan.duration);
 }
 
@@ -226,7 +229,8 @@ void LinkHost::pass_backbone_packets(RunTime now) {
   }
 }
 
-void LinkHost::pass_into_downlink(RunTime now, int node_index, int viewer_index, ByteSpan datagram) {
+void LinkHost::pass_into_downlink(RunTime now, int node_index, int viewer_index,
+                                  ByteSpan datagram) {
   const auto [copy_count, arrival_time] = link_.send_downlink(now, datagram.size());
   for (int copy_index = 0; copy_index < copy_count; ++copy_index) {
     if (arrival_time <= get_safe_time(now)) {

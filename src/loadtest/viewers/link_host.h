@@ -37,7 +37,8 @@ struct ViewerThreadContext {
 // handles each packet and timeout with the time at which it was due, so the thread's tick interval
 // does not distort what the viewer measures. Nothing crosses the link in less than half
 // a round trip, so a viewer's events can be handled up to that much early or late with the same
-// result, and also up to the arrival of the last packet in the link. That batches them, and loading a viewer into the cache costs more than running it.
+// result, and also up to the arrival of the last packet in the link. That batches them, and loading
+// a viewer into the cache costs more than running it.
 class LinkHost {
  public:
   LinkHost(ViewerThreadContext& context, int first_viewer_index);

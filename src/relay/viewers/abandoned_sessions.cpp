@@ -28,7 +28,7 @@ std::vector<ViewerSession*> update_abandoned_sessions(TimePoint now, SessionMap&
       connect_times.emplace(get_device_key(session), TimePoint::min());
   }
   for (const auto& [connection, session] : sessions) {
-    if (!session.access.grant) continue;
+    if (connect_times.empty() || !session.access.grant) continue;
     const auto entry = connect_times.find(get_device_key(session));
     if (entry != connect_times.end()) entry->second = std::max(entry->second, session.connect_time);
   }

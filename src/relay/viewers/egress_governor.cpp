@@ -2,7 +2,6 @@
 
 #include <algorithm>
 #include <cmath>
-#include <functional>
 #include <numeric>
 #include <utility>
 
@@ -37,12 +36,6 @@ constexpr double base_layer_increase_fraction = 0.015;
 // A delivered rate this far above the capacity shows that the bottleneck is gone.
 constexpr double recovered_capacity_factor = 1.15;
 
-double sum_streams(std::span<const StreamSample> streams, auto projection) {
-  double sum = 0;
-  for (const StreamSample& stream : streams) sum += std::invoke(projection, stream);
-  return sum;
-}
-
 double get_loss_fraction(const StreamSample& stream) {
   return stream.lost_packet_count /
          std::max({stream.reported_packet_count, stream.lost_packet_count, 1.0});
@@ -69,8 +62,10 @@ double smooth_rate(double rate, double sample) {
 
 }  // namespace
 
-double compute_fair_rate_limit(std::vector<double> demands_mbps, double budget_mbps) {
-  if (demands_mbps.empty()) return budget_mbps;
+double compute_fair_rate_limit(std::span<const StreamSample> streams, double budget_mbps) {
+  if (streams.empty()) return budget_mbps;
+  std::vector<double> demands_mbps(streams.size());
+  std::ranges::transform(streams, demands_mbps.begin(), &StreamSample::demand_mbps);
   std::ranges::sort(demands_mbps);
   auto remaining_count = static_cast<double>(demands_mbps.size());
   for (const double demand_mbps : demands_mbps) {
@@ -99,10 +94,8 @@ void EgressGovernor::update_rate_limit(TimePoint now, std::span<const StreamSamp
       bottleneck_ ? std::max(bottleneck_->capacity_mbps, delivered_mbps_) : configured_mbps;
   base_layer_load_ = streams.empty() ? 0 : base_layer_mbps / capacity_mbps;
 
-  std::vector<double> demands_mbps(streams.size());
-  std::ranges::transform(streams, demands_mbps.begin(), &StreamSample::demand_mbps);
   const double budget_mbps = bottleneck_ ? bottleneck_->budget_mbps : max_budget_mbps;
-  rate_limit_mbps_ = compute_fair_rate_limit(demands_mbps, budget_mbps);
+  rate_limit_mbps_ = compute_fair_rate_limit(streams, budget_mbps);
   load_ = streams.empty() ? 0 : sum_streams(streams, &StreamSample::demand_mbps) / budget_mbps;
   // A sender that is held below its demand cannot measure it, but the base layer's rate is exact.
   if (load_ > 1) load_ = std::max(RelayLoad::base_only_ratio * base_layer_load_, 1.0);

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <functional>
 #include <limits>
 #include <optional>
 #include <span>
@@ -8,10 +9,6 @@
 #include "core/time.h"
 
 namespace voxcast {
-
-// Returns the max-min fair rate limit: the sum of min(demand, limit) is budget_mbps. If every
-// demand fits, the limit lets the largest grow by an equal share of the spare rate.
-double compute_fair_rate_limit(std::vector<double> demands_mbps, double budget_mbps);
 
 // One viewer's stream. The counts cover the time since the previous sample.
 struct StreamSample {
@@ -22,6 +19,16 @@ struct StreamSample {
   double reported_packet_count = 0;  // As received or as lost.
   double lost_packet_count = 0;
 };
+
+double sum_streams(std::span<const StreamSample> streams, auto projection) {
+  double sum = 0;
+  for (const StreamSample& stream : streams) sum += std::invoke(projection, stream);
+  return sum;
+}
+
+// Returns the max-min fair rate limit: the sum of min(demand_mbps, limit) is budget_mbps. If every
+// demand fits, the limit lets the largest grow by an equal share of the spare rate.
+double compute_fair_rate_limit(std::span<const StreamSample> streams, double budget_mbps);
 
 // Sets one rate limit for all viewers of a shard, so that overload lowers detail from the top.
 // The budget is the configured egress, or less while loss for most viewers shows that the real

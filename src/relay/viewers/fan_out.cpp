@@ -8,7 +8,6 @@ namespace {
 // About 1 ms of work at full detail. Between batches, the driver reads its clock and its input, so
 // a new base layer does not wait behind the detail of every viewer.
 constexpr std::size_t streams_per_batch = 16;
-constexpr int any_layer_count = std::numeric_limits<int>::max();
 
 }  // namespace
 
@@ -16,18 +15,16 @@ void FanOut::add_layer(TimePoint now, ClusterTime cluster_now, const ShardLayer&
   Stage& stage = stages_[layer.stage_id];
   if (!stage.store.add_layer(now, cluster_now, layer.layer)) return;
   const LayerArrival& arrival = stage.store.get_layer_arrivals().back();
-  if (arrival.layer_index > 0) {
-    return stage.schedule_streams(now,
-                                  stage.store.get_frames()[arrival.frame_index].prefix_layer_count);
-  }
-  stage.has_new_base_layer = true;
-  stage.schedule_streams(now, any_layer_count);
+  if (arrival.layer_index == 0) stage.schedule_base_layer(now);
+  const StoredFrame& frame = stage.store.get_frames()[arrival.frame_index];
+  const bool is_complete = frame.prefix_layer_count >= layer.layer->layer_count;
+  stage.schedule_streams(now, is_complete ? max_layer_count : frame.prefix_layer_count);
 }
 
 void FanOut::add_audio(TimePoint now, ClusterTime cluster_now, const ShardAudio& audio) {
   Stage& stage = stages_[audio.stage_id];
   if (stage.store.add_audio(now, cluster_now, audio.packet))
-    stage.schedule_streams(now + max_viewer_audio_wait, any_layer_count);
+    stage.schedule_streams(now + max_viewer_audio_wait);
 }
 
 std::optional<ClusterTime> FanOut::get_newest_capture_time(TimePoint now, StageId stage_id) const {
@@ -88,6 +85,7 @@ void FanOut::handle_feedback(TimePoint now, ConnectionId connection, ByteSpan me
   const auto location = locations_.find(connection);
   if (location == locations_.end()) return;
   const auto [stage, index] = location->second;
+  stage->streams[index].sender->prefetch_state();
   if (stage->streams[index].sender->handle_feedback(now, message))
     stage->reschedule_stream(stage->streams[index]);
 }
@@ -95,7 +93,11 @@ void FanOut::handle_feedback(TimePoint now, ConnectionId connection, ByteSpan me
 void FanOut::handle_timeout(TimePoint now) {
   for (auto& [stage_id, stage] : stages_) {
     if (!std::exchange(stage.has_new_base_layer, false)) continue;
-    for (Stream& stream : stage.streams) stream.sender->send_base_layers(now);
+    for (Stream& stream : stage.streams) {
+      if (stream.base_layer_wait > 0us) continue;
+      stream.sender->prefetch_state();
+      stream.sender->send_base_layers(now);
+    }
   }
   for (auto& [stage_id, stage] : stages_) {
     if (now >= stage.timeout) stage.serve_due_streams(now);
@@ -129,10 +131,19 @@ void FanOut::Stage::schedule_streams(TimePoint time, int layer_count) {
   }
 }
 
+void FanOut::Stage::schedule_base_layer(TimePoint now) {
+  has_new_base_layer = true;
+  for (Stream& stream : streams) {
+    stream.timeout = std::min(stream.timeout, now + stream.base_layer_wait);
+    timeout = std::min(timeout, stream.timeout);
+  }
+}
+
 // Call after the stream's sender has sent what is pending.
 void FanOut::Stage::reschedule_stream(Stream& stream) {
   stream.timeout = stream.sender->get_next_timeout();
   stream.awaited_layer_count = stream.sender->get_awaited_layer_count();
+  stream.base_layer_wait = stream.sender->get_base_layer_wait();
   timeout = std::min(timeout, stream.timeout);
 }
 
@@ -147,6 +158,7 @@ void FanOut::Stage::serve_due_streams(TimePoint now) {
         timeout = stream.timeout;
         return;
       }
+      stream.sender->prefetch_state();
       stream.sender->send_pending(now);
       reschedule_stream(stream);
     }

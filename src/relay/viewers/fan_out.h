@@ -1,7 +1,9 @@
 #pragma once
 
+#include <limits>
 #include <map>
-#include <unordered_map>
+
+#include <boost/unordered/unordered_flat_map.hpp>
 
 #include "core/random.h"
 #include "delivery/media_sender.h"
@@ -10,7 +12,8 @@
 namespace voxcast {
 
 // The media path of a ViewerShard: stores each stage's frames once, and runs the sender of each
-// viewer when there is new media or its pacer is due. Every base layer precedes all detail.
+// viewer when there is new media or its pacer is due. Base layers precede all detail, unless
+// their senders batch frames.
 class FanOut {
  public:
   explicit FanOut(Transport& transport) : transport_(transport) {}
@@ -45,11 +48,13 @@ class FanOut {
   struct Stream {
     TimePoint timeout = no_timeout;
     int awaited_layer_count = 0;
+    Duration base_layer_wait{};
     ConnectionId connection = 0;
     std::unique_ptr<MediaSender> sender;
   };
   struct Stage {
-    void schedule_streams(TimePoint time, int layer_count);
+    void schedule_streams(TimePoint time, int layer_count = std::numeric_limits<int>::max());
+    void schedule_base_layer(TimePoint now);
     void reschedule_stream(Stream& stream);
     void serve_due_streams(TimePoint now);
 
@@ -69,7 +74,7 @@ class FanOut {
 
   Transport& transport_;
   std::map<StageId, Stage> stages_;
-  std::unordered_map<ConnectionId, StreamLocation> locations_;
+  boost::unordered_flat_map<ConnectionId, StreamLocation> locations_;
 };
 
 }  // namespace voxcast

@@ -6,6 +6,12 @@
 #include "delivery/sender/wire_rate.h"
 
 namespace voxcast {
+namespace {
+
+// From here on, a separate pass for the base layers takes about a millisecond of each frame.
+constexpr std::size_t min_batched_stream_count = 64;
+
+}  // namespace
 
 bool OverloadController::update_cpu_limits(TimePoint now, int layer_count) {
   const int layer_limit = cpu_.get_layer_limit();
@@ -30,6 +36,9 @@ void OverloadController::update_egress_limits(TimePoint now, const AdmissionBudg
     counters.repair_packet_count += status.repair_packet_count - previous.repair_packet_count;
   }
   egress_.update_rate_limit(now, streams, budget.get_egress_share_mbps(streams.size()));
+  const double cpu_budget_mbps =
+      cpu_.get_rate_fraction() * sum_streams(streams, &StreamSample::demand_mbps);
+  cpu_rate_limit_mbps_ = compute_fair_rate_limit(streams, cpu_budget_mbps);
   if (egress_.has_loss()) fan_out_.shuffle_streams(random_);
   apply_limits_to_sessions();
   measured_stream_count_ = streams.size();
@@ -38,13 +47,17 @@ void OverloadController::update_egress_limits(TimePoint now, const AdmissionBudg
 void OverloadController::apply_limits(const ViewerSession& session) const {
   MediaSender& sender = *session.sender;
   sender.set_layer_limit(session.is_trial ? 1 : cpu_.get_layer_limit());
-  double limit_mbps = egress_.get_rate_limit_mbps();
-  if (cpu_.get_frame_fraction() < 1) {
-    limit_mbps = std::min(
-        limit_mbps, std::lerp(to_megabits_per_second(fixed_overhead_rate),
-                              sender.get_status().base_layer_mbps, cpu_.get_frame_fraction()));
-  }
-  sender.set_rate_limit(limit_mbps);
+  sender.set_frame_batching(fan_out_.get_stream_count() >= min_batched_stream_count);
+  sender.set_rate_limit(std::min(egress_.get_rate_limit_mbps(), compute_cpu_rate_limit(session)));
+}
+
+double OverloadController::compute_cpu_rate_limit(const ViewerSession& session) const {
+  if (cpu_.get_rate_fraction() == 1) return std::numeric_limits<double>::infinity();
+  const double base_layer_mbps = session.sender->get_status().base_layer_mbps;
+  // Twice the base layer's rate covers its repairs, so only get_frame_fraction() skips frames.
+  if (cpu_.get_frame_fraction() == 1) return std::max(cpu_rate_limit_mbps_, 2 * base_layer_mbps);
+  return std::lerp(to_megabits_per_second(fixed_overhead_rate), base_layer_mbps,
+                   cpu_.get_frame_fraction());
 }
 
 void OverloadController::fill_report(ShardReport& report) const {

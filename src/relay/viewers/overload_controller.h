@@ -1,5 +1,7 @@
 #pragma once
 
+#include <limits>
+
 #include "relay/viewers/cpu_governor.h"
 #include "relay/viewers/egress_governor.h"
 #include "relay/viewers/fan_out.h"
@@ -30,6 +32,7 @@ class OverloadController {
 
  private:
   void apply_limits_to_sessions();
+  double compute_cpu_rate_limit(const ViewerSession& session) const;
 
   Transport& transport_;
   FanOut& fan_out_;
@@ -37,6 +40,7 @@ class OverloadController {
   Random random_;
   CpuGovernor cpu_;
   EgressGovernor egress_;
+  double cpu_rate_limit_mbps_ = std::numeric_limits<double>::infinity();
   std::size_t measured_stream_count_ = 0;
 };
 

@@ -1,6 +1,6 @@
 #pragma once
 
-#include <unordered_map>
+#include <boost/unordered/unordered_flat_map.hpp>
 
 #include "delivery/media_sender.h"
 #include "relay/viewers/egress_governor.h"
@@ -58,6 +58,7 @@ struct ViewerSession {
   bool is_late = false;
 };
 
-using SessionMap = std::unordered_map<ConnectionId, ViewerSession>;
+// An insertion invalidates references to sessions.
+using SessionMap = boost::unordered_flat_map<ConnectionId, ViewerSession>;
 
 }  // namespace voxcast

@@ -233,10 +233,11 @@ void ViewerShard::stop_stream(ViewerSession& session) {
 }
 
 void ViewerShard::erase_session(ConnectionId connection) {
-  const auto entry = sessions_.extract(connection);
-  if (!entry) return;
+  const auto entry = sessions_.find(connection);
+  if (entry == sessions_.end()) return;
   fan_out_.stop_stream(connection);
-  budget_.release_session(entry.mapped().access.reservation_id);
+  budget_.release_session(entry->second.access.reservation_id);
+  sessions_.erase(entry);
 }
 
 const ShardStage* ViewerShard::find_stage_configuration(StageId stage_id) const {

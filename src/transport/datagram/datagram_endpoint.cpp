@@ -1,6 +1,6 @@
 #include "transport/datagram/datagram_endpoint.h"
 
-#include <unordered_map>
+#include <map>
 
 #include <boost/unordered/unordered_flat_map.hpp>
 
@@ -131,7 +131,7 @@ class DtlsSrtpEndpoint final : public DatagramEndpoint {
       const auto entry = sessions_.find(connection);
       if (entry == sessions_.end()) return nullptr;
       cached_connection_ = connection;
-      cached_session_ = &entry->second;
+      cached_session_ = entry->second.get();
     }
     return cached_session_;
   }
@@ -167,7 +167,7 @@ class DtlsSrtpEndpoint final : public DatagramEndpoint {
                    const Address& address) {
     Session session{SrtpSession(now, parameters, sink_)};
     if (!parameters.is_outgoing) session.quota_source = get_source_prefix(parameters.peer_address);
-    sessions_.emplace(connection, std::move(session));
+    sessions_.emplace(connection, std::make_unique<Session>(std::move(session)));
     connection_by_session_id_[parameters.session_id] = connection;
     next_tick_time_ = std::min(next_tick_time_, now + transport_tick_interval);
     handler_->handle_connected(now, connection,
@@ -184,10 +184,11 @@ class DtlsSrtpEndpoint final : public DatagramEndpoint {
     if (const auto connector = connectors_.extract(connection)) {
       connection_by_session_id_.erase(connector.mapped()->get_session_id());
     }
-    if (const auto entry = sessions_.extract(connection)) {
-      const Session& session = entry.mapped();
+    if (const auto entry = sessions_.find(connection); entry != sessions_.end()) {
+      const Session& session = *entry->second;
       connection_by_session_id_.erase(session.srtp.get_session_id());
       if (session.quota_source) session_quota_.release_slot(*session.quota_source);
+      sessions_.erase(entry);
     }
   }
 
@@ -195,8 +196,8 @@ class DtlsSrtpEndpoint final : public DatagramEndpoint {
     next_tick_time_ = sessions_.empty() ? no_timeout : now + transport_tick_interval;
     std::vector<ConnectionId> idle_connections;
     for (auto& [connection, session] : sessions_) {
-      session.srtp.handle_tick();
-      if (now - session.srtp.get_last_receive_time() >= transport_idle_timeout) {
+      session->srtp.handle_tick();
+      if (now - session->srtp.get_last_receive_time() >= transport_idle_timeout) {
         idle_connections.push_back(connection);
       }
     }
@@ -213,7 +214,7 @@ class DtlsSrtpEndpoint final : public DatagramEndpoint {
   ConnectionId next_connection_;
   std::unique_ptr<DtlsAcceptor> acceptor_;
   std::map<ConnectionId, std::unique_ptr<DtlsConnector>> connectors_;
-  std::unordered_map<ConnectionId, Session> sessions_;
+  boost::unordered_flat_map<ConnectionId, std::unique_ptr<Session>> sessions_;
   // The last result of find_session(): packets come in bursts of one session.
   ConnectionId cached_connection_ = 0;
   Session* cached_session_ = nullptr;

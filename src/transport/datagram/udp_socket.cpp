@@ -253,6 +253,8 @@ Result<std::unique_ptr<UdpSocket>> UdpSocket::open(EventLoop& loop, const Socket
   set_socket_option(descriptor.get(), SOL_SOCKET, SO_RCVBUF, options.kernel_buffer_size);
   set_socket_option(descriptor.get(), SOL_SOCKET, SO_SNDBUF, options.kernel_buffer_size);
   set_socket_option(descriptor.get(), SOL_UDP, UDP_GRO, options.uses_gro);
+  // An IPv4 packet that may be fragmented takes its identifier from a counter that all cores share.
+  set_socket_option(descriptor.get(), IPPROTO_IP, IP_MTU_DISCOVER, IP_PMTUDISC_PROBE);
   const bool is_shard = options.shard_count > 0;
   set_socket_option(descriptor.get(), SOL_SOCKET, SO_REUSEPORT, is_shard);
   if (bind(descriptor.get(), native_address, size) != 0 ||

@@ -12,6 +12,9 @@ using testing::IsEmpty;
 
 class AbandonedSessionsTest : public testing::Test {
  protected:
+  // The reservation keeps the results of add_session() valid.
+  void SetUp() override { sessions.reserve(4); }
+
   ViewerSession& add_session(const std::string& ticket_id, const std::string& host,
                              Duration connect_time) {
     return sessions[sessions.size()] = {
@@ -28,7 +31,7 @@ class AbandonedSessionsTest : public testing::Test {
   CallbackTransport transport{[](const Bytes&) {}};
   FrameStore store;
   std::unique_ptr<MediaSender> sender = make_media_sender(transport, 1, store, {});
-  std::unordered_map<ConnectionId, ViewerSession> sessions;
+  SessionMap sessions;
 };
 
 TEST_F(AbandonedSessionsTest, SilentSessionOfAReturnedDeviceIsAbandonedUntilItsNextMessage) {

@@ -43,12 +43,37 @@ class CpuGovernorTest : public testing::Test {
 
 TEST_F(CpuGovernorTest, ShedsOnlyTheBacklogOfASingleStall) {
   run_frames(30, 0.85);
-  EXPECT_NEAR(governor.get_load(), 0.85, 0.05);
+  EXPECT_NEAR(governor.get_load(), 0.99, 0.005);
   EXPECT_EQ(governor.get_layer_limit(), max_layer_count);
   advance_time(4s, 4s);
   EXPECT_EQ(governor.get_layer_limit(), 1);
   run_frames(1, 0.85);
   EXPECT_EQ(governor.get_layer_limit(), max_layer_count);
+}
+
+TEST_F(CpuGovernorTest, LoadIsTheUsedPartOfTheSustainableUtilization) {
+  run_frames(60, normal_utilization / 2);
+  EXPECT_NEAR(governor.get_load(), 0.5, 0.01);
+}
+
+// As on a machine whose other processes preempt the thread.
+TEST_F(CpuGovernorTest, RecoversFromAnOverloadWhileSingleFramesAreBusy) {
+  for (int index = 0; index < 10; ++index) advance_time(frame_interval, frame_interval);
+  for (int index = 0; index < 30; ++index) {
+    advance_time(frame_interval, frame_interval * 85 / 100);
+    for (int count = 0; count < 3; ++count) advance_time(frame_interval, frame_interval * 2 / 5);
+  }
+  EXPECT_EQ(governor.get_layer_limit(), max_layer_count);
+}
+
+TEST_F(CpuGovernorTest, RestoresDetailSoonAfterAnIsolatedOverload) {
+  run_frames(30, 0.4);
+  for (int index = 0; index < 2; ++index) advance_time(frame_interval, frame_interval);
+  EXPECT_EQ(governor.get_layer_limit(), layer_count - 1);
+  EXPECT_NEAR(governor.get_rate_fraction(), 0.78, 0.01);
+  run_frames(4, 0.4);
+  EXPECT_EQ(governor.get_layer_limit(), max_layer_count);
+  EXPECT_EQ(governor.get_rate_fraction(), 1);
 }
 
 TEST_F(CpuGovernorTest, KeepsMostLayersInASmallOverload) {

@@ -8,8 +8,9 @@ namespace voxcast {
 namespace {
 
 TEST(FairRateLimit, LowersOnlyTheLargestDemands) {
-  EXPECT_DOUBLE_EQ(compute_fair_rate_limit({30, 2, 20, 4}, 26), 10);
-  EXPECT_DOUBLE_EQ(compute_fair_rate_limit({30, 2, 20, 4}, 96), 40);
+  const std::vector<StreamSample> streams{{30}, {2}, {20}, {4}};
+  EXPECT_DOUBLE_EQ(compute_fair_rate_limit(streams, 26), 10);
+  EXPECT_DOUBLE_EQ(compute_fair_rate_limit(streams, 96), 40);
 }
 
 // 100 viewers that each demand 20 Mbit/s, of which the base layer takes 1.
