@@ -86,6 +86,12 @@ void ViewerTimeline::add_frames() {
   }
 }
 
+RunTime ViewerTimeline::get_next_tick(const ScoredFrame& frame, RunTime time) const {
+  if (!plan.is_browser) return plan.get_next_display_tick(time);
+  const Duration phase_offset = frame.display_time - plan.get_next_display_tick(frame.display_time);
+  return plan.get_next_display_tick(time - phase_offset) + phase_offset;
+}
+
 ViewerTimeline::Conditions ViewerTimeline::get_conditions(RunTime time) const {
   const Interval window{time - fair_share_window, time + 1us};
   const int user_count = link_.viewer_count > 1

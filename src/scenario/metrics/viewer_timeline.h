@@ -48,12 +48,15 @@ class ViewerTimeline {
   // Calls visit(frame, age) with the frame on screen at each display tick in interval.
   template <typename Visitor>
   void visit_display_ticks(Interval interval, Visitor visit) const {
-    auto next_frame =
-        std::ranges::upper_bound(frames_, interval.begin, {}, &ScoredFrame::display_time);
-    for (RunTime tick = plan.get_next_display_tick(interval.begin); tick < interval.end;
-         tick = plan.get_next_display_tick(tick + 1us)) {
-      while (next_frame != frames_.end() && next_frame->display_time <= tick) ++next_frame;
-      if (next_frame != frames_.begin()) visit(next_frame[-1], tick - next_frame[-1].capture_time);
+    auto frame = std::ranges::upper_bound(frames_, interval.begin, {}, &ScoredFrame::display_time);
+    if (frame != frames_.begin()) --frame;
+    for (; frame != frames_.end() && frame->display_time < interval.end; ++frame) {
+      const RunTime end = frame + 1 == frames_.end()
+                              ? interval.end
+                              : std::min(interval.end, frame[1].display_time - get_tick_tolerance());
+      for (RunTime tick = get_next_tick(*frame, std::max(interval.begin, frame->display_time));
+           tick < end; tick = get_next_tick(*frame, tick + 1us))
+        visit(*frame, tick - frame->capture_time);
     }
   }
 
@@ -69,6 +72,10 @@ class ViewerTimeline {
     Duration propagation_delay{};
   };
 
+  // A browser's display has a phase of its own, which the display time of each frame shows.
+  RunTime get_next_tick(const ScoredFrame& frame, RunTime time) const;
+  // A browser rounds its timestamps.
+  Duration get_tick_tolerance() const { return plan.is_browser ? 1ms : 0ms; }
   Conditions get_conditions(RunTime time) const;
   ScoredFrame score_frame(const DisplayRecord& frame, const Conditions& conditions) const;
   void add_frames();

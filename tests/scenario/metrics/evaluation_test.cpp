@@ -63,6 +63,22 @@ TEST(Metrics, MeasuresAgeOnTheHarnessClock) {
   EXPECT_NEAR(*run.get_metric(FrameAgeP99Ms), 422.2, 0.1);
 }
 
+TEST(Metrics, MeasuresABrowsersAgeAtItsOwnDisplayTicks) {
+  // Each frame is on screen for two ticks, so its highest age is 16.7 ms over its first.
+  for (const Duration first_age : {383ms, 384ms}) {
+    for (const Duration planned_phase : {0ms, 5ms, 16ms}) {
+      IdealRun run;
+      for (CaptureRecord& capture : run.record.captures[0]) capture.time -= first_age - 100ms;
+      for (ViewerPlan& viewer : run.plan.viewers) {
+        viewer.is_browser = true;
+        viewer.display_rate_hz = 60;
+        viewer.display_phase = planned_phase;
+      }
+      EXPECT_EQ(run.count_seconds(SecondVerdict::Late), first_age == 384ms ? 2 * 18 : 0);
+    }
+  }
+}
+
 TEST(Metrics, AttributesBadSecondsToCauses) {
   IdealRun run;
   run.freeze_between(500ms, 1500ms);   // Before playback is measured.
