@@ -12,6 +12,7 @@ void disable_inheritance(NativeSocket descriptor) {
 
 void limit_unsent_size(NativeSocket, int) {}
 bool select_congestion_control(NativeSocket, std::string_view) { return false; }
+void shorten_retransmission_timeout(NativeSocket) {}
 void defer_port_selection(NativeSocket) {}
 
 #else
@@ -24,6 +25,12 @@ void limit_unsent_size(NativeSocket descriptor, int size) {
 
 bool select_congestion_control(NativeSocket descriptor, std::string_view name) {
   return setsockopt(descriptor, IPPROTO_TCP, TCP_CONGESTION, name.data(), name.size()) == 0;
+}
+
+void shorten_retransmission_timeout(NativeSocket descriptor) {
+  constexpr int min_timeout_us = 20'000;  // Is added to the round trip; the default is 200 ms.
+  set_socket_option(descriptor, IPPROTO_TCP, tcp_min_timeout_option, min_timeout_us);
+  set_socket_option(descriptor, IPPROTO_TCP, TCP_THIN_LINEAR_TIMEOUTS, 1);
 }
 
 void defer_port_selection(NativeSocket descriptor) {

@@ -51,9 +51,10 @@ class ViewerTimeline {
     auto frame = std::ranges::upper_bound(frames_, interval.begin, {}, &ScoredFrame::display_time);
     if (frame != frames_.begin()) --frame;
     for (; frame != frames_.end() && frame->display_time < interval.end; ++frame) {
-      const RunTime end = frame + 1 == frames_.end()
-                              ? interval.end
-                              : std::min(interval.end, frame[1].display_time - get_tick_tolerance());
+      const RunTime end =
+          frame + 1 == frames_.end()
+              ? interval.end
+              : std::min(interval.end, frame[1].display_time - get_tick_tolerance());
       for (RunTime tick = get_next_tick(*frame, std::max(interval.begin, frame->display_time));
            tick < end; tick = get_next_tick(*frame, tick + 1us))
         visit(*frame, tick - frame->capture_time);

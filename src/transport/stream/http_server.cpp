@@ -63,7 +63,7 @@ http::response<http::string_body> make_beast_response(HttpResponse response) {
 // CUBIC, the usual default, takes every loss for congestion: 2% leaves it 2 Mbit/s at 40 ms.
 void select_viewer_congestion_control(TcpStream& stream) {
   static std::atomic_flag has_warned;
-  if (stream.select_bbr() || has_warned.test_and_set()) return;
+  if (stream.tune_for_lossy_link() || has_warned.test_and_set()) return;
   spdlog::warn(
       "TCP congestion control bbr is unavailable, so WebSocket viewers on lossy links get little "
       "detail; run `modprobe tcp_bbr`");

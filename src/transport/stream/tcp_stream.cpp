@@ -80,7 +80,10 @@ class AsioTcpStream final : public TcpStream, public std::enable_shared_from_thi
     limit_unsent_size(socket_.native_handle(), size);
   }
 
-  bool select_bbr() override { return select_congestion_control(socket_.native_handle(), "bbr"); }
+  bool tune_for_lossy_link() override {
+    shorten_retransmission_timeout(socket_.native_handle());
+    return select_congestion_control(socket_.native_handle(), "bbr");
+  }
 
   void set_max_record_size(int size) override {
     if (!tls_) return;

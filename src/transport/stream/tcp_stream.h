@@ -46,8 +46,9 @@ class TcpStream {
   virtual void wait_until_flushed(std::function<void()> callback) = 0;
   // Limits the unsent bytes in the kernel, where get_queued_size() cannot see them.
   virtual void set_kernel_backlog_limit(int size) = 0;
-  // Returns false if the kernel lacks BBR congestion control, or denies it to this process.
-  virtual bool select_bbr() = 0;
+  // Shortens the retransmission timeout and selects BBR congestion control. Returns false if the
+  // kernel lacks BBR, or denies it to this process.
+  virtual bool tune_for_lossy_link() = 0;
   // Limits each TLS record, of which the peer can read nothing until all of it has arrived.
   virtual void set_max_record_size(int size) = 0;
 

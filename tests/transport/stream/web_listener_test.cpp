@@ -7,6 +7,7 @@
 #include "security/tls_context.h"
 #include "transport/network_fixture.h"
 #include "transport/socket_address.h"
+#include "transport/socket_option.h"
 #include "transport/stream/http_connection_pool.h"
 
 namespace voxcast {
@@ -86,7 +87,7 @@ TEST_F(WebListenerTest, ClosesAWebSocketThatFloodsPings) {
   EXPECT_THAT(relay.close_reasons[0].message, HasSubstr("too many pings"));
 }
 
-TEST_F(WebListenerTest, SelectsBbrForAViewerWhateverTheDefault) {
+TEST_F(WebListenerTest, SelectsBbrAndAShortTimeoutForAViewerWhateverTheDefault) {
   const FileDescriptor probe(socket(AF_INET, SOCK_STREAM, 0));
   if (setsockopt(probe.get(), IPPROTO_TCP, TCP_CONGESTION, "bbr", 3) != 0) GTEST_SKIP() << "no BBR";
   const auto list_relay_sockets = [&] {
@@ -109,6 +110,11 @@ TEST_F(WebListenerTest, SelectsBbrForAViewerWhateverTheDefault) {
     socklen_t size = sizeof(name);
     if (getsockopt(descriptor, IPPROTO_TCP, TCP_CONGESTION, name, &size) == 0)
       algorithms.emplace_back(name);
+    int min_timeout_us = 0;
+    size = sizeof(min_timeout_us);
+    if (getsockopt(descriptor, IPPROTO_TCP, tcp_min_timeout_option, &min_timeout_us, &size) == 0) {
+      EXPECT_EQ(min_timeout_us < 50'000, algorithms.back() == "bbr");
+    }
   }
   EXPECT_THAT(algorithms, testing::UnorderedElementsAre("reno", "bbr"));
 }
