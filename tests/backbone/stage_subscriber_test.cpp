@@ -217,6 +217,19 @@ TEST_F(StageSubscriberTest, DoesNotReturnToAnEncoderThatLacksTheTopLayer) {
   EXPECT_GT(viewer.compute_mean_layer_count(), full_layer_count - 0.2);
 }
 
+TEST_F(StageSubscriberTest, ReturnsToThePreferredOfTwoEncodersThatOmitLayers) {
+  full_layer_count = 12;
+  start_show(2, 1);
+  const NodeName primary = get_ranked_name(Role::Encoder, 0);
+  network.get_host(primary).pause_for(300ms);
+  encoder_behaviors[primary].max_layer_count = 9;
+  encoder_behaviors[get_ranked_name(Role::Encoder, 1)].max_layer_count = 11;
+  network.run_for(500ms);
+  ASSERT_NE(get_parent_name(leaf_name), primary);
+  network.run_for(5s);
+  EXPECT_EQ(get_parent_name(leaf_name), primary);
+}
+
 TEST_F(StageSubscriberTest, RepairsBackboneLoss) {
   TestViewer& viewer = start_show(2, 15);
   Random random(1);

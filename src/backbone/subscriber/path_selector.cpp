@@ -1,6 +1,8 @@
 #include "backbone/subscriber/path_selector.h"
 
 #include <algorithm>
+#include <cstdint>
+#include <tuple>
 #include <utility>
 
 #include "backbone/subscriber/upstream_link.h"
@@ -23,12 +25,13 @@ bool has_more_timely_frames(const LinkScore& score, const LinkScore& reference) 
   return is_much_better(score.timely_frame_count - 1, reference.timely_frame_count);
 }
 
-// An encoder that omits its upper rungs lacks CPU for the scene, and so would the standby. If they
-// share a machine, subscribers that are split between them slow both.
-bool lacks_layers(const LinkScore& score, bool is_encoder) {
-  constexpr int min_encoder_layer_count = 3;  // Up to the first color track.
-  return is_much_better(score.full_layer_count, score.layer_count) &&
-         (!is_encoder || score.layer_count < min_encoder_layer_count * score.timely_frame_count);
+// The grades are coarse, so that subscribers with the same links agree on the best one. Otherwise both
+// encoders would encode all layers, and slow each other if they share a machine.
+enum class Detail : std::uint8_t { Low, Partial, Complete };
+
+Detail grade_detail(const LinkScore& score) {
+  if (3 * score.layer_count <= 2 * score.full_layer_count) return Detail::Low;
+  return is_comparable(score.complete_frame_count, score.timely_frame_count) ? Detail::Complete : Detail::Partial;
 }
 
 bool is_preferred(std::span<UpstreamLink* const> links, UpstreamLink* link, UpstreamLink* other) {
@@ -61,13 +64,14 @@ void PathSelector::update_selection(TimePoint now, std::span<UpstreamLink* const
 
 void PathSelector::fail_over(TimePoint now, UpstreamLink& link) {
   activate_link(&link);
-  postpone_trials(now);
+  return_backoff_.postpone_trials(now);
 }
 
 void PathSelector::compare_links(TimePoint now, std::span<UpstreamLink* const> links) {
   const LinkScore active = active_link_->get_score();
-  const bool is_degraded = active_link_->get_level() == SubscriptionLevel::AllLayers &&
-                           lacks_layers(active, active_link_->is_encoder());
+  const bool needs_detail = active_link_->get_level() == SubscriptionLevel::AllLayers;
+  // Partial detail without overload is all that the encoder's CPU allows, so no link would have more.
+  const bool is_degraded = needs_detail && grade_detail(active) < (active_link_->is_overloaded() ? Detail::Complete : Detail::Partial);
   // One degraded window is normal while an upstream node fails over.
   degraded_window_count_ = is_degraded ? degraded_window_count_ + 1 : 0;
 
@@ -78,14 +82,11 @@ void PathSelector::compare_links(TimePoint now, std::span<UpstreamLink* const> l
       fail_over(now, *link);
       return;
     }
-    // A standby that has a machine of its own sends all layers unrequested.
-    const bool sends_more_layers =
-        link->is_encoder() && is_much_better(score.layer_count, active.layer_count);
+    const bool is_return = is_preferred(links, link, active_link_);
     const bool is_trial_candidate =
-        now >= next_trial_time_ && !link->is_overloaded() &&
+        now >= (is_return ? return_backoff_ : fallback_backoff_).end_time && !link->is_overloaded() &&
         is_comparable(score.timely_frame_count, active.timely_frame_count) &&
-        (degraded_window_count_ >= 2 || sends_more_layers ||
-         is_preferred(links, link, active_link_));
+        (degraded_window_count_ >= 2 || grade_detail(score) > grade_detail(active) || is_return);
     if (is_trial_candidate || active_link_->is_draining()) {
       trial_link_ = link;
       return;
@@ -97,23 +98,17 @@ void PathSelector::finish_trial(TimePoint now, std::span<UpstreamLink* const> li
   UpstreamLink* link = std::exchange(trial_link_, nullptr);
   const LinkScore trial = link->get_score();
   const LinkScore active = active_link_->get_score();
+  const bool is_return = is_preferred(links, link, active_link_);
   const bool is_better = is_comparable(trial.timely_frame_count, active.timely_frame_count) &&
-                         is_comparable(trial.complete_frame_count, active.complete_frame_count) &&
-                         (is_preferred(links, link, active_link_)
-                              ? is_comparable(trial.layer_count, active.layer_count)
-                              : is_much_better(trial.layer_count, active.layer_count));
-  // Of two encoders that omit layers, every subscriber takes the preferred one.
-  const bool ends_split = link->is_encoder() && active_link_->is_encoder() &&
-                          is_preferred(links, link, active_link_) && !lacks_layers(trial, true) &&
-                          !has_more_timely_frames(active, trial) &&
-                          !is_comparable(active.complete_frame_count, active.timely_frame_count);
-  if (link->get_health() == LinkHealth::Delivering &&
-      (is_better || ends_split || active_link_->is_draining())) {
+                         (grade_detail(trial) == grade_detail(active) ? is_return : grade_detail(trial) > grade_detail(active));
+  if (link->get_health() == LinkHealth::Delivering && (is_better || active_link_->is_draining())) {
     activate_link(link);
   } else {
-    postpone_trials(now);  // A failed trial backs off twice as fast.
+    // A failed trial backs off twice as fast.
+    (is_return ? return_backoff_ : fallback_backoff_).postpone_trials(now);
   }
-  postpone_trials(now);
+  return_backoff_.postpone_trials(now);
+  if (!is_return) fallback_backoff_.postpone_trials(now);
 }
 
 void PathSelector::activate_link(UpstreamLink* link) {
@@ -122,11 +117,11 @@ void PathSelector::activate_link(UpstreamLink* link) {
   degraded_window_count_ = 0;
 }
 
-void PathSelector::postpone_trials(TimePoint now) {
+void PathSelector::TrialBackoff::postpone_trials(TimePoint now) {
   // The backoff resets once the links have been stable for as long as it lasted.
-  if (now > next_trial_time_ + trial_backoff_ + 4 * window_duration) trial_backoff_ = {};
-  trial_backoff_ = std::clamp(2 * trial_backoff_, min_trial_backoff, max_trial_backoff);
-  next_trial_time_ = now + trial_backoff_;
+  if (now > end_time + duration + 4 * window_duration) duration = {};
+  duration = std::clamp(2 * duration, min_trial_backoff, max_trial_backoff);
+  end_time = now + duration;
 }
 
 }  // namespace voxcast

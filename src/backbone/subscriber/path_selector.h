@@ -23,18 +23,25 @@ class PathSelector {
   void fail_over(TimePoint now, UpstreamLink& link);
 
  private:
+  struct TrialBackoff {
+    void postpone_trials(TimePoint now);
+
+    TimePoint end_time = TimePoint::min();
+    Duration duration{};
+  };
+
   void compare_links(TimePoint now, std::span<UpstreamLink* const> links);
   void finish_trial(TimePoint now, std::span<UpstreamLink* const> links);
   void activate_link(UpstreamLink* link);
-  void postpone_trials(TimePoint now);
 
   UpstreamLink* active_link_ = nullptr;
   UpstreamLink* trial_link_ = nullptr;
   bool is_warming_up_ = false;
   int degraded_window_count_ = 0;
   TimePoint window_end_time_ = TimePoint::min();
-  TimePoint next_trial_time_ = TimePoint::min();
-  Duration trial_backoff_{};
+  // Of trials of a more preferred and a less preferred link. A link that fails repeatedly is retried
+  // later, but is not kept longer once it is degraded.
+  TrialBackoff return_backoff_, fallback_backoff_;
 };
 
 }  // namespace voxcast
