@@ -35,8 +35,14 @@ void read_array(ByteReader& reader, std::vector<Element>& elements) {
   const auto count = reader.read_varint<std::size_t>(max_rig_image_sample_count);
   const ByteSpan bytes = reader.read_bytes(count * sizeof(Element));
   if (bytes.empty()) return;
-  elements.resize(count);
-  std::memcpy(elements.data(), bytes.data(), bytes.size());
+  if constexpr (alignof(Element) == 1) {
+    // resize() would fill colors one at a time, which takes longer than the rest of parsing.
+    const auto* first = reinterpret_cast<const Element*>(bytes.data());
+    elements.assign(first, first + count);
+  } else {
+    elements.resize(count);
+    std::memcpy(elements.data(), bytes.data(), bytes.size());
+  }
 }
 
 Status validate_runs(const RigImage& image) {
