@@ -14,11 +14,11 @@ struct JobOptions {
   bool prefers_calling_thread = false;  // Applies only if no other job is running.
 };
 
-// Processes jobs in order, one at a time. A job is superseded if a newer one is already waiting.
+// Processes jobs in order, one at a time.
 template <typename Job>
 class BoundedQueueWorker {
  public:
-  using JobHandler = std::function<void(Job job, bool is_superseded)>;
+  using JobHandler = std::function<void(Job job)>;
 
   explicit BoundedQueueWorker(JobHandler process_job) : process_job_(std::move(process_job)) {}
   // Drops the waiting jobs, and waits for the running one.
@@ -49,9 +49,8 @@ class BoundedQueueWorker {
     while (!jobs_.empty()) {
       Job job = std::move(jobs_.front());
       jobs_.pop_front();
-      const bool is_superseded = !jobs_.empty();
       lock.unlock();
-      process_job_(std::move(job), is_superseded);
+      process_job_(std::move(job));
       lock.lock();
     }
     is_running_ = false;

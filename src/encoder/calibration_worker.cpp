@@ -1,5 +1,7 @@
 #include "encoder/calibration_worker.h"
 
+#include "encoder/thread_pool.h"
+
 namespace voxcast {
 namespace {
 
@@ -32,6 +34,7 @@ CalibrationStatus CalibrationWorker::get_status() const {
 }
 
 void CalibrationWorker::add_frame(const CapturedFrame& frame) {
+  lower_thread_priority();
   std::vector<CalibrationView> views;
   for (std::size_t index = 0; index < frame.images.size(); ++index) {
     const auto& [correction, is_comparable] = frame.calibrations[index];

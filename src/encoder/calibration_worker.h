@@ -29,7 +29,7 @@ class CalibrationWorker {
   CalibrationStatus status_;
   ClusterTime last_capture_time_ = ClusterTime::min();
   BoundedQueueWorker<CapturedFrame> worker_{
-      [this](const CapturedFrame& frame, bool) { add_frame(frame); }};
+      [this](const CapturedFrame& frame) { add_frame(frame); }};
 };
 
 }  // namespace voxcast

@@ -61,6 +61,12 @@ Status CaptureEncoder::encode_frame(const FusedFrame& frame, const FrameParamete
   return encoder_.encode(frame.voxels, frame.grid, parameters, emit_layer);
 }
 
+Result<FineLayerJob> CaptureEncoder::encode_base_layer(const FusedFrame& frame,
+                                                       const FrameParameters& parameters,
+                                                       const LayerCallback& emit_layer) {
+  return encoder_.encode_base_layer(frame.voxels, frame.grid, parameters, emit_layer);
+}
+
 Result<FrameLayers> CaptureEncoder::encode_images(std::span<const RigImage> images,
                                                   const FrameParameters& parameters) {
   FrameLayers layers;

@@ -9,6 +9,9 @@ namespace voxcast {
 // These layers have points of 16 mm or more, for which a subsample of the images serves as well as
 // fusion does.
 inline constexpr int max_unfused_layer_count = 4;
+// A pipeline does not start a frame's fine layers once it has a frame that was captured this much
+// later: no viewer could use them.
+inline constexpr Duration max_fine_layer_lag = 210ms;
 
 // Fuses and encodes a stage's images on the calling thread, with the settings of a live encoder.
 class CaptureEncoder {
@@ -22,10 +25,13 @@ class CaptureEncoder {
   Result<FrameLayers> encode_images(std::span<const RigImage> images,
                                     const FrameParameters& parameters);
 
-  // The two steps of encode_images(), which two threads may run concurrently on different frames.
+  // The two steps of encode_images().
   FusedFrame fuse_images(std::span<const RigImage> images, const FrameParameters& parameters);
   Status encode_frame(const FusedFrame& frame, const FrameParameters& parameters,
                       const LayerCallback& emit_layer);
+  // The first part of encode_frame(); see FrameEncoder::encode_base_layer().
+  Result<FineLayerJob> encode_base_layer(const FusedFrame& frame, const FrameParameters& parameters,
+                                         const LayerCallback& emit_layer);
 
  private:
   FrameFuser fuser_;

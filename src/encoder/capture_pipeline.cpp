@@ -3,6 +3,7 @@
 #include <sched.h>
 
 #include <algorithm>
+#include <atomic>
 #include <mutex>
 
 #include "encoder/bounded_queue_worker.h"
@@ -16,13 +17,15 @@ namespace {
 // The base layer of this many samples takes about half a millisecond, so that waking two threads
 // would be much of its cost.
 constexpr std::size_t max_inline_sample_count = 20'000;
+constexpr std::size_t max_queued_frame_count = 8;
 
 JobOptions choose_job_options(const CapturedFrame& frame, const FrameParameters& parameters) {
   std::size_t sample_count = 0;
   for (const RigImage& image : frame.images) sample_count += image.depths.size();
-  // The frames behind one slow frame still get their base layers, so that the archive has no gap.
-  // An overloaded encoder, which omits delta forms, cannot afford them.
-  return {.queue_capacity = parameters.key_only ? 1U : 5U,
+  // The frames behind a slow one are kept, so that the archive has no gap, unless overload has left
+  // nothing else to omit.
+  const bool is_starved = parameters.key_only && parameters.layer_limit == 1;
+  return {.queue_capacity = is_starved ? 1 : max_queued_frame_count,
           .prefers_calling_thread = frame.is_subsampled && sample_count <= max_inline_sample_count};
 }
 
@@ -51,16 +54,18 @@ class CapturePipeline::Implementation {
  public:
   Implementation(const CapturePipelineOptions& options, LayerCallback emit_layer)
       : emit_layer_(std::move(emit_layer)),
-        thread_pool_(std::min(options.thread_count, count_available_cores())),
+        base_threads_(std::min(options.thread_count, count_available_cores())),
+        fine_threads_(std::min(options.thread_count, count_available_cores())),
         encoder_(options.stage, options.stream_id,
-                 std::bind_front(&ThreadPool::run_tasks, &thread_pool_)),
-        encoding_worker_(std::bind_front(&Implementation::encode_frame, this)),
-        fusion_worker_(std::bind_front(&Implementation::fuse_frame, this)) {}
+                 std::bind_front(&ThreadPool::run_tasks, &base_threads_)),
+        fine_worker_(std::bind_front(&Implementation::encode_fine_layers, this)),
+        base_worker_(std::bind_front(&Implementation::encode_base_layer, this)) {}
 
   void submit_frame(CapturedFrame frame, const FrameParameters& parameters) {
+    newest_capture_time_ = parameters.capture_time;
     const JobOptions options = choose_job_options(frame, parameters);
     const std::size_t dropped_count =
-        fusion_worker_.submit_job({std::move(frame), parameters}, options);
+        base_worker_.submit_job({std::move(frame), parameters}, options);
     const std::lock_guard lock(mutex_);
     status_.dropped_frame_count += dropped_count;
   }
@@ -78,58 +83,67 @@ class CapturePipeline::Implementation {
   }
 
  private:
-  struct FusionJob {
+  struct BaseJob {
     CapturedFrame frame;
     FrameParameters parameters;
   };
 
-  struct EncodingJob {
-    std::shared_ptr<const FusedFrame> frame;
-    FrameParameters parameters;
-    Duration fusion_duration;
+  struct FineJob {
+    FineLayerJob encode_layers;
+    ClusterTime capture_time;
+    Duration base_duration;
   };
 
-  void fuse_frame(FusionJob job, bool is_superseded) {
-    if (is_superseded) job.parameters.layer_limit = 1;
+  void encode_base_layer(BaseJob job) {
     const TimePoint start_time = get_monotonic_time();
     const auto frame = std::make_shared<const FusedFrame>(
         encoder_.fuse_images(partition_aligned_images(job.frame), job.parameters));
-    const std::size_t dropped_count =
-        encoding_worker_.submit_job({frame, job.parameters, get_monotonic_time() - start_time},
-                                    choose_job_options(job.frame, job.parameters));
+    Result<FineLayerJob> result = encoder_.encode_base_layer(*frame, job.parameters, emit_layer_);
+    const Duration duration = get_monotonic_time() - start_time;
+    const bool has_fine_layers = result && *result;
+    if (has_fine_layers) {
+      fine_worker_.submit_job({std::move(*result), job.parameters.capture_time, duration},
+                              {.queue_capacity = max_queued_frame_count});
+    }
     calibration_worker_.offer_frame(std::move(job.frame));
 
     const std::lock_guard lock(mutex_);
     preview_frame_ = frame;
-    status_.dropped_frame_count += dropped_count;
     status_.outside_sample_count += frame->outside_sample_count;
     status_.sample_count = frame->sample_count;
     status_.voxel_count = frame->voxels.size();
+    status_.error = result ? "" : result.error().message;
+    if (result && !has_fine_layers) count_encoded_frame(duration);
   }
 
-  void encode_frame(EncodingJob job, bool is_superseded) {
-    if (is_superseded) job.parameters.layer_limit = 1;
+  void encode_fine_layers(const FineJob& job) {
+    lower_thread_priority();
     const TimePoint start_time = get_monotonic_time();
-    const Status result = encoder_.encode_frame(*job.frame, job.parameters, emit_layer_);
-
+    if (newest_capture_time_.load() <= job.capture_time + max_fine_layer_lag)
+      job.encode_layers(std::bind_front(&ThreadPool::run_tasks, &fine_threads_), emit_layer_);
     const std::lock_guard lock(mutex_);
-    if (result) ++status_.encoded_frame_count;
-    status_.encode_duration = job.fusion_duration + (get_monotonic_time() - start_time);
-    status_.error = result ? "" : result.error().message;
+    count_encoded_frame(job.base_duration + (get_monotonic_time() - start_time));
+  }
+
+  // Requires mutex_.
+  void count_encoded_frame(Duration duration) {
+    ++status_.encoded_frame_count;
+    status_.encode_duration = duration;
   }
 
   LayerCallback emit_layer_;
-  ThreadPool thread_pool_;
+  ThreadPool base_threads_, fine_threads_;
   CaptureEncoder encoder_;
   CalibrationWorker calibration_worker_;
+  std::atomic<ClusterTime> newest_capture_time_;
 
   mutable std::mutex mutex_;  // Guards the following two.
   CapturePipelineStatus status_;
   std::shared_ptr<const FusedFrame> preview_frame_;
 
   // Last, and in this order, so that each stops before what it uses is destroyed.
-  BoundedQueueWorker<EncodingJob> encoding_worker_;
-  BoundedQueueWorker<FusionJob> fusion_worker_;
+  BoundedQueueWorker<FineJob> fine_worker_;
+  BoundedQueueWorker<BaseJob> base_worker_;
 };
 
 CapturePipeline::CapturePipeline(CapturePipelineOptions options, LayerCallback emit_layer)

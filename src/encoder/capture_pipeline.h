@@ -15,7 +15,7 @@ namespace voxcast {
 struct CapturePipelineOptions {
   StageRecord stage;
   StreamId stream_id = 0;
-  int thread_count = 8;  // At most the number of cores is used.
+  int thread_count = 8;  // Of each step. At most the number of cores is used.
 };
 
 struct CapturePipelineStatus {
@@ -28,18 +28,19 @@ struct CapturePipelineStatus {
   std::string error;  // Of the last frame; empty on success.
 };
 
-// Runs one stage's CaptureEncoder on threads of its own, fusing a frame while it encodes the one
-// before. Only a small subsampled frame is encoded within submit_frame(). Every method is
-// thread-safe.
+// Runs one stage's CaptureEncoder in two steps, each with threads of its own. The first fuses a
+// frame and encodes its base layer. The second encodes the fine layers at a lower priority, and may
+// lag by several frames. Only a small subsampled frame is encoded within submit_frame(). Every
+// method is thread-safe.
 class CapturePipeline {
  public:
-  // emit_layer runs on a pipeline thread or within submit_frame(), and never after the destructor
-  // has returned.
+  // emit_layer runs on the thread of either step, possibly on both at once, or within
+  // submit_frame(). It never runs after the destructor has returned.
   CapturePipeline(CapturePipelineOptions options, LayerCallback emit_layer);
   ~CapturePipeline();
 
-  // Work never queues: an older frame that is still waiting gets only its base layer, or is dropped
-  // if parameters.key_only is set.
+  // With parameters.key_only, a frame for only the base layer replaces any that is waiting. Fine
+  // layers that have not started within max_fine_layer_lag are never emitted.
   void submit_frame(CapturedFrame frame, const FrameParameters& parameters);
 
   CapturePipelineStatus get_status() const;

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <map>
+#include <vector>
 
 #include "codec/frame_encoder.h"
 #include "rig/captured_frame.h"
@@ -8,12 +9,13 @@
 
 namespace voxcast {
 
-// Chooses the highest effort at which a stage's frames are not delayed. A frame's delay is
-// the time that its images waited in the sockets plus its time in the pipeline. As in CoDel, only a
-// delay that persists changes the level, so a slow frame or a stall of the process does not.
+// Chooses the highest effort at which a stage's frames do not queue. A frame's delay is the time
+// that its images waited in the sockets plus its time in the pipeline. A delay that stays above the
+// limit without falling lowers the effort, and the level that failed is tried again after an
+// exponential backoff. A slow frame or a stall leaves a falling delay, and so changes nothing.
 class EffortController {
  public:
-  explicit EffortController(double frame_rate_hz);
+  EffortController();
 
   bool has_full_effort() const { return level_ == 0; }
   // The sample counts are those of all rigs together.
@@ -28,47 +30,36 @@ class EffortController {
   void check_backlog(TimePoint now, Duration socket_delay);
 
  private:
-  // After a failed probe, the effort stays at most that of level until end_time.
-  struct Backoff {
-    int level = 0;
-    std::uint32_t base_point_count = 0;  // When the probe failed.
-    TimePoint end_time = TimePoint::min();
-    Duration duration{};
-    Duration steady_delay{};  // Before the probe.
+  struct PendingFrame {
+    TimePoint start_time;
+    bool has_fine_layers = false;
   };
 
-  int get_min_level(TimePoint now) const;
-  bool has_fewest_samples() const;
-  Duration get_max_delay() const;
-  void record_delay(TimePoint now, Duration delay);
+  struct Backoff {
+    Duration duration{};
+    TimePoint end_time = TimePoint::min();
+    Duration prior_delay{};  // mean_delay_ when the level was last entered from below.
+  };
+
   Duration get_pipeline_delay(TimePoint now) const;
-  int choose_lower_level(Duration delay, bool is_probing) const;
-  bool is_severe(Duration delay) const;
-  bool is_overloaded(TimePoint now, Duration delay) const;
-  void lower_effort(TimePoint now, Duration delay);
-  void raise_effort(TimePoint now);
+  void record_delay(TimePoint now, Duration socket_delay, Duration pipeline_delay);
+  int choose_lower_level(Duration socket_delay, Duration delay) const;
+  void lower_effort(TimePoint now, Duration socket_delay, Duration delay);
+  void try_raise_effort(TimePoint now);
+  bool has_failed_recently(TimePoint now) const;
 
-  double frame_rate_hz_;
-  std::map<ClusterTime, TimePoint> start_times_;  // Of the frames in the pipeline.
-  int level_ = 0;                                 // 0 is the full effort.
+  int level_ = 0;                  // 0 is the full effort.
+  std::vector<Backoff> backoffs_;  // By level.
+  std::map<ClusterTime, PendingFrame> pending_frames_;
   int requested_layer_count_ = max_layer_count;
-  bool is_input_subsampled_ = false;
+  int full_layer_count_ = max_layer_count;
   std::uint32_t base_point_count_ = 0;
-  double samples_per_base_point_;  // From subsampled_level on.
 
-  // The time with a delay above get_max_delay(), less the time without, since the effort last fell.
+  // The time with a delay that is above the limit and not falling, less the time below the limit.
   Duration overload_duration_{};
-  Duration initial_delay_{};  // When overload_duration_ was last 0.
-  Duration last_delay_{}, socket_delay_{};
+  Duration last_delay_{}, mean_delay_{};
   TimePoint last_record_time_;
-  TimePoint last_delay_time_ = TimePoint::min();  // Of a delay above get_max_delay().
-
-  TimePoint change_time_;                    // When the effort last rose or fell.
-  TimePoint raise_time_ = TimePoint::min();  // When level_ last fell.
-  Duration mean_delay_{}, mean_delay_before_raise_{};
-  TimePoint next_probe_time_ = TimePoint::min();
-  TimePoint probe_end_time_ = TimePoint::min();
-  Backoff backoff_;
+  TimePoint next_raise_time_ = TimePoint::min(), retry_end_time_ = TimePoint::min();
 };
 
 }  // namespace voxcast

@@ -90,7 +90,7 @@ class EncoderNode : public ConnectionHandler, private BackbonePublisher::Listene
  private:
   struct RunningStage {
     StageRecord record;
-    EffortController effort_controller{record.frame_rate_hz};
+    EffortController effort_controller{};
     std::unique_ptr<StagePipeline> pipeline;
     std::unique_ptr<RigSubscriber> rigs;
     TimePoint stop_time;  // Advances while the stage is assigned or has subscribers.

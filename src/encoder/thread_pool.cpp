@@ -1,5 +1,8 @@
 #include "encoder/thread_pool.h"
 
+#include <sys/resource.h>
+#include <unistd.h>
+
 #include <algorithm>
 #include <atomic>
 #include <future>
@@ -24,6 +27,11 @@ struct TaskBatch {
 };
 
 }  // namespace
+
+void lower_thread_priority() {
+  constexpr int nice_increment = 5;  // A third of the main thread's weight.
+  setpriority(PRIO_PROCESS, gettid(), getpriority(PRIO_PROCESS, getpid()) + nice_increment);
+}
 
 void ThreadPool::run_tasks(int task_count, const std::function<void(int)>& task) {
   if (task_count == 0) return;

@@ -1,8 +1,11 @@
 #include "encoder/capture_pipeline.h"
 
+#include <array>
 #include <latch>
+#include <mutex>
 #include <set>
 #include <thread>
+#include <utility>
 
 #include <gmock/gmock.h>
 
@@ -73,37 +76,80 @@ TEST(CapturePipelineTest, EncodesASmallSubsampledFrameOnTheCallingThread) {
   EXPECT_THAT(thread_ids, testing::ElementsAre(std::this_thread::get_id()));
 }
 
-// Submits frames 1 to 3 while frame 0 blocks the pipeline. Returns the frame index of each layer.
-std::vector<int> encode_after_stall(bool key_only) {
-  std::latch has_started(1), may_continue(1), has_finished(1);
-  std::vector<int> frame_indices;
-  CapturePipeline pipeline({.thread_count = 1}, [&](const SharedLayer& layer) {
-    if (frame_indices.empty()) has_started.count_down();
-    frame_indices.push_back(layer->frame_id.capture_time.time_since_epoch() / 33ms);
-    may_continue.wait();
-    if (frame_indices.back() == 3 && layer->layer_index == 1) has_finished.count_down();
-  });
-  pipeline.submit_frame(capture_frame(0), {.layer_limit = 1});
-  has_started.wait();
-  for (const int index : {1, 2, 3}) {
-    pipeline.submit_frame(index < 3 ? capture_frame(index) : CapturedFrame(),
-                          {ClusterTime(index * 33ms), 2, key_only});
+// Blocks the step that emits blocked_layer_index of frame 0 until finish_frames().
+class StalledPipeline {
+ public:
+  explicit StalledPipeline(int blocked_layer_index)
+      : pipeline_({.thread_count = 1}, [=, this](const SharedLayer& layer) {
+          const auto frame_index = layer->frame_id.capture_time.time_since_epoch() / 33ms;
+          if (frame_index == 0 && layer->layer_index == blocked_layer_index) {
+            has_started_.count_down();
+            may_continue_.wait();
+          }
+          const std::lock_guard lock(mutex_);
+          ++layer_counts_[frame_index];
+        }) {
+    submit_frames(1, 2, false);
+    has_started_.wait();
   }
-  // Only the last frame is empty.
-  while (!pipeline.get_preview_frame() || !pipeline.get_preview_frame()->voxels.empty())
-    std::this_thread::sleep_for(1ms);
-  may_continue.count_down();
-  has_finished.wait();
-  EXPECT_EQ(pipeline.get_status().dropped_frame_count, key_only ? 2U : 0U);
-  return frame_indices;
+
+  void submit_frames(int count, int layer_limit, bool key_only) {
+    for (; count > 0; --count)
+      pipeline_.submit_frame({}, {ClusterTime(frame_count_++ * 33ms), layer_limit, key_only});
+  }
+
+  void wait_for_last_base_layer() {
+    while (get_layer_counts().back() == 0) std::this_thread::sleep_for(1ms);
+  }
+
+  // Returns the number of emitted layers of each frame.
+  std::vector<int> finish_frames() {
+    may_continue_.count_down();
+    for (CapturePipelineStatus status;
+         std::cmp_less(status.encoded_frame_count + status.dropped_frame_count, frame_count_);
+         status = pipeline_.get_status()) {
+      std::this_thread::sleep_for(1ms);
+    }
+    return get_layer_counts();
+  }
+
+  std::vector<int> get_layer_counts() {
+    const std::lock_guard lock(mutex_);
+    return {layer_counts_.begin(), layer_counts_.begin() + frame_count_};
+  }
+
+ private:
+  std::latch has_started_{1}, may_continue_{1};
+  int frame_count_ = 0;
+  std::mutex mutex_;
+  std::array<int, 16> layer_counts_{};
+  CapturePipeline pipeline_;
+};
+
+TEST(CapturePipelineTest, BaseLayersDoNotWaitForFineLayersAndLateFramesStayComplete) {
+  StalledPipeline pipeline(1);
+  pipeline.submit_frames(3, 2, false);
+  pipeline.wait_for_last_base_layer();
+  EXPECT_THAT(pipeline.get_layer_counts(), testing::ElementsAre(1, 1, 1, 1));
+  EXPECT_THAT(pipeline.finish_frames(), testing::ElementsAre(2, 2, 2, 2));
 }
 
-TEST(CapturePipelineTest, SupersededFramesGetOnlyTheirBaseLayers) {
-  EXPECT_THAT(encode_after_stall(false), testing::ElementsAre(0, 1, 2, 3, 3));
+TEST(CapturePipelineTest, OmitsFineLayersThatLagTooFar) {
+  StalledPipeline pipeline(1);
+  pipeline.submit_frames(8, 2, false);
+  EXPECT_THAT(pipeline.finish_frames(), testing::ElementsAre(2, 1, 2, 2, 2, 2, 2, 2, 2));
 }
 
-TEST(CapturePipelineTest, OverloadedPipelineKeepsOnlyTheNewestFrame) {
-  EXPECT_THAT(encode_after_stall(true), testing::ElementsAre(0, 3, 3));
+TEST(CapturePipelineTest, FramesBehindASlowBaseLayerStayComplete) {
+  StalledPipeline pipeline(0);
+  pipeline.submit_frames(3, 2, true);
+  EXPECT_THAT(pipeline.finish_frames(), testing::ElementsAre(2, 2, 2, 2));
+}
+
+TEST(CapturePipelineTest, StarvedPipelineKeepsOnlyTheNewestFrame) {
+  StalledPipeline pipeline(0);
+  pipeline.submit_frames(3, 1, true);
+  EXPECT_THAT(pipeline.finish_frames(), testing::ElementsAre(2, 0, 0, 1));
 }
 
 }  // namespace

@@ -20,13 +20,14 @@ class EffortControllerTest : public testing::Test {
       const ClusterTime capture_time(now_.time_since_epoch());
       const Duration delay =
           get_delay(EffortController(controller_).start_frame(now_, {}, max_layer_count, 0ms));
-      controller_.start_frame(now_ - delay / 2,
-                              {.capture_time = capture_time,
-                               .is_subsampled = get_max_sample_count() < scene_sample_count_},
-                              requested_layer_count_, 0ms);
+      controller_.start_frame(
+          now_ - delay / 2,
+          {.capture_time = capture_time, .is_subsampled = get_max_sample_count() < 1'000'000},
+          requested_layer_count_, 0ms);
       controller_.record_layer(now_,
                                {.frame_id = {1, capture_time},
                                 .layer_count = 1,
+                                .full_layer_count = 9,
                                 .slices = {{.point_count = base_point_count_}}},
                                delay / 2);
       delayed_count += delay > 50ms;
@@ -51,11 +52,10 @@ class EffortControllerTest : public testing::Test {
   }
   int get_max_frame_rate_hz() const { return controller_.get_image_limits().max_frame_rate_hz; }
 
-  EffortController controller_{30};
+  EffortController controller_;
   TimePoint now_{100s};
   int requested_layer_count_ = max_layer_count;
   std::uint32_t base_point_count_ = 600;
-  std::uint32_t scene_sample_count_ = 1'000'000;
 };
 
 TEST_F(EffortControllerTest, IgnoresRepeatedStalls) {
@@ -73,12 +73,15 @@ TEST_F(EffortControllerTest, IgnoresOneSlowFrame) {
   EXPECT_TRUE(has_full_effort());
 }
 
-TEST_F(EffortControllerTest, TimelyBaseLayersDoNotHideRepeatedSlowFrames) {
-  for (int slow_frame = 0; slow_frame < 2; ++slow_frame) {
-    ASSERT_TRUE(has_full_effort());
-    run_slow_frame(200ms);
-    run_frames(frame_interval, 10ms);
-  }
+TEST_F(EffortControllerTest, IgnoresTheBacklogOfASlowFrame) {
+  for (Duration delay = 200ms; delay > 20ms; delay -= 5ms) run_frames(frame_interval, delay);
+  EXPECT_TRUE(has_full_effort());
+}
+
+TEST_F(EffortControllerTest, TimelyBaseLayersDoNotHideUnfinishedFineLayers) {
+  controller_.start_frame(now_, {}, max_layer_count, 0ms);
+  requested_layer_count_ = 1;
+  run_frames(250ms, 10ms);
   EXPECT_FALSE(has_full_effort());
 }
 
@@ -102,15 +105,11 @@ TEST_F(EffortControllerTest, SevereOverloadSubsamplesQuicklyAndRecovers) {
   EXPECT_TRUE(has_full_effort());
 }
 
-TEST_F(EffortControllerTest, ProbePausesWhileAFrameIsDelayed) {
+TEST_F(EffortControllerTest, OneDelayedFrameEndsARetry) {
   while (has_full_effort()) run_frames(frame_interval, 60ms);
   while (!has_full_effort()) run_frames(frame_interval, 10ms);
-  const ClusterTime capture_time(now_.time_since_epoch());
-  EXPECT_FALSE(controller_.start_frame(now_, {capture_time}, max_layer_count, 0ms).key_only);
-  EXPECT_FALSE(
-      controller_.start_frame(now_ + 33ms, {capture_time + 33ms}, max_layer_count, 0ms).key_only);
-  EXPECT_TRUE(
-      controller_.start_frame(now_ + 66ms, {capture_time + 66ms}, max_layer_count, 0ms).key_only);
+  run_frames(frame_interval, 60ms);
+  EXPECT_FALSE(has_full_effort());
 }
 
 TEST_F(EffortControllerTest, StandbySubsamplesAtItsFirstStep) {
@@ -131,8 +130,12 @@ TEST_F(EffortControllerTest, SampleCountReturnsGraduallyAndWithoutBackoff) {
   while (get_max_sample_count() == unlimited_sample_count) run_frames(frame_interval, 300ms);
   const TimePoint start_time = now_;
   for (std::uint32_t count; (count = get_max_sample_count()) < 1'000'000;) {
-    run_frames(frame_interval, 10ms);
-    ASSERT_LT(get_max_sample_count(), 1.3 * count);
+    run_frames(3 * frame_interval, 10ms);
+    if (get_max_sample_count() == unlimited_sample_count) {
+      EXPECT_GE(count, 300 * base_point_count_);
+    } else {
+      ASSERT_LE(get_max_sample_count(), 2 * count);
+    }
   }
   run_frames(start_time + 1700ms - now_, 10ms);
   EXPECT_TRUE(has_full_effort());
@@ -151,19 +154,12 @@ TEST_F(EffortControllerTest, SocketBacklogLowersTheEffortWithoutAnyFrame) {
   EXPECT_LT(get_max_sample_count(), unlimited_sample_count);
 }
 
-TEST_F(EffortControllerTest, SmallSceneLeavesSubsamplingSooner) {
-  scene_sample_count_ = 10'000;
-  while (get_max_sample_count() == unlimited_sample_count) run_frames(frame_interval, 300ms);
-  run_frames(400ms, 10ms);
-  EXPECT_EQ(get_max_sample_count(), unlimited_sample_count);
-}
-
 TEST_F(EffortControllerTest, BackloggedOrSubsampledFrameGetsOnlyTheBaseLayer) {
-  EXPECT_EQ(controller_.start_frame(now_, {}, max_layer_count, 150ms).layer_limit, 1);
+  EXPECT_EQ(controller_.start_frame(now_, {}, max_layer_count, 200ms).layer_limit, 1);
   EXPECT_EQ(
       controller_.start_frame(now_, {.is_subsampled = true}, max_layer_count, 0ms).layer_limit, 1);
   EXPECT_EQ(controller_.start_frame(now_, {}, max_layer_count, 0ms).layer_limit, max_layer_count);
-  EXPECT_EQ(controller_.start_frame(now_ + 150ms, {}, max_layer_count, 0ms).layer_limit, 1);
+  EXPECT_EQ(controller_.start_frame(now_ + 200ms, {}, max_layer_count, 0ms).layer_limit, 1);
 }
 
 TEST_F(EffortControllerTest, SkipsOnlyAsManyFramesAsTheCapacityRequires) {
@@ -178,14 +174,16 @@ TEST_F(EffortControllerTest, SkipsOnlyAsManyFramesAsTheCapacityRequires) {
   }
 }
 
-TEST_F(EffortControllerTest, SmallerSceneEndsTheBackoff) {
-  while (has_full_effort()) run_frames(frame_interval, 55ms);
-  while (!has_full_effort()) run_frames(frame_interval, 10ms);
-  while (has_full_effort()) run_frames(frame_interval, 100ms);
+TEST_F(EffortControllerTest, BackoffDoublesAndEndsWhenTheDelayShrinks) {
+  for (const Duration backoff : {500ms, 1000ms, 2000ms, 4000ms}) {
+    while (has_full_effort()) run_frames(frame_interval, 60ms);
+    run_frames(backoff - 100ms, 30ms);
+    ASSERT_FALSE(has_full_effort());
+    run_frames(150ms, 30ms);
+    ASSERT_TRUE(has_full_effort());
+  }
+  while (has_full_effort()) run_frames(frame_interval, 60ms);
   run_frames(500ms, 10ms);
-  EXPECT_FALSE(has_full_effort());
-  base_point_count_ /= 2;
-  run_frames(100ms, 10ms);
   EXPECT_TRUE(has_full_effort());
 }
 
@@ -211,17 +209,18 @@ TEST_F(EffortControllerTest, FusionReturnsSoonAfterALongOverloadWithoutAnySignOf
   EXPECT_TRUE(has_full_effort());
 }
 
-TEST_F(EffortControllerTest, SocketDelayWithTheFewestSamplesPostponesAProbe) {
+TEST_F(EffortControllerTest, DoesNotProbeALevelWhoseLimitTheDelayAlreadyExceeds) {
   while (get_max_sample_count() == unlimited_sample_count) run_frames(frame_interval, 300ms);
   const std::uint32_t fewest_sample_count = get_max_sample_count();
-  run_frames(1500ms, 40ms);
-  EXPECT_EQ(get_max_sample_count(), fewest_sample_count);
-  run_frames(1s, 40ms);
+  run_frames(3s, [&](FrameParameters) {
+    EXPECT_EQ(get_max_sample_count(), fewest_sample_count);
+    return 70ms;
+  });
+  run_frames(200ms, 40ms);
   EXPECT_GT(get_max_sample_count(), fewest_sample_count);
 }
 
-TEST_F(EffortControllerTest, JitterAtAHighFrameRateDoesNotSubsampleTheImages) {
-  controller_ = EffortController(60);
+TEST_F(EffortControllerTest, JitterDoesNotSubsampleTheImages) {
   for (int frame = 0; frame < 100; ++frame) {
     run_frames(frame_interval, 45ms);
     ASSERT_EQ(get_max_sample_count(), unlimited_sample_count);

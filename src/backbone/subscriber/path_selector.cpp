@@ -25,13 +25,14 @@ bool has_more_timely_frames(const LinkScore& score, const LinkScore& reference) 
   return is_much_better(score.timely_frame_count - 1, reference.timely_frame_count);
 }
 
-// The grades are coarse, so that subscribers with the same links agree on the best one. Otherwise both
-// encoders would encode all layers, and slow each other if they share a machine.
+// The grades are coarse, so that subscribers with the same links agree on the best one. Otherwise
+// both encoders would encode all layers, and slow each other if they share a machine.
 enum class Detail : std::uint8_t { Low, Partial, Complete };
 
 Detail grade_detail(const LinkScore& score) {
   if (3 * score.layer_count <= 2 * score.full_layer_count) return Detail::Low;
-  return is_comparable(score.complete_frame_count, score.timely_frame_count) ? Detail::Complete : Detail::Partial;
+  return is_comparable(score.complete_frame_count, score.timely_frame_count) ? Detail::Complete
+                                                                             : Detail::Partial;
 }
 
 bool is_preferred(std::span<UpstreamLink* const> links, UpstreamLink* link, UpstreamLink* other) {
@@ -70,8 +71,11 @@ void PathSelector::fail_over(TimePoint now, UpstreamLink& link) {
 void PathSelector::compare_links(TimePoint now, std::span<UpstreamLink* const> links) {
   const LinkScore active = active_link_->get_score();
   const bool needs_detail = active_link_->get_level() == SubscriptionLevel::AllLayers;
-  // Partial detail without overload is all that the encoder's CPU allows, so no link would have more.
-  const bool is_degraded = needs_detail && grade_detail(active) < (active_link_->is_overloaded() ? Detail::Complete : Detail::Partial);
+  // Partial detail without overload is all that the encoder's CPU allows, so no link would have
+  // more.
+  const bool is_degraded =
+      needs_detail &&
+      grade_detail(active) < (active_link_->is_overloaded() ? Detail::Complete : Detail::Partial);
   // One degraded window is normal while an upstream node fails over.
   degraded_window_count_ = is_degraded ? degraded_window_count_ + 1 : 0;
 
@@ -84,7 +88,8 @@ void PathSelector::compare_links(TimePoint now, std::span<UpstreamLink* const> l
     }
     const bool is_return = is_preferred(links, link, active_link_);
     const bool is_trial_candidate =
-        now >= (is_return ? return_backoff_ : fallback_backoff_).end_time && !link->is_overloaded() &&
+        now >= (is_return ? return_backoff_ : fallback_backoff_).end_time &&
+        !link->is_overloaded() &&
         is_comparable(score.timely_frame_count, active.timely_frame_count) &&
         (degraded_window_count_ >= 2 || grade_detail(score) > grade_detail(active) || is_return);
     if (is_trial_candidate || active_link_->is_draining()) {
@@ -99,8 +104,10 @@ void PathSelector::finish_trial(TimePoint now, std::span<UpstreamLink* const> li
   const LinkScore trial = link->get_score();
   const LinkScore active = active_link_->get_score();
   const bool is_return = is_preferred(links, link, active_link_);
-  const bool is_better = is_comparable(trial.timely_frame_count, active.timely_frame_count) &&
-                         (grade_detail(trial) == grade_detail(active) ? is_return : grade_detail(trial) > grade_detail(active));
+  const bool is_better =
+      is_comparable(trial.timely_frame_count, active.timely_frame_count) &&
+      (grade_detail(trial) == grade_detail(active) ? is_return
+                                                   : grade_detail(trial) > grade_detail(active));
   if (link->get_health() == LinkHealth::Delivering && (is_better || active_link_->is_draining())) {
     activate_link(link);
   } else {

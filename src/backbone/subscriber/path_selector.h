@@ -39,8 +39,8 @@ class PathSelector {
   bool is_warming_up_ = false;
   int degraded_window_count_ = 0;
   TimePoint window_end_time_ = TimePoint::min();
-  // Of trials of a more preferred and a less preferred link. A link that fails repeatedly is retried
-  // later, but is not kept longer once it is degraded.
+  // Of trials of a more preferred and a less preferred link. A link that fails repeatedly is
+  // retried later, but is not kept longer once it is degraded.
   TrialBackoff return_backoff_, fallback_backoff_;
 };
 

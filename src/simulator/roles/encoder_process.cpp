@@ -1,3 +1,5 @@
+#include <deque>
+
 #include "archive/spool/spool.h"
 #include "encoder/capture_encoder.h"
 #include "encoder/encoder_node.h"
@@ -34,14 +36,16 @@ class CatalogPipeline : public StagePipeline {
   void submit_frame(CapturedFrame frame, const FrameParameters& parameters) override {
     const int frame_index = get_tagged_frame_index(frame.images.front());
     const ContentSample& sample = node_.environment.catalog.get_frame(stage_index_, frame_index);
-    next_fusion_job_ = {frame.capture_time, &sample,
-                        std::min<int>(parameters.layer_limit, sample.layers.size()),
-                        parameters.key_only, sample.rig_sample_count};
+    Job job{frame.capture_time, &sample,
+            std::min<int>(parameters.layer_limit, sample.layers.size()), parameters.key_only,
+            sample.rig_sample_count};
     if (parameters.key_only) {
-      next_fusion_job_->sample_count = std::min<std::size_t>(
-          sample.rig_sample_count, get_max_sample_count() + overhead_sample_count);
+      job.sample_count = std::min(job.sample_count, get_max_sample_count() + overhead_sample_count);
+      if (job.layer_count == 1 && !base_jobs_.empty()) base_jobs_.resize(1);
     }
-    if (!fusion_job_) start_next_fusion();
+    newest_capture_time_ = frame.capture_time;
+    base_jobs_.push_back(job);
+    if (base_jobs_.size() == 1) start_base_job();
   }
 
  private:
@@ -51,6 +55,7 @@ class CatalogPipeline : public StagePipeline {
     int layer_count = 0;
     bool key_only = false;
     std::size_t sample_count = 0;
+    ClusterTime reference_time;
   };
 
   // Simulated images have no samples that the rigs could omit.
@@ -64,7 +69,8 @@ class CatalogPipeline : public StagePipeline {
     double core_count = pipeline_parallelism;
     Duration slice = cpu_time;
     if (node_.core_limit) {
-      core_count = std::min(core_count, *node_.core_limit / (fusion_job_ && job_ ? 2 : 1));
+      core_count = std::min(core_count,
+                            *node_.core_limit / (base_jobs_.empty() || fine_jobs_.empty() ? 1 : 2));
       slice =
           std::min(slice, from_seconds(core_count * to_seconds(throttled_slice_duration)) + 1us);
     }
@@ -78,56 +84,57 @@ class CatalogPipeline : public StagePipeline {
         });
   }
 
-  // Fusion overlaps the encoding of the previous frame.
-  void start_next_fusion() {
-    fusion_job_ = std::exchange(next_fusion_job_, std::nullopt);
-    if (!fusion_job_) return;
-    const int speedup =
-        fusion_job_->layer_count <= max_unfused_layer_count ? subsampling_speedup : 1;
-    spend_cpu_time(estimate_fusion_time(fusion_job_->sample_count) / speedup, [this] {
-      next_job_ = fusion_job_;
-      start_next_fusion();
-      if (!job_) start_next_job();
+  void start_base_job() {
+    if (base_jobs_.empty()) return;
+    Job& job = base_jobs_.front();
+    job.reference_time = std::exchange(last_base_time_, job.capture_time);
+    const int speedup = job.layer_count <= max_unfused_layer_count ? subsampling_speedup : 1;
+    const Duration cpu_time = estimate_fusion_time(job.sample_count) / speedup +
+                              estimate_encode_time(*job.sample->layers[0], job.key_only);
+    spend_cpu_time(cpu_time, [this, job] {
+      base_jobs_.pop_front();
+      if (job.layer_count > 1) {
+        fine_jobs_.push_back(job);
+        if (fine_jobs_.size() == 1) start_fine_job();
+      }
+      start_base_job();
+      publish_layer(job, 0);
     });
   }
 
-  void start_next_job() {
-    job_ = std::exchange(next_job_, std::nullopt);
-    if (job_) encode_layer(0);
+  void start_fine_job() {
+    std::erase_if(fine_jobs_, [&](const Job& job) {
+      return newest_capture_time_ > job.capture_time + max_fine_layer_lag;
+    });
+    if (!fine_jobs_.empty()) encode_fine_layer(fine_jobs_.front(), 1);
   }
 
-  void encode_layer(int layer_index) {
-    spend_cpu_time(estimate_encode_time(*job_->sample->layers[layer_index], job_->key_only),
-                   [=, this] { finish_layer(layer_index); });
+  void encode_fine_layer(const Job& job, int layer_index) {
+    spend_cpu_time(estimate_encode_time(*job.sample->layers[layer_index], job.key_only), [=, this] {
+      publish_layer(job, layer_index);
+      if (layer_index + 1 < job.layer_count) return encode_fine_layer(job, layer_index + 1);
+      reference_job_ = job;
+      fine_jobs_.pop_front();
+      start_fine_job();
+    });
   }
 
-  void finish_layer(int layer_index) {
-    SharedLayer layer = make_layer(layer_index);
-    if (layer_index + 1 < job_->layer_count) {
-      encode_layer(layer_index + 1);
-    } else {
-      previous_job_ = *job_;
-      start_next_job();
-    }
-    encoder_.publish_layer(node_.machine.get_local_time(), stage_name_, std::move(layer));
-  }
-
-  SharedLayer make_layer(int layer_index) const {
-    auto layer = std::make_shared<EncodedLayer>(*job_->sample->layers[layer_index]);
-    layer->frame_id = {stream_id_, job_->capture_time};
-    layer->reference_time = previous_job_.capture_time;
-    layer->layer_count = job_->layer_count;
+  void publish_layer(const Job& job, int layer_index) {
+    auto layer = std::make_shared<EncodedLayer>(*job.sample->layers[layer_index]);
+    layer->frame_id = {stream_id_, job.capture_time};
+    layer->reference_time = job.reference_time;
+    layer->layer_count = job.layer_count;
+    const bool has_reference = !job.key_only && job.reference_time == reference_job_.capture_time &&
+                               layer_index < reference_job_.layer_count;
     const std::size_t reference_slice_count =
-        !job_->key_only && layer_index < previous_job_.layer_count
-            ? previous_job_.sample->layers[layer_index]->slices.size()
-            : 0;
+        has_reference ? reference_job_.sample->layers[layer_index]->slices.size() : 0;
     for (EncodedSlice& slice : layer->slices) {
       slice.reference_slices &= (1U << reference_slice_count) - 1;
       if (slice.reference_slices == 0) slice.delta_payload.clear();
       std::ranges::fill(slice.key_payload, 0);
       std::ranges::fill(slice.delta_payload, 0);
     }
-    return layer;
+    encoder_.publish_layer(node_.machine.get_local_time(), stage_name_, std::move(layer));
   }
 
   SimulatedNode& node_;
@@ -135,11 +142,9 @@ class CatalogPipeline : public StagePipeline {
   StageName stage_name_;
   int stage_index_;
   StreamId stream_id_;
-  Job previous_job_;
-  std::optional<Job> fusion_job_;
-  std::optional<Job> next_fusion_job_;
-  std::optional<Job> job_;  // Being encoded.
-  std::optional<Job> next_job_;
+  ClusterTime newest_capture_time_, last_base_time_;
+  Job reference_job_;
+  std::deque<Job> base_jobs_, fine_jobs_;  // The first of each is running.
   std::shared_ptr<bool> lifetime_ = std::make_shared<bool>();
 };
 
