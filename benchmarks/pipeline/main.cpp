@@ -15,7 +15,8 @@ namespace voxcast {
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(PrefixRate, key_bytes, delta_bytes, point_count, scene_error_mm,
                                    scene_luma_db, sample_error_mm, sample_luma_db)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(SpeedMeasurement, render_ms, fusion_ms, pipeline_ms, base_p50_ms,
-                                   base_p99_ms, last_p50_ms, last_p99_ms, complete_fps)
+                                   base_p99_ms, last_p50_ms, last_p99_ms, complete_fps,
+                                   top_point_count)
 
 namespace {
 

@@ -32,7 +32,8 @@ RateMeasurement measure_rate(const SceneGenerator& scene, const CameraSetup& set
 struct SpeedMeasurement {
   double render_ms = 0, fusion_ms = 0, pipeline_ms = 0;
   double base_p50_ms = 0, base_p99_ms = 0, last_p50_ms = 0, last_p99_ms = 0;
-  double complete_fps = 0;  // Frames with every requested layer.
+  double complete_fps = 0;     // Frames with every requested layer.
+  double top_point_count = 0;  // Their mean number of coded points.
 };
 
 SpeedMeasurement measure_speed(const SceneGenerator& scene, int frame_count, int thread_count,

@@ -1,6 +1,7 @@
 #include <algorithm>
 #include <cmath>
 #include <ctime>
+#include <mutex>
 #include <thread>
 
 #include "encoder/capture_pipeline.h"
@@ -35,13 +36,17 @@ void run_pipeline(std::vector<CapturedFrame>& frames, int thread_count, int laye
   };
   std::vector<double> base_latencies_ms, last_latencies_ms;
   int complete_count = 0;
+  std::mutex mutex;
   CapturePipeline pipeline({.thread_count = thread_count}, [&](const SharedLayer& layer) {
     if (layer->frame_id.capture_time < get_due_time(warmup_frame_count)) return;
     const double latency_ms = to_milliseconds(get_time() - layer->frame_id.capture_time);
     const int layer_count = layer->layer_index + 1;
+    const std::lock_guard lock(mutex);
     if (layer_count == 1) base_latencies_ms.push_back(latency_ms);
     if (layer_count == layer->layer_count) last_latencies_ms.push_back(latency_ms);
-    if (layer_count == std::min<int>(layer_limit, layer->full_layer_count)) ++complete_count;
+    if (layer_count != std::min<int>(layer_limit, layer->full_layer_count)) return;
+    ++complete_count;
+    for (const EncodedSlice& slice : layer->slices) result.top_point_count += slice.point_count;
   });
   for (std::size_t index = 0; index < frames.size(); ++index) {
     std::this_thread::sleep_for(get_due_time(index) - get_time());
@@ -58,6 +63,7 @@ void run_pipeline(std::vector<CapturedFrame>& frames, int thread_count, int laye
   result.base_p99_ms = select_quantile(base_latencies_ms, 0.99);
   result.last_p50_ms = select_quantile(last_latencies_ms, 0.5);
   result.last_p99_ms = select_quantile(last_latencies_ms, 0.99);
+  result.top_point_count /= complete_count;
   result.complete_fps =
       benchmark_frame_rate_hz * complete_count / (frames.size() - warmup_frame_count);
 }

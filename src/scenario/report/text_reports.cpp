@@ -1,3 +1,4 @@
+#include <algorithm>
 #include <iomanip>
 #include <sstream>
 
@@ -30,12 +31,13 @@ std::string format_second_columns(const ViewerTimeline& timeline, const ViewerSe
       fmt::format("{:.3f},{},{},{},{:.1f}", to_seconds(second.begin),
                   second_verdict_names[static_cast<int>(second.verdict)], second.frames.size(),
                   second.max_gap_ms, to_milliseconds(second.max_age));
-  if (second.frames.empty()) return columns + ",,,,,";
+  if (second.frames.empty()) return columns + ",,,,,,";
   const TimeSeriesBin bin = summarize_second(timeline, second);
-  return fmt::format("{},{:.1f},{:.2f},{:.2f},{:.2f},{}", columns,
+  return fmt::format("{},{:.1f},{:.2f},{:.2f},{:.2f},{},{}", columns,
                      static_cast<double>(bin.layer_count_sum) / bin.frame_count,
                      second.median_deficit_db, 8e-6 * bin.received_size, 8e-6 * bin.fair_share_size,
-                     timeline.context.plan.nodes[second.frames.back().relay_node_index].name);
+                     timeline.context.plan.nodes[second.frames.back().relay_node_index].name,
+                     std::ranges::count(second.frames, 1, &ScoredFrame::layer_count));
 }
 
 }  // namespace
@@ -66,7 +68,7 @@ std::string format_summary(const RunContext& context, const Evaluation& evaluati
 std::string format_seconds_csv(const RunContext& context) {
   std::ostringstream text;
   text << "viewer_index,cohort,start_s,verdict,frame_count,max_gap_ms,max_age_ms,mean_layer_count,"
-          "median_deficit_db,received_mbps,fair_share_mbps,relay\n";
+          "median_deficit_db,received_mbps,fair_share_mbps,relay,base_only_frame_count\n";
   for (const ViewerRecord& viewer : context.record.viewers) {
     const ViewerTimeline timeline(context, viewer);
     const std::string& cohort = context.plan.scenario.cohorts[timeline.plan.cohort_index].name;

@@ -54,5 +54,16 @@ TEST(Report, WritesJsonHtmlAndCsvWithNamesAsText) {
               HasSubstr("\n1,\"<script>,\"\"\",2.000,good,30,"));
 }
 
+TEST(Report, CsvCountsFramesWithOnlyTheBaseLayer) {
+  IdealRun run;
+  run.frames[100].slices = run.frames[101].slices = {1};
+  run.record.viewers[0].frames = run.make_log();
+  const TemporaryDirectory directory;
+  report_run(run.plan, run.record, run.quality, directory / "r.json", directory / "r.csv");
+  const std::string csv = *read_text_file(directory / "r.csv");
+  EXPECT_THAT(csv, HasSubstr(",relay,base_only_frame_count\n"));
+  EXPECT_THAT(csv, testing::ContainsRegex(",relay-1,0\n0,[^\n]*,3.000,[^\n]*,relay-1,2\n"));
+}
+
 }  // namespace
 }  // namespace voxcast
