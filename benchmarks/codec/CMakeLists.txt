@@ -9,8 +9,8 @@ add_executable(train_geometry_models training/implicit_surfaces.cpp training/mai
                                      training/training_samples.cpp)
 target_link_libraries(train_geometry_models PRIVATE codec_measurement Eigen3::Eigen)
 
-add_executable(train_color_model training/color_model.cpp)
-target_link_libraries(train_color_model PRIVATE codec_measurement)
+add_executable(train_color_model training/color_model.cpp training/context_clustering.cpp)
+target_link_libraries(train_color_model PRIVATE codec_measurement Eigen3::Eigen)
 
 add_executable(geometry_benchmark geometry_benchmark.cpp)
 target_link_libraries(geometry_benchmark PRIVATE codec_measurement)

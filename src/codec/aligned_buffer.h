@@ -13,7 +13,8 @@ class AlignedBuffer {
   static_assert(std::is_trivially_copyable_v<Element>);
 
  public:
-  static constexpr std::size_t padding_count = 64;
+  // An element larger than any vector consists of whole vectors.
+  static constexpr std::size_t padding_count = sizeof(Element) > 256 ? 0 : 64;
 
   // Discards the contents if it allocates. The 25% headroom absorbs the variation between frames.
   void reserve(std::size_t count) {

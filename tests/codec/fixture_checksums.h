@@ -33,7 +33,9 @@ inline std::uint32_t hash_version2_tables() {
   const auto add_table = [&](const auto& table) {
     checksum = XXH32(&table, sizeof(table), checksum);
   };
-  add_table(codec::get_initial_coefficient_model());
+  const auto [distributions, distribution_indices] = codec::get_coefficient_model();
+  for (const auto& frequencies : distributions) add_table(frequencies);
+  checksum = XXH32(distribution_indices.data(), distribution_indices.size(), checksum);
   for (int index = 0; index < codec::coder_model_count; ++index)
     add_table(codec::get_coder_network(index));
   for (int index = 0; index < codec::upsampler_model_count; ++index)

@@ -1,6 +1,7 @@
 #include "codec/bitstream/isolated_voxels.h"
 
-#include "codec/color/level_residuals.h"
+#include "codec/color/level_steps.h"
+#include "codec/entropy/adaptive_coder.h"
 
 namespace voxcast::codec {
 namespace {

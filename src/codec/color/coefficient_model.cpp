@@ -1,13 +1,18 @@
 #include "codec/color/coefficient_model.h"
 
 namespace voxcast::codec {
+namespace {
 
-const CoefficientModel& get_initial_coefficient_model() {
-  static constexpr Probability probabilities[] = {
+// Defines distributions and distribution_indices.
 #include "codec/color/trained_coefficient_model.inc"
-  };
-  static const auto model = std::bit_cast<CoefficientModel>(probabilities);
-  return model;
+
+}  // namespace
+
+SymbolModel get_coefficient_model() { return {distributions, distribution_indices}; }
+
+const SymbolTables& get_coefficient_tables() {
+  static const SymbolTables tables(get_coefficient_model());
+  return tables;
 }
 
 }  // namespace voxcast::codec

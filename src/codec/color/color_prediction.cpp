@@ -5,42 +5,21 @@ namespace {
 
 using Gradient = std::array<ColorVector, 3>;  // By axis, per child edge.
 
-// Keeps every prediction error within the range of multiply_fraction.
-constexpr int max_gradient = 1300;
-
 // Returns the mean coordinate of slots, which is between 0 and 1, with 14 fraction bits.
 constexpr int compute_centroid(int slots, int axis) {
   constexpr int upper_slots[] = {0xf0, 0xcc, 0xaa};
   return slots == 0 ? 0 : (bit_counts[slots & upper_slots[axis]] << 14) / bit_counts[slots];
 }
 
-// Only the first split of a node can have an offset along x, and only the first three along y.
-constexpr std::array<int, 3> offset_counts = {1, 3, max_split_count}, first_offsets = {0, 1, 4};
-
-// Each value fills a vector.
-struct NodeShape {
-  std::array<Int16x4, 3> centroid;
-  std::array<Int16x4, 11> offsets;  // Between the centroids of each split's sides.
-};
-
-const std::array<NodeShape, 256>& get_node_shapes() {
-  static const auto shapes = [] {
-    std::array<NodeShape, 256> table{};
-    for (int occupancy = 0; occupancy < 256; ++occupancy) {
-      const auto splits = find_splits(occupancy);
-      for (int axis = 0; axis < 3; ++axis) {
-        table[occupancy].centroid[axis] = broadcast_lane(compute_centroid(occupancy, axis));
-        for (int split = 0; split < offset_counts[axis]; ++split) {
-          table[occupancy].offsets[first_offsets[axis] + split] =
-              broadcast_lane(compute_centroid(splits[split].upper, axis) -
-                             compute_centroid(splits[split].lower, axis));
-        }
-      }
-    }
-    return table;
-  }();
-  return shapes;
-}
+// By occupancy and axis. Each value fills a vector.
+constexpr auto centroids = [] {
+  std::array<std::array<std::uint64_t, 3>, 256> table{};
+  for (int occupancy = 0; occupancy < 256; ++occupancy) {
+    for (int axis = 0; axis < 3; ++axis)
+      table[occupancy][axis] = compute_centroid(occupancy, axis) * 0x0001'0001'0001'0001ULL;
+  }
+  return table;
+}();
 
 // With 16 fraction bits. Opposite neighbors are four child edges apart. Where one is missing, the
 // gradient is less certain, and the same factor predicts best.
@@ -52,9 +31,8 @@ constexpr int gradient_factor = 17400;
   Gradient gradient;
   for (int axis = 0; axis < 3; ++axis) {
     const std::uint32_t lower = neighbors.lower[axis], upper = neighbors.upper[axis];
-    gradient[axis] = clamp_lanes(
-        multiply_high((colors[upper] - colors[lower]) << 2, broadcast_lane(gradient_factor)),
-        -4 * max_gradient, 4 * max_gradient);
+    gradient[axis] =
+        multiply_high((colors[upper] - colors[lower]) << 2, broadcast_lane(gradient_factor));
   }
   return gradient;
 }
@@ -80,37 +58,7 @@ NearestRanks find_nearest_ranks() {
 
 }  // namespace
 
-void predict_coefficients(const TreeLevel& nodes, ColorVector* coefficients,
-                          ColorVector* contrasts) {
-  const std::array<NodeShape, 256>& shapes = get_node_shapes();
-  const ColorVector* colors = nodes.colors.data();
-  const FaceNeighbors* neighbors = nodes.neighbors.data();
-  const std::uint8_t* occupancy = nodes.children.occupancy.data();
-  const std::uint32_t* first_children = nodes.children.first_children.data();
-  for (std::uint32_t node = 0, end = nodes.node_count; node < end; ++node) {
-    const Gradient gradient = compute_gradient(colors, neighbors[node]);
-    ColorVector contrast{};
-    for (int axis = 0; axis < 3; ++axis) {
-      contrast += get_magnitudes(colors[neighbors[node].lower[axis]] - colors[node]) +
-                  get_magnitudes(colors[neighbors[node].upper[axis]] - colors[node]);
-    }
-    const NodeShape& shape = shapes[occupancy[node]];
-    ColorVector* output = coefficients + (first_children[node] - node);
-    contrasts[node] = contrast;
-#pragma GCC unroll 7
-    for (int split = 0; split < max_split_count; ++split) {
-      ColorVector sum{};
-      for (int axis = 0; axis < 3; ++axis) {
-        if (split < offset_counts[axis])
-          sum += multiply_high(gradient[axis], shape.offsets[first_offsets[axis] + split]);
-      }
-      output[split] = sum;
-    }
-  }
-}
-
 void interpolate_child_colors(const TreeLevel& nodes, ColorVector* child_colors) {
-  const std::array<NodeShape, 256>& shapes = get_node_shapes();
   const ColorVector* colors = nodes.colors.data();
   const FaceNeighbors* neighbors = nodes.neighbors.data();
   const std::uint8_t* occupancy = nodes.children.occupancy.data();
@@ -119,7 +67,8 @@ void interpolate_child_colors(const TreeLevel& nodes, ColorVector* child_colors)
     const Gradient gradient = compute_gradient(colors, neighbors[node]);
     ColorVector corner = colors[node];
     for (int axis = 0; axis < 3; ++axis)
-      corner -= multiply_high(gradient[axis], shapes[occupancy[node]].centroid[axis]);
+      corner -=
+          multiply_high(gradient[axis], std::bit_cast<Int16x4>(centroids[occupancy[node]][axis]));
     write_children(occupancy[node], child_colors + first_children[node], [&](int slot) {
       ColorVector color = corner;
       for (int axis = 0; axis < 3; ++axis) {

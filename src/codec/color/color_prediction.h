@@ -1,14 +1,10 @@
 #pragma once
 
-#include "codec/color/color_transform.h"
+#include "codec/octree/node_tree.h"
 
 // Predicts the colors of children from the gradient between their parent's face neighbors. In each
 // function, nodes has colors, neighbors and children.
 namespace voxcast::codec {
-
-// Predicts the coefficient of each split, and sums each node's differences from its neighbors.
-void predict_coefficients(const TreeLevel& nodes, ColorVector* coefficients,
-                          ColorVector* contrasts);
 
 void interpolate_child_colors(const TreeLevel& nodes, ColorVector* child_colors);
 

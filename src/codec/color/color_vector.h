@@ -13,7 +13,8 @@ using Int16x4 [[gnu::vector_size(8)]] = std::int16_t;
 using Int32x4 [[gnu::vector_size(16)]] = std::int32_t;
 using Float4 [[gnu::vector_size(16)]] = float;
 
-// Y, Cb and Cr in sixteenths of an 8-bit level, or differences of them. Lane 3 is 0.
+// Y, Cb and Cr in sixteenths of an 8-bit level, or differences of them. Lane 3 is 0,
+// except on the levels above the leaves of a track; see TilePredictor.
 using ColorVector = Int16x4;
 
 inline Int16x4 broadcast_lane(int value) { return Int16x4{} + static_cast<std::int16_t>(value); }

@@ -1,5 +1,8 @@
 #include "codec/color/track_predictor.h"
 
+#include <algorithm>
+#include <bit>
+
 namespace voxcast::codec {
 
 void TrackPredictor::assign_geometry(NodeTree& tree, int leaf_level, const CellColors& cells) {
@@ -14,8 +17,7 @@ void TrackPredictor::assign_geometry(NodeTree& tree, int leaf_level, const CellC
 }
 
 void TrackPredictor::start_track(TrackHeader header) {
-  level_.quantizer.assign_steps(
-      {get_step(header.luma_step_code), get_step(header.chroma_step_code)});
+  header_ = header;
   has_reference_ = false;
 }
 
@@ -29,7 +31,9 @@ void TrackPredictor::assign_reference(const TrackReference& reference, const Mot
 
 ColorVector TrackPredictor::get_mean_steps() const {
   const int leaf_count_bits = std::bit_width((*tree_)[transform_.get_leaf_level()].node_count);
-  return level_.quantizer.get_steps(std::min(4 * leaf_count_bits + 32, weight_class_count - 1));
+  const int log_weight = 4 * leaf_count_bits + 32;
+  const int chroma_step = get_split_step(header_.chroma_step_code, log_weight);
+  return make_int16x4(get_split_step(header_.luma_step_code, log_weight), chroma_step, chroma_step);
 }
 
 void TrackPredictor::reconstruct_mean(Int16x4 values) {
@@ -37,12 +41,17 @@ void TrackPredictor::reconstruct_mean(Int16x4 values) {
     (*tree_)[level].colors[0] = base_.mean + values * get_mean_steps();
 }
 
-LevelResiduals& TrackPredictor::start_level(int level) {
-  level_.start_level(*tree_, transform_, level);
-  if (level > cell_level_)
-    std::copy_n(base_.levels[level].data(), transform_[level].get_count(), level_.spatial.data());
-  if (has_reference_) level_.assign_reference(reference_.levels[level].data());
-  return level_;
+TrackLevel TrackPredictor::start_level(int level) {
+  tree_->link_neighbors(level);
+  const LevelShape& shape = transform_[level];
+  const LevelSteps chroma_steps(header_.chroma_step_code, shape.min_log_weight);
+  return {.shape = shape,
+          .steps = {LevelSteps(header_.luma_step_code, shape.min_log_weight), chroma_steps,
+                    chroma_steps},
+          .base = level > cell_level_ ? base_.levels[level].data() : nullptr,
+          .reference = has_reference_ ? reference_.levels[level].data() : nullptr,
+          .has_leaf_children = level == transform_.get_leaf_level() + 1,
+          .child_colors = (*tree_)[level - 1].colors.data()};
 }
 
 }  // namespace voxcast::codec

@@ -1,6 +1,10 @@
 #pragma once
 
-#include "codec/color/level_residuals.h"
+#include <array>
+
+#include "codec/color/coefficient_model.h"
+#include "codec/color/color_transform.h"
+#include "codec/color/level_steps.h"
 #include "codec/motion/motion_compensation.h"
 #include "codec/octree/region.h"
 
@@ -9,13 +13,19 @@ namespace voxcast::codec {
 // The leaves of a color track lie at most this many levels below the exact geometry.
 inline constexpr int max_predicted_depth = 2;
 
-// The first bytes of a color track.
-struct TrackHeader {
-  std::uint8_t luma_step_code = 0, chroma_step_code = 0;
+// One level of a track while it is coded. Its nodes have colors and neighbors.
+struct TrackLevel {
+  const LevelShape& shape;
+  std::array<LevelSteps, channel_count> steps;
+  // By tile. base replaces the prediction from the neighbors unless it is null, and reference is
+  // null without a delta form.
+  const TileCoefficients *base, *reference;
+  bool has_leaf_children;
+  ColorVector* child_colors;
 };
 
 // All that the encoder and the decoder of a color track compute alike: the predictions of each
-// level from the base layer, from the level above and from the reference frame.
+// level from the base layer and from the reference frame.
 class TrackPredictor {
  public:
   // Prepares for any number of tracks on the nodes of leaf_level, of which there is at least one.
@@ -30,29 +40,27 @@ class TrackPredictor {
   ColorVector get_predicted_mean() const { return base_.mean; }
   void reconstruct_mean(Int16x4 values);
 
-  // Call both for each level from the top level down to the one above the leaves, and set the
-  // values in between. The colors go to the tree.
-  LevelResiduals& start_level(int level);
-  void finish_level(int level) { level_.reconstruct_children((*tree_)[level - 1].colors.data()); }
+  // Call for each level from the top level down to the one above the leaves, and code its tiles
+  // before the next call. The colors go to the tree.
+  TrackLevel start_level(int level);
 
   const ColorTransform& get_transform() const { return transform_; }
 
  private:
   NodeTree* tree_ = nullptr;
   int cell_level_ = max_level;
+  TrackHeader header_;
   bool has_reference_ = false;
   ColorTransform transform_;
   Coefficients base_, reference_;
-  LevelResiduals level_;
   MotionCompensator compensator_;
   AlignedBuffer<ColorVector> colors_;
 };
 
 // Codes the values of TrackPredictor::reconstruct_mean.
 Int16x4 code_mean(auto& coder, Int16x4 values) {
-  IntegerModel model;
   for (int channel = 0; channel < channel_count; ++channel)
-    values[channel] = model.code_signed(coder, values[channel]);
+    values[channel] = coder.code_value(mean_contexts.begin, values[channel]);
   return values;
 }
 

@@ -1,7 +1,7 @@
 #include "codec/decoder/region_decoder.h"
 
 #include "codec/color/color_prediction.h"
-#include "codec/color/fast_values.h"
+#include "codec/decoder/level_decoder.h"
 
 namespace voxcast::codec {
 
@@ -93,42 +93,28 @@ bool RegionDecoder::decode_colors(const FrameUnit& unit, const TrackReference* r
   if (get_tree()[leaf_level].node_count == 0) return reader.is_complete();
   predictor_.assign_geometry(region_.get_tree(), leaf_level, region_.get_cell_colors());
   const TrackHeader header{reader.read<std::uint8_t>(), reader.read<std::uint8_t>()};
-  const int block_level = reference != nullptr ? reader.read_varint<int>(max_level) : 0;
   if (std::max(header.luma_step_code, header.chroma_step_code) > max_step_code) return false;
   predictor_.start_track(header);
-  if (unit.form == Form::Fast) return decode_fast_colors(reader);
-  BitReader bits(reader.read_bytes(reader.get_remaining_size()));
-  if (reference != nullptr) {
-    if (reference->level != leaf_level || reference->positions.empty() ||
-        block_level < leaf_level + 2 || block_level > leaf_level + 8)
-      return false;
-    motion_grid_.assign_blocks(get_tree(), block_level);
-    motion_.grid = &motion_grid_;
-    code_motion_field(bits, motion_);
-    predictor_.assign_reference(*reference, motion_);
-  }
-  predictor_.reconstruct_mean(code_mean(bits, Int16x4{}));
-  syntax_.start_track();
-  for (int level = predictor_.get_transform().get_top_level(); level > leaf_level; --level) {
-    LevelResiduals& residuals = predictor_.start_level(level);
-    if (reference != nullptr) {
-      syntax_.code_modes(bits, residuals);
-      residuals.apply_temporal_modes();
-    }
-    syntax_.code_values(bits, residuals);
-    predictor_.finish_level(level);
-  }
-  return bits.is_complete();
+  if (reference != nullptr && !decode_motion(*reference, reader)) return false;
+  SymbolReader symbols(get_coefficient_tables(), reader.read_bytes(reader.get_remaining_size()),
+                       symbol_bytes_);
+  predictor_.reconstruct_mean(code_mean(symbols, Int16x4{}));
+  for (int level = predictor_.get_transform().get_top_level(); level > leaf_level; --level)
+    decode_level(predictor_.start_level(level), symbols);
+  return symbols.is_complete() && reader.is_complete();
 }
 
-bool RegionDecoder::decode_fast_colors(ByteReader& reader) {
-  predictor_.reconstruct_mean(Int16x4{reader.read<std::int16_t>(), reader.read<std::int16_t>(),
-                                      reader.read<std::int16_t>(), 0});
-  for (int level = predictor_.get_transform().get_top_level(); level > color_level_; --level) {
-    read_fast_values(reader, predictor_.start_level(level).get_values());
-    predictor_.finish_level(level);
-  }
-  return reader.is_complete();
+bool RegionDecoder::decode_motion(const TrackReference& reference, ByteReader& reader) {
+  const int block_level = reader.read_varint<int>(max_level);
+  if (reference.level != color_level_ || reference.positions.empty() ||
+      block_level < color_level_ + 2 || block_level > color_level_ + 8)
+    return false;
+  BitReader bits(reader.read_sized_bytes());
+  motion_grid_.assign_blocks(get_tree(), block_level);
+  motion_.grid = &motion_grid_;
+  code_motion_field(bits, motion_);
+  predictor_.assign_reference(reference, motion_);
+  return bits.is_complete();
 }
 
 void RegionDecoder::store_cells() {

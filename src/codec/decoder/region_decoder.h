@@ -2,7 +2,6 @@
 
 #include "codec/bitstream/frame_header.h"
 #include "codec/bitstream/geometry_stream.h"
-#include "codec/color/coefficient_syntax.h"
 #include "codec/color/track_predictor.h"
 
 namespace voxcast::codec {
@@ -33,7 +32,7 @@ class RegionDecoder {
  private:
   bool decode_levels(const FrameUnit& unit, ByteReader& reader);
   bool decode_colors(const FrameUnit& unit, const TrackReference* reference, ByteReader& reader);
-  bool decode_fast_colors(ByteReader& reader);
+  bool decode_motion(const TrackReference& reference, ByteReader& reader);
   void store_cells();
 
   Region region_;
@@ -43,7 +42,7 @@ class RegionDecoder {
 
   GeometryStream geometry_;
   TrackPredictor predictor_;
-  CoefficientSyntax syntax_;
+  AlignedBuffer<std::uint8_t> symbol_bytes_;
   MotionGrid motion_grid_;
   MotionField motion_;
   Refinement predicted_children_;

@@ -125,9 +125,7 @@ FormPlan plan_forms(const LadderParameters& parameters, std::span<const LayerPla
     if (is_track && (is_popular || !parameters.is_large_live_frame) &&
         (delta_point_count += point_count) <= options.max_delta_point_count)
       forms.delta_layers |= 1U << index;
-    // Predicting points takes longer than reading their exact geometry in fast form.
-    const bool is_exact = layer.role.node_level == layer.exact_level;
-    if (options.has_fast_forms && is_exact && point_count <= max_fast_point_count &&
+    if (options.has_fast_forms && !is_track && point_count <= max_fast_point_count &&
         source.levels[layer.exact_level + 1].node_count <= max_fast_node_count)
       forms.fast_layers |= 1U << index;
   }
@@ -158,8 +156,8 @@ std::vector<LayerPlan> plan_ladder(const LadderParameters& parameters) {
     ladder.add_track(1, 20, 0.6);
     ladder.add_geometry(cell_level - 2);
     ladder.start_slices();
-    ladder.add_track(1, 20, 0.66);
-    ladder.add_track(2, 19, 1);
+    ladder.add_track(1, 20, 0.6);
+    ladder.add_track(2, 19, 0.8);
     ladder.add_geometry(cell_level - 3);
     // A slow decoder needs fine colors on few points.
     parameters.is_live ? ladder.add_track(0, 5.9, 1.15) : ladder.add_track(1, 15, 0.95);

@@ -110,6 +110,7 @@ void RegionEncoder::encode_tracks(const RegionTask& task, std::span<const UnitTa
   track_encoder_.set_error_bounded(units[0].plan->exact_level == 0);
   for (const UnitTask& unit : units) {
     unit.output->point_count = leaf_count;
+    track_encoder_.set_leaves_needed(is_delta_due(task, unit, 1));
     if (has_motion_ && can_try_delta(task, unit)) {
       encode_with_reference(task, unit);
     } else {

@@ -1,7 +1,7 @@
 #pragma once
 
 #include "codec/color/track_predictor.h"
-#include "codec/encoder/color_quantizer.h"
+#include "codec/encoded_frame.h"
 
 namespace voxcast::codec {
 
@@ -12,29 +12,29 @@ class TrackEncoder {
   explicit TrackEncoder(ContextCounts* context_counts) : context_counts_(context_counts) {}
 
   // Prepares for any number of tracks of the nodes of leaf_level, of which there is at least one.
-  // Overwrites colors, which are theirs.
+  // Overwrites colors, which are theirs and lie in an AlignedBuffer.
   void assign_colors(Region& region, int leaf_level, ColorVector* colors);
 
-  // See ColorQuantizer.
-  void set_error_bounded(bool is_bounded) { quantizer_.set_error_bounded(is_bounded); }
+  // See LevelTask.
+  void set_error_bounded(bool is_bounded) { is_error_bounded_ = is_bounded; }
+  // Without this, encode_track does not write the decoded colors of the leaves.
+  void set_leaves_needed(bool are_needed) { are_leaves_needed_ = are_needed; }
 
-  // Both append to the key form and any fast form of slice, and leave the decoded colors in the
-  // region's tree. The second also appends to the delta form.
+  // Both append to the key form of slice, and leave the decoded colors in the region's tree. The
+  // second also appends to the delta form.
   void encode_track(TrackHeader header, EncodedSlice& slice);
   void encode_track(TrackHeader header, const TrackReference& reference, MotionField& motion,
                     EncodedSlice& slice);
 
  private:
-  void start_track(TrackHeader header, EncodedSlice& slice);
-  template <typename Writer>
-  void encode_levels(Writer key_writer, Writer* delta_writer, Bytes& fast_payload);
-  Int16x4 quantize_mean();
+  void encode_levels(bool has_delta_form);
+  void finish_stream(SymbolEncoder& encoder, Bytes& payload) const;
 
   ContextCounts* context_counts_;
+  bool is_error_bounded_ = false, are_leaves_needed_ = true;
   TrackPredictor predictor_;
   Coefficients targets_;
-  ColorQuantizer quantizer_;
-  CoefficientSyntax key_syntax_, delta_syntax_;
+  SymbolEncoder key_encoder_, delta_encoder_;
 };
 
 }  // namespace voxcast::codec
