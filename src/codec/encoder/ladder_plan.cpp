@@ -157,10 +157,10 @@ std::vector<LayerPlan> plan_ladder(const LadderParameters& parameters) {
     ladder.add_geometry(cell_level - 2);
     ladder.start_slices();
     ladder.add_track(1, 20, 0.6);
-    ladder.add_track(2, 19, 0.8);
+    ladder.add_track(2, 19, 0.85);
     ladder.add_geometry(cell_level - 3);
     // A slow decoder needs fine colors on few points.
-    parameters.is_live ? ladder.add_track(0, 5.9, 1.15) : ladder.add_track(1, 15, 0.95);
+    parameters.is_live ? ladder.add_track(0, 5.9, 1.15) : ladder.add_track(1, 15, 0.88);
     ladder.add_track(1, 11.3, 1);
   }
   ladder.add_geometry(cell_level - 4);
