@@ -66,8 +66,10 @@ class ModelTrainer {
       for (const Positions& cloud : clouds)
         append_training_samples(cloud, options, random, samples);
     }
-    return train_network(std::move(samples),
-                         {get_layer_sizes(model), model.occupied_weight, step_count});
+    TrainingOptions options{get_layer_sizes(model), model.occupied_weight, step_count,
+                            UpsamplerInputs::field_widths};
+    if (model.role == Coder) options.field_widths = CoderInputs::field_widths;
+    return train_network(std::move(samples), options);
   }
 
  private:

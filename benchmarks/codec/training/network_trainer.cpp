@@ -74,8 +74,11 @@ class Network {
       errors = layers_[layer].effective.transpose() * errors;
     }
     for (int index = 0; index < batch_size; ++index) {
-      for_each_input(batch[index],
-                     [&](int input) { layers_[0].gradient.col(input) += errors.col(index); });
+      for_each_input(batch[index], [&](int input) {
+        layers_[0].gradient.col(input).array() +=
+            errors.col(index).array() *
+            (input + 1.0F - saturation_ends_.col(index).array()).max(0.0F).min(1.0F);
+      });
     }
     for (Parameters& layer : layers_) layer.apply_gradient(learning_rate, is_quantized);
     return loss / batch_size;
@@ -92,13 +95,33 @@ class Network {
   }
 
  private:
-  void compute_activations(std::span<const TrainingSample> batch) {
-    activations_[0].setZero();
-    for (int index = 0; index < batch_size; ++index) {
-      for_each_input(batch[index], [&](int input) {
-        activations_[0].col(index) += layers_[0].effective.col(input);
+  // Saturates like the 8-bit sums of the codec.
+  void add_input_weights(const TrainingSample& sample, int sample_index) {
+    constexpr float limit = 127.0F / (1 << activation_fraction_bits);
+    using Units = Eigen::Array<float, coder_unit_count, 1>;
+    for (int unit = 0; unit < activations_[0].rows(); unit += coder_unit_count) {
+      Units sums = Units::Zero(), field_sums = sums, saturation_ends = sums;
+      int field_end = 0;
+      const auto finish_field = [&] {
+        sums += field_sums.max(-limit).min(limit);
+        saturation_ends = saturation_ends.max((1e9F * (sums.abs() - limit)).min(field_end));
+        sums = sums.max(-limit).min(limit);
+        field_sums.setZero();
+      };
+      const int* width = options_.field_widths.data();
+      for_each_input(sample, [&](int input) {
+        if (input >= field_end) finish_field();
+        while (input >= field_end) field_end += *width++;
+        field_sums += Units::Map(&layers_[0].effective(unit, input));
       });
+      finish_field();
+      Units::Map(&activations_[0](unit, sample_index)) = sums;
+      Units::Map(&saturation_ends_(unit, sample_index)) = saturation_ends;
     }
+  }
+
+  void compute_activations(std::span<const TrainingSample> batch) {
+    for (int index = 0; index < batch_size; ++index) add_input_weights(batch[index], index);
     for (std::size_t layer = 0; layer < activations_.size(); ++layer) {
       if (layer > 0)
         activations_[layer].noalias() = layers_[layer].effective * activations_[layer - 1];
@@ -128,6 +151,8 @@ class Network {
   const TrainingOptions& options_;
   std::vector<Parameters> layers_;
   std::vector<MatrixXf> activations_;
+  // By unit of the first layer and sample: the input after the last field that saturated the sum.
+  MatrixXf saturation_ends_{options_.layer_sizes[1], batch_size};
 };
 
 }  // namespace

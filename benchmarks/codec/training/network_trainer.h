@@ -2,6 +2,7 @@
 
 #include <array>
 #include <cstdint>
+#include <span>
 #include <vector>
 
 namespace voxcast::codec {
@@ -18,6 +19,7 @@ struct TrainingOptions {
   // The loss of an occupied slot, relative to that of an empty one.
   float occupied_weight = 1;
   std::size_t step_count = 0;
+  std::span<const int> field_widths;  // The first layer saturates after each field.
 };
 
 struct TrainedNetwork {

@@ -29,11 +29,13 @@ void collect_samples(const LevelNodes& nodes, const std::uint8_t* occupancy,
   for (auto entries = sweep.advance_plane(); !entries.empty(); entries = sweep.advance_plane()) {
     const Inputs inputs(sweep);
     for (const auto [column_index, node_index] : entries) {
-      const auto context = inputs.read_context(column_index);
+      typename Inputs::Context context;
+      inputs.read_context(column_index, context);
       auto& [bits, sample_occupancy] = samples.emplace_back();
-      for (std::size_t field = context.size(); field-- > 0;) {
+      for (std::size_t field = Inputs::field_widths.size(); field-- > 0;) {
         const int width = Inputs::field_widths[field];
-        bits = {bits[0] << width | context[field], bits[1] << width | bits[0] >> (64 - width)};
+        bits = {bits[0] << width | context[field] / Inputs::field_scale,
+                bits[1] << width | bits[0] >> (64 - width)};
       }
       sample_occupancy = occupancy[node_index];
       if constexpr (std::is_same_v<Inputs, CoderInputs>)

@@ -1,6 +1,9 @@
 #include "codec/geometry/geometry_coder.h"
 
-#include "codec/entropy/range_coder.h"
+#include <algorithm>
+#include <array>
+#include <type_traits>
+
 #include "codec/simd_targets.h"
 
 #undef HWY_TARGET_INCLUDE
@@ -8,189 +11,221 @@
 #include <hwy/foreach_target.h>
 #include <hwy/highway.h>
 
+#include "codec/geometry/lane_range_coder-inl.h"
 #include "codec/geometry/network_layers-inl.h"
+#include "codec/packed_lanes-inl.h"
 
 HWY_BEFORE_NAMESPACE();
 namespace voxcast::codec::HWY_NAMESPACE {
 namespace {
 
-constexpr int logit_fraction_bits = 4;
-constexpr int max_logit = 10 << logit_fraction_bits;
+constexpr RebindToSigned<decltype(lane_tag)> i32;
+constexpr Repartition<std::int16_t, decltype(lane_tag)> i16;
+constexpr Repartition<std::uint8_t, decltype(lane_tag)> u8;
+using Products = Vec<decltype(i16)>;
 
-// The logistic function, at the center of each step from -max_logit to max_logit.
-constexpr auto probabilities = [] {
-  constexpr std::uint64_t one = 1 << 30;
-  constexpr std::uint64_t half_step_factor = 1'040'706'261;  // exp(-1 / 32)
-  std::array<std::uint16_t, std::size_t{2} * max_logit> table{};
-  std::uint64_t odds = half_step_factor;
-  for (int step = 0; step < max_logit; ++step) {
-    const unsigned probability = (odds << bit_probability_bits) / (one + odds);
-    table[max_logit - 1 - step] = probability;
-    table[max_logit + step] = (1 << bit_probability_bits) - probability;
-    odds = odds * half_step_factor / one * half_step_factor / one;
-  }
-  return table;
-}();
-
-constexpr CappedTag<std::int32_t, 16> i32;
-constexpr Repartition<std::int16_t, decltype(i32)> i16;
-
-template <typename Tag>
-HWY_INLINE Vec128<std::int32_t> add_blocks(Tag, Vec<Tag> lanes) {
-  if constexpr (MaxLanes(Tag()) == 4) {
-    return lanes;
-  } else {
-    constexpr Half<Tag> half;
-    return add_blocks(half, Add(LowerHalf(half, lanes), UpperHalf(half, lanes)));
-  }
-}
-
-// Returns the sum of the lanes of each of four vectors.
-HWY_INLINE Vec128<std::int32_t> add_lanes(const Vec<decltype(i32)> (&vectors)[4]) {
-  const auto even = Add(InterleaveLower(i32, vectors[0], vectors[2]),
-                        InterleaveUpper(i32, vectors[0], vectors[2]));
-  const auto odd = Add(InterleaveLower(i32, vectors[1], vectors[3]),
-                       InterleaveUpper(i32, vectors[1], vectors[3]));
-  return add_blocks(i32, Add(InterleaveLower(i32, even, odd), InterleaveUpper(i32, even, odd)));
-}
-
-// Nodes of one plane. They are coded slot by slot, so the network never waits for the range coder.
-class NodeBatch {
- public:
-  static constexpr std::size_t capacity = 32;
-
-  explicit NodeBatch(const CoderNetwork& network) : network_(network) {}
-
-  HWY_INLINE void set_context(std::size_t node, const CoderInputs::Context& context) {
-    evaluate_layer(network_.input, context, activations_[node]);
-  }
-
-  // coder.code_bit(node, slot, probability) returns the slot's bit.
-  template <typename Coder>
-  HWY_INLINE void code_nodes(std::size_t node_count, Coder& coder) {
-    HWY_ALIGN std::int32_t logits[capacity];
-    const auto code_bit = [&](std::size_t node, int slot) __attribute__((always_inline)) HWY_ATTR {
-      const unsigned probability = (probabilities.data() + max_logit)[logits[node]];
-      prefixes_[node] = 2 * prefixes_[node] + coder.code_bit(node, slot, probability);
-    };
-    std::fill_n(prefixes_, capacity, 1);
-    for (std::size_t node = 0; node < node_count; node += 4) compute_logits(node, logits + node);
-    for (int slot = slot_count - 1; slot > 0; --slot) {
-      // The vector units work on the next slot while the scalar units code further nodes.
-      std::size_t first = 0;
-      for (; first + 4 <= node_count; first += 4) {
-        HWY_UNROLL(4)
-        for (std::size_t index = 0; index < 4; ++index) code_bit(first + index, slot);
-        compute_logits(first, logits + first);
-      }
-      if (first == node_count) continue;
-      for (std::size_t node = first; node < node_count; ++node) code_bit(node, slot);
-      compute_logits(first, logits + first);
-    }
-    for (std::size_t node = 0; node < node_count; ++node) code_bit(node, 0);
-  }
-
-  std::uint8_t get_occupancy(std::size_t node) const { return prefixes_[node] - prefix_count; }
-
- private:
-  // Writes the logits of four nodes.
-  HWY_INLINE void compute_logits(std::size_t first_node, std::int32_t* logits) const {
-    Vec<decltype(i32)> sums[4];
-    for (std::size_t index = 0; index < 4; ++index) {
-      const std::int16_t* weights = network_.output.weights[prefixes_[first_node + index]];
-      const std::int16_t* activations = activations_[first_node + index];
-      sums[index] = Zero(i32);
-      for (std::size_t unit = 0; unit < coder_unit_count; unit += Lanes(i16)) {
-        sums[index] = Add(sums[index], multiply_pairs(i32, Load(i16, activations + unit),
-                                                      Load(i16, weights + unit)));
-      }
-    }
-    constexpr Full128<std::int32_t> tag;
-    constexpr int shift =
-        activation_fraction_bits + prefix_weight_fraction_bits - logit_fraction_bits;
-    Store(Clamp(ShiftRight<shift>(add_lanes(sums)), Set(tag, -max_logit), Set(tag, max_logit - 1)),
-          tag, logits);
-  }
-
-  HWY_ALIGN std::int16_t activations_[capacity][coder_unit_count]{};
-  std::uint32_t prefixes_[capacity]{};
-  const CoderNetwork& network_;
+// What the network expects of one slot, for the nodes of one part of the lanes.
+struct Prediction {
+  LaneMask is_likely_empty;
+  LaneVector error_probabilities;
 };
 
-struct BitEncoder {
-  HWY_INLINE unsigned code_bit(std::size_t node, int slot, unsigned probability) {
-    const unsigned bit = occupancy[node] >> slot & 1;
-    encoder.encode_bit(bit, probability);
-    return bit;
+// Quantizes logits to halves. Each is in the upper 16 bits of its lane.
+HWY_INLINE Prediction apply_logistic_function(Vec<decltype(i32)> logits) {
+  constexpr int logit_fraction_bits = activation_fraction_bits + prefix_weight_fraction_bits;
+  // The square roots of 2^17 / (1 + exp(index / 2 + 1 / 4)), which fit into a shuffle's bytes.
+  alignas(16) static constexpr std::uint8_t roots[] = {240, 205, 171, 139, 112, 89, 70, 55,
+                                                       43,  34,  26,  21,  16,  13, 10, 6};
+  const auto steps = ShiftRight<16 + logit_fraction_bits - 1>(logits);
+  const auto indices = Min(Xor(steps, BroadcastSignBit(steps)), Set(i32, 15));
+  const auto root = BitCast(i16, And(shuffle_bytes(LoadDup128(u8, roots), indices), Set(i32, 255)));
+  return {RebindMask(lane_tag, Lt(steps, Zero(i32))),
+          ShiftRight<17 - flag_probability_bits>(BitCast(lane_tag, Mul(root, root)))};
+}
+
+// Halves the number of partial sums in each 128-bit block of both, and interleaves them.
+HWY_INLINE Products merge_sums(Products first, Products second) {
+  return Add(BitCast(i16, InterleaveLower(i32, BitCast(i32, first), BitCast(i32, second))),
+             BitCast(i16, InterleaveUpper(i32, BitCast(i32, first), BitCast(i32, second))));
+}
+
+// Nodes of one plane, in groups of one node for each lane. They are coded slot by slot, so that the
+// network evaluates one group while the range coder works on another.
+class NodeBatch {
+ public:
+  NodeBatch(const CoderNetwork& network, std::size_t lane_count)
+      : network_(network), capacity_(max_group_count * lane_count) {
+    for (std::size_t node = 0; node < capacity_; ++node)
+      indices_[node] = node / lane_count * coder_lane_count + node % lane_count;
+    std::fill_n(nodes_, size, size);
+    for (std::size_t node = 0; node < capacity_; ++node) nodes_[indices_[node]] = node;
   }
-  RangeEncoder encoder;
-  const std::uint8_t* occupancy;
+
+  std::size_t get_capacity() const { return capacity_; }
+
+  HWY_INLINE void set_context(std::size_t node, const CoderInputs::Context& context) {
+    using Activation = std::conditional_t<has_byte_product_instruction, std::int8_t, std::int16_t>;
+    evaluate_layer(network_.input, context,
+                   reinterpret_cast<Activation*>(activations_[indices_[node]]));
+  }
+  // For encoding.
+  void set_occupancy(std::size_t node, std::uint8_t occupancy) {
+    occupancy_[indices_[node]] = occupancy;
+  }
+  std::uint8_t get_occupancy(std::size_t node) const {
+    return row_offsets_[indices_[node]] / row_size;
+  }
+
+  // coder.code_flags(part, errors, probabilities) returns the lanes whose prediction is wrong. A
+  // decoder ignores errors.
+  template <typename Coder>
+  HWY_INLINE void code_nodes(std::size_t node_count, Coder& coder) {
+    const std::size_t end = indices_[node_count - 1] + 1;
+    std::fill_n(row_offsets_, size, row_size);
+    for (std::size_t first = 0; first < end; first += part_size) compute_logits(i32, first);
+    for (std::uint32_t slot_bit = 1 << (slot_count - 1); slot_bit != 0; slot_bit /= 2) {
+      for (std::size_t group = 0; group < end; group += coder_lane_count) {
+        HWY_UNROLL(2)
+        for (std::size_t part = 0; part < part_count; ++part) {
+          const std::size_t first = group + part * part_size;
+          code_slot(part, first, node_count, slot_bit, coder);
+          if (slot_bit > 1) compute_logits(i32, first);
+        }
+      }
+    }
+  }
+
+ private:
+  static constexpr std::size_t max_group_count = 16, size = max_group_count * coder_lane_count;
+  // In 16-bit lanes. Activations and weights are bytes where an instruction multiplies those.
+  static constexpr std::size_t row_size = coder_unit_count / (has_byte_product_instruction ? 2 : 1);
+
+  template <typename Coder>
+  HWY_INLINE void code_slot(std::size_t part, std::size_t first, std::size_t node_count,
+                            std::uint32_t slot_bit, Coder& coder) {
+    const auto [is_likely_empty, probabilities] =
+        apply_logistic_function(Load(i32, logits_ + first));
+    const LaneMask is_used =
+        RebindMask(lane_tag, Lt(Load(i32, nodes_ + first), Set(i32, static_cast<int>(node_count))));
+    const LaneMask is_empty =
+        Eq(And(Load(lane_tag, occupancy_ + first), Set(lane_tag, slot_bit)), Zero(lane_tag));
+    const LaneMask errors = coder.code_flags(part, And(is_used, Xor(is_empty, is_likely_empty)),
+                                             IfThenElseZero(is_used, probabilities));
+    const LaneVector offsets = Load(lane_tag, row_offsets_ + first);
+    Store(Add(Add(offsets, offsets),
+              IfThenZeroElse(Xor(errors, is_likely_empty), Set(lane_tag, row_size))),
+          lane_tag, row_offsets_ + first);
+  }
+
+  // A logit is the sum of the lanes. It counts modulo 2^16, so the order of additions is free.
+  HWY_INLINE Products multiply_row(std::size_t index) const {
+    const auto& layer = network_.output;
+    const std::int16_t* weights =
+        (has_byte_product_instruction ? reinterpret_cast<const std::int16_t*>(layer.byte_weights)
+                                      : reinterpret_cast<const std::int16_t*>(layer.weights)) +
+        row_offsets_[index];
+    Products sums = Zero(i16);
+    for (std::size_t lane = 0; lane < row_size; lane += Lanes(i16)) {
+      const Products values = Load(i16, activations_[index] + lane),
+                     row = Load(i16, weights + lane);
+      sums = Add(
+          sums, has_byte_product_instruction ? multiply_byte_pairs(values, row) : Mul(values, row));
+    }
+    return sums;
+  }
+
+  HWY_INLINE Products multiply_four_rows(std::size_t first) const {
+    return merge_sums(merge_sums(multiply_row(first), multiply_row(first + 2)),
+                      merge_sums(multiply_row(first + 1), multiply_row(first + 3)));
+  }
+
+  template <typename Tag>
+  HWY_INLINE void compute_logits(Tag tag, std::size_t first) {
+    constexpr Repartition<std::int16_t, Tag> halves;
+    Products sums = multiply_four_rows(first);
+    if constexpr (MaxLanes(Tag()) == 8) {
+      const Products upper = multiply_four_rows(first + 4);
+      sums = Add(ConcatUpperLower(halves, upper, sums), ConcatLowerUpper(halves, upper, sums));
+    }
+    Store(Add(BitCast(tag, sums), ShiftLeft<16>(BitCast(tag, sums))), tag, logits_ + first);
+  }
+
+  // By index, which is coder_lane_count * group + lane.
+  HWY_ALIGN std::int16_t activations_[size][row_size]{};
+  HWY_ALIGN std::uint32_t row_offsets_[size];  // The prefix times row_size.
+  HWY_ALIGN std::uint32_t occupancy_[size]{};
+  HWY_ALIGN std::int32_t logits_[size]{};
+  HWY_ALIGN std::int32_t nodes_[size];  // The inverse of indices_; size in an unused lane.
+  std::uint8_t indices_[size]{};        // By node.
+  const CoderNetwork& network_;
+  std::size_t capacity_;
 };
 
 struct LikelihoodAccumulator {
-  HWY_INLINE unsigned code_bit(std::size_t node, int slot, unsigned probability) {
-    const unsigned bit = occupancy[node] >> slot & 1;
-    const int likelihood =
-        std::abs(static_cast<int>(probability + ((bit - 1) << bit_probability_bits)));
+  void reserve_steps(std::size_t) {}
+  HWY_INLINE LaneMask code_flags(std::size_t, LaneMask errors, LaneVector probabilities) {
+    const LaneVector likelihoods = IfThenElse(
+        errors, probabilities, Sub(Set(lane_tag, 1 << flag_probability_bits), probabilities));
     // The bits of a float are a piecewise linear logarithm.
-    log_likelihood += std::bit_cast<std::int32_t>(static_cast<float>(likelihood));
-    return bit;
+    const auto floats = ConvertTo(RebindToFloat<decltype(i32)>(), BitCast(i32, likelihoods));
+    log_likelihoods = Add(log_likelihoods, ShiftRight<15>(BitCast(lane_tag, floats)));
+    return errors;
   }
-  std::int64_t log_likelihood;
-  const std::uint8_t* occupancy;
-};
-
-struct BitDecoder {
-  HWY_INLINE unsigned code_bit(std::size_t, int, unsigned probability) {
-    return decoder.decode_bit(probability);
-  }
-  RangeDecoder decoder;
+  LaneVector log_likelihoods;
 };
 
 template <typename Coder>
-HWY_INLINE Coder code_known_planes(const CoderNetwork& network,
-                                   std::span<const std::size_t> plane_sizes,
-                                   const CoderInputs::Context* contexts, Coder coder) {
-  NodeBatch batch(network);
+HWY_INLINE void code_known_planes(NodeBatch& batch, std::span<const std::size_t> plane_sizes,
+                                  const CoderInputs::Context* contexts,
+                                  const std::uint8_t* occupancy, Coder& coder) {
   for (const std::size_t plane_size : plane_sizes) {
-    for (std::size_t first = 0; first < plane_size; first += NodeBatch::capacity) {
-      const std::size_t node_count = std::min(NodeBatch::capacity, plane_size - first);
-      for (std::size_t node = 0; node < node_count; ++node) batch.set_context(node, *contexts++);
+    for (std::size_t first = 0; first < plane_size; first += batch.get_capacity()) {
+      const std::size_t node_count = std::min(batch.get_capacity(), plane_size - first);
+      for (std::size_t node = 0; node < node_count; ++node) {
+        batch.set_context(node, *contexts++);
+        batch.set_occupancy(node, *occupancy++);
+      }
+      coder.reserve_steps(slot_count * node_count);
       batch.code_nodes(node_count, coder);
-      coder.occupancy += node_count;
     }
   }
-  return coder;
 }
 
 }  // namespace
 
-std::int64_t compute_log_likelihood(const CoderNetwork& network,
-                                    std::span<const CoderInputs::Context> contexts,
-                                    const std::uint8_t* occupancy) {
-  return code_known_planes(network, std::array{contexts.size()}, contexts.data(),
-                           LikelihoodAccumulator{0, occupancy})
-      .log_likelihood;
+// The result has an offset that depends on the number of contexts.
+std::uint32_t compute_log_likelihood(const CoderNetwork& network,
+                                     std::span<const CoderInputs::Context> contexts,
+                                     const std::uint8_t* occupancy) {
+  NodeBatch batch(network, coder_lane_count);
+  LikelihoodAccumulator accumulator{Zero(lane_tag)};
+  code_known_planes(batch, std::array{contexts.size()}, contexts.data(), occupancy, accumulator);
+  return GetLane(SumOfLanes(lane_tag, accumulator.log_likelihoods));
 }
 
-void encode_planes(const CoderNetwork& network, std::span<const std::size_t> plane_sizes,
-                   const CoderInputs::Context* contexts, const std::uint8_t* occupancy,
-                   RangeEncoder& encoder) {
-  encoder =
-      code_known_planes(network, plane_sizes, contexts, BitEncoder{encoder, occupancy}).encoder;
+void encode_planes(const CoderNetwork& network, std::size_t lane_count,
+                   std::span<const std::size_t> plane_sizes, const CoderInputs::Context* contexts,
+                   const std::uint8_t* occupancy, std::vector<RangeShift>& shifts, Bytes& output) {
+  NodeBatch batch(network, lane_count);
+  LaneRangeEncoder encoder(shifts);
+  code_known_planes(batch, plane_sizes, contexts, occupancy, encoder);
+  encoder.finish_stream(lane_count, output);
 }
 
-void decode_planes(const CoderNetwork& network, PlaneSweep& sweep, RangeDecoder& decoder,
-                   std::uint8_t* occupancy) {
-  NodeBatch batch(network);
-  BitDecoder coder{decoder};
+bool decode_planes(const CoderNetwork& network, std::size_t lane_count, PlaneSweep& sweep,
+                   ByteSpan input, std::uint8_t* occupancy) {
+  NodeBatch batch(network, lane_count);
+  LaneRangeDecoder decoder(input, lane_count);
   for (auto entries = sweep.advance_plane(); !entries.empty(); entries = sweep.advance_plane()) {
     const CoderInputs inputs(sweep);
-    for (std::size_t first = 0; first < entries.size(); first += NodeBatch::capacity) {
-      const std::size_t node_count = std::min(NodeBatch::capacity, entries.size() - first);
-      for (std::size_t node = 0; node < node_count; ++node)
-        batch.set_context(node, inputs.read_context(entries[first + node].column_index));
-      batch.code_nodes(node_count, coder);
+    for (std::size_t first = 0; first < entries.size(); first += batch.get_capacity()) {
+      const std::size_t node_count = std::min(batch.get_capacity(), entries.size() - first);
+      for (std::size_t node = 0; node < node_count; ++node) {
+        CoderInputs::Context context;
+        inputs.read_context(entries[first + node].column_index, context);
+        batch.set_context(node, context);
+      }
+      batch.code_nodes(node_count, decoder);
       for (std::size_t node = 0; node < node_count; ++node) {
         const auto [column_index, node_index] = entries[first + node];
         const std::uint8_t value = std::max<std::uint8_t>(batch.get_occupancy(node), 1);
@@ -199,7 +234,7 @@ void decode_planes(const CoderNetwork& network, PlaneSweep& sweep, RangeDecoder&
       }
     }
   }
-  decoder = coder.decoder;
+  return decoder.is_complete();
 }
 
 }  // namespace voxcast::codec::HWY_NAMESPACE
@@ -214,7 +249,7 @@ HWY_EXPORT(decode_planes);
 
 int GeometryCoder::choose_model(std::size_t node_count) const {
   // Successive halving: each round adds samples, and drops the less likely half of the models.
-  constexpr std::size_t max_sample_count = 256;
+  constexpr std::size_t max_sample_count = 128;
   struct Candidate {
     std::int64_t cost;
     int model_index;
@@ -224,7 +259,7 @@ int GeometryCoder::choose_model(std::size_t node_count) const {
   for (int index = 0; index < coder_model_count; ++index) candidates[index].model_index = index;
   for (std::size_t count = coder_model_count; count > 1; count /= 2) {
     const std::size_t sample_count =
-        std::min(node_count, std::min(max_sample_count, 64 + node_count / 16) * 2 / count);
+        std::min(node_count, std::min(max_sample_count, 64 + node_count / 64) * 2 / count);
     CoderInputs::Context contexts[max_sample_count];
     std::uint8_t occupancy[max_sample_count];
     for (std::size_t sample = 0; sample < sample_count; ++sample) {
@@ -253,31 +288,35 @@ void GeometryCoder::encode_occupancy(const LevelNodes& nodes, const std::uint8_t
   for (auto entries = sweep_.advance_plane(); !entries.empty(); entries = sweep_.advance_plane()) {
     const CoderInputs inputs(sweep_);
     for (const auto [column_index, node_index] : entries) {
-      *next_context++ = inputs.read_context(column_index);
+      inputs.read_context(column_index, *next_context++);
       inputs.set_occupancy(column_index, *next_occupancy++ = occupancy[node_index]);
     }
     plane_sizes_.push_back(entries.size());
   }
 
   const int model_index = choose_model(nodes.positions.size());
-  RangeEncoder encoder(output);
-  for (int bit = 0; bit < coder_model_index_bits; ++bit)
-    encoder.encode_bit(model_index >> bit & 1, even_probability);
+  // With fewer nodes, a lane's overhead would exceed about 3% of its bytes.
+  constexpr std::size_t min_nodes_per_lane = 384;
+  const std::size_t lane_count =
+      std::clamp<std::size_t>(nodes.positions.size() / min_nodes_per_lane, 1, coder_lane_count);
+  output.push_back((lane_count - 1) * coder_model_count + model_index);
   const auto encode = HWY_DYNAMIC_DISPATCH(encode_planes);
-  encode(get_coder_network(model_index), plane_sizes_, contexts_.data(), occupancy_.data(),
-         encoder);
-  encoder.finish_stream();
+  encode(get_coder_network(model_index), lane_count, plane_sizes_, contexts_.data(),
+         occupancy_.data(), range_shifts_, output);
 }
 
 bool GeometryCoder::decode_occupancy(const LevelNodes& nodes, ByteSpan input,
                                      std::uint8_t* occupancy) {
-  RangeDecoder decoder(input);
-  int model_index = 0;
-  for (int bit = 0; bit < coder_model_index_bits; ++bit)
-    model_index |= static_cast<int>(decoder.decode_bit(even_probability)) << bit;
+  const std::size_t header = input.empty() ? 0 : input[0];
+  const ByteSpan words = input.subspan(input.empty() ? 0 : 1);
+  padded_input_.reserve(words.size());
+  std::ranges::copy(words, padded_input_.data());
   sweep_.start_sweep(nodes, CoderInputs::direction);
-  HWY_DYNAMIC_DISPATCH(decode_planes)(get_coder_network(model_index), sweep_, decoder, occupancy);
-  return decoder.is_complete();
+  const auto decode = HWY_DYNAMIC_DISPATCH(decode_planes);
+  return decode(get_coder_network(static_cast<int>(header % coder_model_count)),
+                header / coder_model_count % coder_lane_count + 1, sweep_,
+                {padded_input_.data(), words.size()}, occupancy) &&
+         header < coder_model_count * coder_lane_count;
 }
 
 }  // namespace voxcast::codec

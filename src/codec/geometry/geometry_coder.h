@@ -1,13 +1,24 @@
 #pragma once
 
+#include <cstdint>
+#include <vector>
+
 #include "codec/geometry/network_inputs.h"
 #include "core/bytes.h"
 
 namespace voxcast::codec {
 
+inline constexpr std::size_t coder_lane_count = 8;
+
+// A step of LaneRangeEncoder in which some lanes moved by a word.
+struct RangeShift {
+  std::uint32_t increments[coder_lane_count];
+  std::uint32_t lane_bits;
+};
+
 // Codes the occupancy of nodes losslessly: an integer network gives the probability of each child
-// to a binary range coder. Each call makes an independent stream, with about 1 byte of overhead.
-// An instance holds scratch memory for one thread.
+// to binary range coders in SIMD lanes. Each call makes an independent stream, with about 3 bytes
+// of overhead for each lane. An instance holds scratch memory for one thread.
 class GeometryCoder {
  public:
   // Appends the stream for the nonzero occupancy of each of nodes.positions to output. The stream
@@ -27,6 +38,8 @@ class GeometryCoder {
   AlignedBuffer<CoderInputs::Context> contexts_;
   AlignedBuffer<std::uint8_t> occupancy_;
   std::vector<std::size_t> plane_sizes_;
+  std::vector<RangeShift> range_shifts_;
+  AlignedBuffer<std::uint8_t> padded_input_;
 };
 
 }  // namespace voxcast::codec

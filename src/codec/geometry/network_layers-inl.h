@@ -1,5 +1,5 @@
 // Evaluates the layers of the geometry networks. Highway includes this file once for each target.
-// No sum can overflow, so the order of the additions does not affect the result.
+// No dense layer can overflow, so the order of its additions does not affect the result.
 #if defined(VOXCAST_NETWORK_LAYERS_INL_H) == defined(HWY_TARGET_TOGGLE)
 #ifdef VOXCAST_NETWORK_LAYERS_INL_H
 #undef VOXCAST_NETWORK_LAYERS_INL_H
@@ -24,21 +24,32 @@ HWY_INLINE Vec<Tag> multiply_pairs(Tag i32, auto first, auto second) {
   return RearrangeToOddPlusEven(lower_sums, upper_sums);
 }
 
-template <typename Inputs, int unit_count>
+// Activation has 8 or 16 bits.
+template <typename Inputs, int unit_count, typename Activation>
 HWY_INLINE void evaluate_layer(const InputLayer<Inputs, unit_count>& layer,
-                               const typename Inputs::Context& context, std::int16_t* activations) {
-  constexpr CappedTag<std::int16_t, 32> i16;
-  constexpr std::size_t lane_count = MaxLanes(i16), vector_count = unit_count / lane_count;
-  Vec<decltype(i16)> sums[vector_count];
-  for (auto& sum : sums) sum = Zero(i16);
-  HWY_UNROLL(25)
+                               const typename Inputs::Context& context, Activation* activations) {
+  constexpr CappedTag<std::int8_t, unit_count> i8;
+  constexpr std::size_t lane_count = MaxLanes(i8), vector_count = unit_count / lane_count;
+  Vec<decltype(i8)> sums[vector_count];
+  for (auto& sum : sums) sum = Zero(i8);
+  HWY_UNROLL(15)
   for (std::size_t field = 0; field < Inputs::field_widths.size(); ++field) {
-    const std::int16_t* row = (layer.rows + layer.first_rows[field])[context[field]];
+    const auto* row = reinterpret_cast<const std::int8_t*>(&layer.rows) + field * unit_count +
+                      sizeof(layer.rows[0]) / Inputs::field_scale * context[field];
     for (std::size_t index = 0; index < vector_count; ++index)
-      sums[index] = Add(sums[index], Load(i16, row + index * lane_count));
+      sums[index] = SaturatedAdd(sums[index], Load(i8, row + index * lane_count));
   }
-  for (std::size_t index = 0; index < vector_count; ++index)
-    Store(Max(sums[index], Zero(i16)), i16, activations + index * lane_count);
+  for (std::size_t index = 0; index < vector_count; ++index, activations += lane_count) {
+    const auto values = Max(sums[index], Zero(i8));
+    if constexpr (sizeof(Activation) == 1) {
+      Store(values, i8, activations);
+    } else {
+      constexpr Half<decltype(i8)> half;
+      constexpr Rebind<Activation, decltype(half)> wide;
+      Store(PromoteTo(wide, LowerHalf(half, values)), wide, activations);
+      Store(PromoteTo(wide, UpperHalf(half, values)), wide, activations + lane_count / 2);
+    }
+  }
 }
 
 // Writes activations if Output has 16 bits, and unscaled logits if it has 32.

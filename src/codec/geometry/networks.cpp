@@ -1,6 +1,7 @@
 #include "codec/geometry/networks.h"
 
 #include <algorithm>
+#include <cstring>
 
 #include "codec/geometry/upsampler.h"
 
@@ -56,12 +57,12 @@ constexpr CoarseWeights upsampler_coarse = {
 template <typename Inputs, int unit_count>
 void read_layer(const std::int8_t*& weights, InputLayer<Inputs, unit_count>& layer) {
   for (std::size_t field = 0, first_input = 0; field < Inputs::field_widths.size(); ++field) {
-    auto* rows = &layer.rows[layer.first_rows[field]];
     for (unsigned value = 1; value < 1U << Inputs::field_widths[field]; ++value) {
-      const std::int8_t* lowest_bit_weights = weights + first_input + std::countr_zero(value);
       for (std::size_t unit = 0; unit < unit_count; ++unit) {
-        rows[value][unit] =
-            rows[value & (value - 1)][unit] + lowest_bit_weights[unit * Inputs::input_count];
+        int sum = 0;
+        for (unsigned bits = value; bits != 0; bits &= bits - 1)
+          sum += weights[unit * Inputs::input_count + first_input + std::countr_zero(bits)];
+        layer.rows[value][field][unit] = std::clamp(sum, INT8_MIN, INT8_MAX);
       }
     }
     first_input += Inputs::field_widths[field];
@@ -77,6 +78,7 @@ void read_layer(const std::int8_t*& weights, DenseLayer<input_count, unit_count>
 }
 
 void read_layer(const std::int8_t*& weights, CoderNetwork::PrefixLayer& layer) {
+  std::memcpy(layer.byte_weights, weights, sizeof(layer.byte_weights));
   for (auto& row : layer.weights) weights = std::ranges::copy_n(weights, coder_unit_count, row).in;
 }
 

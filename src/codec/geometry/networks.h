@@ -1,5 +1,8 @@
 #pragma once
 
+#include <algorithm>
+#include <cstdint>
+
 #include "codec/geometry/network_inputs.h"
 
 // The trained geometry networks, in the layouts that their kernels read. They are part of the
@@ -7,21 +10,20 @@
 namespace voxcast::codec {
 
 // The weights of the first layer have the scale of activations.
-inline constexpr int activation_fraction_bits = 5;
+inline constexpr int activation_fraction_bits = 4;
 inline constexpr int dense_weight_fraction_bits = 6;
 inline constexpr int prefix_weight_fraction_bits = 5;
 
 // A first layer: for each value of each field of a context, the sum of the weights of its set bits.
+// The rows of a context are added in order, with saturation.
 template <typename Inputs, int unit_count>
 struct InputLayer {
-  static constexpr auto first_rows = [] {
-    std::array<std::size_t, Inputs::field_widths.size() + 1> rows{};
-    for (std::size_t field = 0; field + 1 < rows.size(); ++field)
-      rows[field + 1] = rows[field] + (1 << Inputs::field_widths[field]);
-    return rows;
-  }();
+  static constexpr std::size_t rows_per_value = Inputs::field_scale / 4;
+  static_assert(rows_per_value >= Inputs::field_widths.size());
 
-  alignas(64) std::int16_t rows[first_rows.back()][unit_count];
+  // By value and field. The same values are frequent in every field, so they share cache lines.
+  alignas(
+      64) std::int8_t rows[1 << std::ranges::max(Inputs::field_widths)][rows_per_value][unit_count];
 };
 
 template <int input_count, int unit_count>
@@ -38,11 +40,12 @@ struct CoderNetwork {
   InputLayer<CoderInputs, coder_unit_count> input;
   struct PrefixLayer {
     alignas(64) std::int16_t weights[prefix_count][coder_unit_count];
+    alignas(64) std::int8_t byte_weights[prefix_count][coder_unit_count];  // The same values.
   } output;
 };
 
 inline constexpr int fine_unit_count = 32;
-inline constexpr int coarse_unit_counts[] = {64, 32};
+inline constexpr int coarse_unit_counts[] = {64, 16};
 
 // Both give a logit for each slot. The fine one is for level 1, which has most of the nodes.
 struct FineUpsamplerNetwork {

@@ -13,21 +13,33 @@ constexpr int tile_edge = 512;
 constexpr int tiles_per_axis = (1 << (max_level - 1)) / tile_edge + 1;
 constexpr int planes_per_tile = 1 << (max_level + 1);
 
+int compute_plane_number(Position position, PlaneSweep::Direction direction) {
+  return get_coordinate(position, 2) +
+         (direction == PlaneSweep::Direction::Z
+              ? 0
+              : get_coordinate(position, 0) + get_coordinate(position, 1));
+}
+
 }  // namespace
 
 // The bounding box of some positions.
 struct PlaneSweep::Box {
   explicit Box(std::span<const Position> positions) {
     // Coordinates of levels above 0 fit into signed lanes, for which SSE2 has a minimum.
-    using Lanes [[gnu::vector_size(sizeof(Position))]] = std::int16_t;
-    auto low_lanes = std::bit_cast<Lanes>(positions[0]), high_lanes = low_lanes;
-    for (const Position position : positions) {
-      const auto lanes = std::bit_cast<Lanes>(position);
-      low_lanes = lanes < low_lanes ? lanes : low_lanes;
-      high_lanes = lanes > high_lanes ? lanes : high_lanes;
-    }
-    low = std::bit_cast<Position>(low_lanes);
-    high = std::bit_cast<Position>(high_lanes);
+    using Lanes [[gnu::vector_size(2 * sizeof(Position))]] = std::int16_t;
+    using Pair = std::array<Position, 2>;
+    auto lows = std::bit_cast<Lanes>(Pair{positions.back(), positions.back()}), highs = lows;
+    const auto add_pair = [&](Pair pair) {
+      const auto lanes = std::bit_cast<Lanes>(pair);
+      lows = lanes < lows ? lanes : lows;
+      highs = lanes > highs ? lanes : highs;
+    };
+    for (std::size_t index = 0; index + 1 < positions.size(); index += 2)
+      add_pair({positions[index], positions[index + 1]});
+    for (const Pair pair : {std::bit_cast<Pair>(lows), std::bit_cast<Pair>(highs)})
+      add_pair({pair[1], pair[0]});
+    low = std::bit_cast<Pair>(lows)[0];
+    high = std::bit_cast<Pair>(highs)[0];
   }
 
   // Both include a margin of neighbor_radius on each side.
@@ -48,7 +60,8 @@ void PlaneSweep::start_sweep(const LevelNodes& nodes, Direction direction) {
   if (nodes.positions.empty()) return;
   const Box box(nodes.positions);
   const LevelNodes selected{nodes.level, nodes.positions, select_surroundings(nodes, box)};
-  if (std::uint64_t{box.get_padded_size(0)} * box.get_padded_size(1) <= max_column_count) {
+  if (std::uint64_t{box.get_padded_size(0)} * box.get_padded_size(1) <= max_column_count &&
+      box.get_padded_size(0) + box.get_padded_size(1) + box.get_padded_size(2) <= UINT16_MAX) {
     sort_by_plane(selected, box);
   } else {
     sort_by_tile_and_plane(selected);
@@ -77,12 +90,6 @@ std::span<const Position> PlaneSweep::select_surroundings(const LevelNodes& node
   return {surroundings_.data(), output};
 }
 
-int PlaneSweep::compute_plane_number(Position position) const {
-  return get_coordinate(position, 2) +
-         (direction_ == Direction::Z ? 0
-                                     : get_coordinate(position, 0) + get_coordinate(position, 1));
-}
-
 void PlaneSweep::reserve_columns(std::size_t row_count, std::size_t row_size) {
   column_stride_ = static_cast<std::ptrdiff_t>(row_size);
   presence_.reserve(row_count * row_size);
@@ -92,20 +99,28 @@ void PlaneSweep::reserve_columns(std::size_t row_count, std::size_t row_size) {
 // A counting sort with two buckets for each plane.
 void PlaneSweep::sort_by_plane(const LevelNodes& nodes, const Box& box) {
   reserve_columns(box.get_padded_size(0), box.get_padded_size(1));
-  const int first_number = compute_plane_number(box.low) - 3 * neighbor_radius;
+  constexpr Position margin = make_position(neighbor_radius, neighbor_radius, neighbor_radius);
+  const int first_number =
+      compute_plane_number(box.low, direction_) - compute_plane_number(margin, direction_);
   const std::size_t plane_count =
-      compute_plane_number(box.high - box.low) + 6 * neighbor_radius + 1;
-  const auto for_each_node = [&](auto visit) {
-    for (int bucket = -2 * first_number; const auto group : {nodes.positions, nodes.surroundings}) {
-      for (std::uint32_t index = 0; index < group.size(); ++index)
-        visit(bucket + 2 * compute_plane_number(group[index]), group[index], index);
-      ++bucket;
-    }
-  };
+      compute_plane_number(box.high - box.low + 2 * margin, direction_) + 1;
+  // The top lane of the product of an offset from the corner is the index of its plane.
+  const Position corner = box.low - margin;
+  const std::uint64_t plane_factor = direction_ == Direction::Z ? 0x1'0000 : 0x1'0001'0001'0000;
   bucket_offsets_.reserve(2 * plane_count + 1);
   std::uint32_t* offsets = bucket_offsets_.data();
+  const auto for_each_node = [=](auto visit) {
+    for (std::uint32_t* buckets = offsets;
+         const auto group : {nodes.positions, nodes.surroundings}) {
+      for (std::size_t index = 0; index < group.size(); ++index) {
+        const Position offset = group[index] - corner;
+        visit(buckets[2 * (offset * plane_factor >> 48)]++, offset, index);
+      }
+      ++buckets;
+    }
+  };
   std::fill_n(offsets, 2 * plane_count + 1, 0);
-  for_each_node([=](int bucket, Position, std::uint32_t) { ++offsets[bucket]; });
+  for_each_node([](std::uint32_t, Position, std::uint32_t) {});
   std::exclusive_scan(offsets, offsets + 2 * plane_count + 1, offsets, 0U);
   for (std::size_t index = 0; index < plane_count; ++index) {
     const Plane plane{first_number + static_cast<int>(index), offsets[2 * index],
@@ -114,10 +129,9 @@ void PlaneSweep::sort_by_plane(const LevelNodes& nodes, const Box& box) {
   }
   entries_.reserve(offsets[2 * plane_count]);
   Entry* entries = entries_.data();
-  for_each_node([=](int bucket, Position position, std::uint32_t node_index) {
-    entries[offsets[bucket]++] = {box.get_padded_offset(position, 0) * box.get_padded_size(1) +
-                                      box.get_padded_offset(position, 1),
-                                  node_index};
+  const std::uint32_t row_size = box.get_padded_size(1);
+  for_each_node([=](std::uint32_t rank, Position offset, std::uint32_t node_index) {
+    entries[rank] = {get_coordinate(offset, 0) * row_size + get_coordinate(offset, 1), node_index};
   });
 }
 
@@ -137,8 +151,8 @@ void PlaneSweep::sort_by_tile_and_plane(const LevelNodes& nodes) {
          ++tile_x) {
       for (int tile_y = (y - neighbor_radius) / tile_edge;
            tile_y * tile_edge <= y + neighbor_radius; ++tile_y) {
-        const int number =
-            (tile_x * tiles_per_axis + tile_y) * planes_per_tile + compute_plane_number(position);
+        const int number = (tile_x * tiles_per_axis + tile_y) * planes_per_tile +
+                           compute_plane_number(position, direction_);
         const bool is_own_tile = tile_x == x / tile_edge && tile_y == y / tile_edge;
         const std::uint32_t column_index =
             (x - tile_x * tile_edge + neighbor_radius) * padded_edge +

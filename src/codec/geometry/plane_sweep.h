@@ -56,7 +56,6 @@ class PlaneSweep {
   std::span<const Position> select_surroundings(const LevelNodes& nodes, const Box& box);
   void sort_by_plane(const LevelNodes& nodes, const Box& box);
   void sort_by_tile_and_plane(const LevelNodes& nodes);
-  int compute_plane_number(Position position) const;
   void reserve_columns(std::size_t row_count, std::size_t row_size);
   void insert_plane(const Plane& plane);
   void erase_plane(const Plane& plane);

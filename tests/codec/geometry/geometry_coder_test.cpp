@@ -59,6 +59,16 @@ TEST(GeometryCoder, RoundTripsRandomNodesOfAnyDensityAndExtent) {
   }
 }
 
+TEST(GeometryCoder, RoundTripsWithEveryNumberOfLanes) {
+  Random random(3);
+  const auto [positions, occupancy] = make_random_level(6000, 24, random);
+  GeometryCoder coder;
+  for (std::size_t lane_count = 1; lane_count <= coder_lane_count; ++lane_count) {
+    const LevelNodes nodes{1, std::span(positions).first(400 * lane_count)};
+    EXPECT_EQ(check_round_trip(coder, nodes, occupancy.data())[0] / 8U + 1, lane_count);
+  }
+}
+
 TEST(GeometryCoder, SurroundingsShrinkTheStreamOfASlice) {
   const auto [positions, occupancy] = build_parent_level(make_sphere_positions(40));
   const auto slice = std::span(positions).first(500);

@@ -28,13 +28,19 @@ TEST(PlaneSweep, FindsTheSameNeighborsAsASearch) {
     sweep.start_sweep({1, slice, positions}, UpsamplerInputs::direction);
     for (auto entries = sweep.advance_plane(); !entries.empty(); entries = sweep.advance_plane()) {
       for (const auto [column_index, node_index] : entries) {
-        UpsamplerInputs::Context expected{};
-        for (int input = 0; input < UpsamplerInputs::input_count; ++input) {
-          const Position neighbor = slice[node_index] - make_position(2, 2, 2) +
-                                    make_position(input / 25, input / 5 % 5, input % 5);
-          expected[input / 5] |= std::ranges::binary_search(positions, neighbor) << input % 5;
+        UpsamplerInputs::Context actual;
+        UpsamplerInputs(sweep).read_context(column_index, actual);
+        std::array<int, UpsamplerInputs::field_widths.size()> expected{};
+        for (int index = 0; index < 125; ++index) {
+          const int x = index / 25, y = index / 5 % 5, z = index % 5;
+          const Position neighbor =
+              slice[node_index] - make_position(2, 2, 2) + make_position(x, y, z);
+          if ((x % 4 == 0 && z % 4 == 0) || !std::ranges::binary_search(positions, neighbor))
+            continue;
+          expected[5 * std::clamp(x - 1, 0, 2) + y] |= UpsamplerInputs::field_scale
+                                                       << (x % 4 == 0 ? z + 4 : z);
         }
-        ASSERT_EQ(UpsamplerInputs(sweep).read_context(column_index), expected);
+        ASSERT_TRUE(std::equal(expected.begin(), expected.end(), actual.begin()));
         ++visited_count;
       }
     }
