@@ -22,8 +22,6 @@ constexpr int silence_gain = 2;
 constexpr Duration min_decode_allowance = 20ms;
 // A longer gap has interrupted the audio too, so the picture need not wait for it.
 constexpr Duration min_interruption_gap = 150ms;
-// A complete frame is decoded this early, which absorbs a decode that takes longer than predicted.
-constexpr Duration decode_lead_time = 20ms;
 // Upsampling uses what the units leave of this fraction of the frame interval.
 constexpr double upsampling_decode_load = 0.85;
 // Its points grow by at most this factor a frame, so they do not follow the cost of each frame.
@@ -166,9 +164,7 @@ TimePoint PlayoutBuffer::to_local_time(ClusterTime time) const {
 }
 
 // Returns the highest age at which a frame can be due, and still be displayed for certain.
-Duration PlayoutBuffer::get_expiry_age() const {
-  return get_max_ready_age(clock_error_) + std::min(display_lead_, min_display_lead);
-}
+Duration PlayoutBuffer::get_expiry_age() const { return get_max_ready_age(clock_error_); }
 
 TimePoint PlayoutBuffer::get_expiry_time(const PendingFrame& pending) const {
   return to_local_time(pending.frame.frame_id.capture_time) + get_expiry_age();
@@ -248,7 +244,7 @@ void PlayoutBuffer::update_next_decode_time() {
   const Duration capture_gap = pending->frame.frame_id.capture_time - *last_capture_time_;
   const bool lacks_predecessor = 2 * capture_gap > 3 * frame_interval_.get_interval();
   const TimePoint finish_time = pending->is_complete() && !lacks_predecessor
-                                    ? get_playout_time(*pending) - decode_lead_time
+                                    ? get_playout_time(*pending) - decode_time_.get_lead_time()
                                     : get_latest_display_time(*pending);
   next_decode_time_ = finish_time - display_lead_ - predict_decode_duration(*pending);
   if (const auto* replacement = find_replacement(*pending, pending->frame)) {

@@ -12,6 +12,10 @@ constexpr double history_weight = 0.9;  // About ten frames.
 // resolution of a browser's clock.
 constexpr double outlier_factor = 1.4;
 constexpr double outlier_seconds = 0.003;
+// An early decode fixes the playout time, so a stall that follows is smoothed less.
+constexpr Duration min_lead_time = 20ms;
+constexpr Duration max_lead_time = 70ms;
+constexpr double overrun_decay = 0.998;  // Halves in about 12 s.
 
 }  // namespace
 
@@ -19,6 +23,11 @@ void DecodeTimeModel::add_sample(double cost, Duration duration) {
   if (cost <= 0) return;
   double seconds = to_seconds(std::clamp<Duration>(duration, 1us, 1s));
   const double predicted_seconds = cost * get_seconds_per_cost();
+  if (cost_sum_ > 0) {
+    peak_overrun_seconds_ =
+        std::clamp(seconds - predicted_seconds, overrun_decay * peak_overrun_seconds_,
+                   to_seconds(max_lead_time));
+  }
   const double plausible_seconds =
       cost_sum_ == 0
           ? seconds
@@ -53,6 +62,11 @@ double DecodeTimeModel::get_max_cost(Duration duration) const {
 double DecodeTimeModel::get_safe_cost(Duration duration) const {
   return previous_outlier_ > get_seconds_per_cost() ? to_seconds(duration) / previous_outlier_
                                                     : get_max_cost(duration);
+}
+
+// Allows for two slow decodes in a row.
+Duration DecodeTimeModel::get_lead_time() const {
+  return std::clamp(from_seconds(2 * peak_overrun_seconds_), min_lead_time, max_lead_time);
 }
 
 std::uint32_t DecodeTimeModel::get_decode_rate() const {

@@ -18,6 +18,8 @@ class DecodeTimeModel {
   double get_max_cost(Duration duration) const;
   // The same if the last frame was a slow outlier, and the next one is as slow.
   double get_safe_cost(Duration duration) const;
+  // Returns how early to decode a frame, so that a decode slower than predicted is still in time.
+  Duration get_lead_time() const;
   // As ViewerReport::decode_rate.
   std::uint32_t get_decode_rate() const;
 
@@ -28,6 +30,7 @@ class DecodeTimeModel {
   double cost_sum_ = 0;
   double seconds_sum_ = 0;
   double previous_outlier_ = 0;  // Seconds per cost of the last frame; 0 unless it was an outlier.
+  double peak_overrun_seconds_ = 0;  // Beyond the prediction.
 };
 
 }  // namespace voxcast

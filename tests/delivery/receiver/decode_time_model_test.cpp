@@ -16,5 +16,21 @@ TEST(DecodeTimeModel, LowersTheSafeCostAfterOneSlowFrameAndTheEstimateAfterTwo) 
   EXPECT_NEAR(model.get_max_cost(10ms), 125, 1);
 }
 
+TEST(DecodeTimeModel, DecodesEarlierForAWhileAfterAPreemption) {
+  DecodeTimeModel model;
+  const auto add_steady_frames = [&](int frame_count) {
+    for (int index = 0; index < frame_count; ++index) model.add_sample(1000, 25ms);
+  };
+  add_steady_frames(30);
+  EXPECT_EQ(model.get_lead_time(), 20ms);
+  model.add_sample(1000, 65ms);
+  add_steady_frames(150);
+  EXPECT_GT(model.get_lead_time(), 40ms);
+  model.add_sample(1000, 1s);
+  EXPECT_EQ(model.get_lead_time(), 70ms);
+  add_steady_frames(1200);
+  EXPECT_EQ(model.get_lead_time(), 20ms);
+}
+
 }  // namespace
 }  // namespace voxcast
