@@ -12,6 +12,7 @@ import struct
 import subprocess
 import tempfile
 import time
+import urllib.error
 import urllib.request
 from collections.abc import Callable, Iterator
 from dataclasses import dataclass
@@ -111,13 +112,23 @@ def time_operator_commands(timer: CommandTimer, size: InputSize) -> None:
     timer.time_command("replay export, PLY", f"replay export --from 2 --duration {size.file_frame_count / 30} -o frames")
 
 
+def fetch_when_available(request: urllib.request.Request) -> bytes:
+    deadline = time.monotonic() + 30
+    while True:
+        try:
+            return urllib.request.urlopen(request).read()
+        except urllib.error.HTTPError as error:
+            if error.code != 503 or time.monotonic() > deadline:
+                raise
+            time.sleep(0.1)
+
+
 def time_services(timer: CommandTimer) -> None:
     with timer.start_command("dashboard --listen 127.0.0.1:0") as lines:
         url, token = next(lines).strip().split("#token=")
         for route in ["api/status", "metrics", "api/preview"]:
-            time.sleep(1)  # The server answers after its first poll.
             request = urllib.request.Request(url + route, b"main", {"Authorization": f"Bearer {token}"})
-            timer.time_calls(f"dashboard /{route}", lambda: urllib.request.urlopen(request).read())
+            timer.time_calls(f"dashboard /{route}", lambda: fetch_when_available(request))
     (timer.directory / "join.token").write_text(timer.time_command("node token", "node token"))
     with timer.start_command("relay --join 127.0.0.1:7770 --token-file join.token --listen 127.0.0.1:7690"):
         timer.time_first_frame("relay --join, first frame", "--relay 127.0.0.1:7690")
