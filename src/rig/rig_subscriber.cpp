@@ -9,7 +9,7 @@ namespace voxcast {
 namespace {
 
 // After a network cut, a new connection recovers sooner than TCP's retransmission backoff.
-constexpr Duration silence_timeout = 600ms;
+constexpr Duration receive_timeout = 600ms;
 constexpr Duration reconnect_delay = 100ms;
 // TCP repeats a lost SYN only after a second, so further attempts start beside a pending one. Once
 // max_attempt_count are pending they slow down, so that a starved node can finish a handshake.
@@ -136,7 +136,7 @@ std::vector<RigStatus> RigSubscriber::get_status() const {
 bool RigSubscriber::handle_connected(TimePoint now, ConnectionId connection) {
   Subscription* subscription = find_subscription(connection);
   if (subscription == nullptr) return false;
-  subscription->reconnect_time = now + silence_timeout;
+  subscription->reconnect_time = now + receive_timeout;
   std::erase(subscription->attempts, connection);
   close_connections(*subscription);
   subscription->connection = connection;
@@ -150,7 +150,7 @@ bool RigSubscriber::handle_connected(TimePoint now, ConnectionId connection) {
 bool RigSubscriber::handle_message(TimePoint now, ConnectionId connection, ByteSpan message) {
   Subscription* subscription = find_subscription(connection);
   if (subscription == nullptr) return false;
-  subscription->reconnect_time = now + silence_timeout;
+  subscription->reconnect_time = now + receive_timeout;
   if (!timebase_.is_synchronized()) return true;
   const auto type = get_message_type(message);
   if (type == MessageType::RigHeartbeat) handle_heartbeat(now, *subscription, message);
@@ -325,7 +325,7 @@ void RigSubscriber::handle_audio(TimePoint now, Subscription& subscription, Byte
 bool RigSubscriber::check_capture_time(TimePoint now, Subscription& subscription,
                                        ClusterTime capture_time) {
   RigStatus& status = subscription.status;
-  subscription.data_expiry_time = now + silence_timeout;
+  subscription.data_expiry_time = now + receive_timeout;
   if (status.health == RigHealth::Dead || now >= subscription.fault_expiry_time) {
     status.health = RigHealth::Healthy;
   }

@@ -243,7 +243,7 @@ TEST_F(RelayBackboneTest, NoOffAirFrameReachesTheAudienceOfAStaleRelay) {
   }
 }
 
-TEST_F(RelayBackboneTest, StateSpreadsFromAnyInformedNode) {
+TEST_F(RelayBackboneTest, StateSpreadsFromAnyUpdatedNode) {
   start_cluster(2, 4);
   const TestViewer& crew = add_viewer(get_ranked_name(Role::Relay, 2), "main", true);
   network.run_for(1s);

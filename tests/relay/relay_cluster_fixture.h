@@ -69,12 +69,12 @@ class RelayClusterFixture : public testing::Test {
     for (const NodeRecord& node : membership.nodes) send_membership(node.name);
   }
 
-  // Only informed_node gets the new membership.
-  ClusterTime set_stage_state(StageState state, const NodeName& informed_node) {
+  // Only updated_node_name gets the new membership.
+  ClusterTime set_stage_state(StageState state, const NodeName& updated_node_name) {
     StageRecord& stage = membership.stages[0];
     stage.show.record_change(std::exchange(stage.state, state), state, get_cluster_time());
     stage.state_change_time = get_cluster_time();
-    send_membership(informed_node);
+    send_membership(updated_node_name);
     return get_cluster_time();
   }
 

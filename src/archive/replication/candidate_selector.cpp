@@ -57,10 +57,10 @@ Task<Result<SegmentId>> CandidateSelector::select_segment(SegmentKey key) {
     const SegmentSummary& best = survey.offers[0].summary;
     if (best.is_committed || best.is_complete(frame_interval)) co_return best.record.get_id();
   }
-  if (survey.silent_source_name && should_wait_for_source(key, survey.offers)) {
+  if (survey.unresponsive_source_name && should_wait_for_source(key, survey.offers)) {
     co_return make_error(ErrorCode::Unavailable,
                          fmt::format("waiting for {}, which may hold more of interval {}",
-                                     *survey.silent_source_name, key.interval_index));
+                                     *survey.unresponsive_source_name, key.interval_index));
   }
   std::vector<Offer> needed_offers;
   for (const Offer& offer : survey.offers) {
@@ -105,12 +105,12 @@ Task<CandidateSelector::Survey> CandidateSelector::survey_nodes(SegmentKey key,
     if (summary && summary->has_value()) survey.offers.push_back({node, **summary});
     if (summary && node.role == Role::Archive) ++survey.holder_answer_count;
     if (!summary && node.role == Role::Encoder && spools_.is_source(node.name, key.stage))
-      survey.silent_source_name = node.name;
+      survey.unresponsive_source_name = node.name;
   }
   co_return survey;
 }
 
-// A silent encoder is not awaited if the others show that it was not the only source of anything.
+// An unresponsive encoder is not awaited if the others show that it was not the only source of anything.
 bool CandidateSelector::should_wait_for_source(const SegmentKey& key,
                                                const std::vector<Offer>& offers) {
   const Duration frame_interval = get_frame_interval(key.stage);

@@ -30,7 +30,7 @@ class CandidateSelector {
   struct Survey {
     std::vector<Offer> offers;  // The holders' in rank order, then the spools'.
     std::size_t holder_answer_count = 0;
-    std::optional<NodeName> silent_source_name;
+    std::optional<NodeName> unresponsive_source_name;
   };
 
   Duration get_frame_interval(const StageName& stage) const;

@@ -7,7 +7,7 @@ constexpr Duration renewal_interval = 1s;
 // While listings are refused.
 constexpr Duration incomplete_renewal_interval = 200ms;
 // For the last node: to write any marker, and then to sweep its disk.
-constexpr Duration silent_node_timeout = 2s;
+constexpr Duration unresponsive_node_timeout = 2s;
 constexpr Duration sweeping_node_timeout = 30s;
 constexpr int renewals_per_coverage_write = 10;
 
@@ -77,9 +77,9 @@ bool ManifestMonitor::have_enough_nodes_synchronized(
   std::size_t missing_count = 0;
   for (const NodeRecord& node : peers_.rank_peers({})) {
     const auto marker = markers.find(node.name);
-    const bool is_silent = marker == markers.end() || marker->second.revision < first_revision_;
-    if (!is_silent && marker->second.is_synchronized) continue;
-    if (waited_duration_ < (is_silent ? silent_node_timeout : sweeping_node_timeout)) return false;
+    const bool is_unresponsive = marker == markers.end() || marker->second.revision < first_revision_;
+    if (!is_unresponsive && marker->second.is_synchronized) continue;
+    if (waited_duration_ < (is_unresponsive ? unresponsive_node_timeout : sweeping_node_timeout)) return false;
     ++missing_count;
   }
   return missing_count < archive_quorum_size;

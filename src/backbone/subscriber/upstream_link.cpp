@@ -157,7 +157,7 @@ void UpstreamLink::handle_timeout(TimePoint now) {
 }
 
 void UpstreamLink::maintain_connection(TimePoint now) {
-  if (now < (receiver_ ? get_silence_deadline() : reconnect_time_)) return;
+  if (now < (receiver_ ? get_receive_deadline() : reconnect_time_)) return;
   reset_connection();
   connection_ =
       transport_.open_connection(now, candidate_.address, TransportKind::Datagram, candidate_.role);
@@ -165,7 +165,7 @@ void UpstreamLink::maintain_connection(TimePoint now) {
   reconnect_time_ = now + handshake_timeouts[connect_attempt_count_++ % handshake_timeouts.size()];
 }
 
-TimePoint UpstreamLink::get_silence_deadline() const {
+TimePoint UpstreamLink::get_receive_deadline() const {
   if (!first_unanswered_request_) return no_timeout;
   // Until the first answer, only the handshake bounds the round trip.
   return first_unanswered_request_->time + (status_ ? round_trip_time_ : handshake_duration_) +

@@ -65,7 +65,7 @@ class UpstreamLink {
     return now < media_time_ + audio_packet_duration * 5 / 4;
   }
   TimePoint get_fresh_frame_time() const { return fresh_frame_time_; }
-  bool is_responsive(TimePoint now) const { return status_ && now < get_silence_deadline(); }
+  bool is_responsive(TimePoint now) const { return status_ && now < get_receive_deadline(); }
   // True while a publisher without frames may still be starting the stage.
   bool is_starting(TimePoint now) const { return now < startup_expiry_time_; }
   bool is_overloaded() const { return status_ && status_->is_overloaded; }
@@ -82,7 +82,7 @@ class UpstreamLink {
   };
 
   void maintain_connection(TimePoint now);
-  TimePoint get_silence_deadline() const;
+  TimePoint get_receive_deadline() const;
   void reset_connection();
 
   Transport& transport_;

@@ -54,7 +54,7 @@ class Decoder : public VersionDecoder {
       trunk_builder_.descend(tree.trunk);
     }
     tree.slice_count = header_.tree_slice_count;
-    partition_.compute(tree.trunk.get_level(), tree.slice_count);
+    partition_.compute_slices(tree.trunk.get_level(), tree.slice_count);
     for (int slice_index = 0; slice_index < tree.slice_count; ++slice_index) {
       Subtree& slice = tree.slices[slice_index];
       partition_.start_slice(slice_index, tree.trunk.get_level(), trunk_builder_.get_neighbors(),
@@ -90,7 +90,7 @@ class Decoder : public VersionDecoder {
                      LevelBuilder& builder) {
     VOXCAST_RETURN_IF_ERROR(check_output_capacity(unit.point_count, remaining_output_));
     if (unit.form == Form::Delta && !is_reference_indexed_) {
-      reference_index_.build(trees_[reference_tree_index_]);
+      reference_index_.build_index(trees_[reference_tree_index_]);
       is_reference_indexed_ = true;
     }
     if (unit_decoder_.decode_unit(body, {header_, unit, reference_index_}, subtree, builder))

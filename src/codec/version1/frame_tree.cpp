@@ -55,7 +55,7 @@ void SlicePartition::split_blocks(std::size_t begin, std::size_t end, int first_
   split_blocks(middle, end, first_slice + lower_slice_count, slice_count - lower_slice_count);
 }
 
-void SlicePartition::compute(const Level& level, int slice_count) {
+void SlicePartition::compute_slices(const Level& level, int slice_count) {
   find_blocks(level, {0, level.node_count}, blocks_);
   split_blocks(0, blocks_.size(), 0, slice_count);
   ranks_.reserve(level.node_count);

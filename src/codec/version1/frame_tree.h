@@ -32,7 +32,7 @@ void find_blocks(const Level& level, NodeRange nodes, std::vector<Block>& blocks
 // the longest axis. The decoder repeats the computation, so only the slice count is transmitted.
 class SlicePartition {
  public:
-  void compute(const Level& level, int slice_count);
+  void compute_slices(const Level& level, int slice_count);
 
   // Starts slice with its share of the nodes and neighbors of the level given to compute.
   void start_slice(int slice_index, const Level& level, const Neighbors& neighbors, Subtree& slice,

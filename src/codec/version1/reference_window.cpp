@@ -21,7 +21,7 @@ void ReferenceIndex::add_subtree(const Subtree& subtree, int slice_index) {
   }
 }
 
-void ReferenceIndex::build(const FrameTree& tree) {
+void ReferenceIndex::build_index(const FrameTree& tree) {
   for (std::vector<Entry>& entries : entries_) entries.clear();
   add_subtree(tree.trunk, 0);
   for (int slice = 0; slice < tree.slice_count; ++slice) add_subtree(tree.slices[slice], slice);

@@ -19,7 +19,7 @@ class ReferenceIndex {
   };
 
   // tree must not change while the index is in use.
-  void build(const FrameTree& tree);
+  void build_index(const FrameTree& tree);
   // Returns null if the reference has no such block.
   const Entry* find_block(int level, Position position) const;
 

@@ -70,7 +70,7 @@ struct Subtree {
   }
 
   // Moves the cursor past nodes whose occupancy has been set.
-  void advance(NodeRange nodes) {
+  void advance_cursor(NodeRange nodes) {
     const std::uint8_t* occupancy = get_level().occupancy.data();
     std::uint32_t child_count = cursor.child_count;
     for (std::uint32_t node = nodes.begin; node < nodes.end; ++node) {

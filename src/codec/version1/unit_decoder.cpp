@@ -62,7 +62,7 @@ bool UnitDecoder::decode_segment(const SegmentHeader& segment, const Parameters&
   occupancy_model_.select_model(segment.occupancy_model_index);
   occupancy_reader_.read_segment(
       {level, neighbors, nodes, occupancy_model_, is_delta ? &prediction_ : nullptr});
-  subtree.advance(nodes);
+  subtree.advance_cursor(nodes);
   if (subtree.get_point_count() > unit.point_count) return false;
 
   for (std::uint32_t begin = nodes.begin; begin < nodes.end; begin += batch_size) {

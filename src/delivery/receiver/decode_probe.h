@@ -15,8 +15,8 @@ class DecodeProbe {
       required_frame_count_ =
           std::clamp(2 * required_frame_count_, min_backoff_frame_count, max_backoff_frame_count);
     // Slices raise the load in small steps, and need no probe.
-    const bool may_be_stuck = !has_sliced_layer && load > min_load && load < max_load;
-    frame_count_ = may_be_stuck ? std::min(frame_count_ + 1, required_frame_count_) : 0;
+    const bool needs_probe = !has_sliced_layer && load > min_load && load < max_load;
+    frame_count_ = needs_probe ? std::min(frame_count_ + 1, required_frame_count_) : 0;
   }
 
   double get_rate_factor() const { return is_probing() ? probe_factor : 1; }

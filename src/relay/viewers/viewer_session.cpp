@@ -7,7 +7,7 @@ namespace voxcast {
 namespace {
 
 // Media continues through a loss of feedback for this long; then the capacity is released.
-constexpr Duration silence_timeout = 15s;
+constexpr Duration receive_timeout = 15s;
 // For a connection that has not presented valid credentials.
 constexpr Duration authentication_timeout = 5s;
 // A viewer's rate can double without waiting for the relay to subscribe to more.
@@ -52,7 +52,7 @@ void ViewerSession::limit_backfill(TimePoint now, ClusterTime cluster_now) {
 }
 
 bool ViewerSession::has_expired(TimePoint now) const {
-  return access.grant ? now - receive_time > silence_timeout
+  return access.grant ? now - receive_time > receive_timeout
                       : now - connect_time > authentication_timeout;
 }
 

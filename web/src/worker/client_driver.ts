@@ -173,8 +173,12 @@ export class ClientDriver implements ConnectionHandler {
   }
 
   private publishStatus(): void {
+    const previousState = this.status.state;
     this.status = { stages: [] };
     this.core.exports.reportStatus();
+    const { state } = this.status;
+    if (state !== previousState && (state === "off_air" || state === "ended"))
+      this.postAudio({ type: "clearPackets" });
     this.postEvent({ type: "status", status: this.status as ClientStatus }, []);
   }
 
