@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <cmath>
 #include <limits>
+#include <string>
 
 #include "calibration/camera_geometry.h"
 
@@ -10,13 +11,19 @@ namespace voxcast {
 namespace {
 
 constexpr int max_image_size = 8192;
+constexpr int block_size = 256;
 // A sample is hidden from the color camera if another one in its direction is this much nearer.
 constexpr float min_occlusion_distance_m = 0.05F;
 // In depth pixels. A smaller cell could fall between the samples of the nearer surface.
 constexpr float occlusion_cell_size = 1.5F;
 
-// Returns the row-major index of the pixel that shows position, or -1.
-int project_position(const LensCalibration& lens, Position3 position) {
+struct Pixel {
+  int column, row;
+};
+
+// Returns the pixel that shows position; its column is -1 if there is none. It has no branch, so
+// that loops over it are vectorized.
+inline Pixel project_position(const LensCalibration& lens, Position3 position) {
   const auto [k1, k2, p1, p2, k3, k4, k5, k6] = lens.distortion;
   const float x = position[0] / position[2], y = position[1] / position[2], r2 = x * x + y * y;
   const float factor =
@@ -25,9 +32,9 @@ int project_position(const LensCalibration& lens, Position3 position) {
       lens.center_x + 0.5F + lens.focal_x * (x * factor + 2 * p1 * x * y + p2 * (r2 + 2 * x * x));
   const float row =
       lens.center_y + 0.5F + lens.focal_y * (y * factor + 2 * p2 * x * y + p1 * (r2 + 2 * y * y));
-  const bool is_inside =
-      position[2] > 0 && column >= 0 && column < lens.width && row >= 0 && row < lens.height;
-  return is_inside ? static_cast<int>(row) * lens.width + static_cast<int>(column) : -1;
+  const bool is_inside = (position[2] > 0) & (column >= 0) & (column < lens.width) & (row >= 0) &
+                         (row < lens.height);
+  return {static_cast<int>(is_inside ? column : -1), static_cast<int>(is_inside ? row : -1)};
 }
 
 CameraCalibration make_pinhole(const LensCalibration& lens, float depth_unit_m,
@@ -63,56 +70,81 @@ Result<ImageRectifier> ImageRectifier::create(const RawCalibration& calibration)
   const LensCalibration& lens = calibration.depth;
   for (int row = 0; row < lens.height; ++row) {
     for (int column = 0; column < lens.width; ++column) {
-      rectifier.depth_indices_.push_back(project_position(
-          lens,
-          {(column - lens.center_x) / lens.focal_x, (row - lens.center_y) / lens.focal_y, 1}));
+      const Pixel pixel = project_position(
+          lens, {(column - lens.center_x) / lens.focal_x, (row - lens.center_y) / lens.focal_y, 1});
+      rectifier.depth_indices_.push_back(pixel.column < 0 ? -1 : pixel.row * lens.width + pixel.column);
     }
   }
+  const LensCalibration& color_lens = calibration.color;
+  const int cell_size = std::clamp<float>(
+      std::ceil(occlusion_cell_size * color_lens.focal_x / lens.focal_x), 1, max_image_size);
+  for (int coordinate = 0; coordinate <= std::max(color_lens.width, color_lens.height); ++coordinate)
+    rectifier.cell_coordinates_.push_back(coordinate / cell_size);
   return rectifier;
 }
 
 Result<RigImage> ImageRectifier::rectify_images(std::span<const std::uint16_t> depths,
-                                                std::span<const Color> colors) const {
-  std::vector<std::uint16_t> undistorted_depths(depth_indices_.size());
-  std::ranges::transform(depth_indices_, undistorted_depths.begin(),
-                         [&](int index) { return index < 0 ? 0 : depths[index]; });
-  const Result<RigImage> image = make_rig_image(
-      make_pinhole(calibration_.depth, calibration_.depth_unit_m, calibration_.depth_to_stage),
-      undistorted_depths, std::vector<Color>(depth_indices_.size()));
-  VOXCAST_RETURN_IF_ERROR(image);
-
-  struct Projection {
-    int color_index, cell_index;
-    float depth_m;
-  };
-  const LensCalibration& lens = calibration_.color;
-  const int cell_size =
-      std::clamp<float>(std::ceil(occlusion_cell_size * lens.focal_x / calibration_.depth.focal_x),
-                        1, max_image_size);
-  const int cells_per_row = lens.width / cell_size + 1;
-  std::vector<float> min_depths_m(cells_per_row * (lens.height / cell_size + 1),
-                                  std::numeric_limits<float>::infinity());
-  std::vector<Projection> projections(image->depths.size());
-  visit_sample_rays(*image, [&](std::size_t index, PixelRay ray) {
-    const Position3 position =
-        transform_position(calibration_.depth_to_color,
-                           ray.get_position(image->depths[index] * calibration_.depth_unit_m));
-    Projection& projection =
-        projections[index] = {project_position(lens, position), 0, position[2]};
-    if (projection.color_index < 0) return;
-    projection.cell_index = projection.color_index / lens.width / cell_size * cells_per_row +
-                            projection.color_index % lens.width / cell_size;
-    min_depths_m[projection.cell_index] =
-        std::min(min_depths_m[projection.cell_index], position[2]);
-  });
-  RigImage result{image->calibration};
-  visit_sample_rays(*image, [&](std::size_t index, PixelRay ray) {
-    const auto [color_index, cell_index, depth_m] = projections[index];
-    if (color_index >= 0 && depth_m < min_depths_m[cell_index] + min_occlusion_distance_m) {
-      result.append_sample(ray.column, ray.row, image->depths[index], colors[color_index]);
+                                                std::span<const Color> colors) {
+  samples_.clear();
+  min_depths_m_.assign(get_cell_index(calibration_.color.width, calibration_.color.height) + 1,
+                       std::numeric_limits<float>::infinity());
+  for (int row = 0; row < calibration_.depth.height; ++row) {
+    for (int column = 0; column < calibration_.depth.width; column += block_size)
+      project_block(column, row, depths, colors);
+    if (samples_.size() > max_rig_image_sample_count) {
+      return make_error(ErrorCode::LimitExceeded,
+                        "depths has more than " + std::to_string(max_rig_image_sample_count) +
+                            " valid pixels in view of the color camera");
     }
-  });
-  return result;
+  }
+  RigImage image{
+      make_pinhole(calibration_.depth, calibration_.depth_unit_m, calibration_.depth_to_stage)};
+  image.depths.reserve(samples_.size());
+  image.colors.reserve(samples_.size());
+  for (const Sample& sample : samples_) {
+    if (sample.color_depth_m < min_depths_m_[sample.cell_index] + min_occlusion_distance_m)
+      image.append_sample(sample.column, sample.row, sample.depth, sample.color);
+  }
+  return image;
+}
+
+// Adds the samples of block_size undistorted pixels to samples_ and min_depths_m_.
+void ImageRectifier::project_block(int first_column, int row, std::span<const std::uint16_t> depths,
+                                   std::span<const Color> colors) {
+  const RawCalibration& cameras = calibration_;
+  std::array<int, block_size> columns, valid_depths;
+  int count = 0;
+  const int end_column = std::min<int>(first_column + block_size, cameras.depth.width);
+  for (int column = first_column; column < end_column; ++column) {
+    const int depth_index = depth_indices_[row * cameras.depth.width + column];
+    const int depth = depth_index < 0 ? 0 : depths[depth_index];
+    columns[count] = column;
+    valid_depths[count] = depth;
+    count += depth != 0;
+  }
+
+  std::array<int, block_size> color_columns, color_rows;
+  std::array<float, block_size> color_depths_m;
+  const float slope_step = 1 / cameras.depth.focal_x;
+  const float slope_y = (row - cameras.depth.center_y) / cameras.depth.focal_y;
+  for (int index = 0; index < count; ++index) {
+    const PixelRay ray{columns[index], row, (columns[index] - cameras.depth.center_x) * slope_step, slope_y};
+    const Position3 position = transform_position(
+        cameras.depth_to_color, ray.get_position(valid_depths[index] * cameras.depth_unit_m));
+    const Pixel pixel = project_position(cameras.color, position);
+    color_columns[index] = pixel.column;
+    color_rows[index] = pixel.row;
+    color_depths_m[index] = position[2];
+  }
+
+  for (int index = 0; index < count; ++index) {
+    const Pixel pixel{color_columns[index], color_rows[index]};
+    if (pixel.column < 0) continue;
+    const int cell_index = get_cell_index(pixel.column, pixel.row);
+    min_depths_m_[cell_index] = std::min(min_depths_m_[cell_index], color_depths_m[index]);
+    samples_.emplace_back(cell_index, color_depths_m[index], columns[index], row, valid_depths[index],
+                          colors[pixel.row * cameras.color.width + pixel.column]);
+  }
 }
 
 }  // namespace voxcast

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <array>
+#include <cstdint>
 #include <span>
 #include <vector>
 
@@ -33,11 +34,30 @@ class ImageRectifier {
   // Each array has its camera's pixels in row-major order. Drops the samples that the color camera
   // cannot see.
   Result<RigImage> rectify_images(std::span<const std::uint16_t> depths,
-                                  std::span<const Color> colors) const;
+                                  std::span<const Color> colors);
 
  private:
+  struct Sample {
+    int cell_index;
+    float color_depth_m;  // From the color camera.
+    std::uint16_t column, row, depth;
+    Color color;
+  };
+
+  void project_block(int first_column, int row, std::span<const std::uint16_t> depths,
+                     std::span<const Color> colors);
+  // Occlusion is tested within square cells of the color image.
+  int get_cell_index(int color_column, int color_row) const {
+    return cell_coordinates_[color_row] * (cell_coordinates_[calibration_.color.width] + 1) +
+           cell_coordinates_[color_column];
+  }
+
   RawCalibration calibration_;
   std::vector<int> depth_indices_;  // For each undistorted pixel; -1 outside the raw image.
+  std::vector<int> cell_coordinates_;  // For each column or row of the color image.
+  // Of the current image; the next one reuses their memory.
+  std::vector<Sample> samples_;
+  std::vector<float> min_depths_m_;  // For each cell.
 };
 
 }  // namespace voxcast

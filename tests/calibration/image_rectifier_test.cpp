@@ -43,6 +43,23 @@ TEST_F(ImageRectifierTest, DropsASampleThatIsHiddenFromTheColorCamera) {
   EXPECT_THAT(rectify_images(calibration), testing::ElementsAre(testing::Field(&Point::z, 1)));
 }
 
+TEST_F(ImageRectifierTest, CoincidentCamerasKeepEverySampleOfEachWideImage) {
+  const LensCalibration lens{601, 3, 500, 500, 300, 1};
+  auto rectifier = *ImageRectifier::create(
+      {lens, lens, 0.001F, calibration.depth_to_stage, calibration.depth_to_stage});
+  depths_.resize(std::size_t{lens.width} * lens.height);
+  colors_.resize(depths_.size());
+  // The first wall would hide the second if it remained.
+  for (const int depth : {1000, 2000}) {
+    for (std::size_t index = 0; index < depths_.size(); ++index) {
+      depths_[index] = index % 7 == 0 ? 0 : depth;
+      colors_[index].red = static_cast<std::uint8_t>(index);
+    }
+    const RigImage image = *rectifier.rectify_images(depths_, colors_);
+    EXPECT_TRUE(image == *make_rig_image(image.calibration, depths_, colors_)) << depth;
+  }
+}
+
 TEST_F(ImageRectifierTest, RefusesAnInvalidCalibration) {
   RawCalibration invalid = calibration;
   invalid.color.distortion[7] = NAN;
