@@ -191,12 +191,15 @@ def convert_to_ascii(input_path: Path, output_path: Path) -> None:
 
 
 def time_file_commands(timer: CommandTimer) -> None:
-    first_frame = "frames/frame_00000000.ply"
-    convert_to_ascii(timer.directory / first_frame, timer.directory / "ascii.ply")
-    timer.time_command("encode, one binary PLY", f"encode {first_frame} -o one.vxc")
+    # An overloaded encoder records fewer points than the rigs deliver.
+    sizes = {path.name: path.stat().st_size for path in (timer.directory / "frames").iterdir()}
+    print(f"PLY files: {statistics.mean(sizes.values()) / 15:.0f} points on average, {max(sizes.values()) // 15} in the largest")
+    largest_frame = f"frames/{max(sizes, key=lambda name: sizes[name])}"
+    convert_to_ascii(timer.directory / largest_frame, timer.directory / "ascii.ply")
+    timer.time_command("encode, one binary PLY", f"encode {largest_frame} -o one.vxc")
     timer.time_command("encode, one ASCII PLY", "encode ascii.ply -o ascii.vxc")
     timer.time_command("encode, sequence", "encode frames -o sequence.vxc")
-    timer.time_command("encode --bitrate, one PLY", f"encode {first_frame} -o limited.vxc --bitrate 2")
+    timer.time_command("encode --bitrate, one PLY", f"encode {largest_frame} -o limited.vxc --bitrate 2")
     timer.time_command("encode --bitrate, sequence", "encode frames -o limited.vxc --bitrate 2")
     timer.time_command("decode, one frame", "decode one.vxc -o one")
     timer.time_command("decode, sequence", "decode sequence.vxc -o decoded")

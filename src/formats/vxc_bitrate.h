@@ -1,5 +1,6 @@
 #pragma once
 
+#include <compare>
 #include <functional>
 
 #include "codec/encoded_frame.h"
@@ -11,6 +12,7 @@ namespace voxcast {
 struct OperatingPoint {
   int layer_limit = max_layer_count;  // See FrameParameters.
   int step_code_offset = 0;           // See FrameEncoderOptions.
+  auto operator<=>(const OperatingPoint&) const = default;
 };
 
 using SizeFunction = std::function<Result<std::size_t>(const OperatingPoint&)>;

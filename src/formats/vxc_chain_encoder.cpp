@@ -1,6 +1,7 @@
 #include "formats/vxc_chain_encoder.h"
 
 #include <cmath>
+#include <map>
 
 #include <fmt/format.h>
 #include <tbb/parallel_for.h>
@@ -20,6 +21,7 @@ constexpr double ply_frame_rate_hz = 30;
 // Larger than in a live stream, since every slice costs bytes and chains are encoded in parallel.
 constexpr std::size_t voxels_per_slice = 100'000;
 constexpr LayerMask top_rung = 1U << (max_layer_count - 1);
+constexpr double pass_progress_share = 0.35;
 constexpr double frame_bytes_per_mbps = 1e6 / 8 / ply_frame_rate_hz;
 
 void run_encoder_tasks(int task_count, const std::function<void(int)>& task) {
@@ -102,7 +104,8 @@ class ChainEncoder {
                                              sequence.get_paths().size() - first_index)) {}
 
   // progress_share is the fraction of the remaining progress that this pass reports.
-  Result<EncodedChain> encode_frames(const OperatingPoint& point, double progress_share = 1) {
+  Result<EncodedChain> encode_frames(const OperatingPoint& point, double progress_share = 1,
+ std::size_t max_frame_count = SIZE_MAX) {
     FrameEncoder encoder({.quality = options_.quality,
                           .step_code_offset = point.step_code_offset,
                           .max_base_layer_size = max_base_layer_size_,
@@ -110,7 +113,7 @@ class ChainEncoder {
                           .parallel_for = run_encoder_tasks});
     EncodedChain chain;
     std::optional<VoxelGrid> grid;
-    for (std::size_t index = 0; index < cached_frames_.size(); ++index) {
+    for (std::size_t index = 0; index < std::min(cached_frames_.size(), max_frame_count); ++index) {
       const Result<InputFrame> frame = load_frame(index, grid);
       VOXCAST_RETURN_IF_ERROR(frame);
       grid = frame->grid;
@@ -129,7 +132,6 @@ class ChainEncoder {
   }
 
   Result<EncodedChain> encode_at_bitrate(double bitrate_mbps) {
-    constexpr double pass_progress_share = 0.15;
     constexpr double max_base_layer_share = 0.85;
     const double max_frame_size = bitrate_mbps * frame_bytes_per_mbps;
     const double max_size = max_frame_size * cached_frames_.size();
@@ -140,15 +142,8 @@ class ChainEncoder {
       report_progress_(remaining_progress_ * cached_frames_.size());
       return lossless_chain;
     }
-    const Result<OperatingPoint> point = choose_operating_point(
-        max_size, has_noisy_geometry(*lossless_chain),
-        [&](const OperatingPoint& trial) -> Result<std::size_t> {
-          const Result<EncodedChain> chain = encode_frames(trial, pass_progress_share);
-          VOXCAST_RETURN_IF_ERROR(chain);
-          return compute_file_size(*chain);
-        });
-    VOXCAST_RETURN_IF_ERROR(point);
-    Result<EncodedChain> chain = encode_frames(*point);
+    Result<EncodedChain> chain = find_fitting_chain(max_size, *lossless_chain);
+    report_progress_(remaining_progress_ * cached_frames_.size());
     if (!chain || compute_file_size(*chain) <= max_size) return chain;
     return describe_error(
         0, {ErrorCode::LimitExceeded,
@@ -158,6 +153,42 @@ class ChainEncoder {
   }
 
  private:
+  // Chooses a point from estimates, encodes the chain at it, and scales the estimates by the result.
+  // It ends when it chooses a point whose size is already known.
+  Result<EncodedChain> find_fitting_chain(double max_size, const EncodedChain& lossless_chain) {
+    const bool is_noisy = has_noisy_geometry(lossless_chain);
+    std::map<OperatingPoint, EncodedChain> chains{{{}, lossless_chain}};
+    for (OperatingPoint last_point;;) {
+      const Result<double> last_estimate = estimate_file_size(last_point);
+      VOXCAST_RETURN_IF_ERROR(last_estimate);
+      const double correction = compute_file_size(chains[last_point]) / *last_estimate;
+      const Result<OperatingPoint> point = choose_operating_point(
+          max_size, is_noisy, [&](const OperatingPoint& trial) -> Result<std::size_t> {
+            if (chains.contains(trial)) return compute_file_size(chains[trial]);
+            const Result<double> estimate = estimate_file_size(trial);
+            VOXCAST_RETURN_IF_ERROR(estimate);
+            return static_cast<std::size_t>(correction * *estimate);
+          });
+      VOXCAST_RETURN_IF_ERROR(point);
+      if (chains.contains(*point)) return std::move(chains[*point]);
+      Result<EncodedChain> chain = encode_frames(*point, pass_progress_share);
+      VOXCAST_RETURN_IF_ERROR(chain);
+      last_point = *point;
+      chains[last_point] = std::move(*chain);
+    }
+  }
+
+  // Extrapolates from the key frame and the first deltas.
+  Result<double> estimate_file_size(const OperatingPoint& point) {
+    constexpr std::size_t sample_frame_count = 3;
+    if (size_estimates_.contains(point)) return size_estimates_[point];
+    const Result<EncodedChain> sample = encode_frames(point, 0, sample_frame_count);
+    VOXCAST_RETURN_IF_ERROR(sample);
+    const double key_size = compute_file_size({sample->front()});
+    const double delta_size = (compute_file_size(*sample) - key_size) / std::max<std::size_t>(sample->size() - 1, 1);
+    return size_estimates_[point] = key_size + delta_size * (cached_frames_.size() - 1);
+  }
+
   Error describe_error(std::size_t index, const Error& error) const {
     return prepend_path(sequence_.get_paths()[first_index_ + index], error);
   }
@@ -185,6 +216,7 @@ class ChainEncoder {
   const VxcEncodeOptions& options_;
   const std::function<void(double)>& report_progress_;
   std::vector<std::optional<InputFrame>> cached_frames_;  // One entry for each frame of the chain.
+  std::map<OperatingPoint, double> size_estimates_;
   std::size_t loaded_voxel_count_ = 0;
   std::size_t max_base_layer_size_ = default_base_layer_cap;
   double remaining_progress_ = 1;  // Of each frame.
