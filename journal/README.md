@@ -84,6 +84,7 @@ from when they were measured; the current ones are in [docs/performance](../docs
 | [checker-mutations](checker-mutations.md) | Showing that each checker can fail |
 | [fuzzing](fuzzing.md) | Long runs of each fuzzer |
 | [independent-check](independent-check.md) | The promises, checked through the public interfaces |
+| [release-faults](release-faults.md) | The test for each known fault of release 6c8a6fd |
 | [soak](soak.md) | Memory and frame age over a long show |
 | [first-use](first-use.md) | The package under systemd, and caveats that were bugs |
 | [design-review](design-review.md) | The code reviews, and a verdict on each changed test |

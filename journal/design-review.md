@@ -180,3 +180,10 @@ Four tests that are new since c8ba50b were changed by their authors:
 | 5a6efcf | The overlong queue's test ends without feedback and at 18 fps, not with it and at 20 | A harder fault and a looser limit |
 | 570bb8e | `sold_out_sleepers.toml` allows 24 viewers; its draft allowed 20, and the run reached 22 | **Weaker** than its draft. The old code fails it, with 26 |
 | 1d56a88 | Browser sound below the lowest stage's tone is ignored | As strict for any stage's sound |
+
+## Virtual networks
+
+`TestSession` and `FakeCluster` had their own event queues and link models. Both now run on `tests/cluster/virtual_network.h` and its
+`VirtualLink`. A temporary hash of each run's displayed frames and their times was equal before and after in both suites.
+Moving them to the simulator's transport was rejected: its handshakes, keepalives and timing would have changed every test's workload.
+`VirtualUdpNetwork` stays, because it carries real DTLS datagrams below the `Transport` interface.

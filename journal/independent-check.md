@@ -81,11 +81,28 @@ backfill. Whether the backfill or the host delayed those frames is not known.
 
 | | Observation | Cause and result |
 |---|---|---|
-| A | Six displayed frames were never archived or reported | All archive nodes were down, the primary crashed 1 s later, and the starved standby had dropped them. docs/archive.md now states this limit, and the check excludes 2.5 s before such a crash |
+| A | Six displayed frames were never archived or reported | All archive nodes were down, the primary crashed 1 s later, and the starved standby had dropped them. Fixed by [a log](spool.md#when-it-writes), and no longer excluded |
 | B | Color errors of 50 to 59 at three layers, against a limit of 32 | That track has a luma step of 40, so the base layer's limit applies to it |
 | C | 1,306 reported frames were missing from an export | The checker was wrong: a rehearsal now starts a show, and it exported only the latest. It now exports each |
 | D | One frame of five layers equaled no reference | It has the reference's point count, exact geometry and the color error of the base layer, as after a lost track. `voxcast decode` cannot produce that mix: omitting the track from the file selects a lower rung. Such frames get the source check |
-| E | Two frames of 11 layers, with exact geometry, had color errors of 134 and 135, against 128 | Open. Probably base colors after a lost track, as in D, but compared with single voxels. The limit was not raised |
+| E | Two frames of 11 layers, with exact geometry, had color errors of 134 and 135, against 128 | Base colors after a lost track, as in D; see below |
+
+### Review of those exclusions
+
+- **A** hid a real loss. The check of archive gaps now has no exclusion for it, and the exact check omits only the 400 ms around a crash, whose frames may be in progress.
+- **D and E** are not wrong results. Base layers and geometry have no delta form, so such a frame uses no reference, and the playout buffer already hides it where it can.
+  Decoding the pattern offline without any track gives color errors of 76 to 117 at five layers, 84 to 125 at eight and 95 to 137 at eleven,
+  but 27 to 46 over the base layer's cubes, where the base layer itself has 30 to 48. The limit of 128 was therefore wrong for single voxels. Above it, a frame must now
+  meet 128 over base cubes, and single voxels may add at most 100.
+- D's exclusion from the exact check selects frames by their color error, so it could have hidden any number of wrong ones. A run now fails if it applies to over 1% of the frames.
+
+With these changes, `two_encoders` 20001 and `three_encoders` 30002 displayed 32,965 frames, of which 19,064 were compared exactly, with color errors of up to 137.
+Their only violations were 12 slow seconds, 8 of them about 43.7 s into each run. The two ran together on 8 cores.
+
+**Seconds below base quality** in the load test were traced in one run of `encoder_faults`, which had 13. All came from one frame with an
+error of 36 mm. The harness had released four of its six images over 5 ms late, so the reference held two rigs. The frame had 617 base
+cubes against about 637 in its neighbors, so the encoder had evidently fused the late images too, and their surface counted as error. That is
+no wrong result, and the metric was left as it is. The two earlier runs, with 9 and 15 such seconds, kept no record.
 
 ### Compatibility with 6c8a6fd
 

@@ -17,9 +17,23 @@ It keeps both forms. With one form, taking a frame from the other encoder would 
 ## When it writes
 A ring that always holds the last minutes is the simplest design, but it serializes and syncs every byte of every show, on
 the one node that lacks CPU, and `replay delete` would have to reach it. The spool is instead a queue of unconfirmed
-seconds, which shares the published layers and writes only when a confirmation is 0.8 s overdue.
-`SpoolTest.WritesNothingWhileTheArchiveReports` checks that. The price is one more second at risk if the encoder dies
-within the first 0.8 s of an archive outage. The standby's spool still has those frames.
+seconds, which shares the published layers and syncs only when a confirmation is 0.8 s overdue.
+`SpoolTest.SyncsNothingWhileTheArchiveReports` checks that.
+
+That left up to 2.5 s only in memory, on the guess that the standby has them. The independent check lost six displayed frames
+that a starved standby had dropped.
+
+| Option | Assessment |
+|---|---|
+| Write partial segments once the archive is overdue | Misses a crash within 2 s of the archive's failure, which was the observed case |
+| Sync each frame | Also covers a power loss, but costs 30 fsyncs a second in every show, and a slow one delays the next frames' writes |
+| Append each frame to an unsynced log, always (chosen) | One more serialization on the spool's thread. A log is removed after about 2 s |
+
+A record is a small segment file, so the log needs no second frame format. Recovered seconds go back into the cutter, since a
+quick restart adds frames to the last one; before, the file of a graceful stop would have displaced those frames. The first version
+could append before the directory was listed, and a stalled disk then made it recover its own log as a second that it had dropped.
+
+In `SpoolCrashTest`, both encoders crash 0 to 4 s after the archive, and every second is bit-identical to an uninterrupted recording.
 
 ## Who backfills
 Dividing seconds among holders by rank needs a takeover rule for a holder that fails. The spool instead hands out its least

@@ -32,8 +32,8 @@ inline Pixel project_position(const LensCalibration& lens, Position3 position) {
       lens.center_x + 0.5F + lens.focal_x * (x * factor + 2 * p1 * x * y + p2 * (r2 + 2 * x * x));
   const float row =
       lens.center_y + 0.5F + lens.focal_y * (y * factor + 2 * p2 * x * y + p1 * (r2 + 2 * y * y));
-  const bool is_inside = (position[2] > 0) & (column >= 0) & (column < lens.width) & (row >= 0) &
-                         (row < lens.height);
+  const bool is_inside =
+      (position[2] > 0) & (column >= 0) & (column < lens.width) & (row >= 0) & (row < lens.height);
   return {static_cast<int>(is_inside ? column : -1), static_cast<int>(is_inside ? row : -1)};
 }
 
@@ -72,13 +72,15 @@ Result<ImageRectifier> ImageRectifier::create(const RawCalibration& calibration)
     for (int column = 0; column < lens.width; ++column) {
       const Pixel pixel = project_position(
           lens, {(column - lens.center_x) / lens.focal_x, (row - lens.center_y) / lens.focal_y, 1});
-      rectifier.depth_indices_.push_back(pixel.column < 0 ? -1 : pixel.row * lens.width + pixel.column);
+      rectifier.depth_indices_.push_back(pixel.column < 0 ? -1
+                                                          : pixel.row * lens.width + pixel.column);
     }
   }
   const LensCalibration& color_lens = calibration.color;
   const int cell_size = std::clamp<float>(
       std::ceil(occlusion_cell_size * color_lens.focal_x / lens.focal_x), 1, max_image_size);
-  for (int coordinate = 0; coordinate <= std::max(color_lens.width, color_lens.height); ++coordinate)
+  for (int coordinate = 0; coordinate <= std::max(color_lens.width, color_lens.height);
+       ++coordinate)
     rectifier.cell_coordinates_.push_back(coordinate / cell_size);
   return rectifier;
 }
@@ -92,9 +94,9 @@ Result<RigImage> ImageRectifier::rectify_images(std::span<const std::uint16_t> d
     for (int column = 0; column < calibration_.depth.width; column += block_size)
       project_block(column, row, depths, colors);
     if (samples_.size() > max_rig_image_sample_count) {
-      return make_error(ErrorCode::LimitExceeded,
-                        "depths has more than " + std::to_string(max_rig_image_sample_count) +
-                            " valid pixels in view of the color camera");
+      return make_error(ErrorCode::LimitExceeded, "depths has more than " +
+                                                      std::to_string(max_rig_image_sample_count) +
+                                                      " valid pixels in view of the color camera");
     }
   }
   RigImage image{
@@ -128,7 +130,8 @@ void ImageRectifier::project_block(int first_column, int row, std::span<const st
   const float slope_step = 1 / cameras.depth.focal_x;
   const float slope_y = (row - cameras.depth.center_y) / cameras.depth.focal_y;
   for (int index = 0; index < count; ++index) {
-    const PixelRay ray{columns[index], row, (columns[index] - cameras.depth.center_x) * slope_step, slope_y};
+    const PixelRay ray{columns[index], row, (columns[index] - cameras.depth.center_x) * slope_step,
+                       slope_y};
     const Position3 position = transform_position(
         cameras.depth_to_color, ray.get_position(valid_depths[index] * cameras.depth_unit_m));
     const Pixel pixel = project_position(cameras.color, position);
@@ -142,7 +145,8 @@ void ImageRectifier::project_block(int first_column, int row, std::span<const st
     if (pixel.column < 0) continue;
     const int cell_index = get_cell_index(pixel.column, pixel.row);
     min_depths_m_[cell_index] = std::min(min_depths_m_[cell_index], color_depths_m[index]);
-    samples_.emplace_back(cell_index, color_depths_m[index], columns[index], row, valid_depths[index],
+    samples_.emplace_back(cell_index, color_depths_m[index], columns[index], row,
+                          valid_depths[index],
                           colors[pixel.row * cameras.color.width + pixel.column]);
   }
 }

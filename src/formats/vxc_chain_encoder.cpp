@@ -105,7 +105,7 @@ class ChainEncoder {
 
   // progress_share is the fraction of the remaining progress that this pass reports.
   Result<EncodedChain> encode_frames(const OperatingPoint& point, double progress_share = 1,
- std::size_t max_frame_count = SIZE_MAX) {
+                                     std::size_t max_frame_count = SIZE_MAX) {
     FrameEncoder encoder({.quality = options_.quality,
                           .step_code_offset = point.step_code_offset,
                           .max_base_layer_size = max_base_layer_size_,
@@ -153,8 +153,8 @@ class ChainEncoder {
   }
 
  private:
-  // Chooses a point from estimates, encodes the chain at it, and scales the estimates by the result.
-  // It ends when it chooses a point whose size is already known.
+  // Chooses a point from estimates, encodes the chain at it, and scales the estimates by the
+  // result. It ends when it chooses a point whose size is already known.
   Result<EncodedChain> find_fitting_chain(double max_size, const EncodedChain& lossless_chain) {
     const bool is_noisy = has_noisy_geometry(lossless_chain);
     std::map<OperatingPoint, EncodedChain> chains{{{}, lossless_chain}};
@@ -185,7 +185,8 @@ class ChainEncoder {
     const Result<EncodedChain> sample = encode_frames(point, 0, sample_frame_count);
     VOXCAST_RETURN_IF_ERROR(sample);
     const double key_size = compute_file_size({sample->front()});
-    const double delta_size = (compute_file_size(*sample) - key_size) / std::max<std::size_t>(sample->size() - 1, 1);
+    const double delta_size =
+        (compute_file_size(*sample) - key_size) / std::max<std::size_t>(sample->size() - 1, 1);
     return size_estimates_[point] = key_size + delta_size * (cached_frames_.size() - 1);
   }
 

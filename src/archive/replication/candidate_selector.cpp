@@ -110,7 +110,8 @@ Task<CandidateSelector::Survey> CandidateSelector::survey_nodes(SegmentKey key,
   co_return survey;
 }
 
-// An unresponsive encoder is not awaited if the others show that it was not the only source of anything.
+// An unresponsive encoder is not awaited if the others show that it was not the only source of
+// anything.
 bool CandidateSelector::should_wait_for_source(const SegmentKey& key,
                                                const std::vector<Offer>& offers) {
   const Duration frame_interval = get_frame_interval(key.stage);

@@ -77,9 +77,11 @@ bool ManifestMonitor::have_enough_nodes_synchronized(
   std::size_t missing_count = 0;
   for (const NodeRecord& node : peers_.rank_peers({})) {
     const auto marker = markers.find(node.name);
-    const bool is_unresponsive = marker == markers.end() || marker->second.revision < first_revision_;
+    const bool is_unresponsive =
+        marker == markers.end() || marker->second.revision < first_revision_;
     if (!is_unresponsive && marker->second.is_synchronized) continue;
-    if (waited_duration_ < (is_unresponsive ? unresponsive_node_timeout : sweeping_node_timeout)) return false;
+    if (waited_duration_ < (is_unresponsive ? unresponsive_node_timeout : sweeping_node_timeout))
+      return false;
     ++missing_count;
   }
   return missing_count < archive_quorum_size;

@@ -49,8 +49,8 @@ class AdmissionBudget {
   // The owner of a superseded session closes and releases it.
   std::set<ReservationId> get_superseded_ids() const;
 
-  // Call when an active session expires. Its viewer may only be suspended, and return with its resume
-  // token after its capacity has gone to another.
+  // Call when an active session expires. Its viewer may only be suspended, and return with its
+  // resume token after its capacity has gone to another.
   void add_expired_session(TimePoint now, const Seat& seat);
   std::vector<Seat> get_expired_seats() const;
   // An evicted viewer plays elsewhere or has lost its seat, so it will not return.
