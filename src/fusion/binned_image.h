@@ -31,14 +31,18 @@ class BinnedImage {
  private:
   // Consecutive samples of the image that belong to one bin.
   struct SampleRange {
-    std::uint32_t first_index, sample_count, bin_index;
+    BrickKey key, last_key;
+    std::uint32_t first_index, sample_count;
   };
 
-  void add_range(BrickKey key, std::uint32_t first_index, std::uint32_t sample_count);
+  // Returns one range for each brick that reads it.
+  std::span<SampleRange> list_ranges(const ImageSamples& image);
+  std::uint32_t find_bin(BrickKey key);
 
   boost::unordered_flat_map<BrickKey, std::uint32_t> bin_indices_;
   std::vector<Bin> bins_;
   std::vector<SampleRange> ranges_;
+  std::vector<std::uint32_t> range_bin_indices_;
   std::vector<PackedSample> samples_;
 };
 

@@ -26,7 +26,7 @@ std::size_t BrickFuser::select_nonplanar_voxels(std::size_t image_count) {
   const int min_cluster_size = image_count >= 6 ? 3 : 2;
   std::size_t outlier_count = 0;
   for (const int index : std::span(surface_.nonplanar_indices).first(surface_.nonplanar_count)) {
-    const float window_sample_count = cells_.get_window_sample_count(index);
+    const float window_sample_count = surface_.window_sample_counts[index];
     const CellShape shape = surface_.get_shape(index);
     const bool is_isolated = static_cast<Support>(cells_.supports[index]) == Support::Isolated;
     const LocalVoxel flags = is_isolated ? particle_flag : 0;

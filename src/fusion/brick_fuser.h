@@ -8,8 +8,8 @@
 namespace voxcast::fusion {
 
 struct FusedBrick {
-  std::span<const Voxel> voxels;  // A voxel may lie just outside the brick.
-  std::size_t outlier_count = 0;  // Samples that were dropped.
+  std::span<const ColoredVoxel> voxels;  // A voxel may lie just outside the brick.
+  std::size_t outlier_count = 0;         // Samples that were dropped.
 };
 
 // One thread's workspace: turns the samples of a brick into voxels. Where no plane fits (fingers,

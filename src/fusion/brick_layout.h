@@ -13,6 +13,9 @@ inline constexpr int brick_size_log2 = 6;
 inline constexpr int brick_size = 1 << brick_size_log2;
 // A brick also reads the samples within this many voxels around it: two cells.
 inline constexpr int brick_margin = 4;
+// The temporal filter compares blocks. Those at a brick's border include its margin.
+inline constexpr int block_size = 16;
+inline constexpr int blocks_per_edge = brick_size / block_size;
 
 // Three coordinates packed into one integer, with x in the lowest bits.
 inline constexpr int field_bit_count = 10;

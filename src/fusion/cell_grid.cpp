@@ -17,7 +17,7 @@
 HWY_BEFORE_NAMESPACE();
 namespace voxcast::fusion::HWY_NAMESPACE {
 
-// Returns the coordinate from the brick's center, and adds its term to voxel_address.
+// Returns the local coordinate, and adds its term to voxel_address.
 template <int axis>
 HWY_INLINE auto unpack_coordinate(Ints packed, Int4 origin, Ints& voxel_address) {
   constexpr int scale = 1 << fraction_bit_count;
@@ -29,11 +29,15 @@ HWY_INLINE auto unpack_coordinate(Ints packed, Int4 origin, Ints& voxel_address)
   const Ints child_term =
       And(hn::ShiftRight<fraction_bit_count - 2 + axis>(local), Set(ints, 4 >> axis));
   voxel_address = Add(voxel_address, Add(cell_term, child_term));
-  return MulAdd(ConvertTo(floats, local), Set(floats, 1.0F / scale),
-                Set(floats, 0.5F / scale - CellGrid::center));
+  return local;
 }
 
 void unpack_samples(Int4 origin, SampleGroups groups, CellGrid& grid) {
+  // The groups are too short for the processor's own prefetcher.
+  for (const std::span<const PackedSample> samples : groups) {
+    for (std::size_t index = 0; index < samples.size(); index += 64 / sizeof(PackedSample))
+      __builtin_prefetch(&samples[index], 0, 2);
+  }
   std::size_t first_index = 0;
   for (const std::span<const PackedSample> samples : groups) {
     for (std::size_t index = 0; index < samples.size(); index += Lanes(ints)) {
@@ -42,8 +46,8 @@ void unpack_samples(Int4 origin, SampleGroups groups, CellGrid& grid) {
       const auto x = unpack_coordinate<0>(packed, origin, voxel_address);
       const auto y = unpack_coordinate<1>(packed, origin, voxel_address);
       const auto z = unpack_coordinate<2>(packed, origin, voxel_address);
-      StoreInterleaved4(x, y, z, Set(floats, 1), floats,
-                        reinterpret_cast<float*>(&grid.positions[first_index + index]));
+      StoreInterleaved2(Or(x, hn::ShiftLeft<16>(y)), Or(z, Set(ints, 1 << 16)), ints,
+                        reinterpret_cast<std::int32_t*>(&grid.positions[first_index + index]));
       StoreU(voxel_address, ints, &grid.voxel_addresses[first_index + index]);
       StoreU(attributes, ints, &grid.attributes[first_index + index]);
     }
@@ -63,79 +67,81 @@ void number_cells(int sample_count, CellGrid& grid) {
   }
   for (const std::uint32_t address : voxel_addresses)
     words[address / 8 / 64] |= 1ULL << address / 8 % 64;
-  std::int32_t *indices = grid.indices.data(), *addresses = grid.addresses.data();
+  std::uint32_t* first_slots = grid.get_first_slots();
+  std::int32_t* addresses = grid.addresses.data();
   int end_index = 1;
   for (std::uint32_t word = min_address / 8 / 64; word <= max_address / 8 / 64; ++word) {
     for (std::uint64_t bits = std::exchange(words[word], 0); bits != 0; bits &= bits - 1) {
       const int address = addresses[end_index] = 64 * word + std::countr_zero(bits);
-      indices[address] = end_index++;
+      first_slots[address] = 8 * end_index++;
     }
   }
   std::fill_n(addresses + end_index, simd_padding, 0);
   grid.end_index = end_index;
 }
 
-void accumulate_samples(int sample_count, CellGrid& grid) {
-  // From here on, voxel_addresses holds 8 * (cell index) + child index.
-  std::int32_t* slots = grid.voxel_addresses.data();
-  const std::int32_t* indices = grid.indices.data();
-  const std::int32_t* attributes = grid.attributes.data();
-  std::int32_t* supports = grid.supports.data();
-  for (int index = 0; index < sample_count; ++index) {
-    const int cell_index = indices[slots[index] >> 3];
-    slots[index] = cell_index << 3 | (slots[index] & 7);
-    supports[cell_index] = attributes[index] >> 24;
-  }
-  Moments* cell_moments = grid.moments.data();
-  CellColors* colors = grid.colors.data();
-  std::memset(cell_moments, 0, grid.end_index * sizeof(*cell_moments));
-  std::memset(colors, 0, grid.end_index * sizeof(*colors));
-  const Float4* positions = grid.positions.data();
-  for (int index = 0; index < sample_count; ++index) {
-    const Float4 position = positions[index];
-    const auto bytes = __builtin_bit_cast(Uchar4, (attributes[index] & 0xffffff) | 1 << 24);
-    Moments& moments = cell_moments[slots[index] >> 3];
-    ColorSum& color_sum = colors[slots[index] >> 3].sums[slots[index] & 7];
-    if (color_sum < max_voxel_sample_count << color_count_shift) {
-      color_sum += __builtin_bit_cast(ColorSum, __builtin_convertvector(bytes, Ushort4));
-    }
-    moments.linear += position;
-    moments.squares += position * position;
-    moments.products += position * __builtin_shufflevector(position, position, 1, 2, 0, 3);
+constexpr hn::CappedTag<std::uint32_t, 8> moment_tag;
+constexpr std::size_t moment_count = sizeof(Moments) / sizeof(std::uint32_t);
+
+HWY_INLINE void add_moments(std::uint64_t position, std::uint32_t* moments) {
+  // The byte shuffles that select the two factors of each moment.
+  constexpr std::uint32_t x = 0x8080'0100, y = 0x8080'0302, z = 0x8080'0504, one = 0x8080'0706;
+  alignas(32) static constexpr std::uint32_t left[] = {x, y, z, 0x0302'0100, x, y, z, 0x0504'0706};
+  alignas(32) static constexpr std::uint32_t right[] = {x, y, z, one, y, z, x, one};
+  const auto lanes = Set(hn::Repartition<std::uint64_t, decltype(moment_tag)>(), position);
+  for (std::size_t lane = 0; lane < moment_count; lane += Lanes(moment_tag)) {
+    const auto terms = Mul(TableLookupBytesOr0(lanes, Load(moment_tag, left + lane)),
+                           TableLookupBytesOr0(lanes, Load(moment_tag, right + lane)));
+    Store(Add(Load(moment_tag, moments + lane), terms), moment_tag, moments + lane);
   }
 }
 
-HWY_INLINE bool has_all_neighbors(unsigned address) {
-  constexpr unsigned edge = CellGrid::cells_per_edge;
-  return std::max({address / (edge * edge) - 1, address / edge % edge - 1, address % edge - 1}) <
-         edge - 2;
+void accumulate_samples(int sample_count, CellGrid& grid) {
+  // From here on, voxel_addresses holds slots: 8 * (cell index) + child index.
+  std::int32_t* slots = grid.voxel_addresses.data();
+  const std::uint32_t* first_slots = grid.get_first_slots();
+  for (std::int32_t& slot : std::span(slots, sample_count))
+    slot = first_slots[slot >> 3] | (slot & 7);
+  auto* moments = reinterpret_cast<std::uint32_t*>(grid.moments.data());
+  auto* colors = reinterpret_cast<ColorSum*>(grid.colors.data());
+  std::int32_t* supports = grid.supports.data();
+  std::memset(moments, 0, grid.end_index * sizeof(Moments));
+  std::memset(colors, 0, grid.end_index * sizeof(CellColors));
+  const std::int32_t* attributes = grid.attributes.data();
+  const std::uint64_t* positions = grid.positions.data();
+  for (int index = 0; index < sample_count; ++index) {
+    const std::size_t slot = slots[index];
+    const auto bytes = __builtin_bit_cast(Uchar4, (attributes[index] & 0xffffff) | 1 << 24);
+    supports[slot / 8] = attributes[index] >> 24;
+    if (colors[slot] >= max_voxel_sample_count << color_count_shift) [[unlikely]]
+      continue;
+    colors[slot] += __builtin_bit_cast(ColorSum, __builtin_convertvector(bytes, Ushort4));
+    add_moments(positions[index], moments + slot / 8 * moment_count);
+  }
+  std::ranges::transform(std::span(grid.moments).first(grid.end_index), grid.sample_counts.begin(),
+                         [](const Moments& cell) { return cell.products[3] & UINT16_MAX; });
 }
 
 void sum_windows(CellGrid& grid) {
-  constexpr std::size_t moment_count = offsetof(Moments, padding) / sizeof(float);
-  const Moments* sums = grid.moments.data();
-  for (int index = 1; index < grid.end_index; ++index) {
-    if (!has_all_neighbors(grid.addresses[index])) continue;
-    Moments window;
-    const std::int32_t* cell = &grid.indices[grid.addresses[index]];
-    for (std::size_t lane = 0; lane < moment_count; lane += Lanes(floats)) {
-      auto sum = Zero(floats);
-#pragma GCC unroll 9
-      for (int row = 0; row < 9; ++row) {
-        const std::int32_t* middle =
-            cell + (row / 3 - 1) * CellGrid::strides[0] + (row % 3 - 1) * CellGrid::strides[1];
-        const auto get_lanes = [&](int offset) {
-          return reinterpret_cast<const float*>(&sums[middle[offset]]) + lane;
-        };
-        sum = Add(sum, Add(Add(Load(floats, get_lanes(-1)), Load(floats, get_lanes(0))),
-                           Load(floats, get_lanes(1))));
+  static_assert(moment_count == 8, "A cell's first slot is also the offset of its moments");
+  const auto* moments = reinterpret_cast<const std::uint32_t*>(grid.moments.data());
+  const std::uint32_t* first_slots = grid.get_first_slots();
+  Int4 *squares = &grid.windows[0][1], *products = &grid.windows[1][1];
+  for (const std::int32_t address : std::span(&grid.addresses[1], grid.end_index - 1)) {
+    alignas(32) std::uint32_t window[moment_count];
+    for (std::size_t lane = 0; lane < moment_count; lane += Lanes(moment_tag)) {
+      auto sum = Zero(moment_tag);
+#pragma GCC unroll 27
+      for (int neighbor = 0; neighbor < 27; ++neighbor) {
+        const int offset = neighbor / 9 * CellGrid::strides[0] +
+                           neighbor / 3 % 3 * CellGrid::strides[1] + neighbor % 3 -
+                           CellGrid::max_neighbor_offset;
+        sum = Add(sum, Load(moment_tag, moments + lane + (first_slots + address)[offset]));
       }
-      Store(sum, floats, reinterpret_cast<float*>(&window) + lane);
+      Store(sum, moment_tag, window + lane);
     }
-    grid.windows[0][index] = window.linear;
-    grid.windows[1][index] = window.squares;
-    grid.windows[2][index] = window.products;
-    grid.sample_counts[index] = static_cast<int>(sums[index].get_count());
+    std::memcpy(squares++, window, sizeof(Int4));
+    std::memcpy(products++, window + 4, sizeof(Int4));
   }
 }
 
@@ -147,7 +153,7 @@ void build_cells(BrickKey key, SampleGroups groups, CellGrid& grid) {
   unpack_samples(get_margin_origin(key), groups, grid);
   number_cells(sample_count, grid);
   grow_arrays(grid.end_index, grid.sample_counts, grid.supports, grid.moments, grid.colors,
-              grid.windows[0], grid.windows[1], grid.windows[2]);
+              grid.windows[0], grid.windows[1]);
   accumulate_samples(sample_count, grid);
   sum_windows(grid);
 }
@@ -161,8 +167,9 @@ namespace voxcast::fusion {
 HWY_EXPORT(build_cells);
 
 void CellGrid::assign_samples(BrickKey key, SampleGroups groups) {
-  indices.resize(address_count);
-  for (int index = 1; index < end_index; ++index) indices[addresses[index]] = 0;
+  padded_first_slots.resize(address_count + 2 * max_neighbor_offset);
+  std::uint32_t* first_slots = get_first_slots();
+  for (int index = 1, end = end_index; index < end; ++index) first_slots[addresses[index]] = 0;
   HWY_DYNAMIC_DISPATCH(build_cells)(key, groups, *this);
 }
 

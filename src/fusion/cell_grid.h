@@ -8,20 +8,17 @@
 
 namespace voxcast::fusion {
 
-// Sums over sample positions, which are in voxels from the center of the brick.
-struct alignas(64) Moments {
-  Float4 linear;    // x, y, z and the sample count.
-  Float4 squares;   // xx, yy, zz and the sample count.
-  Float4 products;  // xy, yz, zx and the sample count.
-  Float4 padding;
-
-  float get_count() const { return linear[3]; }
+// Sums over the samples' local positions in eighths of a voxel. They wrap around, which cancels
+// when they are moved to the center of a window.
+struct alignas(32) Moments {
+  std::array<std::uint32_t, 4> squares;   // xx, yy, zz, and x + 2^16 y.
+  std::array<std::uint32_t, 4> products;  // xy, yz, zx, and 1 + 2^16 z.
 };
 
 // Red, green, blue and the sample count, in 16 bits each, so that a cell fills one cache line.
 using ColorSum = std::uint64_t;
 inline constexpr int color_count_shift = 48;
-// A voxel ignores further samples' colors, so that a sum over its neighbors does not overflow.
+// A voxel ignores further samples, so that sums over its neighbors do not overflow.
 inline constexpr ColorSum max_voxel_sample_count = 19;
 
 struct alignas(64) CellColors {
@@ -49,31 +46,32 @@ struct CellGrid {
   static constexpr int address_count = cells_per_edge * cells_per_edge * cells_per_edge;
   static constexpr std::array<int, 3> strides = {cells_per_edge * cells_per_edge, cells_per_edge,
                                                  1};
-  static constexpr int center = voxels_per_edge / 2;
 
   // Replaces the contents.
   void assign_samples(BrickKey key, SampleGroups groups);
 
-  float get_window_sample_count(int index) const { return windows[0][index][3]; }
+  // By cell address: 8 * (cell index). The addresses around the grid are readable too.
+  const std::uint32_t* get_first_slots() const { return &padded_first_slots[max_neighbor_offset]; }
+  std::uint32_t* get_first_slots() { return &padded_first_slots[max_neighbor_offset]; }
 
-  std::vector<std::int32_t> indices;  // By cell address.
+  static constexpr int max_neighbor_offset = strides[0] + strides[1] + strides[2];
+  std::vector<std::uint32_t> padded_first_slots;
   int end_index = 1;
 
-  // By cell index. Cells in the margin's outer half, which lack neighbors, have no valid window or
-  // sample count.
+  // By cell index. Cells in the margin's outer half, which lack neighbors, have no valid window.
   std::vector<std::int32_t> addresses;
   std::vector<std::int32_t> sample_counts;
   std::vector<std::int32_t> supports;  // The Support of one sample of the cell.
   std::vector<Moments> moments;
   std::vector<CellColors> colors;
-  // The three groups of Moments, summed over the 3x3x3 cells around the cell.
-  std::array<std::vector<Float4>, 3> windows;
+  // The two groups of Moments, summed over the 3x3x3 cells around the cell.
+  std::array<std::vector<Int4>, 2> windows;
 
   // One bit for each cell address, while the cells are being numbered.
   std::array<std::uint64_t, address_count / 64> occupancy_words{};
 
   // By sample.
-  std::vector<Float4> positions;  // As in Moments::linear.
+  std::vector<std::uint64_t> positions;  // x, y, z and 1, in 16 bits each.
   std::vector<std::int32_t> voxel_addresses;
   std::vector<std::int32_t> attributes;  // The color and support of PackedSample.
 };

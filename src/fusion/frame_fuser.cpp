@@ -30,13 +30,17 @@ class FrameFuser::Implementation {
       worker.temporal_filter.filter_brick(brick.key, fused.voxels, brick.output);
     });
     std::size_t voxel_count = 0;
-    for (const Brick* brick : brick_order_) voxel_count += brick->output.voxels.size();
-    frame.voxels.reserve(voxel_count);
-    for (const Brick* brick : brick_order_) {
-      frame.voxels.insert(frame.voxels.end(), brick->output.voxels.begin(),
-                          brick->output.voxels.end());
+    for (Brick* brick : brick_order_) {
+      brick->first_voxel_index = voxel_count;
+      voxel_count += brick->output.voxels.size();
       frame.outlier_sample_count += brick->outlier_count;
     }
+    frame.voxels.resize(voxel_count);
+    run_tasks(brick_order_.size(), [&](Worker&, std::size_t index) {
+      const Brick& brick = *brick_order_[index];
+      fusion::write_grid_voxels(brick.output.voxels, fusion::get_margin_origin(brick.key),
+                                frame.voxels.data() + brick.first_voxel_index);
+    });
     return frame;
   }
 
@@ -64,6 +68,7 @@ class FrameFuser::Implementation {
     fusion::BrickKey key = 0;
     std::size_t sample_count = 0, outlier_count = 0;
     std::size_t first_group_index = 0, group_count = 0;  // In sample_groups_.
+    std::size_t first_voxel_index = 0;                   // In the frame.
     fusion::FilteredBrick output;
   };
 

@@ -60,22 +60,50 @@ HWY_INLINE Vectors select_largest_axis(const Vectors& vector) {
 
 // Lengths are in voxels.
 struct Planes {
-  Vectors centroid;  // From the center of the brick.
+  Vectors centroid;  // From the cell's first voxel.
   Vectors axis;      // The unit vector along the normal's largest component.
   Vectors normal;    // Scaled so that its component along axis is 1.
   Floats sample_count, total_variance;
   Floats thickness_ratio;  // 0 for a plane, 1 for a sphere; NaN for a line or a single point.
 };
 
-HWY_INLINE Planes fit_planes(const CellGrid& cells, int index) {
-  Vectors sums[3];
-  Floats sample_count;
-  for (int group = 0; group < 3; ++group) {
-    LoadInterleaved4(floats, reinterpret_cast<const float*>(&cells.windows[group][index]),
-                     sums[group].x, sums[group].y, sums[group].z, sample_count);
+// Returns the sample count of each cell's window, and its linear, square and product moments around
+// the cell's center, in eighths of a voxel.
+HWY_INLINE Floats load_windows(const CellGrid& cells, int index, const Vectors& first_voxel,
+                               Vectors (&sums)[3]) {
+  Ints moments[2][4], centers[3], linear[3];
+  for (int group = 0; group < 2; ++group) {
+    LoadInterleaved4(ints, reinterpret_cast<const std::int32_t*>(&cells.windows[group][index]),
+                     moments[group][0], moments[group][1], moments[group][2], moments[group][3]);
   }
-  const Floats weight = Set(floats, 1) / sample_count;
-  for (Vectors& sum : sums) sum = {sum.x * weight, sum.y * weight, sum.z * weight};
+  for (int axis = 0; const Floats first : {first_voxel.x, first_voxel.y, first_voxel.z})
+    centers[axis++] = hn::ShiftLeft<fraction_bit_count>(ConvertTo(ints, first) + Set(ints, 1));
+  const Ints count = And(moments[1][3], Set(ints, UINT16_MAX));
+  const Ints x_and_y = moments[0][3] - count * (centers[0] + hn::ShiftLeft<16>(centers[1]));
+  linear[0] = hn::ShiftRight<16>(hn::ShiftLeft<16>(x_and_y));
+  linear[1] = hn::ShiftRight<16>(x_and_y - linear[0]);
+  linear[2] = hn::ShiftRight<16>(moments[1][3] - hn::ShiftLeft<16>(count * centers[2]));
+  const auto center_moment = [&](int group, int axis) HWY_ATTR {
+    const int other = (axis + group) % 3;
+    return ConvertTo(floats, moments[group][axis] - centers[other] * linear[axis] -
+                                 centers[axis] * (linear[other] + count * centers[other]));
+  };
+  sums[0] = {ConvertTo(floats, linear[0]), ConvertTo(floats, linear[1]),
+             ConvertTo(floats, linear[2])};
+  for (int group = 0; group < 2; ++group)
+    sums[group + 1] = {center_moment(group, 0), center_moment(group, 1), center_moment(group, 2)};
+  return ConvertTo(floats, count);
+}
+
+HWY_INLINE Planes fit_planes(const CellGrid& cells, int index, const Vectors& first_voxel) {
+  constexpr float step = 1.0F / (1 << fraction_bit_count);
+  Vectors sums[3];
+  const Floats sample_count = load_windows(cells, index, first_voxel, sums);
+  const Floats linear_weight = Set(floats, step) / sample_count;
+  for (Vectors& sum : sums) {
+    const Floats weight = &sum == sums ? linear_weight : linear_weight * Set(floats, step);
+    sum = {sum.x * weight, sum.y * weight, sum.z * weight};
+  }
   const auto [x, y, z] = sums[0];
   const auto [xx, yy, zz] = sums[1];
   const auto [xy, yz, zx] = sums[2];
@@ -93,7 +121,8 @@ HWY_INLINE Planes fit_planes(const CellGrid& cells, int index) {
       select_largest_axis({normal.x * normal.x, normal.y * normal.y, normal.z * normal.z});
   const Floats scale = Set(floats, 1) / compute_dot(normal, axis);
   const Floats total_variance = covariance.compute_trace();
-  return {sums[0],
+  const Floats center = Set(floats, 1 + step / 2);  // Positions were rounded down.
+  return {{x + center, y + center, z + center},
           axis,
           {normal.x * scale, normal.y * scale, normal.z * scale},
           sample_count,
@@ -147,10 +176,8 @@ HWY_INLINE Floats pack_coordinates(const Vectors& coordinates) {
 
 HWY_INLINE void store_voxels(const Planes& planes, const Vectors& first_voxel, int index,
                              SurfaceFit& fit) {
-  const Floats center = Set(floats, CellGrid::center), half = Set(floats, 0.5F);
-  const Vectors centroid = {planes.centroid.x + center - first_voxel.x,
-                            planes.centroid.y + center - first_voxel.y,
-                            planes.centroid.z + center - first_voxel.z};
+  const Floats half = Set(floats, 0.5F);
+  const Vectors& centroid = planes.centroid;
   const Floats first = pack_coordinates(first_voxel);
   const Floats centroid_offset = pack_coordinates(
       {round_offsets(centroid.x), round_offsets(centroid.y), round_offsets(centroid.z)});
@@ -187,9 +214,10 @@ void fit_shapes(const CellGrid& cells, SurfaceFit& fit) {
   const Ints lane_indices = Iota(ints, 0);
   fit.nonplanar_count = 0;
   for (int index = 0; index < cells.end_index; index += Lanes(ints)) {
-    const Planes planes = fit_planes(cells, index);
     const Vectors first_voxel = compute_first_voxels(LoadU(ints, &cells.addresses[index]));
+    const Planes planes = fit_planes(cells, index, first_voxel);
     store_voxels(planes, first_voxel, index, fit);
+    StoreU(planes.sample_count, floats, &fit.window_sample_counts[index]);
 
     const Ints shapes = classify_cells(planes, LoadU(ints, &cells.supports[index]));
     StoreU(
@@ -209,14 +237,16 @@ void fit_shapes(const CellGrid& cells, SurfaceFit& fit) {
 
 // Noise spreads a surface over cells that share their columns. The one with most samples owns them.
 std::size_t select_column_voxels(const CellGrid& cells, const SurfaceFit& fit, LocalVoxel* output) {
+  const auto* first_slots = reinterpret_cast<const std::int32_t*>(cells.get_first_slots());
   std::size_t count = 0;
   for (int index = 0; index < cells.end_index; index += Lanes(ints)) {
     const Ints addresses = LoadU(ints, &cells.addresses[index]),
                ranks = LoadU(ints, &fit.ranks[index]);
     const Ints strides = LoadU(ints, &fit.column_strides[index]);
     const auto gather_competing_ranks = [&](Ints other_addresses) HWY_ATTR {
-      const Ints other = GatherIndex(ints, fit.ranks.data(),
-                                     GatherIndex(ints, cells.indices.data(), other_addresses));
+      const Ints other =
+          GatherIndex(ints, fit.ranks.data(),
+                      hn::ShiftRight<3>(GatherIndex(ints, first_slots, other_addresses)));
       return IfThenElseZero(Lt(Xor(other, ranks), Set(ints, 1 << SurfaceFit::shape_shift)), other);
     };
     const auto is_owner = AndNot(
@@ -240,8 +270,8 @@ HWY_EXPORT(fit_shapes);
 HWY_EXPORT(select_column_voxels);
 
 void SurfaceFit::fit_cells(const CellGrid& cells, std::vector<LocalVoxel>& plane_voxels) {
-  grow_arrays(cells.end_index, ranks, column_strides, first_voxels, centroid_voxels,
-              nonplanar_indices);
+  grow_arrays(cells.end_index, ranks, column_strides, window_sample_counts, first_voxels,
+              centroid_voxels, nonplanar_indices);
   for (std::vector<LocalVoxel>& voxels : column_voxels) grow_arrays(cells.end_index, voxels);
   HWY_DYNAMIC_DISPATCH(fit_shapes)(cells, *this);
   plane_voxels.resize(column_voxels.size() * cells.end_index + simd_padding);

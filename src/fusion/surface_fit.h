@@ -23,6 +23,7 @@ struct SurfaceFit {
   // By cell index.
   std::vector<std::int32_t> ranks;           // The shape, above the cell's own sample count.
   std::vector<std::int32_t> column_strides;  // 0 unless the cell is planar and inside the brick.
+  std::vector<float> window_sample_counts;
   std::vector<LocalVoxel> first_voxels, centroid_voxels;
   std::array<std::vector<LocalVoxel>, 4> column_voxels;
 

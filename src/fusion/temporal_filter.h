@@ -1,16 +1,16 @@
 #pragma once
 
-#include <bitset>
+#include <array>
+#include <cstdint>
 #include <span>
 #include <vector>
 
-#include "core/points.h"
-#include "fusion/brick_layout.h"
+#include "fusion/voxel_colorizer.h"
 
 namespace voxcast::fusion {
 
 struct FilteredBrick {
-  std::vector<Voxel> voxels;
+  std::vector<ColoredVoxel> voxels;
   int bypass_frame_count = 0;  // Frames until the next comparison.
 };
 
@@ -20,46 +20,44 @@ struct FilteredBrick {
 class TemporalFilter {
  public:
   // brick holds the previous output, and receives the new one.
-  void filter_brick(BrickKey key, std::span<const Voxel> voxels, FilteredBrick& brick);
+  void filter_brick(BrickKey key, std::span<const ColoredVoxel> voxels, FilteredBrick& brick);
 
  private:
-  static constexpr int block_size = 16;
-  static constexpr int blocks_per_edge = brick_size / block_size;
-  static constexpr int voxels_per_edge = brick_size + 2 * brick_margin;
+  using Voxels = std::span<const ColoredVoxel>;
+  using BlockMask = std::uint64_t;
+  static constexpr int block_count = blocks_per_edge * blocks_per_edge * blocks_per_edge;
+  // A prime, so that the positions of an axis-aligned surface spread over all entries.
+  static constexpr unsigned color_table_size = 16381;
 
-  // A prime, so that the addresses of an axis-aligned surface spread over all entries.
-  static constexpr int color_table_size = 16381;
+  // One bit for each local voxel.
+  class Occupancy {
+   public:
+    void assign_voxels(Voxels voxels);
+    bool contains(LocalVoxel position, int index_offset = 0) const;
 
-  using Occupancy = std::bitset<voxels_per_edge * voxels_per_edge * voxels_per_edge>;
-
-  struct BlockComparison {
-    int voxel_count = 0;       // Of both frames.
-    int match_count = 0;       // Voxels that both frames have.
-    Int4 color_differences{};  // The last lane counts the terms.
-    Int4 squared_color_differences{};
-    bool is_static = false;
-
-    bool is_within_noise() const;
+   private:
+    std::array<std::uint64_t, CellGrid::address_count / 8> words_;
   };
 
-  struct ColorEntry {
-    unsigned address = 0;
-    Color color{};
+  // The voxels of one frame.
+  struct Partition {
+    Occupancy occupancy;
+    // By whether the other frame has their positions.
+    Voxels matched, unmatched;
+    std::vector<ColoredVoxel> matched_storage, unmatched_storage;
+
+    void split_voxels(Voxels voxels, const Occupancy& other_frame);
   };
 
-  struct VoxelLocation {
-    unsigned address, block_index;
-  };
+  // Each returns the blocks that pass its test.
+  BlockMask compare_positions(Voxels previous_voxels) const;
+  BlockMask compare_colors(Voxels previous_voxels, Voxels matched_voxels);
+  static BlockMask find_blocks_with_counterparts(Voxels voxels, const Occupancy& other_frame);
 
-  VoxelLocation locate_voxel(const Voxel& voxel) const;
-  void compare_voxels(std::span<const Voxel> voxels, std::span<const Voxel> previous_voxels);
-  void exclude_unmatched_blocks(std::span<const Voxel> voxels, const Occupancy& other_frame);
-
-  Int4 origin_{};
-  Occupancy previous_occupancy_, current_occupancy_;
-  // The previous colors, direct-mapped by address. A collision only omits a term from a mean.
-  std::array<ColorEntry, color_table_size> color_table_;
-  std::array<BlockComparison, blocks_per_edge * blocks_per_edge * blocks_per_edge> blocks_;
+  Partition previous_, current_;
+  std::vector<ColoredVoxel> previous_selection_, current_selection_;
+  // The previous voxels, direct-mapped by position. A collision only omits a term from a mean.
+  std::array<ColoredVoxel, color_table_size> color_table_;
 };
 
 }  // namespace voxcast::fusion
