@@ -60,7 +60,7 @@ NearestRanks find_nearest_ranks() {
 
 void interpolate_child_colors(const TreeLevel& nodes, ColorVector* child_colors) {
   const ColorVector* colors = nodes.colors.data();
-  const FaceNeighbors* neighbors = nodes.neighbors.data();
+  const NeighborTable::View neighbors = nodes.neighbors.get_view();
   const std::uint8_t* occupancy = nodes.children.occupancy.data();
   const std::uint32_t* first_children = nodes.children.first_children.data();
   for (std::uint32_t node = 0, end = nodes.node_count; node < end; ++node) {

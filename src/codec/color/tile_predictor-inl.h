@@ -147,7 +147,7 @@ class TilePredictor {
   HWY_INLINE void gather_neighbors() {
     const NodeRange nodes = level.shape.get_tile_nodes(tile_);
     const ColorVector* colors = level.shape.nodes->colors.data();
-    const FaceNeighbors* neighbors = &level.shape.nodes->neighbors[nodes.begin];
+    const NeighborTable::View neighbors = level.shape.nodes->neighbors.get_view(nodes.begin);
     for (std::size_t node = 0; node < nodes.size(); ++node) {
       for (int axis = 0; axis < 3; ++axis) {
         lower_colors_[axis][node] = colors[neighbors[node].lower[axis]];

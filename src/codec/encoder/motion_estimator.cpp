@@ -143,7 +143,7 @@ void MotionEstimator::select_samples(int level, std::uint32_t stride) {
   // Neighbors that spread less than this along a direction make it a normal.
   constexpr float min_spread = 0.12F;
   tree_->link_neighbors(level);
-  const TreeLevel& nodes = (*tree_)[level];
+  const NeighborTable::View neighbors = (*tree_)[level].neighbors.get_view();
   const Float4* features = &current_.levels[level - finest_level_].features[1];
   const Float4 scales = get_level_scales(level), block_scales = get_level_scales(grid_.block_level);
   samples_.clear();
@@ -159,8 +159,7 @@ void MotionEstimator::select_samples(int level, std::uint32_t stride) {
            node < end; node += stride) {
         Matrix3 spread;
         Float4 covariance{};
-        for (const auto neighbor :
-             std::bit_cast<std::array<std::uint32_t, 6>>(nodes.neighbors[node])) {
+        for (const auto neighbor : std::bit_cast<std::array<std::uint32_t, 6>>(neighbors[node])) {
           const Float4 difference = (features[neighbor] - features[node]) * scales;
           spread.add_outer_product(difference * position_lanes, 1);
           covariance += difference * difference[3];

@@ -60,12 +60,7 @@ class CoderInputs {
       : presence_(sweep.get_presence()),
         occupancy_(sweep.get_values()),
         stride_(sweep.get_column_stride()),
-        plane_number_(sweep.get_plane_number()) {
-    for (std::size_t index = 0; const auto& [x, y, z] : coded_neighbors) {
-      neighbor_offsets_[index++] =
-          PlaneSweep::get_value_index(x * stride_ + y, plane_number_ + x + y + z);
-    }
-  }
+        plane_number_(sweep.get_plane_number()) {}
 
   [[gnu::always_inline]] void read_context(std::ptrdiff_t column_index, Context& context) const {
     for (int x = -1; x <= 1; ++x) {
@@ -78,9 +73,15 @@ class CoderInputs {
           field_scale *
           ((columns >> ((plane_number_ + x - 2) & 7) & triple_mask) * multiplier >> 55);
     }
-    const std::uint8_t* column = occupancy_ + PlaneSweep::get_value_index(column_index, 0);
-    for (std::size_t index = 0; index < neighbor_offsets_.size(); ++index)
-      context[3 + index] = field_scale * column[neighbor_offsets_[index]];
+#pragma GCC unroll 7
+    for (std::size_t index = 0; index < std::size(coded_neighbors); ++index) {
+      const auto [x, y, z] = coded_neighbors[index];
+      const std::uint8_t* plane =
+          occupancy_ + PlaneSweep::get_value_index(0, plane_number_ + x + y + z);
+      context[3 + index] =
+          field_scale * (plane + PlaneSweep::get_value_index(column_index + x * stride_,
+                                                             0))[PlaneSweep::get_value_index(y, 0)];
+    }
   }
 
   void set_occupancy(std::ptrdiff_t column_index, std::uint8_t occupancy) const {
@@ -95,7 +96,6 @@ class CoderInputs {
   std::uint8_t* occupancy_;
   std::ptrdiff_t stride_;
   int plane_number_;
-  std::array<std::ptrdiff_t, std::size(coded_neighbors)> neighbor_offsets_;
 };
 
 }  // namespace voxcast::codec

@@ -1,6 +1,7 @@
 #include "codec/octree/node_tree.h"
 
 #include <algorithm>
+#include <numeric>
 
 #include "codec/simd_targets.h"
 
@@ -9,11 +10,79 @@
 #include <hwy/foreach_target.h>
 #include <hwy/highway.h>
 
+#include "codec/simd_operations-inl.h"
+
 HWY_BEFORE_NAMESPACE();
 namespace voxcast::codec::HWY_NAMESPACE {
+namespace {
+
+// A child in an upper half has its lower neighbor among its siblings; any other child, among the
+// children of its parent's lower neighbor. Both arrays are by the child's rank.
+struct LowerLinks {
+  std::uint8_t outer_slots[slot_count];    // In the parent's neighbor, or else 0x80.
+  std::uint8_t sibling_ranks[slot_count];  // The child's own rank if no sibling is its neighbor.
+};
+
+// By occupancy and axis.
+alignas(16) constexpr auto lower_links = [] {
+  std::array<std::array<LowerLinks, 3>, 256> table{};
+  for (int occupancy = 0; occupancy < 256; ++occupancy) {
+    for (int axis = 0; axis < 3; ++axis) {
+      LowerLinks& links = table[occupancy][axis];
+      for (int rank = 0, end = bit_counts[occupancy]; rank < end; ++rank) {
+        const int slot = child_slots[occupancy][rank], other = slot ^ get_slot_bit(axis);
+        links.outer_slots[rank] = other > slot ? other : 0x80;
+        links.sibling_ranks[rank] =
+            other < slot && (occupancy >> other & 1) != 0 ? child_ranks[occupancy][other] : rank;
+      }
+    }
+  }
+  return table;
+}();
+
+// By occupancy and slot: 1 + the child's rank, or 0 for an empty slot.
+constexpr auto child_ordinals = [] {
+  std::array<std::array<std::uint8_t, slot_count>, 256> table{};
+  for (int occupancy = 0; occupancy < 256; ++occupancy) {
+    for (int rank = 0; rank < bit_counts[occupancy]; ++rank)
+      table[occupancy][child_slots[occupancy][rank]] = rank + 1;
+  }
+  return table;
+}();
+
+}  // namespace
+
+void link_children(const TreeLevel& parents, int axis, TreeLevel& children) {
+  constexpr CappedTag<std::uint32_t, slot_count> u32;
+  constexpr Rebind<std::uint8_t, decltype(u32)> u8;
+  const std::uint8_t* occupancy = parents.children.occupancy.data();
+  const std::uint32_t* first_children = parents.children.first_children.data();
+  const std::uint32_t* parent_lowers = parents.neighbors.lower[axis].data();
+  std::uint32_t* lowers = children.neighbors.lower[axis].data();
+  std::uint32_t* uppers = children.neighbors.upper[axis].data();
+  for (std::size_t parent = 0, end = parents.node_count; parent < end; ++parent) {
+    const std::size_t lower = parent_lowers[parent], first = first_children[parent];
+    const LowerLinks& links = lower_links[occupancy[parent]][axis];
+    const unsigned outer_occupancy = occupancy[lower] & -static_cast<unsigned>(lower < parent);
+    const auto ordinals = LoadU(Full64<std::uint8_t>(), child_ordinals[outer_occupancy].data());
+    const auto own_first = Set(u32, first_children[parent]);
+    const auto outer_base = Sub(Set(u32, first_children[lower]), Set(u32, 1));
+    for (std::size_t rank = 0; rank < slot_count; rank += Lanes(u32)) {
+      const auto outer =
+          PromoteTo(u32, shuffle_bytes(ordinals, Load(u8, links.outer_slots + rank)));
+      const auto siblings = Add(own_first, PromoteTo(u32, Load(u8, links.sibling_ranks + rank)));
+      StoreU(IfThenElse(Eq(outer, Zero(u32)), siblings, Add(outer_base, outer)), u32,
+             lowers + first + rank);
+    }
+  }
+  const std::uint32_t child_count = children.node_count;
+  std::iota(uppers, uppers + child_count, 0U);
+#pragma GCC unroll 4
+  for (std::uint32_t child = 0; child < child_count; ++child) uppers[lowers[child]] = child;
+}
 
 void write_child_positions(const TreeLevel& parents, Position* children) {
-  constexpr hwy::HWY_NAMESPACE::CappedTag<Position, slot_count / 2> u64;
+  constexpr CappedTag<Position, slot_count / 2> u64;
   const std::uint8_t* occupancy = parents.children.occupancy.data();
   const std::uint32_t* first_children = parents.children.first_children.data();
   for (const Position parent : parents.get_positions()) {
@@ -36,55 +105,9 @@ int get_slot(Position position) {
   return static_cast<int>((position & 1) << 2 | (position >> 16 & 1) << 1 | (position >> 32 & 1));
 }
 
-// Like child_ranks, but an absent slot has a rank that no index reaches.
-constexpr auto present_child_ranks = [] {
-  std::array<std::array<std::uint32_t, slot_count>, 256> ranks{};
-  for (int occupancy = 0; occupancy < 256; ++occupancy) {
-    for (int slot = 0; slot < slot_count; ++slot)
-      ranks[occupancy][slot] = occupancy >> slot & 1 ? child_ranks[occupancy][slot] : 1U << 31;
-  }
-  return ranks;
-}();
-
-// A child in an upper half has its lower neighbor among its siblings; any other child, among the
-// children of its parent's lower neighbor.
-void link_children(const TreeLevel& parents, TreeLevel& children) {
-  const std::uint8_t* occupancy = parents.children.occupancy.data();
-  const std::uint32_t* first_children = parents.children.first_children.data();
-  const FaceNeighbors* parent_neighbors = parents.neighbors.data();
-  FaceNeighbors* neighbors = children.neighbors.data();
-  for (std::uint32_t parent = 0, end = parents.node_count; parent < end; ++parent) {
-    const std::uint32_t first = first_children[parent];
-    const auto& ranks = child_ranks[occupancy[parent]];
-    const auto& own_ranks = present_child_ranks[occupancy[parent]];
-    const std::uint32_t* lower_ranks[3];
-    std::uint32_t lower_firsts[3];
-    for (int axis = 0; axis < 3; ++axis) {
-      const std::uint32_t lower = parent_neighbors[parent].lower[axis];
-      lower_ranks[axis] = present_child_ranks[occupancy[lower] * (lower != parent)].data();
-      lower_firsts[axis] = first_children[lower];
-    }
-#pragma GCC unroll 8
-    for (int slot = 0; slot < slot_count; ++slot) {
-      const std::uint32_t child = first + ranks[slot];
-      for (int axis = 0; axis < 3; ++axis) {
-        const int other = slot ^ get_slot_bit(axis);
-        neighbors[child].lower[axis] =
-            other < slot ? first + own_ranks[other] : lower_firsts[axis] + lower_ranks[axis][other];
-      }
-    }
-  }
-  for (std::uint32_t child = 0, end = children.node_count; child < end; ++child) {
-    for (int axis = 0; axis < 3; ++axis) {
-      const std::uint32_t lower = std::min(neighbors[child].lower[axis], child);
-      neighbors[child].lower[axis] = lower;
-      neighbors[child].upper[axis] = neighbors[lower].upper[axis] = child;
-    }
-  }
-}
-
 }  // namespace
 
+HWY_EXPORT(link_children);
 HWY_EXPORT(write_child_positions);
 
 void NodeTree::reset_level(int level, std::uint32_t node_count) {
@@ -138,13 +161,13 @@ void NodeTree::link_neighbors(int level) {
   TreeLevel& nodes = levels_[level];
   if (nodes.has_neighbors) return;
   nodes.has_neighbors = true;
-  nodes.neighbors.reserve(nodes.node_count);
-  if (nodes.node_count <= 1) {
-    nodes.neighbors[0] = {};
-    return;
+  if (nodes.node_count > 1) link_neighbors(level + 1);
+  for (int axis = 0; axis < 3; ++axis) {
+    nodes.neighbors.lower[axis].reserve(nodes.node_count);
+    nodes.neighbors.upper[axis].reserve(nodes.node_count);
+    nodes.neighbors.lower[axis][0] = nodes.neighbors.upper[axis][0] = 0;
+    if (nodes.node_count > 1) HWY_DYNAMIC_DISPATCH(link_children)(levels_[level + 1], axis, nodes);
   }
-  link_neighbors(level + 1);
-  link_children(levels_[level + 1], nodes);
 }
 
 NodeRange NodeTree::get_descendants(int level, NodeRange nodes, int descendant_level) const {

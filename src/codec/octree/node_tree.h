@@ -14,6 +14,24 @@ struct FaceNeighbors {
   std::array<std::uint32_t, 3> lower, upper;
 };
 
+// The FaceNeighbors of a level's nodes, with one array for each direction.
+struct NeighborTable {
+  // A copy of the pointers, which stay in registers.
+  struct View {
+    FaceNeighbors operator[](std::size_t node) const {
+      return {{lower[0][node], lower[1][node], lower[2][node]},
+              {upper[0][node], upper[1][node], upper[2][node]}};
+    }
+    std::array<const std::uint32_t*, 3> lower, upper;
+  };
+  View get_view(std::size_t first_node = 0) const {
+    return {{&lower[0][first_node], &lower[1][first_node], &lower[2][first_node]},
+            {&upper[0][first_node], &upper[1][first_node], &upper[2][first_node]}};
+  }
+
+  std::array<AlignedBuffer<std::uint32_t>, 3> lower, upper;
+};
+
 // The children of a level's nodes.
 struct Refinement {
   AlignedBuffer<std::uint8_t> occupancy;        // Never 0.
@@ -30,7 +48,7 @@ struct TreeLevel {
   AlignedBuffer<Position> positions;
   AlignedBuffer<ColorVector> colors;
   Refinement children;
-  AlignedBuffer<FaceNeighbors> neighbors;  // See NodeTree::link_neighbors.
+  NeighborTable neighbors;  // See NodeTree::link_neighbors.
   bool has_neighbors = false;
 
   std::span<const Position> get_positions() const { return {positions.data(), node_count}; }

@@ -29,9 +29,11 @@ void Region::start_slice(const Region& trunk, const VoxelBox& box) {
   positions_.clear();
   for (std::vector<Position>& nodes : surroundings_) nodes.clear();
   const TreeLevel& cells = trunk.tree_[cell_level];
+  const NodeBox own_cells = box.get_nodes(cell_level), near_cells = box.get_nodes(cell_level, 1);
+  const NodeBox near_nodes = box.get_nodes(exact_level_, surroundings_width);
   for (std::uint32_t cell = 0; cell < cells.node_count; ++cell) {
-    if (!box.contains(cells.positions[cell], cell_level, 1)) continue;
-    if (box.contains(cells.positions[cell], cell_level)) {
+    if (!near_cells.contains(cells.positions[cell])) continue;
+    if (own_cells.contains(cells.positions[cell])) {
       if (cell_ranges_.empty() || cell_ranges_.back().end != cell) cell_ranges_.push_back({cell});
       cell_ranges_.back().end = cell + 1;
       positions_.push_back(cells.positions[cell]);
@@ -41,8 +43,7 @@ void Region::start_slice(const Region& trunk, const VoxelBox& box) {
     const NodeRange nodes = trunk.tree_.get_descendants(cell_level, {cell, cell + 1}, exact_level_);
     for (const Position node :
          trunk.tree_[exact_level_].get_positions().subspan(nodes.begin, nodes.size())) {
-      if (box.contains(node, exact_level_, surroundings_width))
-        surroundings_[exact_level_].push_back(node);
+      if (near_nodes.contains(node)) surroundings_[exact_level_].push_back(node);
     }
   }
   tree_.start_at_nodes(cell_level, positions_);
@@ -89,11 +90,12 @@ void Region::predict_surroundings() {
   const int level = surroundings_level_--;
   positions_.clear();
   context_ = surroundings_[level];
+  const NodeBox outer_box = box_.get_nodes(level, 1),
+                inner_box = box_.get_nodes(level, -surroundings_width);
   std::ranges::copy_if(context_, std::back_inserter(positions_),
-                       [&](Position node) { return box_.contains(node, level, 1); });
-  std::ranges::copy_if(
-      tree_[level].get_positions(), std::back_inserter(context_),
-      [&](Position node) { return !box_.contains(node, level, -surroundings_width); });
+                       [&](Position node) { return outer_box.contains(node); });
+  std::ranges::copy_if(tree_[level].get_positions(), std::back_inserter(context_),
+                       [&](Position node) { return !inner_box.contains(node); });
   occupancy_.resize(positions_.size());
   upsampler_.predict_occupancy({level, positions_, context_}, upsampler_model_index_,
                                occupancy_.data());

@@ -7,19 +7,31 @@
 
 namespace voxcast::codec {
 
+// A box in the coordinates of one level above 0.
+struct NodeBox {
+  bool contains(Position node) const {
+    // A coordinate has 15 bits. The bit above it survives a subtraction of at most its value.
+    constexpr Position guards = make_position(0x8000, 0x8000, 0x8000);
+    return (((node | guards) - min) & ~((node | guards) - end) & guards) == guards;
+  }
+
+  Position min = 0, end = 0;
+};
+
 // The voxels from min up to but excluding max. The default reaches far beyond the grid.
 struct VoxelBox {
   std::array<int, 3> min{-unbounded, -unbounded, -unbounded}, max{unbounded, unbounded, unbounded};
 
   // margin enlarges the box on every side by that many nodes of level.
-  bool contains(Position node, int level, int margin = 0) const {
-    bool is_inside = true;
+  NodeBox get_nodes(int level, int margin = 0) const {
+    NodeBox box;
     for (int axis = 0; axis < 3; ++axis) {
-      const int coordinate = get_coordinate(node, axis);
-      is_inside &= coordinate >= (min[axis] >> level) - margin;
-      is_inside &= coordinate < (max[axis] >> level) + margin;
+      box.min |= static_cast<Position>(std::clamp((min[axis] >> level) - margin, 0, 0x8000))
+                 << 16 * axis;
+      box.end |= static_cast<Position>(std::clamp((max[axis] >> level) + margin, 0, 0x8000))
+                 << 16 * axis;
     }
-    return is_inside;
+    return box;
   }
 
   static constexpr int unbounded = 1 << 24;
