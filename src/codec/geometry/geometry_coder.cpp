@@ -82,15 +82,20 @@ class NodeBatch {
   HWY_INLINE void code_nodes(std::size_t node_count, Coder& coder) {
     const std::size_t end = indices_[node_count - 1] + 1;
     std::fill_n(row_offsets_, size, row_size);
-    for (std::size_t first = 0; first < end; first += part_size) compute_logits(i32, first);
+    // The network runs half a slot ahead, so neither it nor the range coder waits for the other.
+    const std::size_t lead = ((end - 1) / coder_lane_count / 2 + 1) * coder_lane_count;
+    std::size_t lead_group = lead;
+    for (std::size_t first = 0; first < lead; first += part_size) compute_logits(i32, first);
     for (std::uint32_t slot_bit = 1 << (slot_count - 1); slot_bit != 0; slot_bit /= 2) {
       for (std::size_t group = 0; group < end; group += coder_lane_count) {
+        lead_group = lead_group < end ? lead_group : 0;
         HWY_UNROLL(2)
         for (std::size_t part = 0; part < part_count; ++part) {
-          const std::size_t first = group + part * part_size;
-          code_slot(part, first, node_count, slot_bit, coder);
-          if (slot_bit > 1) compute_logits(i32, first);
+          code_slot(part, group + part * part_size, node_count, slot_bit, coder);
+          if (slot_bit > 1 || lead_group > group)
+            compute_logits(i32, lead_group + part * part_size);
         }
+        lead_group += coder_lane_count;
       }
     }
   }

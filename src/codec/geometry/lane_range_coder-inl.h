@@ -109,18 +109,12 @@ class LaneRangeDecoder {
 
   // Has the signature of the encoder's, and ignores its flags.
   HWY_INLINE LaneMask code_flags(std::size_t part, LaneMask, LaneVector probabilities) {
-    constexpr Repartition<std::uint8_t, decltype(lane_tag)> u8;
     const LaneVector splits = Mul(ShiftRight<flag_probability_bits>(ranges_[part]), probabilities);
     const LaneMask flags = Lt(offsets_[part], splits);
     const LaneVector offsets = Min(offsets_[part], Sub(offsets_[part], splits));
     const LaneMask has_moved = narrow_ranges(flags, splits, ranges_[part]);
-    const std::size_t lane_bits = get_mask_bits(lane_tag, has_moved);
-    const auto words =
-        shuffle_bytes(LoadDup128(u8, input_.data() + std::min(read_size_, input_.size())),
-                      Load(u8, word_shuffles[lane_bits].data()));
     offsets_[part] =
-        Or(IfThenElse(has_moved, ShiftLeft<16>(offsets), offsets), BitCast(lane_tag, words));
-    read_size_ += sizeof(std::uint16_t) * bit_counts[lane_bits];
+        Or(IfThenElse(has_moved, ShiftLeft<16>(offsets), offsets), read_words(has_moved));
     return flags;
   }
 
@@ -128,7 +122,24 @@ class LaneRangeDecoder {
   bool is_complete() const { return read_size_ == input_.size(); }
 
  private:
-  // By lane bits: the shuffle that gives consecutive words to those lanes, and 0 to the others.
+  // Gives consecutive words to lanes, and 0 to the others.
+  HWY_INLINE LaneVector read_words(LaneMask lanes) {
+    const std::uint8_t* words = input_.data() + std::min(read_size_, input_.size());
+    const std::size_t lane_bits = get_mask_bits(lane_tag, lanes);
+#if HWY_ARCH_X86 && HWY_TARGET <= HWY_AVX3
+    // This takes two table loads out of the dependency chain between steps.
+    constexpr Full128<std::uint16_t> u16;
+    read_size_ += sizeof(std::uint16_t) * std::popcount(lane_bits);
+    return {_mm256_maskz_expand_epi32(
+        lanes.raw, PromoteTo(lane_tag, BitCast(u16, LoadU(Full128<std::uint8_t>(), words))).raw)};
+#else
+    constexpr Repartition<std::uint8_t, decltype(lane_tag)> u8;
+    read_size_ += sizeof(std::uint16_t) * bit_counts[lane_bits];
+    return BitCast(lane_tag,
+                   shuffle_bytes(LoadDup128(u8, words), Load(u8, word_shuffles[lane_bits].data())));
+#endif
+  }
+
   alignas(32) static constexpr auto word_shuffles = [] {
     std::array<std::array<std::uint8_t, 4 * part_size>, 1 << part_size> table{};
     for (std::size_t bits = 0; bits < table.size(); ++bits) {
