@@ -13,7 +13,7 @@ constexpr float max_noise_sample_count = 16;
 
 FusedBrick BrickFuser::fuse_brick(BrickKey key, SampleGroups sample_groups, std::size_t image_count,
                                   const StageGrid& grid) {
-  cells_.assign_samples(key, sample_groups);
+  cells_.assign_samples(key, sample_groups, grid.grid.voxel_size);
   surface_.fit_cells(cells_, selected_voxels_);
   const std::size_t outlier_count = select_nonplanar_voxels(image_count);
   return {colorizer_.colorize_voxels(selected_voxels_, cells_, get_margin_origin(key), grid),
@@ -24,6 +24,8 @@ std::size_t BrickFuser::select_nonplanar_voxels(std::size_t image_count) {
   // Confetti is as isolated as an outlier in each image, but several rigs agree on its position.
   // Two outliers sometimes coincide, so three samples are required where there are enough rigs.
   const int min_cluster_size = image_count >= 6 ? 3 : 2;
+  const int scale = cells_.window_scale;
+  const float min_sample_fraction = min_voxel_sample_fraction / static_cast<float>(scale * scale);
   std::size_t outlier_count = 0;
   for (const int index : std::span(surface_.nonplanar_indices).first(surface_.nonplanar_count)) {
     const float window_sample_count = surface_.window_sample_counts[index];
@@ -37,7 +39,7 @@ std::size_t BrickFuser::select_nonplanar_voxels(std::size_t image_count) {
     } else if (shape == CellShape::Finished) {
       select_sampled_voxels(index, 0, unfiltered_color_flag);
     } else {
-      select_sampled_voxels(index, min_voxel_sample_fraction * window_sample_count, flags);
+      select_sampled_voxels(index, min_sample_fraction * window_sample_count, flags);
     }
   }
   return outlier_count;

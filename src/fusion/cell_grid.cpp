@@ -108,6 +108,9 @@ void accumulate_samples(int sample_count, CellGrid& grid) {
   std::memset(moments, 0, grid.end_index * sizeof(Moments));
   std::memset(colors, 0, grid.end_index * sizeof(CellColors));
   const std::int32_t* attributes = grid.attributes.data();
+  // A wider window takes fewer samples of each voxel, so that its linear moments fit 16 bits.
+  const ColorSum moment_limit = (grid.window_scale == 1 ? max_voxel_sample_count + 1 : 4)
+                                << color_count_shift;
   const std::uint64_t* positions = grid.positions.data();
   for (int index = 0; index < sample_count; ++index) {
     const std::size_t slot = slots[index];
@@ -116,33 +119,67 @@ void accumulate_samples(int sample_count, CellGrid& grid) {
     if (colors[slot] >= max_voxel_sample_count << color_count_shift) [[unlikely]]
       continue;
     colors[slot] += __builtin_bit_cast(ColorSum, __builtin_convertvector(bytes, Ushort4));
-    add_moments(positions[index], moments + slot / 8 * moment_count);
+    if (colors[slot] < moment_limit) [[likely]]
+      add_moments(positions[index], moments + slot / 8 * moment_count);
   }
   std::ranges::transform(std::span(grid.moments).first(grid.end_index), grid.sample_counts.begin(),
                          [](const Moments& cell) { return cell.products[3] & UINT16_MAX; });
 }
 
-void sum_windows(CellGrid& grid) {
+// The grid has edge entries on each axis. get_moments(offset) returns those at an address offset.
+template <int edge>
+HWY_INLINE void sum_window(const auto& get_moments, Int4& squares, Int4& products) {
+  alignas(32) std::uint32_t window[moment_count];
+  for (std::size_t lane = 0; lane < moment_count; lane += Lanes(moment_tag)) {
+    auto sum = Zero(moment_tag);
+#pragma GCC unroll 27
+    for (int index = 0; index < 27; ++index) {
+      const int offset = ((index / 9 - 1) * edge + index / 3 % 3 - 1) * edge + index % 3 - 1;
+      sum = Add(sum, Load(moment_tag, get_moments(offset) + lane));
+    }
+    Store(sum, moment_tag, window + lane);
+  }
+  std::memcpy(&squares, window, sizeof(squares));
+  std::memcpy(&products, window + 4, sizeof(products));
+}
+
+void sum_cell_windows(CellGrid& grid) {
   static_assert(moment_count == 8, "A cell's first slot is also the offset of its moments");
   const auto* moments = reinterpret_cast<const std::uint32_t*>(grid.moments.data());
   const std::uint32_t* first_slots = grid.get_first_slots();
   Int4 *squares = &grid.windows[0][1], *products = &grid.windows[1][1];
   for (const std::int32_t address : std::span(&grid.addresses[1], grid.end_index - 1)) {
-    alignas(32) std::uint32_t window[moment_count];
-    for (std::size_t lane = 0; lane < moment_count; lane += Lanes(moment_tag)) {
-      auto sum = Zero(moment_tag);
-#pragma GCC unroll 27
-      for (int neighbor = 0; neighbor < 27; ++neighbor) {
-        const int offset = neighbor / 9 * CellGrid::strides[0] +
-                           neighbor / 3 % 3 * CellGrid::strides[1] + neighbor % 3 -
-                           CellGrid::max_neighbor_offset;
-        sum = Add(sum, Load(moment_tag, moments + lane + (first_slots + address)[offset]));
-      }
-      Store(sum, moment_tag, window + lane);
-    }
-    std::memcpy(squares++, window, sizeof(Int4));
-    std::memcpy(products++, window + 4, sizeof(Int4));
+    sum_window<CellGrid::cells_per_edge>(
+        [moments, cell = first_slots + address](int offset) { return moments + cell[offset]; },
+        *squares++, *products++);
   }
+}
+
+void sum_cube_windows(CellGrid& grid) {
+  constexpr unsigned cell_edge = CellGrid::cells_per_edge, edge = cell_edge / 2 + 2;
+  grid.cube_moments.resize(std::size_t{edge} * edge * edge);
+  const auto get_cube = [&](int index) {
+    const unsigned address = grid.addresses[index];
+    const unsigned x = address / cell_edge / cell_edge, y = address / cell_edge % cell_edge,
+                   z = address % cell_edge;
+    return &grid.cube_moments[((x / 2 + 1) * edge + y / 2 + 1) * edge + z / 2 + 1];
+  };
+  for (int index = 1; index < grid.end_index; ++index) {
+    const Moments cell = grid.moments[index];
+    Moments& cube = *get_cube(index);
+    for (int lane = 0; lane < 4; ++lane) {
+      cube.squares[lane] += cell.squares[lane];
+      cube.products[lane] += cell.products[lane];
+    }
+  }
+  for (int index = 1; index < grid.end_index; ++index) {
+    sum_window<edge>(
+        [cube = get_cube(index)](int offset) {
+          return reinterpret_cast<const std::uint32_t*>(cube + offset);
+        },
+        grid.windows[0][index], grid.windows[1][index]);
+  }
+  for (int index = 1; index < grid.end_index; ++index) *get_cube(index) = {};
 }
 
 void build_cells(BrickKey key, SampleGroups groups, CellGrid& grid) {
@@ -155,7 +192,7 @@ void build_cells(BrickKey key, SampleGroups groups, CellGrid& grid) {
   grow_arrays(grid.end_index, grid.sample_counts, grid.supports, grid.moments, grid.colors,
               grid.windows[0], grid.windows[1]);
   accumulate_samples(sample_count, grid);
-  sum_windows(grid);
+  grid.window_scale == 1 ? sum_cell_windows(grid) : sum_cube_windows(grid);
 }
 
 }  // namespace voxcast::fusion::HWY_NAMESPACE
@@ -166,7 +203,9 @@ namespace voxcast::fusion {
 
 HWY_EXPORT(build_cells);
 
-void CellGrid::assign_samples(BrickKey key, SampleGroups groups) {
+void CellGrid::assign_samples(BrickKey key, SampleGroups groups, double voxel_size_m) {
+  constexpr double min_window_edge_m = 0.016;
+  window_scale = 6 * voxel_size_m < min_window_edge_m ? 2 : 1;
   padded_first_slots.resize(address_count + 2 * max_neighbor_offset);
   std::uint32_t* first_slots = get_first_slots();
   for (int index = 1, end = end_index; index < end; ++index) first_slots[addresses[index]] = 0;

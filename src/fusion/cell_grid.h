@@ -48,7 +48,7 @@ struct CellGrid {
                                                  1};
 
   // Replaces the contents.
-  void assign_samples(BrickKey key, SampleGroups groups);
+  void assign_samples(BrickKey key, SampleGroups groups, double voxel_size_m);
 
   // By cell address: 8 * (cell index). The addresses around the grid are readable too.
   const std::uint32_t* get_first_slots() const { return &padded_first_slots[max_neighbor_offset]; }
@@ -57,6 +57,8 @@ struct CellGrid {
   static constexpr int max_neighbor_offset = strides[0] + strides[1] + strides[2];
   std::vector<std::uint32_t> padded_first_slots;
   int end_index = 1;
+  // A window is 3x3x3 cubes of this many cells per edge, so that it is much wider than depth noise.
+  int window_scale = 1;
 
   // By cell index. Cells in the margin's outer half, which lack neighbors, have no valid window.
   std::vector<std::int32_t> addresses;
@@ -64,8 +66,11 @@ struct CellGrid {
   std::vector<std::int32_t> supports;  // The Support of one sample of the cell.
   std::vector<Moments> moments;
   std::vector<CellColors> colors;
-  // The two groups of Moments, summed over the 3x3x3 cells around the cell.
+  // The two groups of Moments, summed over the window around the cell.
   std::array<std::vector<Int4>, 2> windows;
+
+  // For a window_scale of 2: a dense grid of the cubes, with a border. All 0 between bricks.
+  std::vector<Moments> cube_moments;
 
   // One bit for each cell address, while the cells are being numbered.
   std::array<std::uint64_t, address_count / 64> occupancy_words{};

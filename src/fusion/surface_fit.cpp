@@ -17,7 +17,8 @@ namespace {
 // A plane needs this many samples in its window of 36 columns.
 constexpr float min_plane_sample_count = 10;
 constexpr float max_plane_thickness_ratio = 0.6F;
-// In square voxels. Samples that scatter less are views of one small object.
+// In square voxels, for a window_scale of 1. Samples that scatter less are views of one small
+// object.
 constexpr float max_particle_variance = 1.2F;
 // Isolated samples may scatter more, as with noisy sensors. A surface that fills the window has 6.
 constexpr float max_isolated_particle_variance = 3;
@@ -133,14 +134,15 @@ HWY_INLINE Planes fit_planes(const CellGrid& cells, int index, const Vectors& fi
 
 HWY_INLINE Ints broadcast_enum(auto value) { return Set(ints, static_cast<int>(value)); }
 
-HWY_INLINE Ints classify_cells(const Planes& planes, Ints supports) {
+HWY_INLINE Ints classify_cells(const Planes& planes, Ints supports, int window_scale) {
   const auto is_planar =
       And(Ge(planes.sample_count, Set(floats, min_plane_sample_count)),
           Lt(Abs(planes.thickness_ratio), Set(floats, max_plane_thickness_ratio)));
   const auto is_isolated = RebindMask(floats, Eq(supports, broadcast_enum(Support::Isolated)));
   const auto is_particle =
-      Lt(planes.total_variance, IfThenElse(is_isolated, Set(floats, max_isolated_particle_variance),
-                                           Set(floats, max_particle_variance)));
+      Lt(planes.total_variance * Set(floats, 1.0F / (window_scale * window_scale)),
+         IfThenElse(is_isolated, Set(floats, max_isolated_particle_variance),
+                    Set(floats, max_particle_variance)));
   Ints shapes = ConvertTo(ints, compute_dot(planes.axis, broadcast_vector(0, 1, 2)));
   shapes = IfThenElse(RebindMask(ints, is_planar), shapes, broadcast_enum(CellShape::Irregular));
   shapes = IfThenElse(RebindMask(ints, is_particle), broadcast_enum(CellShape::Particle), shapes);
@@ -201,6 +203,14 @@ HWY_INLINE void store_voxels(const Planes& planes, const Vectors& first_voxel, i
   }
 }
 
+// True if the plane is so near the cell's center that round_offsets can reach it.
+HWY_INLINE auto is_near_plane(const Planes& planes) {
+  const Floats one = Set(floats, 1);
+  const auto [x, y, z] = planes.centroid;
+  return RebindMask(
+      ints, Lt(Abs(compute_dot({x - one, y - one, z - one}, planes.normal)), Set(floats, 2.5F)));
+}
+
 HWY_INLINE auto is_inside_brick(const Vectors& voxel) {
   return RebindMask(
       ints, And(Ge(Min(Min(voxel.x, voxel.y), voxel.z), Set(floats, brick_margin)),
@@ -219,13 +229,15 @@ void fit_shapes(const CellGrid& cells, SurfaceFit& fit) {
     store_voxels(planes, first_voxel, index, fit);
     StoreU(planes.sample_count, floats, &fit.window_sample_counts[index]);
 
-    const Ints shapes = classify_cells(planes, LoadU(ints, &cells.supports[index]));
-    StoreU(
-        hn::ShiftLeft<SurfaceFit::shape_shift>(shapes) + LoadU(ints, &cells.sample_counts[index]),
-        ints, &fit.ranks[index]);
+    const Ints shapes =
+        classify_cells(planes, LoadU(ints, &cells.supports[index]), cells.window_scale);
+    const auto may_own_columns = is_near_plane(planes);
+    StoreU(hn::ShiftLeft<SurfaceFit::shape_shift>(shapes) +
+               IfThenElseZero(may_own_columns, LoadU(ints, &cells.sample_counts[index])),
+           ints, &fit.ranks[index]);
     const auto is_inside = is_inside_brick(first_voxel);
     const auto is_planar = Lt(shapes, broadcast_enum(CellShape::Irregular));
-    StoreU(IfThenElseZero(And(is_planar, is_inside),
+    StoreU(IfThenElseZero(And(And(is_planar, is_inside), may_own_columns),
                           ConvertTo(ints, compute_dot(planes.axis, strides))),
            ints, &fit.column_strides[index]);
     const auto is_listed = AndNot(is_planar, is_inside);

@@ -21,7 +21,8 @@ struct SurfaceFit {
   }
 
   // By cell index.
-  std::vector<std::int32_t> ranks;           // The shape, above the cell's own sample count.
+  // The shape, above the cell's own sample count, or above 0 if the cell is far from its plane.
+  std::vector<std::int32_t> ranks;
   std::vector<std::int32_t> column_strides;  // 0 unless the cell is planar and inside the brick.
   std::vector<float> window_sample_counts;
   std::vector<LocalVoxel> first_voxels, centroid_voxels;

@@ -65,6 +65,17 @@ TEST(FrameFuserTest, NoisyWallBecomesOneClosedLayerOfVoxels) {
   }
 }
 
+TEST(FrameFuserTest, NoiseWiderThanAVoxelStillGivesOneLayer) {
+  for (const int view_count : {1, 8}) {
+    std::vector<RigImage> images;
+    for (std::uint64_t seed = 1; std::ssize(images) < view_count; ++seed)
+      images.push_back(capture_wall({.seed = seed}));
+    const FusedFrame frame = FrameFuser({.voxel_size_m = 0.002}).fuse_images(images);
+    EXPECT_NEAR(frame.voxels.size(), 200 * 200, 1000) << view_count;
+    EXPECT_NEAR(std::ranges::count(frame.voxels, 1000, &Voxel::z), 200 * 200, 1000) << view_count;
+  }
+}
+
 TEST(FrameFuserTest, SurfaceAtRestDoesNotFlicker) {
   FrameFuser fuser;
   const VoxelSet first = fuse_image(fuser, capture_wall({}));
