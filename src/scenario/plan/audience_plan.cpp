@@ -5,8 +5,11 @@
 namespace voxcast {
 namespace {
 
-// The DNS answer for the show's name: the first contact, another relay in the
-// viewer's region and one elsewhere.
+// The fewest addresses that docs/deployment.md allows in a DNS answer for the show's name.
+constexpr std::size_t dns_answer_size = 16;
+
+// Returns that answer. It starts with the first contact, another relay in the viewer's region and
+// one elsewhere, each drawn by popularity. The rest is a uniform sample.
 std::vector<int> draw_contacts(Random& random, const Plan& plan, int region_index) {
   std::vector<int> local_relays, remote_relays;
   for (const int node_index : plan.get_node_indices(Role::Relay)) {
@@ -22,6 +25,10 @@ std::vector<int> draw_contacts(Random& random, const Plan& plan, int region_inde
     contacts.push_back(*contact);
     relays->erase(contact);
   }
+  local_relays.insert(local_relays.end(), remote_relays.begin(), remote_relays.end());
+  random.derive_stream("dns_answer").shuffle_range(local_relays);
+  local_relays.resize(std::min(local_relays.size(), dns_answer_size - contacts.size()));
+  contacts.insert(contacts.end(), local_relays.begin(), local_relays.end());
   return contacts;
 }
 

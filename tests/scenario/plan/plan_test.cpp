@@ -1,3 +1,5 @@
+#include <set>
+
 #include <gmock/gmock.h>
 
 #include "scenario/local_clock.h"
@@ -37,6 +39,23 @@ TEST(Plan, DrawsAudienceAsSpecified) {
     first_relay_count += contact.name == "relay-1";
   }
   EXPECT_NEAR(first_relay_count, 0.8 * 2100, 60);
+}
+
+TEST(Plan, GivesEachViewerSixteenRelaysWithAnUnevenFirstContact) {
+  const Plan plan = make_plan_from_text(R"(
+    scale.test = {viewer_count = 2000, relay_count = 100}
+    audience.relay_zipf_exponent = 2)");
+  const int busiest_index = *plan.find_node_index("relay-1");
+  const int quietest_index = *plan.find_node_index("relay-100");
+  int first_contact_count = 0, answer_count = 0;
+  for (const ViewerPlan& viewer : plan.viewers) {
+    const std::set contacts(viewer.contact_node_indices.begin(), viewer.contact_node_indices.end());
+    ASSERT_EQ(contacts.size(), 16U);
+    first_contact_count += viewer.contact_node_indices[0] == busiest_index;
+    answer_count += contacts.contains(quietest_index);
+  }
+  EXPECT_NEAR(first_contact_count, 0.61 * 2000, 80);
+  EXPECT_NEAR(answer_count, 0.14 * 2000, 60);
 }
 
 TEST(Plan, AddsBackboneDelaysBetweenRegions) {
