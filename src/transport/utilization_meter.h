@@ -57,8 +57,11 @@ class SaturationDetector {
     }
     return is_saturated_;
   }
-  // The viewers that waited for the end of a saturation must not cause the next one together.
-  bool admit_hello() { return ++hello_count_ <= hello_limit_; }
+  // Call for each handshake datagram of a viewer. The viewers that waited for the end of a
+  // saturation must not cause the next one together.
+  bool admit_handshake(bool is_hello) {
+    return !is_saturated_ && (!is_hello || ++hello_count_ <= hello_limit_);
+  }
 
  private:
   static constexpr int hello_limit_growth = 8;  // For each sample.

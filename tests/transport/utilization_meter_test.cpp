@@ -12,7 +12,7 @@ TEST(SaturationDetector, AdmitsHellosGraduallyOnceUtilizationIsNormal) {
   const auto count_hellos_after = [&](Duration busy_time_per_second) {
     detector.detect_saturation(now += 1s, busy_time += busy_time_per_second);
     int count = 0;
-    while (count < 1000 && detector.admit_hello()) ++count;
+    while (count < 1000 && detector.admit_handshake(true)) ++count;
     return count;
   };
   EXPECT_EQ(count_hellos_after(0ms), 1000);

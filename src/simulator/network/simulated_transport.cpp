@@ -201,6 +201,10 @@ void SimulatedTransport::retransmit_stream(ConnectionId id, Duration timeout) {
 void SimulatedTransport::handle_packet(const Packet& packet) {
   if (!handler_ || packet.destination_port != endpoint_.port) return;
   ++endpoint_.counters.received_packet_count;
+  if (endpoint_.identity.role == Role::Relay) {
+    const TimePoint now = endpoint_.machine.get_local_time();
+    saturation_detector_.detect_saturation(now, get_busy_time(now));
+  }
   if (packet.type == PacketType::HandshakeRequest) return handle_handshake_request(packet);
   Connection* connection = find_destination(packet);
   if (!connection) return send_reset(endpoint_, packet);
@@ -233,7 +237,7 @@ void SimulatedTransport::send_handshake_request(ConnectionId id, int step, Durat
 void SimulatedTransport::handle_handshake_request(const Packet& packet) {
   const TimePoint now = endpoint_.machine.get_local_time();
   if (packet.source->identity.role == Role::Viewer &&
-      saturation_detector_.detect_saturation(now, get_busy_time(now))) {
+      !saturation_detector_.admit_handshake(packet.handshake_step != Finished)) {
     return;
   }
   std::unique_ptr<Packet> reply = make_reply(packet, PacketType::HandshakeResponse);

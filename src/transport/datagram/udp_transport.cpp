@@ -53,8 +53,8 @@ Status UdpTransport::bind_socket(const SocketAddress& address, UdpSocketOptions 
 
 bool UdpTransport::admit_datagram(TimePoint now, ByteSpan datagram) {
   update_saturation(now);
-  if (!is_viewer_handshake(datagram)) return true;
-  return !saturation_timer_ && (!is_client_hello(datagram) || saturation_detector_.admit_hello());
+  return !is_viewer_handshake(datagram) ||
+         saturation_detector_.admit_handshake(is_client_hello(datagram));
 }
 
 // Even reading the repeated hellos of stalled viewers can take a third of a starved thread's CPU.
