@@ -8,6 +8,7 @@
 #include "cluster/membership.h"
 #include "core/recording_placement.h"
 #include "core/result.h"
+#include "relay/admission_options.h"
 
 // The contents of voxcast.toml. docs/configuration.md describes every key.
 namespace voxcast {
@@ -41,10 +42,10 @@ struct EncoderConfig {
 };
 
 struct RelayConfig {
-  double egress_mbps = 1000;
-  int max_viewer_count = 2000;
-  double failover_reserve_fraction = 0.5;
-  int max_sessions_per_ticket = 1;
+  double egress_mbps = AdmissionOptions{}.egress_mbps;
+  int max_viewer_count = static_cast<int>(AdmissionOptions{}.max_viewer_count);
+  double failover_reserve_fraction = AdmissionOptions{}.failover_reserve_fraction;
+  int max_sessions_per_ticket = static_cast<int>(AdmissionOptions{}.max_sessions_per_ticket);
   int thread_count = 1;
   std::optional<Address> web_listen;
   std::string web_url;  // Defaults to the origin of web_listen.
