@@ -10,6 +10,8 @@
 namespace voxcast {
 namespace {
 
+// Until it is synchronized, a node tries no fallback: silence may mean that every node is starting.
+constexpr std::size_t parent_count = 2;
 constexpr Duration update_interval = 100ms;
 constexpr Duration search_update_interval = 25ms;
 // A frame that arrives this long after another link's copy does not count as fresh.
@@ -241,6 +243,7 @@ std::vector<UpstreamLink*> StageSubscriber::search_links(TimePoint now) {
   std::vector<UpstreamLink*> needed_links;
   PathSearch search(get_usable_level(), has_frames, now - frame_time_.value_or(now));
   for (const UpstreamCandidate& candidate : candidates_) {
+    if (!timebase_.is_synchronized() && needed_links.size() == parent_count) break;
     if (!search.should_try(candidate)) continue;
     needed_links.push_back(&find_or_add_link(now, candidate));
     search.add_link(now, *needed_links.back());

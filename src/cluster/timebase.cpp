@@ -1,5 +1,7 @@
 #include "cluster/timebase.h"
 
+#include <span>
+
 #include "cluster/topology.h"
 
 namespace voxcast {
@@ -7,10 +9,14 @@ namespace {
 
 constexpr Duration poll_interval = 500ms;  // A drift of 500 ppm adds 0.25 ms between samples.
 constexpr Duration search_poll_interval = 50ms;
+constexpr int search_backoff_divisor = 16;
 constexpr Duration response_timeout = 1600ms;  // Three polls.
 // Each time that this passes without a usable answer, twice as many sources are polled.
 constexpr Duration search_step_duration = 200ms;
 constexpr std::size_t initial_search_width = 3;
+// A search polls two groups of this many silent sources of each role: the first group, and each of
+// the others in turn. Without this limit, overloaded nodes would all handshake with each other.
+constexpr std::size_t search_group_size = 3;
 // The best-ranked responsive encoder starts a timebase if it finds none: after start_delay if every
 // listed node has answered, otherwise after silent_node_delay, which covers a new handshake.
 constexpr Duration start_delay = 100ms;
@@ -47,19 +53,37 @@ NodeList rank_all_nodes(const Membership& membership) {
 }
 
 // Returns the indices of the other nodes: the parent, the rest of those above, then those below.
+// A rig is the last choice of nodes outside the venue, which it may not accept.
 std::vector<std::size_t> order_sources(const NodeList& nodes, std::size_t own_index) {
+  const Role own_role = nodes[own_index]->role;
+  const auto is_possible_parent = [own_role](const NodeRecord* node) {
+    return node->role != Role::Rig || own_role == Role::Rig;
+  };
+  const auto own_position = static_cast<std::size_t>(
+      std::ranges::count_if(std::span(nodes).first(own_index), is_possible_parent));
   std::vector<std::tuple<int, std::uint64_t, std::size_t>> keys;
-  for (std::size_t index = 0; index < nodes.size(); ++index) {
+  for (std::size_t index = 0, position = 0; index < nodes.size(); ++index) {
     if (index == own_index) continue;
-    const bool is_parent_tier =
-        index >= own_index / (2 * mean_child_count) && index <= own_index / mean_child_count;
-    const int group = index > own_index ? 2 : (is_parent_tier ? 0 : 1);
+    int group = index > own_index ? 3 : 2;
+    if (index < own_index && is_possible_parent(nodes[index])) {
+      const bool is_parent_tier = position >= own_position / (2 * mean_child_count) &&
+                                  position <= own_position / mean_child_count;
+      group = is_parent_tier ? 0 : 1;
+      ++position;
+    }
     keys.emplace_back(group, compute_rank(nodes[own_index]->name, nodes[index]->name), index);
   }
   std::ranges::sort(keys);
   std::vector<std::size_t> indices;
   for (const auto& [group, rank, index] : keys) indices.push_back(index);
   return indices;
+}
+
+// index and count refer to the sources of one role.
+bool is_in_search_group(TimePoint now, std::size_t index, std::size_t count) {
+  if (index < search_group_size) return true;
+  const auto step = static_cast<std::size_t>(now.time_since_epoch() / response_timeout);
+  return index / search_group_size == 1 + step % ((count - 1) / search_group_size);
 }
 
 }  // namespace
@@ -108,7 +132,7 @@ void Timebase::set_membership(TimePoint now, const Membership& membership) {
   }
   for (Source& source : old_sources) stop_polling(source);
   if (next_poll_time_ == no_timeout) {
-    search_start_time_ = now;
+    first_search_time_ = search_start_time_ = now;
     next_poll_time_ = now;
   }
 }
@@ -168,6 +192,12 @@ void Timebase::handle_timeout(TimePoint now) {
 
 Duration Timebase::get_poll_interval(TimePoint now) const {
   if (clock_) return poll_interval;
+  // Hundreds of nodes may be waiting for the first encoder, and competing with it for CPU time.
+  const Duration backoff =
+      std::min((now - first_search_time_) / search_backoff_divisor, poll_interval);
+  const auto is_usable = [&](const Source& source) { return source.is_usable(now); };
+  if (!is_encoder_ && backoff > search_poll_interval && std::ranges::none_of(sources_, is_usable))
+    return backoff;
   return now < initial_samples_end_time_ ? initial_sample_interval : search_poll_interval;
 }
 
@@ -187,8 +217,20 @@ void Timebase::poll_sources(TimePoint now) {
   const auto usable = std::ranges::find_if(
       sources_, [&](const Source& source) { return is_eligible(source) && source.is_usable(now); });
   std::size_t attempt_count = clock_ ? 1 : initial_search_width;
+  // An encoder must ask every node before it starts a timebase.
+  const bool polls_all =
+      is_encoder_ && !clock_ && std::ranges::none_of(sources_, [&](const Source& source) {
+        return source.is_above && source.is_responsive(now);
+      });
+  std::map<Role, std::size_t> role_counts, role_indices;
+  for (const Source& source : std::span(sources_.begin(), usable))
+    role_counts[source.node.role] += is_eligible(source);
   for (auto source = sources_.begin(); source != sources_.end(); ++source) {
-    if (source != usable && (source > usable || attempt_count == 0 || !is_eligible(*source))) {
+    const Role role = source->node.role;
+    const bool is_searched = source < usable && attempt_count > 0 && is_eligible(*source) &&
+                             (is_in_search_group(now, role_indices[role]++, role_counts[role]) ||
+                              polls_all || source->is_responsive(now));
+    if (source != usable && !is_searched) {
       stop_polling(*source);
       continue;
     }
@@ -237,6 +279,7 @@ void Timebase::handle_response(TimePoint now, Source& source, const TimebaseResp
   source.add_sample(now, response);
   if (source.sample_count < initial_sample_count) send_request(now, source);
   if (!clock_) {
+    next_poll_time_ = std::min(next_poll_time_, now + search_poll_interval);
     const Duration excess = std::max(source.get_uncertainty(now) - max_start_uncertainty, 0us);
     if (excess > 0us && source.sample_count < max_start_sample_count) return;
     start_clock(now, source.estimator.get_cluster_time(now) - excess);

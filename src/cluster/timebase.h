@@ -109,7 +109,8 @@ class Timebase : public StateMachine {
   ClusterTime min_start_time_;  // The latest time of a synchronized node, while this one is not.
   std::map<NodeName, UnsynchronizedPeer> unsynchronized_peers_;
   TimeClaimTracker claim_tracker_;
-  TimePoint search_start_time_;
+  TimePoint first_search_time_;
+  TimePoint search_start_time_;  // Restarts while the node is paused or isolated.
   TimePoint initial_samples_end_time_ = TimePoint::min();
   std::vector<Source> sources_;  // In order of preference.
   std::map<ConnectionId, NodeName> node_connections_;

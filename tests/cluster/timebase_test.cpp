@@ -118,6 +118,41 @@ TEST_F(TimebaseTest, SynchronizesAFullClusterWithBoundedConnectionsPerNode) {
   }
 }
 
+TEST_F(TimebaseTest, SearchWithoutAnswersKeepsFewHandshakesPending) {
+  network.should_drop = [](const NodeRecord&, const NodeRecord&, ByteSpan) { return true; };
+  start_cluster(2, 100);
+  run_for(2s);
+  for (const NodeRecord* relay : rank_nodes(membership, Role::Relay, ""))
+    ASSERT_LE(network.get_host(relay->name).get_connection_count(), 11U) << relay->name;
+  network.heal_partitions();
+  run_for(3s);
+  EXPECT_LT(compute_spread_ms(), 4);
+}
+
+TEST_F(TimebaseTest, RelaySynchronizesQuicklyWhileEveryOtherRelayIsDead) {
+  start_cluster(2, 100);
+  run_for(2s);
+  const auto relays = rank_nodes(membership, Role::Relay, "timebase");
+  for (const NodeRecord* relay : relays) kill_node(relay->name);
+  for (const NodeRecord* relay : std::span(relays).last(10)) {
+    start_node(relay->name);
+    run_for(1s);
+    EXPECT_TRUE(nodes[relay->name]->timebase.is_synchronized()) << relay->name;
+    kill_node(relay->name);
+  }
+}
+
+TEST_F(TimebaseTest, SynchronizedRelaysSendNothingToRigs) {
+  start_cluster(2, 40);
+  run_for(5s);
+  network.should_drop = [](const NodeRecord& source, const NodeRecord& destination, ByteSpan) {
+    EXPECT_FALSE(source.role == Role::Relay && destination.role == Role::Rig) << source.name;
+    return false;
+  };
+  run_for(2s);
+  EXPECT_LT(compute_spread_ms(), 4);
+}
+
 TEST_F(TimebaseTest, SynchronizesARegionWithALongBackboneDelay) {
   network.get_delay = [](const NodeRecord& source, const NodeRecord& destination) -> Duration {
     return source.region == destination.region ? 1ms : 180ms;

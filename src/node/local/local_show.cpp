@@ -22,7 +22,6 @@ namespace voxcast {
 namespace {
 
 constexpr Duration start_timeout = 60s;
-constexpr std::size_t relay_batch_size = 16;
 constexpr Duration restart_interval = 1s;
 constexpr Duration archive_stop_timeout = 3s;
 constexpr Duration exit_poll_interval = 20ms;
@@ -92,26 +91,13 @@ Result<LocalShowEndpoints> start_nodes(LocalCluster& cluster, const ClusterConfi
   const Result<std::string> ticket = write_demo_ticket(config);
   VOXCAST_RETURN_IF_ERROR(ticket);
   LocalShowEndpoints endpoints;
-  std::vector<NodeName> relay_names;
   for (const NodeConfig& node : config.nodes) {
     if (node.role == Role::Rig && node.rig.images == "camera") continue;
-    if (node.role == Role::Relay) {
-      relay_names.push_back(node.name);
-    } else {
-      VOXCAST_RETURN_IF_ERROR(cluster.start_node(node.name));
-    }
+    VOXCAST_RETURN_IF_ERROR(cluster.start_node(node.name));
     ++endpoints.node_count;
     const std::string web_url = make_node_record(node).web_url;
     if (endpoints.viewer_url.empty() && !web_url.empty())
       endpoints.viewer_url = web_url + "/#ticket=" + *ticket;
-  }
-  // A node whose timebase sources answer late opens connections to ever more nodes. On one machine,
-  // those handshakes delay the answers further, so each batch waits until the previous one is
-  // ready.
-  for (std::size_t index = 0; index < relay_names.size(); ++index) {
-    if (index > 0 && index % relay_batch_size == 0)
-      VOXCAST_RETURN_IF_ERROR(cluster.wait_until_ready(start_timeout));
-    VOXCAST_RETURN_IF_ERROR(cluster.start_node(relay_names[index]));
   }
   VOXCAST_RETURN_IF_ERROR(cluster.wait_until_ready(start_timeout));
   return endpoints;
