@@ -14,6 +14,7 @@ set(native_sources
     runtime/platform.cpp
     security/handshake_library.cpp
     security/openssl.cpp
+    security/renewed_certificate.cpp
     security/tls_context.cpp
     transport/client_network.cpp
     transport/datagram/aes_gcm.cpp

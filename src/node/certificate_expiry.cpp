@@ -37,8 +37,11 @@ nlohmann::json CertificateExpiry::describe_certificates() const {
 
 void CertificateExpiry::load_certificate(const std::string& name,
                                          const std::filesystem::path& path) {
-  const Result<std::string> pem = read_text_file(path);
-  const Result<std::chrono::sys_seconds> expiry_time = pem ? read_expiry_time(*pem) : pem.error();
+  if (const Result<std::string> pem = read_text_file(path)) set_certificate(name, *pem);
+}
+
+void CertificateExpiry::set_certificate(const std::string& name, const std::string& pem) {
+  const Result<std::chrono::sys_seconds> expiry_time = read_expiry_time(pem);
   const std::lock_guard lock(mutex_);
   if (expiry_time) expiry_times_[name] = *expiry_time;
 }

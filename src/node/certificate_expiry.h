@@ -18,6 +18,8 @@ class CertificateExpiry {
 
   // Reads the certificates that can be replaced while the node runs, on another thread.
   void reload_certificates();
+  // Ignores pem if it has no valid certificate.
+  void set_certificate(const std::string& name, const std::string& pem);
   // Returns an array of objects with the members name and remaining_seconds.
   nlohmann::json describe_certificates() const;
 

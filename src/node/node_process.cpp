@@ -15,6 +15,7 @@
 #include "node/stage_rates.h"
 #include "runtime/clock.h"
 #include "runtime/directory.h"
+#include "security/renewed_certificate.h"
 
 namespace voxcast {
 namespace {
@@ -38,7 +39,7 @@ Result<std::unique_ptr<NodeProcess>> NodeProcess::create(const ClusterConfig& co
     return make_error(ErrorCode::InvalidInput,
                       config.path.string() + " has no node with role = \"control\"");
   }
-  const Result<Credentials> credentials = load_node_credentials(config, {role, name});
+  Result<Credentials> credentials = load_node_credentials(config, {role, name});
   VOXCAST_RETURN_IF_ERROR(credentials);
 
   auto process = std::make_unique<NodeProcess>(config, *node);
@@ -47,6 +48,7 @@ Result<std::unique_ptr<NodeProcess>> NodeProcess::create(const ClusterConfig& co
   VOXCAST_RETURN_IF_ERROR(lock);
   process->data_directory_lock_ = std::move(*lock);
 
+  credentials->renewed = process->renewed_certificate_;
   auto network = Network::create(process->loop_,
                                  {.credentials = *credentials, .listen_address = node->listen});
   VOXCAST_RETURN_IF_ERROR(network);
@@ -58,7 +60,15 @@ Result<std::unique_ptr<NodeProcess>> NodeProcess::create(const ClusterConfig& co
 NodeProcess::NodeProcess(ClusterConfig config, NodeConfig node)
     : config_(std::move(config)),
       node_(std::move(node)),
+      renewed_certificate_(std::make_shared<RenewedCertificate>()),
+      certificate_expiry_(std::make_shared<CertificateExpiry>(config_, node_)),
       identity_(fmt::format("{} {}", node_.name, generate_run_seed())) {}
+
+Status NodeProcess::replace_certificate(const CertifiedKey& own) {
+  VOXCAST_RETURN_IF_ERROR(renewed_certificate_->replace_certificate(own));
+  certificate_expiry_->set_certificate("node", own.certificate_pem);
+  return {};
+}
 
 void NodeProcess::serve_identity() {
   network_->add_route(identity_route, {node_.role},
@@ -97,16 +107,15 @@ Task<Status> NodeProcess::check_name_is_unique(Address address) {
 
 void NodeProcess::serve_status(const StatusProvider& get_status) {
   const auto rates = std::make_shared<StageRates>();
-  const auto expiry = std::make_shared<CertificateExpiry>(config_, node_);
   loop_.start_periodic_timer(certificate_reload_interval,
-                             [expiry](TimePoint) { expiry->reload_certificates(); });
-  const auto get_full_status = [this, get_status, rates, expiry,
+                             [this](TimePoint) { certificate_expiry_->reload_certificates(); });
+  const auto get_full_status = [this, get_status, rates,
                                 start_time = get_monotonic_time()](TimePoint now) {
     nlohmann::json status = get_status(now);
     status.update({{"name", node_.name},
                    {"role", node_.role},
                    {"process_id", getpid()},
-                   {"certificates", expiry->describe_certificates()},
+                   {"certificates", certificate_expiry_->describe_certificates()},
                    {"uptime_seconds", to_seconds(now - start_time)}});
     rates->add_rates(status);
     return status;

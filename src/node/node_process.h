@@ -9,6 +9,8 @@
 
 namespace voxcast {
 
+class CertificateExpiry;
+
 // What the process of every node has, whatever its role: an event loop, authenticated sockets, a
 // locked data directory, and the routes /status, /metrics, /health and /identity.
 class NodeProcess {
@@ -29,6 +31,8 @@ class NodeProcess {
   Network& get_network() { return *network_; }
 
   void serve_status(const StatusProvider& get_status);
+  // Later handshakes present own. Established connections are unaffected.
+  Status replace_certificate(const CertifiedKey& own);
 
   // If another process with this node's name answers at address, this fails with Conflict, sets
   // get_exit_status() and stops the event loop.
@@ -41,6 +45,8 @@ class NodeProcess {
   ClusterConfig config_;
   NodeConfig node_;
   FileDescriptor data_directory_lock_;
+  std::shared_ptr<RenewedCertificate> renewed_certificate_;
+  std::shared_ptr<CertificateExpiry> certificate_expiry_;
   EventLoop loop_;
   std::unique_ptr<Network> network_;
   std::string identity_;  // The node's name, a space and a random number.

@@ -17,6 +17,7 @@ class RoleHost {
   NodeProcess& get_process() { return process_; }
   const TimebaseOptions& get_timebase_options() const { return timebase_options_; }
   Membership get_membership() const { return follower_.get_membership(); }
+  bool is_membership_confirmed() const { return follower_.is_confirmed(); }
   // handler is called after each change of the membership, during run_role().
   void set_membership_handler(std::function<void(const Membership&)> handler) {
     handle_membership_ = std::move(handler);

@@ -97,6 +97,7 @@ bool RelayBackbone::is_drained() const {
 
 RelayStatus RelayBackbone::get_status() const {
   RelayStatus status{.is_synchronized = timebase_.is_synchronized(),
+                     .has_started = reserve_tracker_.has_started(),
                      .is_draining = is_draining_,
                      .admission = budget_.get_status()};
   for (const auto& [shard_index, report] : reports_) {

@@ -56,6 +56,7 @@ struct SessionCounters {
 
 struct RelayStatus {
   bool is_synchronized = false;
+  bool has_started = false;  // It admits new viewers, as far as its capacity allows.
   bool is_draining = false;
   RelayLoad load;          // Of the busiest shard.
   double egress_mbps = 0;  // Toward viewers.

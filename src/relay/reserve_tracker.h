@@ -18,6 +18,8 @@ class ReserveTracker {
   // Call a few times a second. cluster_load is absent while no upstream node reports it.
   std::size_t compute_withheld_count(TimePoint now, const AdmissionLoad& own_load,
                                      const std::optional<AdmissionLoad>& cluster_load);
+  // False while compute_withheld_count() withholds all capacity of a relay that is starting.
+  bool has_started() const { return !samples_.empty(); }
 
  private:
   struct Sample {

@@ -2,6 +2,7 @@
 
 #include <chrono>
 #include <filesystem>
+#include <memory>
 #include <string>
 #include <vector>
 
@@ -37,10 +38,13 @@ Result<CertifiedKey> create_certificate_authority(const std::string& cluster_nam
 Result<CertifiedKey> issue_certificate(const CertifiedKey& authority,
                                        const CertificateRequest& request);
 
+class RenewedCertificate;
+
 // What one process trusts and presents. A viewer has only ca_certificate_pem.
 struct Credentials {
   std::string ca_certificate_pem;  // One or more certificates, all of which are trusted.
   CertifiedKey own;
+  std::shared_ptr<RenewedCertificate> renewed;  // Optional. Must outlive the contexts made from it.
 };
 
 struct CredentialPaths {

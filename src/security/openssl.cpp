@@ -124,6 +124,18 @@ std::string format_public_key(const EVP_PKEY& key) {
   return format_pem([&](BIO* output) { PEM_write_bio_PUBKEY(output, &key); });
 }
 
+Result<ParsedCertifiedKey> parse_certified_key(const CertifiedKey& own) {
+  auto certificate = parse_certificate(own.certificate_pem);
+  VOXCAST_RETURN_IF_ERROR(certificate);
+  auto key = parse_private_key(own.private_key_pem);
+  VOXCAST_RETURN_IF_ERROR(key);
+  auto chain = parse_issuer_chain(own.certificate_pem);
+  VOXCAST_RETURN_IF_ERROR(chain);
+  if (X509_check_private_key(certificate->get(), key->get()) != 1)
+    return make_openssl_error(ErrorCode::InvalidInput, "cannot use the certificate and its key");
+  return ParsedCertifiedKey{*std::move(certificate), *std::move(key), *std::move(chain)};
+}
+
 Result<KeyPointer> generate_p256_key() {
   KeyPointer key(EVP_EC_gen("P-256"));
   if (!key) return make_openssl_error(ErrorCode::Unavailable, "cannot generate a P-256 key");

@@ -49,6 +49,14 @@ std::string format_certificate(const X509& certificate);
 std::string format_private_key(const EVP_PKEY& key);
 std::string format_public_key(const EVP_PKEY& key);
 
+struct ParsedCertifiedKey {
+  CertificatePointer certificate;
+  KeyPointer key;
+  CertificateChainPointer chain;
+};
+// Fails unless the key matches the certificate.
+Result<ParsedCertifiedKey> parse_certified_key(const CertifiedKey& own);
+
 Result<KeyPointer> generate_p256_key();
 Result<CertificateIdentity> read_identity(const X509& certificate);
 

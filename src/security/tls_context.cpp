@@ -2,17 +2,16 @@
 
 #include <fmt/core.h>
 
+#include "security/renewed_certificate.h"
+
 namespace voxcast {
 namespace {
 
 Status use_certified_key(SSL_CTX& context, const CertifiedKey& own) {
-  const auto certificate = parse_certificate(own.certificate_pem);
-  VOXCAST_RETURN_IF_ERROR(certificate);
-  const auto key = parse_private_key(own.private_key_pem);
-  VOXCAST_RETURN_IF_ERROR(key);
-  const auto chain = parse_issuer_chain(own.certificate_pem);
-  VOXCAST_RETURN_IF_ERROR(chain);
-  if (SSL_CTX_use_cert_and_key(&context, certificate->get(), key->get(), chain->get(), 1) != 1) {
+  const Result<ParsedCertifiedKey> parsed = parse_certified_key(own);
+  VOXCAST_RETURN_IF_ERROR(parsed);
+  if (SSL_CTX_use_cert_and_key(&context, parsed->certificate.get(), parsed->key.get(),
+                               parsed->chain.get(), 1) != 1) {
     return make_openssl_error(ErrorCode::InvalidInput, "cannot use the certificate and its key");
   }
   return {};
@@ -30,6 +29,7 @@ Result<SslContextPointer> create_cluster_context(const SSL_METHOD* method,
   if (!credentials.own.certificate_pem.empty()) {
     VOXCAST_RETURN_IF_ERROR(use_certified_key(*context, credentials.own));
   }
+  if (credentials.renewed) credentials.renewed->attach_to_context(*context);
   SSL_CTX_set_verify(context.get(), SSL_VERIFY_PEER, nullptr);
   // Every peer has the CA certificate, so it is not sent.
   SSL_CTX_set_mode(context.get(), SSL_MODE_NO_AUTO_CHAIN);

@@ -15,12 +15,12 @@ SHARED_DATA = REPOSITORY.parent / "shared/data"
 SMALL_SCENE = ["--rigs", "3", "--points", "20000"]
 
 
-def wait_until(condition, timeout_s=60):
+def wait_until(condition, timeout_s=60, interval_s=0.2):
     """Returns the first true result of condition()."""
     deadline = time.monotonic() + timeout_s
     while not (result := condition()):
         assert time.monotonic() < deadline, f"the condition is still false after {timeout_s} s"
-        time.sleep(0.2)
+        time.sleep(interval_s)
     return result
 
 

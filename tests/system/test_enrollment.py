@@ -1,11 +1,15 @@
 import http.client
+import json
+import os
+import re
 import signal
 import ssl
+import time
 import tomllib
 
 import pytest
 
-from local_cluster import read_json_lines, wait_until
+from local_cluster import SMALL_SCENE, read_json_lines, wait_until
 
 
 def make_join_arguments(cluster, directory, port, token):
@@ -32,30 +36,69 @@ def test_invalid_tokens_are_refused(cluster, tmp_path):
         assert result.returncode == 1 and message in result.stderr
 
 
-def test_relay_enrolls_serves_and_renews_after_its_token_has_expired(cluster, tmp_path):
+def fetch_relay_status(cluster, port):
+    context = ssl.create_default_context(cafile=cluster.credentials / "ca.crt")
+    context.check_hostname = False
+    context.verify_flags |= ssl.VERIFY_ALLOW_PROXY_CERTS
+    context.load_cert_chain(cluster.credentials / "operator/node.crt", cluster.credentials / "operator/node.key")
+    connection = http.client.HTTPSConnection(cluster.host, port, context=context, timeout=30)
+    try:
+        connection.request("GET", "/status")
+    except ConnectionRefusedError:
+        return {}
+    return json.load(connection.getresponse())
+
+
+def test_relay_enrolls_serves_and_renews_after_its_token_has_expired(new_cluster, tmp_path):
+    cluster = new_cluster
+    cluster.start_nodes(*SMALL_SCENE, "--relays", "1")
+    # No other relay may hide a failure of the enrolled one.
+    os.kill(cluster.get_process_id("relay-1"), signal.SIGSTOP)
     options = ["--region", "europe", "--valid-for", "12s", "--certificate-valid-for", "30s"]
     arguments = make_join_arguments(cluster, tmp_path, 7601, cluster.run_command("node", "token", *options).stdout)
     relay = cluster.start_command(*arguments)
-    node = wait_until_registered(cluster, relay)
-    assert node["name"].startswith("enrolled-") and node["region"] == "europe"
-    remaining_s = {entry["name"]: entry["remaining_seconds"] for entry in node["certificates"]}
+    status = wait_until(lambda: (found := fetch_relay_status(cluster, 7601)).get("is_ready") and found, 60, 0.005)
+    assert status["spare_viewer_count"] > 0
+    address = f"{cluster.host}:7601"
+    watch = cluster.start_command("watch", "--json", "--relay", address, "--transport", "udp")
+    remaining_s = {entry["name"]: entry["remaining_seconds"] for entry in status["certificates"]}
     assert 0 < remaining_s["node"] <= 30 < remaining_s["ca"]
 
-    # A viewer moves to another relay if this one's subscription has not delivered a frame yet.
-    def start_served_viewer():
-        viewer = cluster.start_command("watch", "--json", "--relay", node["address"])
-        wait_until(lambda: read_json_lines(viewer.stdout.readline())[0]["frame_count"])
-        if cluster.get_node(node["name"])["viewer_count"] == 1:
-            return viewer
-        viewer.send_signal(signal.SIGINT)
-        viewer.wait(30)
-        return None
+    def read_report():
+        return json.loads(watch.stdout.readline())
 
-    watch = wait_until(start_served_viewer)
-    assert relay.wait(30) == 0  # It exits only after a renewal.
+    assert wait_until(lambda: (report := read_report())["frame_count"] and report)["relay"] == status["name"]
+    node = wait_until_registered(cluster, relay)
+    assert node["name"].startswith("enrolled-") and node["region"] == "europe"
+    assert (node["viewer_count"], node["refusals_total"]) == (1, 0)
+
+    # Reports are at least a second apart, so the first certificate expires meanwhile.
+    for _ in range(remaining_s["node"] + 1):
+        assert read_report()["refusal_cause"] == ""
+    wait_until(lambda: read_report()["frame_count"])
+    status = fetch_relay_status(cluster, 7601)
+    assert (status["process_id"], status["is_ready"], status["viewer_count"]) == (relay.pid, True, 1)
+    for transport in ["udp", "websocket"]:
+        cluster.wait_until_playing("--relay", address, "--transport", transport)
+
+    for process in [watch, relay]:
+        process.send_signal(signal.SIGINT)
+        assert process.wait(30) == 0
     assert wait_until_registered(cluster, cluster.start_command(*arguments))["name"] == node["name"]
-    watch.send_signal(signal.SIGINT)
-    assert any(report["frame_count"] for report in read_json_lines(watch.stdout.read())[-3:-1])
+
+
+def test_dashboard_exports_the_load_of_an_enrolled_relay(cluster, tmp_path):
+    token = cluster.run_command("node", "token", "--region", "asia").stdout
+    node = wait_until_registered(cluster, cluster.start_command(*make_join_arguments(cluster, tmp_path, 7603, token)))
+    address, access_token = re.search(r"Dashboard +http://(\S+)/#token=(\w+)", cluster.banner).groups()
+
+    def fetch_metrics():
+        connection = http.client.HTTPConnection(address, timeout=30)
+        connection.request("GET", "/metrics", headers={"Authorization": f"Bearer {access_token}"})
+        return connection.getresponse().read().decode()
+
+    sample = rf'voxcast_region_relay_load_ratio{{.*region="asia",relay="{node["name"]}"}} \d'
+    wait_until(lambda: re.search(sample, fetch_metrics()))
 
 
 def test_etcd_refuses_the_issuer_and_an_enrolled_relay(cluster, tmp_path):

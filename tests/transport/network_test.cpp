@@ -1,5 +1,6 @@
 #include <thread>
 
+#include "security/renewed_certificate.h"
 #include "transport/network_fixture.h"
 
 namespace voxcast {
@@ -36,6 +37,26 @@ TEST_P(NetworkTest, NodeConnectsFromItsListenIpWithItsRole) {
   EXPECT_EQ(peer.role, Role::Archive);
   EXPECT_EQ(peer.name, "archive-1");
   EXPECT_EQ(peer.address.host, "127.0.0.9");
+}
+
+TEST_P(NetworkTest, RenewedCertificateAppliesToNewConnectionsAndKeepsTheOthers) {
+  Credentials credentials = cluster.create_credentials(Role::Relay);
+  credentials.renewed = std::make_shared<RenewedCertificate>();
+  Process node(loop, {credentials, Address{"127.0.0.1", 0}});
+  ASSERT_TRUE(connect_to_relay(node, GetParam()));
+  ASSERT_TRUE(credentials.renewed->replace_certificate(
+      *issue_certificate(cluster.authority, {Role::Relay, "renewed"})));
+  EXPECT_FALSE(credentials.renewed->replace_certificate(
+      {credentials.own.certificate_pem, cluster.authority.private_key_pem}));
+  node.send_text("after the renewal");
+  ASSERT_TRUE(wait_until([&] { return !relay.messages.empty(); }));
+
+  ASSERT_TRUE(connect_to_relay(node, GetParam()));
+  EXPECT_EQ(relay.peers.at(relay.last_connection).name, "renewed");
+  viewer.network->open_connection(get_monotonic_time(), node.get_address(), GetParam(),
+                                  Role::Relay);
+  ASSERT_TRUE(wait_until([&] { return !viewer.peers.empty(); }));
+  EXPECT_EQ(viewer.peers.at(viewer.last_connection).name, "renewed");
 }
 
 TEST_F(NetworkFixture, SaturatedLoopDefersOnlyTheHandshakesOfViewers) {

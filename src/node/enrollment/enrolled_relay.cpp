@@ -41,6 +41,17 @@ Result<std::string> find_source_host(const std::vector<Address>& destinations, b
                     "no route to a --join address (" + error.message() + "); pass --advertise");
 }
 
+// Returns a time after half of the remaining lifetime, or the epoch for an invalid certificate. It
+// is random, so that relays that enrolled together do not renew together.
+std::chrono::sys_seconds choose_renewal_time(const std::string& certificate_pem) {
+  const auto expiry_time = read_expiry_time(certificate_pem);
+  if (!expiry_time) return {};
+  std::random_device device;
+  const double fraction = std::uniform_real_distribution(1.0 / 3, 0.5)(device);
+  return *expiry_time - std::chrono::floor<std::chrono::seconds>(
+                            fraction * (*expiry_time - std::chrono::system_clock::now()));
+}
+
 // The identity and settings of one relay, in the layout of a cluster directory.
 class RelayEnrollment {
  public:
@@ -89,7 +100,9 @@ class RelayEnrollment {
       std::optional<Status> status;
       TaskGroup tasks;
       tasks.start_task(fetch_credentials(**network),
-                       [&](Status result) { status = std::move(result); });
+                       [&](const Result<EnrollmentResponse>& response) {
+                         status = response ? save_response(*response) : response.error();
+                       });
       while (!status) loop.run_until([&] { return status.has_value(); }, 1h);
       if (*status || (!stored && status->error().code != ErrorCode::Unavailable)) return *status;
       spdlog::warn("cannot enroll: {}", status->error().message);
@@ -98,15 +111,28 @@ class RelayEnrollment {
     }
   }
 
-  Task<Status> fetch_credentials(HttpClient& client) {
-    NodeGroupClient control_nodes(client, options_.control_addresses, Role::Control);
-    const Result<std::string> body =
-        co_await control_nodes.call_any_node({enrollment_route, dump_json(request_)});
-    VOXCAST_CO_RETURN_IF_ERROR(body);
-    const auto response = convert_json(
-        *body, [](const nlohmann::json& json) { return json.get<EnrollmentResponse>(); });
-    VOXCAST_CO_RETURN_IF_ERROR(response);
-    co_return save_response(*response);
+  // Never ends. The wall clock may step, so it is polled.
+  Task<Status> renew_periodically(NodeProcess& process, TaskTimer& timer) {
+    const Result<std::string> stored = read_text_file(paths_.get_certificate(name_));
+    auto renewal_time = choose_renewal_time(stored ? *stored : "");
+    while (true) {
+      co_await timer.sleep_for(renewal_check_interval);
+      if (std::chrono::system_clock::now() < renewal_time) continue;
+      const Result<EnrollmentResponse> response = co_await fetch_credentials(process.get_network());
+      const Status status =
+          response ? process.replace_certificate({response->certificate_pem, private_key_pem_})
+                   : response.error();
+      if (!status) {
+        spdlog::warn("cannot renew the certificate: {}", status.error().message);
+        continue;
+      }
+      spdlog::info("renewed the certificate");
+      renewal_time = choose_renewal_time(response->certificate_pem);
+      file_writer_.post_job([this, response] {
+        if (const Status saved = save_response(*response); !saved)
+          spdlog::warn("cannot save the renewed certificate: {}", saved.error().message);
+      });
+    }
   }
 
   Result<ClusterConfig> make_config() const {
@@ -131,20 +157,21 @@ class RelayEnrollment {
     return config;
   }
 
-  // A random time, so that relays that enrolled together do not drain together.
-  Result<std::chrono::sys_seconds> choose_renewal_time() const {
-    const Result<std::string> certificate = read_text_file(paths_.get_certificate(name_));
-    VOXCAST_RETURN_IF_ERROR(certificate);
-    const auto expiry_time = read_expiry_time(*certificate);
-    VOXCAST_RETURN_IF_ERROR(expiry_time);
-    std::random_device device;
-    const double fraction = std::uniform_real_distribution(1.0 / 3, 0.5)(device);
-    return *expiry_time - std::chrono::floor<std::chrono::seconds>(
-                              fraction * (*expiry_time - std::chrono::system_clock::now()));
-  }
-
  private:
   static constexpr int max_thread_count = 64;
+
+  Task<Result<EnrollmentResponse>> fetch_credentials(HttpClient& client) const {
+    NodeGroupClient control_nodes(client, options_.control_addresses, Role::Control);
+    const Result<std::string> body =
+        co_await control_nodes.call_any_node({enrollment_route, dump_json(request_)});
+    VOXCAST_CO_RETURN_IF_ERROR(body);
+    auto response = convert_json(
+        *body, [](const nlohmann::json& json) { return json.get<EnrollmentResponse>(); });
+    VOXCAST_CO_RETURN_IF_ERROR(response);
+    const CertifiedKey own{response->certificate_pem, private_key_pem_};
+    VOXCAST_CO_RETURN_IF_ERROR(verify_credentials({response->ca_certificate_pem, own}));
+    co_return response;
+  }
 
   Result<std::string> create_identity_key(const std::filesystem::path& path) const {
     if (read_text_file(layout_.path)) {
@@ -161,7 +188,6 @@ class RelayEnrollment {
   // The certificate is written last, so a relay that has one has the other files too.
   Status save_response(const EnrollmentResponse& response) const {
     const CertifiedKey own{response.certificate_pem, private_key_pem_};
-    VOXCAST_RETURN_IF_ERROR(verify_credentials({response.ca_certificate_pem, own}));
     for (const auto& [path, text] :
          {std::pair(layout_.path, response.config_toml),
           std::pair(paths_.get_ca_certificate(), response.ca_certificate_pem),
@@ -181,35 +207,25 @@ class RelayEnrollment {
   JoinToken token_;
   std::string private_key_pem_;
   NodeName name_;
+  WorkerPool file_writer_{1};  // A stalled disk must not stall the show.
 };
 
-Status run_until_renewal(RelayEnrollment& enrollment) {
+Status run_relay(RelayEnrollment& enrollment) {
   const Result<ClusterConfig> config = enrollment.make_config();
   VOXCAST_RETURN_IF_ERROR(config);
-  const auto renewal_time = enrollment.choose_renewal_time();
-  VOXCAST_RETURN_IF_ERROR(renewal_time);
   const auto process = NodeProcess::create(*config, enrollment.get_name(), Role::Relay);
   VOXCAST_RETURN_IF_ERROR(process);
   EventLoop& loop = (*process)->get_loop();
   stop_on_termination_signals(loop);
   RoleHost host(**process);
 
-  bool is_renewing = false;
+  TaskTimer timer;
   TaskGroup tasks;
-  const auto finish_renewal = [&](const Status& status) {
-    if (status) {
-      spdlog::info("renewed the certificate; exiting after the drain to apply it");
-      loop.stop();
-    } else {
-      spdlog::warn("cannot renew the certificate: {}", status.error().message);
-      is_renewing = false;
-    }
-  };
-  loop.start_periodic_timer(renewal_check_interval, [&](TimePoint) {
-    if (std::chrono::system_clock::now() >= *renewal_time && !std::exchange(is_renewing, true))
-      tasks.start_task(enrollment.fetch_credentials((*process)->get_network()), finish_renewal);
-  });
-  VOXCAST_RETURN_IF_ERROR(run_relay_role(host));
+  tasks.start_task(enrollment.renew_periodically(**process, timer));
+  loop.add_state_machine(timer);
+  const Status status = run_relay_role(host);
+  loop.remove_state_machine(timer);
+  VOXCAST_RETURN_IF_ERROR(status);
   return (*process)->get_exit_status();
 }
 
@@ -220,7 +236,7 @@ Status run_enrolled_relay(const EnrolledRelayOptions& options) {
   VOXCAST_RETURN_IF_ERROR(enrollment.load_identity());
   start_structured_log(enrollment.get_name());
   VOXCAST_RETURN_IF_ERROR(enrollment.enroll_relay());
-  return run_until_renewal(enrollment);
+  return run_relay(enrollment);
 }
 
 }  // namespace voxcast

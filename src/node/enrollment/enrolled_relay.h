@@ -12,8 +12,7 @@ struct EnrolledRelayOptions {
   NodeConfig node{.listen = {"0.0.0.0", 7400}};
 };
 
-// Enrolls, and runs the relay until a termination signal. To apply a renewed certificate, the relay
-// drains and returns success; its service manager starts it again.
+// Enrolls, and runs the relay and renews its certificate until a termination signal.
 Status run_enrolled_relay(const EnrolledRelayOptions& options);
 
 }  // namespace voxcast

@@ -256,7 +256,7 @@ std::vector<std::string_view> list_alarm_names() {
   return names;
 }
 
-std::string format_alarm_metrics(const Json& alarms) {
+std::string format_alarm_metrics(const Json& alarms, const Json& nodes) {
   Json document = {{"name", "dashboard"}, {"role", "operator"}, {"alarm_count", alarms.size()}};
   for (const Json& alarm : alarms) {
     Json subjects = Json::array();
@@ -264,6 +264,11 @@ std::string format_alarm_metrics(const Json& alarms) {
       subjects.push_back({{"name", name}, {"is_affected", true}});
     document[alarm["severity"].get<std::string>()]["alarms"].push_back(
         {{"name", alarm["name"]}, {"subjects", std::move(subjects)}});
+  }
+  for (const Json& node : nodes) {
+    if (!node.contains("load_ratio") || node["is_ready"] != true) continue;
+    const Json relay = {{"name", node["name"]}, {"load_ratio", node["load_ratio"]}};
+    document["regions"].push_back({{"name", node["region"]}, {"relays", Json::array({relay})}});
   }
   return format_metrics(document);
 }

@@ -15,6 +15,7 @@ nlohmann::json derive_alarms(const nlohmann::json& status);
 std::vector<std::string_view> list_alarm_names();
 
 // Converts the result of derive_alarms() to Prometheus text.
-std::string format_alarm_metrics(const nlohmann::json& alarms);
+// Also exports the load of each ready relay, since Prometheus cannot scrape enrolled ones.
+std::string format_alarm_metrics(const nlohmann::json& alarms, const nlohmann::json& nodes);
 
 }  // namespace voxcast

@@ -106,7 +106,7 @@ Task<Result<std::string>> DashboardServer::produce_status(std::string /*body*/) 
 }
 
 Task<Result<std::string>> DashboardServer::produce_metrics(std::string /*body*/) {
-  co_return format_alarm_metrics(last_status_["alarms"]);
+  co_return format_alarm_metrics(last_status_["alarms"], last_status_["nodes"]);
 }
 
 Task<Result<std::string>> DashboardServer::change_stage_state(std::string body) {

@@ -1,4 +1,5 @@
 #include <spdlog/spdlog.h>
+#include <nlohmann/json.hpp>
 
 #include "config/credential_directory.h"
 #include "config/web_exposure.h"
@@ -7,11 +8,16 @@
 #include "node/roles/roles.h"
 #include "node/roles/threaded_relay.h"
 #include "node/web_assets.h"
+#include "runtime/clock.h"
 #include "runtime/file.h"
 #include "security/tickets.h"
 
 namespace voxcast {
 namespace {
+
+// Until its first membership, a relay refuses the stages that its files do not list. It is ready
+// without one after this time, since etcd may be down.
+constexpr Duration membership_timeout = 2s;
 
 Result<std::unique_ptr<AccessVerifier>> load_access_verifier(const ClusterConfig& config) {
   const CredentialDirectory paths{config.credentials_directory};
@@ -63,7 +69,14 @@ Status run_relay_role(RoleHost& host) {
                       make_relay_options(host));
   VOXCAST_RETURN_IF_ERROR(relay.start_threads(process.get_node().relay.thread_count));
   RelayNode& node = relay.get_node();
-  host.run_role(node, [&](TimePoint) { return describe_relay(node.get_status()); });
+  const TimePoint membership_deadline = get_monotonic_time() + membership_timeout;
+  host.run_role(node, [&](TimePoint now) {
+    const RelayStatus status = node.get_status();
+    nlohmann::json description = describe_relay(status);
+    if (!status.has_started || (!host.is_membership_confirmed() && now < membership_deadline))
+      description["is_ready"] = false;
+    return description;
+  });
   return {};
 }
 

@@ -131,7 +131,11 @@ std::uint16_t get_handshake_message_index(ByteSpan datagram) {
 DtlsHandshake::DtlsHandshake(const DtlsContext& context, std::optional<Role> expected_role,
                              DtlsFraming framing)
     : expected_role_(expected_role), framing_(framing), ssl_(context.create_ssl(*this)) {
-  if (framing == DtlsFraming::WebRtc) SSL_set_verify(ssl_.get(), SSL_VERIFY_NONE, nullptr);
+  if (framing == DtlsFraming::WebRtc) {
+    SSL_set_verify(ssl_.get(), SSL_VERIFY_NONE, nullptr);
+    // A browser checks only the fingerprint that it has fetched, so a renewal must not change it.
+    SSL_set_cert_cb(ssl_.get(), nullptr, nullptr);
+  }
   if (expected_role) {
     session_id_ = generate_random_number<DatagramSessionId>() & ~node_session_flag;
     if (SSL_get_certificate(ssl_.get())) session_id_ |= node_session_flag;

@@ -74,13 +74,13 @@ TEST(Alarms, EachFaultRaisesOnlyItsOwnAlarm) {
 TEST(Alarms, LossOfEveryArchiveNodeIsCriticalInMetrics) {
   const Json alarms = make_status({{"/2", make_unreachable_node("archive")}})["alarms"];
   EXPECT_THAT(list_members(alarms, "name"), ElementsAre("ArchiveLagging", "NodeDown"));
-  const std::string metrics = format_alarm_metrics(alarms);
+  const std::string metrics = format_alarm_metrics(alarms, {});
   const std::string labels = R"(_alarm_subject_is_affected{node="dashboard",role="operator",)";
   EXPECT_THAT(metrics, HasSubstr("voxcast_critical" + labels +
                                  R"(alarm="ArchiveLagging",subject="main"} 1)"));
   EXPECT_THAT(metrics,
               HasSubstr("voxcast_warning" + labels + R"(alarm="NodeDown",subject="archive-1"} 1)"));
-  EXPECT_THAT(format_alarm_metrics(Json::array()), HasSubstr("\nvoxcast_alarms{"))
+  EXPECT_THAT(format_alarm_metrics(Json::array(), {}), HasSubstr("\nvoxcast_alarms{"))
       << "the rule VoxcastAlarmsMissing reads this metric";
 }
 
