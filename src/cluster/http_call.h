@@ -1,10 +1,13 @@
 #pragma once
 
-#include "core/task.h"
+#include "core/task_timer.h"
 #include "transport/http.h"
 
 // Calls between nodes, in which an Error travels as an HTTP status and a text body.
 namespace voxcast {
+
+// For a question that any node can answer, so that a silent machine does not delay the caller.
+inline constexpr Quorum first_answer_quorum = {.success_count = 1, .grace_period = 50ms};
 
 struct HttpCall {
   std::string target;

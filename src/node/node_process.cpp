@@ -9,6 +9,7 @@
 
 #include "cluster/control/json_types.h"
 #include "cluster/http_call.h"
+#include "cluster/outbound/gateway_routes.h"
 #include "node/certificate_expiry.h"
 #include "node/metrics_format.h"
 #include "node/provisioning.h"
@@ -20,7 +21,6 @@
 namespace voxcast {
 namespace {
 
-constexpr const char* identity_route = "/identity";
 constexpr Duration identity_timeout = 1s;
 constexpr Duration identity_check_interval = 5s;
 constexpr Duration certificate_reload_interval = 1min;
@@ -71,7 +71,7 @@ Status NodeProcess::replace_certificate(const CertifiedKey& own) {
 }
 
 void NodeProcess::serve_identity() {
-  network_->add_route(identity_route, {node_.role},
+  network_->add_route(gateway_routes::get_identity, {node_.role, Role::Control},
                       [this](TimePoint, const HttpRequest&, const HttpResponder& respond) {
                         respond({.content_type = "text/plain", .body = identity_});
                       });
@@ -87,8 +87,8 @@ void NodeProcess::serve_identity() {
 Task<Status> NodeProcess::check_name_is_unique(Address address) {
   const bool is_advertised = address == node_.get_advertised_address();
   if (is_advertised && is_advertised_address_verified_) co_return exit_status_;
-  const Result<std::string> identity =
-      co_await call_node(*network_, address, node_.role, {identity_route, "", identity_timeout});
+  const Result<std::string> identity = co_await call_node(
+      *network_, address, node_.role, {gateway_routes::get_identity, "", identity_timeout});
   if (!exit_status_ || !identity || !identity->starts_with(node_.name + " "))
     co_return exit_status_;
   if (*identity == identity_) {

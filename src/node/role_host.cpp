@@ -13,14 +13,16 @@ namespace {
 
 constexpr const char* membership_file_name = "membership.json";
 constexpr const char* timebase_file_name = "timebase.json";
+constexpr const char* outbound_only_file_name = "outbound_only.json";
 // A subscriber with nowhere else to go never leaves.
 constexpr Duration drain_timeout = 5s;
 
-Result<ClusterTime> parse_time(std::string_view text) {
-  return convert_json(text, [](const nlohmann::json& json) { return json.get<ClusterTime>(); });
+template <typename Value>
+Result<Value> parse_json_value(std::string_view text) {
+  return convert_json(text, [](const nlohmann::json& json) { return json.get<Value>(); });
 }
 
-// Both files are caches: a node without them starts from the configuration and from its peers.
+// The files are caches: a node without them starts from the configuration and from its peers.
 // Returns the value, and whether it had a checksum, which release 0.1 did not write.
 template <typename Value>
 std::optional<std::pair<Value, bool>> load_file(const NodeProcess& process, const char* file_name,
@@ -46,9 +48,14 @@ TimebaseOptions load_timebase_options(const NodeProcess& process) {
   const auto wall_time = std::chrono::floor<Duration>(std::chrono::system_clock::now());
   TimebaseOptions options{.wall_clock_offset = wall_time.time_since_epoch() -
                                                get_monotonic_time().time_since_epoch()};
-  if (const auto file = load_file(process, timebase_file_name, parse_time))
+  if (const auto file = load_file(process, timebase_file_name, parse_json_value<ClusterTime>))
     options.persisted_time = file->first;
   return options;
+}
+
+bool load_outbound_only(const NodeProcess& process) {
+  const auto file = load_file(process, outbound_only_file_name, parse_json_value<bool>);
+  return file && file->first;
 }
 
 std::vector<Address> get_rotated_control_addresses(const NodeProcess& process) {
@@ -69,7 +76,9 @@ RoleHost::RoleHost(NodeProcess& process)
           {.handle_change = [this] { handle_membership_change(); },
            .get_cluster_time =
                [this] { return role_->timebase.find_cluster_time(get_monotonic_time()); },
-           .check_replacement = std::bind_front(&NodeProcess::check_name_is_unique, &process)}) {
+           .check_replacement = std::bind_front(&NodeProcess::check_name_is_unique, &process)}),
+      connectivity_(process, get_rotated_control_addresses(process), load_outbound_only(process),
+                    [this](bool is_outbound_only) { save_file(outbound_only_file_name, dump_json(is_outbound_only)); }) {
   process_.get_loop().add_state_machine(follower_);
 }
 
@@ -78,7 +87,8 @@ RoleHost::~RoleHost() { process_.get_loop().remove_state_machine(follower_); }
 void RoleHost::run_callbacks(const RoleCallbacks& role) {
   role_ = &role;
   EventLoop& loop = process_.get_loop();
-  process_.get_network().set_handler(role.handler);
+  connectivity_.set_handler(role.handler);
+  connectivity_.set_membership(get_membership());
   process_.serve_status([this](TimePoint now) { return get_status(now); });
   process_.get_network().add_route(
       control_routes::revoke_tickets, {Role::Operator},
@@ -109,6 +119,7 @@ void RoleHost::handle_membership_change() {
   const MembershipSnapshot& snapshot = follower_.get_snapshot();
   spdlog::info("membership revision {} has {} nodes and {} stages", snapshot.revision,
                snapshot.membership.nodes.size(), snapshot.get_current_membership().stages.size());
+  connectivity_.set_membership(get_membership());
   role_->set_membership(get_monotonic_time());
   if (handle_membership_) handle_membership_(get_membership());
   if (follower_.is_confirmed()) save_file(membership_file_name, format_membership_json(snapshot));
@@ -118,6 +129,7 @@ nlohmann::json RoleHost::get_status(TimePoint now) const {
   const bool is_synchronized = role_->timebase.is_synchronized();
   nlohmann::json status = {{"is_ready", is_synchronized && !is_draining_},
                            {"is_draining", is_draining_},
+{"is_outbound_only", connectivity_.is_outbound_only()},
                            {"has_control_connection", follower_.is_connected()}};
   const UdpCounters& udp = process_.get_network().get_udp_counters();
   status["udp"] = {{"send_errors_total", udp.send_error_count.load()},

@@ -2,6 +2,7 @@
 
 #include "cluster/control/membership_follower.h"
 #include "cluster/timebase.h"
+#include "node/node_connectivity.h"
 #include "node/node_process.h"
 #include "runtime/worker_pool.h"
 
@@ -15,6 +16,7 @@ class RoleHost {
   ~RoleHost();
 
   NodeProcess& get_process() { return process_; }
+  NodeConnectivity& get_connectivity() { return connectivity_; }
   const TimebaseOptions& get_timebase_options() const { return timebase_options_; }
   Membership get_membership() const { return follower_.get_membership(); }
   bool is_membership_confirmed() const { return follower_.is_confirmed(); }
@@ -60,6 +62,7 @@ class RoleHost {
   bool is_draining_ = false;
   WorkerPool file_writer_{1};  // A stalled disk must not stall the show.
   MembershipFollower follower_;
+  NodeConnectivity connectivity_;
 };
 
 }  // namespace voxcast

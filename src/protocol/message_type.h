@@ -30,6 +30,12 @@ enum class MessageType : std::uint8_t {
   PublisherStatus = 0x23,
   SeatReport = 0x24,
   SeatResponse = 0x25,
+  ReverseOffer = 0x30,
+  ReverseRequest = 0x31,
+  ForwardedRequest = 0x32,
+  ForwardedRequestBatch = 0x33,
+  ForwardedResponse = 0x34,
+  OutboundNodeList = 0x35,
 
   // 0x40-0x7f: media and its feedback, defined in delivery/.
   Media = 0x40,

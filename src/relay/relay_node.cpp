@@ -3,9 +3,10 @@
 namespace voxcast {
 
 RelayNode::RelayNode(Transport& transport, const AccessVerifier& verifier,
-                     const RelayOptions& options, RelayBackbone::UpdateCallback forward_update)
+                     const RelayOptions& options, RelayBackbone::UpdateCallback forward_update,
+                     Transport* backbone_transport)
     : budget_(options.admission),
-      backbone_(transport, budget_, options,
+      backbone_(backbone_transport ? *backbone_transport : transport, budget_, options,
                 [this, forward_update = std::move(forward_update)](TimePoint now,
                                                                    const ShardUpdate& update) {
                   if (forward_update) forward_update(now, update);

@@ -9,9 +9,10 @@ namespace voxcast {
 class RelayNode : public ConnectionHandler {
  public:
   // Shards on other threads get their updates from forward_update, share get_budget(), and report
-  // to handle_report(). Their indices start at 1.
+  // to handle_report(). Their indices start at 1. backbone_transport, if given, wraps transport.
   RelayNode(Transport& transport, const AccessVerifier& verifier, const RelayOptions& options,
-            RelayBackbone::UpdateCallback forward_update = {});
+            RelayBackbone::UpdateCallback forward_update = {},
+            Transport* backbone_transport = nullptr);
   AdmissionBudget& get_budget() { return budget_; }
   void handle_report(TimePoint now, const ShardReport& report) {
     backbone_.handle_report(now, report);

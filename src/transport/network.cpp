@@ -21,7 +21,7 @@ constexpr ConnectionId first_webrtc_connection = ConnectionId{3} << 60;
 
 // A free TCP port may be in use for UDP.
 constexpr int max_port_attempt_count = 16;
-// A listener receives feedback and requests, never media.
+// A listener receives feedback and requests, and media only from an outbound-only encoder.
 constexpr Duration listener_polling_interval = 4ms;
 
 class SocketNetwork final : public Network {
@@ -123,6 +123,10 @@ class SocketNetwork final : public Network {
   void add_route(std::string path_prefix, std::vector<Role> allowed_roles,
                  HttpHandler handler) override {
     router_.add_route(std::move(path_prefix), std::move(allowed_roles), std::move(handler));
+  }
+
+  void route_request(TimePoint now, HttpRequest request, HttpResponder responder) override {
+    router_.route_request(now, std::move(request), std::move(responder));
   }
 
   void add_web_route(std::string path_prefix, HttpHandler handler) override {

@@ -52,6 +52,8 @@ class Network : public Transport, public HttpClient {
   // than allowed_roles get status 403. Role::Viewer allows every client.
   virtual void add_route(std::string path_prefix, std::vector<Role> allowed_roles,
                          HttpHandler handler) = 0;
+  // Passes a request that arrived by another path to those routes, which check its peer_role.
+  virtual void route_request(TimePoint now, HttpRequest request, HttpResponder responder) = 0;
 
   // Opens a second TCP port, for browsers, and returns its number. It serves only the web routes,
   // and its WebSocket connections reach the handler as Role::Viewer. With HTTPS, it presents the

@@ -2,6 +2,7 @@
 
 #include "protocol/clock_estimator.h"
 #include "protocol/node_messages.h"
+#include "protocol/outbound_messages.h"
 #include "protocol/rig_stage_state.h"
 #include "protocol/seat_messages.h"
 
@@ -44,6 +45,8 @@ extern "C" int LLVMFuzzerTestOneInput(const std::uint8_t* data, std::size_t size
                     StageProofRequest, StageProof, SeatReport, SeatResponse, RigStageState,
                     TimebaseRequest, TimebaseResponse, SubscribeRequest, PublisherStatus>(
       {data, size});
+  check_round_trips<ReverseOffer, ReverseRequest, ForwardedRequest, ForwardedRequestBatch,
+                    ForwardedResponse, OutboundNodeList>({data, size});
   check_clock_estimator({data, size});
   return 0;
 }

@@ -1,13 +1,15 @@
 """Follows docs/deployment.md and docs/runbook.md, with a network namespace for each machine."""
 
 import json
+import math
 import os
+import re
 import shutil
 import subprocess
 
 import pytest
 
-from local_cluster import PROGRAM, read_json_lines, wait_until
+from local_cluster import PROGRAM, REPOSITORY, read_json_lines, wait_until
 
 MACHINES = {
     "operator": [],
@@ -20,7 +22,10 @@ MACHINES = {
     "store-3": ["archive-3", "control-3"],
     "home": [],
 }
-HOSTS = {machine: f"192.0.2.{index + 1}" for index, machine in enumerate(MACHINES)}
+VENUE_MACHINES = ["stage", "standby"]
+SUBNETS = {"venue": "198.51.100", "internet": "192.0.2"}
+NETWORKS = {machine: "venue" if machine in VENUE_MACHINES else "internet" for machine in MACHINES}
+HOSTS = {machine: f"{SUBNETS[NETWORKS[machine]]}.{index + 1}" for index, machine in enumerate(MACHINES)}
 
 
 def get_namespace(machine):
@@ -33,18 +38,26 @@ def run_ip(arguments):
 
 @pytest.fixture
 def network():
+    """Connects the venue and the internet by a router without a firewall."""
     switch = get_namespace("switch")
     if subprocess.run(["ip", "netns", "add", switch]).returncode != 0:
         pytest.skip("creating network namespaces needs root")
     try:
-        run_ip(f"-n {switch} link add lan up type bridge")
+        # With the second setting, firewall rules do not apply within a subnet.
+        for key, value in {"ipv4/ip_forward": "1", "bridge/bridge-nf-call-iptables": "0"}.items():
+            if os.path.exists(path := f"/proc/sys/net/{key}"):
+                subprocess.run(["ip", "netns", "exec", switch, "tee", path], input=value, text=True, check=True)
+        for bridge, subnet in SUBNETS.items():
+            run_ip(f"-n {switch} link add name {bridge} up type bridge")
+            run_ip(f"-n {switch} address add {subnet}.254/24 dev {bridge}")
         for machine, host in HOSTS.items():
-            namespace = get_namespace(machine)
+            namespace, bridge = get_namespace(machine), NETWORKS[machine]
             run_ip(f"netns add {namespace}")
-            run_ip(f"-n {switch} link add name {machine} up master lan type veth peer eth0 netns {namespace}")
+            run_ip(f"-n {switch} link add name {machine} up master {bridge} type veth peer eth0 netns {namespace}")
             run_ip(f"-n {namespace} address add {host}/24 dev eth0")
             run_ip(f"-n {namespace} link set eth0 up")
             run_ip(f"-n {namespace} link set lo up")
+            run_ip(f"-n {namespace} route add default via {SUBNETS[bridge]}.254")
         yield
     finally:
         for machine in ["switch", *MACHINES]:
@@ -80,23 +93,53 @@ def distribute_files(root):
         subprocess.run(["cp", "-r", *entries, root / machine / "credentials"], cwd=source / "credentials", check=True)
 
 
-def test_a_show_on_separate_machines_survives_the_loss_of_two(network, tmp_path, request):
-    def make_command(machine, *arguments):
-        config = f"VOXCAST_CONFIG={tmp_path / machine / 'voxcast.toml'}"
+class Deployment:
+    def __init__(self, root):
+        self.root = root
+        self.processes = {}
+
+    def make_command(self, machine, *arguments):
+        config = f"VOXCAST_CONFIG={self.root / machine / 'voxcast.toml'}"
         return ["ip", "netns", "exec", get_namespace(machine), "env", config, PROGRAM, *arguments]
 
-    def run_on(machine, *arguments, check=False):
-        return subprocess.run(make_command(machine, *arguments), stdout=subprocess.PIPE, text=True, check=check).stdout
+    def run_on(self, machine, *arguments, check=False):
+        command = self.make_command(machine, *arguments)
+        return subprocess.run(command, stdout=subprocess.PIPE, text=True, check=check).stdout
 
-    def watch_from_home(ticket):
-        options = ["--relay", f"{HOSTS['edge-1']}:7400", "--ca", tmp_path / "home/credentials/ca.crt"]
-        return read_json_lines(run_on("home", "watch", *options, "--ticket", ticket, "--duration", "2", "--json"))[-1]
+    def start_nodes(self, prefix=""):
+        for machine, names in MACHINES.items():
+            for name in names:
+                if name.startswith(prefix):
+                    command = self.make_command(machine, name.split("-")[0], "--name", name)
+                    self.processes[name] = subprocess.Popen(command)
 
+    def kill_nodes(self, prefix=""):
+        for name, process in self.processes.items():
+            if name.startswith(prefix):
+                process.kill()
+                process.wait()
+
+    def get_nodes(self):
+        return {node["name"]: node for node in json.loads(self.run_on("operator", "status", "--json"))["nodes"]}
+
+    def watch_from_home(self, ticket):
+        options = ["--relay", f"{HOSTS['edge-1']}:7400", "--ca", self.root / "home/credentials/ca.crt"]
+        output = self.run_on("home", "watch", *options, "--ticket", ticket, "--duration", "2", "--json")
+        return read_json_lines(output)[-1]
+
+
+@pytest.fixture
+def deployment(network, tmp_path):
     distribute_files(tmp_path)
-    for machine, names in MACHINES.items():
-        for name in names:
-            request.addfinalizer(subprocess.Popen(make_command(machine, name.split("-")[0], "--name", name)).kill)
-    wait_until(lambda: all(node["is_ready"] for node in json.loads(run_on("operator", "status", "--json"))["nodes"]))
+    deployment = Deployment(tmp_path)
+    yield deployment
+    deployment.kill_nodes()
+
+
+def test_a_show_on_separate_machines_survives_the_loss_of_two(deployment, tmp_path):
+    run_on, watch_from_home = deployment.run_on, deployment.watch_from_home
+    deployment.start_nodes()
+    wait_until(lambda: all(node["is_ready"] for node in deployment.get_nodes().values()))
 
     ticket = run_on("operator", "ticket", "--stage", "main").strip()
     crew_ticket = run_on("operator", "ticket", "--stage", "main", "--crew").strip()
@@ -110,3 +153,40 @@ def test_a_show_on_separate_machines_survives_the_loss_of_two(network, tmp_path,
     wait_until(lambda: "ended" in run_on("operator", "stage", "ended", "main"))
     wait_until(lambda: " 0 failed" in run_on("operator", "replay", "verify"))
     wait_until(lambda: "Wrote" in run_on("operator", "replay", "export", "-o", tmp_path / "show.vxc"))
+
+
+def test_a_venue_behind_nat_needs_only_outbound_connections(deployment):
+    def run_nft(*arguments, rules=None):
+        command = ["ip", "netns", "exec", get_namespace("switch"), "nft", *arguments]
+        return subprocess.run(command, input=rules, stdout=subprocess.PIPE, text=True, check=True).stdout
+
+    def list_outbound_only_nodes():
+        nodes = deployment.get_nodes().values()
+        return {node["name"] for node in nodes if node["is_ready"] and node.get("is_outbound_only")}
+
+    def count_spooled_segments():
+        nodes = deployment.get_nodes()
+        return sum(nodes[name].get("spooled_segment_count", math.nan) for name in ["encoder-1", "encoder-2"])
+
+    run_nft("-f", "-", rules=re.search(r"```nft\n(.*?)```", (REPOSITORY / "docs/deployment.md").read_text(), re.S)[1])
+    deployment.start_nodes()
+    wait_until(lambda: list_outbound_only_nodes() == {"rig-1", "encoder-1", "encoder-2"})
+    assert re.search(r"counter packets [1-9]", run_nft("list", "ruleset")), "the firewall dropped nothing"
+    ticket = deployment.run_on("operator", "ticket", "--stage", "main").strip()
+    deployment.run_on("operator", "stage", "live", "main", check=True)
+    wait_until(lambda: deployment.watch_from_home(ticket)["frame_count"] > 0)
+
+    deployment.kill_nodes("archive")
+    wait_until(lambda: count_spooled_segments() >= 10)
+    deployment.start_nodes("archive")
+    wait_until(lambda: count_spooled_segments() <= 4)
+    wait_until(lambda: " 0 failed" in deployment.run_on("operator", "replay", "verify"))
+
+    # The status needs one control node and no quorum; the show needs neither.
+    deployment.kill_nodes(("control-1", "control-2"))
+    wait_until(lambda: len(list_outbound_only_nodes()) == 3)
+    deployment.kill_nodes("control")
+    for role in ["encoder", "relay"]:
+        deployment.kill_nodes(role)
+        deployment.start_nodes(role)
+        wait_until(lambda: deployment.watch_from_home(ticket)["frame_count"] > 15)

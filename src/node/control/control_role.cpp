@@ -7,6 +7,7 @@
 #include "cluster/control/etcd_store.h"
 #include "cluster/control/recovering_store.h"
 #include "cluster/control/relay_expiry.h"
+#include "cluster/outbound/gateway_service.h"
 #include "node/control/etcd_supervisor.h"
 #include "node/enrollment/enrollment_service.h"
 #include "security/relay_issuer.h"
@@ -94,6 +95,10 @@ Status run_control_role(NodeProcess& process, bool forces_new_cluster) {
                     [&](TimePoint, const HttpRequest& request, const HttpResponder& respond) {
                       respond(make_http_response(serve_enrollment(process.get_config(), request)));
                     });
+  GatewayService gateway(network, generate_run_seed());
+  network.add_route(gateway_routes::prefix,
+                    {Role::Rig, Role::Encoder, Role::Archive, Role::Operator},
+                    std::bind_front(&GatewayService::handle_request, &gateway));
   process.serve_status([&](TimePoint) {
     const Status& status = supervisor.get_member_status() ? service.get_store_status()
                                                           : supervisor.get_member_status();
@@ -109,7 +114,9 @@ Status run_control_role(NodeProcess& process, bool forces_new_cluster) {
       network, timer, [&] { return list_enrolled_relays(service); },
       std::bind_front(&ControlService::remove_node, &service)));
   loop.add_state_machine(timer);
+  loop.add_state_machine(gateway);
   loop.run();
+  loop.remove_state_machine(gateway);
   loop.remove_state_machine(timer);
   supervisor.stop_member();
   loop.remove_state_machine(service);

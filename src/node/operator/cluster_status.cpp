@@ -153,7 +153,7 @@ Task<Json> collect_node_statuses(OperatorClient& client, std::vector<NodeRecord>
   });
   std::vector<Task<Result<Json>>> requests;
   for (const NodeRecord& node : nodes)
-    requests.push_back(fetch_node_status(client.get_network(), node));
+    requests.push_back(fetch_node_status(client.get_http_client(), node));
   std::vector<Result<Json>> statuses =
       co_await gather_results(client.get_timer(), std::move(requests));
   Json descriptions = Json::array();

@@ -18,6 +18,7 @@ Result<std::unique_ptr<OperatorClient>> OperatorClient::create(const ClusterConf
   client->credentials_ = *credentials;
   client->network_ = std::move(*network);
   client->control_addresses_ = config.get_advertised_addresses(Role::Control);
+  client->gateway_client_.emplace(*client->network_, client->timer_, client->control_addresses_);
   client->loop_.add_state_machine(client->timer_);
   return client;
 }
@@ -34,14 +35,13 @@ Task<std::vector<Result<std::string>>> OperatorClient::call_nodes(std::vector<Ad
                                                                   Quorum quorum) {
   std::vector<Task<Result<std::string>>> calls;
   for (const Address& address : addresses)
-    calls.push_back(call_node(*network_, address, role, call));
+    calls.push_back(call_node(*gateway_client_, address, role, call));
   co_return co_await gather_results(timer_, std::move(calls), quorum);
 }
 
 Task<Result<Membership>> OperatorClient::fetch_membership() {
+  VOXCAST_CO_RETURN_IF_ERROR(co_await gateway_client_->refresh_routes());
   const std::vector<Address> addresses = control_addresses_;
-  if (addresses.empty())
-    co_return make_error(ErrorCode::Unavailable, "the cluster has no control node");
   const auto answers = co_await call_nodes(addresses, Role::Control,
                                            {control_routes::poll_membership}, first_answer_quorum);
   const auto answer =

@@ -2,14 +2,12 @@
 
 #include "cluster/control/membership_json.h"
 #include "cluster/http_call.h"
+#include "cluster/outbound/gateway_client.h"
 #include "config/cluster_config.h"
 #include "core/task_timer.h"
 #include "transport/network.h"
 
 namespace voxcast {
-
-// For a question that any node can answer, so that a silent machine does not delay the command.
-inline constexpr Quorum first_answer_quorum = {.success_count = 1, .grace_period = 50ms};
 
 // An operator command's connection to a cluster, with an event loop of its own.
 class OperatorClient {
@@ -21,6 +19,8 @@ class OperatorClient {
   const Credentials& get_credentials() const { return credentials_; }
   EventLoop& get_loop() { return loop_; }
   Network& get_network() { return *network_; }
+  // Also reaches outbound-only nodes, after fetch_membership() or refresh_routes().
+  GatewayClient& get_http_client() { return *gateway_client_; }
   TaskTimer& get_timer() { return timer_; }
 
   // Sends call to every address at once, and returns the answers in the same order.
@@ -48,6 +48,7 @@ class OperatorClient {
   std::unique_ptr<Network> network_;
   std::vector<Address> control_addresses_;  // Starting with the node that answered last.
   TaskTimer timer_;
+  std::optional<GatewayClient> gateway_client_;
 };
 
 }  // namespace voxcast

@@ -34,7 +34,7 @@ Task<Result<ClusterTime>> fetch_node_time(HttpClient& client, NodeRecord node) {
 Task<ClusterTime> fetch_cluster_time(OperatorClient& client, const Membership& membership) {
   std::vector<Task<Result<ClusterTime>>> requests;
   for (const NodeRecord& node : membership.nodes)
-    requests.push_back(fetch_node_time(client.get_network(), node));
+    requests.push_back(fetch_node_time(client.get_http_client(), node));
   const auto times =
       co_await gather_results(client.get_timer(), std::move(requests), first_answer_quorum);
   ClusterTime latest_time;

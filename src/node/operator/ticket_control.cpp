@@ -11,6 +11,8 @@ Task<Result<std::vector<NodeName>>> revoke_tickets(OperatorClient& client,
                                                    std::vector<std::string> ids) {
   VOXCAST_CO_RETURN_IF_ERROR(validate_ticket_ids(ids));
   const HttpCall call{control_routes::revoke_tickets, format_ticket_ids(ids)};
+  TaskGroup tasks;
+  tasks.start_task(client.get_http_client().refresh_routes());
   const Status stored = co_await client.change_membership(call.target, call.body);
   if (!stored && stored.error().code == ErrorCode::InvalidInput) co_return stored.error();
 
@@ -20,7 +22,7 @@ Task<Result<std::vector<NodeName>>> revoke_tickets(OperatorClient& client,
     if (node.role != Role::Relay && node.role != Role::Encoder) continue;
     nodes.push_back(&node);
     calls.push_back(
-        call_node(client.get_network(), node.get_advertised_address(), node.role, call));
+        call_node(client.get_http_client(), node.get_advertised_address(), node.role, call));
   }
   const auto answers = co_await gather_results(client.get_timer(), std::move(calls), {});
   std::vector<NodeName> silent_relays;

@@ -40,7 +40,8 @@ Status run_archive_role(RoleHost& host) {
   Network& network = process.get_network();
   FileDisk disk(process.get_loop(), process.get_data_directory(), reserved_disk_size);
   RemoteStore store(network, process.get_config().get_advertised_addresses(Role::Control));
-  ArchiveNode node(network, network, store, disk,
+  NodeConnectivity& connectivity = host.get_connectivity();
+  ArchiveNode node(connectivity.get_transport(), connectivity.get_http_client(), store, disk,
                    {.name = process.get_node().name,
                     .timebase = host.get_timebase_options(),
                     .seed = generate_run_seed()});

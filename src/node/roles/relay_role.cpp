@@ -65,7 +65,8 @@ Status run_relay_role(RoleHost& host) {
   VOXCAST_RETURN_IF_ERROR(verifier);
   VOXCAST_RETURN_IF_ERROR(serve_browsers(process.get_network(), process.get_node()));
   serve_relay_list(host);
-  ThreadedRelay relay(process.get_loop(), process.get_network(), **verifier,
+  ThreadedRelay relay(process.get_loop(), process.get_network(),
+                      host.get_connectivity().get_transport(), **verifier,
                       make_relay_options(host));
   VOXCAST_RETURN_IF_ERROR(relay.start_threads(process.get_node().relay.thread_count));
   RelayNode& node = relay.get_node();

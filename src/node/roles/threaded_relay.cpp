@@ -2,14 +2,16 @@
 
 namespace voxcast {
 
-ThreadedRelay::ThreadedRelay(EventLoop& loop, Network& network, const AccessVerifier& verifier,
-                             RelayOptions options)
+ThreadedRelay::ThreadedRelay(EventLoop& loop, Network& network, Transport& backbone_transport,
+                             const AccessVerifier& verifier, RelayOptions options)
     : loop_(loop),
       network_(network),
       verifier_(verifier),
       options_(std::move(options)),
-      node_(network, verifier, options_,
-            [this](TimePoint, const ShardUpdate& update) { pending_updates_.push_back(update); }) {
+      node_(
+          network, verifier, options_,
+          [this](TimePoint, const ShardUpdate& update) { pending_updates_.push_back(update); },
+          &backbone_transport) {
   loop_.add_flushable(*this);
 }
 

@@ -13,8 +13,8 @@ namespace voxcast {
 class ThreadedRelay : private EventLoop::Flushable {
  public:
   // The caller makes get_node() the network's handler. loop must not run after the destructor.
-  ThreadedRelay(EventLoop& loop, Network& network, const AccessVerifier& verifier,
-                RelayOptions options);
+  ThreadedRelay(EventLoop& loop, Network& network, Transport& backbone_transport,
+                const AccessVerifier& verifier, RelayOptions options);
   ~ThreadedRelay() override;
 
   // Call before loop runs. With a thread_count of 1, the loop's own thread serves the viewers.

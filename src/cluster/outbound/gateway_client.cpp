@@ -1,0 +1,64 @@
+#include "cluster/outbound/gateway_client.h"
+
+#include <utility>
+
+#include "cluster/http_call.h"
+#include "cluster/outbound/gateway_routes.h"
+
+namespace voxcast {
+namespace {
+
+constexpr Duration refresh_interval = 1s;
+
+}  // namespace
+
+GatewayClient::GatewayClient(HttpClient& client, TaskTimer& timer,
+                             std::vector<Address> control_addresses)
+    : client_(client), timer_(timer), control_addresses_(std::move(control_addresses)) {}
+
+Task<Status> GatewayClient::refresh_routes() {
+  std::vector<Task<Result<std::string>>> calls;
+  for (const Address& address : control_addresses_)
+    calls.push_back(call_node(client_, address, Role::Control, {gateway_routes::list_nodes}));
+  const auto bodies = co_await gather_results(timer_, std::move(calls), first_answer_quorum);
+  control_address_by_node_.clear();
+  Status status = make_error(ErrorCode::Unavailable, "the cluster has no control node");
+  for (std::size_t index = 0; index < bodies.size(); ++index) {
+    if (!bodies[index]) {
+      if (!status) status = bodies[index].error();
+    } else if (const auto list = parse_message<OutboundNodeList>(as_byte_span(*bodies[index]))) {
+      status = {};
+      for (const Address& address : list->addresses)
+        control_address_by_node_.emplace(address, control_addresses_[index]);
+    }
+  }
+  co_return status;
+}
+
+Task<Status> GatewayClient::refresh_routes_periodically() {
+  while (true) {
+    std::ignore = co_await refresh_routes();
+    co_await timer_.sleep_for(refresh_interval);
+  }
+}
+
+void GatewayClient::send_request(const Address& address, Role expected_role, HttpRequest request,
+                                 Duration timeout, Callback callback) {
+  const auto route = control_address_by_node_.find(address);
+  if (route == control_address_by_node_.end()) {
+    return client_.send_request(address, expected_role, std::move(request), timeout,
+                                std::move(callback));
+  }
+  const ForwardedRequest forwarded{address,        expected_role,  timeout,
+                                   request.method, request.target, std::move(request.body)};
+  client_.send_request(
+      route->second, Role::Control,
+      {"POST", gateway_routes::forward_request, gateway_routes::serialize_body(forwarded)}, timeout,
+      [callback = std::move(callback)](TimePoint now, Result<HttpResponse> response) {
+        if (response && response->status == gateway_routes::failure_status)
+          return callback(now, make_error(ErrorCode::Unavailable, response->body));
+        callback(now, std::move(response));
+      });
+}
+
+}  // namespace voxcast
