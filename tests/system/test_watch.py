@@ -5,7 +5,7 @@ import socket
 
 import pytest
 
-from local_cluster import read_json_lines, wait_until
+from local_cluster import SMALL_SCENE, read_json_lines, wait_until
 
 
 def test_saves_the_displayed_frame(cluster, tmp_path):
@@ -51,3 +51,26 @@ def test_joins_by_a_name_whose_first_addresses_do_not_answer(cluster, transport,
         for address in silent_hosts:
             listeners.enter_context(socket.create_server((address, int(port))))
         cluster.run_command("watch", "--relay", f"show.test:{port}", "--transport", transport, "--duration", "4")
+
+
+def test_returns_after_nineteen_of_twenty_relays_stop(new_cluster):
+    new_cluster.start_nodes(*SMALL_SCENE, "--relays", "20", "--archives", "0")
+
+    def list_relays():
+        relays = [node for node in new_cluster.get_status()["nodes"] if node["role"] == "relay"]
+        return all(relay["is_ready"] for relay in relays) and relays
+
+    def read_report():
+        return read_json_lines(watch.stdout.readline())[0]
+
+    watch = new_cluster.start_command("watch", "--json", "--relay", new_cluster.get_node("relay-1")["address"])
+    wait_until(lambda: (report := read_report())["frame_count"] and report["standby_count"] == 2)
+    relays = wait_until(list_relays)
+    # The viewer has no session with this relay, and knows it only from the relay list.
+    survivor = min(relays[1:], key=lambda relay: relay["admissions_total"] + relay["stages"][0]["standby_count"])
+    for relay in relays:
+        if relay is not survivor:
+            os.kill(relay["process_id"], signal.SIGSTOP)
+    wait_until(lambda: (report := read_report())["frame_count"] and report["relay"] == survivor["name"])
+    watch.send_signal(signal.SIGINT)
+    print("freeze_max_ms:", read_json_lines(watch.stdout.read())[-1]["freeze_max_ms"])

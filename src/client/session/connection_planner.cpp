@@ -22,8 +22,8 @@ constexpr int max_search_width = 16;
 // From this step on, a search in which no datagram session answers also tries WebSocket.
 constexpr int first_fallback_step = 2;
 constexpr int max_handshake_count = 2 * max_search_width;
-// For WebSocket and WebRTC. With more pending, Chromium delays each new WebSocket by seconds.
-constexpr int max_long_handshake_count = 8;
+// With more pending, Chromium delays each new WebSocket by seconds.
+constexpr int max_websocket_handshake_count = 8;
 // For each round trip of a handshake, beyond the path's own delay.
 constexpr Duration handshake_timeout = 400ms;
 
@@ -154,8 +154,8 @@ void ConnectionPlanner::open_handshakes(TimePoint now, TransportKind kind, int c
   const auto is_pending = [&](const RelaySession& session) {
     return is_connecting(session) && session.get_kind() == kind;
   };
-  const int max_count = pool_.get_handshake_round_trip_count(kind) > 1 ? max_long_handshake_count
-                                                                       : max_handshake_count;
+  const int max_count =
+      kind == TransportKind::WebSocket ? max_websocket_handshake_count : max_handshake_count;
   // Restarting a handshake ends the backoff of its retransmissions, and many would fill the uplink.
   const int pending_count = pool_.count_sessions(is_pending);
   if (pending_count < failover_search_width || pending_count + count > max_count) {

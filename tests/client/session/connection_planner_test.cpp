@@ -1,3 +1,7 @@
+#include <algorithm>
+#include <span>
+#include <vector>
+
 #include <gtest/gtest.h>
 
 #include "client/fake_cluster.h"
@@ -82,17 +86,31 @@ TEST(SearchTest, KeepsAtMostEightWebSocketHandshakesPending) {
   EXPECT_LE(cluster.measure_freeze(2s), 1s);
 }
 
-TEST(SearchTest, FindsTheLastTenOfTwoHundredRelaysWithinTwoSeconds) {
-  for (std::uint64_t seed = 1; seed <= 6; ++seed) {
+// Returns the longest freeze of 12 viewers whose cluster loses all but a random ten of 200 relays.
+Duration measure_last_relay_freeze(int handshake_round_trip_count) {
+  Duration max_freeze{};
+  for (std::uint64_t seed = 1; seed <= 12; ++seed) {
     FakeCluster cluster(100, 100, seed);
-    for (std::size_t index = 1; index < 200; ++index)
-      cluster.relays[index].has_source = index % 20 == 7;
+    cluster.link.udp_handshake_round_trip_count = handshake_round_trip_count;
+    std::vector<FakeRelay*> failing_relays;
+    for (FakeRelay& relay : cluster.relays) failing_relays.push_back(&relay);
+    Random(seed).derive_stream("failures").shuffle_range(std::span(failing_relays).subspan(1));
+    failing_relays.resize(190);
+    for (FakeRelay* relay : std::span(failing_relays).subspan(1)) relay->has_source = false;
     cluster.start_viewer();
     cluster.run_for(1s);
-    for (std::size_t index = 0; index < 200; ++index)
-      cluster.relays[index].is_silent = index % 20 != 7;
-    EXPECT_LE(cluster.measure_freeze(2500ms), 2s) << seed;
+    for (FakeRelay* relay : failing_relays) relay->is_silent = true;
+    max_freeze = std::max(max_freeze, cluster.measure_freeze(4500ms));
   }
+  return max_freeze;
+}
+
+TEST(SearchTest, FindsTheLastTenOfTwoHundredRelaysWithinTwoSeconds) {
+  EXPECT_LE(measure_last_relay_freeze(1), 2s);
+}
+
+TEST(SearchTest, SlowBrowserFindsTheLastTenOfTwoHundredRelaysWithinFourSeconds) {
+  EXPECT_LE(measure_last_relay_freeze(5), 4s);
 }
 
 }  // namespace
