@@ -78,7 +78,9 @@ RoleHost::RoleHost(NodeProcess& process)
                [this] { return role_->timebase.find_cluster_time(get_monotonic_time()); },
            .check_replacement = std::bind_front(&NodeProcess::check_name_is_unique, &process)}),
       connectivity_(process, get_rotated_control_addresses(process), load_outbound_only(process),
-                    [this](bool is_outbound_only) { save_file(outbound_only_file_name, dump_json(is_outbound_only)); }) {
+                    [this](bool is_outbound_only) {
+                      save_file(outbound_only_file_name, dump_json(is_outbound_only));
+                    }) {
   process_.get_loop().add_state_machine(follower_);
 }
 
@@ -97,6 +99,11 @@ void RoleHost::run_callbacks(const RoleCallbacks& role) {
         if (!ids) return respond(make_http_response(ids.error()));
         follower_.add_revoked_tickets(*ids);
         respond({});
+      });
+  process_.get_network().add_route(
+      control_routes::get_cached_membership, {Role::Operator},
+      [this](TimePoint, const HttpRequest&, const HttpResponder& respond) {
+        respond({.body = format_membership_json(follower_.get_snapshot())});
       });
   role.set_membership(get_monotonic_time());
   const auto save_timebase = [&](TimePoint now) {
@@ -129,7 +136,7 @@ nlohmann::json RoleHost::get_status(TimePoint now) const {
   const bool is_synchronized = role_->timebase.is_synchronized();
   nlohmann::json status = {{"is_ready", is_synchronized && !is_draining_},
                            {"is_draining", is_draining_},
-{"is_outbound_only", connectivity_.is_outbound_only()},
+                           {"is_outbound_only", connectivity_.is_outbound_only()},
                            {"has_control_connection", follower_.is_connected()}};
   const UdpCounters& udp = process_.get_network().get_udp_counters();
   status["udp"] = {{"send_errors_total", udp.send_error_count.load()},

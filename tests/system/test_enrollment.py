@@ -101,6 +101,19 @@ def test_dashboard_exports_the_load_of_an_enrolled_relay(cluster, tmp_path):
     wait_until(lambda: re.search(sample, fetch_metrics()))
 
 
+def test_status_and_revocation_reach_an_enrolled_relay_without_etcd(new_cluster, tmp_path):
+    cluster = new_cluster
+    cluster.start_nodes(*SMALL_SCENE, "--relays", "1", "--archives", "0")
+    token = cluster.run_command("node", "token").stdout
+    node = wait_until_registered(cluster, cluster.start_command(*make_join_arguments(cluster, tmp_path, 7604, token)))
+    process_ids = [cluster.get_process_id(f"control-{index}") for index in (1, 2, 3)]
+    cluster.supervisor.send_signal(signal.SIGSTOP)  # It would restart them.
+    for process_id in process_ids:
+        os.kill(process_id, signal.SIGKILL)
+    wait_until(lambda: cluster.get_node(node["name"]).get("is_ready"))
+    wait_until(lambda: "on 2 of 2 relays" in cluster.run_command("ticket", "revoke", "order-1", check=False).stderr)
+
+
 def test_etcd_refuses_the_issuer_and_an_enrolled_relay(cluster, tmp_path):
     token = cluster.run_command("node", "token").stdout
     node = wait_until_registered(cluster, cluster.start_command(*make_join_arguments(cluster, tmp_path, 7602, token)))

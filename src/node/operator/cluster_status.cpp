@@ -164,7 +164,8 @@ Task<Json> collect_node_statuses(OperatorClient& client, std::vector<NodeRecord>
 
 Task<Json> collect_cluster_status(OperatorClient& client) {
   const Result<Membership> current = co_await client.fetch_membership();
-  const Membership membership = current ? *current : make_initial_membership(client.get_config());
+  Membership membership = current ? *current : make_initial_membership(client.get_config());
+  if (!current) membership.nodes = co_await client.fetch_cached_nodes();
   Json nodes = co_await collect_node_statuses(client, membership.nodes);
   co_return summarize_cluster(membership.stages, std::move(nodes), current.has_value());
 }

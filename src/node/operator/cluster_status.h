@@ -14,7 +14,7 @@ Task<Result<nlohmann::json>> fetch_node_status(HttpClient& client, NodeRecord no
 Task<nlohmann::json> collect_node_statuses(OperatorClient& client, std::vector<NodeRecord> nodes);
 
 // Asks every node for its status, concurrently, and returns the document of `voxcast status
-// --json`. If no control node has a quorum, it asks the nodes of the configuration instead.
+// --json`. If no control node has a quorum, it uses OperatorClient::fetch_cached_nodes().
 Task<nlohmann::json> collect_cluster_status(OperatorClient& client);
 
 // Returns the state that viewers experience, given the nodes' status documents. It differs from the

@@ -65,6 +65,7 @@ Task<Status> DashboardServer::poll_membership() {
     const bool is_first_answer =
         !std::exchange(has_control_quorum_, membership.has_value()).has_value();
     if (membership) membership_ = std::move(*membership);
+    if (is_first_answer && !membership) membership_.nodes = co_await client_.fetch_cached_nodes();
     if (is_first_answer) tasks_.start_task(poll_status());
     co_await client_.get_timer().sleep_for(poll_interval);
   }

@@ -1,6 +1,7 @@
 #include "node/operator/operator_client.h"
 
 #include "cluster/control/control_routes.h"
+#include "cluster/topology.h"
 #include "config/config_file.h"
 #include "config/credential_directory.h"
 #include "node/provisioning.h"
@@ -52,6 +53,25 @@ Task<Result<Membership>> OperatorClient::fetch_membership() {
   const auto snapshot = parse_membership_json<MembershipSnapshot>(**answer);
   VOXCAST_CO_RETURN_IF_ERROR(snapshot);
   co_return snapshot->get_current_membership();
+}
+
+Task<std::vector<NodeRecord>> OperatorClient::fetch_cached_nodes() {
+  Membership membership = make_initial_membership(config_);
+  const HttpCall call{control_routes::get_cached_membership};
+  std::vector<Task<Result<std::string>>> calls;
+  for (const NodeRecord& node : membership.nodes) {
+    if (node.role != Role::Control)
+      calls.push_back(call_node(*gateway_client_, node.address, node.role, call));
+  }
+  const auto bodies = co_await gather_results(timer_, std::move(calls), first_answer_quorum);
+  for (const Result<std::string>& body : bodies) {
+    const auto snapshot = body ? parse_membership_json<MembershipSnapshot>(*body) : body.error();
+    if (!snapshot) continue;
+    for (const NodeRecord& node : snapshot->membership.nodes) {
+      if (find_node(membership, node.name) == nullptr) membership.nodes.push_back(node);
+    }
+  }
+  co_return membership.nodes;
 }
 
 Task<Status> OperatorClient::change_membership(std::string target, std::string body) {

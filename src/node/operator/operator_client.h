@@ -28,6 +28,9 @@ class OperatorClient {
                                                     HttpCall call, Quorum quorum = {});
 
   Task<Result<Membership>> fetch_membership();
+  // For use while etcd is down. Returns the nodes of the configuration, and those in the cached
+  // memberships of the first nodes to answer, such as enrolled relays.
+  Task<std::vector<NodeRecord>> fetch_cached_nodes();
   // target is one of control_routes.
   Task<Status> change_membership(std::string target, std::string body);
 

@@ -112,7 +112,7 @@ std::string format_status_text(const Json& status) {
                         get_text(alarm, "message"), "", get_text(alarm, "advice"));
   }
   if (!status["has_control_quorum"])
-    text += "etcd has no quorum; listing the nodes of the configuration file.\n\n";
+    text += "etcd has no quorum; the node list may be outdated.\n\n";
   for (const Json& stage : status["stages"]) text += format_stage(stage);
   static constexpr std::string_view row_format = "{:<12} {:<8} {:<8} {:<21} {:<9} {}\n";
   text += fmt::format(row_format, "NODE", "ROLE", "REGION", "ADDRESS", "STATE", "ACTIVITY");

@@ -11,26 +11,30 @@ Task<Result<std::vector<NodeName>>> revoke_tickets(OperatorClient& client,
                                                    std::vector<std::string> ids) {
   VOXCAST_CO_RETURN_IF_ERROR(validate_ticket_ids(ids));
   const HttpCall call{control_routes::revoke_tickets, format_ticket_ids(ids)};
-  TaskGroup tasks;
-  tasks.start_task(client.get_http_client().refresh_routes());
   const Status stored = co_await client.change_membership(call.target, call.body);
   if (!stored && stored.error().code == ErrorCode::InvalidInput) co_return stored.error();
 
-  std::vector<const NodeConfig*> nodes;
-  std::vector<Task<Result<std::string>>> calls;
-  for (const NodeConfig& node : client.get_config().nodes) {
-    if (node.role != Role::Relay && node.role != Role::Encoder) continue;
-    nodes.push_back(&node);
-    calls.push_back(
-        call_node(client.get_http_client(), node.get_advertised_address(), node.role, call));
+  const Result<Membership> membership = co_await client.fetch_membership();
+  std::vector<NodeRecord> nodes;
+  if (membership) {
+    nodes = membership->nodes;
+  } else {
+    nodes = co_await client.fetch_cached_nodes();
   }
+  std::erase_if(nodes, [](const NodeRecord& node) {
+    return node.role != Role::Relay && node.role != Role::Encoder;
+  });
+  std::vector<Task<Result<std::string>>> calls;
+  calls.reserve(nodes.size());
+  for (const NodeRecord& node : nodes)
+    calls.push_back(call_node(client.get_http_client(), node.address, node.role, call));
   const auto answers = co_await gather_results(client.get_timer(), std::move(calls), {});
   std::vector<NodeName> silent_relays;
   std::size_t relay_count = 0;
   for (std::size_t index = 0; index < nodes.size(); ++index) {
-    if (nodes[index]->role != Role::Relay) continue;
+    if (nodes[index].role != Role::Relay) continue;
     ++relay_count;
-    if (!answers[index]) silent_relays.push_back(nodes[index]->name);
+    if (!answers[index]) silent_relays.push_back(nodes[index].name);
   }
   if (stored) co_return silent_relays;
   co_return make_error(
