@@ -1,8 +1,11 @@
-import { cpSync, writeFileSync } from "node:fs";
+import { spawn } from "node:child_process";
+import { once } from "node:events";
+import { cpSync, rmSync, writeFileSync } from "node:fs";
 import { join } from "node:path";
 import { expect, test } from "@playwright/test";
 import { preview } from "vite";
 import { buildDirectory, LiveCluster } from "./live_cluster";
+import { ViewerProbe } from "./viewer_probe";
 
 let cluster: LiveCluster;
 
@@ -45,8 +48,40 @@ test("a static copy of the page plays while the relay that it came from is down"
   try {
     await page.goto(`${site.resolvedUrls?.local[0]}${url.hash}`);
     await expect(page.locator("body")).toHaveAttribute("data-state", "playing");
+    rmSync(join(siteDirectory, "relays.json"));
+    await page.reload();
+    await expect(page.locator("body")).toHaveAttribute("data-state", "playing");
   } finally {
     cluster.signalNode("relay-1", "SIGCONT");
     await site.close();
+  }
+});
+
+test("WebRTC connects to an enrolled relay whose first certificate has expired", async ({
+  page,
+}) => {
+  const tokenPath = join(cluster.directory, "join.token");
+  writeFileSync(tokenPath, cluster.runCommand("node", "token", "--certificate-valid-for", "16s"));
+  const { nodes } = JSON.parse(cluster.runCommand("status", "--json"));
+  const relay = spawn(join(buildDirectory, "bin/voxcast"), [
+    ...["relay", "--join", nodes.find((node: { role: string }) => node.role === "control").address],
+    ...["--token-file", tokenPath, "--directory", join(cluster.directory, "enrolled")],
+    ...["--listen", `${cluster.host}:7601`, "--web-listen", `${cluster.host}:7602`],
+  ]);
+  const exit = once(relay, "exit");
+  let log = "";
+  relay.stderr.on("data", (data) => (log += data));
+  try {
+    for (const name of ["relay-1", "relay-2"]) cluster.signalNode(name, "SIGSTOP");
+    // Renewals are at least 8 s apart.
+    const countRenewals = () => log.split("renewed the certificate").length - 1;
+    await expect.poll(countRenewals, { timeout: 45_000 }).toBeGreaterThanOrEqual(2);
+    await page.goto(`http://${cluster.host}:7602/${cluster.getUrl("browser").hash}`);
+    await expect(page.locator("body")).toHaveAttribute("data-state", "playing");
+    await expect(new ViewerProbe(page).locateStatistic("Transport")).toHaveText("WebRTC");
+  } finally {
+    for (const name of ["relay-1", "relay-2"]) cluster.signalNode(name, "SIGCONT");
+    relay.kill("SIGKILL");
+    await exit;
   }
 });
