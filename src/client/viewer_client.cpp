@@ -17,6 +17,7 @@ constexpr Duration lateness_report_delay = 2s;
 // Holds max_frame_age of audio from two sources.
 constexpr std::size_t max_queued_audio_packet_count = 40;
 constexpr double max_bandwidth_limit_kbps = 1e9;
+constexpr std::uint32_t probing_limit_kbps = 5000;
 
 ScheduledFrame describe_decode_job(const DecodeJob& job) {
   ScheduledFrame frame{.frame_id = job.frame.frame_id,
@@ -209,6 +210,7 @@ void ViewerClient::record_arrival_age(TimePoint now, const RelaySession& primary
   (clock_.is_too_old(now, age) ? late_arrival_time_ : timely_arrival_time_) = now;
   if (clock_.needs_path_probe(now, primary.get_detector().get_min_round_trip_time())) {
     path_probe_.start_run(now, primary.get_id());
+    send_viewer_report(now);
   }
 }
 
@@ -331,7 +333,11 @@ void ViewerClient::update_state(TimePoint now) {
 
 void ViewerClient::send_viewer_report(TimePoint now) {
   ViewerReport report = playout_.get_report();
-  report.bandwidth_limit_kbps = bandwidth_limit_kbps_;
+  // Detail that arrives too late to be displayed would only build a queue that fails the probe.
+  const bool awaits_probe =
+      path_probe_.get_next_ping_time() != no_timeout && late_arrival_time_ > timely_arrival_time_;
+  report.bandwidth_limit_kbps =
+      awaits_probe && bandwidth_limit_kbps_ == 0 ? probing_limit_kbps : bandwidth_limit_kbps_;
   report.head_pose = head_pose_;
   int stream_count = 0;
   visit_receivers([&](const MediaReceiver&) { ++stream_count; });
