@@ -22,6 +22,7 @@ namespace voxcast {
 namespace {
 
 constexpr Duration start_timeout = 60s;
+constexpr std::size_t relay_batch_size = 50;
 constexpr Duration restart_interval = 1s;
 constexpr Duration archive_stop_timeout = 3s;
 constexpr Duration exit_poll_interval = 20ms;
@@ -91,13 +92,25 @@ Result<LocalShowEndpoints> start_nodes(LocalCluster& cluster, const ClusterConfi
   const Result<std::string> ticket = write_demo_ticket(config);
   VOXCAST_RETURN_IF_ERROR(ticket);
   LocalShowEndpoints endpoints;
+  std::vector<NodeName> relay_names;
   for (const NodeConfig& node : config.nodes) {
     if (node.role == Role::Rig && node.rig.images == "camera") continue;
-    VOXCAST_RETURN_IF_ERROR(cluster.start_node(node.name));
+    if (node.role == Role::Relay) {
+      relay_names.push_back(node.name);
+    } else {
+      VOXCAST_RETURN_IF_ERROR(cluster.start_node(node.name));
+    }
     ++endpoints.node_count;
     const std::string web_url = make_node_record(node).web_url;
     if (endpoints.viewer_url.empty() && !web_url.empty())
       endpoints.viewer_url = web_url + "/#ticket=" + *ticket;
+  }
+  // Hundreds of processes that start together on a few cores starve etcd and the encoders, for
+  // which they all wait.
+  for (std::size_t index = 0; index < relay_names.size(); ++index) {
+    if (index > 0 && index % relay_batch_size == 0)
+      VOXCAST_RETURN_IF_ERROR(cluster.wait_until_ready(start_timeout));
+    VOXCAST_RETURN_IF_ERROR(cluster.start_node(relay_names[index]));
   }
   VOXCAST_RETURN_IF_ERROR(cluster.wait_until_ready(start_timeout));
   return endpoints;
