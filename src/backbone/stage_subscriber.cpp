@@ -177,10 +177,12 @@ void StageSubscriber::handle_layer(TimePoint now, UpstreamLink& link, const Shar
   // In a saturated node, frames age in its own socket, and further paths would add to that.
   if (age > max_frame_age && !is_saturated_) return;
   LinkScore& score = link.get_score();
-  ++score.layer_count;
-  if (layer->layer_index + 1 == layer->full_layer_count) ++score.complete_frame_count;
+  ++score.received.layer_count;
+  if (layer->layer_index + 1 == layer->full_layer_count) ++score.received.complete_frame_count;
   if (layer->layer_index != 0) return;
 
+  score.encoded.layer_count += layer->layer_count;
+  score.encoded.complete_frame_count += layer->layer_count == layer->full_layer_count;
   score.full_layer_count += std::min(layer->full_layer_count, request_.layer_limit);
   if (lag < (link.is_encoder() ? max_encoder_lag : MediaMerger::overdue_delay))
     ++score.timely_frame_count;
@@ -197,11 +199,9 @@ void StageSubscriber::handle_layer(TimePoint now, UpstreamLink& link, const Shar
 // Moves to the first link, in order of preference, that delivered the overdue frame.
 void StageSubscriber::fail_over(TimePoint now) {
   merger_.handle_path_change(now);
-  // An encoder whose audio still arrives is only slow, and would be replaced by one that starts
-  // cold on the same scene. The PathSelector moves on if its frames stay late.
+  // The PathSelector leaves a live encoder only if its frames stay late.
   const UpstreamLink* active_link = selector_.get_active_link();
-  if (active_link != nullptr && active_link->is_encoder() && active_link->is_sending_media(now))
-    return;
+  if (active_link != nullptr && active_link->is_live_encoder(now)) return;
   const TimePoint min_frame_time = now - MediaMerger::overdue_delay - frame_interval_;
   for (const auto& link : links_) {
     if (link.get() == selector_.get_active_link() || link->get_fresh_frame_time() <= min_frame_time)

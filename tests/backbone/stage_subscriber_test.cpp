@@ -105,6 +105,36 @@ TEST_F(StageSubscriberTest, StandbyCoversSlowFramesWithoutReplacingALivePrimary)
   EXPECT_EQ(relays[leaf_name]->get_status().stages[0].subscriber.failover_count, 0U);
 }
 
+TEST_F(StageSubscriberTest, LeavesALivePrimaryOnlyIfItStaysLate) {
+  const TestViewer& viewer = start_show(2, 1);
+  const NodeName primary = get_ranked_name(Role::Encoder, 0);
+  for (const Duration duration : {500ms, 2000ms}) {
+    encoder_behaviors[primary] = {.has_audio = true};
+    network.run_for(1500ms);
+    ASSERT_EQ(get_parent_name(leaf_name), primary);
+    encoder_behaviors[primary].extra_latency = 200ms;
+    network.run_for(duration);
+    EXPECT_EQ(get_parent_name(leaf_name) == primary, duration == 500ms);
+  }
+  EXPECT_LT(viewer.compute_max_freeze_ms(), max_failover_freeze_ms);
+}
+
+TEST_F(StageSubscriberTest, RejoinsTheEncoderOfOtherSubscribersWithoutBackoff) {
+  start_show(2, 2);
+  add_viewer(get_ranked_name(Role::Relay, 0));
+  const NodeName primary = get_ranked_name(Role::Encoder, 0);
+  for (int cut_index = 0; cut_index < 5; ++cut_index) {
+    network.should_drop = [&](const NodeRecord& source, const NodeRecord& destination, ByteSpan) {
+      return source.name == primary && destination.name == leaf_name;
+    };
+    network.run_for(150ms);
+    ASSERT_NE(get_parent_name(leaf_name), primary);
+    network.heal_partitions();
+    network.run_for(2500ms);
+    ASSERT_EQ(get_parent_name(leaf_name), primary) << cut_index;
+  }
+}
+
 TEST_F(StageSubscriberTest, SurvivesASecondEncoderFaultDuringRecovery) {
   const TestViewer& viewer = start_show(4, 3);
   kill_node(get_ranked_name(Role::Encoder, 0));
@@ -197,6 +227,19 @@ TEST_F(StageSubscriberTest, KeepsTheTreeWhileTheRigsAreOff) {
   expect_full_detail(viewer);
 }
 
+TEST_F(StageSubscriberTest, KeepsAPrimaryWhoseFirstFrameFollowsTheStandbys) {
+  start_show(2, 1);
+  const NodeName primary = get_ranked_name(Role::Encoder, 0);
+  for (auto& [name, behavior] : encoder_behaviors) behavior.has_rigs = false;
+  network.run_for(3s);
+  encoder_behaviors[primary].extra_latency = 35ms;
+  for (auto& [name, behavior] : encoder_behaviors) behavior.has_rigs = true;
+  for (int step = 0; step < 30; ++step) {
+    network.run_for(10ms);
+    ASSERT_EQ(get_parent_name(leaf_name), primary);
+  }
+}
+
 TEST_F(StageSubscriberTest, LeavesAnEncoderThatDropsFineLayers) {
   TestViewer& viewer = start_show(2, 1);
   encoder_behaviors[get_ranked_name(Role::Encoder, 0)].max_layer_count = 2;
@@ -222,7 +265,7 @@ TEST_F(StageSubscriberTest, ReturnsToThePreferredOfTwoEncodersThatOmitLayers) {
   start_show(2, 1);
   const NodeName primary = get_ranked_name(Role::Encoder, 0);
   network.get_host(primary).pause_for(300ms);
-  encoder_behaviors[primary].max_layer_count = 9;
+  encoder_behaviors[primary].max_layer_count = 4;
   encoder_behaviors[get_ranked_name(Role::Encoder, 1)].max_layer_count = 11;
   network.run_for(500ms);
   ASSERT_NE(get_parent_name(leaf_name), primary);

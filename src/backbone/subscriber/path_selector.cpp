@@ -16,23 +16,40 @@ constexpr Duration warm_up_duration = 300ms;
 // A trial makes a second encoder encode all layers, so repeated ones back off.
 constexpr Duration min_trial_backoff = 1s;
 constexpr Duration max_trial_backoff = 32s;
+// Within these, an encoder that lacks CPU has lowered its effort and caught up.
+constexpr int max_late_window_count = 2;
 
 // The margins exceed the one frame by which two equal links may differ in a window.
 bool is_comparable(int count, int reference_count) { return 100 * count >= 85 * reference_count; }
 bool is_much_better(int count, int reference_count) { return 100 * count > 125 * reference_count; }
 
 bool has_more_timely_frames(const LinkScore& score, const LinkScore& reference) {
-  return is_much_better(score.timely_frame_count - 1, reference.timely_frame_count);
+  // In the window in which frames start, a timely link may be this far behind.
+  constexpr int max_lag_frame_count = 3;
+  return score.timely_frame_count > reference.timely_frame_count + max_lag_frame_count &&
+         is_much_better(score.timely_frame_count, reference.timely_frame_count);
 }
 
 // The grades are coarse, so that subscribers with the same links agree on the best one. Otherwise
 // both encoders would encode all layers, and slow each other if they share a machine.
 enum class Detail : std::uint8_t { Low, Partial, Complete };
 
-Detail grade_detail(const LinkScore& score) {
-  if (3 * score.layer_count <= 2 * score.full_layer_count) return Detail::Low;
-  return is_comparable(score.complete_frame_count, score.timely_frame_count) ? Detail::Complete
-                                                                             : Detail::Partial;
+Detail grade_detail(const DetailCounts& counts, int frame_count) {
+  constexpr int min_partial_layer_count = 3;  // Up to the first color track.
+  if (counts.layer_count < min_partial_layer_count * std::max(frame_count, 1)) return Detail::Low;
+  return is_comparable(counts.complete_frame_count, frame_count) ? Detail::Complete : Detail::Partial;
+}
+
+// Orders timely links by the grade of their counts, and then by preference.
+bool outranks_link(const LinkScore& score, const LinkScore& other, DetailCounts LinkScore::* counts, bool is_preferred) {
+  const Detail grade = grade_detail(score.*counts, score.timely_frame_count);
+  const Detail other_grade = grade_detail(other.*counts, other.timely_frame_count);
+  return is_comparable(score.timely_frame_count, other.timely_frame_count) && (grade == other_grade ? is_preferred : grade > other_grade);
+}
+
+// When frames start, a link is pending until its first one is overdue.
+bool has_failed(TimePoint now, const UpstreamLink& link) {
+  return !link.is_delivering(now) && link.get_health() != LinkHealth::Pending && !link.is_live_encoder(now);
 }
 
 bool is_preferred(std::span<UpstreamLink* const> links, UpstreamLink* link, UpstreamLink* other) {
@@ -46,7 +63,7 @@ void PathSelector::update_selection(TimePoint now, std::span<UpstreamLink* const
   if (std::ranges::count(links, trial_link_) == 0) trial_link_ = nullptr;
   if (links.empty()) return;
 
-  if (active_link_ == nullptr || !active_link_->is_delivering(now)) {
+  if (active_link_ == nullptr || has_failed(now, *active_link_)) {
     activate_link(*std::ranges::min_element(links, {}, [&](const UpstreamLink* link) {
       return std::tuple(!link->is_delivering(now), link->get_health() >= LinkHealth::Draining);
     }));
@@ -70,29 +87,31 @@ void PathSelector::fail_over(TimePoint now, UpstreamLink& link) {
 
 void PathSelector::compare_links(TimePoint now, std::span<UpstreamLink* const> links) {
   const LinkScore active = active_link_->get_score();
-  const bool needs_detail = active_link_->get_level() == SubscriptionLevel::AllLayers;
-  // Partial detail without overload is all that the encoder's CPU allows, so no link would have
-  // more.
-  const bool is_degraded =
-      needs_detail &&
-      grade_detail(active) < (active_link_->is_overloaded() ? Detail::Complete : Detail::Partial);
+  const bool is_degraded = active_link_->get_level() == SubscriptionLevel::AllLayers &&
+                           (2 * active.received.layer_count <= active.full_layer_count ||
+                            is_much_better(std::min(active.encoded.layer_count, active.full_layer_count), active.received.layer_count));
   // One degraded window is normal while an upstream node fails over.
   degraded_window_count_ = is_degraded ? degraded_window_count_ + 1 : 0;
+  const int late_window_count = std::exchange(late_window_count_, 0) + 1;
 
   for (UpstreamLink* link : links) {
     if (link == active_link_ || link->get_health() != LinkHealth::Delivering) continue;
     const LinkScore score = link->get_score();
     if (has_more_timely_frames(score, active)) {
-      fail_over(now, *link);
+      late_window_count_ = late_window_count;
+      if (late_window_count > max_late_window_count || !active_link_->is_live_encoder(now)) fail_over(now, *link);
       return;
     }
     const bool is_return = is_preferred(links, link, active_link_);
-    const bool is_trial_candidate =
-        now >= (is_return ? return_backoff_ : fallback_backoff_).end_time &&
-        !link->is_overloaded() &&
+    const bool may_be_better =
+        now >= (is_return ? return_backoff_ : fallback_backoff_).end_time && !link->is_overloaded() &&
         is_comparable(score.timely_frame_count, active.timely_frame_count) &&
-        (degraded_window_count_ >= 2 || grade_detail(score) > grade_detail(active) || is_return);
-    if (is_trial_candidate || active_link_->is_draining()) {
+        (degraded_window_count_ >= 2 || is_return);
+    // While two encoders encode fine layers, all subscribers see both grades and move together.
+    const bool is_known_better = link->is_encoder() && active_link_->is_encoder() &&
+        grade_detail(score.encoded, score.timely_frame_count) > Detail::Low &&
+        outranks_link(score, active, &LinkScore::encoded, is_return);
+    if (may_be_better || is_known_better || active_link_->is_draining()) {
       trial_link_ = link;
       return;
     }
@@ -101,13 +120,8 @@ void PathSelector::compare_links(TimePoint now, std::span<UpstreamLink* const> l
 
 void PathSelector::finish_trial(TimePoint now, std::span<UpstreamLink* const> links) {
   UpstreamLink* link = std::exchange(trial_link_, nullptr);
-  const LinkScore trial = link->get_score();
-  const LinkScore active = active_link_->get_score();
   const bool is_return = is_preferred(links, link, active_link_);
-  const bool is_better =
-      is_comparable(trial.timely_frame_count, active.timely_frame_count) &&
-      (grade_detail(trial) == grade_detail(active) ? is_return
-                                                   : grade_detail(trial) > grade_detail(active));
+  const bool is_better = outranks_link(link->get_score(), active_link_->get_score(), &LinkScore::received, is_return);
   if (link->get_health() == LinkHealth::Delivering && (is_better || active_link_->is_draining())) {
     activate_link(link);
   } else {
@@ -121,7 +135,7 @@ void PathSelector::finish_trial(TimePoint now, std::span<UpstreamLink* const> li
 void PathSelector::activate_link(UpstreamLink* link) {
   active_link_ = link;
   trial_link_ = nullptr;
-  degraded_window_count_ = 0;
+  degraded_window_count_ = late_window_count_ = 0;
 }
 
 void PathSelector::TrialBackoff::postpone_trials(TimePoint now) {

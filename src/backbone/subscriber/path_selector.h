@@ -37,7 +37,7 @@ class PathSelector {
   UpstreamLink* active_link_ = nullptr;
   UpstreamLink* trial_link_ = nullptr;
   bool is_warming_up_ = false;
-  int degraded_window_count_ = 0;
+  int degraded_window_count_ = 0, late_window_count_ = 0;  // Consecutive ones of the active link.
   TimePoint window_end_time_ = TimePoint::min();
   // Of trials of a more preferred and a less preferred link. A link that fails repeatedly is
   // retried later, but is not kept longer once it is degraded.

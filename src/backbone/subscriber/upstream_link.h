@@ -16,11 +16,16 @@ enum class LinkHealth : std::uint8_t {
   Failed,
 };
 
+struct DetailCounts {
+  int layer_count = 0;
+  int complete_frame_count = 0;
+};
+
 // What a link delivered in the current comparison window.
 struct LinkScore {
   int timely_frame_count = 0;  // Base layers that were not overdue against another link's.
-  int complete_frame_count = 0;
-  int layer_count = 0;
+  DetailCounts received;
+  DetailCounts encoded;  // By the source, as its base layers announce.
   int full_layer_count = 0;  // What layer_count would be with every frame at full detail.
 };
 
@@ -60,9 +65,10 @@ class UpstreamLink {
   // As of the last update_health().
   LinkHealth get_health() const { return health_; }
   bool is_delivering(TimePoint now) const;
-  // True if the next audio packet is not yet overdue.
-  bool is_sending_media(TimePoint now) const {
-    return now < media_time_ + audio_packet_duration * 5 / 4;
+  // True for an encoder whose audio still arrives. If its frames are late it is only slow, and would be
+  // replaced by one that starts cold on the same scene.
+  bool is_live_encoder(TimePoint now) const {
+    return is_encoder() && now < media_time_ + 2 * audio_packet_duration;
   }
   TimePoint get_fresh_frame_time() const { return fresh_frame_time_; }
   bool is_responsive(TimePoint now) const { return status_ && now < get_receive_deadline(); }
