@@ -59,13 +59,14 @@ class CapturePipeline::Implementation {
         encoder_(options.stage, options.stream_id,
                  std::bind_front(&ThreadPool::run_tasks, &base_threads_)),
         fine_worker_(std::bind_front(&Implementation::encode_fine_layers, this)),
-        base_worker_(std::bind_front(&Implementation::encode_base_layer, this)) {}
+        base_worker_(std::bind_front(&Implementation::encode_base_layer, this)),
+        fusion_worker_(std::bind_front(&Implementation::fuse_frame, this)) {}
 
   void submit_frame(CapturedFrame frame, const FrameParameters& parameters) {
     newest_capture_time_ = parameters.capture_time;
     const JobOptions options = choose_job_options(frame, parameters);
     const std::size_t dropped_count =
-        base_worker_.submit_job({std::move(frame), parameters}, options);
+        fusion_worker_.submit_job({std::move(frame), parameters}, options);
     const std::lock_guard lock(mutex_);
     status_.dropped_frame_count += dropped_count;
   }
@@ -83,35 +84,51 @@ class CapturePipeline::Implementation {
   }
 
  private:
-  struct BaseJob {
+  struct FusionJob {
     CapturedFrame frame;
     FrameParameters parameters;
+  };
+
+  struct BaseJob {
+    std::shared_ptr<const FusedFrame> frame;
+    FrameParameters parameters;
+    Duration prior_duration;  // Of the earlier steps.
   };
 
   struct FineJob {
     FineLayerJob encode_layers;
     ClusterTime capture_time;
-    Duration base_duration;
+    Duration prior_duration;
   };
 
-  void encode_base_layer(BaseJob job) {
+  void fuse_frame(FusionJob job) {
     const TimePoint start_time = get_monotonic_time();
     const auto frame = std::make_shared<const FusedFrame>(
         encoder_.fuse_images(partition_aligned_images(job.frame), job.parameters));
-    Result<FineLayerJob> result = encoder_.encode_base_layer(*frame, job.parameters, emit_layer_);
-    const Duration duration = get_monotonic_time() - start_time;
+    const std::size_t dropped_count =
+        base_worker_.submit_job({frame, job.parameters, get_monotonic_time() - start_time},
+                                choose_job_options(job.frame, job.parameters));
+    calibration_worker_.offer_frame(std::move(job.frame));
+
+    const std::lock_guard lock(mutex_);
+    preview_frame_ = frame;
+    status_.dropped_frame_count += dropped_count;
+    status_.outside_sample_count += frame->outside_sample_count;
+    status_.sample_count = frame->sample_count;
+    status_.voxel_count = frame->voxels.size();
+  }
+
+  void encode_base_layer(const BaseJob& job) {
+    const TimePoint start_time = get_monotonic_time();
+    Result<FineLayerJob> result =
+        encoder_.encode_base_layer(*job.frame, job.parameters, emit_layer_);
+    const Duration duration = job.prior_duration + (get_monotonic_time() - start_time);
     const bool has_fine_layers = result && *result;
     if (has_fine_layers) {
       fine_worker_.submit_job({std::move(*result), job.parameters.capture_time, duration},
                               {.queue_capacity = max_queued_frame_count});
     }
-    calibration_worker_.offer_frame(std::move(job.frame));
-
     const std::lock_guard lock(mutex_);
-    preview_frame_ = frame;
-    status_.outside_sample_count += frame->outside_sample_count;
-    status_.sample_count = frame->sample_count;
-    status_.voxel_count = frame->voxels.size();
     status_.error = result ? "" : result.error().message;
     if (result && !has_fine_layers) count_encoded_frame(duration);
   }
@@ -122,7 +139,7 @@ class CapturePipeline::Implementation {
     if (newest_capture_time_.load() <= job.capture_time + max_fine_layer_lag)
       job.encode_layers(std::bind_front(&ThreadPool::run_tasks, &fine_threads_), emit_layer_);
     const std::lock_guard lock(mutex_);
-    count_encoded_frame(job.base_duration + (get_monotonic_time() - start_time));
+    count_encoded_frame(job.prior_duration + (get_monotonic_time() - start_time));
   }
 
   // Requires mutex_.
@@ -144,6 +161,7 @@ class CapturePipeline::Implementation {
   // Last, and in this order, so that each stops before what it uses is destroyed.
   BoundedQueueWorker<FineJob> fine_worker_;
   BoundedQueueWorker<BaseJob> base_worker_;
+  BoundedQueueWorker<FusionJob> fusion_worker_;
 };
 
 CapturePipeline::CapturePipeline(CapturePipelineOptions options, LayerCallback emit_layer)

@@ -15,7 +15,7 @@ namespace voxcast {
 struct CapturePipelineOptions {
   StageRecord stage;
   StreamId stream_id = 0;
-  int thread_count = 8;  // Of each step. At most the number of cores is used.
+  int thread_count = 8;  // For one step. At most the number of cores is used.
 };
 
 struct CapturePipelineStatus {
@@ -28,13 +28,13 @@ struct CapturePipelineStatus {
   std::string error;  // Of the last frame; empty on success.
 };
 
-// Runs one stage's CaptureEncoder in two steps, each with threads of its own. The first fuses a
-// frame and encodes its base layer. The second encodes the fine layers at a lower priority, and may
-// lag by several frames. Only a small subsampled frame is encoded within submit_frame(). Every
-// method is thread-safe.
+// Runs one stage's CaptureEncoder in three steps that work on different frames at once: fusion, the
+// base layer, and the fine layers. The last has threads of its own at a lower priority, and may lag
+// by several frames. Only a small subsampled frame is encoded within submit_frame(). Every method
+// is thread-safe.
 class CapturePipeline {
  public:
-  // emit_layer runs on the thread of either step, possibly on both at once, or within
+  // emit_layer runs on pipeline threads, possibly on two at once, or within
   // submit_frame(). It never runs after the destructor has returned.
   CapturePipeline(CapturePipelineOptions options, LayerCallback emit_layer);
   ~CapturePipeline();

@@ -37,19 +37,23 @@ enum class Detail : std::uint8_t { Low, Partial, Complete };
 Detail grade_detail(const DetailCounts& counts, int frame_count) {
   constexpr int min_partial_layer_count = 3;  // Up to the first color track.
   if (counts.layer_count < min_partial_layer_count * std::max(frame_count, 1)) return Detail::Low;
-  return is_comparable(counts.complete_frame_count, frame_count) ? Detail::Complete : Detail::Partial;
+  return is_comparable(counts.complete_frame_count, frame_count) ? Detail::Complete
+                                                                 : Detail::Partial;
 }
 
 // Orders timely links by the grade of their counts, and then by preference.
-bool outranks_link(const LinkScore& score, const LinkScore& other, DetailCounts LinkScore::* counts, bool is_preferred) {
+bool outranks_link(const LinkScore& score, const LinkScore& other, DetailCounts LinkScore::* counts,
+                   bool is_preferred) {
   const Detail grade = grade_detail(score.*counts, score.timely_frame_count);
   const Detail other_grade = grade_detail(other.*counts, other.timely_frame_count);
-  return is_comparable(score.timely_frame_count, other.timely_frame_count) && (grade == other_grade ? is_preferred : grade > other_grade);
+  return is_comparable(score.timely_frame_count, other.timely_frame_count) &&
+         (grade == other_grade ? is_preferred : grade > other_grade);
 }
 
 // When frames start, a link is pending until its first one is overdue.
 bool has_failed(TimePoint now, const UpstreamLink& link) {
-  return !link.is_delivering(now) && link.get_health() != LinkHealth::Pending && !link.is_live_encoder(now);
+  return !link.is_delivering(now) && link.get_health() != LinkHealth::Pending &&
+         !link.is_live_encoder(now);
 }
 
 bool is_preferred(std::span<UpstreamLink* const> links, UpstreamLink* link, UpstreamLink* other) {
@@ -87,9 +91,11 @@ void PathSelector::fail_over(TimePoint now, UpstreamLink& link) {
 
 void PathSelector::compare_links(TimePoint now, std::span<UpstreamLink* const> links) {
   const LinkScore active = active_link_->get_score();
-  const bool is_degraded = active_link_->get_level() == SubscriptionLevel::AllLayers &&
-                           (2 * active.received.layer_count <= active.full_layer_count ||
-                            is_much_better(std::min(active.encoded.layer_count, active.full_layer_count), active.received.layer_count));
+  const bool is_degraded =
+      active_link_->get_level() == SubscriptionLevel::AllLayers &&
+      (2 * active.received.layer_count <= active.full_layer_count ||
+       is_much_better(std::min(active.encoded.layer_count, active.full_layer_count),
+                      active.received.layer_count));
   // One degraded window is normal while an upstream node fails over.
   degraded_window_count_ = is_degraded ? degraded_window_count_ + 1 : 0;
   const int late_window_count = std::exchange(late_window_count_, 0) + 1;
@@ -99,16 +105,18 @@ void PathSelector::compare_links(TimePoint now, std::span<UpstreamLink* const> l
     const LinkScore score = link->get_score();
     if (has_more_timely_frames(score, active)) {
       late_window_count_ = late_window_count;
-      if (late_window_count > max_late_window_count || !active_link_->is_live_encoder(now)) fail_over(now, *link);
+      if (late_window_count > max_late_window_count || !active_link_->is_live_encoder(now))
+        fail_over(now, *link);
       return;
     }
     const bool is_return = is_preferred(links, link, active_link_);
-    const bool may_be_better =
-        now >= (is_return ? return_backoff_ : fallback_backoff_).end_time && !link->is_overloaded() &&
-        is_comparable(score.timely_frame_count, active.timely_frame_count) &&
-        (degraded_window_count_ >= 2 || is_return);
+    const bool may_be_better = now >= (is_return ? return_backoff_ : fallback_backoff_).end_time &&
+                               !link->is_overloaded() &&
+                               is_comparable(score.timely_frame_count, active.timely_frame_count) &&
+                               (degraded_window_count_ >= 2 || is_return);
     // While two encoders encode fine layers, all subscribers see both grades and move together.
-    const bool is_known_better = link->is_encoder() && active_link_->is_encoder() &&
+    const bool is_known_better =
+        link->is_encoder() && active_link_->is_encoder() &&
         grade_detail(score.encoded, score.timely_frame_count) > Detail::Low &&
         outranks_link(score, active, &LinkScore::encoded, is_return);
     if (may_be_better || is_known_better || active_link_->is_draining()) {
@@ -121,7 +129,8 @@ void PathSelector::compare_links(TimePoint now, std::span<UpstreamLink* const> l
 void PathSelector::finish_trial(TimePoint now, std::span<UpstreamLink* const> links) {
   UpstreamLink* link = std::exchange(trial_link_, nullptr);
   const bool is_return = is_preferred(links, link, active_link_);
-  const bool is_better = outranks_link(link->get_score(), active_link_->get_score(), &LinkScore::received, is_return);
+  const bool is_better =
+      outranks_link(link->get_score(), active_link_->get_score(), &LinkScore::received, is_return);
   if (link->get_health() == LinkHealth::Delivering && (is_better || active_link_->is_draining())) {
     activate_link(link);
   } else {

@@ -25,7 +25,7 @@ struct DetailCounts {
 struct LinkScore {
   int timely_frame_count = 0;  // Base layers that were not overdue against another link's.
   DetailCounts received;
-  DetailCounts encoded;  // By the source, as its base layers announce.
+  DetailCounts encoded;      // By the source, as its base layers announce.
   int full_layer_count = 0;  // What layer_count would be with every frame at full detail.
 };
 
@@ -65,8 +65,8 @@ class UpstreamLink {
   // As of the last update_health().
   LinkHealth get_health() const { return health_; }
   bool is_delivering(TimePoint now) const;
-  // True for an encoder whose audio still arrives. If its frames are late it is only slow, and would be
-  // replaced by one that starts cold on the same scene.
+  // True for an encoder whose audio still arrives. If its frames are late it is only slow, and
+  // would be replaced by one that starts cold on the same scene.
   bool is_live_encoder(TimePoint now) const {
     return is_encoder() && now < media_time_ + 2 * audio_packet_duration;
   }
