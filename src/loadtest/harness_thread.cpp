@@ -53,6 +53,10 @@ void schedule_below_harness(pid_t group_id) {
   if (!has_real_time_priority) ::setpriority(PRIO_PGRP, group_id, lowest_nice_value);
 }
 
+void raise_group_priority(pid_t group_id) {
+  ::setpriority(PRIO_PGRP, group_id, high_attributes.nice_value);
+}
+
 void prefault_thread_heap(std::size_t size) {
   constexpr int glibc_heap_size = 64 << 20;
   ::mallopt(M_TOP_PAD, glibc_heap_size);

@@ -14,6 +14,8 @@ enum class ThreadPriority : std::uint8_t { Normal, High, RealTime };
 void configure_current_thread(const char* name, ThreadPriority priority);
 // A raised priority needs CAP_SYS_NICE. Without it, this lowers that of a node's process group.
 void schedule_below_harness(pid_t group_id);
+// Gives the current threads of a process group ThreadPriority::High, if that is permitted.
+void raise_group_priority(pid_t group_id);
 
 // Backs size bytes of this thread's heap with huge pages, and makes the process keep what it
 // frees. When the heaps of many threads grow at once, they queue for the kernel's address-space

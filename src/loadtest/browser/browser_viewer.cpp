@@ -36,6 +36,7 @@ Status BrowserViewer::run_timeline(const std::stop_token& stop_token, TimePoint 
   for (auto step = steps.begin(); step != steps.end() && !stop_token.stop_requested();) {
     const RunTime now = get_monotonic_time() - time_zero;
     if (now >= reload_time_) load_page(now);
+    chromium_.raise_priority();  // It stands for a device that does not share its CPU with nodes.
     const RunTime wait_end = std::min(step->time, now + stop_check_interval);
     Status status = now >= step->time ? execute_step(*step++)
                                       : chromium_.handle_events_until(time_zero + wait_end);

@@ -7,6 +7,7 @@
 
 #include <fmt/core.h>
 
+#include "loadtest/harness_thread.h"
 #include "runtime/clock.h"
 #include "runtime/directory.h"
 #include "runtime/file.h"
@@ -81,6 +82,8 @@ Result<nlohmann::json> Chromium::call_method(const std::string& session_id,
                     fmt::format("Chromium's {} failed: {}", method,
                                 response->is_null() ? "timeout" : response->dump()));
 }
+
+void Chromium::raise_priority() { raise_group_priority(process_->get_process_id()); }
 
 Status Chromium::handle_events_until(TimePoint deadline) {
   VOXCAST_RETURN_IF_ERROR(read_messages(deadline, -1));

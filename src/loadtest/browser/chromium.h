@@ -31,6 +31,8 @@ class Chromium {
                                      const nlohmann::json& parameters = nlohmann::json::object(),
                                      Duration timeout = 60s);
   Status handle_events_until(TimePoint deadline);
+  // To that of native viewers' decoders. Chromium resets it for each thread that it starts.
+  void raise_priority();
 
  private:
   // Returns the response to the command with that id, or null at the deadline.
