@@ -30,3 +30,14 @@ With the first control node silent, `stage hold` waited through three timeouts, 
 the stage stayed on air meanwhile. The command now asks all control nodes at once. The first version also took the cluster time
 from whichever node answered first. A review found that a control node has no cluster time, and that `stage live` could then have
 exposed frames from before the command. Only answers with a time count now.
+
+## Commands added after 6c8a6fd
+
+Two were far from what their users need. The others take at most 1.6 s, apart from `stage calibrate`, whose 3.6 s did not grow with the input.
+
+- **`voxcast_rig_publish_raw_images()`** took 61 ms for 920,000 valid pixels, so a driver could not reach 30 fps. It built an intermediate image, projected one
+  sample at a time, and divided four times to find each sample's occlusion cell. One pass over blocks, with a table and reused memory, lowered the rectifier's CPU time from
+  34 to 17 ms. Separate arrays for columns and rows let the compiler use four lanes instead of two: 14 ms. The output is bit-identical, and the whole call takes 22 ms.
+- **`encode --bitrate`** took 9.5 s for one second of frames. See [file-bitrate](file-bitrate.md).
+
+Not timed: `stage calibrate --empty`, `simulate-gate`, and the two new accessors of the viewer API.

@@ -73,7 +73,7 @@ class FrameEncoder::Implementation {
 
   void start_frame(std::span<const Voxel> voxels, const VoxelGrid& grid,
                    const FrameParameters& parameters, FrameState& frame) {
-    const SourceTree& source = frame.source_builder.build(
+    const SourceTree& source = frame.source_builder.build_tree(
         voxels, options_.max_base_layer_size, std::max(options_.cell_level, min_cell_level) + 1,
         options_.parallel_for);
     const LadderParameters ladder = choose_ladder_parameters(source, options_, ladder_);

@@ -31,8 +31,8 @@ struct SourceTree {
 class SourceTreeBuilder {
  public:
   // The result is valid until the next call. An empty parallel_for builds it as one task.
-  const SourceTree& build(std::span<const Voxel> voxels, std::size_t max_base_layer_size,
-                          int min_root_level, const ParallelFor& parallel_for);
+  const SourceTree& build_tree(std::span<const Voxel> voxels, std::size_t max_base_layer_size,
+                               int min_root_level, const ParallelFor& parallel_for);
 
  private:
   using NodeCounts = std::array<std::uint32_t, min_cell_level + 1>;
