@@ -5,6 +5,7 @@
 #include <numeric>
 #include <utility>
 
+#include "delivery/sender/wire_rate.h"
 #include "protocol/viewer_messages.h"
 
 namespace voxcast {
@@ -20,21 +21,13 @@ constexpr double random_loss_variation = 1.5;
 constexpr double random_loss_gain = 0.2;
 constexpr double max_random_loss = 0.4;
 
-constexpr double min_capacity_mbps = 1;  // A budget of 0 would never grow.
 constexpr double decrease_factor = 0.85;
 // Loss that continues below this part of the peak capacity is not caused by the rate.
 constexpr double min_capacity_fraction = 0.5;
-// This part of the base layers' rate carries over half of the frames, with their repairs.
-constexpr double min_base_layer_fraction = 0.7;
 
 // The increase accelerates: the budget regains the capacity in 1 s.
 constexpr double initial_increase_fraction = 0.007;
 constexpr double increase_fraction_growth = 1.15;
-constexpr double max_increase_fraction = 0.3;
-// Applies while an overshoot would drop base layers.
-constexpr double base_layer_increase_fraction = 0.015;
-// A delivered rate this far above the capacity shows that the bottleneck is gone.
-constexpr double recovered_capacity_factor = 1.15;
 
 double get_loss_fraction(const StreamSample& stream) {
   return stream.lost_packet_count /
@@ -129,11 +122,12 @@ void EgressGovernor::measure_streams(TimePoint now, std::span<const StreamSample
 void EgressGovernor::decrease_budget(double base_layer_mbps) {
   if (!bottleneck_) bottleneck_ = Bottleneck{};
   auto& [capacity_mbps, peak_capacity_mbps, budget_mbps, increase_fraction] = *bottleneck_;
-  capacity_mbps =
-      std::max({smooth_rate(capacity_mbps, delivered_mbps_), delivered_mbps_, min_capacity_mbps});
+  // A budget of 0 would never grow.
+  capacity_mbps = std::max({smooth_rate(capacity_mbps, delivered_mbps_), delivered_mbps_,
+                            to_megabits_per_second(fixed_overhead_rate)});
   peak_capacity_mbps =
       std::max(capacity_mbps, mean_loss_ > max_random_loss ? 0 : peak_capacity_mbps);
-  const double min_budget_mbps = std::clamp(min_base_layer_fraction * base_layer_mbps,
+  const double min_budget_mbps = std::clamp(base_layer_mbps,
                                             min_capacity_fraction * peak_capacity_mbps,
                                             target_utilization * peak_capacity_mbps);
   budget_mbps = std::max(decrease_factor * std::min(budget_mbps, capacity_mbps), min_budget_mbps);
@@ -144,12 +138,8 @@ void EgressGovernor::decrease_budget(double base_layer_mbps) {
 void EgressGovernor::increase_budget() {
   auto& [capacity_mbps, peak_capacity_mbps, budget_mbps, increase_fraction] = *bottleneck_;
   if (mean_loss_ < min_congestive_loss) peak_capacity_mbps = 0;
-  const bool is_recovered =
-      std::min(delivered_mbps_, egress_mbps_) > recovered_capacity_factor * capacity_mbps;
-  increase_fraction = is_recovered ? max_increase_fraction
-                                   : std::min(increase_fraction * increase_fraction_growth,
-                                              base_layer_load_ > 1 ? base_layer_increase_fraction
-                                                                   : max_increase_fraction);
+  // There is no acceleration while an overshoot would drop base layers.
+  increase_fraction = base_layer_load_ > 1 ? initial_increase_fraction : increase_fraction * increase_fraction_growth;
   budget_mbps *= 1 + increase_fraction;
 }
 
