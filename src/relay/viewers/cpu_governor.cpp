@@ -9,9 +9,6 @@ namespace {
 
 // A frame interval: a relay works in one burst for each frame.
 constexpr Duration min_sample_duration = 33ms;
-// Busy time that marks a sample as overloaded even below overload_utilization: the first sample of
-// an overload includes the preceding idle time.
-constexpr Duration overload_busy_duration = 120ms;
 // Beyond backlog_threshold, about the viewers' playout delay, one more layer is shed for each
 // overload_duration_per_layer of overload. Only the base layer is left after about 150 ms.
 constexpr Duration backlog_threshold = 70ms;
@@ -22,6 +19,10 @@ constexpr Duration overload_duration_per_layer = 8ms;
 constexpr Duration max_increase_interval = 500ms;
 constexpr double utilization_gain = 0.1;
 constexpr double saturated_frame_fraction = 2.0 / 3;
+
+double compute_rate_fraction(int removed_layer_count) {
+  return std::pow(normal_utilization / overload_utilization, removed_layer_count);
+}
 
 }  // namespace
 
@@ -34,7 +35,8 @@ void CpuGovernor::update_layer_limit(TimePoint now, Duration busy_time, int laye
   mean_utilization_ = std::lerp(mean_utilization_, utilization, utilization_gain);
 
   // Layers are shed from the second overloaded sample on, since an isolated stall affects only one.
-  if (utilization >= overload_utilization || utilization * duration >= overload_busy_duration) {
+  // A long sample is judged by its busy time, since it may include the idle time before a stall.
+  if (utilization >= overload_utilization || utilization * duration >= backlog_threshold) {
     if (overload_duration_ > 0us) shed_layers(now, duration, layer_count);
     overload_duration_ += duration;
   } else {
@@ -45,7 +47,7 @@ void CpuGovernor::update_layer_limit(TimePoint now, Duration busy_time, int laye
       std::max(overload_duration_ - backlog_threshold, 0us) / overload_duration_per_layer);
   const int removed_count = shed_layer_count_ + backlog_layer_count;
   level_ = removed_count == 0 ? max_layer_count : layer_count - removed_count;
-  rate_fraction_ = std::pow(normal_utilization / overload_utilization, removed_count);
+  rate_fraction_ = compute_rate_fraction(removed_count);
   const double shed_fraction =
       std::min(removed_count, layer_count) / std::max(layer_count - 1.0, 1.0);
   load_ = removed_count == 0 ? std::min(mean_utilization_ / normal_utilization, 0.99)
@@ -60,13 +62,19 @@ void CpuGovernor::shed_layers(TimePoint now, Duration sample_duration, int layer
   const auto frame_count = static_cast<int>(sample_duration / min_sample_duration);
   shed_layer_count_ = std::min(shed_layer_count_ + frame_count, layer_count - 1);
   increase_interval_ = std::min(3 * increase_interval_, max_increase_interval);
-  next_increase_time_ = now + increase_interval_;
+  schedule_increase(now);
 }
 
 void CpuGovernor::restore_layer(TimePoint now) {
   shed_layer_count_ = std::max(shed_layer_count_ - 1, 0);
   increase_interval_ = std::max(increase_interval_ * 5 / 6, min_sample_duration);
-  next_increase_time_ = now + increase_interval_;
+  schedule_increase(now);
+}
+
+// Below half of the full rate, layers are small and return proportionally sooner.
+void CpuGovernor::schedule_increase(TimePoint now) {
+  const double scale = std::min(2 * compute_rate_fraction(shed_layer_count_), 1.0);
+  next_increase_time_ = now + from_seconds(scale * to_seconds(increase_interval_));
 }
 
 }  // namespace voxcast

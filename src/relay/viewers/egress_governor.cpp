@@ -17,8 +17,7 @@ constexpr double target_utilization = 0.92;
 // The end of an outage that viewers share shows as loss in one interval.
 constexpr int min_lossy_interval_count = 2;
 constexpr double min_congestive_loss = 0.03;
-constexpr double random_loss_variation = 1.5;
-constexpr double random_loss_gain = 0.2;
+constexpr double smoothing_gain = 0.2;
 constexpr double max_random_loss = 0.4;
 
 constexpr double decrease_factor = 0.85;
@@ -48,9 +47,8 @@ bool has_shared_loss(std::span<const StreamSample> streams) {
 // Feedback arrives in bursts, so small changes of a rate are averaged and large ones apply at once.
 double smooth_rate(double rate, double sample) {
   constexpr double max_noise_fraction = 0.35;
-  constexpr double gain = 0.25;
   return std::abs(sample - rate) > max_noise_fraction * rate ? sample
-                                                             : std::lerp(rate, sample, gain);
+                                                             : std::lerp(rate, sample, smoothing_gain);
 }
 
 }  // namespace
@@ -95,7 +93,7 @@ void EgressGovernor::update_rate_limit(TimePoint now, std::span<const StreamSamp
 }
 
 bool EgressGovernor::has_loss() const {
-  return mean_loss_ > random_loss_variation * random_loss_ + min_congestive_loss;
+  return mean_loss_ > random_loss_ + min_congestive_loss;
 }
 
 void EgressGovernor::measure_streams(TimePoint now, std::span<const StreamSample> streams) {
@@ -115,7 +113,7 @@ void EgressGovernor::measure_streams(TimePoint now, std::span<const StreamSample
       egress_mbps_ < std::max(bottleneck_->capacity_mbps,
                               (1 - max_random_loss) * bottleneck_->peak_capacity_mbps)) {
     // The limit on each step keeps the start of a congestion out of the estimate.
-    random_loss_ += random_loss_gain * std::min(mean_loss_ - random_loss_, min_congestive_loss);
+    random_loss_ += smoothing_gain * std::min(mean_loss_ - random_loss_, min_congestive_loss);
   }
 }
 
