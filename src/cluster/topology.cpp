@@ -150,15 +150,28 @@ NodeList select_roots(const NodeList& relays) {
   return roots;
 }
 
+NodeList select_region(NodeList relays, std::string_view region) {
+  std::erase_if(relays, [&](const NodeRecord* relay) { return relay->region != region; });
+  return relays;
+}
+
+// Returns the relays of region "a" for region "a/b", and none for a region without '/'.
+NodeList select_parent_region(const NodeList& relays, std::string_view region) {
+  const std::size_t separator_index = region.rfind('/');
+  if (separator_index == std::string_view::npos) return {};
+  return select_region(relays, region.substr(0, separator_index));
+}
+
 std::vector<UpstreamCandidate> compute_relay_candidates(const Membership& membership,
                                                         const StageName& stage,
                                                         const NodeRecord& self) {
-  // A relay's position depends only on the relays ranked above it.
+  // A relay's position depends only on the relays of a lower order.
   NodeList upper_relays = rank_nodes(membership, Role::Relay, stage);
-  upper_relays.erase(std::ranges::find(upper_relays, &self), upper_relays.end());
-  NodeList local_relays = upper_relays;
-  std::erase_if(local_relays,
-                [&](const NodeRecord* relay) { return relay->region != self.region; });
+  const auto own_order = compute_relay_order(stage, self.region, self.name);
+  std::erase_if(upper_relays, [&](const NodeRecord* relay) {
+    return compute_relay_order(stage, relay->region, relay->name) >= own_order;
+  });
+  NodeList local_relays = select_region(upper_relays, self.region);
   std::vector<std::uint64_t> ranks;
   for (const NodeRecord* relay : local_relays) ranks.push_back(compute_rank(stage, relay->name));
   ranks.push_back(compute_rank(stage, self.name));
@@ -167,8 +180,14 @@ std::vector<UpstreamCandidate> compute_relay_candidates(const Membership& member
   const RegionTree tree(ranks);
   NodeList parents;
   for (const std::size_t parent : tree.get_parents(index)) parents.push_back(local_relays[parent]);
+  if (parents.empty()) {
+    parents = select_parent_region(upper_relays, self.region);
+    // The two roots of a subregion have different first parents.
+    if (index < parents.size()) std::swap(parents.front(), parents[index]);
+  }
 
-  const auto fallback_priority = static_cast<std::uint32_t>(parents.empty() ? 0 : index);
+  const auto fallback_priority =
+      static_cast<std::uint32_t>(parents.empty() ? 0 : std::max<std::size_t>(index, 1));
   CandidateList list;
   if (!parents.empty()) {
     list.add_nodes(parents, 0, 2);
@@ -204,6 +223,12 @@ NodeList rank_nodes(const Membership& membership, Role role, std::string_view ke
   NodeList nodes;
   for (const auto& [rank, node] : nodes_by_rank) nodes.push_back(node);
   return nodes;
+}
+
+std::pair<std::ptrdiff_t, std::uint64_t> compute_relay_order(std::string_view stage,
+                                                             std::string_view region,
+                                                             std::string_view relay_name) {
+  return {std::ranges::count(region, '/'), compute_rank(stage, relay_name)};
 }
 
 std::vector<StageName> compute_assigned_stages(const Membership& membership,

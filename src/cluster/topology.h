@@ -2,6 +2,7 @@
 
 #include <cstdint>
 #include <string_view>
+#include <utility>
 #include <vector>
 
 #include "cluster/membership.h"
@@ -24,6 +25,12 @@ std::uint64_t compute_rank(std::string_view key, std::string_view node_name);
 std::vector<const NodeRecord*> rank_nodes(const Membership& membership, Role role,
                                           std::string_view key);
 
+// A relay subscribes only to relays of a lower order, so differing memberships cannot form a cycle.
+// The order is the number of '/' in the relay's region, then its rank for stage.
+std::pair<std::ptrdiff_t, std::uint64_t> compute_relay_order(std::string_view stage,
+                                                             std::string_view region,
+                                                             std::string_view relay_name);
+
 // Returns the stages that an encoder runs, as primary or standby, even without subscribers.
 std::vector<StageName> compute_assigned_stages(const Membership& membership,
                                                std::string_view encoder_name);
@@ -38,8 +45,7 @@ struct UpstreamCandidate {
 };
 
 // Returns where a relay or archive node may subscribe to a stage, in order of preference: the first
-// parent, the second parent, then fallbacks. A relay's list has only encoders and relays of a
-// better rank, so differing memberships cannot form a cycle. Empty if node_name is not listed.
+// parent, the second parent, then fallbacks. Empty if node_name is not listed.
 std::vector<UpstreamCandidate> compute_upstream_candidates(const Membership& membership,
                                                            const StageName& stage,
                                                            std::string_view node_name);

@@ -170,10 +170,14 @@ TimePoint RelayBackbone::get_next_timeout() const {
   return timeout;
 }
 
-// Serving only relays of a worse rank rules out cycles, whatever a subscriber requests.
+// Serving only relays of a higher order rules out cycles, whatever a subscriber requests.
 bool RelayBackbone::accept_subscription(const PeerInfo& peer, const SubscribeRequest& request) {
-  return peer.role == Role::Archive ||
-         compute_rank(request.stage, peer.name) > compute_rank(request.stage, name_);
+  if (peer.role == Role::Archive) return true;
+  const NodeRecord* self = find_node(*membership_, name_);
+  const NodeRecord* subscriber = find_node(*membership_, peer.name);
+  const bool has_regions = self != nullptr && subscriber != nullptr;
+  return compute_relay_order(request.stage, has_regions ? subscriber->region : "", peer.name) >
+         compute_relay_order(request.stage, has_regions ? self->region : "", name_);
 }
 
 void RelayBackbone::handle_subscription_change(TimePoint now, const StageName& name) {

@@ -202,6 +202,25 @@ TEST_F(RelayBackboneTest, RefusesARelayOfBetterRank) {
   }
 }
 
+TEST_F(RelayBackboneTest, SubregionsSubscribeToTheirParentRegionAndSurviveItsLoss) {
+  add_node("encoder-0", Role::Encoder);
+  const std::vector<std::string> regions = {"near", "near/a", "near/b", "near/a/c"};
+  for (std::size_t index = 0; index < 3 * regions.size(); ++index)
+    add_node("relay-" + std::to_string(index), Role::Relay, regions[index / 3]);
+  for (const NodeRecord& node : membership.nodes) start_node(node.name);
+  network.run_for(3s);
+  for (const NodeRecord& relay : std::span(membership.nodes).subspan(1)) add_viewer(relay.name);
+  wait_until_stable();
+  EXPECT_EQ(encoders["encoder-0"]->get_status().stages.at(0).subscribers.size(), roots_per_region);
+  network.run_for(1s);
+  for (const auto& viewer : viewers) EXPECT_GT(viewer->compute_mean_layer_count(), 3.8);
+
+  for (const char* name : {"relay-0", "relay-1", "relay-2"}) kill_node(name);
+  network.run_for(4s);
+  for (std::size_t index = 3; index < viewers.size(); ++index)
+    EXPECT_LT(viewers[index]->compute_max_freeze_ms(), 1000) << index;
+}
+
 TEST_F(RelayBackboneTest, KeepsTheBestFallbackSubscribers) {
   start_cluster(1, 1);
   TestViewer& displaced = connect_peer("encoder-0", Role::Relay);
