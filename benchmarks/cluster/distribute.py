@@ -1,52 +1,99 @@
 #!/usr/bin/env python3
 """Runs a one-stage scenario on several machines. See docs/performance/cluster.md.
 
-Each audience host is one region, with that region's relays and viewers; the first also runs the rigs.
+Each audience host is a subregion of one of the scenario's regions, with its own relays and viewers, so that most
+viewer traffic stays on the host. The first also runs the rigs.
 The server hosts share the encoders, archive nodes and control nodes.
 """
 
 import argparse
 import os
 import re
+import shutil
 import signal
 import subprocess
 import sys
 import threading
 import time
 import tomllib
+from dataclasses import dataclass
+from itertools import accumulate, pairwise
 from pathlib import Path
+from typing import Any
 
 FIRST_PORT = 7000
 PEER_PORT_OFFSET = 1000
 CONTROL_NODE_COUNT = 3
+# Each subregion receives two streams, so a host sends at most twice this many.
+SUBREGIONS_PER_HOST = 3
+FAULT_SIGNALS = {
+    "crash": signal.SIGKILL,
+    "pause": signal.SIGSTOP,
+    "power_loss": signal.SIGSTOP,
+    "disk_loss": signal.SIGSTOP,
+}
 
 
-def replace_regions(scenario: str, region_count: int) -> str:
-    entries = "".join(f'  {{ name = "region-{index}", backbone_delay_ms = 5 }},\n' for index in range(region_count))
+@dataclass
+class HostRegion:
+    name: str
+    backbone_delay_ms: float
+    relay_count: int
+
+
+def divide_count(total_count: int, weights: list[float]) -> list[int]:
+    bounds = [round(total_count * weight / sum(weights)) for weight in accumulate(weights, initial=0.0)]
+    return [end - begin for begin, end in pairwise(bounds)]
+
+
+def plan_host_regions(regions: list[dict[str, Any]], host_count: int, relay_count: int) -> list[HostRegion]:
+    """Every host has the same number of viewers. The hosts of a region form a tree."""
+    host_counts = divide_count(host_count, [region.get("viewer_fraction", 1) for region in regions])
+    relay_counts = divide_count(relay_count, [region.get("relay_fraction", 1) for region in regions])
+    host_regions = []
+    for region, region_host_count, region_relay_count in zip(regions, host_counts, relay_counts):
+        if not 0 < region_host_count <= region_relay_count:
+            sys.exit(f"region {region['name']} gets {region_host_count} hosts; expected 1 to {region_relay_count}")
+        names = [region["name"]]
+        for index in range(1, region_host_count):
+            names.append(f"{names[(index - 1) // SUBREGIONS_PER_HOST]}/{index}")
+        for name, count in zip(names, divide_count(region_relay_count, [1] * region_host_count)):
+            host_regions.append(HostRegion(name, region.get("backbone_delay_ms", 0), count))
+    return host_regions
+
+
+def replace_regions(scenario: str, host_regions: list[HostRegion]) -> str:
+    relay_count = sum(region.relay_count for region in host_regions)
+    entries = "".join(
+        f'  {{ name = "{region.name}", backbone_delay_ms = {region.backbone_delay_ms}, '
+        f"relay_fraction = {region.relay_count / relay_count} }},\n"
+        for region in host_regions
+    )
     result, match_count = re.subn(r"^regions = \[\n.*?^\]", f"regions = [\n{entries}]", scenario, flags=re.M | re.S)
     if match_count != 1:
         sys.exit("expected the scenario to have one multi-line array `regions = [...]`")
     return result
 
 
-def format_configuration(scale: dict[str, int], audience_hosts: list[str], server_hosts: list[str]) -> str:
+def format_configuration(scale: dict[str, int], regions: dict[str, HostRegion], server_hosts: list[str]) -> str:
+    """regions is keyed by audience host."""
+    relay_hosts = [host for host, region in regions.items() for _ in range(region.relay_count)]
     tables = ['[stages.stage-1]\ninitial_state = "live"\n']
     roles = {"control": CONTROL_NODE_COUNT, "rig": scale["rigs_per_stage"]}
     roles |= {role: scale[f"{role}_count"] for role in ("encoder", "relay", "archive")}
     for role, node_count in roles.items():
         for index in range(node_count):
             host, port = server_hosts[index % len(server_hosts)], FIRST_PORT + len(tables)
-            fields: dict[str, str | int] = {"role": role, "region": "region-0"}
+            fields: dict[str, str | int] = {"role": role, "region": regions[relay_hosts[0]].name}
             if role == "control":
                 peer_port = port + PEER_PORT_OFFSET
                 fields |= {"peer_listen": f"0.0.0.0:{peer_port}", "peer_advertise": f"{host}:{peer_port}"}
             elif role == "rig":
-                host = audience_hosts[0]
+                host = relay_hosts[0]
                 fields |= {"stage": "stage-1", "images": "camera", "audio": "generated" if index < 2 else "none"}
             elif role == "relay":
-                region_index = index * len(audience_hosts) // node_count
-                host = audience_hosts[region_index]
-                fields |= {"region": f"region-{region_index}", "egress_mbps": scale["relay_egress_mbps"]}
+                host = relay_hosts[index]
+                fields |= {"region": regions[host].name, "egress_mbps": scale["relay_egress_mbps"]}
                 fields["thread_count"] = 1
             fields["listen"] = f"{host}:{port}"
             lines = "".join(f"{key} = {value!r}\n" for key, value in fields.items())
@@ -55,11 +102,16 @@ def format_configuration(scale: dict[str, int], audience_hosts: list[str], serve
 
 
 def prepare_directory(arguments: argparse.Namespace) -> int:
-    scenario = replace_regions(arguments.scenario.read_text(), len(arguments.audience_hosts))
-    scale = tomllib.loads(scenario)["scale"][arguments.scale]
+    scenario_text = arguments.scenario.read_text()
+    scenario = tomllib.loads(scenario_text)
+    scale = scenario["scale"][arguments.scale]
+    host_regions = plan_host_regions(scenario["regions"], len(arguments.audience_hosts), scale["relay_count"])
+    regions = dict(zip(arguments.audience_hosts, host_regions))
+    for host, region in regions.items():
+        print(f"{host}: {region.name}, {region.relay_count} relays, {region.backbone_delay_ms} ms from the servers")
     arguments.directory.mkdir(parents=True)
-    (arguments.directory / "scenario.toml").write_text(scenario)
-    configuration = format_configuration(scale, arguments.audience_hosts, arguments.server_hosts)
+    (arguments.directory / "scenario.toml").write_text(replace_regions(scenario_text, host_regions))
+    configuration = format_configuration(scale, regions, arguments.server_hosts)
     (arguments.directory / "voxcast.toml").write_text(configuration)
     return subprocess.call(["voxcast", "init", "--directory", arguments.directory])
 
@@ -73,6 +125,7 @@ class HostNodes:
             for name, node in tomllib.loads(config_path.read_text())["nodes"].items()
             if node["listen"].startswith(f"{host}:") and node["role"] != "rig"
         }
+        self.data_directory = config_path.parent / "data"
         self.log_directory = config_path.parent / "logs"
         self.log_directory.mkdir(exist_ok=True)
         self.processes = {name: self.start_node(name) for name in self.commands}
@@ -86,18 +139,24 @@ class HostNodes:
         self.processes[name].wait()
 
     def inject_fault(self, name: str, kind: str, duration_s: float) -> None:
-        """A stopped process sends no RST or ICMP, like a machine without power; its disk is intact."""
-        os.killpg(self.processes[name].pid, {"crash": signal.SIGKILL, "power_loss": signal.SIGSTOP}[kind])
+        """A stopped process sends no RST or ICMP, like a machine without power; its unsynced writes survive."""
+        print(f"{kind} of {name} for {duration_s} s", flush=True)
+        os.killpg(self.processes[name].pid, FAULT_SIGNALS[kind])
         time.sleep(duration_s)
+        if kind == "pause":
+            os.killpg(self.processes[name].pid, signal.SIGCONT)
+            return
         self.kill_node(name)
+        if kind == "disk_loss":
+            shutil.rmtree(self.data_directory / name)
         self.processes[name] = self.start_node(name)
 
 
 def run_host(arguments: argparse.Namespace) -> int:
     scenario_path, config_path = arguments.directory / "scenario.toml", arguments.directory / "voxcast.toml"
-    events = tomllib.loads(scenario_path.read_text()).get("events", [])
-    if len(arguments.targets) != len(events) or any(event["kind"] not in ("crash", "power_loss") for event in events):
-        sys.exit(f"expected {len(events)} values of --targets, and only events of kind crash or power_loss")
+    events = [event for event in tomllib.loads(scenario_path.read_text()).get("events", []) if "role" in event]
+    if len(arguments.targets) != len(events) or any(event["kind"] not in FAULT_SIGNALS for event in events):
+        sys.exit(f"expected {len(events)} values of --targets, and only node events of kind {list(FAULT_SIGNALS)}")
 
     nodes = HostNodes(config_path, arguments.host)
     for event, names in zip(events, arguments.targets):
@@ -137,7 +196,7 @@ def parse_arguments() -> argparse.Namespace:
     run = commands.add_parser("run", help="runs one host; a server host runs until SIGINT or SIGTERM")
     run.add_argument("host")
     run.add_argument("--start-at", type=int, required=True, help="Unix time of the first capture")
-    run.add_argument("--targets", nargs="*", default=[], help="comma-separated node names for each event")
+    run.add_argument("--targets", nargs="*", default=[], help="comma-separated node names for each node event")
     run.set_defaults(run_command=run_host)
     return parser.parse_args()
 

@@ -47,8 +47,9 @@ bool has_shared_loss(std::span<const StreamSample> streams) {
 // Feedback arrives in bursts, so small changes of a rate are averaged and large ones apply at once.
 double smooth_rate(double rate, double sample) {
   constexpr double max_noise_fraction = 0.35;
-  return std::abs(sample - rate) > max_noise_fraction * rate ? sample
-                                                             : std::lerp(rate, sample, smoothing_gain);
+  return std::abs(sample - rate) > max_noise_fraction * rate
+             ? sample
+             : std::lerp(rate, sample, smoothing_gain);
 }
 
 }  // namespace
@@ -92,9 +93,7 @@ void EgressGovernor::update_rate_limit(TimePoint now, std::span<const StreamSamp
   if (load_ > 1) load_ = std::max(RelayLoad::base_only_ratio * base_layer_load_, 1.0);
 }
 
-bool EgressGovernor::has_loss() const {
-  return mean_loss_ > random_loss_ + min_congestive_loss;
-}
+bool EgressGovernor::has_loss() const { return mean_loss_ > random_loss_ + min_congestive_loss; }
 
 void EgressGovernor::measure_streams(TimePoint now, std::span<const StreamSample> streams) {
   const TimePoint previous_time = std::exchange(update_time_, now).value_or(now);
@@ -125,9 +124,9 @@ void EgressGovernor::decrease_budget(double base_layer_mbps) {
                             to_megabits_per_second(fixed_overhead_rate)});
   peak_capacity_mbps =
       std::max(capacity_mbps, mean_loss_ > max_random_loss ? 0 : peak_capacity_mbps);
-  const double min_budget_mbps = std::clamp(base_layer_mbps,
-                                            min_capacity_fraction * peak_capacity_mbps,
-                                            target_utilization * peak_capacity_mbps);
+  const double min_budget_mbps =
+      std::clamp(base_layer_mbps, min_capacity_fraction * peak_capacity_mbps,
+                 target_utilization * peak_capacity_mbps);
   budget_mbps = std::max(decrease_factor * std::min(budget_mbps, capacity_mbps), min_budget_mbps);
   increase_fraction = initial_increase_fraction;
   lossy_interval_count_ = -1;  // The next interval still reports earlier loss.
@@ -137,7 +136,8 @@ void EgressGovernor::increase_budget() {
   auto& [capacity_mbps, peak_capacity_mbps, budget_mbps, increase_fraction] = *bottleneck_;
   if (mean_loss_ < min_congestive_loss) peak_capacity_mbps = 0;
   // There is no acceleration while an overshoot would drop base layers.
-  increase_fraction = base_layer_load_ > 1 ? initial_increase_fraction : increase_fraction * increase_fraction_growth;
+  increase_fraction = base_layer_load_ > 1 ? initial_increase_fraction
+                                           : increase_fraction * increase_fraction_growth;
   budget_mbps *= 1 + increase_fraction;
 }
 
