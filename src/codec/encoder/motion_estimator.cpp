@@ -207,14 +207,18 @@ void MotionEstimator::match_samples(int level, const MotionHistory::Level& refer
                           *y = NodeLocator::get_keys(1, corner[1]),
                           *z = NodeLocator::get_keys(2, corner[2]);
       Float4 sum{};
-      float weight_sum = 0;
+      Int32x4 matches[2];
 #pragma GCC unroll 8
       for (int slot = 0; slot < slot_count; ++slot) {
         const std::uint32_t node = nodes.find_node(x[slot / 4] + y[slot / 2 % 2] + z[slot % 2]);
         sum += reference.features[node] * weights[slot];
-        weight_sum += std::bit_cast<float>(std::bit_cast<std::uint32_t>(weights[slot]) &
-                                           -std::uint32_t{node != 0});
+        matches[slot / 4][slot % 4] = static_cast<std::int32_t>(node);
       }
+      // In scalar code, the compiler would turn these masks into unpredictable branches.
+      const auto weight_bits = std::bit_cast<std::array<Int32x4, 2>>(weights);
+      const Float4 sums = std::bit_cast<Float4>(weight_bits[0] & (matches[0] != 0)) +
+                          std::bit_cast<Float4>(weight_bits[1] & (matches[1] != 0));
+      const float weight_sum = (sums[0] + sums[2]) + (sums[1] + sums[3]);
       if (weight_sum < 1e-3F) continue;
       const Float4 error = sum * scales / weight_sum - moved;
       const Float4 normal_error = sample->normal_projection * error;

@@ -198,6 +198,20 @@ HWY_INLINE void code_known_planes(NodeBatch& batch, std::span<const std::size_t>
 
 }  // namespace
 
+// Lists the contexts and the occupancy of the nodes in the order of the sweep.
+void read_planes(PlaneSweep& sweep, const std::uint8_t* occupancy,
+                 std::vector<std::size_t>& plane_sizes, CoderInputs::Context* contexts,
+                 std::uint8_t* ordered_occupancy) {
+  for (auto entries = sweep.advance_plane(); !entries.empty(); entries = sweep.advance_plane()) {
+    const CoderInputs inputs(sweep);
+    for (const auto [column_index, node_index] : entries)
+      inputs.set_occupancy(column_index, *ordered_occupancy++ = occupancy[node_index]);
+    for (const PlaneSweep::Entry entry : entries)
+      inputs.read_context(entry.column_index, *contexts++);
+    plane_sizes.push_back(entries.size());
+  }
+}
+
 // The result has an offset that depends on the number of contexts.
 std::uint32_t compute_log_likelihood(const CoderNetwork& network,
                                      std::span<const CoderInputs::Context> contexts,
@@ -248,6 +262,7 @@ HWY_AFTER_NAMESPACE();
 #if HWY_ONCE
 namespace voxcast::codec {
 
+HWY_EXPORT(read_planes);
 HWY_EXPORT(compute_log_likelihood);
 HWY_EXPORT(encode_planes);
 HWY_EXPORT(decode_planes);
@@ -287,17 +302,9 @@ void GeometryCoder::encode_occupancy(const LevelNodes& nodes, const std::uint8_t
   contexts_.reserve(nodes.positions.size());
   occupancy_.reserve(nodes.positions.size());
   plane_sizes_.clear();
-  CoderInputs::Context* next_context = contexts_.data();
-  std::uint8_t* next_occupancy = occupancy_.data();
   sweep_.start_sweep(nodes, CoderInputs::direction);
-  for (auto entries = sweep_.advance_plane(); !entries.empty(); entries = sweep_.advance_plane()) {
-    const CoderInputs inputs(sweep_);
-    for (const auto [column_index, node_index] : entries) {
-      inputs.read_context(column_index, *next_context++);
-      inputs.set_occupancy(column_index, *next_occupancy++ = occupancy[node_index]);
-    }
-    plane_sizes_.push_back(entries.size());
-  }
+  HWY_DYNAMIC_DISPATCH(read_planes)(sweep_, occupancy, plane_sizes_, contexts_.data(),
+                                    occupancy_.data());
 
   const int model_index = choose_model(nodes.positions.size());
   // With fewer nodes, a lane's overhead would exceed about 3% of its bytes.

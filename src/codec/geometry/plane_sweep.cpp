@@ -180,6 +180,7 @@ void PlaneSweep::sort_by_tile_and_plane(const LevelNodes& nodes) {
 void PlaneSweep::insert_plane(const Plane& plane) {
   std::uint16_t* presence = presence_.data();
   const unsigned bits = 0x101 << (plane.number & 7);
+#pragma GCC unroll 4
   for (const Entry entry : std::span(&entries_[plane.begin], &entries_[plane.end]))
     presence[entry.column_index] |= bits;
 }
@@ -187,10 +188,12 @@ void PlaneSweep::insert_plane(const Plane& plane) {
 void PlaneSweep::erase_plane(const Plane& plane) {
   std::uint16_t* presence = presence_.data();
   const unsigned bits = 0x101 << (plane.number & 7);
+#pragma GCC unroll 4
   for (const Entry entry : std::span(&entries_[plane.begin], &entries_[plane.end]))
     presence[entry.column_index] &= ~bits;
   if (direction_ == Direction::Z) return;
   std::uint8_t* values = values_.data() + get_value_index(0, plane.number);
+#pragma GCC unroll 4
   for (const Entry entry : std::span(&entries_[plane.begin], &entries_[plane.visited_end]))
     values[get_value_index(entry.column_index, 0)] = 0;
 }

@@ -10,35 +10,33 @@ constexpr std::size_t brick_size = 64, max_brick_count = 1 << 18;
 }  // namespace
 
 void NodeLocator::add_nodes(std::span<const Position> positions) {
-  constexpr std::size_t chunk_size = 256;
   bricks_.resize(max_brick_count);
-  std::uint32_t count = 0;
-  for (std::size_t begin = 0; begin < positions.size(); begin += chunk_size) {
-    if (used_bricks_.size() < count + chunk_size + 1) {
-      used_bricks_.resize(count + chunk_size + 1);
-      entries_.resize(used_bricks_.size() * brick_size);
-    }
-    std::uint32_t *bricks = bricks_.data(), *entries = entries_.data(), *used = used_bricks_.data();
-    for (std::size_t node = begin; node < std::min(begin + chunk_size, positions.size()); ++node) {
-      std::uint32_t key = 0;
-      for (int axis = 0; axis < 3; ++axis)
-        key += *get_keys(axis, get_coordinate(positions[node], axis));
-      std::uint32_t offset = bricks[key / brick_size];
-      const std::uint32_t is_new = offset == 0;
-      used[count] = key / brick_size;
-      count += is_new;
-      bricks[key / brick_size] = offset += is_new * count * brick_size;
-      entries[offset + key % brick_size] = node + 1;
-    }
+  entries_.resize(std::max(entries_.size(), brick_size));
+  std::uint32_t brick = max_brick_count, node_number = 0, *entries = entries_.data();
+  for (const Position position : positions) {
+    std::uint32_t key = 0;
+    for (int axis = 0; axis < 3; ++axis) key += *get_keys(axis, get_coordinate(position, axis));
+    // In Morton order, the nodes of a brick are consecutive.
+    if (key / brick_size != brick) [[unlikely]]
+      entries = add_brick(brick = key / brick_size);
+    entries[key % brick_size] = ++node_number;
   }
-  used_brick_count_ = count;
+}
+
+std::uint32_t* NodeLocator::add_brick(std::uint32_t brick) {
+  if (bricks_[brick] == 0) {
+    used_bricks_.push_back(brick);
+    bricks_[brick] = used_bricks_.size() * brick_size;
+    if (entries_.size() == bricks_[brick]) entries_.resize(entries_.size() + brick_size);
+  }
+  return &entries_[bricks_[brick]];
 }
 
 void NodeLocator::remove_nodes() {
-  for (const std::uint32_t brick : std::span(used_bricks_).first(used_brick_count_))
-    bricks_[brick] = 0;
-  if (used_brick_count_ > 0) std::fill_n(&entries_[brick_size], used_brick_count_ * brick_size, 0);
-  used_brick_count_ = 0;
+  if (used_bricks_.empty()) return;
+  for (const std::uint32_t brick : used_bricks_) bricks_[brick] = 0;
+  std::fill_n(&entries_[brick_size], used_bricks_.size() * brick_size, 0);
+  used_bricks_.clear();
 }
 
 }  // namespace voxcast::codec

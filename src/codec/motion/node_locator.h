@@ -32,6 +32,9 @@ class NodeLocator {
   }
 
  private:
+  // Returns the entries of brick.
+  std::uint32_t* add_brick(std::uint32_t brick);
+
   // The low 6 bits select a node in a brick of 4 x 4 x 4. Bricks are in Morton order.
   static constexpr auto keys = [] {
     std::array<std::array<std::uint32_t, 259>, 3> table{};
@@ -45,7 +48,6 @@ class NodeLocator {
   std::vector<std::uint32_t> bricks_;   // The offset in entries_; that of an empty brick is 0.
   std::vector<std::uint32_t> entries_;  // All 0 without nodes, like bricks_.
   std::vector<std::uint32_t> used_bricks_;
-  std::size_t used_brick_count_ = 0;
 };
 
 }  // namespace voxcast::codec
