@@ -43,6 +43,7 @@ from when they were measured; the current ones are in [docs/performance](../docs
 | [codec-speed](codec-speed.md) | Roofline, and the decoder's and encoder's optimizations |
 | [codec-version-2](codec-version-2.md) | Color tracks on predicted geometry, smooth motion, and the single chain that lost |
 | [geometry-networks](geometry-networks.md) | Integer networks that code and predict occupancy |
+| [geometry-speed](geometry-speed.md) | Range coding in SIMD lanes, and motion compensation by parent |
 | [file-bitrate](file-bitrate.md) | Choosing a rung and color steps for a size |
 | [splatting](splatting.md) | Drawing smooth surfaces, and the point budget |
 | [two-forms-or-keyframes](two-forms-or-keyframes.md) | Two forms of every frame, against periodic keyframes |

@@ -70,6 +70,34 @@ seed 7, `static` had a scene error of 4.73 mm instead of 2.19. Three are require
 Two outliers in adjacent pixels with nearly the same depth still pass: one voxel in 100 frames of
 `dance`. Requiring both neighbors to agree would also erode sparse captures, so it was left.
 
+## 2 mm voxels
+
+A window of six voxels is 12 mm there, too narrow for 3 mm of depth noise: many fits failed, and the shell stayed thick. The window is now
+3³ cubes of 2³ cells, which needs no wider margin and no more additions. A window of 5³ cells would take 125 additions; it was not built.
+A cell more than 2.5 voxels from its plane used to yield voxels at the limit of its range; now it yields none and claims no columns.
+
+| Three dancers, 1,000,000 samples: KB, scene mm, dB | Five layers | Seven layers | All |
+|---|---|---|---|
+| 4 mm voxels | 10.3, 2.74, 32.3 | 25.8, 2.34, 33.7 | 80, 2.20, 35.0 |
+| 2 mm, before | 18.5, 2.81, 32.1 | 52.2, 2.22, 33.8 | 543, 2.00, 35.8 |
+| The wider window | 14.1, 2.49, 32.4 | 36.9, 1.89, 33.9 | 357, 1.71, 35.7 |
+| No voxels from distant cells | 12.8, 2.59, 32.5 | 32.3, 1.89, 34.0 | 271, 1.59, 35.9 |
+
+The last rule also saves 1-3% with 4 mm voxels, at the same errors.
+
+## Speed
+
+`trio` went from 16.5 to 12.8 ms and `sway` from 9.8 to 8.2, on a shared Zen 4 core. The aim was half. Each gain is from one profile:
+
+| Change | Gain |
+|---|---|
+| Moments as eight wrapping integers instead of twelve floats, moved to the cell's center after summing | 40% of the window sums |
+| A temporal filter without branches, whose color and neighbor tests see only the remaining candidates | 30% of the filter |
+| Ranges split among bricks without branches, a cache before the hash table, and copies of one size | About 15% of binning |
+| Table entries that are offsets instead of indices | 15% of the color sums |
+
+No part now has over a fifth of the time. Most of it is loads that miss the L1 cache, so fewer instructions gave less than I expected.
+
 ## Mistakes
 
 - The first plane fits gave 57 KB and ignored their thresholds. The margin had been subtracted from

@@ -5,7 +5,7 @@ Version 1 spends 0.90 bits a point on the geometry of a studio capture, where G-
 balls. A network can do better on both, but it must be exact on every platform and take tens of nanoseconds a node.
 
 Figures are from `geometry_benchmark` on frame 52 of 8i loot at 9 bits (218,000 points, 77,000 nodes), on a busy Zen 5 core.
-No capture was used for training.
+No capture was used for training. [geometry-speed](geometry-speed.md) has the later changes to both networks.
 
 ## Finding neighbors
 The coder reads 26 neighbors and the upsampler 124.
