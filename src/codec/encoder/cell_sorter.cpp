@@ -50,10 +50,10 @@ HWY_INLINE void list_children(int level, const std::uint16_t* codes,
 }
 
 HWY_NOINLINE void average_duplicates(const Cell& cell, std::span<const std::uint16_t> codes,
-                                     PackedColor* colors) {
+                                     std::vector<ColorSum>& sums, PackedColor* colors) {
   std::uint16_t ranks[cell_volume];
   for (std::size_t rank = 0; rank < codes.size(); ++rank) ranks[codes[rank]] = rank;
-  std::vector<ColorSum> sums(codes.size());
+  sums.assign(codes.size(), {});
   for_each_voxel(cell,
                  [&](CellVoxel voxel) HWY_ATTR { sums[ranks[voxel.code]].add_color(voxel.color); });
   for (std::size_t rank = 0; rank < sums.size(); ++rank) {
@@ -119,7 +119,8 @@ void sort_cell_voxels(const Cell& cell, SortedCell& sorted, PackedColor* colors)
   const std::size_t voxel_count = sorted.node_counts[0];
 #pragma clang loop vectorize(disable) unroll_count(4)
   for (std::size_t rank = 0; rank < voxel_count; ++rank) colors[rank] = dense_colors[codes[rank]];
-  if (voxel_count < cell.voxel_count) average_duplicates(cell, {codes, voxel_count}, colors);
+  if (voxel_count < cell.voxel_count)
+    average_duplicates(cell, {codes, voxel_count}, sorted.color_sums, colors);
 }
 
 }  // namespace voxcast::codec::HWY_NAMESPACE

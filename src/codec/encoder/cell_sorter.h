@@ -39,6 +39,7 @@ struct SortedCell {
   std::array<std::uint16_t, cell_volume + slot_count> codes;  // Of the voxels, within the cell.
   // By the level of the children.
   std::array<std::array<std::uint8_t, cell_volume / slot_count>, min_cell_level> occupancy;
+  std::vector<ColorSum> color_sums;  // Working memory.
 };
 
 // Groups voxels by cell with a counting sort.
