@@ -31,6 +31,7 @@ const std::map<std::string, SceneSegment> scene_segments = {
      {.motion = Motion::Dance, .performer_count = 3, .lighting = Lighting::MovingSpotlights}},
     {"confetti", {.motion = Motion::SpinWithCloth, .particle_fraction = 0.05}},
     {"crowd", {.motion = Motion::Dance, .performer_count = 8, .point_multiplier = 3.3}},
+    {"choir", {.motion = Motion::Dance, .performer_count = 11, .point_multiplier = 3.6}},
     {"finale", {.motion = Motion::SpinWithCloth, .performer_count = 2, .particle_fraction = 0.4}}};
 
 struct BenchmarkOptions {
