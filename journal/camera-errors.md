@@ -56,6 +56,12 @@ farther from those. For `trio` with 600,000 samples and 4 mm of pose error:
 
 Viewers see the true scene, so the correction stays on.
 
+This is also why `broadband` in `arena.toml` fell from 33.1 to 31.9 dB when calibration arrived. I suspected a drift of the common pose or
+gain, but every error against the true scene falls. With the arena's noise (`pipeline_benchmark rate --scenes trio --points 600000
+--depth-noise-mm 3 --calibration-error-mm 4 --frames 1`, and `--calibration-frames` 0 or 15), the top rung goes from 2.49 to 2.31 mm and
+from 33.6 to 35.4 dB against the scene, but from 3.37 to 3.48 mm and from 33.7 to 32.2 dB against the samples. Ignoring pose errors under
+5 mm would restore the score and worsen the picture, so that was not built.
+
 ## Sparse images
 
 With 20,000 samples from 12 rigs, correcting clean cameras made the picture worse: 5.25 to 5.52 mm from the true scene, and 37.2 to

@@ -126,3 +126,22 @@ quality switches a minute (simulated, bitstream version 1). A probe that fails a
 32 s, which left 5.3. The backoff ends as soon as the pipeline's delay falls by 30%, so the end of a limit that slowed every frame is
 still seen at once. A quota with a burst allowance gives no such sign, and detail then returns with the next probe. Levels
 without fusion keep the short backoff, since their seconds count as bad.
+
+## One rule for a pipeline with queues
+Once frames could queue ([encoder-scaling](encoder-scaling.md#overlapping-steps)), the backoff's six interacting conditions were replaced by one
+exponential backoff for each level. Quality switches a minute in simulation, on one or two seeds:
+
+| Controller | At 80% of the CPU | At 20% (`encoder_overload`) |
+|---|---|---|
+| Before; it also had 1.75% bad seconds at 80%, and the others none | 0 | 18 |
+| Integrate the delay above 80 ms, and lower each frame by one level for every 40 ms of backlog | 10 | 160 |
+| Count only a delay that does not fall, with a limit of 50 ms at full effort; no lowering of single frames | 10 | 40 |
+| The first delayed frame ends a retry (chosen) | 2 | 54 |
+
+- Lowering single frames held the delay just under the threshold, so the level never changed and frames alternated between two.
+- A growing queue is itself a flash: a viewer absorbs only 40 ms of sudden lateness. Hence the quick end of a retry.
+- At 20% the simulated encoder now lies between levels 3 and 4, which look different, and probes every 2 s. A longer backoff there would
+  prolong the bad seconds after a limit ends. The frame rate rose from 27.6 to 29.5, and the longest freeze fell from 222 to 89 ms.
+
+On real processes at 20%, one run each: `encoder_overload` recovered in 563 ms with 29.5 fps, and `starved_standby` in 632 ms with 21 fps. At
+12%, the latter took 1,207 ms, with 11 fps.

@@ -39,5 +39,41 @@ comes before that one, which has 4. All three at the same time, on seeds 2027020
 
 The price: with only two encoders, a primary that is starved down to four unfused layers is no longer left for an idle standby.
 
-What remains is CPU. Three performers do not fit with their top rung, so most of their frames have 5 or 7 of 9 layers. Next to try: encode
-only the rungs that viewers use (`rung_mask`), and lower the priority of the encoder's threads.
+## Overlapping steps
+
+The figures in this and the next section are from 8 cores of a busy 32-core virtual machine, whose speed varied by a factor of two
+between runs. Each is one run.
+
+A frame that was still waiting when the next arrived lost its fine layers, and a base layer waited for the previous frame's fine layers.
+`FrameEncoder` now returns the fine layers as a job, with the frame's state from a pool.
+
+| Design | Result |
+|---|---|
+| Two steps: fusion with the base layer, and the fine layers | The first took 27-38 ms at the median while 29% of the machine was idle. Its four fork-joins each wait for a preempted thread |
+| Three steps (chosen) | The base layer leaves after 16-24 ms, and no step is near 33 ms |
+| Fine layers of two frames at once | Not built: that step takes 19 ms on the busy machine, and each slice needs its own previous frame anyway |
+| Fine layers at nice +5 (kept) | Median base layer 16-24 ms against 17-30; good seconds 95.2% against 91.9%. That is within the noise |
+| Only the rungs that viewers use | Not built: the archive stores every rung, so each is always in use |
+| A standby that takes only subsampled images | Not built. It would save about half a core, but delay each failover's detail by a round trip to the rigs |
+| `GOMAXPROCS=1` for etcd | 2.3% of the machine against 3.1%; not worth a setting |
+
+Counting context switches in each parallel step found 22 waits a frame in building the tree: one allocation for each cell, in a heap that all threads
+share. With a heap for each thread there were none, and the step took 2.0 ms instead of 3.0. The buffer is now reused.
+
+## One encoder for all subscribers
+
+With two steps and a cheaper codec, the arena still had only 47-66% good seconds and 36-57% complete frames. Logs showed both encoders
+encoding for up to 30 s on end, each at a low level. Subscribers split for four reasons:
+
+| Cause | Fix |
+|---|---|
+| The standby's first frame arrives 10 ms sooner | A pending link stays active until a frame is overdue |
+| Audio from the primary is 5 ms late while a frame is overdue | It may be 20 ms late. With 40 ms, a crash cost the archive a fourth frame |
+| One slow half second, as at a scene cut | A live encoder is left after three such windows |
+| Each subscriber tries to return after its own backoff of up to 32 s, and gets its own result | Three coarse grades, then preference. Base layers announce their frame's layers, so all subscribers see both grades at once and need no backoff |
+
+With four performers and no faults, these and the third step gave 92-95% good seconds and 98-99% complete frames in three runs of 16 s.
+
+The grade replaces three special cases for encoders. Its lowest boundary was first two thirds of the layers. A trial then found the standby
+just good enough while it starved the primary, so the boundary is three layers. A flag of overload from each encoder was considered, and
+rejected: on a shared machine it would alternate between the two. A primary with four unfused layers is again left for an idle standby.
