@@ -21,7 +21,7 @@ Status serve_relay(const RelayFixtureOptions& options) {
   const auto verifier =
       create_access_verifier(options.ticket_public_key_pem, create_resume_secret());
   VOXCAST_RETURN_IF_ERROR(verifier);
-  ThreadedRelay relay(loop, **network, **verifier,
+  ThreadedRelay relay(loop, **network, **network, **verifier,
                       {.name = record.name, .admission = options.admission});
   VOXCAST_RETURN_IF_ERROR(relay.start_threads(options.thread_count));
   (*network)->set_handler(relay.get_node());
