@@ -92,4 +92,5 @@ from when they were measured; the current ones are in [docs/performance](../docs
 | [relay-enrollment](relay-enrollment.md) | Join tokens, an issuer for relays only, and the start of 200 relays |
 | [encoder-scaling](encoder-scaling.md) | The encoder's roofline, and two busy encoders on one machine |
 | [show-address](show-address.md) | One name for all relays |
+| [outbound-only-venue](outbound-only-venue.md) | Reaching encoders and rigs behind NAT |
 | [alarms](alarms.md) | One definition for the dashboard, `status` and Prometheus |

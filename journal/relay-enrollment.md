@@ -6,18 +6,30 @@ A new relay took about eight manual steps and the offline CA key, and `voxcast u
 
 The first suspects were the configuration file, registrations and the web assets. A profile of 70 relays showed 44% of the CPU time in
 OpenSSL instead, and a membership still at revision 2. The code suggests why: a node whose timebase sources are silent for 200 ms opens
-connections to twice as many, and on a saturated machine those handshakes delay the answers further. `up` now starts 16 relays at a time.
-The search is unchanged, so 200 machines that start together without an encoder are untested.
+connections to twice as many, and on a saturated machine those handshakes delay the answers further. Starting 16 relays at a time hid that in
+`up`. The load test starts all at once, and with 200 relays its proxy ran out of its 20,000 sockets, one for each pair of nodes.
 
-One run each, with `--rigs 3 --points 20000`, on 8 cores at a load average of about 41:
+The search now polls six silent sources of each role, so it still finds an encoder when every relay is dead. The load test then starts
+200 relays in 7.3 s on 8 cores. `up --rigs 3 --points 20000` on three cores of a shared machine, one figure for each run:
 
-| Relays | Time until ready | CPU time of the nodes |
+| Change, each added to those above | 100 relays | 200 relays |
 |---|---|---|
-| 50 | 7.5 s | 9.3 s |
-| 100 | 13.5 s | 19.0 s |
-| 200 | 26.6 s | 38.5 s |
+| Unbounded search, batches of 16 | 10.5 s | 19.7 s |
+| Bounded search, no batches | 10.4 s | 48 s; not ready after 60 s |
+| An unsynchronized subscriber tries only its two parents | 9.8 s | 39 s; not ready after 60 s |
+| Search polls back off from 50 to 500 ms; batches of 50 | 7.3 s, 8.5 s | 20.0 s; 56 s beside two stray load tests |
 
-Before the change, 100 relays took 18.6 s and 46.1 s of CPU time, at a load average of 53.
+Removing the batches was a wrong guess: 200 starting processes on three cores starve etcd and the encoders. The two parts of the last row
+were not measured apart. Batches are now larger because a restarted relay takes 2 s to become ready.
+
+## Readiness
+
+A relay was ready once it had the timebase. In 13 of 16 starts it then still withheld all capacity, because the cluster's load had not
+arrived. It is now ready when it admits viewers and has its membership, or after 2 s without an upstream node or etcd.
+
+That was not why the system test lost its viewer. With a delay of 1 s after readiness, at least 6 of 14 viewers still moved away. The test gives
+the relay a region of its own on a busy machine, where the first round trips differ by more than the 10 ms that makes a viewer change regions.
+In the same region, none of 14 had moved by its first report. The test now stops the other relay, and checks one viewer and the count of refusals.
 
 ## The issuer
 
@@ -32,14 +44,10 @@ Only the last option was built.
 The costs: Prometheus uses the same verifier as etcd, and a DTLS flight has two certificates. Where that exceeds one datagram, the
 handshake takes a cookie round trip.
 
-A renewed certificate is applied by a drain and a restart. Replacing it in place would have to change each thread's DTLS context together
-with the fingerprint that browsers have already fetched.
+## Renewal
 
-## Outbound connections only: not built
+The first version drained and restarted the relay. Replacing each thread's TLS and DTLS contexts would have touched every transport class.
+Instead, all contexts share one certificate callback, which sets the renewed certificate on each new handshake.
 
-Connections into the venue today: relays and archives subscribe to encoders; archives fetch the encoders' spools; every node may poll
-encoders and rigs for the timebase; operators and Prometheus call every node. Rigs and encoders reach the control nodes outbound.
-
-Design: an encoder computes its possible subscribers from the membership, opens the DTLS connections itself, and the subscriber uses the
-accepted connection in place of its own, for the timebase too. HTTPS calls travel over a WebSocket that each venue node keeps to each
-control node. Until then, a VPN that the venue dials gives the same effect.
+WebRTC handshakes keep the certificate that the process started with, since browsers cache its fingerprint. Chromium checks only that
+fingerprint: `show_address.spec.ts` connects after the certificate has expired. Firefox and Safari were not tested for this.
