@@ -17,7 +17,7 @@ NodeConnectivity::NodeConnectivity(NodeProcess& process,
       gateway_client_(process.get_network(), timer_, control_addresses) {
   process.get_loop().add_state_machine(timer_);
   const Role role = process.get_node().role;
-  if (role == Role::Archive) tasks_.start_task(gateway_client_.refresh_routes_periodically());
+  if (role == Role::Archive) tasks_.start_task(gateway_client_.refresh_routes_after_failures());
   if (role != Role::Rig && role != Role::Encoder) return;
 
   const Address address = process.get_node().get_advertised_address();

@@ -18,6 +18,7 @@ GatewayClient::GatewayClient(HttpClient& client, TaskTimer& timer,
 
 Task<Status> GatewayClient::refresh_routes() {
   std::vector<Task<Result<std::string>>> calls;
+  calls.reserve(control_addresses_.size());
   for (const Address& address : control_addresses_)
     calls.push_back(call_node(client_, address, Role::Control, {gateway_routes::list_nodes}));
   const auto bodies = co_await gather_results(timer_, std::move(calls), first_answer_quorum);
@@ -35,30 +36,36 @@ Task<Status> GatewayClient::refresh_routes() {
   co_return status;
 }
 
-Task<Status> GatewayClient::refresh_routes_periodically() {
+Task<Status> GatewayClient::refresh_routes_after_failures() {
   while (true) {
-    std::ignore = co_await refresh_routes();
+    if (std::exchange(needs_refresh_, false)) std::ignore = co_await refresh_routes();
     co_await timer_.sleep_for(refresh_interval);
   }
 }
 
 void GatewayClient::send_request(const Address& address, Role expected_role, HttpRequest request,
                                  Duration timeout, Callback callback) {
-  const auto route = control_address_by_node_.find(address);
-  if (route == control_address_by_node_.end()) {
+  if (expected_role != Role::Rig && expected_role != Role::Encoder) {
     return client_.send_request(address, expected_role, std::move(request), timeout,
                                 std::move(callback));
   }
+  const Callback finish_request = [this, callback = std::move(callback)](
+                                      TimePoint now, Result<HttpResponse> response) {
+    if (response && response->status == gateway_routes::failure_status)
+      response = make_error(ErrorCode::Unavailable, response->body);
+    needs_refresh_ |= !response;
+    callback(now, std::move(response));
+  };
+  const auto route = control_address_by_node_.find(address);
+  if (route == control_address_by_node_.end())
+    return client_.send_request(address, expected_role, std::move(request), timeout,
+                                finish_request);
   const ForwardedRequest forwarded{address,        expected_role,  timeout,
                                    request.method, request.target, std::move(request.body)};
   client_.send_request(
       route->second, Role::Control,
       {"POST", gateway_routes::forward_request, gateway_routes::serialize_body(forwarded)}, timeout,
-      [callback = std::move(callback)](TimePoint now, Result<HttpResponse> response) {
-        if (response && response->status == gateway_routes::failure_status)
-          return callback(now, make_error(ErrorCode::Unavailable, response->body));
-        callback(now, std::move(response));
-      });
+      finish_request);
 }
 
 }  // namespace voxcast

@@ -16,8 +16,8 @@ class GatewayClient : public HttpClient {
 
   // Asks the control nodes which nodes they forward to. Fails if none answers.
   Task<Status> refresh_routes();
-  // Never ends.
-  Task<Status> refresh_routes_periodically();
+  // Refreshes at once, and then after each failed request to a rig or an encoder. Never ends.
+  Task<Status> refresh_routes_after_failures();
 
   void send_request(const Address& address, Role expected_role, HttpRequest request,
                     Duration timeout, Callback callback) override;
@@ -27,6 +27,7 @@ class GatewayClient : public HttpClient {
   TaskTimer& timer_;
   std::vector<Address> control_addresses_;
   std::map<Address, Address> control_address_by_node_;
+  bool needs_refresh_ = true;
 };
 
 }  // namespace voxcast

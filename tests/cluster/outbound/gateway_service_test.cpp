@@ -37,8 +37,9 @@ struct GatewayTest : testing::Test {
         encoder_http, timer,
         GatewayAgentOptions{control_addresses, address, was_outbound_only,
                             [this](bool verdict) { verdicts.push_back(verdict); }, echo_request});
-    tasks.start_task(client.refresh_routes_periodically());
-    clock.advance_by(1500ms);
+    clock.advance_by(500ms);
+    tasks.start_task(client.refresh_routes_after_failures());
+    clock.advance_by(1s);
   }
 
   void serve_identity(const std::string& identity) {
@@ -55,6 +56,10 @@ struct GatewayTest : testing::Test {
   }
   Result<HttpResponse> call_encoder(const HttpRequest& request = {"GET", "/status"}) {
     return send_request(client, address, Role::Encoder, request);
+  }
+  void expect_stale_route() {
+    EXPECT_FALSE(call_encoder());
+    clock.advance_by(1100ms);
   }
   int fetch_status_code(HttpClient& http, const std::string& target, const std::string& body) {
     return send_request(http, control_addresses[0], Role::Control, {"POST", target, body})->status;
@@ -87,6 +92,7 @@ TEST_F(GatewayTest, ReachableNodeIsCalledDirectly) {
 TEST_F(GatewayTest, ForwardsWithTheCallersIdentityUntilTheNodeIsReachable) {
   start_agent(false);
   clock.advance_by(5s);
+  expect_stale_route();
   const std::string body("\0\xff", 2);
   const Result<HttpResponse> response = call_encoder({"POST", "/preview", body});
   ASSERT_TRUE(response);
@@ -97,6 +103,7 @@ TEST_F(GatewayTest, ForwardsWithTheCallersIdentityUntilTheNodeIsReachable) {
   serve_identity("encoder-1 7");
   clock.advance_by(20s);
   EXPECT_THAT(verdicts, ElementsAre(true, false));
+  expect_stale_route();
   EXPECT_EQ(call_encoder()->body, "encoder-1 7");
 }
 
@@ -110,7 +117,7 @@ TEST_F(GatewayTest, SavedVerdictAppliesAtOnceAndForwardingSurvivesAControlNode) 
   start_agent(true);
   EXPECT_TRUE(call_encoder());
   servers.erase("control-1");
-  clock.advance_by(1100ms);
+  expect_stale_route();
   for (int index = 0; index < 100; ++index) {
     ASSERT_TRUE(call_encoder());
     clock.advance_by(index * 3ms);
