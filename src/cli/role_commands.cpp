@@ -78,7 +78,9 @@ void add_enrollment_options(CLI::App& command, EnrolledRelayOptions& options) {
         add_address_option(
             command, "--web-listen", [&](const Address& address) { relay.web_listen = address; },
             "Listener for browsers"),
-        command.add_option("--web-url", relay.web_url, "Origin at which browsers reach this relay"),
+        command.add_option(
+            "--web-url", relay.web_url,
+            "Origin at which browsers reach this relay; {ip} becomes its address, as in 192-0-2-7"),
         command.add_option("--web-certificate", relay.web_certificate,
                            "Certificate chain for browsers"),
         command.add_option("--web-private-key", relay.web_private_key, "Key of --web-certificate"),

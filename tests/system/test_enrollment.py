@@ -87,9 +87,12 @@ def test_relay_enrolls_serves_and_renews_after_its_token_has_expired(new_cluster
     assert wait_until_registered(cluster, cluster.start_command(*arguments))["name"] == node["name"]
 
 
-def test_dashboard_exports_the_load_of_an_enrolled_relay(cluster, tmp_path):
+def test_enrolled_relay_publishes_its_own_web_url_and_its_load(cluster, tmp_path):
     token = cluster.run_command("node", "token", "--region", "asia").stdout
-    node = wait_until_registered(cluster, cluster.start_command(*make_join_arguments(cluster, tmp_path, 7603, token)))
+    web_options = ["--web-listen", f"{cluster.host}:7613", "--web-url", "https://{ip}.relays.test"]
+    relay = cluster.start_command(*make_join_arguments(cluster, tmp_path, 7603, token), *web_options)
+    node = wait_until_registered(cluster, relay)
+    assert node["web_url"] == f"https://{cluster.host.replace('.', '-')}.relays.test"
     address, access_token = re.search(r"Dashboard +http://(\S+)/#token=(\w+)", cluster.banner).groups()
 
     def fetch_metrics():

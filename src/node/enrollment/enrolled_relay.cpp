@@ -1,9 +1,11 @@
 #include "node/enrollment/enrolled_relay.h"
 
+#include <algorithm>
 #include <random>
 
 #include <spdlog/spdlog.h>
 #include <tbb/info.h>
+#include <boost/algorithm/string/replace.hpp>
 #include <boost/asio/io_context.hpp>
 #include <boost/asio/ip/udp.hpp>
 
@@ -153,6 +155,10 @@ class RelayEnrollment {
       VOXCAST_RETURN_IF_ERROR(host);
       node.advertise = {*host, node.listen.port};
     }
+    std::string host_label = node.get_advertised_address().host;
+    std::ranges::replace_if(
+        host_label, [](char character) { return character == '.' || character == ':'; }, '-');
+    boost::replace_all(node.relay.web_url, "{ip}", host_label);
     config->nodes.push_back(std::move(node));
     return config;
   }
