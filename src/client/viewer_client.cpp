@@ -176,9 +176,11 @@ void ViewerClient::handle_message(TimePoint now, ConnectionId id, ByteSpan messa
 }
 
 void ViewerClient::handle_media(TimePoint now, RelaySession& session, ByteSpan message) {
+  if (!session.get_receiver()) return;
+  session.record_media(now);
   // Media that overtakes the first JoinResponse stays unacknowledged, so the relay repairs it.
-  if (!session.get_receiver() || !clock_.has_estimate()) return;
-  const ReceivedMedia& media = session.handle_media(now, message);
+  if (!clock_.has_estimate()) return;
+  const ReceivedMedia& media = session.get_receiver()->handle_message(now, message);
   if (media.layers.empty() && media.audio_packets.empty()) return;
 
   const ClusterTime latest_capture_time =

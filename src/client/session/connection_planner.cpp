@@ -6,8 +6,6 @@ namespace voxcast {
 namespace {
 
 constexpr int standby_count = 2;
-// A region that has not been measured is tried in place of one that is farther than this.
-constexpr Duration unmeasured_round_trip_time = 150ms;
 // Multiplies the join delay: a redirect, or 100 ms in a relay's queue, spreads the standby
 // handshakes of a join storm over about 4 s.
 constexpr int deferral_factor = 40;
@@ -24,12 +22,9 @@ constexpr int first_fallback_step = 2;
 constexpr int max_handshake_count = 2 * max_search_width;
 // With more pending, Chromium delays each new WebSocket by seconds.
 constexpr int max_websocket_handshake_count = 8;
-// For each round trip of a handshake, beyond the path's own delay.
-constexpr Duration handshake_timeout = 400ms;
 
-// One more relay is tried at these intervals: in a stall with relays that answer, which suggests a
-// failure upstream, and while the primary is overloaded or on the fallback transport.
-constexpr Duration stall_alternative_interval = 800ms;
+// One more relay is tried at this interval while the primary is overloaded or on the fallback
+// transport.
 constexpr Duration alternative_interval = 10s;
 
 bool is_connecting(const RelaySession& session) {
@@ -197,7 +192,7 @@ bool ConnectionPlanner::is_handshake_expired(TimePoint now, const RelaySession& 
   // A busy relay adds a round trip for its cookie.
   return now >= session.get_open_time() + round_trip_time +
                     pool_.get_handshake_round_trip_count(session.get_kind()) *
-                        (round_trip_time + handshake_timeout);
+                        (round_trip_time + answer_timeout);
 }
 
 // Every session is probed during a stall, so a long search keeps only a few.
@@ -252,7 +247,7 @@ void ConnectionPlanner::fill_group(TimePoint now, bool is_home) {
     return known.region_index != 0 && directory.is_in_home_region(known) == is_home &&
            (missing_count > 0 || estimate_round_trip(known) < shortest) &&
            known.attempt_times[static_cast<std::size_t>(kind)] <=
-               now - stall_alternative_interval &&
+               now - stall_step_interval &&
            !has_session(now, known, kind);
   });
   if (relay) pool_.open_session(now, *relay, kind);
@@ -261,7 +256,7 @@ void ConnectionPlanner::fill_group(TimePoint now, bool is_home) {
 void ConnectionPlanner::try_alternative(TimePoint now, const RelaySession& primary) {
   if (const std::optional<TimePoint> stall_start_time = ranker_.get_stall_start_time()) {
     const Duration interval =
-        std::clamp((now - *stall_start_time) / 4, stall_alternative_interval, alternative_interval);
+        std::clamp((now - *stall_start_time) / 4, stall_step_interval, alternative_interval);
     if (now < std::max(*stall_start_time, alternative_time_) + interval) return;
   } else if (now < alternative_time_ + alternative_interval ||
              !(primary.rank.has_fallback_transport || primary.get_status().load.is_overloaded())) {

@@ -5,22 +5,19 @@
 namespace voxcast {
 namespace {
 
-// Covers several retries, so that packet loss alone does not make a relay Dead.
-constexpr Duration dead_timeout = 400ms;
 // A relay that has just lost most of its CPU needs this long to drain its input queue.
 constexpr Duration saturated_dead_timeout = 2500ms;
 // Jitter is heavy-tailed, so a gap between two messages may be several times the jitter margin.
 constexpr int message_gap_factor = 4;
 // A relay that is starved of CPU sends in bursts, with shorter gaps than this.
 constexpr Duration saturated_message_gap = 550ms;
-// A slower handshake has probably waited for a retransmission, or spanned a suspension.
-constexpr Duration max_initial_round_trip_time = 100ms;
 
 }  // namespace
 
 void FailureDetector::record_handshake(TimePoint now, Duration round_trip_time) {
   receive_time_ = now;
-  last_round_trip_time_ = std::min(round_trip_time, max_initial_round_trip_time);
+  // A slower handshake has probably waited for a retransmission, or spanned a suspension.
+  last_round_trip_time_ = std::min(round_trip_time, unmeasured_round_trip_time);
 }
 
 void FailureDetector::record_answer(TimePoint now, std::optional<TimePoint> send_time) {
@@ -34,7 +31,7 @@ void FailureDetector::record_answer(TimePoint now, std::optional<TimePoint> send
 
 Liveness FailureDetector::get_liveness(TimePoint now) const {
   if (!request_time_) return Liveness::Alive;
-  const Duration timeout = is_saturated_ ? saturated_dead_timeout : dead_timeout;
+  const Duration timeout = is_saturated_ ? saturated_dead_timeout : answer_timeout;
   if (link_.answered_send_time >=
       std::max(*request_time_, link_.recovery_time) + last_round_trip_time_ + timeout) {
     return Liveness::Dead;

@@ -5,22 +5,18 @@
 namespace voxcast {
 namespace {
 
-// Lets a relay subscribe to a stage that it did not carry.
-constexpr Duration first_frame_timeout = 400ms;
 // Exceeds the 99th percentile of a broadband link's jitter.
 constexpr Duration min_jitter_margin = 25ms;
 // The margin holds the peak lateness, and decays with a time constant of this many frames.
 constexpr int jitter_decay_divisor = 256;
-// Divisors of the frame age's moving average. age_rise_divisor is larger, so that a relay's growing
-// delay is detected before the average absorbs it.
-constexpr int age_rise_divisor = 64;
-constexpr int age_fall_divisor = 8;
+// The mean age follows slowly, so that a relay's growing delay is detected before it is absorbed.
+constexpr int age_smoothing_divisor = 32;
 
 }  // namespace
 
 void FreshnessMonitor::restart(TimePoint now) {
   smoothed_age_.reset();
-  overdue_time_ = now + first_frame_timeout;
+  overdue_time_ = now + max_frame_age;
 }
 
 void FreshnessMonitor::add_frame(TimePoint now, ClusterTime capture_time,
@@ -29,7 +25,7 @@ void FreshnessMonitor::add_frame(TimePoint now, ClusterTime capture_time,
   const Duration age = std::min(now - local_capture_time, max_frame_age);
   if (!smoothed_age_) smoothed_age_ = age;
   *smoothed_age_ +=
-      (age - *smoothed_age_) / (age > *smoothed_age_ ? age_rise_divisor : age_fall_divisor);
+      (age - *smoothed_age_) / age_smoothing_divisor;
   jitter_margin_ = std::max(jitter_margin_ - jitter_margin_ / jitter_decay_divisor,
                             std::clamp(age - *smoothed_age_, min_jitter_margin, max_jitter_margin));
   frame_interval_.add_frame(capture_time);

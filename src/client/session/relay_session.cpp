@@ -5,8 +5,6 @@
 namespace voxcast {
 namespace {
 
-// Frequent pings keep the clock error near half of the shortest round trip.
-constexpr Duration primary_ping_interval = 500ms;
 // While the source is idle, only pings show that the relay is alive.
 constexpr Duration idle_source_ping_interval = 100ms;
 constexpr Duration standby_ping_interval = viewer_keepalive_interval * 3 / 4;
@@ -93,11 +91,6 @@ void RelaySession::handle_pong(TimePoint now, const ClockPong& pong) {
 void RelaySession::handle_status(const SessionStatus& status) {
   if (status.sequence_number >= status_.sequence_number) status_ = status;
   detector_.set_saturated(status_.load.is_saturated());
-}
-
-const ReceivedMedia& RelaySession::handle_media(TimePoint now, ByteSpan message) {
-  detector_.record_media(now);
-  return receiver_->handle_message(now, message);
 }
 
 bool RelaySession::add_frame(ClusterTime capture_time, bool is_too_old) {

@@ -14,6 +14,8 @@ inline bool has_media(const SessionStatus& status) {
   return status.is_media_allowed && !status.is_source_idle;
 }
 
+// Frequent pings keep the clock error near half of the shortest round trip, and the load current.
+inline constexpr Duration primary_ping_interval = 500ms;
 // A starting relay asks for a retry within this time, and a draining one after it.
 inline constexpr Duration max_startup_retry_delay = 200ms;
 
@@ -44,8 +46,7 @@ class RelaySession {
   bool handle_response(TimePoint now, const JoinResponse& response);
   void handle_pong(TimePoint now, const ClockPong& pong);
   void handle_status(const SessionStatus& status);
-  // Requires a receiver. The result is valid until the next call.
-  const ReceivedMedia& handle_media(TimePoint now, ByteSpan message);
+  void record_media(TimePoint now) { detector_.record_media(now); }
   // Records a base layer. Returns false unless it is the newest from this relay.
   bool add_frame(ClusterTime capture_time, bool is_too_old);
   // Sends the request or a ping if one is due, and returns when to call again. Pings are frequent

@@ -8,15 +8,10 @@
 namespace voxcast {
 namespace {
 
-// If the primary has the missing frames, they were probably lost on the link and are being
-// repaired.
-constexpr Duration repair_timeout = 100ms;
 // A move to a saturated relay adds to its load, and the primary has usually shed enough by then.
 constexpr Duration saturated_trial_delay = 450ms;
-constexpr Duration demotion_duration = 4s;
 
-// A path may pass pings and drop media, as one with a small MTU does.
-constexpr Duration media_loss_timeout = 700ms;
+// After a path has passed pings and dropped media, as one with a small MTU does.
 constexpr Duration datagram_retry_interval = 300s;
 
 // A session that carries media is replaced only by one whose cost is lower by this much.
@@ -25,9 +20,6 @@ constexpr Duration cost_hysteresis = 10ms;
 // relay of the same region from a load of about 0.85, and for one 80 ms farther away from 1.5.
 constexpr double light_load = 0.7;
 constexpr Duration full_load_cost = 50ms;
-constexpr Duration balance_interval = 500ms;
-// Allows for the error of two estimates of capacity.
-constexpr double max_departure_fraction = 0.97;
 
 }  // namespace
 
@@ -64,7 +56,7 @@ void SessionRanker::update_ranks(TimePoint now) {
   }
   for (const auto& session : pool_.get_sessions()) {
     const bool is_demoted =
-        !session->get_receiver() && now < session->demotion_time + demotion_duration;
+        !session->get_receiver() && now < session->demotion_time + stall_step_interval;
     session->rank = {.health = compute_health(now, *session, primary),
                      .is_draining = session->get_status().is_draining,
                      .demotion_time = is_demoted ? session->demotion_time : TimePoint::min(),
@@ -116,20 +108,20 @@ void SessionRanker::update_stall(TimePoint now, const RelaySession& primary) {
                            reports_timely_media(now, primary);
   media_loss_time_ = loses_media ? std::optional(media_loss_time_.value_or(now)) : std::nullopt;
   is_media_blocked_ = loses_media && primary.get_detector().get_answered_send_time() >=
-                                         *media_loss_time_ + media_loss_timeout;
+                                         *media_loss_time_ + stall_step_interval;
 }
 
-// Sets departure_load_, the primary's load for ranking, to between about -1 and
-// max_departure_fraction times the reported load. It is uniform across viewers, so those that move
+// Sets departure_load_, the primary's load for ranking, to between -1 and 1
+// times the reported load. It is uniform across viewers, so those that move
 // carry half of the load difference between two relays.
 void SessionRanker::update_departure_load(TimePoint now, const RelaySession& primary) {
   if (now < next_balance_time_ || pool_.find_best_in_state(SessionState::Trial)) return;
-  next_balance_time_ = now + balance_interval;
+  next_balance_time_ = now + primary_ping_interval;
   // The golden-ratio sequence covers [0, 1) in fewer steps than random draws.
   departure_quantile_ = std::fmod(departure_quantile_ + std::numbers::phi, 1.0);
   const double load = primary.get_status().load.get_ratio();
   const double sustained_load = std::min(std::exchange(previous_load_, load), load);
-  departure_load_ = sustained_load * (max_departure_fraction - 2 * departure_quantile_);
+  departure_load_ = sustained_load * (1 - 2 * departure_quantile_);
 }
 
 SessionHealth SessionRanker::compute_health(TimePoint now, const RelaySession& session,
@@ -155,11 +147,10 @@ SessionHealth SessionRanker::compute_health(TimePoint now, const RelaySession& s
 }
 
 bool SessionRanker::can_end_stall(const RelaySession& session, const RelaySession& primary) const {
-  Duration delay{};
-  if (primary.rank.health != SessionHealth::Lost && session.get_state() != SessionState::Trial) {
-    if (has_newer_frames(primary, primary)) delay = repair_timeout;
-    if (session.get_status().load.is_saturated()) delay = saturated_trial_delay;
-  }
+  const bool is_delayed = primary.rank.health != SessionHealth::Lost &&
+                          session.get_state() != SessionState::Trial &&
+                          session.get_status().load.is_saturated();
+  const Duration delay = is_delayed ? saturated_trial_delay : 0us;
   const TimePoint unqueued_answer_time =
       session.get_detector().get_answered_send_time() + get_path_round_trip_time(session);
   return unqueued_answer_time >= *stall_start_time_ + delay && has_newer_frames(session, primary);

@@ -5,6 +5,10 @@
 
 namespace voxcast {
 
+// In a stall with relays that answer, the viewer tries another relay or transport after this time,
+// and may return to a relay that it has left.
+inline constexpr Duration stall_step_interval = 800ms;
+
 // Notices when the primary stalls, and gives each session its SessionRank.
 //
 // Late frames alone do not count against the primary, since the access link may be the cause. All

@@ -7,9 +7,6 @@ namespace {
 
 using enum SessionState;
 
-// A trial gets the relay's newest frame at once, so this covers lost frames and their repair. It is
-// measured from the admission to the last answered ping, so an outage of the link does not count.
-constexpr Duration trial_timeout = 200ms;
 
 }  // namespace
 
@@ -75,9 +72,10 @@ bool SessionReconciler::has_trial_lost(const RelaySession& trial) const {
   // In a stall, the request may only be waiting in the queue of the access link.
   if (!get_primary() || (!trial.is_confirmed() && ranker_.get_stall_start_time())) return false;
   const SessionRank& primary_rank = get_primary()->rank;
+  // The timeout ends at the last answered ping, so an outage of the link does not count.
   return (trial.rank >= primary_rank && primary_rank.health != SessionHealth::Lost) ||
          (trial.rank.health == SessionHealth::Fresh &&
-          trial.get_detector().get_answered_send_time() >= trial.get_state_time() + trial_timeout);
+          trial.get_detector().get_answered_send_time() >= trial.get_state_time() + answer_timeout);
 }
 
 // Returns the best idle or standby session if it outranks the primary and every trial.
@@ -178,7 +176,13 @@ void SessionReconciler::handle_refusal(TimePoint now, RelaySession& session,
   }
   const bool was_standby = session.get_state() == Standby;
   session.cancel_request(now + get_retry_delay(response));
-  if (was_standby || has_other_primary) return;
+  // Another relay may have admitted the viewer, and ending the attempt would give that seat up.
+  const bool awaits_other_relay = pool_.count_sessions([&](const RelaySession& other) {
+    return other.get_state() == Trial && other.is_alive(now - max_round_trip_time);
+  }) > 0;
+  if (was_standby || has_other_primary ||
+      (awaits_other_relay && !is_permanent_refusal(response.result)))
+    return;
 
   KnownRelay* target =
       response.redirect ? planner_.find_redirect_target(now, *response.redirect, session.get_kind())
