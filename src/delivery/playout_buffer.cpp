@@ -28,7 +28,10 @@ constexpr double upsampling_decode_load = 0.85;
 constexpr double upsampling_growth = 1.04;
 // After a longer interruption, the link may have changed.
 constexpr Duration max_resume_age = 1500ms;
-constexpr Duration replacement_margin = 3ms;  // For a timer that fires late.
+// After a stall, the layers of several frames arrive within this time.
+constexpr Duration arrival_burst_duration = 2ms;
+// A frame that is ready this long after its expiry time is still displayed at most refreshes.
+constexpr Duration max_expiry_overrun = 12ms;
 // Covers the error of the capturing rig's own clock estimate.
 constexpr Duration future_tolerance = 50ms;
 constexpr Duration max_display_lead = 100ms;  // Twice that of a headset's compositor.
@@ -247,9 +250,14 @@ void PlayoutBuffer::update_next_decode_time() {
                                     ? get_playout_time(*pending) - decode_time_.get_lead_time()
                                     : get_latest_display_time(*pending);
   next_decode_time_ = finish_time - display_lead_ - predict_decode_duration(*pending);
-  if (const auto* replacement = find_replacement(*pending, pending->frame)) {
-    next_decode_time_ = std::min(
-        next_decode_time_, get_replacement_deadline(*pending, *replacement) - replacement_margin);
+  if (!pending->is_complete()) {
+    // If this frame is hidden too, its successor must be ready by finish_time.
+    const auto next = pending + 1;
+    if (flash_filter_.is_last_frame_hidden() && next != pending_frames_.end() &&
+        next->is_complete())
+      next_decode_time_ -= predict_decode_duration(*next);
+    next_decode_time_ =
+        std::max(next_decode_time_, pending->last_arrival_time + arrival_burst_duration);
   }
 }
 
@@ -263,30 +271,18 @@ Duration PlayoutBuffer::predict_decode_duration(const PendingFrame& pending) con
                   std::min(upsampled_duration, get_upsampling_time_limit()));
 }
 
-// units are those of pending that would be decoded.
-const PendingFrame* PlayoutBuffer::find_replacement(const PendingFrame& pending,
-                                                    const FrameUnits& units) const {
-  return flash_filter_.find_replacement(units, {&pending + 1, &pending_frames_.back() + 1},
-                                        frame_interval_.get_interval());
-}
-
-// Returns the latest start for the job of pending if replacement is to be displayed in time.
-TimePoint PlayoutBuffer::get_replacement_deadline(const PendingFrame& pending,
-                                                  const PendingFrame& replacement) const {
-  return last_display_time_ + max_display_interval - display_lead_ -
-         predict_decode_duration(replacement) -
-         decode_time_.predict_duration(replacement.has_delta_form
-                                           ? pending.decode_cost
-                                           : get_decode_cost(pending.frame.units.front()));
-}
-
 // A decoder that is behind gets half a frame interval, so that it catches up (F3). One slow decode
 // may be a preemption, so it only limits the next to what would not freeze the picture.
 double PlayoutBuffer::compute_max_decode_cost(TimePoint now, const PendingFrame& pending) const {
   const Duration interval = frame_interval_.get_interval();
   const Duration slack = get_playout_time(pending) + max_playout_lateness - now;
   const Duration time_limit = slack < 0ms ? interval / 2 : std::max(slack + 1ms, interval);
-  const Duration lifetime = get_expiry_time(pending) + 1ms - now;
+  Duration lifetime = get_expiry_time(pending) + 1ms - now;
+  // A whole frame that may miss its last refresh is better than a coarse one that does not.
+  if (flash_filter_.can_omit_frame(pending.frame.frame_id.capture_time, interval)) {
+    lifetime = std::clamp(decode_time_.predict_duration(pending.decode_cost) + 1ms, lifetime,
+                          lifetime + max_expiry_overrun);
+  }
   return std::min(decode_time_.get_max_cost(std::min(time_limit, lifetime)),
                   decode_time_.get_safe_cost(std::min(max_display_interval, lifetime)));
 }
@@ -320,12 +316,17 @@ void PlayoutBuffer::prepare_job(TimePoint now, PendingFrame& pending) {
 
   record_arrival(now, pending);
 
-  const PendingFrame* replacement = find_replacement(pending, job_.frame);
-  const bool is_hidden = replacement && now <= get_replacement_deadline(pending, *replacement);
+  const std::span later_frames(&pending + 1, &pending_frames_.back() + 1);
+  const bool is_expiring = get_nominal_playout_time(pending) + frame_interval_.get_interval() / 2 >=
+                           get_expiry_time(pending);
+  const bool is_hidden = flash_filter_.should_hide_frame(
+      job_.frame, later_frames, frame_interval_.get_interval(), is_expiring);
   flash_filter_.add_frame(job_.frame, is_hidden, frame_interval_.get_interval());
   if (is_hidden) {
     job_.playout_time = to_local_time(capture_time) + 2 * max_frame_age;
-    select_units(pending, replacement->has_delta_form ? pending.decode_cost + 1 : 0);
+    const bool may_be_reference = later_frames.empty() || !later_frames.front().is_complete() ||
+                                  later_frames.front().has_delta_form;
+    select_units(pending, may_be_reference ? pending.decode_cost + 1 : 0);
   }
   frame_interval_.add_frame(capture_time);
   last_advance_ = get_nominal_playout_time(pending) - job_.playout_time;

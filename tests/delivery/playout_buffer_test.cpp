@@ -162,6 +162,16 @@ TEST_F(PlayoutBufferFlashTest, HidesAtMostTwoFramesASecond) {
   EXPECT_EQ(play_frames("44144144144"), "444444144");
 }
 
+TEST_F(PlayoutBufferTest, WaitsForTheRestOfABurstThatEndsAStall) {
+  const Duration age = *playout.get_playout_delay() + max_playout_lateness + 5ms;
+  add_layers(60, {0}, 1, age);
+  EXPECT_EQ(playout.start_decode(TimePoint(60 * test_frame_interval + age)), nullptr);
+  add_layers(60, {1}, 1, age + 1ms);
+  const DecodeJob* job = playout.start_decode(TimePoint(60 * test_frame_interval + age + 1ms));
+  ASSERT_NE(job, nullptr);
+  EXPECT_EQ(job->frame.units.size(), 2u);
+}
+
 TEST_F(PlayoutBufferTest, IgnoresDecodedExpiredAndFutureFrames) {
   add_layers(59, {0, 1});
   add_layers(60, {0, 1}, 1, 401ms);

@@ -60,8 +60,8 @@ class FailureDetector {
 inline constexpr Duration max_round_trip_time = 500ms;
 // Assumed for a region or a session without a sample.
 inline constexpr Duration unmeasured_round_trip_time = 150ms;
-// Beyond the round trip, for a ping, a request or a flight of a handshake. It covers several retries,
-// so that packet loss alone does not exceed it.
+// Beyond the round trip, for a ping, a request or a flight of a handshake. It covers several
+// retries, so that packet loss alone does not exceed it.
 inline constexpr Duration answer_timeout = 400ms;
 
 }  // namespace voxcast

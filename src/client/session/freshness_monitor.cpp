@@ -24,8 +24,7 @@ void FreshnessMonitor::add_frame(TimePoint now, ClusterTime capture_time,
   const TimePoint local_capture_time = clock.get_local_time(capture_time);
   const Duration age = std::min(now - local_capture_time, max_frame_age);
   if (!smoothed_age_) smoothed_age_ = age;
-  *smoothed_age_ +=
-      (age - *smoothed_age_) / age_smoothing_divisor;
+  *smoothed_age_ += (age - *smoothed_age_) / age_smoothing_divisor;
   jitter_margin_ = std::max(jitter_margin_ - jitter_margin_ / jitter_decay_divisor,
                             std::clamp(age - *smoothed_age_, min_jitter_margin, max_jitter_margin));
   frame_interval_.add_frame(capture_time);

@@ -7,7 +7,6 @@ namespace {
 
 using enum SessionState;
 
-
 }  // namespace
 
 SessionReconciler::SessionReconciler(Transport& transport, const ViewerOptions& options,

@@ -6,10 +6,18 @@
 namespace voxcast {
 namespace {
 
-// A flash has at least this many layers fewer than the frames around it.
-constexpr int min_flash_layer_count = 2;
-// Among the last 32 frames, so that one more may be lost before a second has under 27.
-constexpr int max_omitted_frame_count = 2;
+// A coarse frame has at most this fraction of the layers of the displayed one. The upper layers add
+// much less to the picture than the lower ones.
+constexpr double max_coarse_fraction = 0.67;
+// Among the last 32 frames, and in a row: a second keeps 27 frames, at most 100 ms apart.
+constexpr int max_omitted_frame_count = 3;
+constexpr int max_omitted_run_length = 2;
+
+bool is_omission_allowed(std::uint32_t omitted_frame_mask, bool is_expiring = true) {
+  // Before the deadline the playout delay may still grow, which lowers the frame rate too.
+  return std::popcount(omitted_frame_mask) <= max_omitted_frame_count - (is_expiring ? 0 : 1) &&
+         std::countr_one(omitted_frame_mask) <= max_omitted_run_length;
+}
 
 // Geometry adds little to the picture without the color track above it.
 int count_colored_layers(const FrameUnits& frame) {
@@ -21,30 +29,34 @@ int count_colored_layers(const FrameUnits& frame) {
 
 }  // namespace
 
-const PendingFrame* FlashFilter::find_replacement(const FrameUnits& frame,
-                                                  std::span<const PendingFrame> later_frames,
-                                                  Duration frame_interval) const {
-  int reference_layer_count = count_colored_layers(frame);
-  const int min_layer_count = reference_layer_count + min_flash_layer_count;
-  if (displayed_layer_count_ < min_layer_count) return nullptr;
+bool FlashFilter::can_omit_frame(ClusterTime capture_time, Duration frame_interval) const {
+  return is_omission_allowed(extend_mask(capture_time, frame_interval) | 1);
+}
+
+bool FlashFilter::should_hide_frame(const FrameUnits& frame,
+                                    std::span<const PendingFrame> later_frames,
+                                    Duration frame_interval, bool is_expiring) const {
+  const ClusterTime capture_time = frame.frame_id.capture_time;
+  if (!is_coarse(frame) || !can_omit_frame(capture_time, frame_interval)) return false;
   for (const PendingFrame& later : later_frames) {
-    const std::uint32_t mask = extend_mask(later.frame.frame_id.capture_time, frame_interval);
-    if (std::popcount(mask) > max_omitted_frame_count) break;
-    const bool lacks_reference = std::ranges::any_of(later.frame.units, [&](const FrameUnit& unit) {
-      return unit.form == Form::Delta && unit.layer_index >= reference_layer_count;
-    });
-    if (later.is_complete() && !lacks_reference &&
-        count_colored_layers(later.frame) >= min_layer_count)
-      return &later;
-    reference_layer_count = 0;
+    if (!is_omission_allowed(extend_mask(later.frame.frame_id.capture_time, frame_interval) >> 1,
+                             is_expiring))
+      break;
+    if (later.is_complete() && !is_coarse(later.frame)) return true;
   }
-  return nullptr;
+  // Directly after a displayed frame, the cause is probably a jitter peak that ends soon.
+  return is_expiring && std::ranges::none_of(later_frames, &PendingFrame::is_complete) &&
+         (extend_mask(capture_time, frame_interval) >> 1 & 1) == 0;
 }
 
 void FlashFilter::add_frame(const FrameUnits& frame, bool is_hidden, Duration frame_interval) {
   omitted_frame_mask_ = extend_mask(frame.frame_id.capture_time, frame_interval) | is_hidden;
   last_capture_time_ = frame.frame_id.capture_time;
   if (!is_hidden) displayed_layer_count_ = count_colored_layers(frame);
+}
+
+bool FlashFilter::is_coarse(const FrameUnits& frame) const {
+  return count_colored_layers(frame) <= max_coarse_fraction * displayed_layer_count_;
 }
 
 // Returns omitted_frame_mask_ as it would be if the next displayed frame had capture_time.

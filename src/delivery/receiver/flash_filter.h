@@ -1,5 +1,8 @@
 #pragma once
 
+#include <optional>
+#include <span>
+
 #include "delivery/receiver/pending_frame.h"
 
 namespace voxcast {
@@ -8,16 +11,19 @@ namespace voxcast {
 // more than a frame that is held for longer.
 class FlashFilter {
  public:
-  // Returns the first of later_frames that can be displayed instead of frame, or null.
-  const PendingFrame* find_replacement(const FrameUnits& frame,
-                                       std::span<const PendingFrame> later_frames,
-                                       Duration frame_interval) const;
+  // True if the frame rate and the interval between frames remain acceptable without this frame.
+  bool can_omit_frame(ClusterTime capture_time, Duration frame_interval) const;
+  // frame has the units that would be decoded. is_expiring: its deadline does not let it wait until
+  // later_frames are complete.
+  bool should_hide_frame(const FrameUnits& frame, std::span<const PendingFrame> later_frames,
+                         Duration frame_interval, bool is_expiring) const;
   // Call for each decoded frame.
   void add_frame(const FrameUnits& frame, bool is_hidden, Duration frame_interval);
 
   bool is_last_frame_hidden() const { return (omitted_frame_mask_ & 1) != 0; }
 
  private:
+  bool is_coarse(const FrameUnits& frame) const;
   std::uint32_t extend_mask(ClusterTime capture_time, Duration frame_interval) const;
 
   std::optional<ClusterTime> last_capture_time_;

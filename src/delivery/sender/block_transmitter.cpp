@@ -8,18 +8,13 @@ namespace {
 
 // A burst that is due this soon is sent without a further wakeup.
 constexpr Duration pacing_slack = 500us;
-// An acknowledged burst is kept this long, for a gap that is reported late.
-constexpr Duration burst_retention = 300ms;
 // Bounds memory while no feedback arrives: several seconds of base layers.
 constexpr std::size_t max_burst_count = 512;
 // Beyond its own size, so a receiver that reports every packet as lost gains little.
 constexpr std::uint32_t extra_repair_allowance = 8;
-// A repair this small fits any buffer, so it does not wait for the pacer.
-constexpr std::uint32_t max_unpaced_repair_count = 6;
 // With so few packets in a frame, a loss burst takes several frames, and a loss shows too late for
 // a repair. The base layer is then sent twice, half of a frame interval apart.
 constexpr std::uint64_t max_sparse_frame_packet_count = 3;
-constexpr Duration base_repeat_delay = 16ms;
 
 }  // namespace
 
@@ -264,7 +259,9 @@ std::uint32_t BlockTransmitter::send_burst(TimePoint now, const FragmentRange& f
 TimePoint BlockTransmitter::send_tail_probe(TimePoint now) {
   if (is_reliable_ || !bursts_.contains(unacknowledged_burst_index_)) return no_timeout;
   if (const Burst* base = find_sparse_base(now)) {
-    if (now < base->send_time + base_repeat_delay) return base->send_time + base_repeat_delay;
+    const TimePoint repeat_time = base->send_time + std::chrono::floor<std::chrono::milliseconds>(
+                                                        store_->get_frame_interval() / 2);
+    if (now < repeat_time) return repeat_time;
     const FragmentRange fragments = base->fragments;
     send_burst(now, fragments);
     counters_.repair_packet_count += fragments.count;
@@ -299,8 +296,9 @@ const BlockTransmitter::Burst* BlockTransmitter::find_sparse_base(TimePoint now)
 
 void BlockTransmitter::evict_history(TimePoint now) {
   while (!blocks_.empty() && !is_block_live(now, blocks_.get_begin_index())) blocks_.pop_front();
+  // An acknowledged burst is kept for a gap that is reported late.
   while (bursts_.get_begin_index() < unacknowledged_burst_index_ &&
-         now - bursts_.front().send_time > burst_retention) {
+         now - bursts_.front().send_time > max_frame_age) {
     bursts_.pop_front();
   }
 }
@@ -384,8 +382,7 @@ void BlockTransmitter::repair_fragments(TimePoint now, const FragmentRange& frag
   }
   entry.repair_allowance -= fragments.count;
   counters_.repair_packet_count += fragments.count;
-  const bool is_urgent = entry.content.is_urgent() || fragments.count <= max_unpaced_repair_count;
-  queues_[is_urgent ? Urgent : Repair].push_back(fragments);
+  queues_[Urgent].push_back(fragments);
 }
 
 }  // namespace voxcast

@@ -94,7 +94,7 @@ class BlockTransmitter {
 
     std::uint64_t get_end_packet_index() const { return first_packet_index + fragments.count; }
   };
-  enum Priority { Urgent, Repair, Detail, PriorityCount };
+  enum Priority { Urgent, Detail, PriorityCount };
 
   bool is_block_live(TimePoint now, std::uint64_t block_index) const;
   std::optional<AbandonedLayer> find_layer(const FragmentRange& fragments) const;

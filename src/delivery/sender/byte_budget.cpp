@@ -9,34 +9,23 @@
 namespace voxcast {
 namespace {
 
-// Upper limit of share_, as a fraction of the capacity. The headroom absorbs frame size variation.
-constexpr double max_share = 0.85;
 // The trains of a faster link are too short to measure, and no stream needs more.
 constexpr double max_capacity = to_bytes_per_second(200);
-
-// Congestion rises from 0 at either threshold to 1 at twice the threshold. A faster stream has a
-// lower threshold for the queue, so it yields first.
-constexpr Duration min_queue_threshold = 8ms;
-constexpr double tolerated_queue_size = 6000;
-constexpr double loss_threshold = 0.085;
 
 // The time in which a congested stream approaches its target.
 constexpr Duration response_time = 130ms;
 // Lower limit of drain_factor, the fraction of achieved_rate that a congested stream keeps.
-// drain_factor is max_share less 0.01 for each 10 ms of queue delay.
+// drain_factor is max_link_share less 0.01 for each 10 ms of queue delay.
 constexpr double min_drain_factor = 0.68;
-// A download's slow start briefly takes the whole link, so a target is at least this part of the
-// stream's recent share.
-constexpr double min_retained_fraction = 0.65;
 // Added to delivered_rate in lower_rate(), so that slower streams decrease less.
 constexpr double fairness_rate = to_bytes_per_second(0.3);
 // Additive increase per second, scaled by 1 + (uncongested_seconds_ / acceleration_time)^2.
 constexpr double rate_increase = to_bytes_per_second(0.8);
 constexpr Duration acceleration_time = 3s;
 
-// The persistent_delay, beyond min_queue_threshold, at which the limit on share_ is half of
-// max_share. Beside a bulk TCP flow, whose queue never drains, share_ regains mean_share_ within a
-// second, up to that limit.
+// The persistent_delay at which the limit on share_ is half of
+// max_link_share. Beside a bulk TCP flow, whose queue never drains, share_ regains mean_share_
+// within a second, up to that limit.
 constexpr Duration half_share_delay = 130ms;
 
 // Fifty new streams fit 100 Mbit/s. The rate then grows by a factor of e in each rise_time.
@@ -48,11 +37,9 @@ constexpr double resumed_share = 0.35;
 // of every viewer on a link at once.
 constexpr double max_unused_factor = 2;
 
-// A frame shrinks by a factor of e for each cut_time by which its wait exceeds max_queue_delay, or
-// lifetime_fraction of the wait that would make it late.
-constexpr double lifetime_fraction = 0.8;
+// A frame may wait for this long, or until it would be late. It shrinks by a factor of e for each
+// further wait of this length.
 constexpr Duration max_queue_delay = 60ms;
-constexpr Duration cut_time = 50ms;
 
 // After congestive loss, as at a policer or a shallow buffer, packets leave at min_burst_gain times
 // the rate, in bursts of burst_duration. The gain then grows by a factor of e in burst_growth_time.
@@ -74,12 +61,6 @@ double divide_durations(Duration left, Duration right) {
   return to_seconds(left) / to_seconds(right);
 }
 
-double to_congestion(double threshold_ratio) { return std::clamp(threshold_ratio - 1, 0.0, 1.0); }
-
-Duration get_safe_delay(const Backlog& backlog) {
-  return from_seconds(lifetime_fraction * to_seconds(backlog.max_delay));
-}
-
 // Moves value down toward target, by the fraction weight of their logarithmic distance.
 void lower_value(double& value, double target, double weight) {
   if (target < value) value *= std::pow(target / value, std::min(weight, 1.0));
@@ -88,7 +69,7 @@ void lower_value(double& value, double target, double weight) {
 }  // namespace
 
 ByteBudget::ByteBudget(double skip_phase)
-    : share_(max_share),
+    : share_(max_link_share),
       rate_(initial_rate),
       burst_gain_(max_burst_gain),
       frame_credit_(skip_phase),
@@ -108,23 +89,34 @@ void ByteBudget::update_rate(TimePoint now, const LinkState& link, const Demand&
   if (link.send_rate == 0) return;
 
   const Duration queue_delay = link.standing_delay - link.persistent_delay - link.jitter;
-  const double loss_congestion = to_congestion(link.standing_loss / loss_threshold);
-  congestion_ = std::max(to_congestion(divide_durations(queue_delay, get_queue_threshold())),
+  const double loss_congestion = compute_loss_congestion(link.standing_loss);
+  congestion_ = std::max(compute_queue_congestion(queue_delay, std::max(rate_, initial_rate)),
                          loss_congestion);
   if (congestion_ > 0) {
     lower_rate(demand, congestion_ * divide_durations(elapsed, response_time));
-    lower_value(burst_gain_, min_burst_gain, loss_congestion * divide_durations(elapsed, cut_time));
+    lower_value(burst_gain_, min_burst_gain,
+                loss_congestion * divide_durations(elapsed, max_queue_delay));
   }
-  mean_share_ = std::lerp(mean_share_, std::min(rate_ / get_capacity(), max_share),
-                          divide_durations(elapsed, acceleration_time));
+  const double mean_weight = divide_durations(elapsed, acceleration_time);
+  mean_share_ =
+      std::lerp(mean_share_, std::min(rate_ / get_capacity(), max_link_share), mean_weight);
+  if (link.capacity < max_link_capacity) {
+    const double mean =
+        std::lerp(mean_capacity_.value_or(get_capacity()), get_capacity(), mean_weight);
+    mean_capacity_ = mean;
+    capacity_deviation_ =
+        std::lerp(capacity_deviation_, std::abs(get_capacity() / mean - 1), mean_weight);
+  }
   raise_rate(demand, (1 - congestion_) * to_seconds(elapsed));
   rate_ = std::max(std::min(rate_, get_share_rate()), fixed_overhead_rate);
 }
 
-// Scales rate_ down in proportion to a falling capacity: an uncongested link may still be shared.
+// Scales rate_ down in proportion to a capacity that falls below its mean: an uncongested link may
+// still be shared.
 void ByteBudget::follow_capacity() {
   if (link_.capacity == max_link_capacity) return;
-  const double previous_capacity = std::exchange(rate_capacity_, get_capacity());
+  const double previous_capacity = std::exchange(
+      rate_capacity_, std::min(get_capacity(), mean_capacity_.value_or(max_capacity)));
   if (rate_capacity_ >= previous_capacity) return;
   rate_ = std::max(rate_ * rate_capacity_ / previous_capacity, std::min(rate_, initial_rate));
 }
@@ -135,10 +127,9 @@ void ByteBudget::lower_rate(const Demand& demand, double weight) {
   // latter.
   const double delivered_rate =
       link_.receive_rate * std::max(demand.usable_rate / link_.send_rate, 1.0);
-  const double achieved_rate =
-      std::max(delivered_rate + fairness_rate, min_retained_fraction * mean_share_ * line_rate);
+  const double achieved_rate = delivered_rate + fairness_rate;
   const double drain_factor = std::max(
-      max_share - to_seconds(link_.standing_delay - link_.persistent_delay), min_drain_factor);
+      max_link_share - to_seconds(link_.standing_delay - link_.persistent_delay), min_drain_factor);
   // On an unshared link achieved_share is near 1, so share_ does not decrease.
   const double achieved_share = std::min(achieved_rate / line_rate, 1.0);
   lower_value(share_, achieved_share * std::max(drain_factor, achieved_share), weight);
@@ -157,11 +148,11 @@ void ByteBudget::raise_rate(const Demand& demand, double seconds) {
       rate_increase * (1 + age * age) * std::cbrt(burst_gain_ / max_burst_gain) / get_capacity();
   // A receive_rate well above send_rate means that the queue is draining, so persistent_delay is
   // not caused by a competing flow.
-  if (max_share * link_.receive_rate < link_.send_rate) {
+  if (max_link_share * link_.receive_rate < link_.send_rate) {
     increase += mean_share_ *
-                to_congestion(divide_durations(link_.persistent_delay, get_queue_threshold()));
+                compute_queue_congestion(link_.persistent_delay, std::max(rate_, initial_rate));
   }
-  share_ = std::min(share_ + increase * seconds, max_share);
+  share_ = std::min(share_ + increase * seconds, max_link_share);
   if (rate_ < std::max({max_unused_factor * link_.send_rate,
                         demand.next_layer_rate / min_drain_factor, initial_rate})) {
     rate_ += std::min(get_share_rate() - rate_, rate_) * seconds / to_seconds(rise_time);
@@ -181,15 +172,17 @@ void ByteBudget::start_frame(Duration frame_interval, double base_size, std::uin
   const double charged_rate = std::max(excess_rate_, 0.0);
   const double link_rate =
       rate_ - limits.other_stream_count * to_wire_rate(base_size, frame_interval);
-  mean_size_ = to_frame_size(
-      std::min({link_rate, limits.allowance, limits.detail_limit}) - charged_rate, frame_interval);
+  const double detail_rate = std::min({link_rate, limits.allowance, limits.detail_limit});
+  mean_size_ = to_frame_size(detail_rate - charged_rate, frame_interval);
+  sustainable_size_ =
+      to_frame_size(std::min(detail_rate, get_sustainable_rate()) - charged_rate, frame_interval);
 
   const auto to_fraction = [&](double rate) {
     return to_frame_size(rate, frame_interval) / base_size_;
   };
   // Base layers may use more of a link than detail does, and what the headers and audio leave.
   const double max_rate = std::min(
-      limits.allowance, std::sqrt(max_share) * get_capacity() + charged_rate - excess_rate_);
+      limits.allowance, std::sqrt(max_link_share) * get_capacity() + charged_rate - excess_rate_);
   const double link_fraction = std::max(to_fraction(link_rate - charged_rate), 1 - congestion_);
   frame_fraction_ =
       std::max({std::min({to_fraction(max_rate - charged_rate), link_fraction, 1.0}),
@@ -197,6 +190,7 @@ void ByteBudget::start_frame(Duration frame_interval, double base_size, std::uin
 }
 
 bool ByteBudget::admit_frame(const Backlog& backlog) {
+  max_delay_ = backlog.max_delay;
   // min_excess_delay_ falls by max_queue_delay per frame, which spreads the key forms of returning
   // detail over several frames.
   min_excess_delay_ =
@@ -211,26 +205,26 @@ bool ByteBudget::admit_frame(const Backlog& backlog) {
 }
 
 void ByteBudget::charge_detail(double size) {
-  budgeted_size_ += std::clamp(mean_size_ / max_share - base_size_, 0.0, size);
+  budgeted_size_ += std::clamp(mean_size_ / max_link_share - base_size_, 0.0, size);
 }
 
 double ByteBudget::get_detail_limit(const Backlog& backlog) const {
   // Any detail would keep such a queue standing, and the base layers would be late too.
-  if (link_.standing_delay > std::max(get_safe_delay(backlog), max_queue_delay)) return 0;
-  const double factor = std::exp(-divide_durations(compute_excess_delay(backlog), cut_time));
-  return to_frame_size(factor * max_share * get_drain_rate(), frame_interval_) - base_size_;
+  if (link_.standing_delay > std::max(backlog.max_delay, max_queue_delay)) return 0;
+  const double factor = std::exp(-divide_durations(compute_excess_delay(backlog), max_queue_delay));
+  return to_frame_size(factor * max_link_share * get_drain_rate(), frame_interval_) - base_size_;
 }
 
 double ByteBudget::get_share_rate() const {
-  const Duration delay = std::max(link_.persistent_delay - min_queue_threshold, Duration{});
-  return std::min(share_, max_share / (1 + divide_durations(delay, half_share_delay))) *
+  return std::min(share_, max_link_share /
+                              (1 + divide_durations(link_.persistent_delay, half_share_delay))) *
          get_capacity();
 }
 
 // Scaled by safe_capacity / capacity, since a falling capacity slows all flows in proportion.
 double ByteBudget::get_drain_rate() const {
   const double safe_fraction = std::min(link_.safe_capacity / get_capacity(), 1.0);
-  return std::max(safe_fraction * rate_ / max_share, fixed_overhead_rate);
+  return std::max(safe_fraction * rate_ / max_link_share, fixed_overhead_rate);
 }
 
 bool ByteBudget::is_burst_limited() const { return burst_gain_ < max_burst_gain; }
@@ -248,15 +242,24 @@ double ByteBudget::get_capacity() const {
   return std::clamp(link_.capacity, fixed_overhead_rate, max_capacity);
 }
 
-Duration ByteBudget::get_queue_threshold() const {
-  return min_queue_threshold + from_seconds(tolerated_queue_size / std::max(rate_, initial_rate));
+// A jitter peak leaves less of a frame's lifetime for the queue that a fall of the capacity causes.
+// A link that has both gets more headroom, and most while its capacity is above the mean.
+double ByteBudget::get_sustainable_rate() const {
+  const double jitter_fraction = link_.get_jitter_peak() < max_delay_
+                                     ? divide_durations(link_.get_jitter_peak(), max_delay_)
+                                     : 1;
+  const double variation = std::min(capacity_deviation_ / (1 - max_link_share), 1.0);
+  const double mean_capacity = mean_capacity_.value_or(get_capacity());
+  return std::max(
+      max_link_share / (1 / get_capacity() + variation * jitter_fraction / mean_capacity),
+      min_forecast_rate);
 }
 
 // Returns by how much the backlog exceeds the wait that a frame may have.
 Duration ByteBudget::compute_excess_delay(const Backlog& backlog) const {
   const Duration delay = backlog.queue_delay + backlog.feedback_lateness;
   const Duration allowed_delay =
-      std::min(link_.persistent_delay + max_queue_delay, get_safe_delay(backlog));
+      std::min(link_.persistent_delay + max_queue_delay, backlog.max_delay);
   return std::max(delay - allowed_delay, min_excess_delay_);
 }
 

@@ -56,8 +56,10 @@ class ByteBudget {
   // Call with the detail that a frame was given.
   void charge_detail(double size);
 
-  // The size that frames can sustain, with the base layer.
+  // The mean size that frames may have now, with the base layer.
   double get_mean_size() const { return mean_size_; }
+  // The part of it that a link of varying capacity will probably still carry in time.
+  double get_sustainable_size() const { return sustainable_size_; }
   // Returns the most detail that the current frame may have. A packet in the bottleneck's buffer
   // cannot be cancelled (F2), so this shrinks as the backlog grows.
   double get_detail_limit(const Backlog& backlog) const;
@@ -77,7 +79,7 @@ class ByteBudget {
   void lower_rate(const Demand& demand, double weight);
   void raise_rate(const Demand& demand, double seconds);
   double get_capacity() const;
-  Duration get_queue_threshold() const;
+  double get_sustainable_rate() const;
   Duration compute_excess_delay(const Backlog& backlog) const;
 
   LinkState link_;
@@ -89,10 +91,14 @@ class ByteBudget {
   double uncongested_seconds_ = 0;  // Accelerates the growth of share_.
   double rate_;                     // Follows get_share_rate() down at once, and up gradually.
   double burst_gain_;               // The pacing rate over rate_.
+  std::optional<double> mean_capacity_;
+  double capacity_deviation_ = 0;  // Smoothed, as a fraction of mean_capacity_.
 
   Duration frame_interval_{};
+  Duration max_delay_ = max_frame_age;  // Of the last frame; see Backlog.
   double base_size_ = 0;
   double mean_size_ = 0;
+  double sustainable_size_ = 0;
   double frame_fraction_ = 1;  // Of the frames that are sent.
   double frame_credit_;
   double budgeted_size_ = 0;  // Of the frames since start_frame().

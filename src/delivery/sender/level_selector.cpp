@@ -15,17 +15,13 @@ constexpr double cost_smoothing = 0.15;
 
 // The level holds while its cost is within this fraction of the budget.
 constexpr double hold_band = 0.07;
-// It rises once the unused levels of consecutive frames add up to this: a large rise comes at once.
-constexpr double min_unused_level_sum = 1.5;
 
 // The upper layers of this many frames may still be on their way.
 constexpr std::uint64_t max_sample_offset = 4;
-// The costs of a nearly empty frame are mostly overhead, and do not scale.
-constexpr double max_scene_cut_scale = 4;
 // Content whose points change by this factor from one frame to the next is a new scene.
 constexpr double scene_cut_factor = 1.4;
 
-constexpr bool is_scene_cut(double left, double right) {
+bool is_scene_cut(double left, double right) {
   return left > scene_cut_factor * right || right > scene_cut_factor * left;
 }
 
@@ -57,7 +53,7 @@ CostSample find_cost_sample(const RingBuffer<StoredFrame>& frames, std::uint64_t
   const double point_count = frames[frame_index].layers[0]->slices[0].point_count + 1.0;
   const double sample_point_count = sample->layers[0]->slices[0].point_count + 1.0;
   if (!is_scene_cut(point_count, sample_point_count)) return {sample};
-  return {sample, std::min(point_count / sample_point_count, max_scene_cut_scale)};
+  return {sample, point_count / sample_point_count};
 }
 
 void LevelSelector::add_frame(const StoredFrame& frame, const ViewFilter& view_filter,
@@ -89,9 +85,8 @@ void LevelSelector::update_rung(const EncodedLayer& layer, const ViewFilter& vie
   Rung& rung = rungs_[layer.layer_index];
   rung.slice_count = std::max(useful_count, 1);
   rung.useful_fraction = static_cast<double>(useful_count) / layer.slices.size();
-  const bool is_new = layer.layer_index >= known_layer_count_ ||
-                      is_scene_cut(sample[key_form_index].decode_cost,
-                                   rung.layer_costs[key_form_index].decode_cost);
+  const bool is_new =
+      layer.layer_index >= known_layer_count_ || is_scene_cut(point_count, rung.point_count);
   for (std::size_t form = 0; form < sample.size(); ++form) {
     rung.layer_costs[form] =
         interpolate_cost(rung.layer_costs[form], sample[form], is_new ? 1 : cost_smoothing);
@@ -102,8 +97,10 @@ void LevelSelector::update_rung(const EncodedLayer& layer, const ViewFilter& vie
   // select_rung() sends such a layer only with a color track above it.
   if (layer.slices.size() > 1 && layer.role.kind == LayerKind::Geometry && layer.layer_index > 0) {
     rung.costs = rungs_[layer.layer_index - 1].costs;
+    rung.display_level = rungs_[layer.layer_index - 1].display_level;
     return;
   }
+  rung.display_level = layer.role.node_level - layer.role.upsampling_depth;
   rung.costs = {};
   for (LayerMask mask = get_rung_layers(layer.layer_index, layer.role); mask != 0;
        mask &= mask - 1) {
@@ -127,14 +124,20 @@ void LevelSelector::update_rung(const EncodedLayer& layer, const ViewFilter& vie
   }
 }
 
-void LevelSelector::update_level(const FrameCost& budget, bool needs_key_forms) {
-  first_form_index_ = needs_key_forms ? key_form_index : 0;
+void LevelSelector::update_level(FrameCost budget, bool prefers_key_forms, double preferred_size) {
+  first_form_index_ = 0;
+  if (prefers_key_forms || preferred_size < budget.size) {
+    const Choice finest = find_choice(budget, 1);
+    int index = static_cast<int>(std::ceil(finest.level)) - 1;
+    while (index > 0 && rungs_[index - 1].display_level == rungs_[index].display_level) --index;
+    const FormCosts& costs = rungs_[index].costs;
+    if (prefers_key_forms && costs[key_form_index].size <= preferred_size)
+      first_form_index_ = key_form_index;
+    budget.size = std::min(std::max(costs[finest.form_index].size, preferred_size), budget.size);
+  }
   const Choice best = find_choice(budget, 1);
   const Choice held = find_choice(budget, 1 + hold_band, level_);
-  unused_level_sum_ = best.level > level_ ? unused_level_sum_ + best.level - level_ : 0;
-  const Choice& choice =
-      unused_level_sum_ > min_unused_level_sum || held.level < level_ ? best : held;
-  if (choice.level != level_) unused_level_sum_ = 0;
+  const Choice& choice = best.level > level_ || held.level < level_ ? best : held;
   level_ = choice.level;
   form_index_ = choice.form_index;
 }

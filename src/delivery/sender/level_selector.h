@@ -1,6 +1,7 @@
 #pragma once
 
 #include <array>
+#include <limits>
 
 #include "delivery/frame_store.h"
 #include "delivery/sender/view_filter.h"
@@ -28,8 +29,9 @@ class LevelSelector {
  public:
   // Updates the mean cost of each layer in each form, with scale times the costs of frame.
   void add_frame(const StoredFrame& frame, const ViewFilter& view_filter, double scale);
-  // Call once per frame.
-  void update_level(const FrameCost& budget, bool needs_key_forms);
+  // Call once per frame. The two preferences apply as far as they cost no resolution of the points.
+  void update_level(FrameCost budget, bool prefers_key_forms,
+                    double preferred_size = std::numeric_limits<double>::infinity());
   // Excludes the rungs that code more points. 0: no limit.
   void set_max_point_count(std::uint32_t point_count) { max_point_count_ = point_count; }
 
@@ -51,6 +53,7 @@ class LevelSelector {
     FormCosts costs;
     double point_count = 0;      // A recent peak.
     double useful_fraction = 1;  // Of the top layer's slices.
+    int display_level = 0;       // The octree level of its points after upsampling.
     int slice_count = 1;         // The useful ones.
   };
   struct Choice {
@@ -71,7 +74,6 @@ class LevelSelector {
   double level_ = 1;  // A whole number of slices.
   std::size_t form_index_ = 0;
   std::size_t first_form_index_ = 0;
-  double unused_level_sum_ = 0;  // Over the last consecutive frames whose budget allowed more.
 };
 
 }  // namespace voxcast

@@ -19,15 +19,8 @@ constexpr Duration persistent_window = 1s;
 constexpr int clock_drift_divisor = 2000;
 
 constexpr Duration jitter_per_compression = 250ms;
-constexpr double jitter_smoothing = 0.03;
 
-// A link fades while adjacent packets arrive below this fraction of its capacity.
-constexpr double fade_threshold = 0.9;
-constexpr Duration forecast_horizon = 80ms;  // Beyond one round trip.
-constexpr double min_forecast_rate = to_bytes_per_second(6);
 constexpr Duration decline_memory = 12s;
-
-constexpr std::uint64_t min_loss_packet_count = 12;
 
 double compute_rate(double size, double seconds) {
   return std::clamp(size / std::max(seconds, 1e-9), 1.0, max_link_capacity);
@@ -74,6 +67,8 @@ void LinkEstimator::update_state(Duration round_trip_time, std::uint32_t packet_
       std::min(find_min_delay(find_window_start(persistent_window)), max_frame_age);
   update_capacity();
   update_rates(first_index);
+  // A paced stream has few trains, so the median may be one that jitter has stretched.
+  state_.capacity = std::max(state_.capacity, std::min(state_.send_rate, state_.receive_rate));
   update_safe_capacity(packet_interval_ns);
 }
 
@@ -124,9 +119,9 @@ void LinkEstimator::update_capacity() {
     slower_size += size;
     compression += (1 - state_.capacity / rate) * size / total_size;
   }
-  state_.jitter =
-      from_seconds(std::lerp(to_seconds(state_.jitter),
-                             compression * to_seconds(jitter_per_compression), jitter_smoothing));
+  state_.jitter = from_seconds(
+      std::lerp(to_seconds(state_.jitter), compression * to_seconds(jitter_per_compression),
+                to_seconds(interval_duration) / to_seconds(persistent_window)));
 }
 
 void LinkEstimator::update_rates(std::uint64_t first_index) {
@@ -147,8 +142,8 @@ void LinkEstimator::update_rates(std::uint64_t first_index) {
 }
 
 // Feedback is a round trip old when the next frame reaches the bottleneck. While a link fades, that
-// is long enough to queue several frames, so its decline is extrapolated. On a link whose rate
-// often changes, a decline predicts nothing.
+// is long enough to queue several frames, so a decline beyond the headroom is extrapolated. On a
+// link whose rate often changes, a decline predicts nothing.
 void LinkEstimator::update_safe_capacity(std::uint32_t packet_interval_ns) {
   const Duration elapsed = std::max(receive_time_ - packet_rate_time_, interval_duration / 2);
   if (packet_interval_ns > 0) {
@@ -158,13 +153,13 @@ void LinkEstimator::update_safe_capacity(std::uint32_t packet_interval_ns) {
         std::clamp(std::exchange(packet_rate_, rate), rate, state_.capacity);
     packet_rate_time_ = receive_time_;
     recent_decline_ *= std::exp(-to_seconds(elapsed) / to_seconds(decline_memory));
-    if (rate < fade_threshold * state_.capacity) {
+    if (rate < max_link_share * state_.capacity) {
       const double slope = (previous_rate - rate) / to_seconds(elapsed) *
                            std::exp(-recent_decline_ * recent_decline_);
       const double extrapolated_rate =
-          rate - slope * to_seconds(state_.min_round_trip_time + forecast_horizon);
+          rate - slope * to_seconds(state_.min_round_trip_time + standing_window);
       // Two equal samples do not prove that the fade has ended.
-      forecast_rate_ = std::max(std::min(extrapolated_rate, forecast_rate_ / fade_threshold),
+      forecast_rate_ = std::max(std::min(extrapolated_rate, forecast_rate_ / max_link_share),
                                 std::min(rate, min_forecast_rate));
       recent_decline_ += 1 - rate / previous_rate;
     } else {
@@ -183,7 +178,8 @@ void LinkEstimator::update_safe_capacity(std::uint32_t packet_interval_ns) {
 void LinkEstimator::update_loss(std::uint64_t reported_packet_count,
                                 std::uint64_t lost_packet_count) {
   const std::uint64_t packet_count = reported_packet_count - reported_packet_count_;
-  if (packet_count < min_loss_packet_count ||
+  // One lost packet must not make a sample congested.
+  if (static_cast<double>(packet_count) * congestion_loss_threshold < 1 ||
       abs(last_packet_.send_time - loss_sample_time_) < interval_duration)
     return;
   const std::uint64_t lost_count =

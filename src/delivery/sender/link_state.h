@@ -5,6 +5,25 @@
 namespace voxcast {
 
 inline constexpr double max_link_capacity = to_bytes_per_second(2000);
+// A stream uses at most this fraction of the capacity. The headroom absorbs frame size variation.
+inline constexpr double max_link_share = 0.85;
+// No link is expected to fall below this rate before it does. Up to it, each byte matters much.
+inline constexpr double min_forecast_rate = to_bytes_per_second(8);
+
+// Congestion rises from 0 at either threshold to 1 at twice the threshold. A faster stream has a
+// lower threshold for the queue, so it yields first.
+inline constexpr Duration min_queue_threshold = 8ms;
+inline constexpr double tolerated_queue_size = 6000;
+inline constexpr double congestion_loss_threshold = 0.085;
+
+inline double compute_queue_congestion(Duration queue_delay, double rate) {
+  const double threshold_seconds = to_seconds(min_queue_threshold) + tolerated_queue_size / rate;
+  return std::clamp(to_seconds(queue_delay) / threshold_seconds - 1, 0.0, 1.0);
+}
+
+inline double compute_loss_congestion(double loss_fraction) {
+  return std::clamp(loss_fraction / congestion_loss_threshold - 1, 0.0, 1.0);
+}
 
 // What feedback shows of a path. Rates are in wire bytes per second. Delays are one-way and exclude
 // the path's minimum, so the offset between the two clocks cancels out.
@@ -29,6 +48,10 @@ struct LinkState {
   double standing_loss = 0;
   Duration round_trip_time = 100ms;
   Duration min_round_trip_time = round_trip_time;
+
+  // Jitter is heavy-tailed: hardly a frame is later than this.
+  Duration get_jitter_peak() const { return jitter_peak_factor * jitter; }
+  static constexpr int jitter_peak_factor = 9;
 };
 
 }  // namespace voxcast

@@ -4,6 +4,8 @@
 #include <cmath>
 #include <utility>
 
+#include "delivery/wire/media_feedback.h"
+
 // journal/parity.md has the effect of each number.
 namespace voxcast {
 namespace {
@@ -12,10 +14,6 @@ namespace {
 constexpr double max_failure_probability = 0.001;
 // The weight of a packet falls by a factor of e over this many later ones.
 constexpr double loss_window_packet_count = 2000;
-// More loss than this, or loss behind a longer queue, is congestion.
-constexpr double max_random_loss = 0.15;
-constexpr Duration max_random_loss_delay = 30ms;
-constexpr Duration loss_detection_time = 33ms;  // One frame at 30 fps.
 
 // Returns the fewest losses that are exceeded with at most the given probability, up to max_count.
 // Bursts are a Poisson process, and each continues after a packet with continuation_probability,
@@ -50,7 +48,7 @@ void ParityPolicy::add_packets(std::uint64_t packet_count) {
 void ParityPolicy::add_gap(std::uint64_t packet_count, const LinkState& link) {
   // Parity cannot cover an outage, and would only add to a buffer that overflows.
   if (packet_count > max_parity_row_count ||
-      link.standing_delay - link.jitter > max_random_loss_delay)
+      compute_queue_congestion(link.standing_delay - link.jitter, min_forecast_rate) == 1)
     return;
   lost_packet_count_ += static_cast<double>(packet_count);
   ++gap_count_;
@@ -64,17 +62,26 @@ double ParityPolicy::get_parity_fraction() const {
   return parity_packet_count_ / std::max({packet_count_, parity_packet_count_, 1.0});
 }
 
+int ParityPolicy::get_max_burst_length() const {
+  const double loss = get_loss_fraction();
+  if (loss <= max_failure_probability || compute_loss_congestion(loss) == 1) return 0;
+  return static_cast<int>(std::log(max_failure_probability / loss) /
+                          std::log1p(-gap_count_ / lost_packet_count_));
+}
+
 std::uint32_t ParityPolicy::choose_row_count(std::uint32_t fragment_count, Duration lifetime,
                                              const LinkState& link) const {
   const double loss = get_loss_fraction();
-  if (loss * fragment_count <= max_failure_probability || loss > max_random_loss) return 0;
+  if (loss * fragment_count <= max_failure_probability || compute_loss_congestion(loss) == 1)
+    return 0;
 
   // A loss may show only when the next frame arrives, and a retransmission fails if it or the
   // feedback is lost.
   const Duration repair_time = std::min(
-      lifetime - link.min_round_trip_time / 2 - link.standing_delay, options_.max_repair_delay);
+      lifetime - link.min_round_trip_time / 2 - link.standing_delay - link.get_jitter_peak(),
+      options_.max_repair_delay);
   const auto round_count =
-      std::max(repair_time, Duration{}) / (link.min_round_trip_time + loss_detection_time);
+      std::max(repair_time, Duration{}) / (link.min_round_trip_time + max_feedback_delay);
   const auto group_count = static_cast<double>(count_parity_groups(fragment_count));
   const double tolerated_probability =
       max_failure_probability / group_count /

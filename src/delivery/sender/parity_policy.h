@@ -32,6 +32,9 @@ class ParityPolicy {
   std::uint32_t choose_row_count(std::uint32_t fragment_count, Duration lifetime,
                                  const LinkState& link) const;
 
+  // Returns how many packets in a row random loss takes, except with a negligible probability.
+  int get_max_burst_length() const;
+
   // Both are fractions of the recent packets.
   double get_loss_fraction() const;
   double get_parity_fraction() const;

@@ -18,20 +18,18 @@ class ReferenceTracker {
 
   const DecodedUnits& get_reference() const { return reference_; }
 
-  // True while chains break so often that key forms, which confine a loss to its frame, do better.
-  bool is_chain_unreliable() const;
+  // True for a few seconds after reduce_frame().
+  bool has_recent_loss() const;
 
  private:
   struct SentFrame {
     ClusterTime capture_time;
     std::uint32_t delta_layer_mask = 0;
-    bool is_reduced = false;
   };
 
   RingBuffer<SentFrame> frames_;
   DecodedUnits reference_;
-  // Of frames that were reduced although their references were intact.
-  double recent_loss_count_ = 0;
+  ClusterTime loss_time_ = ClusterTime::min();
 };
 
 }  // namespace voxcast

@@ -10,8 +10,6 @@ namespace {
 constexpr std::size_t max_socket_queue_size = 256 << 10;
 // Media continues for this long without feedback, since only the viewer's uplink may be down.
 constexpr Duration viewer_feedback_timeout = 6s;
-// The audio of the previous block, at 30 fps.
-constexpr std::size_t repeated_audio_count = 2;
 
 // Among the frames with a base layer, returns the first to arrive of those captured from min_time
 // on, or else the newest. Returns the end index if there is none.
@@ -203,6 +201,8 @@ ClusterTime SenderBase::add_pending_audio(BlockContent& content) {
       break;  // A block has consecutive packets.
     }
   }
+  const auto repeated_audio_count =
+      static_cast<std::size_t>(store_->get_frame_interval() / audio_packet_duration + 1);
   const std::size_t max_count =
       std::min(content.audio_count + repeated_audio_count, max_block_audio_count);
   while (repeats_audio_ && content.audio_count > 0 && content.audio_count < max_count &&

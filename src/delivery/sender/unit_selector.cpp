@@ -19,8 +19,7 @@ UnitSelector::Selection UnitSelector::select_units(const StoredFrame& frame,
                 if (!is_unit_decodable(unit, layer.reference_time, selection.units,
                                        references_.get_reference()))
                   unit = make_frame_unit(layer, unit.slice_index, Form::Key);
-                selection.cost.size += unit.payload_size;
-                selection.cost.decode_cost += get_decode_cost(unit);
+                selection.size += unit.payload_size;
                 selection.content.add_unit(unit);
                 selection.units.add_unit(unit);
                 if (unit.form == Form::Delta) selection.delta_layer_mask |= 1U << unit.layer_index;
@@ -41,12 +40,10 @@ SelectedDetail UnitSelector::add_detail_units(const StoredFrame& frame, const Le
   for (double level = max_level;; level = level_step * (std::ceil(level / level_step) - 1)) {
     const Selection selection =
         select_units(frame, select_rung(frame.get_prefix(), level, is_useful), levels, content);
-    if (level > min_level && (selection.cost.size > limit.cost.size ||
-                              selection.cost.decode_cost > limit.cost.decode_cost))
-      continue;
+    if (level > min_level && selection.size > limit.size) continue;
     content = selection.content;
     if (content.layer_end > 0) references_.add_frame(selection.units, selection.delta_layer_mask);
-    return {selection.cost.size, level < max_level};
+    return {selection.size, level < max_level};
   }
 }
 

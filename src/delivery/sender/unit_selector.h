@@ -15,12 +15,12 @@ void add_base_units(const StoredFrame& frame, auto& units) {
 // Bounds the detail of one frame.
 struct DetailLimit {
   int layer_count = max_layer_count;  // With the base layer.
-  FrameCost cost;                     // Without it.
+  double size = 0;                    // Without it.
 };
 
 struct SelectedDetail {
   double size = 0;
-  bool is_cut = false;  // By DetailLimit::cost.
+  bool is_cut = false;  // By DetailLimit::size.
 };
 
 // Chooses the slices of each frame's detail, and for each a form that the viewer can decode.
@@ -34,14 +34,14 @@ class UnitSelector {
 
   // See ReferenceTracker.
   void reduce_frame(const ReducedFrame& frame) { references_.reduce_frame(frame); }
-  bool is_chain_unreliable() const { return references_.is_chain_unreliable(); }
+  bool has_recent_loss() const { return references_.has_recent_loss(); }
 
  private:
   struct Selection {
     BlockContent content;
     DecodedUnits units;
     std::uint32_t delta_layer_mask = 0;
-    FrameCost cost = {};  // Without the base layer.
+    double size = 0;  // Without the base layer.
   };
 
   // Returns content with slices added, each in the best form that the viewer can decode.

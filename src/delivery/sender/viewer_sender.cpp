@@ -10,28 +10,19 @@
 namespace voxcast {
 namespace {
 
-// Fractions of the frame interval that the viewer's decoder may use: on average, and for one frame.
+// The fraction of the frame interval that the viewer's decoder may use on average.
 constexpr double mean_decode_load = 0.75;
-constexpr double peak_decode_load = 1.15;
 
-// Of a frame's budget. journal/parity.md has the effect of both numbers.
-constexpr double max_parity_fraction = 0.3;
-constexpr double min_audio_repeat_loss = 0.01;
+// Of a frame's budget.
+constexpr double max_parity_fraction = 0.35;
+// With more random loss, audio is repeated, and key forms confine a loss to its frame. With
+// less, the limit on parity falls in proportion.
+constexpr double lossy_path_threshold = 0.01;
 
 // A small frame's base layer waits this long for its detail, which halves the cost of sending it.
 constexpr Duration max_base_layer_wait = 4ms;
 // Detail waits at least this long for its layers, since a viewer's deadline adapts to their delay.
 constexpr Duration min_detail_wait = 60ms;
-// A base layer announces detail unless this many frames before it had none.
-constexpr std::uint64_t detail_history_frame_count = 4;
-
-bool is_detail_arriving(const RingBuffer<StoredFrame>& frames, std::uint64_t frame_index) {
-  for (std::uint64_t offset = 0; offset <= detail_history_frame_count; ++offset) {
-    if (!frames.contains(frame_index - offset) || frames[frame_index - offset].layers[1])
-      return true;
-  }
-  return false;
-}
 
 }  // namespace
 
@@ -185,8 +176,14 @@ double ViewerSender::compute_demand(double rate) const {
 Backlog ViewerSender::get_backlog(TimePoint now, const StoredFrame& frame) const {
   const Duration transit_time = transmitter_.get_link().min_round_trip_time / 2;
   const Duration max_age = std::max(get_max_ready_age(transit_time), report_.deadline_age);
+  // A loss burst on the uplink takes the feedback of one frame with each packet.
+  const Duration lateness = transmitter_.get_feedback_lateness(now);
+  const Duration lost_feedback_time =
+      lateness > 0ms
+          ? transmitter_.get_parity_policy().get_max_burst_length() * store_->get_frame_interval()
+          : 0us;
   return {.queue_delay = transmitter_.predict_delay(now, budget_.get_drain_rate()),
-          .feedback_lateness = transmitter_.get_feedback_lateness(now),
+          .feedback_lateness = std::max(lateness - lost_feedback_time, Duration{}),
           .max_delay = frame.local_capture_time + max_age - transit_time - now};
 }
 
@@ -197,6 +194,8 @@ int ViewerSender::get_target_layer_count(const StoredFrame& frame) const {
 
 void ViewerSender::update_level(std::uint64_t frame_index) {
   const CostSample sample = find_cost_sample(store_->get_frames(), frame_index);
+  is_detail_arriving_ =
+      sample.frame->prefix_layer_count > 1 || !store_->get_frames().contains(frame_index - 1);
   level_selector_.add_frame(*sample.frame, view_filter_, sample.scale);
   if (resumed_layer_count_ > 0) resume_level(std::exchange(resumed_layer_count_, 0));
   const double decode_cost = make_frame_cost(0).decode_cost;
@@ -207,22 +206,31 @@ void ViewerSender::update_level(std::uint64_t frame_index) {
   const TransmitCounters& counters = transmitter_.get_counters();
   budget_.start_frame(interval, level_selector_.get_mean_size(1),
                       counters.sent_size - counters.parity_size, limits_);
-  level_selector_.update_level(make_frame_cost(budget_.get_mean_size() - reserve_redundancy()),
-                               unit_selector_.is_chain_unreliable());
+  divide_budget();
 }
 
-// Returns the part of the mean frame size that parity takes. It is charged as a fraction, so that
-// it shrinks at once with the budget.
-double ViewerSender::reserve_redundancy() {
+// Divides the mean frame size among the level, parity and headroom.
+void ViewerSender::divide_budget() {
   // Loss at a policer or an overloaded relay would only grow with more packets.
-  const bool is_allowed = !budget_.is_burst_limited() && options_.layer_limit > 1 &&
-                          limits_.allowance >= compute_demand(budget_.get_share_rate());
-  const double size = is_allowed ? budget_.get_mean_size() : 0;
+  const bool allows_redundancy = !budget_.is_burst_limited() && options_.layer_limit > 1 &&
+                                 limits_.allowance >= compute_demand(budget_.get_share_rate());
   const ParityPolicy& policy = transmitter_.get_parity_policy();
-  repeats_audio_ = is_allowed && policy.get_loss_fraction() > min_audio_repeat_loss;
+  const double loss_ratio =
+      allows_redundancy ? policy.get_loss_fraction() / lossy_path_threshold : 0;
+  // A slow stream loses more detail to redundancy than to loss.
+  const double rate_ratio = budget_.get_rate() / min_forecast_rate;
+  const double max_fraction =
+      max_parity_fraction * std::min(loss_ratio, 1.0) * std::min(rate_ratio, 1.0);
+  const double size = budget_.get_sustainable_size();
+  repeats_audio_ = loss_ratio > 1;
+  level_selector_.update_level(make_frame_cost(budget_.get_mean_size()),
+                               loss_ratio > 1 && rate_ratio > 1 && unit_selector_.has_recent_loss(),
+                               size * (1 - std::min(policy.get_parity_fraction(), max_fraction)));
+  const double spare_size =
+      budget_.get_mean_size() - level_selector_.get_mean_size(level_selector_.get_level());
   transmitter_.set_parity_options(
-      {.max_packet_count = max_parity_fraction * size / fragment_size, .defers_base_parity = true});
-  return size * std::min(policy.get_parity_fraction(), max_parity_fraction);
+      {.max_packet_count = std::clamp(spare_size, 0.0, max_fraction * size) / fragment_size,
+       .defers_base_parity = true});
 }
 
 void ViewerSender::resume_level(int layer_count) {
@@ -255,7 +263,7 @@ void ViewerSender::start_frame(TimePoint now, std::uint64_t frame_index) {
 
   const bool needs_detail = is_newest && frame_index >= first_detail_index_ &&
                             level_selector_.get_level() >= 2 && get_target_layer_count(frame) > 1 &&
-                            is_detail_arriving(store_->get_frames(), frame_index);
+                            is_detail_arriving_;
   const bool has_detail =
       needs_detail && budget_.get_detail_limit(backlog) >=
                           level_selector_.get_mean_size(2) - level_selector_.get_mean_size(1);
@@ -280,13 +288,16 @@ void ViewerSender::queue_remaining_layers(TimePoint now, const WaitingFrame& wai
   const StoredFrame& frame = store_->get_frames()[waiting.index];
   BlockContent content{.frame_index = waiting.index, .is_last = true};
   if (!waiting.is_base_layer_queued) add_base_units(frame, content);
-  const DetailLimit limit{
-      .layer_count = get_target_layer_count(frame),
-      .cost = {budget_.get_detail_limit(get_backlog(now, frame)),
-               make_frame_cost(0).decode_cost * peak_decode_load / mean_decode_load}};
+  const DetailLimit limit{.layer_count = get_target_layer_count(frame),
+                          .size = budget_.get_detail_limit(get_backlog(now, frame))};
   const SelectedDetail detail =
       unit_selector_.add_detail_units(frame, level_selector_, view_filter_, limit, content);
   budget_.charge_detail(detail.size);
+  // A growing backlog removes the parity before any detail.
+  ParityOptions parity = transmitter_.get_parity_policy().get_options();
+  parity.max_packet_count =
+      std::clamp((limit.size - detail.size) / fragment_size, 0.0, parity.max_packet_count);
+  transmitter_.set_parity_options(parity);
   cut_frame_count_ += detail.is_cut;
   if (content.layer_end > 0) queue_block(content);
 }

@@ -46,7 +46,7 @@ class ViewerSender final : public SenderBase {
   Backlog get_backlog(TimePoint now, const StoredFrame& frame) const;
   int get_target_layer_count(const StoredFrame& frame) const;
   void update_level(std::uint64_t frame_index);
-  double reserve_redundancy();
+  void divide_budget();
   void resume_level(int layer_count);
   double compute_wire_rate(double level) const;
 
@@ -69,6 +69,7 @@ class ViewerSender final : public SenderBase {
   std::uint64_t first_detail_index_ = 0;  // Earlier frames only fill the gap of a failover.
   int batched_layer_count_ =
       0;  // Of the last frame, if its base layer waited under frame batching.
+  bool is_detail_arriving_ = true;  // From upstream, in the last few frames.
   std::uint64_t skipped_frame_count_ = 0;
   std::uint64_t cut_frame_count_ = 0;
   RingBuffer<WaitingFrame> frames_awaiting_detail_;

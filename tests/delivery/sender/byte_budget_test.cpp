@@ -171,6 +171,26 @@ TEST(ByteBudget, ChargesExtraPacketsAndOtherStreams) {
   EXPECT_NEAR(to_megabits_per_second(rate + 2 * to_wire_rate(base_size, frame_interval)), 10, 0.1);
 }
 
+// The capacity alternates between 40 Mbit/s and low_capacity_mbps every 500 ms.
+double measure_sustainable_fraction(Duration jitter, double low_capacity_mbps) {
+  ByteBudget budget = make_budget(30);
+  for (int index = 0; index < 300; ++index) {
+    const double capacity = to_bytes_per_second(index / 15 % 2 == 0 ? low_capacity_mbps : 40);
+    budget.update_rate(TimePoint(index * frame_interval),
+                       {.capacity = capacity, .send_rate = budget.get_rate(), .jitter = jitter},
+                       {budget.get_rate()});
+    budget.start_frame(frame_interval, base_size, 0, {});
+    budget.admit_frame({.max_delay = 150ms});
+  }
+  return budget.get_sustainable_size() / budget.get_mean_size();
+}
+
+TEST(ByteBudget, KeepsMoreHeadroomOnlyWithBothJitterAndAVaryingCapacity) {
+  EXPECT_LT(measure_sustainable_fraction(20ms, 20), 0.6);
+  EXPECT_GT(measure_sustainable_fraction(0ms, 20), 0.99);
+  EXPECT_GT(measure_sustainable_fraction(20ms, 40), 0.99);
+}
+
 TEST(ByteBudget, SkipsFramesEvenlyOnlyForTheRelaysAllowance) {
   const auto get_pattern = [](double skip_phase, const RateLimits& limits) {
     ByteBudget budget(skip_phase);

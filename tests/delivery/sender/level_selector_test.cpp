@@ -29,10 +29,8 @@ TEST_F(LevelSelectorTest, HoldsWhileTheBudgetVariesALittleAndFallsAtOnce) {
   EXPECT_NEAR(selector.get_mean_size(run_with_budget(20'000, 1ms)), 20'000, 1000);
 }
 
-TEST_F(LevelSelectorTest, DelaysASmallRiseLongerThanALargeOne) {
-  const double level = run_with_budget(20'000, 2s);
-  EXPECT_EQ(run_with_budget(21'100, 200ms), level);
-  EXPECT_GT(run_with_budget(21'100, 800ms), level);
+TEST_F(LevelSelectorTest, RisesAtOnce) {
+  run_with_budget(20'000, 2s);
   EXPECT_NEAR(selector.get_mean_size(run_with_budget(46'000, 100ms)), 46'000, 1500);
 }
 
@@ -45,6 +43,19 @@ TEST_F(LevelSelectorTest, FindsARungAboveOneThatExceedsTheBudget) {
   selector = {};
   selector.add_frame(frame, {}, 1);
   EXPECT_EQ(run_with_budget(5000, 1s), 4);
+}
+
+TEST_F(LevelSelectorTest, KeepsTheBestResolutionAboveThePreferredSize) {
+  StoredFrame frame = make_test_frame(0);
+  for (int index = 0; index < 5; ++index) {
+    EncodedLayer layer = *frame.layers[index];
+    layer.role = {.node_level = static_cast<std::uint8_t>(5 - index), .upsampling_depth = 1};
+    frame.layers[index] = std::make_shared<EncodedLayer>(layer);
+  }
+  selector.add_frame(frame, {}, 1);
+  selector.update_level({1e9, 1e9}, true, 0);
+  EXPECT_EQ(selector.get_level(), 5);
+  EXPECT_EQ(selector.get_preferred_form(), Form::Delta);
 }
 
 TEST_F(LevelSelectorTest, ForgetsTheRungsOfAnEarlierLadder) {

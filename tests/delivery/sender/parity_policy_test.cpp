@@ -72,6 +72,13 @@ TEST(ParityPolicy, IgnoresOutagesAndCongestiveLoss) {
     EXPECT_EQ(policy.choose_row_count(50, 0ms, test_link), 0u);
 }
 
+TEST(ParityPolicy, ExpectsLongBurstsOnlyOnABurstyPath) {
+  // 0.025 * (5 / 6)^17 is just above 0.001.
+  EXPECT_NEAR(make_policy(6, 240).get_max_burst_length(), 17, 1);
+  EXPECT_EQ(make_policy(1, 40).get_max_burst_length(), 0);
+  EXPECT_EQ(ParityPolicy().get_max_burst_length(), 0);
+}
+
 TEST(Parity, RepairsALongBackboneWithoutRetransmissionsAndEndsWithTheLoss) {
   TestSession session({.mode = SenderMode::Backbone});
   session.downlink.rate_mbps = 1000;

@@ -28,18 +28,15 @@ TEST(ReferenceTracker, StopsPropagatingAtKeyForms) {
   EXPECT_EQ(reduce_first_frame({0, 0b0010, 0b1110}, 2), (DecodedSlices{1, 1, 1, 1}));
 }
 
-TEST(ReferenceTracker, CountsEachBreakOfTheChainOnce) {
+TEST(ReferenceTracker, RemembersALossForTenSeconds) {
   ReferenceTracker tracker;
-  const auto add_frames = [&](int first_index, std::uint32_t delta_layer_mask) {
-    for (int index = first_index; index < first_index + 8; ++index)
-      tracker.add_frame({.frame_id = {1, ClusterTime(index * 33ms)}}, delta_layer_mask);
-    for (int index = first_index; index < first_index + 8; ++index)
-      tracker.reduce_frame({ClusterTime(index * 33ms), 1});
-  };
-  add_frames(0, 0b10);
-  EXPECT_FALSE(tracker.is_chain_unreliable());
-  add_frames(8, 0);
-  EXPECT_TRUE(tracker.is_chain_unreliable());
+  tracker.add_frame({.frame_id = {1, ClusterTime(0s)}}, 0);
+  EXPECT_FALSE(tracker.has_recent_loss());
+  tracker.reduce_frame({ClusterTime(0s), 1});
+  tracker.add_frame({.frame_id = {1, ClusterTime(9s)}}, 0);
+  EXPECT_TRUE(tracker.has_recent_loss());
+  tracker.add_frame({.frame_id = {1, ClusterTime(11s)}}, 0);
+  EXPECT_FALSE(tracker.has_recent_loss());
 }
 
 }  // namespace

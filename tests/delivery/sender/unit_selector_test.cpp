@@ -7,7 +7,7 @@
 namespace voxcast {
 namespace {
 
-constexpr FrameCost unlimited_cost{1e9, 1e9};
+constexpr double unlimited_size = 1e9;
 
 class UnitSelectorTest : public testing::Test {
  protected:
@@ -16,7 +16,7 @@ class UnitSelectorTest : public testing::Test {
     levels.update_level({1e9, 1e9}, false);
   }
 
-  BlockContent select_next_frame(const DetailLimit& limit = {.cost = unlimited_cost}) {
+  BlockContent select_next_frame(const DetailLimit& limit = {.size = unlimited_size}) {
     BlockContent content;
     selector.add_detail_units(make_test_frame(frame_index++), levels, {}, limit, content);
     return content;
@@ -28,7 +28,7 @@ class UnitSelectorTest : public testing::Test {
 };
 
 TEST_F(UnitSelectorTest, UsesKeyFormsOnlyForLayersWithoutAReference) {
-  EXPECT_EQ(select_next_frame({6, unlimited_cost}).delta_slices, DecodedSlices{});
+  EXPECT_EQ(select_next_frame({6, unlimited_size}).delta_slices, DecodedSlices{});
   const BlockContent content = select_next_frame();
   EXPECT_EQ(content.delta_slices, (DecodedSlices{0, 1, 1, 1, 0xff, 0xff}));
   EXPECT_EQ(content.key_slices, (DecodedSlices{0, 0, 0, 0, 0, 0, 0xff, 0xff}));
@@ -47,10 +47,9 @@ TEST_F(UnitSelectorTest, SendsAFractionOfTheTopLayer) {
   EXPECT_EQ(content.key_slices[6], 0x0f);
 }
 
-TEST_F(UnitSelectorTest, StopsAtEitherCostLimitButAlwaysSendsLayerOne) {
-  EXPECT_EQ(select_next_frame({.cost = {10'000, 1e9}}).layer_end, 4);
-  EXPECT_EQ(select_next_frame({.cost = {1e9, 15'000}}).layer_end, 3);
-  EXPECT_EQ(select_next_frame({.cost = {0, 0}}).layer_end, 2);
+TEST_F(UnitSelectorTest, StopsAtTheSizeLimitButAlwaysSendsLayerOne) {
+  EXPECT_EQ(select_next_frame({.size = 10'000}).layer_end, 4);
+  EXPECT_EQ(select_next_frame({.size = 0}).layer_end, 2);
 }
 
 }  // namespace
