@@ -111,10 +111,17 @@ void compute_level_shape(bool has_leaf_children, ByteRow* weights, LevelShape& l
 
 // colors holds those of the children, and receives those of the nodes.
 void analyze_level(const LevelShape& level, ColorVector* colors, TileCoefficients* coefficients) {
-  TileSlots<ColorVector> slots{};
+  // The next tile's narrow stores reach the cache while this tile is transformed.
+  std::array<TileSlots<ColorVector>, 2> buffers{};
+  const auto scatter_children = [&](std::uint32_t tile) {
+    level.visit_children(tile, [&slots = buffers[tile % 2], colors](std::size_t child, std::size_t slot) {
+      slots[slot] = colors[child];
+    });
+  };
+  scatter_children(0);
   for (std::uint32_t tile = 0; tile < level.get_tile_count(); ++tile) {
-    level.visit_children(tile,
-                         [&](std::size_t child, std::size_t slot) { slots[slot] = colors[child]; });
+    if (tile + 1 < level.get_tile_count()) scatter_children(tile + 1);
+    const TileSlots<ColorVector>& slots = buffers[tile % 2];
     const TileShape& shape = level.tiles[tile];
     for (std::uint32_t node = 0; node < tile_node_count; node += lane_count) {
       ColorLanes heap[split_count + slot_count];

@@ -166,7 +166,8 @@ std::vector<LayerPlan> plan_ladder(const LadderParameters& parameters) {
   ladder.add_geometry(cell_level - 4);
   ladder.add_track(0, default_top_step, top_chroma_factor);
   if (cell_level > 4) {
-    ladder.add_track(1, 9.5, 1);
+    // On fused frames, this track gains under 0.4 dB.
+    if (!parameters.is_live) ladder.add_track(1, 9.5, 1);
     ladder.add_geometry(0);
     ladder.add_track(0, default_top_step, top_chroma_factor);
   }

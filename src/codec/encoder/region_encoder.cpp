@@ -1,7 +1,6 @@
 #include "codec/encoder/region_encoder.h"
 
 #include "codec/color/color_prediction.h"
-#include "codec/encoder/color_resampling.h"
 
 namespace voxcast::codec {
 namespace {
@@ -94,7 +93,7 @@ void RegionEncoder::encode_predicted_tracks(const RegionTask& task,
                         tree[level].children, tree[level - 1].colors.data());
   if (leaf_level < level - 1) {
     source_.get_region().interpolate_colors(level - 1, leaf_level);
-    resample_colors(exact_levels_[0].get_positions(), source_.load_colors(leaf_level), locator_,
+    resampler_.resample_colors(exact_levels_[0].get_positions(), source_.load_colors(leaf_level),
                     tree[leaf_level]);
   }
   encode_tracks(task, units, tree[leaf_level].colors.data());

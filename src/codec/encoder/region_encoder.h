@@ -1,5 +1,6 @@
 #pragma once
 
+#include "codec/encoder/color_resampling.h"
 #include "codec/encoder/ladder_plan.h"
 #include "codec/encoder/motion_estimator.h"
 #include "codec/encoder/source_region.h"
@@ -62,7 +63,7 @@ class RegionEncoder {
   // The exact geometry, while the tree holds the predicted one.
   Refinement exact_children_;
   std::array<TreeLevel, max_predicted_depth> exact_levels_;  // From the leaves up.
-  NodeLocator locator_;
+  ColorResampler resampler_;
 };
 
 }  // namespace voxcast::codec
