@@ -31,7 +31,7 @@ using StreamId = std::uint64_t;   // Random for each encoder run.
 using SliceMask = std::uint16_t;  // Bit S stands for slice S.
 using LayerMask = std::uint16_t;  // Bit L stands for layer L.
 
-// The fast form is a key form without entropy coding, for a slow decoder on a fast link.
+// The fast form is geometry without entropy coding, for a slow decoder on a fast link.
 enum class Form : std::uint8_t { Key, Delta, Fast };
 inline constexpr std::array all_forms = {Form::Key, Form::Delta, Form::Fast};
 
@@ -45,6 +45,7 @@ struct LayerRole {
   LayerMask superseded_layers = 0;    // The lower layers that are not part of this layer's rung.
   std::uint8_t node_level = 0;        // The octree level of the nodes that point_count counts.
   std::uint8_t upsampling_depth = 0;  // The levels below node_level that a decoder may predict.
+  bool is_predicted = false;  // The nodes lie below the exact geometry. Affects only the cost.
   bool operator==(const LayerRole&) const = default;
 };
 

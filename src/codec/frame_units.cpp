@@ -8,7 +8,7 @@
 namespace voxcast {
 namespace {
 
-constexpr double cost_per_upsampled_point = 4.6;
+constexpr double cost_per_upsampled_point = 2.75;
 
 // Counts the points of frame if each upsampled level multiplies them by factor. If some fraction of
 // the slices has no fine unit, get_coarse_share(fraction) of the last unsliced layer counts too.
@@ -67,22 +67,20 @@ std::size_t estimate_point_count(const FrameUnits& frame) {
   return count_points(frame, typical_upsampling_factor, std::identity());
 }
 
-// A cost of 1 is 5 ns on the reference machine; journal/codec-version-2.md has the fit.
+// A cost of 1 is 5 ns on the reference machine; journal/codec-color-tiles.md has the fit.
 double get_decode_cost(const FrameUnit& unit) {
   const double point_count = unit.point_count;
   if (unit.role.kind == LayerKind::Combined) {
     const double version1_cost = unit.form == Form::Delta ? 2.2 : 1;
-    return 200 + point_count * (unit.role.node_level > 0 ? 16 : version1_cost);
+    return 200 + point_count * (unit.role.node_level > 0 ? 12 : version1_cost);
   }
   if (unit.role.kind == LayerKind::Geometry) {
-    // The cost of a track includes predicting its points, which sliced geometry mostly replaces.
-    const double coded_cost = unit.slice_count > 1 ? 1.2 : 3.3;
-    return 400 + point_count * (unit.form == Form::Fast ? 0.35 : coded_cost);
+    const double coded_cost = unit.slice_count > 1 ? 1.6 : 2.5;
+    return 400 + point_count * (unit.form == Form::Fast ? 0.1 : coded_cost);
   }
-  if (unit.form == Form::Fast) return 1000 + 2.5 * point_count + 0.3 * unit.payload_size;
-  const double motion_cost = unit.form == Form::Delta ? 5.4 : 0;
-  return 1000 + point_count * (motion_cost + (unit.role.node_level > 0 ? 6.8 : 5.6)) +
-         15.0 * unit.payload_size;
+  const double motion_cost = unit.form == Form::Delta ? 3 : 0;
+  return 400 + point_count * (motion_cost + (unit.role.is_predicted ? 3.75 : 2.4)) +
+         4.1 * unit.payload_size;
 }
 
 double get_decode_cost(const FrameUnits& frame) {

@@ -110,7 +110,7 @@ double PointCounter::count_points(double factor, double coarse_share) const {
 
 std::uint32_t pack_layer_role(const LayerRole& role) {
   return static_cast<std::uint32_t>(role.kind) | (role.parent_distance - 1U) << 2 |
-         role.node_level << 6 | role.upsampling_depth << 11 |
+         role.node_level << 6 | role.upsampling_depth << 11 | role.is_predicted << 13 |
          std::uint32_t{role.superseded_layers} << 14;
 }
 
@@ -119,7 +119,8 @@ std::optional<LayerRole> unpack_layer_role(std::uint32_t bits, int layer_index) 
                        .parent_distance = static_cast<std::uint8_t>((bits >> 2 & 15) + 1),
                        .superseded_layers = static_cast<LayerMask>(bits >> 14),
                        .node_level = static_cast<std::uint8_t>(bits >> 6 & 31),
-                       .upsampling_depth = static_cast<std::uint8_t>(bits >> 11 & 7)};
+                       .upsampling_depth = static_cast<std::uint8_t>(bits >> 11 & 3),
+.is_predicted = (bits >> 13 & 1) != 0};
   const int parent = layer_index - role.parent_distance;
   const bool has_parent = parent >= 0 && (role.superseded_layers & (1U << parent | 1)) == 0;
   if (role.kind > LayerKind::ColorTrack || bits >> 14 >> layer_index != 0 ||

@@ -73,6 +73,25 @@ HWY_INLINE RowVector classify_lanes(RowVector lanes) {
   return (Zero(row_tag) - ... - VecFromMask(row_tag, lanes > set_lanes(thresholds - 1)));
 }
 
+// The same, times factor, and faster. No lane is negative, and a threshold above 15 is a multiple of
+// 8 below 128.
+template <int factor, int... thresholds>
+HWY_INLINE RowVector classify_magnitudes(RowVector lanes) {
+  static_assert(((thresholds < 16 || (thresholds % 8 == 0 && thresholds < 128)) && ...));
+  static_assert(factor * sizeof...(thresholds) < 256);
+  alignas(16) static constexpr auto tables = [] {
+    std::array<std::array<std::uint8_t, 16>, 2> classes{};
+    for (int index = 0; index < 16; ++index) {
+      classes[0][index] = factor * (int{index >= thresholds} + ...);
+      classes[1][index] = factor * (int{thresholds >= 16 && 8 * index >= thresholds} + ...);
+    }
+    return classes;
+  }();
+  const RowVector classes = look_up(tables[0], Min(lanes, set_lanes(15)));
+  if constexpr (((thresholds < 16) && ...)) return classes;
+  return classes + look_up(tables[1], Min(ShiftRight<3>(lanes), set_lanes(15)));
+}
+
 // Negates the lanes in which signs is negative.
 HWY_INLINE RowVector apply_signs(RowVector lanes, RowVector signs) {
   return (lanes ^ ShiftRight<15>(signs)) - ShiftRight<15>(signs);

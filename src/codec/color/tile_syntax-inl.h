@@ -135,32 +135,33 @@ class TileSyntax {
         node_contexts.get_context({channels[channel].tile_class - 1, 0, 0, get_kind(channel), 0});
     for (std::uint32_t node = 0; node < tile_node_count; node += lane_count) {
       const RowVector count_classes =
-          classify_lanes<2, 3, 5>(load_lanes(tile_.shape->coded_split_counts, node));
-      const RowVector activity_classes =
-          classify_lanes<1, 2, 4, 7, 11, 17, 28, 50, 110>(load_lanes(activities_, node));
+          classify_magnitudes<1, 2, 3, 5>(load_lanes(tile_.shape->coded_split_counts, node));
+      const RowVector activity_terms = classify_magnitudes<node_contexts.get_stride(2), 1, 2, 4, 7, 11, 16, 24, 48, 104>(load_lanes(activities_, node));
       store_lanes(set_lanes(first_context) +
                       count_classes * set_lanes(node_contexts.get_stride(1)) +
-                      activity_classes * set_lanes(node_contexts.get_stride(2)) +
-                      classify_lanes<1, 5, 11, 21, 38>(load_lanes(energies_, node)),
+                      activity_terms +
+                      classify_magnitudes<1, 1, 5, 11, 24, 40>(load_lanes(energies_, node)),
                   node_contexts_, node);
     }
   }
 
-  HWY_INLINE RowVector classify_hints(int channel, int split, std::size_t node) const {
+  HWY_INLINE RowVector compute_hint_terms(int channel, int split, std::size_t node) const {
+    constexpr int stride = value_contexts.get_stride(2);
     if (mode_ == 0) {
-      return classify_lanes<2, 6, 14>(Abs(tile_.scale_difference(
+      return classify_magnitudes<stride, 2, 6, 14>(Abs(tile_.scale_difference(
           load_lanes(tile_.spatial[channel][split], node), channel, split, node)));
     }
     const RowVector temporal = load_lanes(tile_.temporal[channel][split], node);
     const RowVector steps = round_to_steps(temporal);
-    return classify_lanes<4>(Abs(temporal - ShiftLeft<4>(steps))) +
-           IfThenElse(steps == Zero(row_tag), set_lanes(4), set_lanes(6));
+    return classify_magnitudes<stride, 4>(Abs(temporal - ShiftLeft<4>(steps))) +
+           IfThenElse(steps == Zero(row_tag), set_lanes(4 * stride), set_lanes(6 * stride));
   }
 
   // The results lack the term for the node class.
   HWY_INLINE void compute_value_contexts(int channel) {
     for (std::uint32_t node = 0; node < tile_node_count; node += lane_count) {
       RowVector later_counts = Zero(row_tag);
+#pragma GCC unroll 7
       for (int split = split_count - 1; split >= 0; --split) {
         const RowVector related_classes =
             channel == 0
@@ -170,7 +171,7 @@ class TileSyntax {
             set_lanes(value_contexts.get_context({0, 0, 0, channel, 0})) +
                 Min(later_counts, set_lanes(value_contexts.extents[1] - 1)) *
                     set_lanes(value_contexts.get_stride(1)) +
-                classify_hints(channel, split, node) * set_lanes(value_contexts.get_stride(2)) +
+                compute_hint_terms(channel, split, node) +
                 related_classes,
             value_contexts_[split], node);
         later_counts += Min(load_lanes(tile_.shape->step_classes[split], node), set_lanes(1));

@@ -46,6 +46,7 @@ class LadderBuilder {
     const int distance = std::max(static_cast<int>(layers_.size()) - geometry_index_, 1);
     LayerRole role{kind, static_cast<std::uint8_t>(distance), superseded_layers_};
     set_node_level(node_level, parameters_.surface_level, role);
+    role.is_predicted = node_level < exact_level;
     return layers_.emplace_back(role, exact_level, is_sliced_);
   }
 

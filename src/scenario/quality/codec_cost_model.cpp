@@ -10,8 +10,8 @@ constexpr double decode_ns_per_cost = 5;
 // Fitted over four scenes, then scaled by the speedups in journal/capture-pipeline.md.
 constexpr double fusion_ns_per_sample = 33;
 constexpr double encode_ns_per_base_point = 300;
-constexpr double encode_ns_per_point = 35;
-constexpr double encode_ns_per_delta_point = 55;
+constexpr double encode_ns_per_point = 22;
+constexpr double encode_ns_per_delta_point = 30;
 
 Duration from_nanoseconds(double nanoseconds) { return from_seconds(nanoseconds * 1e-9); }
 
