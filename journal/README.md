@@ -42,6 +42,7 @@ from when they were measured; the current ones are in [docs/performance](../docs
 | [base-layer-capacity](base-layer-capacity.md) | Base quality for large scenes within the cap |
 | [codec-speed](codec-speed.md) | Roofline, and the decoder's and encoder's optimizations |
 | [codec-version-2](codec-version-2.md) | Color tracks on predicted geometry, smooth motion, and the single chain that lost |
+| [codec-color-tiles](codec-color-tiles.md) | Colors in SIMD tiles with static tANS tables; the decode cost model |
 | [geometry-networks](geometry-networks.md) | Integer networks that code and predict occupancy |
 | [geometry-speed](geometry-speed.md) | Range coding in SIMD lanes, and motion compensation by parent |
 | [file-bitrate](file-bitrate.md) | Choosing a rung and color steps for a size |
