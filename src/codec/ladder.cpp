@@ -120,7 +120,7 @@ std::optional<LayerRole> unpack_layer_role(std::uint32_t bits, int layer_index) 
                        .superseded_layers = static_cast<LayerMask>(bits >> 14),
                        .node_level = static_cast<std::uint8_t>(bits >> 6 & 31),
                        .upsampling_depth = static_cast<std::uint8_t>(bits >> 11 & 3),
-.is_predicted = (bits >> 13 & 1) != 0};
+                       .is_predicted = (bits >> 13 & 1) != 0};
   const int parent = layer_index - role.parent_distance;
   const bool has_parent = parent >= 0 && (role.superseded_layers & (1U << parent | 1)) == 0;
   if (role.kind > LayerKind::ColorTrack || bits >> 14 >> layer_index != 0 ||

@@ -114,9 +114,10 @@ void analyze_level(const LevelShape& level, ColorVector* colors, TileCoefficient
   // The next tile's narrow stores reach the cache while this tile is transformed.
   std::array<TileSlots<ColorVector>, 2> buffers{};
   const auto scatter_children = [&](std::uint32_t tile) {
-    level.visit_children(tile, [&slots = buffers[tile % 2], colors](std::size_t child, std::size_t slot) {
-      slots[slot] = colors[child];
-    });
+    level.visit_children(tile,
+                         [&slots = buffers[tile % 2], colors](std::size_t child, std::size_t slot) {
+                           slots[slot] = colors[child];
+                         });
   };
   scatter_children(0);
   for (std::uint32_t tile = 0; tile < level.get_tile_count(); ++tile) {

@@ -38,6 +38,8 @@ HWY_INLINE void store_lanes(RowVector lanes, ByteRow& row, std::size_t node) {
 
 // The lanes of lane_count consecutive ColorVectors, transposed.
 struct ColorLanes {
+  HWY_INLINE ColorLanes() {}  // GCC compiles an implicit one for the wrong target.
+
   RowVector channels[4];
 };
 
@@ -73,8 +75,8 @@ HWY_INLINE RowVector classify_lanes(RowVector lanes) {
   return (Zero(row_tag) - ... - VecFromMask(row_tag, lanes > set_lanes(thresholds - 1)));
 }
 
-// The same, times factor, and faster. No lane is negative, and a threshold above 15 is a multiple of
-// 8 below 128.
+// The same, times factor, and faster. No lane is negative, and a threshold above 15 is a multiple
+// of 8 below 128.
 template <int factor, int... thresholds>
 HWY_INLINE RowVector classify_magnitudes(RowVector lanes) {
   static_assert(((thresholds < 16 || (thresholds % 8 == 0 && thresholds < 128)) && ...));

@@ -136,10 +136,11 @@ class TileSyntax {
     for (std::uint32_t node = 0; node < tile_node_count; node += lane_count) {
       const RowVector count_classes =
           classify_magnitudes<1, 2, 3, 5>(load_lanes(tile_.shape->coded_split_counts, node));
-      const RowVector activity_terms = classify_magnitudes<node_contexts.get_stride(2), 1, 2, 4, 7, 11, 16, 24, 48, 104>(load_lanes(activities_, node));
+      const RowVector activity_terms =
+          classify_magnitudes<node_contexts.get_stride(2), 1, 2, 4, 7, 11, 16, 24, 48, 104>(
+              load_lanes(activities_, node));
       store_lanes(set_lanes(first_context) +
-                      count_classes * set_lanes(node_contexts.get_stride(1)) +
-                      activity_terms +
+                      count_classes * set_lanes(node_contexts.get_stride(1)) + activity_terms +
                       classify_magnitudes<1, 1, 5, 11, 24, 40>(load_lanes(energies_, node)),
                   node_contexts_, node);
     }
@@ -167,13 +168,11 @@ class TileSyntax {
             channel == 0
                 ? load_lanes(tile_.axis_classes[split_axes[split]], node)
                 : classify_lanes<0, 1>(load_lanes(channels[channel - 1].values[split], node));
-        store_lanes(
-            set_lanes(value_contexts.get_context({0, 0, 0, channel, 0})) +
-                Min(later_counts, set_lanes(value_contexts.extents[1] - 1)) *
-                    set_lanes(value_contexts.get_stride(1)) +
-                compute_hint_terms(channel, split, node) +
-                related_classes,
-            value_contexts_[split], node);
+        store_lanes(set_lanes(value_contexts.get_context({0, 0, 0, channel, 0})) +
+                        Min(later_counts, set_lanes(value_contexts.extents[1] - 1)) *
+                            set_lanes(value_contexts.get_stride(1)) +
+                        compute_hint_terms(channel, split, node) + related_classes,
+                    value_contexts_[split], node);
         later_counts += Min(load_lanes(tile_.shape->step_classes[split], node), set_lanes(1));
       }
     }

@@ -42,9 +42,10 @@ struct Source {
         count += is_match;
       }
       node_colors[node] =
-          color + (axis_count == 0
-                       ? half_differences << 1
-                       : multiply_high(half_differences + broadcast_lane(count), broadcast_lane(reciprocals[count])) << 2);
+          color + (axis_count == 0 ? half_differences << 1
+                                   : multiply_high(half_differences + broadcast_lane(count),
+                                                   broadcast_lane(reciprocals[count]))
+                                         << 2);
       pending_nodes[pending_count] = node;
       pending_count += count == 0;
     }

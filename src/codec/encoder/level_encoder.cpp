@@ -167,9 +167,9 @@ class LevelEncoder {
     const int density_class = classify_value<2, 3, 5, 8, 12, 17, 23>(std::popcount(likely_nodes));
     RowVector sums = Zero(row_tag);
     for (std::uint32_t node = 0; node < tile_node_count; node += lane_count) {
-      const RowVector discounts = classify_magnitudes<activity_discount, 2, 5, 11, 24>(load_lanes(predictor_.activities[channel], node));
-      const RowVector node_gains = load_lanes(gains, node) +
-                                   discounts -
+      const RowVector discounts = classify_magnitudes<activity_discount, 2, 5, 11, 24>(
+          load_lanes(predictor_.activities[channel], node));
+      const RowVector node_gains = load_lanes(gains, node) + discounts -
                                    set_lanes(node_cost - density_class * density_discount);
       store_lanes(node_gains, gains, node);
       sums += Clamp(node_gains, Zero(row_tag), set_lanes(1000));

@@ -94,7 +94,7 @@ void RegionEncoder::encode_predicted_tracks(const RegionTask& task,
   if (leaf_level < level - 1) {
     source_.get_region().interpolate_colors(level - 1, leaf_level);
     resampler_.resample_colors(exact_levels_[0].get_positions(), source_.load_colors(leaf_level),
-                    tree[leaf_level]);
+                               tree[leaf_level]);
   }
   encode_tracks(task, units, tree[leaf_level].colors.data());
   swap_geometry();
