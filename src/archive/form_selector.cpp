@@ -2,10 +2,15 @@
 
 #include <utility>
 
+#include "codec/ladder.h"
+
 namespace voxcast {
 
 ArchivedFrame FormSelector::select_forms(const ArchivedFrame& layers, Form preferred_form) {
   const DecodedUnits reference = std::exchange(previous_, {.frame_id = layers[0]->frame_id});
+  const DecodedUnits rung_reference{reference.frame_id,
+                                    std::exchange(top_rung_, select_rung(layers, max_layer_count)),
+                                    reference.slice_counts};
   ArchivedFrame frame;
   for (const SharedLayer& layer : layers) {
     DecodedUnits current = previous_;
@@ -13,10 +18,22 @@ ArchivedFrame FormSelector::select_forms(const ArchivedFrame& layers, Form prefe
     for (std::size_t index = 0; index < layer->slices.size(); ++index) {
       EncodedSlice& slice = stored_layer->slices[index];
       const FrameUnit unit = make_frame_unit(*layer, static_cast<int>(index), Form::Delta);
+      // A player decodes only each frame's top rung, which omits the superseded color tracks.
+      const bool is_played = (top_rung_[unit.layer_index] >> index & 1) != 0;
       const bool uses_delta = unit.form == Form::Delta &&
                               (preferred_form == Form::Delta || slice.key_payload.empty()) &&
-                              is_unit_decodable(unit, layer->reference_time, current, reference);
-      if (!uses_delta && slice.key_payload.empty()) return frame;
+                              is_unit_decodable(unit, layer->reference_time, current,
+                                                is_played ? rung_reference : reference);
+      if (!uses_delta && slice.key_payload.empty()) {
+        if (frame.empty()) {
+          top_rung_ = {};
+          return frame;
+        }
+        // The layers below this one have another top rung.
+        previous_ = reference;
+        top_rung_ = rung_reference.slices;
+        return select_forms({layers.begin(), layers.begin() + std::ssize(frame)}, preferred_form);
+      }
       (uses_delta ? slice.key_payload : slice.delta_payload).clear();
       slice.fast_payload = {};
       if (!uses_delta) slice.reference_slices = 0;

@@ -15,6 +15,7 @@ class FormSelector {
 
  private:
   DecodedUnits previous_;
+  DecodedSlices top_rung_{};  // Of the same frame.
 };
 
 // Returns segment as the archive stores it: in delta form wherever possible, except for the first

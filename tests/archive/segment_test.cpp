@@ -4,6 +4,7 @@
 #include "archive/segment_merger.h"
 #include "archive/segment_summary.h"
 #include "archive/test_segments.h"
+#include "codec/test_frames.h"
 
 namespace voxcast {
 namespace {
@@ -45,6 +46,33 @@ TEST(SegmentCutter, UsesKeyFormsWhereAReferenceIsMissing) {
   const std::vector<Segment> later = cutter.cut_segments(1);
   ASSERT_EQ(later.size(), 1U);
   EXPECT_EQ(describe_forms(later[0]), "KKK");
+}
+
+TEST(SegmentCutter, TopRungsDecodeInOrderWhenTheLayerCountChanges) {
+  FrameEncoder encoder;
+  SegmentCutter cutter("main");
+  for (int index = 0; const int layer_limit : {16, 3, 3, 16, 16, 10, 6, 6, 16}) {
+    ASSERT_TRUE(encoder.encode(make_sheet(100), unit_grid, {get_frame_time(index++), layer_limit},
+                               [&](const SharedLayer& layer) { cutter.add_layer(layer); }));
+  }
+  const Segment segment = cutter.cut_segments(0).at(0);
+  FrameDecoder decoder;
+  PointCloud points;
+  std::string top_forms;
+  for (const ArchivedFrame& frame : segment.frames) {
+    const FrameUnits units = make_frame_units(frame, Form::Delta);
+    top_forms += units.units.back().form == Form::Delta ? 'D' : 'K';
+    EXPECT_TRUE(decoder.decode(units, points)) << top_forms;
+  }
+  EXPECT_EQ(top_forms, "KKDKDKKDK");
+
+  // A merge may put a short frame without key forms after a full one.
+  FormSelector selector;
+  ASSERT_TRUE(decoder.decode(make_frame_units(segment.frames[3], Form::Delta), points));
+  for (int index = 0; index <= 3; ++index) selector.select_forms(segment.frames[index]);
+  const ArchivedFrame short_frame =
+      selector.select_forms({segment.frames[4].begin(), segment.frames[4].begin() + 6});
+  EXPECT_TRUE(decoder.decode(make_frame_units(short_frame, Form::Delta), points));
 }
 
 // A spool's recording of interval 0. Each digit of layer_counts describes one frame.
