@@ -15,9 +15,6 @@ constexpr int max_first_hop_count = 3;
 constexpr int max_resume_hop_count = 16;
 
 constexpr Duration permanent_refusal_backoff = 5s;
-// If a redirect's target does not answer in this time, the redirecting relay, which has capacity,
-// is asked again.
-constexpr Duration redirect_timeout = 240ms;
 
 }  // namespace
 
@@ -140,7 +137,8 @@ void AdmissionTracker::clear_refusal() {
 
 Duration get_retry_delay(const JoinResponse& refusal) {
   if (is_permanent_refusal(refusal.result)) return permanent_refusal_backoff;
-  if (refusal.result == JoinResult::Redirected) return redirect_timeout;
+  // The redirecting relay has capacity, so it is asked again if the target does not answer.
+  if (refusal.result == JoinResult::Redirected) return search_step_interval;
   return std::max(refusal.retry_delay, min_retry_delay);
 }
 

@@ -68,6 +68,8 @@ class AdmissionTracker {
   int refusal_count_ = 0;  // In this attempt.
 };
 
+// Outlasts a handshake within a region.
+inline constexpr Duration search_step_interval = 250ms;
 // After a refusal or a closed connection.
 inline constexpr Duration min_retry_delay = 100ms;
 

@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "client/session/admission_tracker.h"
+
 namespace voxcast {
 namespace {
 
@@ -10,10 +12,9 @@ constexpr int standby_count = 2;
 // handshakes of a join storm over about 4 s.
 constexpr int deferral_factor = 40;
 
-// A step of a search outlasts a handshake within a region. While nothing answers, each step
-// doubles, since such handshakes cost the cluster nothing. With a fifth of a region dead, the first
-// step of a failover fails for one viewer in 15,000.
-constexpr Duration search_step_interval = 250ms;
+// While nothing answers, each step of a search doubles, since such handshakes cost the cluster
+// nothing. With a fifth of a region dead, the first step of a failover fails for one viewer in
+// 15,000.
 constexpr int join_search_width = 2;
 constexpr int failover_search_width = 6;
 constexpr int max_search_width = 16;

@@ -193,8 +193,7 @@ bool ByteBudget::admit_frame(const Backlog& backlog) {
   max_delay_ = backlog.max_delay;
   // min_excess_delay_ falls by max_queue_delay per frame, which spreads the key forms of returning
   // detail over several frames.
-  min_excess_delay_ =
-      std::min(compute_excess_delay(backlog), 2 * max_queue_delay) - max_queue_delay;
+  min_excess_delay_ = std::min(compute_excess_delay(backlog), max_queue_delay) - max_queue_delay;
   // Above max_frame_age, the frame rate is inversely proportional to standing_delay.
   frame_credit_ +=
       frame_fraction_ / std::max(divide_durations(link_.standing_delay, max_frame_age), 1.0);

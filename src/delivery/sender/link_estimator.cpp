@@ -20,8 +20,6 @@ constexpr int clock_drift_divisor = 2000;
 
 constexpr Duration jitter_per_compression = 250ms;
 
-constexpr Duration decline_memory = 12s;
-
 double compute_rate(double size, double seconds) {
   return std::clamp(size / std::max(seconds, 1e-9), 1.0, max_link_capacity);
 }
@@ -152,7 +150,7 @@ void LinkEstimator::update_safe_capacity(std::uint32_t packet_interval_ns) {
     const double previous_rate =
         std::clamp(std::exchange(packet_rate_, rate), rate, state_.capacity);
     packet_rate_time_ = receive_time_;
-    recent_decline_ *= std::exp(-to_seconds(elapsed) / to_seconds(decline_memory));
+    recent_decline_ *= std::exp(-to_seconds(elapsed) / to_seconds(link_memory));
     if (rate < max_link_share * state_.capacity) {
       const double slope = (previous_rate - rate) / to_seconds(elapsed) *
                            std::exp(-recent_decline_ * recent_decline_);

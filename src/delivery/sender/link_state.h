@@ -7,7 +7,9 @@ namespace voxcast {
 inline constexpr double max_link_capacity = to_bytes_per_second(2000);
 // A stream uses at most this fraction of the capacity. The headroom absorbs frame size variation.
 inline constexpr double max_link_share = 0.85;
-// No link is expected to fall below this rate before it does. Up to it, each byte matters much.
+// For this long, a lost frame or a fall of the capacity predicts further ones.
+inline constexpr Duration link_memory = 10s;
+// Neither a forecast nor headroom lowers the capacity below this rate, where detail matters most.
 inline constexpr double min_forecast_rate = to_bytes_per_second(8);
 
 // Congestion rises from 0 at either threshold to 1 at twice the threshold. A faster stream has a

@@ -2,23 +2,21 @@
 
 #include <bit>
 
+#include "delivery/frame_store.h"
+#include "delivery/sender/link_state.h"
+
 namespace voxcast {
-namespace {
-
-constexpr std::size_t max_tracked_frame_count = 64;
-
-constexpr Duration loss_memory = 10s;
-
-}  // namespace
 
 void ReferenceTracker::add_frame(const DecodedUnits& units, std::uint32_t delta_layer_mask) {
-  if (frames_.size() == max_tracked_frame_count) frames_.pop_front();
+  while (!frames_.empty() &&
+         abs(units.frame_id.capture_time - frames_.front().capture_time) > max_backbone_age)
+    frames_.pop_front();
   frames_.push_back({units.frame_id.capture_time, delta_layer_mask});
   reference_ = units;
 }
 
 bool ReferenceTracker::has_recent_loss() const {
-  return !frames_.empty() && frames_.back().capture_time < loss_time_ + loss_memory;
+  return !frames_.empty() && frames_.back().capture_time < loss_time_ + link_memory;
 }
 
 void ReferenceTracker::reduce_frame(const ReducedFrame& frame) {
