@@ -43,7 +43,7 @@ struct EncoderConfig {
 
 struct RelayConfig {
   double egress_mbps = AdmissionOptions{}.egress_mbps;
-  int max_viewer_count = static_cast<int>(AdmissionOptions{}.max_viewer_count);
+  int max_viewer_count = 0;  // 0: in proportion to thread_count.
   double failover_reserve_fraction = AdmissionOptions{}.failover_reserve_fraction;
   int max_sessions_per_ticket = static_cast<int>(AdmissionOptions{}.max_sessions_per_ticket);
   int thread_count = 1;
