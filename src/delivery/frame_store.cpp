@@ -2,6 +2,10 @@
 
 #include <algorithm>
 
+#include <bit>
+
+#include "codec/frame_units.h"
+
 namespace voxcast {
 namespace {
 
@@ -25,6 +29,22 @@ bool is_layer_valid(const EncodedLayer& layer) {
 }
 
 }  // namespace
+
+const SliceTotals& StoredFrame::sum_slices(int layer_index, SliceMask slices) const {
+  SliceTotals& totals = cached_totals[layer_index];
+  if (totals.slices == slices) return totals;
+  totals = {.slices = slices};
+  for (unsigned mask = slices; mask != 0; mask &= mask - 1) {
+    const int slice_index = std::countr_zero(mask);
+    totals.point_count += layers[layer_index]->slices[slice_index].point_count;
+    for (const Form form : all_forms) {
+      const FrameUnit unit = make_frame_unit(*layers[layer_index], slice_index, form);
+      totals.sizes[static_cast<int>(form)] += unit.payload_size;
+      totals.decode_costs[static_cast<int>(form)] += get_decode_cost(unit);
+    }
+  }
+  return totals;
+}
 
 bool FrameStore::add_layer(TimePoint now, ClusterTime cluster_now, SharedLayer layer) {
   if (!layer || !is_layer_valid(*layer)) return false;

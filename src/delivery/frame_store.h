@@ -12,6 +12,13 @@
 
 namespace voxcast {
 
+// The sums over some slices of one layer. The arrays are indexed by the preferred Form.
+struct SliceTotals {
+  SliceMask slices = 0;
+  double point_count = 0;
+  std::array<double, all_forms.size()> sizes{}, decode_costs{};
+};
+
 struct StoredFrame {
   FrameId frame_id;
   TimePoint local_capture_time;  // frame_id.capture_time on this machine's clock.
@@ -22,6 +29,11 @@ struct StoredFrame {
   std::span<const SharedLayer> get_prefix() const {
     return std::span(layers).first(prefix_layer_count);
   }
+  // Requires the layer. The result is valid until the next call.
+  const SliceTotals& sum_slices(int layer_index, SliceMask slices) const;
+
+  // The last results of sum_slices(), since most viewers use the same slices.
+  mutable std::array<SliceTotals, max_layer_count> cached_totals{};
 };
 
 // One entry of the log of layers in arrival order.

@@ -63,24 +63,23 @@ void LevelSelector::add_frame(const StoredFrame& frame, const ViewFilter& view_f
       frame.layers[0] ? frame.layers[0]->full_layer_count : full_layer_count_;
   if (std::exchange(full_layer_count_, full_layer_count) != full_layer_count)
     known_layer_count_ = 0;
-  for (const SharedLayer& layer : frame.get_prefix()) update_rung(*layer, view_filter, scale);
+  for (const SharedLayer& layer : frame.get_prefix()) update_rung(frame, *layer, view_filter, scale);
   known_layer_count_ = std::max(known_layer_count_, frame.prefix_layer_count);
 }
 
-void LevelSelector::update_rung(const EncodedLayer& layer, const ViewFilter& view_filter,
-                                double scale) {
-  FormCosts sample{};
-  int useful_count = 0;
-  double point_count = 0;
+void LevelSelector::update_rung(const StoredFrame& frame, const EncodedLayer& layer,
+                                const ViewFilter& view_filter, double scale) {
+  SliceMask useful_slices = 0;
   for (int slice = 0; slice < std::ssize(layer.slices); ++slice) {
-    if (!view_filter.is_slice_useful(layer, layer.slices[slice])) continue;
-    ++useful_count;
-    point_count += scale * layer.slices[slice].point_count;
-    for (std::size_t form = 0; form < sample.size(); ++form) {
-      const FrameUnit unit = make_frame_unit(layer, slice, preferred_forms[form]);
-      add_cost(sample[form], {static_cast<double>(unit.payload_size), get_decode_cost(unit)},
-               scale);
-    }
+    if (view_filter.is_slice_useful(layer, layer.slices[slice])) useful_slices |= 1U << slice;
+  }
+  const SliceTotals& totals = frame.sum_slices(layer.layer_index, useful_slices);
+  const int useful_count = std::popcount(useful_slices);
+  const double point_count = scale * totals.point_count;
+  FormCosts sample{};
+  for (std::size_t index = 0; index < sample.size(); ++index) {
+    const auto form = static_cast<int>(preferred_forms[index]);
+    add_cost(sample[index], {totals.sizes[form], totals.decode_costs[form]}, scale);
   }
   Rung& rung = rungs_[layer.layer_index];
   rung.slice_count = std::max(useful_count, 1);

@@ -9,8 +9,9 @@
 namespace voxcast {
 namespace {
 
-// At 20 Mbit/s, this many blocks about fill an L2 cache. A miss costs one copy of what is sent.
-constexpr std::size_t max_cached_block_count = 8;
+// A mixed audience takes about this many variants of a frame. A miss costs a copy of what is sent,
+// and its parity.
+constexpr std::size_t max_cached_block_count = 32;
 
 }  // namespace
 

@@ -1,6 +1,21 @@
 #include "node/roles/threaded_relay.h"
 
 namespace voxcast {
+namespace {
+
+// A wakeup costs a thread as much as the frames of several viewers, so audio and the inner layers
+// of a frame wait for a later update.
+Duration get_max_post_delay(const ShardUpdate& update) {
+  constexpr Duration max_inner_layer_delay = 8ms;
+  if (std::holds_alternative<ShardAudio>(update)) return audio_packet_duration;
+  const auto* shard_layer = std::get_if<ShardLayer>(&update);
+  if (shard_layer == nullptr) return 0us;
+  const EncodedLayer& layer = *shard_layer->layer;
+  const bool is_inner = layer.layer_index > 0 && layer.layer_index + 1 < layer.layer_count;
+  return is_inner ? max_inner_layer_delay : 0us;
+}
+
+}  // namespace
 
 ThreadedRelay::ThreadedRelay(EventLoop& loop, Network& network, Transport& backbone_transport,
                              const AccessVerifier& verifier, RelayOptions options)
@@ -10,12 +25,12 @@ ThreadedRelay::ThreadedRelay(EventLoop& loop, Network& network, Transport& backb
       options_(std::move(options)),
       node_(
           network, verifier, options_,
-          [this](TimePoint, const ShardUpdate& update) { pending_updates_.push_back(update); },
+          [this](TimePoint now, const ShardUpdate& update) { queue_update(now, update); },
           &backbone_transport) {
-  loop_.add_flushable(*this);
+  loop_.add_state_machine(*this);
 }
 
-ThreadedRelay::~ThreadedRelay() { loop_.remove_flushable(*this); }
+ThreadedRelay::~ThreadedRelay() { loop_.remove_state_machine(*this); }
 
 Status ThreadedRelay::start_threads(int thread_count) {
   if (thread_count == 1) return {};
@@ -35,9 +50,13 @@ Status ThreadedRelay::start_threads(int thread_count) {
   return {};
 }
 
-// The layers that one batch of packets completed wake each thread once.
-void ThreadedRelay::flush_output() {
-  if (pending_updates_.empty()) return;
+void ThreadedRelay::queue_update(TimePoint now, const ShardUpdate& update) {
+  pending_updates_.push_back(update);
+  post_time_ = std::min(post_time_, shards_.empty() ? now : now + get_max_post_delay(update));
+}
+
+void ThreadedRelay::handle_timeout(TimePoint /*now*/) {
+  post_time_ = no_timeout;
   const auto updates =
       std::make_shared<const std::vector<ShardUpdate>>(std::exchange(pending_updates_, {}));
   for (std::size_t index = 0; index < shards_.size(); ++index) {

@@ -10,7 +10,7 @@ namespace voxcast {
 
 // A RelayNode whose viewers may be spread over further threads, each with its own sockets and
 // ViewerShard. The threads exchange only posted messages: no packet takes a lock.
-class ThreadedRelay : private EventLoop::Flushable {
+class ThreadedRelay : private StateMachine {
  public:
   // The caller makes get_node() the network's handler. loop must not run after the destructor.
   ThreadedRelay(EventLoop& loop, Network& network, Transport& backbone_transport,
@@ -22,13 +22,16 @@ class ThreadedRelay : private EventLoop::Flushable {
   RelayNode& get_node() { return node_; }
 
  private:
-  void flush_output() override;
+  void queue_update(TimePoint now, const ShardUpdate& update);
+  void handle_timeout(TimePoint now) override;
+  TimePoint get_next_timeout() const override { return post_time_; }
 
   EventLoop& loop_;
   Network& network_;
   const AccessVerifier& verifier_;
   RelayOptions options_;
   std::vector<ShardUpdate> pending_updates_;
+  TimePoint post_time_ = no_timeout;  // Of pending_updates_.
   RelayNode node_;
   std::vector<EventLoop> shard_loops_;
   std::vector<std::unique_ptr<Network>> shard_networks_;

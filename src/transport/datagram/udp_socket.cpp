@@ -32,7 +32,7 @@ constexpr std::size_t max_backlog_size = 2 << 20;
 // many polls in a row without a datagram.
 constexpr int polling_hysteresis_count = 8;
 // More shorten the polling interval: the default net.core.rmem_max holds about 250 small datagrams.
-constexpr int max_datagrams_per_poll = 48;
+constexpr int max_datagrams_per_poll = 96;
 
 class BatchedUdpSocket;
 
