@@ -67,4 +67,10 @@ Membership make_initial_membership(const ClusterConfig& config) {
   return membership;
 }
 
+std::size_t RelayConfig::get_max_viewer_count() const {
+  constexpr std::size_t viewers_per_thread = 1000;
+  if (max_viewer_count > 0) return max_viewer_count;
+  return std::max(viewers_per_thread * thread_count, AdmissionOptions{}.max_viewer_count);
+}
+
 }  // namespace voxcast

@@ -42,6 +42,8 @@ struct EncoderConfig {
 };
 
 struct RelayConfig {
+  std::size_t get_max_viewer_count() const;
+
   double egress_mbps = AdmissionOptions{}.egress_mbps;
   int max_viewer_count = 0;  // 0: in proportion to thread_count.
   double failover_reserve_fraction = AdmissionOptions{}.failover_reserve_fraction;

@@ -44,17 +44,11 @@ Status serve_browsers(Network& network, const NodeConfig& node) {
   return {};
 }
 
-std::size_t get_max_viewer_count(const RelayConfig& relay) {
-  constexpr std::size_t viewers_per_thread = 1000;
-  if (relay.max_viewer_count > 0) return relay.max_viewer_count;
-  return std::max(viewers_per_thread * relay.thread_count, AdmissionOptions{}.max_viewer_count);
-}
-
 RelayOptions make_relay_options(RoleHost& host) {
   const NodeConfig& node = host.get_process().get_node();
   return {.name = node.name,
           .admission = {.egress_mbps = node.relay.egress_mbps,
-                        .max_viewer_count = get_max_viewer_count(node.relay),
+                        .max_viewer_count = node.relay.get_max_viewer_count(),
                         .failover_reserve_fraction = node.relay.failover_reserve_fraction,
                         .max_sessions_per_ticket =
                             static_cast<std::size_t>(node.relay.max_sessions_per_ticket)},
