@@ -1,13 +1,10 @@
 #include "loadtest/harness_thread.h"
 
-#include <malloc.h>
 #include <pthread.h>
-#include <sys/mman.h>
 #include <sys/resource.h>
 #include <sys/syscall.h>
 #include <unistd.h>
 
-#include "core/bytes.h"
 #include "runtime/clock.h"
 
 namespace voxcast {
@@ -55,21 +52,6 @@ void schedule_below_harness(pid_t group_id) {
 
 void raise_group_priority(pid_t group_id) {
   ::setpriority(PRIO_PGRP, group_id, high_attributes.nice_value);
-}
-
-void prefault_thread_heap(std::size_t size) {
-  constexpr int glibc_heap_size = 64 << 20;
-  ::mallopt(M_TOP_PAD, glibc_heap_size);
-  ::mallopt(M_MMAP_THRESHOLD, glibc_heap_size / 2);
-  ::mallopt(M_TRIM_THRESHOLD, -1);
-  constexpr std::size_t block_size = 1 << 20;
-  for (std::vector<Bytes> blocks(size / block_size); Bytes & block : blocks) {
-    block.reserve(block_size);
-    // glibc aligns each heap of a thread to its size.
-    const auto heap_offset = reinterpret_cast<std::uintptr_t>(block.data()) % glibc_heap_size;
-    ::madvise(block.data() - heap_offset, glibc_heap_size, MADV_HUGEPAGE);
-    block.assign(block_size, 1);
-  }
 }
 
 void sleep_until(TimePoint time) { std::this_thread::sleep_for(time - get_monotonic_time()); }

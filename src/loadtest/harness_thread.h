@@ -17,11 +17,6 @@ void schedule_below_harness(pid_t group_id);
 // Gives the current threads of a process group ThreadPriority::High, if that is permitted.
 void raise_group_priority(pid_t group_id);
 
-// Backs size bytes of this thread's heap with huge pages, and makes the process keep what it
-// frees. When the heaps of many threads grow at once, they queue for the kernel's address-space
-// lock.
-void prefault_thread_heap(std::size_t size);
-
 void sleep_until(TimePoint time);
 
 // An EventLoop with its own thread. Objects on the loop are created before start() and destroyed

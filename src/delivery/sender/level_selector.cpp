@@ -63,7 +63,8 @@ void LevelSelector::add_frame(const StoredFrame& frame, const ViewFilter& view_f
       frame.layers[0] ? frame.layers[0]->full_layer_count : full_layer_count_;
   if (std::exchange(full_layer_count_, full_layer_count) != full_layer_count)
     known_layer_count_ = 0;
-  for (const SharedLayer& layer : frame.get_prefix()) update_rung(frame, *layer, view_filter, scale);
+  for (const SharedLayer& layer : frame.get_prefix())
+    update_rung(frame, *layer, view_filter, scale);
   known_layer_count_ = std::max(known_layer_count_, frame.prefix_layer_count);
 }
 

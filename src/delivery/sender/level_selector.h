@@ -61,7 +61,8 @@ class LevelSelector {
     std::size_t form_index = 0;
   };
 
-  void update_rung(const StoredFrame& frame, const EncodedLayer& layer, const ViewFilter& view_filter, double scale);
+  void update_rung(const StoredFrame& frame, const EncodedLayer& layer,
+                   const ViewFilter& view_filter, double scale);
   FrameCost get_cost(const Choice& choice) const;
   Choice find_choice(const FrameCost& budget, double scale,
                      double max_level = max_layer_count) const;

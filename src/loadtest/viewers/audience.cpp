@@ -8,6 +8,7 @@
 #include "loadtest/harness_thread.h"
 #include "node/provisioning.h"
 #include "runtime/clock.h"
+#include "runtime/thread_heap.h"
 
 namespace voxcast {
 namespace {

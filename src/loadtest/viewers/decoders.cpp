@@ -6,6 +6,7 @@
 
 #include "codec/frame_decoder.h"
 #include "loadtest/harness_thread.h"
+#include "runtime/thread_heap.h"
 #include "scenario/quality/codec_cost_model.h"
 
 namespace voxcast {

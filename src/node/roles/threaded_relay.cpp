@@ -1,5 +1,10 @@
 #include "node/roles/threaded_relay.h"
 
+#include <algorithm>
+#include <utility>
+
+#include "runtime/thread_heap.h"
+
 namespace voxcast {
 namespace {
 
@@ -46,7 +51,13 @@ Status ThreadedRelay::start_threads(int thread_count) {
     network->set_handler(shards_.emplace_back(*network, verifier_, node_.get_budget(), options_,
                                               shards_.size() + 1, send_report));
   }
-  for (EventLoop& shard_loop : shard_loops_) threads_.emplace_back(shard_loop);
+  // Huge pages spare each viewer's frame several TLB misses.
+  constexpr std::size_t huge_page_size = 2 << 20;
+  prefault_thread_heap(huge_page_size);
+  for (EventLoop& shard_loop : shard_loops_) {
+    shard_loop.post([](TimePoint) { prefault_thread_heap(huge_page_size); });
+    threads_.emplace_back(shard_loop);
+  }
   return {};
 }
 
