@@ -79,6 +79,8 @@ bool StageSubscriber::handle_message(TimePoint now, ConnectionId connection, Byt
   if (link == nullptr) return false;
   if (get_message_type(message) == MessageType::Media) {
     const ReceivedMedia& media = link->handle_media(now, message);
+    if (link == selector_.get_active_link() && link->is_encoder() && !media.audio_packets.empty())
+      merger_.tolerate_lag_until(link->get_media_expiry_time());
     for (const AudioPacket& packet : media.audio_packets) {
       if (accept_capture_time(now, packet.capture_time)) merger_.add_audio(now, packet);
     }
@@ -198,10 +200,11 @@ void StageSubscriber::handle_layer(TimePoint now, UpstreamLink& link, const Shar
 
 // Moves to the first link, in order of preference, that delivered the overdue frame.
 void StageSubscriber::fail_over(TimePoint now) {
-  merger_.handle_path_change(now);
   // The PathSelector leaves a live encoder only if its frames stay late.
   const UpstreamLink* active_link = selector_.get_active_link();
-  if (active_link != nullptr && active_link->is_live_encoder(now)) return;
+  if (active_link != nullptr && active_link->is_live_encoder(now))
+    return merger_.release_overdue_frames(now);
+  merger_.handle_path_change(now);
   const TimePoint min_frame_time = now - MediaMerger::overdue_delay - frame_interval_;
   for (const auto& link : links_) {
     if (link.get() == selector_.get_active_link() || link->get_fresh_frame_time() <= min_frame_time)

@@ -105,6 +105,22 @@ TEST_F(StageSubscriberTest, StandbyCoversSlowFramesWithoutReplacingALivePrimary)
   EXPECT_EQ(relays[leaf_name]->get_status().stages[0].subscriber.failover_count, 0U);
 }
 
+TEST_F(StageSubscriberTest, WaitsForAPrimaryThatOftenLagsButNotOnceItIsSilent) {
+  TestViewer& viewer = start_show(2, 1);
+  const NodeName primary = get_ranked_name(Role::Encoder, 0);
+  encoder_behaviors[primary].has_audio = true;
+  for (int cycle = 0; cycle < 4; ++cycle) {
+    for (const Duration lag : {25ms, 50ms, 75ms, 50ms, 25ms, 0ms}) {
+      encoder_behaviors[primary].extra_latency = lag;
+      network.run_for(3 * frame_interval);
+    }
+  }
+  EXPECT_GT(viewer.compute_mean_layer_count(), full_layer_count - 0.05);
+  kill_node(primary);
+  network.run_for(1s);
+  EXPECT_LT(viewer.compute_max_freeze_ms(), max_failover_freeze_ms);
+}
+
 TEST_F(StageSubscriberTest, LeavesALivePrimaryOnlyIfItStaysLate) {
   const TestViewer& viewer = start_show(2, 1);
   const NodeName primary = get_ranked_name(Role::Encoder, 0);

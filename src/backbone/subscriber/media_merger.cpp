@@ -1,5 +1,6 @@
 #include "backbone/subscriber/media_merger.h"
 
+#include <algorithm>
 #include <utility>
 
 #include "delivery/frame_store.h"
@@ -14,6 +15,8 @@ constexpr Duration same_stream_hold_duration = 10ms;
 constexpr Duration other_stream_hold_duration = 200ms;
 // The subscriber rejects anything older than max_backbone_age, so no duplicate outlives its record.
 constexpr Duration record_lifetime = max_backbone_age + 100ms;
+// The tolerated lag follows the peaks of the actual one. Each increase is a gap between two frames.
+constexpr Duration max_tolerated_lag = 100ms, max_lag_increase = 30ms, lag_decrease = 100us;
 
 }  // namespace
 
@@ -21,6 +24,11 @@ Duration MediaMerger::add_layer(TimePoint now, const SharedLayer& layer, bool is
   auto& [capture_time, frame] = *find_or_add_frame(now, layer->frame_id.capture_time);
   if (is_active_path && capture_time > newest_active_id_.capture_time) {
     newest_active_id_ = {layer->frame_id.stream_id, capture_time};
+  }
+  const Duration lag = now - frame.arrival_time;
+  if (is_active_path && layer->layer_index == 0 && lag <= max_tolerated_lag) {
+    tolerated_lag_ += std::clamp(2 * lag - tolerated_lag_, -lag_decrease, max_lag_increase);
+    tolerated_lag_ = std::clamp(tolerated_lag_, overdue_delay, max_tolerated_lag);
   }
   if (frame.chosen_id) {
     release_layer(now, frame, layer);
@@ -30,7 +38,7 @@ Duration MediaMerger::add_layer(TimePoint now, const SharedLayer& layer, bool is
     if (is_active_path && layer->layer_index == 0) choose_stream(now, frame, layer->frame_id);
   }
   update_timeout();
-  return now - frame.arrival_time;
+  return lag;
 }
 
 void MediaMerger::add_audio(TimePoint now, const AudioPacket& packet) {
@@ -42,13 +50,24 @@ void MediaMerger::add_audio(TimePoint now, const AudioPacket& packet) {
 
 bool MediaMerger::is_active_path_overdue(TimePoint now) const { return now >= get_overdue_time(); }
 
+void MediaMerger::tolerate_lag_until(TimePoint end_time) {
+  tolerance_end_time_ = end_time;
+  update_timeout();
+}
+
+void MediaMerger::release_overdue_frames(TimePoint now) {
+  while (is_active_path_overdue(now)) release_first_missing_frame(now);
+}
+
 void MediaMerger::handle_path_change(TimePoint now) {
-  for (auto& [capture_time, frame] : frames_) {
-    if (capture_time <= newest_active_id_.capture_time) continue;
-    if (const auto held_id = find_held_base(frame)) choose_stream(now, frame, *held_id);
-    if (frame.chosen_id) newest_active_id_.stream_id = frame.chosen_id->stream_id;
-    newest_active_id_.capture_time = capture_time;
-  }
+  while (get_overdue_time() != no_timeout) release_first_missing_frame(now);
+}
+
+void MediaMerger::release_first_missing_frame(TimePoint now) {
+  auto& [capture_time, frame] = *frames_.upper_bound(newest_active_id_.capture_time);
+  if (const auto held_id = find_held_base(frame)) choose_stream(now, frame, *held_id);
+  if (frame.chosen_id) newest_active_id_.stream_id = frame.chosen_id->stream_id;
+  newest_active_id_.capture_time = capture_time;
   update_timeout();
 }
 
@@ -90,7 +109,10 @@ TimePoint MediaMerger::get_release_time(const Frame& frame) const {
 
 TimePoint MediaMerger::get_overdue_time() const {
   const auto missing = frames_.upper_bound(newest_active_id_.capture_time);
-  return missing == frames_.end() ? no_timeout : missing->second.arrival_time + overdue_delay;
+  if (missing == frames_.end()) return no_timeout;
+  const TimePoint arrival_time = missing->second.arrival_time;
+  return std::clamp(tolerance_end_time_, arrival_time + overdue_delay,
+                    arrival_time + tolerated_lag_);
 }
 
 void MediaMerger::choose_stream(TimePoint now, Frame& frame, FrameId frame_id) {

@@ -34,6 +34,11 @@ class MediaMerger {
 
   // True if the active path has nothing as new as a frame that arrived overdue_delay ago.
   bool is_active_path_overdue(TimePoint now) const;
+  // Until end_time, the active path is known to work, so a frame is overdue only if it also lags
+  // more than that path's recent ones.
+  void tolerate_lag_until(TimePoint end_time);
+  // Releases the held frames that are overdue.
+  void release_overdue_frames(TimePoint now);
   // Releases the held frames that are newer than all that the previous active path delivered.
   void handle_path_change(TimePoint now);
 
@@ -54,6 +59,7 @@ class MediaMerger {
   std::optional<FrameId> find_held_base(const Frame& frame) const;
   TimePoint get_release_time(const Frame& frame) const;
   TimePoint get_overdue_time() const;
+  void release_first_missing_frame(TimePoint now);
   void choose_stream(TimePoint now, Frame& frame, FrameId frame_id);
   void release_layer(TimePoint now, Frame& frame, const SharedLayer& layer);
   void update_timeout();
@@ -63,6 +69,8 @@ class MediaMerger {
   FrameMap frames_;
   FrameId newest_active_id_{.capture_time = ClusterTime::min()};
   std::set<std::pair<ClusterTime, std::uint32_t>> released_audio_;
+  Duration tolerated_lag_ = overdue_delay;
+  TimePoint tolerance_end_time_ = TimePoint::min();
   TimePoint next_timeout_ = no_timeout;
 };
 

@@ -68,8 +68,9 @@ class UpstreamLink {
   // True for an encoder whose audio still arrives. If its frames are late it is only slow, and
   // would be replaced by one that starts cold on the same scene.
   bool is_live_encoder(TimePoint now) const {
-    return is_encoder() && now < media_time_ + 2 * audio_packet_duration;
+    return is_encoder() && now < get_media_expiry_time();
   }
+  TimePoint get_media_expiry_time() const { return media_time_ + 2 * audio_packet_duration; }
   TimePoint get_fresh_frame_time() const { return fresh_frame_time_; }
   bool is_responsive(TimePoint now) const { return status_ && now < get_receive_deadline(); }
   // True while a publisher without frames may still be starting the stage.
