@@ -119,8 +119,10 @@ void PlayoutBuffer::finish_decode(TimePoint now, bool has_succeeded, Duration de
     decode_probe_.add_frame(
         to_seconds(decode_duration) / to_seconds(frame_interval_.get_interval()),
         job_.frame.units.back().slice_count > 1);
-    if (!flash_filter_.is_last_frame_hidden())
+    if (!flash_filter_.is_last_frame_hidden()) {
       last_display_time_ = std::max(now + display_lead_, job_.playout_time);
+      hold_end_time_ = to_local_time(job_.frame.frame_id.capture_time) + max_frame_age;
+    }
   } else {
     reduced_frame_ = {job_.frame.frame_id.capture_time, 0};
   }
@@ -190,7 +192,9 @@ TimePoint PlayoutBuffer::get_playout_time(const PendingFrame& pending) const {
         capture_gap > min_interruption_gap ? time - pending.last_arrival_time : Duration{};
     max_advance = std::max({max_advance, max_playout_advance, lead_time});
   }
-  return std::clamp(last_display_time_ + max_display_interval, time - max_advance, time);
+  return std::clamp(
+      std::min(last_display_time_ + max_display_interval, hold_end_time_ - max_refresh_wait),
+      time - max_advance, time);
 }
 
 TimePoint PlayoutBuffer::get_latest_display_time(const PendingFrame& pending) const {
@@ -319,8 +323,12 @@ void PlayoutBuffer::prepare_job(TimePoint now, PendingFrame& pending) {
   const std::span later_frames(&pending + 1, &pending_frames_.back() + 1);
   const bool is_expiring = get_nominal_playout_time(pending) + frame_interval_.get_interval() / 2 >=
                            get_expiry_time(pending);
-  const bool is_hidden = flash_filter_.should_hide_frame(
-      job_.frame, later_frames, frame_interval_.get_interval(), is_expiring);
+  const bool can_hold =
+      later_frames.empty() ||
+      now + display_lead_ + predict_decode_duration(later_frames.front()) <= hold_end_time_;
+  const bool is_hidden =
+      can_hold && flash_filter_.should_hide_frame(job_.frame, later_frames,
+                                                  frame_interval_.get_interval(), is_expiring);
   flash_filter_.add_frame(job_.frame, is_hidden, frame_interval_.get_interval());
   if (is_hidden) {
     job_.playout_time = to_local_time(capture_time) + 2 * max_frame_age;

@@ -93,8 +93,9 @@ class PlayoutBuffer {
   DecodedUnits reference_;                        // What the decoder holds.
   std::optional<ClusterTime> last_capture_time_;  // Of the last job.
   TimePoint last_display_time_;
-  Duration last_advance_{};            // Of the last job, ahead of its nominal playout time.
-  SampleWindow<int, 9> layer_counts_;  // Of the last jobs.
+  TimePoint hold_end_time_ = no_timeout;  // When the displayed frame reaches max_frame_age.
+  Duration last_advance_{};               // Of the last job, ahead of its nominal playout time.
+  SampleWindow<int, 9> layer_counts_;     // Of the last jobs.
   std::optional<ReducedFrame> reduced_frame_;
   FrameIntervalEstimator frame_interval_;
   DecodeTimeModel decode_time_;

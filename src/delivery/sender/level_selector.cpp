@@ -128,7 +128,7 @@ void LevelSelector::update_level(FrameCost budget, bool prefers_key_forms, doubl
   first_form_index_ = 0;
   if (prefers_key_forms || preferred_size < budget.size) {
     const Choice finest = find_choice(budget, 1);
-    int index = static_cast<int>(std::ceil(finest.level)) - 1;
+    int index = static_cast<int>(finest.level) - 1;
     while (index > 0 && rungs_[index - 1].display_level == rungs_[index].display_level) --index;
     const FormCosts& costs = rungs_[index].costs;
     if (prefers_key_forms && costs[key_form_index].size <= preferred_size)
