@@ -76,4 +76,12 @@ With four performers and no faults, these and the third step gave 92-95% good se
 
 The grade replaces three special cases for encoders. Its lowest boundary was first two thirds of the layers. A trial then found the standby
 just good enough while it starved the primary, so the boundary is three layers. A flag of overload from each encoder was considered, and
-rejected: on a shared machine it would alternate between the two. A primary with four unfused layers is again left for an idle standby.
+rejected: on a shared machine it would alternate between the two. Trying the standby whenever the primary had lost half of its layers (5d58b27) kept
+the primary unfused for most of one run, with 50% good seconds. So a primary with four layers is still not left for an idle standby.
+
+## Waiting for a late primary
+
+The primary then encoded 83% of its frames whole, yet broadband viewers saw up to half as base layers. A root replaced each frame that came 40 ms after
+the standby's, and the one behind it too. It now waits twice the primary's recent peak lag, up to 100 ms, while the primary's audio arrives.
+
+A standby that encodes everything avoids those frames too, but does not fit: 92% good seconds, and only 56% complete frames.

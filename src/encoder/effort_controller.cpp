@@ -9,6 +9,8 @@ namespace voxcast {
 namespace {
 
 struct EffortLevel {
+  // It is higher where the next level costs more: a layer of the archive, fusion, or whole frames.
+  Duration max_delay = 50ms;
   int layer_limit = 1;
   int omitted_layer_count = 0;               // From the top of the ladder.
   std::uint32_t samples_per_base_point = 0;  // 0: the rigs send whole images.
@@ -18,10 +20,10 @@ struct EffortLevel {
 // Only level 0 has delta forms. journal/encoder-overload.md has the cost of each level.
 constexpr EffortLevel effort_levels[] = {
     {.layer_limit = max_layer_count},
-    {.layer_limit = max_layer_count},
-    {.layer_limit = max_layer_count, .omitted_layer_count = 2},
-    {.layer_limit = 6},
-    {.layer_limit = max_unfused_layer_count},
+    {.max_delay = 100ms, .layer_limit = max_layer_count},
+    {.max_delay = 100ms, .layer_limit = max_layer_count, .omitted_layer_count = 2},
+    {.max_delay = 130ms, .layer_limit = 6},
+    {.max_delay = 80ms, .layer_limit = max_unfused_layer_count},
     // Receiving the images is now most of the cost. The levels between whole images and the fewest
     // samples keep the backlog of a failed probe small. Base quality needs about five samples.
     {},
@@ -30,20 +32,15 @@ constexpr EffortLevel effort_levels[] = {
     {.samples_per_base_point = 80},
     {.samples_per_base_point = 40},
     {.samples_per_base_point = 20},
-    {.samples_per_base_point = 10},
+    {.max_delay = 100ms, .samples_per_base_point = 10},
     // P5 is checked at 15 frames a second, and P3 at 5.5.
-    {.samples_per_base_point = 10, .max_frame_rate_hz = 18},
-    {.samples_per_base_point = 10, .max_frame_rate_hz = 10}};
+    {.max_delay = 100ms, .samples_per_base_point = 10, .max_frame_rate_hz = 18},
+    {.max_delay = 100ms, .samples_per_base_point = 10, .max_frame_rate_hz = 10}};
 constexpr int last_fused_level = 3, fewest_samples_level = 11,
               max_level = std::size(effort_levels) - 1;
 // Lets the sample count grow within a few frames when an empty stage fills.
 constexpr std::uint32_t min_base_point_count = 400;
 
-// The limit is higher where the next level costs more: a layer of the archive, or whole frames.
-constexpr Duration get_max_delay(int level) {
-  if (level >= fewest_samples_level) return 100ms;
-  return level > 0 && level <= last_fused_level ? 80ms : 50ms;
-}
 constexpr Duration max_overload_duration = 120ms;
 // The effort falls by one more level for each of these beyond the limit.
 constexpr Duration excess_delay_per_level = 50ms;
@@ -56,9 +53,10 @@ constexpr Duration probe_interval = 130ms;
 // layers.
 constexpr Duration retry_duration = 300ms;
 constexpr Duration min_backoff = 500ms;
+constexpr int backoff_factor = 3;
 // Viewers may see a failed probe, but a long stay without fusion is worse.
 constexpr Duration get_max_backoff(int level) { return level < last_fused_level ? 32s : 2s; }
-// The backoff doubles if a level fails again this soon. A CPU quota's burst allowance can hide an
+// The backoff grows if a level fails again this soon. A CPU quota's burst allowance can hide an
 // overload for seconds.
 constexpr Duration max_probe_failure_delay = 5s;
 // A backoff ends once the delay has shrunk to this fraction, as after a scene cut.
@@ -111,7 +109,7 @@ void EffortController::record_layer(TimePoint now, const EncodedLayer& layer,
 
 void EffortController::check_backlog(TimePoint now, Duration socket_delay) {
   // An unfinished frame is evidence only after a delayed one.
-  const Duration max_delay = get_max_delay(level_);
+  const Duration max_delay = effort_levels[level_].max_delay;
   const Duration pipeline_delay = last_delay_ > max_delay ? get_pipeline_delay(now) : 0us;
   if (socket_delay + pipeline_delay >= std::max(max_delay, last_delay_))
     record_delay(now, socket_delay, pipeline_delay);
@@ -124,7 +122,7 @@ Duration EffortController::get_pipeline_delay(TimePoint now) const {
 
 void EffortController::record_delay(TimePoint now, Duration socket_delay, Duration pipeline_delay) {
   const Duration delay = socket_delay + pipeline_delay;
-  const Duration max_delay = get_max_delay(level_);
+  const Duration max_delay = effort_levels[level_].max_delay;
   // A stall of the process counts as one delayed frame.
   const Duration elapsed = std::min(now - std::exchange(last_record_time_, now), max_delay);
   mean_delay_ += (delay - mean_delay_) / mean_delay_frame_count;
@@ -133,7 +131,7 @@ void EffortController::record_delay(TimePoint now, Duration socket_delay, Durati
   } else if (last_delay_ > max_delay && delay >= last_delay_) {
     overload_duration_ += elapsed;
   }
-  if (delay > std::min(max_delay, get_max_delay(level_ - 1)))
+  if (delay > std::min(max_delay, effort_levels[std::max(level_ - 1, 0)].max_delay))
     next_raise_time_ = now + probe_interval;
   last_delay_ = delay;
 
@@ -150,17 +148,18 @@ int EffortController::choose_lower_level(Duration socket_delay, Duration delay) 
   const bool is_fusing =
       level_ <= last_fused_level && requested_layer_count_ > max_unfused_layer_count;
   if (is_fusing && level_ < last_fused_level) {
-    const std::int64_t step_count = 1 + (delay - get_max_delay(level_)) / excess_delay_per_level;
+    const std::int64_t step_count =
+        1 + (delay - effort_levels[level_].max_delay) / excess_delay_per_level;
     return static_cast<int>(std::min<std::int64_t>(level_ + step_count, last_fused_level));
   }
-  if (is_fusing && socket_delay <= get_max_delay(level_)) return level_ + 1;
+  if (is_fusing && socket_delay <= effort_levels[level_ + 1].max_delay) return level_ + 1;
   return std::clamp(level_ + 1, fewest_samples_level, max_level);
 }
 
 void EffortController::lower_effort(TimePoint now, Duration socket_delay, Duration delay) {
   Backoff& backoff = backoffs_[level_];
   backoff.duration = has_failed_recently(now)
-                         ? std::min(2 * backoff.duration, get_max_backoff(level_))
+                         ? std::min(backoff_factor * backoff.duration, get_max_backoff(level_))
                          : min_backoff;
   backoff.end_time = now + backoff.duration;
   level_ = now < retry_end_time_ ? level_ + 1 : choose_lower_level(socket_delay, delay);

@@ -174,8 +174,8 @@ TEST_F(EffortControllerTest, SkipsOnlyAsManyFramesAsTheCapacityRequires) {
   }
 }
 
-TEST_F(EffortControllerTest, BackoffDoublesAndEndsWhenTheDelayShrinks) {
-  for (const Duration backoff : {500ms, 1000ms, 2000ms, 4000ms}) {
+TEST_F(EffortControllerTest, BackoffTriplesAndEndsWhenTheDelayShrinks) {
+  for (const Duration backoff : {500ms, 1500ms, 4500ms}) {
     while (has_full_effort()) run_frames(frame_interval, 60ms);
     run_frames(backoff - 100ms, 30ms);
     ASSERT_FALSE(has_full_effort());
@@ -191,7 +191,7 @@ TEST_F(EffortControllerTest, PersistentOverloadHoldsItsLayersUntilTheDelayFalls)
   int change_count = 0, layer_limit = max_layer_count;
   const auto get_delay = [&](FrameParameters parameters) {
     change_count += std::exchange(layer_limit, parameters.layer_limit) != parameters.layer_limit;
-    return layer_limit == max_layer_count ? 70ms : 40ms;
+    return layer_limit == max_layer_count ? 120ms : 40ms;
   };
   run_frames(15s, get_delay);
   change_count = 0;
@@ -203,7 +203,7 @@ TEST_F(EffortControllerTest, PersistentOverloadHoldsItsLayersUntilTheDelayFalls)
 
 TEST_F(EffortControllerTest, FusionReturnsSoonAfterALongOverloadWithoutAnySignOfItsEnd) {
   run_frames(20s, [](FrameParameters parameters) {
-    return parameters.layer_limit > max_unfused_layer_count ? 100ms : 10ms;
+    return parameters.layer_limit > max_unfused_layer_count ? 150ms : 10ms;
   });
   run_frames(3s, 10ms);
   EXPECT_TRUE(has_full_effort());

@@ -91,9 +91,14 @@ void PathSelector::fail_over(TimePoint now, UpstreamLink& link) {
 
 void PathSelector::compare_links(TimePoint now, std::span<UpstreamLink* const> links) {
   const LinkScore active = active_link_->get_score();
+  // An encoder that omits only its upper rungs may share its machine with the standby, and a trial
+  // would then starve it further.
+  const bool lacks_color_tracks =
+      grade_detail(active.received, active.timely_frame_count) == Detail::Low &&
+      is_much_better(active.full_layer_count, active.received.layer_count);
   const bool is_degraded =
       active_link_->get_level() == SubscriptionLevel::AllLayers &&
-      (2 * active.received.layer_count <= active.full_layer_count ||
+      (lacks_color_tracks ||
        is_much_better(std::min(active.encoded.layer_count, active.full_layer_count),
                       active.received.layer_count));
   // One degraded window is normal while an upstream node fails over.
