@@ -222,15 +222,17 @@ void ViewerSender::divide_budget() {
   const double max_fraction =
       max_parity_fraction * std::min(loss_ratio, 1.0) * std::min(rate_ratio, 1.0);
   const double size = budget_.get_sustainable_size();
+  const double preferred_size = size * (1 - std::min(policy.get_parity_fraction(), max_fraction));
   repeats_audio_ = loss_ratio > 1;
   level_selector_.update_level(make_frame_cost(budget_.get_mean_size()),
                                loss_ratio > 1 && rate_ratio > 1 && unit_selector_.has_recent_loss(),
-                               size * (1 - std::min(policy.get_parity_fraction(), max_fraction)));
-  const double spare_size =
-      budget_.get_mean_size() - level_selector_.get_mean_size(level_selector_.get_level());
+                               preferred_size);
+  // A level above preferred_size takes the headroom first, and then the parity.
+  const double displaced_size = level_selector_.get_mean_size(level_selector_.get_level()) -
+                                preferred_size - (budget_.get_mean_size() - size);
+  const double parity_size = std::max(max_fraction * size - std::max(displaced_size, 0.0), 0.0);
   transmitter_.set_parity_options(
-      {.max_packet_count = std::clamp(spare_size, 0.0, max_fraction * size) / fragment_size,
-       .defers_base_parity = true});
+      {.max_packet_count = parity_size / fragment_size, .defers_base_parity = true});
 }
 
 void ViewerSender::resume_level(int layer_count) {
