@@ -1,5 +1,6 @@
 #pragma once
 
+#include <compare>
 #include <cstdint>
 #include <string>
 #include <tuple>
@@ -67,10 +68,18 @@ struct ForwardedResponse {
   }
 };
 
+// The role is part of the key, so that a rig cannot take the route to an encoder.
+struct OutboundNodeKey {
+  Address address;
+  Role role = Role::Encoder;
+  auto operator<=>(const OutboundNodeKey&) const = default;
+  static auto get_fields(auto& self) { return std::tie(self.address, self.role); }
+};
+
 struct OutboundNodeList {
   static constexpr MessageType type = MessageType::OutboundNodeList;
-  std::vector<Address> addresses;
-  static auto get_fields(auto& self) { return std::tie(self.addresses); }
+  std::vector<OutboundNodeKey> keys;
+  static auto get_fields(auto& self) { return std::tie(self.keys); }
 };
 
 }  // namespace voxcast

@@ -29,8 +29,8 @@ Task<Status> GatewayClient::refresh_routes() {
       if (!status) status = bodies[index].error();
     } else if (const auto list = parse_message<OutboundNodeList>(as_byte_span(*bodies[index]))) {
       status = {};
-      for (const Address& address : list->addresses)
-        control_address_by_node_.emplace(address, control_addresses_[index]);
+      for (const OutboundNodeKey& key : list->keys)
+        control_address_by_node_.emplace(key, control_addresses_[index]);
     }
   }
   co_return status;
@@ -56,7 +56,7 @@ void GatewayClient::send_request(const Address& address, Role expected_role, Htt
     needs_refresh_ |= !response;
     callback(now, std::move(response));
   };
-  const auto route = control_address_by_node_.find(address);
+  const auto route = control_address_by_node_.find({address, expected_role});
   if (route == control_address_by_node_.end())
     return client_.send_request(address, expected_role, std::move(request), timeout,
                                 finish_request);

@@ -4,6 +4,7 @@
 #include <vector>
 
 #include "core/task_timer.h"
+#include "protocol/outbound_messages.h"
 #include "transport/http.h"
 
 namespace voxcast {
@@ -26,7 +27,7 @@ class GatewayClient : public HttpClient {
   HttpClient& client_;
   TaskTimer& timer_;
   std::vector<Address> control_addresses_;
-  std::map<Address, Address> control_address_by_node_;
+  std::map<OutboundNodeKey, Address> control_address_by_node_;
   bool needs_refresh_ = true;
 };
 

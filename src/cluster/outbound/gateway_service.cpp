@@ -61,9 +61,9 @@ Task<std::string> GatewayService::probe_node(Address address, Role role, NodeNam
 
 void GatewayService::start_poll(TimePoint now, const Address& address, const HttpRequest& request,
                                 HttpResponder respond) {
-  OutboundNode& node =
-      nodes_.try_emplace(address, OutboundNode{request.peer_name, request.peer_role}).first->second;
-  if (node.name != request.peer_name || node.role != request.peer_role) {
+  const OutboundNodeKey key{address, request.peer_role};
+  OutboundNode& node = nodes_.try_emplace(key, OutboundNode{request.peer_name}).first->second;
+  if (node.name != request.peer_name) {
     return respond(make_http_response(make_error(
         ErrorCode::Conflict,
         fmt::format("node \"{}\" advertises address {}", node.name, format_address(address)))));
@@ -71,8 +71,8 @@ void GatewayService::start_poll(TimePoint now, const Address& address, const Htt
   node.poll_time = now;
   node.poll_responder = std::move(respond);
   if (!node.batch.requests.empty()) finish_poll(node);
-  const auto check_timeouts = [this, address](TimePoint time, const Error&) {
-    const auto entry = nodes_.find(address);
+  const auto check_timeouts = [this, key](TimePoint time, const Error&) {
+    const auto entry = nodes_.find(key);
     if (entry == nodes_.end()) return;
     if (time >= entry->second.poll_time + routes::max_poll_duration) finish_poll(entry->second);
     if (time >= entry->second.poll_time + node_expiry_timeout) nodes_.erase(entry);
@@ -109,8 +109,8 @@ Status GatewayService::forward_request(const HttpRequest& request, const HttpRes
   auto forwarded = parse_message<ForwardedRequest>(as_byte_span(request.body));
   if (!forwarded)
     return make_error(ErrorCode::InvalidInput, "the body is not a valid ForwardedRequest");
-  const auto entry = nodes_.find(forwarded->address);
-  if (entry == nodes_.end() || entry->second.role != forwarded->expected_role)
+  const auto entry = nodes_.find({forwarded->address, forwarded->expected_role});
+  if (entry == nodes_.end())
     return make_error(ErrorCode::Unavailable, "the node is not connected to the control node");
   if (pending_requests_.size() >= max_pending_request_count) {
     return make_error(ErrorCode::LimitExceeded,
@@ -133,7 +133,7 @@ Status GatewayService::forward_request(const HttpRequest& request, const HttpRes
 
 std::string GatewayService::list_nodes() const {
   OutboundNodeList list;
-  for (const auto& [address, node] : nodes_) list.addresses.push_back(address);
+  for (const auto& [key, node] : nodes_) list.keys.push_back(key);
   return routes::serialize_body(list);
 }
 

@@ -1,6 +1,8 @@
 #pragma once
 
+#include <cstdint>
 #include <map>
+#include <string>
 
 #include "cluster/outbound/gateway_routes.h"
 #include "core/task_timer.h"
@@ -24,7 +26,6 @@ class GatewayService : public StateMachine {
  private:
   struct OutboundNode {
     NodeName name;
-    Role role = Role::Encoder;
     TimePoint poll_time;
     HttpResponder poll_responder;  // Empty between polls.
     ForwardedRequestBatch batch;
@@ -45,7 +46,7 @@ class GatewayService : public StateMachine {
 
   HttpClient& client_;
   std::uint64_t next_request_id_;
-  std::map<Address, OutboundNode> nodes_;
+  std::map<OutboundNodeKey, OutboundNode> nodes_;
   std::map<std::uint64_t, PendingRequest> pending_requests_;
   TaskTimer timer_;
   TaskGroup tasks_;

@@ -1,6 +1,7 @@
 #include "cluster/outbound/reverse_connector.h"
 
 #include <algorithm>
+#include <set>
 #include <utility>
 #include <vector>
 
@@ -89,15 +90,16 @@ void ReverseConnector::send_offer(ConnectionId connection, const Offer& offer) {
 
 void ReverseConnector::handle_request(TimePoint now, ConnectionId connection,
                                       const ReverseRequest& request) {
-  if (request.request_ids.size() > ReverseRequest::max_request_count) return;
   Offer& signaling_offer = offers_.at(connection);
   signaling_offer.deadline = now + offer_timeout;
+  if (request.request_ids.empty()) return;
+  std::set<std::uint64_t> pending_ids;
+  for (const auto& [offered_connection, offer] : offers_) {
+    if (offer.signaling_connection == connection) pending_ids.insert(offer.request_id);
+  }
   for (const std::uint64_t request_id : request.request_ids) {
-    const bool is_duplicate = std::ranges::any_of(offers_, [&](const auto& entry) {
-      return entry.second.signaling_connection == connection &&
-             entry.second.request_id == request_id;
-    });
-    if (request_id != 0 && !is_duplicate)
+    if (pending_ids.size() >= ReverseRequest::max_request_count) break;
+    if (request_id != 0 && pending_ids.insert(request_id).second)
       open_offer(now, {signaling_offer.node, connection, request_id});
   }
 }

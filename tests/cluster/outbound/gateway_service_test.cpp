@@ -135,6 +135,18 @@ TEST_F(GatewayTest, FailsForAnotherRoleAndForAStoppedNode) {
   }));
 }
 
+TEST_F(GatewayTest, RigThatClaimsAnEncodersAddressFirstDoesNotDisplaceIt) {
+  const GatewayAgent rig_agent(
+      rig_http, timer,
+      {control_addresses, address, true, [](bool) {},
+       [](TimePoint, const HttpRequest&, const HttpResponder&) { ADD_FAILURE(); }});
+  clock.advance_by(500ms);
+  start_agent(true);
+  const Result<HttpResponse> response = call_encoder();
+  ASSERT_TRUE(response);
+  EXPECT_EQ(response->status, 201);
+}
+
 TEST_F(GatewayTest, ChecksTheCallerAndTheBodyOfEachRoute) {
   using namespace gateway_routes;
   start_agent(true);
@@ -143,7 +155,8 @@ TEST_F(GatewayTest, ChecksTheCallerAndTheBodyOfEachRoute) {
   const std::string response = serialize_body(ForwardedResponse{1, 200});
   EXPECT_EQ(fetch_status_code(rig_http, post_response, response), 404);
   EXPECT_EQ(fetch_status_code(encoder_http, post_response, response), 200);
-  EXPECT_EQ(fetch_status_code(rig_http, poll_requests, "venue:7400"), 409);
+  VirtualHttpClient other_encoder_http(clock, servers, Role::Encoder, "encoder-2");
+  EXPECT_EQ(fetch_status_code(other_encoder_http, poll_requests, "venue:7400"), 409);
   EXPECT_EQ(fetch_status_code(rig_http, forward_request, ""), 403);
   EXPECT_EQ(fetch_status_code(operator_http, probe_node, "venue:7400"), 403);
   EXPECT_EQ(fetch_status_code(operator_http, forward_request, "text"), failure_status);

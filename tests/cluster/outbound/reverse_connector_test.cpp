@@ -172,6 +172,18 @@ TEST_F(ReverseConnectorTest, PassesOnAnEncodersOwnConnection) {
   EXPECT_THAT(relay.messages[connection], ElementsAre("timebase"));
 }
 
+TEST_F(ReverseConnectorTest, LimitsThePendingConnectionsOfOneNode) {
+  relay_host.set_handler(&relay);
+  start_encoder();
+  network.run_for(200ms);
+  const std::size_t initial_count = encoder_host.get_connection_count();
+  const ConnectionId signaling_connection = relay.peers.rbegin()->first;
+  for (std::uint64_t request_id = 1; request_id <= 500; ++request_id)
+    send_control_message(relay_host, signaling_connection, ReverseRequest{{request_id}});
+  network.run_for(150ms);
+  EXPECT_EQ(encoder_host.get_connection_count(), initial_count + ReverseRequest::max_request_count);
+}
+
 TEST_F(ReverseConnectorTest, AcceptsOffersOnlyFromEncoders) {
   encoder_host.record.role = Role::Rig;
   start_encoder();
