@@ -102,6 +102,10 @@ class StalledPipeline {
     while (get_layer_counts().back() == 0) std::this_thread::sleep_for(1ms);
   }
 
+  void wait_for_dropped_frames(std::uint64_t count) const {
+    while (pipeline_.get_status().dropped_frame_count < count) std::this_thread::sleep_for(1ms);
+  }
+
   // Returns the number of emitted layers of each frame.
   std::vector<int> finish_frames() {
     may_continue_.count_down();
@@ -149,6 +153,7 @@ TEST(CapturePipelineTest, FramesBehindASlowBaseLayerStayComplete) {
 TEST(CapturePipelineTest, StarvedPipelineKeepsOnlyTheNewestFrame) {
   StalledPipeline pipeline(0);
   pipeline.submit_frames(3, 1, true);
+  pipeline.wait_for_dropped_frames(2);
   EXPECT_THAT(pipeline.finish_frames(), testing::ElementsAre(2, 0, 0, 1));
 }
 
