@@ -64,9 +64,6 @@ class PlayoutBuffer {
   PendingFrame* find_or_add_frame(const FrameId& frame_id);
   void update_next_decode_time();
   double compute_max_decode_cost(TimePoint now, const PendingFrame& pending) const;
-  const PendingFrame* find_replacement(const PendingFrame& pending, const FrameUnits& units) const;
-  TimePoint get_replacement_deadline(const PendingFrame& pending,
-                                     const PendingFrame& replacement) const;
   Duration get_upsampling_time_limit() const;
   Duration predict_decode_duration(const PendingFrame& pending) const;
   void record_arrival(TimePoint now, const PendingFrame& pending);

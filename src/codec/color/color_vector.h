@@ -39,7 +39,6 @@ inline Int16x4 multiply_fraction(Int16x4 value, Int16x4 fraction) {
 
 inline Int16x4 get_minima(Int16x4 left, Int16x4 right) { return left < right ? left : right; }
 inline Int16x4 get_maxima(Int16x4 left, Int16x4 right) { return left > right ? left : right; }
-inline Int16x4 get_magnitudes(Int16x4 lanes) { return get_maxima(lanes, -lanes); }
 
 inline Int16x4 clamp_lanes(Int16x4 lanes, int min, int max) {
   return get_minima(get_maxima(lanes, broadcast_lane(min)), broadcast_lane(max));

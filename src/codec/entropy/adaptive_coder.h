@@ -12,25 +12,20 @@ namespace voxcast::codec {
 // The probability of a 1 bit, which follows the bits that it codes.
 using Probability = std::uint16_t;
 
-// Shifts for trained initial probabilities, and for those that start at even_probability.
-inline constexpr int slow_adaptation = 6, fast_adaptation = 4;
-
 // The result stays within [1, 65535] if probability starts there.
-template <int shift>
 [[gnu::always_inline]] inline void adapt_probability(Probability& probability, unsigned bit) {
+  constexpr int shift = 4;
   const int target = static_cast<int>(-bit & (0xffc0 - (2 << shift))) + (2 << shift);
   probability += (target - probability) >> shift;
 }
 
 class BitWriter {
  public:
-  static constexpr bool is_reader = false;
   explicit BitWriter(Bytes& output) : encoder_(output) {}
 
-  template <int shift = slow_adaptation>
   [[gnu::always_inline]] bool code_bit(Probability& probability, bool bit) {
     encoder_.encode_bit(bit, probability);
-    adapt_probability<shift>(probability, bit);
+    adapt_probability(probability, bit);
     return bit;
   }
 
@@ -47,13 +42,11 @@ class BitWriter {
 
 class BitReader {
  public:
-  static constexpr bool is_reader = true;
   explicit BitReader(ByteSpan input) : decoder_(input) {}
 
-  template <int shift = slow_adaptation>
   [[gnu::always_inline]] bool code_bit(Probability& probability, bool /*bit*/) {
     const unsigned bit = decoder_.decode_bit(probability);
-    adapt_probability<shift>(probability, bit);
+    adapt_probability(probability, bit);
     return bit != 0;
   }
 
@@ -75,13 +68,6 @@ class BitReader {
   return result;
 }
 
-// An Exp-Golomb code without a model, for values below 2^15.
-[[gnu::always_inline]] inline int code_escape(auto& coder, int value) {
-  int exponent = 0;
-  while (exponent < 15 && coder.code_raw_bit((value + 1) >> (exponent + 1) != 0)) ++exponent;
-  return static_cast<int>(code_mantissa(coder, exponent, value + 1)) - 1;
-}
-
 // An Exp-Golomb code that learns the distribution of the exponents.
 class IntegerModel {
  public:
@@ -91,8 +77,7 @@ class IntegerModel {
   std::uint64_t code_unsigned(auto& coder, std::uint64_t value) {
     int exponent = 0;
     while (exponent < std::ssize(probabilities_) &&
-           coder.template code_bit<fast_adaptation>(probabilities_[exponent],
-                                                    (value + 1) >> (exponent + 1) != 0))
+           coder.code_bit(probabilities_[exponent], (value + 1) >> (exponent + 1) != 0))
       ++exponent;
     return code_mantissa(coder, exponent, value + 1) - 1;
   }

@@ -40,8 +40,7 @@ void code_motion_field(auto& coder, MotionField& field) {
   for (std::uint32_t vertex = 0; vertex < field.vectors.size(); ++vertex) {
     const Int16x4 prediction = field.predict_vector(vertex);
     const Int16x4 expected = field.vectors[vertex] - prediction;
-    has_changed =
-        coder.template code_bit<fast_adaptation>(is_changed[has_changed], to_bits(expected) != 0);
+    has_changed = coder.code_bit(is_changed[has_changed], to_bits(expected) != 0);
     Int16x4 residual{};
     for (int axis = 0; axis < 3 && has_changed; ++axis) {
       const bool is_large = std::abs(residual[0]) + std::abs(residual[1]) > 2;

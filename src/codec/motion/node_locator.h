@@ -17,7 +17,7 @@ class NodeLocator {
 
   // A copy of the pointers, which stay in registers.
   struct View {
-    // Returns 1 + the node's index, or 0. The key is the sum of get_key for the three axes.
+    // Returns 1 + the node's index, or 0. The key is the sum of the three axes' keys.
     std::uint32_t find_node(std::uint32_t key) const {
       return entries[bricks[key >> 6] + key % 64];
     }
