@@ -38,12 +38,12 @@ Status run_revocation(const TicketOptions& options) {
   }
   const auto client = OperatorClient::create(options.config_path);
   VOXCAST_RETURN_IF_ERROR(client);
-  const auto silent_relays = (*client)->run_task(revoke_tickets(**client, ids));
-  VOXCAST_RETURN_IF_ERROR(silent_relays);
+  const auto unreachable_relays = (*client)->run_task(revoke_tickets(**client, ids));
+  VOXCAST_RETURN_IF_ERROR(unreachable_relays);
   for (const std::string& id : ids) fmt::print("Revoked {}\n", quote_text(id));
-  if (!silent_relays->empty())
+  if (!unreachable_relays->empty())
     fmt::print("These relays are unreachable, and apply it when they return: {}\n",
-               fmt::join(*silent_relays, ", "));
+               fmt::join(*unreachable_relays, ", "));
   return {};
 }
 

@@ -268,7 +268,7 @@ void ViewerClient::request_directory(const RelaySession& primary) {
   const std::optional<DirectoryRequest> request =
       reconciler_.get_pool().directory.make_request(status.directory_version);
   // Any RelayList names its sender.
-  if (primary.relay_name.empty() || (request && !status.load.is_saturated())) {
+  if (primary.relay_name.empty() || (request && !status.load.is_base_only())) {
     send_control_message(transport_, primary.get_id(), request.value_or(DirectoryRequest{}));
   }
 }

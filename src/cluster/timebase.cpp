@@ -14,13 +14,14 @@ constexpr Duration response_timeout = 1600ms;  // Three polls.
 // Each time that this passes without a usable answer, twice as many sources are polled.
 constexpr Duration search_step_duration = 200ms;
 constexpr std::size_t initial_search_width = 3;
-// A search polls two groups of this many silent sources of each role: the first group, and each of
-// the others in turn. Without this limit, overloaded nodes would all handshake with each other.
+// A search polls two groups of this many unresponsive sources of each role: the first group, and
+// each of the others in turn. Without this limit, overloaded nodes would all handshake with each
+// other.
 constexpr std::size_t search_group_size = 3;
 // The best-ranked responsive encoder starts a timebase if it finds none: after start_delay if every
-// listed node has answered, otherwise after silent_node_delay, which covers a new handshake.
+// listed node has answered, otherwise after unresponsive_node_delay, which covers a new handshake.
 constexpr Duration start_delay = 100ms;
-constexpr Duration silent_node_delay = 2500ms;
+constexpr Duration unresponsive_node_delay = 2500ms;
 // A smaller lead is slewed away by the node that is ahead. Above the error between nodes, so that
 // they cannot push each other forward.
 constexpr Duration step_threshold = 10ms;
@@ -335,7 +336,7 @@ bool Timebase::should_start_timebase(TimePoint now) const {
     ++responsive_count;
   }
   return now - search_start_time_ >=
-         (responsive_count == sources_.size() ? start_delay : silent_node_delay);
+         (responsive_count == sources_.size() ? start_delay : unresponsive_node_delay);
 }
 
 ClusterTime Timebase::compute_start_time(TimePoint now) const {

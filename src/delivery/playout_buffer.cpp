@@ -15,8 +15,8 @@ constexpr Duration max_playout_delay = 335ms;
 constexpr Duration max_playout_advance = 35ms;     // Keeps the picture within 40 ms of the audio.
 constexpr Duration max_smoothing_lateness = 25ms;  // The same, with the wait for a refresh.
 // Beyond one frame interval and this tolerance, time without a frame delays playout by a multiple.
-constexpr Duration silence_tolerance = 5ms;
-constexpr int silence_gain = 2;
+constexpr Duration arrival_gap_tolerance = 5ms;
+constexpr int arrival_gap_gain = 2;
 // The playout delay allows for this much decoding even in a light scene, so a cut to a heavy one
 // hardly changes it.
 constexpr Duration min_decode_allowance = 20ms;
@@ -209,11 +209,11 @@ TimePoint PlayoutBuffer::get_latest_display_time(const PendingFrame& pending) co
 TimePoint PlayoutBuffer::get_smoothed_playout_time(TimePoint now,
                                                    const PendingFrame& pending) const {
   const TimePoint playout_time = get_playout_time(pending);
-  const Duration silence =
-      now - base_arrival_time_ - frame_interval_.get_interval() - silence_tolerance;
+  const Duration excess_arrival_gap =
+      now - base_arrival_time_ - frame_interval_.get_interval() - arrival_gap_tolerance;
   const Duration max_lateness =
       std::min(max_smoothing_lateness, get_latest_display_time(pending) - playout_time);
-  return std::clamp(std::max(playout_time + silence_gain * silence,
+  return std::clamp(std::max(playout_time + arrival_gap_gain * excess_arrival_gap,
                              last_display_time_ + frame_interval_.get_interval() / 2),
                     playout_time, playout_time + max_lateness);
 }

@@ -142,7 +142,7 @@ struct RelayLoad {
   }
   bool is_overloaded() const { return get_level() >= OverloadLevel::ReducedDetail; }
   // Such a relay admits no new viewers, and answers few pings.
-  bool is_saturated() const { return get_level() >= OverloadLevel::BaseOnly; }
+  bool is_base_only() const { return get_level() >= OverloadLevel::BaseOnly; }
 };
 
 // Part of each ClockPong and JoinResponse. Also sent alone when stage_state or a flag changes.

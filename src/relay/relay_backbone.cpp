@@ -264,9 +264,9 @@ void RelayBackbone::propagate_load(TimePoint now) {
   const std::size_t withheld_count =
       std::max(reserve_tracker_.compute_withheld_count(now, own_load, cluster_load),
                budget_.count_withheld_for_expired_sessions(now));
-  const bool is_saturated = std::ranges::any_of(
-      reports_, [](const auto& entry) { return entry.second.load.is_saturated(); });
-  budget_.set_withheld_count(is_saturated ? own_load.spare_count : withheld_count);
+  const bool is_base_only = std::ranges::any_of(
+      reports_, [](const auto& entry) { return entry.second.load.is_base_only(); });
+  budget_.set_withheld_count(is_base_only ? own_load.spare_count : withheld_count);
 }
 
 AudienceStatus RelayBackbone::sum_audience(StageId stage_id) const {

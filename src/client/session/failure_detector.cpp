@@ -6,11 +6,11 @@ namespace voxcast {
 namespace {
 
 // A relay that has just lost most of its CPU needs this long to drain its input queue.
-constexpr Duration saturated_dead_timeout = 2500ms;
+constexpr Duration base_only_dead_timeout = 2500ms;
 // Jitter is heavy-tailed, so a gap between two messages may be several times the jitter margin.
 constexpr int message_gap_factor = 4;
 // A relay that is starved of CPU sends in bursts, with shorter gaps than this.
-constexpr Duration saturated_message_gap = 550ms;
+constexpr Duration base_only_message_gap = 550ms;
 
 }  // namespace
 
@@ -31,7 +31,7 @@ void FailureDetector::record_answer(TimePoint now, std::optional<TimePoint> send
 
 Liveness FailureDetector::get_liveness(TimePoint now) const {
   if (!request_time_) return Liveness::Alive;
-  const Duration timeout = is_saturated_ ? saturated_dead_timeout : answer_timeout;
+  const Duration timeout = is_base_only_ ? base_only_dead_timeout : answer_timeout;
   if (link_.answered_send_time >=
       std::max(*request_time_, link_.recovery_time) + last_round_trip_time_ + timeout) {
     return Liveness::Dead;
@@ -45,7 +45,7 @@ TimePoint FailureDetector::get_answer_deadline() const {
 
 TimePoint FailureDetector::get_suspect_time() const {
   const Duration max_gap =
-      is_saturated_ ? saturated_message_gap : message_gap_factor * link_.jitter_margin;
+      is_base_only_ ? base_only_message_gap : message_gap_factor * link_.jitter_margin;
   return std::max(get_answer_deadline(), receive_time_ + max_gap);
 }
 

@@ -32,8 +32,8 @@ class FailureDetector {
   // A refusal has no send_time.
   void record_answer(TimePoint now, std::optional<TimePoint> send_time);
   void record_media(TimePoint now) { receive_time_ = now; }
-  // A saturated relay answers few pings, and sends in bursts.
-  void set_saturated(bool is_saturated) { is_saturated_ = is_saturated; }
+  // A base-only relay answers few pings, and sends in bursts.
+  void set_base_only(bool is_base_only) { is_base_only_ = is_base_only; }
 
   Liveness get_liveness(TimePoint now) const;
   // Both return no_timeout while no request is unanswered.
@@ -53,7 +53,7 @@ class FailureDetector {
   TimePoint answered_send_time_ = TimePoint::min();
   Duration last_round_trip_time_{};
   SampleWindow<Duration, 16> round_trip_times_;
-  bool is_saturated_ = false;
+  bool is_base_only_ = false;
 };
 
 // No relay at a longer round trip has frames that can be displayed.

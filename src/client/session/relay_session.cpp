@@ -90,7 +90,7 @@ void RelaySession::handle_pong(TimePoint now, const ClockPong& pong) {
 
 void RelaySession::handle_status(const SessionStatus& status) {
   if (status.sequence_number >= status_.sequence_number) status_ = status;
-  detector_.set_saturated(status_.load.is_saturated());
+  detector_.set_base_only(status_.load.is_base_only());
 }
 
 bool RelaySession::add_frame(ClusterTime capture_time, bool is_too_old) {
@@ -117,7 +117,7 @@ TimePoint RelaySession::get_send_time(std::optional<TimePoint> probe_start_time)
   if (start_time == no_timeout) return keepalive_time;
   // Few probes are in flight, so that they do not lengthen a queue in the access link or the relay.
   const Duration min_interval =
-      status_.load.is_saturated()
+      status_.load.is_base_only()
           ? max_probe_interval
           : std::max(min_probe_interval, detector_.get_last_round_trip_time() / 2);
   const Duration wait_duration = last_send_time_ - std::max(start_time, state_time_);

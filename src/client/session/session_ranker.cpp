@@ -8,8 +8,8 @@
 namespace voxcast {
 namespace {
 
-// A move to a saturated relay adds to its load, and the primary has usually shed enough by then.
-constexpr Duration saturated_trial_delay = 450ms;
+// A move to a base-only relay adds to its load, and the primary has usually shed enough by then.
+constexpr Duration base_only_trial_delay = 450ms;
 
 // After a path has passed pings and dropped media, as one with a small MTU does.
 constexpr Duration datagram_retry_interval = 300s;
@@ -149,8 +149,8 @@ SessionHealth SessionRanker::compute_health(TimePoint now, const RelaySession& s
 bool SessionRanker::can_end_stall(const RelaySession& session, const RelaySession& primary) const {
   const bool is_delayed = primary.rank.health != SessionHealth::Lost &&
                           session.get_state() != SessionState::Trial &&
-                          session.get_status().load.is_saturated();
-  const Duration delay = is_delayed ? saturated_trial_delay : 0us;
+                          session.get_status().load.is_base_only();
+  const Duration delay = is_delayed ? base_only_trial_delay : 0us;
   const TimePoint unqueued_answer_time =
       session.get_detector().get_answered_send_time() + get_path_round_trip_time(session);
   return unqueued_answer_time >= *stall_start_time_ + delay && has_newer_frames(session, primary);

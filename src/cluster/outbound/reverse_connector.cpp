@@ -105,11 +105,11 @@ void ReverseConnector::handle_request(TimePoint now, ConnectionId connection,
 }
 
 void ReverseConnector::repeat_offers(TimePoint now) {
-  std::vector<NodeRecord> silent_nodes;
+  std::vector<NodeRecord> unresponsive_nodes;
   std::erase_if(offers_, [&](const auto& entry) {
     const auto& [connection, offer] = entry;
     if (now < offer.deadline) return false;
-    if (offer.request_id == 0) silent_nodes.push_back(offer.node);
+    if (offer.request_id == 0) unresponsive_nodes.push_back(offer.node);
     transport_.close_connection(connection);
     return true;
   });
@@ -117,7 +117,7 @@ void ReverseConnector::repeat_offers(TimePoint now) {
     if (offer.peer) send_offer(connection, offer);
   }
   next_offer_time_ = offers_.empty() ? no_timeout : now + offer_interval;
-  for (const NodeRecord& node : silent_nodes) open_offer(now, {node});
+  for (const NodeRecord& node : unresponsive_nodes) open_offer(now, {node});
 }
 
 }  // namespace voxcast

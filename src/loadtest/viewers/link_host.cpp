@@ -25,7 +25,7 @@ class LinkHost::Viewer final : public ViewerEndpoint, public DatagramSink {
                                                  audience_.plan.viewers[viewer_index].seed)),
         viewer_(audience_.plan, viewer_index, make_options(), *this, *decoder_,
                 audience_.time_zero) {
-    abandon_connections();
+    discard_connections();
     change_address();
     update_timeouts();
   }
@@ -74,9 +74,9 @@ class LinkHost::Viewer final : public ViewerEndpoint, public DatagramSink {
   }
   std::size_t get_queued_size(ConnectionId) const override { return 0; }
 
-  void abandon_connections() override {
+  void discard_connections() override {
     constexpr ConnectionId connection_ids_per_endpoint = ConnectionId{1} << 32;
-    abandoned_endpoint_ = std::move(endpoint_);  // It may be the caller.
+    discarded_endpoint_ = std::move(endpoint_);  // It may be the caller.
     endpoint_ = DatagramEndpoint::create(link_.context_.dtls_context, *this,
                                          {.first_connection_id = first_connection_id_});
     endpoint_->set_handler(viewer_);
@@ -113,7 +113,7 @@ class LinkHost::Viewer final : public ViewerEndpoint, public DatagramSink {
 
   void update_timeouts() {
     is_muted_ = true;
-    abandoned_endpoint_.reset();
+    discarded_endpoint_.reset();
     is_muted_ = false;
     endpoint_timeout_ = endpoint_->get_next_timeout() - audience_.time_zero;
     viewer_timeout_ = viewer_.get_next_timeout() - audience_.time_zero;
@@ -128,7 +128,7 @@ class LinkHost::Viewer final : public ViewerEndpoint, public DatagramSink {
   RunTime viewer_timeout_{};
   ConnectionId first_connection_id_ = 1;
   std::unique_ptr<DatagramEndpoint> endpoint_;
-  std::unique_ptr<DatagramEndpoint> abandoned_endpoint_;
+  std::unique_ptr<DatagramEndpoint> discarded_endpoint_;
   std::unique_ptr<ViewerDecoder> decoder_;
   EmulatedViewer viewer_;
 };

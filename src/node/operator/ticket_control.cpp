@@ -29,19 +29,19 @@ Task<Result<std::vector<NodeName>>> revoke_tickets(OperatorClient& client,
   for (const NodeRecord& node : nodes)
     calls.push_back(call_node(client.get_http_client(), node.address, node.role, call));
   const auto answers = co_await gather_results(client.get_timer(), std::move(calls), {});
-  std::vector<NodeName> silent_relays;
+  std::vector<NodeName> unreachable_relays;
   std::size_t relay_count = 0;
   for (std::size_t index = 0; index < nodes.size(); ++index) {
     if (nodes[index].role != Role::Relay) continue;
     ++relay_count;
-    if (!answers[index]) silent_relays.push_back(nodes[index].name);
+    if (!answers[index]) unreachable_relays.push_back(nodes[index].name);
   }
-  if (stored) co_return silent_relays;
+  if (stored) co_return unreachable_relays;
   co_return make_error(
       stored.error().code,
       fmt::format("the revocation is in force on {} of {} relays, but etcd has not stored it; "
                   "repeat the command once it is back ({})",
-                  relay_count - silent_relays.size(), relay_count, stored.error().message));
+                  relay_count - unreachable_relays.size(), relay_count, stored.error().message));
 }
 
 }  // namespace voxcast

@@ -18,7 +18,7 @@ constexpr Duration overload_duration_per_layer = 8ms;
 // quota, which is detectable only when exceeded, is probed slowly.
 constexpr Duration max_increase_interval = 500ms;
 constexpr double utilization_gain = 0.1;
-constexpr double saturated_frame_fraction = 2.0 / 3;
+constexpr double reduced_frame_fraction = 2.0 / 3;
 
 double compute_rate_fraction(int removed_layer_count) {
   return std::pow(normal_utilization / overload_utilization, removed_layer_count);
@@ -54,7 +54,7 @@ void CpuGovernor::update_layer_limit(TimePoint now, Duration busy_time, int laye
                              : std::lerp(1.0, RelayLoad::base_only_ratio, shed_fraction);
 }
 
-double CpuGovernor::get_frame_fraction() const { return level_ < 1 ? saturated_frame_fraction : 1; }
+double CpuGovernor::get_frame_fraction() const { return level_ < 1 ? reduced_frame_fraction : 1; }
 
 // Sheds one layer for each min_sample_duration in sample_duration. Utilization saturates at 1, so
 // only the duration measures the size of an overload.

@@ -20,7 +20,7 @@ struct MessageRateLimit {
 // Several times a client's rates. The bursts cover what queues during a stall of the uplink.
 constexpr MessageRateLimit feedback_limit{.interval = 1ms, .burst_count = 500};
 constexpr MessageRateLimit control_limit{.interval = 10ms, .burst_count = 100};
-constexpr MessageRateLimit saturated_pong_limit{.interval = 400ms, .burst_count = 1};
+constexpr MessageRateLimit base_only_pong_limit{.interval = 400ms, .burst_count = 1};
 // A backfill is at most 400 ms of base layers and audio, and the detail of one frame.
 constexpr MessageRateLimit backfill_limit{.interval = 1s, .burst_count = 5};
 
@@ -42,7 +42,7 @@ bool ViewerSession::admit_message(TimePoint now, MessageType type) {
 }
 
 bool ViewerSession::admit_pong(TimePoint now) {
-  return consume_allowance(now, saturated_pong_limit, pong_limit_time);
+  return consume_allowance(now, base_only_pong_limit, pong_limit_time);
 }
 
 void ViewerSession::limit_backfill(TimePoint now, ClusterTime cluster_now) {
@@ -65,7 +65,7 @@ bool ViewerSession::apply_stage_state(const ShardStage* stage, bool is_draining)
   status.is_source_idle = stage != nullptr && stage->source_state == SourceState::Idle;
   status.is_isolated = stage != nullptr && stage->source_state == SourceState::Isolated;
   status.is_draining = is_draining;
-  if (sender && (!status.is_media_allowed || is_abandoned)) {
+  if (sender && (!status.is_media_allowed || is_orphaned)) {
     sender->set_earliest_capture_time(ClusterTime::max());
   } else if (sender) {
     sender->set_earliest_capture_time(

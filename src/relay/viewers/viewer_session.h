@@ -46,7 +46,7 @@ struct ViewerSession {
   std::optional<JoinResult> refusal;  // Of that request.
   bool is_trial = false;              // As in JoinRequest.
   bool was_redirected = false;
-  bool is_abandoned = false;  // Set by update_abandoned_sessions(). The session then gets no media.
+  bool is_orphaned = false;  // Set by update_orphaned_sessions(). The session then gets no media.
   ViewerAccess access;
   std::optional<AccessDenial> denial;           // Once set, the answer to every control message.
   std::optional<ClusterTime> media_start_time;  // As in Seat.

@@ -3,7 +3,7 @@
 #include <utility>
 
 #include "protocol/version_check.h"
-#include "relay/viewers/abandoned_sessions.h"
+#include "relay/viewers/orphaned_sessions.h"
 
 namespace voxcast {
 namespace {
@@ -135,11 +135,11 @@ void ViewerShard::handle_control_message(TimePoint now, ViewerSession& session, 
   } else if (!session.access.grant) {
     return;
   } else if (const auto ping = parse_message<ClockPing>(message)) {
-    if (overload_.get_load().is_saturated() && !session.admit_pong(now)) return;
+    if (overload_.get_load().is_base_only() && !session.admit_pong(now)) return;
     send_control_message(
         transport_, session.connection,
         ClockPong{make_clock_sample(now, ping->send_time), make_status(now, session)});
-    if (ping->requests_padding && session.sender && !overload_.get_load().is_saturated()) {
+    if (ping->requests_padding && session.sender && !overload_.get_load().is_base_only()) {
       send_padding(transport_, session.connection);
     }
   } else if (const auto page = parse_message<DirectoryRequest>(message)) {
@@ -275,7 +275,7 @@ void ViewerShard::run_maintenance(TimePoint now) {
   std::set<ConnectionId> expired_connections;
   for (const auto& [connection, session] : sessions_) {
     const bool has_expired = session.has_expired(now);
-    if (has_expired && session.sender && !session.is_abandoned) {
+    if (has_expired && session.sender && !session.is_orphaned) {
       budget_.add_expired_session(
           now, session.make_seat(now, configuration_.clock->get_cluster_time(now), budget_));
     }
@@ -287,7 +287,7 @@ void ViewerShard::run_maintenance(TimePoint now) {
     transport_.close_connection(connection);
     erase_session(connection);
   }
-  for (ViewerSession* session : update_abandoned_sessions(now, sessions_)) {
+  for (ViewerSession* session : update_orphaned_sessions(now, sessions_)) {
     session->apply_stage_state(find_stage_configuration(session->stage_id),
                                configuration_.is_draining);
   }
@@ -302,10 +302,10 @@ void ViewerShard::run_maintenance(TimePoint now) {
 }
 
 void ViewerShard::update_cpu_limits(TimePoint now) {
-  const bool was_saturated = overload_.get_load().is_saturated();
+  const bool was_base_only = overload_.get_load().is_base_only();
   if (!overload_.update_cpu_limits(now, full_layer_count_)) return;
   send_report(now);
-  if (overload_.get_load().is_saturated() == was_saturated) return;
+  if (overload_.get_load().is_base_only() == was_base_only) return;
   // Viewers probe a stalled relay until they learn of its overload, and pongs would come late.
   for (auto& [connection, session] : sessions_) {
     if (session.accepted_request_id) send_status(now, session);

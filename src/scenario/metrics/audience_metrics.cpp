@@ -9,8 +9,8 @@ using enum Metric;
 
 constexpr double min_quality_switch_db = 3;
 constexpr Duration age_drift_window = 2s;
-// A request that its viewer abandons sooner than this, by leaving, says nothing about the cluster.
-constexpr Duration min_abandoned_request_duration = 1s;
+// A request that its viewer cancels sooner than this, by leaving, says nothing about the cluster.
+constexpr Duration min_cancelled_request_duration = 1s;
 
 constexpr std::optional<double> get_reported_percentile(Metric metric) {
   switch (metric) {
@@ -95,7 +95,7 @@ std::optional<Duration> get_first_frame_delay(const ViewerTimeline& timeline, In
   const auto frame = std::ranges::find(frames, timeline.plan.get_stage_index(interval.begin),
                                        &ScoredFrame::stage_index);
   if (frame != frames.end()) return frame->display_time - interval.begin;
-  if (interval.get_length() < min_abandoned_request_duration) return std::nullopt;
+  if (interval.get_length() < min_cancelled_request_duration) return std::nullopt;
   return interval.get_length();
 }
 
@@ -147,7 +147,7 @@ void AudienceMetrics::add_sessions(const ViewerTimeline& timeline, const Interva
   bool was_offered = false, was_admitted = false, was_evicted = false;
   for (const SessionRecord& session : timeline.record.sessions) {
     const Duration length = session.interval.get_length();
-    if (!session.response_time && length < min_abandoned_request_duration) continue;
+    if (!session.response_time && length < min_cancelled_request_duration) continue;
     const IntervalSet overlaps = intersect_intervals(windows, session.interval);
     if (overlaps.empty()) continue;
     was_offered = true;

@@ -122,7 +122,7 @@ void EmulatedViewer::join_show() {
 
 void EmulatedViewer::leave_show(bool is_silent) {
   if (!session_) return;
-  if (is_silent) endpoint_.abandon_connections();
+  if (is_silent) endpoint_.discard_connections();
   session_->leave(now_);
   if (session_->is_decoder_busy()) decoding_session_ = std::move(session_);
   session_.reset();

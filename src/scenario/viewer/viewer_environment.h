@@ -12,7 +12,7 @@ namespace voxcast {
 class ViewerEndpoint : public Transport {
  public:
   // Forgets every connection without notifying the peers or the handler.
-  virtual void abandon_connections() = 0;
+  virtual void discard_connections() = 0;
   // Rebinds the NAT: packets leave from a new port, and those sent to the old one are lost.
   virtual void change_address() = 0;
 };

@@ -33,7 +33,7 @@ class SimulatedTransport : public ViewerEndpoint {
   void close_connection(ConnectionId id) override;
   std::size_t get_queued_size(ConnectionId id) const override;
   Duration get_busy_time(TimePoint) const override { return endpoint_.machine.get_busy_time(); }
-  void abandon_connections() override { connections_.clear(); }
+  void discard_connections() override { connections_.clear(); }
   void change_address() override { ++endpoint_.port; }
 
  private:

@@ -118,7 +118,7 @@ std::optional<DtlsAcceptor::AcceptedSession> DtlsAcceptor::run_step(TimePoint no
   const auto entry = pending_.find(session_id);
   PendingHandshake& pending = entry->second;
   pending.is_queued = false;
-  if (now >= pending.deadline || !pending.handshake->advance(sink_, pending.address)) {
+  if (now >= pending.deadline || !pending.handshake->advance_handshake(sink_, pending.address)) {
     remove_handshake(entry);
     return std::nullopt;
   }

@@ -28,7 +28,7 @@ void DtlsConnector::start_handshake(TimePoint now,
 }
 
 void DtlsConnector::advance_handshake(TimePoint now) {
-  status_ = handshake_.advance(sink_, candidates_.front());
+  status_ = handshake_.advance_handshake(sink_, candidates_.front());
   flight_start_time_ = send_time_ = now;
 }
 

@@ -180,7 +180,7 @@ DtlsHandshake::Input DtlsHandshake::queue_datagram(const DatagramHeader& header,
   return Input::Queued;
 }
 
-Status DtlsHandshake::advance(DatagramSink& sink, const SocketAddress& destination) {
+Status DtlsHandshake::advance_handshake(DatagramSink& sink, const SocketAddress& destination) {
   std::vector<Bytes> previous_flight = std::exchange(flight_, {});
   ERR_clear_error();
   const int result = SSL_do_handshake(ssl_.get());
@@ -282,7 +282,7 @@ int DtlsHandshake::generate_cookie(SSL* ssl, unsigned char* cookie, unsigned* si
 
 int DtlsHandshake::verify_cookie(SSL* ssl, const unsigned char* cookie, unsigned size) {
   const std::span<const Cookie> valid_cookies = get_handshake(SSL_get_rbio(ssl)).valid_cookies_;
-  // In advance(), OpenSSL asks again about the ClientHello that check_cookie() accepted.
+  // In advance_handshake(), OpenSSL asks again about the ClientHello that check_cookie() accepted.
   if (valid_cookies.empty()) return 1;
   return std::ranges::any_of(valid_cookies, [&](const Cookie& valid_cookie) {
     return is_equal_in_constant_time(valid_cookie, {cookie, size});

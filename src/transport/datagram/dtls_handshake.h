@@ -38,14 +38,14 @@ class DtlsHandshake {
 
   // Server: returns true if datagram is a ClientHello with one of valid_cookies. Otherwise the
   // flight is empty or offers the first cookie. May be called again, for any client, until
-  // advance().
+  // advance_handshake().
   bool check_cookie(const DatagramHeader& header, ByteSpan datagram,
                     std::span<const Cookie> valid_cookies);
 
   // Cheap. Duplicate means that the peer repeated the datagram that the current flight answers.
   Input queue_datagram(const DatagramHeader& header, ByteSpan datagram);
   // Runs the public-key operations for the queued input, and sends the reply or the alert, if any.
-  Status advance(DatagramSink& sink, const SocketAddress& destination);
+  Status advance_handshake(DatagramSink& sink, const SocketAddress& destination);
   void send_flight(DatagramSink& sink, const SocketAddress& destination) const;
 
   DatagramSessionId get_session_id() const { return session_id_; }

@@ -1,4 +1,4 @@
-#include "relay/viewers/abandoned_sessions.h"
+#include "relay/viewers/orphaned_sessions.h"
 
 #include <map>
 #include <utility>
@@ -17,7 +17,7 @@ DeviceKey get_device_key(const ViewerSession& session) {
 
 }  // namespace
 
-std::vector<ViewerSession*> update_abandoned_sessions(TimePoint now, SessionMap& sessions) {
+std::vector<ViewerSession*> update_orphaned_sessions(TimePoint now, SessionMap& sessions) {
   const auto is_feedback_overdue = [&](const ViewerSession& session) {
     return session.sender && now - session.receive_time > max_feedback_gap;
   };
@@ -34,9 +34,9 @@ std::vector<ViewerSession*> update_abandoned_sessions(TimePoint now, SessionMap&
   }
   std::vector<ViewerSession*> changed_sessions;
   for (auto& [connection, session] : sessions) {
-    const bool is_abandoned = is_feedback_overdue(session) &&
-                              connect_times.at(get_device_key(session)) > session.receive_time;
-    if (std::exchange(session.is_abandoned, is_abandoned) != is_abandoned)
+    const bool is_orphaned = is_feedback_overdue(session) &&
+                             connect_times.at(get_device_key(session)) > session.receive_time;
+    if (std::exchange(session.is_orphaned, is_orphaned) != is_orphaned)
       changed_sessions.push_back(&session);
   }
   return changed_sessions;

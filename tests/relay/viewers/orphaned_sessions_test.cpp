@@ -1,4 +1,4 @@
-#include "relay/viewers/abandoned_sessions.h"
+#include "relay/viewers/orphaned_sessions.h"
 
 #include <gmock/gmock.h>
 
@@ -10,7 +10,7 @@ namespace {
 using testing::ElementsAre;
 using testing::IsEmpty;
 
-class AbandonedSessionsTest : public testing::Test {
+class OrphanedSessionsTest : public testing::Test {
  protected:
   // The reservation keeps the results of add_session() valid.
   void SetUp() override { sessions.reserve(4); }
@@ -25,7 +25,7 @@ class AbandonedSessionsTest : public testing::Test {
                .access = {.grant = ResumeGrant{.ticket = {.id = ticket_id}}}};
   }
   std::vector<ViewerSession*> update_sessions() {
-    return update_abandoned_sessions(TimePoint(5s), sessions);
+    return update_orphaned_sessions(TimePoint(5s), sessions);
   }
 
   CallbackTransport transport{[](const Bytes&) {}};
@@ -34,18 +34,18 @@ class AbandonedSessionsTest : public testing::Test {
   SessionMap sessions;
 };
 
-TEST_F(AbandonedSessionsTest, SilentSessionOfAReturnedDeviceIsAbandonedUntilItsNextMessage) {
+TEST_F(OrphanedSessionsTest, OverdueSessionOfAReturnedDeviceIsOrphanedUntilItsNextMessage) {
   ViewerSession& session = add_session("ticket", "192.0.2.1", 0s);
   session.receive_time = TimePoint(2s);
   add_session("ticket", "192.0.2.1", 3s);
   EXPECT_THAT(update_sessions(), ElementsAre(&session));
-  EXPECT_TRUE(session.is_abandoned);
+  EXPECT_TRUE(session.is_orphaned);
   session.receive_time = TimePoint(5s);
   EXPECT_THAT(update_sessions(), ElementsAre(&session));
-  EXPECT_FALSE(session.is_abandoned);
+  EXPECT_FALSE(session.is_orphaned);
 }
 
-TEST_F(AbandonedSessionsTest, OtherDevicesAndEarlierSessionsDoNotCount) {
+TEST_F(OrphanedSessionsTest, OtherDevicesAndEarlierSessionsDoNotCount) {
   add_session("ticket", "192.0.2.1", 0s).receive_time = TimePoint(2s);
   add_session("other", "192.0.2.1", 3s);
   add_session("ticket", "192.0.2.2", 3s);
