@@ -338,8 +338,9 @@ void ViewerClient::send_viewer_report(TimePoint now) {
   // Detail that arrives too late to be displayed would only build a queue that fails the probe.
   const bool awaits_probe =
       path_probe_.get_next_ping_time() != no_timeout && late_arrival_time_ > timely_arrival_time_;
-  report.bandwidth_limit_kbps =
-      awaits_probe && bandwidth_limit_kbps_ == 0 ? probing_limit_kbps : bandwidth_limit_kbps_;
+  report.bandwidth_limit_kbps = bandwidth_limit_kbps_;
+  if (awaits_probe && (bandwidth_limit_kbps_ == 0 || bandwidth_limit_kbps_ > probing_limit_kbps))
+    report.bandwidth_limit_kbps = probing_limit_kbps;
   report.head_pose = head_pose_;
   int stream_count = 0;
   visit_receivers([&](const MediaReceiver&) { ++stream_count; });
