@@ -58,8 +58,8 @@ void StageSubscriber::set_layer_limit(TimePoint now, int layer_limit) {
   if (std::exchange(request_.layer_limit, layer_limit) != layer_limit) next_update_time_ = now;
 }
 
-void StageSubscriber::set_saturated(TimePoint now, bool is_saturated) {
-  if (std::exchange(is_saturated_, is_saturated) != is_saturated) next_update_time_ = now;
+void StageSubscriber::set_cpu_starved(TimePoint now, bool is_cpu_starved) {
+  if (std::exchange(is_cpu_starved_, is_cpu_starved) != is_cpu_starved) next_update_time_ = now;
 }
 
 void StageSubscriber::merge_stage_state(const StageStateVersion& state) {
@@ -85,8 +85,8 @@ bool StageSubscriber::handle_message(TimePoint now, ConnectionId connection, Byt
       if (accept_capture_time(now, packet.capture_time)) merger_.add_audio(now, packet);
     }
     for (const ReceivedLayer& received : media.layers) {
-      // A saturated node has a backlog of the detail that it requested earlier.
-      if (is_saturated_ && received.layer_index > 0) continue;
+      // A CPU-starved node has a backlog of the detail that it requested earlier.
+      if (is_cpu_starved_ && received.layer_index > 0) continue;
       if (!accept_capture_time(now, received.frame_id.capture_time)) continue;
       if (const SharedLayer layer = make_shared_layer(received)) handle_layer(now, *link, layer);
     }
@@ -176,8 +176,8 @@ void StageSubscriber::handle_layer(TimePoint now, UpstreamLink& link, const Shar
   if (layer->layer_index == 0 && lag == 0us && age > get_max_ready_age(0ms)) {
     ++status_.late_frame_count;
   }
-  // In a saturated node, frames age in its own socket, and further paths would add to that.
-  if (age > max_frame_age && !is_saturated_) return;
+  // In a CPU-starved node, frames age in its own socket, and further paths would add to that.
+  if (age > max_frame_age && !is_cpu_starved_) return;
   LinkScore& score = link.get_score();
   ++score.received.layer_count;
   if (layer->layer_index + 1 == layer->full_layer_count) ++score.received.complete_frame_count;
@@ -217,7 +217,7 @@ void StageSubscriber::fail_over(TimePoint now) {
 }
 
 void StageSubscriber::update_links(TimePoint now) {
-  for (const auto& link : links_) link->set_saturated(is_saturated_);
+  for (const auto& link : links_) link->set_cpu_starved(is_cpu_starved_);
   request_.is_only_source = std::ranges::none_of(
       links_, [&](const auto& link) { return link->is_delivering(now) && !link->is_draining(); });
   std::vector<UpstreamLink*> kept_links = search_links(now);
@@ -278,7 +278,7 @@ UpstreamLink& StageSubscriber::find_or_add_link(TimePoint now, const UpstreamCan
 void StageSubscriber::send_requests(TimePoint now, std::size_t needed_link_count) {
   const UpstreamLink* active_link = selector_.get_active_link();
   // With only the base layer left to shed, the second path is half of the node's input.
-  const bool sheds_second_path = is_saturated_ && active_link != nullptr &&
+  const bool sheds_second_path = is_cpu_starved_ && active_link != nullptr &&
                                  active_link->get_health() == LinkHealth::Delivering;
   for (std::size_t index = 0; index < links_.size(); ++index) {
     const std::unique_ptr<UpstreamLink>& link = links_[index];

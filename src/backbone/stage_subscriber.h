@@ -32,7 +32,7 @@ class StageSubscriber : public StateMachine {
   void set_level(TimePoint now, SubscriptionLevel level);
   void set_layer_limit(TimePoint now, int layer_limit);
   // A node with CPU for no more than the base layer drops its second path, and waits longer.
-  void set_saturated(TimePoint now, bool is_saturated);
+  void set_cpu_starved(TimePoint now, bool is_cpu_starved);
   void set_subtree_load(const AdmissionLoad& load) { request_.subtree_load = load; }
   // Adopts state if it is later than get_stage_state().
   void merge_stage_state(const StageStateVersion& state);
@@ -68,7 +68,7 @@ class StageSubscriber : public StateMachine {
   const Timebase& timebase_;
   NodeName node_name_;
   SubscribeRequest request_;  // The fields that all links share.
-  bool is_saturated_ = false;
+  bool is_cpu_starved_ = false;
   Duration frame_interval_{};
   std::optional<TimePoint> frame_time_;  // When the newest frame arrived.
   std::vector<UpstreamCandidate> candidates_;

@@ -1,7 +1,6 @@
 #include "delivery/frame_store.h"
 
 #include <algorithm>
-
 #include <bit>
 
 #include "codec/frame_units.h"

@@ -229,7 +229,7 @@ void RelayBackbone::update_layer_limit(TimePoint now, Stage& stage, int usable_l
     stage.layer_decrease_time = now + layer_decrease_interval;
   }
   stage.subscriber->set_layer_limit(now, std::min(stage.needed_layer_count, cpu_layer_limit_));
-  stage.subscriber->set_saturated(now, cpu_layer_limit_ == 1);
+  stage.subscriber->set_cpu_starved(now, cpu_layer_limit_ == 1);
 }
 
 // Passes each stage's state between its subscriber, the publisher and the shards.

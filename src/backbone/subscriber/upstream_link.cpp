@@ -12,8 +12,8 @@ constexpr Duration max_round_trip_time = 2 * max_frame_age;
 // A link stops counting as a path after this many frame intervals without a fresh frame. By then an
 // encoder has reported that its rigs have stopped, if that is the cause.
 constexpr int missed_frame_limit = 6;
-// A saturated node waits this much longer, since a search would cost it and its peers handshakes.
-constexpr Duration saturated_frame_delay = 600ms;
+// A CPU-starved node waits this much longer, since a search would cost it and its peers handshakes.
+constexpr Duration cpu_starved_frame_delay = 600ms;
 // A relay whose frames stop is probed with requests, and stops counting once they go unanswered.
 constexpr int probe_frame_count = 2;
 constexpr Duration probe_interval = 15ms;
@@ -22,7 +22,7 @@ constexpr Duration probe_timeout = 25ms;  // Beyond a round trip.
 // no answer: without feedback it continues, but with neither detail nor repair.
 constexpr Duration response_timeout = 350ms;  // Beyond a round trip.
 // If either node lacks CPU, the requests or their answers may be waiting in its socket.
-constexpr Duration saturated_response_timeout = 1500ms;
+constexpr Duration cpu_starved_response_timeout = 1500ms;
 // Handshakes alternate between the timeouts: the short one finds a restarted node quickly, and the
 // long one suffices on any backbone path.
 constexpr std::array<Duration, 2> handshake_timeouts = {1200ms, 500ms};
@@ -106,7 +106,7 @@ void UpstreamLink::update_health(TimePoint now, SubscriptionLevel level,
 }
 
 bool UpstreamLink::is_delivering(TimePoint now) const {
-  return now < delivery_expiry_time_ + (is_saturated_ ? saturated_frame_delay : 0ms);
+  return now < delivery_expiry_time_ + (is_cpu_starved_ ? cpu_starved_frame_delay : 0ms);
 }
 
 void UpstreamLink::handle_connected(TimePoint now) {
@@ -169,7 +169,7 @@ TimePoint UpstreamLink::get_receive_deadline() const {
   if (!first_unanswered_request_) return no_timeout;
   // Until the first answer, only the handshake bounds the round trip.
   return first_unanswered_request_->time + (status_ ? round_trip_time_ : handshake_duration_) +
-         (is_saturated_ || is_overloaded() ? saturated_response_timeout : response_timeout);
+         (is_cpu_starved_ || is_overloaded() ? cpu_starved_response_timeout : response_timeout);
 }
 
 void UpstreamLink::reset_connection() {

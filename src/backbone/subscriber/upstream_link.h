@@ -43,7 +43,7 @@ class UpstreamLink {
   // level is what the node needs from its links as a whole.
   void update_health(TimePoint now, SubscriptionLevel level, bool is_any_link_delivering);
   // While this node has CPU for only the base layer, frames and answers wait in its own socket.
-  void set_saturated(bool is_saturated) { is_saturated_ = is_saturated; }
+  void set_cpu_starved(bool is_cpu_starved) { is_cpu_starved_ = is_cpu_starved; }
   void set_fallback_priority(std::uint32_t priority) { candidate_.fallback_priority = priority; }
 
   void handle_connected(TimePoint now);
@@ -112,7 +112,7 @@ class UpstreamLink {
   TimePoint probe_start_time_ = no_timeout;
   TimePoint delivery_expiry_time_ = TimePoint::min();
   LinkHealth health_ = LinkHealth::Pending;
-  bool is_saturated_ = false;
+  bool is_cpu_starved_ = false;
   LinkScore score_;
 };
 

@@ -49,7 +49,7 @@ Status NodeEnvironment::create_disks() {
     } else if (has_write_fault || node.role == Role::Archive || node.role == Role::Control) {
       return disk.error();
     } else {
-      // The other roles store only a cached membership, so they tolerate the harsher fault.
+      // The other roles store nothing that was reported archived, so they tolerate this.
       spdlog::warn("power_loss erases the whole disk of {}: {}", node.name, disk.error().message);
     }
   }
