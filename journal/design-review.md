@@ -181,6 +181,62 @@ Four tests that are new since c8ba50b were changed by their authors:
 | 570bb8e | `sold_out_sleepers.toml` allows 24 viewers; its draft allowed 20, and the run reached 22 | **Weaker** than its draft. The old code fails it, with 26 |
 | 1d56a88 | Browser sound below the lowest stage's tone is ignored | As strict for any stage's sound |
 
+## Changes since b81d6ba
+
+Read without having written any of it: the encoder's three steps; the tANS, tile, range, motion and point-output kernels, for
+malformed input; the spool's log; `cluster/outbound`; certificate renewal; the relay, client and playout changes; and the changes to tests,
+the harness, the scorer and the simulator. Fusion, the encoder's kernels and the sender were read in part. No sanitizer was run for this review.
+
+No data race, dangling reference or out-of-bounds access was found. A script that compared the commonly used standard symbols of each file with its
+transitive includes found none missing. `duplicates` found only lists of constants, fields and overrides.
+
+### Defects
+
+| Defect | Fix and test |
+|---|---|
+| A rig that polled a control node with an encoder's address took its route, and cut the archive off from that spool | Routes are keyed by address and role. `RigThatClaimsAnEncodersAddressFirstDoesNotDisplaceIt` |
+| Any relay, also an enrolled one, could make an outbound-only encoder start 64 more handshakes with each message | 64 may be pending. `LimitsThePendingConnectionsOfOneNode` |
+| docs/security.md said that a control node's key can read an outbound-only node's spool. It can also delete from it | Stated |
+| `StarvedPipelineKeepsOnlyTheNewestFrame` raced with the fusion thread, by reading; 3,000 runs passed | It waits for the dropped frames |
+| A bandwidth limit above 5 Mbit/s disabled the path probe's lower one | The lower applies. No test |
+| Two declarations without definitions, an unused Exp-Golomb code and adaptation rate, three false statements in docs/simulator.md | Deleted or rewritten |
+
+### Left as it is
+
+| Observation | Reason |
+|---|---|
+| A rig can claim another rig's address at a control node, and an encoder another encoder's | A direct connection also checks only the role |
+| If an encoder restarts within a second, and its disk then stalls until that second is cut, the earlier run's log of it is ignored | Needs both faults; those frames were not reported archived |
+| A renewal saves a changed configuration or `ca.crt`, but only a restart applies them | Renewal used to restart the relay |
+
+### Changes to the harness, the scorer and the simulator
+
+| Commit | Change | Verdict |
+|---|---|---|
+| 2a11bfc | Viewers get 16 relay addresses, not 3; the first three are drawn as before | **Easier,** accepted: it is the documented deployment, and first contacts stay uneven. All of the join's gain from 8.4 to 0.6 s comes from it, none from code. With up to 16 relays, every viewer now knows all |
+| 0bf86dc | A browser's frame age is sampled at its own display phase | Up to 17 ms **lower,** and correct: the old grid had ticks that no display has. The page probe still charges each frame the refresh after it was drawn. Not comparable with earlier browser figures |
+| b3741e4 | Chromium runs at the priority of native decoders | **Easier** for browsers and harder for nodes. Accepted, since a browser stands for another device. Not comparable either |
+| bda8fb9 | A viewer that does not decode runs up to 100 ms ahead of real time | As strict: its packets keep their arrival times, and its answers their departure times |
+| a5c941f | Simulated decoding and encoding cost about half | **Easier.** The costs are fitted to the faster codec, within 10% and 13%. The simulator also charges exactly the cost that the sender predicts, so only real runs are evidence of detail |
+| 38b81c0 | The simulated encoder queues frames, and overlaps the fine layers | Follows production, without its overlap of fusion |
+| 2d596e1 | A simulated relay readmits handshakes gradually | Stricter |
+| 6325e59 | The spool's logs are unsynced | Both engines discard them at a power loss |
+
+### Changes to existing tests
+
+| Test | Change | Verdict |
+|---|---|---|
+| `FindsTheLastTenOfTwoHundredRelaysWithinTwoSeconds` | Random survivors and 12 seeds, not every twentieth and 6; still 2 s | Stricter. Its new browser variant allows 4 s, which its 12 seeds meet, but 100 seeds reach 6.9 s: that is no bound |
+| Enrollment | The other relay is stopped, and the viewer is not retried | Stricter on readiness and renewal: no refusal is allowed. Neither version shows that a viewer with a choice stays on a relay that has just become ready |
+| Load test's faults | Three restarts in the logs replace `archived_frame_fraction < 1` | As strict. The old assertion required a loss that the spool prevents |
+| Browser, P2 | The animation callback's start plus 17 ms, not the time of the frame's event | Stricter for a callback under 17 ms, **weaker** for a longer one. The load test and the independent check still use the later time |
+| Browser, others | Waits for conditions; a ticket lasts 20 s, not 10, and still expires; `/webrtc` requests to standbys and their errors are ignored | As strict |
+| Independent check, 6325e59 | No exclusion before an encoder's crash; 4 s, not 3, before the spools are copied; a looser color rule without a track | The first is stricter and needs the second. For the third, see [independent-check.md](independent-check.md) |
+| Capture pipeline | Superseded frames keep their layers | A design change; the counts are still exact |
+| Effort controller | Base-only after a backlog of 200 ms, not 150; overloads of 120 and 150 ms, not 70 and 100; samples may double, not grow by 1.3; tests of the small-scene and slow-frame rules left with them | **Looser,** with the policy. The recovery times of 1.7 and 3 s are unchanged |
+| Level and unit selectors, reference tracker | Tests of the delayed rise, the per-frame decode limit and the count of chain breaks left with those rules | No unit test now limits how often a level rises; the gate's switch counts do |
+| CPU governor | A utilization of 0.85 is a load of 0.99, not 0.85 | A design change, with a tighter tolerance. The egress governor lost five rules and no test |
+
 ## Virtual networks
 
 `TestSession` and `FakeCluster` had their own event queues and link models. Both now run on `tests/cluster/virtual_network.h` and its
