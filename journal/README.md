@@ -13,6 +13,7 @@ from when they were measured; the current ones are in [docs/performance](../docs
 | [timebase](timebase.md) | A cluster clock that never steps back |
 | [transport](transport.md) | DTLS-SRTP as a state machine |
 | [browser-datagrams](browser-datagrams.md) | WebRTC without signaling, against WebSocket |
+| [browser-good-seconds](browser-good-seconds.md) | Display lead, varying decode times, and TCP's retransmission timeout |
 | [portable-viewer](portable-viewer.md) | The viewer library on other platforms, and DNS |
 | [handshake-cost](handshake-cost.md) | The CPU cost of a join, against its roofline |
 | [handshake-round-trips](handshake-round-trips.md) | Two round trips from a hello to the first frame |

@@ -35,8 +35,8 @@ The browser was the only client that a fan could use. It ran over TCP and had ne
   next refresh, 17 ms ahead, and the display gate's margin allowed for that step again. Arena's playout delay is near
   the limit, so frames decoded in time were dropped as late. The page's gate now keeps only the rig's clock error.
   Before that fix, with 600 native viewers, SRTP scored 61.3% against 62.7% for CUBIC and 56.0% for BBR, and 20.5% with
-  bitstream version 2 on a saturated machine (native: 84.5%). Arena has not been run since the fix, and the data
-  channel has not been compared with SRTP in good seconds or relay CPU.
+  bitstream version 2 on a saturated machine (native: 84.5%).
+  [browser-good-seconds](browser-good-seconds.md) continues from there.
 
 ## Pending WebSocket handshakes
 
