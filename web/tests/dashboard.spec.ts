@@ -73,7 +73,9 @@ test("reports the same alarms on the page, in `status` and as metrics", async ({
   const metrics = await (await page.request.get(`${url.origin}/metrics`, { headers })).text();
   execFileSync("promtool", ["check", "metrics"], { input: metrics });
   const listMetricNames = (text: string) => new Set(text.match(/voxcast_\w+/g));
-  expect(listMetricNames(metrics)).toEqual(
+  const alarmMetricNames = listMetricNames(metrics);
+  alarmMetricNames.delete("voxcast_region_relay_load_ratio"); // For autoscalers.
+  expect(alarmMetricNames).toEqual(
     listMetricNames(readFileSync("../deploy/prometheus/alerts.yml", "utf8")),
   );
 
