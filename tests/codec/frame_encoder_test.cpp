@@ -198,6 +198,15 @@ TEST(FrameEncoderTest, HigherQualityLeavesTheLowerRungsUnchanged) {
   EXPECT_TRUE(decode_frame(fine, 12) == decode_frame(standard));
 }
 
+TEST(FrameEncoderTest, SlowSmallerVoxelsKeepEveryLowerRungOfALiveLadder) {
+  const auto count_layers = [](int edge, int cell_level) {
+    FrameEncoder encoder({.cell_level = cell_level, .has_fast_forms = true});
+    return int{encode_frame(encoder, make_sheet(edge), {.layer_limit = 1})[0]->full_layer_count};
+  };
+  EXPECT_EQ(count_layers(500, 4), 12);
+  EXPECT_EQ(count_layers(1000, 5), 14);
+}
+
 TEST(FrameEncoderTest, RungMaskComputesOnlyTheChosenRung) {
   FrameEncoder encoder;
   const FrameLayers chosen = encode_frame(encoder, make_sheet(300), {.rung_mask = 1 << 8});

@@ -8,6 +8,8 @@ namespace {
 // Each further level multiplies the points by 4 and hardly changes the picture.
 constexpr int max_upsampling_depth = 3;
 constexpr double qualities_per_octave = 12;
+// A surface touches this many times more nodes than fusion would give it voxels of their size.
+constexpr double node_count_ratio = 1.3;
 
 class LadderBuilder {
  public:
@@ -33,6 +35,8 @@ class LadderBuilder {
       return add_track(predicted_depth - 1, step / step_ratio_per_level, chroma_factor);
     superseded_layers_ = track_layers_;
     track_layers_ |= 1U << layers_.size();
+    // The lower rungs of a stage with small voxels keep the bytes that they have with 4 mm voxels.
+    if (parameters_.is_live && parameters_.cell_level > 4 && exact_level > 0) step *= std::sqrt(node_count_ratio);
     add_layer(LayerKind::ColorTrack, exact_level, exact_level - predicted_depth).steps =
         make_steps(step, chroma_factor);
   }
@@ -97,12 +101,13 @@ LadderParameters choose_ladder_parameters(const SourceTree& source,
   constexpr std::uint32_t min_large_count = 270'000, min_continued_large_count = 230'000;
   const int cell_level = choose_cell_level(source, options);
   const int previous_surface_level = previous.cell_level == 0 ? max_level : previous.surface_level;
+  const double point_count = source.levels[cell_level - 4].node_count / (cell_level > 4 ? node_count_ratio : 1);
   return {options.quality,
           cell_level,
           find_surface_level(source, cell_level, previous_surface_level),
           options.has_fast_forms,
           options.has_fast_forms &&
-              source.levels[cell_level - 4].node_count >=
+point_count >=
                   (previous.is_large_live_frame ? min_continued_large_count : min_large_count),
           options.step_code_offset};
 }

@@ -8,7 +8,7 @@ namespace {
 constexpr double decode_ns_per_frame = 41'000;
 constexpr double decode_ns_per_cost = 5;
 // Fitted over four scenes, then scaled by the speedups in journal/capture-pipeline.md.
-constexpr double fusion_ns_per_sample = 33;
+constexpr double fusion_ns_per_sample = 26;
 constexpr double encode_ns_per_base_point = 300;
 constexpr double encode_ns_per_point = 22;
 constexpr double encode_ns_per_delta_point = 30;
