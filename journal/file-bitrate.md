@@ -11,3 +11,6 @@ the actual size and repeats until it chooses a known point. On two sequences at 
 A rung is preferred to the one below it with steps up to 26% coarser. That was wrong for Kinect clouds, whose predicted geometry limits luma to
 31.6 dB at any rate: at 7.5 Mbit/s, exact geometry gives 36.3 dB. On loot the rung below reaches 39 dB, so the wider range applies only above
 1.3 bits of geometry a voxel. Measuring each candidate's distortion would decide better, at the cost of a decode and a neighbor search for each.
+
+With one offset for all channels, that file had 39.2 dB of chroma, less than the rung below it and than version 1. Luma now coarsens first, which gives
+34.0 dB of luma and 41.2 of chroma.

@@ -26,12 +26,15 @@ using FineLayerJob = std::function<void(const ParallelFor&, const LayerCallback&
 
 using FrameLayers = std::vector<SharedLayer>;
 
+inline constexpr int max_lossless_luma_offset = 24;
+
 struct FrameEncoderOptions {
   StreamId stream_id = 0;
   // Color quality of the top layer, 1 to 100, whose geometry is always lossless. A quality above
   // the default adds layers and leaves the others unchanged.
   int quality = default_quality;
-  // Added to the color step codes of every layer; 12 doubles the steps.
+  // Added to the color step codes of every layer; 12 doubles the steps. On lossless
+  // geometry, it coarsens mainly luma up to max_lossless_luma_offset, and only chroma beyond that.
   int step_code_offset = 0;
   // The base layer's payload never exceeds this many bytes; at least min_base_layer_cap.
   std::size_t max_base_layer_size = default_base_layer_cap;

@@ -1,10 +1,12 @@
 #include "formats/vxc_bitrate.h"
 
+#include "codec/frame_encoder.h"
+
 namespace voxcast {
 namespace {
 
 // With colors up to this much coarser, a rung is still better than the one below it.
-constexpr int max_rung_offset = 4, max_noisy_top_offset = 24;
+constexpr int max_rung_offset = 4, max_noisy_top_offset = 2 * max_lossless_luma_offset;
 // These cover the largest gap between two rungs, and the range below the base layer.
 constexpr int min_offset = -24, max_base_offset = 36;
 

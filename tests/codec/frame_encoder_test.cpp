@@ -203,8 +203,8 @@ TEST(FrameEncoderTest, SlowSmallerVoxelsKeepEveryLowerRungOfALiveLadder) {
     FrameEncoder encoder({.cell_level = cell_level, .has_fast_forms = true});
     return int{encode_frame(encoder, make_sheet(edge), {.layer_limit = 1})[0]->full_layer_count};
   };
-  EXPECT_EQ(count_layers(500, 4), 12);
-  EXPECT_EQ(count_layers(1000, 5), 14);
+  EXPECT_EQ(count_layers(460, 4), 12);
+  EXPECT_EQ(count_layers(920, 5), 14);
 }
 
 TEST(FrameEncoderTest, RungMaskComputesOnlyTheChosenRung) {

@@ -65,7 +65,10 @@ TEST_F(VxcConversionTest, IntegerCoordinatesReturnExactlyAtAnyOffsetAndInNatural
   for (std::size_t index = 0; index < clouds.size(); ++index) {
     EXPECT_EQ(get_sorted_positions(frames[index]), get_sorted_positions(clouds[index])) << index;
   }
-  EXPECT_LT(decode_output(1)[0].size(), clouds[0].size() / 4);
+  // The base layer is upsampled to twice the voxel size, which gives about a quarter of the points.
+  const PointCloud base_points = decode_output(1)[0];
+  EXPECT_NEAR(base_points.size(), clouds[0].size() / 4.0, clouds[0].size() / 20.0);
+  for (const Point& point : base_points) EXPECT_EQ(point.size_log2, 1);
 }
 
 TEST_F(VxcConversionTest, LayerLimitGivesCoarserGeometryWithTheColorsOfTheStoredTrack) {

@@ -17,8 +17,7 @@ class LadderBuilder {
 
   // step is the luma quantizer step for one leaf, in 8-bit levels.
   void add_base_layer(double step, double chroma_factor) {
-    add_layer(LayerKind::Combined, parameters_.cell_level, parameters_.cell_level).steps =
-        make_steps(step, chroma_factor);
+    add_layer(LayerKind::Combined, parameters_.cell_level, parameters_.cell_level).steps = make_steps(parameters_.cell_level, step, chroma_factor);
   }
 
   // Its rung keeps the colors of the track below it.
@@ -37,8 +36,7 @@ class LadderBuilder {
     track_layers_ |= 1U << layers_.size();
     // The lower rungs of a stage with small voxels keep the bytes that they have with 4 mm voxels.
     if (parameters_.is_live && parameters_.cell_level > 4 && exact_level > 0) step *= std::sqrt(node_count_ratio);
-    add_layer(LayerKind::ColorTrack, exact_level, exact_level - predicted_depth).steps =
-        make_steps(step, chroma_factor);
+    add_layer(LayerKind::ColorTrack, exact_level, exact_level - predicted_depth).steps = make_steps(exact_level, step, chroma_factor);
   }
 
   void start_slices() { is_sliced_ = true; }
@@ -55,14 +53,19 @@ class LadderBuilder {
   }
 
   // A quality below the default coarsens every layer.
-  TrackHeader make_steps(double step, double chroma_factor) const {
-    const auto to_step_code = [&](double levels) {
+  TrackHeader make_steps(int exact_level, double step, double chroma_factor) const {
+    const auto to_step_code = [&](double levels, int offset) {
       const auto code = std::lround(qualities_per_octave * std::log2(16 * levels));
       return static_cast<std::uint8_t>(std::clamp<long>(
-          code + parameters_.step_code_offset + std::max(default_quality - parameters_.quality, 0),
-          0, max_step_code));
+          code + offset + std::max(default_quality - parameters_.quality, 0), 0, max_step_code));
     };
-    return {to_step_code(step), to_step_code(step * chroma_factor)};
+    int luma_offset = parameters_.step_code_offset, chroma_offset = luma_offset;
+    // With equal offsets, lossless geometry would have worse chroma than the rung below it.
+    if (exact_level == 0 && luma_offset > 0) {
+      chroma_offset = std::max(luma_offset / 5, luma_offset - max_lossless_luma_offset);
+      luma_offset = std::min(luma_offset, max_lossless_luma_offset);
+    }
+    return {to_step_code(step, luma_offset), to_step_code(step * chroma_factor, chroma_offset)};
   }
 
   LadderParameters parameters_;
