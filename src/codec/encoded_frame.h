@@ -31,7 +31,7 @@ using StreamId = std::uint64_t;   // Random for each encoder run.
 using SliceMask = std::uint16_t;  // Bit S stands for slice S.
 using LayerMask = std::uint16_t;  // Bit L stands for layer L.
 
-// The fast form is geometry without entropy coding, for a slow decoder on a fast link.
+// The fast form is a key form without entropy coding, for a slow decoder on a fast link.
 enum class Form : std::uint8_t { Key, Delta, Fast };
 inline constexpr std::array all_forms = {Form::Key, Form::Delta, Form::Fast};
 

@@ -78,6 +78,7 @@ double get_decode_cost(const FrameUnit& unit) {
     const double coded_cost = unit.slice_count > 1 ? 1.6 : 2.5;
     return 400 + point_count * (unit.form == Form::Fast ? 0.1 : coded_cost);
   }
+  if (unit.form == Form::Fast) return 400 + 2 * point_count + 0.2 * unit.payload_size;
   const double motion_cost = unit.form == Form::Delta ? 3 : 0;
   return 400 + point_count * (motion_cost + (unit.role.is_predicted ? 3.75 : 2.4)) +
          4.1 * unit.payload_size;

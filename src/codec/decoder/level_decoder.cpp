@@ -1,5 +1,6 @@
 #include "codec/decoder/level_decoder.h"
 
+#include "codec/color/fast_values.h"
 #include "codec/simd_targets.h"
 
 #undef HWY_TARGET_INCLUDE
@@ -37,6 +38,22 @@ void decode_tiles(const TrackLevel& level, SymbolReader& reader) {
   }
 }
 
+void decode_fast_tiles(const TrackLevel& level, ByteReader& reader) {
+  TilePredictor predictor(level);
+  for (std::uint32_t tile = 0; tile < level.shape.get_tile_count(); ++tile) {
+    std::array<std::array<Row, split_count + 1>, channel_count> values{};
+    for (auto& rows : values) add_fast_values(reader.read_sized_bytes(), rows);
+    predictor.start_tile(tile);
+    for (std::uint32_t node = 0; node < tile_node_count; node += lane_count) {
+      for (int split = 0; split < split_count; ++split) {
+        for (int channel = 0; channel < channel_count; ++channel)
+          predictor.add_steps(load_lanes(values[channel][split], node), channel, split, node);
+      }
+    }
+    predictor.reconstruct_children();
+  }
+}
+
 }  // namespace voxcast::codec::HWY_NAMESPACE
 HWY_AFTER_NAMESPACE();
 
@@ -44,9 +61,14 @@ HWY_AFTER_NAMESPACE();
 namespace voxcast::codec {
 
 HWY_EXPORT(decode_tiles);
+HWY_EXPORT(decode_fast_tiles);
 
 void decode_level(const TrackLevel& level, SymbolReader& reader) {
   HWY_DYNAMIC_DISPATCH(decode_tiles)(level, reader);
+}
+
+void decode_fast_level(const TrackLevel& level, ByteReader& reader) {
+  HWY_DYNAMIC_DISPATCH(decode_fast_tiles)(level, reader);
 }
 
 }  // namespace voxcast::codec

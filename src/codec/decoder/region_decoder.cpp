@@ -95,6 +95,7 @@ bool RegionDecoder::decode_colors(const FrameUnit& unit, const TrackReference* r
   const TrackHeader header{reader.read<std::uint8_t>(), reader.read<std::uint8_t>()};
   if (std::max(header.luma_step_code, header.chroma_step_code) > max_step_code) return false;
   predictor_.start_track(header);
+  if (unit.form == Form::Fast) return decode_fast_colors(reader);
   if (reference != nullptr && !decode_motion(*reference, reader)) return false;
   SymbolReader symbols(get_coefficient_tables(), reader.read_bytes(reader.get_remaining_size()),
                        symbol_bytes_);
@@ -102,6 +103,14 @@ bool RegionDecoder::decode_colors(const FrameUnit& unit, const TrackReference* r
   for (int level = predictor_.get_transform().get_top_level(); level > leaf_level; --level)
     decode_level(predictor_.start_level(level), symbols);
   return symbols.is_complete() && reader.is_complete();
+}
+
+bool RegionDecoder::decode_fast_colors(ByteReader& reader) {
+  predictor_.reconstruct_mean(Int16x4{reader.read<std::int16_t>(), reader.read<std::int16_t>(),
+                                      reader.read<std::int16_t>(), 0});
+  for (int level = predictor_.get_transform().get_top_level(); level > color_level_; --level)
+    decode_fast_level(predictor_.start_level(level), reader);
+  return reader.is_complete();
 }
 
 bool RegionDecoder::decode_motion(const TrackReference& reference, ByteReader& reader) {

@@ -32,6 +32,7 @@ class RegionDecoder {
  private:
   bool decode_levels(const FrameUnit& unit, ByteReader& reader);
   bool decode_colors(const FrameUnit& unit, const TrackReference* reference, ByteReader& reader);
+  bool decode_fast_colors(ByteReader& reader);
   bool decode_motion(const TrackReference& reference, ByteReader& reader);
   void store_cells();
 

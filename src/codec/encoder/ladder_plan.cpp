@@ -134,7 +134,8 @@ FormPlan plan_forms(const LadderParameters& parameters, std::span<const LayerPla
     if (is_track && (is_popular || !parameters.is_large_live_frame) &&
         (delta_point_count += point_count) <= options.max_delta_point_count)
       forms.delta_layers |= 1U << index;
-    if (options.has_fast_forms && !is_track && point_count <= max_fast_point_count &&
+    // Predicting points takes longer than reading their exact geometry in fast form.
+    if (options.has_fast_forms && !layer.role.is_predicted && point_count <= max_fast_point_count &&
         source.levels[layer.exact_level + 1].node_count <= max_fast_node_count)
       forms.fast_layers |= 1U << index;
   }

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <bit>
 
+#include "codec/color/fast_values.h"
 #include "codec/simd_targets.h"
 
 #undef HWY_TARGET_INCLUDE
@@ -63,6 +64,7 @@ class LevelEncoder {
       if (mode_ > 0) convert_to_key_form();
     }
     write_values(key_writer_, task_.key_encoder.reserve_values(max_tile_symbol_count));
+    if (!task_.fast_payload.empty()) write_fast_form();
     if (predictor_.level.child_colors != nullptr) reconstruct_children();
   }
 
@@ -215,6 +217,17 @@ class LevelEncoder {
       symbols.tile_class = classify_value<1, 4, 10, 22, 45, 85, 150>(sum_lanes(tile_sums));
     }
     syntax.code_channels(writer);
+  }
+
+  HWY_INLINE void write_fast_form() const {
+    for (const SplitRows& values : values_) {
+      std::array<std::uint32_t, split_count> nonzero_masks{};
+      for (std::uint32_t node = 0; node < tile_node_count; node += lane_count) {
+        for (int split = 0; split < split_count; ++split)
+          nonzero_masks[split] |= find_positive_nodes(Abs(load_lanes(values[split], node)), node);
+      }
+      write_fast_values(values, nonzero_masks, task_.fast_payload);
+    }
   }
 
   HWY_INLINE void reconstruct_children() {

@@ -9,6 +9,7 @@ struct LevelTask {
   // With a bound, the RMS error of luma stays below 0.4 steps, even where that takes many bits.
   bool is_error_bounded;
   SymbolEncoder &key_encoder, &delta_encoder;
+  Bytes& fast_payload;  // Empty without a fast form.
 };
 
 // Chooses the temporal modes and the values of level, for the least sum of squared error and

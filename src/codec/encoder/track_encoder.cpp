@@ -6,8 +6,12 @@
 namespace voxcast::codec {
 namespace {
 
-void write_track_header(TrackHeader header, Bytes& payload) {
-  payload.insert(payload.end(), {header.luma_step_code, header.chroma_step_code});
+void write_track_header(TrackHeader header, EncodedSlice& slice) {
+  for (const Form form : all_forms) {
+    Bytes& payload = slice.get_payload(form);
+    if (!payload.empty())
+      payload.insert(payload.end(), {header.luma_step_code, header.chroma_step_code});
+  }
 }
 
 }  // namespace
@@ -19,8 +23,8 @@ void TrackEncoder::assign_colors(Region& region, int leaf_level, ColorVector* co
 
 void TrackEncoder::encode_track(TrackHeader header, EncodedSlice& slice) {
   predictor_.start_track(header);
-  encode_levels(false);
-  write_track_header(header, slice.key_payload);
+  write_track_header(header, slice);
+  encode_levels(false, slice.fast_payload);
   finish_stream(key_encoder_, slice.key_payload);
 }
 
@@ -32,27 +36,28 @@ void TrackEncoder::encode_track(TrackHeader header, const TrackReference& refere
   motion_writer.finish_stream();
   predictor_.start_track(header);
   predictor_.assign_reference(reference, motion);
-  encode_levels(true);
-  write_track_header(header, slice.key_payload);
+  write_track_header(header, slice);
+  encode_levels(true, slice.fast_payload);
   finish_stream(key_encoder_, slice.key_payload);
-  write_track_header(header, slice.delta_payload);
   slice.delta_payload.push_back(motion.grid->block_level);
   ByteWriter(slice.delta_payload).write_sized_bytes(motion_stream);
   finish_stream(delta_encoder_, slice.delta_payload);
 }
 
-void TrackEncoder::encode_levels(bool has_delta_form) {
+void TrackEncoder::encode_levels(bool has_delta_form, Bytes& fast_payload) {
   const Int16x4 mean =
       divide_rounded(targets_.mean - predictor_.get_predicted_mean(), predictor_.get_mean_steps());
   predictor_.reconstruct_mean(mean);
   code_mean(key_encoder_.reserve_values(channel_count), mean);
   if (has_delta_form) code_mean(delta_encoder_.reserve_values(channel_count), mean);
+  for (int channel = 0; channel < channel_count && !fast_payload.empty(); ++channel)
+    ByteWriter(fast_payload).write<std::int16_t>(mean[channel]);
   const ColorTransform& transform = predictor_.get_transform();
   for (int index = transform.get_top_level(); index > transform.get_leaf_level(); --index) {
     TrackLevel level = predictor_.start_level(index);
     if (level.has_leaf_children && !are_leaves_needed_) level.child_colors = nullptr;
     encode_level(level,
-                 {targets_.levels[index].data(), is_error_bounded_, key_encoder_, delta_encoder_});
+                 {targets_.levels[index].data(), is_error_bounded_, key_encoder_, delta_encoder_, fast_payload});
   }
 }
 

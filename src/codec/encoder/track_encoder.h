@@ -20,14 +20,14 @@ class TrackEncoder {
   // Without this, encode_track does not write the decoded colors of the leaves.
   void set_leaves_needed(bool are_needed) { are_leaves_needed_ = are_needed; }
 
-  // Both append to the key form of slice, and leave the decoded colors in the region's tree. The
+  // Both append to the key form and any fast form of slice, and leave the decoded colors in the region's tree. The
   // second also appends to the delta form.
   void encode_track(TrackHeader header, EncodedSlice& slice);
   void encode_track(TrackHeader header, const TrackReference& reference, MotionField& motion,
                     EncodedSlice& slice);
 
  private:
-  void encode_levels(bool has_delta_form);
+  void encode_levels(bool has_delta_form, Bytes& fast_payload);
   void finish_stream(SymbolEncoder& encoder, Bytes& payload) const;
 
   ContextCounts* context_counts_;
