@@ -1,6 +1,7 @@
 #include "formats/vxc_conversion.h"
 
 #include <gmock/gmock.h>
+#include <cmath>
 
 #include "codec/round_trip.h"
 #include "formats/ply.h"
@@ -68,7 +69,7 @@ TEST_F(VxcConversionTest, IntegerCoordinatesReturnExactlyAtAnyOffsetAndInNatural
   // The base layer is upsampled to twice the voxel size, which gives about a quarter of the points.
   const PointCloud base_points = decode_output(1)[0];
   EXPECT_NEAR(base_points.size(), clouds[0].size() / 4.0, clouds[0].size() / 20.0);
-  for (const Point& point : base_points) EXPECT_EQ(point.size_log2, 1);
+  for (const Point& point : base_points) EXPECT_EQ(point.x - std::floor(point.x), 0.5F);
 }
 
 TEST_F(VxcConversionTest, LayerLimitGivesCoarserGeometryWithTheColorsOfTheStoredTrack) {

@@ -17,7 +17,8 @@ class LadderBuilder {
 
   // step is the luma quantizer step for one leaf, in 8-bit levels.
   void add_base_layer(double step, double chroma_factor) {
-    add_layer(LayerKind::Combined, parameters_.cell_level, parameters_.cell_level).steps = make_steps(parameters_.cell_level, step, chroma_factor);
+    add_layer(LayerKind::Combined, parameters_.cell_level, parameters_.cell_level).steps =
+        make_steps(parameters_.cell_level, step, chroma_factor);
   }
 
   // Its rung keeps the colors of the track below it.
@@ -35,8 +36,10 @@ class LadderBuilder {
     superseded_layers_ = track_layers_;
     track_layers_ |= 1U << layers_.size();
     // The lower rungs of a stage with small voxels keep the bytes that they have with 4 mm voxels.
-    if (parameters_.is_live && parameters_.cell_level > 4 && exact_level > 0) step *= std::sqrt(node_count_ratio);
-    add_layer(LayerKind::ColorTrack, exact_level, exact_level - predicted_depth).steps = make_steps(exact_level, step, chroma_factor);
+    if (parameters_.is_live && parameters_.cell_level > 4 && exact_level > 0)
+      step *= std::sqrt(node_count_ratio);
+    add_layer(LayerKind::ColorTrack, exact_level, exact_level - predicted_depth).steps =
+        make_steps(exact_level, step, chroma_factor);
   }
 
   void start_slices() { is_sliced_ = true; }
@@ -104,13 +107,14 @@ LadderParameters choose_ladder_parameters(const SourceTree& source,
   constexpr std::uint32_t min_large_count = 270'000, min_continued_large_count = 230'000;
   const int cell_level = choose_cell_level(source, options);
   const int previous_surface_level = previous.cell_level == 0 ? max_level : previous.surface_level;
-  const double point_count = source.levels[cell_level - 4].node_count / (cell_level > 4 ? node_count_ratio : 1);
+  const double point_count =
+      source.levels[cell_level - 4].node_count / (cell_level > 4 ? node_count_ratio : 1);
   return {options.quality,
           cell_level,
           find_surface_level(source, cell_level, previous_surface_level),
           options.has_fast_forms,
           options.has_fast_forms &&
-point_count >=
+              point_count >=
                   (previous.is_large_live_frame ? min_continued_large_count : min_large_count),
           options.step_code_offset};
 }

@@ -56,8 +56,8 @@ void TrackEncoder::encode_levels(bool has_delta_form, Bytes& fast_payload) {
   for (int index = transform.get_top_level(); index > transform.get_leaf_level(); --index) {
     TrackLevel level = predictor_.start_level(index);
     if (level.has_leaf_children && !are_leaves_needed_) level.child_colors = nullptr;
-    encode_level(level,
-                 {targets_.levels[index].data(), is_error_bounded_, key_encoder_, delta_encoder_, fast_payload});
+    encode_level(level, {targets_.levels[index].data(), is_error_bounded_, key_encoder_,
+                         delta_encoder_, fast_payload});
   }
 }
 

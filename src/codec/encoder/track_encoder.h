@@ -20,8 +20,8 @@ class TrackEncoder {
   // Without this, encode_track does not write the decoded colors of the leaves.
   void set_leaves_needed(bool are_needed) { are_leaves_needed_ = are_needed; }
 
-  // Both append to the key form and any fast form of slice, and leave the decoded colors in the region's tree. The
-  // second also appends to the delta form.
+  // Both append to the key form and any fast form of slice, and leave the decoded colors in the
+  // region's tree. The second also appends to the delta form.
   void encode_track(TrackHeader header, EncodedSlice& slice);
   void encode_track(TrackHeader header, const TrackReference& reference, MotionField& motion,
                     EncodedSlice& slice);
