@@ -145,3 +145,5 @@ exponential backoff for each level. Quality switches a minute in simulation, on 
 
 On real processes at 20%, one run each: `encoder_overload` recovered in 563 ms with 29.5 fps, and `starved_standby` in 632 ms with 21 fps. At
 12%, the latter took 1,207 ms, with 11 fps.
+
+The arena then raised the limits of levels 1 to 4 by 20 to 50 ms, and the backoff's factor from 2 to 3. The figures above precede that.

@@ -85,3 +85,20 @@ The primary then encoded 83% of its frames whole, yet broadband viewers saw up t
 the standby's, and the one behind it too. It now waits twice the primary's recent peak lag, up to 100 ms, while the primary's audio arrives.
 
 A standby that encodes everything avoids those frames too, but does not fit: 92% good seconds, and only 56% complete frames.
+
+## Result
+
+[Cluster](../docs/performance/cluster.md#40-viewers-on-8-cores) has the figures on a quiet machine. Both encoders together use 3.0 cores, against the
+baseline's 3.1 to 3.5. On the busy machine, single runs of the last two commits gave 83% and 97% good seconds, with 48% and 99.8% complete frames.
+
+Still open: about once a second, one rig's image stalls for 40 to 60 ms in its TCP connection, and the frame waits or goes without it. These machines default
+to BBR. Frames that lacked an image, in four simultaneous runs:
+
+| Change, in the nodes and the harness's proxy | None | No `TCP_NOTSENT_LOWAT` | 4 MiB receive buffers | Reno |
+|---|---|---|---|---|
+| Frames | 46 | 70 | 32 | 6 |
+| Good seconds | 94% | 85% | 87% | 89% |
+| Complete frames | 41% | 70% | 69% | 60% |
+
+Reno removes the stalls, but these runs lacked CPU and show no gain for viewers, and it is not known whether the rig's socket or the proxy's matters.
+Also open is the scaling from four cores to eight: `trio` has only ten tasks for its fine layers, and the base layer's time hardly falls.
