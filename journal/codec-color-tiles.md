@@ -53,7 +53,12 @@ Shares are relative to a function that did not change, since absolute times vari
 | Gathering the next tile's neighbors early | Nothing; reverted |
 | Decoder entries of 2 bytes instead of 4 | Reading symbols 8% slower; reverted |
 
-The fast form of a track took three times the bytes to skip the adaptive coder. It is deleted; geometry keeps its own.
+I first deleted the fast form of tracks, expecting tANS to make it unnecessary. The rung for slow decoders then took 2.05 ms instead of 1.83, and
+`weak_headset` in the simulated arena fell from 31.9 to 31.6 dB. With an index byte and a value byte for each nonzero value, it takes 1.33 ms and
+gives 32.0 dB.
+
+With the changes in [geometry-speed](geometry-speed.md), the live encoder went from 82 to 44 ms on loot and from 66 to 34 on trio, in alternating runs.
+The aim was 2.5 times.
 
 ## Cost models
 
@@ -65,16 +70,19 @@ The simulated encoder takes 22 ns for each point of a layer, and 30 more for a d
 
 ## Not fixed
 
-**2 mm stages.** The ladder is not the cause of their larger lower rungs. Fusion fits planes in a window of six voxels, which at
-2 mm is too narrow for 3 mm of noise, so the surface is thick. Three dancers with 1,000,000 samples, against the noise-free samples:
+**Kinect clouds** decode 2.0 to 2.5 times as fast as Draco, and about 1.5 times in delta form. Draco's time follows points, and ours nodes and
+bytes, of which they have twice as many for each point. The key form's profile is flat: occupancy 35%, color tiles 24%, symbols 12%, the tree 8%.
+
+**2 mm stages.** The ladder was not the main cause of their larger lower rungs. Fusion fitted planes in a window of six voxels, which at
+2 mm is too narrow for 3 mm of noise, so the surface was thick. Three dancers with 1,000,000 samples, against the noise-free samples:
 
 | | Nodes of 8 mm | Second track | Third track |
 |---|---:|---|---|
 | 4 mm | 102,000 | 15.0 KB, 2.62 mm, 32.2 dB | 32.6 KB, 2.30 mm, 33.7 dB |
 | 2 mm | 139,000 | 21.7 KB, 2.73 mm, 32.0 dB | 56.2 KB, 2.16 mm, 33.5 dB |
 
-With one dancer and 800,000 samples, the two curves cross: 8.8 KB give 2.30 mm and 34.3 dB at 2 mm, and 9.8 KB give 2.30 mm and
-34.4 dB at 4 mm. The track on predicted 2 mm voxels gained 0 to 0.35 dB for 19 to 50 KB, so live ladders omit it.
+With a window of twelve voxels and steps that are 14% coarser, the second track takes 14.9 KB for 32.3 dB. A surface still touches 1.3 times more
+4 mm nodes than fusion gives it 4 mm voxels, which costs up to 0.7 dB between rungs. The track on predicted 2 mm voxels gained 0 to 0.35 dB for 19 to 50 KB, so live ladders omit it.
 
 **Scenes at rest.** Their top rung is larger than version 1's, since geometry has no delta form. One would need a second pass of
 the occupancy coder, the encoder's largest part, and was not built.
