@@ -78,6 +78,7 @@ ByteBudget::ByteBudget(double skip_phase)
 void ByteBudget::resume_rate(double rate) {
   rate_ = std::max(rate_, rate);
   rate_capacity_ = rate_ / resumed_share;
+  is_resuming_ = true;
 }
 
 void ByteBudget::update_rate(TimePoint now, const LinkState& link, const Demand& demand) {
@@ -155,8 +156,14 @@ void ByteBudget::raise_rate(const Demand& demand, double seconds) {
   share_ = std::min(share_ + increase * seconds, max_link_share);
   if (rate_ < std::max({max_unused_factor * link_.send_rate,
                         demand.next_layer_rate / min_drain_factor, initial_rate})) {
-    rate_ += std::min(get_share_rate() - rate_, rate_) * seconds / to_seconds(rise_time);
+    // Streams that resume together overshoot together, until feedback shows the queue. That queue
+    // grows with the square of the feedback's delay, and must not exceed max_delay_.
+    const double lag_ratio = divide_durations(link_.min_round_trip_time + response_time,
+                                              std::max(max_delay_, response_time));
+    const double slowdown = is_resuming_ ? std::max(lag_ratio * lag_ratio, 1.0) : 1;
+    rate_ += std::min(get_share_rate() - rate_, rate_ / slowdown) * seconds / to_seconds(rise_time);
   }
+  is_resuming_ &= uncongested_seconds_ < to_seconds(acceleration_time);
 }
 
 void ByteBudget::start_frame(Duration frame_interval, double base_size, std::uint64_t sent_size,

@@ -90,6 +90,7 @@ class ByteBudget {
   double rate_capacity_ = 0;        // The capacity at which rate_ was found.
   double uncongested_seconds_ = 0;  // Accelerates the growth of share_.
   double rate_;                     // Follows get_share_rate() down at once, and up gradually.
+  bool is_resuming_ = false;        // Until a few seconds without congestion after resume_rate().
   double burst_gain_;               // The pacing rate over rate_.
   std::optional<double> mean_capacity_;
   double capacity_deviation_ = 0;  // Smoothed, as a fraction of mean_capacity_.
