@@ -49,9 +49,11 @@ def print_report(report: dict[str, Any]) -> None:
     for name, metrics in report["cohorts"].items():
         print(f"{name}: {metrics['geometry_error_p50_mm']:.2f} mm {metrics['luma_psnr_p50_db']:.2f} dB")
     diagnostics, metrics = report["diagnostics"], report["metrics"]
-    failures = [item["metric"] for item in report["criteria"] if item["level"] == "required" and item["status"] != "pass"]
+    required = [criterion for criterion in report["criteria"] if criterion["level"] == "required"]
+    failures = [criterion["metric"] for criterion in required if criterion["status"] != "pass"]
     print(f"valid: {report['valid']} ({diagnostics['viewer_scheduling_delay_p99_ms']} ms); failed: {failures}")
-    print(f"good seconds {metrics['good_second_fraction']:.2%}, complete frames {metrics['archived_complete_fraction']:.1%}")
+    print(f"good seconds: {metrics['good_second_fraction']:.2%}")
+    print(f"complete frames: {metrics['archived_complete_fraction']:.1%}")
     print("cores:", *(f"{role} {diagnostics[f'cpu_cores_{role}']:.2f}" for role in ("encoder", "harness", "relay")))
 
 

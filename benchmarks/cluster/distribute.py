@@ -152,12 +152,19 @@ class HostNodes:
         self.processes[name] = self.start_node(name)
 
 
+def read_received_sizes() -> dict[str, int]:
+    """Returns the bytes that each network interface has received."""
+    rows = (line.replace(":", " ").split() for line in Path("/proc/net/dev").read_text().splitlines()[2:])
+    return {row[0]: int(row[1]) for row in rows}
+
+
 def run_host(arguments: argparse.Namespace) -> int:
     scenario_path, config_path = arguments.directory / "scenario.toml", arguments.directory / "voxcast.toml"
     events = [event for event in tomllib.loads(scenario_path.read_text()).get("events", []) if "role" in event]
     if len(arguments.targets) != len(events) or any(event["kind"] not in FAULT_SIGNALS for event in events):
         sys.exit(f"expected {len(events)} values of --targets, and only node events of kind {list(FAULT_SIGNALS)}")
 
+    start_sizes = read_received_sizes()
     nodes = HostNodes(config_path, arguments.host)
     for event, names in zip(events, arguments.targets):
         for name in nodes.commands.keys() & names.split(","):
@@ -181,6 +188,8 @@ def run_host(arguments: argparse.Namespace) -> int:
     finally:
         for name in nodes.commands:
             nodes.kill_node(name)
+        for name, size in read_received_sizes().items():
+            print(f"interface {name} received {(size - start_sizes.get(name, 0)) / 1e9:.3f} GB")
 
 
 def parse_arguments() -> argparse.Namespace:
