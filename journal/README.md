@@ -57,6 +57,7 @@ from when they were measured; the current ones are in [docs/performance](../docs
 |---|---|
 | [relay-tree](relay-tree.md) | The tree's shape, and upstream failover |
 | [relay-fan-out](relay-fan-out.md) | CPU per byte, residence time and threads |
+| [relay-density](relay-density.md) | False CPU overloads, and the fixed cost of a viewer |
 | [overload](overload.md) | Admission, the failover reserve and starved relays |
 | [load-balancing](load-balancing.md) | Balancing viewers among relays without enough egress |
 | [cpu-starvation](cpu-starvation.md) | Relays without enough CPU |

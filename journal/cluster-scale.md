@@ -132,3 +132,19 @@ timeline, so it counted start-up handshakes, retries and membership transfers. W
 
 The engines disagree most where encoders share saturated cores: 0.71 good seconds against 0.99 with up to a million noisy points, and
 0.79 against 0.99 with four stages.
+
+## The concert with 20,000 viewers
+
+One machine is exhausted between 3,600 and 4,800 viewers ([relay-density.md](relay-density.md)). Questions for several machines:
+
+1. Do 20,000 viewers get 95% good seconds without an egress cap, with the far region's delay and every fault, and do P1 to P5 hold?
+2. Do the 4% of seconds below base quality return? The recording covers two regions and the stage's two encoders. One region of twenty
+   that took its frames from a third encoder would give about that figure, and would show in `unrecorded_frame_fraction`. The other
+   suspect is an encoder that lacks rig images or CPU: a starved one gave 20% in a small local run.
+
+With three performers, a viewer costs about 2.2 ms a second in its relay and 3.7 in the load generator: 118 cores in all. Thirty 8-core
+machines are then half busy, and four more run the servers.
+
+In the earlier runs, every machine was a region whose two roots subscribed to the encoders. Thirty such regions would take 60 streams
+of about 30 Mbit/s each from one encoder, and more at the peak. Two real regions would instead send nearly all viewer traffic between
+machines. Each machine is therefore a subregion that feeds at most three others.
