@@ -49,7 +49,8 @@ Simulated with batching forced on for every relay, four seeds each. Bad seconds 
 | `downloads` | 10.0 | 10.6, and one seed fails P5 |
 | `handover_under_egress_limit` | 6.8 | 15.1; the longest freeze is 217 ms instead of 97 |
 
-A full egress queue drops whole frames until feedback is overdue. A thread therefore batches only from 64 viewers on.
+A full egress queue drops whole frames until feedback is overdue. In `fanout_benchmark`, with 100 viewers at 20 Mbit/s, the base layer
+reaches the last viewers after 20 to 29 ms on a busy machine, where a separate pass took about 5; the detail is no later. A thread therefore batches only from 64 viewers on.
 
 ### What remains
 

@@ -1,4 +1,5 @@
 #include <cmath>
+#include <utility>
 
 #include "delivery/media_receiver.h"
 #include "fanout/relay_fixture.h"
@@ -97,6 +98,8 @@ class CheckingViewer : public ConnectionHandler {
         check_layer(now, layer);
     } else if (const auto response = parse_message<JoinResponse>(message)) {
       is_admitted_ = response->result == JoinResult::Admitted;
+      // A relay repeats its refusal of a request_id for as long as the session lasts.
+      if (!is_admitted_) transport_.close_connection(std::exchange(connection_, 0));
     }
   }
 
