@@ -22,7 +22,7 @@ constexpr ConnectionId first_webrtc_connection = ConnectionId{3} << 60;
 // A free TCP port may be in use for UDP.
 constexpr int max_port_attempt_count = 16;
 // A listener receives feedback and requests, and media only from an outbound-only encoder.
-constexpr Duration listener_polling_interval = 8ms;
+constexpr Duration listener_polling_interval = 4ms;
 
 class SocketNetwork final : public Network {
  public:
