@@ -20,10 +20,6 @@ constexpr Duration max_increase_interval = 500ms;
 constexpr double utilization_gain = 0.1;
 constexpr double reduced_frame_fraction = 2.0 / 3;
 
-double compute_rate_fraction(int removed_layer_count) {
-  return std::pow(normal_utilization / overload_utilization, removed_layer_count);
-}
-
 }  // namespace
 
 CpuGovernor::CpuGovernor() : meter_(min_sample_duration), increase_interval_(min_sample_duration) {}
@@ -47,7 +43,7 @@ void CpuGovernor::update_layer_limit(TimePoint now, Duration busy_time, int laye
       std::max(overload_duration_ - backlog_threshold, 0us) / overload_duration_per_layer);
   const int removed_count = shed_layer_count_ + backlog_layer_count;
   level_ = removed_count == 0 ? max_layer_count : layer_count - removed_count;
-  rate_fraction_ = compute_rate_fraction(removed_count);
+  rate_fraction_ = std::pow(normal_utilization / overload_utilization, removed_count);
   const double shed_fraction =
       std::min(removed_count, layer_count) / std::max(layer_count - 1.0, 1.0);
   load_ = removed_count == 0 ? std::min(mean_utilization_ / normal_utilization, 0.99)
@@ -62,19 +58,13 @@ void CpuGovernor::shed_layers(TimePoint now, Duration sample_duration, int layer
   const auto frame_count = static_cast<int>(sample_duration / min_sample_duration);
   shed_layer_count_ = std::min(shed_layer_count_ + frame_count, layer_count - 1);
   increase_interval_ = std::min(3 * increase_interval_, max_increase_interval);
-  schedule_increase(now);
+  next_increase_time_ = now + increase_interval_;
 }
 
 void CpuGovernor::restore_layer(TimePoint now) {
   shed_layer_count_ = std::max(shed_layer_count_ - 1, 0);
   increase_interval_ = std::max(increase_interval_ * 5 / 6, min_sample_duration);
-  schedule_increase(now);
-}
-
-// Below half of the full rate, layers are small and return proportionally sooner.
-void CpuGovernor::schedule_increase(TimePoint now) {
-  const double scale = std::min(2 * compute_rate_fraction(shed_layer_count_), 1.0);
-  next_increase_time_ = now + from_seconds(scale * to_seconds(increase_interval_));
+  next_increase_time_ = now + increase_interval_;
 }
 
 }  // namespace voxcast

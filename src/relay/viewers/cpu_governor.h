@@ -29,7 +29,6 @@ class CpuGovernor {
  private:
   void shed_layers(TimePoint now, Duration sample_duration, int layer_count);
   void restore_layer(TimePoint now);
-  void schedule_increase(TimePoint now);
 
   UtilizationMeter meter_;
   double mean_utilization_ = 0;

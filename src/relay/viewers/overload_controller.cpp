@@ -56,8 +56,9 @@ double OverloadController::compute_cpu_rate_limit(const ViewerSession& session) 
   const double base_layer_mbps = session.sender->get_status().base_layer_mbps;
   // Twice the base layer's rate covers its repairs, so only get_frame_fraction() skips frames.
   if (cpu_.get_frame_fraction() == 1) return std::max(cpu_rate_limit_mbps_, 2 * base_layer_mbps);
+  // A trial gets the fewest frames that a sender allows: its viewer may still have another stream.
   return std::lerp(to_megabits_per_second(fixed_overhead_rate), base_layer_mbps,
-                   cpu_.get_frame_fraction());
+                   session.is_trial ? 0.0 : cpu_.get_frame_fraction());
 }
 
 void OverloadController::fill_report(ShardReport& report) const {
