@@ -35,7 +35,12 @@ Relay CPU ms for each viewer-second. Both versions of a row ran at the same time
 | Audio and inner layers wait for a later wakeup; feedback is read every 8 ms; shared cost sums; 32 cached blocks. Only together | 1.92; 1.48 | 1.63; 1.30 |
 | Huge pages for the threads' heaps | 1.63; 1.30 | 1.51; 1.21 |
 
-In the concert, the last two rows took the relays from 5.0 to 4.45 cores, at 6% more traffic.
+In the concert, the last two rows took the relays from 5.0 to 4.45 cores, at 6% more traffic. Reading feedback every 8 ms was
+then withdrawn: around the relay's pause, 6% to 9% of the seconds had a freeze in three runs, against 0% to 1.2% in three with 4 ms.
+That evidence is weak, since the baseline gave 1.1% to 4.6%, and the result was not measured again.
+
+Against the baseline, the relays' CPU time is 0.91, 0.98 and 0.99, where the aim was 0.7. The baseline sheds so much detail that it has
+80% good seconds. A faster decoder also raised the traffic by 15% between the first run and the others.
 
 ### The price of one block for each frame
 
@@ -101,6 +106,11 @@ Nearly all bad seconds of `starved_relays` follow the CPU limit: draining the fi
 | None | 21.6 | 2 of 12 |
 | Stop shedding once only the base layer is sent | 18.4 | 6 of 8 |
 | Return layers sooner in proportion to the shed rate | 25.5 | 4 of 12 |
-| The same, only below half of the full rate (chosen) | 17.5 | 1 of 12 |
+| The same, only below half of the full rate | 17.5 | 1 of 12 |
 
-The second and third rows each had a change of the egress governor too. The chosen rule costs a third more quality switches there.
+Every row after the first had a change of the egress governor too. The last rule doubled the quality switches in `probes_on_starved_relays`,
+and after the next change of rate control `starved_relays` had 21.9% with it, so it was removed again.
+
+`probes_on_starved_relays` remains marginal: its relays stay saturated for seconds with only the base layer, and 2 to 6 of 16 seeds fail P3 or
+P5 after any small change. Shedding sooner and skipping more or fewer frames did not help. Giving trials a third of the frames gave 2 failures
+instead of 4 on one commit, and 5 on a later one; it was kept.
