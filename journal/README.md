@@ -67,6 +67,7 @@ from when they were measured; the current ones are in [docs/performance](../docs
 | [competing-traffic](competing-traffic.md) | Downloads and other viewers on one link |
 | [repair-and-playout](repair-and-playout.md) | Loss repair, the playout delay and resuming after a failover |
 | [parity](parity.md) | Repair without a round trip, and redundant audio |
+| [steady-picture](steady-picture.md) | Causes of quality switches, headroom and hidden frames; ablation and count of the tuning numbers |
 | [distant-viewers](distant-viewers.md) | Telling a long path from a queue, the datagram size, and late sound |
 | [session-model](session-model.md) | One model each for failover and overload, and the ablation of their rules |
 | [viewer-failover](viewer-failover.md) | Distinguishing a failed relay from a congested link |
