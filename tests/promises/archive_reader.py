@@ -3,8 +3,10 @@
 import ctypes
 import itertools
 import json
+import os
 import struct
 import tempfile
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 FILE_HEADER_SIZE, RECORD_SIZE_SIZE, RECORD_CHECKSUM_SIZE = 8, 4, 8
@@ -66,19 +68,37 @@ def compare_archived_frame(cluster, pattern, report):
         selection = ["--stage", report["stage"], "--at", report["capture_time_us"], "--duration", 0.001]
         cluster.run_command(*EXPORT_COMMAND, *selection, "-o", directory).check_returncode()
         (path,) = Path(directory).iterdir()
-        return report | pattern.compare_ply_file(path)
+        return report | pattern.compare_ply_file(path, report["layer_count"])
 
 
-def decode_checksums(cluster, pattern, replay, displayed_frames):
-    """Yields ("TIME/LAYERS", [[point_count, checksum]]) for the frames of replay, at the layer counts that were displayed."""
-    displayed = {(frame["capture_time_us"], frame["layer_count"]) for frame in displayed_frames}
-    for _, group in itertools.groupby(dict(replay["hashes"]), lambda time_us: time_us // EXPORT_DURATION_US):
-        times = list(group)
+def map_in_parallel(generate_items, arguments):
+    """Returns the items of generate_items(argument) for all arguments, in order."""
+    with ThreadPoolExecutor(len(os.sched_getaffinity(0))) as executor:
+        return list(itertools.chain.from_iterable(executor.map(lambda argument: list(generate_items(argument)), arguments)))
+
+
+def export_seconds(cluster, replay, output_directory):
+    """Writes each second of replay to a .vxc file. Returns their (path, lines of `replay frames`)."""
+
+    def export_second(times):
+        path = output_directory / f"{replay['stage']}-{times[0]}.vxc"
+        selection = ["--stage", replay["stage"], "--at", times[0], "--duration", (times[-1] - times[0] + 10) / 1e6]
+        cluster.run_command(*EXPORT_COMMAND, *selection, "-o", path).check_returncode()
+        yield path, parse_json_lines(cluster.run_command("replay", "frames", "--json", *selection).stdout)
+
+    seconds = itertools.groupby(dict(replay["hashes"]), lambda time_us: time_us // EXPORT_DURATION_US)
+    return map_in_parallel(export_second, [list(times) for _, times in seconds])
+
+
+def compare_exported_frames(cluster, pattern, exports):
+    """Decodes every frame of the result of export_seconds(), and compares it with the rig's input."""
+
+    def compare_file(export):
+        path, reports = export
         with tempfile.TemporaryDirectory() as directory:
-            path, ply_directory = Path(directory) / "show.vxc", Path(directory) / "frames"
-            selection = ["--stage", replay["stage"], "--at", times[0], "--duration", (times[-1] - times[0] + 10) / 1e6]
-            cluster.run_command(*EXPORT_COMMAND, *selection, "-o", path).check_returncode()
-            for layer_count in {count for time_us, count in displayed if times[0] <= time_us <= times[-1]}:
-                cluster.run_command("decode", path, "-o", ply_directory, "--layers", layer_count).check_returncode()
-                for time_us, ply_path in zip(times, sorted(ply_directory.iterdir()), strict=True):
-                    yield f"{time_us}/{layer_count}", [pattern.compute_ply_checksum(ply_path)]
+            if (result := cluster.run_command("decode", path, "-o", directory)).returncode != 0:
+                raise OSError(result.stderr)
+            for report, ply_path in zip(reports, sorted(Path(directory).iterdir()), strict=True):
+                yield report | pattern.compare_ply_file(ply_path, report["layer_count"])
+
+    return map_in_parallel(compare_file, exports)

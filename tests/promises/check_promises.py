@@ -24,7 +24,7 @@ def print_summary(record):
     print(f"{record['profile']}, seed {record['seed']}, {record['voxel_count']} points: {len(record['faults'])} faults", end=", ")
     print(f"{len(record['off_air'])} off-air intervals, {len(viewers)} of {len(record['viewers'])} viewers admitted")
     print(f"{len(frames)} frames displayed at ages of {min(ages):.3f} to {max(ages):.3f} s", end="; ")
-    print(f"{sum(map(len, record['reports'].values()))} reported archived")
+    print(f"{sum(map(len, record['reports'].values()))} reported archived; {len(record['archived_frames'])} decoded from the archive")
     print(f"{sum(is_equal for _, _, is_equal in checks.compare_checksums(record))} equal an encoder's output bit for bit", end="; ")
     print("largest color_mean_square_error", max(frame["color_mean_square_error"] for frame in frames))
     print("frames by layer count:", dict(sorted(collections.Counter(frame["layer_count"] for frame in frames).items())))

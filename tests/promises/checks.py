@@ -4,6 +4,7 @@ import bisect
 import collections
 from itertools import pairwise
 
+from references import get_frame_key
 from source_pattern import COMPARISON_FIELDS, FRAME_COUNT
 from timeline import (
     MAX_RECOVERY_S,
@@ -18,7 +19,7 @@ from timeline import (
 )
 
 SOLD_OUT_PROFILES = ["overload", "sold_out"]
-VOXELS_PER_SLICE = 40_000
+MIN_LARGE_VOXEL_COUNT = 270_000  # A fused frame of this size has 9 layers instead of 12.
 FRAME_RATE_HZ = 30
 MAX_FRAME_AGE_S = 0.4
 MAX_DRAIN_FREEZE_S = 0.1
@@ -29,39 +30,40 @@ MIN_STEADY_FRAME_RATE_HZ = 27
 MIN_BASE_FRAME_RATE_HZ = 15
 MAX_CONCEALMENT_S = 0.15  # 120 ms of concealment, then a fade; see docs/audio.md.
 MAX_ENCODER_SKEW_US = 25_000  # Between two encoders' timestamps of one capture; see docs/watching.md.
-# A standby or overloaded encoder subsamples its input and emits at most 6 layers; see docs/capture.md.
-MAX_SUBSAMPLED_LAYER_COUNT, MAX_SUBSAMPLED_MISSING_FRACTION = 6, 0.15
+# A standby or overloaded encoder subsamples its input and emits at most 4 layers; see docs/capture.md.
+MAX_SUBSAMPLED_LAYER_COUNT, MAX_SUBSAMPLED_MISSING_FRACTION = 4, 0.15
 # A frame that ends with one of these layers may have any lower color track, or none.
-GEOMETRY_LAYER_COUNTS = [5, 8, 11]
-COARSE_COLOR_LAYER_COUNTS = [1, 2, 3, *GEOMETRY_LAYER_COUNTS]  # The third layer has a luma step of 40.
+GEOMETRY_LAYER_COUNTS, LARGE_GEOMETRY_LAYER_COUNTS = [5, 8, 11], [4, 6, 8]
+COARSE_COLOR_LAYER_COUNTS = [1, 2, 3]  # The third layer has a luma step of 40.
 MAX_COLOR_MEAN_SQUARE_ERROR = 32
 MAX_BASE_COLOR_MEAN_SQUARE_ERROR = 128  # At the lowest effort, a base cube's color is the mean of about 5 samples.
 MAX_INTERPOLATION_MEAN_SQUARE_ERROR = 100  # What single voxels add to the error of their base cubes.
-MAX_TRACKLESS_FRAME_FRACTION = 0.01
+MAX_TRACKLESS_FRAME_FRACTION, MAX_UNMATCHED_FRAME_FRACTION = 0.01, 0.25  # Of frames that get only the source check.
 
 
-def has_base_colors(frame):
-    """True for a geometry layer with a correct base layer's colors, as displayed after the loss of a color track."""
+def ends_with_geometry(record, frame):
+    return frame["layer_count"] in (LARGE_GEOMETRY_LAYER_COUNTS if record["voxel_count"] >= MIN_LARGE_VOXEL_COUNT else GEOMETRY_LAYER_COUNTS)
+
+
+def has_exact_base_colors(record, frame):
+    """True if a frame without its color track equals an encoder's geometry with correct base colors."""
     cell_error = frame["cell_color_mean_square_error"]
     return (
-        lacks_color_track(frame)
+        ends_with_geometry(record, frame)
+        and get_frame_key(frame) in record["exact_frames"]
         and cell_error <= MAX_BASE_COLOR_MEAN_SQUARE_ERROR
         and frame["color_mean_square_error"] <= cell_error + MAX_INTERPOLATION_MEAN_SQUARE_ERROR
     )
 
 
-def is_source_frame(record, frame):
+def has_source_geometry(record, frame):
     missing_fraction = MAX_SUBSAMPLED_MISSING_FRACTION if frame["layer_count"] <= MAX_SUBSAMPLED_LAYER_COUNT else 0
-    max_color_error = MAX_BASE_COLOR_MEAN_SQUARE_ERROR if frame["layer_count"] in COARSE_COLOR_LAYER_COUNTS else MAX_COLOR_MEAN_SQUARE_ERROR
-    return (
-        frame["wrong_point_count"] == 0
-        and frame["missing_voxel_count"] <= missing_fraction * record["voxel_count"]
-        and (frame["color_mean_square_error"] <= max_color_error or has_base_colors(frame))
-    )
+    return frame["wrong_point_count"] == 0 and frame["missing_voxel_count"] <= missing_fraction * record["voxel_count"]
 
 
-def has_single_slice(record, frame):
-    return frame["layer_count"] == 1 or record["voxel_count"] < VOXELS_PER_SLICE
+def has_source_colors(record, frame):
+    has_coarse_colors = frame["layer_count"] in COARSE_COLOR_LAYER_COUNTS or ends_with_geometry(record, frame)
+    return frame["color_mean_square_error"] <= (MAX_BASE_COLOR_MEAN_SQUARE_ERROR if has_coarse_colors else MAX_COLOR_MEAN_SQUARE_ERROR)
 
 
 def is_captured_between(event, start, end):
@@ -103,25 +105,21 @@ def is_spooled(record, frame):
     return start < time < end - MAX_SPOOL_DELAY_S and not was_in_progress_at_crash(record, time)
 
 
-def lacks_color_track(frame):
-    """True for geometry with the colors of a lower rung, which `voxcast decode` cannot reproduce."""
-    return frame["layer_count"] in GEOMETRY_LAYER_COUNTS and frame["color_mean_square_error"] > MAX_COLOR_MEAN_SQUARE_ERROR
+def lacks_color_track(record, frame):
+    """True for geometry with the colors of a lower rung."""
+    return ends_with_geometry(record, frame) and frame["color_mean_square_error"] > MAX_COLOR_MEAN_SQUARE_ERROR
 
 
 def compare_checksums(record):
-    """Yields (viewer, frame, is_equal) for each displayed frame whose layers were decoded from the archive or the spools."""
-    layer_counts = {report["capture_time_us"]: report["layer_count"] for report in record["reports"]["stage-0"]}
-    for viewer in record["viewers"] if record["checksums"] else []:
+    """Yields (viewer, frame, is_equal). The archive keeps one encoder's version of a frame, and the spools all."""
+    reports = record["reports"]["stage-0"] if record["encoder_count"] == 1 else []
+    layer_counts = {report["capture_time_us"]: report["layer_count"] for report in reports}
+    for viewer in record["viewers"]:
         for frame in viewer["frame"]:
-            versions = record["checksums"].get(f"{frame['capture_time_us']}/{frame['layer_count']}", [])
-            if [frame["point_count"], frame["checksum"]] in versions:
-                yield viewer, frame, True
-            elif has_single_slice(record, frame) and not lacks_color_track(frame):
-                is_archived = frame["layer_count"] <= layer_counts.get(frame["capture_time_us"], -1)
-                # A viewer that lacks time upsamples fewer levels, each of which at least doubles the points.
-                is_fully_upsampled = all(2 * frame["point_count"] > point_count for point_count, _ in versions)
-                if is_fully_upsampled and (is_spooled(record, frame) if "spool_interval" in record else is_archived):
-                    yield viewer, frame, False
+            is_archived = frame["layer_count"] <= layer_counts.get(frame["capture_time_us"], -1)
+            is_equal = get_frame_key(frame) in record["exact_frames"]
+            if is_equal or is_archived or ("spool_interval" in record and is_spooled(record, frame)):
+                yield viewer, frame, is_equal
 
 
 def check_p1_checksums(record):
@@ -133,8 +131,9 @@ def check_p1_checksums(record):
 def check_p1_points(record):
     for viewer in record["viewers"]:
         for frame in viewer["frame"]:
-            if not is_source_frame(record, frame):
-                yield f"{describe_interval(record, viewer, frame['time'], frame['time'])}: {describe_frame(frame)}"
+            if not (has_source_geometry(record, frame) and (has_source_colors(record, frame) or has_exact_base_colors(record, frame))):
+                is_exact = get_frame_key(frame) in record["exact_frames"]
+                yield f"{describe_interval(record, viewer, frame['time'], frame['time'])}: {describe_frame(frame)}, is_exact {is_exact}"
 
 
 def check_p2_order(record):
@@ -189,8 +188,9 @@ def check_p4_replays(record):
 
 
 def check_archived_points(record):
-    for frame in record["archive_samples"]:
-        if not is_source_frame(record, frame) or frame["stage"] != f"stage-{frame['stage_index']}":
+    for frame in record["archived_frames"]:
+        is_source_frame = has_source_geometry(record, frame) and has_source_colors(record, frame)
+        if not is_source_frame or frame["stage"] != f"stage-{frame['stage_index']}":
             yield f"{frame['stage']}: {describe_frame(frame)}"
 
 
@@ -338,19 +338,17 @@ def check_drain(record):
 def check_coverage(record):
     """Fails a run in which a node did not recover, a client exited, or another check had no input."""
     yield from record["errors"]
-    for key in ["faults", "off_air", "verifications", "archive_samples"]:
+    for key in ["faults", "off_air", "verifications", "archived_frames"]:
         if not record[key]:
             yield f"the record has no {key}"
     if record["profile"] in SOLD_OUT_PROFILES and all(viewer["frame"] for viewer in record["viewers"]):
         yield "no viewer was refused"
     frames = [frame for viewer in record["viewers"] for frame in viewer["frame"]]
-    if (trackless_count := sum(map(lacks_color_track, frames))) > MAX_TRACKLESS_FRAME_FRACTION * len(frames):
-        yield f"{trackless_count} of {len(frames)} frames lack a color track, and may escape the exact check"
-    if "spool_interval" in record:
-        spooled_count = sum(is_spooled(record, frame) for viewer in record["viewers"] for frame in viewer["frame"])
-        compared_count = len(list(compare_checksums(record)))
-        if compared_count <= 0.75 * spooled_count and record["voxel_count"] < VOXELS_PER_SLICE:
-            yield f"only {compared_count} of {spooled_count} spooled frames were compared"
+    unmatched_frames = [frame for frame in frames if get_frame_key(frame) not in record["exact_frames"]]
+    if (trackless_count := sum(lacks_color_track(record, frame) for frame in unmatched_frames)) > MAX_TRACKLESS_FRAME_FRACTION * len(frames):
+        yield f"{trackless_count} of {len(frames)} frames lack a color track and equal no reference"
+    if len(unmatched_frames) > MAX_UNMATCHED_FRAME_FRACTION * len(frames):
+        yield f"{len(unmatched_frames)} of {len(frames)} frames equal no reference"
     for stage, replay in get_final_replays(record).items():
         reported = {report["capture_time_us"] for report in record["reports"][stage]}
         times = {time_us: convert_capture_time(record, time_us) for time_us, _ in replay["hashes"]}

@@ -21,6 +21,7 @@ PROBE_NODE = "rig-probe"  # Runs record_timebase.py, as the only rig of stage-pr
 CLONE_NEWNET = 0x40000000
 DISCARD_TABLE = 7
 PAGE_SIZE = 4096
+RELAY_CERTIFICATE_LIFETIME_S = 20  # Enrolled relays then renew during faults.
 ETCD_PORT_INDEX, WEB_PORT_INDEX = 1, 2
 SERVER_NETWORK = "192.168.2.0/25"
 PARTITION_SELECTORS = {
@@ -33,6 +34,7 @@ PARTITION_SELECTORS = {
 OUTAGE_FAULTS = ["crash", "silent_crash", "pause", *PARTITION_SELECTORS]
 PROCESS_FAULTS = [*OUTAGE_FAULTS, "drain", "cpu_starvation"]
 DISK_FAULTS = ["empty_disk", "old_disk", "corrupt_disk"]
+BUSY_PROCESS_COUNTS = {"one_core": 0, "half_core": 1, "quarter_core": 3, "eighth_core": 7}
 STARVATION_STOP_S, STARVATION_RUN_S = 0.095, 0.002  # Like a CPU quota of 2% with the default period.
 
 
@@ -76,9 +78,20 @@ class FaultCluster:
         self.hosts = {node: f"192.168.2.{self.nodes.index(node.replace('control', 'archive'))}" for node in self.nodes}
         self.regions = [self.list_nodes("relay")[index :: profile.region_count] for index in range(profile.region_count)]
         self.environment = {**os.environ, "VOXCAST_CONFIG": str(directory / "voxcast.toml")}
-        self.processes = {}
+        self.processes, self.profile = {}, profile
+        self.enrolled_relays = self.list_nodes("relay")[1:] if profile.has_remote_venue else []
         (directory / "logs").mkdir(parents=True)
         self.write_config(profile)
+        if profile.has_remote_venue:
+            self.block_connections_to_venue()
+
+    def block_connections_to_venue(self):
+        venue_nodes = self.list_nodes("rig", "encoder")
+        for node in venue_nodes:
+            selector = "to {} ipproto tcp dport {}".format(*self.get_address(node).split(":"))
+            run_ip(f"rule add preference 30 {selector} lookup {DISCARD_TABLE}")
+            for source in venue_nodes:
+                run_ip(f"rule add preference 20 from {self.hosts[source]} {selector} lookup local")
 
     def write_config(self, profile):
         temporary_path = self.directory / "voxcast.tmp"
@@ -118,7 +131,7 @@ class FaultCluster:
 
     def format_config(self, profile):
         lines = [f"[stages.{stage}]" for stage in [*self.stages, "stage-probe"]]
-        for node in self.nodes:
+        for node in [node for node in self.nodes if node not in self.enrolled_relays]:
             settings = {"role": node.split("-")[0], "listen": self.get_address(node)} | self.get_role_settings(node, profile)
             lines += [f"[nodes.{node}]", *(f"{key} = {value!r}" for key, value in settings.items())]
         return "\n".join(lines)
@@ -138,7 +151,16 @@ class FaultCluster:
         options["ca_certificate"] = (self.directory / "credentials/ca.crt").read_text()
         return [sys.executable, SOURCE_DIRECTORY / script_name, json.dumps(options, default=str)]
 
+    def build_join_command(self, node):
+        token_path, region = self.directory / f"{node}.token", self.get_role_settings(node, self.profile)["region"]
+        options = ["--region", region, "--certificate-valid-for", RELAY_CERTIFICATE_LIFETIME_S]
+        token_path.write_text(self.run_command("node", "token", *options).stdout)
+        addresses = [f"--join={self.get_address(control)}" for control in self.list_nodes("control")] + [f"--listen={self.get_address(node)}"]
+        return [PROGRAM, "relay", *addresses, "--token-file", token_path, "--directory", self.directory / "data" / node]
+
     def build_node_command(self, node):
+        if node in self.enrolled_relays:
+            return self.build_join_command(node)
         if node != PROBE_NODE:
             return [PROGRAM, node.split("-")[0], "--name", node]
         options = {"ticket": self.issue_ticket("--stage=stage-probe", "--crew"), "stage": "stage-probe", "transport": "udp"}
@@ -174,7 +196,7 @@ class FaultCluster:
     def wait_until_ready(self, nodes):
         def are_ready():
             statuses = json.loads(self.run_command("status", "--json").stdout or "{}").get("nodes", [])
-            return set(nodes) <= {status["name"] for status in statuses if status.get("is_ready")}
+            return set(map(self.get_address, nodes)) <= {status["address"] for status in statuses if status.get("is_ready")}
 
         wait_until(are_ready, f"readiness of {nodes}")
 
@@ -243,6 +265,23 @@ class FaultCluster:
         thread.join()
 
     @contextlib.contextmanager
+    def share_one_core(self, nodes, busy_process_count):
+        """Confines the nodes to a core that also runs busy_process_count busy loops, at their own priority."""
+
+        def set_affinity(pids, cores):
+            for pid in pids:
+                subprocess.run(["taskset", "-apc", ",".join(map(str, cores)), str(pid)], stdout=subprocess.DEVNULL, check=True)
+
+        cores, node_pids = sorted(os.sched_getaffinity(0)), [self.processes[node].pid for node in nodes]
+        with contextlib.ExitStack() as stack:
+            for _ in range(busy_process_count):
+                process = stack.enter_context(subprocess.Popen(["taskset", "-c", str(cores[-1]), "sh", "-c", "while :; do :; done"]))
+                stack.callback(process.kill)
+            set_affinity(node_pids, cores[-1:])
+            yield
+        set_affinity(node_pids, cores)
+
+    @contextlib.contextmanager
     def restart_nodes(self, nodes, fault):
         with self.drop_packets(nodes, PARTITION_SELECTORS["partition"] if fault == "silent_crash" else []):
             self.stop_nodes(nodes, signal.SIGTERM if fault == "drain" else signal.SIGKILL)
@@ -255,6 +294,8 @@ class FaultCluster:
         """Returns a context manager; the fault lasts for its with block."""
         if fault in PARTITION_SELECTORS:
             return self.drop_packets(nodes, PARTITION_SELECTORS[fault])
+        if fault in BUSY_PROCESS_COUNTS:
+            return self.share_one_core(nodes, BUSY_PROCESS_COUNTS[fault])
         if fault in ["pause", "cpu_starvation"]:
             return self.pause_nodes(nodes, None if fault == "pause" else STARVATION_STOP_S)
         return self.restart_nodes(nodes, fault)

@@ -3,6 +3,7 @@
 import pickle
 
 import checks
+from references import get_frame_key
 from timeline import list_admitted_viewers
 
 
@@ -23,9 +24,8 @@ def remove_events(record, kind, duration_s):
 
 
 def flip_checksum_bit(record):
-    frames = get_viewer(record)["frame"]
-    record["checksums"] = {f"{frame['capture_time_us']}/{frame['layer_count']}": [[frame["point_count"], frame["checksum"]]] for frame in frames}
-    for frame in frames[:: checks.FRAME_RATE_HZ]:  # Some frames have no reference, such as those just before a crash.
+    record["encoder_count"] = 1 if "spool_interval" not in record else record["encoder_count"]
+    for frame in get_viewer(record)["frame"][:: checks.FRAME_RATE_HZ]:  # Some frames have no reference.
         frame["checksum"] ^= 1
 
 
@@ -38,15 +38,25 @@ def remove_voxel(record):
 
 
 def change_colors(record):
-    get_frame(record).update(layer_count=12, color_mean_square_error=33)
+    get_frame(record).update(layer_count=12, color_mean_square_error=33, checksum=0)
+
+
+def omit_color_track(record, cell_error, is_exact):
+    frame = get_frame(record)
+    frame.update(layer_count=8, color_mean_square_error=129, cell_color_mean_square_error=cell_error, checksum=0)
+    record["exact_frames"] |= {get_frame_key(frame)} if is_exact else set()
 
 
 def change_base_colors(record):
-    get_frame(record).update(layer_count=11, color_mean_square_error=129, cell_color_mean_square_error=129)
+    omit_color_track(record, cell_error=129, is_exact=True)
+
+
+def change_one_base_color(record):
+    omit_color_track(record, cell_error=40, is_exact=False)
 
 
 def add_noise_to_base_colors(record):
-    get_frame(record).update(layer_count=11, color_mean_square_error=129, cell_color_mean_square_error=28)
+    omit_color_track(record, cell_error=28, is_exact=True)
 
 
 def repeat_frame(record):
@@ -78,7 +88,7 @@ def truncate_restored_show(record):
 
 
 def change_archived_point(record):
-    record["archive_samples"][0]["wrong_point_count"] += 1
+    record["archived_frames"][0]["wrong_point_count"] += 1
 
 
 def remove_archived_frames(record):
@@ -160,6 +170,7 @@ MUTATIONS = {
     remove_voxel: checks.check_p1_points,
     change_colors: checks.check_p1_points,
     change_base_colors: checks.check_p1_points,
+    change_one_base_color: checks.check_p1_points,
     add_noise_to_base_colors: checks.check_p1_points,
     repeat_frame: checks.check_p2_order,
     show_old_content: checks.check_p2_content,

@@ -9,6 +9,7 @@ const { chromium } = createRequire(new URL("../../web/", import.meta.url))("@pla
 /** Runs in the page. */
 function installRecorder({ patternBytes, edgeLength }) {
   const PAGE_COUNT = 256; // 16 MiB, for 1,000,000 points.
+  const VOXELS_PER_SLICE = 40_000;
   const FIELDS = [
     "stage_index",
     "frame_index",
@@ -18,14 +19,18 @@ function installRecorder({ patternBytes, edgeLength }) {
     "cell_color_mean_square_error",
     "checksum",
   ];
+  const RESULT_LENGTH = FIELDS.length + 36 * 36; // The tile checksums follow the fields.
   const pattern = new WebAssembly.Instance(new WebAssembly.Module(Uint8Array.from(patternBytes))).exports;
   const resultAddress = pattern.memory.grow(PAGE_COUNT) * 65536;
-  const pointsAddress = resultAddress + 4 * FIELDS.length;
+  const pointsAddress = resultAddress + 4 * RESULT_LENGTH;
   function compareFrame({ buffer, pointCount }, layerCount) {
     new Uint8Array(pattern.memory.buffer).set(new Uint8Array(buffer, 0, 16 * pointCount), pointsAddress);
     pattern.compare_frame(edgeLength, pointsAddress, pointCount, layerCount, resultAddress);
-    const values = new Int32Array(pattern.memory.buffer, resultAddress);
-    return Object.fromEntries(FIELDS.map((name, index) => [name, values[index]]));
+    const values = new Int32Array(pattern.memory.buffer, resultAddress, RESULT_LENGTH);
+    const fields = Object.fromEntries(FIELDS.map((name, index) => [name, values[index]]));
+    const tileBytes = new Uint8Array(values.slice(FIELDS.length).buffer);
+    const hasSlices = edgeLength ** 2 >= VOXELS_PER_SLICE;
+    return { ...fields, tile_checksums: hasSlices ? btoa(String.fromCharCode(...tileBytes)) : "" };
   }
   const printEvent = (kind, fields) =>
     console.info(JSON.stringify({ kind, time: Date.now() / 1000, ...fields }));
@@ -119,6 +124,12 @@ await page.goto(url);
 await page.waitForSelector("body[data-state=playing]", { state: "attached" });
 await page.focus("#sound-button");
 await page.keyboard.press("Enter");
+// The viewport's size limits the layers that the relay sends.
+const RESIZE_INTERVAL_MS = 5000;
+setInterval(() => {
+  const scale = page.viewportSize().width === 160 ? 5 : 1;
+  page.setViewportSize({ width: 160 * scale, height: 120 * scale });
+}, RESIZE_INTERVAL_MS);
 for await (const line of createInterface({ input: process.stdin })) {
   const [command, value] = JSON.parse(line);
   if (command === "switch_stage") await page.evaluate(selectStage, value);

@@ -9,16 +9,15 @@ import subprocess
 import time
 from concurrent.futures import ThreadPoolExecutor
 
-from archive_reader import ON_AIR_EXPORT_COMMAND, compare_archived_frame, decode_checksums, export_hashes, parse_json_lines
+from archive_reader import ON_AIR_EXPORT_COMMAND, compare_archived_frame, compare_exported_frames, export_hashes, export_seconds, parse_json_lines
 from audience import Viewer
-from checks import has_single_slice
 from fault_cluster import PROBE_NODE, PROGRAM, FaultCluster, wait_until
+from references import find_exact_frames
 from sequences import COMMON_SEQUENCES, PROFILES
 from source_pattern import SourcePattern, compile_pattern, write_tone
-from spool_reader import decode_spool_checksums
+from spool_reader import export_spools
 from timeline import convert_capture_time
 
-FULL_LAYER_COUNT = 12
 ARCHIVE_SAMPLE_COUNT = 10
 EVENT_KINDS = ["frame", "audio", "state", "stall", "switch_stage"]
 
@@ -32,7 +31,7 @@ class RunRecorder:
         self.cluster = FaultCluster(output_directory / "cluster", self.profile, seed)
         self.pattern_path = compile_pattern(output_directory / "source_pattern.so")
         self.pattern = SourcePattern(self.pattern_path, edge_length)
-        self.record = {"profile": profile_name, "seed": seed, "voxel_count": edge_length**2, "checksums": {}}
+        self.record = {"profile": profile_name, "seed": seed, "voxel_count": edge_length**2, "encoder_count": self.profile.encoder_count}
         self.record |= {key: [] for key in ["viewers", "faults", "off_air", "replays", "verifications", "errors"]}
         self.record |= {"ticket_trials": [], "on_air_exports": []}
         self.clients = contextlib.ExitStack()
@@ -159,20 +158,19 @@ class RunRecorder:
                 self.record["replays"].append(replay)
 
     def record_final_archive(self):
-        for stage in self.cluster.stages:
+        cluster, record = self.cluster, self.record
+        for stage in cluster.stages:
             self.record_replay(stage)
         reports = [report for reports in load_reports(self.output_directory).values() for report in reports]
-        complete_reports = [report for report in reports if report["layer_count"] == FULL_LAYER_COUNT]
-        samples = random.Random(self.seed).sample(complete_reports, min(ARCHIVE_SAMPLE_COUNT, len(complete_reports)))
-        self.record["archive_samples"] = [compare_archived_frame(self.cluster, self.pattern, item) for item in samples]
-        # The C API names neither a frame's slices nor its encoder, and the archive keeps only one encoder's version.
-        events = [event for viewer in self.record["viewers"] for event in load_events(self.output_directory, viewer)]
-        frames = [event for event in events if event["kind"] == "frame" and has_single_slice(self.record, event)]
-        if "spool_interval" in self.record:
-            self.record["checksums"] = decode_spool_checksums(self.cluster, self.pattern, frames)
-            shutil.rmtree(self.cluster.directory / "spools")
-        elif self.profile.encoder_count == 1:
-            self.record["checksums"] = dict(decode_checksums(self.cluster, self.pattern, self.record["replays"][-1], frames))
+        samples = random.Random(self.seed).sample(reports, ARCHIVE_SAMPLE_COUNT)
+        record["archived_frames"] = [compare_archived_frame(cluster, self.pattern, report) for report in samples]
+        events = [event for viewer in record["viewers"] for event in load_events(self.output_directory, viewer)]
+        frames = [event for event in events if event["kind"] == "frame"]
+        (directory := cluster.directory / "exports").mkdir()
+        exports = [item for replay in record["replays"][-len(cluster.stages) :] for item in export_seconds(cluster, replay, directory)]
+        record["archived_frames"] += compare_exported_frames(cluster, self.pattern, exports)
+        paths = export_spools(cluster, directory) if "spool_interval" in record else []
+        record["exact_frames"] = find_exact_frames(self.pattern, [*paths, *(path for path, _ in exports)], frames)
 
     def record_show(self, duration_s):
         self.record |= {"start": time.time(), "end": time.time() + duration_s}
@@ -197,12 +195,13 @@ class RunRecorder:
                 report_counts = self.back_up_archive()
                 time.sleep(3)  # Lets the archive report the last displayed frames.
                 self.clients.close()
+                self.cluster.stop_nodes(self.cluster.list_nodes("rig"))  # Frees the CPU for decoding.
                 self.record_final_archive()
             self.record_restore(report_counts)
         finally:
             (self.output_directory / "run.json").write_text(json.dumps(self.record))
-        for name in ["input", "snapshots", "backup", "data"]:
-            shutil.rmtree(self.cluster.directory / name)
+        for name in ["input", "snapshots", "backup", "data", "spools"]:
+            shutil.rmtree(self.cluster.directory / name, ignore_errors=True)
 
 
 def load_events(directory, viewer):
@@ -216,12 +215,14 @@ def load_reports(directory):
 
 def load_record(directory):
     record = json.loads((directory / "run.json").read_text()) | {"reports": load_reports(directory)}
+    record["exact_frames"] = set(record["exact_frames"])
     lines = (directory / f"cluster/logs/{PROBE_NODE}.log").read_text().splitlines()
     exposures = [json.loads(line) for line in lines if '"exposure"' in line]
     record["exposures"] = [(exposure["capture_time_us"], exposure["time"]) for exposure in exposures]
     for viewer in record["viewers"] + [viewer for trial in record["ticket_trials"] for viewer in trial["viewers"]]:
         events = load_events(directory, viewer)
         for event in events:
+            event.pop("tile_checksums", None)
             if "capture_time_us" in event:
                 event["capture_time"] = convert_capture_time(record, event["capture_time_us"])
         viewer |= {kind: [event for event in events if event["kind"] == kind] for kind in EVENT_KINDS}

@@ -74,8 +74,7 @@ def record_events(library, viewer, pattern, display_delay_s):
         display_time_us = c_int64(display_delay_s and int((time.clock_gettime(time.CLOCK_BOOTTIME) + display_delay_s) * 1e6))
         if library.voxcast_viewer_get_frame(viewer, display_time_us, byref(frame)):
             fields = pattern.compare_frame(c_void_p(frame.points), frame.point_count, frame.layer_count)
-            fields |= {"layer_count": frame.layer_count, "point_count": frame.point_count, "age_us": frame.age_us}
-            fields["display_delay_s"] = display_delay_s
+            fields |= {"age_us": frame.age_us, "display_delay_s": display_delay_s}
             print_event("frame", now, return_time=time.time(), capture_time_us=frame.capture_time_us, **fields)
         audio_time_us = library.voxcast_viewer_pull_audio(viewer, c_int64(0), samples, c_int64(AUDIO_FRAMES_PER_TICK))
         if (stage_index := identify_tone(samples[::2])) is not None:

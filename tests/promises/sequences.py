@@ -10,7 +10,7 @@ import math
 import shutil
 import time
 
-from fault_cluster import DISK_FAULTS, OUTAGE_FAULTS, PROCESS_FAULTS, wait_until
+from fault_cluster import BUSY_PROCESS_COUNTS, DISK_FAULTS, OUTAGE_FAULTS, PROCESS_FAULTS, wait_until
 
 # Include durations beyond a relay's 15 s session timeout and the transport's 30 s idle timeout.
 OUTAGE_DURATIONS_S = [0.3, 1, 2.5, 4, 7, 17, 33]
@@ -86,12 +86,21 @@ def corrupt_state_files(recorder, generator):
         yield time.sleep(generator.uniform(1, 3))
 
 
+def limit_encoder_cpu(recorder, generator):
+    """The encoders then change their effort, and so their frames' layer counts and forms."""
+    for fault in cycle_shuffled(generator, list(BUSY_PROCESS_COUNTS)):
+        with recorder.record_fault([generator.choice(recorder.cluster.list_nodes("encoder"))], fault):
+            time.sleep(generator.choice([0.3, 1, 2.5, 6]))
+        yield time.sleep(generator.uniform(0.5, 3))
+
+
 def fail_encoders_without_archive(recorder, generator):
     """With the archive down, each encoder spools all that it publishes. The spools are copied before the backfill."""
     cluster = recorder.cluster
     with recorder.record_fault(cluster.list_nodes("archive"), "crash"):
         start = time.time()
-        faults, encoders = cycle_shuffled(generator, PROCESS_FAULTS), cycle_shuffled(generator, cluster.list_nodes("encoder"))
+        faults = cycle_shuffled(generator, recorder.profile.spool_faults)
+        encoders = cycle_shuffled(generator, cluster.list_nodes("encoder"))
         while time.time() < recorder.record["end"]:
             for node in [next(encoders), generator.choice(cluster.list_nodes("encoder", "relay"))]:
                 with recorder.record_fault([node], next(faults)):
@@ -291,6 +300,8 @@ class Profile:
     egress_mbps: int = 1000
     viewer_count: int = 10
     has_links: bool = False
+    has_remote_venue: bool = False  # The venue accepts no TCP connection, and all relays but one enroll themselves.
+    spool_faults: tuple = tuple(PROCESS_FAULTS)  # For fail_encoders_without_archive().
 
 
 COMMON_SEQUENCES = [suspend_viewers, change_views]
@@ -314,6 +325,12 @@ PROFILES = {
     "revocation": Profile([roll_back_revocations, change_stage_states], viewer_count=6),
     "two_encoders": Profile([fail_encoders_without_archive, change_stage_states, change_links], has_links=True),
     "three_encoders": Profile([fail_encoders_without_archive, change_stage_states, change_links], encoder_count=3, has_links=True),
+    "slow_encoder": Profile([limit_encoder_cpu, fail_storage, change_stage_states, export_repeatedly], encoder_count=1, has_links=True),
+    "slow_encoders": Profile(
+        [fail_encoders_without_archive, change_stage_states, change_links], has_links=True, spool_faults=(*BUSY_PROCESS_COUNTS, "crash")
+    ),
+    "venue": Profile([*SINGLE_FAULT_SEQUENCES, share_and_revoke_tickets], viewer_count=6, has_remote_venue=True),
+    "venue_backfill": Profile([fail_encoders_without_archive, change_stage_states], viewer_count=6, has_remote_venue=True),
     "rollback": Profile([lose_etcd_while_off_air], viewer_count=6),
     "off_air": Profile([restart_while_off_air], viewer_count=6),
 }

@@ -6,12 +6,14 @@
 
 enum {
   kFrameCount = 32,
-  kMaxEdgeLength = 700, /* 2.8 m, within the default stage volume. */
+  kMaxEdgeLength = 560, /* 2.24 m, within the default stage volume. */
   kMaxDepth = 50,
   kFloorMargin = 8,     /* The rig raises a recording by 1% of the height of the volume. */
   kGridHalfWidth = 500, /* In voxels, for the default stage volume. */
   kVoxelsPerSlice = 40000,
-  kCellLevel = 4,           /* The octree level of the base layer. */
+  kMinLargeVoxelCount = 270000, /* A fused frame of this size has 9 layers instead of 12. */
+  kTileRowLength = 36, /* A tile is a column of base cells. Unlike a frame, it is on one rung. */
+  kCellLevel = 4,      /* The octree level of the base layer. */
   kMaxTrackColorError = 32, /* MAX_COLOR_MEAN_SQUARE_ERROR of checks.py. */
   /* Green and blue encode the frame and stage indexes, in steps far above the quantizer's. */
   kColorOffset = 32,
@@ -42,6 +44,7 @@ typedef struct {
   int cell_color_mean_square_error; /* At kCellLevel; 0 if the above is within kMaxTrackColorError.
                                      */
   uint32_t checksum;
+  uint32_t tile_checksums[kTileRowLength * kTileRowLength];
 } Comparison;
 
 static int compute_triangle_wave(int phase, int period) {
@@ -81,6 +84,12 @@ void generate_frame(int edge_length, int stage_index, int frame_index, Point* po
   }
 }
 
+/* Each point of ply_body lacks size_log2, which stays unchanged in points. */
+void unpack_ply_points(const uint8_t* ply_body, int point_count, Point* points) {
+  for (int index = 0; index < point_count; ++index, ply_body += sizeof(Point) - 1)
+    __builtin_memcpy(&points[index], ply_body, sizeof(Point) - 1);
+}
+
 static int decode_color_level(const Point* points, int point_count, int channel) {
   int sum = 0;
   for (int index = 0; index < point_count; ++index) sum += points[index].color[channel];
@@ -100,7 +109,8 @@ typedef struct {
 static int get_exact_level(int edge_length, int layer_count, int point_count) {
   static const int kLevels[] = {4, 4, 3, 3, 3, 2, 2, 2, 1, 1, 1};
   const int voxel_count = edge_length * edge_length;
-  const int level = layer_count > 10 ? 0 : kLevels[layer_count];
+  const int lossless_layer_count = voxel_count >= kMinLargeVoxelCount ? 8 : 11;
+  const int level = layer_count >= lossless_layer_count ? 0 : kLevels[layer_count];
   /* Slices may be on different rungs, unless the frame is complete. */
   return level < 2 && voxel_count >= kVoxelsPerSlice && point_count != voxel_count ? 2 : level;
 }
@@ -146,23 +156,34 @@ static int compare_cube(int edge_length, const Cube* cube, uint8_t* is_covered,
   return square_error;
 }
 
-/* Hashes all but size_log2, which an exported PLY file omits. stride is a point's size in bytes. */
-uint32_t compute_checksum(const void* points, int point_count, int stride) {
-  uint32_t checksum = 0;
-  for (const uint8_t* point = points; point_count > 0; --point_count, point += stride) {
-    uint32_t words[4] = {0, 0, 0, 0};
-    __builtin_memcpy(words, point, sizeof(Point) - 1);
-    for (int index = 0; index < 4; ++index) {
-      checksum = (checksum ^ checksum >> 15 ^ words[index]) * 2654435761U;
-    }
+/* Hashes all but size_log2, which an exported PLY file omits. */
+static uint32_t update_checksum(uint32_t checksum, const Point* point) {
+  uint32_t words[4] = {0, 0, 0, 0};
+  __builtin_memcpy(words, point, sizeof(Point) - 1);
+  for (int index = 0; index < 4; ++index) {
+    checksum = (checksum ^ checksum >> 15 ^ words[index]) * 2654435761U;
   }
   return checksum;
+}
+
+static unsigned get_tile_coordinate(int voxel_coordinate) {
+  return (unsigned)((voxel_coordinate >> kCellLevel) + 1) % kTileRowLength;
+}
+
+void compute_checksums(int edge_length, const Point* points, int point_count, Comparison* result) {
+  for (const Point* point = points; point < points + point_count; ++point) {
+    const Cube cell = find_cube(edge_length, point, kCellLevel);
+    const unsigned index =
+        get_tile_coordinate(cell.low[1]) * kTileRowLength + get_tile_coordinate(cell.low[0]);
+    result->tile_checksums[index] = update_checksum(result->tile_checksums[index], point);
+    result->checksum = update_checksum(result->checksum, point);
+  }
 }
 
 /* Counts the wrong and missing geometry at exact_level, and returns the mean square color error. */
 static int compare_cubes(int edge_length, const Point* points, int point_count, int exact_level,
                          Comparison* result) {
-  static uint8_t is_covered[kMaxEdgeLength * kMaxEdgeLength];
+  static _Thread_local uint8_t is_covered[kMaxEdgeLength * kMaxEdgeLength];
   for (int index = 0; index < edge_length * edge_length; ++index) is_covered[index] = 0;
   int64_t square_error = 0;
   for (int index = 0; index < point_count;) {
@@ -186,7 +207,7 @@ void compare_frame(int edge_length, const Point* points, int point_count, int la
                    Comparison* result) {
   *result = (Comparison){.missing_voxel_count = edge_length * edge_length};
   if (point_count == 0) return;
-  result->checksum = compute_checksum(points, point_count, sizeof(Point));
+  compute_checksums(edge_length, points, point_count, result);
   const int code = decode_color_level(points, point_count, 2) * kGreenLevelCount +
                    decode_color_level(points, point_count, 1);
   result->stage_index = code / kFrameCount;

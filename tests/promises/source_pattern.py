@@ -1,5 +1,6 @@
 """Rig input that identifies itself: the frames of source_pattern.c, and one tone for each stage."""
 
+import base64
 import cmath
 import ctypes
 import math
@@ -9,7 +10,8 @@ import wave
 from pathlib import Path
 
 FRAME_COUNT = 32
-FULL_LAYER_COUNT = 12
+TILE_COUNT = 36 * 36
+VOXELS_PER_SLICE = 40_000
 MAX_STAGE_COUNT = 3
 POINT_SIZE = 16
 SAMPLE_RATE_HZ = 48000
@@ -37,10 +39,6 @@ def compile_pattern(output_path):
     return output_path
 
 
-def read_ply_body(path):
-    return path.read_bytes().partition(b"end_header\n")[2]
-
-
 class SourcePattern:
     def __init__(self, library_path, edge_length):
         self.library = ctypes.CDLL(library_path)
@@ -55,21 +53,26 @@ class SourcePattern:
             self.library.generate_frame(self.edge_length, stage_index, frame_index, points)
             (directory / f"{frame_index}.ply").write_bytes("\n".join(header).encode() + points.raw)
 
+    def call_library(self, function, points, point_count, *arguments):
+        field_count = len(COMPARISON_FIELDS)
+        result = (ctypes.c_int * (field_count + TILE_COUNT))()
+        function(self.edge_length, points, point_count, *arguments, result)
+        tiles = base64.b64encode(bytes(result)[4 * field_count :]).decode() if self.edge_length**2 >= VOXELS_PER_SLICE else ""
+        return dict(zip(COMPARISON_FIELDS, result), tile_checksums=tiles, point_count=point_count)
+
+    def compute_checksums(self, points, point_count):
+        return self.call_library(self.library.compute_checksums, points, point_count)
+
     def compare_frame(self, points, point_count, layer_count):
-        result = (ctypes.c_int * len(COMPARISON_FIELDS))()
-        self.library.compare_frame(self.edge_length, points, point_count, layer_count, result)
-        return dict(zip(COMPARISON_FIELDS, result))
+        return self.call_library(self.library.compare_frame, points, point_count, layer_count) | {"layer_count": layer_count}
 
-    def compare_ply_file(self, path):
-        """An exported file omits size_log2, so it must have every layer."""
-        points = [point + b"\0" for (point,) in struct.iter_unpack(f"{POINT_SIZE - 1}s", read_ply_body(path))]
-        return self.compare_frame(b"".join(points), len(points), FULL_LAYER_COUNT)
-
-    def compute_ply_checksum(self, path):
-        """Returns the point count and the checksum."""
-        body = read_ply_body(path)
+    def compare_ply_file(self, path, layer_count):
+        """An exported file omits size_log2. Its points are no larger than the nodes of exact geometry, so 0 serves."""
+        body = path.read_bytes().partition(b"end_header\n")[2]
         point_count = len(body) // (POINT_SIZE - 1)
-        return [point_count, self.library.compute_checksum(body, point_count, POINT_SIZE - 1)]
+        points = ctypes.create_string_buffer(POINT_SIZE * point_count)
+        self.library.unpack_ply_points(body, point_count, points)
+        return self.compare_frame(points, point_count, layer_count) | {"tile_checksums": ""}
 
 
 def write_tone(path, stage_index):

@@ -1,13 +1,10 @@
-"""Decodes the key forms in the encoders' spools (docs/archive.md), as the reference for every encoder's frames."""
+"""Extracts the key forms in the encoders' spools (docs/archive.md), as the reference for every encoder's frames."""
 
-import collections
 import ctypes
 import io
 import struct
-import tempfile
-from pathlib import Path
 
-from archive_reader import FRAME_RECORD_TYPE, parse_signed_varint
+from archive_reader import FRAME_RECORD_TYPE
 
 SEGMENT_HEADER_SIZE, STREAM_ID_SIZE, POINT_SIZE_SIZE, BOUNDS_SIZE = 8, 8, 4, 24
 VXC_HEADER = b"\x89VXC" + struct.pack("<I", 2)
@@ -43,14 +40,14 @@ def read_layer_key_forms(stream, contents):
 
 
 def read_frame(stream, contents):
-    """Returns a frame record's capture_time_us, its bytes before the stored layer count, and its layers."""
+    """Reads a frame record, and returns it without delta payloads."""
     start = stream.tell()
     stream.read(STREAM_ID_SIZE)
     for _ in range(4):  # Two times and two layer counts.
         read_varint(stream)
     header = contents[start : stream.tell()]
     layers = [read_layer_key_forms(stream, contents) for _ in range(read_varint(stream))]
-    return parse_signed_varint(header[STREAM_ID_SIZE:]), header, layers
+    return header + bytes([len(layers)]) + b"".join(layers)
 
 
 def read_segment_frames(path):
@@ -70,23 +67,9 @@ def write_vxc_file(path, frame_records):
     path.write_bytes(contents)
 
 
-def decode_spool_checksums(cluster, pattern, displayed_frames):
-    """Maps "TIME/LAYERS" of each displayed frame of stage-0 to the [point_count, checksum] of each encoder's version."""
-    displayed_layer_counts, checksums = collections.defaultdict(set), collections.defaultdict(list)
-    for frame in displayed_frames:
-        displayed_layer_counts[frame["capture_time_us"]].add(frame["layer_count"])
+def export_spools(cluster, output_directory):
+    """Writes each encoder's segments of stage-0 as .vxc files, and yields their paths."""
     for segment_path in cluster.directory.glob(f"spools/*/{b'stage-0'.hex()}.*[0-9]"):
-        records_by_layer_count = collections.defaultdict(list)
-        for time_us, header, layers in read_segment_frames(segment_path):
-            for layer_count in displayed_layer_counts[time_us]:
-                if layer_count <= len(layers):
-                    record = header + bytes([layer_count]) + b"".join(layers[:layer_count])
-                    records_by_layer_count[layer_count].append((time_us, record))
-        for layer_count, records in records_by_layer_count.items():
-            with tempfile.TemporaryDirectory() as directory:
-                path, ply_directory = Path(directory) / "segment.vxc", Path(directory) / "frames"
-                write_vxc_file(path, [record for _, record in records])
-                cluster.run_command("decode", path, "-o", ply_directory, "--layers", layer_count).check_returncode()
-                for (time_us, _), ply_path in zip(records, sorted(ply_directory.iterdir()), strict=True):
-                    checksums[f"{time_us}/{layer_count}"].append(pattern.compute_ply_checksum(ply_path))
-    return checksums
+        path = output_directory / f"{segment_path.parent.name}-{segment_path.name}.vxc"
+        write_vxc_file(path, read_segment_frames(segment_path))
+        yield path

@@ -1,0 +1,146 @@
+// Decodes a .vxc file in each way in which a viewer may display one of its slices. `voxcast decode`
+// cannot omit a color track or limit the upsampling, as a viewer does after a loss or without time.
+
+#include <algorithm>
+#include <cstdint>
+#include <cstring>
+#include <fstream>
+#include <iostream>
+#include <variant>
+#include <vector>
+
+#include "codec/bitstream/unit_checksum.h"
+#include "codec/frame_decoder.h"
+#include "formats/vxc_file.h"
+
+namespace voxcast {
+namespace {
+
+using Layers = std::vector<SharedLayer>;
+using VariantCallback = void (*)(std::int64_t capture_time_us, int layer_count, const Point* points,
+                                 int point_count);
+constexpr int max_upsampling_depth = 3;
+
+// All geometry up to top_index, with the colors of the layer at track_index.
+struct Variant {
+  int track_index, top_index, upsampling_depth;
+  // If not negative, this slice gets a finer layer. The decoder then upsamples each of the others
+  // separately, which changes the points at their borders.
+  int fine_slice_index = -1;
+};
+
+// Returns the first sliced layer with a key form for slice_index, or layers.end().
+Layers::const_iterator find_fine_layer(const Layers& layers, int slice_index) {
+  return std::ranges::find_if(layers, [&](const SharedLayer& layer) {
+    return layer->slices.size() > 1 && !layer->slices[slice_index].key_payload.empty();
+  });
+}
+
+bool has_variant(const Layers& layers, Variant variant) {
+  const auto is_geometry = [&](int index) {
+    return layers[index]->role.kind == LayerKind::Geometry;
+  };
+  if (variant.fine_slice_index >= 0) {
+    const auto fine_layer = find_fine_layer(layers, variant.fine_slice_index);
+    if (fine_layer == layers.end() ||
+        (*fine_layer)->layer_index - (*fine_layer)->role.parent_distance != variant.top_index)
+      return false;
+  }
+  return variant.top_index < std::ssize(layers) && !is_geometry(variant.track_index) &&
+         (variant.top_index == variant.track_index || is_geometry(variant.top_index)) &&
+         variant.upsampling_depth <= layers[variant.top_index]->role.upsampling_depth;
+}
+
+class VariantDecoder {
+ public:
+  Status read_frames(const char* path) {
+    std::ifstream input(path, std::ios::binary);
+    Result<VxcReader> reader = VxcReader::open(input);
+    VOXCAST_RETURN_IF_ERROR(reader);
+    while (true) {
+      const Result<VxcRecord> record = reader->read_record();
+      VOXCAST_RETURN_IF_ERROR(record);
+      if (std::holds_alternative<VxcEnd>(*record)) return {};
+      if (const auto* layers = std::get_if<Layers>(&*record)) frames_.push_back(*layers);
+    }
+  }
+
+  Status decode_frames(Variant variant, VariantCallback report_variant) {
+    for (std::size_t index = 0; index < frames_.size(); ++index) {
+      if (!has_variant(frames_[index], variant)) continue;
+      VOXCAST_RETURN_IF_ERROR(decode_frame(index, variant));
+      report_variant(frames_[index][0]->frame_id.capture_time.time_since_epoch().count(),
+                     variant.top_index + 1, points_.data(), static_cast<int>(points_.size()));
+    }
+    return {};
+  }
+
+ private:
+  // Unless is_reference, the previous frame was decoded last if it has variant.
+  Status decode_frame(std::size_t frame_index, Variant variant, bool is_reference = false) {
+    const Layers& layers = frames_[frame_index];
+    DecodedSlices slices{1};
+    for (int index = 1; index <= variant.top_index; ++index) {
+      if (index == variant.track_index || layers[index]->role.kind == LayerKind::Geometry)
+        slices[index] = 0xffff;
+    }
+    if (const int index = variant.fine_slice_index; index >= 0)
+      slices[(*find_fine_layer(layers, index))->layer_index] = static_cast<SliceMask>(1U << index);
+    FrameUnits frame = make_frame_units(layers, Form::Delta, slices);
+    codec::ChecksumChain chain{};
+    if (variant.top_index > 0) chain.frame = read_base_checksum(frame_index);
+    if (frame_index > 0 && std::ranges::count(frame.units, Form::Delta, &FrameUnit::form) > 0) {
+      chain.reference = read_base_checksum(frame_index - 1);
+      const Variant reference{variant.track_index, variant.track_index, 0};
+      const Layers& previous = frames_[frame_index - 1];
+      if ((is_reference || !has_variant(previous, variant)) && has_variant(previous, reference))
+        VOXCAST_RETURN_IF_ERROR(decode_frame(frame_index - 1, reference, true));
+    }
+    // Unlike a point budget, the role limits every slice alike. The checksum covers the role.
+    std::vector<Bytes> payloads;
+    for (FrameUnit& unit : frame.units) {
+      if (unit.layer_index != variant.top_index) continue;
+      unit.role.upsampling_depth = static_cast<std::uint8_t>(variant.upsampling_depth);
+      const codec::Checksum checksum = codec::compute_unit_checksum(unit, chain);
+      Bytes& payload = payloads.emplace_back(unit.payload.begin(), unit.payload.end());
+      std::memcpy(payload.data(), &checksum, sizeof(checksum));
+      unit.payload = payload;
+    }
+    return decoder_.decode(frame, points_);
+  }
+
+  codec::Checksum read_base_checksum(std::size_t frame_index) const {
+    return codec::read_stored_checksum(frames_[frame_index][0]->slices[0].key_payload);
+  }
+
+  std::vector<Layers> frames_;
+  FrameDecoder decoder_;
+  PointCloud points_;
+};
+
+Status decode_file(const char* path, VariantCallback report_variant) {
+  VariantDecoder decoder;
+  VOXCAST_RETURN_IF_ERROR(decoder.read_frames(path));
+  for (int top_index = 0; top_index < max_layer_count; ++top_index) {
+    for (int track_index = 0; track_index <= top_index; ++track_index) {
+      for (int depth = 0; depth <= max_upsampling_depth; ++depth) {
+        for (const int fine_slice_index : {-1, 0, 1})
+          VOXCAST_RETURN_IF_ERROR(decoder.decode_frames(
+              {track_index, top_index, depth, fine_slice_index}, report_variant));
+      }
+    }
+  }
+  return {};
+}
+
+}  // namespace
+
+// Returns false after it has printed an error.
+extern "C" [[gnu::visibility("default")]] bool decode_variants(const char* path,
+                                                               VariantCallback report_variant) {
+  const Status status = decode_file(path, report_variant);
+  if (!status) std::cerr << path << ": " << status.error().message << '\n';
+  return static_cast<bool>(status);
+}
+
+}  // namespace voxcast
