@@ -84,7 +84,10 @@ RoleHost::RoleHost(NodeProcess& process)
   process_.get_loop().add_state_machine(follower_);
 }
 
-RoleHost::~RoleHost() { process_.get_loop().remove_state_machine(follower_); }
+RoleHost::~RoleHost() {
+  if (revocation_catch_up_) process_.get_loop().remove_state_machine(*revocation_catch_up_);
+  process_.get_loop().remove_state_machine(follower_);
+}
 
 void RoleHost::run_callbacks(const RoleCallbacks& role) {
   role_ = &role;
@@ -101,11 +104,16 @@ void RoleHost::run_callbacks(const RoleCallbacks& role) {
         respond({});
       });
   process_.get_network().add_route(
-      control_routes::get_cached_membership, {Role::Operator},
+      control_routes::get_cached_membership, {Role::Operator, Role::Relay},
       [this](TimePoint, const HttpRequest&, const HttpResponder& respond) {
         respond({.body = format_membership_json(follower_.get_snapshot())});
       });
-  role.set_membership(get_monotonic_time());
+  if (process_.get_node().role == Role::Relay) {
+    loop.add_state_machine(revocation_catch_up_.emplace(process_.get_network(), follower_,
+                                                        process_.get_node().name,
+                                                        [this] { update_role_membership(); }));
+  }
+  update_role_membership();
   const auto save_timebase = [&](TimePoint now) {
     save_file(timebase_file_name, dump_json(role.timebase.get_time_to_persist(now)));
   };
@@ -127,9 +135,15 @@ void RoleHost::handle_membership_change() {
   spdlog::info("membership revision {} has {} nodes and {} stages", snapshot.revision,
                snapshot.membership.nodes.size(), snapshot.get_current_membership().stages.size());
   connectivity_.set_membership(get_membership());
-  role_->set_membership(get_monotonic_time());
+  update_role_membership();
   if (handle_membership_) handle_membership_(get_membership());
   if (follower_.is_confirmed()) save_file(membership_file_name, format_membership_json(snapshot));
+}
+
+// A relay without a membership has no timebase, so it admits no viewer.
+void RoleHost::update_role_membership() {
+  if (!revocation_catch_up_ || revocation_catch_up_->is_complete())
+    role_->set_membership(get_monotonic_time());
 }
 
 nlohmann::json RoleHost::get_status(TimePoint now) const {

@@ -1,6 +1,9 @@
 #pragma once
 
+#include <optional>
+
 #include "cluster/control/membership_follower.h"
+#include "cluster/control/revocation_catch_up.h"
 #include "cluster/timebase.h"
 #include "node/node_connectivity.h"
 #include "node/node_process.h"
@@ -53,6 +56,7 @@ class RoleHost {
 
   void run_callbacks(const RoleCallbacks& role);
   void handle_membership_change();
+  void update_role_membership();
   nlohmann::json get_status(TimePoint now) const;
 
   NodeProcess& process_;
@@ -63,6 +67,7 @@ class RoleHost {
   WorkerPool file_writer_{1};  // A stalled disk must not stall the show.
   MembershipFollower follower_;
   NodeConnectivity connectivity_;
+  std::optional<RevocationCatchUp> revocation_catch_up_;  // Only for a relay.
 };
 
 }  // namespace voxcast

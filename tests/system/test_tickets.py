@@ -110,6 +110,23 @@ def test_revocation_ends_sessions_and_survives_restarts_and_the_loss_of_etcd(new
     cluster.wait_until_playing("--ticket", sign_ticket(cluster))
 
 
+def test_a_relay_with_an_old_disk_refuses_a_revoked_ticket_without_etcd(new_cluster):
+    cluster = new_cluster
+    cluster.start_nodes(*SMALLEST_SCENE)
+    relay, ticket = cluster.get_node("relay-1"), sign_ticket(cluster)
+    path = cluster.directory / "data/relay-1/membership.json"
+    old_contents = wait_until(lambda: path.exists() and path.read_bytes())
+    cluster.run_command("ticket", "revoke", ticket)
+    with pause_control_nodes(cluster):
+        os.kill(relay["process_id"], signal.SIGSTOP)
+        path.write_bytes(old_contents)
+        os.kill(relay["process_id"], signal.SIGKILL)
+        options = ["--relay", relay["address"], "--ticket"]
+        cluster.wait_until_playing(*options, sign_ticket(cluster))
+        summary = cluster.watch_stage(*options, ticket, duration_s=10)
+    assert (summary["refusal_cause"], summary["frame_count"]) == ("ticket_revoked", 0)
+
+
 def test_old_and_new_ticket_keys_and_authorities_overlap(new_cluster, tmp_path):
     cluster = new_cluster
     for directory in [cluster.directory, tmp_path / "next"]:

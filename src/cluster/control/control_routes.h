@@ -9,7 +9,7 @@ namespace voxcast::control_routes {
 // empty body after max_poll_duration.
 inline constexpr const char* poll_membership = "/control/membership";
 inline constexpr Duration max_poll_duration = 2s;
-// On every other node, for operators. Returns the node's last MembershipSnapshot.
+// On every other node, for operators and relays. Returns the node's last MembershipSnapshot.
 inline constexpr const char* get_cached_membership = "/membership";
 // Body: a NodeRecord that matches the caller's certificate.
 inline constexpr const char* register_node = "/control/nodes/register";
