@@ -207,6 +207,7 @@ transitive includes found none missing. `duplicates` found only lists of constan
 |---|---|
 | A rig can claim another rig's address at a control node, and an encoder another encoder's | A direct connection also checks only the role |
 | If an encoder restarts within a second, and its disk then stalls until that second is cut, the earlier run's log of it is ignored | Needs both faults; those frames were not reported archived |
+| A starting relay without a control node accepts another relay's revocations, so any relay's key can make it refuse a ticket | A relay's key can already change a stage's state |
 | A renewal saves a changed configuration or `ca.crt`, but only a restart applies them | Renewal used to restart the relay |
 
 ### Changes to the harness, the scorer and the simulator
@@ -218,6 +219,7 @@ transitive includes found none missing. `duplicates` found only lists of constan
 | b3741e4 | Chromium runs at the priority of native decoders | **Easier** for browsers and harder for nodes. Accepted, since a browser stands for another device. Not comparable either |
 | bda8fb9 | A viewer that does not decode runs up to 100 ms ahead of real time | As strict: its packets keep their arrival times, and its answers their departure times |
 | a5c941f | Simulated decoding and encoding cost about half | **Easier.** The costs are fitted to the faster codec, within 10% and 13%. The simulator also charges exactly the cost that the sender predicts, so only real runs are evidence of detail |
+| 4ef38f7 | Simulated fusion takes 26 ns for a sample, not 33 | **Easier,** after the faster fusion. This review measured neither fit |
 | 38b81c0 | The simulated encoder queues frames, and overlaps the fine layers | Follows production, without its overlap of fusion |
 | 2d596e1 | A simulated relay readmits handshakes gradually | Stricter |
 | 6325e59 | The spool's logs are unsynced | Both engines discard them at a power loss |
@@ -232,6 +234,8 @@ transitive includes found none missing. `duplicates` found only lists of constan
 | Browser, P2 | The animation callback's start plus 17 ms, not the time of the frame's event | Stricter for a callback under 17 ms, **weaker** for a longer one. The load test and the independent check still use the later time |
 | Browser, others | Waits for conditions; a ticket lasts 20 s, not 10, and still expires; `/webrtc` requests to standbys and their errors are ignored | As strict |
 | Independent check, 6325e59 | No exclusion before an encoder's crash; 4 s, not 3, before the spools are copied; a looser color rule without a track | The first is stricter and needs the second. For the third, see [independent-check.md](independent-check.md) |
+| The gate, fac5e79 | A new `gate_baseline.json`, with 7 seeds for each file, not 10 | **Weaker.** `SlowSharedLinksAreNoWorseThanTheBaseline` had failed against the old one. The new one accepts more bad seconds in `shared_link_churn` (0.8% to 1.4%), `slow_decoder` (0.05% to 0.9%), `policer_after_suspension` (1.0% to 4.5%) and `encoder_sequence` (7.9% to 10.3%), and 3 dB less luma in `probes_on_starved_relays`. It is stricter on bad seconds in 6 files, and on switches in 27. No scenario file or seed changed |
+| `IntegerCoordinatesReturnExactly…` | The base layer has about a quarter of the points, not under a quarter, at checked positions | Looser on the count, stricter on positions |
 | Capture pipeline | Superseded frames keep their layers | A design change; the counts are still exact |
 | Effort controller | Base-only after a backlog of 200 ms, not 150; overloads of 120 and 150 ms, not 70 and 100; samples may double, not grow by 1.3; tests of the small-scene and slow-frame rules left with them | **Looser,** with the policy. The recovery times of 1.7 and 3 s are unchanged |
 | Level and unit selectors, reference tracker | Tests of the delayed rise, the per-frame decode limit and the count of chain breaks left with those rules | No unit test now limits how often a level rises; the gate's switch counts do |
