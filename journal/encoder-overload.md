@@ -147,3 +147,6 @@ On real processes at 20%, one run each: `encoder_overload` recovered in 563 ms w
 12%, the latter took 1,207 ms, with 11 fps.
 
 The arena then raised the limits of levels 1 to 4 by 20 to 50 ms, and the backoff's factor from 2 to 3. The figures above precede that.
+Afterwards, on a busy virtual machine, `encoder_overload` passed twice (585 and 674 ms), but **`starved_standby` failed one of two runs**: 2,263 ms and
+14.5 fps, against 696 ms and 24 fps. The cause is not traced. One suspect is a deleted rule, by which a socket delay over 10 ms postponed probes.
+On 8 cores with a load average of 30, `encoder_overload` failed P5 in its one run, and `starved_standby` failed one of two.
