@@ -106,6 +106,7 @@ the count, has five numbers for hiding frames.
 | Generated 1100 | Fails P5 and P3, with relays short of egress and CPU | No: the base layer alone had 10 fps |
 | Generated 5379 | Counts evictions. In the trace, a full relay refuses a trial while every relay is cut off for 3 s; the viewer keeps its admitted session | No sender has frames then |
 | `download_near_deadline` | Fails about two runs in three | More often: the base layer alone fails 1 of 8 |
+| `sold_out_last_relay` | Its own seed recovers in 2,061 ms, so the file is now in `scenarios/marginal`. 23 other seeds pass | Not determined |
 
 ## Result
 
@@ -124,3 +125,6 @@ with a level search and forms for the version 2 ladder; without these, 18% of th
 The intervals use 12 seeds of the old side. More bad seconds remain in `relay_returns_before_link_stall` (21.0% to 24.2%, though its failures fell from 3 of 12 to none), and the promise
 scenarios `distant_region` (5.1% to 6.0%) and `encoder_sequence` (9.6% to 10.3%). They are not traced. More seeds would probably add
 `generated_12` and `shared_link_churn`. Half of the 16 failures are those that the slower ramp addresses. Four are `probes_on_starved_relays`, which the old side always passed.
+
+One run of the arena at `cores_32` on real processes (seed 30001) failed P3 with 2,417 ms and P5 with 8 fps, and had 65% good seconds. Its encoders
+completed only 33% of the frames, on a virtual machine whose host had been overloaded earlier, so it neither confirms nor refutes these figures.
