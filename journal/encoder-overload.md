@@ -148,5 +148,20 @@ On real processes at 20%, one run each: `encoder_overload` recovered in 563 ms w
 
 The arena then raised the limits of levels 1 to 4 by 20 to 50 ms, and the backoff's factor from 2 to 3. The figures above precede that.
 Afterwards, on a busy virtual machine, `encoder_overload` passed twice (585 and 674 ms), but **`starved_standby` failed one of two runs**: 2,263 ms and
-14.5 fps, against 696 ms and 24 fps. The cause is not traced. One suspect is a deleted rule, by which a socket delay over 10 ms postponed probes.
+14.5 fps, against 696 ms and 24 fps.
 On 8 cores with a load average of 30, `encoder_overload` failed P5 in its one run, and `starved_standby` failed one of two.
+
+The single rule had lost three properties of the subsampled levels: a socket delay over 10 ms postponed a probe, the first delayed
+frame ended one, and it then fell to the fewest samples. `starved_standby` on real processes, with each group's versions running at the same
+time on an overloaded host:
+
+| Group | Version | Median recovery, ms | Runs over 2,000 ms |
+|---|---|---|---|
+| 1 | Without them | 1,263 | 2 of 7 |
+| 1 | With the first | 1,496 | 3 of 7 |
+| 1 | With all three (kept) | 1,085 | 2 of 7 |
+| 2 | Without them | 1,920 | 4 of 8 |
+| 2 | With all three | 1,031 | 3 of 8 |
+| 2 | The baseline | 800 | 2 of 9 |
+
+The evidence is weak: the versions mostly failed at the same moments, so the host caused most failures.

@@ -36,7 +36,7 @@ constexpr EffortLevel effort_levels[] = {
     // P5 is checked at 15 frames a second, and P3 at 5.5.
     {.max_delay = 100ms, .samples_per_base_point = 10, .max_frame_rate_hz = 18},
     {.max_delay = 100ms, .samples_per_base_point = 10, .max_frame_rate_hz = 10}};
-constexpr int last_fused_level = 3, fewest_samples_level = 11,
+constexpr int last_fused_level = 3, base_only_level = 5, fewest_samples_level = 11,
               max_level = std::size(effort_levels) - 1;
 // Lets the sample count grow within a few frames when an empty stage fills.
 constexpr std::uint32_t min_base_point_count = 400;
@@ -49,6 +49,9 @@ constexpr Duration max_backlog_for_fine_layers = 180ms;
 
 // Spare capacity cannot be measured, so the effort rises after this long without a delay.
 constexpr Duration probe_interval = 130ms;
+// A longer socket delay with the fewest samples shows that no capacity is spare. Since network
+// jitter looks the same, it postpones a probe by at most the longest backoff.
+constexpr Duration max_idle_socket_delay = 10ms;
 // For this long after a backoff, one delayed frame fails the level again, before viewers miss
 // layers.
 constexpr Duration retry_duration = 300ms;
@@ -133,6 +136,9 @@ void EffortController::record_delay(TimePoint now, Duration socket_delay, Durati
   }
   if (delay > std::min(max_delay, effort_levels[std::max(level_ - 1, 0)].max_delay))
     next_raise_time_ = now + probe_interval;
+  if (level_ >= fewest_samples_level && socket_delay > max_idle_socket_delay &&
+      now < failure_time_ + get_max_backoff(level_))
+    next_raise_time_ = now + probe_interval;
   last_delay_ = delay;
 
   if (overload_duration_ >= max_overload_duration || (delay > max_delay && now < retry_end_time_)) {
@@ -162,9 +168,11 @@ void EffortController::lower_effort(TimePoint now, Duration socket_delay, Durati
                          ? std::min(backoff_factor * backoff.duration, get_max_backoff(level_))
                          : min_backoff;
   backoff.end_time = now + backoff.duration;
-  level_ = now < retry_end_time_ ? level_ + 1 : choose_lower_level(socket_delay, delay);
+  level_ = now < retry_end_time_ && level_ < base_only_level
+               ? level_ + 1
+               : choose_lower_level(socket_delay, delay);
   overload_duration_ = {};
-  retry_end_time_ = now;
+  failure_time_ = retry_end_time_ = now;
   pending_frames_.clear();  // They say nothing about the new level.
 }
 
@@ -175,6 +183,8 @@ void EffortController::try_raise_effort(TimePoint now) {
   backoff.prior_delay = mean_delay_;
   --level_;
   next_raise_time_ = now + probe_interval;
+  // More samples than the encoder can read would soon freeze the picture.
+  if (level_ >= base_only_level) retry_end_time_ = now + retry_duration;
   if (has_failed_recently(now)) next_raise_time_ = retry_end_time_ = now + retry_duration;
 }
 

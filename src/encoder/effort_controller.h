@@ -58,7 +58,7 @@ class EffortController {
   // The time with a delay that is above the limit and not falling, less the time below the limit.
   Duration overload_duration_{};
   Duration last_delay_{}, mean_delay_{};
-  TimePoint last_record_time_;
+  TimePoint last_record_time_, failure_time_;
   TimePoint next_raise_time_ = TimePoint::min(), retry_end_time_ = TimePoint::min();
 };
 

@@ -220,6 +220,23 @@ TEST_F(EffortControllerTest, DoesNotProbeALevelWhoseLimitTheDelayAlreadyExceeds)
   EXPECT_GT(get_max_sample_count(), fewest_sample_count);
 }
 
+TEST_F(EffortControllerTest, SocketDelayWithTheFewestSamplesPostponesAProbe) {
+  while (get_max_sample_count() == unlimited_sample_count) run_frames(frame_interval, 300ms);
+  const std::uint32_t fewest_sample_count = get_max_sample_count();
+  run_frames(1500ms, 40ms);
+  EXPECT_EQ(get_max_sample_count(), fewest_sample_count);
+  run_frames(1s, 40ms);
+  EXPECT_GT(get_max_sample_count(), fewest_sample_count);
+}
+
+TEST_F(EffortControllerTest, OneDelayedFrameAfterMoreSamplesRestoresTheFewest) {
+  while (get_max_sample_count() == unlimited_sample_count) run_frames(frame_interval, 300ms);
+  const std::uint32_t fewest_sample_count = get_max_sample_count();
+  while (get_max_sample_count() < 4 * fewest_sample_count) run_frames(frame_interval, 10ms);
+  run_frames(frame_interval, 60ms);
+  EXPECT_EQ(get_max_sample_count(), fewest_sample_count);
+}
+
 TEST_F(EffortControllerTest, JitterDoesNotSubsampleTheImages) {
   for (int frame = 0; frame < 100; ++frame) {
     run_frames(frame_interval, 45ms);
