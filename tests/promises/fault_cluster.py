@@ -156,6 +156,7 @@ class FaultCluster:
         options = ["--region", region, "--certificate-valid-for", RELAY_CERTIFICATE_LIFETIME_S]
         token_path.write_text(self.run_command("node", "token", *options).stdout)
         addresses = [f"--join={self.get_address(control)}" for control in self.list_nodes("control")] + [f"--listen={self.get_address(node)}"]
+        addresses.append(f"--web-listen={self.get_address(node, WEB_PORT_INDEX)}")
         return [PROGRAM, "relay", *addresses, "--token-file", token_path, "--directory", self.directory / "data" / node]
 
     def build_node_command(self, node):
@@ -270,7 +271,9 @@ class FaultCluster:
 
         def set_affinity(pids, cores):
             for pid in pids:
-                subprocess.run(["taskset", "-apc", ",".join(map(str, cores)), str(pid)], stdout=subprocess.DEVNULL, check=True)
+                for thread_id in os.listdir(f"/proc/{pid}/task"):
+                    with contextlib.suppress(ProcessLookupError):  # The thread has exited since.
+                        os.sched_setaffinity(int(thread_id), cores)
 
         cores, node_pids = sorted(os.sched_getaffinity(0)), [self.processes[node].pid for node in nodes]
         with contextlib.ExitStack() as stack:
