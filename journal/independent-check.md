@@ -10,7 +10,7 @@ API, the browser page and the command line. Its scenario files were written from
 
 | Promise | Check |
 |---|---|
-| P1 | Each displayed cube holds source voxels that no other cube holds, and together they cover the source. With one encoder, the points also equal `voxcast decode --layers N` of the archived frame, bit for bit; at full size, only base layers are compared so |
+| P1 | Each displayed cube holds source voxels that no other cube holds, and together they cover the source. With one encoder, or with the encoders' spools, the points also equal a decoding of the stored frame, bit for bit |
 | P2 | Capture times increase, the content advances with them, and the age against a camera's own clock is 0 to 400 ms |
 | P3 | No viewer goes 2 s without a frame or without sound while it runs, has a path and is on air |
 | P4; replay works with one machine down; a backup restores | Each hash from `replay follow` equals the XXH3 of the exported bytes: during each storage fault, at the end, and after a restore on empty disks. Ten frames are compared with the source |
@@ -23,7 +23,7 @@ API, the browser page and the command line. Its scenario files were written from
 
 ## Can the checks fail?
 
-Each run inserts 25 violations into its own record, one at a time, and requires that each is detected. Three broken
+Each run inserts 28 violations into its own record, one at a time, and requires that each is detected. Three broken
 builds of the library were also run, on about 6,000 frames each:
 
 | Defect | Exact check | Source check | Content check |
@@ -36,6 +36,100 @@ The source check works with any number of encoders and with head poses, but tole
 error of 32, and 128 in the base layer. Correct runs reach 19 and 84; the last defect gave 7. It also allows 15% missing
 voxels up to 6 layers, where an encoder may subsample; the most seen was 9.5%. It first replaced the exact check, which
 was a mistake. Both now run.
+
+## Fifth and sixth passes
+
+They followed the new color and geometry coding, the overlapped encoder, the spool's log, the outbound-only venue, certificate
+renewal, and changes to the relay's send path, rate control and playout.
+
+### What the check lacked
+
+| Gap | Change |
+|---|---|
+| Only ten archived frames were compared with the source, all of them complete | Every one is exported, decoded and compared |
+| The exact check skipped frames with several slices, without a color track, or partly upsampled | `decode_variants.cpp` decodes each stored geometry layer with each track or none, at each upsampling depth. Every column of base cells of a displayed frame must equal one of those. All three exclusions are gone |
+| No run had an encoder that lacked CPU but still ran | `slow_encoder` and `slow_encoders` |
+| No run had a closed venue or an enrolled relay | `venue` and `venue_backfill`, with certificates of 20 s. They block inbound TCP only; NAT and UDP are left to the system test |
+
+**Review of the color rule for frames without a track** (D and E below). It was looser than the rule before it. A frame above 128 must now also equal an
+encoder's output bit for bit. The 1% cap counted the wrong frames: five layers with their track, but not upsampled, have errors of 33 or 34,
+which failed seeds 40002 and 40004. It now counts only frames that equal no reference. Missing voxels are allowed up to four layers instead of six.
+
+### Findings
+
+| | Observation | Cause and result |
+|---|---|---|
+| Leak | A revoked ticket displayed one frame, in both trials of `revocation` 40008 with etcd down | A relay with an old disk admitted first, and learned of the revocation from the answer to its seat report. Fixed: `RevocationCatchUp` asks peers before the relay admits. That seed and 50006 then had no leak. If no peer answers with the list in 0.8 s, or etcd has just been rolled back too, the seat report is still the only defense |
+| Slow recovery | Archive nodes that need 3% of a core and get 5 to 7% report nothing after a 16 s storage fault, for as long as the limit lasts: 2 of 2 scripted runs. First seen for 2 minutes in `venue` 40020, at a load average of 53; that seed passes on 8 free cores | Each call that times out opens a new connection. libcrypto had 57% of the time, and the accept queues held 94 to 460 connections. With the CPU back, a backlog of 42 s was reported within 4 s, without loss. Skipping the handshakes of closed connections did not help, and was dropped. A limit on concurrent handshakes is untried |
+| Slow recovery | With one storage machine partitioned, two listings and an export take 16 to 32 s instead of 1 s: 3 of 3 in seed 40001 | Presumably each command waits for that node's 10 s timeout |
+| Slow recovery | 4.7 s without frames after a machine's loss (`machines` 50015), and 3.2 s with the only encoder on an eighth of a core (`slow_encoder` 50005): 2 of 7 full-size runs | Both ran on 8 cores of an overloaded host, where frame rates also fell under 15 without a fault. The cause was not isolated. Seed 50015 on 16 cores had 204 ms |
+| Source check, full size | A slice without its track gives its frame a color error of 33 to 106, against 32. Two layers of a subsampled frame have 135 or 136, against 128. At low effort, 13 base layers of seed 50015 failed; those printed lack about 25% of the surface, against 15%, with errors of up to 170 | Coarse pictures, not broken references: none of those inspected has a wrong point, and each that the exact check covers passes it. The limits were not raised, so full-size runs still fail them |
+
+Wrong guesses: 457 frames with slices on different rungs at first equaled no reference. The decoder upsamples a slice without a fine layer
+separately, which the reference did not; with that variant all match. A 23 s outage in a local full-size run (seed 40010) coincided with another program's load test at
+a higher priority, and was not traced further.
+
+### Runs
+
+Real processes, 25 or 30 s of faults, 8 cores each, with a browser except in 40001 and 40005. "Exact" frames equal an encoder's output; the others have no stored reference.
+Apart from the draft check of seed 40001, no run had a frame that differed from its reference, a P2 violation, a missing or changed reported frame, an undecodable segment or off-air media.
+
+Fifth pass, on 92b440e and aa904ab; the last two rows have the leak's fix:
+
+| Profile, seed | Frames (exact) | Longest gap, ms | Slow seconds | Other violations |
+|---|---|---|---|---|
+| `slow_encoder` 40001, full size | 16,557 | 186 | 23 | Source check; 17 mismatches in a draft of the exact check that lacked the variants above, not checked again |
+| `machines` 40002; `tickets` 40004 | 9,861; 10,857 | 84 | 0 | The 1% cap |
+| `two_encoders` 40003 | 18,641 (11,766) | 129 | 0 | None |
+| `slow_encoders` 40005, full size | 17,033 (15,960 or more) | 229 | 36 | Source check: 4 |
+| `corruption` 40006 | 10,141 | 90 | 0 | None |
+| `slow_encoder` 40007 | 12,455 (12,428) | 170 | 0 | None |
+| `revocation` 40008 | 9,856 (9,856) | 90 | 0 | The leak |
+| `relays` 40009, full size | 24,120 (24,109 or more) | 292 | 50 | Source check: 141 |
+| `three_encoders` 40011 | 17,839 (17,593) | 130 | 0 | None |
+| `off_air` 40012 | 4,993 (4,941) | 303 | 0 | None |
+| `venue` 40020 | 8,937 (8,879) | 249 | 0 | None |
+| `venue_backfill` 40021 | 10,456 (10,287) | | 0 | None |
+| `stages` 40022 | 15,312 (15,153) | 410 | 0 | None |
+| `overload` 40023 | 11,302 (11,127) | | 0 | None |
+| `rollback` 40024 | 6,847 (6,777) | 262 | 0 | None |
+| `revocation` 40008, 18% steal time | 10,870 (10,632) | 306 | 53 | None |
+| `off_air` 40028, the same | 5,497 (5,491) | 904 | 0 | None |
+
+Sixth pass, on cfd1fdf. Four runs at a time shared a 32-core VM with other load tests, at about 6% steal time, and took about twice as long as in the
+fifth pass. The last three shared 8 cores at a load average of about 30. These runs therefore say little about smooth playback.
+
+| Profile, seed | Frames (exact) | Longest gap, ms | Slow seconds | Other violations |
+|---|---|---|---|---|
+| `slow_encoders` 50001, full size, 16 cores | 15,713 (14,305) | 361 | 61 | Source check: 39. A first attempt ended with a race in the fault injection |
+| `machines` 50002 | 10,221 (10,115) | | 59 | None |
+| `outages` 50003 | 11,700 (10,285) | 953 | 61 | P5: 2 windows |
+| `slow_encoder` 50005, full size | 16,714 (16,714) | 3,185 | 221 | P3; P5: 328 windows; source check: 1 |
+| `revocation` 50006 | 7,277 (7,073) | 678 | 49 | P5: 2 windows |
+| `replacement` 50008 | 10,785 (10,620) | 320 | 12 | None |
+| `two_encoders` 50010 | 19,830 (17,944) | 458 | 33 | None |
+| `tickets` 50011 | 8,792 (8,574) | 500 | 0 | 107 ms in a drain |
+| `machines` 50015, full size | 4,013 (3,401) | 4,677 | 172 | P3; P5: 133 windows; source check: 7 |
+| The same on 16 cores | 8,837 (6,457) | 204 | 85 | Source check: 35; 27% without a reference, against 25% |
+| `venue_backfill` 50016 | 11,571 (11,201) | 999 | 50 | Just over 100 ms in a drain |
+| `corruption` 50007 | 8,411 (8,279) | 233 | 66 | None |
+| `venue` 50012 | 8,876 (8,842) | 3,001 | 8 | P3 in the browser: the profile gave only the failed relay a web listener. With one on each relay: 244 ms, and only 9 slow seconds |
+| `off_air` 50014 | 6,490 (6,476) | 262 | 6 | None |
+
+Not covered: shared and revoked tickets in the browser, its top layers (it was seen at five with a small viewport, which now alternates with a larger one),
+the cause of the fourth pass's slow seconds, and the profiles without a run here.
+
+### Compatibility of cfd1fdf with 6c8a6fd
+
+| Input | Result |
+|---|---|
+| A `voxcast up` directory with its voxcast.toml, a show and a hold | Starts unedited and on hold. All 506 frames keep their hashes and verify. The migration tests pass |
+| Its export, with the changelog's two options | Differs in one byte |
+| That export, a PLY export, and a file from `encode` | Identical PLY files; the export also with four layers |
+| `viewer.c` and `rig.c` compiled against the old header, `viewer.py`, an old ticket | Work with the new library, which lacks no symbol. The old library is denied, with the reason |
+| 89 scenario files | All load; they were not run to their end |
+
+A rebroadcast of that show, which an overloaded encoder had recorded mostly as base layers, played with only 300 to 400 points. It was not compared with the old release's.
 
 ## Fourth pass
 
