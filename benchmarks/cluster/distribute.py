@@ -2,11 +2,13 @@
 """Runs a one-stage scenario on several machines. See docs/performance/cluster.md.
 
 Each audience host is a subregion of one of the scenario's regions, with its own relays and viewers, so that most
-viewer traffic stays on the host. The first also runs the rigs.
+viewer traffic stays on the host. Each region also has a root host, whose relays only feed subregions.
+The rig host runs the rigs and records the streams.
 The server hosts share the encoders, archive nodes and control nodes.
 """
 
 import argparse
+import math
 import os
 import re
 import shutil
@@ -26,6 +28,9 @@ PEER_PORT_OFFSET = 1000
 CONTROL_NODE_COUNT = 3
 # Each subregion receives two streams, so a host sends at most twice this many.
 SUBREGIONS_PER_HOST = 3
+ROOT_RELAY_COUNT = 2
+VIEWERS_PER_RELAY_THREAD = 100
+FIRST_PART_SPLIT_COUNT = 4
 FAULT_SIGNALS = {
     "crash": signal.SIGKILL,
     "pause": signal.SIGSTOP,
@@ -39,6 +44,7 @@ class HostRegion:
     name: str
     backbone_delay_ms: float
     relay_count: int
+    viewer_fraction: float
 
 
 def divide_count(total_count: int, weights: list[float]) -> list[int]:
@@ -46,27 +52,52 @@ def divide_count(total_count: int, weights: list[float]) -> list[int]:
     return [end - begin for begin, end in pairwise(bounds)]
 
 
+def list_parts(audience_host_count: int) -> list[tuple[int, int]]:
+    """Returns (part_index, part_count) of the rig host, and then of each audience host.
+
+    The first of the equal parts would have the rigs and every decoding viewer, so it is halved repeatedly.
+    """
+    part_count = audience_host_count - FIRST_PART_SPLIT_COUNT + 1
+    if part_count < 2:
+        sys.exit(f"--audience-hosts has {audience_host_count} values; expected over {FIRST_PART_SPLIT_COUNT}")
+    return [
+        (0, part_count << FIRST_PART_SPLIT_COUNT),
+        *((1, part_count << shift) for shift in range(FIRST_PART_SPLIT_COUNT, 0, -1)),
+        *((index, part_count) for index in range(1, part_count)),
+    ]
+
+
 def plan_host_regions(regions: list[dict[str, Any]], host_count: int, relay_count: int) -> list[HostRegion]:
-    """Every host has the same number of viewers. The hosts of a region form a tree."""
-    host_counts = divide_count(host_count, [region.get("viewer_fraction", 1) for region in regions])
+    """Returns the regions of the host_count audience hosts, and then those of the root hosts.
+
+    The hosts of a region form a tree, with its leaves first. The rig host's viewers use the first audience host.
+    """
+    part_counts = [part_count for _, part_count in list_parts(host_count)]
+    viewer_fractions = iter([2 / part_counts[0], *(1 / count for count in part_counts[2:])])
+    host_counts = divide_count(part_counts[-1], [region.get("viewer_fraction", 1) for region in regions])
+    host_counts[0] += FIRST_PART_SPLIT_COUNT - 1
     relay_counts = divide_count(relay_count, [region.get("relay_fraction", 1) for region in regions])
-    host_regions = []
-    for region, region_host_count, region_relay_count in zip(regions, host_counts, relay_counts):
+    audience_regions, root_regions = [], []
+    for region_index, (region, region_host_count) in enumerate(zip(regions, host_counts)):
+        region_relay_count = relay_counts[region_index] - ROOT_RELAY_COUNT
         if not 0 < region_host_count <= region_relay_count:
             sys.exit(f"region {region['name']} gets {region_host_count} hosts; expected 1 to {region_relay_count}")
-        names = [region["name"]]
-        for index in range(1, region_host_count):
-            names.append(f"{names[(index - 1) // SUBREGIONS_PER_HOST]}/{index}")
-        for name, count in zip(names, divide_count(region_relay_count, [1] * region_host_count)):
-            host_regions.append(HostRegion(name, region.get("backbone_delay_ms", 0), count))
-    return host_regions
+        # The harness records the first two regions by name. Each of these root names sorts before every subregion.
+        names = ["-".join(other["name"] for other in regions[: region_index + 1])]
+        for index in range(region_host_count):
+            names.append(f"{names[index // SUBREGIONS_PER_HOST]}/{index + 1}")
+        delay_ms = region.get("backbone_delay_ms", 0)
+        root_regions.append(HostRegion(names[0], delay_ms, ROOT_RELAY_COUNT, 0))
+        for name, count in zip(reversed(names), sorted(divide_count(region_relay_count, [1] * region_host_count))):
+            audience_regions.append(HostRegion(name, delay_ms, count, next(viewer_fractions)))
+    return audience_regions + root_regions
 
 
 def replace_regions(scenario: str, host_regions: list[HostRegion]) -> str:
     relay_count = sum(region.relay_count for region in host_regions)
     entries = "".join(
         f'  {{ name = "{region.name}", backbone_delay_ms = {region.backbone_delay_ms}, '
-        f"relay_fraction = {region.relay_count / relay_count} }},\n"
+        f"relay_fraction = {region.relay_count / relay_count}, viewer_fraction = {region.viewer_fraction} }},\n"
         for region in host_regions
     )
     result, match_count = re.subn(r"^regions = \[\n.*?^\]", f"regions = [\n{entries}]", scenario, flags=re.M | re.S)
@@ -75,8 +106,10 @@ def replace_regions(scenario: str, host_regions: list[HostRegion]) -> str:
     return result
 
 
-def format_configuration(scale: dict[str, int], regions: dict[str, HostRegion], server_hosts: list[str]) -> str:
-    """regions is keyed by audience host."""
+def format_configuration(
+    scale: dict[str, int], regions: dict[str, HostRegion], server_hosts: list[str], rig_host: str
+) -> str:
+    """regions is keyed by host."""
     relay_hosts = [host for host, region in regions.items() for _ in range(region.relay_count)]
     tables = ['[stages.stage-1]\ninitial_state = "live"\n']
     roles = {"control": CONTROL_NODE_COUNT, "rig": scale["rigs_per_stage"]}
@@ -89,12 +122,16 @@ def format_configuration(scale: dict[str, int], regions: dict[str, HostRegion], 
                 peer_port = port + PEER_PORT_OFFSET
                 fields |= {"peer_listen": f"0.0.0.0:{peer_port}", "peer_advertise": f"{host}:{peer_port}"}
             elif role == "rig":
-                host = relay_hosts[0]
+                host = rig_host
                 fields |= {"stage": "stage-1", "images": "camera", "audio": "generated" if index < 2 else "none"}
             elif role == "relay":
                 host = relay_hosts[index]
                 fields |= {"region": regions[host].name, "egress_mbps": scale["relay_egress_mbps"]}
-                fields["thread_count"] = 1
+                viewer_count = scale["viewer_count"] * regions[host].viewer_fraction / regions[host].relay_count
+                if viewer_count > 0:
+                    fields["thread_count"] = math.ceil(viewer_count / VIEWERS_PER_RELAY_THREAD)
+                else:
+                    fields["max_viewer_count"] = 1  # 0 selects the default.
             fields["listen"] = f"{host}:{port}"
             lines = "".join(f"{key} = {value!r}\n" for key, value in fields.items())
             tables.append(f"[nodes.{role}-{index + 1}]\n{lines}")
@@ -106,12 +143,14 @@ def prepare_directory(arguments: argparse.Namespace) -> int:
     scenario = tomllib.loads(scenario_text)
     scale = scenario["scale"][arguments.scale]
     host_regions = plan_host_regions(scenario["regions"], len(arguments.audience_hosts), scale["relay_count"])
-    regions = dict(zip(arguments.audience_hosts, host_regions))
+    if len(arguments.root_hosts) != len(scenario["regions"]):
+        sys.exit(f"expected {len(scenario['regions'])} values of --root-hosts, one for each region")
+    regions = dict(zip(arguments.audience_hosts + arguments.root_hosts, host_regions))
     for host, region in regions.items():
         print(f"{host}: {region.name}, {region.relay_count} relays, {region.backbone_delay_ms} ms from the servers")
     arguments.directory.mkdir(parents=True)
     (arguments.directory / "scenario.toml").write_text(replace_regions(scenario_text, host_regions))
-    configuration = format_configuration(scale, regions, arguments.server_hosts)
+    configuration = format_configuration(scale, regions, arguments.server_hosts, arguments.rig_host)
     (arguments.directory / "voxcast.toml").write_text(configuration)
     return subprocess.call(["voxcast", "init", "--directory", arguments.directory])
 
@@ -158,6 +197,23 @@ def read_received_sizes() -> dict[str, int]:
     return {row[0]: int(row[1]) for row in rows}
 
 
+def run_load_generator(arguments: argparse.Namespace, host_index: int) -> int:
+    parts = list_parts(len(arguments.audience_hosts))
+    part_index, part_count = parts[host_index]
+    options = {
+        "scale": arguments.scale,
+        "cluster": arguments.directory / "voxcast.toml",
+        "start-at": arguments.start_at,
+        "part-count": part_count,
+        "part-index": part_index,
+        "output-directory": arguments.directory / f"part-{host_index}",
+        # These threads have real-time priority, so a full-size part gets only half of the cores.
+        "viewer-threads": max(1, len(os.sched_getaffinity(0)) * parts[-1][1] // (2 * part_count)),
+    }
+    flags = [f"--{name}={value}" for name, value in options.items()]
+    return subprocess.call(["voxcast", "loadtest", arguments.directory / "scenario.toml", "--external-faults", *flags])
+
+
 def run_host(arguments: argparse.Namespace) -> int:
     scenario_path, config_path = arguments.directory / "scenario.toml", arguments.directory / "voxcast.toml"
     events = [event for event in tomllib.loads(scenario_path.read_text()).get("events", []) if "role" in event]
@@ -173,18 +229,10 @@ def run_host(arguments: argparse.Namespace) -> int:
             timer.daemon = True
             timer.start()
     try:
-        if arguments.host not in arguments.audience_hosts:
+        generator_hosts = [arguments.rig_host, *arguments.audience_hosts]
+        if arguments.host not in generator_hosts:
             signal.pause()
-        options = {
-            "scale": arguments.scale,
-            "cluster": config_path,
-            "start-at": arguments.start_at,
-            "part-count": len(arguments.audience_hosts),
-            "part-index": arguments.audience_hosts.index(arguments.host),
-            "output-directory": arguments.directory / arguments.host,
-        }
-        flags = [f"--{name}={value}" for name, value in options.items()]
-        return subprocess.call(["voxcast", "loadtest", scenario_path, "--external-faults", *flags])
+        return run_load_generator(arguments, generator_hosts.index(arguments.host))
     finally:
         for name in nodes.commands:
             nodes.kill_node(name)
@@ -196,13 +244,14 @@ def parse_arguments() -> argparse.Namespace:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--directory", type=Path, required=True)
     parser.add_argument("--scale", required=True)
-    for option in ("--audience-hosts", "--server-hosts"):
+    parser.add_argument("--rig-host", required=True, help="must not be an audience host")
+    for option in ("--audience-hosts", "--root-hosts", "--server-hosts"):
         parser.add_argument(option, type=lambda text: text.split(","), required=True, help="comma-separated")
     commands = parser.add_subparsers(required=True)
     prepare = commands.add_parser("prepare", help="creates the directory; copy it to every host")
     prepare.add_argument("scenario", type=Path)
     prepare.set_defaults(run_command=prepare_directory)
-    run = commands.add_parser("run", help="runs one host; a server host runs until SIGINT or SIGTERM")
+    run = commands.add_parser("run", help="runs one host; a server or root host runs until SIGINT or SIGTERM")
     run.add_argument("host")
     run.add_argument("--start-at", type=int, required=True, help="Unix time of the first capture")
     run.add_argument("--targets", nargs="*", default=[], help="comma-separated node names for each node event")
