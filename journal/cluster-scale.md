@@ -142,9 +142,56 @@ One machine is exhausted between 3,600 and 4,800 viewers ([relay-density.md](rel
    that took its frames from a third encoder would give about that figure, and would show in `unrecorded_frame_fraction`. The other
    suspect is an encoder that lacks rig images or CPU: a starved one gave 20% in a small local run.
 
-With three performers, a viewer costs about 2.2 ms a second in its relay and 3.7 in the load generator: 118 cores in all. Thirty 8-core
-machines are then half busy, and four more run the servers.
+With three performers, a viewer costs about 2.2 ms a second in its relay and 3.7 in the load generator: 118 cores in all. We expected thirty 8-core
+machines to be half busy, and started with forty, and four more for the servers.
 
 In the earlier runs, every machine was a region whose two roots subscribed to the encoders. Thirty such regions would take 60 streams
 of about 30 Mbit/s each from one encoder, and more at the peak. Two real regions would instead send nearly all viewer traffic between
 machines. Each machine is therefore a subregion that feeds at most three others.
+
+### Runs
+
+All are from commit `947e099`, on 8-core virtual machines (AMD EPYC, family 26) joined by software tunnels. Only the layout changed.
+One more start was aborted before its timeline, because the script passed a `--part-count` over 1,000.
+
+| Run | Machines | Change | Good seconds | Below base quality | Unrecorded frames | Viewers that fail P3; P5 | Steal, s |
+|---|---|---|---|---|---|---|---|
+| 1, invalid | 44 | 500 viewers on each audience host | 15.7% | 2.1% | 5.5% | 79; 18,708 | 295 |
+| 2, invalid | 45 | A rig host at the venue; four real-time viewer threads instead of six | 65.1% | 0.02% | 6.5% | 0; 26 | 278 |
+| 3 | 57 | Root hosts, both recorded; 400 viewers a host; two threads for near relays; longer transmit queues | 99.08% | 0.004% | 0.05% | 16; 15 | 177 |
+| 4 | 60 | The first 400 viewers on five hosts | 99.53% | 0 | 0.07% | 0; 0 | 318 |
+| 5 | 60 | Other relays paused | 99.51% | 0 | 0 | 0; 0 | 286 |
+
+P1, P2 and P4 held in every run, everyone was admitted, and nobody was evicted. The counts of viewers come from the scorer's metrics for each
+viewer. The changes within a row were not measured separately, so fewer machines may suffice with the final layout. From run 3 on, machines
+that had been least busy took the inner positions of the tree.
+
+| Run | Finding |
+|---|---|
+| 1 | One host ran the rigs, the near roots, the recording and 500 viewers. Its tunnel dropped 169,000 packets. Rig images arrived late, and the encoder asked for as few as 5,700 samples |
+| 2 | The far subregions had 89% to 96% good seconds, and the near ones 37% to 57%. The harness puts all 20 decoding viewers in the first region, so that load generator took 3.7 cores. The near roots on its host shed layers, for every relay below them too |
+| 3 | That host was now a leaf, with 73% good seconds. Every viewer that failed P3 (2,544 ms) or P5 (1.5 fps) belonged to its subregion |
+| 4, 5 | Over 80% of the bad seconds fall in the scene with three performers |
+
+Relays took 3.3 ms for each viewer-second, against 1.4 with 900 viewers each on one machine. We did not profile that. Likely causes are the fixed cost of 200
+processes, and that a far relay has 61 viewers, under the 64 from which a thread batches. The tunnels and the virtual machines' agents took another 50 cores.
+
+In runs 4 and 5, viewers received 1.6 and 1.9 GB from relays of other subregions, and those on the rig host about 1.7 GB, of 1,187 GB in all.
+
+### The seconds below base quality
+
+They are gone in runs 4 and 5. Run 1 reproduced the old pattern of two short episodes:
+
+| Episode | Viewer-seconds | Evidence |
+|---|---|---|
+| 21 to 23 s, during the primary's outage | About 15,500 in the near region, and 3 in the far | The recording covered only `far` and `far/1`, the first two regions by name. A third encoder had seven subscribers. A frame that the recording lacks has no base quality |
+| 47 to 48 s | About 6,500, in all subregions | Recorded regions were affected too, which points to frames that lacked late rig images. We did not trace the frames |
+
+The old runs had both conditions: they recorded two of twenty regions, and the rigs shared a host with 1,000 viewers. We did not analyze
+their records again, so that is the probable cause, not a proven one.
+
+### Limits of a merged report
+
+- The merge takes the maximum of each diagnostic, so `viewer_delivered_mbps` is that of one part.
+- Parts without a decoding viewer use the uncalibrated decode time, while the score expects the detail that the slowest calibration allows, here about
+  1.7 times slower. That is lenient. Scored with the uncalibrated time for everyone, run 4 has 99.45% good seconds instead of 99.53%.
