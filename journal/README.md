@@ -9,7 +9,7 @@ from when they were measured; the current ones are in [docs/performance](../docs
 |---|---|
 | [architecture](architecture.md) | One implementation for sockets, the browser and the simulator |
 | [baseline](baseline.md) | The commit and figures that later gains are measured against |
-| [release-figures](release-figures.md) | The performance tables of release 6c8a6fd |
+| [release-figures](release-figures.md) | The performance tables of release 6c8a6fd, and superseded ones of later commits |
 | [timebase](timebase.md) | A cluster clock that never steps back |
 | [transport](transport.md) | DTLS-SRTP as a state machine |
 | [browser-datagrams](browser-datagrams.md) | WebRTC without signaling, against WebSocket |

@@ -31,3 +31,13 @@ A native viewer's decode is charged its thread's CPU time. A browser is real, ta
 All three runs were valid by the harness's own scheduling delays, which are measured at real-time priority. With 600
 native viewers and bitstream version 2, over 40 threads were runnable and the host took 10% of the time. Running the
 nodes at nice 19 then made both kinds of viewer worse, so browser figures use the smaller audience.
+
+## The baseline
+
+Two later changes of the harness, `0bf86dc` (frame age at the browser's own ticks) and `b3741e4` (Chromium's priority), made
+those figures incomparable with new ones. The baseline in [the performance page](../docs/performance/clients.md#browsers) is
+therefore `e416041`, which still has the previous release's codec, client core and rate control, with these changes:
+
+- The browser scoring of `a0e0e4b`, and those two commits.
+- `web/` from `d46c503`, with `codec/ladder.cpp` added to its WebAssembly sources.
+- `cubic`, Debian's default, instead of `bbr` in `tcp_stream.cpp`.

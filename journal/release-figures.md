@@ -2,7 +2,8 @@
 
 The performance pages of commit `6c8a6fd`, which had bitstream version 1 and the earlier rate control and failover. Their checks were
 [less strict](strict-checks.md) than today's. "This version" is that commit, and `baseline` is an earlier tag.
-The commands are those of that commit. Current figures are in [docs/performance](../docs/performance/cluster.md).
+The commands are those of that commit. The [last section](#superseded-figures-of-later-commits) is from later commits.
+Current figures are in [docs/performance](../docs/performance/cluster.md).
 
 ## Cluster performance
 
@@ -733,3 +734,70 @@ growth is known to be bounded: receive buffers, and the archive nodes' last 1,02
 | Peak memory of an archive node | 21 MiB | 21 MiB |
 | Start of the cluster to the first listing | 0.7 s | 2.3 s |
 | The same when the manifest must be rebuilt | 1.8 s | 7.1 s |
+
+## Superseded figures of later commits
+
+These come from real processes on 32 virtual cores, with today's checks. The baseline is `d46c503`.
+
+### The arena with 600 viewers
+
+This version is `dbf6db0`, on an AMD EPYC of family 26. The two runs' steal differs widely.
+
+| `cores_32`, one run each | Target | This version | Baseline |
+|---|---|---|---|
+| Good seconds | 99.1% | **97.3%** | **97.5%** |
+| Good seconds, 5th percentile viewer | 93% | **82%** | **86%** |
+| Good seconds, worst cohort other than the LTE trace | 98.5% | **96.8%** | **92.9%** |
+| Longest recovery, ms | 2,000 | 1,665 | 1,565 |
+| Narrow link: geometry error, mm; luma, dB | 4.5; 31.9 | **4.53; 31.0** | **13.1; 29.7** |
+| Weak headset | | 4.5; 31.4 | 7.0; 31.2 |
+| Broadband | | 3.9; 31.9 | 3.4; 33.1 |
+| Quality switches a minute, p95: broadband; busy Wi-Fi | 4; 15 | **10; 80** | **81; 392** |
+| Longest freeze, ms: broadband; four headsets on one link | 100; 350 | **153; 403** | **125; 708** |
+| Longest audio gap outside the LTE trace, ms | 150 | **620** | **640** |
+| Broadband excess age, p99, ms | 130 | **222** | **201** |
+| Age drift of weak headsets, ms | 34 | **71** | **58** |
+| Archived frames with every layer | 99.9% | 99.97% | **95.3%** |
+| Mean cores: encoders, relays, load generator | | 8.1, 2.4, 6.2 | 3.3, 2.3, 5.4 |
+| Steal, s | | 6 | 208 |
+
+This version also misses the 200 ms for a freeze at the cellular rate drop, with **500 ms**. Its standby encoder encodes every layer at this scale.
+
+### Viewers for each relay
+
+There are four relays of four threads. Lists give three runs that alternated with the baseline, with at most 1 s of steal. This version's
+first run and the one with 4,800 viewers are from commit `771280f`, and the others from `845fafa`, whose viewers take more detail. All
+read feedback every 8 ms instead of 4.
+
+| | Target | 3,600 viewers | 3,600, baseline | 4,800 |
+|---|---|---|---|---|
+| Good seconds, % | 98 | 98.5, **97.9**, 98.8 | **83.4, 77.3, 80.8** | **92.9** |
+| Relay CPU time for each viewer-second, ms | 0.7 of the baseline | **1.24, 1.43, 1.38** | 1.35, 1.46, 1.40 | 1.20 |
+| Mean cores of the load generator | | 10.6, 11.3, 11.2 | 9.5, 10.2, 10.3 | 12.4 |
+| Delivered to viewers, Gbit/s | | 17.4, 20.1, 20.2 | 19.9, 18.4, 19.1 | 17.5 |
+| Broadband, last run: geometry error, mm; luma, dB | 3.5; 33 | 2.9; 36.1 | 2.8; 36.1 | 2.9; 36.0 |
+| Narrow link | | 2.9; 36.1 | 3.5; 35.8 | 2.9; 35.8 |
+| Weak headset | | 3.8; 35.1 | 3.7; 35.5 | 4.2; 34.1 |
+
+Bad seconds come from the three performers, when relays wait for cores that the load generator holds, and from the relay's pause.
+Two of the baseline's runs evicted one viewer, which fails P5.
+
+### Browsers
+
+Eight [headless Chromium viewers](../docs/load-testing.md#browser-viewers), one for each cohort of [the arena](../docs/performance/cluster.md#the-arena), on 32 virtual
+cores, at commit `b3741e4` (with 40 native viewers: its change applied to `d2b1be3`).
+A list gives the file's seed and seeds 2 and 3, one run each. No GPU was measured.
+
+| | WebRTC (default), 40 native viewers | WebSocket under BBR, 40 | WebRTC, 600 (`cores_32_browsers`) |
+|---|---|---|---|
+| Good seconds of browsers, % | 90.9, 94.8, 93.7 | 91.0 | 58.2, 77.0, 85.7 |
+| Good seconds of native viewers, % | 97.0, 97.0, 96.9 | 97.0 | 72.9, 82.5, 88.7 |
+| Browsers without the LTE trace, % | 95.9, 97.0, 97.8 | 94.0 | |
+| Native viewers without it, % | 98.2, 98.1, 98.5 | 98.0 | |
+| Busy Wi-Fi, the file's seed | 47 of 52 seconds, 15.2 Mbit/s | 43 of 53, 8.0 Mbit/s | |
+| Longest recovery that P3 covers, ms (limit: 2,000) | 0, 1,212, 1,279 | 1,184 | 1,983, 1,801, 1,946 |
+| Time that the cores waited for their host, s | 3, 4, 3 | 1 | 670, 386, 67 |
+
+Every required criterion holds. Browsers **miss** their target of being within one point of native viewers. The LTE trace, whose outages
+freeze any viewer, has one in eight browsers but one in twenty native viewers. With 600 native viewers, the browsers and the encoders
+compete for the machine's cores, so that column mostly measures the machine.
