@@ -88,7 +88,7 @@ A standby that encodes everything avoids those frames too, but does not fit: 92%
 
 ## Result
 
-[Cluster](../docs/performance/cluster.md#40-viewers-on-8-cores) has the figures on a quiet machine. Both encoders together use 3.0 cores, against the
+The next section has the figures on a quiet machine. Both encoders together use 3.0 cores, against the
 baseline's 3.1 to 3.5. On the busy machine, single runs of the last two commits gave 83% and 97% good seconds, with 48% and 99.8% complete frames.
 
 Still open: about once a second, one rig's image stalls for 40 to 60 ms in its TCP connection, and the frame waits or goes without it. These machines default
@@ -102,3 +102,23 @@ to BBR. Frames that lacked an image, in four simultaneous runs:
 
 Reno removes the stalls, but these runs lacked CPU and show no gain for viewers, and it is not known whether the rig's socket or the proxy's matters.
 Also open is the scaling from four cores to eight: `trio` has only ten tasks for its fine layers, and the base layer's time hardly falls.
+
+## Two machines disagree
+
+Here, this version is `845fafa`, on a quiet family 25 EPYC. Each version ran the seeds 20270201 to 20270203 at once, on 8 cores each.
+
+| `cores_8` | Target | This version | Baseline |
+|---|---|---|---|
+| Good seconds, % | 99.1 | **97.1, 96.7, 96.3** | **95.7, 94.6, 95.3** |
+| Archived frames with every layer, % | 99.9 | **95.8, 96.6, 98.2** | **90.2, 82.4, 84.1** |
+| Narrow link: geometry error, mm | 4.5 | 4.1, 3.8, 3.9 | **13.2, 7.8, 13.1** |
+| Narrow link: luma, dB | 31.9 | **31.2, 31.8, 31.3** | **29.7, 30.2, 29.0** |
+| Broadband: geometry error, mm | | 3.6, 3.7, 3.8 | 3.4, 3.6, 3.6 |
+| Broadband: luma, dB | | 31.9, 32.4, 31.9 | 32.9, 32.7, 32.6 |
+| Weak headset: geometry error, mm | | 6.9, 6.9, 6.7 | 6.8, 6.6, 6.6 |
+| Weak headset: luma, dB | | 29.9, 29.9, 29.8 | 31.3, 31.1, 30.8 |
+| Quality switches a minute on broadband, p95 | 4 | **10, 27, 11** | **71, 117, 75** |
+
+On a family 26 EPYC, `947e099` [loses to the baseline](../docs/performance/cluster.md#40-viewers-on-8-cores): 90% good seconds against 97%. The machine, the seeds and the commit
+all differ, so the cause is open. Between the commits, the color tracks' fast forms returned, which gave weak headsets their detail back and costs the encoder CPU time.
+The next step is to alternate the two commits on one machine.
