@@ -33,9 +33,11 @@ struct StageRecord {
   std::array<double, 3> volume_m = {4, 4, 3};  // Width (x), depth (z) and height (y).
   double voxel_size_m = 0.004;
   double base_layer_cap_mbps = 1;  // On the wire, without audio.
-  bool is_removed = false;         // A tombstone, which only a MembershipSnapshot holds.
+  bool is_removed = false;         // A tombstone.
   ShowBoundary show;               // Set by the control nodes.
   int color_quality = 60;          // Of the top layer, as in FrameEncoderOptions.
+  // In ascending order of time. Read it with list_state_changes().
+  std::vector<StageStateChange> state_changes;
   bool operator==(const StageRecord&) const = default;
 };
 
@@ -45,6 +47,8 @@ struct Membership {
   std::vector<NodeRecord> nodes;             // Sorted by name.
   std::vector<StageRecord> stages;           // Sorted by name.
   std::vector<std::string> revoked_tickets;  // Sorted ids. None is ever removed.
+  // Tombstones, sorted by name. A MembershipSnapshot holds them in stages instead.
+  std::vector<StageRecord> removed_stages;
   bool operator==(const Membership&) const = default;
 };
 

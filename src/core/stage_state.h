@@ -12,6 +12,14 @@ namespace voxcast {
 // The audience receives media only while a stage is Live; the crew in every state but Ended.
 enum class StageState : std::uint8_t { Rehearsal, Live, Hold, Ended };
 
+// One entry of a stage's history. A removal is recorded as Ended.
+struct StageStateChange {
+  ClusterTime time;
+  StageState state = StageState::Ended;
+  bool follows_gap = false;  // Changes that directly precede this one may be missing.
+  bool operator==(const StageStateChange&) const = default;
+};
+
 // The latest break between two shows of a stage. A hold is part of a show.
 struct ShowBoundary {
   // When the stage last entered Rehearsal, or entered or left Ended.

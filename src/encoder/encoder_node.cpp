@@ -3,6 +3,7 @@
 #include <utility>
 
 #include "backbone/capture_window.h"
+#include "cluster/stage_record.h"
 #include "cluster/topology.h"
 
 namespace voxcast {
@@ -13,13 +14,6 @@ constexpr Duration update_interval = 50ms;
 constexpr Duration stop_delay = 1s;
 // A stage is reported idle after this many frame intervals without a fresh frame.
 constexpr int idle_frame_count = 3;
-
-bool has_same_capture_settings(StageRecord record, const StageRecord& other) {
-  record.state = other.state;
-  record.state_change_time = other.state_change_time;
-  record.show = other.show;
-  return record == other;
-}
 
 bool has_spare_encoder(const Membership& membership) {
   const std::size_t stage_count =
@@ -48,7 +42,7 @@ void EncoderNode::set_membership(TimePoint now, const Membership& membership) {
   has_archive_node_ = std::ranges::count(membership.nodes, Role::Archive, &NodeRecord::role) > 0;
   std::erase_if(running_stages_, [&](const auto& entry) {
     const StageRecord* record = find_stage(membership, entry.first);
-    return record == nullptr || !has_same_capture_settings(*record, entry.second.record);
+    return record == nullptr || !has_same_settings(*record, entry.second.record);
   });
   for (auto& [name, stage] : running_stages_) stage.rigs->set_membership(now, membership);
   next_update_time_ = now;

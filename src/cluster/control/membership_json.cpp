@@ -12,16 +12,27 @@ namespace voxcast {
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(NodeRecord, name, role, region, address, web_url, stage,
                                    has_images, has_audio)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(ShowBoundary, end_time, start_time)
-// Records that earlier releases stored lack is_removed, show and revoked_tickets.
+
+// An array, since a stage has hundreds of them.
+static void to_json(nlohmann::json& json, const StageStateChange& change) {
+  json = nlohmann::json::array({change.time, change.state, change.follows_gap});
+}
+static void from_json(const nlohmann::json& json, StageStateChange& change) {
+  change = {json.at(0).get<ClusterTime>(), json.at(1).get<StageState>(), json.at(2).get<bool>()};
+}
+
+// Records that earlier releases stored lack the later fields.
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(StageRecord, name, state, state_change_time,
                                                 frame_rate_hz, volume_m, voxel_size_m,
                                                 base_layer_cap_mbps, is_removed, show,
-                                                color_quality)
+                                                color_quality, state_changes)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(Membership, nodes, stages, revoked_tickets)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(MembershipSnapshot, store_id, revision, membership)
 
 Membership MembershipSnapshot::get_current_membership() const {
   Membership current = membership;
+  std::ranges::copy_if(membership.stages, std::back_inserter(current.removed_stages),
+                       &StageRecord::is_removed);
   std::erase_if(current.stages, [](const StageRecord& stage) { return stage.is_removed; });
   return current;
 }

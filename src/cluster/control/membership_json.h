@@ -12,7 +12,7 @@ struct MembershipSnapshot {
   bool operator==(const MembershipSnapshot&) const = default;
 
   std::string get_version() const { return store_id + "/" + std::to_string(revision); }
-  // Omits the tombstones of removed stages.
+  // Moves the tombstones of stages to removed_stages.
   Membership get_current_membership() const;
 };
 

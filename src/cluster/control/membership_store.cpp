@@ -1,6 +1,7 @@
 #include "cluster/control/membership_store.h"
 
 #include "cluster/control/store_keys.h"
+#include "cluster/stage_record.h"
 #include "protocol/message_codec.h"
 
 namespace voxcast {
@@ -77,15 +78,21 @@ Task<Status> MembershipStore::remove_node(NodeName name) {
 Task<Status> MembershipStore::put_stage(StageRecord stage) {
   const Result<StoredStage> stored = co_await read_stage(stage.name);
   VOXCAST_CO_RETURN_IF_ERROR(stored);
-  stage.show = stored->record.show;
-  if (stored->record == stage) co_return Status();
+  StageRecord changed = stored->record;
+  if (!changed.is_removed && changed.state == stage.state &&
+      changed.state_change_time == stage.state_change_time && has_same_settings(changed, stage))
+    co_return Status();
   if (stored->record.state_change_time >= stage.state_change_time) {
     if (!stored->record.is_removed)
       co_return make_error(ErrorCode::Conflict, "stage \"" + stage.name + "\" has a later change");
     stage.state_change_time = stored->record.state_change_time + 1us;
   }
-  stage.show.record_change(stored->record.state, stage.state, stage.state_change_time);
-  co_return co_await swap_stage(stored->revision, stage);
+  record_state_change(changed, stage.state, stage.state_change_time);
+  // A new stage that is added on air has no earlier show.
+  if (stored->revision == 0 && stage.state == StageState::Live) changed.show = {};
+  copy_stage_settings(stage, changed);
+  changed.is_removed = false;
+  co_return co_await swap_stage(stored->revision, changed);
 }
 
 Task<Status> MembershipStore::restore_stage(StageRecord stage) {
@@ -93,15 +100,16 @@ Task<Status> MembershipStore::restore_stage(StageRecord stage) {
     co_return make_error(ErrorCode::InvalidInput, "state_change_time of the stage is out of range");
   const Result<StoredStage> stored = co_await read_stage(stage.name);
   VOXCAST_CO_RETURN_IF_ERROR(stored);
-  if (stored->record.state_change_time >= stage.state_change_time) co_return Status();
-  co_return co_await swap_stage(stored->revision, stage);
+  const StageRecord merged = merge_stage_records(stored->record, stage);
+  if (merged == stored->record) co_return Status();
+  co_return co_await swap_stage(stored->revision, merged);
 }
 
 Task<Status> MembershipStore::reset_change_time(StageRecord stage) {
   const Result<StoredStage> stored = co_await read_stage(stage.name);
   VOXCAST_CO_RETURN_IF_ERROR(stored);
   if (stored->record != stage) co_return Status();
-  stage.state_change_time = ClusterTime();
+  clear_change_time(stage);
   co_return co_await swap_stage(stored->revision, stage);
 }
 
@@ -110,10 +118,9 @@ Task<Status> MembershipStore::remove_stage(StageName name) {
   VOXCAST_CO_RETURN_IF_ERROR(stored);
   if (stored->record.is_removed)
     co_return make_error(ErrorCode::NotFound, "the cluster has no stage \"" + name + '"');
-  const StageRecord tombstone{.name = name,
-                              .state = StageState::Ended,
-                              .state_change_time = stored->record.state_change_time + 1us,
-                              .is_removed = true};
+  StageRecord tombstone = stored->record;
+  record_state_change(tombstone, StageState::Ended, tombstone.state_change_time + 1us);
+  tombstone.is_removed = true;
   co_return co_await swap_stage(stored->revision, tombstone);
 }
 
@@ -127,7 +134,8 @@ Task<Result<MembershipStore::StoredStage>> MembershipStore::read_stage(StageName
   VOXCAST_CO_RETURN_IF_ERROR(validate_stage_name(name));
   const auto result = co_await store_.await_transaction({.reads = {{stage_prefix + name}}});
   VOXCAST_CO_RETURN_IF_ERROR(result);
-  if (result->reads[0].empty()) co_return StoredStage();
+  if (result->reads[0].empty())
+    co_return StoredStage{{.name = name, .state = StageState::Ended, .is_removed = true}};
   const Result<StageRecord> record = parse_membership_json<StageRecord>(result->reads[0][0].value);
   VOXCAST_CO_RETURN_IF_ERROR(record);
   co_return StoredStage{*record, result->reads[0][0].revision};

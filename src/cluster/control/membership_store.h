@@ -29,7 +29,7 @@ class MembershipStore {
 
  private:
   struct StoredStage {
-    StageRecord record{.is_removed = true};
+    StageRecord record;
     std::int64_t revision = 0;
   };
 

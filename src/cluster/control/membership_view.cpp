@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <utility>
 
+#include "cluster/stage_record.h"
 #include "cluster/topology.h"
 
 namespace voxcast {
@@ -36,10 +37,15 @@ bool MembershipView::merge_stored_snapshot(MembershipSnapshot stored,
   const bool supersedes_cache =
       !was_confirmed && stored.store_id == known.store_id && stored.revision >= known.revision;
   stored_ = std::move(stored);
-  later_stages_ = known.membership.stages;
-  std::erase_if(later_stages_, [&](const StageRecord& stage) {
-    return supersedes_cache || stage.state_change_time <= get_change_time(stored_, stage.name);
-  });
+  later_stages_.clear();
+  for (const StageRecord& stage : known.membership.stages) {
+    if (supersedes_cache || stage.state_change_time == ClusterTime()) continue;
+    const StageRecord* stored_stage = find_stage(stored_.membership, stage.name);
+    StageRecord merged =
+        stored_stage != nullptr ? merge_stage_records(*stored_stage, stage) : stage;
+    if (stored_stage == nullptr || merged != *stored_stage)
+      later_stages_.push_back(std::move(merged));
+  }
   rebuild_merged_snapshot();
   return check_times(cluster_now) || !was_confirmed || merged_ != known;
 }

@@ -17,6 +17,14 @@ const NodeRecord encoder{.name = "encoder", .role = Role::Encoder, .address = {"
 const MembershipFollowerCallbacks callbacks{.handle_change = [] {},
                                             .get_cluster_time = [] { return ClusterTime(100s); }};
 
+// Returns the record that the store holds after the first change of a stage.
+StageRecord make_changed_stage(StageName name, StageState initial_state, StageState state,
+                               Duration change_time) {
+  StageRecord stage{std::move(name), state, ClusterTime(change_time)};
+  stage.state_changes = {{ClusterTime(), initial_state}, {ClusterTime(change_time), state}};
+  return stage;
+}
+
 class ControlServiceTest : public testing::Test {
  protected:
   ControlServiceTest() {
@@ -62,7 +70,7 @@ class ControlServiceTest : public testing::Test {
 TEST_F(ControlServiceTest, ANodeRegistersAndFollowsChanges) {
   EXPECT_TRUE(follower.get_snapshot().membership.nodes ==
               (std::vector{configured_relay, added_relay}));
-  const StageRecord held{"main", StageState::Hold, ClusterTime(5s)};
+  const StageRecord held = make_changed_stage("main", StageState::Live, StageState::Hold, 5s);
   ASSERT_EQ(put_stage(Role::Operator, held), 200);
   clock.advance_by(300ms);
   EXPECT_TRUE(follower.get_membership().stages == std::vector{held});
@@ -122,8 +130,9 @@ TEST_F(ControlServiceTest, SimultaneousPollsShareOneReadOfTheStore) {
 }
 
 TEST_F(ControlServiceTest, AStageNeverStepsBackAndAnEncoderRestoresIt) {
-  const std::vector<StageRecord> stages = {{"added", StageState::Live, ClusterTime(4s)},
-                                           {"main", StageState::Hold, ClusterTime(5s)}};
+  const std::vector<StageRecord> stages = {
+      make_changed_stage("added", StageState::Ended, StageState::Live, 4s),
+      make_changed_stage("main", StageState::Live, StageState::Hold, 5s)};
   for (const StageRecord& stage : stages) ASSERT_EQ(put_stage(Role::Operator, stage), 200);
   clock.advance_by(1s);
   store.entries.clear();
@@ -150,7 +159,8 @@ TEST_F(ControlServiceTest, AnOldViewRestoresNoRemovedOrUnappliedStage) {
 }
 
 TEST_F(ControlServiceTest, AnEncoderWithADamagedCacheChangesNoStage) {
-  const std::vector<StageRecord> stages = {{"main", StageState::Hold, ClusterTime(5s)}};
+  const std::vector<StageRecord> stages = {
+      make_changed_stage("main", StageState::Live, StageState::Hold, 5s)};
   ASSERT_EQ(put_stage(Role::Operator, stages[0]), 200);
   clock.advance_by(1s);
   for (const auto& [store_id, change_time] : {std::pair("id", 50s), {"id", 28h}, {"other", 28h}}) {

@@ -1,0 +1,80 @@
+#include "cluster/stage_record.h"
+
+#include <algorithm>
+
+namespace voxcast {
+namespace {
+
+auto get_settings(auto& stage) {
+  return std::tie(stage.frame_rate_hz, stage.volume_m, stage.voxel_size_m,
+                  stage.base_layer_cap_mbps, stage.color_quality);
+}
+
+void truncate_changes(std::vector<StageStateChange>& changes) {
+  if (changes.size() <= max_state_change_count) return;
+  changes.erase(changes.begin(), changes.end() - max_state_change_count);
+  changes.front().follows_gap = true;
+}
+
+}  // namespace
+
+std::vector<StageStateChange> list_state_changes(const StageRecord& stage) {
+  std::vector<StageStateChange> changes = stage.state_changes;
+  const ClusterTime time = stage.state_change_time;
+  if (changes.empty()) return {{time, stage.state, time != ClusterTime()}};
+  // After clear_change_time(), the current state has no entry, and its time is unknown.
+  if (changes.back().state != stage.state)
+    changes.push_back({std::max(time, changes.back().time + 1us), stage.state, true});
+  return changes;
+}
+
+void record_state_change(StageRecord& stage, StageState state, ClusterTime change_time) {
+  stage.state_changes = list_state_changes(stage);
+  const std::size_t erased_count =
+      std::erase_if(stage.state_changes,
+                    [&](const StageStateChange& change) { return change.time >= change_time; });
+  stage.state_changes.push_back({change_time, state, erased_count > 0});
+  truncate_changes(stage.state_changes);
+  stage.show.record_change(stage.state, state, change_time);
+  stage.state = state;
+  stage.state_change_time = change_time;
+}
+
+void clear_change_time(StageRecord& stage) {
+  std::erase_if(stage.state_changes, [&](const StageStateChange& change) {
+    return change.time >= stage.state_change_time;
+  });
+  stage.state_change_time = ClusterTime();
+}
+
+void copy_stage_settings(const StageRecord& source, StageRecord& target) {
+  get_settings(target) = get_settings(source);
+}
+
+bool has_same_settings(const StageRecord& stage, const StageRecord& other) {
+  return get_settings(stage) == get_settings(other);
+}
+
+StageRecord merge_stage_records(const StageRecord& stage, const StageRecord& other) {
+  const bool is_other_later = other.state_change_time > stage.state_change_time;
+  StageRecord merged = is_other_later ? other : stage;
+  const StageRecord& earlier = is_other_later ? stage : other;
+  // A record from a configuration file or an earlier release describes no past state.
+  if (earlier.state_changes.empty() || earlier.state_change_time == ClusterTime()) return merged;
+
+  std::vector<StageStateChange> changes = list_state_changes(merged);
+  for (const StageStateChange& change : list_state_changes(earlier)) {
+    const auto position =
+        std::ranges::lower_bound(changes, change.time, {}, &StageStateChange::time);
+    if (position != changes.end() && position->time == change.time) {
+      position->follows_gap = position->follows_gap && change.follows_gap;
+    } else {
+      changes.insert(position, change);
+    }
+  }
+  truncate_changes(changes);
+  if (changes != list_state_changes(merged)) merged.state_changes = std::move(changes);
+  return merged;
+}
+
+}  // namespace voxcast

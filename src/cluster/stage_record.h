@@ -1,0 +1,28 @@
+#pragma once
+
+#include "cluster/membership.h"
+
+// How a stage's record changes, and how two copies of it merge.
+namespace voxcast {
+
+// Every node receives the lists of all stages after each change of the membership.
+inline constexpr std::size_t max_state_change_count = 512;
+
+// Never empty: the last entry is the current state. A complete list starts at time zero, with the
+// configured initial state, or with Ended for a stage that was added later.
+std::vector<StageStateChange> list_state_changes(const StageRecord& stage);
+
+// change_time must be later than stage.state_change_time.
+void record_state_change(StageRecord& stage, StageState state, ClusterTime change_time);
+
+// Sets state_change_time, which is in the future, to zero, and drops its entry of state_changes.
+void clear_change_time(StageRecord& stage);
+
+// Copies the fields that a configuration file sets, except the name and the state.
+void copy_stage_settings(const StageRecord& source, StageRecord& target);
+bool has_same_settings(const StageRecord& stage, const StageRecord& other);
+
+// Returns the later of two copies, or stage if neither is later, with the state changes of both.
+StageRecord merge_stage_records(const StageRecord& stage, const StageRecord& other);
+
+}  // namespace voxcast

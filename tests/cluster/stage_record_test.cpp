@@ -1,0 +1,51 @@
+#include "cluster/stage_record.h"
+
+#include <gtest/gtest.h>
+
+#include "cluster/control/membership_json.h"
+
+namespace voxcast {
+namespace {
+
+using enum StageState;
+using Changes = std::vector<StageStateChange>;
+
+TEST(StageRecord, ARecordOfAnEarlierReleaseStartsAfterAGap) {
+  auto stage = parse_membership_json<StageRecord>(
+      R"({"name":"main","state":"hold","state_change_time":7,"is_removed":false,
+          "show":{"end_time":1,"start_time":2}})");
+  ASSERT_TRUE(stage);
+  record_state_change(*stage, Live, ClusterTime(9us));
+  EXPECT_TRUE(list_state_changes(*stage) ==
+              (Changes{{ClusterTime(7us), Hold, true}, {ClusterTime(9us), Live}}));
+  EXPECT_TRUE(*parse_membership_json<StageRecord>(format_membership_json(*stage)) == *stage);
+}
+
+TEST(StageRecord, ATruncatedListStartsAfterAGapEvenAfterAMerge) {
+  StageRecord stage{"main", Rehearsal};
+  record_state_change(stage, Live, ClusterTime(1s));
+  const StageRecord old_copy = stage;
+  for (std::size_t index = 0; index < max_state_change_count + 5; ++index)
+    record_state_change(stage, index % 2 == 0 ? Hold : Live, stage.state_change_time + 1s);
+  EXPECT_EQ(stage.state_changes.size(), max_state_change_count);
+  EXPECT_TRUE(stage.state_changes.front().follows_gap);
+  EXPECT_TRUE(merge_stage_records(old_copy, stage) == stage);
+}
+
+TEST(StageRecord, AMergeUnitesTheChangesFromBeforeAndAfterARebuildOfEtcd) {
+  StageRecord cached{"main", Rehearsal};
+  StageRecord rebuilt = cached;
+  record_state_change(cached, Live, ClusterTime(1s));
+  record_state_change(cached, Hold, ClusterTime(2s));
+  EXPECT_TRUE(merge_stage_records(rebuilt, cached) == cached);
+  record_state_change(rebuilt, Live, ClusterTime(3s));
+  const StageRecord merged = merge_stage_records(rebuilt, cached);
+  EXPECT_TRUE(merged.state_changes == (Changes{{ClusterTime(), Rehearsal},
+                                               {ClusterTime(1s), Live},
+                                               {ClusterTime(2s), Hold},
+                                               {ClusterTime(3s), Live}}));
+  EXPECT_TRUE(merge_stage_records(cached, rebuilt) == merged);
+}
+
+}  // namespace
+}  // namespace voxcast
