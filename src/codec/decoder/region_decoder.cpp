@@ -116,7 +116,7 @@ bool RegionDecoder::decode_fast_colors(ByteReader& reader) {
 bool RegionDecoder::decode_motion(const TrackReference& reference, ByteReader& reader) {
   const int block_level = reader.read_varint<int>(max_level);
   if (reference.level != color_level_ || reference.positions.empty() ||
-      block_level < color_level_ + 2 || block_level > color_level_ + 8)
+      !is_valid_block_level(block_level, color_level_))
     return false;
   BitReader bits(reader.read_sized_bytes());
   motion_grid_.assign_blocks(get_tree(), block_level);

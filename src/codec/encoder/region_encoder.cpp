@@ -65,10 +65,8 @@ void RegionEncoder::estimate_motion(const RegionTask& task) {
   has_motion_ =
       history.motion_frame_index == task.frame_index - 1 &&
       std::ranges::any_of(task.units, [&](const auto& unit) { return can_try_delta(task, unit); });
-  if (has_motion_) {
-    motion_estimator_.estimate_motion(history.motion,
-                                      std::min(cell_level + (is_sliced ? 1 : 2), max_level));
-  }
+  block_level_ = std::min(cell_level + (is_sliced ? 1 : 2), max_level);
+  if (has_motion_) motion_estimator_.estimate_motion(history.motion, block_level_);
   motion_estimator_.finish_frame(history.motion);
   history.motion_frame_index = task.frame_index;
 }
@@ -110,7 +108,8 @@ void RegionEncoder::encode_tracks(const RegionTask& task, std::span<const UnitTa
   for (const UnitTask& unit : units) {
     unit.output->point_count = leaf_count;
     track_encoder_.set_leaves_needed(is_delta_due(task, unit, 1));
-    if (has_motion_ && can_try_delta(task, unit)) {
+    if (has_motion_ && is_valid_block_level(block_level_, leaf_level) &&
+        can_try_delta(task, unit)) {
       encode_with_reference(task, unit);
     } else {
       track_encoder_.encode_track(unit.plan->steps, *unit.output);

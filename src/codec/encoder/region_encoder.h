@@ -59,6 +59,7 @@ class RegionEncoder {
   SourceRegion source_;
   TrackEncoder track_encoder_;
   MotionEstimator motion_estimator_;
+  int block_level_ = 0;  // Of the motion field.
   bool has_motion_ = false;
   // The exact geometry, while the tree holds the predicted one.
   Refinement exact_children_;

@@ -31,6 +31,12 @@ struct MotionField {
 // The limit of each component, which keeps the interpolation within 16 bits.
 inline constexpr int max_motion_component = 255;
 
+// Whether blocks of block_level can move leaves of leaf_level. A block holds several parents of
+// leaves, whose centers within it are fractions of 15 bits.
+constexpr bool is_valid_block_level(int block_level, int leaf_level) {
+  return block_level >= leaf_level + 2 && block_level <= leaf_level + 15;
+}
+
 // A reader resizes the vectors.
 void code_motion_field(auto& coder, MotionField& field) {
   field.vectors.resize(field.grid->vertices.size());
