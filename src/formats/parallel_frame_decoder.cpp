@@ -21,32 +21,39 @@ bool lacks_a_unit(const SharedLayer& layer) {
 
 // A file that stores one rung lacks the color tracks of the lower ones. Their geometry then takes
 // its colors from the stored track, unless it is so coarse that those of the base layer suit it.
-FrameUnits select_stored_units(std::span<const SharedLayer> layers, int layer_limit) {
+// In that case the second result is set. The first still has the stored track, since a later frame
+// with a coarser base layer needs it as a reference.
+std::pair<FrameUnits, std::optional<FrameUnits>> select_stored_units(
+    std::span<const SharedLayer> layers, int layer_limit) {
   const int base_level = layers[0]->role.node_level;
   int level = base_level;
   for (const SharedLayer& layer : layers) {
     if (layer->layer_index < layer_limit && layer->role.kind == LayerKind::Geometry)
       level = layer->role.node_level;
   }
-  if (level + 1 >= base_level || std::ranges::none_of(layers, lacks_a_unit))
-    return make_frame_units(layers, Form::Delta, layer_limit);
+  FrameUnits rung = make_frame_units(layers, Form::Delta, layer_limit);
+  if (layer_limit == 1 || std::ranges::none_of(layers, lacks_a_unit))
+    return {std::move(rung), std::nullopt};
   FrameUnits frame = make_frame_units(layers, Form::Delta);
-  if (!frame.units.empty() && frame.units.back().layer_index >= layer_limit)
+  if (!frame.units.empty() && frame.units.back().layer_index >= layer_limit) {
     frame.min_node_level = level;
-  return frame;
+    if (level + 1 >= base_level) return {std::move(frame), std::move(rung)};
+  }
+  return {std::move(frame), std::nullopt};
 }
 
 }  // namespace
 
 Status ParallelFrameDecoder::add_frame(std::vector<SharedLayer> layers,
                                        FrameConsumer consume_frame) {
-  FrameUnits units = select_stored_units(layers, layer_limit_);
+  auto [units, coarse_units] = select_stored_units(layers, layer_limit_);
   if (chains_.empty() || std::ranges::count(units.units, Form::Delta, &FrameUnit::form) == 0) {
     chains_.emplace_back();
   }
   batch_size_ += count_payload_bytes(make_frame_units(layers, Form::Delta));
   max_point_count_ = std::max(max_point_count_, get_max_point_count(units));
-  chains_.back().frames.push_back({std::move(layers), std::move(units), std::move(consume_frame)});
+  chains_.back().frames.push_back(
+      {std::move(layers), std::move(units), std::move(coarse_units), std::move(consume_frame)});
   // All decoders together need about the memory of one with the largest valid frame.
   const bool is_full = ++batch_frame_count_ >= max_batch_frame_count ||
                        batch_size_ >= max_batch_size ||
@@ -60,12 +67,17 @@ Status ParallelFrameDecoder::flush() {
     // Without isolation, a thread that waits for a consumer would start another whole chain.
     tbb::this_task_arena::isolate([&] { chain.status = decode_chain(chain); });
     chain.frames.clear();
-    if (&chain != &chains_.back()) chain.decoder = FrameDecoder();
+    if (&chain != &chains_.back()) chain = {.status = chain.status};
   });
   for (const Chain& chain : chains_) VOXCAST_RETURN_IF_ERROR(chain.status);
   chains_.erase(chains_.begin(), chains_.end() - 1);
   batch_frame_count_ = batch_size_ = max_point_count_ = 0;
   return {};
+}
+
+Status ParallelFrameDecoder::decode_frame(Chain& chain, const Frame& frame, PointCloud& points) {
+  VOXCAST_RETURN_IF_ERROR(chain.decoder.decode(frame.units, points));
+  return frame.coarse_units ? chain.coarse_decoder.decode(*frame.coarse_units, points) : Status();
 }
 
 Status ParallelFrameDecoder::decode_chain(Chain& chain) {
@@ -82,7 +94,7 @@ Status ParallelFrameDecoder::decode_chain(Chain& chain) {
         },
         [&] {
           if (index < chain.frames.size())
-            decode_status = chain.decoder.decode(chain.frames[index].units, points);
+            decode_status = decode_frame(chain, chain.frames[index], points);
         });
     VOXCAST_RETURN_IF_ERROR(consume_status);
     previous_status = decode_status;

@@ -24,15 +24,17 @@ class ParallelFrameDecoder {
  private:
   struct Frame {
     std::vector<SharedLayer> layers;
-    FrameUnits units;  // Points into layers.
+    FrameUnits units;  // Points into layers. The next frame's delta forms refer to these.
+    std::optional<FrameUnits> coarse_units;  // If set, these give the points instead.
     FrameConsumer consume_frame;
   };
   struct Chain {
-    FrameDecoder decoder;
+    FrameDecoder decoder, coarse_decoder;
     std::vector<Frame> frames;
     Status status;
   };
 
+  static Status decode_frame(Chain& chain, const Frame& frame, PointCloud& points);
   static Status decode_chain(Chain& chain);
 
   int layer_limit_;

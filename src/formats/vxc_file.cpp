@@ -1,7 +1,7 @@
 #include "formats/vxc_file.h"
 
 #include <algorithm>
-#include <istream>
+#include <fstream>
 
 #include <fmt/format.h>
 #include <xxhash.h>
@@ -25,9 +25,23 @@ VxcRecord parse_record_body(ByteReader& reader) {
   return VxcEnd{};
 }
 
+// A forgotten output name before a glob makes the first input the output.
+Status check_replaceable(const std::filesystem::path& path) {
+  std::error_code ignored;
+  if (!std::filesystem::is_regular_file(path, ignored) || std::filesystem::is_empty(path, ignored))
+    return {};
+  if (std::ifstream input(path, std::ios::binary);
+      path.extension() == ".vxc" || VxcReader::open(input))
+    return {};
+  return make_error(
+      ErrorCode::InvalidInput,
+      fmt::format("{}: the output would replace a file that is not a .vxc file", path.string()));
+}
+
 }  // namespace
 
 Result<VxcWriter> VxcWriter::create(const std::filesystem::path& path) {
+  VOXCAST_RETURN_IF_ERROR(check_replaceable(path));
   Result<OutputFile> file = OutputFile::create(path);
   VOXCAST_RETURN_IF_ERROR(file);
   Bytes header(std::begin(signature), std::end(signature));
