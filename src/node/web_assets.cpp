@@ -60,10 +60,10 @@ Result<HttpHandler> load_web_assets(const std::filesystem::path& directory,
     const char* const cache_control =
         path.starts_with("/assets/") ? "max-age=31536000, immutable" : short_cache_control;
     (*responses)[path] = {.content_type = get_content_type(entry.path()),
-                          .body = std::move(*contents),
                           .headers = {{"Cache-Control", cache_control},
                                       {"X-Content-Type-Options", "nosniff"},
-                                      {"Vary", "Accept-Encoding"}}};
+                                      {"Vary", "Accept-Encoding"}},
+                          .shared_body = std::make_shared<const std::string>(*std::move(contents))};
   }
   if (!responses->contains(index_path))
     return make_error(ErrorCode::NotFound,

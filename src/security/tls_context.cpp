@@ -36,7 +36,13 @@ Result<SslContextPointer> create_cluster_context(const SSL_METHOD* method,
   SSL_CTX_set_options(context.get(), SSL_OP_NO_TICKET | SSL_OP_NO_RENEGOTIATION);
   SSL_CTX_set_session_cache_mode(context.get(), SSL_SESS_CACHE_OFF);
   SSL_CTX_set_num_tickets(context.get(), 0);
+  VOXCAST_RETURN_IF_ERROR(restrict_key_exchange_groups(*context));
   return context;
+}
+
+Status restrict_key_exchange_groups(SSL_CTX& context) {
+  if (SSL_CTX_set1_groups_list(&context, "X25519:P-256")) return {};
+  return make_openssl_error(ErrorCode::Unavailable, "cannot select the key exchange groups");
 }
 
 Result<CertificateIdentity> verify_peer_role(const SSL& ssl, std::optional<Role> expected_role) {

@@ -18,4 +18,7 @@ Result<CertificateIdentity> verify_peer_role(const SSL& ssl, std::optional<Role>
 // Returns the error of a handshake that failed because of the peer's certificate.
 Status check_peer_certificate(const SSL& ssl);
 
+// Allows only X25519 and P-256. A hello with another group costs a server 6 times as much or more.
+Status restrict_key_exchange_groups(SSL_CTX& context);
+
 }  // namespace voxcast

@@ -2,6 +2,7 @@
 
 #include <functional>
 #include <map>
+#include <memory>
 #include <string>
 
 #include "core/address.h"
@@ -28,6 +29,8 @@ struct HttpResponse {
   std::string content_type = "application/json";
   std::string body;
   HttpHeaders headers;
+  // If set, a server sends this instead of body, without a copy for each connection.
+  std::shared_ptr<const std::string> shared_body;
 };
 
 class HttpClient {

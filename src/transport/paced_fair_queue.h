@@ -40,6 +40,9 @@ class PacedFairQueue {
     return item;
   }
 
+  // Delays the next item, after one that took longer than interval allows for.
+  void add_delay(Duration delay) { next_release_time_ += delay; }
+
   TimePoint get_next_timeout() const { return queues_.empty() ? no_timeout : next_release_time_; }
 
  private:

@@ -6,6 +6,7 @@
 
 #include "codec/frame_decoder.h"
 #include "loadtest/harness_thread.h"
+#include "runtime/cpu_time.h"
 #include "runtime/thread_heap.h"
 #include "scenario/quality/codec_cost_model.h"
 
@@ -15,12 +16,6 @@ namespace {
 // A layer's first decodes include the growth of the decoder's buffers.
 constexpr int warm_up_frame_count = 5;
 constexpr std::size_t decoder_heap_size = 48 << 20;  // The decoder's memory limit.
-
-Duration get_thread_cpu_time() {
-  timespec time{};
-  ::clock_gettime(CLOCK_THREAD_CPUTIME_ID, &time);
-  return std::chrono::floor<Duration>(time.tv_sec * 1s + time.tv_nsec * 1ns);
-}
 
 class RealDecoder : public ViewerDecoder {
  public:

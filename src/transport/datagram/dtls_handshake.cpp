@@ -92,7 +92,6 @@ Result<std::shared_ptr<const DtlsContext>> create_dtls_context(const Credentials
   // One choice of each algorithm keeps every flight within one datagram.
   if (!SSL_CTX_set_min_proto_version(context->get(), DTLS1_2_VERSION) ||
       !SSL_CTX_set_cipher_list(context->get(), "ECDHE-ECDSA-AES128-GCM-SHA256") ||
-      !SSL_CTX_set1_groups_list(context->get(), "X25519:P-256") ||
       !SSL_CTX_set1_sigalgs_list(context->get(), "ECDSA+SHA256") ||
       SSL_CTX_set_tlsext_use_srtp(context->get(), "SRTP_AEAD_AES_128_GCM") != 0) {
     return make_openssl_error(ErrorCode::Unavailable, "cannot configure DTLS-SRTP");

@@ -6,6 +6,7 @@
 
 #include "core/time.h"
 #include "runtime/file.h"
+#include "security/tls_context.h"
 #include "transport/stream/cluster_alpn.h"
 
 namespace voxcast {
@@ -65,6 +66,7 @@ Status CertificateWatcher::reload_if_changed() {
                                   " with the private key " + private_key_path_.string());
   }
   SSL_CTX_set_min_proto_version(context.get(), TLS1_2_VERSION);
+  VOXCAST_RETURN_IF_ERROR(restrict_key_exchange_groups(*context));
   accept_cluster_protocol(*context, *cluster_context_);
   const std::scoped_lock lock(mutex_);
   context_ = std::move(context);

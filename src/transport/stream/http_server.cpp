@@ -8,6 +8,7 @@
 #include <boost/intrusive/list.hpp>
 
 #include "runtime/clock.h"
+#include "runtime/cpu_time.h"
 #include "transport/connection_limits.h"
 #include "transport/paced_fair_queue.h"
 #include "transport/stream/beast_stream.h"
@@ -20,9 +21,16 @@ namespace {
 namespace http = boost::beast::http;
 namespace intrusive = boost::intrusive;
 
-// A TLS handshake takes about 0.4 ms, so anonymous clients get under half of the thread.
-constexpr Duration anonymous_work_interval = 1ms;
-constexpr int max_anonymous_work_burst = 4;
+// Each step for an anonymous client delays the next by this multiple of its CPU time, so these
+// clients get at most a third of the thread, whatever they send.
+constexpr int anonymous_delay_factor = 3;
+constexpr Duration anonymous_work_interval = 20us;
+constexpr int max_anonymous_work_burst = 4ms / anonymous_work_interval;
+// For work outside a step: a handler on another thread, and the encryption and sending of a chunk.
+constexpr Duration request_delay = 1ms, chunk_delay = 60us;
+// An anonymous client that does not read holds one chunk, and this much in the kernel.
+constexpr std::size_t response_chunk_size = 16 << 10;
+constexpr int max_anonymous_unsent_size = 64 << 10;
 // For a handler to respond, and for a node to transfer a body of max_http_body_size.
 constexpr Duration long_transfer_timeout = 5min;
 
@@ -40,24 +48,33 @@ struct ServerConnection : intrusive::list_base_hook<intrusive::link_mode<intrusi
   // Bounded, because Beast buffers a chunk header of any length.
   boost::beast::flat_buffer read_buffer{http_read_size};
   std::optional<http::request_parser<http::string_body>> parser;
+  std::shared_ptr<const std::string> response_body;
+  std::string_view unsent_body;  // The end of response_body.
+  bool keeps_alive = false;
 };
 
 using SharedConnection = std::shared_ptr<ServerConnection>;
 
-http::response<http::string_body> make_beast_response(HttpResponse response) {
-  http::response<http::string_body> message;
+// Sets the connection's response_body and unsent_body, and returns the header.
+http::response<http::empty_body> prepare_response(HttpResponse response,
+                                                  ServerConnection& connection) {
+  http::response<http::empty_body> header;
   response.headers.emplace("content-type", response.content_type);
   response.headers.emplace("x-content-type-options", "nosniff");
-  if (const Status status = write_http_headers(response.headers, message); !status) {
-    return make_beast_response(make_text_response(500, status.error().message));
+  if (const Status status = write_http_headers(response.headers, header); !status) {
+    return prepare_response(make_text_response(500, status.error().message), connection);
   }
-  message.result(response.status);
-  if (message.result() != http::status::no_content &&
-      message.result() != http::status::not_modified) {
-    message.body() = std::move(response.body);
-    message.prepare_payload();
-  }
-  return message;
+  header.result(response.status);
+  header.keep_alive(connection.keeps_alive);
+  if (header.result() == http::status::no_content || header.result() == http::status::not_modified)
+    return header;
+  connection.response_body = response.shared_body
+                                 ? response.shared_body
+                                 : std::make_shared<const std::string>(std::move(response.body));
+  header.content_length(connection.response_body->size());
+  if (connection.parser->get().method() != http::verb::head)
+    connection.unsent_body = *connection.response_body;
+  return header;
 }
 
 // CUBIC, the usual default, takes every loss for congestion: 2% leaves it 2 Mbit/s at 40 ms.
@@ -100,24 +117,30 @@ class BeastHttpServer final : public HttpServer, public StateMachine {
   std::uint16_t get_port() const override { return listener_->get_port(); }
 
   void handle_timeout(TimePoint now) override {
-    while (const auto step = steps_.pop_due_item(now)) (this->*step->method)(step->connection);
+    while (const auto step = steps_.pop_due_item(now)) {
+      const Duration start_cpu_time = get_thread_cpu_time();
+      (*step)();
+      steps_.add_delay(anonymous_delay_factor * (get_thread_cpu_time() - start_cpu_time));
+    }
   }
 
   TimePoint get_next_timeout() const override { return steps_.get_next_timeout(); }
 
  private:
   using Method = void (BeastHttpServer::*)(const SharedConnection&);
-  struct Step {
-    SharedConnection connection;
-    Method method;
-  };
+  using Step = std::function<void()>;
+
+  void queue_step(const SocketAddress& address, Step step) {
+    steps_.push_item(get_monotonic_time(), get_source_prefix(address), std::move(step));
+  }
 
   void queue_step(const SharedConnection& connection, Method method) {
-    steps_.push_item(get_monotonic_time(), get_source_prefix(connection->address),
-                     {connection, method});
+    queue_step(connection->address, [this, connection, method] { (this->*method)(connection); });
   }
 
   void start_handshake(const SharedConnection& connection) {
+    connection->stream->set_read_scheduler(
+        [this, address = connection->address](Step step) { queue_step(address, std::move(step)); });
     connection->stream->set_deadline(transport_handshake_timeout);
     connection->stream->accept_as_server(
         get_context_().get(), [this, connection](const Result<CertificateIdentity>& peer) {
@@ -125,7 +148,9 @@ class BeastHttpServer final : public HttpServer, public StateMachine {
           connection->peer = *peer;
           if (connection->is_anonymous()) {
             select_viewer_congestion_control(*connection->stream);
+            connection->stream->set_kernel_backlog_limit(max_anonymous_unsent_size);
           } else {
+            connection->stream->set_read_scheduler(nullptr);
             connection->read_buffer.reserve(http_read_size);
           }
           read_request(connection);
@@ -156,10 +181,12 @@ class BeastHttpServer final : public HttpServer, public StateMachine {
   }
 
   void dispatch_request(const SharedConnection& connection) {
+    if (connection->is_anonymous()) steps_.add_delay(request_delay);
     http::request<http::string_body>& message = connection->parser->get();
     const std::string_view target = message.target();
     if (boost::beast::websocket::is_upgrade(message) &&
         target.substr(0, target.find('?')) == websocket_path) {
+      connection->stream->set_read_scheduler(nullptr);
       return websockets_.accept_upgrade(connection->stream, message,
                                         {TransportKind::WebSocket, false, connection->peer.role,
                                          connection->peer.name, to_address(connection->address)});
@@ -179,13 +206,25 @@ class BeastHttpServer final : public HttpServer, public StateMachine {
   }
 
   void write_response(const SharedConnection& connection, HttpResponse response) {
-    const bool keeps_alive = connection->parser->is_done() && connection->parser->keep_alive();
-    http::response<http::string_body> message = make_beast_response(std::move(response));
-    message.keep_alive(keeps_alive);
-    if (connection->parser->get().method() == http::verb::head) message.body().clear();
-    http::write(connection->beast_stream, message);
-    connection->stream->wait_until_flushed([this, connection, keeps_alive] {
-      if (!keeps_alive || connection->stream->has_failed()) return connection->stream->close();
+    connection->keeps_alive = connection->parser->is_done() && connection->parser->keep_alive();
+    http::write(connection->beast_stream, prepare_response(std::move(response), *connection));
+    write_body_chunk(connection);
+  }
+
+  void write_body_chunk(const SharedConnection& connection) {
+    std::string_view chunk = connection->unsent_body;
+    if (connection->is_anonymous()) {
+      chunk = chunk.substr(0, response_chunk_size);
+      steps_.add_delay(chunk_delay);
+    }
+    connection->stream->write_bytes(as_byte_span(chunk));
+    connection->unsent_body.remove_prefix(chunk.size());
+    if (connection->unsent_body.empty()) connection->response_body.reset();
+    connection->stream->wait_until_flushed([this, connection] {
+      if (connection->stream->has_failed()) return connection->stream->close();
+      if (connection->response_body)
+        return queue_step(connection, &BeastHttpServer::write_body_chunk);
+      if (!connection->keeps_alive) return connection->stream->close();
       read_request(connection);
     });
   }

@@ -18,6 +18,24 @@ using boost::system::error_code;
 // An address that is silent for this long is tried again after the host's other addresses.
 constexpr Duration first_attempt_timeout = 250ms;
 
+struct ScheduledSocket : TcpSocket {
+  explicit ScheduledSocket(TcpSocket socket) : TcpSocket(std::move(socket)) {}
+
+  // handler keeps this socket alive.
+  template <typename Handler>
+  void async_read_some(asio::mutable_buffer buffer, Handler handler) {
+    if (!scheduler) return TcpSocket::async_read_some(buffer, std::move(handler));
+    TcpSocket::async_read_some(
+        buffer, [this, shared = std::make_shared<Handler>(std::move(handler))](error_code error,
+                                                                               std::size_t size) {
+          if (error || !scheduler) return (*shared)(error, size);
+          scheduler([shared, size] { (*shared)(error_code(), size); });
+        });
+  }
+
+  TcpStream::ReadScheduler scheduler;
+};
+
 class AsioTcpStream final : public TcpStream, public std::enable_shared_from_this<AsioTcpStream> {
  public:
   AsioTcpStream(EventLoop& loop, TcpSocket socket, std::shared_ptr<void> quota_slot)
@@ -48,6 +66,10 @@ class AsioTcpStream final : public TcpStream, public std::enable_shared_from_thi
   void accept_as_server(SSL_CTX* context, PeerCallback callback) override {
     if (context) tls_.emplace(socket_, SSL_new(context));
     start_handshake(asio::ssl::stream_base::server, callback);
+  }
+
+  void set_read_scheduler(ReadScheduler scheduler) override {
+    socket_.scheduler = std::move(scheduler);
   }
 
   void read_some(MutableByteSpan buffer, ReadCallback callback) override {
@@ -122,6 +144,7 @@ class AsioTcpStream final : public TcpStream, public std::enable_shared_from_thi
 
   void close() override {
     is_closed_ = true;
+    socket_.scheduler = nullptr;
     fail_connection(make_error(ErrorCode::Unavailable, "the connection is closed"));
   }
 
@@ -202,8 +225,8 @@ class AsioTcpStream final : public TcpStream, public std::enable_shared_from_thi
   }
 
   EventLoop& loop_;
-  TcpSocket socket_;
-  std::optional<asio::ssl::stream<TcpSocket&>> tls_;
+  ScheduledSocket socket_;
+  std::optional<asio::ssl::stream<ScheduledSocket&>> tls_;
   asio::steady_timer deadline_timer_;
   // Timers that never expire: cancel() runs their waiting handlers.
   asio::steady_timer resolved_event_{loop_.get_io_context(), asio::steady_timer::time_point::max()};

@@ -28,6 +28,7 @@ class TcpStream {
  public:
   using PeerCallback = std::function<void(const Result<CertificateIdentity>& peer)>;
   using ReadCallback = std::function<void(boost::system::error_code error, std::size_t size)>;
+  using ReadScheduler = std::function<void(std::function<void()> process_bytes)>;
 
   static std::shared_ptr<TcpStream> create(EventLoop& loop);
   static std::shared_ptr<TcpStream> create(EventLoop& loop, TcpSocket accepted_socket,
@@ -39,6 +40,9 @@ class TcpStream {
                                  Role expected_role, PeerCallback callback) = 0;
   virtual void accept_as_server(SSL_CTX* context, PeerCallback callback) = 0;
 
+  // While scheduler is set, received bytes reach TLS or a reader only when it calls process_bytes.
+  // close() resets it.
+  virtual void set_read_scheduler(ReadScheduler scheduler) = 0;
   virtual void read_some(MutableByteSpan buffer, ReadCallback callback) = 0;
   virtual void write_bytes(ByteSpan bytes) = 0;
   virtual std::size_t get_queued_size() const = 0;

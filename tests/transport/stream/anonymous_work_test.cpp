@@ -1,0 +1,98 @@
+#include <netinet/in.h>
+#include <sys/socket.h>
+
+#include "runtime/cpu_time.h"
+#include "runtime/file.h"
+#include "security/tls_context.h"
+#include "transport/network_fixture.h"
+#include "transport/socket_address.h"
+
+namespace voxcast {
+namespace {
+
+struct AnonymousWorkTest : NetworkFixture {
+  static FileDescriptor connect_and_send(std::uint16_t port, std::string_view bytes) {
+    sockaddr_storage storage{};
+    const socklen_t size =
+        to_native_address(*to_socket_address(Address{"127.0.0.1", port}), storage);
+    FileDescriptor client(socket(AF_INET, SOCK_STREAM, 0));
+    EXPECT_EQ(connect(client.get(), reinterpret_cast<sockaddr*>(&storage), size), 0);
+    EXPECT_EQ(send(client.get(), bytes.data(), bytes.size(), 0), std::ssize(bytes));
+    return client;
+  }
+
+  // Returns at least min_size bytes, unless the server closes the connection first.
+  std::string receive_bytes(const FileDescriptor& client, std::size_t min_size = SIZE_MAX) {
+    std::string bytes;
+    EXPECT_TRUE(wait_until([&] {
+      char buffer[4096];
+      while (bytes.size() < min_size) {
+        const ssize_t size = recv(client.get(), buffer, sizeof(buffer), MSG_DONTWAIT);
+        if (size <= 0) return size == 0 || errno != EAGAIN;
+        bytes.append(buffer, size);
+      }
+      return true;
+    }));
+    return bytes;
+  }
+
+  static std::string make_client_hello(const char* group) {
+    const SslContextPointer context(SSL_CTX_new(TLS_client_method()));
+    EXPECT_EQ(SSL_CTX_set1_groups_list(context.get(), group), 1);
+    const std::unique_ptr<SSL, decltype(&SSL_free)> ssl(SSL_new(context.get()), SSL_free);
+    SSL_set_bio(ssl.get(), BIO_new(BIO_s_mem()), BIO_new(BIO_s_mem()));
+    SSL_connect(ssl.get());
+    char* bytes = nullptr;
+    const std::size_t size = BIO_get_mem_data(SSL_get_wbio(ssl.get()), &bytes);
+    return {bytes, size};
+  }
+
+  std::uint16_t web_port = *relay.network->open_web_listener({{"127.0.0.1", 0}});
+};
+
+TEST_F(AnonymousWorkTest, RefusesExpensiveKeyExchangeGroups) {
+  const auto get_record_type = [&](const char* group) {
+    return receive_bytes(connect_and_send(relay.get_address().port, make_client_hello(group)),
+                         1)[0];
+  };
+  for (const char* group : {"X25519", "P-256"})
+    EXPECT_EQ(get_record_type(group), SSL3_RT_HANDSHAKE) << group;
+  for (const char* group : {"P-384", "P-521", "X448", "ffdhe2048"})
+    EXPECT_EQ(get_record_type(group), SSL3_RT_ALERT) << group;
+}
+
+TEST_F(AnonymousWorkTest, ExpensiveRequestsGetUnderHalfOfTheThread) {
+  constexpr int request_count = 20;
+  static constexpr Duration request_cpu_time = 5ms;
+  relay.network->add_web_route("/", [](TimePoint, const HttpRequest&, const auto& respond) {
+    for (const Duration end = get_thread_cpu_time() + request_cpu_time;
+         get_thread_cpu_time() < end;) {
+    }
+    respond({.body = "page"});
+  });
+  std::vector<FileDescriptor> clients;
+  while (clients.size() < request_count)
+    clients.push_back(connect_and_send(web_port, "GET / HTTP/1.0\r\n\r\n"));
+  const TimePoint start_time = get_monotonic_time();
+  for (const FileDescriptor& client : clients)
+    EXPECT_THAT(receive_bytes(client), testing::EndsWith("page"));
+  EXPECT_GT(get_monotonic_time() - start_time, 2 * request_count * request_cpu_time);
+}
+
+TEST_F(AnonymousWorkTest, SendsASharedBodyAsTheClientReadsInsteadOfCopyingIt) {
+  std::string text;
+  while (text.size() < (8 << 20)) text += std::to_string(text.size());
+  const auto body = std::make_shared<const std::string>(std::move(text));
+  relay.network->add_web_route("/", [&](TimePoint, const HttpRequest&, const auto& respond) {
+    respond({.shared_body = body});
+  });
+  const FileDescriptor client = connect_and_send(web_port, "GET / HTTP/1.0\r\n\r\n");
+  std::string response = receive_bytes(client, 1);
+  EXPECT_EQ(body.use_count(), 2);
+  response += receive_bytes(client);
+  EXPECT_TRUE(response.ends_with("\r\n\r\n" + *body));
+  EXPECT_EQ(body.use_count(), 1);
+}
+
+}  // namespace
+}  // namespace voxcast
