@@ -24,9 +24,8 @@ struct GateCommandOptions : GateOptions {
 
 // Returns whether the gate passes.
 Result<bool> run_and_print_gate(const GateCommandOptions& options) {
-  const bool has_baseline = !options.baseline_path.empty();
   const Result<GateSummary> baseline =
-      has_baseline ? load_gate_summary(options.baseline_path) : GateSummary();
+      options.baseline_path.empty() ? GateSummary() : load_gate_summary(options.baseline_path);
   VOXCAST_RETURN_IF_ERROR(baseline);
   const Result<GateResult> result = run_gate(options);
   VOXCAST_RETURN_IF_ERROR(result);
@@ -40,7 +39,7 @@ Result<bool> run_and_print_gate(const GateCommandOptions& options) {
     VOXCAST_RETURN_IF_ERROR(
         write_file(options.output_path, as_byte_span(serialize_gate_summary(result->summary))));
   }
-  return has_baseline ? regressions.empty() : result->failure_count == 0;
+  return regressions.empty() && result->failure_count == 0;
 }
 
 int run_gate_command(const GateCommandOptions& options) {
@@ -78,8 +77,8 @@ CommandRunner add_simulate_gate_command(CLI::App& command) {
   command.add_option("--baseline", options->baseline_path, "Compare with this stored summary");
   command.add_option("--output", options->output_path, "Store the summary in this JSON file");
   command.footer(
-      "Exit status: 1 if a scenario is significantly worse than --baseline or, without a\n"
-      "baseline, if a run fails; 2 for an invalid file.");
+      "Exit status: 1 if a run fails, or a scenario is significantly worse than --baseline;\n"
+      "2 for an invalid file.");
   return [options] { return run_gate_command(*options); };
 }
 

@@ -4,8 +4,6 @@
 
 #include <gmock/gmock.h>
 
-#include "scenario/file/scenario_file.h"
-
 namespace voxcast {
 namespace {
 
@@ -42,32 +40,6 @@ TEST(Gate, SlowSharedLinksAreNoWorseThanTheBaseline) {
   ASSERT_TRUE(result) << result.error().message;
   EXPECT_THAT(find_regressions(result->summary, *baseline), testing::IsEmpty());
 }
-
-// The gate judges the files in marginal/ by their failure rate.
-std::vector<std::string> list_passing_files() {
-  std::vector<std::string> paths = list_scenario_files({scenario_directory});
-  std::erase_if(paths, [](const std::string& path) {
-    return path.starts_with(scenario_directory + "/marginal/");
-  });
-  return paths;
-}
-
-using ScenarioFiles = testing::TestWithParam<std::string>;
-
-TEST_P(ScenarioFiles, MeetRequiredCriteria) {
-  const Result<Scenario> scenario = load_scenario(GetParam());
-  if (!scenario && is_trace_error(scenario.error()) &&
-      !std::filesystem::exists("../shared/data/traces")) {
-    GTEST_SKIP() << "../shared/data/traces is absent";
-  }
-  expect_every_run_to_pass(
-      {.scenario_paths = {GetParam()}, .seed_count = 0, .runs_file_seeds = true}, 1);
-}
-
-INSTANTIATE_TEST_SUITE_P(Slow, ScenarioFiles, testing::ValuesIn(list_passing_files()),
-                         [](const auto& test) {
-                           return std::filesystem::path(test.param).stem().string();
-                         });
 
 }  // namespace
 }  // namespace voxcast
