@@ -151,6 +151,12 @@ bool BackbonePublisher::has_demand() const {
   });
 }
 
+bool BackbonePublisher::has_subscriber(const StageName& name, Role role) const {
+  return std::ranges::any_of(stages_.at(name).subscriptions, [role](const Subscription* entry) {
+    return entry->peer.role == role && entry->get_level() != SubscriptionLevel::None;
+  });
+}
+
 AdmissionLoad BackbonePublisher::sum_subscriber_load(const StageName& name) const {
   AdmissionLoad load;
   for (const Subscription* subscription : stages_.at(name).subscriptions) {

@@ -62,6 +62,7 @@ class BackbonePublisher : public StateMachine {
   // The most layers that any of them takes.
   int count_requested_layers(const StageName& name) const;
   bool has_demand() const;
+  bool has_subscriber(const StageName& name, Role role) const;
   AdmissionLoad sum_subscriber_load(const StageName& name) const;
   const StageStateVersion& get_stage_state(const StageName& name) const;
   std::vector<DownstreamStatus> get_subscribers(const StageName& name) const;

@@ -161,6 +161,12 @@ bool EncoderNode::encodes_unrequested_layers() const {
   return options_.standby_layers == StandbyLayers::All;
 }
 
+// A subscribed archive node requests the fine layers from this encoder or from another. Without
+// one, this node's spool may hold the only recording.
+bool EncoderNode::spool_needs_all_layers(const StageName& name) const {
+  return is_recording() && !publisher_.has_subscriber(name, Role::Archive);
+}
+
 // Starts or stops the stage, and tells its subscribers whether it has frames.
 void EncoderNode::update_stage(TimePoint now, const StageRecord& record) {
   const StageName& name = record.name;
@@ -208,7 +214,7 @@ void EncoderNode::start_stage(TimePoint now, const StageRecord& record) {
 }
 
 void EncoderNode::submit_frame(TimePoint now, RunningStage& stage, CapturedFrame frame) {
-  const int layer_limit = encodes_unrequested_layers()
+  const int layer_limit = encodes_unrequested_layers() || spool_needs_all_layers(stage.record.name)
                               ? max_layer_count
                               : get_layer_limit(publisher_.get_demand(stage.record.name));
   const FrameParameters parameters =
@@ -219,7 +225,7 @@ void EncoderNode::submit_frame(TimePoint now, RunningStage& stage, CapturedFrame
 
 void EncoderNode::spool_media(TimePoint now, const StageName& name, ClusterTime capture_time,
                               std::variant<SharedLayer, AudioPacket> content) {
-  if (options_.spool == nullptr || !has_archive_node_) return;
+  if (!is_recording()) return;
   options_.spool->record_media(
       now, {name, timebase_.get_cluster_time(now),
             is_capture_on_air(publisher_.get_stage_state(name), capture_time), std::move(content)});

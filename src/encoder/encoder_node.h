@@ -102,6 +102,8 @@ class EncoderNode : public ConnectionHandler, private BackbonePublisher::Listene
   void handle_subscription_change(TimePoint now, const StageName& name) override;
   bool is_assigned(const StageName& name) const;
   bool encodes_unrequested_layers() const;
+  bool is_recording() const { return options_.spool != nullptr && has_archive_node_; }
+  bool spool_needs_all_layers(const StageName& name) const;
   void update_stage(TimePoint now, const StageRecord& record);
   void start_stage(TimePoint now, const StageRecord& record);
   void submit_frame(TimePoint now, RunningStage& stage, CapturedFrame frame);

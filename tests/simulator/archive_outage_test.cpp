@@ -19,6 +19,17 @@ TEST(ArchiveOutage, SlowFaultsOfEveryArchiveNodeLoseNoFrameOrLayer) {
   }
 }
 
+TEST(ArchiveOutage, SlowOutageOfTheVenuesUplinkLosesNoLayer) {
+  const std::string partition =
+      "{at_s = 2.3, duration_s = 6, role = 'encoder', select = 'all', kind = 'partition', ";
+  const SmallSimulation simulation(
+      "events = [" + partition + "peer_role = 'archive'}, " + partition + "peer_role = 'relay'}]",
+      16);
+  const MetricValues metrics = simulation.get_metrics();
+  EXPECT_EQ(metrics[Metric::ArchivedFrameFraction], 1);
+  EXPECT_EQ(metrics[Metric::ArchivedCompleteFraction], 1);
+}
+
 TEST(ArchiveOutage, SlowCrashOfEachEncoderDuringItLosesOnlyTheFramesInProgress) {
   const SmallSimulation simulation(
       "criteria = [{metric = 'archived_frame_fraction', window_s = [1, 3.2], min = 1}]\n"
