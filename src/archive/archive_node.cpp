@@ -75,7 +75,8 @@ ArchiveNodeStatus ArchiveNode::get_status() const {
 void ArchiveNode::handle_connected(TimePoint now, ConnectionId connection, const PeerInfo& peer) {
   if (timebase_.handle_connected(now, connection, peer)) return;
   for (auto& [stage, recording] : recordings_) {
-    if (recording.subscriber && recording.subscriber->handle_connected(now, connection)) return;
+    if (recording.subscriber && recording.subscriber->handle_connected(now, connection, peer))
+      return;
   }
   if (peer.role == Role::Viewer) transport_.close_connection(connection);
 }

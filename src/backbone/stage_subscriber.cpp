@@ -66,9 +66,12 @@ void StageSubscriber::merge_stage_state(const StageStateVersion& state) {
   request_.stage_state.merge_remote(state);
 }
 
-bool StageSubscriber::handle_connected(TimePoint now, ConnectionId connection) {
+bool StageSubscriber::handle_connected(TimePoint now, ConnectionId connection,
+                                       const PeerInfo& peer) {
   UpstreamLink* link = find_link(connection);
   if (link == nullptr) return false;
+  if (!transport_.verify_peer_name(connection, peer, link->get_candidate().name))
+    return handle_closed(now, connection);
   link->handle_connected(now);
   next_update_time_ = now;
   return true;

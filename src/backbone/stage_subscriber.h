@@ -37,7 +37,7 @@ class StageSubscriber : public StateMachine {
   // Adopts state if it is later than get_stage_state().
   void merge_stage_state(const StageStateVersion& state);
 
-  bool handle_connected(TimePoint now, ConnectionId connection);
+  bool handle_connected(TimePoint now, ConnectionId connection, const PeerInfo& peer);
   bool handle_message(TimePoint now, ConnectionId connection, ByteSpan message);
   bool handle_closed(TimePoint now, ConnectionId connection);
   void handle_timeout(TimePoint now) override;

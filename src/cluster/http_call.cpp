@@ -29,7 +29,8 @@ Task<Result<std::string>> call_node(HttpClient& client, Address address, Role ro
   Completion<Result<HttpResponse>> completion;
   HttpRequest request{.method = call.body.empty() ? "GET" : "POST",
                       .target = std::move(call.target),
-                      .body = std::move(call.body)};
+                      .body = std::move(call.body),
+                      .server_name = std::move(call.server_name)};
   client.send_request(address, role, std::move(request), call.timeout, completion.make_callback());
   Result<HttpResponse> response = co_await completion;
   if (response && response->status == ok_status) co_return std::move(response->body);
@@ -40,6 +41,11 @@ Task<Result<std::string>> call_node(HttpClient& client, Address address, Role ro
   co_return make_error(ErrorCode::Unavailable,
                        std::string(get_role_name(role)) + " node " + format_address(address) +
                            ": " + (response ? response->body : response.error().message));
+}
+
+Task<Result<std::string>> call_node(HttpClient& client, const NodeRecord& node, HttpCall call) {
+  call.server_name = node.name;
+  return call_node(client, node.address, node.role, std::move(call));
 }
 
 NodeGroupClient::NodeGroupClient(HttpClient& client, std::vector<Address> addresses, Role role)

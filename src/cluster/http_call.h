@@ -1,5 +1,6 @@
 #pragma once
 
+#include "cluster/membership.h"
 #include "core/task_timer.h"
 #include "transport/http.h"
 
@@ -13,6 +14,7 @@ struct HttpCall {
   std::string target;
   std::string body;  // Sent with POST, unless it is empty.
   Duration timeout = 2s;
+  NodeName server_name;  // As in HttpRequest.
 };
 
 HttpResponse make_http_response(Result<std::string> body,
@@ -20,6 +22,8 @@ HttpResponse make_http_response(Result<std::string> body,
 
 // Returns the body of a successful response.
 Task<Result<std::string>> call_node(HttpClient& client, Address address, Role role, HttpCall call);
+// Fails with Unavailable unless the server's certificate has the role and the name of node.
+Task<Result<std::string>> call_node(HttpClient& client, const NodeRecord& node, HttpCall call);
 
 // Interchangeable nodes of one role.
 class NodeGroupClient {

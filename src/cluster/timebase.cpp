@@ -140,6 +140,8 @@ void Timebase::set_membership(TimePoint now, const Membership& membership) {
 
 bool Timebase::handle_connected(TimePoint now, ConnectionId connection, const PeerInfo& peer) {
   if (Source* source = find_source(connection)) {
+    if (!transport_.verify_peer_name(connection, peer, source->node.name))
+      return handle_closed(now, connection);
     source->is_connected = true;
     send_request(now, *source);
     initial_samples_end_time_ = now + (initial_sample_count - 1) * initial_sample_interval;

@@ -97,7 +97,7 @@ EncoderNodeStatus EncoderNode::get_status() const {
 void EncoderNode::handle_connected(TimePoint now, ConnectionId connection, const PeerInfo& peer) {
   if (timebase_.handle_connected(now, connection, peer)) return;
   if (peer.role == Role::Viewer) transport_.close_connection(connection);
-  for (auto& [name, stage] : running_stages_) stage.rigs->handle_connected(now, connection);
+  for (auto& [name, stage] : running_stages_) stage.rigs->handle_connected(now, connection, peer);
   publisher_.handle_connected(connection, peer);
 }
 

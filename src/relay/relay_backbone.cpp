@@ -118,7 +118,7 @@ RelayStatus RelayBackbone::get_status() const {
 void RelayBackbone::handle_connected(TimePoint now, ConnectionId connection, const PeerInfo& peer) {
   if (seats_.handle_connected(connection, peer)) return;
   if (timebase_.handle_connected(now, connection, peer)) return;
-  for (auto& [name, stage] : stages_) stage.subscriber->handle_connected(now, connection);
+  for (auto& [name, stage] : stages_) stage.subscriber->handle_connected(now, connection, peer);
   publisher_.handle_connected(connection, peer);
 }
 

@@ -133,9 +133,11 @@ std::vector<RigStatus> RigSubscriber::get_status() const {
   return statuses;
 }
 
-bool RigSubscriber::handle_connected(TimePoint now, ConnectionId connection) {
+bool RigSubscriber::handle_connected(TimePoint now, ConnectionId connection, const PeerInfo& peer) {
   Subscription* subscription = find_subscription(connection);
   if (subscription == nullptr) return false;
+  if (!transport_.verify_peer_name(connection, peer, subscription->rig.name))
+    return handle_closed(now, connection);
   subscription->reconnect_time = now + receive_timeout;
   std::erase(subscription->attempts, connection);
   close_connections(*subscription);

@@ -77,7 +77,7 @@ class RigSubscriber : public StateMachine {
   // Sorted by name.
   std::vector<RigStatus> get_status() const;
 
-  bool handle_connected(TimePoint now, ConnectionId connection);
+  bool handle_connected(TimePoint now, ConnectionId connection, const PeerInfo& peer);
   bool handle_message(TimePoint now, ConnectionId connection, ByteSpan message);
   bool handle_closed(TimePoint now, ConnectionId connection);
   void handle_timeout(TimePoint now) override;

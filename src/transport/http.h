@@ -22,6 +22,8 @@ struct HttpRequest {
   Role peer_role = Role::Viewer;  // Set by the server, from the client's verified certificate.
   NodeName peer_name;
   HttpHeaders headers;
+  // The name that the server's certificate must have; empty if any node of the role may answer.
+  NodeName server_name;
 };
 
 struct HttpResponse {
@@ -33,13 +35,21 @@ struct HttpResponse {
   std::shared_ptr<const std::string> shared_body;
 };
 
+// A machine may inherit another node's address, so only its certificate identifies it.
+inline Status check_server_name(const NodeName& name, const NodeName& expected_name) {
+  if (expected_name.empty() || name == expected_name) return {};
+  return make_error(ErrorCode::PermissionDenied,
+                    "node \"" + name + "\" answers at the address of \"" + expected_name + "\"");
+}
+
 class HttpClient {
  public:
   using Callback = std::function<void(TimePoint now, Result<HttpResponse> response)>;
 
   virtual ~HttpClient() = default;
   // Calls callback exactly once, unless this client is destroyed first. The request fails unless
-  // the server's certificate has expected_role. After a timeout the server may still execute it.
+  // the server's certificate has expected_role and request.server_name. After a timeout the server
+  // may still execute it.
   virtual void send_request(const Address& address, Role expected_role, HttpRequest request,
                             Duration timeout, Callback callback) = 0;
 };

@@ -59,6 +59,14 @@ class Transport {
     return kind == TransportKind::WebSocket ? 3 : 1;
   }
 
+  // For handle_connected() of an outgoing connection to a node: closes it and returns false unless
+  // the peer's certificate has expected_name. A machine may inherit another node's address.
+  bool verify_peer_name(ConnectionId connection, const PeerInfo& peer,
+                        const NodeName& expected_name) {
+    if (peer.name != expected_name) close_connection(connection);
+    return peer.name == expected_name;
+  }
+
   void send_bytes(ConnectionId connection, ByteSpan message) {
     send_message(connection, {&message, 1});
   }

@@ -131,6 +131,8 @@ class VirtualHttpClient : public HttpClient {
     clock_.run_after(timeout, [=] { finish(make_error(ErrorCode::Timeout, "timed out")); });
     clock_.run_soon([=, this] {
       if (!is_connected()) return;
+      if (const Status status = check_server_name(address.host, request.server_name); !status)
+        return finish(status.error());
       servers_.at(address.host)(clock_.now, request, [=, this](const HttpResponse& response) {
         if (is_connected()) clock_.run_soon([=] { finish(response); });
       });

@@ -31,7 +31,7 @@ class SubscriberNode : public ConnectionHandler {
                                     const AudioPacket& packet) { packets.push_back(packet); }}) {}
 
   void handle_connected(TimePoint now, ConnectionId connection, const PeerInfo& peer) override {
-    if (!subscriber.handle_connected(now, connection))
+    if (!subscriber.handle_connected(now, connection, peer))
       timebase.handle_connected(now, connection, peer);
   }
   void handle_message(TimePoint now, ConnectionId connection, ByteSpan message) override {

@@ -37,8 +37,7 @@ bool ArchivePeers::is_holder(const StageName& stage) const {
 }
 
 Task<Result<std::string>> ArchivePeers::call_peer(NodeRecord peer, HttpCall call) {
-  if (peer.name != own_name_)
-    co_return co_await call_node(client_, peer.address, Role::Archive, std::move(call));
+  if (peer.name != own_name_) co_return co_await call_node(client_, peer, std::move(call));
   Completion<Result<std::string>> completion;
   timer_.start_timer(call.timeout, completion.make_callback());
   local_handler_(std::move(call), std::bind_front(completion.make_callback(), TimePoint()));

@@ -23,7 +23,7 @@ bool SpoolClient::is_source(const NodeName& encoder_name, const StageName& stage
 }
 
 Task<Result<std::string>> SpoolClient::call_spool(const NodeRecord& encoder, HttpCall call) {
-  return call_node(client_, encoder.address, Role::Encoder, std::move(call));
+  return call_node(client_, encoder, std::move(call));
 }
 
 Task<Result<std::vector<SegmentKey>>> SpoolClient::claim_segments(NodeRecord encoder) {

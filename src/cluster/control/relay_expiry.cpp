@@ -16,8 +16,7 @@ Task<Status> remove_expired_relays(HttpClient& client, TaskTimer& timer,
     const std::vector<NodeRecord> relays = list_relays();
     std::vector<Task<Result<std::string>>> checks;
     checks.reserve(relays.size());
-    for (const NodeRecord& relay : relays)
-      checks.push_back(call_node(client, relay.address, Role::Relay, {"/health"}));
+    for (const NodeRecord& relay : relays) checks.push_back(call_node(client, relay, {"/health"}));
     const auto answers = co_await gather_results(timer, std::move(checks));
     std::map<NodeName, int> previous_counts = std::exchange(failure_counts, {});
     for (std::size_t index = 0; index < relays.size(); ++index) {

@@ -44,8 +44,8 @@ Task<Status> RevocationCatchUp::update_revocations(NodeName own_name) {
 }
 
 Task<Status> RevocationCatchUp::merge_revocations(NodeRecord peer) {
-  const Result<std::string> body = co_await call_node(
-      client_, peer.address, peer.role, {control_routes::get_cached_membership, "", peer_timeout});
+  const Result<std::string> body =
+      co_await call_node(client_, peer, {control_routes::get_cached_membership, "", peer_timeout});
   VOXCAST_CO_RETURN_IF_ERROR(body);
   Result<MembershipSnapshot> snapshot = parse_membership_json<MembershipSnapshot>(*body);
   VOXCAST_CO_RETURN_IF_ERROR(snapshot);

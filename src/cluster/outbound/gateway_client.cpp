@@ -62,10 +62,12 @@ void GatewayClient::send_request(const Address& address, Role expected_role, Htt
                                 finish_request);
   const ForwardedRequest forwarded{address,        expected_role,  timeout,
                                    request.method, request.target, std::move(request.body)};
-  client_.send_request(
-      route->second, Role::Control,
-      {"POST", gateway_routes::forward_request, gateway_routes::serialize_body(forwarded)}, timeout,
-      finish_request);
+  client_.send_request(route->second, Role::Control,
+                       {.method = "POST",
+                        .target = gateway_routes::forward_request,
+                        .body = gateway_routes::serialize_body(forwarded),
+                        .headers = {{gateway_routes::server_name_header, request.server_name}}},
+                       timeout, finish_request);
 }
 
 }  // namespace voxcast

@@ -28,6 +28,9 @@ inline constexpr int failure_status = 502;
 // On every node. Returns its name, a space and a number that identifies the process.
 inline constexpr const char* get_identity = "/identity";
 
+// Of forward_request: HttpRequest::server_name. It is a header so that earlier releases ignore it.
+inline constexpr const char* server_name_header = "x-voxcast-server-name";
+
 template <typename Message>
 std::string serialize_body(const Message& message) {
   return std::string(as_string_view(serialize_message(message)));

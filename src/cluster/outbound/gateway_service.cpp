@@ -112,6 +112,9 @@ Status GatewayService::forward_request(const HttpRequest& request, const HttpRes
   const auto entry = nodes_.find({forwarded->address, forwarded->expected_role});
   if (entry == nodes_.end())
     return make_error(ErrorCode::Unavailable, "the node is not connected to the control node");
+  if (const auto name = request.headers.find(routes::server_name_header);
+      name != request.headers.end())
+    VOXCAST_RETURN_IF_ERROR(check_server_name(entry->second.name, name->second));
   if (pending_requests_.size() >= max_pending_request_count) {
     return make_error(ErrorCode::LimitExceeded,
                       fmt::format("{} forwarded requests are pending", pending_requests_.size()));

@@ -43,6 +43,9 @@ void ReverseConnector::handle_connected(TimePoint now, ConnectionId connection,
                                         const PeerInfo& peer) {
   const auto entry = offers_.find(connection);
   if (entry == offers_.end()) return handler_.handle_connected(now, connection, peer);
+  if (!transport_.verify_peer_name(connection, peer, entry->second.node.name))
+    return handle_closed(now, connection,
+                         make_error(ErrorCode::PermissionDenied, "unexpected peer " + peer.name));
   entry->second.peer = peer;
   entry->second.peer->is_outgoing = false;
   entry->second.deadline = now + offer_timeout;

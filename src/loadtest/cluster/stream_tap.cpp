@@ -80,7 +80,7 @@ void StreamTap::set_start_time(const StageName& stage, TimePoint time) {
 
 void StreamTap::handle_connected(TimePoint now, ConnectionId connection, const PeerInfo& peer) {
   timebase_.handle_connected(now, connection, peer);
-  for (const auto& subscriber : subscribers_) subscriber->handle_connected(now, connection);
+  for (const auto& subscriber : subscribers_) subscriber->handle_connected(now, connection, peer);
 }
 
 void StreamTap::handle_message(TimePoint now, ConnectionId connection, ByteSpan message) {

@@ -31,9 +31,9 @@ Result<std::vector<EtcdMember>> parse_members(const Result<std::string>& body) {
   });
 }
 
-Task<Result<EtcdMemberState>> fetch_state(HttpClient& client, Address address) {
-  const Result<std::string> body =
-      co_await call_node(client, address, Role::Control, {etcd_state_route});
+Task<Result<EtcdMemberState>> fetch_state(HttpClient& client, Address address, NodeName name) {
+  const Result<std::string> body = co_await call_node(
+      client, address, Role::Control, {.target = etcd_state_route, .server_name = name});
   VOXCAST_CO_RETURN_IF_ERROR(body);
   co_return convert_json(*body, [](const Json& json) { return json.get<EtcdMemberState>(); });
 }
@@ -62,7 +62,7 @@ EtcdJoiner::EtcdJoiner(NodeProcess& process, TaskTimer& timer)
 Task<std::vector<Result<EtcdMemberState>>> EtcdJoiner::fetch_peer_states() {
   std::vector<Task<Result<EtcdMemberState>>> requests;
   for (const NodeConfig& peer : peer_nodes_)
-    requests.push_back(fetch_state(client_, peer.get_advertised_address()));
+    requests.push_back(fetch_state(client_, peer.get_advertised_address(), peer.name));
   return gather_results(timer_, std::move(requests));
 }
 

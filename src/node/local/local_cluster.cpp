@@ -80,8 +80,8 @@ Status LocalCluster::wait_until_ready(Duration timeout) {
   for (const auto& [name, process] : processes_) {
     if (ready_nodes_.contains(name)) continue;
     const NodeConfig& node = *config_.find_node(name);
-    while (!(*client)->run_task(
-        call_node((*client)->get_network(), node.listen, node.role, {"/health"}))) {
+    while (!(*client)->run_task(call_node((*client)->get_network(), node.listen, node.role,
+                                          {.target = "/health", .server_name = name}))) {
       if (const std::vector<NodeName> exited = list_exited_nodes(); !exited.empty()) {
         return make_error(ErrorCode::Unavailable,
                           fmt::format("{} exited; its log ends with: {}", exited[0],

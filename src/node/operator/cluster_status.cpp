@@ -141,7 +141,7 @@ Json summarize_cluster(std::vector<StageRecord> stages, Json nodes, bool has_con
 
 Task<Result<Json>> fetch_node_status(HttpClient& client, NodeRecord node) {
   const Result<std::string> body =
-      co_await call_node(client, node.address, node.role, {"/status", "", status_timeout});
+      co_await call_node(client, node, {"/status", "", status_timeout});
   VOXCAST_CO_RETURN_IF_ERROR(body);
   co_return convert_json(*body, [](const Json& json) { return json; });
 }

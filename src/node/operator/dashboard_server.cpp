@@ -131,8 +131,9 @@ Task<Result<std::string>> DashboardServer::produce_preview(StageName stage_name)
   if (!address)
     co_return make_error(ErrorCode::NotFound,
                          fmt::format("no encoder runs stage {}", quote_text(stage_name)));
-  co_return co_await call_node(client_.get_http_client(), *address, Role::Encoder,
-                               {preview_route, stage_name});
+  co_return co_await call_node(
+      client_.get_http_client(), *address, Role::Encoder,
+      {.target = preview_route, .body = stage_name, .server_name = encoder_name.get<NodeName>()});
 }
 
 }  // namespace voxcast

@@ -60,8 +60,7 @@ Task<std::vector<NodeRecord>> OperatorClient::fetch_cached_nodes() {
   const HttpCall call{control_routes::get_cached_membership};
   std::vector<Task<Result<std::string>>> calls;
   for (const NodeRecord& node : membership.nodes) {
-    if (node.role != Role::Control)
-      calls.push_back(call_node(*gateway_client_, node.address, node.role, call));
+    if (node.role != Role::Control) calls.push_back(call_node(*gateway_client_, node, call));
   }
   const auto bodies = co_await gather_results(timer_, std::move(calls), first_answer_quorum);
   for (const Result<std::string>& body : bodies) {

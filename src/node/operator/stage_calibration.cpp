@@ -26,11 +26,12 @@ Result<Membership> fetch_membership_with_stage(OperatorClient& client, const Sta
 }
 
 std::vector<Result<std::string>> call_each_node(OperatorClient& client,
-                                                const std::vector<NodeRecord>& nodes, Role role,
-                                                HttpCall call) {
-  std::vector<Address> addresses;
-  for (const NodeRecord& node : nodes) addresses.push_back(node.address);
-  return client.run_task(client.call_nodes(addresses, role, std::move(call)));
+                                                const std::vector<NodeRecord>& nodes,
+                                                const HttpCall& call) {
+  std::vector<Task<Result<std::string>>> calls;
+  for (const NodeRecord& node : nodes)
+    calls.push_back(call_node(client.get_http_client(), node, call));
+  return client.run_task(gather_results(client.get_timer(), std::move(calls)));
 }
 
 std::vector<RigCalibrationReport> make_reports(const Membership& membership, const Json& rigs) {
@@ -63,7 +64,7 @@ Result<std::size_t> capture_empty_stage(OperatorClient& client, const StageName&
            (config && config->rig.images != "camera");
   });
   const std::vector<Result<std::string>> answers =
-      call_each_node(client, rigs, Role::Rig, {background_route, name});
+      call_each_node(client, rigs, {background_route, name});
   for (std::size_t index = 0; index < rigs.size(); ++index) {
     if (!answers[index])
       return make_error(answers[index].error().code,
@@ -92,7 +93,7 @@ Result<std::vector<RigCalibrationReport>> calibrate_stage(OperatorClient& client
   std::vector<NodeRecord> encoders = membership->nodes, calibrating_encoders;
   std::erase_if(encoders, [](const NodeRecord& node) { return node.role != Role::Encoder; });
   const std::vector<Result<std::string>> answers =
-      call_each_node(client, encoders, Role::Encoder, {calibration_route, name});
+      call_each_node(client, encoders, {calibration_route, name});
   for (std::size_t index = 0; index < encoders.size(); ++index) {
     if (answers[index]) calibrating_encoders.push_back(encoders[index]);
   }

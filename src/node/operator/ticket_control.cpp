@@ -27,7 +27,7 @@ Task<Result<std::vector<NodeName>>> revoke_tickets(OperatorClient& client,
   std::vector<Task<Result<std::string>>> calls;
   calls.reserve(nodes.size());
   for (const NodeRecord& node : nodes)
-    calls.push_back(call_node(client.get_http_client(), node.address, node.role, call));
+    calls.push_back(call_node(client.get_http_client(), node, call));
   const auto answers = co_await gather_results(client.get_timer(), std::move(calls), {});
   std::vector<NodeName> unreachable_relays;
   std::size_t relay_count = 0;

@@ -56,9 +56,10 @@ std::vector<ConnectionId> RegistrarLinks::select_connections(TimePoint now) {
   return connections;
 }
 
-bool RegistrarLinks::handle_connected(ConnectionId connection) {
+bool RegistrarLinks::handle_connected(ConnectionId connection, const PeerInfo& peer) {
   Link* link = find_link(connection);
   if (link == nullptr) return false;
+  if (!transport_.verify_peer_name(connection, peer, link->name)) return handle_closed(connection);
   link->is_connected = true;
   link->failure_time = no_timeout;
   return true;

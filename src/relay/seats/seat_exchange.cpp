@@ -47,7 +47,7 @@ void SeatExchange::report_seats(TimePoint now, const std::vector<Seat>& seats) {
 }
 
 bool SeatExchange::handle_connected(ConnectionId connection, const PeerInfo& peer) {
-  if (peer.is_outgoing) return registrars_.handle_connected(connection);
+  if (peer.is_outgoing) return registrars_.handle_connected(connection, peer);
   if (peer.role == Role::Relay) incoming_relays_.insert(connection);
   return false;
 }

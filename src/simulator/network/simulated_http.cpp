@@ -34,7 +34,8 @@ void SimulatedHttp::send_request(const Address& address, Role expected_role, Htt
   });
   const auto listener = endpoint_.fabric.listeners.find(address);
   if (listener == endpoint_.fabric.listeners.end() ||
-      listener->second->identity.role != expected_role) {
+      listener->second->identity.role != expected_role ||
+      !check_server_name(listener->second->identity.name, request.server_name)) {
     return;
   }
   Endpoint& server = *listener->second;

@@ -34,6 +34,7 @@ Result<BeastRequest> make_beast_request(const Address& address, HttpRequest requ
 
 struct PooledConnection {
   Role expected_role;
+  NodeName expected_name;
   std::shared_ptr<TcpStream> stream;
   BeastStream beast_stream{stream};
   boost::beast::flat_buffer read_buffer;
@@ -55,10 +56,11 @@ class HttpConnectionPool final : public HttpClient {
 
   void send_request(const Address& address, Role expected_role, HttpRequest request,
                     Duration timeout, Callback callback) override {
+    const NodeName expected_name = request.server_name;
     Result<BeastRequest> message = make_beast_request(address, std::move(request));
-    auto entry = find_idle_connection(address, expected_role);
+    auto entry = find_idle_connection(address, expected_role, expected_name);
     const bool is_connected = entry != connections_.end();
-    if (!is_connected) entry = open_connection(address, expected_role);
+    if (!is_connected) entry = open_connection(address, expected_role, expected_name);
     PooledConnection& connection = *entry->second;
     connection.callback = std::move(callback);
     if (!message) return connection.stream->fail_connection(message.error());
@@ -72,27 +74,30 @@ class HttpConnectionPool final : public HttpClient {
   using ConnectionMap = std::multimap<Address, std::shared_ptr<PooledConnection>>;
   using Entry = ConnectionMap::iterator;
 
-  Entry find_idle_connection(const Address& address, Role expected_role) {
+  Entry find_idle_connection(const Address& address, Role expected_role,
+                             const NodeName& expected_name) {
     for (auto [entry, end] = connections_.equal_range(address); entry != end; ++entry) {
       if (!entry->second->callback && entry->second->expected_role == expected_role &&
-          !entry->second->stream->has_failed()) {
+          entry->second->expected_name == expected_name && !entry->second->stream->has_failed()) {
         return entry;
       }
     }
     return connections_.end();
   }
 
-  Entry open_connection(const Address& address, Role expected_role) {
+  Entry open_connection(const Address& address, Role expected_role, const NodeName& expected_name) {
     const auto connection =
-        std::make_shared<PooledConnection>(expected_role, TcpStream::create(loop_));
+        std::make_shared<PooledConnection>(expected_role, expected_name, TcpStream::create(loop_));
     const auto entry = connections_.emplace(address, connection);
-    connection->stream->connect_as_client(settings_, address, expected_role,
-                                          [this, entry](const Result<CertificateIdentity>& peer) {
-                                            if (!peer) return fail_request(entry, peer.error());
-                                            entry->second->read_buffer.reserve(http_read_size);
-                                            read_response(entry);
-                                            write_request(*entry->second);
-                                          });
+    connection->stream->connect_as_client(
+        settings_, address, expected_role, [this, entry](const Result<CertificateIdentity>& peer) {
+          if (!peer) return fail_request(entry, peer.error());
+          const Status status = check_server_name(peer->name, entry->second->expected_name);
+          if (!status) return fail_request(entry, status.error());
+          entry->second->read_buffer.reserve(http_read_size);
+          read_response(entry);
+          write_request(*entry->second);
+        });
     return entry;
   }
 
@@ -133,12 +138,15 @@ class HttpConnectionPool final : public HttpClient {
 
   void fail_request(Entry entry, const Error& error) {
     const Address address = entry->first;
+    const NodeName expected_name = entry->second->expected_name;
     const Callback callback = std::exchange(entry->second->callback, nullptr);
     remove_connection(entry);
     if (!callback) return;
     // If the server lost power, its idle connections are dead too, and each would fail a request.
     for (auto [other, end] = connections_.equal_range(address); other != end;) {
-      other = other->second->callback ? std::next(other) : remove_connection(other);
+      const bool is_stale =
+          !other->second->callback && other->second->expected_name == expected_name;
+      other = is_stale ? remove_connection(other) : std::next(other);
     }
     callback(get_monotonic_time(), error);
   }

@@ -124,6 +124,12 @@ TEST_F(GatewayTest, SavedVerdictAppliesAtOnceAndForwardingSurvivesAControlNode) 
   }
 }
 
+TEST_F(GatewayTest, DoesNotForwardToAnotherNodeAtTheAddress) {
+  start_agent(true);
+  EXPECT_TRUE(call_encoder({.target = "/status", .server_name = "encoder-1"}));
+  EXPECT_FALSE(call_encoder({.target = "/status", .server_name = "encoder-2"}));
+}
+
 TEST_F(GatewayTest, FailsForAnotherRoleAndForAStoppedNode) {
   start_agent(true);
   EXPECT_FALSE(send_request(client, address, Role::Rig, {"GET", "/status"}));

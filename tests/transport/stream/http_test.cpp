@@ -25,6 +25,15 @@ struct HttpTest : NetworkFixture {
   std::vector<HttpResponder> responders;
 };
 
+TEST_F(HttpTest, RequestForAnotherNodeNeverReachesTheServer) {
+  ASSERT_TRUE(send_request(archive, address, {.target = "/echo"}));
+  ASSERT_TRUE(send_request(archive, address, {.target = "/echo", .server_name = "relay-1"}));
+  const auto response =
+      send_request(archive, address, {.target = "/hold", .server_name = "relay-2"}, 10s);
+  EXPECT_EQ(response.error().code, ErrorCode::PermissionDenied);
+  EXPECT_TRUE(responders.empty());
+}
+
 TEST_F(HttpTest, LongestPrefixDecidesWhichRolesAreAllowed) {
   EXPECT_EQ(send_request(archive, address, {.target = "/echo/name?x=1"})->body, "archive-1");
   EXPECT_EQ(send_request(viewer, address, {.target = "/echo/name"})->status, 403);
