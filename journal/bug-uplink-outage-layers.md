@@ -1,0 +1,9 @@
+# An uplink outage was recorded with the base layer only
+
+ARCHIVE-1 and OPERATOR-18; found by independent testers (models) of the archive and of the operator's tools.
+
+- **Symptom.** From 3 s into an outage of the venue's uplink, every recorded frame had 1 of 12 layers.
+- **Cause.** An encoder encoded what its subscribers requested, and the spool is no subscriber.
+- **Fix.** In a cluster with an archive node, an encoder encodes every layer of a stage while no archive node subscribes to it there.
+- **Cost.** During such an outage, and at startup, a standby needs a primary's CPU.
+- **Test.** `ArchiveOutage.SlowOutageOfTheVenuesUplinkLosesNoLayer`. The testers' two scripts pass.
