@@ -32,8 +32,9 @@ class FrameExchange {
   const DisplayedFrame* select_frame(TimePoint now, TimePoint display_time);
 
  private:
-  // One is displayed, one is being decoded, three wait for playout, and one is spare.
-  static constexpr std::size_t slot_count = 6;
+  // One for each frame that the gate can hold. One more is displayed, one is being decoded, and one
+  // is in queue_. With fewer, acquire_buffer() would overwrite the frame that is due next.
+  static constexpr std::size_t slot_count = DisplayGate::capacity + 3;
   static constexpr std::size_t queue_capacity = 256;
   // Ordered so that acquire_buffer() takes the minimum.
   static constexpr ClusterTime free_tag = ClusterTime::min();

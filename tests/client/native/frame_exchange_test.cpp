@@ -32,6 +32,23 @@ TEST(FrameExchangeTest, SlowRendererGetsTheNewestFrameOfAnUnbrokenChain) {
   EXPECT_FALSE(exchange.select_frame(TimePoint(3101ms), TimePoint(3101ms))->is_new);
 }
 
+TEST(FrameExchangeTest, FramesDecodedEarlyAt120FpsKeepTheirBuffersUntilPlayout) {
+  constexpr Duration frame_interval = 8333us;
+  constexpr Duration decode_lead = 78ms;
+  FrameExchange exchange;
+  int displayed_count = 0;
+  for (int index = 0; index < 120; ++index) {
+    ScheduledFrame frame = make_key_frame(index * frame_interval);
+    const TimePoint now = frame.local_capture_time + 50ms;
+    frame.playout_time = now + decode_lead;
+    publish_frame(exchange, frame);
+    if (index % 2 != 0) continue;  // The display runs at 60 Hz.
+    const DisplayedFrame* displayed = exchange.select_frame(now, now);
+    if (displayed != nullptr && displayed->is_new) ++displayed_count;
+  }
+  EXPECT_EQ(displayed_count, 55);  // Every refresh after the first decode_lead.
+}
+
 TEST(FrameExchangeTest, PredictedDisplayTimeMayReachTheDeadline) {
   for (const Duration display_time : {384ms, 385ms}) {
     FrameExchange exchange;
