@@ -11,6 +11,8 @@ constexpr Duration poll_interval = 500ms;  // A drift of 500 ppm adds 0.25 ms be
 constexpr Duration search_poll_interval = 50ms;
 constexpr int search_backoff_divisor = 16;
 constexpr Duration response_timeout = 1600ms;  // Three polls.
+// An encoder without a sample for this long has lost its source and found no other above it.
+constexpr Duration reference_takeover_delay = response_timeout + poll_interval;
 // Each time that this passes without a usable answer, twice as many sources are polled.
 constexpr Duration search_step_duration = 200ms;
 constexpr std::size_t initial_search_width = 3;
@@ -189,6 +191,9 @@ void Timebase::handle_timeout(TimePoint now) {
     if (is_isolated || now - next_poll_time_ > poll_interval) search_start_time_ = now;
   }
   if (should_start_timebase(now)) start_clock(now, compute_start_time(now));
+  // The reference's clock defines the timebase, so its error against a former reference is void.
+  if (is_encoder_ && clock_ && now - clock_->slew_start_time >= reference_takeover_delay)
+    clock_->queuing_error = 0us;
   poll_sources(now);
   next_poll_time_ = now + get_poll_interval(now);
 }

@@ -56,6 +56,11 @@ class Timebase : public StateMachine {
   const std::optional<TimebaseClock>& get_clock() const { return clock_; }
   // Returns a time that the clock will not reach before the next write.
   ClusterTime get_time_to_persist(TimePoint now) const;
+  // True persist_interval after get_time_to_persist() returned saved_time, and at once if the clock
+  // has started or stepped by that much.
+  bool is_persist_due(TimePoint now, ClusterTime saved_time) const {
+    return std::chrono::abs(get_time_to_persist(now) - saved_time) >= persist_interval;
+  }
 
  private:
   // A node that this one may poll.

@@ -14,6 +14,7 @@ namespace {
 constexpr const char* membership_file_name = "membership.json";
 constexpr const char* timebase_file_name = "timebase.json";
 constexpr const char* outbound_only_file_name = "outbound_only.json";
+constexpr Duration persist_check_interval = 50ms;
 // A subscriber with nowhere else to go never leaves.
 constexpr Duration drain_timeout = 5s;
 
@@ -114,10 +115,14 @@ void RoleHost::run_callbacks(const RoleCallbacks& role) {
                                                         [this] { update_role_membership(); }));
   }
   update_role_membership();
+  ClusterTime saved_time = role.timebase.get_time_to_persist(get_monotonic_time());
   const auto save_timebase = [&](TimePoint now) {
-    save_file(timebase_file_name, dump_json(role.timebase.get_time_to_persist(now)));
+    saved_time = role.timebase.get_time_to_persist(now);
+    save_file(timebase_file_name, dump_json(saved_time));
   };
-  loop.start_periodic_timer(Timebase::persist_interval, save_timebase);
+  loop.start_periodic_timer(persist_check_interval, [&](TimePoint now) {
+    if (role.timebase.is_persist_due(now, saved_time)) save_timebase(now);
+  });
   spdlog::info("listening on {}", format_address(process_.get_node().listen));
   loop.run();
 

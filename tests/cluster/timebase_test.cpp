@@ -3,6 +3,7 @@
 #include "cluster/topology.h"
 #include "cluster/virtual_network.h"
 #include "core/random.h"
+#include "support/expected_failure.h"
 
 namespace voxcast {
 namespace {
@@ -97,6 +98,17 @@ class TimebaseTest : public testing::Test {
 
   NodeName get_reference_name() const {
     return rank_nodes(membership, Role::Encoder, "timebase").front()->name;
+  }
+
+  double get_error_bound_ms(const NodeName& name) {
+    const TimePoint now = network.get_host(name).get_time();
+    return to_milliseconds(nodes[name]->timebase.get_clock().value().get_error_bound(now));
+  }
+
+  void set_link_delay(const NodeName& name, Duration delay) {
+    network.get_delay = [=](const NodeRecord& source, const NodeRecord& destination) -> Duration {
+      return source.name == name || destination.name == name ? delay : 1ms;
+    };
   }
 
   Random random{1};
@@ -322,6 +334,86 @@ TEST_F(TimebaseTest, ConvergesAfterALongPartitionAndAPause) {
   network.get_host(get_reference_name()).pause_for(3s);
   run_for(10s);
   EXPECT_LT(compute_spread_ms(), 3);
+}
+
+TEST_F(TimebaseTest, NewReferenceDropsTheErrorOfItsFormerSource) {
+  start_cluster(2, 2);
+  // Drift would make nodes step, which also clears their error.
+  for (const NodeRecord& node : membership.nodes) network.get_host(node.name).clock_drift_ppm = 0;
+  run_for(3s);
+  set_link_delay(get_reference_name(), 400ms);
+  run_for(200s);
+  kill_node(get_reference_name());
+  run_for(6s);
+  for (const auto& [name, node] : nodes) EXPECT_LT(get_error_bound_ms(name), 20) << name;
+}
+
+TEST_F(TimebaseTest, PersistIsDueAsSoonAsTheClockStartsFromThePersistedTime) {
+  start_cluster(1, 1);
+  run_for(2s);
+  for (const NodeRecord& node : membership.nodes) kill_node(node.name);
+  for (const NodeRecord& node : membership.nodes) start_node(node.name);
+  run_for(1s);
+  for (const auto& [name, node] : nodes) {
+    const TimePoint now = network.get_host(name).get_time();
+    EXPECT_TRUE(node->timebase.is_persist_due(now, persisted_times[name])) << name;
+    const ClusterTime saved_time = node->timebase.get_time_to_persist(now);
+    EXPECT_FALSE(node->timebase.is_persist_due(now + 4900ms, saved_time)) << name;
+    EXPECT_TRUE(node->timebase.is_persist_due(now + 5100ms, saved_time)) << name;
+  }
+}
+
+TEST_F(TimebaseTest, SlowLinkOfTheReferenceWidensNoOtherErrorBound) {
+  start_cluster(2, 2);
+  run_for(3s);
+  set_link_delay(get_reference_name(), 400ms);
+  run_for(200s);
+  VOXCAST_EXPECT_FAILURE("LIVE-7", [&] { EXPECT_LT(get_error_bound_ms("relay-0"), 50); });
+}
+
+TEST_F(TimebaseTest, ErrorBoundCoversAConstantOneWayDelay) {
+  network.get_delay = [](const NodeRecord&, const NodeRecord& destination) -> Duration {
+    return destination.role == Role::Relay ? 420ms : 1ms;
+  };
+  start_cluster(1, 1);
+  run_for(10s);
+  const Duration error = last_times["encoder-0"] - last_times["relay-0"];
+  VOXCAST_EXPECT_FAILURE("DISPLAY-1",
+                         [&] { EXPECT_LE(to_milliseconds(error), get_error_bound_ms("relay-0")); });
+}
+
+TEST_F(TimebaseTest, NodesThatRestartInsideAPartitionDoNotMoveTheCluster) {
+  start_cluster(2, 2);
+  run_for(3s);
+  const std::set<NodeName> names = {"encoder-0", "relay-0"};
+  network.should_drop = [=](const NodeRecord& source, const NodeRecord& destination, ByteSpan) {
+    return names.contains(source.name) != names.contains(destination.name);
+  };
+  for (const NodeName& name : names) kill_node(name);
+  for (const NodeName& name : names) start_node(name);
+  run_for(6s);
+  network.heal_partitions();
+  run_for(6s);
+  VOXCAST_EXPECT_FAILURE("LIVE-6",
+                         [&] { EXPECT_NEAR(compute_wall_clock_lead_ms("rig-0"), 0, 100); });
+}
+
+TEST_F(TimebaseTest, NewEncoderWithAnIncompleteMembershipDoesNotMoveTheCluster) {
+  start_cluster(1, 1);
+  run_for(3s);
+  const NodeRecord record =
+      network.add_host({.name = "encoder-1", .role = Role::Encoder, .region = "near"}).record;
+  auto records = std::exchange(membership.nodes, {});
+  membership.nodes.push_back(record);
+  start_node(record.name, 1h);
+  run_for(500ms);
+  records.push_back(record);
+  membership.nodes = records;
+  for (const auto& [name, node] : nodes)
+    node->timebase.set_membership(network.get_host(name).get_time(), membership);
+  run_for(5s);
+  VOXCAST_EXPECT_FAILURE("ARCHIVE-6",
+                         [&] { EXPECT_NEAR(compute_wall_clock_lead_ms("rig-0"), 0, 100); });
 }
 
 TEST_F(TimebaseTest, IgnoresTheTimeOfAViewer) {
