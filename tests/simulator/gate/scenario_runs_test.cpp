@@ -15,6 +15,9 @@ const std::string scenario_directory = VOXCAST_SCENARIO_DIRECTORY;
 
 // Regular expressions for the metrics whose criteria an open bug fails.
 const std::string recovery = "recovery_max_ms";
+const std::string frame_rate = "base_layer_fps_min";
+const std::string recovery_and_frame_rate = recovery + "|" + frame_rate;
+const std::string eviction = "evicted_viewer_count";
 
 // By file name, without its extension. Each has a row in the README's known issues.
 const std::map<std::string, std::string> expected_file_failures = {
@@ -54,6 +57,57 @@ INSTANTIATE_TEST_SUITE_P(Slow, ScenarioFiles,
                          [](const auto& test) {
                            return std::filesystem::path(test.param).stem().string();
                          });
+
+struct KnownSeed {
+  std::string path;  // Relative to scenario_directory, without the extension; empty if generated.
+  std::uint32_t seed;
+  std::string failing_metrics;  // Empty if the run passes.
+};
+
+void PrintTo(const KnownSeed& run, std::ostream* stream) { *stream << run.path << " " << run.seed; }
+
+const KnownSeed known_seeds[] = {
+    {"", 1100, frame_rate},
+    {"", 5379, ""},
+    {"", 8275, recovery_and_frame_rate},
+    {"", 8317, recovery_and_frame_rate},
+    {"", 30401, frame_rate},
+    {"", 30508, recovery},
+    {"", 771477, recovery},
+    {"", 771619, recovery},
+    {"", 771765, recovery_and_frame_rate},
+    {"", 771766, eviction},
+    {"", 771770, recovery},
+    {"../tests/promises/scenarios/split_timebase", 771020, eviction},
+    {"links/downloads", 771001, frame_rate},
+    {"links/downloads", 771007, frame_rate},
+    {"links/downloads", 771008, frame_rate},
+    {"links/downloads", 771023, frame_rate},
+    {"marginal/download_near_deadline", 771001, frame_rate},
+    {"marginal/new_primaries_fill_link", 771016, recovery},
+    {"marginal/new_primaries_fill_link", 771027, recovery},
+    {"marginal/rate_drop_during_partition", 771002, recovery},
+    {"regression/probes_on_starved_relays", 771028, recovery_and_frame_rate},
+    {"regression/redundant_trials_fill_link", 771016, recovery},
+    {"regression/redundant_trials_fill_link", 771027, recovery},
+    {"regression/saturated_and_starting_relays", 771014, recovery},
+    {"regression/search_fills_stalled_uplink", 771002, recovery},
+    {"regression/viewers_far_from_relays", 771023, frame_rate},
+};
+
+using KnownSeeds = testing::TestWithParam<KnownSeed>;
+
+TEST_P(KnownSeeds, MeetRequiredCriteria) {
+  const auto& [path, seed, failing_metrics] = GetParam();
+  GateOptions options{.first_seed = seed, .seed_count = 1, .generated_count = path.empty()};
+  if (!path.empty()) options.scenario_paths = {scenario_directory + "/" + path + ".toml"};
+  check_run(options, failing_metrics);
+}
+
+INSTANTIATE_TEST_SUITE_P(Slow, KnownSeeds, testing::ValuesIn(known_seeds), [](const auto& test) {
+  const std::string name = std::filesystem::path(test.param.path).stem();
+  return (name.empty() ? "generated" : name) + "_" + std::to_string(test.param.seed);
+});
 
 }  // namespace
 }  // namespace voxcast
