@@ -98,3 +98,19 @@ from when they were measured; the current ones are in [docs/performance](../docs
 | [show-address](show-address.md) | One name for all relays |
 | [outbound-only-venue](outbound-only-venue.md) | Reaching encoders and rigs behind NAT |
 | [alarms](alarms.md) | One definition for the dashboard, `status` and Prometheus |
+
+## Bugs
+
+| Entry | Subject |
+|---|---|
+| [bug-anonymous-cpu](bug-anonymous-cpu.md) | TLS hellos below the rate limit saturated a relay (ACCESS-10) |
+| [bug-asset-copies](bug-asset-copies.md) | Anonymous downloads took gigabytes of a relay's memory (ACCESS-3) |
+| [bug-hidden-test-failures](bug-hidden-test-failures.md) | Tests hid failing scenarios and skipped upgrades (known X1, X2, X3, X13) |
+| [bug-layer-limit-reference](bug-layer-limit-reference.md) | `decode --layers` failed on a valid file (FILE-2) |
+| [bug-output-replaces-frame](bug-output-replaces-frame.md) | `encode -o frames/*.ply` destroyed the first frame (FILE-14) |
+| [bug-overwritten-frames](bug-overwritten-frames.md) | At 90 or 120 fps, a native viewer overwrote each frame before it was due |
+| [bug-reused-address](bug-reused-address.md) | One machine counted as two nodes |
+| [bug-stale-clock-error](bug-stale-clock-error.md) | A new reference kept its clock error for good |
+| [bug-timebase-repeats](bug-timebase-repeats.md) | Two quick restarts stepped the timebase back |
+| [bug-undecodable-delta-forms](bug-undecodable-delta-forms.md) | `encode` wrote delta forms that `decode` rejected (FILE-1) |
+| [bug-uplink-outage-layers](bug-uplink-outage-layers.md) | An uplink outage was recorded with the base layer only |

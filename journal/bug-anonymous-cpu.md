@@ -17,3 +17,4 @@ calculation, instead of 1,000. A client that offers neither group cannot connect
 **Tests.** `AnonymousWorkTest.RefusesExpensiveKeyExchangeGroups` and `ExpensiveRequestsGetUnderHalfOfTheThread`.
 
 **After the fix,** the tester's script measures 9% of a core, and both viewers play at 30 fps.
+Both tests fail with P-384 allowed and the delay set to zero.

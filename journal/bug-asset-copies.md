@@ -14,3 +14,4 @@ other [anonymous work](bug-anonymous-cpu.md), so downloads cannot take the threa
 **Test.** `AnonymousWorkTest.SendsASharedBodyAsTheClientReadsInsteadOfCopyingIt`.
 
 **After the fix,** the tester's script measures a growth of 41 MiB.
+The test fails if the whole body is queued at once.
