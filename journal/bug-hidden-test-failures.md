@@ -10,3 +10,5 @@
 | The upgrade test needed an old build, which CI lacks | `test_upgrade.py` starts from stored data directories of 6c8a6fd and d0219de. The older test stays for those who have that build, since it also damages a running old cluster |
 
 Restoring the whole earlier file was the first plan. It would have loosened the scenarios that improved since.
+
+The first upgrade test read the latest show, so it passed only within five minutes of the recording. It now selects the show by time.
