@@ -15,19 +15,20 @@ inline constexpr const char* poll_reports = "/archive/reports";    // ReportCurs
 inline constexpr const char* find_show_remainder =
     "/archive/remainder";                                  // SegmentKey -> optional IntervalRange.
 inline constexpr const char* list_gaps = "/archive/gaps";  // Show -> IntervalRanges.
+inline constexpr const char* list_events = "/archive/events";     // StageName -> ShowEvents.
 inline constexpr const char* repair_segment = "/archive/repair";  // SegmentKey -> nothing.
 
 // For operators and archive nodes.
 inline constexpr const char* read_segment = "/archive/read";   // SegmentId -> the segment file.
 inline constexpr const char* read_record = "/archive/record";  // SegmentId -> SegmentRecord.
+inline constexpr const char* list_copies =
+    "/archive/peer/copies";  // SegmentKey -> IntervalIndexes of its bucket.
 
 // For archive nodes; see SegmentReplica.
 inline constexpr const char* find_candidate =
     "/archive/peer/candidate";  // SegmentKey -> optional SegmentSummary.
 inline constexpr const char* store_segment = "/archive/peer/store";    // SegmentId -> nothing.
 inline constexpr const char* commit_segment = "/archive/peer/commit";  // SegmentId -> nothing.
-inline constexpr const char* list_copies =
-    "/archive/peer/copies";  // SegmentKey -> IntervalIndexes of its bucket.
 
 // For a request that may move a segment and wait for a disk.
 inline constexpr Duration transfer_timeout = 5s;
