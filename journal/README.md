@@ -114,3 +114,4 @@ from when they were measured; the current ones are in [docs/performance](../docs
 | [bug-timebase-repeats](bug-timebase-repeats.md) | Two quick restarts stepped the timebase back |
 | [bug-undecodable-delta-forms](bug-undecodable-delta-forms.md) | `encode` wrote delta forms that `decode` rejected (FILE-1) |
 | [bug-uplink-outage-layers](bug-uplink-outage-layers.md) | An uplink outage was recorded with the base layer only |
+| [bug-queued-handshakes](bug-queued-handshakes.md) | Queued TLS handshakes timed out |

@@ -69,7 +69,18 @@ class AsioTcpStream final : public TcpStream, public std::enable_shared_from_thi
   }
 
   void set_read_scheduler(ReadScheduler scheduler) override {
-    socket_.scheduler = std::move(scheduler);
+    socket_.scheduler = nullptr;
+    if (!scheduler) return;
+    // process_bytes keeps this stream alive.
+    socket_.scheduler = [this, scheduler](const std::function<void()>& process_bytes) {
+      const auto remaining_time =
+          std::chrono::ceil<Duration>(deadline_timer_.expiry() - std::chrono::steady_clock::now());
+      deadline_timer_.expires_at(asio::steady_timer::time_point::max());
+      scheduler([this, remaining_time, process_bytes] {
+        set_deadline(remaining_time);
+        process_bytes();
+      });
+    };
   }
 
   void read_some(MutableByteSpan buffer, ReadCallback callback) override {

@@ -41,7 +41,7 @@ class TcpStream {
   virtual void accept_as_server(SSL_CTX* context, PeerCallback callback) = 0;
 
   // While scheduler is set, received bytes reach TLS or a reader only when it calls process_bytes.
-  // close() resets it.
+  // The deadline, which must be set, excludes that wait. close() resets scheduler.
   virtual void set_read_scheduler(ReadScheduler scheduler) = 0;
   virtual void read_some(MutableByteSpan buffer, ReadCallback callback) = 0;
   virtual void write_bytes(ByteSpan bytes) = 0;

@@ -79,6 +79,21 @@ TEST_F(AnonymousWorkTest, ExpensiveRequestsGetUnderHalfOfTheThread) {
   EXPECT_GT(get_monotonic_time() - start_time, 2 * request_count * request_cpu_time);
 }
 
+TEST_F(AnonymousWorkTest, SlowQueueDoesNotUseUpTheHandshakeTimeout) {
+  // This delays the next step by 6 s.
+  relay.network->add_route(
+      "/work", {Role::Viewer}, [](TimePoint, const HttpRequest&, const auto& respond) {
+        for (const Duration end = get_thread_cpu_time() + 2s; get_thread_cpu_time() < end;) {
+        }
+        respond({});
+      });
+  const FileDescriptor client = connect_and_send(relay.get_address().port, "");
+  ASSERT_TRUE(send_request(viewer, relay.get_address(), {.target = "/work"}));
+  const std::string hello = make_client_hello("X25519");
+  ASSERT_EQ(send(client.get(), hello.data(), hello.size(), MSG_NOSIGNAL), std::ssize(hello));
+  EXPECT_EQ(receive_bytes(client, 1)[0], SSL3_RT_HANDSHAKE);
+}
+
 TEST_F(AnonymousWorkTest, SendsASharedBodyAsTheClientReadsInsteadOfCopyingIt) {
   std::string text;
   while (text.size() < (8 << 20)) text += std::to_string(text.size());
