@@ -1,6 +1,7 @@
 #include <fmt/core.h>
 
 #include "cli/cluster_options.h"
+#include "config/web_exposure.h"
 #include "node/operator/dashboard_server.h"
 #include "runtime/termination.h"
 
@@ -21,6 +22,8 @@ Status serve_dashboard(OperatorClient& client, const DashboardOptions& options) 
   }
   const Result<Address> address = parse_address(options.listen);
   VOXCAST_RETURN_IF_ERROR(address);
+  if (options.certificate_path.empty())
+    VOXCAST_RETURN_IF_ERROR(check_plain_http_dashboard(address->host));
   DashboardServer server(client);
   const Result<std::string> url =
       server.open_listener({*address, options.certificate_path, options.private_key_path});

@@ -23,16 +23,9 @@ void print_warning(const Status& status) {
   if (!status) fmt::print(stderr, "warning: {}\n", status.error().message);
 }
 
-Task<Status> remove_stage_and_warn(OperatorClient& client, StageName name) {
-  const Result<StageRemoval> removal = co_await remove_stage(client, std::move(name));
-  VOXCAST_CO_RETURN_IF_ERROR(removal);
-  print_warning(removal->confirmation);
-  co_return Status();
-}
-
 Task<Status> change_stage(OperatorClient& client, const std::string& action,
                           const StageName& name) {
-  if (action == "remove") return remove_stage_and_warn(client, name);
+  if (action == "remove") return remove_stage(client, name);
   if (action != "add") return set_stage_state(client, name, *parse_stage_state(action));
   const Membership configured = make_initial_membership(client.get_config());
   const StageRecord* stage = find_stage(configured, name);

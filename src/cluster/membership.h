@@ -38,6 +38,7 @@ struct StageRecord {
   int color_quality = 60;          // Of the top layer, as in FrameEncoderOptions.
   // In ascending order of time. Read it with list_state_changes().
   std::vector<StageStateChange> state_changes;
+  ClusterTime settings_change_time;  // Orders copies of the settings, independently of the state.
   bool operator==(const StageRecord&) const = default;
 };
 

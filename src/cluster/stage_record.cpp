@@ -1,6 +1,7 @@
 #include "cluster/stage_record.h"
 
 #include <algorithm>
+#include <utility>
 
 namespace voxcast {
 namespace {
@@ -14,6 +15,20 @@ void truncate_changes(std::vector<StageStateChange>& changes) {
   if (changes.size() <= max_state_change_count) return;
   changes.erase(changes.begin(), changes.end() - max_state_change_count);
   changes.front().follows_gap = true;
+}
+
+// later may have been written to a rebuilt etcd, which lacked the boundary of earlier.
+ShowBoundary merge_show_boundaries(const StageRecord& earlier, const StageRecord& later) {
+  ShowBoundary show = earlier.show;
+  StageState state = earlier.state;
+  for (const StageStateChange& change : list_state_changes(later)) {
+    if (change.time > earlier.state_change_time)
+      show.record_change(std::exchange(state, change.state), change.state, change.time);
+  }
+  // A record of an earlier release has a boundary, but not the changes that led to it.
+  const bool is_known =
+      later.show.end_time > earlier.state_change_time || later.show.end_time >= show.end_time;
+  return is_known ? later.show : show;
 }
 
 }  // namespace
@@ -59,8 +74,14 @@ StageRecord merge_stage_records(const StageRecord& stage, const StageRecord& oth
   const bool is_other_later = other.state_change_time > stage.state_change_time;
   StageRecord merged = is_other_later ? other : stage;
   const StageRecord& earlier = is_other_later ? stage : other;
-  // A record from a configuration file or an earlier release describes no past state.
-  if (earlier.state_changes.empty() || earlier.state_change_time == ClusterTime()) return merged;
+  if (earlier.settings_change_time > merged.settings_change_time) {
+    copy_stage_settings(earlier, merged);
+    merged.settings_change_time = earlier.settings_change_time;
+  }
+  // A record from a configuration file describes no past state.
+  if (earlier.state_change_time == ClusterTime()) return merged;
+  merged.show = merge_show_boundaries(earlier, merged);
+  if (earlier.state_changes.empty()) return merged;
 
   std::vector<StageStateChange> changes = list_state_changes(merged);
   for (const StageStateChange& change : list_state_changes(earlier)) {

@@ -22,7 +22,8 @@ void clear_change_time(StageRecord& stage);
 void copy_stage_settings(const StageRecord& source, StageRecord& target);
 bool has_same_settings(const StageRecord& stage, const StageRecord& other);
 
-// Returns the later of two copies, or stage if neither is later, with the state changes of both.
+// Returns the later state and the later settings of two copies, with the state changes and show
+// boundaries of both. stage wins a tie.
 StageRecord merge_stage_records(const StageRecord& stage, const StageRecord& other);
 
 }  // namespace voxcast

@@ -21,6 +21,17 @@ bool is_private_host(const std::string& host) {
 
 }  // namespace
 
+Status check_plain_http_dashboard(const std::string& host) {
+  if (is_private_host(host) &&
+      (host.starts_with("127.") || host == "::1" || boost::iequals(host, "localhost")))
+    return {};
+  return make_error(
+      ErrorCode::InvalidInput,
+      fmt::format("--listen on {} would receive the control token in clear text from the network. "
+                  "Pass --certificate and --private-key, or listen on 127.0.0.1",
+                  host));
+}
+
 Status check_web_exposure(const NodeConfig& node) {
   const RelayConfig& relay = node.relay;
   if (!relay.web_listen || !relay.web_certificate.empty() ||

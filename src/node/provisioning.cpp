@@ -30,6 +30,17 @@ CertificateRequest make_certificate_request(const NodeConfig& node) {
   return {.role = node.role, .name = node.name, .hosts = {hosts.begin(), hosts.end()}};
 }
 
+// A new key pair would invalidate everything that the existing private key has signed.
+Status check_public_file_exists(const std::filesystem::path& public_path,
+                                const std::filesystem::path& private_path) {
+  if (!is_missing(public_path) || is_missing(private_path)) return {};
+  return make_error(
+      ErrorCode::Conflict,
+      fmt::format(
+          "{0} is missing, but {1} exists. Restore {0}, or delete {1} to create a new key pair",
+          public_path.string(), private_path.string()));
+}
+
 Result<CertifiedKey> load_or_create_authority(const CredentialDirectory& paths) {
   if (!is_missing(paths.get_ca_certificate())) {
     return load_certified_key(paths.get_ca_certificate(), paths.get_ca_private_key());
@@ -60,6 +71,10 @@ Status create_missing_token_keys(const CredentialDirectory& paths) {
 Status issue_missing_credentials(const ClusterConfig& config) {
   const CredentialDirectory paths{config.credentials_directory};
   VOXCAST_RETURN_IF_ERROR(create_durable_directories(paths.directory));
+  VOXCAST_RETURN_IF_ERROR(
+      check_public_file_exists(paths.get_ca_certificate(), paths.get_ca_private_key()));
+  VOXCAST_RETURN_IF_ERROR(
+      check_public_file_exists(paths.get_ticket_public_key(), paths.get_ticket_private_key()));
   const Result<CertifiedKey> authority = load_or_create_authority(paths);
   VOXCAST_RETURN_IF_ERROR(authority);
 

@@ -47,5 +47,17 @@ TEST(StageRecord, AMergeUnitesTheChangesFromBeforeAndAfterARebuildOfEtcd) {
   EXPECT_TRUE(merge_stage_records(cached, rebuilt) == merged);
 }
 
+TEST(StageRecord, AMergeKeepsTheShowBoundaryThatARebuiltEtcdLacks) {
+  StageRecord cached{"main", Rehearsal};
+  StageRecord rebuilt = cached;
+  record_state_change(cached, Live, ClusterTime(1s));
+  record_state_change(cached, Ended, ClusterTime(2s));
+  record_state_change(rebuilt, Rehearsal, ClusterTime(3s));
+  record_state_change(rebuilt, Live, ClusterTime(4s));
+  const StageRecord merged = merge_stage_records(rebuilt, cached);
+  EXPECT_EQ(merged.show, (ShowBoundary{ClusterTime(3s), ClusterTime(4s)}));
+  EXPECT_TRUE(merge_stage_records(rebuilt, merged) == merged);
+}
+
 }  // namespace
 }  // namespace voxcast

@@ -31,12 +31,13 @@ def test_stage_remove_and_add_report_their_effect_just_after_a_machine_dies(clus
     try:
         for process_id in process_ids:
             os.killpg(process_id, signal.SIGSTOP)
-        removal = cluster.run_command("stage", "remove", "main")
-        assert removal.stdout == ""
+        removal = cluster.run_command("stage", "remove", "main", check=False)
+        assert (removal.returncode, removal.stdout) == (1, "")
         assert "encoder-2 and relay-2 are unreachable" in removal.stderr
     finally:
         for process_id in process_ids:
             os.killpg(process_id, signal.SIGCONT)
+    assert cluster.run_command("stage", "remove", "main").stdout == ""
     assert "has no stage" in cluster.run_command("stage", "remove", "main", check=False).stderr
     assert cluster.run_command("stage", "add", "main").stdout.split() == ["live", "main"]
     for name in ["relay-1", "relay-2", "relay-3"]:

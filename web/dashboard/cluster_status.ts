@@ -13,6 +13,8 @@ export interface ClusterStatus {
 export interface StageSummary {
   name: string;
   state: string;
+  /** Identifies the stored state, in microseconds of cluster time. */
+  state_change_time: number;
   is_streaming: boolean;
   point_count: number;
   encoders: string[];
@@ -23,6 +25,7 @@ export interface StageSummary {
   viewer_frame_age_seconds: number;
   freezes_total: number;
   archive_lag_seconds: number | null;
+  archive_gap_seconds: number | null;
   samples: StageSample[];
 }
 

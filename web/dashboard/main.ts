@@ -14,6 +14,7 @@ const REFRESH_INTERVAL_MS = 1000;
 
 const stagePanels = new Map<string, StagePanel>();
 let lastUpdateTime: Date | undefined;
+let lastAlarms: ClusterStatus["alarms"] = [];
 
 function showContent(selector: string, ...content: Content[]): void {
   patchChildren(getElement(selector), createElement("div", content));
@@ -52,6 +53,7 @@ function renderNodeRow(node: NodeStatus): Content[] {
 
 function showStatus(status: ClusterStatus): void {
   const readyCount = status.nodes.filter((node) => node.is_ready).length;
+  lastAlarms = status.alarms;
   showAlarms(status.alarms);
   showEvents(status.events);
   showContent(
@@ -100,7 +102,8 @@ async function refreshStatus(): Promise<void> {
       "#summary",
       createBadge(`No current data${age}. ${describeFailure(error)}`, "critical"),
     );
-    showAlarms([]);
+    const advice = "The alarms and figures on this page are stale.";
+    showAlarms([{ severity: "critical", message: `No current data${age}`, advice }, ...lastAlarms]);
     document.title = "(no data) Voxcast dashboard";
     getElement("main").classList.add("stale");
   }

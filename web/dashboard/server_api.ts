@@ -28,8 +28,14 @@ export async function fetchPreview(stageName: string): Promise<Blob> {
   return (await callServer("/api/preview", stageName, READ_TIMEOUT_MS)).blob();
 }
 
-export async function setStageState(name: string, state: string): Promise<void> {
-  await callServer("/api/stage", JSON.stringify({ name, state }), CHANGE_TIMEOUT_MS);
+/** The server refuses the request if the stage has changed since `expectedChangeTime`. */
+export async function setStageState(
+  name: string,
+  state: string,
+  expectedChangeTime: number,
+): Promise<void> {
+  const body = JSON.stringify({ name, state, expected_change_time: expectedChangeTime });
+  await callServer("/api/stage", body, CHANGE_TIMEOUT_MS);
 }
 
 /** Returns a sentence for an error that a function of this module threw. */

@@ -11,6 +11,7 @@ const ACTIONS = [
 export class StageControls {
   private readonly result = createElement("output", []);
   private readonly buttons = new Map<string, HTMLButtonElement>();
+  private changeTime = 0;
   readonly element = createElement("div", [this.result], "controls");
 
   constructor(private readonly stageName: string) {
@@ -26,14 +27,15 @@ export class StageControls {
     }
   }
 
-  showState(currentState: string): void {
+  showState(currentState: string, changeTime: number): void {
+    this.changeTime = changeTime;
     for (const [state, button] of this.buttons) button.disabled = state === currentState;
   }
 
   private async changeState(state: string, label: string): Promise<void> {
     this.result.textContent = "Waiting for the nodes…";
     try {
-      await setStageState(this.stageName, state);
+      await setStageState(this.stageName, state, this.changeTime);
       this.result.textContent = "";
     } catch (error) {
       this.result.textContent = `“${label}” is not confirmed. ${describeFailure(error)}`;

@@ -5,6 +5,7 @@ import { renderRelayTree } from "./relay_tree";
 import { StageControls } from "./stage_controls";
 
 function renderFigures(stage: StageSummary): HTMLElement {
+  const gapS = stage.archive_gap_seconds ?? 0;
   const figures = {
     Viewers: stage.viewer_count.toLocaleString(),
     "Oldest frame on screen":
@@ -18,6 +19,7 @@ function renderFigures(stage: StageSummary): HTMLElement {
       stage.archive_lag_seconds === null
         ? "no archive"
         : `${stage.archive_lag_seconds.toFixed(1)} s`,
+    ...(gapS > 0 && { "Missing from the latest show": `${gapS.toFixed(0)} s` }),
   };
   return createElement(
     "dl",
@@ -75,7 +77,7 @@ export class StagePanel {
           : createBadge(`${rig.name} ${rig.health}`, "critical"),
       ),
     );
-    this.controls.showState(stage.state);
+    this.controls.showState(stage.state, stage.state_change_time);
     this.plots.replaceChildren(...renderPlots(stage.samples));
     this.isStreaming = stage.is_streaming;
     patchChildren(this.tree, createElement("div", [renderRelayTree(stage, nodes)]));

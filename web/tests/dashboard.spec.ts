@@ -47,6 +47,34 @@ test("changes a stage's state only after a confirmation", async ({ page }) => {
   expect(requestCount).toBe(1);
 });
 
+test("refuses a click that arrives after a later command", async ({ page }) => {
+  cluster.runCommand("stage", "hold", STAGE_NAME);
+  await page.route("**/api/stage", async (route) => {
+    cluster.runCommand("stage", "hold", STAGE_NAME);
+    await route.continue();
+  });
+  await page.goto(cluster.getUrl("Dashboard").href);
+  page.once("dialog", (dialog) => dialog.accept());
+  await page.getByRole("button", { name: "Go live" }).click();
+  await expect(page.locator("output")).toContainText("another command has changed");
+  expect(cluster.runCommand("stage", "list")).toMatch(/^hold/);
+});
+
+test("shows the archive's gap, and keeps its alarms without the server", async ({ page }) => {
+  let isServerDown = false;
+  await page.route("**/api/status", async (route) => {
+    if (isServerDown) return route.abort();
+    const status = (await (await route.fetch()).json()) as ClusterStatus;
+    status.alarms.push({ severity: "warning", message: "Down: relay-9", advice: "" });
+    for (const stage of status.stages) stage.archive_gap_seconds = 19;
+    return route.fulfill({ json: status });
+  });
+  await page.goto(cluster.getUrl("Dashboard").href);
+  await expect.soft(page.locator("dl")).toContainText("Missing from the latest show19 s");
+  isServerDown = true;
+  await expect(page.getByRole("alert")).toContainText(/No current data.*Down: relay-9/);
+});
+
 test("refuses a change with the read-only token", async ({ page }) => {
   const token = cluster.runCommand("dashboard", "--print-read-token");
   await page.goto(`${cluster.getUrl("Dashboard").origin}/#token=${token}`);

@@ -13,13 +13,15 @@ inline constexpr Duration max_poll_duration = 2s;
 inline constexpr const char* get_cached_membership = "/membership";
 // Body: a NodeRecord that matches the caller's certificate.
 inline constexpr const char* register_node = "/control/nodes/register";
-// For operators. Bodies: a node name, a StageRecord and a stage name.
+// For operators. Bodies: a node name, a StageStateRequest and a stage name.
 inline constexpr const char* remove_node = "/control/nodes/remove";
 inline constexpr const char* put_stage = "/control/stages/put";
 inline constexpr const char* remove_stage = "/control/stages/remove";
+// For operators. Body: a StageRecord, of which only the settings and their time are stored.
+inline constexpr const char* put_stage_settings = "/control/stages/put-settings";
 // For operators. Body: the stored StageRecord, whose state_change_time is in the future.
 inline constexpr const char* reset_stage_time = "/control/stages/reset-time";
-// For encoders. Body: a StageRecord that etcd has lost; it is ignored unless it is the latest.
+// For encoders. Body: a StageRecord that etcd has lost; it is merged with the stored one.
 inline constexpr const char* restore_stage = "/control/stages/restore";
 // For operators, and for encoders after etcd has lost a revocation. Body: format_ticket_ids().
 // Every other node accepts the same request from an operator, and applies it to its own view.

@@ -69,6 +69,14 @@ Task<Status> ControlService::refresh_periodically() {
   }
 }
 
+Task<Status> ControlService::keep_node_registered(NodeRecord node) {
+  while (true) {
+    co_await timer_.sleep_for(refresh_interval);
+    if (store_status_ && std::ranges::count(snapshot_.membership.nodes, node) == 0)
+      std::ignore = co_await membership_store_.put_node(node);
+  }
+}
+
 Task<Status> ControlService::wait_for_refresh() {
   Completion<Status> completion;
   refresh_waiters_.emplace_back(completion.make_callback());
@@ -134,12 +142,17 @@ Task<Status> ControlService::change_membership(HttpRequest request) {
     co_return co_await membership_store_.restore_stage(*stage);
   }
   if (request.peer_role != Role::Operator) co_return make_permission_error(request);
+  if (request.target == control_routes::put_stage) {
+    const auto change = parse_membership_json<StageStateRequest>(request.body);
+    VOXCAST_CO_RETURN_IF_ERROR(change);
+    co_return co_await membership_store_.put_stage(change->stage, change->expected_change_time);
+  }
   const bool resets_time = request.target == control_routes::reset_stage_time;
-  if (request.target == control_routes::put_stage || resets_time) {
+  if (request.target == control_routes::put_stage_settings || resets_time) {
     const Result<StageRecord> stage = parse_membership_json<StageRecord>(request.body);
     VOXCAST_CO_RETURN_IF_ERROR(stage);
     if (resets_time) co_return co_await membership_store_.reset_change_time(*stage);
-    co_return co_await membership_store_.put_stage(*stage);
+    co_return co_await membership_store_.put_stage_settings(*stage);
   }
   if (request.target == control_routes::remove_node)
     co_return co_await membership_store_.remove_node(request.body);

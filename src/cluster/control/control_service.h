@@ -21,6 +21,8 @@ class ControlService : public StateMachine {
   const Status& get_store_status() const { return store_status_; }
   const Membership& get_membership() const { return snapshot_.membership; }
   Task<Status> remove_node(NodeName name) { return membership_store_.remove_node(std::move(name)); }
+  // Registers node, which is this control node, whenever the store lacks it. Never ends.
+  Task<Status> keep_node_registered(NodeRecord node);
 
  private:
   Task<Status> refresh_periodically();

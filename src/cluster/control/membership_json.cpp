@@ -25,9 +25,20 @@ static void from_json(const nlohmann::json& json, StageStateChange& change) {
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(StageRecord, name, state, state_change_time,
                                                 frame_rate_hz, volume_m, voxel_size_m,
                                                 base_layer_cap_mbps, is_removed, show,
-                                                color_quality, state_changes)
+                                                color_quality, state_changes, settings_change_time)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(Membership, nodes, stages, revoked_tickets)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(MembershipSnapshot, store_id, revision, membership)
+
+// A StageRecord with one more field, which control nodes of earlier releases ignore.
+static void to_json(nlohmann::json& json, const StageStateRequest& request) {
+  json = request.stage;
+  if (request.expected_change_time) json["expected_change_time"] = *request.expected_change_time;
+}
+static void from_json(const nlohmann::json& json, StageStateRequest& request) {
+  json.get_to(request.stage);
+  if (json.contains("expected_change_time"))
+    request.expected_change_time = json["expected_change_time"].get<ClusterTime>();
+}
 
 Membership MembershipSnapshot::get_current_membership() const {
   Membership current = membership;
@@ -78,6 +89,8 @@ Result<Record> parse_membership_json(std::string_view text) {
 template std::string format_membership_json(const NodeRecord&);
 template std::string format_membership_json(const StageRecord&);
 template std::string format_membership_json(const MembershipSnapshot&);
+template std::string format_membership_json(const StageStateRequest&);
+template Result<StageStateRequest> parse_membership_json(std::string_view);
 template Result<NodeRecord> parse_membership_json(std::string_view);
 template Result<StageRecord> parse_membership_json(std::string_view);
 template Result<MembershipSnapshot> parse_membership_json(std::string_view);

@@ -24,6 +24,12 @@ Status parse_entries(const std::vector<KeyValue>& entries, std::vector<Record>& 
   return {};
 }
 
+void update_settings(StageRecord& stage, const StageRecord& settings, ClusterTime change_time) {
+  if (has_same_settings(stage, settings)) return;
+  copy_stage_settings(settings, stage);
+  stage.settings_change_time = std::max(stage.settings_change_time + 1us, change_time);
+}
+
 // Requires that the first two reads are of store_id_key and version_key.
 std::optional<MembershipSnapshot> get_snapshot_version(const TransactionResult& result) {
   if (result.reads[0].empty() || result.reads[1].empty()) return std::nullopt;
@@ -75,13 +81,18 @@ Task<Status> MembershipStore::remove_node(NodeName name) {
   co_return co_await apply_change({.deletes = {{key}}});
 }
 
-Task<Status> MembershipStore::put_stage(StageRecord stage) {
+Task<Status> MembershipStore::put_stage(StageRecord stage,
+                                        std::optional<ClusterTime> expected_change_time) {
   const Result<StoredStage> stored = co_await read_stage(stage.name);
   VOXCAST_CO_RETURN_IF_ERROR(stored);
   StageRecord changed = stored->record;
+  if (expected_change_time && !changed.is_removed) copy_stage_settings(changed, stage);
   if (!changed.is_removed && changed.state == stage.state &&
       changed.state_change_time == stage.state_change_time && has_same_settings(changed, stage))
     co_return Status();
+  if (expected_change_time && *expected_change_time != changed.state_change_time)
+    co_return make_error(ErrorCode::Conflict,
+                         "stage \"" + stage.name + "\" was changed concurrently");
   if (stored->record.state_change_time >= stage.state_change_time) {
     if (!stored->record.is_removed)
       co_return make_error(ErrorCode::Conflict, "stage \"" + stage.name + "\" has a later change");
@@ -90,17 +101,27 @@ Task<Status> MembershipStore::put_stage(StageRecord stage) {
   record_state_change(changed, stage.state, stage.state_change_time);
   // A new stage that is added on air has no earlier show.
   if (stored->revision == 0 && stage.state == StageState::Live) changed.show = {};
-  copy_stage_settings(stage, changed);
+  update_settings(changed, stage, stage.state_change_time);
   changed.is_removed = false;
   co_return co_await swap_stage(stored->revision, changed);
 }
 
+Task<Status> MembershipStore::put_stage_settings(StageRecord stage) {
+  Result<StoredStage> stored = co_await read_stage(stage.name);
+  VOXCAST_CO_RETURN_IF_ERROR(stored);
+  if (stored->record.is_removed)
+    co_return make_error(ErrorCode::NotFound, "the cluster has no stage \"" + stage.name + '"');
+  update_settings(stored->record, stage, stage.settings_change_time);
+  co_return co_await swap_stage(stored->revision, stored->record);
+}
+
 Task<Status> MembershipStore::restore_stage(StageRecord stage) {
-  if (stage.state_change_time > max_restored_change_time)
-    co_return make_error(ErrorCode::InvalidInput, "state_change_time of the stage is out of range");
+  if (std::max(stage.state_change_time, stage.settings_change_time) > max_restored_change_time)
+    co_return make_error(ErrorCode::InvalidInput, "a change time of the stage is out of range");
   const Result<StoredStage> stored = co_await read_stage(stage.name);
   VOXCAST_CO_RETURN_IF_ERROR(stored);
-  const StageRecord merged = merge_stage_records(stored->record, stage);
+  const StageRecord merged =
+      stored->revision == 0 ? stage : merge_stage_records(stored->record, stage);
   if (merged == stored->record) co_return Status();
   co_return co_await swap_stage(stored->revision, merged);
 }

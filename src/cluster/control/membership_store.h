@@ -17,8 +17,11 @@ class MembershipStore {
   Task<Status> put_node(NodeRecord node);
   Task<Status> remove_node(NodeName name);
   // Fails with Conflict if the stage exists, unless stage.state_change_time exceeds the stored one.
-  Task<Status> put_stage(StageRecord stage);
-  // Does nothing unless stage is later than the stored record or tombstone.
+  // With expected_change_time, the stored time must equal it, and the stage keeps its settings.
+  Task<Status> put_stage(StageRecord stage, std::optional<ClusterTime> expected_change_time);
+  // Changes neither the state nor its time.
+  Task<Status> put_stage_settings(StageRecord stage);
+  // Merges stage into the stored record or tombstone.
   Task<Status> restore_stage(StageRecord stage);
   // Sets state_change_time to zero if the stored record equals stage.
   Task<Status> reset_change_time(StageRecord stage);

@@ -39,7 +39,9 @@ bool MembershipView::merge_stored_snapshot(MembershipSnapshot stored,
   stored_ = std::move(stored);
   later_stages_.clear();
   for (const StageRecord& stage : known.membership.stages) {
-    if (supersedes_cache || stage.state_change_time == ClusterTime()) continue;
+    if (supersedes_cache ||
+        std::max(stage.state_change_time, stage.settings_change_time) == ClusterTime())
+      continue;
     const StageRecord* stored_stage = find_stage(stored_.membership, stage.name);
     StageRecord merged =
         stored_stage != nullptr ? merge_stage_records(*stored_stage, stage) : stage;

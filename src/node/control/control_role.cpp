@@ -18,13 +18,23 @@ namespace {
 
 constexpr Duration member_api_timeout = 1500ms;
 
+// Sets config_status to an error if this node turns out to run a second etcd beside the cluster's.
 void add_member_routes(NodeProcess& process, const Address& etcd_address, KeyValueStore& store,
-                       const ControlService& service, const EtcdSupervisor& supervisor) {
+                       const ControlService& service, const EtcdSupervisor& supervisor,
+                       Status& config_status) {
   Network& network = process.get_network();
   network.add_route(
       etcd_state_route, {Role::Control},
       [&](TimePoint, const HttpRequest& request, const HttpResponder& respond) {
         const NodeConfig* requester = process.get_config().find_node(request.peer_name);
+        if (requester == nullptr &&
+            process.get_config().get_advertised_addresses(Role::Control).size() == 1) {
+          config_status = make_error(ErrorCode::Unavailable,
+                                     process.get_config().path.string() + " lacks control node " +
+                                         request.peer_name +
+                                         "; list all control nodes in it and restart this node");
+          return respond(make_http_response(config_status.error()));
+        }
         const auto send_state = [&supervisor, requester, respond](
                                     TimePoint, const Result<TransactionResult>& result) {
           EtcdMemberState state = supervisor.get_state(result.has_value());
@@ -85,10 +95,13 @@ Status run_control_role(NodeProcess& process, bool forces_new_cluster) {
                                                    ", which has no intact etcd data");
   }
 
-  add_member_routes(process, etcd_address, store, service, supervisor);
+  Status config_status;
+  add_member_routes(process, etcd_address, store, service, supervisor, config_status);
   network.add_route("/control/",
                     {Role::Rig, Role::Encoder, Role::Relay, Role::Archive, Role::Operator},
                     [&](TimePoint, HttpRequest request, HttpResponder responder) {
+                      if (!config_status)
+                        return responder(make_http_response(config_status.error()));
                       service.handle_request(std::move(request), std::move(responder));
                     });
   network.add_route(enrollment_route, {Role::Viewer},
@@ -100,8 +113,9 @@ Status run_control_role(NodeProcess& process, bool forces_new_cluster) {
                     {Role::Rig, Role::Encoder, Role::Archive, Role::Operator},
                     std::bind_front(&GatewayService::handle_request, &gateway));
   process.serve_status([&](TimePoint) {
-    const Status& status = supervisor.get_member_status() ? service.get_store_status()
-                                                          : supervisor.get_member_status();
+    Status status = config_status;
+    if (status) status = supervisor.get_member_status();
+    if (status) status = service.get_store_status();
     return nlohmann::json{{"is_ready", static_cast<bool>(status)},
                           {"error", status ? "" : status.error().message}};
   });
@@ -110,6 +124,7 @@ Status run_control_role(NodeProcess& process, bool forces_new_cluster) {
   loop.add_state_machine(service);
   TaskTimer timer;
   TaskGroup tasks;
+  tasks.start_task(service.keep_node_registered(make_node_record(process.get_node())));
   tasks.start_task(remove_expired_relays(
       network, timer, [&] { return list_enrolled_relays(service); },
       std::bind_front(&ControlService::remove_node, &service)));

@@ -19,6 +19,7 @@ using Json = nlohmann::json;
 struct EtcdMember {
   std::string id;
   std::string peer_url;
+  NodeName name;  // Empty until the member has started.
 };
 
 Result<std::vector<EtcdMember>> parse_members(const Result<std::string>& body) {
@@ -26,7 +27,7 @@ Result<std::vector<EtcdMember>> parse_members(const Result<std::string>& body) {
   return convert_json(*body, [](const Json& json) {
     std::vector<EtcdMember> members;
     for (const Json& member : json.at("members"))
-      members.push_back({member.at("ID"), member.at("peerURLs").at(0)});
+      members.push_back({member.at("ID"), member.at("peerURLs").at(0), member.value("name", "")});
     return members;
   });
 }
@@ -150,7 +151,7 @@ Task<Result<EtcdStartPlan>> EtcdJoiner::replace_member(Address peer_address) {
   auto members = parse_members(co_await call_member_api("list", Json::object()));
   VOXCAST_CO_RETURN_IF_ERROR(members);
   for (const EtcdMember& member : *members) {
-    if (member.peer_url == own_url)
+    if (member.peer_url == own_url || member.name == node_.name)
       VOXCAST_CO_RETURN_IF_ERROR(co_await call_member_api("remove", {{"ID", member.id}}));
   }
   members = parse_members(co_await call_member_api("add", {{"peerURLs", Json::array({own_url})}}));

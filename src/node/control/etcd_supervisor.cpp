@@ -165,6 +165,8 @@ Task<Status> EtcdSupervisor::start_member() {
   const bool forces_new_cluster = std::exchange(is_recovery_due_, false) || forces_new_cluster_;
   const Result<EtcdStartPlan> plan =
       co_await joiner_.plan_start(get_state(false), forces_new_cluster);
+  // A repeated attempt would succeed as soon as the peer with newer data is stopped.
+  if (!plan && plan.error().code == ErrorCode::Conflict) forces_new_cluster_ = false;
   VOXCAST_CO_RETURN_IF_ERROR(plan);
   if (plan->mode == EtcdStartPlan::Mode::Quarantine)
     co_return data_status_ = make_error(ErrorCode::Corrupt, "etcd keeps failing to start");

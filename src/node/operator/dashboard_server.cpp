@@ -5,6 +5,7 @@
 #include <fmt/format.h>
 
 #include "cluster/control/json_types.h"
+#include "cluster/topology.h"
 #include "node/metrics_format.h"
 #include "node/operator/alarms.h"
 #include "node/operator/stage_control.h"
@@ -74,9 +75,21 @@ Task<Status> DashboardServer::poll_membership() {
 Task<Status> DashboardServer::poll_status() {
   while (true) {
     nlohmann::json nodes = co_await collect_node_statuses(client_, membership_.nodes);
+    // A page must not show a state with the change time of an earlier one.
+    const auto is_outdated = [&](const StageRecord& stage) {
+      return get_applied_state(stage, nodes) != stage.state;
+    };
+    if (has_control_quorum_ == true && std::ranges::any_of(membership_.stages, is_outdated)) {
+      if (Result<Membership> membership = co_await client_.fetch_membership())
+        membership_ = std::move(*membership);
+    }
     last_status_ = history_.add_status(
         summarize_cluster(membership_.stages, std::move(nodes), has_control_quorum_ == true),
         get_unix_time_seconds());
+    for (nlohmann::json& summary : last_status_["stages"]) {
+      const StageRecord* stage = find_stage(membership_, summary["name"].get<StageName>());
+      summary["state_change_time"] = stage != nullptr ? stage->state_change_time : ClusterTime();
+    }
     co_await client_.get_timer().sleep_for(poll_interval);
   }
 }
@@ -112,10 +125,14 @@ Task<Result<std::string>> DashboardServer::produce_metrics(std::string /*body*/)
 
 Task<Result<std::string>> DashboardServer::change_stage_state(std::string body) {
   const auto change = convert_json(body, [](const nlohmann::json& json) {
-    return std::pair(json.at("name").get<StageName>(), json.at("state").get<StageState>());
+    std::optional<ClusterTime> time;
+    if (json.contains("expected_change_time"))
+      time = json["expected_change_time"].get<ClusterTime>();
+    return std::tuple(json.at("name").get<StageName>(), json.at("state").get<StageState>(), time);
   });
   VOXCAST_CO_RETURN_IF_ERROR(change);
-  VOXCAST_CO_RETURN_IF_ERROR(co_await set_stage_state(client_, change->first, change->second));
+  const auto& [name, state, expected_change_time] = *change;
+  VOXCAST_CO_RETURN_IF_ERROR(co_await set_stage_state(client_, name, state, expected_change_time));
   co_return std::string();
 }
 

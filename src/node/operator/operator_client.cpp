@@ -40,19 +40,38 @@ Task<std::vector<Result<std::string>>> OperatorClient::call_nodes(std::vector<Ad
   co_return co_await gather_results(timer_, std::move(calls), quorum);
 }
 
+Task<Result<Membership>> OperatorClient::fetch_membership_from(Address address) {
+  const Result<std::string> body = co_await call_node(*gateway_client_, address, Role::Control,
+                                                      {control_routes::poll_membership});
+  VOXCAST_CO_RETURN_IF_ERROR(body);
+  const auto snapshot = parse_membership_json<MembershipSnapshot>(*body);
+  VOXCAST_CO_RETURN_IF_ERROR(snapshot);
+  // The members of a quorum keep themselves registered.
+  const auto member_count =
+      std::ranges::count(snapshot->membership.nodes, Role::Control, &NodeRecord::role);
+  std::erase(foreign_addresses_, address);
+  if (2 * member_count > std::ssize(control_addresses_))
+    co_return snapshot->get_current_membership();
+  foreign_addresses_.push_back(address);
+  co_return make_error(ErrorCode::Unavailable,
+                       "control node " + format_address(address) +
+                           " runs an etcd without the other control nodes of " +
+                           config_.path.string());
+}
+
 Task<Result<Membership>> OperatorClient::fetch_membership() {
   VOXCAST_CO_RETURN_IF_ERROR(co_await gateway_client_->refresh_routes());
   const std::vector<Address> addresses = control_addresses_;
-  const auto answers = co_await call_nodes(addresses, Role::Control,
-                                           {control_routes::poll_membership}, first_answer_quorum);
+  std::vector<Task<Result<Membership>>> calls;
+  calls.reserve(addresses.size());
+  for (const Address& address : addresses) calls.push_back(fetch_membership_from(address));
+  const auto answers = co_await gather_results(timer_, std::move(calls), first_answer_quorum);
   const auto answer =
-      std::ranges::find_if(answers, [](const auto& body) { return body.has_value(); });
+      std::ranges::find_if(answers, [](const auto& membership) { return membership.has_value(); });
   if (answer == answers.end()) co_return answers.back().error();
   std::ranges::rotate_copy(addresses, addresses.begin() + (answer - answers.begin()),
                            control_addresses_.begin());
-  const auto snapshot = parse_membership_json<MembershipSnapshot>(**answer);
-  VOXCAST_CO_RETURN_IF_ERROR(snapshot);
-  co_return snapshot->get_current_membership();
+  co_return *answer;
 }
 
 Task<std::vector<NodeRecord>> OperatorClient::fetch_cached_nodes() {
@@ -74,7 +93,9 @@ Task<std::vector<NodeRecord>> OperatorClient::fetch_cached_nodes() {
 }
 
 Task<Status> OperatorClient::change_membership(std::string target, std::string body) {
-  NodeGroupClient control_nodes(*network_, control_addresses_, Role::Control);
+  std::vector<Address> addresses = control_addresses_;
+  for (const Address& address : foreign_addresses_) std::erase(addresses, address);
+  NodeGroupClient control_nodes(*network_, std::move(addresses), Role::Control);
   VOXCAST_CO_RETURN_IF_ERROR(
       co_await control_nodes.call_any_node({std::move(target), std::move(body)}));
   co_return Status();

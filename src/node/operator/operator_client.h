@@ -45,11 +45,14 @@ class OperatorClient {
   }
 
  private:
+  Task<Result<Membership>> fetch_membership_from(Address address);
+
   ClusterConfig config_;
   Credentials credentials_;
   EventLoop loop_;
   std::unique_ptr<Network> network_;
   std::vector<Address> control_addresses_;  // Starting with the node that answered last.
+  std::vector<Address> foreign_addresses_;  // Of control nodes that run a second etcd.
   TaskTimer timer_;
   std::optional<GatewayClient> gateway_client_;
 };

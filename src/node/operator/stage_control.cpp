@@ -7,6 +7,7 @@
 #include "cluster/control/control_routes.h"
 #include "cluster/control/json_types.h"
 #include "cluster/control/membership_view.h"
+#include "cluster/stage_record.h"
 #include "cluster/topology.h"
 #include "node/operator/cluster_status.h"
 #include "node/operator/membership_change.h"
@@ -18,6 +19,7 @@ namespace {
 constexpr Duration confirmation_interval = 50ms;
 // A node that was polling a dead control node hears of a change only after 3.5 s.
 constexpr Duration confirmation_timeout = 6s;
+constexpr Duration conflict_timeout = 10s;
 
 // Fails for a control node, and for a node that is not synchronized yet.
 Task<Result<ClusterTime>> fetch_node_time(HttpClient& client, NodeRecord node) {
@@ -44,9 +46,28 @@ Task<ClusterTime> fetch_cluster_time(OperatorClient& client, const Membership& m
   co_return latest_time;
 }
 
-Task<Status> put_stage(OperatorClient& client, const Membership& membership, StageRecord stage) {
-  const ClusterTime cluster_now = co_await fetch_cluster_time(client, membership);
+// Returns the time of the stage's record or tombstone, or zero if it has neither.
+ClusterTime get_change_time(const Membership& membership, const StageName& name) {
+  for (const auto* stages : {&membership.stages, &membership.removed_stages}) {
+    const auto stage = std::ranges::find(*stages, name, &StageRecord::name);
+    if (stage != stages->end()) return stage->state_change_time;
+  }
+  return {};
+}
+
+Error make_overtaken_error(const Membership& membership, const StageName& name) {
+  const StageRecord* stage = find_stage(membership, name);
+  return make_error(
+      ErrorCode::Conflict,
+      fmt::format("another command has changed stage {}; its state is now {}", quote_text(name),
+                  stage != nullptr ? get_stage_state_name(stage->state) : "removed"));
+}
+
+// Stores the state of stage, on condition that the stored one is still that of membership.
+Task<Status> put_stage(OperatorClient& client, const Membership& membership, StageRecord stage,
+                       ClusterTime cluster_now) {
   const StageRecord* current = find_stage(membership, stage.name);
+  ClusterTime expected_change_time = get_change_time(membership, stage.name);
   // Such a time would be later than every change that follows.
   if (current != nullptr && cluster_now != ClusterTime() &&
       has_future_change_time(*current, cluster_now)) {
@@ -55,18 +76,19 @@ Task<Status> put_stage(OperatorClient& client, const Membership& membership, Sta
                                format_membership_json(*current), [&](const Membership& stored) {
                                  return std::ranges::count(stored.stages, *current) == 0;
                                }));
-    stage.state_change_time = ClusterTime();
+    expected_change_time = ClusterTime();
   }
-  stage.state_change_time = std::max(stage.state_change_time + 1us, cluster_now);
-  const auto is_stored = [&](const Membership& stored) {
-    return std::ranges::any_of(stored.stages, [&](StageRecord other) {
-      // The control node raises the time above that of a tombstone.
-      other.state_change_time = std::min(other.state_change_time, stage.state_change_time);
-      return other == stage;
-    });
+  stage.state_change_time = std::max(expected_change_time + 1us, cluster_now);
+  stage.state_changes.clear();
+  const auto is_this_change = [&](const StageStateChange& change) {
+    return change.time == stage.state_change_time && change.state == stage.state;
   };
-  co_return co_await commit_change(client, control_routes::put_stage, format_membership_json(stage),
-                                   is_stored);
+  const auto is_stored = [&](const Membership& stored) {
+    const StageRecord* record = find_stage(stored, stage.name);
+    return record != nullptr && std::ranges::any_of(list_state_changes(*record), is_this_change);
+  };
+  const std::string body = format_membership_json(StageStateRequest{stage, expected_change_time});
+  co_return co_await commit_change(client, control_routes::put_stage, body, is_stored);
 }
 
 // A node that does not know a stage yet is off air.
@@ -99,6 +121,12 @@ Task<Result<nlohmann::json>> wait_for_nodes(OperatorClient& client, const Member
     nlohmann::json nodes = co_await collect_node_statuses(client, membership.nodes);
     const std::vector<NodeName> pending_nodes = list_nodes_in_other_state(nodes, membership, stage);
     if (pending_nodes.empty()) co_return Result<nlohmann::json>(std::move(nodes));
+    if (const Result<Membership> stored = co_await client.fetch_membership()) {
+      const StageRecord* current = find_stage(*stored, stage.name);
+      if (get_change_time(*stored, stage.name) > get_change_time(membership, stage.name) &&
+          (current != nullptr ? current->state : StageState::Ended) != stage.state)
+        co_return make_overtaken_error(*stored, stage.name);
+    }
     if (is_last_attempt) {
       co_return make_error(
           ErrorCode::Timeout,
@@ -124,27 +152,53 @@ Status check_no_unreachable_path(const nlohmann::json& nodes) {
           fmt::join(names[Role::Encoder], ", "), fmt::join(names[Role::Relay], ", ")));
 }
 
-// Returns the membership after the change.
-Task<Result<Membership>> store_stage_state(OperatorClient& client, StageName name,
-                                           StageState state) {
+// A repeated off-air state is stored again, so that an earlier request to go live fails. A repeated
+// Live would withhold the frames in flight, so it is stored only if a node has another state, as
+// after a loss or rollback of etcd.
+Task<bool> needs_state_change(OperatorClient& client, const Membership& membership,
+                              const StageRecord& stage, StageState state) {
+  if (state != StageState::Live || stage.state != state) co_return true;
+  const nlohmann::json nodes = co_await collect_node_statuses(client, membership.nodes);
+  co_return std::ranges::any_of(collect_node_states(stage.name, nodes),
+                                [&](const auto& entry) { return entry.second != state; });
+}
+
+// Returns the membership that the change was based on, with the new state.
+Task<Result<Membership>> store_stage_state(OperatorClient& client, StageName name, StageState state,
+                                           std::optional<ClusterTime> expected_change_time) {
+  const TimePoint start_time = get_monotonic_time();
   Result<Membership> membership = co_await fetch_membership_with_retries(client);
   VOXCAST_CO_RETURN_IF_ERROR(membership);
-  const auto current = std::ranges::find(membership->stages, name, &StageRecord::name);
-  if (current == membership->stages.end())
-    co_return make_error(ErrorCode::NotFound,
-                         fmt::format("the cluster has no stage {}", quote_text(name)));
-  StageRecord stage = *current;
-  stage.state = state;
-  // After a loss or rollback of etcd, the nodes may hold a later state than the stored one.
-  bool is_changed = stage != *current;
-  if (!is_changed) {
-    const nlohmann::json nodes = co_await collect_node_statuses(client, membership->nodes);
-    is_changed = std::ranges::any_of(collect_node_states(name, nodes),
-                                     [&](const auto& entry) { return entry.second != state; });
+  while (true) {
+    const auto current = std::ranges::find(membership->stages, name, &StageRecord::name);
+    if (current == membership->stages.end())
+      co_return make_error(ErrorCode::NotFound,
+                           fmt::format("the cluster has no stage {}", quote_text(name)));
+    if (expected_change_time && *expected_change_time != current->state_change_time) {
+      if (current->state == state) co_return membership;
+      co_return make_overtaken_error(*membership, name);
+    }
+    const bool is_needed = co_await needs_state_change(client, *membership, *current, state);
+    if (!is_needed) co_return membership;
+    StageRecord stage = *current;
+    stage.state = state;
+    const ClusterTime cluster_now = co_await fetch_cluster_time(client, *membership);
+    const ClusterTime cluster_start_time = cluster_now - (get_monotonic_time() - start_time);
+    const Status status = co_await put_stage(client, *membership, stage, cluster_now);
+    current->state = state;
+    if (status) co_return membership;
+    if (status.error().code != ErrorCode::Conflict) co_return status.error();
+
+    membership = co_await fetch_membership_with_retries(client);
+    VOXCAST_CO_RETURN_IF_ERROR(membership);
+    // The command is repeated after a change of the settings, after a node has restored an earlier
+    // change, and to take a stage off air.
+    const StageRecord* other = find_stage(*membership, name);
+    if (other != nullptr && other->state != state && other->state != StageState::Live &&
+        other->state_change_time > std::max(stage.state_change_time, cluster_start_time))
+      co_return make_overtaken_error(*membership, name);
+    if (get_monotonic_time() >= start_time + conflict_timeout) co_return status.error();
   }
-  if (is_changed) VOXCAST_CO_RETURN_IF_ERROR(co_await put_stage(client, *membership, stage));
-  *current = stage;
-  co_return membership;
 }
 
 Task<Status> confirm_stage_state(OperatorClient& client, const Membership& membership,
@@ -163,18 +217,21 @@ Task<Status> commit_stage_removal(OperatorClient& client, StageName name) {
 
 }  // namespace
 
-Task<Status> set_stage_state(OperatorClient& client, StageName name, StageState state) {
-  const Result<Membership> membership = co_await store_stage_state(client, name, state);
+Task<Status> set_stage_state(OperatorClient& client, StageName name, StageState state,
+                             std::optional<ClusterTime> expected_change_time) {
+  const Result<Membership> membership =
+      co_await store_stage_state(client, name, state, expected_change_time);
   VOXCAST_CO_RETURN_IF_ERROR(membership);
   co_return co_await confirm_stage_state(client, *membership, name);
 }
 
-Task<Result<StageRemoval>> remove_stage(OperatorClient& client, StageName name) {
-  const Result<Membership> membership = co_await store_stage_state(client, name, StageState::Ended);
-  VOXCAST_CO_RETURN_IF_ERROR(membership);
-  const Status confirmation = co_await confirm_stage_state(client, *membership, name);
-  VOXCAST_CO_RETURN_IF_ERROR(co_await commit_stage_removal(client, name));
-  co_return StageRemoval{confirmation};
+Task<Status> remove_stage(OperatorClient& client, StageName name) {
+  const Status status = co_await set_stage_state(client, name, StageState::Ended);
+  if (status) co_return co_await commit_stage_removal(client, name);
+  if (status.error().code == ErrorCode::NotFound) co_return status;
+  co_return make_error(status.error().code,
+                       "the stage is not removed, since the end of its show is unconfirmed: " +
+                           status.error().message);
 }
 
 Task<Status> apply_stage_settings(OperatorClient& client, StageRecord stage) {
@@ -182,23 +239,25 @@ Task<Status> apply_stage_settings(OperatorClient& client, StageRecord stage) {
   Result<Membership> membership = co_await fetch_membership_with_retries(client);
   VOXCAST_CO_RETURN_IF_ERROR(membership);
   const StageRecord* current = find_stage(*membership, stage.name);
+  if (current != nullptr && has_same_settings(*current, stage)) co_return Status();
+  const ClusterTime cluster_now = co_await fetch_cluster_time(client, *membership);
   if (current != nullptr) {
-    stage.state = current->state;
-    stage.state_change_time = current->state_change_time;
-    if (stage == *current) co_return Status();
-    // The write repeats the state. After a loss of etcd only the nodes know it, and if they
-    // disagree, the stage stays off air.
-    const nlohmann::json nodes = co_await collect_node_statuses(client, membership->nodes);
-    for (const auto& [name, state] : collect_node_states(stage.name, nodes)) {
-      stage.state = state;
-      if (state != StageState::Live) break;
+    stage.settings_change_time = cluster_now;
+    const auto is_stored = [&](const Membership& stored) {
+      const StageRecord* record = find_stage(stored, stage.name);
+      return record != nullptr && has_same_settings(*record, stage);
+    };
+    const TimePoint deadline = get_monotonic_time() + conflict_timeout;
+    while (true) {
+      const Status status = co_await commit_change(client, control_routes::put_stage_settings,
+                                                   format_membership_json(stage), is_stored);
+      if (status || status.error().code != ErrorCode::Conflict || get_monotonic_time() >= deadline)
+        co_return status;
     }
   }
-  VOXCAST_CO_RETURN_IF_ERROR(co_await put_stage(client, *membership, stage));
-  if (current == nullptr) {
-    std::vector<StageRecord>& stages = membership->stages;
-    stages.insert(std::ranges::lower_bound(stages, stage.name, {}, &StageRecord::name), stage);
-  }
+  VOXCAST_CO_RETURN_IF_ERROR(co_await put_stage(client, *membership, stage, cluster_now));
+  std::vector<StageRecord>& stages = membership->stages;
+  stages.insert(std::ranges::lower_bound(stages, stage.name, {}, &StageRecord::name), stage);
   VOXCAST_CO_RETURN_IF_ERROR(co_await wait_for_nodes(client, *membership, stage));
   co_return Status();
 }

@@ -5,17 +5,16 @@
 namespace voxcast {
 
 // Returns once every reachable encoder and relay of the stage applies the new state.
-Task<Status> set_stage_state(OperatorClient& client, StageName name, StageState state);
+// Fails with Conflict if another command overtakes it, or if the stage is in another state and its
+// state_change_time differs from expected_change_time.
+Task<Status> set_stage_state(OperatorClient& client, StageName name, StageState state,
+                             std::optional<ClusterTime> expected_change_time = std::nullopt);
 
-struct StageRemoval {
-  Status confirmation;  // Fails if a node may not have ended the show.
-};
+// Ends the show first, and keeps the stage if set_stage_state() fails.
+Task<Status> remove_stage(OperatorClient& client, StageName name);
 
-// Ends the show first. Succeeds if the stage is removed.
-Task<Result<StageRemoval>> remove_stage(OperatorClient& client, StageName name);
-
-// Adds a stage, or changes the settings of an existing one and keeps its state. Waits for the
-// nodes, as set_stage_state() does.
+// Adds a stage and waits for the nodes, as set_stage_state() does. Of an existing stage, it changes
+// only the settings.
 Task<Status> apply_stage_settings(OperatorClient& client, StageRecord stage);
 
 // Makes the running cluster's stages and nodes those of the configuration file.

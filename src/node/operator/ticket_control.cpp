@@ -11,10 +11,11 @@ Task<Result<std::vector<NodeName>>> revoke_tickets(OperatorClient& client,
                                                    std::vector<std::string> ids) {
   VOXCAST_CO_RETURN_IF_ERROR(validate_ticket_ids(ids));
   const HttpCall call{control_routes::revoke_tickets, format_ticket_ids(ids)};
+  // First, since it selects the control node that receives the change.
+  const Result<Membership> membership = co_await client.fetch_membership();
   const Status stored = co_await client.change_membership(call.target, call.body);
   if (!stored && stored.error().code == ErrorCode::InvalidInput) co_return stored.error();
 
-  const Result<Membership> membership = co_await client.fetch_membership();
   std::vector<NodeRecord> nodes;
   if (membership) {
     nodes = membership->nodes;

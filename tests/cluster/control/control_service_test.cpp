@@ -77,6 +77,36 @@ TEST_F(ControlServiceTest, ANodeRegistersAndFollowsChanges) {
   EXPECT_EQ(put_stage(Role::Operator, {"main", StageState::Live, ClusterTime(4s)}), 409);
 }
 
+TEST_F(ControlServiceTest, RefusesAStateChangeThatIsBasedOnAReplacedRecord) {
+  const auto go_live = [&](Duration expected_change_time) {
+    const StageStateRequest request{{"main", StageState::Live, ClusterTime(9s)},
+                                    ClusterTime(expected_change_time)};
+    return request_status(Role::Operator, "name", control_routes::put_stage,
+                          format_membership_json(request));
+  };
+  ASSERT_EQ(put_stage(Role::Operator, {"main", StageState::Hold, ClusterTime(5s), 25}), 200);
+  EXPECT_EQ(go_live(0s), 409);
+  EXPECT_EQ(go_live(5s), 200);
+  EXPECT_EQ(run_encoder({}).stages.at(0).frame_rate_hz, 25);
+}
+
+TEST_F(ControlServiceTest, AChangeOfSettingsKeepsTheStateAndOutlivesTheStore) {
+  ASSERT_EQ(put_stage(Role::Operator, {"main", StageState::Hold, ClusterTime(5s)}), 200);
+  const StageRecord settings{"main", StageState::Live, ClusterTime(9s), 25};
+  ASSERT_EQ(request_status(Role::Operator, "name", control_routes::put_stage_settings,
+                           format_membership_json(settings)),
+            200);
+  const StageRecord stage = run_encoder({}).stages.at(0);
+  EXPECT_EQ(stage.state, StageState::Hold);
+  EXPECT_EQ(stage.state_change_time, ClusterTime(5s));
+
+  store.entries.clear();
+  clock.advance_by(5s);
+  ASSERT_EQ(put_stage(Role::Operator, {"main", StageState::Ended, ClusterTime(20s)}), 200);
+  run_encoder(follower.get_snapshot());
+  EXPECT_EQ(run_encoder({}).stages.at(0).frame_rate_hz, 25);
+}
+
 TEST_F(ControlServiceTest, RecordsTheBreakBetweenTwoShows) {
   ClusterTime time;
   for (const StageState state : {StageState::Ended, StageState::Rehearsal, StageState::Live,
