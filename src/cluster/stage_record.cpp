@@ -98,4 +98,21 @@ StageRecord merge_stage_records(const StageRecord& stage, const StageRecord& oth
   return merged;
 }
 
+StageRecord merge_old_stage_copy(const StageRecord* stored, StageRecord copy) {
+  const ClusterTime stored_time = stored != nullptr ? stored->state_change_time : ClusterTime();
+  if (copy.state == StageState::Live && copy.state_change_time > stored_time) {
+    std::vector<StageStateChange>& changes = copy.state_changes;
+    while (!changes.empty() && changes.back().state == StageState::Live) changes.pop_back();
+    copy.state_change_time = changes.empty() ? ClusterTime() : changes.back().time;
+    copy.state = copy.state_change_time == ClusterTime() ? StageState::Hold : changes.back().state;
+    // Marks a stage that was added on air as an operator's.
+    if (stored == nullptr && is_from_configuration(copy)) copy.settings_change_time += 1us;
+  }
+  return stored != nullptr ? merge_stage_records(*stored, copy) : copy;
+}
+
+bool is_from_configuration(const StageRecord& stage) {
+  return stage.state_change_time == ClusterTime() && stage.settings_change_time == ClusterTime();
+}
+
 }  // namespace voxcast

@@ -26,4 +26,11 @@ bool has_same_settings(const StageRecord& stage, const StageRecord& other);
 // boundaries of both. stage wins a tie.
 StageRecord merge_stage_records(const StageRecord& stage, const StageRecord& other);
 
+// The same for a copy of unknown age, which may predate the end of its show: a change to Live that
+// stored lacks is left out. stored is null if the store has no record of the stage.
+StageRecord merge_old_stage_copy(const StageRecord* stored, StageRecord copy);
+
+// Returns true if no operator has changed the record.
+bool is_from_configuration(const StageRecord& stage);
+
 }  // namespace voxcast

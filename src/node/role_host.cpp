@@ -142,7 +142,8 @@ void RoleHost::handle_membership_change() {
   connectivity_.set_membership(get_membership());
   update_role_membership();
   if (handle_membership_) handle_membership_(get_membership());
-  if (follower_.is_confirmed()) save_file(membership_file_name, format_membership_json(snapshot));
+  if (follower_.is_confirmed())
+    save_file(membership_file_name, format_membership_json(follower_.get_cache()));
 }
 
 // A relay without a membership has no timebase, so it admits no viewer.

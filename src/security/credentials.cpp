@@ -72,18 +72,6 @@ bool sign_certificate(X509& certificate, const X509& issuer, EVP_PKEY& issuer_ke
          X509_sign(&certificate, &issuer_key, EVP_sha256()) > 0;
 }
 
-Status verify_signature_and_expiry(X509& certificate, STACK_OF(X509) * chain,
-                                   X509_STORE& authorities) {
-  const OpenSslPointer<X509_STORE_CTX, X509_STORE_CTX_free> context(X509_STORE_CTX_new());
-  X509_STORE_CTX_init(context.get(), &authorities, &certificate, chain);
-  if (X509_verify_cert(context.get()) == 1) return {};
-  ERR_clear_error();
-  return make_error(
-      ErrorCode::PermissionDenied,
-      fmt::format("the certificate is not valid under the cluster CA: {}",
-                  X509_verify_cert_error_string(X509_STORE_CTX_get_error(context.get()))));
-}
-
 // Returns the contents of path if parse_function accepts them.
 Result<std::string> read_pem_file(const std::filesystem::path& path, auto parse_function) {
   auto pem = read_text_file(path);
@@ -211,6 +199,18 @@ Result<Credentials> load_credentials(const CredentialPaths& paths) {
                       paths.certificate.string() + ": " + identity.error().message);
   }
   return credentials;
+}
+
+Status verify_signature_and_expiry(X509& certificate, STACK_OF(X509) * chain,
+                                   X509_STORE& authorities) {
+  const OpenSslPointer<X509_STORE_CTX, X509_STORE_CTX_free> context(X509_STORE_CTX_new());
+  X509_STORE_CTX_init(context.get(), &authorities, &certificate, chain);
+  if (X509_verify_cert(context.get()) == 1) return {};
+  ERR_clear_error();
+  return make_error(
+      ErrorCode::PermissionDenied,
+      fmt::format("the certificate is not valid under the cluster CA: {}",
+                  X509_verify_cert_error_string(X509_STORE_CTX_get_error(context.get()))));
 }
 
 Result<CertificateIdentity> verify_credentials(const Credentials& credentials) {

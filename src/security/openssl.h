@@ -57,6 +57,10 @@ struct ParsedCertifiedKey {
 // Fails unless the key matches the certificate.
 Result<ParsedCertifiedKey> parse_certified_key(const CertifiedKey& own);
 
+// chain may be null.
+Status verify_signature_and_expiry(X509& certificate, STACK_OF(X509) * chain,
+                                   X509_STORE& authorities);
+
 Result<KeyPointer> generate_p256_key();
 Result<CertificateIdentity> read_identity(const X509& certificate);
 

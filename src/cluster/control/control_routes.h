@@ -23,6 +23,8 @@ inline constexpr const char* put_stage_settings = "/control/stages/put-settings"
 inline constexpr const char* reset_stage_time = "/control/stages/reset-time";
 // For encoders. Body: a StageRecord that etcd has lost; it is merged with the stored one.
 inline constexpr const char* restore_stage = "/control/stages/restore";
+// For every node. Body: a signed snapshot with records that etcd has lost.
+inline constexpr const char* restore_snapshot = "/control/membership/restore";
 // For operators, and for encoders after etcd has lost a revocation. Body: format_ticket_ids().
 // Every other node accepts the same request from an operator, and applies it to its own view.
 inline constexpr const char* revoke_tickets = "/control/tickets/revoke";

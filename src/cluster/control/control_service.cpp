@@ -39,8 +39,11 @@ Error make_permission_error(const HttpRequest& request) {
 
 }  // namespace
 
-ControlService::ControlService(KeyValueStore& store, MembershipSnapshot initial_snapshot)
-    : store_(store), membership_store_(store, std::move(initial_snapshot)) {
+ControlService::ControlService(KeyValueStore& store, MembershipSnapshot initial_snapshot,
+                               SnapshotSigner signer, std::function<Duration()> get_wall_time)
+    : store_(store),
+      membership_store_(store, std::move(initial_snapshot), std::move(get_wall_time)),
+      signer_(std::move(signer)) {
   tasks_.start_task(refresh_periodically());
 }
 
@@ -88,8 +91,10 @@ Task<Status> ControlService::refresh_snapshot() {
   auto result = co_await membership_store_.read_snapshot(snapshot_.get_version());
   if (!result) co_return make_error(ErrorCode::Unavailable, result.error().message);
   if (result->has_value()) {
+    Result<std::string> text = format_signed_snapshot(**result, signer_);
+    VOXCAST_CO_RETURN_IF_ERROR(text);
     snapshot_ = std::move(**result);
-    snapshot_json_ = format_membership_json(snapshot_);
+    snapshot_json_ = std::move(*text);
   }
   co_return Status();
 }
@@ -129,6 +134,8 @@ Task<Result<std::string>> ControlService::poll_membership(std::string known_vers
 Task<Status> ControlService::change_membership(HttpRequest request) {
   if (request.target == control_routes::revoke_tickets)
     co_return co_await revoke_tickets(std::move(request));
+  if (request.target == control_routes::restore_snapshot)
+    co_return co_await restore_snapshot(std::move(request.body));
   if (request.target == control_routes::register_node) {
     const Result<NodeRecord> node = parse_membership_json<NodeRecord>(request.body);
     VOXCAST_CO_RETURN_IF_ERROR(node);
@@ -159,6 +166,19 @@ Task<Status> ControlService::change_membership(HttpRequest request) {
   if (request.target == control_routes::remove_stage)
     co_return co_await membership_store_.remove_stage(request.body);
   co_return make_error(ErrorCode::NotFound, "unknown target " + request.target);
+}
+
+Task<Status> ControlService::restore_snapshot(std::string body) {
+  // All nodes send nearly the same copy at once. Those that are refused poll again.
+  if (is_restoring_) co_return make_error(ErrorCode::Conflict, "another copy is being restored");
+  const Result<MembershipSnapshot> copy = verify_signed_snapshot(body, signer_);
+  VOXCAST_CO_RETURN_IF_ERROR(copy);
+  is_restoring_ = true;
+  Status status = co_await wait_for_refresh();
+  if (status)
+    status = co_await membership_store_.restore_records(find_lost_records(*copy, snapshot_));
+  is_restoring_ = false;
+  co_return status;
 }
 
 Task<Status> ControlService::revoke_tickets(HttpRequest request) {

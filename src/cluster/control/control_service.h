@@ -3,6 +3,7 @@
 #include <deque>
 
 #include "cluster/control/membership_store.h"
+#include "cluster/control/signed_snapshot.h"
 #include "core/task_timer.h"
 #include "transport/http.h"
 
@@ -11,7 +12,8 @@ namespace voxcast {
 // Serves control_routes.h from a KeyValueStore, and enforces what each role may read and change.
 class ControlService : public StateMachine {
  public:
-  ControlService(KeyValueStore& store, MembershipSnapshot initial_snapshot);
+  ControlService(KeyValueStore& store, MembershipSnapshot initial_snapshot,
+                 SnapshotSigner signer = {}, std::function<Duration()> get_wall_time = {});
 
   void handle_request(HttpRequest request, HttpResponder responder);
   void handle_timeout(TimePoint now) override { timer_.handle_timeout(now); }
@@ -20,7 +22,9 @@ class ControlService : public StateMachine {
   // The outcome of the last read of the store, which needs a quorum.
   const Status& get_store_status() const { return store_status_; }
   const Membership& get_membership() const { return snapshot_.membership; }
-  Task<Status> remove_node(NodeName name) { return membership_store_.remove_node(std::move(name)); }
+  Task<Status> remove_expired_node(const NodeName& name) {
+    return membership_store_.remove_expired_node(name);
+  }
   // Registers node, which is this control node, whenever the store lacks it. Never ends.
   Task<Status> keep_node_registered(NodeRecord node);
 
@@ -33,11 +37,14 @@ class ControlService : public StateMachine {
   Task<Result<std::string>> serve_request(HttpRequest request);
   Task<Result<std::string>> poll_membership(std::string known_version);
   Task<Status> revoke_tickets(HttpRequest request);
+  Task<Status> restore_snapshot(std::string body);
   Task<Status> change_membership(HttpRequest request);
   Task<Result<std::string>> execute_archive_transaction(std::string body);
 
   KeyValueStore& store_;
   MembershipStore membership_store_;
+  SnapshotSigner signer_;
+  bool is_restoring_ = false;
   MembershipSnapshot snapshot_;
   std::string snapshot_json_;
   Status store_status_ = make_error(ErrorCode::Unavailable, "etcd has not answered yet");

@@ -22,17 +22,26 @@ MembershipFollower::MembershipFollower(HttpClient& client, std::vector<Address> 
                                        MembershipFollowerCallbacks callbacks)
     : control_nodes_(client, std::move(control_addresses), Role::Control),
       own_record_(std::move(own_record)),
-      view_(std::move(cache)),
+      copies_(std::exchange(cache.snapshot.signed_copies, {})),
+      view_(std::move(cache), own_record_.role == Role::Encoder),
       callbacks_(std::move(callbacks)) {
   timer_.start_timer(confirmation_timeout, [this](TimePoint, const Error&) {
-    view_.raise_cache_trust(CacheTrust::AllRecords);
+    // An archive node's cache may come from a backup that was taken during a show.
+    if (own_record_.role != Role::Archive) view_.raise_cache_trust(CacheTrust::AllRecords);
   });
   tasks_.start_task(check_times_until_none_is_withheld());
   tasks_.start_task(follow_membership());
 }
 
+MembershipSnapshot MembershipFollower::get_cache() const {
+  MembershipSnapshot cache = get_snapshot();
+  cache.signed_copies = copies_.list_copies();
+  return cache;
+}
+
 Membership MembershipFollower::get_membership() const {
   Membership membership = view_.get_membership();
+  copies_.apply_lost_nodes(membership.nodes);
   std::erase_if(membership.nodes,
                 [&](const NodeRecord& node) { return node.name == own_record_.name; });
   membership.nodes.insert(
@@ -59,17 +68,32 @@ Task<Status> MembershipFollower::poll_membership() {
   if (!body->empty()) {
     Result<MembershipSnapshot> snapshot = parse_membership_json<MembershipSnapshot>(*body);
     VOXCAST_CO_RETURN_IF_ERROR(snapshot);
-    if (view_.merge_stored_snapshot(std::move(*snapshot), callbacks_.get_cluster_time()))
+    const bool have_copies_changed = copies_.handle_snapshot(*body, *snapshot);
+    if (view_.merge_stored_snapshot(std::move(*snapshot), callbacks_.get_cluster_time()) ||
+        have_copies_changed)
       callbacks_.handle_change();
     if (!is_checking_times_) tasks_.start_task(check_times_until_none_is_withheld());
   }
   VOXCAST_CO_RETURN_IF_ERROR(co_await register_node());
-  if (own_record_.role != Role::Encoder) co_return Status();
+  if (own_record_.role != Role::Encoder) co_return co_await restore_signed_copies();
   for (const StageRecord& stage : view_.list_lost_stages()) {
     VOXCAST_CO_RETURN_IF_ERROR(co_await control_nodes_.call_any_node(
         {control_routes::restore_stage, format_membership_json(stage)}));
   }
-  co_return co_await restore_revocations();
+  VOXCAST_CO_RETURN_IF_ERROR(co_await restore_revocations());
+  co_return co_await restore_signed_copies();
+}
+
+Task<Status> MembershipFollower::restore_signed_copies() {
+  for (const std::string& copy : copies_.list_unrestored_copies()) {
+    const Result<std::string> answer =
+        co_await control_nodes_.call_any_node({control_routes::restore_snapshot, copy});
+    if (answer) continue;
+    if (answer.error().code != ErrorCode::InvalidInput) co_return answer.error();
+    copies_.discard_copy(copy, view_.get_stored_snapshot());
+    callbacks_.handle_change();
+  }
+  co_return Status();
 }
 
 Task<Status> MembershipFollower::restore_revocations() {

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "cluster/control/membership_view.h"
+#include "cluster/control/snapshot_copies.h"
 #include "cluster/http_call.h"
 #include "core/task_timer.h"
 
@@ -16,7 +17,8 @@ struct MembershipFollowerCallbacks {
 };
 
 // Keeps one node registered and its MembershipView current. While no control node answers, the last
-// view stays in force. Encoders write the stage records that etcd has lost to it again.
+// view stays in force. Every node returns its signed copies to an etcd that has lost records; only
+// encoders also restore the state Live.
 class MembershipFollower : public StateMachine {
  public:
   MembershipFollower(HttpClient& client, std::vector<Address> control_addresses,
@@ -24,6 +26,7 @@ class MembershipFollower : public StateMachine {
                      MembershipFollowerCallbacks callbacks);
 
   // What the node caches on its disk once is_confirmed().
+  MembershipSnapshot get_cache() const;
   const MembershipSnapshot& get_snapshot() const { return view_.get_snapshot(); }
   bool is_confirmed() const { return view_.is_confirmed(); }
   // Includes own_record, even before it is registered.
@@ -39,11 +42,13 @@ class MembershipFollower : public StateMachine {
   Task<Status> follow_membership();
   Task<Status> poll_membership();
   Task<Status> register_node();
+  Task<Status> restore_signed_copies();
   Task<Status> restore_revocations();
   Task<Status> check_times_until_none_is_withheld();
 
   NodeGroupClient control_nodes_;
   NodeRecord own_record_;
+  SnapshotCopies copies_;
   MembershipView view_;
   MembershipFollowerCallbacks callbacks_;
   bool is_connected_ = false;

@@ -27,7 +27,21 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(StageRecord, name, state, state_
                                                 base_layer_cap_mbps, is_removed, show,
                                                 color_quality, state_changes, settings_change_time)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(Membership, nodes, stages, revoked_tickets)
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(MembershipSnapshot, store_id, revision, membership)
+
+static void to_json(nlohmann::json& json, const MembershipSnapshot& snapshot) {
+  json = {{"store_id", snapshot.store_id},
+          {"revision", snapshot.revision},
+          {"membership", snapshot.membership}};
+  if (!snapshot.node_versions.empty()) json["node_versions"] = snapshot.node_versions;
+  if (!snapshot.signed_copies.empty()) json["signed_copies"] = snapshot.signed_copies;
+}
+static void from_json(const nlohmann::json& json, MembershipSnapshot& snapshot) {
+  json.at("store_id").get_to(snapshot.store_id);
+  json.at("revision").get_to(snapshot.revision);
+  json.at("membership").get_to(snapshot.membership);
+  if (json.contains("node_versions")) json["node_versions"].get_to(snapshot.node_versions);
+  if (json.contains("signed_copies")) json["signed_copies"].get_to(snapshot.signed_copies);
+}
 
 // A StageRecord with one more field, which control nodes of earlier releases ignore.
 static void to_json(nlohmann::json& json, const StageStateRequest& request) {

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <map>
+
 #include "cluster/membership.h"
 
 // Membership as it is stored in etcd, sent to nodes and cached on their disks.
@@ -9,6 +11,11 @@ struct MembershipSnapshot {
   std::string store_id;  // Random for each etcd cluster; revisions of two stores do not compare.
   std::int64_t revision = 0;
   Membership membership;
+  // Increases with each registration and removal of a node; a configured node has no entry. An
+  // entry without a NodeRecord is a tombstone.
+  std::map<NodeName, std::int64_t> node_versions;
+  // Only in a node's cache: the last signed snapshot, preceded by those that etcd may lack.
+  std::vector<std::string> signed_copies;
   bool operator==(const MembershipSnapshot&) const = default;
 
   std::string get_version() const { return store_id + "/" + std::to_string(revision); }

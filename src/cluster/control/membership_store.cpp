@@ -1,7 +1,9 @@
 #include "cluster/control/membership_store.h"
 
+#include "cluster/control/json_types.h"
 #include "cluster/control/store_keys.h"
 #include "cluster/stage_record.h"
+#include "cluster/topology.h"
 #include "protocol/message_codec.h"
 
 namespace voxcast {
@@ -24,6 +26,11 @@ Status parse_entries(const std::vector<KeyValue>& entries, std::vector<Record>& 
   return {};
 }
 
+Result<std::int64_t> parse_node_version(const KeyValue& entry) {
+  return convert_json(entry.value,
+                      [](const nlohmann::json& json) { return json.get<std::int64_t>(); });
+}
+
 void update_settings(StageRecord& stage, const StageRecord& settings, ClusterTime change_time) {
   if (has_same_settings(stage, settings)) return;
   copy_stage_settings(settings, stage);
@@ -39,8 +46,11 @@ std::optional<MembershipSnapshot> get_snapshot_version(const TransactionResult& 
 
 }  // namespace
 
-MembershipStore::MembershipStore(KeyValueStore& store, MembershipSnapshot initial_snapshot)
-    : store_(store), initial_snapshot_(std::move(initial_snapshot)) {}
+MembershipStore::MembershipStore(KeyValueStore& store, MembershipSnapshot initial_snapshot,
+                                 std::function<Duration()> get_wall_time)
+    : store_(store),
+      initial_snapshot_(std::move(initial_snapshot)),
+      get_wall_time_(std::move(get_wall_time)) {}
 
 Task<Result<std::optional<MembershipSnapshot>>> MembershipStore::read_snapshot(
     std::string known_version) {
@@ -55,6 +65,7 @@ Task<Result<std::optional<MembershipSnapshot>>> MembershipStore::read_snapshot(
   transaction.reads.push_back(make_prefix_range(node_prefix));
   transaction.reads.push_back(make_prefix_range(stage_prefix));
   transaction.reads.push_back(make_prefix_range(revoked_ticket_prefix));
+  transaction.reads.push_back(make_prefix_range(node_version_prefix));
   result = co_await store_.await_transaction(transaction);
   VOXCAST_CO_RETURN_IF_ERROR(result);
   snapshot = get_snapshot_version(*result);
@@ -63,13 +74,17 @@ Task<Result<std::optional<MembershipSnapshot>>> MembershipStore::read_snapshot(
   VOXCAST_CO_RETURN_IF_ERROR(parse_entries(result->reads[3], snapshot->membership.stages));
   for (KeyValue& entry : result->reads[4])
     snapshot->membership.revoked_tickets.push_back(std::move(entry.value));
+  for (const KeyValue& entry : result->reads[5]) {
+    const Result<std::int64_t> version = parse_node_version(entry);
+    VOXCAST_CO_RETURN_IF_ERROR(version);
+    snapshot->node_versions[entry.key.substr(node_version_prefix.size())] = *version;
+  }
   co_return snapshot;
 }
 
 Task<Status> MembershipStore::put_node(NodeRecord node) {
   VOXCAST_CO_RETURN_IF_ERROR(validate_node_name(node.name));
-  co_return co_await apply_change(
-      {.puts = {{node_prefix + node.name, format_membership_json(node)}}});
+  co_return co_await write_node(node.name, node, std::nullopt);
 }
 
 Task<Status> MembershipStore::remove_node(NodeName name) {
@@ -78,7 +93,54 @@ Task<Status> MembershipStore::remove_node(NodeName name) {
   VOXCAST_CO_RETURN_IF_ERROR(result);
   if (result->reads[0].empty())
     co_return make_error(ErrorCode::NotFound, "the cluster has no node \"" + name + '"');
-  co_return co_await apply_change({.deletes = {{key}}});
+  co_return co_await write_node(name, std::nullopt, std::nullopt);
+}
+
+Task<Status> MembershipStore::remove_expired_node(const NodeName& name) {
+  return apply_change({.deletes = {{node_prefix + name}, {node_version_prefix + name}}});
+}
+
+Task<Status> MembershipStore::write_node(NodeName name, std::optional<NodeRecord> node,
+                                         std::optional<std::int64_t> restored_version) {
+  const std::string record_key = node_prefix + name, key = node_version_prefix + name;
+  const Transaction read{.reads = {{record_key}, {key}}};
+  const Result<TransactionResult> stored = co_await store_.await_transaction(read);
+  VOXCAST_CO_RETURN_IF_ERROR(stored);
+  const KeyValue entry = stored->reads[1].empty()
+                             ? KeyValue{key, stored->reads[0].empty() ? "-1" : "0"}
+                             : stored->reads[1][0];
+  const Result<std::int64_t> stored_version = parse_node_version(entry);
+  VOXCAST_CO_RETURN_IF_ERROR(stored_version);
+  if (restored_version && *restored_version <= *stored_version) co_return Status();
+
+  const std::int64_t min_version = get_wall_time_ ? get_wall_time_().count() : 1;
+  const std::int64_t version =
+      restored_version.value_or(std::max(*stored_version + 1, min_version));
+  Transaction change{.conditions = {{key, entry.revision}},
+                     .puts = {{key, std::to_string(version)}}};
+  if (node) {
+    change.puts.push_back({record_key, format_membership_json(*node)});
+  } else {
+    change.deletes.push_back({record_key});
+  }
+  co_return co_await apply_change(std::move(change));
+}
+
+Task<Status> MembershipStore::restore_records(MembershipSnapshot lost) {
+  for (const StageRecord& stage : lost.membership.stages)
+    VOXCAST_CO_RETURN_IF_ERROR(co_await restore_stage(stage));
+  for (std::span remaining(lost.membership.revoked_tickets); !remaining.empty();) {
+    const std::span batch = remaining.first(std::min(remaining.size(), max_put_count));
+    const std::vector<std::string> ids(batch.begin(), batch.end());
+    VOXCAST_CO_RETURN_IF_ERROR(co_await revoke_tickets(ids));
+    remaining = remaining.subspan(batch.size());
+  }
+  for (const auto& [name, version] : lost.node_versions) {
+    std::optional<NodeRecord> node;
+    if (const NodeRecord* record = find_node(lost.membership, name)) node = *record;
+    VOXCAST_CO_RETURN_IF_ERROR(co_await write_node(name, node, version));
+  }
+  co_return Status();
 }
 
 Task<Status> MembershipStore::put_stage(StageRecord stage,

@@ -10,12 +10,19 @@ namespace voxcast {
 class MembershipStore {
  public:
   // A store without a membership is filled with initial_snapshot, whose store_id must be random.
-  MembershipStore(KeyValueStore& store, MembershipSnapshot initial_snapshot);
+  // get_wall_time, which is optional, orders the changes of one node's record across stores.
+  MembershipStore(KeyValueStore& store, MembershipSnapshot initial_snapshot,
+                  std::function<Duration()> get_wall_time = {});
 
   // Returns nullopt if the snapshot's version is still known_version.
   Task<Result<std::optional<MembershipSnapshot>>> read_snapshot(std::string known_version);
   Task<Status> put_node(NodeRecord node);
+  // Leaves a tombstone, so that neither a configuration file nor an old copy restores the node.
   Task<Status> remove_node(NodeName name);
+  // Leaves none, since the names of expired relays are unbounded, and a restored one expires again.
+  Task<Status> remove_expired_node(const NodeName& name);
+  // Takes the result of find_lost_records().
+  Task<Status> restore_records(MembershipSnapshot lost);
   // Fails with Conflict if the stage exists, unless stage.state_change_time exceeds the stored one.
   // With expected_change_time, the stored time must equal it, and the stage keeps its settings.
   Task<Status> put_stage(StageRecord stage, std::optional<ClusterTime> expected_change_time);
@@ -36,6 +43,10 @@ class MembershipStore {
     std::int64_t revision = 0;
   };
 
+  // Writes node, or else a tombstone. Does nothing if restored_version is not later than the stored
+  // one.
+  Task<Status> write_node(NodeName name, std::optional<NodeRecord> node,
+                          std::optional<std::int64_t> restored_version);
   Task<Result<StoredStage>> read_stage(StageName name);
   Task<Status> swap_stage(std::int64_t expected_revision, const StageRecord& stage);
   Task<Status> fill_empty_store();
@@ -43,6 +54,7 @@ class MembershipStore {
 
   KeyValueStore& store_;
   MembershipSnapshot initial_snapshot_;
+  std::function<Duration()> get_wall_time_;
 };
 
 }  // namespace voxcast

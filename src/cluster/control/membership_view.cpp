@@ -23,10 +23,11 @@ bool has_future_change_time(const StageRecord& stage, ClusterTime cluster_now) {
   return stage.state_change_time > cluster_now + max_change_time_lead;
 }
 
-MembershipView::MembershipView(CachedMembership cache)
+MembershipView::MembershipView(CachedMembership cache, bool restores_live_state)
     : stored_(std::move(cache.snapshot)),
       merged_(stored_),
-      has_cache_checksum_(cache.has_checksum) {
+      has_cache_checksum_(cache.has_checksum),
+      restores_live_state_(restores_live_state) {
   check_times(std::nullopt);
 }
 
@@ -39,12 +40,11 @@ bool MembershipView::merge_stored_snapshot(MembershipSnapshot stored,
   stored_ = std::move(stored);
   later_stages_.clear();
   for (const StageRecord& stage : known.membership.stages) {
-    if (supersedes_cache ||
-        std::max(stage.state_change_time, stage.settings_change_time) == ClusterTime())
-      continue;
+    if (supersedes_cache || is_from_configuration(stage)) continue;
     const StageRecord* stored_stage = find_stage(stored_.membership, stage.name);
     StageRecord merged =
         stored_stage != nullptr ? merge_stage_records(*stored_stage, stage) : stage;
+    if (!was_confirmed && !restores_live_state_) merged = merge_old_stage_copy(stored_stage, stage);
     if (stored_stage == nullptr || merged != *stored_stage)
       later_stages_.push_back(std::move(merged));
   }

@@ -28,7 +28,8 @@ enum class CacheTrust { NoRecords, OffAirRecords, AllRecords };
 // known to be in the past. The node still applies such a state until it hears of another.
 class MembershipView {
  public:
-  explicit MembershipView(CachedMembership cache);
+  // Unless restores_live_state, a cached change to Live counts only while etcd has not answered.
+  explicit MembershipView(CachedMembership cache, bool restores_live_state = true);
 
   // Both return true on a change. cluster_now is nullopt until the node is synchronized.
   bool merge_stored_snapshot(MembershipSnapshot stored, std::optional<ClusterTime> cluster_now);
@@ -60,6 +61,7 @@ class MembershipView {
   MembershipSnapshot merged_;
   std::set<StageName> withheld_stages_;
   bool has_cache_checksum_;
+  bool restores_live_state_;
   CacheTrust cache_trust_ = CacheTrust::NoRecords;
   bool is_confirmed_ = false;  // etcd has answered since the node started.
 };

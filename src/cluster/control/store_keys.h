@@ -11,6 +11,7 @@ inline const std::string store_id_key = membership_prefix + "store-id";
 // Written by every change, so that polling reads two small keys.
 inline const std::string version_key = membership_prefix + "version";
 inline const std::string node_prefix = membership_prefix + "nodes/";
+inline const std::string node_version_prefix = membership_prefix + "node-versions/";
 inline const std::string stage_prefix = membership_prefix + "stages/";
 inline const std::string revoked_ticket_prefix = membership_prefix + "revoked-tickets/";
 

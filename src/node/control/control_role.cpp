@@ -10,6 +10,8 @@
 #include "cluster/outbound/gateway_service.h"
 #include "node/control/etcd_supervisor.h"
 #include "node/enrollment/enrollment_service.h"
+#include "node/provisioning.h"
+#include "security/node_signature.h"
 #include "security/relay_issuer.h"
 #include "transport/resolver.h"
 
@@ -68,6 +70,20 @@ std::vector<NodeRecord> list_enrolled_relays(const ControlService& service) {
   return relays;
 }
 
+SnapshotSigner make_snapshot_signer(const Credentials& credentials) {
+  return {.sign_text = std::bind_front(sign_document, credentials.own),
+          .is_control_signature = [authorities = credentials.ca_certificate_pem](
+                                      std::string_view text, std::string_view signature) {
+            const Result<CertificateIdentity> signer =
+                verify_document(authorities, text, signature);
+            return signer && signer->role == Role::Control;
+          }};
+}
+
+Duration read_wall_clock() {
+  return std::chrono::floor<Duration>(std::chrono::system_clock::now().time_since_epoch());
+}
+
 }  // namespace
 
 Status run_control_role(NodeProcess& process, bool forces_new_cluster) {
@@ -82,8 +98,13 @@ Status run_control_role(NodeProcess& process, bool forces_new_cluster) {
       etcd_store, process.get_node().name,
       process.get_config().get_advertised_addresses(Role::Control).size(), std::ref(handle_damage));
   RecoveringStore store(checksummed_store);
-  ControlService service(store, {.store_id = std::to_string(generate_run_seed()),
-                                 .membership = make_initial_membership(process.get_config())});
+  const Result<Credentials> credentials =
+      load_node_credentials(process.get_config(), {Role::Control, process.get_node().name});
+  VOXCAST_RETURN_IF_ERROR(credentials);
+  ControlService service(store,
+                         {.store_id = std::to_string(generate_run_seed()),
+                          .membership = make_initial_membership(process.get_config())},
+                         make_snapshot_signer(*credentials), read_wall_clock);
   EtcdSupervisor supervisor(
       process, store, etcd_address, to_address(*peer_address), forces_new_cluster,
       {.has_quorum = [&] { return static_cast<bool>(service.get_store_status()); },
@@ -127,7 +148,7 @@ Status run_control_role(NodeProcess& process, bool forces_new_cluster) {
   tasks.start_task(service.keep_node_registered(make_node_record(process.get_node())));
   tasks.start_task(remove_expired_relays(
       network, timer, [&] { return list_enrolled_relays(service); },
-      std::bind_front(&ControlService::remove_node, &service)));
+      std::bind_front(&ControlService::remove_expired_node, &service)));
   loop.add_state_machine(timer);
   loop.add_state_machine(gateway);
   loop.run();

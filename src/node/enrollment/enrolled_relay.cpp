@@ -94,22 +94,15 @@ class RelayEnrollment {
   // Waits for a control node only if the relay has no valid certificate.
   Status enroll_relay() {
     const Result<Credentials> stored = load_node_credentials(layout_, {Role::Relay, name_});
-    EventLoop loop;
-    const auto network =
-        Network::create(loop, {stored ? *stored : Credentials{token_.ca_certificate_pem}});
-    VOXCAST_RETURN_IF_ERROR(network);
     while (true) {
-      std::optional<Status> status;
-      TaskGroup tasks;
-      tasks.start_task(fetch_credentials(**network),
-                       [&](const Result<EnrollmentResponse>& response) {
-                         status = response ? save_response(*response) : response.error();
-                       });
-      while (!status) loop.run_until([&] { return status.has_value(); }, 1h);
-      if (*status || (!stored && status->error().code != ErrorCode::Unavailable)) return *status;
-      spdlog::warn("cannot enroll: {}", status->error().message);
+      Status status = stored ? enroll_once(*stored) : stored.error();
+      // After a replacement of the CA, only the token is accepted.
+      if (!status && (!stored || stored->ca_certificate_pem != token_.ca_certificate_pem))
+        status = enroll_once({token_.ca_certificate_pem});
+      if (status || (!stored && status.error().code != ErrorCode::Unavailable)) return status;
+      spdlog::warn("cannot enroll: {}", status.error().message);
       if (stored) return {};
-      loop.run_for(enrollment_retry_interval);
+      EventLoop().run_for(enrollment_retry_interval);
     }
   }
 
@@ -117,10 +110,17 @@ class RelayEnrollment {
   Task<Status> renew_periodically(NodeProcess& process, TaskTimer& timer) {
     const Result<std::string> stored = read_text_file(paths_.get_certificate(name_));
     auto renewal_time = choose_renewal_time(stored ? *stored : "");
+    auto expiry_time = read_expiry_time(stored ? *stored : "");
+    // A handshake with an expired certificate fails, so the relay then presents only its token.
+    const auto anonymous_network =
+        Network::create(process.get_loop(), {Credentials{token_.ca_certificate_pem}});
     while (true) {
       co_await timer.sleep_for(renewal_check_interval);
       if (std::chrono::system_clock::now() < renewal_time) continue;
-      const Result<EnrollmentResponse> response = co_await fetch_credentials(process.get_network());
+      const bool has_expired = !expiry_time || std::chrono::system_clock::now() >= *expiry_time;
+      Network& network =
+          has_expired && anonymous_network ? **anonymous_network : process.get_network();
+      const Result<EnrollmentResponse> response = co_await fetch_credentials(network);
       const Status status =
           response ? process.replace_certificate({response->certificate_pem, private_key_pem_})
                    : response.error();
@@ -130,6 +130,7 @@ class RelayEnrollment {
       }
       spdlog::info("renewed the certificate");
       renewal_time = choose_renewal_time(response->certificate_pem);
+      expiry_time = read_expiry_time(response->certificate_pem);
       file_writer_.post_job([this, response] {
         if (const Status saved = save_response(*response); !saved)
           spdlog::warn("cannot save the renewed certificate: {}", saved.error().message);
@@ -165,6 +166,19 @@ class RelayEnrollment {
 
  private:
   static constexpr int max_thread_count = 64;
+
+  Status enroll_once(const Credentials& credentials) const {
+    EventLoop loop;
+    const auto network = Network::create(loop, {credentials});
+    VOXCAST_RETURN_IF_ERROR(network);
+    std::optional<Status> status;
+    TaskGroup tasks;
+    tasks.start_task(fetch_credentials(**network), [&](const Result<EnrollmentResponse>& response) {
+      status = response ? save_response(*response) : response.error();
+    });
+    while (!status) loop.run_until([&] { return status.has_value(); }, 1h);
+    return *status;
+  }
 
   Task<Result<EnrollmentResponse>> fetch_credentials(HttpClient& client) const {
     NodeGroupClient control_nodes(client, options_.control_addresses, Role::Control);

@@ -33,8 +33,7 @@ std::vector<Address> RoleProcess::get_control_addresses() const {
 
 void RoleProcess::handle_membership_change() {
   apply_membership_();
-  if (can_save_files() && follower_.is_confirmed())
-    node_.saved_membership = follower_.get_snapshot();
+  if (can_save_files() && follower_.is_confirmed()) node_.saved_membership = follower_.get_cache();
 }
 
 void RoleProcess::schedule_timebase_save(const Timebase& timebase) {

@@ -1,0 +1,72 @@
+#include "cluster/control/signed_snapshot.h"
+
+#include <algorithm>
+
+#include "cluster/stage_record.h"
+#include "cluster/topology.h"
+
+namespace voxcast {
+namespace {
+
+constexpr std::string_view signature_prefix = R"({"signature":")", signature_suffix = R"(",)";
+
+// Returns -1 for a name that has neither a record nor a tombstone.
+std::int64_t get_node_version(const MembershipSnapshot& snapshot, const NodeName& name) {
+  const auto version = snapshot.node_versions.find(name);
+  if (version != snapshot.node_versions.end()) return version->second;
+  return find_node(snapshot.membership, name) != nullptr ? 0 : -1;
+}
+
+}  // namespace
+
+Result<std::string> format_signed_snapshot(const MembershipSnapshot& snapshot,
+                                           const SnapshotSigner& signer) {
+  std::string text = format_membership_json(snapshot);
+  if (!signer.sign_text) return text;
+  const Result<std::string> signature = signer.sign_text(text);
+  VOXCAST_RETURN_IF_ERROR(signature);
+  text.replace(0, 1, std::string(signature_prefix).append(*signature).append(signature_suffix));
+  return text;
+}
+
+bool has_snapshot_signature(std::string_view text) { return text.starts_with(signature_prefix); }
+
+Result<MembershipSnapshot> verify_signed_snapshot(std::string_view text,
+                                                  const SnapshotSigner& signer) {
+  const std::size_t end_index = text.find(signature_suffix, signature_prefix.size());
+  if (signer.is_control_signature && has_snapshot_signature(text) &&
+      end_index != std::string_view::npos) {
+    const std::string signed_text =
+        std::string("{").append(text.substr(end_index + signature_suffix.size()));
+    if (signer.is_control_signature(signed_text,
+                                    text.substr(0, end_index).substr(signature_prefix.size())))
+      return parse_membership_json<MembershipSnapshot>(signed_text);
+  }
+  return make_error(ErrorCode::InvalidInput, "no control node has signed this membership");
+}
+
+MembershipSnapshot find_lost_records(const MembershipSnapshot& copy,
+                                     const MembershipSnapshot& stored) {
+  MembershipSnapshot lost;
+  for (const auto& [name, version] : copy.node_versions) {
+    if (version > get_node_version(stored, name)) lost.node_versions[name] = version;
+  }
+  for (const NodeRecord& node : copy.membership.nodes) {
+    const std::int64_t version = get_node_version(copy, node.name);
+    if (version <= get_node_version(stored, node.name)) continue;
+    lost.node_versions[node.name] = version;
+    lost.membership.nodes.push_back(node);
+  }
+  for (const StageRecord& stage : copy.membership.stages) {
+    if (is_from_configuration(stage)) continue;
+    const StageRecord* stored_stage = find_stage(stored.membership, stage.name);
+    StageRecord merged = merge_old_stage_copy(stored_stage, stage);
+    if (stored_stage == nullptr || merged != *stored_stage)
+      lost.membership.stages.push_back(std::move(merged));
+  }
+  std::ranges::set_difference(copy.membership.revoked_tickets, stored.membership.revoked_tickets,
+                              std::back_inserter(lost.membership.revoked_tickets));
+  return lost;
+}
+
+}  // namespace voxcast

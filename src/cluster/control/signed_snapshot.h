@@ -1,0 +1,30 @@
+#pragma once
+
+#include <functional>
+
+#include "cluster/control/membership_json.h"
+
+// Control nodes sign each snapshot that they serve. Any node can therefore return its copy to an
+// etcd that was rebuilt or rolled back, and none can alter it.
+namespace voxcast {
+
+// Without these functions, snapshots are neither signed nor accepted.
+struct SnapshotSigner {
+  // The result must need no escaping in JSON.
+  std::function<Result<std::string>(std::string_view text)> sign_text;
+  std::function<bool(std::string_view text, std::string_view signature)> is_control_signature;
+};
+
+// Returns the snapshot's JSON document, with the signature as its first member.
+Result<std::string> format_signed_snapshot(const MembershipSnapshot& snapshot,
+                                           const SnapshotSigner& signer);
+bool has_snapshot_signature(std::string_view text);
+Result<MembershipSnapshot> verify_signed_snapshot(std::string_view text,
+                                                  const SnapshotSigner& signer);
+
+// Returns the part of copy that stored lacks, with each stage merged into the stored one. A copy
+// never puts a stage on air. The result equals MembershipSnapshot() if nothing is lost.
+MembershipSnapshot find_lost_records(const MembershipSnapshot& copy,
+                                     const MembershipSnapshot& stored);
+
+}  // namespace voxcast

@@ -1,0 +1,153 @@
+#include <list>
+
+#include <gtest/gtest.h>
+
+#include "cluster/control/control_routes.h"
+#include "cluster/control/control_service.h"
+#include "cluster/control/membership_follower.h"
+#include "cluster/topology.h"
+#include "cluster/virtual_services.h"
+#include "support/expected_failure.h"
+
+namespace voxcast::testing_services {
+namespace {
+
+using enum StageState;
+
+std::string compute_signature(std::string_view text) {
+  return std::to_string(std::hash<std::string_view>()(text));
+}
+
+class StoreRebuildTest : public testing::Test {
+ protected:
+  StoreRebuildTest() { rebuild_store(); }
+
+  void rebuild_store() {
+    if (!stores.empty()) stores.back().is_available = false;
+    const MembershipSnapshot configured{
+        .store_id = std::to_string(stores.size()),
+        .membership = {{{.name = "configured", .address = {"host", 1}}}, {{"main", Rehearsal}}}};
+    const SnapshotSigner signer{compute_signature,
+                                [](std::string_view text, std::string_view signature) {
+                                  return signature == compute_signature(text);
+                                }};
+    ControlService& service =
+        services.emplace_back(stores.emplace_back(clock), configured, signer,
+                              [this] { return clock.now.time_since_epoch(); });
+    servers["control"] = [&service](TimePoint, HttpRequest request, HttpResponder responder) {
+      service.handle_request(std::move(request), std::move(responder));
+    };
+    clock.machines.push_back(&service);
+    clock.advance_by(3s);
+  }
+
+  MembershipFollower& start_node(Role role, const NodeName& name,
+                                 const MembershipSnapshot& cache = {}) {
+    servers[name] = {};
+    MembershipFollower& follower = followers.emplace_back(
+        clients.emplace_back(clock, servers, role, name), std::vector<Address>{{"control"}},
+        NodeRecord{.name = name, .role = role, .address = {name, 1}},
+        CachedMembership{*parse_membership_json<MembershipSnapshot>(format_membership_json(cache))},
+        MembershipFollowerCallbacks{.handle_change = [this] { handle_change(); },
+                                    .get_cluster_time = [] { return ClusterTime(100s); }});
+    clock.machines.push_back(&follower);
+    clock.advance_by(2s);
+    return follower;
+  }
+
+  Result<HttpResponse> send_request(const std::string& target, const std::string& body) {
+    return clock.wait_for_callback<Result<HttpResponse>>([&](auto callback) {
+      operator_client.send_request({"control"}, Role::Control, {.target = target, .body = body}, 5s,
+                                   callback);
+    });
+  }
+
+  void put_stage(const StageRecord& stage) {
+    ASSERT_EQ(send_request(control_routes::put_stage, format_membership_json(stage))->status, 200);
+  }
+
+  // Returns the cache of a node that stops now.
+  MembershipSnapshot take_backup() {
+    const std::string text = send_request(control_routes::poll_membership, "")->body;
+    MembershipSnapshot cache = *parse_membership_json<MembershipSnapshot>(text);
+    cache.signed_copies = {text};
+    return cache;
+  }
+
+  const Membership& get_stored() const { return services.back().get_membership(); }
+
+  VirtualClock clock;
+  VirtualHttpClient::Servers servers;
+  VirtualHttpClient operator_client{clock, servers, Role::Operator, "operator"};
+  std::function<void()> handle_change = [] {};
+  std::list<MemoryStore> stores;
+  std::list<ControlService> services;
+  std::list<VirtualHttpClient> clients;
+  std::list<MembershipFollower> followers;
+};
+
+TEST_F(StoreRebuildTest, ARelayRestoresRevocationsStagesAndRemovals) {
+  const MembershipFollower& relay = start_node(Role::Relay, "relay");
+  ASSERT_EQ(send_request(control_routes::revoke_tickets, R"(["refunded"])")->status, 200);
+  ASSERT_EQ(send_request(control_routes::remove_node, "configured")->status, 200);
+  put_stage({"side", Hold, ClusterTime(5s)});
+  clock.advance_by(1s);
+  const Membership expected = get_stored();
+  rebuild_store();
+  EXPECT_TRUE(get_stored() == expected);
+  EXPECT_EQ(relay.get_cache().signed_copies.size(), 1U);
+}
+
+TEST_F(StoreRebuildTest, ARunningNodeNeverDropsARegisteredPeer) {
+  const MembershipFollower& encoder = start_node(Role::Encoder, "encoder");
+  const MembershipFollower& rig = start_node(Role::Rig, "rig");
+  handle_change = [&] {
+    EXPECT_EQ(encoder.get_membership().nodes.size(), 3U);
+    EXPECT_EQ(rig.get_membership().nodes.size(), 3U);
+  };
+  rebuild_store();
+}
+
+TEST_F(StoreRebuildTest, AMidShowBackupRestoresRevocationsAndStagesButPutsNoneOnAir) {
+  ASSERT_EQ(send_request(control_routes::revoke_tickets, R"(["refunded"])")->status, 200);
+  for (const char* name : {"main", "side"}) put_stage({name, Live, ClusterTime(5s)});
+  const MembershipSnapshot backup = take_backup();
+  rebuild_store();
+  const MembershipFollower& archive = start_node(Role::Archive, "archive", backup);
+  EXPECT_EQ(archive.get_cache().signed_copies.size(), 1U);
+  for (const Membership& membership : {archive.get_membership(), get_stored()}) {
+    EXPECT_EQ(membership.revoked_tickets, std::vector<std::string>{"refunded"});
+    EXPECT_EQ(membership.stages.size(), 2U);
+    EXPECT_EQ(std::ranges::count(membership.stages, Live, &StageRecord::state), 0);
+  }
+}
+
+TEST_F(StoreRebuildTest, AnOldCopyDoesNotUndoALaterRemoval) {
+  const MembershipSnapshot backup = take_backup();
+  rebuild_store();
+  ASSERT_EQ(send_request(control_routes::remove_node, "configured")->status, 200);
+  EXPECT_EQ(start_node(Role::Relay, "relay", backup).get_membership().nodes.size(), 1U);
+  EXPECT_EQ(find_node(get_stored(), "configured"), nullptr);
+}
+
+TEST_F(StoreRebuildTest, AnAlteredCopyIsRefusedAndDiscarded) {
+  ASSERT_EQ(send_request(control_routes::revoke_tickets, R"(["refunded"])")->status, 200);
+  MembershipSnapshot backup = take_backup();
+  std::string& text = backup.signed_copies[0];
+  text[text.find("refunded")] = 'd';
+  rebuild_store();
+  EXPECT_TRUE(start_node(Role::Relay, "relay", backup).is_connected());
+  EXPECT_TRUE(get_stored().revoked_tickets.empty());
+}
+
+TEST_F(StoreRebuildTest, AnEncodersOldDiskAloneDoesNotPutAStageOnAir) {
+  put_stage({"main", Live, ClusterTime(5s)});
+  const MembershipSnapshot old_disk = take_backup();
+  put_stage({"main", Hold, ClusterTime(6s)});
+  rebuild_store();
+  start_node(Role::Encoder, "encoder", old_disk);
+  VOXCAST_EXPECT_FAILURE("W5", [&] { EXPECT_NE(get_stored().stages.at(0).state, Live); });
+}
+
+}  // namespace
+}  // namespace voxcast::testing_services

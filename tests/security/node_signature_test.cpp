@@ -1,0 +1,24 @@
+#include "security/node_signature.h"
+
+#include <gtest/gtest.h>
+
+namespace voxcast {
+namespace {
+
+TEST(NodeSignature, IdentifiesTheSignerOnlyForTheSameTextAndATrustedAuthority) {
+  const CertifiedKey authority = *create_certificate_authority("cluster");
+  const CertifiedKey other_authority = *create_certificate_authority("cluster");
+  const std::string signature =
+      *sign_document(*issue_certificate(authority, {Role::Control, "control-1"}), "text");
+  const auto signer = verify_document(authority.certificate_pem, "text", signature);
+  ASSERT_TRUE(signer);
+  EXPECT_TRUE(*signer == (CertificateIdentity{Role::Control, "control-1"}));
+  EXPECT_FALSE(verify_document(authority.certificate_pem, "other text", signature));
+  EXPECT_FALSE(verify_document(other_authority.certificate_pem, "text", signature));
+  for (const std::size_t size :
+       {std::size_t{0}, signature.find('.'), signature.find('.') + 1, signature.size() - 1})
+    EXPECT_FALSE(verify_document(authority.certificate_pem, "text", signature.substr(0, size)));
+}
+
+}  // namespace
+}  // namespace voxcast
