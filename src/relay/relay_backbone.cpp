@@ -59,6 +59,7 @@ void RelayBackbone::set_membership(TimePoint now, const Membership& membership) 
   membership_ = std::make_shared<const Membership>(membership);
   timebase_.set_membership(now, membership);
   seats_.set_membership(membership_);
+  budget_.set_stages(membership.stages);
   publisher_.set_stages(membership.stages);
   std::erase_if(stages_,
                 [&](const auto& entry) { return find_stage(membership, entry.first) == nullptr; });

@@ -210,6 +210,7 @@ FakeCluster::Session* FakeCluster::find_reachable_session(ConnectionId id) {
   const auto entry = sessions_.find(id);
   if (entry == sessions_.end() || entry->second.relay->is_silent) return nullptr;
   if (link.blocks_udp && entry->second.kind == TransportKind::Datagram) return nullptr;
+  if (link.blocks_tcp && entry->second.kind == TransportKind::WebSocket) return nullptr;
   return random_.draw_bernoulli(link.loss_probability) ? nullptr : &entry->second;
 }
 
@@ -260,6 +261,9 @@ void FakeCluster::handle_join(ConnectionId id, Session& session, const JoinReque
   if (response.stage == "private") response.result = JoinResult::StageNotAllowed;
   if (request.resume_token.empty() && is_ticket_expired)
     response.result = JoinResult::TicketExpired;
+  if (!request.resume_token.empty() && is_resume_token_expired)
+    response.result = JoinResult::InvalidTicket;
+  if (response.stage == full_stage && !request.is_standby) response.result = JoinResult::Full;
   if (response.result == JoinResult::Admitted) response.resume_token = "token";
   if (!is_refusal(response.result))
     response.clock = ClockSample{request.send_time, get_cluster_time()};

@@ -34,6 +34,7 @@ struct FakeAccessLink {
   double loss_probability = 0;
   TimePoint stall_end_time = TimePoint::min();  // Of the downlink.
   bool blocks_udp = false;
+  bool blocks_tcp = false;
   std::size_t max_udp_message_size = SIZE_MAX;
   int udp_handshake_round_trip_count = 1;
 };
@@ -81,6 +82,8 @@ class FakeCluster : public Transport {
   bool has_audio = false;  // From the first relay.
   bool is_viewer_suspended = false;
   bool is_ticket_expired = false;
+  bool is_resume_token_expired = false;
+  StageName full_stage;  // Every relay refuses its media as Full.
   int handshake_count = 0;
   int activation_count = 0;
   int trial_count = 0;  // The activations that asked for only the base layer.

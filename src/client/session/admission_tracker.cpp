@@ -15,6 +15,8 @@ constexpr int max_first_hop_count = 3;
 constexpr int max_resume_hop_count = 16;
 
 constexpr Duration permanent_refusal_backoff = 5s;
+// How long relays that do not answer delay the state Denied.
+constexpr Duration confirmation_timeout = 1500ms;
 
 }  // namespace
 
@@ -26,16 +28,18 @@ AdmissionTracker::AdmissionTracker(const ViewerOptions& options, ViewerStatistic
   check_request_size();
 }
 
-JoinRequest AdmissionTracker::make_request(bool is_standby) const {
+JoinRequest AdmissionTracker::make_request(bool is_standby, bool requires_ticket) const {
+  const bool sends_ticket = requires_ticket || resume_token_.empty();
   return {.stage = stage_,
           .is_standby = is_standby,
           .allows_redirect = !is_standby && !statistics_.first_response_time,
-          .ticket = resume_token_.empty() ? options_.ticket : "",
-          .resume_token = resume_token_,
+          .ticket = sends_ticket ? options_.ticket : "",
+          .resume_token = sends_ticket ? "" : resume_token_,
           .viewer_id = Random(options_.seed).derive_stream("viewer_id").draw_bits()};
 }
 
 void AdmissionTracker::switch_stage(const StageName& stage) {
+  if (last_refusal_ && is_final_refusal(*last_refusal_)) return;
   stage_ = stage;
   set_last_refusal(std::nullopt);
   clear_refusal();
@@ -61,12 +65,50 @@ bool AdmissionTracker::correct_request(JoinResult result) {
   const bool is_switching = !admitted_stage_.empty() && stage_ != admitted_stage_;
   if (is_switching &&
       (result == JoinResult::UnknownStage || result == JoinResult::StageNotAllowed ||
-       result == JoinResult::TicketExpired)) {
+       result == JoinResult::TicketExpired || result == JoinResult::Full ||
+       result == JoinResult::SessionLimit)) {
     set_last_refusal(result);
     stage_ = admitted_stage_;
     return true;
   }
-  return result == JoinResult::InvalidTicket && !std::exchange(resume_token_, {}).empty();
+  return false;
+}
+
+bool AdmissionTracker::needs_confirmation(JoinResult result) const {
+  switch (result) {
+    case JoinResult::UnknownStage:
+      // An admitted viewer tries other relays after every temporary refusal.
+      return !statistics_.admission_time;
+    case JoinResult::InvalidTicket:
+    case JoinResult::UnsupportedVersion:
+    case JoinResult::TicketNotYetValid:
+    case JoinResult::TicketExpired:
+    case JoinResult::WrongAudience:
+      return true;
+    default:
+      return false;
+  }
+}
+
+RefusalAction AdmissionTracker::handle_unconfirmed_refusal(TimePoint now,
+                                                           const JoinResponse& response,
+                                                           bool has_other_relay) {
+  unconfirmed_refusal_ = response.result;
+  confirmation_deadline_ = std::min(confirmation_deadline_, now + confirmation_timeout);
+  const int max_refusal_count =
+      refusal_state_ == ViewerState::Denied ? max_first_hop_count : max_resume_hop_count;
+  if (has_other_relay && ++refusal_count_ < max_refusal_count) return RefusalAction::TryOtherRelays;
+  set_last_refusal(response.result);
+  fail_attempt(response.result, now + std::max(get_retry_delay(response), options_.retry_interval));
+  return RefusalAction::EndAttempt;
+}
+
+void AdmissionTracker::handle_confirmation_timeout(TimePoint now, bool has_live_primary) {
+  confirmation_deadline_ = no_timeout;
+  if (has_live_primary) return;
+  set_last_refusal(unconfirmed_refusal_);
+  // The search for the relays that have not answered continues.
+  fail_attempt(unconfirmed_refusal_, now);
 }
 
 RefusalAction AdmissionTracker::handle_refusal(TimePoint now, const JoinResponse& response,
@@ -105,7 +147,8 @@ void AdmissionTracker::stop_attempts(JoinResult cause) {
 
 // No relay could answer a request that exceeds one datagram.
 void AdmissionTracker::check_request_size() {
-  if (stage_.size() > max_name_size) stop_attempts(JoinResult::UnknownStage);
+  if (stage_.size() > max_name_size && !correct_request(JoinResult::UnknownStage))
+    stop_attempts(JoinResult::UnknownStage);
   if (options_.ticket.size() > max_token_size) stop_attempts(JoinResult::TicketTooLong);
 }
 
@@ -125,12 +168,14 @@ void AdmissionTracker::fail_attempt(JoinResult result, TimePoint next_attempt_ti
   if (statistics_.admission_time && !refusal_state_) ++statistics_.eviction_count;
   refusal_state_ = is_full ? ViewerState::Full : ViewerState::Denied;
   next_attempt_time_ = next_attempt_time;
+  confirmation_deadline_ = no_timeout;
   is_attempt_running_ = false;
   refusal_count_ = 0;
 }
 
 void AdmissionTracker::clear_refusal() {
   refusal_state_.reset();
+  confirmation_deadline_ = no_timeout;
   next_attempt_time_ = TimePoint::min();
   refusal_count_ = 0;
 }

@@ -19,18 +19,25 @@ class AdmissionTracker {
  public:
   AdmissionTracker(const ViewerOptions& options, ViewerStatistics& statistics);
 
-  JoinRequest make_request(bool is_standby) const;
-  // Allows an attempt at once.
+  JoinRequest make_request(bool is_standby, bool requires_ticket) const;
+  // Allows an attempt at once, unless the ticket is revoked or in use.
   void switch_stage(const StageName& stage);
   // Does nothing during an attempt.
   void start_attempt(TimePoint now);
   void handle_admission(TimePoint now, const JoinResponse& response);
-  // Returns to the previous stage, or replaces an expired resume token with the ticket. Returns
-  // false if result calls for neither.
+  // Returns to the previous stage if result refuses a stage switch. Returns false otherwise.
   bool correct_request(JoinResult result);
   // Takes the refusal of a request for media, while no other relay sends any.
   RefusalAction handle_refusal(TimePoint now, const JoinResponse& response, bool has_redirect);
-  // Only switch_stage() starts another attempt, so two devices do not take a seat from each other.
+  // True if result denies the viewer unless another relay, whose membership, keys, clock or version
+  // may differ, admits it.
+  bool needs_confirmation(JoinResult result) const;
+  // Takes such a refusal instead of handle_refusal(). Returns TryOtherRelays or EndAttempt.
+  RefusalAction handle_unconfirmed_refusal(TimePoint now, const JoinResponse& response,
+                                           bool has_other_relay);
+  // Call at get_confirmation_deadline(). Ends the attempt unless has_live_primary.
+  void handle_confirmation_timeout(TimePoint now, bool has_live_primary);
+  // No attempt follows, so two devices do not take a seat from each other.
   void stop_attempts(JoinResult cause);
   void handle_connection_error(const Error& reason);
 
@@ -43,6 +50,8 @@ class AdmissionTracker {
   TimePoint get_first_attempt_time() const { return first_attempt_time_; }
   // no_timeout after stop_attempts().
   TimePoint get_next_attempt_time() const { return next_attempt_time_; }
+  // no_timeout unless a refusal awaits the answers of other relays.
+  TimePoint get_confirmation_deadline() const { return confirmation_deadline_; }
   // Returns Full or Denied while refusals keep the viewer out.
   std::optional<ViewerState> get_refusal_state() const { return refusal_state_; }
 
@@ -63,6 +72,8 @@ class AdmissionTracker {
   std::optional<ViewerState> refusal_state_;
   TimePoint first_attempt_time_;
   TimePoint next_attempt_time_ = TimePoint::min();
+  TimePoint confirmation_deadline_ = no_timeout;
+  JoinResult unconfirmed_refusal_ = JoinResult::UnknownStage;
   bool is_attempt_running_ = false;
   unsigned attempt_count_ = 0;
   int refusal_count_ = 0;  // In this attempt.
@@ -72,6 +83,11 @@ class AdmissionTracker {
 inline constexpr Duration search_step_interval = 250ms;
 // After a refusal or a closed connection.
 inline constexpr Duration min_retry_delay = 100ms;
+
+// True if result holds for every relay and stage.
+constexpr bool is_final_refusal(JoinResult result) {
+  return result == JoinResult::TicketRevoked || result == JoinResult::TicketInUse;
+}
 
 // Returns how long a relay gets no further request after its refusal.
 Duration get_retry_delay(const JoinResponse& refusal);

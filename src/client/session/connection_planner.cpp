@@ -18,7 +18,7 @@ constexpr int deferral_factor = 40;
 constexpr int join_search_width = 2;
 constexpr int failover_search_width = 6;
 constexpr int max_search_width = 16;
-// From this step on, a search in which no datagram session answers also tries WebSocket.
+// From this step on, a search without an answer on the preferred transport also tries the other.
 constexpr int first_fallback_step = 2;
 constexpr int max_handshake_count = 2 * max_search_width;
 // With more pending, Chromium delays each new WebSocket by seconds.
@@ -42,6 +42,14 @@ bool has_failed(TimePoint now, const RelaySession& session) {
   return session.get_detector().get_liveness(now) == Liveness::Dead ||
          session.get_status().is_draining ||
          session.relay.retry_time > now + max_startup_retry_delay;
+}
+
+// A relay without viewers subscribes to the stage only after a request, so its first status has no
+// frames.
+bool awaits_first_frames(TimePoint now, const RelaySession& session) {
+  return session.rank.health != SessionHealth::Lost && !is_connecting(session) &&
+         !has_source(session.get_status()) &&
+         (!session.has_status() || now < session.get_state_time() + max_round_trip_time);
 }
 
 }  // namespace
@@ -77,6 +85,19 @@ void ConnectionPlanner::follow_redirect(TimePoint now, KnownRelay& relay, Transp
   search_step_count_ = 1;
 }
 
+bool ConnectionPlanner::contact_other_relays(TimePoint now, TransportKind kind,
+                                             bool uses_directory) {
+  const auto is_candidate = [](const RelaySession& session) { return !session.is_refused(); };
+  while (pool_.count_sessions(is_candidate) < join_search_width) {
+    KnownRelay* relay = pool_.directory.select_relay(now, kind, [&](const KnownRelay& known) {
+      return (uses_directory || known.is_initial) && !has_session(now, known, kind);
+    });
+    if (!relay) break;
+    pool_.open_session(now, *relay, kind);
+  }
+  return pool_.count_sessions(is_candidate) > 0;
+}
+
 void ConnectionPlanner::end_search() {
   search_step_count_ = 0;
   search_step_time_ = TimePoint::min();
@@ -87,12 +108,14 @@ TimePoint ConnectionPlanner::update_connections(TimePoint now) {
   const RelaySession* primary = pool_.get_primary();
   const bool is_playing = primary && !ranker_.get_stall_start_time();
   if (is_playing && search_step_count_ > 0) end_search();
+  const bool needs_source = ranker_.get_source_loss_time() && !ranker_.is_source_known();
   pool_.close_sessions_if([&](const RelaySession& session) {
     if (&session == primary) return false;
     // Like Liveness::Dead, this ignores the time for which the access link was down.
     if (is_connecting(session)) return is_handshake_expired(pool_.link.answered_send_time, session);
     return (primary && has_failed(now, session)) ||
-           (is_playing ? is_surplus_standby(now, session) : is_surplus_in_stall(session));
+           (is_playing && !needs_source ? is_surplus_standby(now, session)
+                                        : is_surplus_in_stall(now, session));
   });
   if (primary) {
     if (primary->rank.health != SessionHealth::Lost && now >= first_standby_time_) {
@@ -100,7 +123,11 @@ TimePoint ConnectionPlanner::update_connections(TimePoint now) {
     }
     try_alternative(now, *primary);
   }
-  return needs_search() ? run_search(now) : no_timeout;
+  if (needs_search()) return run_search(now);
+  // A crowd that joins before the show defers this search like its standbys.
+  const bool may_search =
+      primary && (now >= first_standby_time_ || primary->get_status().is_media_allowed);
+  return may_search ? source_search_.open_due_sessions(now) : no_timeout;
 }
 
 bool ConnectionPlanner::needs_search() const {
@@ -135,9 +162,12 @@ TimePoint ConnectionPlanner::run_search(TimePoint now) {
     }
     open_handshakes(now, kind, first_standby_time_ || search_step_count_ > 0 ? width : 1);
     const RelaySession* primary = pool_.get_primary();
-    if (options_.has_websocket_fallback && kind == TransportKind::Datagram && !has_answer &&
+    if (options_.has_websocket_fallback && options_.transport_kind == TransportKind::Datagram &&
+        !has_answer &&
         (search_step_count_ >= first_fallback_step || (primary && primary->get_kind() != kind))) {
-      open_handshakes(now, TransportKind::WebSocket, join_search_width);
+      const TransportKind other_kind =
+          kind == TransportKind::Datagram ? TransportKind::WebSocket : TransportKind::Datagram;
+      open_handshakes(now, other_kind, join_search_width);
     }
     ++search_step_count_;
     search_step_time_ = now;
@@ -196,9 +226,15 @@ bool ConnectionPlanner::is_handshake_expired(TimePoint now, const RelaySession& 
                         (round_trip_time + answer_timeout);
 }
 
-// Every session is probed during a stall, so a long search keeps only a few.
-bool ConnectionPlanner::is_surplus_in_stall(const RelaySession& session) const {
-  return pool_.count_sessions([&](const RelaySession& other) {
+// Every session is probed during a stall, so a long search keeps only a few. Relays that have
+// refused the viewer, or have no frames, do not displace one whose answer is outstanding.
+bool ConnectionPlanner::is_surplus_in_stall(TimePoint now, const RelaySession& session) const {
+  const RelaySession* primary = pool_.get_primary();
+  const auto is_exempt = [&](const RelaySession& other) {
+    return primary && primary->is_alive(now) && awaits_first_frames(now, other);
+  };
+  return !is_exempt(session) && pool_.count_sessions([&](const RelaySession& other) {
+    if (is_exempt(other) || (other.is_refused() && !session.is_refused())) return false;
     if (other.rank.health != SessionHealth::Lost) return other.rank <= session.rank;
     return session.rank.health == SessionHealth::Lost &&
            other.get_detector().get_receive_time() >= session.get_detector().get_receive_time();
@@ -209,6 +245,11 @@ bool ConnectionPlanner::is_surplus_standby(TimePoint now, const RelaySession& se
   const RelaySession& primary = *pool_.get_primary();
   const bool is_preferred_kind = session.get_kind() == ranker_.get_preferred_transport(now);
   if (session.get_state() == SessionState::Trial) return false;
+  if (ranker_.get_source_loss_time() &&
+      &session == pool_.find_best_session(
+                      [](const RelaySession& other) { return has_source(other.get_status()); })) {
+    return false;
+  }
   if (session.get_kind() != primary.get_kind()) return !is_preferred_kind;
   if (session.relay.is_same_relay(primary.relay)) return true;
   const bool is_home = pool_.directory.is_in_home_region(session.relay);
@@ -254,7 +295,11 @@ void ConnectionPlanner::fill_group(TimePoint now, bool is_home) {
 }
 
 void ConnectionPlanner::try_alternative(TimePoint now, const RelaySession& primary) {
-  if (const std::optional<TimePoint> stall_start_time = ranker_.get_stall_start_time()) {
+  std::optional<TimePoint> stall_start_time = ranker_.get_stall_start_time();
+  // A relay that SourceSearch has asked may have got a source since.
+  if (!stall_start_time && !ranker_.is_source_known() && now >= first_standby_time_)
+    stall_start_time = ranker_.get_source_loss_time();
+  if (stall_start_time) {
     const Duration interval =
         std::clamp((now - *stall_start_time) / 4, stall_step_interval, alternative_interval);
     if (now < std::max(*stall_start_time, alternative_time_) + interval) return;

@@ -1,6 +1,6 @@
 #pragma once
 
-#include "client/session/session_ranker.h"
+#include "client/session/source_search.h"
 
 namespace voxcast {
 
@@ -17,6 +17,9 @@ class ConnectionPlanner {
   KnownRelay* find_redirect_target(TimePoint now, const RelayContact& contact, TransportKind kind);
   // Counts as a step of the search.
   void follow_redirect(TimePoint now, KnownRelay& relay, TransportKind kind);
+  // Call after a refusal that other relays may not share. Returns false if none is left to ask.
+  // Without uses_directory, only the initial addresses count.
+  bool contact_other_relays(TimePoint now, TransportKind kind, bool uses_directory);
   // Abandons its handshakes. The next search starts at once, in the home region.
   void end_search();
   // Requires current ranks. Returns when to call again.
@@ -28,7 +31,7 @@ class ConnectionPlanner {
   void open_handshakes(TimePoint now, TransportKind kind, int count);
   bool has_session(TimePoint now, const KnownRelay& relay, TransportKind kind) const;
   bool is_handshake_expired(TimePoint now, const RelaySession& session) const;
-  bool is_surplus_in_stall(const RelaySession& session) const;
+  bool is_surplus_in_stall(TimePoint now, const RelaySession& session) const;
   bool is_surplus_standby(TimePoint now, const RelaySession& session) const;
   bool is_in_group(const RelaySession& session, bool is_home) const;
   int get_group_size(bool is_home) const;
@@ -38,6 +41,7 @@ class ConnectionPlanner {
   SessionPool& pool_;
   const SessionRanker& ranker_;
   const ViewerOptions& options_;
+  SourceSearch source_search_{pool_, ranker_};
   Random random_;
   std::optional<TimePoint> first_standby_time_;  // Absent until the first admission.
   int search_step_count_ = 0;

@@ -14,9 +14,9 @@ constexpr int age_smoothing_divisor = 32;
 
 }  // namespace
 
-void FreshnessMonitor::restart(TimePoint now) {
+void FreshnessMonitor::restart(TimePoint now, Duration timeout) {
   smoothed_age_.reset();
-  overdue_time_ = now + max_frame_age;
+  overdue_time_ = now + timeout;
 }
 
 void FreshnessMonitor::add_frame(TimePoint now, ClusterTime capture_time,

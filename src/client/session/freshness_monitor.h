@@ -17,7 +17,7 @@ inline constexpr Duration max_jitter_margin = 55ms;
 class FreshnessMonitor {
  public:
   // Starts the wait for a first frame: after an admission, a stage switch or an announced pause.
-  void restart(TimePoint now);
+  void restart(TimePoint now, Duration timeout = max_frame_age);
   // Takes each new base layer. One that is too old to be displayed counts as missing.
   void add_frame(TimePoint now, ClusterTime capture_time, const ViewerClock& clock);
 

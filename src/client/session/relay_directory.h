@@ -54,6 +54,9 @@ class RelayDirectory {
   // Returns nothing if all relays and stages of the primary's directory_version have arrived.
   std::optional<DirectoryRequest> make_request(std::uint32_t directory_version);
 
+  void clear_retry_times() {
+    for (KnownRelay& relay : relays_) relay.retry_time = TimePoint::min();
+  }
   KnownRelay* find_relay(const Address& address);
   // Returns the least recently tried relay that satisfies is_eligible and is not backed off.
   KnownRelay* select_relay(TimePoint now, TransportKind kind, auto is_eligible) {

@@ -116,10 +116,13 @@ TimePoint RelaySession::get_send_time(std::optional<TimePoint> probe_start_time)
       std::min(probe_start_time.value_or(no_timeout), detector_.get_answer_deadline());
   if (start_time == no_timeout) return keepalive_time;
   // Few probes are in flight, so that they do not lengthen a queue in the access link or the relay.
+  const bool awaits_source =
+      state_ == SessionState::Standby && is_confirmed() && !has_source(status_);
   const Duration min_interval =
       status_.load.is_base_only()
           ? max_probe_interval
-          : std::max(min_probe_interval, detector_.get_last_round_trip_time() / 2);
+          : std::max(awaits_source ? idle_source_ping_interval : min_probe_interval,
+                     detector_.get_last_round_trip_time() / 2);
   const Duration wait_duration = last_send_time_ - std::max(start_time, state_time_);
   const Duration interval =
       std::clamp(wait_duration / probe_backoff_divisor, min_interval, max_probe_interval);

@@ -14,6 +14,11 @@ inline bool has_media(const SessionStatus& status) {
   return status.is_media_allowed && !status.is_source_idle;
 }
 
+// True if the relay receives the stage's frames, even while it withholds them from this viewer.
+inline bool has_source(const SessionStatus& status) {
+  return status.newest_capture_time && !status.is_source_idle;
+}
+
 // Frequent pings keep the clock error near half of the shortest round trip, and the load current.
 inline constexpr Duration primary_ping_interval = 500ms;
 // A starting relay asks for a retry within this time, and a draining one after it.
@@ -59,6 +64,8 @@ class RelaySession {
   // When the state was requested or, once is_confirmed(), confirmed.
   TimePoint get_state_time() const { return state_time_; }
   bool is_confirmed() const { return state_ >= SessionState::Standby && !is_request_pending_; }
+  // True from a refusal until the next request.
+  bool is_refused() const { return state_ == SessionState::Idle && relay.retry_time > open_time_; }
   // Null unless the state is Trial or Primary.
   MediaReceiver* get_receiver() const { return receiver_.get(); }
   const FailureDetector& get_detector() const { return detector_; }
@@ -79,6 +86,7 @@ class RelaySession {
   NodeName relay_name;                         // Empty until a RelayList arrives.
   SessionRank rank;                            // Set by SessionRanker.
   TimePoint demotion_time = TimePoint::min();  // When it last stopped being Trial or Primary.
+  bool requires_ticket = false;                // The relay has rejected the resume token.
 
  private:
   void send_request_or_ping(TimePoint now);

@@ -11,6 +11,9 @@ namespace {
 // A move to a base-only relay adds to its load, and the primary has usually shed enough by then.
 constexpr Duration base_only_trial_delay = 450ms;
 
+// How long an idle primary may lag behind another relay that reports frames.
+constexpr Duration idle_primary_timeout = 150ms;
+
 // After a path has passed pings and dropped media, as one with a small MTU does.
 constexpr Duration datagram_retry_interval = 300s;
 
@@ -42,6 +45,7 @@ void SessionRanker::restart_stream(TimePoint now) {
 
 bool SessionRanker::add_primary_frame(TimePoint now, ClusterTime capture_time) {
   monitor_.add_frame(now, capture_time, clock_);
+  source_loss_time_.reset();
   media_loss_time_.reset();
   return stall_start_time_ && now < monitor_.get_overdue_time();
 }
@@ -49,6 +53,7 @@ bool SessionRanker::add_primary_frame(TimePoint now, ClusterTime capture_time) {
 void SessionRanker::update_ranks(TimePoint now) {
   update_link_state(now);
   RelaySession* primary = pool_.get_primary();
+  update_source_state(now, primary);
   if (primary) {
     update_stall(now, *primary);
     update_departure_load(now, *primary);
@@ -90,13 +95,29 @@ void SessionRanker::update_link_state(TimePoint now) {
   }
 }
 
+void SessionRanker::update_source_state(TimePoint now, const RelaySession* primary) {
+  if (!primary || has_source(primary->get_status())) {
+    source_loss_time_.reset();
+  } else if (!source_loss_time_) {
+    source_loss_time_ = now;
+  }
+  is_source_known_ = pool_.count_sessions([&](const RelaySession& session) {
+    return has_source(session.get_status()) && !session.is_refused() && session.is_alive(now);
+  }) > 0;
+}
+
 void SessionRanker::update_stall(TimePoint now, const RelaySession& primary) {
   // No stall is attributed to a live primary while no relay has media.
   const bool is_excused =
       primary.is_alive(now) && pool_.count_sessions([&](const RelaySession& session) {
         return session.has_status() && has_media(session.get_status()) && session.is_alive(now);
       }) == 0;
-  if (is_excused) monitor_.restart(now);
+  if (is_excused) {
+    // A relay also reports an idle source while its subscription starts.
+    const bool is_idle = primary.get_status().is_media_allowed && source_loss_time_ &&
+                         now >= *source_loss_time_ + max_frame_age;
+    monitor_.restart(now, is_idle ? idle_primary_timeout : max_frame_age);
+  }
   if (now < monitor_.get_overdue_time() && primary.is_alive(now)) {
     stall_start_time_.reset();
   } else if (!stall_start_time_) {
@@ -130,8 +151,9 @@ SessionHealth SessionRanker::compute_health(TimePoint now, const RelaySession& s
   if (!session.is_alive(now)) return Lost;
   if (!primary) return Fresh;
   if (!stall_start_time_) {
-    const bool is_equivalent =
-        reports_timely_media(now, session) || !reports_timely_media(now, *primary);
+    const bool is_equivalent = reports_timely_media(now, *primary)
+                                   ? reports_timely_media(now, session)
+                                   : has_source(session.get_status()) || !is_source_known_;
     return &session == primary || (session.has_status() && is_equivalent) ? Fresh : Unproven;
   }
   if (session.get_status().is_isolated) return Lost;

@@ -28,6 +28,10 @@ class SessionRanker {
 
   // A stall lasts while the primary is not Alive, or a frame is overdue that it has not excused.
   std::optional<TimePoint> get_stall_start_time() const { return stall_start_time_; }
+  // Since when the primary has reported no source, whether or not that excuses a stall.
+  std::optional<TimePoint> get_source_loss_time() const { return source_loss_time_; }
+  // True if the relay of some live session has a source.
+  bool is_source_known() const { return is_source_known_; }
   // Returns WebSocket while datagrams reach this viewer but carry no media.
   TransportKind get_preferred_transport(TimePoint now) const;
   // Returns when the next stall starts unless a frame arrives.
@@ -35,6 +39,7 @@ class SessionRanker {
 
  private:
   void update_link_state(TimePoint now);
+  void update_source_state(TimePoint now, const RelaySession* primary);
   void update_stall(TimePoint now, const RelaySession& primary);
   void update_departure_load(TimePoint now, const RelaySession& primary);
   SessionHealth compute_health(TimePoint now, const RelaySession& session,
@@ -50,6 +55,8 @@ class SessionRanker {
   const ViewerOptions& options_;
   FreshnessMonitor monitor_;
   std::optional<TimePoint> stall_start_time_;
+  std::optional<TimePoint> source_loss_time_;
+  bool is_source_known_ = false;
   bool is_link_down_ = false;
   // Since this time, the primary has reported frames and delivered none.
   std::optional<TimePoint> media_loss_time_;

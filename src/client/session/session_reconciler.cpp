@@ -25,6 +25,8 @@ void SessionReconciler::reconcile_sessions(TimePoint now) {
   next_update_time_ = is_closed_ ? no_timeout : admission_.get_next_attempt_time();
   if (next_update_time_ == no_timeout) pool_.close_all_sessions();
   if (now < next_update_time_) return;
+  if (now >= admission_.get_confirmation_deadline() && !has_live_session(now, Trial))
+    admission_.handle_confirmation_timeout(now, has_live_session(now, Primary));
 
   ranker_.update_ranks(now);
   for (const auto& session : pool_.get_sessions()) {
@@ -37,6 +39,8 @@ void SessionReconciler::reconcile_sessions(TimePoint now) {
   if (!get_primary()) admission_.start_attempt(now);
   if (RelaySession* session = select_new_trial(now)) request_state(now, *session, Trial);
   next_update_time_ = planner_.update_connections(now);
+  if (now < admission_.get_confirmation_deadline())
+    next_update_time_ = std::min(next_update_time_, admission_.get_confirmation_deadline());
 
   for (const auto& session : pool_.get_sessions()) {
     if (session->get_state() == Idle && get_primary() && now >= session->relay.retry_time) {
@@ -99,7 +103,7 @@ void SessionReconciler::promote_trial(TimePoint now, RelaySession& trial) {
 }
 
 void SessionReconciler::request_state(TimePoint now, RelaySession& session, SessionState state) {
-  JoinRequest request = admission_.make_request(state == Standby);
+  JoinRequest request = admission_.make_request(state == Standby, session.requires_ticket);
   request.is_trial = state == Trial && get_primary();
   if (state != Standby) {
     request.resume_point =
@@ -120,7 +124,7 @@ void SessionReconciler::switch_stage(TimePoint now, const StageName& stage) {
   repeat_requests(now);
 }
 
-// Call when the stage or the credentials have changed.
+// Call when the stage has changed, which makes earlier refusals obsolete.
 void SessionReconciler::repeat_requests(TimePoint now) {
   RelaySession* primary = get_primary();
   // During a stall, the frame timeout is not restarted.
@@ -128,6 +132,7 @@ void SessionReconciler::repeat_requests(TimePoint now) {
     ranker_.restart_stream(now);
   }
   for (const auto& session : pool_.get_sessions()) session->cancel_request(TimePoint::min());
+  pool_.directory.clear_retry_times();
   if (primary) request_state(now, *primary, Primary);
 }
 
@@ -149,9 +154,7 @@ void SessionReconciler::handle_response(TimePoint now, RelaySession& session,
   if (!session.handle_response(now, response) || response.result == JoinResult::Standby) return;
   const bool was_refused = statistics_.first_response_time.has_value();
   if (!was_refused) statistics_.first_response_time = now;
-  if (response.result == JoinResult::TicketRevoked || response.result == JoinResult::TicketInUse) {
-    return admission_.stop_attempts(response.result);
-  }
+  if (is_final_refusal(response.result)) return admission_.stop_attempts(response.result);
   if (is_refusal(response.result)) return handle_refusal(now, session, response);
   if (!statistics_.admission_time) {
     // The join duration estimates the cluster's load, so it excludes time spent on unreachable
@@ -164,6 +167,11 @@ void SessionReconciler::handle_response(TimePoint now, RelaySession& session,
 
 void SessionReconciler::handle_refusal(TimePoint now, RelaySession& session,
                                        const JoinResponse& response) {
+  // Other relays may accept the resume token, so only this one gets the ticket.
+  if (response.result == JoinResult::InvalidTicket && !admission_.get_resume_token().empty() &&
+      !std::exchange(session.requires_ticket, true)) {
+    return request_state(now, session, session.get_state());
+  }
   // While the primary answers, another relay's refusal may only reflect its stale membership.
   // StageNotAllowed depends on the ticket alone.
   const RelaySession* primary = get_primary();
@@ -176,12 +184,12 @@ void SessionReconciler::handle_refusal(TimePoint now, RelaySession& session,
   const bool was_standby = session.get_state() == Standby;
   session.cancel_request(now + get_retry_delay(response));
   // Another relay may have admitted the viewer, and ending the attempt would give that seat up.
-  const bool awaits_other_relay = pool_.count_sessions([&](const RelaySession& other) {
-    return other.get_state() == Trial && other.is_alive(now - max_round_trip_time);
-  }) > 0;
+  const bool awaits_other_relay = has_live_session(now, Trial);
   if (was_standby || has_other_primary ||
       (awaits_other_relay && !is_permanent_refusal(response.result)))
     return;
+  if (admission_.needs_confirmation(response.result))
+    return confirm_refusal(now, session, response);
 
   KnownRelay* target =
       response.redirect ? planner_.find_redirect_target(now, *response.redirect, session.get_kind())
@@ -197,6 +205,31 @@ void SessionReconciler::handle_refusal(TimePoint now, RelaySession& session,
     case RefusalAction::TryOtherRelays:
       return;
   }
+}
+
+void SessionReconciler::confirm_refusal(TimePoint now, RelaySession& session,
+                                        const JoinResponse& response) {
+  if (response.redirect) pool_.directory.add_contact(*response.redirect);
+  // A ticket that no relay has accepted must not cost the whole cluster handshakes.
+  const bool was_authenticated =
+      response.result == JoinResult::UnknownStage || !admission_.get_resume_token().empty();
+  const bool has_other_relay =
+      planner_.contact_other_relays(now, session.get_kind(), was_authenticated);
+  if (admission_.handle_unconfirmed_refusal(now, response, has_other_relay) ==
+      RefusalAction::EndAttempt) {
+    // The next attempt continues with the relays that have not been asked.
+    return pool_.close_sessions_if([&](const RelaySession& other) {
+      return &other != &session && (other.is_refused() || other.get_state() > Idle);
+    });
+  }
+  session.cancel_request(
+      std::max(session.relay.retry_time, admission_.get_confirmation_deadline()));
+}
+
+bool SessionReconciler::has_live_session(TimePoint now, SessionState state) const {
+  return pool_.count_sessions([&](const RelaySession& session) {
+    return session.get_state() == state && session.is_alive(now - max_round_trip_time);
+  }) > 0;
 }
 
 void SessionReconciler::handle_denial(TimePoint now, RelaySession& session,

@@ -40,6 +40,8 @@ class SessionReconciler {
   void request_state(TimePoint now, RelaySession& session, SessionState state);
   void repeat_requests(TimePoint now);
   void handle_refusal(TimePoint now, RelaySession& session, const JoinResponse& response);
+  void confirm_refusal(TimePoint now, RelaySession& session, const JoinResponse& response);
+  bool has_live_session(TimePoint now, SessionState state) const;
 
   TimePoint next_update_time_ = no_timeout;
   SessionPool pool_;

@@ -30,6 +30,21 @@ std::uint32_t clamp_count(std::int64_t count) {
 
 }  // namespace
 
+AdmissionBudget::AdmissionBudget(AdmissionOptions options)
+    : options_(options), min_rate_kbps_(default_rate_kbps), max_rate_kbps_(default_rate_kbps) {}
+
+void AdmissionBudget::set_stages(const std::vector<StageRecord>& stages) {
+  if (stages.empty()) return;
+  const auto [lowest, highest] =
+      std::ranges::minmax_element(stages, {}, &StageRecord::base_layer_cap_mbps);
+  const std::scoped_lock lock(mutex_);
+  const std::int64_t available_count = count_spare_viewers() - withheld_count_;
+  min_rate_kbps_ = compute_reserved_kbps(lowest->base_layer_cap_mbps);
+  max_rate_kbps_ = compute_reserved_kbps(highest->base_layer_cap_mbps);
+  // A smaller unit releases nothing before the next set_withheld_count().
+  withheld_count_ = std::max(withheld_count_, count_spare_viewers() - available_count);
+}
+
 AdmissionDecision AdmissionBudget::reserve_session(const AdmissionRequest& request) {
   const std::scoped_lock lock(mutex_);
   const TicketKey key(request.ticket_id, request.is_standby);
@@ -48,13 +63,17 @@ AdmissionDecision AdmissionBudget::reserve_session(const AdmissionRequest& reque
   const JoinResult result = check_capacity(request, previous);
   if (is_refusal(result)) return {result};
 
-  const std::size_t previous_viewer_count = viewer_count_;
+  const std::int64_t previous_spare_count = count_spare_viewers();
   if (previous.id != 0) superseded_ids_.insert(previous.id);
   superseded_ids_.erase(request.replaced_id);
   erase_reservation(previous.id);
   erase_reservation(request.replaced_id);
 
-  if (!request.is_standby) expired_sessions_.erase(request.ticket_id);
+  if (!request.is_standby) {
+    const auto active_count = static_cast<std::int64_t>(other_session_count) + 1;
+    trim_expired_sessions(request.ticket_id, request.viewer_id,
+                          get_seat_limit(request.seat_count) - active_count);
+  }
   const Reservation reservation{
       .id = next_id_++,
       .viewer_id = request.viewer_id,
@@ -62,16 +81,16 @@ AdmissionDecision AdmissionBudget::reserve_session(const AdmissionRequest& reque
   reservations_by_id_[reservation.id] = reservations_.emplace(key, reservation);
   viewer_count_ += request.is_standby ? 0 : 1;
   reserved_kbps_ += reservation.rate_kbps;
-  if (viewer_count_ < previous_viewer_count) ++withheld_count_;
+  withheld_count_ += clamp_count(count_spare_viewers() - previous_spare_count);
   return {result, reservation.id};
 }
 
 void AdmissionBudget::release_session(ReservationId id) {
   const std::scoped_lock lock(mutex_);
   superseded_ids_.erase(id);
-  const std::size_t previous_viewer_count = viewer_count_;
+  const std::int64_t previous_spare_count = count_spare_viewers();
   erase_reservation(id);
-  if (viewer_count_ < previous_viewer_count) ++withheld_count_;
+  withheld_count_ += count_spare_viewers() - previous_spare_count;
 }
 
 std::uint32_t AdmissionBudget::get_seat_limit(std::uint32_t seat_count) const {
@@ -85,7 +104,12 @@ std::set<ReservationId> AdmissionBudget::get_superseded_ids() const {
 
 void AdmissionBudget::add_expired_session(TimePoint now, const Seat& seat) {
   const std::scoped_lock lock(mutex_);
-  expired_sessions_[seat.id.ticket_id] = {now, seat};
+  const auto reservation = reservations_by_id_.find(seat.id.reservation_id);
+  const std::int64_t rate_kbps = reservation != reservations_by_id_.end()
+                                     ? reservation->second->second.rate_kbps
+                                     : min_rate_kbps_;
+  trim_expired_sessions(seat.id.ticket_id, seat.id.viewer_id, std::int64_t{seat.seat_count} - 1);
+  expired_sessions_.emplace(seat.id.ticket_id, ExpiredSession{now, seat, rate_kbps});
 }
 
 std::vector<Seat> AdmissionBudget::get_expired_seats() const {
@@ -99,9 +123,10 @@ std::vector<Seat> AdmissionBudget::get_expired_seats() const {
 void AdmissionBudget::remove_expired_sessions(const std::vector<Eviction>& evictions) {
   const std::scoped_lock lock(mutex_);
   for (const Eviction& eviction : evictions) {
-    const auto match = expired_sessions_.find(eviction.id.ticket_id);
-    if (match != expired_sessions_.end() && match->second.seat.id == eviction.id)
-      expired_sessions_.erase(match);
+    const auto [first, end] = expired_sessions_.equal_range(eviction.id.ticket_id);
+    const auto match = std::find_if(
+        first, end, [&](const auto& entry) { return entry.second.seat.id == eviction.id; });
+    if (match != end) expired_sessions_.erase(match);
   }
 }
 
@@ -110,11 +135,15 @@ std::size_t AdmissionBudget::count_withheld_for_expired_sessions(TimePoint now) 
   std::erase_if(expired_sessions_, [&](const auto& entry) {
     return now - entry.second.expiry_time > expired_session_hold_duration;
   });
-  const std::int64_t capacity =
-      static_cast<std::int64_t>(viewer_count_) + count_spare_viewers(false, default_rate_kbps, {});
+  Capacity remaining = get_spare_capacity(false);
+  for (const auto& [ticket_id, session] : expired_sessions_)
+    remaining = remaining - Capacity{1, session.rate_kbps};
+  const std::int64_t expired_count =
+      count_spare_viewers() - remaining.count_viewers(min_rate_kbps_);
+  const std::int64_t capacity = get_limit(false).count_viewers(min_rate_kbps_);
   // The count has no upper bound: otherwise each further group of suspended viewers would raise the
   // total of admitted viewers.
-  return clamp_count(std::ssize(expired_sessions_) - capacity / reused_capacity_divisor);
+  return clamp_count(expired_count - capacity / reused_capacity_divisor);
 }
 
 double AdmissionBudget::get_egress_share_mbps(std::size_t viewer_count) const {
@@ -131,42 +160,77 @@ void AdmissionBudget::set_withheld_count(std::size_t count) {
 
 AdmissionLoad AdmissionBudget::get_load() const {
   const std::scoped_lock lock(mutex_);
-  const std::int64_t spare_count = count_spare_viewers(false, default_rate_kbps, {});
+  const std::int64_t spare_count = count_spare_viewers();
   return {clamp_count(spare_count), clamp_count(-spare_count)};
 }
 
 AdmissionStatus AdmissionBudget::get_status() const {
   const std::scoped_lock lock(mutex_);
-  return {.viewer_count = viewer_count_,
-          .reserved_mbps = static_cast<double>(reserved_kbps_) / 1000,
-          .spare_viewer_count =
-              clamp_count(count_spare_viewers(false, default_rate_kbps, {}) - withheld_count_),
-          .spare_failover_count = clamp_count(count_spare_viewers(true, default_rate_kbps, {}))};
+  return {
+      .viewer_count = viewer_count_,
+      .reserved_mbps = static_cast<double>(reserved_kbps_) / 1000,
+      .spare_viewer_count =
+          clamp_count(get_capacity_for_new_viewers().count_viewers(max_rate_kbps_)),
+      .spare_failover_count = clamp_count(get_spare_capacity(true).count_viewers(max_rate_kbps_))};
 }
 
 JoinResult AdmissionBudget::check_capacity(const AdmissionRequest& request,
                                            const Reservation& released) const {
   if (request.is_standby) return JoinResult::Standby;
   const std::int64_t rate_kbps = compute_reserved_kbps(request.base_layer_cap_mbps);
-  const std::int64_t spare_count = count_spare_viewers(request.was_admitted, rate_kbps, released);
-  if (spare_count <= (request.was_admitted ? 0 : withheld_count_)) return JoinResult::Full;
+  if (released.rate_kbps > 0) {
+    // A stage switch is no failover, so a higher rate must fit outside the reserve.
+    const std::int64_t spare_kbps =
+        std::max<std::int64_t>(get_capacity_for_new_viewers().rate_kbps, 0);
+    return rate_kbps - released.rate_kbps <= spare_kbps ? JoinResult::Admitted : JoinResult::Full;
+  }
+  const Capacity spare =
+      request.was_admitted ? get_spare_capacity(true) : get_capacity_for_new_viewers();
+  if (spare.count_viewers(rate_kbps) <= 0) return JoinResult::Full;
   const bool is_busy =
       static_cast<double>(viewer_count_) * full_detail_mbps >= options_.egress_mbps;
   if (is_busy && request.allows_redirect && !request.was_admitted) return JoinResult::Redirected;
   return JoinResult::Admitted;
 }
 
-std::int64_t AdmissionBudget::count_spare_viewers(bool may_use_reserve, std::int64_t rate_kbps,
-                                                  const Reservation& released) const {
+std::int64_t AdmissionBudget::Capacity::count_viewers(std::int64_t viewer_rate_kbps) const {
+  const std::int64_t rounding_kbps = rate_kbps < 0 ? viewer_rate_kbps - 1 : 0;  // Rounds down.
+  return std::min(viewer_count, (rate_kbps - rounding_kbps) / viewer_rate_kbps);
+}
+
+AdmissionBudget::Capacity AdmissionBudget::get_limit(bool may_use_reserve) const {
   const double fraction =
       may_use_reserve ? failover_overcommit_factor : 1 - options_.failover_reserve_fraction;
-  const std::int64_t spare_kbps =
-      std::llround(fraction * 1000 * options_.egress_mbps) - reserved_kbps_ + released.rate_kbps;
-  const std::int64_t spare_count =
-      std::llround(fraction * static_cast<double>(options_.max_viewer_count)) -
-      static_cast<std::int64_t>(viewer_count_) + (released.rate_kbps > 0 ? 1 : 0);
-  const std::int64_t rounding_kbps = spare_kbps < 0 ? rate_kbps - 1 : 0;  // Rounds down.
-  return std::min(spare_count, (spare_kbps - rounding_kbps) / rate_kbps);
+  return {std::llround(fraction * static_cast<double>(options_.max_viewer_count)),
+          std::llround(fraction * 1000 * options_.egress_mbps)};
+}
+
+AdmissionBudget::Capacity AdmissionBudget::get_spare_capacity(bool may_use_reserve) const {
+  return get_limit(may_use_reserve) -
+         Capacity{static_cast<std::int64_t>(viewer_count_), reserved_kbps_};
+}
+
+AdmissionBudget::Capacity AdmissionBudget::get_capacity_for_new_viewers() const {
+  return get_spare_capacity(false) - Capacity{withheld_count_, withheld_count_ * min_rate_kbps_};
+}
+
+std::int64_t AdmissionBudget::count_spare_viewers() const {
+  return get_spare_capacity(false).count_viewers(min_rate_kbps_);
+}
+
+void AdmissionBudget::trim_expired_sessions(const std::string& ticket_id, std::uint64_t viewer_id,
+                                            std::int64_t max_count) {
+  std::int64_t count = 0;
+  for (auto [entry, end] = expired_sessions_.equal_range(ticket_id); entry != end;) {
+    if (entry->second.seat.id.viewer_id == viewer_id) {
+      entry = expired_sessions_.erase(entry);
+    } else {
+      ++entry;
+      ++count;
+    }
+  }
+  for (; count > clamp_count(max_count); --count)
+    expired_sessions_.erase(expired_sessions_.lower_bound(ticket_id));
 }
 
 void AdmissionBudget::erase_reservation(ReservationId id) {

@@ -5,6 +5,7 @@
 #include <mutex>
 #include <set>
 
+#include "cluster/membership.h"
 #include "protocol/seat_messages.h"
 #include "protocol/viewer_messages.h"
 #include "relay/relay_options.h"
@@ -38,7 +39,10 @@ class AdmissionBudget {
   // max_audio_payload_size and 80 bytes of headers, 50 times a second.
   static constexpr double audio_cap_mbps = 0.16;
 
-  explicit AdmissionBudget(AdmissionOptions options) : options_(options) {}
+  explicit AdmissionBudget(AdmissionOptions options);
+
+  // Loads and withheld counts are in viewers of the stage with the lowest base-layer cap.
+  void set_stages(const std::vector<StageRecord>& stages);
 
   // A viewer has at most one active and one standby session: a new one supersedes the old, so a
   // reconnecting viewer is never locked out and a copied resume token gains nothing.
@@ -65,8 +69,8 @@ class AdmissionBudget {
   void set_withheld_count(std::size_t count);
   void set_cluster_full(bool is_full) { is_cluster_full_ = is_full; }
   bool is_cluster_full() const { return is_cluster_full_; }
-  // Both count viewers of a stage with the default base-layer cap.
   AdmissionLoad get_load() const;
+  // Counts spare viewers of the stage with the highest base-layer cap.
   AdmissionStatus get_status() const;
 
  private:
@@ -78,14 +82,30 @@ class AdmissionBudget {
   struct ExpiredSession {
     TimePoint expiry_time;
     Seat seat;
+    std::int64_t rate_kbps = 0;
+  };
+  // An amount of both limited resources. Spare capacity is negative beyond a limit.
+  struct Capacity {
+    std::int64_t viewer_count = 0;
+    std::int64_t rate_kbps = 0;
+    Capacity operator-(const Capacity& other) const {
+      return {viewer_count - other.viewer_count, rate_kbps - other.rate_kbps};
+    }
+    std::int64_t count_viewers(std::int64_t viewer_rate_kbps) const;
   };
   using TicketKey = std::pair<std::string, bool>;  // ticket_id and is_standby.
   using ReservationMap = std::multimap<TicketKey, Reservation>;
 
   JoinResult check_capacity(const AdmissionRequest& request, const Reservation& released) const;
-  // Negative if the relay is over that limit.
-  std::int64_t count_spare_viewers(bool may_use_reserve, std::int64_t rate_kbps,
-                                   const Reservation& released) const;
+  Capacity get_limit(bool may_use_reserve) const;
+  Capacity get_spare_capacity(bool may_use_reserve) const;
+  // Excludes the reserve and what is withheld.
+  Capacity get_capacity_for_new_viewers() const;
+  // Outside the reserve, at min_rate_kbps_.
+  std::int64_t count_spare_viewers() const;
+  // Erases the expired session of viewer_id, and the ticket's oldest ones beyond max_count.
+  void trim_expired_sessions(const std::string& ticket_id, std::uint64_t viewer_id,
+                             std::int64_t max_count);
   void erase_reservation(ReservationId id);
 
   const AdmissionOptions options_;
@@ -94,8 +114,10 @@ class AdmissionBudget {
   ReservationMap reservations_;
   std::map<ReservationId, ReservationMap::iterator> reservations_by_id_;
   std::set<ReservationId> superseded_ids_;
-  // By ticket, until it is admitted again.
-  std::map<std::string, ExpiredSession> expired_sessions_;
+  // By ticket, oldest first, until the viewer returns or another takes its seat.
+  std::multimap<std::string, ExpiredSession> expired_sessions_;
+  std::int64_t min_rate_kbps_;  // Of a viewer, over all stages.
+  std::int64_t max_rate_kbps_;
   ReservationId next_id_ = 1;
   std::size_t viewer_count_ = 0;
   std::int64_t reserved_kbps_ = 0;

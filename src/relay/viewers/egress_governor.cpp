@@ -27,6 +27,11 @@ constexpr double min_capacity_fraction = 0.5;
 // The increase accelerates: the budget regains the capacity in 1 s.
 constexpr double initial_increase_fraction = 0.007;
 constexpr double increase_fraction_growth = 1.15;
+// A lossless rate of this multiple of the capacity shows that the bottleneck has gone, or that the
+// loss was random. It must outlast a burst of feedback.
+constexpr double obsolete_capacity_factor = 1.15;
+constexpr int min_above_capacity_interval_count = 3;
+constexpr double recovery_increase_fraction = 0.15;
 
 double get_loss_fraction(const StreamSample& stream) {
   return stream.lost_packet_count /
@@ -74,6 +79,10 @@ void EgressGovernor::update_rate_limit(TimePoint now, std::span<const StreamSamp
   // While is_congested(), has_loss() suffices without has_shared_loss().
   const bool is_lossy = has_loss() && (is_congested() || has_shared_loss(streams));
   lossy_interval_count_ = is_lossy ? lossy_interval_count_ + 1 : 0;
+  const bool is_above_capacity = bottleneck_ && mean_loss_ < min_congestive_loss &&
+                                 std::min(delivered_mbps_, egress_mbps_) >
+                                     obsolete_capacity_factor * bottleneck_->capacity_mbps;
+  above_capacity_interval_count_ = is_above_capacity ? above_capacity_interval_count_ + 1 : 0;
   const double base_layer_mbps = sum_streams(streams, &StreamSample::base_layer_mbps);
   if (lossy_interval_count_ >= min_lossy_interval_count) decrease_budget(base_layer_mbps);
   if (bottleneck_ && !is_lossy) increase_budget();
@@ -135,9 +144,15 @@ void EgressGovernor::decrease_budget(double base_layer_mbps) {
 void EgressGovernor::increase_budget() {
   auto& [capacity_mbps, peak_capacity_mbps, budget_mbps, increase_fraction] = *bottleneck_;
   if (mean_loss_ < min_congestive_loss) peak_capacity_mbps = 0;
-  // There is no acceleration while an overshoot would drop base layers.
-  increase_fraction = base_layer_load_ > 1 ? initial_increase_fraction
-                                           : increase_fraction * increase_fraction_growth;
+  increase_fraction *= increase_fraction_growth;
+  if (above_capacity_interval_count_ >= min_above_capacity_interval_count) {
+    // Senders have a minimum frame rate, so they may deliver far more than the budget.
+    budget_mbps = std::max(budget_mbps, delivered_mbps_);
+    increase_fraction = std::max(increase_fraction, recovery_increase_fraction);
+  } else if (base_layer_load_ > 1) {
+    // There is no acceleration while an overshoot would drop base layers.
+    increase_fraction = initial_increase_fraction;
+  }
   budget_mbps *= 1 + increase_fraction;
 }
 

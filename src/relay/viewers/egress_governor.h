@@ -71,6 +71,7 @@ class EgressGovernor {
   double random_loss_ = 0;  // The usual mean_loss_ below the capacity.
 
   int lossy_interval_count_ = 0;
+  int above_capacity_interval_count_ = 0;  // Consecutive, and without loss.
   std::optional<Bottleneck> bottleneck_;
   double base_layer_load_ = 0;
   double rate_limit_mbps_ = std::numeric_limits<double>::infinity();

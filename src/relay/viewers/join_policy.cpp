@@ -9,17 +9,6 @@ constexpr Duration mean_retry_delay = 1s;
 // A starting relay is ready within a few round trips, and may be the only one alive.
 constexpr Duration mean_startup_retry_delay = 100ms;
 
-const ShardStage* find_requested_stage(const ShardConfiguration& configuration,
-                                       const StageName& name, const Ticket& ticket) {
-  const ShardStage* ended_stage = nullptr;
-  for (const ShardStage& stage : configuration.stages) {
-    if (name.empty() ? !ticket.allows_stage(stage.name) : stage.name != name) continue;
-    if (stage.state.state != StageState::Ended) return &stage;
-    if (ended_stage == nullptr) ended_stage = &stage;
-  }
-  return ended_stage;
-}
-
 JoinResult convert_fault(TicketFault fault) {
   switch (fault) {
     case TicketFault::Malformed:
@@ -52,6 +41,20 @@ bool has_access_expired(ClusterTime cluster_now, const ResumeGrant& grant,
   return show.end_time > grant.admission_time && !was_valid_in_show;
 }
 
+const ShardStage* find_requested_stage(ClusterTime cluster_now,
+                                       const ShardConfiguration& configuration,
+                                       const StageName& name, const ResumeGrant& grant) {
+  const ShardStage* ended_stage = nullptr;
+  for (const ShardStage& stage : configuration.stages) {
+    if (name.empty() ? !grant.ticket.allows_stage(stage.name) : stage.name != name) continue;
+    if (stage.state.state != StageState::Ended &&
+        !has_access_expired(cluster_now, grant, stage.state))
+      return &stage;
+    if (ended_stage == nullptr) ended_stage = &stage;
+  }
+  return ended_stage;
+}
+
 }  // namespace
 
 JoinDecision JoinPolicy::decide_join(TimePoint now, const ShardConfiguration& configuration,
@@ -71,7 +74,7 @@ JoinDecision JoinPolicy::decide_join(TimePoint now, const ShardConfiguration& co
   if (!request.stage.empty() && !ticket.allows_stage(request.stage)) {
     return {JoinResult::StageNotAllowed};
   }
-  const ShardStage* stage = find_requested_stage(configuration, request.stage, ticket);
+  const ShardStage* stage = find_requested_stage(cluster_now, configuration, request.stage, grant);
   if (const auto cause = find_denial_cause(now, configuration, grant, stage)) return {*cause};
   if (stage == nullptr) return {JoinResult::UnknownStage};
 
@@ -123,7 +126,9 @@ bool JoinPolicy::should_redirect(JoinResult result, const JoinRequest& request,
   // A viewer that is failing over tries several relays at once. A redirect, which may name a dead
   // relay, would make it wait for one.
   if (access.was_admitted || !request.resume_token.empty()) return false;
+  // UnknownStage may only reflect this relay's stale membership.
   return result == JoinResult::Redirected || result == JoinResult::Unavailable ||
+         result == JoinResult::UnknownStage ||
          (result == JoinResult::Full && !budget_.is_cluster_full());
 }
 
@@ -143,6 +148,7 @@ void JoinPolicy::verify_credentials(ClusterTime cluster_now, const JoinRequest& 
       access.was_admitted = true;
       return;
     }
+    if (grant) access.expired_grant = *std::move(grant);
     access.verification_failure = JoinResult::InvalidTicket;
     ++access.failed_verification_count;
   }
@@ -153,6 +159,12 @@ void JoinPolicy::verify_credentials(ClusterTime cluster_now, const JoinRequest& 
                     .viewer_id = request.viewer_id != 0 ? request.viewer_id : random_.draw_bits(),
                     .admission_time = cluster_now,
                     .ticket_expiry_time = cluster_now + valid->remaining_lifetime};
+    const std::optional<ResumeGrant>& expired = access.expired_grant;
+    if (expired && expired->ticket.id == access.grant->ticket.id &&
+        expired->viewer_id == request.viewer_id) {
+      access.grant->claim_time = expired->claim_time;
+      access.was_admitted = true;
+    }
   } else {
     access.verification_failure = convert_fault(std::get<TicketFault>(verdict));
     ++access.failed_verification_count;

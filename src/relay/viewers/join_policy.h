@@ -11,6 +11,7 @@ namespace voxcast {
 struct ViewerAccess {
   std::optional<ResumeGrant> grant;  // From a valid ticket or resume token.
   bool was_admitted = false;         // By this relay, or by another according to a resume token.
+  std::optional<ResumeGrant> expired_grant;  // From a resume token; a valid ticket renews it.
   JoinResult verification_failure = JoinResult::TicketMalformed;  // Why there is no grant.
   int failed_verification_count = 0;
   ReservationId reservation_id = 0;
@@ -24,7 +25,7 @@ struct JoinDecision {
 // Decides JoinRequests: credentials, then the stage, then capacity.
 class JoinPolicy {
  public:
-  // Outlasts any show, so that failover never depends on renewing the token.
+  // Outlasts any show. After it, a viewer must also present its ticket.
   static constexpr Duration resume_token_lifetime = 12h;
 
   JoinPolicy(const AccessVerifier& verifier, AdmissionBudget& budget, Random random)

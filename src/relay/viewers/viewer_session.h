@@ -40,7 +40,8 @@ struct ViewerSession {
   TimePoint backfill_limit_time = TimePoint::min();
   ClusterTime earliest_capture_time = ClusterTime::min();  // Set by limit_backfill().
   MediaSender* sender = nullptr;                           // Owned by the FanOut.
-  StageId stage_id = 0;  // 0 unless the session is active or standby.
+  StageId stage_id = 0;     // 0 unless the session is active or standby.
+  StageName removed_stage;  // The stage of the accepted request, if it has been removed since.
   std::optional<std::uint32_t> accepted_request_id;
   std::uint32_t newest_request_id = 0;
   std::optional<JoinResult> refusal;  // Of that request.

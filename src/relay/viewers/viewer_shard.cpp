@@ -113,7 +113,9 @@ void ViewerShard::apply_configuration(TimePoint now, const ShardConfiguration& c
     if (!session.accepted_request_id) continue;
     const ShardStage* stage = find_stage_configuration(session.stage_id);
     if (session.apply_stage_state(stage, configuration.is_draining)) send_status(now, session);
-    if (stage != nullptr) continue;
+    if (stage != nullptr || session.stage_id == 0) continue;
+    session.removed_stage =
+        std::ranges::find(previous.stages, session.stage_id, &ShardStage::id)->name;
     stop_stream(session);
     session.stage_id = 0;
     budget_.release_session(std::exchange(session.access.reservation_id, 0));
@@ -203,6 +205,7 @@ JoinResponse ViewerShard::make_response(TimePoint now, ViewerSession& session,
 void ViewerShard::attach_session(TimePoint now, ViewerSession& session, const JoinRequest& request,
                                  StageId stage_id) {
   session.stage_id = stage_id;
+  session.removed_stage.clear();
   session.accepted_request_id = request.request_id;
   if (request.is_standby) {
     stop_stream(session);
@@ -279,7 +282,12 @@ void ViewerShard::run_maintenance(TimePoint now) {
       budget_.add_expired_session(
           now, session.make_seat(now, configuration_.clock->get_cluster_time(now), budget_));
     }
-    if (has_expired || superseded_ids.contains(session.access.reservation_id)) {
+    // Only a new request can start a stream, and a viewer sends one when it reconnects.
+    const bool has_stage_returned =
+        !session.removed_stage.empty() &&
+        std::ranges::count(configuration_.stages, session.removed_stage, &ShardStage::name) > 0;
+    if (has_expired || has_stage_returned ||
+        superseded_ids.contains(session.access.reservation_id)) {
       expired_connections.insert(connection);
     }
   }

@@ -48,22 +48,26 @@ void ViewerShard::collect_seats(TimePoint now) {
 }
 
 void ViewerShard::evict_sessions(TimePoint now, const std::vector<Eviction>& evictions) {
-  std::unordered_map<ReservationId, const Eviction*> evictions_by_id;
+  std::set<ReservationId> moved_ids;
+  // By ticket and viewer id, since each request of a viewer gets another reservation.
+  std::set<std::pair<std::string_view, std::uint64_t>> displaced_viewers;
   for (const Eviction& eviction : evictions) {
     if (eviction.cause == EvictionCause::Revoked) {
       join_policy_.add_revoked_ticket(eviction.id.ticket_id);
+    } else if (eviction.cause == EvictionCause::Moved) {
+      moved_ids.insert(eviction.id.reservation_id);
     } else {
-      evictions_by_id[eviction.id.reservation_id] = &eviction;
+      displaced_viewers.emplace(eviction.id.ticket_id, eviction.id.viewer_id);
     }
   }
   std::vector<ConnectionId> moved_connections;
   for (auto& [connection, session] : sessions_) {
-    const auto match = evictions_by_id.find(session.access.reservation_id);
-    if (match == evictions_by_id.end() || !session.sender) continue;
-    if (match->second->cause == EvictionCause::Moved) {
-      moved_connections.push_back(connection);
-    } else {
+    if (session.stage_id == 0) continue;
+    const ResumeGrant& grant = *session.access.grant;
+    if (displaced_viewers.contains({grant.ticket.id, grant.viewer_id})) {
       deny_session(session, JoinResult::TicketInUse);
+    } else if (session.sender && moved_ids.contains(session.access.reservation_id)) {
+      moved_connections.push_back(connection);
     }
   }
   for (const ConnectionId connection : moved_connections) {

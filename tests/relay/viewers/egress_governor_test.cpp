@@ -33,11 +33,14 @@ class EgressGovernorTest : public testing::Test {
     }
     return sum_mbps / static_cast<double>(duration / 100ms);
   }
-  double get_total_mbps() const { return 100 * std::min(20.0, governor.get_rate_limit_mbps()); }
+  double get_total_mbps() const {
+    return 100 * std::clamp(governor.get_rate_limit_mbps(), min_sender_mbps, 20.0);
+  }
   void SetUp() override { run_for(1s); }
 
   double egress_mbps = 10000;
   double link_loss = 0;
+  double min_sender_mbps = 0;
   int lossy_viewer_count = 100;
   TimePoint now;
   EgressGovernor governor;
@@ -64,6 +67,19 @@ TEST_F(EgressGovernorTest, KeepsHalfOfTheDeliveredRateAndRecoversIfTheLossIsRand
   link_loss = 0.2;
   for (int index = 0; index < 60; ++index) EXPECT_GE(run_for(100ms), 800);
   EXPECT_LT(governor.get_load(), 1);
+}
+
+TEST_F(EgressGovernorTest, RestoresTheBaseLayersSoonAfterHeavyRandomLoss) {
+  min_sender_mbps = 1.0 / 3;
+  for (const double loss : {0.5, 0.8}) {
+    link_loss = loss;
+    run_for(3s);
+    link_loss = 0;
+    run_for(700ms);
+    EXPECT_GE(governor.get_rate_limit_mbps(), 0.5) << loss;
+    run_for(2s);
+    EXPECT_LT(governor.get_load(), 1) << loss;
+  }
 }
 
 TEST_F(EgressGovernorTest, FindsAHiddenEgressLimitAndRecovers) {

@@ -7,7 +7,7 @@ export interface Notice {
   text: string;
 }
 
-function formatSentence(text: string): string {
+export function formatSentence(text: string): string {
   return `${text.charAt(0).toUpperCase()}${text.slice(1)}.`;
 }
 
@@ -70,7 +70,7 @@ export function describeError(error: unknown): Notice {
 }
 
 /** A screen reader announces every assignment, so an unchanged text is not assigned. */
-function setText(id: string, text: string): void {
+export function setText(id: string, text: string): void {
   const element = getElement(id, HTMLElement);
   if (element.textContent !== text) element.textContent = text;
 }

@@ -1,9 +1,11 @@
 import type { PlayerStatus } from "../player";
 import { getElement } from "./elements";
+import { formatSentence, setText } from "./notice";
 
 /** Makes a reload return to stage. */
 function storeStageInUrl(stage: string): void {
   const parameters = new URLSearchParams(location.hash.slice(1));
+  if (parameters.get("stage") === stage) return;
   parameters.set("stage", stage);
   history.replaceState(null, "", `#${parameters}`);
 }
@@ -12,16 +14,24 @@ function storeStageInUrl(stage: string): void {
 export class StagePicker {
   private readonly select = getElement("stage-picker", HTMLSelectElement);
   private shownContent = "";
+  private hasUserSelection = false;
 
   constructor(switchStage: (stage: string) => void) {
     this.select.onchange = () => {
       this.shownContent = "";
       switchStage(this.select.value);
-      storeStageInUrl(this.select.value);
+      this.hasUserSelection = true;
     };
   }
 
-  updateStatus({ stage, stages }: PlayerStatus): void {
+  updateStatus({ state, stage, stages, refusalCause, lastError }: PlayerStatus): void {
+    // In the states "full" and "denied", the notice gives the reason.
+    const isRefused =
+      this.hasUserSelection && Boolean(refusalCause) && state !== "full" && state !== "denied";
+    setText("stage-refusal", isRefused ? formatSentence(`cannot switch: ${lastError}`) : "");
+    getElement("stage-refusal", HTMLElement).hidden = !isRefused;
+    // After a refused switch, stage is the previous one again.
+    if (this.hasUserSelection || (state === "playing" && stages.length > 1)) storeStageInUrl(stage);
     // Replacing the options would close an open list.
     const content = JSON.stringify([stage, stages]);
     if (content === this.shownContent) return;

@@ -1,0 +1,27 @@
+#pragma once
+
+#include "client/session/session_ranker.h"
+
+namespace voxcast {
+
+// Asks each other relay once while none of a viewer's relays receives the stage. Those relays
+// cannot tell whether the show has stopped or they are partitioned from it.
+class SourceSearch {
+ public:
+  SourceSearch(SessionPool& pool, const SessionRanker& ranker) : pool_(pool), ranker_(ranker) {}
+
+  // Requires current ranks and a primary. Returns when to call again.
+  TimePoint open_due_sessions(TimePoint now);
+
+ private:
+  // Prefers a region without a session. Returns null if every relay has been asked.
+  KnownRelay* select_relay(TimePoint now, TransportKind kind);
+
+  SessionPool& pool_;
+  const SessionRanker& ranker_;
+  TimePoint start_time_ = TimePoint::min();
+  TimePoint next_step_time_;
+  int step_count_ = 0;
+};
+
+}  // namespace voxcast

@@ -1,0 +1,172 @@
+// A viewer whose first relays cannot serve it, while another relay can.
+#include <gmock/gmock.h>
+
+#include "client/fake_cluster.h"
+
+namespace voxcast {
+namespace {
+
+using testing::HasSubstr;
+
+void remove_source(FakeCluster& cluster, FakeRelay& relay, bool is_idle) {
+  relay.has_source = false;
+  relay.status.is_source_idle = is_idle;
+  relay.status.newest_capture_time.reset();
+  cluster.broadcast_status(relay);
+}
+
+// Returns the time until the first relay_count relays report the loss of their source.
+Duration partition_relays(FakeCluster& cluster, int relay_count, bool is_idle) {
+  constexpr Duration detection_delay = 340ms;
+  for (int index = 0; index < relay_count; ++index) cluster.relays[index].has_source = false;
+  cluster.run_for(detection_delay);
+  for (int index = 0; index < relay_count; ++index)
+    remove_source(cluster, cluster.relays[index], is_idle);
+  return detection_delay;
+}
+
+// The parameter is true if the partitioned relays reach an encoder without rigs.
+class SourceSearchTest : public testing::TestWithParam<bool> {};
+
+TEST_P(SourceSearchTest, FindsTheOnlyRelayWithFramesWithinTwoSeconds) {
+  for (const int relay_count : {4, 12, 24}) {
+    FakeCluster cluster(relay_count, 0);
+    cluster.start_viewer();
+    cluster.run_for(1s);
+    const Duration delay = partition_relays(cluster, relay_count - 1, GetParam());
+    EXPECT_LE(to_milliseconds(delay + cluster.measure_freeze(3s)), 2000) << relay_count;
+    EXPECT_EQ(cluster.count_open_connections(), 3);
+  }
+}
+
+TEST_P(SourceSearchTest, AsksEachRegionFirst) {
+  FakeCluster cluster(60, 2);
+  cluster.relays.back().contact.region = "third";
+  cluster.start_viewer();
+  cluster.run_for(1s);
+  const Duration delay = partition_relays(cluster, 61, GetParam());
+  EXPECT_LE(to_milliseconds(delay + cluster.measure_freeze(2s)), 2000);
+}
+
+TEST_P(SourceSearchTest, FindsAStageThatGoesLiveDuringThePartition) {
+  FakeCluster cluster(8, 0);
+  for (FakeRelay& relay : cluster.relays) {
+    relay.status = {.stage_state = StageState::Hold, .is_media_allowed = false};
+  }
+  cluster.start_viewer();
+  cluster.run_for(1s);
+  partition_relays(cluster, 7, GetParam());
+  cluster.run_for(4s);
+  cluster.relays.back().status.stage_state = StageState::Live;
+  cluster.relays.back().status.is_media_allowed = true;
+  cluster.broadcast_status(cluster.relays.back());
+  EXPECT_LE(to_milliseconds(cluster.measure_freeze(3s)), 2000);
+}
+
+TEST_P(SourceSearchTest, AsksEachRelayAboutOnceIfNoneHasFrames) {
+  FakeCluster cluster(12, 0);
+  cluster.start_viewer();
+  cluster.run_for(1s);
+  partition_relays(cluster, 12, GetParam());
+  cluster.run_for(5s);
+  EXPECT_LE(cluster.handshake_count, 12 + 6);
+  EXPECT_EQ(cluster.activation_count, 1);
+}
+
+INSTANTIATE_TEST_SUITE_P(IsIdle, SourceSearchTest, testing::Bool());
+
+constexpr std::array relay_specific_refusals = {
+    JoinResult::UnknownStage,      JoinResult::InvalidTicket, JoinResult::UnsupportedVersion,
+    JoinResult::TicketNotYetValid, JoinResult::TicketExpired, JoinResult::WrongAudience};
+
+TEST(RelayRefusalTest, NewViewerIsNeverDeniedWhileAnotherAddressAdmitsIt) {
+  for (const JoinResult refusal : relay_specific_refusals) {
+    FakeCluster cluster(10, 0);
+    for (int index = 0; index < 9; ++index) cluster.relays[index].join_result = refusal;
+    cluster.relays[1].is_silent = true;
+    cluster.start_viewer("main", 10);
+    for (int step = 0; step < 200; ++step) {
+      cluster.run_for(10ms);
+      ASSERT_NE(cluster.client->get_state(), ViewerState::Denied);
+    }
+    EXPECT_EQ(cluster.client->get_state(), ViewerState::Playing);
+    EXPECT_EQ(cluster.client->get_last_error(), "");
+  }
+}
+
+TEST(RelayRefusalTest, ViewerIsDeniedWhileTheOtherRelayIsDownAndPlaysWhenItReturns) {
+  for (const JoinResult refusal : relay_specific_refusals) {
+    FakeCluster cluster(2, 0);
+    cluster.relays[0].join_result = refusal;
+    cluster.relays[1].is_silent = true;
+    cluster.start_viewer("main", 2);
+    cluster.run_for(2s);
+    EXPECT_EQ(cluster.client->get_state(), ViewerState::Denied);
+    cluster.relays[1].is_silent = false;
+    cluster.run_for(2s);
+    EXPECT_EQ(cluster.client->get_state(), ViewerState::Playing);
+  }
+}
+
+TEST(RelayRefusalTest, FailoverSkipsAStandbyThatRefuses) {
+  for (const JoinResult refusal : relay_specific_refusals) {
+    FakeCluster cluster(3, 0);
+    cluster.start_viewer();
+    cluster.run_for(1s);
+    cluster.relays[0].is_silent = true;
+    cluster.reset_connections(cluster.relays[0]);
+    cluster.relays[1].join_result = refusal;
+    EXPECT_LE(to_milliseconds(cluster.measure_freeze(2s)), 1000);
+    EXPECT_EQ(cluster.client->get_statistics().eviction_count, 0U);
+  }
+}
+
+TEST(RelayRefusalTest, StandbysGetTheTicketIfTheyRejectTheResumeToken) {
+  FakeCluster cluster(3, 0);
+  cluster.is_resume_token_expired = true;
+  cluster.start_viewer();
+  cluster.run_for(1s);
+  EXPECT_EQ(cluster.client->get_statistics().standby_count, 2U);
+  cluster.relays[0].is_silent = true;
+  EXPECT_LE(to_milliseconds(cluster.measure_freeze(2s)), 250);
+}
+
+TEST(RelayRefusalTest, SwitchToAFullStageOrAnOversizedNameKeepsTheStage) {
+  for (const auto& [stage, error] :
+       {std::pair{StageName("side"), "is full"}, {StageName(65, 'x'), "does not exist"}}) {
+    FakeCluster cluster(3, 0);
+    cluster.full_stage = "side";
+    cluster.start_viewer();
+    cluster.run_for(1s);
+    cluster.client->switch_stage(cluster.now, stage);
+    EXPECT_LE(to_milliseconds(cluster.measure_freeze(2s)), 200);
+    EXPECT_EQ(cluster.client->get_stage(), "main");
+    EXPECT_THAT(cluster.client->get_last_error(), HasSubstr(error));
+  }
+}
+
+TEST(RelayRefusalTest, DisplacedViewerStaysDeniedAfterAStageSwitch) {
+  FakeCluster cluster(1, 0);
+  cluster.relays[0].join_result = JoinResult::TicketInUse;
+  cluster.start_viewer();
+  cluster.run_for(500ms);
+  cluster.relays[0].join_result = JoinResult::Admitted;
+  cluster.client->switch_stage(cluster.now, "side");
+  cluster.run_for(1s);
+  EXPECT_TRUE(cluster.displayed.empty());
+  EXPECT_STREQ(cluster.client->get_refusal_cause(), "ticket_in_use");
+}
+
+TEST(TransportFallbackTest, ReturnsToUdpWhenThePreferredWebSocketFails) {
+  FakeCluster cluster(2, 0);
+  cluster.start_viewer();
+  cluster.run_for(1s);
+  cluster.link.max_udp_message_size = 900;
+  cluster.run_for(4s);
+  ASSERT_EQ(cluster.client->get_statistics().transport_kind, TransportKind::WebSocket);
+  cluster.link = {.blocks_tcp = true};
+  EXPECT_LE(to_milliseconds(cluster.measure_freeze(4s)), 2000);
+}
+
+}  // namespace
+}  // namespace voxcast

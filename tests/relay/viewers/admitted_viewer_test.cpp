@@ -1,0 +1,124 @@
+// What an admitted viewer keeps, and what it cannot gain, by further requests.
+#include "relay/access_fixture.h"
+
+namespace voxcast {
+namespace {
+
+class AdmittedViewerTest : public AccessFixture {
+ protected:
+  int fill_relay(const NodeName& relay_name) {
+    int admitted_count = 0;
+    while (request_join(connect_peer(relay_name), {.ticket = issue_ticket()}) ==
+           JoinResult::Admitted) {
+      ++admitted_count;
+    }
+    return admitted_count;
+  }
+};
+
+TEST_F(AdmittedViewerTest, SessionIsClosedWhenItsRemovedStageIsAddedAgain) {
+  start_cluster(1, 1);
+  const TestViewer& viewer = add_viewer("relay-0");
+  const std::vector<StageRecord> stages = std::exchange(membership.stages, {});
+  broadcast_membership();
+  network.run_for(1s);
+  EXPECT_EQ(viewer.status.stage_state, StageState::Ended);
+  EXPECT_FALSE(viewer.is_closed);
+  membership.stages = stages;
+  broadcast_membership();
+  network.run_for(1s);
+  EXPECT_TRUE(viewer.is_closed);
+  EXPECT_TRUE(is_playing(join_viewer("relay-0", {.resume_token = viewer.response->resume_token})));
+}
+
+TEST_F(AdmittedViewerTest, UnknownStageNamesAnotherRelay) {
+  start_cluster(1, 2);
+  TestViewer& viewer = connect_peer("relay-0");
+  EXPECT_EQ(request_join(viewer, {.stage = "side", .ticket = issue_ticket()}),
+            JoinResult::UnknownStage);
+  EXPECT_TRUE(viewer.response->redirect);
+}
+
+TEST_F(AdmittedViewerTest, ValidTicketRenewsAnExpiredResumeTokenOnAFullRelay) {
+  admission.max_viewer_count = 2;
+  start_cluster(1, 1);
+  add_viewer("relay-0");
+  const std::string ticket = issue_ticket();
+  const std::string token = verifier.issue_resume_token(
+      {{ticket, {"*"}}, 7, get_cluster_time() - JoinPolicy::resume_token_lifetime});
+  for (const std::string& presented_ticket : {issue_ticket(), ticket}) {
+    TestViewer& viewer = connect_peer("relay-0");
+    EXPECT_EQ(request_join(viewer, {.resume_token = token, .viewer_id = 7}),
+              JoinResult::InvalidTicket);
+    EXPECT_EQ(request_join(viewer, {.ticket = presented_ticket, .viewer_id = 7}),
+              presented_ticket == ticket ? JoinResult::Admitted : JoinResult::Full);
+  }
+}
+
+TEST_F(AdmittedViewerTest, DefaultStageIsOneThatTheExpiredTicketStillCovers) {
+  membership.stages = {{.name = "arena"}, {.name = "club"}};
+  verifier.ticket_lifetime = 2s;
+  start_cluster(1, 1);
+  const std::string token = add_viewer("relay-0", "club").response->resume_token;
+  set_stage_state(StageState::Ended, "relay-0");
+  network.run_for(3s);
+  set_stage_state(StageState::Rehearsal, "relay-0");
+  EXPECT_EQ(join_viewer("relay-0", {.resume_token = token}).response->stage, "club");
+}
+
+TEST_F(AdmittedViewerTest, RepeatedRequestsDoNotEvadeTheSeatLimit) {
+  start_cluster(1, 2);
+  const std::string ticket = issue_ticket();
+  TestViewer& first = join_viewer("relay-0", {.ticket = ticket});
+  join_viewer("relay-1", {.ticket = ticket});
+  for (int step = 0; step < 30; ++step) {
+    first.send_join({.stage = "main"});
+    network.run_for(100ms);
+  }
+  EXPECT_EQ(first.denial_cause, JoinResult::TicketInUse);
+}
+
+TEST_F(AdmittedViewerTest, SwitchToAHigherCapDoesNotUseTheFailoverReserve) {
+  membership.stages = {{.name = "main"}, {.name = "side"}};
+  membership.stages[1].base_layer_cap_mbps = 5;
+  admission.egress_mbps = 14;
+  start_cluster(1, 1);
+  TestViewer& first = add_viewer("relay-0");
+  TestViewer& second = add_viewer("relay-0");
+  EXPECT_EQ(request_join(first, {.stage = "side"}), JoinResult::Admitted);
+  EXPECT_EQ(request_join(second, {.stage = "side"}), JoinResult::Full);
+  EXPECT_EQ(request_join(second, {.stage = "main"}), JoinResult::Admitted);
+}
+
+TEST_F(AdmittedViewerTest, RestartedRelayWithholdsTheUsedReserveAtAnyCap) {
+  constexpr int capacity = 6;
+  membership.stages[0].base_layer_cap_mbps = 0.25;
+  admission.egress_mbps = 2 * capacity * (0.25 + AdmissionBudget::audio_cap_mbps);
+  start_cluster(1, 2);
+  EXPECT_EQ(relays["relay-1"]->get_status().admission.spare_viewer_count, 6U);
+  ASSERT_EQ(fill_relay("relay-1"), capacity);
+  ASSERT_EQ(fill_relay("relay-0"), capacity);
+  kill_node("relay-1");
+  for (int index = 0; index < capacity; ++index)
+    join_viewer("relay-0", {.resume_token = viewers[index]->response->resume_token});
+  network.run_for(2s);
+  start_node("relay-1");
+  network.run_for(5s);
+  EXPECT_EQ(fill_relay("relay-1"), 0);
+}
+
+TEST(ExpiredSessionTest, EachSeatOfATicketWithholdsCapacity) {
+  AdmissionBudget budget({.max_viewer_count = 8});
+  for (std::uint64_t viewer_id = 1; viewer_id <= 4; ++viewer_id)
+    budget.add_expired_session({}, {.id = {"ticket", viewer_id}, .seat_count = 5});
+  const auto join_viewer = [&](std::uint64_t viewer_id) {
+    budget.reserve_session({.ticket_id = "ticket", .viewer_id = viewer_id, .seat_count = 5});
+    return budget.count_withheld_for_expired_sessions({});
+  };
+  EXPECT_EQ(join_viewer(5), 3U);
+  EXPECT_EQ(join_viewer(1), 2U);
+  EXPECT_EQ(join_viewer(6), 1U);  // It takes the seat of a suspended viewer.
+}
+
+}  // namespace
+}  // namespace voxcast
