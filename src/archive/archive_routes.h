@@ -28,6 +28,10 @@ inline constexpr const char* store_segment = "/archive/peer/store";    // Segmen
 inline constexpr const char* commit_segment = "/archive/peer/commit";  // SegmentId -> nothing.
 inline constexpr const char* list_copies =
     "/archive/peer/copies";  // SegmentKey -> IntervalIndexes of its bucket.
+inline constexpr const char* list_commits =
+    "/archive/peer/commits";  // SegmentKey -> SegmentIds of its bucket.
+// Succeeds if the node knows that the manifest is complete; see ManifestMonitor.
+inline constexpr const char* check_manifest = "/archive/peer/manifest";  // Nothing -> nothing.
 
 // For a request that may move a segment and wait for a disk.
 inline constexpr Duration transfer_timeout = 5s;

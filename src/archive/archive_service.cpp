@@ -168,6 +168,12 @@ Task<Result<std::string>> ArchiveService::serve_peer(std::string target, std::st
   if (target == archive_routes::list_copies) {
     co_return co_await invoke_replica(&SegmentReplica::list_copies);
   }
+  if (target == archive_routes::list_commits) {
+    co_return co_await invoke_replica(&SegmentReplica::list_commits);
+  }
+  if (target == archive_routes::check_manifest) {
+    co_return make_body(co_await monitor_.check_completeness());
+  }
   co_return make_permission_error(Role::Archive, target);
 }
 

@@ -18,6 +18,7 @@ class MemoryDisk : public Disk {
   void write_file(std::string path, SharedContents contents, Callback<Status> callback) override {
     run_operation([=, this] {
       if (!is_full) files[path] = contents;
+      if (!is_full) unreadable_paths.erase(path);
       if (!is_full) written_paths.push_back(path);
       callback(clock_.now, is_full ? make_error(ErrorCode::Io, "disk full") : Status());
     });
@@ -34,6 +35,8 @@ class MemoryDisk : public Disk {
 
   void read_file(std::string path, Callback<Result<SharedContents>> callback) override {
     run_operation([=, this] {
+      if (unreadable_paths.contains(path))
+        return callback(clock_.now, make_error(ErrorCode::Io, "cannot read " + path));
       if (files.contains(path)) return callback(clock_.now, files[path]);
       callback(clock_.now, make_error(ErrorCode::NotFound, path));
     });
@@ -61,6 +64,7 @@ class MemoryDisk : public Disk {
 
   std::map<std::string, SharedContents> files;
   std::vector<std::string> written_paths;
+  std::set<std::string> unreadable_paths;  // Until they are written again.
   bool is_full = false;
   bool is_stalled = false;
   int power_loss_count = 0;  // An increment drops the pending operations.

@@ -5,6 +5,7 @@
 
 #include "archive/archive_fields.h"
 #include "archive/archive_routes.h"
+#include "archive/replication/commit_survey.h"
 #include "archive/storage/archive_names.h"
 
 namespace voxcast {
@@ -17,12 +18,6 @@ constexpr Duration retry_interval = 1s;
 constexpr int sweeps_per_full_sweep = 150;
 // Overlaps transfers and fsyncs, and leaves disk queue space for the live recording.
 constexpr std::size_t batch_size = 6;
-
-bool has_copy(const StoredBucket& files, const SegmentId& id) {
-  const auto stored = files.find(id.key.interval_index);
-  return stored != files.end() && stored->second.has_commit_record &&
-         std::ranges::count(stored->second.segment_hashes, id.hash) > 0;
-}
 
 std::set<IntervalIndex> list_unreported_intervals(const StoredBucket& files,
                                                   const ManifestBucket& bucket) {
@@ -57,7 +52,7 @@ Task<Status> ArchiveRepairer::sweep_periodically() {
     if (sweep_count % sweeps_per_full_sweep == 0) request_full_sweep();
     const std::uint64_t epoch = monitor_.get_epoch();
     status_.sweep_status = co_await sweep_archive(epoch);
-    status_.is_caught_up = static_cast<bool>(status_.sweep_status);
+    if (!status_.sweep_status) status_.is_caught_up = false;
     for (Duration remaining = status_.is_caught_up ? sweep_interval : retry_interval;
          remaining > 0s && !is_full_sweep_requested_ && epoch == monitor_.get_epoch();
          remaining -= check_interval) {
@@ -71,8 +66,10 @@ void ArchiveRepairer::request_sweep(const SegmentKey& key) {
 }
 
 Task<Status> ArchiveRepairer::sweep_archive(std::uint64_t epoch) {
-  if (std::exchange(is_full_sweep_requested_, false) || !monitor_.is_synchronized())
+  if (std::exchange(is_full_sweep_requested_, false) || !monitor_.is_synchronized()) {
     start_indexes_.clear();
+    swept_intervals_ = {};
+  }
   for (auto& [key, count] : requested_sweep_counts_) {
     start_indexes_[key.stage] = std::min(start_indexes_[key.stage], key.interval_index);
     --count;
@@ -80,6 +77,8 @@ Task<Status> ArchiveRepairer::sweep_archive(std::uint64_t epoch) {
   std::erase_if(requested_sweep_counts_, [](const auto& entry) { return entry.second == 0; });
   if (!monitor_.is_synchronized()) VOXCAST_CO_RETURN_IF_ERROR(co_await restore_manifest());
   monitor_.mark_synchronized(epoch);
+  // Until the manifest is complete, other nodes may restore entries that this pass does not see.
+  const Status completeness = co_await monitor_.check_completeness();
 
   Pass pass{.max_copy_count = 1};
   VOXCAST_CO_RETURN_IF_ERROR(co_await sweep_stages(pass));
@@ -88,6 +87,8 @@ Task<Status> ArchiveRepairer::sweep_archive(std::uint64_t epoch) {
     VOXCAST_CO_RETURN_IF_ERROR(co_await sweep_stages(pass));
   }
   start_indexes_ = pass.next_start_indexes;
+  status_.lost_count = pass.lost_count;
+  status_.is_caught_up = pass.repair_status && completeness;
   co_return pass.repair_status;
 }
 
@@ -105,6 +106,7 @@ Task<Status> ArchiveRepairer::sweep_stages(Pass& pass) {
 
 Task<Status> ArchiveRepairer::sweep_stage(Pass& pass, StageName stage) {
   VOXCAST_CO_RETURN_IF_ERROR(co_await apply_events(stage));
+  VOXCAST_CO_RETURN_IF_ERROR(co_await include_new_entries(stage));
   const auto stored_starts = co_await store_.list_buckets(stage);
   VOXCAST_CO_RETURN_IF_ERROR(stored_starts);
   IntervalIndex next_index = start_indexes_[stage];
@@ -136,28 +138,48 @@ Task<Status> ArchiveRepairer::sweep_bucket(Pass& pass, SegmentKey bucket_key) {
   Result<ManifestBucket> bucket = co_await restore_bucket(bucket_key, *files);
   VOXCAST_CO_RETURN_IF_ERROR(bucket);
   VOXCAST_CO_RETURN_IF_ERROR(co_await remove_deleted_files(bucket_key.stage, *files, *bucket));
-  if (!peers_.is_holder(bucket_key.stage)) co_return Status();
+  const bool is_holder = peers_.is_holder(bucket_key.stage);
 
   std::vector<Task<Status>> tasks;
-  std::optional<std::map<IntervalIndex, std::size_t>> copy_counts;
+  std::optional<CopyCounts> copy_counts;
   for (const auto& [index, entry] : bucket->entries) {
     if (!entry.is_reported) continue;
+    swept_intervals_.add_range({bucket_key.stage, index, index});
+    // Any node may run a backfill, whether or not it holds the stage.
     if (committer_.is_report_pending(entry.id.key)) tasks.push_back(finish_commit(entry.id.key));
-    if (has_copy(*files, entry.id)) continue;
+    if (!is_holder) continue;
+    const bool is_stored = co_await has_copy(*files, entry.id);
+    if (is_stored) continue;
     if (!copy_counts) copy_counts = co_await count_copies(bucket_key);
-    if ((*copy_counts)[index] <= pass.max_copy_count) {
+    const std::size_t copy_count = copy_counts->by_interval[index];
+    if (copy_count == 0 && copy_counts->has_all_answers) {
+      tasks.push_back(search_lost_segment(pass, entry.id));
+    } else if (copy_count <= pass.max_copy_count) {
       tasks.push_back(repair_segment(entry.id));
     } else {
       ++pass.deferred_count;
     }
   }
-  for (const IntervalIndex index : list_unreported_intervals(*files, *bucket))
-    tasks.push_back(finish_commit({bucket_key.stage, index}));
+  if (is_holder) {
+    for (const IntervalIndex index : list_unreported_intervals(*files, *bucket))
+      tasks.push_back(finish_commit({bucket_key.stage, index}));
+  }
 
   if (const Status status = co_await run_in_batches(std::move(tasks)); !status) {
     pass.repair_status = status;
     pass.next_start_indexes.try_emplace(bucket_key.stage, bucket_key.interval_index);
   }
+  co_return Status();
+}
+
+// Extends the sweep to the older entries that other nodes have backfilled or restored.
+Task<Status> ArchiveRepairer::include_new_entries(StageName stage) {
+  if (start_indexes_[stage] == 0) co_return Status();
+  std::vector<IntervalRange> gaps =
+      swept_intervals_.list_gaps({stage, 0, start_indexes_[stage] - 1});
+  const auto index = co_await manifest_.find_interval_in_ranges(std::move(gaps));
+  VOXCAST_CO_RETURN_IF_ERROR(index);
+  if (index->has_value()) start_indexes_[stage] = get_bucket_start(**index);
   co_return Status();
 }
 
@@ -210,7 +232,7 @@ Task<Result<ManifestBucket>> ArchiveRepairer::restore_bucket(SegmentKey bucket_k
     for (const auto& [index, entry] : bucket->entries) {
       if (entry.is_reported) monitor_.add_coverage(epoch, entry.id.key);
     }
-    const auto entries = co_await find_lost_entries(bucket_key.stage, files, *bucket);
+    const auto entries = co_await find_lost_entries(bucket_key, files, *bucket);
     VOXCAST_CO_RETURN_IF_ERROR(entries);
     if (entries->empty()) co_return bucket;
     const Result<bool> has_swapped = co_await manifest_.swap_entries(*entries);
@@ -220,16 +242,27 @@ Task<Result<ManifestBucket>> ArchiveRepairer::restore_bucket(SegmentKey bucket_k
 }
 
 Task<Result<std::vector<ManifestEntry>>> ArchiveRepairer::find_lost_entries(
-    StageName stage, const StoredBucket& files, const ManifestBucket& bucket) {
-  std::vector<ManifestEntry> entries;
+    SegmentKey bucket_key, const StoredBucket& files, const ManifestBucket& bucket) {
+  std::map<IntervalIndex, ManifestEntry> listed_entries = bucket.entries;
+  std::set<IntervalIndex> indexes;
   for (const auto& [index, stored] : files) {
-    const auto listed = bucket.entries.find(index);
-    const ManifestEntry entry = listed == bucket.entries.end() ? ManifestEntry() : listed->second;
+    const ManifestEntry& entry = listed_entries[index];
     if (!stored.has_commit_record || entry.is_reported || bucket.is_deleted(index)) continue;
-    const Result<SegmentRecord> record = co_await store_.read_commit_record({stage, index});
-    if (!record && record.error().code == ErrorCode::Corrupt) continue;
+    const Result<SegmentRecord> record =
+        co_await store_.read_commit_record({bucket_key.stage, index});
+    if (!record && is_file_damage(record.error())) continue;
     VOXCAST_CO_RETURN_IF_ERROR(record);
-    if (entry.id != record->get_id()) entries.push_back({record->get_id(), true, entry.revision});
+    if (entry.id != record->get_id()) indexes.insert(index);
+  }
+  std::vector<ManifestEntry> entries;
+  if (indexes.empty()) co_return entries;
+  const CommitSurvey survey = co_await CommitSurvey::ask_nodes(peers_, bucket_key, indexes);
+  for (const IntervalIndex index : indexes) {
+    const auto hash = survey.select_hash(index);
+    VOXCAST_CO_RETURN_IF_ERROR(hash);
+    if (hash->has_value())
+      entries.push_back(
+          {{{bucket_key.stage, index}, **hash}, true, listed_entries[index].revision});
   }
   co_return entries;
 }
@@ -247,15 +280,37 @@ Task<Status> ArchiveRepairer::remove_deleted_files(StageName stage, const Stored
   co_return Status();
 }
 
-Task<std::map<IntervalIndex, std::size_t>> ArchiveRepairer::count_copies(SegmentKey bucket_key) {
+Task<bool> ArchiveRepairer::has_copy(const StoredBucket& files, SegmentId id) {
+  const auto stored = files.find(id.key.interval_index);
+  if (stored == files.end() || !stored->second.has_commit_record ||
+      std::ranges::count(stored->second.segment_hashes, id.hash) == 0)
+    co_return false;
+  if (stored->second.segment_hashes.size() == 1) co_return true;
+  const Result<SegmentRecord> record = co_await store_.read_commit_record(id.key);
+  co_return record.has_value() && record->hash == id.hash;
+}
+
+// No node has a committed copy, as after the restore of an older backup. The entry stays, and each
+// sweep looks again, since a later restore may supply the segment.
+Task<Status> ArchiveRepairer::search_lost_segment(Pass& pass, SegmentId id) {
+  const Status status = co_await replica_.repair_segment(id);
+  if (status) ++status_.repaired_count;
+  if (status || status.error().code != ErrorCode::Unavailable) co_return status;
+  ++pass.lost_count;
+  pass.next_start_indexes.try_emplace(id.key.stage, get_bucket_start(id.key.interval_index));
+  co_return Status();
+}
+
+Task<ArchiveRepairer::CopyCounts> ArchiveRepairer::count_copies(SegmentKey bucket_key) {
   const HttpCall call{archive_routes::list_copies, serialize_fields(bucket_key)};
   const auto answers = co_await peers_.call_peers(peers_.rank_peers(bucket_key.stage), call,
                                                   {archive_quorum_size, 100ms});
-  std::map<IntervalIndex, std::size_t> copy_counts;
+  CopyCounts copy_counts;
   for (const Result<std::string>& answer : answers) {
     const auto indexes = parse_fields<std::vector<IntervalIndex>>(answer);
+    copy_counts.has_all_answers &= indexes.has_value();
     if (!indexes) continue;
-    for (const IntervalIndex index : *indexes) ++copy_counts[index];
+    for (const IntervalIndex index : *indexes) ++copy_counts.by_interval[index];
   }
   co_return copy_counts;
 }

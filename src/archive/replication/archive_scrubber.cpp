@@ -58,7 +58,7 @@ Task<Status> ArchiveScrubber::scrub_interval(SegmentKey key) {
 Task<Status> ArchiveScrubber::repair_interval(SegmentKey key) {
   const auto entry = co_await manifest_.read_entry(key);
   VOXCAST_CO_RETURN_IF_ERROR(entry);
-  if (!entry->has_value())
+  if (!entry->has_value() || !(*entry)->is_reported)
     co_return make_error(ErrorCode::Unavailable, "the manifest does not list the damaged interval");
   ++status_.damaged_count;
   co_return co_await replica_.repair_segment((*entry)->id);

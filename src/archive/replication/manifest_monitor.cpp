@@ -1,5 +1,10 @@
 #include "archive/replication/manifest_monitor.h"
 
+#include <algorithm>
+#include <utility>
+
+#include "archive/archive_routes.h"
+
 namespace voxcast {
 namespace {
 
@@ -16,6 +21,11 @@ constexpr int renewals_per_coverage_write = 10;
 Task<Status> ManifestMonitor::renew_periodically() {
   while (true) {
     std::ignore = co_await renew_marker();
+    if (!is_complete_ && is_synchronized_ && confirmed_epoch_ != epoch_ &&
+        !std::exchange(is_requesting_confirmation_, true)) {
+      tasks_.start_task(request_confirmation(),
+                        [this](const Status&) { is_requesting_confirmation_ = false; });
+    }
     const Duration interval = is_complete_ ? renewal_interval : incomplete_renewal_interval;
     co_await timer_.sleep_for(interval);
     waited_duration_ += interval;
@@ -49,9 +59,23 @@ Task<Status> ManifestMonitor::renew_marker() {
   co_return Status();
 }
 
+Task<Status> ManifestMonitor::request_confirmation() {
+  const std::uint64_t epoch = epoch_;
+  std::vector<NodeRecord> peers = peers_.rank_peers({});
+  std::erase_if(peers,
+                [this](const NodeRecord& node) { return node.name == peers_.get_own_name(); });
+  // In a smaller cluster, the marker of a peer that could confirm already suffices.
+  if (peers.size() <= archive_quorum_size) co_return Status();
+  const HttpCall call{archive_routes::check_manifest};
+  const auto answers = co_await peers_.call_peers(peers, call, {.success_count = 1});
+  if (std::ranges::any_of(answers, &Result<std::string>::has_value)) confirmed_epoch_ = epoch;
+  co_return Status();
+}
+
 Task<Status> ManifestMonitor::start_epoch(std::int64_t stored_revision) {
   first_revision_ = last_revision_ = INT64_MAX;
   is_synchronized_ = is_complete_ = false;
+  confirmed_epoch_.reset();
   // A recovery of etcd removes the markers, which voids the coverage.
   Result<std::vector<IntervalRange>> ranges = std::vector<IntervalRange>();
   if (stored_revision != 0) ranges = co_await manifest_.read_coverage(peers_.get_own_name());
@@ -84,7 +108,7 @@ bool ManifestMonitor::have_enough_nodes_synchronized(
       return false;
     ++missing_count;
   }
-  return missing_count < archive_quorum_size;
+  return missing_count < archive_quorum_size || (is_synchronized_ && confirmed_epoch_ == epoch_);
 }
 
 }  // namespace voxcast

@@ -12,13 +12,14 @@ namespace voxcast {
 // earlier one. That starts a new epoch, as does the start of the node, which cannot know what
 // happened before. The manifest is complete once the nodes have compared it with their disks and
 // written their markers in this epoch. A reported segment has two commit records, so one node is
-// only waited for until a timeout; that wait covers another node's lost disk.
+// only waited for until a timeout; that wait covers another node's lost disk. More nodes may be
+// missing if a peer confirms that the manifest has stayed complete since an earlier epoch.
 //
 // A node also stores, with its marker, which intervals it has seen reported in the manifest. A
 // rollback reverts that coverage too, so after a restart only the rest of the disk is compared.
 class ManifestMonitor {
  public:
-  ManifestMonitor(Manifest& manifest, const ArchivePeers& peers, TaskTimer& timer)
+  ManifestMonitor(Manifest& manifest, ArchivePeers& peers, TaskTimer& timer)
       : manifest_(manifest), peers_(peers), timer_(timer) {}
 
   // Never returns.
@@ -41,10 +42,11 @@ class ManifestMonitor {
  private:
   Task<Status> start_epoch(std::int64_t stored_revision);
   Task<Status> renew_marker();
+  Task<Status> request_confirmation();
   bool have_enough_nodes_synchronized(const std::map<NodeName, SyncMarker>& markers) const;
 
   Manifest& manifest_;
-  const ArchivePeers& peers_;
+  ArchivePeers& peers_;
   TaskTimer& timer_;
   std::uint64_t epoch_ = 0;
   // Of the first and the last marker that this node wrote in this epoch.
@@ -55,6 +57,9 @@ class ManifestMonitor {
   std::uint64_t renewal_count_ = 0;
   bool is_synchronized_ = false;
   bool is_complete_ = false;
+  bool is_requesting_confirmation_ = false;
+  std::optional<std::uint64_t> confirmed_epoch_;
+  TaskGroup tasks_;
 };
 
 }  // namespace voxcast

@@ -60,7 +60,10 @@ Task<Status> SegmentReplica::commit_segment(SegmentId id) {
 }
 
 Task<Status> SegmentReplica::repair_segment(SegmentId id) {
-  VOXCAST_CO_RETURN_IF_ERROR(co_await store_segment(id));
+  Result<SharedContents> contents = co_await read_segment(id);
+  if (!contents) contents = co_await fetch_segment(id);
+  VOXCAST_CO_RETURN_IF_ERROR(contents);
+  VOXCAST_CO_RETURN_IF_ERROR(co_await store_.write_segment(id, *contents));
   co_return co_await write_commit_record(id);
 }
 
@@ -106,6 +109,20 @@ Task<Result<std::vector<IntervalIndex>>> SegmentReplica::list_copies(SegmentKey 
     if (files.has_commit_record && !files.segment_hashes.empty()) indexes.push_back(index);
   }
   co_return indexes;
+}
+
+Task<Result<std::vector<SegmentId>>> SegmentReplica::list_commits(SegmentKey key) {
+  const Result<StoredBucket> bucket = co_await store_.list_bucket(key);
+  VOXCAST_CO_RETURN_IF_ERROR(bucket);
+  std::vector<SegmentId> ids;
+  for (const auto& [index, files] : *bucket) {
+    if (!files.has_commit_record) continue;
+    const Result<SegmentRecord> record = co_await store_.read_commit_record({key.stage, index});
+    if (!record && is_file_damage(record.error())) continue;
+    VOXCAST_CO_RETURN_IF_ERROR(record);
+    ids.push_back(record->get_id());
+  }
+  co_return ids;
 }
 
 Task<Status> SegmentReplica::write_commit_record(SegmentId id) {

@@ -26,7 +26,8 @@ class SegmentReplica {
   Task<Status> store_segment(SegmentId id);
   // Writes the commit record of a stored segment that the manifest names.
   Task<Status> commit_segment(SegmentId id);
-  // Does both.
+  // Does both for a segment that the manifest lists as reported. It replaces any other commit
+  // record, which is damaged or remains from an interrupted commit.
   Task<Status> repair_segment(SegmentId id);
 
   Task<Result<SharedContents>> read_segment(SegmentId id);
@@ -34,6 +35,8 @@ class SegmentReplica {
   Task<Result<SegmentRecord>> read_record(SegmentId id);
   // Returns the committed intervals in the bucket of key.
   Task<Result<std::vector<IntervalIndex>>> list_copies(SegmentKey key);
+  // Returns the segments of the intact commit records in the bucket of key.
+  Task<Result<std::vector<SegmentId>>> list_commits(SegmentKey key);
 
  private:
   struct Candidate {

@@ -20,6 +20,7 @@ struct SpoolOptions {
 struct SpoolStatus {
   std::size_t segment_count = 0;
   std::uint64_t dropped_segment_count = 0;  // Over a limit of SpoolOptions, or damaged.
+  double usage_ratio = 0;                   // Of the nearest limit of SpoolOptions.
   Status write_status;
 };
 

@@ -18,6 +18,8 @@ const std::string marker_prefix = control_routes::archive_marker_prefix;
 
 // One transaction then crosses over five hours of a show.
 constexpr IntervalIndex max_skip_step_count = 64;
+// Below etcd's limit of 128 operations for a transaction.
+constexpr std::size_t max_read_count = 64;
 // Bounds a value to about 30 KB.
 constexpr std::size_t max_coverage_range_count = 2000;
 
@@ -148,6 +150,26 @@ Task<Result<std::optional<IntervalIndex>>> Manifest::find_first_interval(Segment
       make_entry_range(first_key, first_key.interval_index + intervals_per_bucket));
   if (!nearby || nearby->has_value()) co_return nearby;
   co_return co_await find_interval(make_entry_range(first_key, max_interval_index));
+}
+
+Task<Result<std::optional<IntervalIndex>>> Manifest::find_interval_in_ranges(
+    std::vector<IntervalRange> ranges) {
+  for (auto range = ranges.begin(); range != ranges.end();) {
+    Transaction transaction;
+    for (; range != ranges.end() && transaction.reads.size() < max_read_count; ++range) {
+      transaction.reads.push_back(make_entry_range({range->stage, range->first_interval_index},
+                                                   range->last_interval_index));
+      transaction.reads.back().limit = 1;
+    }
+    const auto result = co_await store_.await_transaction(std::move(transaction));
+    VOXCAST_CO_RETURN_IF_ERROR(result);
+    for (const std::vector<KeyValue>& values : result->reads) {
+      const auto entries = parse_entries(values);
+      VOXCAST_CO_RETURN_IF_ERROR(entries);
+      if (!entries->empty()) co_return std::optional(entries->front().id.key.interval_index);
+    }
+  }
+  co_return std::optional<IntervalIndex>();
 }
 
 Task<Result<IntervalIndex>> Manifest::find_show_end(SegmentKey key, IntervalIndex max_index) {

@@ -43,6 +43,9 @@ class Manifest {
   Task<Result<std::vector<StageName>>> list_stages();
   // Returns the first interval of first_key.stage that has an entry, from first_key on.
   Task<Result<std::optional<IntervalIndex>>> find_first_interval(SegmentKey first_key);
+  // Returns the first interval with an entry in ranges, which are in order.
+  Task<Result<std::optional<IntervalIndex>>> find_interval_in_ranges(
+      std::vector<IntervalRange> ranges);
   // Returns the last interval, at most max_index, of the show that has an entry for key.
   Task<Result<IntervalIndex>> find_show_end(SegmentKey key, IntervalIndex max_index);
   // A deletion also removes the show's entries. Its tombstone makes each node remove its files.

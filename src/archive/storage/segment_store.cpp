@@ -132,13 +132,43 @@ Task<Result<std::vector<ShowEvent>>> SegmentStore::list_events(StageName stage) 
   for (const std::string& name : *names) {
     if (!name.ends_with(tombstone_extension) && !name.ends_with(start_extension)) continue;
     const auto contents = co_await read_file(encode_stage_name(stage) + "/" + name);
+    if (!contents && is_file_damage(contents.error())) continue;
     VOXCAST_CO_RETURN_IF_ERROR(contents);
+    if ((*contents)->empty() && name.ends_with(tombstone_extension)) {
+      const auto deletion = co_await parse_empty_tombstone(stage, name);
+      VOXCAST_CO_RETURN_IF_ERROR(deletion);
+      if (deletion->has_value()) events.push_back(**deletion);
+      continue;
+    }
     const Result<std::string_view> body = unseal_file(event_magic, **contents);
     if (!body) continue;
     const Result<ShowEvent> event = parse_fields<ShowEvent>(std::string(*body));
     if (event && event->range.stage == stage) events.push_back(*event);
   }
   co_return events;
+}
+
+// A tombstone of release 0.1 has only its name, without a checksum. A damaged name must not delete
+// other shows, so the range counts only if it starts and ends where a stored recording does.
+Task<Result<std::optional<ShowEvent>>> SegmentStore::parse_empty_tombstone(StageName stage,
+                                                                           std::string name) {
+  name.resize(name.size() - tombstone_extension.size());
+  const std::size_t dash_index = name.find('-');
+  const auto first_index = parse_name_number(name.substr(0, dash_index));
+  const auto last_index = parse_name_number(name.substr(dash_index + 1));
+  std::optional<ShowEvent> deletion;
+  if (dash_index == std::string::npos || !first_index || !last_index || *first_index > *last_index)
+    co_return deletion;
+  const ShowEvent event{{stage, *first_index, *last_index}, ShowEvent::Kind::Deletion};
+  std::vector<IntervalIndex> indexes = {*first_index, *last_index, *last_index + 1};
+  if (*first_index > 0) indexes.push_back(*first_index - 1);
+  for (const IntervalIndex index : indexes) {
+    const Result<StoredBucket> bucket = co_await list_bucket({stage, index});
+    VOXCAST_CO_RETURN_IF_ERROR(bucket);
+    if (bucket->contains(index) != event.range.contains_interval(index)) co_return deletion;
+  }
+  deletion = event;
+  co_return deletion;
 }
 
 Task<Result<std::vector<StageName>>> SegmentStore::list_stages() {

@@ -16,6 +16,12 @@ struct StoredInterval {
 
 using StoredBucket = std::map<IntervalIndex, StoredInterval>;
 
+// Whether a read failed because of the file's contents or its sectors, so that a rewrite repairs
+// it.
+inline bool is_file_damage(const Error& error) {
+  return error.code == ErrorCode::Corrupt || error.code == ErrorCode::Io;
+}
+
 // Segments and commit records on one disk: STAGE/BUCKET/INTERVAL.HASH.vxs and INTERVAL.commit.
 // Every read is verified, and fails with Corrupt rather than return other bytes.
 class SegmentStore {
@@ -29,7 +35,7 @@ class SegmentStore {
   Task<Status> remove_interval(SegmentKey key, StoredInterval files);
   // An event is the file STAGE/FIRST-LAST.deleted or STAGE/FIRST-LAST.start.
   Task<Status> write_event(const ShowEvent& event);
-  // Omits a file without a valid checksum.
+  // Omits an unreadable file, and one that neither a checksum nor the stored segments confirm.
   Task<Result<std::vector<ShowEvent>>> list_events(StageName stage);
 
   Task<Result<std::vector<StageName>>> list_stages();
@@ -42,6 +48,7 @@ class SegmentStore {
   const Status& get_write_status() const { return write_status_; }
 
  private:
+  Task<Result<std::optional<ShowEvent>>> parse_empty_tombstone(StageName stage, std::string name);
   Task<Status> write_file(std::string path, SharedContents contents);
   Task<Result<SharedContents>> read_file(std::string path);
   Task<Result<std::vector<std::string>>> list_directory(std::string path);

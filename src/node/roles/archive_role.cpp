@@ -26,6 +26,7 @@ nlohmann::json describe_archive(const ArchiveNodeStatus& status, const FileDisk&
           {"is_caught_up", service.repair.is_caught_up},
           {"free_disk_bytes", disk.get_free_size()},
           {"pending_segment_count", service.pending_segment_count},
+          {"lost_segment_count", service.repair.lost_count},
           {"reported_segments_total", service.reported_segment_count},
           {"repaired_segments_total", service.repair.repaired_count},
           {"restored_manifest_entries_total", service.repair.restored_count},

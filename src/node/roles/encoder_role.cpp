@@ -139,6 +139,7 @@ class EncoderRole {
     return {{"stages", stages},
             {"error", spool.write_status ? "" : "spool: " + spool.write_status.error().message},
             {"spooled_segment_count", spool.segment_count},
+            {"spool_usage_ratio", spool.usage_ratio},
             {"dropped_spool_segments_total", spool.dropped_segment_count},
             {"rejected_timestamps_total", status.rejected_timestamp_count},
             {"unexpected_requests_total", status.unexpected_request_count}};

@@ -3,6 +3,7 @@
 #include "archive/archive_fields.h"
 #include "archive/archive_routes.h"
 #include "archive/virtual_archive.h"
+#include "support/expected_failure.h"
 
 namespace voxcast::testing_services {
 namespace {
@@ -250,6 +251,51 @@ TEST_F(SpoolTest, ADamagedFileCostsOnlyTheFineLayersOfItsInterval) {
   EXPECT_EQ(reports.size(), recorded_count);
   EXPECT_EQ(count_complete_reports(), recorded_count - 1);
   expect_empty_spools();
+}
+
+TEST_F(SpoolTest, ReportsItsUsageBeforeItDropsASegment) {
+  start_encoder(primary, {.max_duration = 10s});
+  stop_archive();
+  record_for(5800ms);
+  EXPECT_DOUBLE_EQ(primary.spool->get_status().usage_ratio, 0.5);
+}
+
+TEST_F(SpoolTest, SlowOutageDropsNothingWhileTheDiskHasRoom) {
+  stop_encoder(standby);
+  stop_archive();
+  record_for(15min + 5s);
+  VOXCAST_EXPECT_FAILURE("L1",
+                         [&] { EXPECT_EQ(primary.spool->get_status().dropped_segment_count, 0U); });
+}
+
+TEST_F(SpoolTest, SyncsEachFrameWhileTheArchiveIsDown) {
+  stop_archive();
+  record_for(5400ms);
+  VOXCAST_EXPECT_FAILURE("L2", [&] { EXPECT_GE(primary.disk.written_paths.size(), 6U); });
+}
+
+TEST_F(SpoolTest, KeepsTheLogOfAnEarlierRunThroughADiskStall) {
+  stop_archive();
+  record_for(550ms);
+  start_encoder(primary);
+  primary.disk.is_stalled = true;
+  end_capture();
+  clock.advance_by(1s);
+  primary.disk.is_stalled = false;
+  start_archive();
+  clock.advance_by(10s);
+  VOXCAST_EXPECT_FAILURE("L3", [&] { EXPECT_EQ(count_complete_reports(), 1U); });
+}
+
+TEST_F(SpoolTest, SlowReturnOfThePrimaryLosesNoLayer) {
+  stop_archive();
+  end_capture();
+  stop_encoder(primary);
+  start_archive();
+  clock.advance_by(10min + 20s);
+  start_encoder(primary);
+  clock.advance_by(10s);
+  VOXCAST_EXPECT_FAILURE("L5", [&] { EXPECT_EQ(count_complete_reports(), 1U); });
 }
 
 TEST_F(SpoolTest, DoesNotBackfillADeletedShow) {
