@@ -5,31 +5,16 @@
 #include "archive/storage/archive_names.h"
 
 namespace voxcast {
-namespace {
-
-// Returns the last interval that may belong to the same show as index.
-IntervalIndex find_show_limit(const std::set<ShowEvent>& events, IntervalIndex index) {
-  for (const auto& [range, kind] : events) {
-    if (range.first_interval_index > index) return range.first_interval_index - 1;
-  }
-  return max_interval_index;
-}
-
-// earlier_index and later_index are consecutive entries of the manifest.
-bool is_same_show(const std::set<ShowEvent>& events, IntervalIndex earlier_index,
-                  IntervalIndex later_index) {
-  return later_index <= std::min(earlier_index + max_intervals_between_segments,
-                                 find_show_limit(events, earlier_index));
-}
-
-}  // namespace
 
 Task<Result<std::vector<Show>>> ArchiveCatalog::list_shows() {
   VOXCAST_CO_RETURN_IF_ERROR(co_await monitor_.check_completeness());
   const auto stages = co_await manifest_.list_stages();
   VOXCAST_CO_RETURN_IF_ERROR(stages);
   std::vector<Show> shows;
-  for (const StageName& stage : *stages)
+  // A show may be only in the spools.
+  std::set<StageName> names = event_log_.list_stages();
+  names.insert(stages->begin(), stages->end());
+  for (const StageName& stage : names)
     VOXCAST_CO_RETURN_IF_ERROR(co_await append_shows(stage, shows));
   co_return shows;
 }
@@ -58,12 +43,13 @@ Task<Result<std::optional<IntervalRange>>> ArchiveCatalog::find_show_remainder(S
   const auto entry = co_await manifest_.read_entry(key);
   VOXCAST_CO_RETURN_IF_ERROR(entry);
   if (!entry->has_value()) co_return std::optional<IntervalRange>();
-  const auto events = co_await event_log_.fetch_events(key.stage);
-  VOXCAST_CO_RETURN_IF_ERROR(events);
-  const Result<IntervalIndex> last_index =
-      co_await manifest_.find_show_end(key, find_show_limit(*events, key.interval_index));
-  VOXCAST_CO_RETURN_IF_ERROR(last_index);
-  co_return std::optional(IntervalRange{key.stage, key.interval_index, *last_index});
+  const auto history = co_await event_log_.fetch_history(key.stage);
+  VOXCAST_CO_RETURN_IF_ERROR(history);
+  const auto ranges = co_await list_recorded_ranges(*history, key, true);
+  VOXCAST_CO_RETURN_IF_ERROR(ranges);
+  std::optional<IntervalRange> remainder = history->find_show(*ranges, key.interval_index);
+  if (remainder) remainder->first_interval_index = key.interval_index;
+  co_return remainder;
 }
 
 Task<Result<std::vector<IntervalRange>>> ArchiveCatalog::list_gaps(Show show) {
@@ -83,33 +69,39 @@ Task<Result<std::vector<IntervalRange>>> ArchiveCatalog::list_gaps(Show show) {
 }
 
 std::uint64_t ArchiveCatalog::count_missing_intervals(const StageName& stage) const {
-  const std::set<ShowEvent> events = event_log_.get_events(stage);
+  const CoverageIndex& coverage = monitor_.get_coverage();
+  const std::vector<Show> shows =
+      event_log_.get_history(stage).derive_shows(coverage.list_ranges(stage));
+  if (shows.empty()) return 0;
   std::uint64_t count = 0;
-  std::optional<IntervalIndex> last_index;
-  for (const IntervalRange& range : monitor_.get_coverage().list_ranges()) {
-    if (range.stage != stage) continue;
-    const bool continues_show =
-        last_index && is_same_show(events, *last_index, range.first_interval_index);
-    count = continues_show ? count + range.first_interval_index - *last_index - 1 : 0;
-    last_index = range.last_interval_index;
-  }
+  for (const IntervalRange& gap : coverage.list_gaps(shows.back())) count += gap.count_intervals();
   return count;
 }
 
 Task<Status> ArchiveCatalog::append_shows(StageName stage, std::vector<Show>& shows) {
-  const auto events = co_await event_log_.fetch_events(stage);
-  VOXCAST_CO_RETURN_IF_ERROR(events);
-  for (IntervalIndex next_index = 0;;) {
+  const auto history = co_await event_log_.fetch_history(stage);
+  VOXCAST_CO_RETURN_IF_ERROR(history);
+  const auto ranges = co_await list_recorded_ranges(*history, {stage, 0}, false);
+  VOXCAST_CO_RETURN_IF_ERROR(ranges);
+  std::ranges::move(history->derive_shows(*ranges), std::back_inserter(shows));
+  co_return Status();
+}
+
+Task<Result<std::vector<IntervalRange>>> ArchiveCatalog::list_recorded_ranges(
+    const StageHistory& history, SegmentKey first_key, bool stops_after_show) {
+  const auto& [stage, first_index] = first_key;
+  std::vector<IntervalRange> ranges;
+  for (IntervalIndex next_index = first_index;;) {
     const auto index = co_await manifest_.find_first_interval({stage, next_index});
     VOXCAST_CO_RETURN_IF_ERROR(index);
-    if (!index->has_value()) co_return Status();
-    // A show in progress may have gained a segment since its end was read.
-    const bool continues_show = next_index > 0 && is_same_show(*events, next_index - 1, **index);
-    Show& show = continues_show ? shows.back() : shows.emplace_back(Show{stage, **index});
+    if (!index->has_value()) co_return ranges;
     const Result<IntervalIndex> last_index =
-        co_await manifest_.find_show_end({stage, **index}, find_show_limit(*events, **index));
+        co_await manifest_.find_show_end({stage, **index}, history.find_show_limit(**index));
     VOXCAST_CO_RETURN_IF_ERROR(last_index);
-    show.last_interval_index = *last_index;
+    ranges.push_back({stage, **index, *last_index});
+    if (stops_after_show &&
+        history.find_show(ranges, first_index) != history.find_show(ranges, **index))
+      co_return ranges;
     next_index = *last_index + 1;
   }
 }

@@ -22,6 +22,10 @@ class ArchiveCatalog {
 
  private:
   Task<Status> append_shows(StageName stage, std::vector<Show>& shows);
+  // Each range starts and ends with an entry of the manifest, and lies within one show.
+  Task<Result<std::vector<IntervalRange>>> list_recorded_ranges(const StageHistory& history,
+                                                                SegmentKey first_key,
+                                                                bool stops_after_show);
 
   Manifest& manifest_;
   ManifestMonitor& monitor_;

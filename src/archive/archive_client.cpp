@@ -104,6 +104,12 @@ void ArchiveClient::list_gaps(const Show& show, Callback<std::vector<IntervalRan
                               std::move(callback));
 }
 
+void ArchiveClient::list_events(const StageName& stage, Callback<std::vector<ShowEvent>> callback) {
+  implementation_->start_task(implementation_->fetch_value<std::vector<ShowEvent>>(
+                                  {archive_routes::list_events, serialize_fields(stage)}),
+                              std::move(callback));
+}
+
 void ArchiveClient::list_segments(SegmentKey first_key, Callback<std::vector<SegmentId>> callback) {
   implementation_->start_task(implementation_->fetch_value<std::vector<SegmentId>>(
                                   {archive_routes::list_segments, serialize_fields(first_key)}),

@@ -26,6 +26,7 @@ class ArchiveClient {
   void find_show_remainder(const SegmentKey& key, Callback<std::optional<IntervalRange>> callback);
   // Returns the intervals of show that are not reported, in order.
   void list_gaps(const Show& show, Callback<std::vector<IntervalRange>> callback);
+  void list_events(const StageName& stage, Callback<std::vector<ShowEvent>> callback);
   // Returns the next page of reported segments of first_key.stage, from first_key on, in order. An
   // empty page means that there is none.
   void list_segments(SegmentKey first_key, Callback<std::vector<SegmentId>> callback);

@@ -15,11 +15,14 @@ inline constexpr const char* poll_reports = "/archive/reports";    // ReportCurs
 inline constexpr const char* find_show_remainder =
     "/archive/remainder";                                  // SegmentKey -> optional IntervalRange.
 inline constexpr const char* list_gaps = "/archive/gaps";  // Show -> IntervalRanges.
+inline constexpr const char* list_events = "/archive/events";     // StageName -> ShowEvents.
 inline constexpr const char* repair_segment = "/archive/repair";  // SegmentKey -> nothing.
 
 // For operators and archive nodes.
 inline constexpr const char* read_segment = "/archive/read";   // SegmentId -> the segment file.
 inline constexpr const char* read_record = "/archive/record";  // SegmentId -> SegmentRecord.
+inline constexpr const char* list_copies =
+    "/archive/peer/copies";  // SegmentKey -> IntervalIndexes of its bucket.
 
 // For archive nodes; see SegmentReplica.
 inline constexpr const char* find_candidate =

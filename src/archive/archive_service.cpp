@@ -31,16 +31,6 @@ Task<Result<std::string>> invoke_method(Object& object, Task<Outcome> (Object::*
   co_return make_body(co_await (object.*method)(std::move(*argument)));
 }
 
-// What is captured just after a stage has ended belongs to the show that ended, and a rehearsal to
-// the show that follows it. The interval of the change goes to the show that is on air in it.
-std::optional<ShowEvent> find_show_start(const StageRecord& stage) {
-  const ShowBoundary& boundary = stage.show;
-  if (stage.state == StageState::Ended || boundary.end_time <= ClusterTime()) return std::nullopt;
-  const IntervalIndex index =
-      get_interval_index(boundary.end_time) + (boundary.start_time == boundary.end_time ? 0 : 1);
-  return ShowEvent{{stage.name, index, index}, ShowEvent::Kind::Start};
-}
-
 Error make_permission_error(Role role, const std::string& target) {
   return make_error(ErrorCode::PermissionDenied,
                     "role " + std::string(get_role_name(role)) + " may not request " + target);
@@ -70,6 +60,7 @@ ArchiveService::ArchiveService(HttpClient& client, KeyValueStore& store, Disk& d
                 timer_),
       scrubber_(manifest_, segment_store_, replica_, timer_),
       catalog_(manifest_, monitor_, event_log_),
+      idle_detector_(monitor_, event_log_, catalog_, spools_, timer_),
       report_feed_(run_id) {}
 
 void ArchiveService::set_membership(const Membership& membership) {
@@ -77,9 +68,7 @@ void ArchiveService::set_membership(const Membership& membership) {
   peers_.set_membership(membership);
   spools_.set_membership(membership);
   selector_.set_membership(membership);
-  for (const StageRecord& stage : membership.stages) {
-    if (const auto event = find_show_start(stage)) event_log_.add_event(*event);
-  }
+  event_log_.set_membership(membership);
   // This node may have become a holder of another stage.
   if (peers_.rank_peers({}) != previous_peers) repairer_.request_full_sweep();
   if (std::exchange(has_started_, true)) return;
@@ -87,6 +76,7 @@ void ArchiveService::set_membership(const Membership& membership) {
   tasks_.start_task(repairer_.sweep_periodically());
   tasks_.start_task(scrubber_.scrub_periodically());
   tasks_.start_task(backfiller_.poll_periodically());
+  tasks_.start_task(idle_detector_.check_periodically());
 }
 
 void ArchiveService::add_segment(const Segment& segment) {
@@ -118,6 +108,8 @@ Task<Result<std::string>> ArchiveService::serve_request(Role peer_role, std::str
     co_return co_await invoke_method(replica_, &SegmentReplica::read_segment, body);
   if (target == archive_routes::read_record)
     co_return co_await invoke_method(replica_, &SegmentReplica::read_record, body);
+  if (target == archive_routes::list_copies)
+    co_return co_await invoke_method(replica_, &SegmentReplica::list_copies, body);
   if (peer_role == Role::Operator) co_return co_await serve_operator(target, std::move(body));
   co_return co_await serve_peer(target, std::move(body));
 }
@@ -131,6 +123,8 @@ Task<Result<std::string>> ArchiveService::serve_operator(std::string target, std
     co_return co_await invoke_method(catalog_, &ArchiveCatalog::find_show_remainder, body);
   if (target == archive_routes::list_gaps)
     co_return co_await invoke_method(catalog_, &ArchiveCatalog::list_gaps, body);
+  if (target == archive_routes::list_events)
+    co_return co_await invoke_method(event_log_, &ShowEventLog::fetch_events, body);
   if (target == archive_routes::repair_segment) {
     const Result<SegmentKey> key = parse_fields<SegmentKey>(body);
     VOXCAST_CO_RETURN_IF_ERROR(key);

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "archive/archive_catalog.h"
+#include "archive/idle_detector.h"
 #include "archive/replication/archive_repairer.h"
 #include "archive/replication/archive_scrubber.h"
 #include "archive/report_feed.h"
@@ -57,6 +58,7 @@ class ArchiveService : public StateMachine {
   ArchiveRepairer repairer_;
   ArchiveScrubber scrubber_;
   ArchiveCatalog catalog_;
+  IdleDetector idle_detector_;
   ReportFeed report_feed_;
   ArchiveServiceStatus status_;  // The fields about reports.
   bool has_started_ = false;

@@ -31,6 +31,12 @@ std::vector<IntervalRange> CoverageIndex::list_ranges() const {
   return ranges;
 }
 
+std::vector<IntervalRange> CoverageIndex::list_ranges(const StageName& stage) const {
+  std::vector<IntervalRange> ranges;
+  if (stages_.contains(stage)) append_ranges(stage, stages_.at(stage), ranges);
+  return ranges;
+}
+
 std::vector<IntervalRange> CoverageIndex::list_gaps(const IntervalRange& range) const {
   IndexSet missing(make_interval(range));
   if (stages_.contains(range.stage)) missing -= stages_.at(range.stage);

@@ -14,8 +14,9 @@ class CoverageIndex {
   void add_range(const IntervalRange& range);
   void remove_range(const IntervalRange& range);
 
-  // Both return maximal ranges, ordered by stage and interval.
+  // These return maximal ranges, ordered by stage and interval.
   std::vector<IntervalRange> list_ranges() const;
+  std::vector<IntervalRange> list_ranges(const StageName& stage) const;
   std::vector<IntervalRange> list_gaps(const IntervalRange& range) const;
 
  private:

@@ -10,6 +10,8 @@ namespace voxcast {
 namespace {
 
 constexpr Duration poll_timeout = 2s;
+// While a feed fails. Only the node that backfills an interval has it in its feed.
+constexpr std::uint64_t polls_per_recovery = 100;
 // More than the feeds of all nodes hold, so that no report is returned twice.
 constexpr std::size_t max_remembered_report_count = 128 * ReportFeed::capacity;
 
@@ -22,6 +24,8 @@ ReportFollower::ReportFollower(HttpClient& client, const std::vector<Address>& a
 
 void ReportFollower::poll_reports(Callback callback) {
   callback_ = std::move(callback);
+  if (++poll_count_ % polls_per_recovery == 0 && std::ranges::any_of(feeds_, &Feed::is_failing))
+    needs_recovery_ = true;
   if (needs_recovery_ && !is_recovering_) start_recovery();
   for (Feed& feed : feeds_) {
     if (!std::exchange(feed.is_polling, true))
@@ -37,10 +41,12 @@ Task<Status> ReportFollower::poll_feed(Feed& feed) {
                          {archive_routes::poll_reports,
                           serialize_fields(feed.cursor.value_or(ReportCursor())), poll_timeout}));
   feed.is_polling = false;
+  if (!std::exchange(feed.is_failing, !page) && !page) needs_recovery_ = true;
   VOXCAST_CO_RETURN_IF_ERROR(page);
   if (feed.cursor && !page->starts_at(*feed.cursor)) needs_recovery_ = true;
   feed.cursor = page->next_cursor;
   for (SegmentRecord& record : page->records) add_report(std::move(record));
+  if (seen_reports_.empty() && !start_indexes_ && !is_recovering_) start_recovery();
   co_return Status();
 }
 
@@ -61,10 +67,14 @@ void ReportFollower::start_recovery() {
 }
 
 Task<Status> ReportFollower::recover_reports() {
-  if (seen_reports_.empty()) co_return Status();
   const auto shows = parse_fields<std::vector<Show>>(co_await nodes_.call_any_node(
       {archive_routes::list_shows, "", archive_routes::show_listing_timeout}));
   VOXCAST_CO_RETURN_IF_ERROR(shows);
+  if (seen_reports_.empty() && !start_indexes_) {
+    start_indexes_.emplace();
+    for (const Show& show : *shows) (*start_indexes_)[show.stage] = show.last_interval_index + 1;
+    co_return Status();
+  }
   std::set<StageName> stages;
   for (const Show& show : *shows) stages.insert(show.stage);
   for (const StageName& stage : stages)
@@ -74,7 +84,9 @@ Task<Status> ReportFollower::recover_reports() {
 
 // Commits complete out of order, so any interval after the oldest remembered one may be missing.
 Task<Status> ReportFollower::recover_stage_reports(StageName stage) {
-  SegmentKey next_key{std::move(stage), seen_reports_.begin()->first + 1};
+  IntervalIndex first_index = start_indexes_ ? (*start_indexes_)[stage] : max_interval_index;
+  if (!seen_reports_.empty()) first_index = std::min(first_index, seen_reports_.begin()->first + 1);
+  SegmentKey next_key{std::move(stage), first_index};
   while (true) {
     const auto ids = parse_fields<std::vector<SegmentId>>(
         co_await nodes_.call_any_node({archive_routes::list_segments, serialize_fields(next_key)}));
@@ -94,8 +106,10 @@ Task<Status> ReportFollower::recover_stage_reports(StageName stage) {
 void ReportFollower::add_report(SegmentRecord record) {
   if (!seen_reports_.emplace(record.key.interval_index, record.hash).second) return;
   // A recovery would return a forgotten report again.
-  while (!is_recovering_ && seen_reports_.size() > max_remembered_report_count)
+  while (!is_recovering_ && seen_reports_.size() > max_remembered_report_count) {
     seen_reports_.erase(seen_reports_.begin());
+    start_indexes_.reset();
+  }
   new_reports_.push_back(std::move(record));
 }
 

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <functional>
+#include <map>
 #include <optional>
 #include <set>
 #include <vector>
@@ -11,7 +12,8 @@
 namespace voxcast {
 
 // Merges the ReportFeeds of all archive nodes, so that each report is returned once. A feed loses
-// reports when its node restarts or it overflows; those are then read from the manifest.
+// reports when its node restarts or is unreachable, or it overflows; those are then read from the
+// manifest.
 class ReportFollower {
  public:
   using Callback = std::function<void(Result<std::vector<SegmentRecord>> records)>;
@@ -26,6 +28,7 @@ class ReportFollower {
     Address address;
     std::optional<ReportCursor> cursor;
     bool is_polling = false;
+    bool is_failing = false;
   };
 
   Task<Status> poll_feed(Feed& feed);
@@ -40,6 +43,9 @@ class ReportFollower {
   std::vector<Feed> feeds_;
   std::set<std::pair<IntervalIndex, std::uint64_t>> seen_reports_;  // With each segment's hash.
   std::vector<SegmentRecord> new_reports_;
+  // Each stage's first unrecorded interval when the follower started, if no feed had a report then.
+  std::optional<std::map<StageName, IntervalIndex>> start_indexes_;
+  std::uint64_t poll_count_ = 0;
   bool needs_recovery_ = false;
   bool is_recovering_ = false;
   Callback callback_;

@@ -1,11 +1,12 @@
 #pragma once
 
 #include "archive/segment_record.h"
+#include "core/stage_state.h"
 
 namespace voxcast {
 
 // A stage's recording is divided into shows at each ShowEvent::Kind::Start, and wherever segments
-// are further apart than this.
+// and live time are further apart than this.
 inline constexpr IntervalIndex max_intervals_between_segments = 300;
 
 struct IntervalRange {
@@ -25,18 +26,38 @@ struct IntervalRange {
 // first_interval_index identifies a show within its stage.
 using Show = IntervalRange;
 
+// The time between two consecutive state changes of a stage.
+struct StagePeriod {
+  ClusterTime start_time;  // Zero for the configured initial state.
+  ClusterTime end_time;
+  StageState state = StageState::Ended;
+  auto operator<=>(const StagePeriod&) const = default;
+  static auto get_fields(auto& self) {
+    return std::tie(self.start_time, self.end_time, self.state);
+  }
+};
+
 // A fact about a stage's shows that its segments do not hold. None is ever removed.
 struct ShowEvent {
   enum class Kind : std::uint8_t {
     Deletion,  // A tombstone for range.
     Start,     // No show has intervals both before and from range.first_interval_index.
+    Period,    // range holds the intervals that period touches.
+    Idle,      // The stage was live in range, but no encoder captured anything.
   };
   IntervalRange range;
   Kind kind = Kind::Deletion;
+  StagePeriod period{};  // Only for Kind::Period.
   auto operator<=>(const ShowEvent&) const = default;
-  static auto get_fields(auto& self) { return std::tie(self.range, self.kind); }
+  static auto get_fields(auto& self) { return std::tie(self.range, self.kind, self.period); }
 };
 
-constexpr ShowEvent::Kind get_max_value(ShowEvent::Kind) { return ShowEvent::Kind::Start; }
+constexpr ShowEvent::Kind get_max_value(ShowEvent::Kind) { return ShowEvent::Kind::Idle; }
+
+// Unique among the events of one stage and kind.
+std::string format_event_name(const ShowEvent& event);
+// The body of an event file.
+std::string serialize_event(const ShowEvent& event);
+Result<ShowEvent> parse_event(const std::string& body);
 
 }  // namespace voxcast

@@ -1,9 +1,20 @@
 #include "archive/replication/show_event_log.h"
 
+#include <algorithm>
+
 namespace voxcast {
 
-Task<Status> ShowEventLog::delete_show(Show show) {
-  const ShowEvent event{std::move(show), ShowEvent::Kind::Deletion};
+void ShowEventLog::set_membership(const Membership& membership) {
+  has_encoder_ = std::ranges::count(membership.nodes, Role::Encoder, &NodeRecord::role) > 0;
+  for (const auto* records : {&membership.stages, &membership.removed_stages}) {
+    for (const StageRecord& record : *records) {
+      if (std::exchange(stages_[record.name].record, record) == record) continue;
+      for (const ShowEvent& event : derive_show_events(record)) add_event(event);
+    }
+  }
+}
+
+Task<Status> ShowEventLog::commit_event(ShowEvent event) {
   VOXCAST_CO_RETURN_IF_ERROR(co_await manifest_.add_event(event));
   add_event(event);
   // A full disk must not stop the deletion that frees it; synchronize_stage() tries again.
@@ -35,10 +46,36 @@ std::set<ShowEvent> ShowEventLog::get_events(const StageName& stage) const {
   return stages_.contains(stage) ? stages_.at(stage).events : std::set<ShowEvent>();
 }
 
-Task<Result<std::set<ShowEvent>>> ShowEventLog::fetch_events(StageName stage) {
+StageHistory ShowEventLog::get_history(const StageName& stage) const {
+  return make_history(stage, get_events(stage));
+}
+
+Task<Result<std::vector<ShowEvent>>> ShowEventLog::fetch_events(StageName stage) {
   Result<std::set<ShowEvent>> events = co_await manifest_.read_events(stage);
-  if (events) events->merge(get_events(stage));
-  co_return events;
+  VOXCAST_CO_RETURN_IF_ERROR(events);
+  events->merge(get_events(stage));
+  co_return std::vector(events->begin(), events->end());
+}
+
+Task<Result<StageHistory>> ShowEventLog::fetch_history(StageName stage) {
+  const auto events = co_await fetch_events(stage);
+  VOXCAST_CO_RETURN_IF_ERROR(events);
+  co_return make_history(stage, std::set(events->begin(), events->end()));
+}
+
+std::set<StageName> ShowEventLog::list_stages() const {
+  std::set<StageName> names;
+  for (const auto& [name, stage] : stages_) {
+    if (!stage.events.empty()) names.insert(name);
+  }
+  return names;
+}
+
+StageHistory ShowEventLog::make_history(const StageName& stage, std::set<ShowEvent> events) const {
+  const auto state = stages_.find(stage);
+  // Without an encoder, the current state implies no capture.
+  const bool has_record = has_encoder_ && state != stages_.end() && state->second.record;
+  return {stage, std::move(events), has_record ? &*state->second.record : nullptr};
 }
 
 Task<Status> ShowEventLog::save_event(ShowEvent event) {

@@ -2,6 +2,7 @@
 
 #include <set>
 
+#include "archive/stage_history.h"
 #include "archive/storage/manifest.h"
 #include "archive/storage/segment_store.h"
 
@@ -13,28 +14,40 @@ class ShowEventLog {
  public:
   ShowEventLog(Manifest& manifest, SegmentStore& store) : manifest_(manifest), store_(store) {}
 
+  // Adds the events that the records of current and removed stages imply.
+  void set_membership(const Membership& membership);
   // The next synchronize_stage() stores the event.
   void add_event(const ShowEvent& event) { stages_[event.range.stage].events.insert(event); }
-  // Succeeds once the manifest has the tombstone, and this node's disk too unless it is full.
-  Task<Status> delete_show(Show show);
+  // Succeeds once the manifest has the event, and this node's disk too unless it is full.
+  Task<Status> commit_event(ShowEvent event);
+  Task<Status> delete_show(Show show) {
+    return commit_event({std::move(show), ShowEvent::Kind::Deletion});
+  }
   Task<Status> synchronize_stage(StageName stage);
   // Returns the events that this node has seen, ordered by interval.
   std::set<ShowEvent> get_events(const StageName& stage) const;
-  // The same, after reading the manifest. It does not wait for the disk.
-  Task<Result<std::set<ShowEvent>>> fetch_events(StageName stage);
+  StageHistory get_history(const StageName& stage) const;
+  // The same two, after reading the manifest. They do not wait for the disk.
+  Task<Result<std::vector<ShowEvent>>> fetch_events(StageName stage);
+  Task<Result<StageHistory>> fetch_history(StageName stage);
+  // Returns the stages of which this node has seen an event.
+  std::set<StageName> list_stages() const;
 
  private:
   struct Stage {
     std::set<ShowEvent> events;
     std::set<ShowEvent> saved_events;
     bool is_loaded = false;
+    std::optional<StageRecord> record;
   };
 
+  StageHistory make_history(const StageName& stage, std::set<ShowEvent> events) const;
   Task<Status> save_event(ShowEvent event);
 
   Manifest& manifest_;
   SegmentStore& store_;
   std::map<StageName, Stage> stages_;
+  bool has_encoder_ = false;
 };
 
 }  // namespace voxcast

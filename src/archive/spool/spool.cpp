@@ -104,6 +104,16 @@ void Spool::start_flush(TimePoint now) {
   start_writes(no_timeout);
 }
 
+bool Spool::may_have_captured(const IntervalRange& range) const {
+  if (!is_loaded_ || !recovered_segments_.empty() || status_.dropped_segment_count > 0) return true;
+  if (const auto cutter = cutters_.find(range.stage);
+      cutter != cutters_.end() && cutter->second.get_first_open_interval().value_or(
+                                      max_interval_index) <= range.last_interval_index)
+    return true;
+  return entries_.lower_bound({range.stage, range.first_interval_index}) !=
+         entries_.upper_bound({range.stage, range.last_interval_index});
+}
+
 SpoolStatus Spool::get_status() const {
   SpoolStatus status = status_;
   std::map<StageName, Duration> durations;
@@ -116,6 +126,15 @@ SpoolStatus Spool::get_status() const {
          static_cast<double>(memory_size) / static_cast<double>(options_.max_memory_size)});
   }
   status.segment_count = entries_.size();
+  std::size_t max_count = 0, memory_size = 0;
+  for (const auto& [key, entry] : entries_) {
+    max_count = std::max(max_count, ++status.stage_segment_counts[key.stage]);
+    if (entry.segment) memory_size += entry.size;
+  }
+  status.usage_ratio =
+      std::max(static_cast<double>(max_count) /
+                   to_seconds(std::max(options_.max_duration, segment_duration)),
+               static_cast<double>(memory_size) / static_cast<double>(options_.max_memory_size));
   return status;
 }
 
@@ -294,6 +313,11 @@ Task<Result<std::string>> Spool::serve_request(TimePoint now, HttpRequest reques
     co_return make_error(ErrorCode::PermissionDenied, request.target + " requires role archive");
   if (request.target == spool_routes::claim_segments)
     co_return serialize_fields(claim_segments(now));
+  if (request.target == spool_routes::check_capture) {
+    const Result<IntervalRange> range = parse_fields<IntervalRange>(request.body);
+    VOXCAST_CO_RETURN_IF_ERROR(range);
+    co_return serialize_fields(may_have_captured(*range));
+  }
   const Result<SegmentKey> key = parse_fields<SegmentKey>(request.body);
   VOXCAST_CO_RETURN_IF_ERROR(key);
   // The caller may have cut the interval a moment before this node would.

@@ -3,6 +3,7 @@
 #include "archive/disk.h"
 #include "archive/segment_cutter.h"
 #include "archive/segment_summary.h"
+#include "archive/show.h"
 #include "archive/spool/spool_log.h"
 #include "archive/spool/spool_routes.h"
 #include "backbone/media_recorder.h"
@@ -19,6 +20,8 @@ struct SpoolOptions {
 
 struct SpoolStatus {
   std::size_t segment_count = 0;
+  std::map<StageName, std::size_t> stage_segment_counts;
+  double usage_ratio = 0;                   // Of the nearest limit of SpoolOptions.
   std::uint64_t dropped_segment_count = 0;  // Over a limit of SpoolOptions, or damaged.
   double usage_ratio = 0;                   // Of the nearest limit of SpoolOptions.
   Status write_status;
@@ -59,6 +62,7 @@ class Spool : public MediaRecorder, public StateMachine {
   void remove_files(const SegmentKey& key);
   EntryMap::iterator remove_entry(EntryMap::iterator entry);
   SpoolClaim claim_segments(TimePoint now);
+  bool may_have_captured(const IntervalRange& range) const;
   Task<Status> load_entries();
   Task<Status> recover_log(SegmentKey key);
   void reopen_recovered_segments(TimePoint now);

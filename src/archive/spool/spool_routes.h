@@ -21,6 +21,8 @@ inline constexpr const char* find_segment =
     "/spool/find";  // SegmentKey -> optional SegmentSummary.
 inline constexpr const char* read_segment = "/spool/read";        // SegmentKey -> the segment file.
 inline constexpr const char* release_segment = "/spool/release";  // SegmentKey -> nothing.
+// IntervalRange -> whether the spool holds, or may have dropped, any of its intervals.
+inline constexpr const char* check_capture = "/spool/captured";
 
 }  // namespace spool_routes
 }  // namespace voxcast

@@ -13,6 +13,7 @@ namespace {
 const std::string entry_prefix = std::string(control_routes::archive_key_prefix) + "segments/";
 const std::string tombstone_prefix = std::string(control_routes::archive_key_prefix) + "deleted/";
 const std::string start_prefix = std::string(control_routes::archive_key_prefix) + "starts/";
+const std::string history_prefix = std::string(control_routes::archive_key_prefix) + "history/";
 const std::string coverage_prefix = std::string(control_routes::archive_key_prefix) + "coverage/";
 const std::string marker_prefix = control_routes::archive_marker_prefix;
 
@@ -62,11 +63,14 @@ Result<std::vector<ManifestEntry>> parse_entries(const std::vector<KeyValue>& va
   return entries;
 }
 
+const std::string& get_event_prefix(ShowEvent::Kind kind) {
+  if (kind == ShowEvent::Kind::Deletion) return tombstone_prefix;
+  return kind == ShowEvent::Kind::Start ? start_prefix : history_prefix;
+}
+
 std::string make_event_key(const ShowEvent& event) {
-  const auto& [stage, first_index, last_index] = event.range;
-  return make_key(event.kind == ShowEvent::Kind::Deletion ? tombstone_prefix : start_prefix,
-                  {stage, first_index}) +
-         "-" + format_interval_index(last_index);
+  return get_event_prefix(event.kind) + encode_stage_name(event.range.stage) + "/" +
+         format_event_name(event);
 }
 
 KeyRange make_stage_range(const std::string& prefix, const StageName& stage) {
@@ -204,7 +208,10 @@ Task<Result<IntervalIndex>> Manifest::skip_within_show(SegmentKey key, IntervalI
 
 Task<Status> Manifest::add_event(ShowEvent event) {
   const auto& [stage, first_index, last_index] = event.range;
-  Transaction transaction{.puts = {{make_event_key(event), serialize_fields(event.range)}}};
+  const std::string value = get_event_prefix(event.kind) == history_prefix
+                                ? serialize_event(event)
+                                : serialize_fields(event.range);
+  Transaction transaction{.puts = {{make_event_key(event), value}}};
   if (event.kind == ShowEvent::Kind::Deletion)
     transaction.deletes = {make_entry_range({stage, first_index}, last_index)};
   VOXCAST_CO_RETURN_IF_ERROR(co_await store_.await_transaction(std::move(transaction)));
@@ -212,12 +219,16 @@ Task<Status> Manifest::add_event(ShowEvent event) {
 }
 
 Task<Result<std::set<ShowEvent>>> Manifest::read_events(StageName stage) {
-  const auto result =
-      co_await store_.await_transaction({.reads = {make_stage_range(tombstone_prefix, stage),
-                                                   make_stage_range(start_prefix, stage)}});
+  const auto result = co_await store_.await_transaction(
+      {.reads = {make_stage_range(tombstone_prefix, stage), make_stage_range(start_prefix, stage),
+                 make_stage_range(history_prefix, stage)}});
   VOXCAST_CO_RETURN_IF_ERROR(result);
   std::set<ShowEvent> events = parse_events(result->reads[0], ShowEvent::Kind::Deletion);
   events.merge(parse_events(result->reads[1], ShowEvent::Kind::Start));
+  for (const KeyValue& value : result->reads[2]) {
+    const Result<ShowEvent> event = parse_event(value.value);
+    if (event && make_event_key(*event) == value.key) events.insert(*event);
+  }
   co_return events;
 }
 

@@ -15,7 +15,13 @@ constexpr std::string_view segment_extension = ".vxs";
 constexpr std::string_view commit_extension = ".commit";
 constexpr std::string_view tombstone_extension = ".deleted";
 constexpr std::string_view start_extension = ".start";
+constexpr std::string_view history_extension = ".history";
 constexpr std::string_view event_magic = "VXEV";
+
+std::string_view get_event_extension(ShowEvent::Kind kind) {
+  if (kind == ShowEvent::Kind::Deletion) return tombstone_extension;
+  return kind == ShowEvent::Kind::Start ? start_extension : history_extension;
+}
 
 std::string get_bucket_path(const SegmentKey& key) {
   return encode_stage_name(key.stage) + "/" +
@@ -117,12 +123,9 @@ Task<Status> SegmentStore::remove_interval(SegmentKey key, StoredInterval files)
 }
 
 Task<Status> SegmentStore::write_event(const ShowEvent& event) {
-  const auto& [stage, first_index, last_index] = event.range;
-  return write_file(
-      fmt::format("{}/{}-{}{}", encode_stage_name(stage), format_interval_index(first_index),
-                  format_interval_index(last_index),
-                  event.kind == ShowEvent::Kind::Deletion ? tombstone_extension : start_extension),
-      std::make_shared<std::string>(seal_file(event_magic, serialize_fields(event))));
+  return write_file(fmt::format("{}/{}{}", encode_stage_name(event.range.stage),
+                                format_event_name(event), get_event_extension(event.kind)),
+                    std::make_shared<std::string>(seal_file(event_magic, serialize_event(event))));
 }
 
 Task<Result<std::vector<ShowEvent>>> SegmentStore::list_events(StageName stage) {
@@ -130,7 +133,9 @@ Task<Result<std::vector<ShowEvent>>> SegmentStore::list_events(StageName stage) 
   VOXCAST_CO_RETURN_IF_ERROR(names);
   std::vector<ShowEvent> events;
   for (const std::string& name : *names) {
-    if (!name.ends_with(tombstone_extension) && !name.ends_with(start_extension)) continue;
+    if (!name.ends_with(tombstone_extension) && !name.ends_with(start_extension) &&
+        !name.ends_with(history_extension))
+      continue;
     const auto contents = co_await read_file(encode_stage_name(stage) + "/" + name);
     if (!contents && is_file_damage(contents.error())) continue;
     VOXCAST_CO_RETURN_IF_ERROR(contents);
@@ -142,7 +147,7 @@ Task<Result<std::vector<ShowEvent>>> SegmentStore::list_events(StageName stage) 
     }
     const Result<std::string_view> body = unseal_file(event_magic, **contents);
     if (!body) continue;
-    const Result<ShowEvent> event = parse_fields<ShowEvent>(std::string(*body));
+    const Result<ShowEvent> event = parse_event(std::string(*body));
     if (event && event->range.stage == stage) events.push_back(*event);
   }
   co_return events;

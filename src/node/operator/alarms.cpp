@@ -6,6 +6,7 @@
 #include <nlohmann/json.hpp>
 
 #include "node/metrics_format.h"
+#include "node/operator/cluster_status.h"
 
 namespace voxcast {
 namespace {
@@ -13,6 +14,8 @@ namespace {
 using Json = nlohmann::json;
 
 constexpr double max_archive_lag_s = 10;
+constexpr double max_relay_silence_s = 2;  // A failover takes less.
+constexpr double max_spool_usage_ratio = 0.5;
 constexpr double min_certificate_remaining_s = 14 * 86400;
 constexpr double min_free_disk_bytes = 20e9;
 constexpr double min_spare_viewer_fraction = 0.05;
@@ -62,6 +65,11 @@ Subjects select_cluster(bool is_affected) {
   return is_affected ? Subjects{{"cluster", ""}} : Subjects();
 }
 
+bool has_archive_node(const Json& status) {
+  return std::ranges::any_of(status["nodes"],
+                             [](const Json& node) { return node["role"] == "archive"; });
+}
+
 Subjects find_cluster_without_relay(const Json& status) {
   return select_cluster(std::ranges::none_of(status["nodes"], [](const Json& node) {
     return node["role"] == "relay" && node["is_ready"];
@@ -75,7 +83,9 @@ Subjects find_cluster_without_quorum(const Json& status) {
 Subjects find_full_cluster(const Json& status) {
   double viewer_count = 0;
   for (const Json& node : status["nodes"]) viewer_count += get_number(node, "viewer_count");
-  return select_cluster(status["spare_viewer_count"] < min_spare_viewer_fraction * viewer_count);
+  const bool has_relay = find_cluster_without_relay(status).empty();
+  return select_cluster(status["spare_viewer_count"] <
+                        std::max(min_spare_viewer_fraction * viewer_count, has_relay ? 1.0 : 0.0));
 }
 
 Subjects find_live_stages_without_frames(const Json& status) {
@@ -84,9 +94,39 @@ Subjects find_live_stages_without_frames(const Json& status) {
   });
 }
 
+// A relay without viewers need not subscribe.
+Subjects find_relays_without_frames(const Json& status) {
+  const auto is_produced = [&](const Json& name) {
+    return std::ranges::any_of(status["stages"], [&](const Json& stage) {
+      return stage["name"] == name && stage["state"] == "live" && stage["is_streaming"];
+    });
+  };
+  return select_subjects(status["nodes"], [&](const Json& node) {
+    return node["role"] == "relay" && node["is_ready"] &&
+           std::ranges::any_of(node.value("stages", Json::array()), [&](const Json& stage) {
+             return is_produced(stage["name"]) &&
+                    get_silence_seconds(node, stage) > max_relay_silence_s &&
+                    (get_number(stage, "viewer_count") > 0 ||
+                     stage.value("is_disconnected", false));
+           });
+  });
+}
+
+Subjects find_filling_spools(const Json& status) {
+  return select_subjects(status["nodes"], [&](const Json& node) {
+    return get_number(node, "spool_usage_ratio") > max_spool_usage_ratio &&
+           has_archive_node(status);
+  });
+}
+
+Subjects find_overflowed_spools(const Json& status) {
+  return select_subjects(status["nodes"], [&](const Json& node) {
+    return get_number(node, "dropped_spool_segments_total") > 0 && has_archive_node(status);
+  });
+}
+
 Subjects find_unarchived_stages(const Json& status) {
-  const bool has_archive = std::ranges::any_of(
-      status["nodes"], [](const Json& node) { return node["role"] == "archive"; });
+  const bool has_archive = has_archive_node(status);
   return select_subjects(status["stages"], [&](const Json& stage) {
     const Json& lag_s = stage["archive_lag_seconds"];
     return lag_s.is_null() ? has_archive && stage["is_streaming"] : lag_s > max_archive_lag_s;
@@ -145,8 +185,10 @@ Subjects find_nodes_with_late_frames(const Json& status) {
 }
 
 Subjects find_degraded_archives(const Json& status) {
-  return select_subjects(status["nodes"], [](const Json& node) {
-    return !node.value("is_writable", true) || !node.value("is_caught_up", true);
+  return select_subjects(status["nodes"], [&](const Json& node) {
+    // Without etcd, no node can compare its disk with the manifest.
+    return !node.value("is_writable", true) ||
+           (status["has_control_quorum"] && !node.value("is_caught_up", true));
   });
 }
 
@@ -180,6 +222,9 @@ constexpr auto alarm_rules = std::to_array<AlarmRule>({
      find_cluster_without_relay},
     {"LiveStageWithoutFrames", "critical", "Live without frames",
      "Check the rigs, the stage network and the encoders.", find_live_stages_without_frames},
+    {"RelayWithoutFrames", "critical", "Relay receives no frames of a live stage",
+     "Check the network from the encoders to the relay, including UDP. Its viewers see nothing.",
+     find_relays_without_frames},
     {"EtcdWithoutQuorum", "critical", "etcd has no quorum",
      "Start all control nodes. The show and the recording continue, but no stage can change its "
      "state.",
@@ -187,6 +232,12 @@ constexpr auto alarm_rules = std::to_array<AlarmRule>({
     {"ArchiveLagging", "critical", "Not reported archived for over 10 s",
      "Check the archive nodes and etcd. Keep the encoders running: they hold the missing frames.",
      find_unarchived_stages},
+    {"SpoolFilling", "critical", "Encoder's spool is over half full",
+     "Restore the archive, or free the encoder's disk. A full spool drops unarchived seconds.",
+     find_filling_spools},
+    {"SpoolDroppedSeconds", "critical", "Encoder has dropped unarchived seconds since its start",
+     "Find the gaps with `voxcast replay list`. Restart the encoder once its spool is empty.",
+     find_overflowed_spools},
     {"NodeDown", "warning", "Down",
      "Restart each node. Other nodes of its role take over meanwhile, if there are any.",
      find_unreachable_nodes},

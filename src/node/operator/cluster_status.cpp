@@ -12,6 +12,8 @@ namespace {
 using Json = nlohmann::json;
 
 constexpr Duration status_timeout = 1500ms;
+// An encoder reports a stage as idle after 100 ms, which a busy host exceeds while viewers play.
+constexpr double max_streaming_silence_s = 1;
 
 Json describe_node(const NodeRecord& node, Result<Json> status) {
   Json description =
@@ -44,7 +46,11 @@ void add_encoder_stage(Json& summary, const Json& node, const Json& stage) {
   for (const char* key : {"rigs", "point_count", "is_streaming"}) summary[key] = stage[key];
 }
 
-void add_relay_stage(Json& summary, const Json& stage) {
+void add_relay_stage(Json& summary, const Json& node, const Json& stage) {
+  // The viewers' reports describe the last frame that they displayed, however long ago.
+  if (summary["state"] == "live" && stage["viewer_count"] > 0 &&
+      stage.value("newest_capture_time_seconds", 0.0) > 0)
+    keep_maximum(summary["viewer_frame_age_seconds"], get_silence_seconds(node, stage).value_or(0));
   add_count(summary["viewer_count"], stage["viewer_count"]);
   add_count(summary["late_viewer_count"], stage.value("late_viewer_count", Json(0)));
   add_count(summary["freezes_total"], stage["freezes_total"]);
@@ -64,7 +70,25 @@ void add_archive_stage(Json& summary, const Json& stage) {
   }
 }
 
+// An archive node measures its lag from the frames that reach it, but a spool holds all the others.
+void add_spool_backlog(Json& summary, const Json& nodes) {
+  for (const Json& node : nodes) {
+    for (const Json& spool : node.value("spools", Json::array())) {
+      // The newest segment is being committed.
+      const double backlog_s = spool.value("segment_count", 0.0) - 1;
+      if (spool["name"] == summary["name"] && backlog_s > 0)
+        keep_maximum(summary["archive_lag_seconds"], backlog_s);
+    }
+  }
+}
+
 }  // namespace
+
+std::optional<double> get_silence_seconds(const Json& node, const Json& stage) {
+  if (!node.contains("cluster_time_seconds") || !stage.contains("newest_capture_time_seconds"))
+    return std::nullopt;
+  return node.value("cluster_time_seconds", 0.0) - stage.value("newest_capture_time_seconds", 0.0);
+}
 
 std::map<NodeName, StageState> collect_node_states(const StageName& name, const Json& nodes) {
   std::map<NodeName, StageState> states;
@@ -99,15 +123,22 @@ Json summarize_stage(const StageRecord& stage, const Json& nodes) {
                   {"viewer_frame_age_seconds", 0},
                   {"archive_lag_seconds", nullptr},
                   {"archive_gap_seconds", nullptr}};
+  bool has_recent_frame = false;
   for (const Json& node : nodes) {
     for (const Json& node_stage : node.value("stages", Json::array())) {
       if (node_stage["name"] != stage.name) continue;
+      const std::optional<double> silence_s = get_silence_seconds(node, node_stage);
+      has_recent_frame |= silence_s && *silence_s < max_streaming_silence_s;
       const Role role = node["role"];
       if (role == Role::Encoder) add_encoder_stage(summary, node, node_stage);
-      if (role == Role::Relay) add_relay_stage(summary, node_stage);
+      if (role == Role::Relay) add_relay_stage(summary, node, node_stage);
       if (role == Role::Archive) add_archive_stage(summary, node_stage);
     }
   }
+  if (has_recent_frame && !summary["primary_encoder"].is_null()) summary["is_streaming"] = true;
+  // A cluster without archive nodes never empties its spools.
+  if (std::ranges::any_of(nodes, [](const Json& node) { return node["role"] == "archive"; }))
+    add_spool_backlog(summary, nodes);
   // The nodes keep reporting the figures of their last frame.
   if (!summary["is_streaming"]) summary["point_count"] = summary["viewer_frame_age_seconds"] = 0;
   return summary;

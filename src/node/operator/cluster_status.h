@@ -25,6 +25,10 @@ StageState get_applied_state(const StageRecord& stage, const nlohmann::json& nod
 std::map<NodeName, StageState> collect_node_states(const StageName& name,
                                                    const nlohmann::json& nodes);
 
+// Returns the time since the capture of the newest frame that a relay or archive node has received
+// of stage, an element of its "stages". Returns nothing if the node does not report that.
+std::optional<double> get_silence_seconds(const nlohmann::json& node, const nlohmann::json& stage);
+
 // nodes holds each node's status document. docs/monitoring.md describes the result.
 nlohmann::json summarize_stage(const StageRecord& stage, const nlohmann::json& nodes);
 nlohmann::json summarize_cluster(std::vector<StageRecord> stages, nlohmann::json nodes,

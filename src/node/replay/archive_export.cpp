@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 #include <boost/algorithm/string/case_conv.hpp>
 
+#include "archive/coverage_index.h"
 #include "archive/form_selector.h"
 #include "audio/wav_writer.h"
 #include "cluster/control/membership_json.h"
@@ -30,8 +31,9 @@ bool is_near_off_air_media(const Segment& segment, ClusterTime time) {
 
 class Exporter {
  public:
-  Exporter(ArchiveReader& reader, const ReplayRange& range, const ExportOptions& options)
-      : reader_(reader), range_(range), options_(options) {}
+  Exporter(ArchiveReader& reader, const ReplayRange& range, const ExportOptions& options,
+           const StageHistory& history)
+      : reader_(reader), range_(range), options_(options), history_(history) {}
 
   Result<ExportSummary> export_range() {
     VOXCAST_RETURN_IF_ERROR(check_gaps());
@@ -43,17 +45,20 @@ class Exporter {
   }
 
  private:
-  // True if the media on both sides of gap was off air.
+  // For a gap without a history, true if the media on both sides was off air.
   Result<bool> is_gap_off_air(const IntervalRange& gap) {
+    if (history_.has_live_time(gap)) return false;
     int off_air_side_count = 0;
     const ReplayRange surroundings{gap.stage, get_interval_start(gap.first_interval_index - 1),
                                    get_interval_start(gap.last_interval_index + 2)};
     const Status status = reader_.visit_segments(surroundings, [&](const SegmentId& id) -> Status {
       if (gap.contains_interval(id.key.interval_index)) return {};
-      const Result<Segment> segment = reader_.read_segment(id);
+      const auto segment = reader_.find_segment(id);
       VOXCAST_RETURN_IF_ERROR(segment);
-      off_air_side_count += is_near_off_air_media(
-          *segment, get_interval_start(std::max(id.key.interval_index, gap.first_interval_index)));
+      off_air_side_count +=
+          *segment &&
+          is_near_off_air_media(**segment, get_interval_start(std::max(id.key.interval_index,
+                                                                       gap.first_interval_index)));
       return {};
     });
     if (!status && status.error().code != ErrorCode::NotFound) return status.error();
@@ -66,9 +71,15 @@ class Exporter {
     expected_segment_count_ = range_.get_intervals().count_intervals() - count_intervals(*gaps);
     summary_.gaps.clear();
     for (const IntervalRange& gap : *gaps) {
-      const Result<bool> is_omitted = options_.includes_off_air ? false : is_gap_off_air(gap);
+      if (options_.includes_off_air) {
+        summary_.gaps.push_back(gap);
+        continue;
+      }
+      const Result<bool> is_omitted = is_gap_off_air(gap);
       VOXCAST_RETURN_IF_ERROR(is_omitted);
-      if (!*is_omitted) summary_.gaps.push_back(gap);
+      if (!*is_omitted)
+        std::ranges::move(history_.remove_off_air_intervals(gap),
+                          std::back_inserter(summary_.gaps));
     }
     return {};
   }
@@ -81,6 +92,20 @@ class Exporter {
       if (summary_.gaps.empty() || options_.allows_gaps) return {};
       reader_.get_client().get_loop().run_for(gap_poll_interval);
     }
+    return make_gap_error();
+  }
+
+  // For a reported interval of which no node has a copy.
+  void add_lost_interval(const SegmentKey& key) {
+    const IntervalRange range{key.stage, key.interval_index, key.interval_index};
+    if (!options_.includes_off_air && history_.remove_off_air_intervals(range).empty()) return;
+    CoverageIndex gaps;
+    gaps.add_range(range);
+    for (const IntervalRange& gap : summary_.gaps) gaps.add_range(gap);
+    summary_.gaps = gaps.list_ranges();
+  }
+
+  Error make_gap_error() const {
     return make_error(ErrorCode::NotFound,
                       fmt::format("the selected range has {}; --allow-gaps exports the rest",
                                   describe_gaps(summary_.gaps)));
@@ -103,13 +128,20 @@ class Exporter {
   Status visit_segments(const std::function<Status(const Segment&)>& write_segment) {
     std::uint64_t segment_count = 0;
     VOXCAST_RETURN_IF_ERROR(reader_.visit_segments(range_, [&](const SegmentId& id) -> Status {
-      Result<Segment> segment = reader_.read_segment(id);
-      VOXCAST_RETURN_IF_ERROR(segment);
-      if (options_.includes_off_air) segment->off_air_times.clear();
+      auto found = reader_.find_segment(id);
+      VOXCAST_RETURN_IF_ERROR(found);
       ++segment_count;
-      count_frames(*segment);
-      return write_segment(*segment);
+      if (!*found) {
+        add_lost_interval(id.key);
+        return {};
+      }
+      Segment& segment = **found;
+      history_.correct_off_air_times(segment);
+      if (options_.includes_off_air) segment.off_air_times.clear();
+      count_frames(segment);
+      return write_segment(segment);
     }));
+    if (!summary_.gaps.empty() && !options_.allows_gaps) return make_gap_error();
     if (segment_count >= expected_segment_count_) return {};
     return make_error(ErrorCode::NotFound,
                       fmt::format("{} s of the selected range were deleted during the export",
@@ -212,6 +244,7 @@ class Exporter {
   ArchiveReader& reader_;
   const ReplayRange& range_;
   const ExportOptions& options_;
+  const StageHistory& history_;
   std::uint64_t expected_segment_count_ = 0;
   std::uint64_t on_air_frame_count_ = 0;
   MissingFrameCounter missing_frames_;
@@ -239,7 +272,9 @@ Result<ExportSummary> export_range(ArchiveReader& reader, ReplayRange range,
   reader.cancel_on_termination_signals();
   if (options.format == ExportFormat::Vxc)
     range.start_time = get_interval_start(get_interval_index(range.start_time));
-  return Exporter(reader, range, options).export_range();
+  const Result<StageHistory> history = reader.fetch_history(range.stage);
+  VOXCAST_RETURN_IF_ERROR(history);
+  return Exporter(reader, range, options, *history).export_range();
 }
 
 }  // namespace voxcast

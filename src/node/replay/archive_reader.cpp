@@ -7,7 +7,11 @@
 
 #include "archive/archive_fields.h"
 #include "archive/archive_routes.h"
+#include "archive/replication/archive_peers.h"
 #include "cluster/control/membership_json.h"
+#include "cluster/topology.h"
+#include "node/operator/cluster_status.h"
+#include "node/operator/membership_change.h"
 #include "runtime/clock.h"
 
 namespace voxcast {
@@ -17,6 +21,8 @@ constexpr Duration retry_duration = 5s;
 // One attempt can spend all of retry_duration on a silent node.
 constexpr int min_attempt_count = 3;
 constexpr Duration poll_interval = 100ms;
+// Without a fault, an interval is reported within this many intervals of its start.
+constexpr int max_commit_interval_count = 4;
 
 template <typename Outcome>
 Task<Outcome> await_completion(Completion<Outcome> completion) {
@@ -46,12 +52,55 @@ bool is_selected(const ReplaySelection& selection, const Show& show) {
          index + max_lead_count >= show.first_interval_index && index <= show.last_interval_index;
 }
 
+Membership fetch_known_membership(OperatorClient& client) {
+  Result<Membership> membership = client.run_task(client.fetch_membership());
+  if (membership) return std::move(*membership);
+  Membership cached{.nodes = client.run_task(client.fetch_cached_nodes())};
+  std::ranges::sort(cached.nodes, {}, &NodeRecord::name);
+  return cached;
+}
+
+// Starts with the nodes that can read the manifest, so that no call waits for a silent one.
+std::vector<Address> list_archive_addresses(OperatorClient& client, const Membership& membership) {
+  std::vector<Address> addresses;
+  for (const NodeRecord& node : membership.nodes) {
+    if (node.role == Role::Archive) addresses.push_back(node.address);
+  }
+  // The nodes may not have registered yet.
+  if (addresses.empty()) addresses = client.get_config().get_advertised_addresses(Role::Archive);
+  const auto answers = client.run_task(client.call_nodes(
+      addresses, Role::Archive, {archive_routes::list_segments, serialize_fields(SegmentKey())},
+      first_answer_quorum));
+  std::vector<Address> ordered;
+  for (std::size_t index = 0; index < addresses.size(); ++index)
+    ordered.insert(answers[index] ? ordered.begin() : ordered.end(), addresses[index]);
+  return ordered;
+}
+
+// Returns 0 if no archive node answers with its cluster time.
+IntervalIndex fetch_current_interval(OperatorClient& client, std::vector<NodeRecord> nodes) {
+  std::erase_if(nodes, [](const NodeRecord& node) { return node.role != Role::Archive; });
+  double time_s = 0;
+  for (const nlohmann::json& node : client.run_task(collect_node_statuses(client, nodes)))
+    time_s = std::max(time_s, node.value("cluster_time_seconds", 0.0));
+  return get_interval_index(ClusterTime(from_seconds(time_s)));
+}
+
 }  // namespace
 
 ArchiveReader::ArchiveReader(OperatorClient& client)
     : client_(client),
-      addresses_(client.get_config().get_advertised_addresses(Role::Archive)),
+      membership_(fetch_known_membership(client)),
+      addresses_(list_archive_addresses(client, membership_)),
       archive_(client.get_network(), addresses_) {}
+
+std::vector<Address> ArchiveReader::list_holder_addresses(const StageName& stage) const {
+  std::vector<Address> addresses;
+  for (const NodeRecord* node : rank_nodes(membership_, Role::Archive, stage)) {
+    if (addresses.size() < archive_copy_count) addresses.push_back(node->address);
+  }
+  return addresses;
+}
 
 template <typename Value, typename... Arguments>
 Result<Value> ArchiveReader::call_with_retries(auto method, const Arguments&... arguments) {
@@ -64,7 +113,9 @@ Result<Value> ArchiveReader::call_with_retries(auto method, const Arguments&... 
     if (result || result.error().code != ErrorCode::Unavailable || addresses_.empty()) {
       return result;
     }
-    if (attempt_count >= min_attempt_count && get_monotonic_time() >= deadline) return result;
+    if (attempt_count >= min_attempt_count && get_monotonic_time() >= deadline &&
+        !(should_retry_ && should_retry_()))
+      return result;
     client_.get_loop().run_for(poll_interval);
   }
 }
@@ -80,15 +131,41 @@ Result<std::vector<IntervalRange>> ArchiveReader::list_gaps(const IntervalRange&
 }
 
 Result<std::vector<IntervalRange>> ArchiveReader::list_inner_gaps(const IntervalRange& range) {
-  auto gaps = list_gaps(range);
-  if (gaps && !gaps->empty() && gaps->back().first_interval_index == range.last_interval_index)
-    gaps->pop_back();
-  return gaps;
+  const IntervalIndex last_index = range.last_interval_index;
+  const TimePoint deadline = get_monotonic_time() + max_commit_interval_count * segment_duration;
+  while (true) {
+    auto gaps = list_gaps(range);
+    if (!gaps || gaps->empty() || gaps->back().last_interval_index != last_index ||
+        gaps->back().count_intervals() > max_commit_interval_count)
+      return gaps;
+    const Result<StageHistory> history = fetch_history(range.stage);
+    VOXCAST_RETURN_IF_ERROR(history);
+    if (gaps->back().count_intervals() == 1 && !history->has_finished_live_time(gaps->back())) {
+      gaps->pop_back();
+      return gaps;
+    }
+    if (get_monotonic_time() >= deadline ||
+        fetch_current_interval(client_, membership_.nodes) > last_index + max_commit_interval_count)
+      return gaps;
+    client_.get_loop().run_for(poll_interval);
+  }
+}
+
+Result<StageHistory> ArchiveReader::fetch_history(const StageName& stage) {
+  auto events = call_with_retries<std::vector<ShowEvent>>(&ArchiveClient::list_events, stage);
+  // A node of an earlier release has no such route.
+  if (!events && events.error().code == ErrorCode::PermissionDenied)
+    events = std::vector<ShowEvent>();
+  VOXCAST_RETURN_IF_ERROR(events);
+  // The archive node may not have received the latest change yet.
+  const Result<Membership> membership = client_.run_task(fetch_membership_with_retries(client_));
+  VOXCAST_RETURN_IF_ERROR(membership);
+  return StageHistory(stage, {events->begin(), events->end()}, find_stage(*membership, stage));
 }
 
 Result<std::vector<ReplayRange>> ArchiveReader::resolve_selection(
     const ReplaySelection& selection) {
-  if (selection.stage && selection.at_us) {
+  if (selection.stage && selection.at_us && !selection.show_id) {
     // Unlike a listing of the shows, this takes no longer in a larger archive.
     const auto remainder = call_with_retries<std::optional<IntervalRange>>(
         &ArchiveClient::find_show_remainder,
@@ -136,6 +213,25 @@ Result<Segment> ArchiveReader::read_segment(const SegmentId& id) {
   return call_with_retries<Segment>(&ArchiveClient::read_segment, id);
 }
 
+Result<std::optional<Segment>> ArchiveReader::find_segment(const SegmentId& id) {
+  Completion<Result<Segment>> completion;
+  archive_.read_segment(id, completion.make_callback());
+  Result<Segment> segment = client_.run_task(await_completion(completion));
+  const auto lacks_copy = [&](const Result<std::string>& answer) {
+    const auto indexes = parse_fields<std::vector<IntervalIndex>>(answer);
+    return indexes && std::ranges::count(*indexes, id.key.interval_index) == 0;
+  };
+  if (!segment && !is_canceled_ &&
+      std::ranges::all_of(
+          client_.run_task(client_.call_nodes(
+              addresses_, Role::Archive, {archive_routes::list_copies, serialize_fields(id.key)})),
+          lacks_copy))
+    return std::optional<Segment>();
+  if (!segment || is_canceled_) segment = read_segment(id);
+  VOXCAST_RETURN_IF_ERROR(segment);
+  return std::optional(std::move(*segment));
+}
+
 Result<SegmentRecord> ArchiveReader::read_record(const SegmentId& id) {
   return call_with_retries<SegmentRecord>(&ArchiveClient::read_record, id);
 }
@@ -159,7 +255,22 @@ Status ArchiveReader::follow_reports(Duration duration, const RecordVisitor& vis
 Status ArchiveReader::delete_show(const StageName& stage, IntervalIndex show_id) {
   const auto ranges = resolve_selection({.stage = stage, .show_id = show_id});
   VOXCAST_RETURN_IF_ERROR(ranges);
-  const Show show{stage, show_id, get_interval_index(ranges->front().end_time) - 1};
+  auto gaps = list_gaps(ranges->front().get_intervals());
+  VOXCAST_RETURN_IF_ERROR(gaps);
+  // In this order, the history has every boundary up to current_index.
+  const IntervalIndex current_index = fetch_current_interval(client_, membership_.nodes);
+  const Result<StageHistory> history = fetch_history(stage);
+  VOXCAST_RETURN_IF_ERROR(history);
+  // The next show may still start in the current interval.
+  Show show = history->extend_to_boundaries(ranges->front().get_intervals(),
+                                            current_index - (current_index > 0));
+  // What follows such a gap is another show if the gap turns out to be idle, so it is kept.
+  for (const IntervalRange& gap : *gaps) {
+    if (gap.first_interval_index > show_id &&
+        gap.count_intervals() >= max_intervals_between_segments &&
+        get_interval_start(gap.last_interval_index + 1) < ranges->front().end_time)
+      show.last_interval_index = std::min(show.last_interval_index, gap.last_interval_index);
+  }
   // One node suffices, but each that answers has put the tombstone on its disk.
   const auto answers = client_.run_task(client_.call_nodes(
       addresses_, Role::Archive,

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "archive/archive_client.h"
+#include "archive/stage_history.h"
 #include "node/operator/operator_client.h"
 
 namespace voxcast {
@@ -33,35 +34,49 @@ class ArchiveReader {
   using SegmentVisitor = std::function<Status(const SegmentId& id)>;
   using RecordVisitor = std::function<Status(const SegmentRecord& record)>;
 
+  // Uses the archive nodes of the membership, or of the nodes' caches while etcd is down.
   explicit ArchiveReader(OperatorClient& client);
 
   // Oldest first.
   Result<std::vector<Show>> list_shows();
   Result<std::vector<IntervalRange>> list_gaps(const IntervalRange& range);
   // The same without a gap of only the last interval, which a show in progress is committing.
+  // It first waits for the last intervals of a show that has just ended.
   Result<std::vector<IntervalRange>> list_inner_gaps(const IntervalRange& range);
+  Result<StageHistory> fetch_history(const StageName& stage);
   // Returns a range for each selected show, oldest first; at least one.
   Result<std::vector<ReplayRange>> resolve_selection(const ReplaySelection& selection);
   // Holds one page of the manifest at a time. Fails with NotFound if the range has no segment.
   Status visit_segments(const ReplayRange& range, const SegmentVisitor& visit_segment);
   Result<Segment> read_segment(const SegmentId& id);
+  // The same, but returns nothing if every node answers that it has no copy, as after the restore
+  // of an incomplete backup.
+  Result<std::optional<Segment>> find_segment(const SegmentId& id);
   Result<SegmentRecord> read_record(const SegmentId& id);
   // Calls visit_record for each new report until duration is over.
   Status follow_reports(Duration duration, const RecordVisitor& visit_record);
+  // Also deletes the show's intervals that are not reported yet.
   Status delete_show(const StageName& stage, IntervalIndex show_id);
   // Makes every call fail once the process has received SIGINT, SIGTERM or SIGHUP.
   void cancel_on_termination_signals();
+  // Makes every call retry beyond its usual timeout, for as long as should_retry returns true.
+  void set_retry_condition(std::function<bool()> should_retry) {
+    should_retry_ = std::move(should_retry);
+  }
 
   OperatorClient& get_client() { return client_; }
   const std::vector<Address>& get_addresses() const { return addresses_; }
+  std::vector<Address> list_holder_addresses(const StageName& stage) const;
 
  private:
   template <typename Value, typename... Arguments>
   Result<Value> call_with_retries(auto method, const Arguments&... arguments);
 
   OperatorClient& client_;
+  Membership membership_;
   std::vector<Address> addresses_;
   ArchiveClient archive_;
+  std::function<bool()> should_retry_;
   bool is_canceled_ = false;
 };
 

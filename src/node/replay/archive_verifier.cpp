@@ -34,7 +34,7 @@ std::vector<Address> list_reachable_addresses(ArchiveReader& reader) {
   return addresses;
 }
 
-// Returns the intact copies. If there are too few, asks the other nodes to repair theirs.
+// Returns the intact copies. If a holder lacks one, asks the other nodes to repair theirs.
 std::vector<std::string> read_and_repair_copies(ArchiveReader& reader,
                                                 const std::vector<Address>& addresses,
                                                 const SegmentId& id,
@@ -44,14 +44,16 @@ std::vector<std::string> read_and_repair_copies(ArchiveReader& reader,
       {archive_routes::read_segment, serialize_fields(id), archive_routes::transfer_timeout});
   std::vector<std::string> copies;
   std::vector<Address> failed_addresses;
+  std::vector<Address> holders_without_copy = reader.list_holder_addresses(id.key.stage);
   for (std::size_t index = 0; index < answers.size(); ++index) {
     if (answers[index] && compute_archive_hash(*answers[index]) == id.hash) {
       copies.push_back(std::move(*answers[index]));
+      std::erase(holders_without_copy, addresses[index]);
     } else {
       failed_addresses.push_back(addresses[index]);
     }
   }
-  if (copies.size() >= std::min(archive_copy_count, reader.get_addresses().size())) return copies;
+  if (holders_without_copy.empty()) return copies;
   ++verification.under_replicated_segment_count;
   const HttpCall repair{archive_routes::repair_segment, serialize_fields(id.key),
                         archive_routes::transfer_timeout};
@@ -119,11 +121,20 @@ Result<ArchiveVerification> verify_archive(ArchiveReader& reader,
     return {};
   };
   for (const ReplayRange& range : ranges) {
-    VOXCAST_RETURN_IF_ERROR(reader.visit_segments(range, verify_segment));
-    verification.missing_frame_count += std::exchange(missing_frames, {}).count_missing_frames();
+    // The show is shorter than the selected offset.
+    if (range.start_time >= range.end_time) continue;
     const auto gaps = reader.list_inner_gaps(range.get_intervals());
     VOXCAST_RETURN_IF_ERROR(gaps);
     verification.gaps.insert(verification.gaps.end(), gaps->begin(), gaps->end());
+    const Status status = reader.visit_segments(range, verify_segment);
+    if (!status && status.error().code != ErrorCode::NotFound) return status.error();
+    verification.missing_frame_count += std::exchange(missing_frames, {}).count_missing_frames();
+  }
+  if (verification.segment_count == 0) {
+    return make_error(
+        ErrorCode::NotFound,
+        "the selected range has no recording" +
+            (verification.gaps.empty() ? "" : ": " + describe_gaps(verification.gaps)));
   }
   verify_batch(batch, verification.failures);
   return verification;

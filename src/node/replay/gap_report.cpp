@@ -1,8 +1,24 @@
 #include "node/replay/gap_report.h"
 
+#include <algorithm>
+#include <span>
+
 #include <fmt/chrono.h>
 
 namespace voxcast {
+namespace {
+
+// A lower frame rate that lasts for over half as many frames counts as the stage's setting.
+constexpr std::size_t median_window_size = 120;
+
+Duration compute_median(std::span<const Duration> distances) {
+  std::vector<Duration> values(distances.begin(), distances.end());
+  const auto median = values.begin() + (std::ssize(values) - 1) / 2;
+  std::ranges::nth_element(values, median);
+  return *median;
+}
+
+}  // namespace
 
 std::uint64_t count_intervals(const std::vector<IntervalRange>& gaps) {
   std::uint64_t count = 0;
@@ -25,21 +41,25 @@ std::string describe_gaps(const std::vector<IntervalRange>& gaps) {
 }
 
 void MissingFrameCounter::add_frame(ClusterTime capture_time) {
-  if (previous_time_ && capture_time > *previous_time_) {
-    ++distance_counts_[capture_time - *previous_time_];
-    ++total_count_;
-  }
+  if (previous_time_ && capture_time > *previous_time_)
+    distances_.push_back(capture_time - *previous_time_);
   previous_time_ = capture_time;
 }
 
 std::uint64_t MissingFrameCounter::count_missing_frames() const {
-  Duration frame_interval{};
-  std::uint64_t shorter_count = 0, missing_count = 0;
-  for (const auto& [distance, count] : distance_counts_) {
-    if (2 * shorter_count < total_count_) frame_interval = distance;
-    shorter_count += count;
+  const std::size_t window_size = std::min(median_window_size, distances_.size());
+  const auto compute_window_median = [&](std::size_t first_index) {
+    return compute_median(
+        std::span(distances_)
+            .subspan(std::min(first_index, distances_.size() - window_size), window_size));
+  };
+  std::uint64_t missing_count = 0;
+  for (std::size_t index = 0; index < distances_.size(); ++index) {
+    const Duration frame_interval = std::max(
+        compute_window_median(index - std::min(index, window_size)), compute_window_median(index));
     // Timestamps jitter, so a frame is missing only from 1.75 frame intervals on.
-    missing_count += count * ((distance + frame_interval / 4) / frame_interval - 1);
+    missing_count +=
+        std::max<Duration::rep>((distances_[index] + frame_interval / 4) / frame_interval - 1, 0);
   }
   return missing_count;
 }

@@ -1,6 +1,5 @@
 #pragma once
 
-#include <map>
 #include <optional>
 
 #include "archive/show.h"
@@ -11,7 +10,8 @@ std::uint64_t count_intervals(const std::vector<IntervalRange>& gaps);
 // Such as "7 s missing (5 s at 20:15:03, 2 s at 20:31:40 UTC)". It names only the first few gaps.
 std::string describe_gaps(const std::vector<IntervalRange>& gaps);
 
-// Counts the frames that are absent from a sequence, at its median frame interval.
+// Counts the frames that are absent from a sequence, whose frame rate may change. The frame
+// interval at each frame is the median of the distances before or after it, whichever is larger.
 class MissingFrameCounter {
  public:
   void add_frame(ClusterTime capture_time);
@@ -21,8 +21,7 @@ class MissingFrameCounter {
 
  private:
   std::optional<ClusterTime> previous_time_;
-  std::map<Duration, std::uint64_t> distance_counts_;
-  std::uint64_t total_count_ = 0;
+  std::vector<Duration> distances_;
 };
 
 }  // namespace voxcast

@@ -1,44 +1,69 @@
 #include "node/replay/rebroadcast.h"
 
+#include <atomic>
+#include <csignal>
 #include <future>
 
 #include "cluster/control/control_routes.h"
+#include "cluster/stage_record.h"
 #include "cluster/topology.h"
+#include "node/operator/cluster_status.h"
 #include "node/operator/stage_control.h"
 #include "node/replay/segment_player.h"
+#include "node/replay/staging_directory.h"
 #include "node/roles/rig_hosting.h"
+#include "runtime/clock.h"
 #include "runtime/port_allocator.h"
-#include "runtime/termination.h"
 
 namespace voxcast {
 namespace {
 
 constexpr Duration end_check_interval = 100ms;
+// For etcd to regain its quorum after the recording has ended.
+constexpr Duration stage_end_timeout = 5min;
 
+// Returns once player has played the range, or is_interrupted is set.
 Status feed_player(OperatorClient& client, const ReplayRange& range, bool includes_off_air,
-                   SegmentPlayer& player) {
+                   SegmentPlayer& player, const std::atomic<bool>& is_interrupted) {
   ArchiveReader reader(client);
-  bool is_interrupted = false;
-  Status status = reader.visit_segments(range, [&](const SegmentId& id) -> Status {
-    Result<Segment> segment = reader.read_segment(id);
+  reader.set_retry_condition([&] { return !is_interrupted; });
+  const Result<StageHistory> history = reader.fetch_history(range.stage);
+  VOXCAST_RETURN_IF_ERROR(history);
+  // Only the listing needs etcd, so it precedes the show.
+  std::vector<SegmentId> ids;
+  VOXCAST_RETURN_IF_ERROR(reader.visit_segments(range, [&](const SegmentId& id) {
+    ids.push_back(id);
+    return Status();
+  }));
+  for (const SegmentId& id : ids) {
+    auto segment = reader.find_segment(id);
+    if (is_interrupted) return {};
     VOXCAST_RETURN_IF_ERROR(segment);
-    if (includes_off_air) segment->off_air_times.clear();
-    is_interrupted = !player.add_segment(std::move(*segment));
-    return is_interrupted ? make_error(ErrorCode::Unavailable, "interrupted") : Status();
-  });
+    if (!*segment) continue;
+    history->correct_off_air_times(**segment);
+    if (includes_off_air) (*segment)->off_air_times.clear();
+    if (!player.add_segment(std::move(**segment))) return {};
+  }
   player.close_queue();
-  if (is_interrupted) return {};
-  if (status && player.get_added_count() == 0) {
+  if (player.get_added_count() == 0) {
     return make_error(
         ErrorCode::NotFound,
         "the selected range was captured off air; --include-off-air broadcasts it anyway");
   }
-  return status;
+  while (!is_interrupted && !player.is_finished()) client.get_loop().run_for(end_check_interval);
+  return {};
 }
 
+// Calls handle_end, on another thread, while the rig still runs.
 Status run_player_rig(OperatorClient& client, const ReplayRange& range,
-                      const RebroadcastOptions& options, double voxel_size_m) {
+                      const RebroadcastOptions& options, double voxel_size_m,
+                      const std::function<void()>& handle_end) {
+  // The nodes' data_directory need not be writable on the operator's machine.
+  std::error_code ignored_error;
+  StagingDirectory data_directory(std::filesystem::temp_directory_path(ignored_error));
+  VOXCAST_RETURN_IF_ERROR(data_directory.create_directories());
   ClusterConfig config = client.get_config();
+  config.data_directory = data_directory.get_path();
   const Result<Address> address = PortAllocator().allocate_address(options.host);
   VOXCAST_RETURN_IF_ERROR(address);
   std::erase_if(config.nodes,
@@ -53,18 +78,43 @@ Status run_player_rig(OperatorClient& client, const ReplayRange& range,
 
   const auto player = std::make_shared<SegmentPlayer>(voxel_size_m);
   EventLoop& loop = (*process)->get_loop();
-  stop_on_termination_signals(loop);
-  loop.start_periodic_timer(end_check_interval, [&](TimePoint) {
-    if (player->is_finished()) loop.stop();
-  });
+  std::atomic<bool> is_interrupted = false;
+  for (const int signal_number : {SIGINT, SIGTERM}) {
+    loop.add_signal_handler(signal_number, [&](TimePoint) {
+      if (is_interrupted.exchange(true)) loop.stop();
+      player->close_queue();
+    });
+  }
+  std::atomic<bool> has_ended = false, has_rig_stopped = false;
   std::future<Status> feeder = std::async(std::launch::async, [&] {
-    return feed_player(client, range, options.includes_off_air, *player);
+    Status status = feed_player(client, range, options.includes_off_air, *player, is_interrupted);
+    if (!has_rig_stopped) handle_end();
+    has_ended = true;
+    return status;
+  });
+  loop.start_periodic_timer(end_check_interval, [&](TimePoint) {
+    if (has_ended.exchange(false)) loop.stop();
   });
   RoleHost host(**process);
   run_rig_server(host, *make_rig_server(host, {.image_source = player, .audio_source = player}));
+  has_rig_stopped = true;
+  is_interrupted = true;
   player->close_queue();
   VOXCAST_RETURN_IF_ERROR((*process)->get_exit_status());
   return feeder.get();
+}
+
+const StageRecord* find_current_or_removed_stage(const Membership& membership,
+                                                 const StageName& name) {
+  const auto removed = std::ranges::find(membership.removed_stages, name, &StageRecord::name);
+  return removed == membership.removed_stages.end() ? find_stage(membership, name) : &*removed;
+}
+
+Status end_stage_with_retries(OperatorClient& client, const StageName& name) {
+  const TimePoint deadline = get_monotonic_time() + stage_end_timeout;
+  while (!client.run_task(client.fetch_membership()) && get_monotonic_time() < deadline)
+    client.get_loop().run_for(end_check_interval);
+  return client.run_task(set_stage_state(client, name, StageState::Ended));
 }
 
 }  // namespace
@@ -80,14 +130,21 @@ Status rebroadcast_show(OperatorClient& client, const ReplayRange& range,
     return make_error(ErrorCode::Conflict, "stage \"" + node.stage + "\" is captured by " +
                                                node.name + "; choose a stage without rigs");
   }
+  const NodeRecord* rig = find_node(*membership, options.rig_name);
+  if (rig != nullptr && client.run_task(fetch_node_status(client.get_http_client(), *rig))) {
+    return make_error(
+        ErrorCode::Conflict,
+        "node name \"" + rig->name +
+            "\" is in use by a running node; each concurrent broadcast needs its own --name");
+  }
   const StageRecord* existing = find_stage(*membership, options.target_stage);
   const StageRecord* settings =
-      existing != nullptr ? existing : find_stage(*membership, range.stage);
-  StageRecord stage = settings != nullptr ? *settings : StageRecord();
+      existing != nullptr ? existing : find_current_or_removed_stage(*membership, range.stage);
+  StageRecord stage = existing != nullptr ? *existing : StageRecord{.state = StageState::Ended};
+  if (settings != nullptr) copy_stage_settings(*settings, stage);
   stage.name = options.target_stage;
   VOXCAST_RETURN_IF_ERROR(client.run_task(apply_stage_settings(client, stage)));
   // A rebroadcast that was killed left its rig registered and its stage live.
-  const NodeRecord* rig = find_node(*membership, options.rig_name);
   const bool was_interrupted =
       rig != nullptr && rig->stage == stage.name && stage.state == StageState::Live;
   const bool controls_state =
@@ -95,15 +152,25 @@ Status rebroadcast_show(OperatorClient& client, const ReplayRange& range,
   if (controls_state)
     VOXCAST_RETURN_IF_ERROR(client.run_task(set_stage_state(client, stage.name, StageState::Live)));
 
-  Status status = run_player_rig(client, range, options, stage.voxel_size_m);
+  // Live time after the rig's last frame would be a gap in the recording of the target stage.
+  bool must_end_stage = controls_state;
+  Status status = run_player_rig(client, range, options, stage.voxel_size_m, [&] {
+    if (must_end_stage)
+      must_end_stage = !client.run_task(set_stage_state(client, stage.name, StageState::Ended));
+  });
   // The rig's name, and possibly the stage, belong to another rebroadcast that is running.
-  if (!status && status.error().code == ErrorCode::Conflict) return status;
+  const bool has_conflict = !status && status.error().code == ErrorCode::Conflict;
+  if (has_conflict) {
+    const Result<Membership> current = client.run_task(client.fetch_membership());
+    const NodeRecord* other_rig = current ? find_node(*current, options.rig_name) : nullptr;
+    if (other_rig != nullptr && other_rig->stage == stage.name) return status;
+  }
+  const Status end_status = must_end_stage ? end_stage_with_retries(client, stage.name) : Status();
   // The rig may have failed before it registered.
-  std::ignore =
-      client.run_task(client.change_membership(control_routes::remove_node, options.rig_name));
-  if (controls_state)
-    VOXCAST_RETURN_IF_ERROR(
-        client.run_task(set_stage_state(client, stage.name, StageState::Ended)));
+  if (!has_conflict)
+    std::ignore =
+        client.run_task(client.change_membership(control_routes::remove_node, options.rig_name));
+  VOXCAST_RETURN_IF_ERROR(end_status);
   return status;
 }
 

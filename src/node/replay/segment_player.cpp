@@ -22,9 +22,10 @@ SegmentPlayer::SegmentPlayer(double voxel_size_m)
     : voxel_size_m_(voxel_size_m), image_(make_point_cloud_image({}, voxel_size_m)) {}
 
 bool SegmentPlayer::add_segment(Segment segment) {
-  const bool is_skipped = std::ranges::all_of(segment.frames, [&](const ArchivedFrame& frame) {
-    return segment.is_off_air(get_capture_time(frame));
-  });
+  const auto is_off_air = [&](ClusterTime time) { return segment.is_off_air(time); };
+  const bool is_skipped =
+      std::ranges::all_of(segment.frames, is_off_air, get_capture_time) &&
+      std::ranges::all_of(segment.audio_packets, is_off_air, &AudioPacket::capture_time);
   std::unique_lock lock(mutex_);
   queue_has_space_.wait(lock, [this] { return is_closed_ || queue_.size() < queue_capacity; });
   if (!is_closed_ && !is_skipped) {

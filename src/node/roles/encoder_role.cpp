@@ -136,8 +136,13 @@ class EncoderRole {
           pipeline ? pipeline->get_calibration_worker().get_status() : CalibrationStatus()));
     }
     const SpoolStatus& spool = spool_.get_status();
+    Json spools = Json::array();
+    for (const auto& [name, segment_count] : spool.stage_segment_counts)
+      spools.push_back({{"name", name}, {"segment_count", segment_count}});
     return {{"stages", stages},
             {"error", spool.write_status ? "" : "spool: " + spool.write_status.error().message},
+            {"spools", spools},
+            {"spool_usage_ratio", spool.usage_ratio},
             {"spooled_segment_count", spool.segment_count},
             {"spool_usage_ratio", spool.usage_ratio},
             {"dropped_spool_segments_total", spool.dropped_segment_count},

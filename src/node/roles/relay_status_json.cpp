@@ -36,7 +36,10 @@ Json describe_subscriber(const SubscriberStatus& status) {
                          {"is_parent", upstream.is_active},
                          {"is_delivering", upstream.is_delivering}});
   }
+  const ClusterTime newest_capture_time = status.newest_frame_id.value_or(FrameId()).capture_time;
   return {{"upstreams", upstreams},
+          {"is_disconnected", is_disconnected(status.source_state)},
+          {"newest_capture_time_seconds", to_seconds(newest_capture_time.time_since_epoch())},
           {"frame_age_seconds", to_seconds(status.frame_age)},
           {"frames_total", status.frame_count},
           {"late_frames_total", status.late_frame_count},

@@ -52,6 +52,10 @@ TEST(Alarms, EachFaultRaisesOnlyItsOwnAlarm) {
       {"LiveStageWithoutFrames", make_status({{"/0/stages/0/is_streaming", false}})},
       {"EtcdWithoutQuorum", make_status({}, false)},
       {"ArchiveLagging", make_status({{"/2/stages/0/archive_lag_seconds", 41}})},
+      {"RelayWithoutFrames", make_status({{"/1/cluster_time_seconds", 130},
+                                          {"/1/stages/0/newest_capture_time_seconds", 100}})},
+      {"SpoolFilling", make_status({{"/0/spool_usage_ratio", 0.6}})},
+      {"SpoolDroppedSeconds", make_status({{"/0/dropped_spool_segments_total", 1}})},
       {"NodeDown", make_status({{"/3", make_unreachable_node("rig")}})},
       {"NodeFaulty", make_status({{"/0/error", Json("spool: disk full")}})},
       {"RigUnhealthy", make_status({{"/0/stages/0/rigs/0/is_healthy", false}})},
@@ -82,6 +86,35 @@ TEST(Alarms, LossOfEveryArchiveNodeIsCriticalInMetrics) {
               HasSubstr("voxcast_warning" + labels + R"(alarm="NodeDown",subject="archive-1"} 1)"));
   EXPECT_THAT(format_alarm_metrics(Json::array(), {}), HasSubstr("\nvoxcast_alarms{"))
       << "the rule VoxcastAlarmsMissing reads this metric";
+}
+
+TEST(Alarms, ASpoolBacklogIsArchiveLagEvenIfNoArchiveNodeReceivesFrames) {
+  const Json status = make_status({{"/0/spools/0", Json{{"name", "main"}, {"segment_count", 40}}}});
+  EXPECT_EQ(status["stages"][0]["archive_lag_seconds"], 39);
+  EXPECT_THAT(list_members(status["alarms"], "name"), ElementsAre("ArchiveLagging"));
+}
+
+TEST(Alarms, RelaysWithoutViewersOrCapacityRaiseNoSpareCapacity) {
+  const Json status = make_status({{"/1/viewer_count", 0}, {"/1/spare_viewer_count", 0}});
+  EXPECT_THAT(list_members(status["alarms"], "name"), ElementsAre("NoSpareCapacity"));
+}
+
+TEST(Alarms, AnOutageOfEtcdDoesNotDegradeArchiveNodes) {
+  EXPECT_THAT(list_members(make_status({{"/2/is_caught_up", false}}, false)["alarms"], "name"),
+              ElementsAre("EtcdWithoutQuorum"));
+}
+
+TEST(Alarms, AnIdleEncoderSampleRaisesNoAlarmWhileRelaysReceiveFrames) {
+  EXPECT_THAT(make_status({{"/0/stages/0/is_streaming", false},
+                           {"/1/cluster_time_seconds", 100.3},
+                           {"/1/stages/0/newest_capture_time_seconds", 100}})["alarms"],
+              testing::IsEmpty());
+}
+
+TEST(ClusterStatus, FrameAgeGrowsWhileARelayReceivesNothing) {
+  const Json status = make_status(
+      {{"/1/cluster_time_seconds", 130}, {"/1/stages/0/newest_capture_time_seconds", 100}});
+  EXPECT_EQ(status["stages"][0]["viewer_frame_age_seconds"], 30);
 }
 
 TEST(ClusterStatus, TakesStagesAndStatesFromNodesWithoutQuorum) {

@@ -48,6 +48,14 @@ Segment make_recorded_segment() {
   return segment;
 }
 
+TEST(SegmentPlayer, PlaysASecondWithSoundButNoFrame) {
+  Segment segment = make_recorded_segment();
+  segment.frames.clear();
+  SegmentPlayer player(0.004);
+  ASSERT_TRUE(player.add_segment(segment));
+  EXPECT_EQ(player.get_added_count(), 1U);
+}
+
 // The rig's thread also sends the audio, which viewers conceal if a decode delays it.
 TEST(SegmentPlayer, PlaysEveryFrameAndAudioPacketWithoutDecodingFramesOnTheReadingThread) {
   const Segment segment = make_recorded_segment();

@@ -1,0 +1,8 @@
+# No lag while nothing was recorded
+
+OPERATOR-2. Found by an independent tester (a model) of the operator's tools.
+
+- **Symptom:** The lag stayed under 1 s while the archive nodes were cut off.
+- **Cause:** It was measured from the frames that they received.
+- **Fix:** The spools' backlog of the stage counts too. `SpoolFilling` and `SpoolDroppedSeconds` are new alarms.
+- **Test:** `Alarms.ASpoolBacklogIsArchiveLagEvenIfNoArchiveNodeReceivesFrames`.

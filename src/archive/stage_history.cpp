@@ -1,0 +1,225 @@
+#include "archive/stage_history.h"
+
+#include <algorithm>
+
+#include "archive/coverage_index.h"
+#include "cluster/stage_record.h"
+
+namespace voxcast {
+namespace {
+
+// Less live time than this at the start of an interval may contain no capture.
+constexpr Duration min_live_duration = 100ms;
+
+// What is captured just after a stage has ended belongs to the show that ended, and a rehearsal to
+// the show that follows it. The interval of the change goes to the show that is on air in it.
+void append_show_start(const StageName& stage, StageState state, const ShowBoundary& boundary,
+                       std::vector<ShowEvent>& events) {
+  if (state == StageState::Ended || boundary.end_time <= ClusterTime()) return;
+  const IntervalIndex index =
+      get_interval_index(boundary.end_time) + (boundary.start_time == boundary.end_time ? 0 : 1);
+  events.push_back({{stage, index, index}, ShowEvent::Kind::Start});
+}
+
+// Returns the interval after the last one in which period must have a capture.
+IntervalIndex get_end_index(const StagePeriod& period) {
+  return get_interval_index(std::max(period.end_time - min_live_duration, period.start_time)) + 1;
+}
+
+bool is_live_in_range(const StagePeriod& period, const IntervalRange& range) {
+  return period.state == StageState::Live &&
+         get_interval_index(period.start_time) <= range.last_interval_index &&
+         range.first_interval_index < get_end_index(period);
+}
+
+}  // namespace
+
+std::vector<ShowEvent> derive_show_events(const StageRecord& stage) {
+  std::vector<ShowEvent> events;
+  append_show_start(stage.name, stage.state, stage.show, events);
+  const std::vector<StageStateChange> changes = list_state_changes(stage);
+  ShowBoundary boundary;
+  for (std::size_t index = 1; index < changes.size(); ++index) {
+    const StageStateChange& previous = changes[index - 1];
+    const StageStateChange& change = changes[index];
+    if (change.follows_gap) {
+      boundary = {};
+      continue;
+    }
+    boundary.record_change(previous.state, change.state, change.time);
+    append_show_start(stage.name, change.state, boundary, events);
+    // list_state_changes() puts a change of unknown time directly after its predecessor.
+    if (previous.follows_gap && index > 1 && previous.time == changes[index - 2].time + 1us)
+      continue;
+    events.push_back(
+        {{stage.name, get_interval_index(previous.time), get_interval_index(change.time)},
+         ShowEvent::Kind::Period,
+         {previous.time, change.time, previous.state}});
+  }
+  return events;
+}
+
+StageHistory::StageHistory(StageName stage, std::set<ShowEvent> events, const StageRecord* record)
+    : stage_(std::move(stage)) {
+  std::set<StagePeriod> periods;
+  if (record != nullptr) {
+    std::ranges::move(derive_show_events(*record), std::inserter(events, events.end()));
+    if (list_state_changes(*record).back().time == record->state_change_time)
+      periods.insert({record->state_change_time, ClusterTime::max(), record->state});
+  }
+  std::set<ClusterTime> change_times = {ClusterTime()};
+  for (const auto& [range, kind, period] : events) {
+    using Kind = ShowEvent::Kind;
+    if (kind == Kind::Period) periods.insert(period);
+    if (kind == Kind::Deletion || kind == Kind::Idle) excluded_ranges_.push_back(range);
+    if (kind == Kind::Deletion || kind == Kind::Start)
+      boundary_indexes_.insert(range.first_interval_index);
+    if (kind == Kind::Start) change_times.insert(get_interval_start(range.last_interval_index + 1));
+  }
+  for (const StagePeriod& period : periods) change_times.insert(period.end_time);
+
+  // A cluster that was restored from a backup is in its initial state again after earlier changes.
+  for (const StagePeriod& period : periods) {
+    if (period.start_time < ClusterTime() || period.end_time <= period.start_time) continue;
+    Period& added = periods_.emplace_back(Period{period, period.start_time == ClusterTime()});
+    if (added.is_initial) added.start_time = *std::prev(change_times.lower_bound(period.end_time));
+  }
+  // A record that was rolled back lacks changes, so the shortest period from each time counts.
+  std::ranges::sort(periods_, {}, [](const Period& period) {
+    return std::tuple(period.start_time, period.is_initial, period.end_time);
+  });
+  periods_.erase(std::ranges::unique(periods_, {}, &Period::start_time).begin(), periods_.end());
+  for (std::size_t index = 1; index < periods_.size(); ++index) {
+    ClusterTime& end_time = periods_[index - 1].end_time;
+    end_time = std::min(end_time, periods_[index].start_time);
+  }
+}
+
+IntervalIndex StageHistory::find_show_limit(IntervalIndex index) const {
+  const auto boundary = boundary_indexes_.upper_bound(index);
+  return boundary == boundary_indexes_.end() ? max_interval_index : *boundary - 1;
+}
+
+std::vector<IntervalRange> StageHistory::list_live_ranges(
+    const std::vector<IntervalRange>& recorded_ranges) const {
+  CoverageIndex live_intervals;
+  for (const Period& period : periods_) {
+    if (period.state != StageState::Live) continue;
+    IntervalIndex first_index = get_interval_index(period.start_time);
+    IntervalIndex end_index = get_end_index(period);
+    if (period.is_initial) {
+      const auto recorded = std::ranges::lower_bound(recorded_ranges, first_index, {},
+                                                     &IntervalRange::last_interval_index);
+      if (recorded == recorded_ranges.end()) continue;
+      first_index = std::max(first_index, recorded->first_interval_index);
+    }
+    // A show in progress has no end yet.
+    if (period.end_time == ClusterTime::max())
+      end_index = recorded_ranges.empty() ? 0 : recorded_ranges.back().last_interval_index + 1;
+    if (first_index < end_index) live_intervals.add_range({stage_, first_index, end_index - 1});
+  }
+  for (const IntervalRange& range : excluded_ranges_) live_intervals.remove_range(range);
+  return live_intervals.list_ranges();
+}
+
+std::vector<Show> StageHistory::derive_shows(
+    const std::vector<IntervalRange>& recorded_ranges) const {
+  CoverageIndex intervals;
+  for (const IntervalRange& range : recorded_ranges) intervals.add_range(range);
+  for (const IntervalRange& range : list_live_ranges(recorded_ranges)) intervals.add_range(range);
+  std::vector<Show> shows;
+  for (const IntervalRange& range : intervals.list_ranges()) {
+    for (IntervalIndex index = range.first_interval_index; index <= range.last_interval_index;) {
+      const bool continues_show =
+          !shows.empty() && index <= find_show_limit(shows.back().last_interval_index) &&
+          index <= shows.back().last_interval_index + max_intervals_between_segments;
+      Show& show = continues_show ? shows.back() : shows.emplace_back(Show{stage_, index});
+      show.last_interval_index = std::min(range.last_interval_index, find_show_limit(index));
+      index = show.last_interval_index + 1;
+    }
+  }
+  return shows;
+}
+
+std::optional<Show> StageHistory::find_show(const std::vector<IntervalRange>& recorded_ranges,
+                                            IntervalIndex index) const {
+  for (const Show& show : derive_shows(recorded_ranges)) {
+    if (show.contains_interval(index)) return show;
+  }
+  return std::nullopt;
+}
+
+std::vector<IntervalRange> StageHistory::list_idle_candidates(
+    const std::vector<IntervalRange>& recorded_ranges) const {
+  CoverageIndex recorded_intervals;
+  for (const IntervalRange& range : recorded_ranges) recorded_intervals.add_range(range);
+  std::vector<IntervalRange> candidates;
+  for (const Show& show : derive_shows(recorded_ranges)) {
+    for (const IntervalRange& gap : recorded_intervals.list_gaps(show)) {
+      if (gap.first_interval_index == show.first_interval_index ||
+          gap.count_intervals() >= max_intervals_between_segments)
+        candidates.push_back(gap);
+    }
+  }
+  return candidates;
+}
+
+IntervalRange StageHistory::extend_to_boundaries(const Show& show,
+                                                 IntervalIndex current_index) const {
+  IntervalRange range = show;
+  if (const auto next = boundary_indexes_.upper_bound(show.first_interval_index);
+      next != boundary_indexes_.begin() &&
+      *std::prev(next) + max_intervals_between_segments >= show.first_interval_index)
+    range.first_interval_index = *std::prev(next);
+  const IntervalIndex last_index = show.last_interval_index;
+  range.last_interval_index = std::clamp(
+      current_index, last_index,
+      std::min(find_show_limit(last_index), last_index + max_intervals_between_segments));
+  return range;
+}
+
+bool StageHistory::has_live_time(const IntervalRange& range) const {
+  return std::ranges::any_of(periods_,
+                             [&](const Period& period) { return is_live_in_range(period, range); });
+}
+
+bool StageHistory::has_finished_live_time(const IntervalRange& range) const {
+  return std::ranges::any_of(periods_, [&](const Period& period) {
+    return period.end_time != ClusterTime::max() && is_live_in_range(period, range);
+  });
+}
+
+std::vector<IntervalRange> StageHistory::remove_off_air_intervals(
+    const IntervalRange& range) const {
+  CoverageIndex off_air_intervals;
+  ClusterTime start_time, end_time;  // Of adjacent off-air periods.
+  for (const Period& period : periods_) {
+    if (period.state == StageState::Live || period.is_initial) continue;
+    if (period.start_time != end_time) start_time = period.start_time;
+    end_time = period.end_time;
+    const IntervalIndex first_index = get_interval_index(start_time + segment_duration - 1us);
+    if (first_index < get_interval_index(end_time))
+      off_air_intervals.add_range({stage_, first_index, get_interval_index(end_time) - 1});
+  }
+  return off_air_intervals.list_gaps(range);
+}
+
+void StageHistory::correct_off_air_times(Segment& segment) const {
+  std::set<ClusterTime> times(segment.off_air_times.begin(), segment.off_air_times.end());
+  const auto correct_time = [&](ClusterTime time) {
+    const auto period = std::ranges::upper_bound(periods_, time, {}, &Period::end_time);
+    if (period == periods_.end() || time < period->start_time || period->is_initial) return;
+    if (period->state != StageState::Live) {
+      times.insert(time);
+    } else if (get_interval_start(segment.key.interval_index) >=
+               period->start_time + segment_duration) {
+      // Closer to the change, the marks stay: the first frame after them is the one in key form.
+      times.erase(time);
+    }
+  };
+  for (const ArchivedFrame& frame : segment.frames) correct_time(get_capture_time(frame));
+  for (const AudioPacket& packet : segment.audio_packets) correct_time(packet.capture_time);
+  segment.off_air_times.assign(times.begin(), times.end());
+}
+
+}  // namespace voxcast

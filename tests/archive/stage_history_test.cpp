@@ -1,0 +1,143 @@
+#include "archive/stage_history.h"
+
+#include "archive/archive_fields.h"
+#include "archive/spool/spool.h"
+#include "archive/virtual_archive.h"
+#include "cluster/stage_record.h"
+
+namespace voxcast::testing_services {
+namespace {
+
+using enum StageState;
+using Ranges = std::vector<IntervalRange>;
+
+const StageName& get_stage() { return VirtualArchive::stage; }
+
+StageRecord make_record(StageState initial_state,
+                        const std::vector<std::pair<Duration, StageState>>& changes) {
+  StageRecord record{.name = get_stage(), .state = initial_state};
+  for (const auto& [time, state] : changes) record_state_change(record, state, ClusterTime(time));
+  return record;
+}
+
+StageHistory make_history(const StageRecord& record) { return {record.name, {}, &record}; }
+
+IntervalRange make_range(IntervalIndex first_index, IntervalIndex last_index) {
+  return {get_stage(), first_index, last_index};
+}
+
+class StageHistoryTest : public testing::Test, protected VirtualArchive {
+ protected:
+  void set_state(StageState state) {
+    record_state_change(membership.stages[0], state, get_cluster_time());
+    broadcast_membership();
+  }
+  void stop_archive() {
+    for (Node& node : nodes) stop_node(node);
+  }
+  void start_archive() {
+    for (Node& node : nodes) start_node(node);
+  }
+  void add_silent_encoder() {
+    membership.nodes.push_back({.name = "encoder", .role = Role::Encoder, .address = {"encoder"}});
+    broadcast_membership();
+  }
+};
+
+TEST_F(StageHistoryTest, AShowThatEveryNodeMissedIsSeparateAndSurvivesALossOfEtcd) {
+  add_silent_encoder();
+  const StageRecord configured_stage = membership.stages[0];
+  record_for(4500ms);
+  set_state(Ended);
+  record_for(1s);
+  stop_archive();
+  for (const StageState state : {Live, Ended}) {
+    clock.advance_by(5s);
+    set_state(state);
+  }
+  start_archive();
+  clock.advance_by(6s);
+  const Ranges expected_shows = {make_range(0, 4), make_range(10, 15)};
+  EXPECT_TRUE(*list_shows() == expected_shows);
+
+  stop_archive();
+  store.entries.clear();
+  membership.stages[0] = configured_stage;
+  start_archive();
+  clock.advance_by(3s);
+  EXPECT_TRUE(*list_shows() == expected_shows);
+}
+
+TEST_F(StageHistoryTest, AnUnreportedEndIsAGap) {
+  record_for(6s);
+  clock.advance_by(39500ms);
+  set_state(Ended);
+  clock.advance_by(5s);
+  EXPECT_TRUE(*list_shows() == Ranges{make_range(0, 45)});
+  EXPECT_EQ(nodes[0].service->count_missing_intervals(stage), 40U);
+}
+
+TEST_F(StageHistoryTest, LongUnrecordedLiveTimeIsAGapUntilEveryEncoderDeniesCapturingIt) {
+  add_silent_encoder();
+  record_for(3s);
+  clock.advance_by(1s);
+  clock.now += 400s;
+  record_for(3s);
+  clock.advance_by(8s);
+  EXPECT_TRUE(*list_shows() == Ranges{make_range(0, 406)});
+
+  MemoryDisk disk(clock);
+  Spool spool(disk, {});
+  clock.machines.push_back(&spool);
+  servers["encoder"] = std::bind_front(&Spool::handle_request, &spool);
+  clock.advance_by(8s);
+  EXPECT_TRUE(*list_shows() == (Ranges{make_range(0, 2), make_range(404, 406)}));
+}
+
+TEST(StageHistory, AnOnAirPeriodBetweenTwoHoldsIsNotOffAir) {
+  const StageHistory history =
+      make_history(make_record(Live, {{5s, Hold}, {10500ms, Live}, {20500ms, Hold}}));
+  EXPECT_TRUE(history.has_live_time(make_range(8, 30)));
+  EXPECT_TRUE(history.remove_off_air_intervals(make_range(8, 30)) == Ranges{make_range(10, 20)});
+  EXPECT_FALSE(history.has_live_time(make_range(21, 30)));
+}
+
+TEST(StageHistory, AppliesAHoldThatTheRecorderMissed) {
+  Segment segment = cut_test_segments({get_stage(), 5})[0];
+  make_history(make_record(Live, {{5500ms, Hold}})).correct_off_air_times(segment);
+  EXPECT_FALSE(segment.is_off_air(ClusterTime(5400ms)));
+  EXPECT_TRUE(segment.is_off_air(ClusterTime(5500ms)));
+  EXPECT_TRUE(segment.is_off_air(ClusterTime(5520ms)));
+
+  make_history(make_record(Live, {{5500ms, Hold}, {5800ms, Live}})).correct_off_air_times(segment);
+  EXPECT_TRUE(segment.is_off_air(ClusterTime(5800ms)));
+
+  make_history(make_record(Hold, {{3500ms, Live}})).correct_off_air_times(segment);
+  EXPECT_TRUE(segment.off_air_times.empty());
+}
+
+TEST(StageHistory, TheInitialStateOfARestoredClusterSaysNothingAboutEarlierRecordings) {
+  const StageHistory history = make_history(make_record(Rehearsal, {{1000s, Live}}));
+  Segment segment = cut_test_segments({get_stage(), 5})[0];
+  history.correct_off_air_times(segment);
+  EXPECT_TRUE(segment.off_air_times.empty());
+  const Ranges recorded_ranges = {make_range(0, 9), make_range(400, 409)};
+  EXPECT_TRUE(history.derive_shows(recorded_ranges) == recorded_ranges);
+}
+
+TEST(StageHistory, ADeletionCoversUnreportedIntervalsButNoOtherShow) {
+  const StageHistory history =
+      make_history(make_record(Ended, {{10s, Rehearsal}, {20s, Live}, {30s, Ended}, {50s, Live}}));
+  EXPECT_TRUE(history.extend_to_boundaries(make_range(15, 29), 40) == make_range(11, 40));
+  EXPECT_TRUE(history.extend_to_boundaries(make_range(15, 29), 90) == make_range(11, 49));
+}
+
+TEST(ShowEvent, KeepsTheStoredFormOfEarlierReleases) {
+  const std::string body = "\x04main\x07\x09\x01";
+  const ShowEvent event{{"main", 7, 9}, ShowEvent::Kind::Start};
+  EXPECT_EQ(serialize_event(event), body);
+  EXPECT_TRUE(*parse_event(body) == event);
+}
+
+}  // namespace
+}  // namespace voxcast::testing_services
