@@ -6,3 +6,4 @@ OPERATOR-16. Found by an independent tester (a model) of the operator's tools.
 - **Cause:** Alarms read only the encoders.
 - **Fix:** `RelayWithoutFrames` and the frame age use the capture time of each relay's newest frame.
 - **Test:** `ClusterStatus.FrameAgeGrowsWhileARelayReceivesNothing`, `Alarms.EachFaultRaisesOnlyItsOwnAlarm`.
+- **Reproduction:** the tester's scripts passed in one run each.

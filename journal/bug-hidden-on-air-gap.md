@@ -6,3 +6,4 @@ ARCHIVE-7. Found by an independent tester (a model) of the archive.
 - **Cause:** A gap counted as off air if both neighbors were.
 - **Fix:** A gap with live time in the history always counts.
 - **Test:** `StageHistory.AnOnAirPeriodBetweenTwoHoldsIsNotOffAir`.
+- **Reproduction:** the tester's scripts passed in one run each.

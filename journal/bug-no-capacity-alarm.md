@@ -6,3 +6,4 @@ OPERATOR-24. Found by an independent tester (a model) of the operator's tools.
 - **Cause:** It tested 0 < 0.05 * 0.
 - **Fix:** It also fires if ready relays have room for nobody.
 - **Test:** `Alarms.RelaysWithoutViewersOrCapacityRaiseNoSpareCapacity`.
+- **Reproduction:** the tester's scripts passed in one run each.

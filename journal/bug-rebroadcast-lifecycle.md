@@ -6,3 +6,4 @@ ARCHIVE-19, OPERATOR-13 and two leads. Found by an independent tester (a model) 
 - **Cause:** It listed segments while playing, used the nodes' directory, went live before checking its name, and ignored tombstones.
 - **Fix:** It lists first and retries, uses a temporary directory, checks the name first, and reads the tombstone.
 - **Test:** None in the repository yet.
+- **Reproduction:** the tester's scripts passed in one run each.

@@ -6,3 +6,4 @@ ARCHIVE-9, OPERATOR-17. Found by an independent tester (a model) of the archive.
 - **Cause:** The addresses came from the configuration.
 - **Fix:** They come from the membership, those that answer first.
 - **Test:** None in the repository yet.
+- **Reproduction:** the tester's scripts passed in one run each.

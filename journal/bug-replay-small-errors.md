@@ -6,3 +6,4 @@ ARCHIVE-21. Found by an independent tester (a model) of the archive.
 - **Cause:** Any three copies sufficed, and the fast path skipped the ID.
 - **Fix:** Each holder must have a copy, and `--show` takes the listing.
 - **Test:** None in the repository yet.
+- **Reproduction:** the tester's scripts passed in one run each.

@@ -6,3 +6,4 @@ ARCHIVE-5. Found by an independent tester (a model) of the archive.
 - **Cause:** A show ended at its last manifest entry.
 - **Fix:** A show includes its live time, and a deletion extends to the show's boundaries. Cost: stopping the rigs before `stage ended` leaves a gap.
 - **Test:** `StageHistoryTest.AnUnreportedEndIsAGap`, `StageHistory.ADeletionCoversUnreportedIntervalsButNoOtherShow`.
+- **Reproduction:** the tester's scripts passed in one run each.
