@@ -29,8 +29,6 @@ inline constexpr const char* find_candidate =
     "/archive/peer/candidate";  // SegmentKey -> optional SegmentSummary.
 inline constexpr const char* store_segment = "/archive/peer/store";    // SegmentId -> nothing.
 inline constexpr const char* commit_segment = "/archive/peer/commit";  // SegmentId -> nothing.
-inline constexpr const char* list_copies =
-    "/archive/peer/copies";  // SegmentKey -> IntervalIndexes of its bucket.
 inline constexpr const char* list_commits =
     "/archive/peer/commits";  // SegmentKey -> SegmentIds of its bucket.
 // Succeeds if the node knows that the manifest is complete; see ManifestMonitor.

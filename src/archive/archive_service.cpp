@@ -159,9 +159,6 @@ Task<Result<std::string>> ArchiveService::serve_peer(std::string target, std::st
       repairer_.request_sweep(id->key);
     co_return co_await invoke_replica(&SegmentReplica::commit_segment);
   }
-  if (target == archive_routes::list_copies) {
-    co_return co_await invoke_replica(&SegmentReplica::list_copies);
-  }
   if (target == archive_routes::list_commits) {
     co_return co_await invoke_replica(&SegmentReplica::list_commits);
   }
