@@ -116,15 +116,6 @@ bool Spool::may_have_captured(const IntervalRange& range) const {
 
 SpoolStatus Spool::get_status() const {
   SpoolStatus status = status_;
-  std::map<StageName, Duration> durations;
-  std::size_t memory_size = 0;
-  for (const auto& [key, entry] : entries_) {
-    durations[key.stage] += segment_duration;
-    memory_size += entry.segment ? entry.size : 0;
-    status.usage_ratio = std::max(
-        {status.usage_ratio, to_seconds(durations[key.stage]) / to_seconds(options_.max_duration),
-         static_cast<double>(memory_size) / static_cast<double>(options_.max_memory_size)});
-  }
   status.segment_count = entries_.size();
   std::size_t max_count = 0, memory_size = 0;
   for (const auto& [key, entry] : entries_) {

@@ -23,7 +23,6 @@ struct SpoolStatus {
   std::map<StageName, std::size_t> stage_segment_counts;
   double usage_ratio = 0;                   // Of the nearest limit of SpoolOptions.
   std::uint64_t dropped_segment_count = 0;  // Over a limit of SpoolOptions, or damaged.
-  double usage_ratio = 0;                   // Of the nearest limit of SpoolOptions.
   Status write_status;
 };
 

@@ -144,7 +144,6 @@ class EncoderRole {
             {"spools", spools},
             {"spool_usage_ratio", spool.usage_ratio},
             {"spooled_segment_count", spool.segment_count},
-            {"spool_usage_ratio", spool.usage_ratio},
             {"dropped_spool_segments_total", spool.dropped_segment_count},
             {"rejected_timestamps_total", status.rejected_timestamp_count},
             {"unexpected_requests_total", status.unexpected_request_count}};
