@@ -17,7 +17,7 @@ include(cmake/targets.cmake)
 
 # In dependency order: a module includes headers only from the modules before it.
 set(VOXCAST_MODULES
-    core codec scene calibration fusion audio runtime formats security transport protocol cluster delivery
+    core codec scene calibration fusion runtime audio formats security transport protocol cluster delivery
     backbone relay rig encoder archive client config node sdk scenario loadtest simulator cli)
 
 enable_testing()

@@ -16,13 +16,15 @@ class AudioSource {
   // Writes the 20 ms that start at capture_time, a multiple of audio_packet_duration that has just
   // elapsed. Returns false if the source has no signal, so that players use the standby source.
   virtual bool read_block(ClusterTime capture_time, AudioBlock& output) = 0;
+  // The error, if one kept the last read_block() from getting a signal.
+  virtual Status get_read_status() const { return {}; }
 };
 
 // Music at the tempo of the synthetic performers. It depends only on the capture time, so two
 // sources play in unison.
 std::unique_ptr<AudioSource> make_music_source();
 
-// Loops a file that libsndfile reads (WAV, FLAC, AIFF), of any sample rate and channel count. The
+// Loops a file that libsndfile reads (WAV, FLAC, MP3), of any sample rate and channel count. The
 // position is the capture time modulo the file's duration, so two sources play in unison.
 Result<std::unique_ptr<AudioSource>> open_audio_file_source(const std::filesystem::path& path);
 

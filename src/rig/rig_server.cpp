@@ -14,6 +14,8 @@ namespace {
 constexpr std::size_t min_queue_limit = 64 * 1024;
 // After a pause, audio older than this is skipped: it could not reach a viewer in time.
 constexpr Duration max_audio_backlog = 10 * audio_packet_duration;
+// A single failed read stays in the status this long, so that whoever polls it raises an alarm.
+constexpr Duration source_error_duration = 10s;
 
 // Returns nothing if the serialized image has at most max_sample_count samples.
 std::optional<Bytes> limit_sample_count(ByteSpan serialized_image, std::uint32_t max_sample_count) {
@@ -155,6 +157,7 @@ TimePoint RigServer::get_next_timeout() const {
 void RigServer::read_sources(TimePoint now) {
   const ClusterTime cluster_time = timebase_.get_cluster_time(now);
   next_read_time_ = no_timeout;
+  if (cluster_time > source_error_time_ + source_error_duration) status_.source_error.clear();
   const auto schedule_read = [&](ClusterTime time) {
     next_read_time_ = std::min(next_read_time_, now + std::max(time - cluster_time, 1us));
   };
@@ -173,7 +176,7 @@ ClusterTime RigServer::read_image_source(TimePoint now, ClusterTime cluster_time
       capture_time > last_image_time_) {
     last_image_time_ = capture_time;
     auto image = options_.image_source->read_image(capture_time);
-    status_.source_error = image ? "" : image.error().message;
+    if (!image) record_source_error(capture_time, image.error());
     if (image) send_image(now, capture_time, serialize_image(correct_image(*std::move(image))));
   }
   return get_frame_time(frame_index + 1);
@@ -188,13 +191,19 @@ ClusterTime RigServer::read_audio_source(ClusterTime cluster_time) {
       Random(options_.seed).derive_stream(options_.node_name).draw_bits());
   for (; capture_time < end_time; capture_time += audio_packet_duration) {
     AudioBlock block;
-    if (options_.audio_source->read_block(capture_time, block)) {
-      const ClusterTime timestamp = audio_delay_line_.shift_block(capture_time, block);
-      publish_audio({source_id, timestamp, audio_encoder_->encode_block(block)});
-    }
+    const bool has_signal = options_.audio_source->read_block(capture_time, block);
+    if (const Status status = options_.audio_source->get_read_status(); !status)
+      record_source_error(capture_time, status.error());
+    if (const auto timestamp = audio_delay_line_.shift_block(capture_time, block, has_signal))
+      publish_audio({source_id, *timestamp, audio_encoder_->encode_block(block)});
   }
   next_audio_time_ = end_time;
   return end_time + audio_packet_duration;
+}
+
+void RigServer::record_source_error(ClusterTime capture_time, const Error& error) {
+  status_.source_error = error.message;
+  source_error_time_ = capture_time;
 }
 
 RigImage RigServer::correct_image(RigImage image) const {

@@ -35,7 +35,7 @@ struct RigServerStatus {
   std::uint64_t audio_packet_count = 0;
   std::uint64_t skipped_message_count = 0;  // Not sent to a subscriber whose socket was full.
   std::size_t sample_count = 0;             // Of the last image.
-  std::string source_error;                 // Of the last read of image_source; empty on success.
+  std::string source_error;                 // Of a recent failed read of either source.
 };
 
 // The rig role: stamps images and audio on the cluster timebase and sends them to the encoders
@@ -86,6 +86,7 @@ class RigServer : public ConnectionHandler {
   // Both publish what is due and return the time of the next read.
   ClusterTime read_image_source(TimePoint now, ClusterTime cluster_time);
   ClusterTime read_audio_source(ClusterTime cluster_time);
+  void record_source_error(ClusterTime capture_time, const Error& error);
   RigImage correct_image(RigImage image) const;
   ByteSpan serialize_image(const RigImage& image);
   void send_image(TimePoint now, ClusterTime capture_time, ByteSpan image);
@@ -104,6 +105,7 @@ class RigServer : public ConnectionHandler {
   std::optional<AudioEncoder> audio_encoder_;
   AudioDelayLine audio_delay_line_{options_.audio_delay};
   ClusterTime last_image_time_ = ClusterTime::min();
+  ClusterTime source_error_time_;
   std::optional<ClusterTime> next_audio_time_;
   TimePoint next_read_time_ = no_timeout;
   TimePoint next_heartbeat_time_ = no_timeout;

@@ -17,6 +17,21 @@ class RowImageSource : public ImageSource {
   Result<RigImage> read_image(ClusterTime) override { return make_row_image(); }
 };
 
+class SwitchedAudioSource : public AudioSource {
+ public:
+  bool read_block(ClusterTime, AudioBlock& output) override {
+    output.fill(0.5F);
+    block_count += has_signal;
+    return has_signal;
+  }
+
+  Status get_read_status() const override { return status; }
+
+  Status status;
+  bool has_signal = false;
+  std::size_t block_count = 0;
+};
+
 // The part of an encoder that faces the rigs.
 class SubscriberNode : public ConnectionHandler {
  public:
@@ -237,6 +252,40 @@ TEST_F(RigSubscriberTest, ReceivesContiguousAudioThroughAShortPause) {
   ASSERT_GT(encoder_.packets.size(), 50U);
   EXPECT_EQ(encoder_.packets.back().capture_time - encoder_.packets.front().capture_time,
             (std::ssize(encoder_.packets) - 1) * audio_packet_duration);
+}
+
+TEST_F(RigSubscriberTest, DelayedAudioIsSentOnTimeWhenItsSourceStopsAndNeverLater) {
+  const auto source = std::make_shared<SwitchedAudioSource>();
+  start_rig({.image_source = std::make_shared<RowImageSource>(),
+             .audio_source = source,
+             .audio_delay = 500ms});
+  network_.run_for(2s);
+  for (const bool is_paused : {false, true}) {
+    source->has_signal = true;
+    network_.run_for(1s);
+    source->has_signal = false;
+    if (is_paused) rig_host_.pause_for(1s);
+    network_.run_for(3s);
+    if (!is_paused) {
+      EXPECT_EQ(encoder_.packets.size(), source->block_count);
+    }
+    encoder_.packets.clear();
+    source->has_signal = true;
+    network_.run_for(400ms);
+    EXPECT_EQ(encoder_.packets.size(), 0U) << is_paused;
+  }
+}
+
+TEST_F(RigSubscriberTest, RigReportsABriefFailureOfItsAudioSourceForSeconds) {
+  const auto source = std::make_shared<SwitchedAudioSource>();
+  start_rig({.image_source = std::make_shared<RowImageSource>(), .audio_source = source});
+  source->status = make_error(ErrorCode::Io, "cannot read");
+  network_.run_for(2s);
+  source->status = {};
+  network_.run_for(9s);
+  EXPECT_EQ(rig_->get_status().source_error, "cannot read");
+  network_.run_for(2s);
+  EXPECT_EQ(rig_->get_status().source_error, "");
 }
 
 TEST_F(RigSubscriberTest, RigSubsamplesOnRequestAndTakesADeadRigsShare) {

@@ -1,19 +1,13 @@
-#include <fcntl.h>
-#include <poll.h>
-#include <sys/stat.h>
-#include <unistd.h>
-
 #include <algorithm>
-#include <cstring>
+#include <chrono>
 #include <deque>
 
 #include "audio/audio_source.h"
+#include "audio/sources/pcm_frame_reader.h"
 #include "audio/sources/resampler.h"
 
 namespace voxcast {
 namespace {
-
-using PcmFrame = std::array<std::int16_t, audio_channel_count>;
 
 // All in frames. The queue's lowest level in each window is steered to target_level.
 constexpr std::size_t frames_per_millisecond = audio_sample_rate_hz / 1000;
@@ -22,71 +16,117 @@ constexpr std::size_t target_level = min_level + 10 * frames_per_millisecond;
 // A larger backlog, as at startup, is cut out instead of being resampled away.
 constexpr std::size_t max_level = target_level + 20 * frames_per_millisecond;
 constexpr std::size_t cross_fade_frame_count = 8 * frames_per_millisecond;
-// Exceeds a pipe's capacity, so only a writer that is faster than real time fills the queue.
+// Exceeds a pipe's capacity, so only a writer that is faster than real time fills the queue. The
+// queue also has room for what a real-time writer may have to catch up on, to max_owed_frame_count.
 constexpr std::size_t queue_capacity = 2 * audio_sample_rate_hz;
+constexpr std::size_t max_owed_frame_count = 120 * audio_sample_rate_hz;
 
+// A writer without input for this many blocks has stalled or ended.
+constexpr std::size_t min_stall_block_count = 10;
 constexpr int window_block_count = 25;
+// A window with more input is part of a burst.
+constexpr std::size_t max_real_time_input = 4 * window_block_count * audio_packet_frame_count;
+// The first of these windows may hold the end of a burst.
+constexpr int min_real_time_window_count = 2;
+// After this many real-time windows, a writer has caught up.
+constexpr int caught_up_window_count = 20;
 constexpr double correction_time_frames = 5.0 * audio_sample_rate_hz;
 
 class PcmStreamSource : public AudioSource {
  public:
-  PcmStreamSource(int file_descriptor, bool owns_descriptor)
-      : file_descriptor_(file_descriptor),
-        owns_descriptor_(owns_descriptor),
+  explicit PcmStreamSource(PcmFrameReader reader)
+      : reader_(std::move(reader)),
         resampler_([this](std::span<float> output) { pop_frames(output); }) {}
-  ~PcmStreamSource() override {
-    if (owns_descriptor_) close(file_descriptor_);
-  }
 
   bool read_block(ClusterTime capture_time, AudioBlock& output) override {
+    if (!next_capture_time_) {
+      owed_frame_count_ = (std::chrono::steady_clock::now() - open_time_) / audio_packet_duration *
+                          audio_packet_frame_count;
+    }
     // What was written while this process was paused is stale.
     const auto missed_count =
         (capture_time - next_capture_time_.value_or(capture_time)) / audio_packet_duration;
-    stale_frame_count_ += missed_count * audio_packet_frame_count;
+    add_stale_blocks(std::max<std::int64_t>(missed_count, 0));
     next_capture_time_ = capture_time + audio_packet_duration;
+    if (reader_.poll_writer_end()) {
+      real_time_window_count_ = 0;
+      owed_frame_count_ = 0;
+    }
     fill_queue();
     if (queue_.size() < min_level) return false;
     adjust_rate();
     return resampler_.read_block(ratio_, output);
   }
 
+  Status get_read_status() const override { return status_; }
+
  private:
+  struct Window {
+    int block_count = 0;
+    std::size_t input_frame_count = 0, lowest_level = SIZE_MAX;
+    bool has_blocked_writer = false;
+  };
+
+  void add_stale_blocks(std::size_t block_count) {
+    stale_frame_count_ += block_count * audio_packet_frame_count;
+    owed_frame_count_ += block_count * audio_packet_frame_count;
+  }
+
+  bool is_full() const {
+    return queue_.size() >= queue_capacity + std::min(owed_frame_count_, max_owed_frame_count);
+  }
+  bool is_real_time() const { return real_time_window_count_ >= min_real_time_window_count; }
+
   void fill_queue() {
     std::size_t frame_count = 0;
-    pollfd request{.fd = file_descriptor_, .events = POLLIN};
-    while (queue_.size() < queue_capacity && poll(&request, 1, 0) > 0) {
-      const ssize_t size =
-          read(file_descriptor_, &input_[input_size_], input_.size() - input_size_);
-      if (size <= 0) {
-        has_ended_ = size == 0;
-        break;
-      }
-      has_ended_ = false;
-      ByteSpan bytes(input_.data(), input_size_ + size);
-      for (; bytes.size() >= sizeof(PcmFrame); bytes = bytes.subspan(sizeof(PcmFrame))) {
-        std::memcpy(&queue_.emplace_back(), bytes.data(), sizeof(PcmFrame));
+    status_ = {};
+    while (!is_full()) {
+      const Result<std::vector<PcmFrame>> frames = reader_.read_frames();
+      if (!frames) status_ = frames.error();
+      if (!frames || frames->empty()) break;
+      if (idle_block_count_ >= min_stall_block_count) restart_playback();
+      idle_block_count_ = 0;
+      for (const PcmFrame& frame : *frames) {
+        queue_.push_back(frame);
         if (frame_count++ < stale_frame_count_) queue_.pop_front();
       }
-      std::memmove(input_.data(), bytes.data(), bytes.size());
-      input_size_ = bytes.size();
     }
+    window_.input_frame_count += frame_count;
+    window_.has_blocked_writer |= is_full();
+    if (frame_count == 0 && !is_full()) reader_.mark_gap();
+    idle_block_count_ += frame_count == 0 && queue_.size() < min_level;
     // A writer that delivers no more than real time has no backlog left: it dropped those frames.
     const bool has_backlog = frame_count > max_level && frame_count < stale_frame_count_;
     stale_frame_count_ =
         has_backlog ? stale_frame_count_ - frame_count + audio_packet_frame_count : 0;
   }
 
+  // Drops what precedes a gap. A real-time writer may now deliver the sound of the gap itself.
+  void restart_playback() {
+    if (is_real_time()) add_stale_blocks(idle_block_count_);
+    queue_.clear();
+    resampler_.discard_input();
+    window_ = {};
+    real_time_window_count_ = 0;
+  }
+
+  // Only a real-time writer has a backlog. What any other writer has queued is played in full.
   void adjust_rate() {
-    lowest_level_ = std::min(lowest_level_, queue_.size());
-    if (++block_count_ % window_block_count != 0) return;
-    if (has_ended_ || lowest_level_ >= queue_capacity - max_level) {
-      ratio_ = 1;
-    } else if (lowest_level_ > max_level) {
-      remove_frames(lowest_level_ - target_level);
-    } else {
-      ratio_ = 1 - (static_cast<double>(lowest_level_) - target_level) / correction_time_frames;
+    window_.lowest_level = std::min(window_.lowest_level, queue_.size());
+    if (++window_.block_count < window_block_count) return;
+    const Window window = std::exchange(window_, {});
+    ratio_ = 1;
+    if (window.has_blocked_writer || window.input_frame_count > max_real_time_input) {
+      real_time_window_count_ = 0;
+    } else if (window.input_frame_count > 0) {
+      if (++real_time_window_count_ == caught_up_window_count) owed_frame_count_ = 0;
+      if (window.lowest_level <= max_level) {
+        ratio_ -=
+            (static_cast<double>(window.lowest_level) - target_level) / correction_time_frames;
+      } else if (is_real_time()) {
+        remove_frames(window.lowest_level - target_level);
+      }
     }
-    lowest_level_ = queue_capacity;
   }
 
   void remove_frames(std::size_t frame_count) {
@@ -108,37 +148,30 @@ class PcmStreamSource : public AudioSource {
     }
   }
 
-  int file_descriptor_;
-  bool owns_descriptor_;
-  std::array<std::uint8_t, 4096> input_{};  // Starts with input_size_ bytes of a partial frame.
-  std::size_t input_size_ = 0;
-  bool has_ended_ = false;
+  PcmFrameReader reader_;
+  std::chrono::steady_clock::time_point open_time_ = std::chrono::steady_clock::now();
+  Status status_;
   std::deque<PcmFrame> queue_;
   std::optional<ClusterTime> next_capture_time_;
-  std::size_t stale_frame_count_ = 0;
+  std::size_t stale_frame_count_ = 0;  // To drop from the next input.
+  std::size_t owed_frame_count_ = 0;   // The largest backlog that a real-time writer may have.
+  std::size_t idle_block_count_ = 0;
   Resampler resampler_;
   double ratio_ = 1;
-  std::size_t lowest_level_ = queue_capacity;
-  std::uint64_t block_count_ = 0;
+  Window window_;
+  int real_time_window_count_ = 0;  // With input, since the last burst, gap or writer.
 };
 
 }  // namespace
 
 std::unique_ptr<AudioSource> make_pcm_stream_source(int file_descriptor) {
-  return std::make_unique<PcmStreamSource>(file_descriptor, false);
+  return std::make_unique<PcmStreamSource>(PcmFrameReader(file_descriptor));
 }
 
 Result<std::unique_ptr<AudioSource>> open_pcm_pipe_source(const std::filesystem::path& path) {
-  const auto make_pipe_error = [&] {
-    return make_error(ErrorCode::Io, path.string() + ": " + std::generic_category().message(errno));
-  };
-  if (mkfifo(path.c_str(), 0600) != 0 && errno != EEXIST) return make_pipe_error();
-  if (std::error_code ignored; !is_fifo(path, ignored))
-    return make_error(ErrorCode::InvalidInput, path.string() + " is not a named pipe");
-  // Being a writer too, this process never reads an end of file.
-  const int file_descriptor = open(path.c_str(), O_RDWR | O_CLOEXEC);
-  if (file_descriptor < 0) return make_pipe_error();
-  return {std::make_unique<PcmStreamSource>(file_descriptor, true)};
+  Result<PcmFrameReader> reader = PcmFrameReader::open_pipe(path);
+  VOXCAST_RETURN_IF_ERROR(reader);
+  return {std::make_unique<PcmStreamSource>(*std::move(reader))};
 }
 
 }  // namespace voxcast

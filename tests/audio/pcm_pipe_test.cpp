@@ -1,0 +1,147 @@
+#include <fcntl.h>
+#include <unistd.h>
+
+#include <gtest/gtest.h>
+
+#include "audio/audio_source.h"
+#include "audio/test_signal.h"
+#include "runtime/file_descriptor.h"
+#include "runtime/temporary_directory.h"
+
+namespace voxcast {
+namespace {
+
+constexpr std::size_t frame_size = 4, block_size = frame_size * audio_packet_frame_count;
+
+// A named pipe and its writer. The left channel has the tone, and the right one counts the
+// writer's blocks, from 1.
+class PcmPipeTest : public testing::Test {
+ protected:
+  void SetUp() override { start_writer(); }
+
+  void start_writer() {
+    writer_ = FileDescriptor();
+    writer_ = FileDescriptor(open((directory_ / "sound.pcm").c_str(), O_WRONLY | O_NONBLOCK));
+    unwritten_.clear();
+  }
+
+  void generate_blocks(int block_count) {
+    for (int index = 0; index < block_count * audio_packet_frame_count; ++index, ++frame_count_) {
+      const std::int16_t frame[] = {
+          static_cast<std::int16_t>(32768 * sample_tone(frame_count_ / 48000.0)),
+          static_cast<std::int16_t>(1 + frame_count_ / audio_packet_frame_count)};
+      unwritten_.append(reinterpret_cast<const char*>(frame), sizeof(frame));
+    }
+  }
+
+  void write_bytes(std::size_t max_size = SIZE_MAX) {
+    const ssize_t size =
+        write(writer_.get(), unwritten_.data(), std::min(max_size, unwritten_.size()));
+    unwritten_.erase(0, std::max<ssize_t>(size, 0));
+  }
+
+  // Returns the blocks with a signal among the next block_count. Before each, the writer generates
+  // generated_count blocks and writes up to max_size bytes.
+  std::vector<AudioBlock> run_blocks(int block_count, int generated_count,
+                                     std::size_t max_size = SIZE_MAX) {
+    std::vector<AudioBlock> blocks;
+    for (; block_count > 0; --block_count, time_ += audio_packet_duration) {
+      generate_blocks(generated_count);
+      write_bytes(max_size);
+      if (AudioBlock block; source_->read_block(time_, block)) blocks.push_back(block);
+    }
+    return blocks;
+  }
+
+  static double get_block_number(const AudioBlock& block) { return 32768 * block.back(); }
+  double get_lag_block_count(const AudioBlock& block) const {
+    return 1.0 * frame_count_ / audio_packet_frame_count - get_block_number(block);
+  }
+  void expect_current_tone(const AudioBlock& block) const {
+    EXPECT_NEAR(measure_signal(block).rms, tone_rms, 0.03);
+    EXPECT_LT(measure_signal(block).max_step, 1.3 * tone_max_step);
+    EXPECT_NEAR(get_lag_block_count(block), 1, 2);
+  }
+
+  TemporaryDirectory directory_;
+  std::unique_ptr<AudioSource> source_ = *open_pcm_pipe_source(directory_ / "sound.pcm");
+  FileDescriptor writer_;
+  std::string unwritten_;
+  int frame_count_ = 0;
+  ClusterTime time_{1'800'000'000s};
+};
+
+TEST_F(PcmPipeTest, WriterThatEndsWithinAFrameDoesNotShiftTheNextOne) {
+  for (const int idle_block_count : {0, 20}) {
+    for (const std::size_t partial_size : {1, 2, 3}) {
+      SCOPED_TRACE(testing::Message() << idle_block_count << " " << partial_size);
+      run_blocks(10, 1);
+      run_blocks(1, 1, block_size - frame_size + partial_size);
+      start_writer();
+      run_blocks(idle_block_count, 0);
+      expect_current_tone(run_blocks(10, 1).back());
+    }
+  }
+}
+
+TEST_F(PcmPipeTest, FeedThatIsCutWithinASampleMayResumeOrRestartOnTheSameDescriptor) {
+  for (const bool does_restart : {false, true}) {
+    for (const std::size_t partial_size : {1, 3}) {
+      SCOPED_TRACE(testing::Message() << does_restart << " " << partial_size);
+      run_blocks(10, 1);
+      run_blocks(1, 1, block_size - frame_size + partial_size);
+      run_blocks(20, 0, 0);
+      if (does_restart) unwritten_.clear();
+      expect_current_tone(run_blocks(10, 1).back());
+    }
+  }
+}
+
+TEST_F(PcmPipeTest, RealTimeWriterIsCurrentAfterAStall) {
+  run_blocks(100, 1);
+  run_blocks(300, 1, 0);
+  const double stall_end_number = frame_count_ / 960.0;
+  const std::vector<AudioBlock> blocks = run_blocks(100, 1);
+  // The stage may have been on hold during the stall.
+  for (const AudioBlock& block : blocks) EXPECT_GT(get_block_number(block), stall_end_number - 1);
+  expect_current_tone(blocks.back());
+}
+
+TEST_F(PcmPipeTest, RealTimeWriterIsCurrentAfterCatchingUpInBursts) {
+  run_blocks(100, 1);
+  run_blocks(300, 1, 0);
+  for (int burst = 0; burst < 25; ++burst) {
+    run_blocks(1, 1);
+    run_blocks(1, 1, 0);
+  }
+  expect_current_tone(run_blocks(100, 1).back());
+}
+
+TEST_F(PcmPipeTest, NextWriterDoesNotPlayTheRestOfTheLastOne) {
+  run_blocks(1, 1, block_size);
+  std::int16_t silence[2 * 3 * audio_packet_frame_count] = {};
+  run_blocks(20, 0);
+  start_writer();
+  ASSERT_GT(write(writer_.get(), silence, sizeof(silence)), 0);
+  EXPECT_EQ(measure_signal(run_blocks(1, 0).at(0)).peak, 0);
+}
+
+TEST_F(PcmPipeTest, FastWriterIsPlayedFromStartToEnd) {
+  run_blocks(100, 1);
+  for (const int block_count : {50, 300}) {
+    start_writer();
+    run_blocks(100, 0);
+    generate_blocks(block_count);
+    EXPECT_NEAR(run_blocks(400, 0).size(), block_count, 2);
+  }
+}
+
+TEST_F(PcmPipeTest, ReportsAFailedRead) {
+  const FileDescriptor unreadable(open(directory_.get_path().c_str(), O_RDONLY));
+  source_ = make_pcm_stream_source(unreadable.get());
+  EXPECT_TRUE(run_blocks(1, 0).empty());
+  EXPECT_FALSE(source_->get_read_status());
+}
+
+}  // namespace
+}  // namespace voxcast
