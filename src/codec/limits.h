@@ -10,7 +10,7 @@ inline constexpr std::size_t max_frame_point_count = 16'000'000;
 // Voxel coordinates have 16 bits.
 inline constexpr int max_grid_extent = 65536;
 
-// Gives at least 38 dB luma PSNR on any content.
+// Gives 38 dB luma PSNR even on noise, apart from frames of few points and regular patterns.
 inline constexpr int default_quality = 60;
 
 // 1 Mbit/s at 30 frames per second is 4,166 bytes a frame, including four packets' headers.

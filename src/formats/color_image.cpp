@@ -1,40 +1,14 @@
 #include "formats/color_image.h"
 
 #include <algorithm>
-#include <memory>
 
 #include <fmt/core.h>
-#include <turbojpeg.h>
 
+#include "formats/jpeg.h"
 #include "runtime/file.h"
 
 namespace voxcast {
 namespace {
-
-Result<ColorRaster> decode_jpeg(ByteSpan contents) {
-  const std::unique_ptr<void, decltype(&tjDestroy)> decoder(tjInitDecompress(), tjDestroy);
-  const auto make_decoder_error = [&] {
-    return make_error(ErrorCode::InvalidInput, tjGetErrorStr2(decoder.get()));
-  };
-  ColorRaster raster;
-  int subsampling = 0, color_space = 0;
-  if (tjDecompressHeader3(decoder.get(), contents.data(), contents.size(), &raster.width,
-                          &raster.height, &subsampling, &color_space) != 0) {
-    return make_decoder_error();
-  }
-  if (std::max(raster.width, raster.height) > max_png_dimension) {
-    return make_error(ErrorCode::LimitExceeded,
-                      fmt::format("{}x{} pixels exceed the limit of {} a side", raster.width,
-                                  raster.height, max_png_dimension));
-  }
-  raster.pixels.resize(static_cast<std::size_t>(raster.width) * raster.height);
-  if (tjDecompress2(decoder.get(), contents.data(), contents.size(),
-                    reinterpret_cast<unsigned char*>(raster.pixels.data()), raster.width, 0,
-                    raster.height, TJPF_RGB, TJFLAG_LIMITSCANS) != 0) {
-    return make_decoder_error();
-  }
-  return raster;
-}
 
 // Each output pixel is the mean of the input pixels that it covers, or else the one that covers it.
 ColorRaster resample_raster(const ColorRaster& input, int width, int height) {

@@ -18,20 +18,17 @@ inline constexpr std::size_t max_ply_vertex_count = 100'000'000;
 // selects the color range.
 using PlyColorMaxima = std::map<PlyType, float>;
 
-// What to add to a point's coordinates to get those of its file. It keeps the precision of map
-// coordinates, which a float cannot hold.
-using CoordinateOffset = std::array<double, 3>;
-
 struct PlyReadOptions {
   PlyColorMaxima color_maxima;  // Of the other frames of a sequence.
-  CoordinateOffset offset{};
+  // The points are relative to this; if it is empty, to the offset in the file's header.
+  std::optional<CoordinateOffset> offset;
 };
 
 struct PlyCloud {
   PointCloud points;  // In file order. Without color properties, every point is white.
   std::size_t non_finite_count = 0;     // Vertices dropped for a NaN or infinite coordinate.
   std::size_t clipped_color_count = 0;  // Color values outside their range.
-  // The largest change of a double or 32-bit integer coordinate by its conversion to float.
+  // The largest change of a coordinate by its conversion to float.
   double max_rounding_error = 0;
   PlyColorMaxima color_maxima;  // Of this file and of the options.
   std::string warning;          // For the user, if the file has no colors.
@@ -43,11 +40,19 @@ Result<PlyCloud> parse_ply(ByteSpan contents, const PlyReadOptions& options = {}
 Result<PlyCloud> read_ply_file(const std::filesystem::path& path,
                                const PlyReadOptions& options = {});
 
+// The same for the contents of path, if they have been read already.
+Result<PlyCloud> parse_ply_file(const std::filesystem::path& path, ByteSpan contents,
+                                const PlyReadOptions& options);
+
+// True if the vertices have colors of a type that is wider than a byte.
+bool has_wide_colors(const PlyHeader& header);
+
 // Binary little-endian, with float x y z and uchar red green blue. An offset becomes a comment.
 Bytes serialize_ply(std::span<const Point> points, const CoordinateOffset& offset = {});
 
 // Replaces each directory in inputs by the PLY files in it, in natural order (frame2 before
-// frame10). Fails if an input does not exist or a directory has no PLY file.
+// frame10, and 1.05 before 1.1). Fails if an input does not exist, or a directory has no PLY file
+// or no clear order.
 Result<std::vector<std::filesystem::path>> list_ply_files(
     std::span<const std::filesystem::path> inputs);
 

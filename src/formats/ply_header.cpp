@@ -1,5 +1,7 @@
 #include "formats/ply_header.h"
 
+#include <cmath>
+
 #include <fmt/core.h>
 #include <boost/algorithm/string/case_conv.hpp>
 
@@ -41,6 +43,16 @@ std::optional<PlyProperty> parse_property(std::string_view arguments) {
   if (!type || property.name.empty()) return std::nullopt;
   property.type = *type;
   return property;
+}
+
+std::optional<CoordinateOffset> parse_offset_comment(std::string_view arguments) {
+  if (take_token(arguments) != "offset") return std::nullopt;
+  CoordinateOffset offset;
+  for (double& value : offset) {
+    value = parse_number_token<double>(take_token(arguments)).value_or(NAN);
+    if (!std::isfinite(value)) return std::nullopt;
+  }
+  return take_token(arguments).empty() ? std::optional(offset) : std::nullopt;
 }
 
 }  // namespace
@@ -91,7 +103,9 @@ Result<PlyHeader> parse_ply_header(std::string_view contents) {
       if (!encoding) return make_line_error("a format line");
       header.encoding = *encoding;
       return header;
-    } else if (keyword != "comment" && keyword != "obj_info") {
+    } else if (keyword == "comment") {
+      header.offset = parse_offset_comment(arguments).value_or(header.offset);
+    } else if (keyword != "obj_info") {
       return make_line_error("format, comment, obj_info, element, property or end_header");
     }
   }

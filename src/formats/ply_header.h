@@ -1,5 +1,6 @@
 #pragma once
 
+#include <array>
 #include <cstdint>
 #include <optional>
 #include <string>
@@ -42,9 +43,14 @@ struct PlyElement {
   std::vector<PlyProperty> properties;
 };
 
+// What to add to a point's coordinates to get its true position. It keeps the precision of map
+// coordinates, which a float cannot hold.
+using CoordinateOffset = std::array<double, 3>;
+
 struct PlyHeader {
   PlyEncoding encoding = PlyEncoding::Ascii;
   std::vector<PlyElement> elements;
+  CoordinateOffset offset{};  // From the line "comment offset X Y Z".
   std::size_t line_count = 0;
   std::string_view body;  // What follows the end_header line.
 };

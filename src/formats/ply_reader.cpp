@@ -144,7 +144,7 @@ Status convert_vertices(PlyRecordReader& reader, const PlyElement& element,
     const std::size_t index = layout.coordinates[axis];
     values[index] -= offset[axis];
     const auto coordinate = static_cast<float>(values[index]);
-    if (element.properties[index].type != PlyType::Float32 && std::isfinite(values[index])) {
+    if (std::isfinite(values[index])) {
       cloud.max_rounding_error =
           std::max(cloud.max_rounding_error, std::abs(coordinate - values[index]));
     }
@@ -227,11 +227,13 @@ Result<PlyCloud> parse_ply(ByteSpan contents, const PlyReadOptions& options) {
   VOXCAST_RETURN_IF_ERROR(check_vertex_element(header->elements));
   PlyRecordReader reader(*header);
   PlyCloud cloud{.color_maxima = options.color_maxima};
+  CoordinateOffset offset = options.offset.value_or(header->offset);
+  for (int axis = 0; axis < 3; ++axis) offset[axis] -= header->offset[axis];
   for (const PlyElement& element : header->elements) {
     VOXCAST_RETURN_IF_ERROR(reader.check_element_size(element));
-    VOXCAST_RETURN_IF_ERROR(element.name == "vertex" ? read_vertices(reader, header->encoding,
-                                                                     element, options.offset, cloud)
-                                                     : skip_records(reader, element));
+    VOXCAST_RETURN_IF_ERROR(element.name == "vertex"
+                                ? read_vertices(reader, header->encoding, element, offset, cloud)
+                                : skip_records(reader, element));
   }
   VOXCAST_RETURN_IF_ERROR(reader.check_end());
   return cloud;
@@ -240,10 +242,23 @@ Result<PlyCloud> parse_ply(ByteSpan contents, const PlyReadOptions& options) {
 Result<PlyCloud> read_ply_file(const std::filesystem::path& path, const PlyReadOptions& options) {
   const auto contents = read_file(path);
   VOXCAST_RETURN_IF_ERROR(contents);
-  auto cloud = parse_ply(*contents, options);
+  return parse_ply_file(path, *contents, options);
+}
+
+Result<PlyCloud> parse_ply_file(const std::filesystem::path& path, ByteSpan contents,
+                                const PlyReadOptions& options) {
+  auto cloud = parse_ply(contents, options);
   if (!cloud) return make_error(cloud.error().code, path.string() + ": " + cloud.error().message);
   if (!cloud->warning.empty()) cloud->warning = path.string() + ": " + cloud->warning;
   return cloud;
+}
+
+bool has_wide_colors(const PlyHeader& header) {
+  const auto element = std::ranges::find(header.elements, "vertex", &PlyElement::name);
+  if (element == header.elements.end()) return false;
+  const Result<VertexLayout> layout = find_vertex_layout(*element);
+  return layout && layout->colors &&
+         get_ply_type_size(element->properties[layout->colors->front()].type) > 1;
 }
 
 }  // namespace voxcast

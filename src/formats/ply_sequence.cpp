@@ -12,28 +12,57 @@ Result<PlySequence> PlySequence::open(std::span<const std::filesystem::path> inp
   VOXCAST_RETURN_IF_ERROR(paths);
   PlySequence sequence;
   sequence.paths_ = *std::move(paths);
-  if (sequence.paths_.size() == 1) return sequence;
-  for (std::size_t index = 0; index < sequence.paths_.size(); ++index) {
-    // A pipe can be read only once.
-    if (std::error_code ignored; !is_regular_file(sequence.paths_[index], ignored)) continue;
-    const Result<PlyCloud> cloud = sequence.read_frame(index);
-    VOXCAST_RETURN_IF_ERROR(cloud);
-    if (cloud->color_maxima.empty()) break;
-    sequence.options_.color_maxima = cloud->color_maxima;
-  }
+  for (std::size_t index = 0; index < sequence.paths_.size(); ++index)
+    VOXCAST_RETURN_IF_ERROR(sequence.scan_frame(index));
   return sequence;
 }
 
+// Leaves it to read_frame() to report a malformed header.
+Status PlySequence::scan_frame(std::size_t frame_index) {
+  constexpr std::size_t usual_header_size = 4096;
+  const std::filesystem::path& path = paths_[frame_index];
+  VOXCAST_RETURN_IF_ERROR(spool_.add_input(path));
+  Result<Bytes> contents = spool_.read_start(path, usual_header_size);
+  if (contents && !parse_ply_header(as_string_view(*contents))) contents = spool_.read_input(path);
+  VOXCAST_RETURN_IF_ERROR(contents);
+  const Result<PlyHeader> header = parse_ply_header(as_string_view(*contents));
+  if (!header) return {};
+  const auto has_vertices = [](const PlyElement& element) {
+    return element.name == "vertex" && element.record_count > 0;
+  };
+  if (!options_.offset && std::ranges::any_of(header->elements, has_vertices))
+    options_.offset = header->offset;
+  if (paths_.size() == 1 || !has_wide_colors(*header)) return {};
+  const Result<PlyCloud> cloud = read_frame(frame_index);
+  VOXCAST_RETURN_IF_ERROR(cloud);
+  options_.color_maxima = cloud->color_maxima;
+  return {};
+}
+
+Result<PlyCloud> PlySequence::read_frame(std::size_t frame_index) const {
+  const Result<Bytes> contents = spool_.read_input(paths_[frame_index]);
+  VOXCAST_RETURN_IF_ERROR(contents);
+  return parse_ply_file(paths_[frame_index], *contents, options_);
+}
+
 bool PlySequence::center_coordinates() {
+  // Beyond this, floats may round later frames even if they hold the first.
+  constexpr double max_precise_coordinate = 4096;
   for (std::size_t index = 0; index < paths_.size(); ++index) {
-    if (std::error_code ignored; !is_regular_file(paths_[index], ignored)) return false;
-    const Result<PlyCloud> cloud = read_frame(index);
-    if (cloud && cloud->points.empty()) continue;
-    if (!cloud || cloud->max_rounding_error == 0) return false;
+    Result<PlyCloud> cloud = read_frame(index);
+    if (!cloud) return false;
+    remove_stray_points(cloud->points);
+    if (cloud->points.empty()) continue;
     const PointBounds bounds = find_core_bounds(cloud->points);
-    for (int axis = 0; axis < 3; ++axis)
-      options_.offset[axis] += std::round(bounds.get_center(axis));
-    return true;
+    const CoordinateOffset old_offset = get_offset();
+    CoordinateOffset offset = old_offset;
+    bool may_round = cloud->max_rounding_error > 0;
+    for (int axis = 0; axis < 3; ++axis) {
+      offset[axis] += std::round(bounds.get_center(axis));
+      may_round |= std::abs(bounds.get_center(axis)) > max_precise_coordinate;
+    }
+    if (may_round) options_.offset = offset;
+    return get_offset() != old_offset;
   }
   return false;
 }

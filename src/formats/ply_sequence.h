@@ -1,29 +1,33 @@
 #pragma once
 
+#include "formats/input_spool.h"
 #include "formats/ply.h"
 
 namespace voxcast {
 
-// PLY files that are the frames of one sequence, and therefore share one range of color values.
+// PLY files that are the frames of one sequence, and therefore share one range of color values
+// and one offset.
 class PlySequence {
  public:
-  // inputs are as for list_ply_files(). Reads every file if the first has colors wider than a byte.
+  // inputs are as for list_ply_files(). Reads every header, and all of a pipe or of a file with
+  // colors wider than a byte. The offset is that of the first frame with vertices.
   static Result<PlySequence> open(std::span<const std::filesystem::path> inputs);
 
   const std::vector<std::filesystem::path>& get_paths() const { return paths_; }
 
-  // If floats round the coordinates of the first non-empty frame, makes all frames relative to a
-  // whole-numbered offset near its center, and returns true.
+  // If floats may round the coordinates of the first non-empty frame, moves the offset by whole
+  // numbers to near its center. Returns true if it has changed.
   bool center_coordinates();
-  const CoordinateOffset& get_offset() const { return options_.offset; }
+  CoordinateOffset get_offset() const { return options_.offset.value_or(CoordinateOffset{}); }
 
   // Thread-safe.
-  Result<PlyCloud> read_frame(std::size_t frame_index) const {
-    return read_ply_file(paths_[frame_index], options_);
-  }
+  Result<PlyCloud> read_frame(std::size_t frame_index) const;
 
  private:
+  Status scan_frame(std::size_t frame_index);
+
   std::vector<std::filesystem::path> paths_;
+  InputSpool spool_;
   PlyReadOptions options_;
 };
 

@@ -45,7 +45,7 @@ Status PlySequenceWriter::check_no_frame_remains(std::uint64_t frame_count) cons
 Status PlySequenceWriter::write_frame(std::uint64_t frame_index, std::span<const Point> points,
                                       const CoordinateOffset& offset) const {
   return write_file(directory_ / get_frame_file_name(frame_index), serialize_ply(points, offset),
-                    {.is_durable = false});
+                    {.is_durable = false, .is_unnamed = true});
 }
 
 }  // namespace voxcast

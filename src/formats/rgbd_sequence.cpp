@@ -1,5 +1,6 @@
 #include "formats/rgbd_sequence.h"
 
+#include <algorithm>
 #include <array>
 #include <cmath>
 #include <map>
@@ -32,7 +33,7 @@ Result<PathsByTime> read_frame_list(const fs::path& list_path) {
     if (!time_s || !std::isfinite(*time_s) || line.empty() ||
         !paths.emplace(*time_s, list_path.parent_path() / line).second) {
       return make_error(ErrorCode::InvalidInput,
-                        fmt::format("{}: line {}: expected a unique time in seconds and a path",
+                        fmt::format("{}: line {}: expected a unique time and a path",
                                     list_path.string(), line_number));
     }
   }
@@ -40,6 +41,59 @@ Result<PathsByTime> read_frame_list(const fs::path& list_path) {
     return make_error(ErrorCode::InvalidInput, list_path.string() + ": the list has no frame");
   }
   return paths;
+}
+
+// Returns 0 for a single frame.
+double find_median_interval(const PathsByTime& paths) {
+  std::vector<double> intervals;
+  for (auto entry = paths.begin(); std::next(entry) != paths.end(); ++entry)
+    intervals.push_back(std::next(entry)->first - entry->first);
+  std::ranges::sort(intervals);
+  return intervals.empty() ? 0 : intervals[(intervals.size() - 1) / 2];
+}
+
+// A list has no unit. Of seconds, ms, us and ns, it is the largest that gives a plausible frame
+// interval and a plausible date.
+double infer_units_per_second(const PathsByTime& paths) {
+  constexpr double max_interval_s = 8, max_time_s = 1e10;
+  const double excess =
+      std::max(find_median_interval(paths) / max_interval_s, paths.begin()->first / max_time_s);
+  double units_per_second = 1;
+  while (units_per_second < 1e9 && excess >= units_per_second) units_per_second *= 1000;
+  return units_per_second;
+}
+
+// Returns the frames by their time in seconds.
+Result<PathsByTime> read_timed_frames(const fs::path& list_path) {
+  constexpr double max_gap_s = 60;
+  const Result<PathsByTime> listed = read_frame_list(list_path);
+  VOXCAST_RETURN_IF_ERROR(listed);
+  const double units_per_second = infer_units_per_second(*listed);
+  PathsByTime paths;
+  for (const auto& [time, path] : *listed) {
+    const double time_s = time / units_per_second;
+    if (!paths.empty() && time_s - paths.rbegin()->first > max_gap_s) {
+      return make_error(
+          ErrorCode::InvalidInput,
+          fmt::format("{}: no frame for {:g} s before {}; the limit is {} s", list_path.string(),
+                      time_s - paths.rbegin()->first, path.filename().string(), max_gap_s));
+    }
+    paths.emplace(time_s, path);
+  }
+  return paths;
+}
+
+// Otherwise every depth image would get the same color image.
+Status check_overlap(const fs::path& directory, const PathsByTime& depths,
+                     const PathsByTime& colors) {
+  constexpr double max_distance_s = 1;
+  if (colors.size() == 1 || (colors.begin()->first <= depths.rbegin()->first + max_distance_s &&
+                             depths.begin()->first <= colors.rbegin()->first + max_distance_s))
+    return {};
+  return make_error(ErrorCode::InvalidInput,
+                    fmt::format("{}: depth.txt starts at {} s and rgb.txt at {} s, and they do not "
+                                "overlap; their times must be on the same clock",
+                                directory.string(), depths.begin()->first, colors.begin()->first));
 }
 
 }  // namespace
@@ -50,10 +104,11 @@ bool is_rgbd_directory(const fs::path& directory) {
 }
 
 Result<std::vector<RgbdFrameFiles>> list_rgbd_frames(const fs::path& directory) {
-  const auto depth_paths = read_frame_list(directory / "depth.txt");
+  const auto depth_paths = read_timed_frames(directory / "depth.txt");
   VOXCAST_RETURN_IF_ERROR(depth_paths);
-  const auto color_paths = read_frame_list(directory / "rgb.txt");
+  const auto color_paths = read_timed_frames(directory / "rgb.txt");
   VOXCAST_RETURN_IF_ERROR(color_paths);
+  VOXCAST_RETURN_IF_ERROR(check_overlap(directory, *depth_paths, *color_paths));
   std::vector<RgbdFrameFiles> frames;
   auto color = color_paths->begin();
   for (const auto& [time_s, depth_path] : *depth_paths) {

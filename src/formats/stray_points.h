@@ -24,7 +24,8 @@ struct PointBounds {
 PointBounds find_core_bounds(std::span<const Point> points);
 
 // Removes the points that are farther from the core bounds than twice their largest extent, and
-// returns their count.
+// placeholders: many points at one position, which is how organized clouds store invalid pixels.
+// Returns their count.
 std::size_t remove_stray_points(PointCloud& points);
 
 }  // namespace voxcast

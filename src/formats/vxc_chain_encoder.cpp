@@ -9,6 +9,7 @@
 
 #include "codec/frame_units.h"
 #include "codec/voxelize.h"
+#include "formats/verified_frame_encoder.h"
 #include "formats/vxc_bitrate.h"
 #include "formats/vxc_grid.h"
 #include "formats/vxc_records.h"
@@ -47,7 +48,10 @@ struct InputFrame {
 };
 
 Result<InputFrame> voxelize_cloud(const PlyCloud& cloud, double voxel_size,
-                                  const std::optional<VoxelGrid>& previous_grid) {
+                                  const std::optional<VoxelGrid>& previous_grid,
+                                  const CoordinateOffset& offset) {
+  const Result<VoxelGrid> grid = fit_voxel_grid(cloud.points, voxel_size, previous_grid, offset);
+  VOXCAST_RETURN_IF_ERROR(grid);
   if (cloud.max_rounding_error > voxel_size / 4) {
     return make_error(
         ErrorCode::InvalidInput,
@@ -56,8 +60,6 @@ Result<InputFrame> voxelize_cloud(const PlyCloud& cloud, double voxel_size,
             "move the cloud closer to the origin or use a larger --voxel-size",
             cloud.max_rounding_error, voxel_size));
   }
-  const Result<VoxelGrid> grid = fit_voxel_grid(cloud.points, voxel_size, previous_grid);
-  VOXCAST_RETURN_IF_ERROR(grid);
   VoxelizedCloud voxelized = voxelize_points(cloud.points, *grid);
   if (voxelized.outside_grid_count > 0) {
     return make_error(
@@ -106,18 +108,18 @@ class ChainEncoder {
   // progress_share is the fraction of the remaining progress that this pass reports.
   Result<EncodedChain> encode_frames(const OperatingPoint& point, double progress_share = 1,
                                      std::size_t max_frame_count = SIZE_MAX) {
-    FrameEncoder encoder({.quality = options_.quality,
-                          .step_code_offset = point.step_code_offset,
-                          .max_base_layer_size = max_base_layer_size_,
-                          .voxels_per_slice = voxels_per_slice,
-                          .parallel_for = run_encoder_tasks});
+    VerifiedFrameEncoder encoder({.quality = options_.quality,
+                                  .step_code_offset = point.step_code_offset,
+                                  .max_base_layer_size = max_base_layer_size_,
+                                  .voxels_per_slice = voxels_per_slice,
+                                  .parallel_for = run_encoder_tasks});
     EncodedChain chain;
     std::optional<VoxelGrid> grid;
     for (std::size_t index = 0; index < std::min(cached_frames_.size(), max_frame_count); ++index) {
       const Result<InputFrame> frame = load_frame(index, grid);
       VOXCAST_RETURN_IF_ERROR(frame);
       grid = frame->grid;
-      const Result<FrameLayers> layers = encoder.encode(
+      const Result<FrameLayers> layers = encoder.encode_frame(
           frame->voxels, *grid,
           {.capture_time = ClusterTime(from_seconds((first_index_ + index) / ply_frame_rate_hz)),
            .layer_limit = point.layer_limit,
@@ -194,21 +196,18 @@ class ChainEncoder {
     return prepend_path(sequence_.get_paths()[first_index_ + index], error);
   }
 
-  // Keeps frames for further passes: as many as fit max_cached_voxel_count, and those of pipes.
+  // Keeps frames for further passes: as many as fit max_cached_voxel_count.
   Result<InputFrame> load_frame(std::size_t index, const std::optional<VoxelGrid>& previous_grid) {
     constexpr std::size_t max_cached_voxel_count = 10'000'000;
     if (cached_frames_[index]) return *cached_frames_[index];
     const Result<PlyCloud> cloud = sequence_.read_frame(first_index_ + index);
     VOXCAST_RETURN_IF_ERROR(cloud);
-    Result<InputFrame> frame = voxelize_cloud(*cloud, *options_.voxel_size, previous_grid);
+    Result<InputFrame> frame =
+        voxelize_cloud(*cloud, *options_.voxel_size, previous_grid, sequence_.get_offset());
     if (!frame) return describe_error(index, frame.error());
     loaded_voxel_count_ += frame->voxels.size();
-    std::error_code ignored;
-    if (options_.bitrate_mbps &&
-        (loaded_voxel_count_ <= max_cached_voxel_count ||
-         !std::filesystem::is_regular_file(sequence_.get_paths()[first_index_ + index], ignored))) {
+    if (options_.bitrate_mbps && loaded_voxel_count_ <= max_cached_voxel_count)
       cached_frames_[index] = *frame;
-    }
     return frame;
   }
 

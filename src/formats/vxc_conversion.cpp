@@ -212,8 +212,7 @@ Result<VxcEncodeSummary> encode_ply_files(const VxcEncodeOptions& options,
   // Whether floats are precise enough depends on the voxel size, so an offset is the second
   // attempt.
   if (summary || !sequence->center_coordinates()) return summary;
-  Result<VxcEncodeSummary> centered_summary = write_sequence(*sequence, options, report_progress);
-  return centered_summary ? centered_summary : summary;
+  return write_sequence(*sequence, options, report_progress);
 }
 
 Result<std::uint64_t> decode_vxc_file(const VxcDecodeOptions& options,

@@ -25,6 +25,13 @@ VxcRecord parse_record_body(ByteReader& reader) {
   return VxcEnd{};
 }
 
+bool needs_version_2(const VxcRecord& record) {
+  const auto* layers = std::get_if<std::vector<SharedLayer>>(&record);
+  return layers != nullptr && std::ranges::any_of(*layers, [](const SharedLayer& layer) {
+           return layer->role != LayerRole{};
+         });
+}
+
 // A forgotten output name before a glob makes the first input the output.
 Status check_replaceable(const std::filesystem::path& path) {
   std::error_code ignored;
@@ -42,7 +49,7 @@ Status check_replaceable(const std::filesystem::path& path) {
 
 Result<VxcWriter> VxcWriter::create(const std::filesystem::path& path) {
   VOXCAST_RETURN_IF_ERROR(check_replaceable(path));
-  Result<OutputFile> file = OutputFile::create(path);
+  Result<OutputFile> file = OutputFile::create(path, {.is_unnamed = true});
   VOXCAST_RETURN_IF_ERROR(file);
   Bytes header(std::begin(signature), std::end(signature));
   ByteWriter(header).write<std::uint32_t>(vxc_version);
@@ -93,7 +100,8 @@ Result<VxcReader> VxcReader::open(std::istream& input) {
   if (!status || !std::ranges::equal(header.read_bytes(sizeof(signature)), signature)) {
     return make_error(ErrorCode::InvalidInput, "not a .vxc file: the signature is missing");
   }
-  if (const auto version = header.read<std::uint32_t>(); version < 1 || version > vxc_version) {
+  const auto version = reader.version_ = header.read<std::uint32_t>();
+  if (version < 1 || version > vxc_version) {
     return make_error(ErrorCode::InvalidInput,
                       fmt::format(".vxc version {} is not supported; this program reads 1 to {}",
                                   version, vxc_version));
@@ -138,6 +146,9 @@ Result<VxcRecord> VxcReader::read_record() {
   ByteReader body(ByteSpan(buffer_).first(size));
   VxcRecord record = parse_record_body(body);
   if (!body.is_complete()) return make_corruption_error("is invalid");
+  // No checksum covers the version, so the records must agree with it.
+  if (version_ == 1 && needs_version_2(record))
+    return make_corruption_error("needs version 2, but the file's header has version 1");
   if (std::holds_alternative<VxcEnd>(record) &&
       input_->peek() != std::istream::traits_type::eof()) {
     return make_corruption_error("marks the end, but more bytes follow");

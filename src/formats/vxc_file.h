@@ -57,6 +57,7 @@ class VxcReader {
 
   std::istream* input_;
   Bytes buffer_;
+  std::uint32_t version_ = 0;
   std::uint64_t checksum_ = 0, offset_ = 0;
 };
 

@@ -78,7 +78,8 @@ double VoxelSizeEstimator::estimate_voxel_size() const {
 }
 
 Result<VoxelGrid> fit_voxel_grid(std::span<const Point> points, double voxel_size,
-                                 const std::optional<VoxelGrid>& previous_grid) {
+                                 const std::optional<VoxelGrid>& previous_grid,
+                                 const CoordinateOffset& offset) {
   // An aligned origin keeps the octree of a cloud that was voxelized by another tool.
   constexpr double alignment = 1024;
   VoxelGrid grid{.voxel_size = voxel_size};
@@ -94,7 +95,8 @@ Result<VoxelGrid> fit_voxel_grid(std::span<const Point> points, double voxel_siz
           ErrorCode::LimitExceeded,
           fmt::format("{} ranges from {:g} to {:g}, which is more than {} voxels of size {:g}; "
                       "remove any stray point, or use --voxel-size {:.2g} or more",
-                      "xyz"[axis], min[axis], max[axis], max_grid_extent, voxel_size,
+                      "xyz"[axis], offset[axis] + min[axis], offset[axis] + max[axis],
+                      max_grid_extent, voxel_size,
                       1.06 * (max[axis] - min[axis]) / max_grid_extent));
     }
     // Leaves room to move in both directions.

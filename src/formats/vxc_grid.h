@@ -5,6 +5,7 @@
 
 #include "core/points.h"
 #include "core/result.h"
+#include "formats/ply_header.h"
 
 // Chooses voxel grids for clouds in any unit and at any offset.
 namespace voxcast {
@@ -28,8 +29,10 @@ class VoxelSizeEstimator {
 };
 
 // Returns a grid that holds every point and has voxel centers at multiples of voxel_size. It is
-// previous_grid whenever that qualifies, so that the next frame can be a delta.
+// previous_grid whenever that qualifies, so that the next frame can be a delta. An error
+// message adds offset to the coordinates.
 Result<VoxelGrid> fit_voxel_grid(std::span<const Point> points, double voxel_size,
-                                 const std::optional<VoxelGrid>& previous_grid = {});
+                                 const std::optional<VoxelGrid>& previous_grid = {},
+                                 const CoordinateOffset& offset = {});
 
 }  // namespace voxcast

@@ -17,7 +17,7 @@ FusedBrick BrickFuser::fuse_brick(BrickKey key, SampleGroups sample_groups, std:
   surface_.fit_cells(cells_, selected_voxels_);
   const std::size_t outlier_count = select_nonplanar_voxels(image_count);
   return {colorizer_.colorize_voxels(selected_voxels_, cells_, get_margin_origin(key), grid),
-          outlier_count};
+          outlier_count, has_finished_voxels_};
 }
 
 std::size_t BrickFuser::select_nonplanar_voxels(std::size_t image_count) {
@@ -27,6 +27,7 @@ std::size_t BrickFuser::select_nonplanar_voxels(std::size_t image_count) {
   const int scale = cells_.window_scale;
   const float min_sample_fraction = min_voxel_sample_fraction / static_cast<float>(scale * scale);
   std::size_t outlier_count = 0;
+  has_finished_voxels_ = false;
   for (const int index : std::span(surface_.nonplanar_indices).first(surface_.nonplanar_count)) {
     const float window_sample_count = surface_.window_sample_counts[index];
     const CellShape shape = surface_.get_shape(index);
@@ -37,6 +38,7 @@ std::size_t BrickFuser::select_nonplanar_voxels(std::size_t image_count) {
     } else if (shape == CellShape::Particle) {
       selected_voxels_.push_back(flags + surface_.centroid_voxels[index]);
     } else if (shape == CellShape::Finished) {
+      has_finished_voxels_ = true;
       select_sampled_voxels(index, 0, unfiltered_color_flag);
     } else {
       select_sampled_voxels(index, min_sample_fraction * window_sample_count, flags);

@@ -10,6 +10,7 @@ namespace voxcast::fusion {
 struct FusedBrick {
   std::span<const ColoredVoxel> voxels;  // A voxel may lie just outside the brick.
   std::size_t outlier_count = 0;         // Samples that were dropped.
+  bool has_finished_voxels = false;      // Of a point cloud, which no filter may change.
 };
 
 // One thread's workspace: turns the samples of a brick into voxels. Where no plane fits (fingers,
@@ -29,6 +30,7 @@ class BrickFuser {
   SurfaceFit surface_;
   VoxelColorizer colorizer_;
   std::vector<LocalVoxel> selected_voxels_;  // With duplicates.
+  bool has_finished_voxels_ = false;
 };
 
 }  // namespace voxcast::fusion

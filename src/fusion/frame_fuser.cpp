@@ -27,6 +27,8 @@ class FrameFuser::Implementation {
       const fusion::FusedBrick fused =
           worker.fuser.fuse_brick(brick.key, groups, images.size(), grid_);
       brick.outlier_count = fused.outlier_count;
+      // Without a previous output, the filter passes every voxel through.
+      if (fused.has_finished_voxels) brick.output.voxels.clear();
       worker.temporal_filter.filter_brick(brick.key, fused.voxels, brick.output);
     });
     std::size_t voxel_count = 0;

@@ -41,6 +41,10 @@ std::string make_temporary_name() {
   return ".voxcast-" + std::to_string(random()) + std::to_string(random()) + ".tmp";
 }
 
+std::string get_descriptor_path(const FileDescriptor& descriptor) {
+  return "/proc/self/fd/" + std::to_string(descriptor.get());
+}
+
 }  // namespace
 
 Result<Bytes> read_file(const std::filesystem::path& path) { return read_into_buffer<Bytes>(path); }
@@ -77,10 +81,17 @@ Result<OutputFile> OutputFile::create(const std::filesystem::path& path,
     if (error) return make_errno_error("resolve " + path.string());
   }
   const auto temporary_path = file.target_path_.parent_path() / make_temporary_name();
-  file.descriptor_ =
-      FileDescriptor(open(temporary_path.c_str(), O_WRONLY | O_CREAT | O_EXCL | O_CLOEXEC,
-                          options.is_private ? 0600 : 0666));
-  if (!file.descriptor_.is_open()) return make_errno_error("write " + path.string());
+  const mode_t mode = options.is_private ? 0600 : 0666;
+  if (options.is_unnamed) {
+    file.descriptor_ = FileDescriptor(
+        open((temporary_path.parent_path() / ".").c_str(), O_WRONLY | O_TMPFILE | O_CLOEXEC, mode));
+    file.is_unnamed_ = access(get_descriptor_path(file.descriptor_).c_str(), F_OK) == 0;
+  }
+  if (!file.is_unnamed_) {
+    file.descriptor_ =
+        FileDescriptor(open(temporary_path.c_str(), O_WRONLY | O_CREAT | O_EXCL | O_CLOEXEC, mode));
+    if (!file.descriptor_.is_open()) return make_errno_error("write " + path.string());
+  }
   file.temporary_path_ = temporary_path;
   if (target_exists && !options.is_private &&
       fchmod(file.descriptor_.get(), target_status.st_mode & 0777) != 0) {
@@ -94,6 +105,7 @@ OutputFile::OutputFile(OutputFile&& other) noexcept
       temporary_path_(std::exchange(other.temporary_path_, {})),
       descriptor_(std::move(other.descriptor_)),
       is_durable_(other.is_durable_),
+      is_unnamed_(other.is_unnamed_),
       status_(std::move(other.status_)) {}
 
 OutputFile::~OutputFile() {
@@ -113,7 +125,18 @@ Status OutputFile::write(ByteSpan bytes) {
   return status_;
 }
 
+// Syncs first, so that the name exists only briefly.
+Status OutputFile::link_temporary_file() {
+  if ((is_durable_ && fsync(descriptor_.get()) != 0) ||
+      linkat(AT_FDCWD, get_descriptor_path(descriptor_).c_str(), AT_FDCWD, temporary_path_.c_str(),
+             AT_SYMLINK_FOLLOW) != 0) {
+    return make_errno_error("write " + target_path_.string());
+  }
+  return {};
+}
+
 Status OutputFile::commit() {
+  if (status_ && is_unnamed_) status_ = link_temporary_file();
   if (!status_ || temporary_path_.empty()) return status_;
   // The error is kept: the kernel reports a failed writeback once, so a second fsync would succeed.
   if (is_durable_ && fsync(descriptor_.get()) != 0) {

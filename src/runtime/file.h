@@ -19,6 +19,9 @@ Status sync_directory(const std::filesystem::path& directory);
 struct OutputFileOptions {
   bool is_private = false;  // Mode 0600, for keys. Otherwise a replaced file keeps its mode.
   bool is_durable = true;   // commit() calls fsync on the file and its directory.
+  // The temporary file gets its name only in commit(), so a killed process leaves nothing. That
+  // needs a file system with O_TMPFILE, and is ignored on others.
+  bool is_unnamed = false;
 };
 
 // Writes a temporary file beside the target and renames it in commit(), so the target is either
@@ -39,11 +42,12 @@ class OutputFile {
 
  private:
   OutputFile() = default;
+  Status link_temporary_file();
 
   std::filesystem::path target_path_;
   std::filesystem::path temporary_path_;  // Empty after the rename, and for a device or a pipe.
   FileDescriptor descriptor_;
-  bool is_durable_ = true;
+  bool is_durable_ = true, is_unnamed_ = false;
   Status status_;
 };
 

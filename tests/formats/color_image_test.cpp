@@ -44,5 +44,26 @@ TEST(ColorImageTest, ResamplesOnlyToTheSameAspectRatio) {
               HasSubstr("aspect ratio"));
 }
 
+TEST(ColorImageTest, IgnoresPaddingInAJpegButNotMissingData) {
+  const TemporaryDirectory directory;
+  const auto read_contents = [&](const std::string& contents) {
+    EXPECT_TRUE(write_file(directory / "color", as_byte_span(contents), {.is_durable = false}));
+    return read_color_image(directory / "color", 32, 16);
+  };
+  ColorRaster input{32, 16};
+  for (int index = 0; index < 512; ++index) input.pixels.emplace_back(index * 7, index / 2, 9);
+  const std::string contents(as_string_view(encode_jpeg(input)));
+  const ColorRaster expected = *read_contents(contents);
+  for (const std::size_t offset :
+       {contents.size(), contents.size() - 2, contents.find("\xff\xdb")}) {
+    std::string padded = std::string(contents).insert(offset, 64, '\0');
+    const Result<ColorRaster> raster = read_contents(padded);
+    ASSERT_TRUE(raster) << raster.error().message;
+    EXPECT_EQ(*raster, expected);
+    if (offset > contents.size() / 2) continue;
+    EXPECT_FALSE(read_contents(padded.erase(padded.size() - 42, 40)));
+  }
+}
+
 }  // namespace
 }  // namespace voxcast

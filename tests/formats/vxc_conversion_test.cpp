@@ -242,5 +242,28 @@ TEST_F(VxcBitrateTest, RefusesABitrateThatNoFileCanMeet) {
   }
 }
 
+TEST_F(VxcConversionTest, EveryFrameHas38DecibelsAtTheDefaultQuality) {
+  Random random(1);
+  std::vector<std::vector<Voxel>> inputs_by_frame;
+  for (const int count : {1, 2, 8, 8, 30, 100, 100, 100, 100, 687, 3000})
+    add_random_voxels(count, 2000, random, inputs_by_frame.emplace_back());
+  for (int contrast = 6; contrast < 24; ++contrast) {
+    for (Voxel& voxel : inputs_by_frame.emplace_back(make_sheet(40))) {
+      const auto gray = static_cast<std::uint8_t>(100 + (voxel.x + voxel.y) % 2 * contrast);
+      voxel.color = {gray, gray, gray};
+    }
+  }
+  for (std::size_t index = 0; index < inputs_by_frame.size(); ++index) {
+    PointCloud points;
+    for (const Voxel& voxel : inputs_by_frame[index])
+      points.push_back({1.0F * voxel.x, 1.0F * voxel.y, 1.0F * voxel.z, voxel.color});
+    add_input(std::to_string(index) + ".ply", points);
+  }
+  ASSERT_TRUE(encode_inputs());
+  const std::vector<PointCloud> frames = decode_output();
+  for (std::size_t index = 0; index < inputs_by_frame.size(); ++index)
+    EXPECT_GE(expect_exact_geometry(frames[index], inputs_by_frame[index]), 38) << index;
+}
+
 }  // namespace
 }  // namespace voxcast

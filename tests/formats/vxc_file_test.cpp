@@ -78,5 +78,18 @@ TEST_F(VxcFileTest, NamesAnUnsupportedVersion) {
             ".vxc version 3 is not supported; this program reads 1 to 2");
 }
 
+TEST_F(VxcFileTest, RefusesAVersionThatCannotHoldItsFrames) {
+  contents[4] = 1;
+  EXPECT_FALSE(read_records(contents));
+}
+
+TEST_F(VxcFileTest, UnfinishedFileHasNoNameThatAKilledWriterWouldLeave) {
+  VxcWriter writer = *VxcWriter::create(path);
+  ASSERT_TRUE(writer.write_frame(layers));
+  EXPECT_EQ(std::distance(std::filesystem::directory_iterator(directory.get_path()), {}), 1);
+  ASSERT_TRUE(writer.finish());
+  EXPECT_EQ(read_records(*read_text_file(path))->size(), 1U);
+}
+
 }  // namespace
 }  // namespace voxcast

@@ -139,5 +139,38 @@ TEST(ImageSourceTest, RealRgbdSequenceAppearsOnTheStage) {
   EXPECT_GT(frame.voxels.size(), 50'000U);
 }
 
+TEST(ImageSourceTest, SlowlyChangingPlyFramesAreNotFiltered) {
+  const TemporaryDirectory directory;
+  for (std::uint8_t frame_index = 0; frame_index < 4; ++frame_index) {
+    PointCloud points;
+    for (int x = 0; x < 48; ++x) {
+      for (int y = 0; y < 48; ++y)
+        points.push_back({1.0F * x, 1.0F * y, 1.0F * (x > 20 + frame_index), {frame_index, 9, 9}});
+    }
+    ASSERT_TRUE(
+        write_file(directory / (std::to_string(frame_index) + ".ply"), serialize_ply(points)));
+  }
+  const auto source = open_recording_source({.inputs = {directory.get_path()}});
+  FrameFuser fuser;
+  for (int frame_index = 0; frame_index < 4; ++frame_index) {
+    const auto image = (*source)->read_image(ClusterTime(from_seconds(frame_index / 30.0)));
+    EXPECT_TRUE(std::ranges::is_permutation(fuser.fuse_images({&*image, 1}).voxels,
+                                            fuse_frame(**source, frame_index).voxels));
+  }
+}
+
+TEST(ImageSourceTest, PlaceholdersOfInvalidPixelsAffectNeitherUnitNorSize) {
+  const TemporaryDirectory directory;
+  for (const Point& placeholder : {Point{}, {-1, -1, -1}, {0, 0, 65535}}) {
+    for (const int placeholder_count : {20, 10'000}) {
+      PointCloud points(placeholder_count, placeholder);
+      for (int index = 0; index <= 170; ++index) points.push_back({0.5F, 1 + index / 100.0F, 2.5F});
+      ASSERT_TRUE(write_file(directory / "a.ply", serialize_ply(points)));
+      EXPECT_THAT((*open_recording_source({.inputs = {directory / "a.ply"}}))->get_notes()[0],
+                  testing::HasSubstr("1.70 m tall, 0.00 m wide"));
+    }
+  }
+}
+
 }  // namespace
 }  // namespace voxcast

@@ -1,0 +1,18 @@
+# Four kinds of file were misread, and killed writers left files
+
+FILE-15 and a lead; found by an independent tester (a model) of the codec and files. They had no scripts; each was reproduced by
+its test.
+
+- **Symptom.** A changed .vxc version byte was not noticed. A padded JPEG file was refused. `1.1.ply` came before `1.033333.ply`.
+  RGB-D times in nanoseconds froze the picture. A killed `encode` left `.voxcast-*.tmp`.
+- **Cause.** No checksum covers the version. TurboJPEG reports only that there was a warning, and the first one. Every run of
+  digits was an integer. Times were always seconds. The temporary file had a name from the start.
+- **Fix.** A version 1 file must not hold version 2 frames. JPEG goes through libjpeg, which names each warning, so missing data
+  is still refused. The other names in a directory show whether digits are a fraction, or it is refused. The unit follows from the
+  frame interval, and gaps or lists on different clocks are refused. .vxc and PLY output use `O_TMPFILE`.
+- **Cost and limits.** Changing version 1 to 2 cannot be detected: released exports of old archives have exactly those bytes, and
+  decode to the same points. A process killed while it replaces a small file, such as a node's state, can still leave the
+  temporary one.
+- **Test.** `VxcFileTest.RefusesAVersionThatCannotHoldItsFrames` and `UnfinishedFileHasNoNameThatAKilledWriterWouldLeave`,
+  `ColorImageTest.IgnoresPaddingInAJpegButNotMissingData`,
+  `PlySequenceTest.DigitsAfterAPointAreAFractionOrAnIndexAsTheOtherNamesShow`, `RgbdSequenceTest`.

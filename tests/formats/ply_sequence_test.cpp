@@ -1,0 +1,154 @@
+#include "formats/ply_sequence.h"
+
+#include <unistd.h>
+
+#include <gmock/gmock.h>
+
+#include "formats/ply_sequence_writer.h"
+#include "formats/vxc_conversion.h"
+#include "runtime/file.h"
+#include "runtime/temporary_directory.h"
+
+namespace voxcast {
+namespace {
+
+using testing::HasSubstr;
+
+// body has one line for each vertex.
+std::string make_ply(const std::string& body, const std::string& color_type = "",
+                     const std::string& comment = "") {
+  std::string header = "ply\nformat ascii 1.0\ncomment " + comment + "\nelement vertex " +
+                       std::to_string(std::ranges::count(body, '\n')) +
+                       "\nproperty float x\nproperty float y\nproperty float z\n";
+  for (const char* name : {" red\n", " green\n", " blue\n"})
+    header += color_type.empty() ? "" : "property " + color_type + name;
+  return header + "end_header\n" + body;
+}
+
+// 100 points along y, 10 mm apart.
+std::string make_map_body() {
+  std::string body;
+  for (int index = 0; index < 100; ++index)
+    body += "500000.1 " + std::to_string(5'400'000 + index / 100.0) + " 100\n";
+  return body;
+}
+
+class PlySequenceTest : public testing::Test {
+ protected:
+  void add_file(const std::string& contents) {
+    inputs_.push_back(directory_ / (std::to_string(inputs_.size()) + ".ply"));
+    ASSERT_TRUE(write_file(inputs_.back(), as_byte_span(contents), {.is_durable = false}));
+  }
+
+  void add_pipe(const std::string& contents) {
+    int ends[2];
+    ASSERT_EQ(pipe(ends), 0);
+    pipes_.emplace_back(ends[0]);
+    ASSERT_EQ(write(FileDescriptor(ends[1]).get(), contents.data(), contents.size()),
+              std::ssize(contents));
+    inputs_.emplace_back("/dev/fd/" + std::to_string(ends[0]));
+  }
+
+  // Encodes the inputs and replaces them by the decoded frames.
+  Result<VxcEncodeSummary> transcode_inputs() {
+    const auto path = directory_ / "show.vxc";
+    Result<VxcEncodeSummary> summary = encode_ply_files({inputs_, path}, [](double) {});
+    VOXCAST_RETURN_IF_ERROR(summary);
+    inputs_ = {directory_ / "decoded"};
+    VOXCAST_RETURN_IF_ERROR(decode_vxc_file({path, inputs_[0]}, [](double) {}));
+    return summary;
+  }
+
+  void expect_map_frame(int frame_index, double first_y = 5'400'000) {
+    const Result<VxcEncodeSummary> summary = transcode_inputs();
+    ASSERT_TRUE(summary) << summary.error().message;
+    PointCloud points = read_ply_file(inputs_[0] / get_frame_file_name(frame_index))->points;
+    ASSERT_EQ(points.size(), 100U);
+    std::ranges::sort(points, {}, &Point::y);
+    for (int index = 0; index < 100; ++index)
+      ASSERT_NEAR(summary->offset[1] + points[index].y, first_y + index / 100.0, 0.004);
+  }
+
+  Result<std::vector<std::string>> list_names(const std::vector<std::string>& names) {
+    const TemporaryDirectory directory;
+    for (const std::string& name : names)
+      VOXCAST_RETURN_IF_ERROR(write_file(directory / (name + ".ply"), {}, {.is_durable = false}));
+    const auto paths = list_ply_files(std::vector{directory.get_path()});
+    VOXCAST_RETURN_IF_ERROR(paths);
+    std::vector<std::string> stems;
+    for (const std::filesystem::path& path : *paths) stems.push_back(path.stem());
+    return stems;
+  }
+
+  TemporaryDirectory directory_;
+  std::vector<std::filesystem::path> inputs_;
+  std::vector<FileDescriptor> pipes_;
+};
+
+TEST_F(PlySequenceTest, MapCoordinatesDeclaredAsFloatKeepTheDigitsOfTheText) {
+  add_file(make_ply(""));
+  add_file(make_ply("500000 5400000 100\n"));
+  add_file(make_ply(make_map_body()));
+  expect_map_frame(2);
+}
+
+TEST_F(PlySequenceTest, StatedOffsetsSurviveEachGeneration) {
+  add_file(make_ply("0 0.5 0\n", "", "offset 500000 5399990 100"));
+  add_file(make_ply(make_map_body(), "", "offset 0 3 0"));
+  add_file(make_ply("500000 5400000 100\n", "", "offset of the scanner unknown"));
+  for (int generation = 0; generation < 3; ++generation) expect_map_frame(1, 5'400'003);
+}
+
+TEST_F(PlySequenceTest, PointsAtTheOriginOfMapCoordinatesAreNamedAsStray) {
+  for (const int stray_count : {1, 500}) {
+    std::string body = make_map_body();
+    for (int index = 0; index < stray_count; ++index) body += "0 0 0\n";
+    inputs_.clear();
+    add_file(make_ply(body));
+    const Result<VxcEncodeSummary> summary = transcode_inputs();
+    ASSERT_FALSE(summary) << stray_count;
+    EXPECT_THAT(summary.error().message, HasSubstr("x ranges from 0 to 500000"));
+    EXPECT_THAT(summary.error().message, HasSubstr("stray point"));
+  }
+}
+
+TEST_F(PlySequenceTest, PipesAreEncodedLikeFiles) {
+  add_pipe(make_ply(""));
+  add_pipe(make_ply(make_map_body()));
+  expect_map_frame(1);
+}
+
+TEST_F(PlySequenceTest, ColorRangeFollowsFromAllFramesWhateverComesFirst) {
+  for (const std::string& first :
+       {make_ply(""), make_ply("0 0 0\n"), make_ply("0 0 0 1 2 3\n", "uchar")}) {
+    for (const bool is_pipe : {false, true}) {
+      inputs_.clear();
+      add_file(first);
+      add_file(make_ply("0 0 0 257 257 257\n", "ushort"));
+      const std::string bright =
+          make_ply("0 0 0 65535 65535 65535\n", "ushort", std::string(9000, 'x'));
+      is_pipe ? add_pipe(bright) : add_file(bright);
+      EXPECT_EQ(PlySequence::open(inputs_)->read_frame(1)->points[0].color, (Color{1, 1, 1}));
+    }
+  }
+}
+
+TEST_F(PlySequenceTest, DigitsAfterAPointAreAFractionOrAnIndexAsTheOtherNamesShow) {
+  for (const std::vector<std::string>& names : std::vector<std::vector<std::string>>{
+           {"0.966667", "1", "1.033333", "1.1", "1.133333", "10.0"},
+           {"v1.10_t1_a", "v1.10_t1.05_a", "v1.10_t1.1_a", "v1.10_t1.15_a"},
+           {"0.0", "0.25", "0.5", "0.75", "1.0"},
+           {"take1.2", "take1.9", "take1.10", "take1.11", "take2.1"},
+           {"take1.099", "take1.999", "take1.1000"},
+           {"take1.1", "take1.2", "take2.1"}}) {
+    const auto listed = list_names(names);
+    ASSERT_TRUE(listed) << listed.error().message;
+    EXPECT_EQ(*listed, names);
+  }
+  const auto ambiguous = list_names({"take1.5", "take1.25"});
+  ASSERT_FALSE(ambiguous);
+  EXPECT_THAT(ambiguous.error().message, HasSubstr("take1.25.ply"));
+}
+
+}  // namespace
+}  // namespace voxcast
