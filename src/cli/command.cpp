@@ -1,8 +1,11 @@
 #include "cli/command.h"
 
 #include <map>
+#include <system_error>
 
 #include <fmt/core.h>
+
+#include "runtime/standard_output.h"
 
 namespace voxcast {
 namespace {
@@ -17,6 +20,17 @@ struct Command {
 std::map<std::string, Command>& get_commands() {
   static std::map<std::string, Command> commands;
   return commands;
+}
+
+// A command has not succeeded if its output is lost.
+int run_command(const CommandRunner& runner) {
+  try {
+    if (const int exit_status = runner(); exit_status != 0) return exit_status;
+  } catch (const std::system_error&) {
+    // fmt::print throws if a write fails.
+    if (std::ferror(stdout) == 0) throw;
+  }
+  return report_status(flush_standard_output());
 }
 
 }  // namespace
@@ -46,9 +60,9 @@ int run_command_line(int argument_count, char** arguments) {
   try {
     application.parse(argument_count, arguments);
   } catch (const CLI::ParseError& error) {
-    return application.exit(error) == 0 ? 0 : usage_exit_status;
+    return run_command([&] { return application.exit(error) == 0 ? 0 : usage_exit_status; });
   }
-  return runners.at(application.get_subcommands().front())();
+  return run_command(runners.at(application.get_subcommands().front()));
 }
 
 }  // namespace voxcast

@@ -6,6 +6,7 @@
 #include "cluster/control/membership_json.h"
 #include "node/replay/archive_verifier.h"
 #include "node/replay/gap_report.h"
+#include "runtime/standard_output.h"
 
 namespace voxcast {
 namespace {
@@ -107,8 +108,7 @@ Status run_replay_follow(ArchiveReader& reader, const ReplayOptions& options) {
   return reader.follow_reports(duration, [&](const SegmentRecord& record) {
     if (options.selection.stage.value_or(record.key.stage) != record.key.stage) return Status();
     for (const FrameRecord& frame : record.frames) print_frame(options, record.key.stage, frame);
-    std::fflush(stdout);
-    return Status();
+    return flush_standard_output();
   });
 }
 

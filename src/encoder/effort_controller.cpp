@@ -36,8 +36,8 @@ constexpr EffortLevel effort_levels[] = {
     // P5 is checked at 15 frames a second, and P3 at 5.5.
     {.max_delay = 100ms, .samples_per_base_point = 10, .max_frame_rate_hz = 18},
     {.max_delay = 100ms, .samples_per_base_point = 10, .max_frame_rate_hz = 10}};
-constexpr int last_fused_level = 3, base_only_level = 5, fewest_samples_level = 11,
-              max_level = std::size(effort_levels) - 1;
+constexpr int last_complete_level = 1, last_fused_level = 3, base_only_level = 5,
+              fewest_samples_level = 11, max_level = std::size(effort_levels) - 1;
 // Lets the sample count grow within a few frames when an empty stage fills.
 constexpr std::uint32_t min_base_point_count = 400;
 
@@ -69,6 +69,8 @@ constexpr int mean_delay_frame_count = 8;
 }  // namespace
 
 EffortController::EffortController() : backoffs_(max_level + 1) {}
+
+bool EffortController::omits_layers() const { return level_ > last_complete_level; }
 
 ImageLimits EffortController::get_image_limits() const {
   const std::uint32_t point_count = std::max(base_point_count_, min_base_point_count);

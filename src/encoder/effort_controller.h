@@ -18,6 +18,8 @@ class EffortController {
   EffortController();
 
   bool has_full_effort() const { return level_ == 0; }
+  // False at the level that omits only the delta forms.
+  bool omits_layers() const;
   // The sample counts are those of all rigs together.
   ImageLimits get_image_limits() const;
 

@@ -219,7 +219,7 @@ void EncoderNode::submit_frame(TimePoint now, RunningStage& stage, CapturedFrame
                               : get_layer_limit(publisher_.get_demand(stage.record.name));
   const FrameParameters parameters =
       stage.effort_controller.start_frame(now, frame, layer_limit, stage.rigs->get_socket_delay());
-  stage.status.reduced_frame_count += !stage.effort_controller.has_full_effort();
+  stage.status.reduced_frame_count += stage.effort_controller.omits_layers();
   stage.pipeline->submit_frame(std::move(frame), parameters);
 }
 

@@ -49,7 +49,7 @@ struct EncoderStageStatus {
   std::uint32_t max_sample_count = unlimited_sample_count;  // Requested of all rigs together.
   Duration frame_age{};  // Of the newest base layer when it was published.
   std::uint64_t frame_count = 0;
-  std::uint64_t reduced_frame_count = 0;  // Started with a lowered effort, for lack of CPU.
+  std::uint64_t reduced_frame_count = 0;  // Started with fewer layers, for lack of CPU.
   std::vector<DownstreamStatus> subscribers;
   std::vector<RigStatus> rigs;
 };

@@ -92,6 +92,9 @@ TEST_F(EffortControllerTest, MildOverloadCostsDeltaFormsButNoLayer) {
   });
   run_frames(100ms, 60ms);
   EXPECT_FALSE(has_full_effort());
+  EXPECT_FALSE(controller_.omits_layers());
+  run_frames(1s, 120ms);
+  EXPECT_TRUE(controller_.omits_layers());
 }
 
 TEST_F(EffortControllerTest, SevereOverloadSubsamplesQuicklyAndRecovers) {

@@ -49,6 +49,7 @@ export interface NodeStatus {
   /** As last reported, if the node is unreachable. */
   stages?: {
     name: string;
+    state?: string;
     viewer_count?: number;
     upstreams?: { name: string; is_parent: boolean }[];
   }[];

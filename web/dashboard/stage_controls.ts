@@ -1,3 +1,4 @@
+import type { NodeStatus, StageSummary } from "./cluster_status";
 import { createElement } from "./elements";
 import { describeFailure, setStageState } from "./server_api";
 
@@ -7,11 +8,25 @@ const ACTIONS = [
   { state: "ended", label: "End", consequence: "Everyone will be told that the show has ended." },
 ];
 
+type StatusPredicate = (stage: StageSummary, nodes: NodeStatus[]) => boolean;
+
+/** Returns whether every encoder and relay is known to apply the state of stage. */
+function isStateApplied(stage: StageSummary, nodes: NodeStatus[]): boolean {
+  return nodes
+    .filter(({ role }) => role === "encoder" || role === "relay")
+    .every(
+      ({ is_reachable: isReachable, stages = [] }) =>
+        isReachable &&
+        stages.every(({ name, state }) => name !== stage.name || state === stage.state),
+    );
+}
+
 /** The buttons that change one stage's state, each after a confirmation. */
 export class StageControls {
   private readonly result = createElement("output", []);
   private readonly buttons = new Map<string, HTMLButtonElement>();
   private changeTime = 0;
+  private isResultOutdated?: StatusPredicate;
   readonly element = createElement("div", [this.result], "controls");
 
   constructor(private readonly stageName: string) {
@@ -27,18 +42,31 @@ export class StageControls {
     }
   }
 
-  showState(currentState: string, changeTime: number): void {
-    this.changeTime = changeTime;
-    for (const [state, button] of this.buttons) button.disabled = state === currentState;
+  showState(stage: StageSummary, nodes: NodeStatus[]): void {
+    this.changeTime = stage.state_change_time;
+    for (const [state, button] of this.buttons) button.disabled = state === stage.state;
+    if (this.isResultOutdated?.(stage, nodes)) this.showResult("");
+  }
+
+  private showResult(text: string, isOutdated?: StatusPredicate): void {
+    this.result.textContent = text;
+    this.isResultOutdated = isOutdated;
   }
 
   private async changeState(state: string, label: string): Promise<void> {
-    this.result.textContent = "Waiting for the nodes…";
+    const { changeTime } = this;
+    const clickTime = new Date().toLocaleTimeString();
+    this.showResult("Waiting for the nodes…");
     try {
-      await setStageState(this.stageName, state, this.changeTime);
-      this.result.textContent = "";
+      await setStageState(this.stageName, state, changeTime);
+      // The server's status can be seconds older than its answer.
+      this.isResultOutdated = (stage) =>
+        stage.state === state || stage.state_change_time !== changeTime;
     } catch (error) {
-      this.result.textContent = `“${label}” is not confirmed. ${describeFailure(error)}`;
+      this.showResult(
+        `“${label}” at ${clickTime} was not confirmed. ${describeFailure(error)}`,
+        (stage, nodes) => stage.state === state && isStateApplied(stage, nodes),
+      );
     }
   }
 }

@@ -9,7 +9,7 @@ function renderFigures(stage: StageSummary): HTMLElement {
   const figures = {
     Viewers: stage.viewer_count.toLocaleString(),
     "Oldest frame on screen":
-      stage.is_streaming && stage.viewer_count > 0
+      stage.viewer_frame_age_seconds > 0
         ? `${(stage.viewer_frame_age_seconds * 1000).toFixed(0)} ms`
         : "–",
     Freezes: stage.freezes_total.toLocaleString(),
@@ -65,7 +65,9 @@ export class StagePanel {
     this.heading.replaceChildren(
       createElement("h2", [stage.name]),
       createBadge(stage.state, stage.state === "live" ? "good" : "warning"),
-      stage.is_streaming ? "" : createBadge("no frames", "critical"),
+      stage.is_streaming || stage.state === "ended"
+        ? ""
+        : createBadge("no frames", stage.state === "live" ? "critical" : "warning"),
     );
     this.details.replaceChildren(
       renderFigures(stage),
@@ -77,7 +79,7 @@ export class StagePanel {
           : createBadge(`${rig.name} ${rig.health}`, "critical"),
       ),
     );
-    this.controls.showState(stage.state, stage.state_change_time);
+    this.controls.showState(stage, nodes);
     this.plots.replaceChildren(...renderPlots(stage.samples));
     this.isStreaming = stage.is_streaming;
     patchChildren(this.tree, createElement("div", [renderRelayTree(stage, nodes)]));

@@ -31,6 +31,8 @@ export interface DecodedFrame extends DecodedPoints {
   captureTimeMs: number;
   localCaptureTimeMs: number;
   layerCount: number;
+  /** The "switchStage" commands before this frame was received. */
+  stageSwitchCount: number;
 }
 
 export interface ClientStatus {

@@ -1,7 +1,13 @@
 import type { Player } from "./player";
 import { StageRenderer } from "./render/stage_renderer";
 import { getElement } from "./ui/elements";
-import { describeError, describeStatus, showNotice, showStageState } from "./ui/notice";
+import {
+  describeError,
+  describeStatus,
+  LOST_CONTEXT_NOTICE,
+  showNotice,
+  showStageState,
+} from "./ui/notice";
 import { SoundControls } from "./ui/sound_controls";
 import { StagePicker } from "./ui/stage_picker";
 import { StatisticsPanel } from "./ui/statistics_panel";
@@ -17,7 +23,11 @@ export function startViewerPage(player: Player): void {
   const wakeLock = new ScreenWakeLock();
 
   const bandwidthLimit = getElement("bandwidth-limit", HTMLSelectElement);
-  bandwidthLimit.onchange = () => player.setBandwidthLimit(Number(bandwidthLimit.value));
+  const applyBandwidthLimit = (): void => player.setBandwidthLimit(Number(bandwidthLimit.value));
+  bandwidthLimit.onchange = applyBandwidthLimit;
+  // A browser restores the list's value without a change event, at the latest before "pageshow".
+  window.addEventListener("pageshow", applyBandwidthLimit);
+  applyBandwidthLimit();
   getElement("reset-view-button", HTMLButtonElement).onclick = () => renderer.resetView();
   void bindVrButton(
     () => sound.startSoundUnlessMuted(),
@@ -29,7 +39,8 @@ export function startViewerPage(player: Player): void {
     window.dispatchEvent(new CustomEvent("voxcastframe", { detail: frame }));
   });
   player.addEventListener("status", ({ status }) => {
-    const notice = describeStatus(status);
+    const isPictureLost = status.state === "playing" && renderer.isContextLost();
+    const notice = isPictureLost ? LOST_CONTEXT_NOTICE : describeStatus(status);
     showNotice(notice);
     showStageState(status.stageState);
     renderer.setNotice(notice.title);

@@ -60,6 +60,42 @@ test("refuses a click that arrives after a later command", async ({ page }) => {
   expect(cluster.runCommand("stage", "list")).toMatch(/^hold/);
 });
 
+test("removes a failed click's message once every node applies the state", async ({ page }) => {
+  cluster.runCommand("stage", "live", STAGE_NAME);
+  await page.route("**/api/stage", (route) => route.fulfill({ status: 503, body: "no quorum" }));
+  await page.goto(cluster.getUrl("Dashboard").href);
+  page.once("dialog", (dialog) => dialog.accept());
+  await page.getByRole("button", { name: "Hold" }).click();
+  await expect(page.locator("output")).toContainText("no quorum");
+  cluster.runCommand("stage", "hold", STAGE_NAME);
+  await expect(page.locator("output")).toBeEmpty();
+});
+
+test("shows a change as pending until the status has it, and no fault of an ended stage", async ({
+  page,
+}) => {
+  let status: ClusterStatus | undefined;
+  await page.route("**/api/status", async (route) => {
+    status ??= (await (await route.fetch()).json()) as ClusterStatus;
+    await route.fulfill({ json: status });
+  });
+  await page.route("**/api/stage", (route) => route.fulfill({ body: "" }));
+  await page.goto(cluster.getUrl("Dashboard").href);
+  page.once("dialog", (dialog) => dialog.accept());
+  const response = page.waitForResponse("**/api/stage");
+  await page.getByRole("button", { name: "End" }).click();
+  await response;
+  await page.waitForResponse("**/api/status");
+  await expect.soft(page.locator("output")).toContainText("Waiting", { timeout: 1000 });
+  for (const stage of status?.stages ?? []) {
+    Object.assign(stage, { state: "ended", is_streaming: false });
+    ++stage.state_change_time;
+  }
+  await expect(page.getByText("ended", { exact: true })).toBeVisible();
+  await expect(page.locator("output")).toBeEmpty();
+  await expect(page.locator("section header .critical")).toHaveCount(0);
+});
+
 test("shows the archive's gap, and keeps its alarms without the server", async ({ page }) => {
   let isServerDown = false;
   await page.route("**/api/status", async (route) => {

@@ -8,7 +8,7 @@ import {
   writeFileSync,
 } from "node:fs";
 import { join, resolve } from "node:path";
-import { expect, test } from "@playwright/test";
+import { expect, test, type Page } from "@playwright/test";
 import { preview, type PreviewServer } from "vite";
 import { buildDirectory, LiveCluster } from "./live_cluster";
 import { expectSound, installSoundMeter } from "./sound_meter";
@@ -40,6 +40,7 @@ function getShowOptions() {
 
 test.beforeAll(async () => {
   cluster = new LiveCluster(["main"], 1);
+  cluster.editConfig((text) => `${text}\n[stages.idle]\ninitial_state = "live"\n`);
   siteDirectory = join(cluster.directory, "site");
   installExample();
   site = await preview({
@@ -63,7 +64,8 @@ test("the example shows a moving picture with sound on another origin", async ({
   await expectSound(page);
 });
 
-test("points follow the application's limit", async ({ page }) => {
+/** Opens the example with its player and the latest point count as global variables. */
+async function openProbedExample(page: Page) {
   const probe = `window.player = player;
     player.addEventListener("frame", ({ frame }) => (window.pointCount = frame.pointCount));
     $&`;
@@ -72,6 +74,31 @@ test("points follow the application's limit", async ({ page }) => {
   await page.goto(
     `${site.resolvedUrls?.local[0]}probe.html#${new URLSearchParams(getShowOptions())}`,
   );
+  await expect.poll(() => page.evaluate("window.pointCount ?? 0")).toBeGreaterThan(6000);
+}
+
+test("dispose() right after the first setVolume() reports no error", async ({ page }) => {
+  const errors: Error[] = [];
+  page.on("pageerror", (error) => errors.push(error));
+  await openProbedExample(page);
+  await page.evaluate("player.setVolume(1); player.dispose()");
+  await expect.poll(() => page.workers().length).toBe(0);
+  await page.waitForTimeout(500);
+  expect(errors).toEqual([]);
+});
+
+test("a switch of stages removes the previous stage's picture", async ({ page }) => {
+  await openProbedExample(page);
+  await page.evaluate(`player.switchStage("idle")`);
+  await expect.poll(() => page.evaluate("player.status.stage")).toBe("idle");
+  await page.waitForTimeout(500);
+  expect(await page.evaluate("player.computeBounds().isEmpty()")).toBe(true);
+  await page.evaluate(`player.switchStage("main")`);
+  await expect.poll(() => page.evaluate("player.computeBounds().isEmpty()")).toBe(false);
+});
+
+test("points follow the application's limit", async ({ page }) => {
+  await openProbedExample(page);
   const getPointCount = () => page.evaluate<number>("window.pointCount ?? 0");
   await expect.poll(getPointCount).toBeGreaterThan(6000);
   await page.evaluate("player.setMaxPointCount(3000)");

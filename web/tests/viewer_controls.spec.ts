@@ -52,6 +52,42 @@ test("a reload keeps the chosen stage", async ({ page }) => {
   await expect(page.getByRole("combobox", { name: "Stage" })).toHaveValue("second");
 });
 
+test("letter keys move the view while the stage list has the focus", async ({ page }) => {
+  await startPlayback();
+  const stageList = page.getByRole("combobox", { name: "Stage" });
+  await stageList.press("s");
+  expect(await stageList.inputValue()).toBe("main");
+  await stageList.press("ArrowDown");
+  await expect(page).toHaveURL(/stage=second/);
+});
+
+test("applies a bandwidth limit that the browser has restored", async ({ page }) => {
+  await page.addInitScript(`
+    const postMessage = Worker.prototype.postMessage;
+    Worker.prototype.postMessage = function (command, transfer) {
+      if (command.type === "setBandwidthLimit") window.limitMbps = command.megabitsPerSecond;
+      postMessage.call(this, command, transfer);
+    };`);
+  await startPlayback();
+  await page.getByRole("button", { name: "Statistics" }).click();
+  await page.getByLabel("Bandwidth limit").selectOption("1");
+  await page.goto("about:blank");
+  await page.goBack();
+  await viewer.waitForFrame();
+  await expect(page.locator("#bandwidth-limit")).toHaveValue("1");
+  expect(await page.evaluate("limitMbps")).toBe(1);
+});
+
+test("names a lost WebGL context until it is restored", async ({ page }) => {
+  await startPlayback();
+  await page.evaluate(`window.extension = document.querySelector("canvas").getContext("webgl2")
+    .getExtension("WEBGL_lose_context"); extension.loseContext()`);
+  await expect(page.getByRole("status")).toContainText("graphics");
+  await page.evaluate("extension.restoreContext()");
+  await viewer.expectState("playing");
+  await viewer.expectMovingPicture();
+});
+
 for (const pattern of ["**/*.wasm", "**/player-*.js", "**/viewer_page-*.js"]) {
   test(`names a failed download of ${pattern}`, async ({ page }) => {
     await page.route(pattern, (route) => route.abort());

@@ -13,7 +13,8 @@ WASM_IMPORT("getQueuedSize") std::size_t host_get_queued_size(std::uint32_t id);
 WASM_IMPORT("startDecode") void host_start_decode(const std::uint8_t* job, std::size_t size);
 WASM_IMPORT("publishFrame")
 void host_publish_frame(const void* description, std::size_t description_size,
-                        double capture_time_ms, double local_capture_time_ms, int layer_count);
+                        double capture_time_ms, double local_capture_time_ms, int layer_count,
+                        std::uint32_t stage_switch_count);
 WASM_IMPORT("publishAudio")
 void host_publish_audio(std::uint32_t source_id, double capture_time_ms,
                         const std::uint8_t* payload, std::size_t size);
@@ -116,9 +117,10 @@ void handle_decode_result(bool has_succeeded, double duration_ms) {
   const std::optional<ScheduledFrame> frame =
       client->handle_decode_result(read_clock(), has_succeeded, from_milliseconds(duration_ms));
   if (!frame) return;
-  host_publish_frame(
-      &*frame, sizeof(*frame), to_milliseconds(frame->frame_id.capture_time.time_since_epoch()),
-      to_milliseconds(frame->local_capture_time.time_since_epoch()), frame->layer_count);
+  host_publish_frame(&*frame, sizeof(*frame),
+                     to_milliseconds(frame->frame_id.capture_time.time_since_epoch()),
+                     to_milliseconds(frame->local_capture_time.time_since_epoch()),
+                     frame->layer_count, frame->stage_switch_count);
 }
 
 // Publishes the audio and starts the decode that are due. Returns when to call handleTimeout.

@@ -11,6 +11,7 @@
 #include "formats/point_renderer.h"
 #include "runtime/clock.h"
 #include "runtime/file.h"
+#include "runtime/standard_output.h"
 
 namespace voxcast {
 namespace {
@@ -18,7 +19,7 @@ namespace {
 constexpr int tick_rate_hz = 100;
 constexpr Duration tick_interval = Duration(1s) / tick_rate_hz;
 
-void print_report(const WatchOptions& options, const nlohmann::json& report) {
+Status print_report(const WatchOptions& options, const nlohmann::json& report) {
   if (options.prints_json) {
     fmt::print("{}\n", report.dump(-1, ' ', false, nlohmann::json::error_handler_t::replace));
   } else if (!report.contains("is_summary")) {
@@ -28,7 +29,7 @@ void print_report(const WatchOptions& options, const nlohmann::json& report) {
                report["frame_count"].get<std::int64_t>(), report["first_frame_ms"].get<double>(),
                report["freeze_max_ms"].get<double>(), report["age_max_ms"].get<double>());
   }
-  std::fflush(stdout);
+  return flush_standard_output();
 }
 
 Status save_frame(const WatchOptions& options, const DisplayedFrame& frame) {
@@ -62,7 +63,7 @@ class WatchSession {
 
     const ViewerStatus status = viewer_.get_status();
     if (now >= next_report_time_) {
-      print_report(options_, interval_meter_.make_report(now, status));
+      if (!print_report(options_, interval_meter_.make_report(now, status))) return false;
       interval_meter_ = interval_meter_.start_next_interval(now, status);
       next_report_time_ = tick_time + 1s;
     }
@@ -77,7 +78,7 @@ class WatchSession {
     summary["is_summary"] = true;
     if (first_frame_time_)
       summary["first_frame_ms"] = to_milliseconds(*first_frame_time_ - start_time_);
-    print_report(options_, summary);
+    VOXCAST_RETURN_IF_ERROR(print_report(options_, summary));
     const std::string last_error = status.last_error.data();
     if (status.statistics.state == ViewerState::Denied)
       return make_error(ErrorCode::PermissionDenied, last_error);

@@ -109,9 +109,12 @@ void ViewerSession::add_to_audience(AudienceStatus& audience, bool is_egress_lim
     return;
   }
   ++audience.viewer_count;
-  if (is_late) ++audience.late_viewer_count;
-  ++audience.viewer_count_by_layer_count[layer_count];
-  audience.max_frame_age = std::max(audience.max_frame_age, frame_age);
+  // A viewer sends no PlaybackReport while it is off air, so its last one is outdated.
+  ++audience.viewer_count_by_layer_count[status.is_media_allowed ? layer_count : 0];
+  if (status.is_media_allowed) {
+    if (is_late) ++audience.late_viewer_count;
+    audience.max_frame_age = std::max(audience.max_frame_age, frame_age);
+  }
   audience.budget_mbps += sender_status.budget_mbps;
   if (sender_status.congestion > 0) ++audience.congested_viewer_count;
   audience.max_queue_delay = std::max(audience.max_queue_delay, sender_status.queue_delay);

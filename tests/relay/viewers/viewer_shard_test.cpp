@@ -329,5 +329,18 @@ TEST_F(ViewerShardTest, ReportsWhatViewersDisplay) {
   EXPECT_EQ(audience.freeze_count, 2U);
 }
 
+TEST_F(ViewerShardTest, ReportsNoDisplayedFrameDuringAHold) {
+  start_cluster(1, 1);
+  add_viewer("relay-0").send_message(PlaybackReport{.layer_count = 3, .frame_age = 120ms});
+  network.run_for(1s);
+  membership.stages[0].state = StageState::Hold;
+  membership.stages[0].state_change_time += 1s;
+  broadcast_membership();
+  network.run_for(1s);
+  const AudienceStatus audience = get_relay_status().stages[0].audience;
+  EXPECT_EQ(audience.viewer_count_by_layer_count[0], 1U);
+  EXPECT_EQ(audience.max_frame_age, 0ms);
+}
+
 }  // namespace
 }  // namespace voxcast

@@ -50,6 +50,9 @@ export class Player extends THREE.Object3D<PlayerEvents> {
   private bandwidthLimitMbps = 0;
   private pointBudget?: PointBudget;
   private pointCount = 0;
+  private stageSwitchCount = 0;
+  /** Frames with a lower stageSwitchCount belong to a previous stage. */
+  private minStageSwitchCount = 0;
   private needsHeadPose = true;
   private wasCleared = false;
   private isDisposed = false;
@@ -79,6 +82,7 @@ export class Player extends THREE.Object3D<PlayerEvents> {
     if (this.isDisposed) return hasChanged;
     this.renderer = renderer;
     this.frames.presentDueFrame((frame, ageMs) => {
+      if (frame.stageSwitchCount < this.minStageSwitchCount) return;
       hasChanged = true;
       this.showFrame(frame, ageMs);
     });
@@ -106,6 +110,7 @@ export class Player extends THREE.Object3D<PlayerEvents> {
       this.audio.startPlayout(this.module).then(
         (port) => this.postCommand({ type: "attachAudio", port }, [port]),
         (reason: unknown) => {
+          if (this.isDisposed) return; // Closing the context has aborted the start.
           this.stopAudio(); // The next call tries again.
           reportError(reason);
         },
@@ -117,6 +122,10 @@ export class Player extends THREE.Object3D<PlayerEvents> {
   /** If the relay refuses stage, the current one continues and status.lastError says why. */
   switchStage(stage: string): void {
     this.postCommand({ type: "switchStage", stage });
+    ++this.stageSwitchCount;
+    if (stage === this.status?.stage) return;
+    this.minStageSwitchCount = this.stageSwitchCount;
+    this.clearMedia();
   }
 
   /** 0 removes the limit. */
@@ -133,7 +142,7 @@ export class Player extends THREE.Object3D<PlayerEvents> {
     sendLimit(limit === "auto" ? 0 : limit);
   }
 
-  /** Returns the approximate bounds of the displayed points, in this object's coordinates. */
+  /** Returns the bounds of the displayed points, in this object's coordinates. */
   computeBounds(): THREE.Box3 {
     return this.splats.computeBounds();
   }

@@ -73,7 +73,9 @@ export class OrbitView {
 
   private handleKey(event: KeyboardEvent): void {
     const isInField = event.target instanceof Element && event.target.matches("input, select");
-    if (isInField || event.ctrlKey || event.altKey || event.metaKey) return;
+    // A field keeps its arrow keys. In a list, a letter would choose an option.
+    const isFieldKey = isInField && event.key.startsWith("Arrow");
+    if (isFieldKey || event.ctrlKey || event.altKey || event.metaKey) return;
     const actions: Record<string, () => void> = {
       arrowleft: () => this.moveCamera(-ORBIT_STEP_RAD, 0, 1),
       arrowright: () => this.moveCamera(ORBIT_STEP_RAD, 0, 1),

@@ -1,5 +1,6 @@
 import * as THREE from "three";
 import { POINT_SIZE, type DecodedPoints, type HeadPose } from "../messages";
+import { estimatePointSpacing } from "./point_spacing";
 
 /** The floor's reflection is blurred, so a subset of the points is enough. */
 const MAX_REFLECTION_POINT_COUNT = 8000;
@@ -108,7 +109,8 @@ export class PointSplats extends THREE.Group {
   }
 
   /** Copies points, so the caller may reuse their buffer. */
-  setPoints({ buffer, pointCount, voxelSize }: DecodedPoints): void {
+  setPoints(points: DecodedPoints): void {
+    const { buffer, pointCount, voxelSize } = points;
     this.visible = pointCount > 0;
     if (!this.visible) return;
     if (pointCount > this.points.count) this.allocateBuffer(Math.ceil(1.5 * pointCount));
@@ -116,11 +118,12 @@ export class PointSplats extends THREE.Group {
     this.points.clearUpdateRanges();
     this.points.addUpdateRange(0, pointCount * WORDS_PER_POINT);
     this.points.needsUpdate = true;
+    const splatSize = voxelSize * estimatePointSpacing(points);
     for (const pass of [this.opaque, this.blend]) {
       pass.geometry.setDrawRange(0, pointCount);
-      pass.voxelSize.value = voxelSize;
+      pass.voxelSize.value = splatSize;
     }
-    if (this.reflection.visible) this.selectReflectionPoints(pointCount, voxelSize);
+    if (this.reflection.visible) this.selectReflectionPoints(pointCount, splatSize);
   }
 
   /** Enables blending if any of a sample of the points is large enough on the screen. */
@@ -133,10 +136,10 @@ export class PointSplats extends THREE.Group {
     });
   }
 
-  /** Returns the bounds of a sample of the points. */
+  /** Returns the bounds of the points' centers. */
   computeBounds(): THREE.Box3 {
     const bounds = new THREE.Box3();
-    this.visitSample(2048, (center) => bounds.expandByPoint(center));
+    this.visitSample(this.points.count, (center) => bounds.expandByPoint(center));
     return bounds;
   }
 

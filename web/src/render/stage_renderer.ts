@@ -50,6 +50,10 @@ export class StageRenderer {
     this.orbitView.resetView();
   }
 
+  isContextLost(): boolean {
+    return this.renderer.getContext().isContextLost();
+  }
+
   /** Sets the text that a headset shows above the stage; an empty text shows nothing. */
   setNotice(text: string): void {
     this.noticeSign.setText(text);

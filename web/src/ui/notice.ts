@@ -7,6 +7,12 @@ export interface Notice {
   text: string;
 }
 
+export const LOST_CONTEXT_NOTICE: Notice = {
+  state: "interrupted",
+  title: "The browser has reset its graphics",
+  text: "Reload this page if the picture does not return.",
+};
+
 export function formatSentence(text: string): string {
   return `${text.charAt(0).toUpperCase()}${text.slice(1)}.`;
 }

@@ -162,12 +162,20 @@ export class ClientDriver implements ConnectionHandler {
     captureTimeMs: number,
     localCaptureTimeMs: number,
     layerCount: number,
+    stageSwitchCount: number,
   ): void {
     const points = this.decodedPoints as DecodedPoints;
     this.decodedPoints = undefined;
     ++this.lentBufferCount;
     const description = this.core.viewBytes(descriptionPointer, descriptionSize).slice();
-    const frame = { ...points, description, captureTimeMs, localCaptureTimeMs, layerCount };
+    const frame = {
+      ...points,
+      description,
+      captureTimeMs,
+      localCaptureTimeMs,
+      layerCount,
+      stageSwitchCount,
+    };
     this.postEvent({ type: "frame", frame }, [points.buffer]);
     if (this.status.state !== "playing") queueMicrotask(() => this.publishStatus());
   }
