@@ -20,7 +20,7 @@ namespace Voxcast
         /// <param name="relayAddresses">"HOST:PORT", or several separated by commas.</param>
         /// <param name="caCertificatePem">The contents of the cluster's ca.crt.</param>
         /// <param name="ticket">The viewer's ticket.</param>
-        /// <param name="stage">Null selects the first stage that the ticket allows.</param>
+        /// <param name="stage">Null selects the first stage that the ticket allows; ended ones come last.</param>
         /// <param name="transport">By default UDP, or WebSocket while UDP is blocked.</param>
         public Viewer(string relayAddresses, string caCertificatePem, string ticket, string stage = null,
                       Transport transport = Transport.Automatic)

@@ -40,7 +40,7 @@ function getShowOptions() {
 
 test.beforeAll(async () => {
   cluster = new LiveCluster(["main"], 1);
-  cluster.editConfig((text) => `${text}\n[stages.idle]\ninitial_state = "live"\n`);
+  cluster.editConfig((text) => `${text}\n[stages.unrigged]\ninitial_state = "live"\n`);
   siteDirectory = join(cluster.directory, "site");
   installExample();
   site = await preview({
@@ -89,8 +89,8 @@ test("dispose() right after the first setVolume() reports no error", async ({ pa
 
 test("a switch of stages removes the previous stage's picture", async ({ page }) => {
   await openProbedExample(page);
-  await page.evaluate(`player.switchStage("idle")`);
-  await expect.poll(() => page.evaluate("player.status.stage")).toBe("idle");
+  await page.evaluate(`player.switchStage("unrigged")`);
+  await expect.poll(() => page.evaluate("player.status.stage")).toBe("unrigged");
   await page.waitForTimeout(500);
   expect(await page.evaluate("player.computeBounds().isEmpty()")).toBe(true);
   await page.evaluate(`player.switchStage("main")`);

@@ -11,7 +11,7 @@ export interface ShowOptions {
   /** The show's HTTP or HTTPS address, such as "https://live.example.com". */
   url: string;
   ticket: string;
-  /** Default: the first stage that the ticket allows. */
+  /** Default: the first stage that the ticket allows; ended ones come last. */
   stage?: string;
   /** Also draws the performers mirrored in the floor. Default: false. */
   hasReflection?: boolean;
