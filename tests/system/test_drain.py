@@ -34,7 +34,7 @@ def test_every_node_drains_and_a_viewer_plays_through_a_rolling_restart(cluster)
     wait_until(read_frame_count)
     watch.send_signal(signal.SIGINT)
     summary = read_json_lines(watch.stdout.read())[-1]
-    print(summary)  # The freeze times depend on the machine's load; `pytest -s` shows them.
+    assert summary["freeze_max_ms"] < 2000  # P3.
     assert summary["failover_count"] > 0
     assert summary["decode_error_count"] == 0
     assert cluster.read_logs().count('"draining"') == node_count

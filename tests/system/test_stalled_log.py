@@ -1,0 +1,27 @@
+"""A node whose standard error is not read."""
+
+import contextlib
+import os
+import subprocess
+
+from local_cluster import PROGRAM, wait_until
+
+
+def test_a_node_runs_while_its_log_pipe_is_full(new_cluster):
+    cluster = new_cluster
+    cluster.run_command("init", "--directory", cluster.directory, "--host", cluster.host)
+    read_descriptor, write_descriptor = os.pipe2(os.O_NONBLOCK)
+    with contextlib.suppress(BlockingIOError):
+        while True:
+            os.write(write_descriptor, b"\n" * 4096)
+    os.set_blocking(write_descriptor, True)
+    command = [PROGRAM, "encoder", "--name", "encoder-1"]
+    cluster.processes.append(subprocess.Popen(command, env=cluster.environment, stderr=write_descriptor))
+    wait_until(lambda: cluster.get_node("encoder-1")["is_reachable"], timeout_s=30)
+
+    def read_log():
+        with contextlib.suppress(BlockingIOError):
+            return os.read(read_descriptor, 1 << 20)
+        return b""
+
+    wait_until(lambda: b'"node":"encoder-1"' in read_log())
