@@ -1,5 +1,6 @@
 #include "node/structured_log.h"
 
+#include <spdlog/async.h>
 #include <spdlog/pattern_formatter.h>
 #include <spdlog/sinks/stdout_sinks.h>
 #include <spdlog/spdlog.h>
@@ -27,7 +28,7 @@ void start_structured_log(const NodeName& node_name) {
   auto formatter = std::make_unique<spdlog::pattern_formatter>(spdlog::pattern_time_type::utc);
   formatter->add_flag<JsonMessageFormatter>('j').set_pattern(
       R"({"time":"%Y-%m-%dT%H:%M:%S.%eZ","level":"%l","node":"%n","message":%j})");
-  spdlog::set_default_logger(spdlog::stderr_logger_mt(node_name));
+  spdlog::set_default_logger(spdlog::create_async_nb<spdlog::sinks::stderr_sink_mt>(node_name));
   spdlog::set_formatter(std::move(formatter));
 }
 

@@ -34,8 +34,12 @@ test("shows a stage's name as text, its preview, its state and a dead rig", asyn
 });
 
 test("changes a stage's state only after a confirmation", async ({ page }) => {
-  cluster.runCommand("stage", "hold", STAGE_NAME);
   await page.goto(cluster.getUrl("Dashboard").href);
+  // A click counts only if the page shows the latest change.
+  for (const state of ["live", "hold"]) {
+    cluster.runCommand("stage", state, STAGE_NAME);
+    await expect(page.getByText(state, { exact: true })).toBeVisible();
+  }
   let requestCount = 0;
   page.on("request", (request) => (requestCount += Number(request.url().endsWith("/api/stage"))));
   page.once("dialog", (dialog) => dialog.dismiss());

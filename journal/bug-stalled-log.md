@@ -1,0 +1,12 @@
+# A full log pipe stopped a node (OPERATOR-28)
+
+**Found by** an independent tester (a model) of live delivery, as a lead. It reproduced: an encoder whose standard error was a full
+pipe never answered a status request. A stalled log collector or a paused terminal does that.
+
+**Cause.** The event loop wrote each log line itself.
+
+**Fix.** spdlog's asynchronous logger, which overwrites the oldest of 8,192 queued lines.
+
+**Test.** `test_stalled_log.py`, which timed out without the fix.
+
+**Cost.** A node that crashes can lose its last log lines. One that stops waits for the reader, after it has drained.
