@@ -17,4 +17,6 @@ of the old stage are still queued then, so the frames carry the count of switche
 
 The first two player tests failed for a wrong reason: their stage without rigs was named `idle`, which sorts first and so became the default.
 
-**Cost.** A refused switch shows an empty stage until the next frame. `computeBounds()` is linear in the points; the page calls it only while the view pans.
+Each test failed without its fix. Screenshots of a performer of 12,000 points show PAGE-5 before the fix and a closed body after it.
+
+**Cost.** A sparse scene fills more pixels. A refused switch shows an empty stage until the next frame. `computeBounds()` is linear in the points; the page calls it only while the view pans.
