@@ -4,6 +4,6 @@ ARCHIVE-16, OPERATOR-6, OPERATOR-22. Found by an independent tester (a model) of
 
 - **Symptom:** `export --allow-gaps` failed.
 - **Cause:** A manifest entry without a copy was an error.
-- **Fix:** It is a gap of the export if every node denies having a copy. Still open: `list` shows no gap, and the nodes keep catching up.
-- **Test:** None in the repository yet.
+- **Fix:** It is a gap of the export if every node denies having a copy.
+- **Test:** `ArchiveReaderTest.ASecondWithoutAnyCopyIsAGapOfTheExport`.
 - **Reproduction:** the tester's scripts passed in one run each.

@@ -6,4 +6,4 @@ ARCHIVE-23. Found by an independent tester (a model) of the archive.
 - **Cause:** Any 300 s without an entry ended a show.
 - **Fix:** Live time joins the parts. That alone would merge the days of a stage that is left live, so `IdleDetector` splits them once every encoder denies a capture. An encoder forgets its dropped seconds at a restart, after which such a loss splits the show again.
 - **Test:** `StageHistoryTest.LongUnrecordedLiveTimeIsAGapUntilEveryEncoderDeniesCapturingIt`.
-- **Reproduction:** the tester's script was not rerun.
+- **Reproduction:** the tester's script passed in one run.

@@ -1,9 +1,10 @@
 # A rebroadcast aborted, failed to start or left its stage live
 
-ARCHIVE-19, OPERATOR-13 and two leads. Found by an independent tester (a model) of the archive.
+ARCHIVE-19, OPERATOR-13, BROADCAST-1 and BROADCAST-2. Found by an independent tester (a model) of the archive.
 
 - **Symptom:** An etcd outage ended it, an unwritable `data_directory` stopped it, a refused one left its stage live, and a removed stage got default settings.
 - **Cause:** It listed segments while playing, used the nodes' directory, went live before checking its name, and ignored tombstones.
 - **Fix:** It lists first and retries, uses a temporary directory, checks the name first, and reads the tombstone.
-- **Test:** None in the repository yet.
+- **Test:** `ArchiveReaderTest.ARebroadcastReadsEveryBucketAfterEtcdHasFailed`, `Rebroadcast.TakesTheSettingsOfARemovedStage`,
+  `test_rebroadcasts_only_what_was_on_air`.
 - **Reproduction:** the tester's scripts passed in one run each.

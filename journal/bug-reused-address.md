@@ -7,7 +7,8 @@ ARCHIVE-2, OPERATOR-1, OPERATOR-10 and known S8; found by independent testers (m
 - **Cause.** Callers checked the certificate's role, not its name.
 - **Fix.** The HTTP client checks `HttpRequest::server_name` before it sends, as does a control node before it forwards. Subscriptions,
   timebase sources, seat registrars and reverse connections use `Transport::verify_peer_name`. Requests that any control node may
-  answer, and `replay`'s requests to archive addresses, still check only the role.
+  answer, and listings that any archive node may answer, check only the role. `replay` checks the name wherever it counts answers.
 - **Cost.** A caller makes a new handshake for each attempt at the old name, until `node remove`.
-- **Tests.** `ArchiveQuorum`, `ReusedAddressTest`, `HttpTest.RequestForAnotherNodeNeverReachesTheServer` and
+- **Tests.** `ArchiveQuorum`, `ArchiveReaderTest.VerifyCountsAMachineAtALostNodesAddressOnce`,
+  `ReusedAddressTest`, `HttpTest.RequestForAnotherNodeNeverReachesTheServer` and
   `GatewayTest.DoesNotForwardToAnotherNodeAtTheAddress`. The testers' three scripts pass.

@@ -5,5 +5,7 @@ ARCHIVE-1 and OPERATOR-18; found by independent testers (models) of the archive 
 - **Symptom.** From 3 s into an outage of the venue's uplink, every recorded frame had 1 of 12 layers.
 - **Cause.** An encoder encoded what its subscribers requested, and the spool is no subscriber.
 - **Fix.** In a cluster with an archive node, an encoder encodes every layer of a stage while no archive node subscribes to it there.
+  An encoder that had taken the stage over still stopped it without subscribers. It now runs until the archive reports a second that
+  it did not backfill, and does not count that stage against `spare_stage_count`.
 - **Cost.** During such an outage, and at startup, a standby needs a primary's CPU.
-- **Test.** `ArchiveOutage.SlowOutageOfTheVenuesUplinkLosesNoLayer`. The testers' two scripts pass.
+- **Test.** `ArchiveOutage.SlowOutageOfTheVenuesUplinkLosesNoLayer`, `SlowUplinkOutageAfterATakeoverByAThirdEncoderLosesNoFrame`. The testers' two scripts pass.

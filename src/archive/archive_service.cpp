@@ -122,7 +122,7 @@ Task<Result<std::string>> ArchiveService::serve_operator(std::string target, std
   if (target == archive_routes::find_show_remainder)
     co_return co_await invoke_method(catalog_, &ArchiveCatalog::find_show_remainder, body);
   if (target == archive_routes::list_gaps)
-    co_return co_await invoke_method(catalog_, &ArchiveCatalog::list_gaps, body);
+    co_return co_await invoke_method(*this, &ArchiveService::list_gaps, body);
   if (target == archive_routes::list_events)
     co_return co_await invoke_method(event_log_, &ShowEventLog::fetch_events, body);
   if (target == archive_routes::repair_segment) {
@@ -150,14 +150,13 @@ Task<Result<std::string>> ArchiveService::serve_peer(std::string target, std::st
   if (target == archive_routes::find_candidate) {
     co_return co_await invoke_replica(&SegmentReplica::find_candidate);
   }
-  if (target == archive_routes::store_segment) {
-    co_return co_await invoke_replica(&SegmentReplica::store_segment);
-  }
-  if (target == archive_routes::commit_segment) {
+  if (target == archive_routes::store_segment || target == archive_routes::commit_segment) {
     // A backfilled interval may be older than those that the next sweep would cover.
     if (const Result<SegmentId> id = parse_fields<SegmentId>(body))
       repairer_.request_sweep(id->key);
-    co_return co_await invoke_replica(&SegmentReplica::commit_segment);
+    co_return co_await invoke_replica(target == archive_routes::store_segment
+                                          ? &SegmentReplica::store_segment
+                                          : &SegmentReplica::commit_segment);
   }
   if (target == archive_routes::list_commits) {
     co_return co_await invoke_replica(&SegmentReplica::list_commits);
@@ -166,6 +165,17 @@ Task<Result<std::string>> ArchiveService::serve_peer(std::string target, std::st
     co_return make_body(co_await monitor_.check_completeness());
   }
   co_return make_permission_error(Role::Archive, target);
+}
+
+Task<Result<std::vector<IntervalRange>>> ArchiveService::list_gaps(Show show) {
+  const auto gaps = co_await catalog_.list_gaps(show);
+  VOXCAST_CO_RETURN_IF_ERROR(gaps);
+  CoverageIndex stored_intervals;
+  stored_intervals.add_range(show);
+  for (const IntervalRange& gap : *gaps) stored_intervals.remove_range(gap);
+  for (const IntervalRange& range : repairer_.get_lost_intervals().list_ranges(show.stage))
+    stored_intervals.remove_range(range);
+  co_return stored_intervals.list_gaps(show);
 }
 
 void ArchiveService::handle_report(const SegmentRecord& record) {

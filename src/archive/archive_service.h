@@ -42,6 +42,8 @@ class ArchiveService : public StateMachine {
   Task<Result<std::string>> serve_request(Role peer_role, std::string target, std::string body);
   Task<Result<std::string>> serve_operator(std::string target, std::string body);
   Task<Result<std::string>> serve_peer(std::string target, std::string body);
+  // Includes the reported intervals that are lost.
+  Task<Result<std::vector<IntervalRange>>> list_gaps(Show show);
   void handle_report(const SegmentRecord& record);
 
   TaskTimer timer_;

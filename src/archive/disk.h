@@ -29,6 +29,8 @@ class Disk {
   // survives a crash of the process, but not a power loss. After a failure, a part may remain.
   virtual void append_file(std::string path, SharedContents contents,
                            Callback<Status> callback) = 0;
+  // Success means that the appends that ended before this call survive a power loss.
+  virtual void sync_file(std::string path, Callback<Status> callback) = 0;
   // Fails with ErrorCode::NotFound if the file does not exist.
   virtual void read_file(std::string path, Callback<Result<SharedContents>> callback) = 0;
   // Returns the sorted names of files and subdirectories; none if the directory does not exist.

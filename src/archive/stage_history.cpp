@@ -26,6 +26,12 @@ IntervalIndex get_end_index(const StagePeriod& period) {
   return get_interval_index(std::max(period.end_time - min_live_duration, period.start_time)) + 1;
 }
 
+// A change whose author had no cluster time is put directly after its predecessor. The state is
+// unknown from then until the next change.
+bool is_undated(const std::vector<StageStateChange>& changes, std::size_t index) {
+  return index > 0 && changes[index].time == changes[index - 1].time + 1us;
+}
+
 bool is_live_in_range(const StagePeriod& period, const IntervalRange& range) {
   return period.state == StageState::Live &&
          get_interval_index(period.start_time) <= range.last_interval_index &&
@@ -48,9 +54,7 @@ std::vector<ShowEvent> derive_show_events(const StageRecord& stage) {
     }
     boundary.record_change(previous.state, change.state, change.time);
     append_show_start(stage.name, change.state, boundary, events);
-    // list_state_changes() puts a change of unknown time directly after its predecessor.
-    if (previous.follows_gap && index > 1 && previous.time == changes[index - 2].time + 1us)
-      continue;
+    if (is_undated(changes, index - 1) || is_undated(changes, index)) continue;
     events.push_back(
         {{stage.name, get_interval_index(previous.time), get_interval_index(change.time)},
          ShowEvent::Kind::Period,
@@ -64,7 +68,9 @@ StageHistory::StageHistory(StageName stage, std::set<ShowEvent> events, const St
   std::set<StagePeriod> periods;
   if (record != nullptr) {
     std::ranges::move(derive_show_events(*record), std::inserter(events, events.end()));
-    if (list_state_changes(*record).back().time == record->state_change_time)
+    const std::vector<StageStateChange> changes = list_state_changes(*record);
+    if (changes.back().time == record->state_change_time &&
+        !is_undated(changes, changes.size() - 1))
       periods.insert({record->state_change_time, ClusterTime::max(), record->state});
   }
   std::set<ClusterTime> change_times = {ClusterTime()};

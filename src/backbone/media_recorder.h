@@ -26,6 +26,9 @@ class MediaRecorder {
   virtual ~MediaRecorder() = default;
   // now is media.publish_time on this machine's clock.
   virtual void record_media(TimePoint now, RecordedMedia media) = 0;
+  // Returns when the archive last reported a second of stage that it had recorded from a
+  // subscription rather than backfilled, or TimePoint::min().
+  virtual TimePoint get_live_report_time(const StageName& stage) const = 0;
 };
 
 }  // namespace voxcast

@@ -37,7 +37,7 @@ struct RigConfig {
 struct EncoderConfig {
   int thread_count = 8;
   int spare_stage_count = 1;
-  int spool_duration_s = 900;
+  int spool_duration_s = 0;             // 0 leaves only the disk as the limit.
   std::string standby_layers = "auto";  // "auto", "all" or "base".
 };
 

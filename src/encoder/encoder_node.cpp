@@ -142,7 +142,9 @@ bool EncoderNode::accept_subscription(const PeerInfo&, const SubscribeRequest& r
       running_stages_.contains(request.stage)) {
     return true;
   }
-  const auto is_spare = [&](const auto& entry) { return !is_assigned(entry.first); };
+  const auto is_spare = [&](const auto& entry) {
+    return !is_assigned(entry.first) && !entry.second.is_only_recording;
+  };
   return std::cmp_less(std::ranges::count_if(running_stages_, is_spare),
                        options_.spare_stage_count);
 }
@@ -167,6 +169,15 @@ bool EncoderNode::spool_needs_all_layers(const StageName& name) const {
   return is_recording() && !publisher_.has_subscriber(name, Role::Archive);
 }
 
+// Subscribers that have left may be cut off rather than served by another encoder. Only a report
+// since then shows that the archive records the stage without this node.
+bool EncoderNode::may_be_only_recorder(const RunningStage& stage) const {
+  const StageName& name = stage.record.name;
+  return is_recording() && timebase_.is_synchronized() &&
+         publisher_.get_stage_state(name).state != StageState::Ended &&
+         options_.spool->get_live_report_time(name) < stage.stop_time - stop_delay;
+}
+
 // Starts or stops the stage, and tells its subscribers whether it has frames.
 void EncoderNode::update_stage(TimePoint now, const StageRecord& record) {
   const StageName& name = record.name;
@@ -184,7 +195,8 @@ void EncoderNode::update_stage(TimePoint now, const StageRecord& record) {
     stage.rigs->propose_corrections(now, stage.pipeline->get_proposed_corrections());
     stage.effort_controller.check_backlog(now, stage.rigs->get_socket_delay());
     stage.rigs->limit_images(now, stage.effort_controller.get_image_limits());
-    if (now >= stage.stop_time) running_stages_.erase(match);
+    stage.is_only_recording = now >= stage.stop_time && may_be_only_recorder(stage);
+    if (now >= stage.stop_time && !stage.is_only_recording) running_stages_.erase(match);
   }
   publisher_.set_offers_all_layers(name, encodes_unrequested_layers());
   publisher_.set_cluster_load(name, publisher_.sum_subscriber_load(name));

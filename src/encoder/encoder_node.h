@@ -93,7 +93,8 @@ class EncoderNode : public ConnectionHandler, private BackbonePublisher::Listene
     EffortController effort_controller{};
     std::unique_ptr<StagePipeline> pipeline;
     std::unique_ptr<RigSubscriber> rigs;
-    TimePoint stop_time;  // Advances while the stage is assigned or has subscribers.
+    TimePoint stop_time;             // Advances while the stage is assigned or has subscribers.
+    bool is_only_recording = false;  // It runs beyond stop_time, for the spool.
     TimePoint idle_time = TimePoint::min();  // Advances with each frame.
     EncoderStageStatus status;               // Only the fields that describe frames.
   };
@@ -104,6 +105,7 @@ class EncoderNode : public ConnectionHandler, private BackbonePublisher::Listene
   bool encodes_unrequested_layers() const;
   bool is_recording() const { return options_.spool != nullptr && has_archive_node_; }
   bool spool_needs_all_layers(const StageName& name) const;
+  bool may_be_only_recorder(const RunningStage& stage) const;
   void update_stage(TimePoint now, const StageRecord& record);
   void start_stage(TimePoint now, const StageRecord& record);
   void submit_frame(TimePoint now, RunningStage& stage, CapturedFrame frame);

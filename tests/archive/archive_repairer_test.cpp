@@ -165,6 +165,44 @@ TEST_F(ArchiveRepairerTest, CountsASegmentAsLostOnlyWhileEveryNodeLacksIt) {
   EXPECT_EQ(get_repair_status(nodes[0]).lost_count, 0U);
 }
 
+TEST_F(ArchiveRepairerTest, RemovedHoldersLeaveAGapUntilOneReturns) {
+  record_for(3500ms);
+  stop_nodes();
+  const NodeRecord removed_node = membership.nodes[0];
+  membership.nodes.clear();
+  for (const char* name : {"d", "e", "f"}) add_node(name);
+  clock.advance_by(10s);
+  ArchiveClient new_client(operator_client, {{"d"}});
+  const auto list_gaps = [&] {
+    return *clock.wait_for_callback<Result<std::vector<IntervalRange>>>(
+        [&](auto callback) { new_client.list_gaps({stage, 0, 2}, callback); });
+  };
+  EXPECT_TRUE(list_gaps() == (std::vector<IntervalRange>{{stage, 0, 2}}));
+
+  membership.nodes.push_back(removed_node);
+  start_node(nodes[0]);
+  broadcast_membership();
+  clock.advance_by(10s);
+  EXPECT_TRUE(list_gaps().empty());
+  EXPECT_GE(std::ranges::count_if(
+                nodes, [](const Node& node) { return get_committed_hash(node, 2) != 0; }),
+            5);
+}
+
+TEST_F(ArchiveRepairerTest, NeverReportsASecondThatWasDeletedBeforeItsCommit) {
+  follow_reports();
+  record_for(2500ms);
+  ASSERT_EQ(request_status(Role::Operator, "/archive/delete", serialize_fields(Show{stage, 0, 2})),
+            200);
+  record_for(900ms);
+  EXPECT_TRUE(list_shows()->empty());
+  clock.advance_by(6s);
+  EXPECT_EQ(reports.size(), 2U);
+  for (const Node& node : nodes) {
+    for (const auto& [path, contents] : node.disk.files) EXPECT_FALSE(path.ends_with(".vxs"));
+  }
+}
+
 TEST_F(ArchiveRepairerTest, ListsAfterARollingRestartWhileTwoIdleNodesAreDown) {
   add_node("d");
   add_node("e");

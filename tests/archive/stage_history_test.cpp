@@ -116,6 +116,22 @@ TEST(StageHistory, AppliesAHoldThatTheRecorderMissed) {
   EXPECT_TRUE(segment.off_air_times.empty());
 }
 
+TEST(StageHistory, AnUndatedChangeOverridesNoMarkOfTheRecorder) {
+  for (const bool has_later_change : {false, true}) {
+    Segment segment = cut_test_segments({get_stage(), 5})[0];
+    StageRecord ended = make_record(Rehearsal, {{1s, Live}, {1s + 1us, Ended}});
+    if (has_later_change) record_state_change(ended, Rehearsal, ClusterTime(60s));
+    make_history(ended).correct_off_air_times(segment);
+    EXPECT_TRUE(segment.off_air_times.empty());
+
+    segment.off_air_times = {ClusterTime(5s)};
+    StageRecord live = make_record(Rehearsal, {{1us, Live}});
+    if (has_later_change) record_state_change(live, Ended, ClusterTime(60s));
+    make_history(live).correct_off_air_times(segment);
+    EXPECT_TRUE(segment.is_off_air(ClusterTime(5s)));
+  }
+}
+
 TEST(StageHistory, TheInitialStateOfARestoredClusterSaysNothingAboutEarlierRecordings) {
   const StageHistory history = make_history(make_record(Rehearsal, {{1000s, Live}}));
   Segment segment = cut_test_segments({get_stage(), 5})[0];

@@ -33,6 +33,23 @@ class MemoryDisk : public Disk {
     });
   }
 
+  void sync_file(std::string path, Callback<Status> callback) override {
+    run_operation([=, this, contents = files.contains(path) ? files[path] : nullptr] {
+      if (contents) synced_logs[path] = contents;
+      callback(clock_.now, {});
+    });
+  }
+
+  // For a power loss: keeps of each log only what sync_file() has covered.
+  void drop_unsynced_appends() {
+    std::erase_if(files, [&](const auto& file) {
+      return file.first.ends_with(".log") && !synced_logs.contains(file.first);
+    });
+    for (auto& [path, contents] : files) {
+      if (synced_logs.contains(path)) contents = synced_logs[path];
+    }
+  }
+
   void read_file(std::string path, Callback<Result<SharedContents>> callback) override {
     run_operation([=, this] {
       if (unreadable_paths.contains(path))
@@ -63,6 +80,7 @@ class MemoryDisk : public Disk {
   }
 
   std::map<std::string, SharedContents> files;
+  std::map<std::string, SharedContents> synced_logs;
   std::vector<std::string> written_paths;
   std::set<std::string> unreadable_paths;  // Until they are written again.
   bool is_full = false;

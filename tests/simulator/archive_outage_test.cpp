@@ -1,6 +1,7 @@
 #include <gtest/gtest.h>
 
 #include "simulator/small_simulation.h"
+#include "support/expected_failure.h"
 
 namespace voxcast {
 namespace {
@@ -28,6 +29,28 @@ TEST(ArchiveOutage, SlowOutageOfTheVenuesUplinkLosesNoLayer) {
   const MetricValues metrics = simulation.get_metrics();
   EXPECT_EQ(metrics[Metric::ArchivedFrameFraction], 1);
   EXPECT_EQ(metrics[Metric::ArchivedCompleteFraction], 1);
+}
+
+TEST(ArchiveOutage, SlowUplinkOutageAfterATakeoverByAThirdEncoderLosesNoFrame) {
+  const std::string partition =
+      "{at_s = 6, duration_s = 7, role = 'encoder', select = 'all', kind = 'partition', ";
+  const SmallSimulation simulation(
+      "scale.test.encoder_count = 3\n"
+      "criteria = [{metric = 'archived_frame_fraction', window_s = [6, 16], min = 1}]\n"
+      "events = [{at_s = 1, role = 'encoder', select = 'busiest', kind = 'crash'},"
+      "{at_s = 3, role = 'encoder', select = 'other', kind = 'crash'}," +
+          partition + "peer_role = 'archive'}, " + partition + "peer_role = 'relay'}]",
+      24);
+  const Evaluation evaluation =
+      evaluate_run(RunContext(simulation.plan, simulation.record, simulation.catalog));
+  EXPECT_EQ(evaluation.criteria.at(0).value, 1);
+}
+
+TEST(ArchiveOutage, SlowCrashOfEveryEncoderLosesNoCapture) {
+  const SmallSimulation simulation(
+      "events = [{at_s = 2, duration_s = 2, role = 'encoder', select = 'all', kind = 'crash'}]", 8);
+  VOXCAST_EXPECT_FAILURE(
+      "L4", [&] { EXPECT_EQ(simulation.get_metrics()[Metric::ArchivedFrameFraction], 1); });
 }
 
 TEST(ArchiveOutage, SlowCrashOfEachEncoderDuringItLosesOnlyTheFramesInProgress) {

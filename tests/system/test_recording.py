@@ -1,5 +1,6 @@
 """Outages of the archive, gaps, separate shows and exports."""
 
+import contextlib
 import fcntl
 import json
 import os
@@ -108,6 +109,12 @@ def test_exports_sound_and_refuses_unknown_extensions(cluster, tmp_path):
     assert os.listdir(tmp_path) == ["sound.WAV"]
 
 
+def has_open_file(process_id, directory):
+    """Also finds a temporary file that has no name yet."""
+    with contextlib.suppress(FileNotFoundError):
+        return any(os.readlink(entry).startswith(f"{directory}/") for entry in os.scandir(f"/proc/{process_id}/fd"))
+
+
 @pytest.mark.parametrize("output_name", ["frames", "show.vxc", "sound.wav"])
 def test_an_interrupted_export_leaves_nothing(cluster, tmp_path, output_name):
     # While one segment is unreadable, the export keeps retrying with its output open.
@@ -119,7 +126,7 @@ def test_an_interrupted_export_leaves_nothing(cluster, tmp_path, output_name):
         for path in contents:
             path.write_bytes(b"damaged")
         export = cluster.start_command("replay", "export", "-o", tmp_path / output_name)
-        wait_until(lambda: os.listdir(tmp_path))
+        wait_until(lambda: os.listdir(tmp_path) or has_open_file(export.pid, tmp_path))
         export.send_signal(signal.SIGINT)
     finally:
         for path, original_contents in contents.items():

@@ -69,6 +69,10 @@ def test_rebroadcasts_only_what_was_on_air(cluster):
     wait_for_reports(cluster, 300)
     broadcast = cluster.start_command("replay", "broadcast", "--stage", "main", "--to", "encore")
     wait_until(lambda: cluster.watch_stage("--stage", "encore").get("point_count", 0) > 200)
+    assert not (cluster.directory / "data/rebroadcast").exists()
+    refused = cluster.run_command("replay", "broadcast", "--stage", "main", "--to", "second", check=False)
+    assert "its own --name" in refused.stderr
+    assert "second" not in cluster.run_command("stage", "list").stdout
     broadcast.send_signal(signal.SIGINT)
     assert broadcast.wait(30) == 0
     assert ["ended", "encore"] in map(str.split, cluster.run_command("stage", "list").stdout.splitlines())

@@ -88,6 +88,7 @@ Task<Status> ArchiveRepairer::sweep_archive(std::uint64_t epoch) {
   }
   start_indexes_ = pass.next_start_indexes;
   status_.lost_count = pass.lost_count;
+  lost_intervals_ = std::move(pass.lost_intervals);
   status_.is_caught_up = pass.repair_status && completeness;
   co_return pass.repair_status;
 }
@@ -297,6 +298,7 @@ Task<Status> ArchiveRepairer::search_lost_segment(Pass& pass, SegmentId id) {
   if (status) ++status_.repaired_count;
   if (status || status.error().code != ErrorCode::Unavailable) co_return status;
   ++pass.lost_count;
+  pass.lost_intervals.add_range({id.key.stage, id.key.interval_index, id.key.interval_index});
   pass.next_start_indexes.try_emplace(id.key.stage, get_bucket_start(id.key.interval_index));
   co_return Status();
 }
@@ -325,7 +327,7 @@ Task<Status> ArchiveRepairer::repair_segment(SegmentId id) {
 Task<Status> ArchiveRepairer::finish_commit(SegmentKey key) {
   if (committer_.get_active_keys().contains(key)) co_return Status();
   const Status status = co_await committer_.commit_interval(key);
-  // The interval's only file is a damaged candidate, so there is nothing to commit.
+  // The interval is deleted, or its only file is a damaged candidate.
   co_return !status && status.error().code == ErrorCode::NotFound ? Status() : status;
 }
 

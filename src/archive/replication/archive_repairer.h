@@ -33,6 +33,8 @@ class ArchiveRepairer {
   // Makes the next two sweeps cover key, since the first may precede its report.
   void request_sweep(const SegmentKey& key);
   const RepairStatus& get_status() const { return status_; }
+  // Those of RepairStatus::lost_count. Only the holders of a stage know them.
+  const CoverageIndex& get_lost_intervals() const { return lost_intervals_; }
 
  private:
   // The state of one pass over all stages.
@@ -40,6 +42,7 @@ class ArchiveRepairer {
     std::size_t max_copy_count = 0;  // Segments with more copies are left to a later pass.
     std::size_t deferred_count = 0;
     std::size_t lost_count = 0;
+    CoverageIndex lost_intervals;
     Status repair_status;  // The last failure to repair or commit; the pass goes on after it.
     std::map<StageName, IntervalIndex> next_start_indexes;
   };
@@ -82,6 +85,7 @@ class ArchiveRepairer {
   std::map<StageName, IntervalIndex> start_indexes_;
   std::map<SegmentKey, int> requested_sweep_counts_;  // By the key of a bucket.
   CoverageIndex swept_intervals_;  // The reported intervals that a sweep has visited.
+  CoverageIndex lost_intervals_;
   std::set<ShowEvent> seen_deletions_;
   RepairStatus status_;
 };

@@ -15,10 +15,10 @@ namespace {
 constexpr Duration turn_duration = 300ms;
 // For the survey of an incomplete interval. It spans two TCP retransmissions.
 constexpr Duration survey_timeout = 800ms;
-// A spool's segment has both forms, and shares the venue's uplink with the show.
-constexpr Duration spool_read_timeout = 20s;
-// Outlasts the reboot of an encoder's machine or an outage of its network.
-constexpr Duration max_source_wait = 10min;
+// A spool's segment has both forms, and shares the venue's uplink with the show. The timeout
+// doubles after each failure, so that a slow uplink completes the read in the end.
+constexpr Duration initial_spool_read_timeout = 20s;
+constexpr Duration max_spool_read_timeout = 160s;
 
 }  // namespace
 
@@ -58,9 +58,11 @@ Task<Result<SegmentId>> CandidateSelector::select_segment(SegmentKey key) {
     if (best.is_committed || best.is_complete(frame_interval)) co_return best.record.get_id();
   }
   if (survey.unresponsive_source_name && should_wait_for_source(key, survey.offers)) {
-    co_return make_error(ErrorCode::Unavailable,
-                         fmt::format("waiting for {}, which may hold more of interval {}",
-                                     *survey.unresponsive_source_name, key.interval_index));
+    co_return make_error(
+        ErrorCode::Unavailable,
+        fmt::format("waiting for {0}, which may hold more of interval {1}; if it is "
+                    "lost, run `voxcast node remove {0}`",
+                    *survey.unresponsive_source_name, key.interval_index));
   }
   std::vector<Offer> needed_offers;
   for (const Offer& offer : survey.offers) {
@@ -104,7 +106,7 @@ Task<CandidateSelector::Survey> CandidateSelector::survey_nodes(SegmentKey key,
     const auto summary = parse_fields<std::optional<SegmentSummary>>(answers[index]);
     if (summary && summary->has_value()) survey.offers.push_back({node, **summary});
     if (summary && node.role == Role::Archive) ++survey.holder_answer_count;
-    if (!summary && node.role == Role::Encoder && spools_.is_source(node.name, key.stage))
+    if (!summary && node.role == Role::Encoder && spools_.may_hold_stage(node.name, key.stage))
       survey.unresponsive_source_name = node.name;
   }
   co_return survey;
@@ -113,7 +115,7 @@ Task<CandidateSelector::Survey> CandidateSelector::survey_nodes(SegmentKey key,
 // An unresponsive encoder is not awaited if the others show that it was not the only source of
 // anything.
 bool CandidateSelector::should_wait_for_source(const SegmentKey& key,
-                                               const std::vector<Offer>& offers) {
+                                               const std::vector<Offer>& offers) const {
   const Duration frame_interval = get_frame_interval(key.stage);
   SegmentSummary recorded{{key}}, spooled{{key}};
   for (const auto& [node, summary] : offers)
@@ -125,7 +127,7 @@ bool CandidateSelector::should_wait_for_source(const SegmentKey& key,
       spooled.is_continuous(frame_interval) &&
       std::ranges::any_of(spooled.record.frames,
                           [](const FrameRecord& frame) { return frame.layer_count > 1; });
-  return !was_subscribed && !has_primary_spool && continue_waiting(key);
+  return !was_subscribed && !has_primary_spool;
 }
 
 Task<Result<SegmentId>> CandidateSelector::merge_offers(SegmentKey key, std::vector<Offer> offers) {
@@ -133,9 +135,8 @@ Task<Result<SegmentId>> CandidateSelector::merge_offers(SegmentKey key, std::vec
   for (const Offer& offer : offers) {
     const Result<std::string> contents = co_await fetch_offer(offer);
     Result<Segment> segment = contents ? parse_segment(*contents) : contents.error();
-    if (!segment && continue_waiting(key))
-      co_return make_error(ErrorCode::Unavailable, segment.error().message);
-    if (segment && segment->key == key) recordings.push_back(std::move(*segment));
+    if (!segment) co_return make_error(ErrorCode::Unavailable, segment.error().message);
+    if (segment->key == key) recordings.push_back(std::move(*segment));
   }
   if (recordings.empty()) {
     co_return make_error(ErrorCode::NotFound,
@@ -153,25 +154,19 @@ Task<Result<SegmentId>> CandidateSelector::merge_offers(SegmentKey key, std::vec
   co_return id;
 }
 
-Task<Result<std::string>> CandidateSelector::fetch_offer(const Offer& offer) {
+Task<Result<std::string>> CandidateSelector::fetch_offer(Offer offer) {
   const SegmentId id = offer.summary.record.get_id();
-  if (offer.node.role == Role::Encoder) {
-    return spools_.call_spool(
-        offer.node, {spool_routes::read_segment, serialize_fields(id.key), spool_read_timeout});
+  if (offer.node.role == Role::Archive) {
+    co_return co_await peers_.call_peer(
+        offer.node,
+        {archive_routes::read_segment, serialize_fields(id), archive_routes::transfer_timeout});
   }
-  return peers_.call_peer(offer.node, {archive_routes::read_segment, serialize_fields(id),
-                                       archive_routes::transfer_timeout});
-}
-
-// Returns false from max_source_wait after the first call for key.
-bool CandidateSelector::continue_waiting(const SegmentKey& key) {
-  const auto [entry, is_new] = has_wait_expired_.emplace(key, false);
-  if (is_new) {
-    timer_.start_timer(max_source_wait, [this, key](TimePoint, const Error&) {
-      if (has_wait_expired_.contains(key)) has_wait_expired_[key] = true;
-    });
-  }
-  return !entry->second;
+  const Duration timeout = spool_read_timeouts_.contains(id.key) ? spool_read_timeouts_.at(id.key)
+                                                                 : initial_spool_read_timeout;
+  Result<std::string> contents = co_await spools_.call_spool(
+      offer.node, {spool_routes::read_segment, serialize_fields(id.key), timeout});
+  if (!contents) spool_read_timeouts_[id.key] = std::min(2 * timeout, max_spool_read_timeout);
+  co_return contents;
 }
 
 }  // namespace voxcast

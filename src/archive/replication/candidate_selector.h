@@ -20,7 +20,7 @@ class CandidateSelector {
   // A merged segment becomes this node's candidate. Fails with Unavailable while an encoder that
   // may hold missing frames does not answer, and with NotFound if no node has a recording.
   Task<Result<SegmentId>> select_segment(SegmentKey key);
-  void handle_report(const SegmentKey& key) { has_wait_expired_.erase(key); }
+  void handle_report(const SegmentKey& key) { spool_read_timeouts_.erase(key); }
 
  private:
   struct Offer {
@@ -35,17 +35,16 @@ class CandidateSelector {
 
   Duration get_frame_interval(const StageName& stage) const;
   Task<Survey> survey_nodes(SegmentKey key, std::vector<NodeRecord> encoders, Quorum quorum);
-  bool should_wait_for_source(const SegmentKey& key, const std::vector<Offer>& offers);
+  bool should_wait_for_source(const SegmentKey& key, const std::vector<Offer>& offers) const;
   Task<Result<SegmentId>> merge_offers(SegmentKey key, std::vector<Offer> offers);
-  Task<Result<std::string>> fetch_offer(const Offer& offer);
-  bool continue_waiting(const SegmentKey& key);
+  Task<Result<std::string>> fetch_offer(Offer offer);
 
   SegmentReplica& replica_;
   ArchivePeers& peers_;
   SpoolClient& spools_;
   TaskTimer& timer_;
   std::map<StageName, double> frame_rates_hz_;
-  std::map<SegmentKey, bool> has_wait_expired_;  // For the intervals that have waited for a node.
+  std::map<SegmentKey, Duration> spool_read_timeouts_;  // Of the intervals whose read has failed.
 };
 
 }  // namespace voxcast

@@ -14,6 +14,11 @@ constexpr int max_running_retry_count = 4;
 // About 250 MB of segments.
 constexpr std::size_t max_unsaved_candidate_count = 64;
 
+// NotFound means that the interval is deleted.
+bool needs_retry(const Status& status) {
+  return !status && status.error().code != ErrorCode::NotFound;
+}
+
 }  // namespace
 
 SegmentCommitter::SegmentCommitter(Manifest& manifest, SegmentReplica& replica,
@@ -34,8 +39,8 @@ Task<Status> SegmentCommitter::commit_candidate(SerializedSegment candidate) {
 
   Status status = co_await commit_interval(key);
   // Not awaited: with a stalled disk, the other two holders can still take the candidate.
-  if (!status) save_tasks_.start_task(replica_.save_candidate(key));
-  for (int attempt = 1; !status && attempt < max_attempt_count; ++attempt) {
+  if (needs_retry(status)) save_tasks_.start_task(replica_.save_candidate(key));
+  for (int attempt = 1; needs_retry(status) && attempt < max_attempt_count; ++attempt) {
     co_await timer_.sleep_for(retry_interval);
     if (running_retry_count_ == max_running_retry_count) continue;
     ++running_retry_count_;
@@ -43,7 +48,7 @@ Task<Status> SegmentCommitter::commit_candidate(SerializedSegment candidate) {
     --running_retry_count_;
   }
   // Every disk may be full. ArchiveRepairer commits the candidate once it is saved.
-  while (!status && !co_await replica_.save_candidate(key) &&
+  while (needs_retry(status) && !co_await replica_.save_candidate(key) &&
          active_keys_.size() <= max_unsaved_candidate_count) {
     co_await timer_.sleep_for(retry_interval);
   }

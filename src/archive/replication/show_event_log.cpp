@@ -17,9 +17,7 @@ void ShowEventLog::set_membership(const Membership& membership) {
 Task<Status> ShowEventLog::commit_event(ShowEvent event) {
   VOXCAST_CO_RETURN_IF_ERROR(co_await manifest_.add_event(event));
   add_event(event);
-  // A full disk must not stop the deletion that frees it; synchronize_stage() tries again.
-  std::ignore = co_await save_event(event);
-  co_return Status();
+  co_return co_await save_event(event);
 }
 
 Task<Status> ShowEventLog::synchronize_stage(StageName stage) {

@@ -18,7 +18,8 @@ class ShowEventLog {
   void set_membership(const Membership& membership);
   // The next synchronize_stage() stores the event.
   void add_event(const ShowEvent& event) { stages_[event.range.stage].events.insert(event); }
-  // Succeeds once the manifest has the event, and this node's disk too unless it is full.
+  // Succeeds once the manifest has the event, and this node's disk too. If only the disk fails,
+  // the event still takes effect, and synchronize_stage() writes it again.
   Task<Status> commit_event(ShowEvent event);
   Task<Status> delete_show(Show show) {
     return commit_event({std::move(show), ShowEvent::Kind::Deletion});

@@ -19,6 +19,10 @@ constexpr Duration write_delay = 800ms;
 constexpr Duration write_retry_interval = 1s;
 // From a cut or the previous claim. Longer than a commit with an unresponsive node.
 constexpr Duration claim_delay = 2s;
+// From write_time. The holders' own recording is reported by then, and a backfilled one later.
+constexpr Duration max_live_report_delay = 1s;
+// The archive waits for a file that the spool offers, so one that stays unreadable is dropped.
+constexpr Duration max_read_failure_duration = 10min;
 // Each archive node claims once a second, so backfill takes about 30 MB/s of the venue's uplink.
 constexpr std::size_t max_claim_size = 8 << 20;
 constexpr std::size_t max_claim_count = 8;
@@ -56,6 +60,12 @@ Error make_absent_error(const SegmentKey& key) {
 
 }  // namespace
 
+void SpoolStatus::add_disk_limit(std::uint64_t available_size) {
+  if (stored_size == 0) return;
+  usage_ratio = std::max(usage_ratio, static_cast<double>(stored_size) /
+                                          static_cast<double>(stored_size + available_size));
+}
+
 Spool::Spool(Disk& disk, const SpoolOptions& options) : disk_(disk), options_(options) {
   tasks_.start_task(load_entries(), [this](const Status& status) {
     is_loaded_ = true;
@@ -90,6 +100,10 @@ void Spool::record_media(TimePoint now, RecordedMedia media) {
   if ((*layer)->layer_index + 1 == (*layer)->layer_count) log_.start_flush();
 }
 
+TimePoint Spool::get_live_report_time(const StageName& stage) const {
+  return status_.get_live_report_time(stage);
+}
+
 void Spool::handle_request(TimePoint now, HttpRequest request, HttpResponder responder) {
   reopen_recovered_segments(now);
   tasks_.start_task(serve_request(now, std::move(request)),
@@ -100,6 +114,7 @@ void Spool::handle_request(TimePoint now, HttpRequest request, HttpResponder res
 
 void Spool::start_flush(TimePoint now) {
   is_stopping_ = true;
+  reopen_recovered_segments(now);
   for (auto& [stage, cutter] : cutters_) cut_segments(now, cutter, max_interval_index);
   start_writes(no_timeout);
 }
@@ -117,15 +132,18 @@ bool Spool::may_have_captured(const IntervalRange& range) const {
 SpoolStatus Spool::get_status() const {
   SpoolStatus status = status_;
   status.segment_count = entries_.size();
-  std::size_t max_count = 0, memory_size = 0;
+  std::size_t max_count = 0;
+  std::uint64_t memory_size = 0;
   for (const auto& [key, entry] : entries_) {
     max_count = std::max(max_count, ++status.stage_segment_counts[key.stage]);
-    if (entry.segment) memory_size += entry.size;
+    (entry.segment ? memory_size : status.stored_size) += entry.size;
   }
   status.usage_ratio =
-      std::max(static_cast<double>(max_count) /
-                   to_seconds(std::max(options_.max_duration, segment_duration)),
-               static_cast<double>(memory_size) / static_cast<double>(options_.max_memory_size));
+      static_cast<double>(memory_size) / static_cast<double>(options_.max_memory_size);
+  if (options_.max_duration > Duration::zero()) {
+    status.usage_ratio = std::max(
+        status.usage_ratio, static_cast<double>(max_count) / to_seconds(options_.max_duration));
+  }
   return status;
 }
 
@@ -133,6 +151,7 @@ void Spool::handle_timeout(TimePoint now) {
   if (now < next_update_time_) return;
   next_update_time_ = now + update_interval;
   log_.start_flush();
+  log_.start_sync();
   reopen_recovered_segments(now);
   if (!cluster_time_offset_) return;
   const ClusterTime cut_time(now.time_since_epoch() + *cluster_time_offset_ - segment_cut_delay);
@@ -140,6 +159,8 @@ void Spool::handle_timeout(TimePoint now) {
     for (auto& [stage, cutter] : cutters_)
       cut_segments(now, cutter, get_interval_index(cut_time) - 1);
   }
+  // A write replaces the interval's log, which may hold frames of an earlier run.
+  if (!is_loaded_) return;
   // Each attempt on a full disk costs the serialization of a segment.
   if (!status_.write_status && now < last_write_time_ + write_retry_interval) return;
   last_write_time_ = now;
@@ -147,30 +168,45 @@ void Spool::handle_timeout(TimePoint now) {
 }
 
 void Spool::cut_segments(TimePoint now, SegmentCutter& cutter, IntervalIndex last_index) {
-  for (const Segment& segment : cutter.cut_segments_with_both_forms(last_index))
-    add_entry(now, segment);
+  for (Segment& segment : cutter.cut_segments_with_both_forms(last_index))
+    add_entry(now, std::move(segment));
 }
 
-void Spool::add_entry(TimePoint now, const Segment& segment) {
-  entries_.try_emplace(segment.key,
-                       Entry{segment, summarize_segment(segment), count_payload_bytes(segment),
-                             now + write_delay, now + claim_delay});
-  enforce_limits(segment.key.stage);
+void Spool::add_entry(TimePoint now, Segment segment) {
+  const SegmentKey key = segment.key;
+  // This run may cut an interval before it has read an earlier run's log of it.
+  if (const auto entry = entries_.find(key); entry != entries_.end() && entry->second.segment) {
+    SegmentCutter cutter(key.stage);
+    cutter.add_segment(*entry->second.segment);
+    cutter.add_segment(segment);
+    segment = std::move(cutter.cut_segments_with_both_forms(key.interval_index).at(0));
+    entries_.erase(entry);
+  }
+  entries_.try_emplace(key, Entry{segment, summarize_segment(segment), count_payload_bytes(segment),
+                                  now + write_delay, now + claim_delay});
+  enforce_limits(key.stage);
 }
 
 void Spool::enforce_limits(const StageName& stage) {
   const std::size_t initial_count = entries_.size();
-  auto oldest = entries_.lower_bound({stage, 0});
-  for (auto count = std::distance(oldest, entries_.upper_bound({stage, max_interval_index}));
-       count * segment_duration > options_.max_duration; --count) {
-    oldest = remove_entry(oldest);
+  if (options_.max_duration > Duration::zero()) {
+    auto oldest = entries_.lower_bound({stage, 0});
+    for (auto count = std::distance(oldest, entries_.upper_bound({stage, max_interval_index}));
+         count * segment_duration > options_.max_duration; --count) {
+      oldest = remove_entry(oldest);
+    }
   }
   std::size_t memory_size = 0;
-  for (const auto& [key, entry] : entries_) memory_size += entry.segment ? entry.size : 0;
-  while (memory_size > options_.max_memory_size && oldest != entries_.end()) {
-    const bool is_in_memory = oldest->second.segment.has_value();
-    if (is_in_memory) memory_size -= oldest->second.size;
-    oldest = is_in_memory ? remove_entry(oldest) : std::next(oldest);
+  std::multimap<IntervalIndex, EntryMap::iterator> entries_in_memory;  // Of all stages.
+  for (auto entry = entries_.begin(); entry != entries_.end(); ++entry) {
+    if (!entry->second.segment) continue;
+    memory_size += entry->second.size;
+    entries_in_memory.emplace(entry->first.interval_index, entry);
+  }
+  for (const auto& [index, entry] : entries_in_memory) {
+    if (memory_size <= options_.max_memory_size) break;
+    memory_size -= entry->second.size;
+    remove_entry(entry);
   }
   status_.dropped_segment_count += initial_count - entries_.size();
 }
@@ -185,6 +221,15 @@ Spool::EntryMap::iterator Spool::remove_entry(EntryMap::iterator entry) {
   remove_files(entry->first);
   write_queue_.erase(entry->first);
   return entries_.erase(entry);
+}
+
+void Spool::release_segment(TimePoint now, const SegmentKey& key) {
+  if (const auto entry = entries_.find(key); entry != entries_.end()) {
+    if (now < entry->second.write_time + max_live_report_delay)
+      status_.live_report_times[key.stage] = now;
+    remove_entry(entry);
+  }
+  if (entries_.empty()) status_.write_status = {};
 }
 
 // The least recently claimed come first, so an interval that cannot be committed blocks no other.
@@ -315,30 +360,33 @@ Task<Result<std::string>> Spool::serve_request(TimePoint now, HttpRequest reques
   if (cutters_.contains(key->stage))
     cut_segments(now, cutters_.at(key->stage), key->interval_index);
 
-  if (request.target == spool_routes::read_segment) co_return co_await read_segment(*key);
+  if (request.target == spool_routes::read_segment) co_return co_await read_segment(now, *key);
   if (request.target == spool_routes::release_segment) {
-    if (entries_.contains(*key)) remove_entry(entries_.find(*key));
-    if (entries_.empty()) status_.write_status = {};
+    release_segment(now, *key);
     co_return std::string();
   }
   if (request.target != spool_routes::find_segment)
     co_return make_error(ErrorCode::NotFound, "unknown target " + request.target);
   if (!is_loaded_) co_return make_error(ErrorCode::Unavailable, "the spool is listing its files");
   if (entries_.contains(*key) && !entries_[*key].summary) {
-    const Result<std::string> contents = co_await read_segment(*key);
+    const Result<std::string> contents = co_await read_segment(now, *key);
     if (entries_.contains(*key)) VOXCAST_CO_RETURN_IF_ERROR(contents);
   }
   co_return serialize_fields(entries_.contains(*key) ? entries_[*key].summary : std::nullopt);
 }
 
 // Completes the entry of an earlier run's file, and removes that of a damaged file.
-Task<Result<std::string>> Spool::read_segment(SegmentKey key) {
+Task<Result<std::string>> Spool::read_segment(TimePoint now, SegmentKey key) {
   if (!entries_.contains(key)) co_return make_absent_error(key);
   if (const auto& segment = entries_[key].segment) co_return serialize_segment(*segment).contents;
   const Result<SharedContents> contents = co_await read_file(get_spool_path(key));
-  if (!contents && contents.error().code != ErrorCode::NotFound) co_return contents.error();
   const auto entry = entries_.find(key);
   if (entry == entries_.end()) co_return make_absent_error(key);
+  std::optional<TimePoint>& failure_time = entry->second.read_failure_time;
+  failure_time = contents ? std::nullopt : std::optional(failure_time.value_or(now));
+  if (!contents && contents.error().code != ErrorCode::NotFound &&
+      now < *failure_time + max_read_failure_duration)
+    co_return contents.error();
   const Result<Segment> segment = contents ? parse_segment(**contents) : contents.error();
   if (!segment || segment->key != key) {
     ++status_.dropped_segment_count;

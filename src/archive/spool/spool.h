@@ -14,16 +14,24 @@
 namespace voxcast {
 
 struct SpoolOptions {
-  Duration max_duration = 15min;            // For each stage.
+  Duration max_duration{};  // For each stage. Zero leaves only the disk as the limit.
   std::size_t max_memory_size = 512 << 20;  // Of the segments that the disk has not taken.
 };
 
 struct SpoolStatus {
   std::size_t segment_count = 0;
   std::map<StageName, std::size_t> stage_segment_counts;
-  double usage_ratio = 0;                   // Of the nearest limit of SpoolOptions.
+  std::map<StageName, TimePoint> live_report_times;  // See MediaRecorder.
+  std::uint64_t stored_size = 0;  // On the disk, without the unread files of earlier runs.
+  double usage_ratio = 0;         // Of the nearest limit of SpoolOptions.
   std::uint64_t dropped_segment_count = 0;  // Over a limit of SpoolOptions, or damaged.
   Status write_status;
+
+  // Raises usage_ratio to stored_size / (stored_size + available_size).
+  void add_disk_limit(std::uint64_t available_size);
+  TimePoint get_live_report_time(const StageName& stage) const {
+    return live_report_times.contains(stage) ? live_report_times.at(stage) : TimePoint::min();
+  }
 };
 
 // Keeps each second that an encoder node has published, in both forms, until the archive has
@@ -35,6 +43,7 @@ class Spool : public MediaRecorder, public StateMachine {
   Spool(Disk& disk, const SpoolOptions& options);
 
   void record_media(TimePoint now, RecordedMedia media) override;
+  TimePoint get_live_report_time(const StageName& stage) const override;
   // The HttpHandler for spool_routes::prefix.
   void handle_request(TimePoint now, HttpRequest request, HttpResponder responder);
   // For a node that stops: cuts and writes all that it holds.
@@ -51,15 +60,17 @@ class Spool : public MediaRecorder, public StateMachine {
     std::optional<SegmentSummary> summary;  // Absent for a file of an earlier run.
     std::size_t size = 0;                   // 0 for such a file.
     TimePoint write_time;
-    TimePoint claim_time = TimePoint::min();  // From which it may be claimed.
+    TimePoint claim_time = TimePoint::min();     // From which it may be claimed.
+    std::optional<TimePoint> read_failure_time;  // Of the first read that failed.
   };
   using EntryMap = std::map<SegmentKey, Entry>;
 
   void cut_segments(TimePoint now, SegmentCutter& cutter, IntervalIndex last_index);
-  void add_entry(TimePoint now, const Segment& segment);
+  void add_entry(TimePoint now, Segment segment);
   void enforce_limits(const StageName& stage);
   void remove_files(const SegmentKey& key);
   EntryMap::iterator remove_entry(EntryMap::iterator entry);
+  void release_segment(TimePoint now, const SegmentKey& key);
   SpoolClaim claim_segments(TimePoint now);
   bool may_have_captured(const IntervalRange& range) const;
   Task<Status> load_entries();
@@ -69,7 +80,7 @@ class Spool : public MediaRecorder, public StateMachine {
   void start_writes(TimePoint max_write_time);
   Task<Status> write_segments();
   Task<Result<std::string>> serve_request(TimePoint now, HttpRequest request);
-  Task<Result<std::string>> read_segment(SegmentKey key);
+  Task<Result<std::string>> read_segment(TimePoint now, SegmentKey key);
 
   Disk& disk_;
   SpoolOptions options_;

@@ -19,7 +19,8 @@ void SpoolClient::set_membership(const Membership& membership) {
 
 bool SpoolClient::is_source(const NodeName& encoder_name, const StageName& stage) {
   return std::ranges::count(assigned_stages_[encoder_name], stage) > 0 ||
-         std::ranges::count(spooled_stages_[encoder_name], stage) > 0;
+         (spooled_stages_.contains(encoder_name) &&
+          std::ranges::count(spooled_stages_.at(encoder_name), stage) > 0);
 }
 
 Task<Result<std::string>> SpoolClient::call_spool(const NodeRecord& encoder, HttpCall call) {

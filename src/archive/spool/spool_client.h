@@ -17,6 +17,10 @@ class SpoolClient {
   const std::vector<NodeRecord>& get_encoders() const { return encoders_; }
   // Whether the stage is assigned to the encoder, or was in its last answer to a claim.
   bool is_source(const NodeName& encoder_name, const StageName& stage);
+  // The same, or the encoder has never answered a claim.
+  bool may_hold_stage(const NodeName& encoder_name, const StageName& stage) {
+    return !spooled_stages_.contains(encoder_name) || is_source(encoder_name, stage);
+  }
 
   Task<Result<std::string>> call_spool(const NodeRecord& encoder, HttpCall call);
   Task<Result<std::vector<SegmentKey>>> claim_segments(NodeRecord encoder);

@@ -22,7 +22,14 @@ void SpoolLog::start_flush() {
   tasks_.start_task(apply_pending_changes(), [this](const Status&) { is_flushing_ = false; });
 }
 
+void SpoolLog::start_sync() {
+  if (unsynced_paths_.empty() || std::exchange(is_syncing_, true)) return;
+  tasks_.start_task(sync_files(std::exchange(unsynced_paths_, {})),
+                    [this](const Status&) { is_syncing_ = false; });
+}
+
 void SpoolLog::remove_file(const std::string& path) {
+  unsynced_paths_.erase(path);
   pending_records_.erase(path);
   pending_removals_.insert(path);
   start_flush();
@@ -31,17 +38,29 @@ void SpoolLog::remove_file(const std::string& path) {
 Task<Status> SpoolLog::apply_pending_changes() {
   while (!pending_removals_.empty() || !pending_records_.empty()) {
     Completion<Status> completion;
+    std::string appended_path;
     if (!pending_removals_.empty()) {
       disk_.remove_file(pending_removals_.extract(pending_removals_.begin()).value(),
                         completion.make_callback());
     } else {
       const auto entry = pending_records_.extract(pending_records_.begin());
-      disk_.append_file(entry.key(),
+      appended_path = entry.key();
+      disk_.append_file(appended_path,
                         std::make_shared<std::string>(
                             make_log_record(serialize_segment(entry.mapped()).contents)),
                         completion.make_callback());
     }
     // The spool still holds the media, and reports a failing disk when a segment is overdue.
+    std::ignore = co_await completion;
+    if (!appended_path.empty()) unsynced_paths_.insert(std::move(appended_path));
+  }
+  co_return Status();
+}
+
+Task<Status> SpoolLog::sync_files(std::set<std::string> paths) {
+  for (const std::string& path : paths) {
+    Completion<Status> completion;
+    disk_.sync_file(path, completion.make_callback());
     std::ignore = co_await completion;
   }
   co_return Status();

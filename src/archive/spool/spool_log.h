@@ -12,8 +12,8 @@
 namespace voxcast {
 
 // Append-only files that hold a spool's in-memory media, so that it survives a crash of the
-// process. They are never synced, and are normally removed before the kernel writes them back.
-// One disk operation runs at a time, and the next record combines what was added meanwhile.
+// process and, once synced, a power loss. One append or removal runs at a time, and the next record
+// combines what was added meanwhile. Neither waits for a sync.
 class SpoolLog {
  public:
   explicit SpoolLog(Disk& disk) : disk_(disk) {}
@@ -27,17 +27,22 @@ class SpoolLog {
   }
   // Appends the pending records. A failed append is not retried.
   void start_flush();
+  // Syncs the files with new records, unless the previous call's syncs are still running.
+  void start_sync();
   // Also discards the pending record.
   void remove_file(const std::string& path);
 
  private:
   Task<Status> apply_pending_changes();
+  Task<Status> sync_files(std::set<std::string> paths);
 
   Disk& disk_;
   std::map<std::string, Segment> pending_records_;
   std::set<std::string> pending_removals_;
+  std::set<std::string> unsynced_paths_;
   bool is_enabled_ = false;
   bool is_flushing_ = false;
+  bool is_syncing_ = false;
   TaskGroup tasks_;
 };
 

@@ -1,5 +1,8 @@
 #include "archive/storage/file_disk.h"
 
+#include <fcntl.h>
+#include <unistd.h>
+
 #include <algorithm>
 #include <fstream>
 
@@ -70,6 +73,15 @@ void FileDisk::append_file(std::string path, SharedContents contents, Callback<S
     std::ofstream file(root_ / path, std::ios::binary | std::ios::app);
     if (file << *contents << std::flush) return {};
     return make_errno_error("append to " + (root_ / path).string());
+  });
+}
+
+void FileDisk::sync_file(std::string path, Callback<Status> callback) {
+  run_job(std::move(callback), [full_path = root_ / path]() -> Status {
+    const FileDescriptor file(open(full_path.c_str(), O_WRONLY | O_CLOEXEC));
+    if (!file.is_open() || fdatasync(file.get()) != 0)
+      return make_errno_error("sync " + full_path.string());
+    return sync_directory(full_path.parent_path());
   });
 }
 

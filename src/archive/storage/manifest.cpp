@@ -103,9 +103,14 @@ Task<Result<std::optional<ManifestEntry>>> Manifest::read_entry(SegmentKey key) 
 Task<Result<ManifestEntry>> Manifest::swap_entry(ManifestEntry entry) {
   const std::string key = make_key(entry_prefix, entry.id.key);
   Transaction transaction = make_swap({&entry, 1});
-  transaction.reads = {{key}};
+  transaction.reads = {{key}, make_stage_range(tombstone_prefix, entry.id.key.stage)};
   const auto result = co_await store_.await_transaction(std::move(transaction));
   VOXCAST_CO_RETURN_IF_ERROR(result);
+  for (const ShowEvent& deletion : parse_events(result->reads[1], ShowEvent::Kind::Deletion)) {
+    if (!deletion.range.contains_interval(entry.id.key.interval_index)) continue;
+    VOXCAST_CO_RETURN_IF_ERROR(co_await add_event(deletion));
+    co_return make_error(ErrorCode::NotFound, "manifest entry " + key + " is in a deleted show");
+  }
   auto entries = parse_entries(result->reads[0]);
   VOXCAST_CO_RETURN_IF_ERROR(entries);
   if (entries->empty())

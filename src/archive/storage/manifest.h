@@ -34,7 +34,8 @@ class Manifest {
   explicit Manifest(KeyValueStore& store) : store_(store) {}
 
   Task<Result<std::optional<ManifestEntry>>> read_entry(SegmentKey key);
-  // Writes entry if the stored one still has entry.revision. Returns the stored one in any case.
+  // Writes entry if the stored one still has entry.revision. Returns the stored one in any case,
+  // except that it fails with NotFound, and leaves no entry, if the interval is deleted.
   Task<Result<ManifestEntry>> swap_entry(ManifestEntry entry);
   // Writes all entries, at most a bucket, or returns false if any stored one has another revision.
   Task<Result<bool>> swap_entries(std::vector<ManifestEntry> entries);

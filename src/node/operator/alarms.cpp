@@ -125,6 +125,11 @@ Subjects find_overflowed_spools(const Json& status) {
   });
 }
 
+Subjects find_nodes_with_lost_segments(const Json& status) {
+  return select_subjects(
+      status["nodes"], [](const Json& node) { return get_number(node, "lost_segment_count") > 0; });
+}
+
 Subjects find_unarchived_stages(const Json& status) {
   const bool has_archive = has_archive_node(status);
   return select_subjects(status["stages"], [&](const Json& stage) {
@@ -238,6 +243,9 @@ constexpr auto alarm_rules = std::to_array<AlarmRule>({
     {"SpoolDroppedSeconds", "critical", "Encoder has dropped unarchived seconds since its start",
      "Find the gaps with `voxcast replay list`. Restart the encoder once its spool is empty.",
      find_overflowed_spools},
+    {"ArchiveSegmentsLost", "critical", "No archive node has a copy of some reported seconds",
+     "Start any removed archive node that has its disk, or restore a newer backup.",
+     find_nodes_with_lost_segments},
     {"NodeDown", "warning", "Down",
      "Restart each node. Other nodes of its role take over meanwhile, if there are any.",
      find_unreachable_nodes},

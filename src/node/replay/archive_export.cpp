@@ -21,6 +21,8 @@ namespace {
 // After a machine has died, the seconds that it was committing are reported within this time.
 constexpr Duration max_gap_wait = 5s;
 constexpr Duration gap_poll_interval = 250ms;
+// At 1 fps, jitter can leave one interval without a frame.
+constexpr std::uint64_t min_frameless_interval_count = 2;
 
 // For any time of the interval, whether or not it has media.
 bool is_near_off_air_media(const Segment& segment, ClusterTime time) {
@@ -99,6 +101,23 @@ class Exporter {
   void add_lost_interval(const SegmentKey& key) {
     const IntervalRange range{key.stage, key.interval_index, key.interval_index};
     if (!options_.includes_off_air && history_.remove_off_air_intervals(range).empty()) return;
+    add_gap(range);
+  }
+
+  // Seconds with on-air sound but no frame are a gap of the pictures, once those have started.
+  void check_for_frames(const Segment& segment) {
+    if (options_.format == ExportFormat::Wav || on_air_frame_count_ == 0 ||
+        !segment.frames.empty() || !segment.off_air_times.empty())
+      return;
+    const IntervalIndex index = segment.key.interval_index;
+    if (!frameless_range_ || frameless_range_->last_interval_index + 1 != index)
+      frameless_range_ = {segment.key.stage, index};
+    frameless_range_->last_interval_index = index;
+    if (frameless_range_->count_intervals() >= min_frameless_interval_count)
+      add_gap(*frameless_range_);
+  }
+
+  void add_gap(const IntervalRange& range) {
     CoverageIndex gaps;
     gaps.add_range(range);
     for (const IntervalRange& gap : summary_.gaps) gaps.add_range(gap);
@@ -139,6 +158,7 @@ class Exporter {
       history_.correct_off_air_times(segment);
       if (options_.includes_off_air) segment.off_air_times.clear();
       count_frames(segment);
+      check_for_frames(segment);
       return write_segment(segment);
     }));
     if (!summary_.gaps.empty() && !options_.allows_gaps) return make_gap_error();
@@ -192,7 +212,9 @@ class Exporter {
                                     range_.end_time - range_.start_time);
     VOXCAST_RETURN_IF_ERROR(writer);
     SegmentAudioDecoder decoder;
-    VOXCAST_RETURN_IF_ERROR(visit_segments([&](const Segment& segment) -> Status {
+    IntervalIndex next_index = range_.get_intervals().first_interval_index;
+    const auto write_segment = [&](const Segment& segment) -> Status {
+      next_index = segment.key.interval_index + 1;
       for (int slot_index = 0; slot_index < audio_slots_per_segment; ++slot_index) {
         const ClusterTime time =
             get_interval_start(segment.key.interval_index) + slot_index * audio_packet_duration;
@@ -206,7 +228,21 @@ class Exporter {
         }
       }
       return {};
+    };
+    // A gap becomes silence, so that the sound after it keeps its time.
+    const auto write_gaps_before = [&](IntervalIndex end_index) -> Status {
+      for (const IntervalRange& gap : summary_.gaps) {
+        for (IntervalIndex index = std::max(next_index, gap.first_interval_index);
+             index <= gap.last_interval_index && index < end_index; ++index)
+          VOXCAST_RETURN_IF_ERROR(write_segment({.key = {gap.stage, index}}));
+      }
+      return {};
+    };
+    VOXCAST_RETURN_IF_ERROR(visit_segments([&](const Segment& segment) -> Status {
+      VOXCAST_RETURN_IF_ERROR(write_gaps_before(segment.key.interval_index));
+      return write_segment(segment);
     }));
+    VOXCAST_RETURN_IF_ERROR(write_gaps_before(max_interval_index));
     VOXCAST_RETURN_IF_ERROR(writer->finish());
     return summary_.audio_packet_count == 0 ? make_empty_range_error() : staging.move_files();
   }
@@ -247,6 +283,7 @@ class Exporter {
   const StageHistory& history_;
   std::uint64_t expected_segment_count_ = 0;
   std::uint64_t on_air_frame_count_ = 0;
+  std::optional<IntervalRange> frameless_range_;  // The latest.
   MissingFrameCounter missing_frames_;
   ExportSummary summary_;
 };

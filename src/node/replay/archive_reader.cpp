@@ -21,6 +21,7 @@ constexpr Duration retry_duration = 5s;
 // One attempt can spend all of retry_duration on a silent node.
 constexpr int min_attempt_count = 3;
 constexpr Duration poll_interval = 100ms;
+constexpr Duration deletion_retry_interval = 500ms;
 // Without a fault, an interval is reported within this many intervals of its start.
 constexpr int max_commit_interval_count = 4;
 
@@ -60,21 +61,12 @@ Membership fetch_known_membership(OperatorClient& client) {
   return cached;
 }
 
-// Starts with the nodes that can read the manifest, so that no call waits for a silent one.
-std::vector<Address> list_archive_addresses(OperatorClient& client, const Membership& membership) {
+std::vector<Address> list_addresses(const std::vector<NodeRecord>& nodes) {
   std::vector<Address> addresses;
-  for (const NodeRecord& node : membership.nodes) {
-    if (node.role == Role::Archive) addresses.push_back(node.address);
+  for (const NodeRecord& node : nodes) {
+    if (std::ranges::count(addresses, node.address) == 0) addresses.push_back(node.address);
   }
-  // The nodes may not have registered yet.
-  if (addresses.empty()) addresses = client.get_config().get_advertised_addresses(Role::Archive);
-  const auto answers = client.run_task(client.call_nodes(
-      addresses, Role::Archive, {archive_routes::list_segments, serialize_fields(SegmentKey())},
-      first_answer_quorum));
-  std::vector<Address> ordered;
-  for (std::size_t index = 0; index < addresses.size(); ++index)
-    ordered.insert(answers[index] ? ordered.begin() : ordered.end(), addresses[index]);
-  return ordered;
+  return addresses;
 }
 
 // Returns 0 if no archive node answers with its cluster time.
@@ -91,15 +83,39 @@ IntervalIndex fetch_current_interval(OperatorClient& client, std::vector<NodeRec
 ArchiveReader::ArchiveReader(OperatorClient& client)
     : client_(client),
       membership_(fetch_known_membership(client)),
-      addresses_(list_archive_addresses(client, membership_)),
-      archive_(client.get_network(), addresses_) {}
+      nodes_(rank_archive_nodes()),
+      archive_(client.get_network(), list_addresses(nodes_)) {}
 
-std::vector<Address> ArchiveReader::list_holder_addresses(const StageName& stage) const {
-  std::vector<Address> addresses;
+// Starts with the nodes that can read the manifest, so that no call waits for a silent one.
+std::vector<NodeRecord> ArchiveReader::rank_archive_nodes() {
+  std::vector<NodeRecord> nodes = membership_.nodes;
+  // The nodes may not have registered yet.
+  if (std::ranges::count(nodes, Role::Archive, &NodeRecord::role) == 0)
+    nodes = make_initial_membership(client_.get_config()).nodes;
+  std::erase_if(nodes, [](const NodeRecord& node) { return node.role != Role::Archive; });
+  const auto answers = call_nodes(
+      nodes, {archive_routes::list_segments, serialize_fields(SegmentKey())}, first_answer_quorum);
+  std::vector<NodeRecord> ranked;
+  for (std::size_t index = 0; index < nodes.size(); ++index)
+    ranked.insert(answers[index] ? ranked.begin() : ranked.end(), nodes[index]);
+  return ranked;
+}
+
+std::set<NodeName> ArchiveReader::list_holder_names(const StageName& stage) const {
+  std::set<NodeName> names;
   for (const NodeRecord* node : rank_nodes(membership_, Role::Archive, stage)) {
-    if (addresses.size() < archive_copy_count) addresses.push_back(node->address);
+    if (names.size() < archive_copy_count) names.insert(node->name);
   }
-  return addresses;
+  return names;
+}
+
+std::vector<Result<std::string>> ArchiveReader::call_nodes(const std::vector<NodeRecord>& nodes,
+                                                           const HttpCall& call, Quorum quorum) {
+  std::vector<Task<Result<std::string>>> calls;
+  calls.reserve(nodes.size());
+  for (const NodeRecord& node : nodes)
+    calls.push_back(call_node(client_.get_network(), node, call));
+  return client_.run_task(gather_results(client_.get_timer(), std::move(calls), quorum));
 }
 
 template <typename Value, typename... Arguments>
@@ -110,7 +126,7 @@ Result<Value> ArchiveReader::call_with_retries(auto method, const Arguments&... 
     (archive_.*method)(arguments..., completion.make_callback());
     Result<Value> result = client_.run_task(await_completion(completion));
     if (is_canceled_) return make_error(ErrorCode::Unavailable, "interrupted by a signal");
-    if (result || result.error().code != ErrorCode::Unavailable || addresses_.empty()) {
+    if (result || result.error().code != ErrorCode::Unavailable || nodes_.empty()) {
       return result;
     }
     if (attempt_count >= min_attempt_count && get_monotonic_time() >= deadline &&
@@ -223,9 +239,7 @@ Result<std::optional<Segment>> ArchiveReader::find_segment(const SegmentId& id) 
   };
   if (!segment && !is_canceled_ &&
       std::ranges::all_of(
-          client_.run_task(client_.call_nodes(
-              addresses_, Role::Archive, {archive_routes::list_copies, serialize_fields(id.key)})),
-          lacks_copy))
+          call_nodes(nodes_, {archive_routes::list_copies, serialize_fields(id.key)}), lacks_copy))
     return std::optional<Segment>();
   if (!segment || is_canceled_) segment = read_segment(id);
   VOXCAST_RETURN_IF_ERROR(segment);
@@ -271,12 +285,31 @@ Status ArchiveReader::delete_show(const StageName& stage, IntervalIndex show_id)
         get_interval_start(gap.last_interval_index + 1) < ranges->front().end_time)
       show.last_interval_index = std::min(show.last_interval_index, gap.last_interval_index);
   }
-  // One node suffices, but each that answers has put the tombstone on its disk.
-  const auto answers = client_.run_task(client_.call_nodes(
-      addresses_, Role::Archive,
-      {archive_routes::delete_show, serialize_fields(show), archive_routes::transfer_timeout}));
-  if (std::ranges::any_of(answers, &Result<std::string>::has_value)) return {};
-  return make_error(ErrorCode::Unavailable, "no archive node confirmed the deletion");
+  return store_tombstone(show);
+}
+
+// A node with a full disk can write the tombstone only after it has removed the show's files.
+Status ArchiveReader::store_tombstone(const Show& show) {
+  const std::size_t required_count = std::clamp<std::size_t>(nodes_.size(), 1, archive_quorum_size);
+  const TimePoint deadline = get_monotonic_time() + retry_duration;
+  while (true) {
+    std::size_t stored_count = 0;
+    std::string reason;
+    for (const Result<std::string>& answer :
+         call_nodes(nodes_, {archive_routes::delete_show, serialize_fields(show),
+                             archive_routes::transfer_timeout})) {
+      stored_count += answer.has_value();
+      if (!answer) reason = answer.error().message;
+    }
+    if (stored_count >= required_count) return {};
+    if (get_monotonic_time() >= deadline) {
+      return make_error(ErrorCode::Unavailable,
+                        fmt::format("{} of the required {} archive nodes stored the deletion, so "
+                                    "the show may remain or return: {}",
+                                    stored_count, required_count, reason));
+    }
+    client_.get_loop().run_for(deletion_retry_interval);
+  }
 }
 
 void ArchiveReader::cancel_on_termination_signals() {

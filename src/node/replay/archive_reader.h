@@ -55,7 +55,8 @@ class ArchiveReader {
   Result<SegmentRecord> read_record(const SegmentId& id);
   // Calls visit_record for each new report until duration is over.
   Status follow_reports(Duration duration, const RecordVisitor& visit_record);
-  // Also deletes the show's intervals that are not reported yet.
+  // Also deletes the show's intervals that are not reported yet. Succeeds once two nodes, or the
+  // only one, have the tombstone on their disks.
   Status delete_show(const StageName& stage, IntervalIndex show_id);
   // Makes every call fail once the process has received SIGINT, SIGTERM or SIGHUP.
   void cancel_on_termination_signals();
@@ -65,16 +66,22 @@ class ArchiveReader {
   }
 
   OperatorClient& get_client() { return client_; }
-  const std::vector<Address>& get_addresses() const { return addresses_; }
-  std::vector<Address> list_holder_addresses(const StageName& stage) const;
+  const std::vector<NodeRecord>& get_nodes() const { return nodes_; }
+  std::set<NodeName> list_holder_names(const StageName& stage) const;
+  // Returns the answers in the order of nodes. Only the node itself can answer for its name.
+  std::vector<Result<std::string>> call_nodes(const std::vector<NodeRecord>& nodes,
+                                              const HttpCall& call, Quorum quorum = {});
 
  private:
   template <typename Value, typename... Arguments>
   Result<Value> call_with_retries(auto method, const Arguments&... arguments);
 
+  std::vector<NodeRecord> rank_archive_nodes();
+  Status store_tombstone(const Show& show);
+
   OperatorClient& client_;
   Membership membership_;
-  std::vector<Address> addresses_;
+  std::vector<NodeRecord> nodes_;  // The archive nodes.
   ArchiveClient archive_;
   std::function<bool()> should_retry_;
   bool is_canceled_ = false;

@@ -18,48 +18,40 @@ namespace {
 
 constexpr std::size_t batch_segment_count = 16;
 
-std::vector<Result<std::string>> call_archives(OperatorClient& client,
-                                               const std::vector<Address>& addresses,
-                                               const HttpCall& call) {
-  return client.run_task(client.call_nodes(addresses, Role::Archive, call));
-}
-
 // A silent node would otherwise cost a timeout for each segment.
-std::vector<Address> list_reachable_addresses(ArchiveReader& reader) {
-  const auto answers = call_archives(reader.get_client(), reader.get_addresses(), {"/status"});
-  std::vector<Address> addresses;
+std::vector<NodeRecord> list_reachable_nodes(ArchiveReader& reader) {
+  const auto answers = reader.call_nodes(reader.get_nodes(), {"/status"});
+  std::vector<NodeRecord> nodes;
   for (std::size_t index = 0; index < answers.size(); ++index) {
-    if (answers[index]) addresses.push_back(reader.get_addresses()[index]);
+    if (answers[index]) nodes.push_back(reader.get_nodes()[index]);
   }
-  return addresses;
+  return nodes;
 }
 
 // Returns the intact copies. If a holder lacks one, asks the other nodes to repair theirs.
 std::vector<std::string> read_and_repair_copies(ArchiveReader& reader,
-                                                const std::vector<Address>& addresses,
+                                                const std::vector<NodeRecord>& nodes,
                                                 const SegmentId& id,
                                                 ArchiveVerification& verification) {
-  auto answers = call_archives(
-      reader.get_client(), addresses,
-      {archive_routes::read_segment, serialize_fields(id), archive_routes::transfer_timeout});
+  auto answers = reader.call_nodes(nodes, {archive_routes::read_segment, serialize_fields(id),
+                                           archive_routes::transfer_timeout});
   std::vector<std::string> copies;
-  std::vector<Address> failed_addresses;
-  std::vector<Address> holders_without_copy = reader.list_holder_addresses(id.key.stage);
+  std::vector<NodeRecord> failed_nodes;
+  std::set<NodeName> holders_without_copy = reader.list_holder_names(id.key.stage);
   for (std::size_t index = 0; index < answers.size(); ++index) {
     if (answers[index] && compute_archive_hash(*answers[index]) == id.hash) {
       copies.push_back(std::move(*answers[index]));
-      std::erase(holders_without_copy, addresses[index]);
+      holders_without_copy.erase(nodes[index].name);
     } else {
-      failed_addresses.push_back(addresses[index]);
+      failed_nodes.push_back(nodes[index]);
     }
   }
   if (holders_without_copy.empty()) return copies;
   ++verification.under_replicated_segment_count;
   const HttpCall repair{archive_routes::repair_segment, serialize_fields(id.key),
                         archive_routes::transfer_timeout};
-  verification.repaired_copy_count +=
-      std::ranges::count_if(call_archives(reader.get_client(), failed_addresses, repair),
-                            &Result<std::string>::has_value);
+  verification.repaired_copy_count += std::ranges::count_if(reader.call_nodes(failed_nodes, repair),
+                                                            &Result<std::string>::has_value);
   return copies;
 }
 
@@ -102,12 +94,12 @@ void verify_batch(std::vector<FetchedSegment>& batch, std::vector<std::string>& 
 
 Result<ArchiveVerification> verify_archive(ArchiveReader& reader,
                                            const std::vector<ReplayRange>& ranges) {
-  const std::vector<Address> addresses = list_reachable_addresses(reader);
+  const std::vector<NodeRecord> nodes = list_reachable_nodes(reader);
   ArchiveVerification verification;
   std::vector<FetchedSegment> batch;
   MissingFrameCounter missing_frames;
   const auto verify_segment = [&](const SegmentId& id) -> Status {
-    const auto copies = read_and_repair_copies(reader, addresses, id, verification);
+    const auto copies = read_and_repair_copies(reader, nodes, id, verification);
     batch.push_back({id.key, reader.read_record(id),
                      copies.empty() ? reader.read_segment(id) : parse_segment(copies[0])});
     const auto& [key, record, segment] = batch.back();

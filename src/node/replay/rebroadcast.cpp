@@ -1,6 +1,5 @@
 #include "node/replay/rebroadcast.h"
 
-#include <atomic>
 #include <csignal>
 #include <future>
 
@@ -9,7 +8,6 @@
 #include "cluster/topology.h"
 #include "node/operator/cluster_status.h"
 #include "node/operator/stage_control.h"
-#include "node/replay/segment_player.h"
 #include "node/replay/staging_directory.h"
 #include "node/roles/rig_hosting.h"
 #include "runtime/clock.h"
@@ -21,38 +19,6 @@ namespace {
 constexpr Duration end_check_interval = 100ms;
 // For etcd to regain its quorum after the recording has ended.
 constexpr Duration stage_end_timeout = 5min;
-
-// Returns once player has played the range, or is_interrupted is set.
-Status feed_player(OperatorClient& client, const ReplayRange& range, bool includes_off_air,
-                   SegmentPlayer& player, const std::atomic<bool>& is_interrupted) {
-  ArchiveReader reader(client);
-  reader.set_retry_condition([&] { return !is_interrupted; });
-  const Result<StageHistory> history = reader.fetch_history(range.stage);
-  VOXCAST_RETURN_IF_ERROR(history);
-  // Only the listing needs etcd, so it precedes the show.
-  std::vector<SegmentId> ids;
-  VOXCAST_RETURN_IF_ERROR(reader.visit_segments(range, [&](const SegmentId& id) {
-    ids.push_back(id);
-    return Status();
-  }));
-  for (const SegmentId& id : ids) {
-    auto segment = reader.find_segment(id);
-    if (is_interrupted) return {};
-    VOXCAST_RETURN_IF_ERROR(segment);
-    if (!*segment) continue;
-    history->correct_off_air_times(**segment);
-    if (includes_off_air) (*segment)->off_air_times.clear();
-    if (!player.add_segment(std::move(**segment))) return {};
-  }
-  player.close_queue();
-  if (player.get_added_count() == 0) {
-    return make_error(
-        ErrorCode::NotFound,
-        "the selected range was captured off air; --include-off-air broadcasts it anyway");
-  }
-  while (!is_interrupted && !player.is_finished()) client.get_loop().run_for(end_check_interval);
-  return {};
-}
 
 // Calls handle_end, on another thread, while the rig still runs.
 Status run_player_rig(OperatorClient& client, const ReplayRange& range,
@@ -119,6 +85,46 @@ Status end_stage_with_retries(OperatorClient& client, const StageName& name) {
 
 }  // namespace
 
+Status feed_player(OperatorClient& client, const ReplayRange& range, bool includes_off_air,
+                   SegmentPlayer& player, const std::atomic<bool>& is_interrupted) {
+  ArchiveReader reader(client);
+  reader.set_retry_condition([&] { return !is_interrupted; });
+  const Result<StageHistory> history = reader.fetch_history(range.stage);
+  VOXCAST_RETURN_IF_ERROR(history);
+  // Only the listing needs etcd, so it precedes the show.
+  std::vector<SegmentId> ids;
+  VOXCAST_RETURN_IF_ERROR(reader.visit_segments(range, [&](const SegmentId& id) {
+    ids.push_back(id);
+    return Status();
+  }));
+  for (const SegmentId& id : ids) {
+    auto segment = reader.find_segment(id);
+    if (is_interrupted) return {};
+    VOXCAST_RETURN_IF_ERROR(segment);
+    if (!*segment) continue;
+    history->correct_off_air_times(**segment);
+    if (includes_off_air) (*segment)->off_air_times.clear();
+    if (!player.add_segment(std::move(**segment))) return {};
+  }
+  player.close_queue();
+  if (player.get_added_count() == 0) {
+    return make_error(
+        ErrorCode::NotFound,
+        "the selected range was captured off air; --include-off-air broadcasts it anyway");
+  }
+  while (!is_interrupted && !player.is_finished()) client.get_loop().run_for(end_check_interval);
+  return {};
+}
+
+StageRecord make_target_stage(const Membership& membership, const StageName& source_name,
+                              const StageName& target_name) {
+  if (const StageRecord* existing = find_stage(membership, target_name)) return *existing;
+  StageRecord stage{.name = target_name, .state = StageState::Ended};
+  if (const StageRecord* source = find_current_or_removed_stage(membership, source_name))
+    copy_stage_settings(*source, stage);
+  return stage;
+}
+
 Status rebroadcast_show(OperatorClient& client, const ReplayRange& range,
                         const RebroadcastOptions& options) {
   const Result<Membership> membership = client.run_task(client.fetch_membership());
@@ -138,11 +144,7 @@ Status rebroadcast_show(OperatorClient& client, const ReplayRange& range,
             "\" is in use by a running node; each concurrent broadcast needs its own --name");
   }
   const StageRecord* existing = find_stage(*membership, options.target_stage);
-  const StageRecord* settings =
-      existing != nullptr ? existing : find_current_or_removed_stage(*membership, range.stage);
-  StageRecord stage = existing != nullptr ? *existing : StageRecord{.state = StageState::Ended};
-  if (settings != nullptr) copy_stage_settings(*settings, stage);
-  stage.name = options.target_stage;
+  const StageRecord stage = make_target_stage(*membership, range.stage, options.target_stage);
   VOXCAST_RETURN_IF_ERROR(client.run_task(apply_stage_settings(client, stage)));
   // A rebroadcast that was killed left its rig registered and its stage live.
   const bool was_interrupted =

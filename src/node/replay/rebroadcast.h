@@ -1,7 +1,10 @@
 #pragma once
 
+#include <atomic>
 #include "config/credential_directory.h"
+
 #include "node/replay/archive_reader.h"
+#include "node/replay/segment_player.h"
 
 namespace voxcast {
 
@@ -16,5 +19,14 @@ struct RebroadcastOptions {
 // stage that is new or has ended goes live, and ends with the recording.
 Status rebroadcast_show(OperatorClient& client, const ReplayRange& range,
                         const RebroadcastOptions& options);
+
+// Returns the existing target stage, or a new one with the source's settings, even if it is
+// removed.
+StageRecord make_target_stage(const Membership& membership, const StageName& source_name,
+                              const StageName& target_name);
+
+// Returns once player has played the range, or is_interrupted is set.
+Status feed_player(OperatorClient& client, const ReplayRange& range, bool includes_off_air,
+                   SegmentPlayer& player, const std::atomic<bool>& is_interrupted);
 
 }  // namespace voxcast

@@ -1,5 +1,7 @@
 #include "node/roles/threaded_spool.h"
 
+#include <algorithm>
+
 #include "runtime/clock.h"
 
 namespace voxcast {
@@ -29,7 +31,9 @@ ThreadedSpool::ThreadedSpool(NodeProcess& process, const SpoolOptions& options)
   process.get_network().add_route(spool_routes::prefix, {Role::Archive}, handle_request);
   loop_.add_state_machine(spool_);
   loop_.start_periodic_timer(status_interval, [&](TimePoint) {
-    main_loop.post([this, status = spool_.get_status()](TimePoint) { status_ = status; });
+    SpoolStatus status = spool_.get_status();
+    status.add_disk_limit(std::max(disk_.get_free_size(), reserved_disk_size) - reserved_disk_size);
+    main_loop.post([this, status = std::move(status)](TimePoint) { status_ = status; });
   });
   thread_.emplace(loop_);
 }

@@ -17,6 +17,9 @@ class ThreadedSpool : public MediaRecorder {
   ~ThreadedSpool() override;
 
   void record_media(TimePoint now, RecordedMedia media) override;
+  TimePoint get_live_report_time(const StageName& stage) const override {
+    return status_.get_live_report_time(stage);
+  }
   const SpoolStatus& get_status() const { return status_; }
 
  private:

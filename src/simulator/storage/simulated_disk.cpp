@@ -22,6 +22,17 @@ void SimulatedDisk::append_file(std::string path, SharedContents contents,
   unfinished_changes_[last_change_id_].is_append = true;
 }
 
+void SimulatedDisk::sync_file(std::string path, Callback<Status> callback) {
+  const std::size_t size = files_.contains(path) ? files_.at(path).get_size() : 0;
+  // The appends have already paid for the transfer.
+  endpoint_.schedule_task(from_milliseconds(access_time_ms.high), [=, this] {
+    const TimePoint now = endpoint_.machine.get_local_time();
+    if (is_stalled_) return callback(now, make_error(ErrorCode::Io, path + ": sync timed out"));
+    if (synced_sizes_.contains(path)) synced_sizes_[path] = size;
+    callback(now, {});
+  });
+}
+
 void SimulatedDisk::remove_file(std::string path, Callback<Status> callback) {
   write_file(std::move(path), nullptr, std::move(callback));
 }
@@ -73,7 +84,11 @@ void SimulatedDisk::interrupt_changes() {
 }
 
 void SimulatedDisk::erase_unsynced_files() {
-  for (const std::string& path : std::exchange(unsynced_paths_, {})) files_.erase(path);
+  for (const auto& [path, size] : std::exchange(synced_sizes_, {})) {
+    const SharedContents contents = load_file(path);
+    files_.erase(path);
+    if (contents && size > 0) files_[path].append_bytes(as_byte_span(contents->substr(0, size)));
+  }
 }
 
 std::size_t SimulatedDisk::get_memory_size() const {
@@ -106,9 +121,9 @@ Status SimulatedDisk::apply_change(const Change& change) {
     return make_error(ErrorCode::Io, change.path + ": no space left on device");
   }
   if (change.is_append) {
-    unsynced_paths_.insert(change.path);
+    synced_sizes_.try_emplace(change.path, files_[change.path].get_size());
   } else {
-    unsynced_paths_.erase(change.path);
+    synced_sizes_.erase(change.path);
     files_.erase(change.path);
   }
   if (change.contents) {

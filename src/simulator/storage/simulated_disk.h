@@ -1,7 +1,6 @@
 #pragma once
 
 #include <map>
-#include <set>
 
 #include "archive/disk.h"
 #include "simulator/network/endpoint.h"
@@ -15,6 +14,7 @@ class SimulatedDisk : public Disk {
 
   void write_file(std::string path, SharedContents contents, Callback<Status> callback) override;
   void append_file(std::string path, SharedContents contents, Callback<Status> callback) override;
+  void sync_file(std::string path, Callback<Status> callback) override;
   void read_file(std::string path, Callback<Result<SharedContents>> callback) override;
   void list_directory(std::string path,
                       Callback<Result<std::vector<std::string>>> callback) override;
@@ -25,7 +25,7 @@ class SimulatedDisk : public Disk {
   void set_conditions(bool is_stalled, bool is_full);
   // For a process that stops: each unfinished change is applied or lost at random.
   void interrupt_changes();
-  // For a power loss: removes every file that append_file() has written.
+  // For a power loss: removes what append_file() has written and sync_file() has not covered.
   void erase_unsynced_files();
   void erase_files() { files_.clear(); }
   std::uint64_t get_written_size() const { return written_size_; }
@@ -46,7 +46,7 @@ class SimulatedDisk : public Disk {
   Endpoint& endpoint_;
   Random random_;
   std::map<std::string, SparseBytes> files_;
-  std::set<std::string> unsynced_paths_;
+  std::map<std::string, std::size_t> synced_sizes_;  // Of the files that append_file() wrote.
   std::map<std::uint64_t, Change> unfinished_changes_;
   std::uint64_t last_change_id_ = 0;
   RunTime busy_until_ = -infinite_run_time;

@@ -5,6 +5,8 @@
 #include <boost/beast/http/string_body.hpp>
 #include <boost/beast/http/write.hpp>
 
+#include <fmt/core.h>
+
 #include "runtime/clock.h"
 #include "transport/connection_limits.h"
 #include "transport/stream/beast_stream.h"
@@ -19,6 +21,10 @@ using BeastRequest = http::request<http::string_body>;
 
 // Shorter than the server's timeout, so that a request does not race with the server's close.
 constexpr Duration idle_connection_timeout = transport_idle_timeout / 2;
+
+// After its request has timed out, a connection may still complete its handshake or its response,
+// and is then reused. Replacing it would cost a slow server a handshake for each timeout.
+constexpr Duration late_completion_timeout = 10s;
 
 Result<BeastRequest> make_beast_request(const Address& address, HttpRequest request) {
   BeastRequest message;
@@ -39,8 +45,10 @@ struct PooledConnection {
   BeastStream beast_stream{stream};
   boost::beast::flat_buffer read_buffer;
   std::optional<http::response_parser<http::string_body>> parser;
-  BeastRequest request;           // Until it is written.
-  HttpClient::Callback callback;  // Empty while the connection is idle.
+  BeastRequest request;                  // Until it is written.
+  HttpClient::Callback callback;         // Empty while the connection is idle, and after a timeout.
+  EventLoop::TimerId timeout_timer = 0;  // Runs while callback is set.
+  bool is_idle = false;
 };
 
 class HttpConnectionPool final : public HttpClient {
@@ -62,10 +70,17 @@ class HttpConnectionPool final : public HttpClient {
     const bool is_connected = entry != connections_.end();
     if (!is_connected) entry = open_connection(address, expected_role, expected_name);
     PooledConnection& connection = *entry->second;
+    connection.is_idle = false;
     connection.callback = std::move(callback);
+    connection.timeout_timer = loop_.start_timer(timeout, [&connection, timeout](TimePoint now) {
+      connection.request = {};
+      std::exchange(connection.callback, nullptr)(
+          now, make_error(ErrorCode::Timeout,
+                          fmt::format("timed out after {} ms", to_milliseconds(timeout))));
+    });
     if (!message) return connection.stream->fail_connection(message.error());
     connection.request = *std::move(message);
-    connection.stream->set_deadline(timeout);
+    connection.stream->set_deadline(timeout + late_completion_timeout);
     if (is_connected) write_request(connection);
   }
 
@@ -77,7 +92,7 @@ class HttpConnectionPool final : public HttpClient {
   Entry find_idle_connection(const Address& address, Role expected_role,
                              const NodeName& expected_name) {
     for (auto [entry, end] = connections_.equal_range(address); entry != end; ++entry) {
-      if (!entry->second->callback && entry->second->expected_role == expected_role &&
+      if (entry->second->is_idle && entry->second->expected_role == expected_role &&
           entry->second->expected_name == expected_name && !entry->second->stream->has_failed()) {
         return entry;
       }
@@ -96,9 +111,20 @@ class HttpConnectionPool final : public HttpClient {
           if (!status) return fail_request(entry, status.error());
           entry->second->read_buffer.reserve(http_read_size);
           read_response(entry);
-          write_request(*entry->second);
+          if (entry->second->callback) return write_request(*entry->second);
+          mark_idle(*entry->second);
         });
     return entry;
+  }
+
+  static void mark_idle(PooledConnection& connection) {
+    connection.is_idle = true;
+    connection.stream->set_deadline(idle_connection_timeout);
+  }
+
+  Callback take_callback(PooledConnection& connection) {
+    if (connection.callback) loop_.cancel_timer(connection.timeout_timer);
+    return std::exchange(connection.callback, nullptr);
   }
 
   static void write_request(PooledConnection& connection) {
@@ -113,7 +139,7 @@ class HttpConnectionPool final : public HttpClient {
     http::async_read(connection->beast_stream, connection->read_buffer, *connection->parser,
                      [this, entry, connection](boost::system::error_code error, std::size_t) {
                        if (connection->stream->is_closed()) return;
-                       if (error || !connection->callback) {
+                       if (error || connection->is_idle) {
                          return fail_request(entry, connection->stream->describe_error(error));
                        }
                        complete_request(entry);
@@ -123,13 +149,14 @@ class HttpConnectionPool final : public HttpClient {
   void complete_request(Entry entry) {
     PooledConnection& connection = *entry->second;
     http::response<http::string_body> message = connection.parser->release();
-    const Callback callback = std::exchange(connection.callback, nullptr);
+    const Callback callback = take_callback(connection);
     if (message.keep_alive()) {
-      connection.stream->set_deadline(idle_connection_timeout);
+      mark_idle(connection);
       read_response(entry);
     } else {
       remove_connection(entry);
     }
+    if (!callback) return;
     callback(get_monotonic_time(), HttpResponse{.status = static_cast<int>(message.result_int()),
                                                 .content_type = message[http::field::content_type],
                                                 .body = std::move(message.body()),
@@ -139,21 +166,21 @@ class HttpConnectionPool final : public HttpClient {
   void fail_request(Entry entry, const Error& error) {
     const Address address = entry->first;
     const NodeName expected_name = entry->second->expected_name;
-    const Callback callback = std::exchange(entry->second->callback, nullptr);
+    const bool was_idle = entry->second->is_idle;
+    const Callback callback = take_callback(*entry->second);
     remove_connection(entry);
-    if (!callback) return;
+    if (was_idle) return;
     // If the server lost power, its idle connections are dead too, and each would fail a request.
     for (auto [other, end] = connections_.equal_range(address); other != end;) {
-      const bool is_stale =
-          !other->second->callback && other->second->expected_name == expected_name;
+      const bool is_stale = other->second->is_idle && other->second->expected_name == expected_name;
       other = is_stale ? remove_connection(other) : std::next(other);
     }
-    callback(get_monotonic_time(), error);
+    if (callback) callback(get_monotonic_time(), error);
   }
 
   Entry remove_connection(Entry entry) {
     entry->second->stream->close();
-    entry->second->callback = nullptr;
+    take_callback(*entry->second);
     return connections_.erase(entry);
   }
 

@@ -3,6 +3,7 @@
 #include "archive/archive_fields.h"
 #include "archive/archive_routes.h"
 #include "archive/virtual_archive.h"
+#include "cluster/topology.h"
 #include "support/expected_failure.h"
 
 namespace voxcast::testing_services {
@@ -95,7 +96,7 @@ class SpoolTest : public testing::Test, protected VirtualArchive {
   bool is_capturing_ = true;
 };
 
-TEST_F(SpoolTest, SyncsNothingWhileTheArchiveReports) {
+TEST_F(SpoolTest, WritesOnlyLogsWhileTheArchiveReports) {
   record_for(10s);
   EXPECT_LE(primary.disk.files.size(), 2U);  // The logs of the unreported intervals.
   end_capture();
@@ -198,12 +199,16 @@ TEST_F(SpoolTest, ADamagedByteOfALogCostsOneRecordAndKeepsOffAirTimes) {
   }
 }
 
-TEST_F(SpoolTest, SlowLossOfThePrimaryCommitsTheStandbysFramesInTheEnd) {
+TEST_F(SpoolTest, RemovalOfALostPrimaryCommitsTheStandbysFrames) {
   stop_archive();
   end_capture();
   stop_encoder(primary);
   start_archive();
-  clock.advance_by(10min + 20s);
+  clock.advance_by(20s);
+  std::erase_if(membership.nodes,
+                [&](const NodeRecord& node) { return node.name == primary.name; });
+  broadcast_membership();
+  clock.advance_by(6s);
   ASSERT_EQ(reports.size(), 1U);
   EXPECT_EQ(reports[0].frames.size(), 10U);
 }
@@ -258,20 +263,34 @@ TEST_F(SpoolTest, ReportsItsUsageBeforeItDropsASegment) {
   stop_archive();
   record_for(5800ms);
   EXPECT_DOUBLE_EQ(primary.spool->get_status().usage_ratio, 0.5);
+  SpoolStatus status = standby.spool->get_status();
+  status.add_disk_limit(status.stored_size / 3);
+  EXPECT_NEAR(status.usage_ratio, 0.75, 0.001);
 }
 
 TEST_F(SpoolTest, SlowOutageDropsNothingWhileTheDiskHasRoom) {
   stop_encoder(standby);
   stop_archive();
   record_for(15min + 5s);
-  VOXCAST_EXPECT_FAILURE("L1",
-                         [&] { EXPECT_EQ(primary.spool->get_status().dropped_segment_count, 0U); });
+  EXPECT_EQ(primary.spool->get_status().dropped_segment_count, 0U);
 }
 
-TEST_F(SpoolTest, SyncsEachFrameWhileTheArchiveIsDown) {
+TEST_F(SpoolTest, APowerLossOfEveryMachineCostsOnlyTheNewestFrame) {
+  record_for(2950ms);
   stop_archive();
-  record_for(5400ms);
-  VOXCAST_EXPECT_FAILURE("L2", [&] { EXPECT_GE(primary.disk.written_paths.size(), 6U); });
+  record_for(1s);
+  for (Encoder* encoder : {&primary, &standby}) {
+    stop_encoder(*encoder);
+    encoder->disk.drop_unsynced_appends();
+  }
+  end_capture();
+  for (Encoder* encoder : {&primary, &standby}) start_encoder(*encoder);
+  start_archive();
+  clock.advance_by(12s);
+  EXPECT_EQ(count_complete_reports(), 3U);
+  const auto report = std::ranges::find(reports, SegmentKey{stage, 3}, &SegmentRecord::key);
+  ASSERT_NE(report, reports.end());
+  EXPECT_EQ(report->count_layers(), 27U);
 }
 
 TEST_F(SpoolTest, KeepsTheLogOfAnEarlierRunThroughADiskStall) {
@@ -284,7 +303,7 @@ TEST_F(SpoolTest, KeepsTheLogOfAnEarlierRunThroughADiskStall) {
   primary.disk.is_stalled = false;
   start_archive();
   clock.advance_by(10s);
-  VOXCAST_EXPECT_FAILURE("L3", [&] { EXPECT_EQ(count_complete_reports(), 1U); });
+  EXPECT_EQ(count_complete_reports(), 1U);
 }
 
 TEST_F(SpoolTest, SlowReturnOfThePrimaryLosesNoLayer) {
@@ -295,7 +314,100 @@ TEST_F(SpoolTest, SlowReturnOfThePrimaryLosesNoLayer) {
   clock.advance_by(10min + 20s);
   start_encoder(primary);
   clock.advance_by(10s);
-  VOXCAST_EXPECT_FAILURE("L5", [&] { EXPECT_EQ(count_complete_reports(), 1U); });
+  EXPECT_EQ(count_complete_reports(), 1U);
+}
+
+// The archive cannot tell this primary from a lost one, which must not stop the reports.
+TEST_F(SpoolTest, ACutOffPrimaryLosesNoLayerOfASecondThatTheHoldersRecorded) {
+  servers.erase(primary.name);
+  clock.advance_by(950ms);
+  for (Node& node : nodes) {
+    SegmentCutter cutter(stage);
+    for (ClusterTime time; time < ClusterTime(1s); time += test_frame_interval)
+      cutter.add_layer(make_archive_test_layer(time, 0, standby.stream_id));
+    node.service->add_segment(cutter.cut_segments(0).at(0));
+  }
+  clock.advance_by(3s);
+  servers[primary.name] = std::bind_front(&Spool::handle_request, &*primary.spool);
+  clock.advance_by(5s);
+  const auto report = std::ranges::find(reports, SegmentKey{stage, 0}, &SegmentRecord::key);
+  ASSERT_NE(report, reports.end());
+  VOXCAST_EXPECT_FAILURE("L5", [&] { EXPECT_EQ(report->count_layers(), 30U); });
+}
+
+TEST_F(SpoolTest, RestartedArchiveNodesWaitForAnUnassignedEncoder) {
+  membership.nodes.push_back({.name = "third", .role = Role::Encoder, .address = {"third"}});
+  const auto is_unassigned = [&](const NodeRecord& node) {
+    return node.role == Role::Encoder && compute_assigned_stages(membership, node.name).empty();
+  };
+  const NodeName unassigned_name = std::ranges::find_if(membership.nodes, is_unassigned)->name;
+  stop_archive();
+  end_capture();
+  Spool* const spool = &*primary.spool;
+  for (const char* name : {"primary", "standby", "third"})
+    servers[name] = std::bind_front(&Spool::handle_request, &*standby.spool);
+  servers.erase(unassigned_name);
+  start_archive();
+  clock.advance_by(10s);
+  servers[unassigned_name] = std::bind_front(&Spool::handle_request, spool);
+  clock.advance_by(10s);
+  EXPECT_EQ(count_complete_reports(), 1U);
+}
+
+TEST_F(SpoolTest, AReadThatOutlastsTheFirstTimeoutLosesNoLayer) {
+  stop_archive();
+  end_capture();
+  servers[primary.name] = [this](TimePoint, const HttpRequest& request,
+                                 const HttpResponder& respond) {
+    clock.run_after(request.target == spool_routes::read_segment ? 25s : 0s,
+                    [=, this] { primary.spool->handle_request(clock.now, request, respond); });
+  };
+  start_archive();
+  clock.advance_by(80s);
+  EXPECT_EQ(count_complete_reports(), 1U);
+}
+
+TEST_F(SpoolTest, SlowUnreadableFileIsDroppedAfterTenMinutes) {
+  stop_archive();
+  end_capture();
+  clock.advance_by(2s);
+  primary.disk.unreadable_paths.insert(primary.disk.files.begin()->first);
+  start_archive();
+  clock.advance_by(9min);
+  EXPECT_TRUE(reports.empty());
+  clock.advance_by(2min);
+  EXPECT_EQ(reports.size(), 1U);
+  EXPECT_EQ(primary.spool->get_status().dropped_segment_count, 1U);
+}
+
+TEST_F(SpoolTest, DropsTheOldestSegmentOfAnyStageOverItsMemory) {
+  stop_archive();
+  end_capture();
+  primary.disk.is_full = true;
+  start_encoder(primary, {.max_memory_size = 200});
+  primary.disk.files.clear();
+  // Each frame has 20 bytes. Stage "a" fills the memory before stage "b" starts.
+  for (int index = 0; index < 15; ++index) {
+    const ClusterTime time = get_cluster_time();
+    primary.spool->record_media(
+        clock.now, {index < 10 ? "a" : "b", time, true, make_archive_test_layer(time, 0)});
+    clock.advance_by(1s);
+  }
+  clock.advance_by(1s);
+  EXPECT_EQ(primary.spool->get_status().stage_segment_counts,
+            (std::map<StageName, std::size_t>{{"a", 5}, {"b", 5}}));
+}
+
+TEST_F(SpoolTest, ABackfillIsNoLiveReport) {
+  record_for(3500ms);
+  const TimePoint report_time = primary.spool->get_live_report_time(stage);
+  EXPECT_GT(report_time, clock.now - 1s);
+  stop_archive();
+  end_capture();
+  start_archive();
+  clock.advance_by(10s);
+  EXPECT_EQ(count_complete_reports(), 4U);
+  EXPECT_EQ(primary.spool->get_live_report_time(stage), report_time);
 }
 
 TEST_F(SpoolTest, DoesNotBackfillADeletedShow) {

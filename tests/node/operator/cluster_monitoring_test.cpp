@@ -56,6 +56,7 @@ TEST(Alarms, EachFaultRaisesOnlyItsOwnAlarm) {
                                           {"/1/stages/0/newest_capture_time_seconds", 100}})},
       {"SpoolFilling", make_status({{"/0/spool_usage_ratio", 0.6}})},
       {"SpoolDroppedSeconds", make_status({{"/0/dropped_spool_segments_total", 1}})},
+      {"ArchiveSegmentsLost", make_status({{"/2/lost_segment_count", 1}})},
       {"NodeDown", make_status({{"/3", make_unreachable_node("rig")}})},
       {"NodeFaulty", make_status({{"/0/error", Json("spool: disk full")}})},
       {"RigUnhealthy", make_status({{"/0/stages/0/rigs/0/is_healthy", false}})},

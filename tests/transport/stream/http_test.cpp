@@ -1,3 +1,6 @@
+#include <filesystem>
+#include <set>
+
 #include "transport/network_fixture.h"
 
 namespace voxcast {
@@ -89,6 +92,36 @@ TEST_F(HttpTest, LateResponseIsNotTakenForTheNextRequest) {
             ErrorCode::Timeout);
   for (const HttpResponder& respond : responders) respond({.body = "late"});
   EXPECT_EQ(send_request(archive, address, {"POST", "/echo", "next"})->body, "next");
+}
+
+// Returns the identity of each socket of this process.
+std::set<std::string> list_sockets() {
+  std::set<std::string> sockets;
+  for (const auto& entry : std::filesystem::directory_iterator("/proc/self/fd")) {
+    std::error_code ignored_error;
+    const std::string target = std::filesystem::read_symlink(entry, ignored_error);
+    if (target.starts_with("socket:")) sockets.insert(target);
+  }
+  return sockets;
+}
+
+TEST_F(HttpTest, LateResponseCostsNoNewHandshake) {
+  ASSERT_TRUE(send_request(archive, address, {.target = "/echo"}));
+  const std::set<std::string> sockets = list_sockets();
+  ASSERT_FALSE(send_request(archive, address, {.target = "/hold"}, 50ms));
+  ASSERT_TRUE(wait_until([&] { return !responders.empty(); }));
+  responders[0]({});
+  loop.run_for(200ms);
+  EXPECT_TRUE(send_request(archive, address, {.target = "/echo"}));
+  EXPECT_EQ(list_sockets(), sockets);
+}
+
+TEST_F(HttpTest, RequestThatTimesOutBeforeTheHandshakeIsNeverSent) {
+  EXPECT_EQ(send_request(archive, address, {.target = "/hold"}, 0ms).error().code,
+            ErrorCode::Timeout);
+  loop.run_for(200ms);
+  EXPECT_EQ(send_request(archive, address, {"POST", "/echo", "next"})->body, "next");
+  EXPECT_TRUE(responders.empty());
 }
 
 TEST_F(HttpTest, RequestFailsWhenTheServerStopsAndItsResponderStaysSafe) {

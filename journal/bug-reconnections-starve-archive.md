@@ -1,0 +1,19 @@
+# Reconnections took all of the archive's CPU time
+
+Known H1, H3 and H4; found by the [independent check](independent-check.md) and by load tests.
+
+- **Symptom.** Archive nodes with little spare CPU time never caught up after a storage fault (H1, H4). With one storage machine
+  silent, `replay` took 16 to 32 s (H3).
+- **Cause.** Each request that timed out closed its connection and the idle ones, so the next requests cost TLS handshakes, and timed
+  out in turn. `replay` asked the nodes in a fixed order.
+- **Fix.** A connection outlives its request's timeout by up to 10 s, and is reused if its handshake or response completes. A request
+  that timed out before the handshake is never sent. `replay` starts with the nodes that answer.
+- **Cost.** Connections to a silent peer stay open 10 s longer.
+- **Results.** Real processes, one run each. The table has the spooled seconds from 5 to 50 s after a 16 s pause of etcd. With one
+  archive and one control node paused, two listings and an export took 0.5, 0.4 and 0.6 s. H4's load test was not repeated.
+- **Tests.** `HttpTest.LateResponseCostsNoNewHandshake`, `RequestThatTimesOutBeforeTheHandshakeIsNeverSent`.
+
+| CPU limit, as a multiple of the usual use | Before | After |
+|---|---|---|
+| 2 | 20 to 12 | 23 to 2, within 25 s |
+| 1.5 | 23 to 51 | 23 to 17 |
