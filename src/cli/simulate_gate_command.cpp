@@ -87,11 +87,14 @@ CommandRunner add_simulate_random_command(CLI::App& command) {
   options->generated_count = 100;
   command.add_option("--count", options->generated_count, "Scenarios to run")
       ->check(CLI::Range(1, max_run_count));
+  command.add_flag_callback(
+      "--partitions", [options] { options->family = ScenarioFamily::Partitions; },
+      "Generate partitions across all roles, restarts during them, and slow node links");
   command.add_flag("--print", options->prints_scenario,
                    "Print the scenario file of --seed and exit");
   return [options] {
     if (!options->prints_scenario) return run_gate_command(*options);
-    fmt::print("{}", generate_random_scenario(options->first_seed));
+    fmt::print("{}", generate_random_scenario(options->first_seed, options->family));
     return 0;
   };
 }

@@ -100,13 +100,13 @@ struct CohortSpec {
 enum class EventKind : std::uint8_t {
   Crash, Pause, PowerLoss, DiskLoss, DiskStall, DiskFull, Partition, CpuLimit, EgressLimit,
   LinkChange, DecoderChange, LinkOutage, LinkStall, AddressChange, CrossTraffic, BackboneLoss,
-  ViewerPause, ClockStep, RigOutage, RigDelay, StageSwitch, Replay,
+  ViewerPause, ClockStep, RigOutage, RigDelay, StageSwitch, Replay, NodeDelay,
 };
 inline constexpr std::string_view event_kind_names[] = {
   "crash", "pause", "power_loss", "disk_loss", "disk_stall", "disk_full", "partition", "cpu_limit",
   "egress_limit", "link_change", "decoder_change", "link_outage", "link_stall", "address_change",
   "cross_traffic", "backbone_loss", "viewer_pause", "clock_step", "rig_outage", "rig_delay",
-  "stage_switch", "replay",
+  "stage_switch", "replay", "node_delay",
 };
 // clang-format on
 
@@ -145,6 +145,7 @@ struct EventSpec {
   std::uint64_t seed = 0;  // Combined with the scenario's seed.
 
   PeerGroup peer_role = PeerGroup::All;
+  std::optional<int> side;  // The targets of partitions with the same side reach each other.
   TrafficDirection direction = TrafficDirection::Both;
   UniformRange multiplier{1};
   UniformRange ramp_ms;

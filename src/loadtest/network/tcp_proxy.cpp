@@ -117,8 +117,10 @@ class ProxiedConnection : public std::enable_shared_from_this<ProxiedConnection>
         network_.get_faults().get_loss_probability(source.node_index, destination.node_index);
     const bool has_loss =
         !random_.draw_bernoulli(std::pow(1 - loss_probability, std::ceil(size / segment_size)));
+    const Duration delay =
+        delay_ + network_.get_faults().get_extra_delay(source.node_index, destination.node_index);
     source.chunks.push_back(
-        {get_monotonic_time() + delay_ + (has_loss ? retransmission_timeout : 0us),
+        {get_monotonic_time() + delay + (has_loss ? retransmission_timeout : 0us),
          Bytes(source.read_buffer.get(), source.read_buffer.get() + size)});
     source.queued_size += size;
     source.is_window_full = source.queued_size >= window_size;

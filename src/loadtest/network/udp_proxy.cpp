@@ -58,7 +58,8 @@ void UdpProxy::forward_run(const Path& path, TimePoint arrival_time, DatagramRun
     delayed.bytes.insert(delayed.bytes.end(), datagram.begin(), datagram.end());
   }
   if (delayed.bytes.empty()) return;
-  delayed_runs_.emplace(arrival_time + network_.get_plan().get_node_delay(source, destination),
+  delayed_runs_.emplace(arrival_time + network_.get_plan().get_node_delay(source, destination) +
+                            network_.get_faults().get_extra_delay(source, destination),
                         std::move(delayed));
 }
 

@@ -11,7 +11,8 @@ namespace {
 constexpr Duration activity_window = 250ms;
 
 bool is_network_fault(EventKind kind) {
-  return kind == EventKind::Partition || kind == EventKind::BackboneLoss;
+  return kind == EventKind::Partition || kind == EventKind::BackboneLoss ||
+         kind == EventKind::NodeDelay;
 }
 
 bool selects_by_activity(const EventSpec& spec) {

@@ -79,7 +79,8 @@ void read_parameters(TableReader& reader, const std::string& scenario_path, Even
   };
   const EventKind kind = event.kind;
   if (kind == Partition) reader.read_value("peer_role", event.peer_role, peer_group_names);
-  if (kind == Partition || kind == LinkOutage || kind == LinkStall) {
+  if (kind == Partition && event.role != Role::Viewer) reader.read_optional("side", event.side);
+  if (kind == Partition || kind == NodeDelay || kind == LinkOutage || kind == LinkStall) {
     reader.read_value("direction", event.direction, direction_names);
   }
   if (kind == CpuLimit || kind == EgressLimit || kind == DecoderChange) {
@@ -95,6 +96,7 @@ void read_parameters(TableReader& reader, const std::string& scenario_path, Even
     event.rig_count = event.rig_count.value_or(1);
   }
   if (kind == RigDelay) read_required("delay_ms", event.delay_ms, {});
+  if (kind == NodeDelay) read_required("delay_ms", event.delay_ms, {0, 60'000});
   if (kind == StageSwitch) reader.read_value("destination", event.destination, destination_names);
   if (kind == Replay) reader.read_value("reader_count", event.reader_count, Limits{0, 10'000});
 }

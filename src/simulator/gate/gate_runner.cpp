@@ -55,13 +55,14 @@ std::vector<GateRun> list_runs(const NamedScenarios& files, const GateOptions& o
   return runs;
 }
 
-Result<RunOutcome> simulate_run(const GateRun& run, const std::string& scale_name,
+Result<RunOutcome> simulate_run(const GateRun& run, const GateOptions& options,
                                 ContentSampleCache& cache) {
   Result<Scenario> scenario =
-      run.file ? run.file->second : parse_scenario(generate_random_scenario(run.seed), "generated");
+      run.file ? run.file->second
+               : parse_scenario(generate_random_scenario(run.seed, options.family), "generated");
   VOXCAST_RETURN_IF_ERROR(scenario);
   scenario->seed = run.seed;
-  Result<RunOutcome> outcome = simulate_outcome(*scenario, scale_name, cache);
+  Result<RunOutcome> outcome = simulate_outcome(*scenario, options.scale_name, cache);
   if (outcome && !run.file) outcome->groups = {{"", outcome->groups[""]}};
   return outcome;
 }
@@ -97,7 +98,7 @@ Result<GateResult> run_gate(const GateOptions& options) {
   const auto simulate_runs = [&] {
     for (std::size_t index; (index = next_index++) < runs.size();) {
       GateRun& run = runs[index];
-      run.outcome = simulate_run(run, options.scale_name, cache);
+      run.outcome = simulate_run(run, options, cache);
       if (!run.outcome) next_index = runs.size();
       if (!run.outcome || run.outcome->failure.empty()) continue;
       const std::scoped_lock lock(report_mutex);

@@ -3,6 +3,7 @@
 #include <functional>
 
 #include "simulator/gate/gate_summary.h"
+#include "simulator/generator/scenario_generator.h"
 
 namespace voxcast {
 
@@ -12,6 +13,7 @@ struct GateOptions {
   std::uint32_t first_seed = 1;
   std::uint32_t seed_count = 50;  // For each file.
   std::uint32_t generated_count = 0;
+  ScenarioFamily family = ScenarioFamily::Mixed;  // Of the generated scenarios.
   // Each file also runs on the seed that it names. That run is reported, but not in the summary.
   bool runs_file_seeds = false;
   unsigned thread_count = 1;

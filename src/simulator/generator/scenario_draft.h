@@ -105,5 +105,7 @@ struct ScenarioDraft {
 void add_overlapping_faults(ScenarioDraft& draft);
 // Three encoder or relay faults of up to 33 s in sequence, and up to two permanent conditions.
 void add_sequential_faults(ScenarioDraft& draft);
+// A partition across all roles with restarts during it, and then a slow link of one node.
+void add_partition_faults(ScenarioDraft& draft);
 
 }  // namespace voxcast::generator

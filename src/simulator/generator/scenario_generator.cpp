@@ -61,11 +61,18 @@ constexpr std::size_t short_scenario_profile_count = link_profiles.size() - 2;
 // and sequential faults.
 class ScenarioGenerator {
  public:
-  explicit ScenarioGenerator(std::uint64_t seed) : draft_(seed) {
+  ScenarioGenerator(std::uint64_t seed, ScenarioFamily family)
+      : draft_(seed),
+        is_long_(random_.draw_bernoulli(long_scenario_probability) &&
+                 family == ScenarioFamily::Mixed) {
     draw_cluster();
     draw_cohorts();
     add_promise_criteria();
-    is_long_ ? add_sequential_faults(draft_) : add_overlapping_faults(draft_);
+    if (family == ScenarioFamily::Partitions) {
+      add_partition_faults(draft_);
+    } else {
+      is_long_ ? add_sequential_faults(draft_) : add_overlapping_faults(draft_);
+    }
     add_recovery_criterion();
     text_ = fmt::format("name = \"random_{0}\"\nseed = {0}\nduration_s = {1}\n", seed,
                         draft_.duration_s);
@@ -255,15 +262,15 @@ class ScenarioGenerator {
 
   ScenarioDraft draft_;
   Random& random_ = draft_.random;
-  bool is_long_ = random_.draw_bernoulli(long_scenario_probability);
+  bool is_long_;
   bool has_long_path_ = false;
   std::string text_;
 };
 
 }  // namespace
 
-std::string generate_random_scenario(std::uint64_t seed) {
-  return ScenarioGenerator(seed).get_text();
+std::string generate_random_scenario(std::uint64_t seed, ScenarioFamily family) {
+  return ScenarioGenerator(seed, family).get_text();
 }
 
 }  // namespace voxcast

@@ -5,8 +5,12 @@
 
 namespace voxcast {
 
+// Selects the faults: any kinds, or a partition across all roles and a slow node link.
+enum class ScenarioFamily : std::uint8_t { Mixed, Partitions };
+
 // Returns a scenario file with a random cluster, audience and faults, at scale cores_8. Its
 // criteria are the five promises, and its faults stay within what the promises cover.
-std::string generate_random_scenario(std::uint64_t seed);
+std::string generate_random_scenario(std::uint64_t seed,
+                                     ScenarioFamily family = ScenarioFamily::Mixed);
 
 }  // namespace voxcast

@@ -98,7 +98,8 @@ Duration Endpoint::get_backbone_delay(const Endpoint& peer) const {
   if (identity.node_index == viewer_node_index || peer.identity.node_index == viewer_node_index) {
     return fabric.plan.get_region_delay(identity.region_index, peer.identity.region_index);
   }
-  return fabric.plan.get_node_delay(identity.node_index, peer.identity.node_index);
+  return fabric.plan.get_node_delay(identity.node_index, peer.identity.node_index) +
+         fabric.faults.get_extra_delay(identity.node_index, peer.identity.node_index);
 }
 
 void Endpoint::post_input(Host& source, RunTime time, std::function<void()> task) {

@@ -175,13 +175,21 @@ std::unique_ptr<Packet> SimulatedTransport::make_packet(const Connection& connec
 void SimulatedTransport::send_packet(Connection& connection, std::unique_ptr<Packet> packet) {
   if (endpoint_.is_stopping()) return;  // At the end of a run, the peer may be destroyed already.
   connection.last_send_time = endpoint_.machine.get_time();
-  if (connection.kind == TransportKind::Datagram ||
-      (!stalled_packets_.contains(connection.id) && !is_stream_blocked(connection))) {
-    return endpoint_.send_packet(std::move(packet));
-  }
+  if (connection.kind == TransportKind::Datagram) return endpoint_.send_packet(std::move(packet));
+  if (!stalled_packets_.contains(connection.id) && !is_stream_blocked(connection))
+    return send_in_order(connection, std::move(packet));
   std::vector<std::unique_ptr<Packet>>& packets = stalled_packets_[connection.id];
   if (packets.empty()) retransmit_stream(connection.id, tcp_retransmission_timeout);
   packets.push_back(std::move(packet));
+}
+
+// A stream stays in order when a node_delay ends.
+void SimulatedTransport::send_in_order(Connection& connection, std::unique_ptr<Packet> packet) {
+  const std::optional<RunTime> time =
+      endpoint_.route_datagram(*packet->destination, packet->datagrams.front().size);
+  if (!time) return;
+  connection.last_arrival_time = std::max(connection.last_arrival_time, *time);
+  endpoint_.post_packet(std::move(packet), connection.last_arrival_time);
 }
 
 bool SimulatedTransport::is_stream_blocked(const Connection& connection) const {
@@ -190,10 +198,10 @@ bool SimulatedTransport::is_stream_blocked(const Connection& connection) const {
 
 void SimulatedTransport::retransmit_stream(ConnectionId id, Duration timeout) {
   endpoint_.schedule_task(timeout, [=, this] {
-    const Connection* connection = find_connection(id);
+    Connection* connection = find_connection(id);
     if (!connection) return;
     if (is_stream_blocked(*connection)) return retransmit_stream(id, 2 * timeout);
-    for (auto& packet : stalled_packets_[id]) endpoint_.send_packet(std::move(packet));
+    for (auto& packet : stalled_packets_[id]) send_in_order(*connection, std::move(packet));
     stalled_packets_.erase(id);
   });
 }

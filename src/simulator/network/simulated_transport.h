@@ -47,6 +47,7 @@ class SimulatedTransport : public ViewerEndpoint {
     std::uint8_t handshake_step = 0;
     RunTime last_receive_time{};
     RunTime last_send_time{};
+    RunTime last_arrival_time = -infinite_run_time;  // Of a stream's packets, at the peer.
   };
 
   using ClientKey = std::pair<Endpoint*, ConnectionId>;
@@ -57,6 +58,7 @@ class SimulatedTransport : public ViewerEndpoint {
   void fail_connection(ConnectionId id, ErrorCode code, std::string_view reason);
   static std::unique_ptr<Packet> make_packet(const Connection& connection, PacketType type);
   void send_packet(Connection& connection, std::unique_ptr<Packet> packet);
+  void send_in_order(Connection& connection, std::unique_ptr<Packet> packet);
   void send_datagram(Connection& connection, std::span<const ByteSpan> parts, std::uint32_t size);
   Packet* find_open_burst(const Connection& connection, RunTime time) const;
   bool is_stream_blocked(const Connection& connection) const;

@@ -119,5 +119,35 @@ TEST(EventScheduler, NetworkFaultsHaveDirection) {
   EXPECT_FALSE(injector.faults.is_blocked(encoder, target));
 }
 
+TEST(EventScheduler, TargetsOnOneSideOfAPartitionReachEachOther) {
+  RecordingInjector injector(
+      "{kind = 'partition', role = 'relay', region = 'far', peer_role = 'servers', side = 1},"
+      "{kind = 'partition', role = 'encoder', select = 'busiest', peer_role = 'servers', side = "
+      "1}");
+  injector.run_until(1s);
+  const auto is_blocked = [&](const char* source, const char* destination) {
+    return injector.faults.is_blocked(injector.find_node(source), injector.find_node(destination));
+  };
+  EXPECT_FALSE(is_blocked("relay-3", "relay-4"));
+  EXPECT_FALSE(is_blocked("encoder-2", "relay-4"));
+  EXPECT_FALSE(is_blocked("encoder-1", "relay-1"));
+  EXPECT_TRUE(is_blocked("encoder-1", "relay-4"));
+  EXPECT_TRUE(is_blocked("encoder-2", "relay-1"));
+}
+
+TEST(EventScheduler, NodeDelayHasADirectionAndBlocksNothing) {
+  RecordingInjector injector(
+      "{duration_s = 2, kind = 'node_delay', role = 'relay', select = 'busiest', delay_ms = 420, "
+      "direction = 'inbound'}");
+  const int target = injector.find_node("relay-4");
+  const int encoder = injector.find_node("encoder-1");
+  injector.run_until(1s);
+  EXPECT_EQ(injector.faults.get_extra_delay(encoder, target), 420ms);
+  EXPECT_EQ(injector.faults.get_extra_delay(target, encoder), 0ms);
+  EXPECT_FALSE(injector.faults.is_blocked(encoder, target));
+  injector.run_until(2s);
+  EXPECT_EQ(injector.faults.get_extra_delay(encoder, target), 0ms);
+}
+
 }  // namespace
 }  // namespace voxcast

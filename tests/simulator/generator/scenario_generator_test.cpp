@@ -13,10 +13,13 @@ TEST(RandomScenarios, AreValidFilesAndCoverEveryEventKind) {
   std::set<EventKind> kinds;
   int max_viewers_per_link = 0;
   for (std::uint64_t seed = 1; seed <= 600; ++seed) {
-    const Result<Scenario> scenario = parse_scenario(generate_random_scenario(seed), "random");
-    ASSERT_TRUE(scenario) << "seed " << seed << ": " << scenario.error().message;
-    for (const EventSpec& event : scenario->events) kinds.insert(event.kind);
-    max_viewers_per_link = std::max(max_viewers_per_link, scenario->cohorts[0].viewers_per_link);
+    for (const ScenarioFamily family : {ScenarioFamily::Mixed, ScenarioFamily::Partitions}) {
+      const Result<Scenario> scenario =
+          parse_scenario(generate_random_scenario(seed, family), "random");
+      ASSERT_TRUE(scenario) << "seed " << seed << ": " << scenario.error().message;
+      for (const EventSpec& event : scenario->events) kinds.insert(event.kind);
+      max_viewers_per_link = std::max(max_viewers_per_link, scenario->cohorts[0].viewers_per_link);
+    }
   }
   EXPECT_EQ(kinds.size(), std::size(event_kind_names));
   EXPECT_GE(max_viewers_per_link, 10);
