@@ -24,6 +24,7 @@ const ReceivedMedia& MediaReceiver::handle_message(TimePoint now, ByteSpan messa
   const std::optional<MediaPacket> packet = parse_media_packet(message);
   if (!packet || packet->channel != feedback_.channel) return no_media;
 
+  size_monitor_.add_packet(now, *packet);
   feedback_time_ = std::min(feedback_time_, arrival_log_.add_packet(now, *packet));
   const ReceivedMedia& media = assembler_.add_packet(*packet);
   const bool ends_frame = !media.layers.empty() && media.layers.back().is_last;

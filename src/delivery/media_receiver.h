@@ -2,6 +2,7 @@
 
 #include "delivery/receiver/arrival_log.h"
 #include "delivery/receiver/block_assembler.h"
+#include "delivery/receiver/packet_size_monitor.h"
 #include "delivery/viewer_report.h"
 #include "transport/transport.h"
 
@@ -23,6 +24,7 @@ class MediaReceiver {
 
   void handle_timeout(TimePoint now);
   TimePoint get_next_timeout() const { return feedback_time_; }
+  const PacketSizeMonitor& get_size_monitor() const { return size_monitor_; }
 
  private:
   void send_feedback(TimePoint now);
@@ -32,6 +34,7 @@ class MediaReceiver {
   TimePoint feedback_time_ = no_timeout;
   TimePoint last_feedback_time_ = TimePoint::min();
   ArrivalLog arrival_log_;
+  PacketSizeMonitor size_monitor_;
   BlockAssembler assembler_;
   MediaFeedback feedback_;
   Bytes feedback_message_;

@@ -10,14 +10,14 @@ constexpr Duration cluster_clock_offset = 77h;
 constexpr Duration pipeline_delay = 60ms;
 constexpr std::uint8_t layer_count = 3;
 
-SharedLayer make_layer(ClusterTime capture_time, std::uint8_t layer_index) {
+SharedLayer make_layer(ClusterTime capture_time, std::uint8_t layer_index, std::size_t size) {
   return std::make_shared<EncodedLayer>(
       EncodedLayer{.frame_id = {1, capture_time},
                    .layer_index = layer_index,
                    .layer_count = layer_count,
                    .full_layer_count = layer_count,
                    .voxel_size = 0.064F / static_cast<float>(1 << layer_index),
-                   .slices = {{.key_payload = Bytes(2000), .point_count = 1000U << layer_index}}});
+                   .slices = {{.key_payload = Bytes(size), .point_count = 1000U << layer_index}}});
 }
 
 }  // namespace
@@ -130,8 +130,9 @@ void FakeCluster::publish_frame(FakeRelay& relay, ClusterTime capture_time) {
   relay.status.frame_age = std::max(get_cluster_time() - capture_time, 0us);
   for (const char* stage : {"main", "side"}) {
     for (std::uint8_t layer_index = 0; layer_index < layer_count; ++layer_index) {
-      relay.stores[stage].add_layer(now, std::max(get_cluster_time(), capture_time),
-                                    make_layer(capture_time, layer_index));
+      relay.stores[stage].add_layer(
+          now, std::max(get_cluster_time(), capture_time),
+          make_layer(capture_time, layer_index, layer_index == 0 ? base_layer_size : layer_size));
     }
   }
 }

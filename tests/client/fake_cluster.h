@@ -79,6 +79,8 @@ class FakeCluster : public Transport {
   TimePoint now{1h};
   std::deque<FakeRelay> relays;
   FakeAccessLink link;
+  static constexpr std::size_t layer_size = 2000;
+  std::size_t base_layer_size = layer_size;
   bool has_audio = false;  // From the first relay.
   bool is_viewer_suspended = false;
   bool is_ticket_expired = false;

@@ -75,7 +75,7 @@ TimePoint read_clock() { return advance_client_time(host_read_clock()); }
 // origins is separated by spaces. Returns false, and starts nothing, if none is HTTP or HTTPS.
 WASM_EXPORT("startClient")
 bool start_client(const char* origins, const char* ticket, const char* stage,
-                  const char* resume_token, std::uint32_t seed, bool has_webrtc) {
+                  const char* resume_token, double seed, bool has_webrtc) {
   std::vector<Address> addresses;
   for (std::string_view rest = origins; !rest.empty();) {
     const std::string_view origin = rest.substr(0, rest.find(' '));
@@ -89,7 +89,7 @@ bool start_client(const char* origins, const char* ticket, const char* stage,
                                           .transport_kind = has_webrtc ? TransportKind::Datagram
                                                                        : TransportKind::WebSocket,
                                           .uses_web_addresses = true,
-                                          .seed = seed,
+                                          .seed = static_cast<std::uint64_t>(seed),
                                           .resume_token = resume_token});
   client->start(read_clock());
   return true;

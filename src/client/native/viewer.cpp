@@ -253,7 +253,8 @@ Result<std::unique_ptr<Viewer>> Viewer::connect(ViewerOptions options,
   std::erase_if(options.ticket,
                 [](unsigned char character) { return character <= ' ' || character > '~'; });
   VOXCAST_RETURN_IF_ERROR(validate_options(options));
-  options.seed = std::random_device()();
+  std::random_device device;
+  options.seed = std::uniform_int_distribution<std::uint64_t>()(device);
   auto viewer = std::make_unique<ThreadedViewer>();
   VOXCAST_RETURN_IF_ERROR(viewer->start_threads(std::move(options), ca_certificate_pem));
   return std::unique_ptr<Viewer>(std::move(viewer));

@@ -127,7 +127,7 @@ TimePoint ConnectionPlanner::update_connections(TimePoint now) {
   // A crowd that joins before the show defers this search like its standbys.
   const bool may_search =
       primary && (now >= first_standby_time_ || primary->get_status().is_media_allowed);
-  return may_search ? source_search_.open_due_sessions(now) : no_timeout;
+  return may_search ? source_search_.open_due_sessions(now, search_step_time_) : no_timeout;
 }
 
 bool ConnectionPlanner::needs_search() const {
@@ -160,6 +160,7 @@ TimePoint ConnectionPlanner::run_search(TimePoint now) {
          ++step) {
       width = std::min(2 * width, max_search_width);
     }
+    if (pool_.link.is_congested()) width = 1;
     open_handshakes(now, kind, first_standby_time_ || search_step_count_ > 0 ? width : 1);
     const RelaySession* primary = pool_.get_primary();
     if (options_.has_websocket_fallback && options_.transport_kind == TransportKind::Datagram &&
@@ -229,6 +230,11 @@ bool ConnectionPlanner::is_handshake_expired(TimePoint now, const RelaySession& 
 // Every session is probed during a stall, so a long search keeps only a few. Relays that have
 // refused the viewer, or have no frames, do not displace one whose answer is outstanding.
 bool ConnectionPlanner::is_surplus_in_stall(TimePoint now, const RelaySession& session) const {
+  // Its answer or its frames may be queued behind the search's own handshakes.
+  if (session.get_state() == SessionState::Trial &&
+      (!session.is_confirmed() || has_source(session.get_status()))) {
+    return false;
+  }
   const RelaySession* primary = pool_.get_primary();
   const auto is_exempt = [&](const RelaySession& other) {
     return primary && primary->is_alive(now) && awaits_first_frames(now, other);
@@ -296,9 +302,10 @@ void ConnectionPlanner::fill_group(TimePoint now, bool is_home) {
 
 void ConnectionPlanner::try_alternative(TimePoint now, const RelaySession& primary) {
   std::optional<TimePoint> stall_start_time = ranker_.get_stall_start_time();
-  // A relay that SourceSearch has asked may have got a source since.
+  // SourceSearch asks only some relays, and those only once.
   if (!stall_start_time && !ranker_.is_source_known() && now >= first_standby_time_)
     stall_start_time = ranker_.get_source_loss_time();
+  if (!stall_start_time) stall_start_time = ranker_.get_large_packet_loss_time(now);
   if (stall_start_time) {
     const Duration interval =
         std::clamp((now - *stall_start_time) / 4, stall_step_interval, alternative_interval);

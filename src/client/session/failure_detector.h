@@ -19,6 +19,11 @@ struct AccessLinkState {
   TimePoint answered_send_time =
       TimePoint::min();                        // Of the newest request that any relay answered.
   TimePoint recovery_time = TimePoint::min();  // The end of the last time without an Alive session.
+  // By how much the newest answer exceeded its path's round trip; zero once as long has passed.
+  Duration queue_delay{};
+
+  // Handshakes and probes would then lengthen the queue of a slow uplink until no answer is timely.
+  bool is_congested() const { return queue_delay > 150ms; }
 };
 
 // Judges one relay by its answers to pings and requests, and measures their round trip.

@@ -46,6 +46,12 @@ bool RelayDirectory::handle_relay_list(KnownRelay& sender, const RelayList& list
       list.page->first_index != next_relay_index_) {
     return false;
   }
+  // Each relay lists the others in its own order.
+  if (std::exchange(page_sender_hash_, sender.name_hash) != sender.name_hash &&
+      list.page->first_index > 0) {
+    next_relay_index_ = 0;
+    return true;
+  }
   *next_relay_index_ += static_cast<std::uint32_t>(list.other_relays.size());
   if (!list.page->is_last) return true;
   next_relay_index_.reset();

@@ -97,6 +97,7 @@ class RelayDirectory {
   Random random_;
   std::optional<std::uint32_t> relay_list_version_;
   std::optional<std::uint32_t> next_relay_index_;  // Absent once that version is complete.
+  std::size_t page_sender_hash_ = 0;  // The name_hash of the relay that sent the last page.
   std::optional<std::uint32_t> stage_list_version_;
   std::vector<StageListEntry> stages_;
   StageList partial_stage_list_;

@@ -22,6 +22,7 @@ RelaySession::RelaySession(TimePoint now, Transport& transport, const AccessLink
     : relay(known_relay),
       id_(transport.open_connection(now, relay.get_address(kind), kind, Role::Relay)),
       detector_(link),
+      link_(link),
       transport_(transport),
       kind_(kind),
       open_time_(now),
@@ -119,7 +120,7 @@ TimePoint RelaySession::get_send_time(std::optional<TimePoint> probe_start_time)
   const bool awaits_source =
       state_ == SessionState::Standby && is_confirmed() && !has_source(status_);
   const Duration min_interval =
-      status_.load.is_base_only()
+      status_.load.is_base_only() || link_.is_congested()
           ? max_probe_interval
           : std::max(awaits_source ? idle_source_ping_interval : min_probe_interval,
                      detector_.get_last_round_trip_time() / 2);

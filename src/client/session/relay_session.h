@@ -95,6 +95,7 @@ class RelaySession {
   ConnectionId id_;
   std::unique_ptr<MediaReceiver> receiver_;
   FailureDetector detector_;
+  const AccessLinkState& link_;
   Transport& transport_;
   TransportKind kind_;
   SessionState state_ = SessionState::Connecting;

@@ -76,6 +76,10 @@ TransportKind SessionRanker::get_preferred_transport(TimePoint now) const {
                                                              : options_.transport_kind;
 }
 
+std::optional<TimePoint> SessionRanker::get_large_packet_loss_time(TimePoint now) const {
+  return pool_.get_primary()->get_receiver()->get_size_monitor().get_loss_start_time(now);
+}
+
 TimePoint SessionRanker::get_next_timeout() const {
   return stall_start_time_ || !pool_.get_primary() ? no_timeout : monitor_.get_overdue_time();
 }
@@ -85,6 +89,7 @@ void SessionRanker::update_link_state(TimePoint now) {
   link.jitter_margin = monitor_.get_jitter_margin();
   if (is_link_down_) link.recovery_time = now;
   is_link_down_ = true;
+  link.queue_delay = {};
   for (const auto& session : pool_.get_sessions()) {
     const FailureDetector& detector = session->get_detector();
     link.answered_send_time = std::max(link.answered_send_time, detector.get_answered_send_time());
@@ -92,6 +97,14 @@ void SessionRanker::update_link_state(TimePoint now) {
     if (session->has_status()) {
       pool_.directory.add_round_trip_time(session->relay, detector.get_min_round_trip_time());
     }
+  }
+  for (const auto& session : pool_.get_sessions()) {
+    const FailureDetector& detector = session->get_detector();
+    if (!session->has_status() || detector.get_answered_send_time() < link.answered_send_time)
+      continue;
+    const Duration round_trip_time = detector.get_last_round_trip_time();
+    const Duration delay = round_trip_time - get_path_round_trip_time(*session);
+    if (now < link.answered_send_time + round_trip_time + delay) link.queue_delay = delay;
   }
 }
 
@@ -128,8 +141,9 @@ void SessionRanker::update_stall(TimePoint now, const RelaySession& primary) {
                            primary.is_alive(now) && has_newer_frames(primary, primary) &&
                            reports_timely_media(now, primary);
   media_loss_time_ = loses_media ? std::optional(media_loss_time_.value_or(now)) : std::nullopt;
-  is_media_blocked_ = loses_media && primary.get_detector().get_answered_send_time() >=
-                                         *media_loss_time_ + stall_step_interval;
+  is_media_blocked_ = get_large_packet_loss_time(now) ||
+                      (loses_media && primary.get_detector().get_answered_send_time() >=
+                                          *media_loss_time_ + stall_step_interval);
 }
 
 // Sets departure_load_, the primary's load for ranking, to between -1 and 1

@@ -32,7 +32,9 @@ class SessionRanker {
   std::optional<TimePoint> get_source_loss_time() const { return source_loss_time_; }
   // True if the relay of some live session has a source.
   bool is_source_known() const { return is_source_known_; }
-  // Returns WebSocket while datagrams reach this viewer but carry no media.
+  // Since when only the primary's short packets have arrived. Requires a primary.
+  std::optional<TimePoint> get_large_packet_loss_time(TimePoint now) const;
+  // Returns WebSocket while datagrams reach this viewer but carry no media, or only short packets.
   TransportKind get_preferred_transport(TimePoint now) const;
   // Returns when the next stall starts unless a frame arrives.
   TimePoint get_next_timeout() const;

@@ -33,7 +33,7 @@ void SessionReconciler::reconcile_sessions(TimePoint now) {
     if (session->get_state() == Trial && has_trial_won(now, *session)) promote_trial(now, *session);
   }
   for (const auto& session : pool_.get_sessions()) {
-    if (session->get_state() == Trial && has_trial_lost(*session))
+    if (session->get_state() == Trial && has_trial_lost(now, *session))
       request_state(now, *session, Standby);
   }
   if (!get_primary()) admission_.start_attempt(now);
@@ -71,9 +71,11 @@ bool SessionReconciler::has_trial_won(TimePoint now, const RelaySession& trial) 
              : trial.has_timely_frame() || !has_media(trial.get_status());
 }
 
-bool SessionReconciler::has_trial_lost(const RelaySession& trial) const {
+bool SessionReconciler::has_trial_lost(TimePoint now, const RelaySession& trial) const {
   // In a stall, the request may only be waiting in the queue of the access link.
   if (!get_primary() || (!trial.is_confirmed() && ranker_.get_stall_start_time())) return false;
+  // Its reservation would keep out viewers that have no other, once its relay has frames again.
+  if (trial.get_status().is_isolated && get_primary()->is_alive(now)) return true;
   const SessionRank& primary_rank = get_primary()->rank;
   // The timeout ends at the last answered ping, so an outage of the link does not count.
   return (trial.rank >= primary_rank && primary_rank.health != SessionHealth::Lost) ||

@@ -34,7 +34,7 @@ class SessionReconciler {
 
  private:
   bool has_trial_won(TimePoint now, const RelaySession& trial) const;
-  bool has_trial_lost(const RelaySession& trial) const;
+  bool has_trial_lost(TimePoint now, const RelaySession& trial) const;
   RelaySession* select_new_trial(TimePoint now) const;
   void promote_trial(TimePoint now, RelaySession& trial);
   void request_state(TimePoint now, RelaySession& session, SessionState state);

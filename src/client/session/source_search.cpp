@@ -9,30 +9,42 @@ namespace {
 
 // Outlasts an encoder's failover, which would otherwise make the whole audience search.
 constexpr Duration start_delay = 350ms;
-// The steps that can end a freeze within the 2 s of P3. Later ones are smaller and less frequent,
-// since every viewer searches when the show has stopped.
-constexpr int fast_step_count = 4;
-constexpr int fast_step_width = 6;
-constexpr int slow_step_width = 2;
+// The attempts that can end a freeze within the 2 s of P3. Every viewer searches when the show has
+// stopped, so the count must not grow with the cluster.
+constexpr int max_attempt_count = 24;
+constexpr int on_air_step_width = 6;
+constexpr int off_air_step_width = 2;
+// A handshake, a request and the first status with frames. An earlier step would only delay them.
+constexpr int round_trips_per_step = 4;
 
 }  // namespace
 
-TimePoint SourceSearch::open_due_sessions(TimePoint now) {
+TimePoint SourceSearch::open_due_sessions(TimePoint now, TimePoint other_step_time) {
   const std::optional<TimePoint> loss_time = ranker_.get_source_loss_time();
   if (!loss_time || ranker_.is_source_known()) return no_timeout;
   if (std::exchange(start_time_, *loss_time) != *loss_time) {
     next_step_time_ = start_time_ + start_delay;
-    step_count_ = 0;
+    attempt_count_ = 0;
   }
+  if (attempt_count_ >= max_attempt_count) return no_timeout;
+
+  const RelaySession& primary = *pool_.get_primary();
+  const bool is_on_air = primary.get_status().is_media_allowed;
+  const Duration interval =
+      std::max(is_on_air ? search_step_interval : stall_step_interval,
+               round_trips_per_step * primary.get_detector().get_min_round_trip_time());
+  next_step_time_ = std::max(next_step_time_, other_step_time + interval);
   if (now < next_step_time_) return next_step_time_;
 
-  const bool is_on_air = pool_.get_primary()->get_status().is_media_allowed;
-  const bool is_fast = is_on_air && step_count_++ < fast_step_count;
-  const TransportKind kind = pool_.get_primary()->get_kind();
-  for (int count = is_fast ? fast_step_width : slow_step_width; count > 0; --count) {
+  const int width = pool_.link.is_congested() ? 1
+                    : is_on_air               ? on_air_step_width
+                                              : off_air_step_width;
+  attempt_count_ += width;
+  const TransportKind kind = primary.get_kind();
+  for (int count = width; count > 0; --count) {
     if (KnownRelay* relay = select_relay(now, kind)) pool_.open_session(now, *relay, kind);
   }
-  next_step_time_ = now + (is_fast ? search_step_interval : stall_step_interval);
+  next_step_time_ = now + interval;
   return next_step_time_;
 }
 

@@ -4,14 +4,15 @@
 
 namespace voxcast {
 
-// Asks each other relay once while none of a viewer's relays receives the stage. Those relays
+// Asks a sample of other relays while none of a viewer's relays receives the stage. Those relays
 // cannot tell whether the show has stopped or they are partitioned from it.
 class SourceSearch {
  public:
   SourceSearch(SessionPool& pool, const SessionRanker& ranker) : pool_(pool), ranker_(ranker) {}
 
-  // Requires current ranks and a primary. Returns when to call again.
-  TimePoint open_due_sessions(TimePoint now);
+  // Requires current ranks and a primary. other_step_time is that of the last step of the search
+  // for a live relay, which counts as one of this search. Returns when to call again.
+  TimePoint open_due_sessions(TimePoint now, TimePoint other_step_time);
 
  private:
   // Prefers a region without a session. Returns null if every relay has been asked.
@@ -21,7 +22,7 @@ class SourceSearch {
   const SessionRanker& ranker_;
   TimePoint start_time_ = TimePoint::min();
   TimePoint next_step_time_;
-  int step_count_ = 0;
+  int attempt_count_ = 0;
 };
 
 }  // namespace voxcast

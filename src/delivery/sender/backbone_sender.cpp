@@ -16,6 +16,14 @@ constexpr Duration min_block_interval = 3ms;
 constexpr Duration full_detail_backlog = 120ms;
 constexpr Duration base_only_backlog = 250ms;
 
+double compute_wire_size(const EncodedLayer& layer) {
+  std::size_t size = 0;
+  for (const EncodedSlice& slice : layer.slices) {
+    for (const Form form : all_forms) size += slice.get_payload(form).size();
+  }
+  return static_cast<double>(size) / payload_fraction;
+}
+
 }  // namespace
 
 BackboneSender::BackboneSender(Transport& transport, ConnectionId connection,
@@ -28,6 +36,7 @@ BackboneSender::BackboneSender(Transport& transport, ConnectionId connection,
 void BackboneSender::reset_frames(int /*resumed_layer_count*/) {
   newest_frame_index_.reset();
   open_block_.reset();
+  omitted_layer_.reset();
 }
 
 TimePoint BackboneSender::queue_frames(TimePoint now) {
@@ -54,6 +63,10 @@ TimePoint BackboneSender::queue_frames(TimePoint now) {
   return open_block_ ? close_time_ : no_timeout;
 }
 
+void BackboneSender::apply_feedback(TimePoint now, const MediaFeedback& feedback) {
+  if (!feedback.arrivals.empty()) rate_limit_.update_rate(now, transmitter_.get_link());
+}
+
 Pacing BackboneSender::get_pacing() const { return {backbone_pacing_rate}; }
 
 bool BackboneSender::is_layer_within_backlog_limit(TimePoint now, const EncodedLayer& layer) const {
@@ -64,15 +77,32 @@ bool BackboneSender::is_layer_within_backlog_limit(TimePoint now, const EncodedL
   return layer.layer_index == 0 || layer.layer_index < layer_fraction * layer.layer_count;
 }
 
+bool BackboneSender::admit_layer(TimePoint now, const LayerArrival& arrival, double size) {
+  if (arrival.layer_index == 0) return true;
+  // A layer is useless without those below it.
+  if (omitted_layer_ && omitted_layer_->frame_index == arrival.frame_index &&
+      omitted_layer_->layer_index < arrival.layer_index) {
+    return false;
+  }
+  const double sent_size =
+      static_cast<double>(transmitter_.get_counters().sent_size + transmitter_.get_unsent_size()) +
+      (open_block_ ? open_block_size_ : 0);
+  if (rate_limit_.admit_detail(now, size, sent_size)) return true;
+  omitted_layer_ = arrival;
+  return false;
+}
+
 void BackboneSender::add_layer(TimePoint now, const LayerArrival& arrival) {
   const EncodedLayer& layer =
       *store_->get_frames()[arrival.frame_index].layers[arrival.layer_index];
-  if (!is_layer_within_backlog_limit(now, layer)) return;
+  const double size = compute_wire_size(layer);
+  if (!is_layer_within_backlog_limit(now, layer) || !admit_layer(now, arrival, size)) return;
   if (open_block_ && (open_block_->frame_index != arrival.frame_index ||
                       open_block_->layer_end != layer.layer_index))
     queue_open_block(now);
   if (!open_block_) {
     open_block_ = {.frame_index = arrival.frame_index, .has_bounds = true};
+    open_block_size_ = 0;
     // The other layers of a block from upstream are stored before any timeout.
     close_time_ = std::max(close_time_, now + 1us);
   }
@@ -80,6 +110,7 @@ void BackboneSender::add_layer(TimePoint now, const LayerArrival& arrival) {
     for (const Form form : all_forms)
       open_block_->add_unit(make_frame_unit(layer, slice_index, form));
   }
+  open_block_size_ += size;
   open_block_->is_last =
       open_block_->layer_end == std::min<int>(layer.layer_count, options_.layer_limit);
   if (open_block_->is_urgent() || open_block_->is_last) queue_open_block(now);

@@ -33,6 +33,8 @@ constexpr double initial_rate = to_bytes_per_second(1.5);
 constexpr Duration rise_time = 400ms;
 // A resumed stream takes at most this share at first, since its neighbors may be resuming too.
 constexpr double resumed_share = 0.35;
+// Scales the slowdown of its growth.
+constexpr double resumed_slowdown = 2.5;
 // rate_ stops growing at this multiple of send_rate, because a more complex scene raises the demand
 // of every viewer on a link at once.
 constexpr double max_unused_factor = 2;
@@ -40,6 +42,9 @@ constexpr double max_unused_factor = 2;
 // A frame may wait for this long, or until it would be late. It shrinks by a factor of e for each
 // further wait of this length.
 constexpr Duration max_queue_delay = 60ms;
+// Detail stays out of a standing queue that is this close to the deadline, since a download's queue
+// keeps growing while the detail that is in it drains.
+constexpr Duration deadline_margin = 70ms;
 
 // After congestive loss, as at a policer or a shallow buffer, packets leave at min_burst_gain times
 // the rate, in bursts of burst_duration. The gain then grows by a factor of e in burst_growth_time.
@@ -160,7 +165,8 @@ void ByteBudget::raise_rate(const Demand& demand, double seconds) {
     // grows with the square of the feedback's delay, and must not exceed max_delay_.
     const double lag_ratio = divide_durations(link_.min_round_trip_time + response_time,
                                               std::max(max_delay_, response_time));
-    const double slowdown = is_resuming_ ? std::max(lag_ratio * lag_ratio, 1.0) : 1;
+    const double slowdown =
+        is_resuming_ ? std::max(resumed_slowdown * lag_ratio * lag_ratio, 1.0) : 1;
     rate_ += std::min(get_share_rate() - rate_, rate_ / slowdown) * seconds / to_seconds(rise_time);
   }
   is_resuming_ &= uncongested_seconds_ < to_seconds(acceleration_time);
@@ -216,7 +222,8 @@ void ByteBudget::charge_detail(double size) {
 
 double ByteBudget::get_detail_limit(const Backlog& backlog) const {
   // Any detail would keep such a queue standing, and the base layers would be late too.
-  if (link_.standing_delay > std::max(backlog.max_delay, max_queue_delay)) return 0;
+  if (link_.standing_delay > std::max(backlog.max_delay - deadline_margin, max_queue_delay))
+    return 0;
   const double factor = std::exp(-divide_durations(compute_excess_delay(backlog), max_queue_delay));
   return to_frame_size(factor * max_link_share * get_drain_rate(), frame_interval_) - base_size_;
 }

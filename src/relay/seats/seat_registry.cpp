@@ -1,6 +1,7 @@
 #include "relay/seats/seat_registry.h"
 
 #include <algorithm>
+#include <set>
 
 #include "protocol/viewer_messages.h"
 
@@ -80,17 +81,22 @@ void SeatRegistry::mark_displaced_viewers(Viewers& viewers) {
   }
   // The viewer id breaks a tie, so all registrars choose the same viewers.
   std::ranges::stable_sort(claims, std::greater(), &Claim::time);
-  // A viewer that left before the newest one joined, as in a reload, occupies no seat. Nor does a
-  // silent one.
-  const ClusterTime presence_time =
-      std::max(claims.front().time + clock_margin,
-               std::ranges::max(claims, {}, &Claim::receive_time).receive_time - max_receive_lag);
-  std::uint32_t occupied_count = 0;
+  const ClusterTime min_receive_time =
+      std::ranges::max(claims, {}, &Claim::receive_time).receive_time - max_receive_lag;
+  // For each seat that newer viewers need, since when it has been occupied.
+  std::multiset<ClusterTime> occupation_times;
   for (const Claim& claim : claims) {
     for (Entry& entry : *claim.sessions) {
-      if (occupied_count >= entry.seat.seat_count) entry.eviction_cause = EvictionCause::Displaced;
+      if (occupation_times.size() >= entry.seat.seat_count)
+        entry.eviction_cause = EvictionCause::Displaced;
     }
-    if (claim.receive_time >= presence_time) ++occupied_count;
+    // A viewer occupies no seat if it is silent, or has not been heard since it joined.
+    const ClusterTime occupation_time = claim.time + clock_margin;
+    if (claim.receive_time < std::max(occupation_time, min_receive_time)) continue;
+    // One that left before a newer one joined, as in a reload, had the same seat.
+    const auto successor = occupation_times.upper_bound(claim.receive_time);
+    if (successor != occupation_times.end()) occupation_times.erase(successor);
+    occupation_times.insert(occupation_time);
   }
 }
 

@@ -179,6 +179,7 @@ JoinResult AdmissionBudget::check_capacity(const AdmissionRequest& request,
   if (request.is_standby) return JoinResult::Standby;
   const std::int64_t rate_kbps = compute_reserved_kbps(request.base_layer_cap_mbps);
   if (released.rate_kbps > 0) {
+    if (request.resumes_stage) return JoinResult::Admitted;
     // A stage switch is no failover, so a higher rate must fit outside the reserve.
     const std::int64_t spare_kbps =
         std::max<std::int64_t>(get_capacity_for_new_viewers().rate_kbps, 0);

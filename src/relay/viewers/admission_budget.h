@@ -25,6 +25,7 @@ struct AdmissionRequest {
   double base_layer_cap_mbps = 0;
   ReservationId replaced_id = 0;  // The session's current reservation; released on success.
   std::uint32_t seat_count = 1;   // As in Ticket.
+  bool resumes_stage = false;     // A refusal would leave the viewer without any stage.
 };
 
 struct AdmissionDecision {
@@ -54,7 +55,8 @@ class AdmissionBudget {
   std::set<ReservationId> get_superseded_ids() const;
 
   // Call when an active session expires. Its viewer may only be suspended, and return with its
-  // resume token after its capacity has gone to another.
+  // resume token after its capacity has gone to another. Likewise for a viewer that may have moved
+  // beyond a partition, where no sum counts it.
   void add_expired_session(TimePoint now, const Seat& seat);
   std::vector<Seat> get_expired_seats() const;
   // An evicted viewer plays elsewhere or has lost its seat, so it will not return.

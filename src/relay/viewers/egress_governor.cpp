@@ -13,6 +13,8 @@ namespace {
 
 // Leaves room for control messages, repairs and the variation between frames.
 constexpr double target_utilization = 0.92;
+// Covers a base layer's repairs and the variation of its size.
+constexpr double max_base_layer_factor = 1.2;
 
 // The end of an outage that viewers share shows as loss in one interval.
 constexpr int min_lossy_interval_count = 2;
@@ -57,6 +59,22 @@ double smooth_rate(double rate, double sample) {
              : std::lerp(rate, sample, smoothing_gain);
 }
 
+// The same as compute_fair_rate_limit() for streams that also get base_layer_factor times their
+// base_layer_mbps, if that is more.
+double compute_limit_above_base_layers(std::span<const StreamSample> all_streams,
+                                       double budget_mbps, double base_layer_factor) {
+  std::vector streams(all_streams.begin(), all_streams.end());
+  while (true) {
+    const double limit_mbps = compute_fair_rate_limit(streams, budget_mbps);
+    const auto large_streams = std::ranges::partition(streams, [&](const StreamSample& stream) {
+      return base_layer_factor * stream.base_layer_mbps <= limit_mbps;
+    });
+    if (large_streams.empty() || large_streams.size() == streams.size()) return limit_mbps;
+    budget_mbps -= base_layer_factor * sum_streams(large_streams, &StreamSample::base_layer_mbps);
+    streams.erase(large_streams.begin(), large_streams.end());
+  }
+}
+
 }  // namespace
 
 double compute_fair_rate_limit(std::span<const StreamSample> streams, double budget_mbps) {
@@ -96,7 +114,9 @@ void EgressGovernor::update_rate_limit(TimePoint now, std::span<const StreamSamp
   base_layer_load_ = streams.empty() ? 0 : base_layer_mbps / capacity_mbps;
 
   const double budget_mbps = bottleneck_ ? bottleneck_->budget_mbps : max_budget_mbps;
-  rate_limit_mbps_ = compute_fair_rate_limit(streams, budget_mbps);
+  base_layer_factor_ =
+      base_layer_mbps > 0 ? std::min(budget_mbps / base_layer_mbps, max_base_layer_factor) : 0;
+  rate_limit_mbps_ = compute_limit_above_base_layers(streams, budget_mbps, base_layer_factor_);
   load_ = streams.empty() ? 0 : sum_streams(streams, &StreamSample::demand_mbps) / budget_mbps;
   // A sender that is held below its demand cannot measure it, but the base layer's rate is exact.
   if (load_ > 1) load_ = std::max(RelayLoad::base_only_ratio * base_layer_load_, 1.0);

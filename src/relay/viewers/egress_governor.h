@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <functional>
 #include <limits>
 #include <optional>
@@ -39,7 +40,10 @@ class EgressGovernor {
   void update_rate_limit(TimePoint now, std::span<const StreamSample> streams,
                          double configured_mbps);
 
-  double get_rate_limit_mbps() const { return rate_limit_mbps_; }
+  // For a stream with base_layer_mbps, which takes precedence over the detail of other streams.
+  double get_rate_limit_mbps(double base_layer_mbps = 0) const {
+    return std::max(rate_limit_mbps_, base_layer_factor_ * base_layer_mbps);
+  }
   double get_egress_mbps() const { return egress_mbps_; }
   // On the scale of RelayLoad.
   double get_load() const { return load_; }
@@ -75,6 +79,8 @@ class EgressGovernor {
   std::optional<Bottleneck> bottleneck_;
   double base_layer_load_ = 0;
   double rate_limit_mbps_ = std::numeric_limits<double>::infinity();
+  double base_layer_factor_ =
+      0;  // The multiple of its base layer's rate that each stream may have.
   double load_ = 0;
 };
 

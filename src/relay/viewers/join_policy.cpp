@@ -8,6 +8,8 @@ constexpr int max_failed_verification_count = 4;
 constexpr Duration mean_retry_delay = 1s;
 // A starting relay is ready within a few round trips, and may be the only one alive.
 constexpr Duration mean_startup_retry_delay = 100ms;
+// A viewer that has not had the answer to a switch may return to its stage, as after a refusal.
+constexpr Duration max_switch_duration = 15s;
 
 JoinResult convert_fault(TicketFault fault) {
   switch (fault) {
@@ -78,6 +80,10 @@ JoinDecision JoinPolicy::decide_join(TimePoint now, const ShardConfiguration& co
   if (const auto cause = find_denial_cause(now, configuration, grant, stage)) return {*cause};
   if (stage == nullptr) return {JoinResult::UnknownStage};
 
+  std::erase_if(access.stage_end_times,
+                [&](const auto& entry) { return entry.second < now - max_switch_duration; });
+  const bool resumes_stage =
+      access.stage_end_times.empty() || access.stage_end_times.contains(stage->id);
   const AdmissionDecision decision =
       budget_.reserve_session({.ticket_id = ticket.id,
                                .viewer_id = grant.viewer_id,
@@ -86,9 +92,12 @@ JoinDecision JoinPolicy::decide_join(TimePoint now, const ShardConfiguration& co
                                .allows_redirect = request.allows_redirect,
                                .base_layer_cap_mbps = stage->base_layer_cap_mbps,
                                .replaced_id = access.reservation_id,
-                               .seat_count = ticket.seat_count});
+                               .seat_count = ticket.seat_count,
+                               .resumes_stage = resumes_stage});
   if (is_refusal(decision.result)) return {decision.result};
   access.reservation_id = decision.reservation_id;
+  for (auto& [stage_id, end_time] : access.stage_end_times) end_time = std::min(end_time, now);
+  if (!request.is_standby) access.stage_end_times[stage->id] = no_timeout;
   if (decision.result == JoinResult::Admitted && !access.was_admitted) {
     access.was_admitted = true;
     grant.admission_time = grant.claim_time = cluster_now;

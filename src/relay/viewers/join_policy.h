@@ -15,6 +15,8 @@ struct ViewerAccess {
   JoinResult verification_failure = JoinResult::TicketMalformed;  // Why there is no grant.
   int failed_verification_count = 0;
   ReservationId reservation_id = 0;
+  // The stages whose media the connection has had, and until when; no_timeout for the current one.
+  std::map<StageId, TimePoint> stage_end_times;
 };
 
 struct JoinDecision {

@@ -15,6 +15,14 @@ RelayContact make_contact(const NodeRecord& node) {
   return {node.name, node.region, node.address, node.web_url};
 }
 
+// Equal on every relay, whatever its build.
+template <typename Message>
+std::uint32_t hash_message(const Message& message) {
+  Random random(0);
+  for (const std::uint8_t byte : serialize_message(message)) random = random.derive_stream(byte);
+  return static_cast<std::uint32_t>(random.draw_bits());
+}
+
 // Updates list_size, the serialized size of list. Returns false if contact does not fit a message.
 bool append_contact(const RelayContact& contact, RelayList& list, std::size_t& list_size) {
   Bytes bytes;
@@ -37,12 +45,12 @@ void ViewerDirectory::apply_configuration(const ShardConfiguration& configuratio
   for (const ShardStage& stage : configuration.stages) {
     stages.push_back({stage.name, stage.state.state});
   }
-  if (stages != stages_) ++version_;
+  if (stages != stages_) stage_hash_ = hash_message(StageList{.stages = stages});
   stages_ = std::move(stages);
 }
 
 RelayList ViewerDirectory::draw_relay_list() {
-  RelayList list{.directory_version = version_, .sender = own_contact_};
+  RelayList list{.directory_version = get_version(), .sender = own_contact_};
   const std::array samples = {shuffle_relays(local_relays_), shuffle_relays(remote_relays_)};
   std::size_t size = serialize_message(list).size();
   for (std::size_t index = 0; index < std::max(samples[0].size(), samples[1].size()); ++index) {
@@ -54,7 +62,8 @@ RelayList ViewerDirectory::draw_relay_list() {
 }
 
 RelayList ViewerDirectory::make_relay_page(std::uint32_t first_index) const {
-  RelayList list{.directory_version = version_, .sender = own_contact_, .page = {{first_index}}};
+  RelayList list{
+      .directory_version = get_version(), .sender = own_contact_, .page = {{first_index}}};
   const std::size_t local_count = local_relays_.size();
   std::size_t size = serialize_message(list).size();
   for (std::size_t index = first_index; index < local_count + remote_relays_.size(); ++index) {
@@ -81,7 +90,7 @@ std::vector<StageList> ViewerDirectory::make_stage_lists(const Ticket& ticket) c
     ++stage_count;
   }
   for (StageList& list : lists) {
-    list.directory_version = version_;
+    list.directory_version = get_version();
     list.total_count = stage_count;
   }
   return lists;
@@ -97,19 +106,19 @@ std::optional<RelayContact> ViewerDirectory::draw_redirect(bool allows_other_reg
 }
 
 void ViewerDirectory::apply_membership(const Membership& membership) {
-  std::vector<RelayContact> local_relays;
-  std::vector<RelayContact> remote_relays;
   if (const NodeRecord* self = find_node(membership, own_contact_.name)) {
     own_contact_ = make_contact(*self);
   }
+  local_relays_.clear();
+  remote_relays_.clear();
+  RelayList all_relays;
   for (const NodeRecord& node : membership.nodes) {
-    if (node.role != Role::Relay || node.name == own_contact_.name) continue;
-    (node.region == own_contact_.region ? local_relays : remote_relays)
-        .push_back(make_contact(node));
+    if (node.role != Role::Relay) continue;
+    const RelayContact& contact = all_relays.other_relays.emplace_back(make_contact(node));
+    if (node.name == own_contact_.name) continue;
+    (node.region == own_contact_.region ? local_relays_ : remote_relays_).push_back(contact);
   }
-  if (local_relays != local_relays_ || remote_relays != remote_relays_) ++version_;
-  local_relays_ = std::move(local_relays);
-  remote_relays_ = std::move(remote_relays);
+  relay_hash_ = hash_message(all_relays);
 }
 
 std::vector<const RelayContact*> ViewerDirectory::shuffle_relays(

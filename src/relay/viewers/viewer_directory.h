@@ -14,8 +14,8 @@ class ViewerDirectory {
       : own_contact_{.name = std::move(relay_name)}, random_(random) {}
 
   void apply_configuration(const ShardConfiguration& configuration);
-  // Changes when the relays, the stages or their states change.
-  std::uint32_t get_version() const { return version_; }
+  // A hash of the relays, the stages and their states, since a viewer compares it across relays.
+  std::uint32_t get_version() const { return relay_hash_ ^ stage_hash_; }
 
   // Each message fits one datagram.
   RelayList draw_relay_list();
@@ -35,7 +35,8 @@ class ViewerDirectory {
   std::vector<RelayContact> local_relays_;
   std::vector<RelayContact> remote_relays_;
   std::vector<StageListEntry> stages_;
-  std::uint32_t version_ = 1;
+  std::uint32_t relay_hash_ = 0;
+  std::uint32_t stage_hash_ = 0;
 };
 
 }  // namespace voxcast

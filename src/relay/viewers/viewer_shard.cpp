@@ -168,6 +168,7 @@ void ViewerShard::handle_join(TimePoint now, ViewerSession& session, const JoinR
   if (session.refusal) {
     result = *session.refusal;
   } else if (request.request_id != session.accepted_request_id || session.stage_id == 0) {
+    if (request.is_standby) withhold_for_moved_viewer(now, session);
     const JoinDecision decision =
         join_policy_.decide_join(now, configuration_, request, session.access);
     result = decision.result;

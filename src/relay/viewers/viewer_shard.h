@@ -50,6 +50,7 @@ class ViewerShard : public ConnectionHandler {
   void handle_proof_message(TimePoint now, const ViewerSession& session, ByteSpan message);
   void check_access(TimePoint now);
   void collect_seats(TimePoint now);
+  void withhold_for_moved_viewer(TimePoint now, const ViewerSession& session);
   void evict_sessions(TimePoint now, const std::vector<Eviction>& evictions);
   void deny_session(ViewerSession& session, JoinResult cause);
 

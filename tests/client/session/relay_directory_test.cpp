@@ -54,5 +54,16 @@ TEST(RelayDirectoryTest, PublishesOnlyACompleteStageListOfOneVersion) {
   EXPECT_FALSE(directory.make_request(1));
 }
 
+TEST(RelayDirectoryTest, RestartsTheListIfALaterPageComesFromAnotherRelay) {
+  RelayDirectory directory({}, false, 1);
+  KnownRelay sender;
+  directory.add_contact({.address = {"b", 1}});
+  directory.make_request(7);
+  directory.handle_relay_list(sender, {7, {"first"}, {{.address = {"a", 1}}}, {{0, false}}});
+  directory.handle_relay_list(sender, {7, {"second"}, {{.address = {"a", 1}}}, {{1, true}}});
+  EXPECT_TRUE(directory.find_relay({"b", 1}));
+  EXPECT_EQ(directory.make_request(7)->first_relay_index, 0U);
+}
+
 }  // namespace
 }  // namespace voxcast

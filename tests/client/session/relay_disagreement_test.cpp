@@ -73,6 +73,18 @@ TEST_P(SourceSearchTest, AsksEachRelayAboutOnceIfNoneHasFrames) {
   EXPECT_EQ(cluster.activation_count, 1);
 }
 
+TEST_P(SourceSearchTest, HandshakesDoNotGrowWithTheClusterIfNoneHasFrames) {
+  for (const bool is_on_air : {true, false}) {
+    FakeCluster cluster(200, 0);
+    for (FakeRelay& relay : cluster.relays) relay.status.is_media_allowed = is_on_air;
+    cluster.start_viewer();
+    cluster.run_for(1s);
+    partition_relays(cluster, 200, GetParam());
+    cluster.run_for(60s);
+    EXPECT_LE(cluster.handshake_count, 50) << is_on_air;
+  }
+}
+
 INSTANTIATE_TEST_SUITE_P(IsIdle, SourceSearchTest, testing::Bool());
 
 constexpr std::array relay_specific_refusals = {
@@ -166,6 +178,46 @@ TEST(TransportFallbackTest, ReturnsToUdpWhenThePreferredWebSocketFails) {
   ASSERT_EQ(cluster.client->get_statistics().transport_kind, TransportKind::WebSocket);
   cluster.link = {.blocks_tcp = true};
   EXPECT_LE(to_milliseconds(cluster.measure_freeze(4s)), 2000);
+}
+
+TEST(TransportFallbackTest, LeavesUdpThatCarriesOnlySmallBaseLayers) {
+  FakeCluster cluster(2, 0);
+  cluster.base_layer_size = 400;
+  cluster.link.max_udp_message_size = 1000;
+  cluster.start_viewer();
+  cluster.run_for(5s);
+  EXPECT_EQ(cluster.client->get_statistics().transport_kind, TransportKind::WebSocket);
+  EXPECT_LE(to_milliseconds(cluster.measure_freeze(15s)), 100);
+  EXPECT_EQ(cluster.displayed.back().frame.layer_count, 3);
+}
+
+TEST(TransportFallbackTest, StaysOnUdpWithSmallBaseLayersAndRandomLoss) {
+  FakeCluster cluster(2, 0);
+  cluster.base_layer_size = 400;
+  cluster.start_viewer();
+  cluster.run_for(1s);
+  cluster.link.loss_probability = 0.2;
+  cluster.run_for(30s);
+  EXPECT_EQ(cluster.client->get_statistics().transport_kind, TransportKind::Datagram);
+}
+
+TEST(IsolatedRelaysTest, ViewerKeepsOneReservationWhileAllRelaysAreIsolated) {
+  FakeCluster cluster(8, 0);
+  cluster.start_viewer();
+  cluster.run_for(1s);
+  for (FakeRelay& relay : cluster.relays) relay.status.is_isolated = true;
+  partition_relays(cluster, 8, false);
+  cluster.run_for(2s);
+  int total_count = 0;
+  constexpr int sample_count = 100;
+  for (int step = 0; step < sample_count; ++step) {
+    cluster.run_for(50ms);
+    total_count += cluster.count_active_sessions();
+  }
+  EXPECT_LT(total_count, 1.3 * sample_count);
+  cluster.relays.back().status.is_isolated = false;
+  cluster.relays.back().has_source = true;
+  EXPECT_LE(to_milliseconds(cluster.measure_freeze(3s)), 2000);
 }
 
 }  // namespace

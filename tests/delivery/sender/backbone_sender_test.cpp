@@ -94,5 +94,38 @@ TEST_F(BackboneSenderTest, OmitsTopLayersOnASlowLinkAndKeepsTheBaseFresh) {
   EXPECT_NEAR(count_layers(3), 90, 20);
 }
 
+TEST_F(BackboneSenderTest, KeepsTheQueueOfANarrowLinkShortAndRestoresAllLayersAfterwards) {
+  run_for(1s);
+  for (const double rate_mbps : {20, 8, 3}) {
+    downlink.rate_mbps = rate_mbps;
+    run_for(3s);
+    received_layers.clear();
+    std::vector<Duration> delays;
+    for (int step = 0; step < 1000; ++step) {
+      run_for(10ms);
+      delays.push_back(downlink.drain_time - now);
+    }
+    std::ranges::sort(delays);
+    EXPECT_LT(to_milliseconds(delays[500]), 60) << rate_mbps;
+    EXPECT_LT(to_milliseconds(delays[990]), 150) << rate_mbps;
+    EXPECT_NEAR(count_layers(0), 300, 6);
+    EXPECT_GT(count_layers(1), 200);
+  }
+  downlink.rate_mbps = 1000;
+  run_for(4s);
+  received_layers.clear();
+  run_for(1s);
+  EXPECT_EQ(count_layers(test_layer_count - 1), 30);
+}
+
+TEST_F(BackboneSenderTest, SendsAllLayersOnARouteThatHasBecomeLonger) {
+  run_for(1s);
+  downlink.delay += 80ms;
+  run_for(5s);
+  received_layers.clear();
+  run_for(1s);
+  EXPECT_EQ(count_layers(test_layer_count - 1), 30);
+}
+
 }  // namespace
 }  // namespace voxcast

@@ -31,5 +31,25 @@ TEST(SeatRegistry, ForgetsASeatThatIsNoLongerReported) {
   EXPECT_TRUE(registry.collect_evictions(TimePoint(3s)).empty());
 }
 
+TEST(SeatRegistry, ViewerThatKeepsRejoiningDoesNotHideTheOthers) {
+  SeatRegistry registry;
+  const TimePoint now(11s);
+  for (const std::uint64_t viewer_id : {1, 2, 3, 4})
+    registry.add_seat(now, 1, make_seat(viewer_id, viewer_id * 1s, 10'900ms));
+  registry.add_seat(now, 2, make_seat(5, 10'960ms, 11s));
+  const SeatRegistry::EvictionsByRelay expected = {
+      {1, {{{"ticket", 1}, EvictionCause::Displaced}, {{"ticket", 2}, EvictionCause::Displaced}}}};
+  EXPECT_EQ(registry.collect_evictions(now), expected);
+}
+
+TEST(SeatRegistry, RepeatedReloadsOnOneDeviceOccupyOneSeat) {
+  SeatRegistry registry;
+  const TimePoint now(11s);
+  registry.add_seat(now, 1, make_seat(1, 1s, 11s));
+  for (const std::uint64_t viewer_id : {8, 9, 10})
+    registry.add_seat(now, 2, make_seat(viewer_id, viewer_id * 1s, (viewer_id + 1) * 1s));
+  EXPECT_TRUE(registry.collect_evictions(now).empty());
+}
+
 }  // namespace
 }  // namespace voxcast

@@ -90,6 +90,47 @@ TEST_F(AdmittedViewerTest, SwitchToAHigherCapDoesNotUseTheFailoverReserve) {
   EXPECT_EQ(request_join(second, {.stage = "main"}), JoinResult::Admitted);
 }
 
+TEST_F(AdmittedViewerTest, ViewerInTheReserveMayReturnToItsStageAfterASwitchOrAHigherCap) {
+  membership.stages = {{.name = "main"}, {.name = "side"}};
+  membership.stages[0].base_layer_cap_mbps = 2;
+  admission.egress_mbps = 5;
+  start_cluster(1, 2);
+  add_viewer("relay-0");
+  TestViewer& viewer =
+      join_viewer("relay-0", {.resume_token = add_viewer("relay-1").response->resume_token});
+  EXPECT_EQ(request_join(viewer, {.stage = "side"}), JoinResult::Admitted);
+  EXPECT_EQ(request_join(viewer, {.stage = "main"}), JoinResult::Admitted);
+  membership.stages[0].base_layer_cap_mbps = 3;
+  broadcast_membership();
+  network.run_for(100ms);
+  EXPECT_EQ(request_join(viewer, {.stage = "main"}), JoinResult::Admitted);
+  EXPECT_EQ(request_join(viewer, {.stage = "side"}), JoinResult::Admitted);
+  network.run_for(20s);
+  EXPECT_EQ(request_join(viewer, {.stage = "main"}), JoinResult::Full);
+}
+
+// The parameter is true if a partition hides the other relay's viewers.
+class MovedViewerTest : public AdmittedViewerTest, public testing::WithParamInterface<bool> {};
+
+TEST_P(MovedViewerTest, RelayWithoutFramesResellsOnlyWhatTheSumsInclude) {
+  admission.max_viewer_count = 6;
+  encoder_behaviors["encoder-1"].has_rigs = false;
+  encoder_behaviors["encoder-0"].has_rigs = GetParam();
+  start_cluster(2, 2);
+  if (GetParam()) partition_nodes({"relay-0", "encoder-1"});
+  network.run_for(4s);
+  ASSERT_EQ(fill_relay("relay-0"), 3);
+  network.run_for(1s);
+  for (int index = 0; index < 3; ++index) {
+    join_viewer("relay-1", {.resume_token = viewers[index]->response->resume_token});
+    ASSERT_EQ(request_join(*viewers[index], {.is_standby = true}), JoinResult::Standby);
+  }
+  network.run_for(12s);
+  EXPECT_EQ(fill_relay("relay-0"), GetParam() ? 0 : 3);
+}
+
+INSTANTIATE_TEST_SUITE_P(IsPartitioned, MovedViewerTest, testing::Bool());
+
 TEST_F(AdmittedViewerTest, RestartedRelayWithholdsTheUsedReserveAtAnyCap) {
   constexpr int capacity = 6;
   membership.stages[0].base_layer_cap_mbps = 0.25;

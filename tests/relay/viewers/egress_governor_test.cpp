@@ -13,6 +13,16 @@ TEST(FairRateLimit, LowersOnlyTheLargestDemands) {
   EXPECT_DOUBLE_EQ(compute_fair_rate_limit(streams, 96), 40);
 }
 
+TEST(EgressGovernor, LargeBaseLayerFitsBeforeAnyDetailOfOtherViewers) {
+  std::vector<StreamSample> streams(16, {.demand_mbps = 20, .base_layer_mbps = 1});
+  streams.push_back({.demand_mbps = 8, .base_layer_mbps = 8});
+  EgressGovernor governor;
+  governor.update_rate_limit({}, streams, 58);
+  EXPECT_GE(governor.get_rate_limit_mbps(8), 8);
+  EXPECT_NEAR(governor.get_rate_limit_mbps(8) + 16 * governor.get_rate_limit_mbps(1), 0.92 * 58,
+              0.01);
+}
+
 // 100 viewers that each demand 20 Mbit/s, of which the base layer takes 1.
 class EgressGovernorTest : public testing::Test {
  protected:

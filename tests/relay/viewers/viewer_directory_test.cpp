@@ -32,5 +32,23 @@ TEST(ViewerDirectory, PagesFitAMessageAndListEveryOtherRelayOnce) {
   EXPECT_TRUE(directory.make_relay_page(UINT32_MAX).other_relays.empty());
 }
 
+TEST(ViewerDirectory, RelaysHaveEqualVersionsExactlyIfTheirContentsAreEqual) {
+  const auto make_configuration = [](std::initializer_list<const char*> names, StageState state) {
+    Membership membership;
+    for (const char* name : names) membership.nodes.push_back({.name = name, .role = Role::Relay});
+    return ShardConfiguration{.stages = {{.name = "main", .state = {state}}},
+                              .membership = std::make_shared<Membership>(membership)};
+  };
+  ViewerDirectory first("a", Random(1));
+  ViewerDirectory second("b", Random(2));
+  first.apply_configuration(make_configuration({"a", "b"}, StageState::Live));
+  second.apply_configuration(make_configuration({"a", "b", "c"}, StageState::Live));
+  EXPECT_NE(first.get_version(), second.get_version());
+  second.apply_configuration(make_configuration({"a", "b"}, StageState::Hold));
+  EXPECT_NE(first.get_version(), second.get_version());
+  second.apply_configuration(make_configuration({"a", "b"}, StageState::Live));
+  EXPECT_EQ(first.get_version(), second.get_version());
+}
+
 }  // namespace
 }  // namespace voxcast

@@ -20,9 +20,7 @@ const std::string recovery_and_frame_rate = recovery + "|" + frame_rate;
 const std::string eviction = "evicted_viewer_count";
 
 // By file name, without its extension. Each has a row in the README's known issues.
-const std::map<std::string, std::string> expected_file_failures = {
-    {"sold_out_last_relay", recovery},
-};
+const std::map<std::string, std::string> expected_file_failures;
 
 // Expects the single run of options to meet every required criterion whose metric does not match
 // failing_metrics. Unless that is empty, the run is an expected failure.
@@ -74,24 +72,24 @@ const KnownSeed known_seeds[] = {
     {"", 30401, frame_rate},
     {"", 30508, recovery},
     {"", 771477, recovery},
-    {"", 771619, recovery},
+    {"", 771619, ""},
     {"", 771765, recovery_and_frame_rate},
-    {"", 771766, eviction},
+    {"", 771766, ""},
     {"", 771770, recovery},
     {"../tests/promises/scenarios/split_timebase", 771020, eviction},
-    {"links/downloads", 771001, frame_rate},
-    {"links/downloads", 771007, frame_rate},
-    {"links/downloads", 771008, frame_rate},
-    {"links/downloads", 771023, frame_rate},
+    {"links/downloads", 771001, ""},
+    {"links/downloads", 771007, ""},
+    {"links/downloads", 771008, ""},
+    {"links/downloads", 771023, ""},
     {"marginal/download_near_deadline", 771001, frame_rate},
-    {"marginal/new_primaries_fill_link", 771016, recovery},
-    {"marginal/new_primaries_fill_link", 771027, recovery},
-    {"marginal/rate_drop_during_partition", 771002, recovery},
+    {"marginal/new_primaries_fill_link", 771016, ""},
+    {"marginal/new_primaries_fill_link", 771027, ""},
+    {"marginal/rate_drop_during_partition", 771002, ""},
     {"regression/probes_on_starved_relays", 771028, recovery_and_frame_rate},
-    {"regression/redundant_trials_fill_link", 771016, recovery},
-    {"regression/redundant_trials_fill_link", 771027, recovery},
-    {"regression/saturated_and_starting_relays", 771014, recovery},
-    {"regression/search_fills_stalled_uplink", 771002, recovery},
+    {"regression/redundant_trials_fill_link", 771016, ""},
+    {"regression/redundant_trials_fill_link", 771027, ""},
+    {"regression/saturated_and_starting_relays", 771014, ""},
+    {"regression/search_fills_stalled_uplink", 771002, ""},
     {"regression/viewers_far_from_relays", 771023, frame_rate},
 };
 

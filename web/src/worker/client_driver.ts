@@ -120,7 +120,7 @@ export class ClientDriver implements ConnectionHandler {
     });
     const origins = [origin, ...command.relayOrigins].join(" ");
     const texts = this.core.writeTexts(origins, ticket, stage, command.resumeToken ?? "");
-    if (!this.core.exports.startClient(...texts, Math.random() * 2 ** 32, peerPort !== undefined)) {
+    if (!this.core.exports.startClient(...texts, Math.random() * 2 ** 53, peerPort !== undefined)) {
       throw new Error(`origin ${origin} is not an HTTP or HTTPS origin`);
     }
     this.core.exports.setDisplayLead(DISPLAY_LEAD_MS);

@@ -1,0 +1,8 @@
+# A large base layer lost frames to other viewers' detail
+
+- **Found by:** An independent tester (a model) of the live core
+- **Symptom:** On a relay within its admission limit, the viewer of a stage with a cap of 10 Mbit/s got under 15 fps.
+- **Cause:** All viewers of a thread had one max-min fair rate limit, whatever their base layers needed.
+- **Fix:** Each viewer first gets 1.2 times its base layer's rate, or the same fraction of it if those do not fit.
+- **Cost and limits:** Other viewers get less detail.
+- **Tests:** `LargeBaseLayerFitsBeforeAnyDetailOfOtherViewers`.

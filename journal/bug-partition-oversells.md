@@ -1,0 +1,11 @@
+# One network cut oversold a sold-out show
+
+- **Found by:** An independent tester (a model) of the fix of LIVE-1
+- **Symptom:** 27 viewers were admitted for a capacity of 9.
+- **Cause:** A relay that was cut off with an encoder got a sum without the other side. Each viewer that it admitted found frames
+  there, moved into the reserve, and freed its capacity again.
+- **Fix:** A relay without frames treats a viewer that moves away like an expired session, until a registrar hears it elsewhere.
+  Counting the relays in each sum was rejected: it changes a message, and one dead relay would stop all resale before a show.
+- **Cost and limits:** Before a show, a moved viewer counts twice for about 6 s. As for expired sessions, a quarter of the relay's
+  capacity is reused at once, and the rest after 10 minutes of the cut.
+- **Tests:** `RelayWithoutFramesResellsOnlyWhatTheSumsInclude`.
