@@ -45,26 +45,24 @@ Result<PlyCloud> PlySequence::read_frame(std::size_t frame_index) const {
   return parse_ply_file(paths_[frame_index], *contents, options_);
 }
 
-bool PlySequence::center_coordinates() {
+CoordinateOffset PlySequence::find_centered_offset() const {
   // Beyond this, floats may round later frames even if they hold the first.
   constexpr double max_precise_coordinate = 4096;
   for (std::size_t index = 0; index < paths_.size(); ++index) {
     Result<PlyCloud> cloud = read_frame(index);
-    if (!cloud) return false;
+    if (!cloud) break;
     remove_stray_points(cloud->points);
     if (cloud->points.empty()) continue;
     const PointBounds bounds = find_core_bounds(cloud->points);
-    const CoordinateOffset old_offset = get_offset();
-    CoordinateOffset offset = old_offset;
+    CoordinateOffset offset = get_offset();
     bool may_round = cloud->max_rounding_error > 0;
     for (int axis = 0; axis < 3; ++axis) {
       offset[axis] += std::round(bounds.get_center(axis));
       may_round |= std::abs(bounds.get_center(axis)) > max_precise_coordinate;
     }
-    if (may_round) options_.offset = offset;
-    return get_offset() != old_offset;
+    return may_round ? offset : get_offset();
   }
-  return false;
+  return get_offset();
 }
 
 }  // namespace voxcast

@@ -15,9 +15,10 @@ class PlySequence {
 
   const std::vector<std::filesystem::path>& get_paths() const { return paths_; }
 
-  // If floats may round the coordinates of the first non-empty frame, moves the offset by whole
-  // numbers to near its center. Returns true if it has changed.
-  bool center_coordinates();
+  // If floats may round the coordinates of the first non-empty frame, returns the offset moved by
+  // whole numbers to near its center. Otherwise returns the current one.
+  CoordinateOffset find_centered_offset() const;
+  void set_offset(const CoordinateOffset& offset) { options_.offset = offset; }
   CoordinateOffset get_offset() const { return options_.offset.value_or(CoordinateOffset{}); }
 
   // Thread-safe.

@@ -52,7 +52,7 @@ Result<InputFrame> voxelize_cloud(const PlyCloud& cloud, double voxel_size,
                                   const CoordinateOffset& offset) {
   const Result<VoxelGrid> grid = fit_voxel_grid(cloud.points, voxel_size, previous_grid, offset);
   VOXCAST_RETURN_IF_ERROR(grid);
-  if (cloud.max_rounding_error > voxel_size / 4) {
+  if (cloud.max_rounding_error > max_rounding_fraction * voxel_size) {
     return make_error(
         ErrorCode::InvalidInput,
         fmt::format(

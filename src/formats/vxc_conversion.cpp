@@ -84,16 +84,39 @@ Status map_in_order(std::size_t count, std::size_t concurrency,
   return status;
 }
 
-Result<double> estimate_voxel_size(const PlySequence& sequence) {
+struct GridSurvey {
+  double voxel_size = 0;
+  double max_rounding_error = 0;
+};
+
+// Reads all frames. Estimates the voxel size unless voxel_size is set.
+Result<GridSurvey> survey_frames(const PlySequence& sequence, std::optional<double> voxel_size) {
   VoxelSizeEstimator estimator;
+  double max_rounding_error = 0;
   VOXCAST_RETURN_IF_ERROR(map_in_order<PlyCloud>(
       sequence.get_paths().size(), choose_concurrency(sequence),
       [&](std::size_t index) { return sequence.read_frame(index); },
       [&](const PlyCloud& cloud) {
-        estimator.add_cloud(cloud.points);
+        max_rounding_error = std::max(max_rounding_error, cloud.max_rounding_error);
+        if (!voxel_size) estimator.add_cloud(cloud.points);
         return Status();
       }));
-  return estimator.estimate_voxel_size();
+  return GridSurvey{voxel_size ? *voxel_size : estimator.estimate_voxel_size(), max_rounding_error};
+}
+
+// Returns the voxel size, and centers the sequence if floats are too coarse for that.
+Result<double> choose_grid(PlySequence& sequence, std::optional<double> voxel_size) {
+  const CoordinateOffset centered_offset = sequence.find_centered_offset();
+  const bool can_center = centered_offset != sequence.get_offset();
+  if (voxel_size && !can_center) return *voxel_size;
+  Result<GridSurvey> survey = survey_frames(sequence, voxel_size);
+  if (survey && can_center &&
+      survey->max_rounding_error > max_rounding_fraction * survey->voxel_size) {
+    sequence.set_offset(centered_offset);
+    if (!voxel_size) survey = survey_frames(sequence, voxel_size);
+  }
+  VOXCAST_RETURN_IF_ERROR(survey);
+  return survey->voxel_size;
 }
 
 Status write_chain(const EncodedChain& chain, VxcWriter& writer, VxcEncodeSummary& summary) {
@@ -130,13 +153,11 @@ Status encode_sequence(const PlySequence& sequence, const VxcEncodeOptions& opti
       [&](const EncodedChain& chain) { return write_chain(chain, writer, summary); });
 }
 
-Result<VxcEncodeSummary> write_sequence(const PlySequence& sequence,
-                                        const VxcEncodeOptions& options,
+Result<VxcEncodeSummary> write_sequence(PlySequence& sequence, const VxcEncodeOptions& options,
                                         const ProgressCallback& report_progress) {
   Result<VxcWriter> writer = VxcWriter::create(options.output_path);
   VOXCAST_RETURN_IF_ERROR(writer);
-  const Result<double> voxel_size =
-      options.voxel_size ? *options.voxel_size : estimate_voxel_size(sequence);
+  const Result<double> voxel_size = choose_grid(sequence, options.voxel_size);
   VOXCAST_RETURN_IF_ERROR(voxel_size);
 
   VxcEncodeSummary summary{.voxel_size = *voxel_size, .offset = sequence.get_offset()};
@@ -208,10 +229,6 @@ Result<VxcEncodeSummary> encode_ply_files(const VxcEncodeOptions& options,
   Result<PlySequence> sequence = PlySequence::open(options.inputs);
   VOXCAST_RETURN_IF_ERROR(sequence);
   VOXCAST_RETURN_IF_ERROR(check_options(options, sequence->get_paths()));
-  Result<VxcEncodeSummary> summary = write_sequence(*sequence, options, report_progress);
-  // Whether floats are precise enough depends on the voxel size, so an offset is the second
-  // attempt.
-  if (summary || !sequence->center_coordinates()) return summary;
   return write_sequence(*sequence, options, report_progress);
 }
 

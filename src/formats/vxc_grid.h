@@ -10,6 +10,9 @@
 // Chooses voxel grids for clouds in any unit and at any offset.
 namespace voxcast {
 
+// The share of a voxel by which the conversion to float may move a point.
+inline constexpr double max_rounding_fraction = 0.25;
+
 // Suggests one voxel size for a sequence of clouds.
 class VoxelSizeEstimator {
  public:

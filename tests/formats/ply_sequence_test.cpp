@@ -150,5 +150,15 @@ TEST_F(PlySequenceTest, DigitsAfterAPointAreAFractionOrAnIndexAsTheOtherNamesSho
   EXPECT_THAT(ambiguous.error().message, HasSubstr("take1.25.ply"));
 }
 
+TEST_F(PlySequenceTest, MapCoordinatesMayBeEncodedIntoAPipe) {
+  add_file(make_ply(make_map_body()));
+  add_pipe("");
+  const std::filesystem::path pipe_path = inputs_.back();
+  inputs_.pop_back();
+  ASSERT_TRUE(encode_ply_files({inputs_, pipe_path}, [](double) {}));
+  ASSERT_TRUE(transcode_inputs());
+  EXPECT_EQ(*read_file(pipe_path), *read_file(directory_ / "show.vxc"));
+}
+
 }  // namespace
 }  // namespace voxcast

@@ -13,7 +13,7 @@ class PlyRecording : public Recording {
       : options_(std::move(options)), sequence_(std::move(sequence)) {}
 
   Status choose_placement() {
-    sequence_.center_coordinates();
+    sequence_.set_offset(sequence_.find_centered_offset());
     std::string warning;
     const auto load_points = [&](std::size_t frame_index) -> Result<PointCloud> {
       Result<PlyCloud> cloud = load_cloud(frame_index);
