@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <cmath>
 #include <limits>
+#include <numbers>
 #include <string>
 
 #include "calibration/camera_geometry.h"
@@ -21,19 +22,50 @@ struct Pixel {
   int column, row;
 };
 
+inline float compute_radial_factor(const LensCalibration& lens, float r2) {
+  const auto [k1, k2, p1, p2, k3, k4, k5, k6] = lens.distortion;
+  return (1 + r2 * (k1 + r2 * (k2 + r2 * k3))) / (1 + r2 * (k4 + r2 * (k5 + r2 * k6)));
+}
+
+// A lens model holds only for the directions that the lens sees, and may fold others back into the
+// image. Returns the squared slope at which it leaves the image or turns back. That must show at
+// two angles, since a fitted model may have a spike where a pole almost cancels a zero.
+float find_max_squared_slope(const LensCalibration& lens) {
+  constexpr int step_count = 720;
+  constexpr float tangential_margin = 1.25F;
+  const auto get_extent = [](float size, float center, float focal_length) {
+    return (std::max(std::abs(center), std::abs(size - center)) + 1) / focal_length;
+  };
+  const float max_radius =
+      tangential_margin * std::hypot(get_extent(lens.width, lens.center_x, lens.focal_x),
+                                     get_extent(lens.height, lens.center_y, lens.focal_y));
+  const auto get_slope = [](int step) {
+    return std::tan(std::numbers::pi_v<float> / 2 * static_cast<float>(step) / step_count);
+  };
+  const auto get_radius = [&](int step) {
+    return get_slope(step) * compute_radial_factor(lens, get_slope(step) * get_slope(step));
+  };
+  int step = 0;
+  for (; step + 3 < step_count; ++step) {
+    const float radius = get_radius(step), next = get_radius(step + 1), last = get_radius(step + 2);
+    if (std::min(radius, next) > max_radius || (next < radius && last < next)) break;
+  }
+  return get_slope(step) * get_slope(step);
+}
+
 // Returns the pixel that shows position; its column is -1 if there is none. It has no branch, so
 // that loops over it are vectorized.
-inline Pixel project_position(const LensCalibration& lens, Position3 position) {
-  const auto [k1, k2, p1, p2, k3, k4, k5, k6] = lens.distortion;
+inline Pixel project_position(const LensCalibration& lens, float max_squared_slope,
+                              Position3 position) {
+  const float p1 = lens.distortion[2], p2 = lens.distortion[3];
   const float x = position[0] / position[2], y = position[1] / position[2], r2 = x * x + y * y;
-  const float factor =
-      (1 + r2 * (k1 + r2 * (k2 + r2 * k3))) / (1 + r2 * (k4 + r2 * (k5 + r2 * k6)));
+  const float factor = compute_radial_factor(lens, r2);
   const float column =
       lens.center_x + 0.5F + lens.focal_x * (x * factor + 2 * p1 * x * y + p2 * (r2 + 2 * x * x));
   const float row =
       lens.center_y + 0.5F + lens.focal_y * (y * factor + 2 * p2 * x * y + p1 * (r2 + 2 * y * y));
-  const bool is_inside =
-      (position[2] > 0) & (column >= 0) & (column < lens.width) & (row >= 0) & (row < lens.height);
+  const bool is_inside = (position[2] > 0) & (r2 <= max_squared_slope) & (column >= 0) &
+                         (column < lens.width) & (row >= 0) & (row < lens.height);
   return {static_cast<int>(is_inside ? column : -1), static_cast<int>(is_inside ? row : -1)};
 }
 
@@ -68,15 +100,18 @@ Result<ImageRectifier> ImageRectifier::create(const RawCalibration& calibration)
   ImageRectifier rectifier;
   rectifier.calibration_ = calibration;
   const LensCalibration& lens = calibration.depth;
+  const float max_squared_slope = find_max_squared_slope(lens);
   for (int row = 0; row < lens.height; ++row) {
     for (int column = 0; column < lens.width; ++column) {
       const Pixel pixel = project_position(
-          lens, {(column - lens.center_x) / lens.focal_x, (row - lens.center_y) / lens.focal_y, 1});
+          lens, max_squared_slope,
+          {(column - lens.center_x) / lens.focal_x, (row - lens.center_y) / lens.focal_y, 1});
       rectifier.depth_indices_.push_back(pixel.column < 0 ? -1
                                                           : pixel.row * lens.width + pixel.column);
     }
   }
   const LensCalibration& color_lens = calibration.color;
+  rectifier.max_squared_color_slope_ = find_max_squared_slope(color_lens);
   const int cell_size = std::clamp<float>(
       std::ceil(occlusion_cell_size * color_lens.focal_x / lens.focal_x), 1, max_image_size);
   for (int coordinate = 0; coordinate <= std::max(color_lens.width, color_lens.height);
@@ -134,7 +169,7 @@ void ImageRectifier::project_block(int first_column, int row, std::span<const st
                        slope_y};
     const Position3 position = transform_position(
         cameras.depth_to_color, ray.get_position(valid_depths[index] * cameras.depth_unit_m));
-    const Pixel pixel = project_position(cameras.color, position);
+    const Pixel pixel = project_position(cameras.color, max_squared_color_slope_, position);
     color_columns[index] = pixel.column;
     color_rows[index] = pixel.row;
     color_depths_m[index] = position[2];

@@ -53,6 +53,7 @@ class ImageRectifier {
   }
 
   RawCalibration calibration_;
+  float max_squared_color_slope_ = 0;
   std::vector<int> depth_indices_;     // For each undistorted pixel; -1 outside the raw image.
   std::vector<int> cell_coordinates_;  // For each column or row of the color image.
   // Of the current image; the next one reuses their memory.

@@ -11,6 +11,7 @@ namespace voxcast {
 namespace {
 
 using Parameters = PairwiseEstimator::Parameters;
+using Geometry = decltype(RigCorrection::geometry);
 using Measurement = PairwiseEstimator::Measurement;
 
 constexpr int converging_frame_count = 15;
@@ -23,6 +24,8 @@ constexpr double log_gain_prior_deviation = 0.1;
 constexpr double log_color_deviation = 0.1;
 // Outside this range, noise and saturation bias the ratio of two colors.
 constexpr float min_color_value = 20, max_color_value = 215;
+// A larger log gain may itself have moved the colors out of that range.
+constexpr float max_harmless_log_gain = 0.25F;
 
 // A rig is misaligned above this median distance, if that is also a multiple of the other rigs'.
 constexpr float min_misaligned_distance_m = 0.007F;
@@ -36,9 +39,26 @@ constexpr double min_applied_log_gain = 0.008;
 // With larger pixels, a patch spans a limb's curvature, which biases the estimate. The smallest
 // applied shift of an aligned rig therefore grows by the excess.
 constexpr double max_unbiased_pixel_size_m = 0.009;
+// Matches at a large error are false, and lead anywhere. The search for such a rig's geometry
+// therefore starts anew unless its distance falls by min_progress_ratio every few frames.
+constexpr int max_stalled_frame_count = 4;
+constexpr float min_progress_ratio = 0.9F;
+constexpr float min_diverged_distance_m = 0.03F;  // Of a rig that no majority shows misaligned.
 
 Parameters to_parameters(std::span<const float> values) {
   return Eigen::VectorXf::Map(values.data(), std::ssize(values)).cast<double>();
+}
+
+void copy_parameters(const Parameters& parameters, std::span<float> output) {
+  const Parameters clamped =
+      parameters.cwiseMax(-max_parameter_magnitude).cwiseMin(max_parameter_magnitude);
+  std::ranges::copy(clamped, output.begin());
+}
+
+// A value that the rig's own gain has pushed out of range still shows which way to correct that.
+bool is_usable_color(float value, float log_gain) {
+  return (value >= min_color_value || (value >= 1 && log_gain < -max_harmless_log_gain)) &&
+         (value <= max_color_value || log_gain > max_harmless_log_gain);
 }
 
 // Returns each image's median distance to the images that are not ignored.
@@ -110,8 +130,11 @@ class RigCalibrator::Implementation {
 
     std::map<NodeName, RigCalibration> calibrations;
     for (int index = 0; index < std::ssize(views); ++index) {
-      calibrations[views[index].rig_name] = {propose_correction(views[index], index, matches),
-                                             distances_m[index]};
+      const View& view = views[index];
+      RigCorrection correction = propose_correction(view, index, matches);
+      if (has_search_stalled(view, distances_m[index])) restart_search(*view.rig, correction);
+      correction.version += correction != view.correction;
+      calibrations[view.rig_name] = {correction, distances_m[index]};
     }
     return calibrations;
   }
@@ -122,6 +145,11 @@ class RigCalibrator::Implementation {
   struct RigState {
     int index = 0;  // In the estimators.
     int outlying_frame_count = 0;
+    Geometry aligned_geometry{};  // When the rig last agreed with the others.
+    int restart_count = 0;        // Since then.
+    // Of the search since the last restart.
+    float best_distance_m = INFINITY;
+    int stalled_frame_count = 0;
   };
 
   struct View : CalibrationView {
@@ -150,6 +178,29 @@ class RigCalibrator::Implementation {
     frame_count = is_outlying ? std::min(frame_count + 1, min_misaligned_frame_count) : 0;
   }
 
+  static bool has_search_stalled(const View& view, std::optional<float> distance_m) {
+    RigState& rig = *view.rig;
+    if (rig.outlying_frame_count == 0 && distance_m.value_or(0) < min_diverged_distance_m) {
+      if (distance_m && *distance_m < min_misaligned_distance_m)
+        rig = {.index = rig.index, .aligned_geometry = view.correction.geometry};
+      rig.stalled_frame_count = 0;
+      return false;
+    }
+    if (!distance_m || *distance_m >= min_progress_ratio * rig.best_distance_m)
+      return ++rig.stalled_frame_count >= max_stalled_frame_count;
+    rig.best_distance_m = *distance_m;
+    rig.stalled_frame_count = 0;
+    return false;
+  }
+
+  // Starts in turn from where the camera was last aligned, and from the pose that it reports.
+  void restart_search(RigState& rig, RigCorrection& correction) {
+    correction.geometry = rig.restart_count++ % 2 == 0 ? rig.aligned_geometry : Geometry();
+    geometry_.reset_rig(rig.index, to_parameters(correction.geometry));
+    rig.best_distance_m = INFINITY;
+    rig.stalled_frame_count = 0;
+  }
+
   void add_matches(std::span<const View> views, std::span<const SurfaceMatch> matches) {
     std::vector<Measurement> distances, color_ratios;
     for (const SurfaceMatch& match : matches) {
@@ -173,7 +224,8 @@ class RigCalibrator::Implementation {
       for (int channel = 0; channel < 3; ++channel) {
         const float first = (*match.patches)[0].color[channel],
                     second = (*match.patches)[1].color[channel];
-        if (std::min(first, second) < min_color_value || std::max(first, second) > max_color_value)
+        if (!is_usable_color(first, pair[0]->correction.log_color_gains[channel]) ||
+            !is_usable_color(second, pair[1]->correction.log_color_gains[channel]))
           continue;
         const Parameters gradient = Eigen::Vector3d::Unit(channel);
         color_ratios.push_back({rig_indices,
@@ -214,13 +266,12 @@ class RigCalibrator::Implementation {
             ? 0
             : pixel_size_sum_m / std::max(patch_count, 1.0) - max_unbiased_pixel_size_m;
     if (squared_shift_sum > patch_count * std::pow(std::max(min_applied_shift_m, excess_m), 2))
-      std::ranges::copy(geometry, correction.geometry.begin());
+      copy_parameters(geometry, correction.geometry);
     const Parameters gains = color_.get_parameters(view.rig->index);
     if ((gains - to_parameters(correction.log_color_gains)).cwiseAbs().maxCoeff() >
         min_applied_log_gain) {
-      std::ranges::copy(gains, correction.log_color_gains.begin());
+      copy_parameters(gains, correction.log_color_gains);
     }
-    correction.version += correction != view.correction;
     return correction;
   }
 

@@ -11,8 +11,6 @@
 namespace voxcast {
 namespace {
 
-constexpr float max_parameter_magnitude = 1;
-
 void correct_pose(const RigCorrection& correction, CameraCalibration& camera) {
   Eigen::Map<Eigen::Matrix<float, 3, 4, Eigen::RowMajor>> matrix(camera.camera_to_stage.data());
   const Eigen::Vector3f rotation(&correction.geometry[3]);

@@ -12,6 +12,8 @@ namespace voxcast {
 inline constexpr int pose_parameter_count = 6;
 inline constexpr int depth_term_count = 7;
 inline constexpr int geometry_parameter_count = pose_parameter_count + depth_term_count;
+// A rig rejects a correction with a larger geometry parameter or log gain.
+inline constexpr float max_parameter_magnitude = 1;
 
 // What a rig applies to its images, to cancel the errors that its calibration leaves.
 struct RigCorrection {

@@ -1,6 +1,7 @@
 #include "rig/frame_matcher.h"
 
 #include <algorithm>
+#include <cmath>
 
 namespace voxcast {
 namespace {
@@ -11,6 +12,8 @@ constexpr int min_streak_length = 3;
 constexpr std::size_t quorum_divisor = 4;
 // A rig is awaited again only if it beats deadlines by max_rig_wait divided by this.
 constexpr int hysteresis_divisor = 10;
+// A rig whose images are closer together than this share of a frame interval has a faster camera.
+constexpr double max_fast_interval_ratio = 0.7;
 
 }  // namespace
 
@@ -19,6 +22,10 @@ FrameMatcher::FrameMatcher(double frame_rate_hz, Duration max_rig_wait)
 
 bool FrameMatcher::add_image(TimePoint now, const NodeName& rig_name, ClusterTime capture_time,
                              RigImage image) {
+  if (is_between_frames(rig_name, capture_time)) {
+    rigs_[rig_name].last_capture_time = capture_time;
+    return true;
+  }
   PendingFrame* frame = find_or_add_frame(now, capture_time);
   RigState& rig = rigs_[rig_name];
   rig.last_capture_time = capture_time;
@@ -59,6 +66,20 @@ void FrameMatcher::RigState::record_frame(bool is_on_time) {
   if (streak_length < min_streak_length) return;
   is_awaited = is_on_time;
   streak_length = 0;
+}
+
+// True if the rig has a faster camera, and another of its images is nearer to a frame's time.
+bool FrameMatcher::is_between_frames(const NodeName& rig_name, ClusterTime capture_time) const {
+  const auto rig = rigs_.find(rig_name);
+  if (rig == rigs_.end() || (!last_frame_ && pending_frames_.empty())) return false;
+  const Duration camera_interval = capture_time - rig->second.last_capture_time;
+  if (camera_interval <= 0us || camera_interval > max_fast_interval_ratio * frame_interval_)
+    return false;
+  const ClusterTime frame_time =
+      (last_frame_ ? *last_frame_ : pending_frames_.front().timing).nominal_time;
+  const double offset_s =
+      std::remainder(to_seconds(capture_time - frame_time), to_seconds(frame_interval_));
+  return std::abs(offset_s) > to_seconds(camera_interval) / 2;
 }
 
 FrameMatcher::PendingFrame* FrameMatcher::find_or_add_frame(TimePoint now,

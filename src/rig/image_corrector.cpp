@@ -1,11 +1,28 @@
 #include "rig/image_corrector.h"
 
+#include <algorithm>
+#include <cmath>
+
 namespace voxcast {
 namespace {
 
 // An outdated background no longer covers the floor, so the floor is cut by its height.
 constexpr float floor_cut_height_m = 0.02F;
 constexpr Duration capture_timeout = 8s;
+// Limits on the shift of a camera's pose since the capture. Up to the second, the driver may only
+// have refined its estimate, and the background hides no more than it does after a bump.
+constexpr float max_current_shift_m = 0.004F, max_usable_shift_m = 0.05F;
+
+// Returns how far the change of the pose moves the camera or a point in its view.
+float measure_pose_shift_m(const CameraCalibration& first, const CameraCalibration& second) {
+  float shift_m = 0;
+  for (const Position3 position : {Position3{0, 0, 0}, {1, 0, 3}, {-1, 0, 3}}) {
+    const Position3 from = transform_position(first.camera_to_stage, position),
+                    to = transform_position(second.camera_to_stage, position);
+    shift_m = std::max(shift_m, std::hypot(to[0] - from[0], to[1] - from[1], to[2] - from[2]));
+  }
+  return shift_m;
+}
 
 }  // namespace
 
@@ -41,15 +58,23 @@ void ImageCorrector::start_background_capture(TimePoint now) {
 const char* ImageCorrector::get_background_state() const {
   if (empty_stage_images_) return "incomplete";
   if (!background_) return "none";
-  return is_background_outdated_ ? "outdated" : "current";
+  return is_background_outdated() ? "outdated" : "current";
 }
 
 RigImage ImageCorrector::correct_camera_image(TimePoint now, const RigImage& image) {
   if (empty_stage_images_ && now < capture_deadline_) add_empty_stage_image(image);
-  RigImage result = background_ ? background_->remove_background(image) : image;
+  if (background_)
+    pose_shift_m_ = measure_pose_shift_m(background_->get_limits().calibration, image.calibration);
+  RigImage result = background_ && pose_shift_m_ <= max_usable_shift_m
+                        ? background_->remove_background(image)
+                        : image;
   apply_correction(correction_, result);
   if (!volume_m_) return result;
-  return crop_to_volume(result, *volume_m_, is_background_outdated_ ? floor_cut_height_m : 0);
+  return crop_to_volume(result, *volume_m_, is_background_outdated() ? floor_cut_height_m : 0);
+}
+
+bool ImageCorrector::is_background_outdated() const {
+  return is_background_outdated_ || pose_shift_m_ > max_current_shift_m;
 }
 
 void ImageCorrector::add_empty_stage_image(const RigImage& image) {

@@ -39,13 +39,15 @@ class ImageCorrector {
 
  private:
   void add_empty_stage_image(const RigImage& image);
+  bool is_background_outdated() const;
   void save_correction() const;
 
   StateHandlers handlers_;
   RigCorrection correction_;
   std::optional<std::array<double, 3>> volume_m_;
   std::optional<BackgroundModel> background_;
-  bool is_background_outdated_ = false;
+  bool is_background_outdated_ = false;  // The encoders have found the camera misaligned.
+  float pose_shift_m_ = 0;               // Of the last image, against the background.
   std::optional<std::vector<RigImage>> empty_stage_images_;
   TimePoint capture_deadline_;
 };

@@ -68,5 +68,29 @@ TEST_F(ImageRectifierTest, RefusesAnInvalidCalibration) {
   EXPECT_THAT(ImageRectifier::create(invalid).error().message, testing::HasSubstr("width 0"));
 }
 
+TEST_F(ImageRectifierTest, DropsSamplesThatTheLensModelFoldsBackIntoTheImage) {
+  RawCalibration cameras = calibration;
+  cameras.depth.focal_x = cameras.depth.focal_y = 20;
+  cameras.depth_to_color = cameras.depth_to_stage;
+  std::ranges::fill(depths_, 1000);
+  // A polynomial that turns back, and two rational models: one decays and one has a pole.
+  for (const auto [index, value] : {std::pair(0, -0.2F), {6, 0.5F}, {5, -1.0F}}) {
+    cameras.color.distortion = {};
+    cameras.color.distortion[index] = value;
+    const PointCloud points = rectify_images(cameras);
+    EXPECT_GT(points.size(), 200U) << index;
+    EXPECT_THAT(points, testing::Each(testing::Field(&Point::x, testing::Lt(0.7)))) << index;
+  }
+}
+
+TEST_F(ImageRectifierTest, DoesNotRepeatASampleWhereTheDepthLensModelTurnsBack) {
+  RawCalibration cameras = calibration;
+  cameras.depth.distortion = {-3};  // Moves both x = 0.2 and 0.45 to 0.18.
+  depths_[50 * 101 + 68] = 1000;
+  EXPECT_THAT(rectify_images(cameras),
+              testing::AllOf(testing::Not(testing::IsEmpty()),
+                             testing::Each(testing::Field(&Point::x, testing::Lt(0.3)))));
+}
+
 }  // namespace
 }  // namespace voxcast

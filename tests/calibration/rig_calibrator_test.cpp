@@ -22,6 +22,10 @@ struct CalibratedStage {
 
   RigImage capture_image(int rig_index) const {
     RigImage image = scene.render_image(rig_index, time_s, errors);
+    for (Color& color : image.colors) {
+      for (std::uint8_t* value : {&color.red, &color.green, &color.blue})
+        *value = std::max(*value, min_color_value);
+    }
     apply_correction(bumps[rig_index], image);
     apply_correction(corrections[rig_index], image);
     return image;
@@ -40,6 +44,12 @@ struct CalibratedStage {
       misaligned_rigs.clear();
       for (const auto& [name, calibration] : calibrator.add_frame(views)) {
         corrections[std::stoi(name)] = calibration.correction;
+        Bytes message;
+        ByteWriter writer(message);
+        write_correction(writer, calibration.correction);
+        ByteReader reader(message);
+        read_correction(reader);
+        EXPECT_TRUE(reader.is_complete()) << "rig " << name << " would reject its correction";
         if (calibration.correction.is_misaligned) misaligned_rigs.push_back(std::stoi(name));
       }
     }
@@ -68,6 +78,7 @@ struct CalibratedStage {
   std::vector<RigCorrection> corrections, bumps;
   RigCalibrator calibrator;
   double time_s = 0;
+  std::uint8_t min_color_value = 0;
 };
 
 const SceneDescription dance_scene{
@@ -138,6 +149,55 @@ TEST(RigCalibratorTest, RarelyChangesTheCorrectionsOfASteadyStageSlow) {
   for (int rig = 0; rig < 12; ++rig) {
     EXPECT_LE(stage.corrections[rig].version - settled[rig].version, 8U);
     EXPECT_LT(stage.measure_errors(rig).first, 2);
+  }
+}
+
+SceneDescription make_six_rig_scene() {
+  SceneDescription description = dance_scene;
+  description.rig_count = 6;
+  description.points_per_frame = 100'000;
+  return description;
+}
+
+TEST(RigCalibratorTest, FollowsACameraThroughAGrossExposureError) {
+  CalibratedStage stage(make_six_rig_scene());
+  stage.bumps[1].log_color_gains.fill(std::log(0.15F));
+  stage.calibrate_frames(6);
+  stage.bumps[1] = {};
+  stage.calibrate_frames(40);
+  EXPECT_NEAR(stage.measure_errors(1).second, stage.measure_errors(0).second, 0.1);
+}
+
+TEST(RigCalibratorTest, LowersAGainThatSaturatesTheWholeImage) {
+  CalibratedStage stage(make_six_rig_scene());
+  stage.min_color_value = 100;
+  stage.corrections[1] = {.log_color_gains = {1, 1, 1}, .version = 1};
+  stage.calibrate_frames(10);
+  EXPECT_NEAR(stage.corrections[1].log_color_gains[0], stage.corrections[0].log_color_gains[0],
+              0.05);
+}
+
+TEST(RigCalibratorTest, RecoversFromACorrectionThatHasRunAway) {
+  // With the second, the rig's image overlaps no other.
+  for (const float rotation : {0.1F, 0.9F}) {
+    CalibratedStage stage(make_six_rig_scene());
+    stage.corrections[2] = {.geometry = {0.3F, 0.2F, 0, rotation, rotation, 0, 0.1F},
+                            .is_misaligned = true,
+                            .version = 1};
+    EXPECT_THAT(stage.calibrate_frames(10), IsEmpty()) << rotation;
+    EXPECT_LT(stage.measure_errors(2).first, 4) << rotation;
+  }
+}
+
+TEST(RigCalibratorTest, TurnedCameraIsAlignedSoonAfterItIsPutBackSlow) {
+  CalibratedStage stage(make_six_rig_scene());
+  stage.calibrate_frames(3);
+  for (const float rotation : {0.15F, 0.26F}) {
+    stage.bumps[2].geometry[4] = rotation;
+    stage.calibrate_frames(40);
+    stage.bumps[2] = {};
+    EXPECT_THAT(stage.calibrate_frames(10), IsEmpty()) << rotation;
+    EXPECT_LT(stage.measure_errors(2).first, 4) << rotation;
   }
 }
 

@@ -102,5 +102,34 @@ TEST(FrameMatcherTest, GroupsRigsWithoutGenlock) {
   expect_frames(std::span(frames).subspan(10, 280), rig_count, 85ms);
 }
 
+TEST(FrameMatcherTest, FasterCamerasGiveTheStagesRateAndSimultaneousImages) {
+  for (const int camera_rate_hz : {60, 90, 120}) {
+    for (const int camera_count : {1, 3}) {
+      FrameMatcher matcher(30, max_wait);
+      int frame_count = 0, late_count = 0, mixed_count = 0;
+      for (int index = 0; index < 11 * camera_rate_hz; ++index) {
+        const Duration time = from_seconds(1.0 * index / camera_rate_hz);
+        const bool is_counted = index >= camera_rate_hz;
+        for (int camera = 0; camera < camera_count; ++camera) {
+          RigImage image{{.width = static_cast<std::uint16_t>(index)}};
+          const ClusterTime capture_time(time + (index * 7 + camera * 3) % 11 * 20us);
+          late_count +=
+              !matcher.add_image(TimePoint(time), std::to_string(camera), capture_time, image) &&
+              is_counted;
+          while (const std::optional<CapturedFrame> frame = matcher.poll_frame(TimePoint(time))) {
+            frame_count += is_counted;
+            mixed_count +=
+                is_counted && std::ranges::count(frame->images, frame->images[0]) != camera_count;
+          }
+        }
+      }
+      SCOPED_TRACE(testing::Message() << camera_count << " at " << camera_rate_hz);
+      EXPECT_NEAR(frame_count, 300, 1);
+      EXPECT_EQ(late_count, 0);
+      EXPECT_EQ(mixed_count, 0);
+    }
+  }
+}
+
 }  // namespace
 }  // namespace voxcast
