@@ -2,6 +2,8 @@
 
 #include <utility>
 
+#include "cluster/signed_stage_state.h"
+
 namespace voxcast {
 namespace {
 
@@ -40,14 +42,22 @@ void BackbonePublisher::set_stages(const std::vector<StageRecord>& records) {
   });
   for (const StageRecord& record : records) {
     Stage& stage = stages_[record.name];
-    if (stage.state.merge_local({record.state, record.state_change_time, record.show}))
-      update_subscriptions(stage);
+    if (stage.state.merge_local(get_state_version(record))) update_subscriptions(stage);
   }
 }
 
 void BackbonePublisher::merge_stage_state(const StageName& name, const StageStateVersion& state) {
   Stage& stage = stages_.at(name);
   if (stage.state.merge_remote(state)) update_subscriptions(stage);
+}
+
+bool BackbonePublisher::merge_signed_state(const SignedStageState& update) {
+  const auto stage = stages_.find(update.stage);
+  if (stage == stages_.end() ||
+      !is_authentic_update(transport_, update, stage->first, stage->second.state))
+    return false;
+  merge_stage_state(update.stage, update.state);
+  return true;
 }
 
 void BackbonePublisher::set_source_state(const StageName& name, SourceState source_state) {
@@ -106,6 +116,8 @@ void BackbonePublisher::handle_message(TimePoint now, ConnectionId connection, B
     send_time_ = std::min(send_time_, subscription.sender->get_next_timeout());
   } else if (const auto request = parse_message<SubscribeRequest>(message)) {
     handle_request(now, subscription, *request);
+  } else if (const auto update = parse_message<SignedStageState>(message)) {
+    if (merge_signed_state(*update)) listener_.handle_subscription_change(now, update->stage);
   }
 }
 
@@ -202,7 +214,6 @@ void BackbonePublisher::handle_request(TimePoint now, Subscription& subscription
   subscription.status.is_accepted =
       request.level == SubscriptionLevel::None ||
       (is_admitted && listener_.accept_subscription(subscription.peer, request));
-  merge_stage_state(request.stage, request.stage_state);
   update_subscription(stage, subscription);
   send_media(now, subscription);
   expiry_check_time_ = std::min(expiry_check_time_, now + expiry_check_interval);
@@ -251,6 +262,8 @@ void BackbonePublisher::update_subscription(const Stage& stage, Subscription& su
                          .source_state = stage.source_state,
                          .stage_state = stage.state,
                          .cluster_load = stage.cluster_load};
+  send_later_state(transport_, subscription.connection, subscription.request.stage, stage.state,
+                   subscription.request.stage_state.change_time);
   send_control_message(transport_, subscription.connection, subscription.status);
 
   const SubscriptionLevel level = subscription.get_level();

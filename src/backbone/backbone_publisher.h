@@ -35,8 +35,10 @@ class BackbonePublisher : public StateMachine {
 
   // Closes the subscriptions of a stage that is gone. The other methods require a listed stage.
   void set_stages(const std::vector<StageRecord>& records);
-  // Adopts state if it is later than the current one.
+  // Adopts state, which must be authentic, if it is later than the current one.
   void merge_stage_state(const StageName& name, const StageStateVersion& state);
+  // The same for unverified input, of any stage. Returns true on a change.
+  bool merge_signed_state(const SignedStageState& update);
   void set_source_state(const StageName& name, SourceState source_state);
   void set_cluster_load(const StageName& name, const std::optional<AdmissionLoad>& load);
   // While true, a relay of the tree that subscribes to the base layer gets all layers up to its

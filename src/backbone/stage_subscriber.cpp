@@ -5,6 +5,7 @@
 #include "backbone/capture_window.h"
 #include "backbone/subscriber/path_search.h"
 #include "backbone/subscriber/upstream_link.h"
+#include "cluster/signed_stage_state.h"
 #include "core/display_timing.h"
 
 namespace voxcast {
@@ -39,7 +40,7 @@ StageSubscriber::~StageSubscriber() = default;
 void StageSubscriber::set_membership(TimePoint now, const Membership& membership) {
   const StageRecord* stage = find_stage(membership, request_.stage);
   if (stage == nullptr) return;
-  request_.stage_state.merge_local({stage->state, stage->state_change_time, stage->show});
+  request_.stage_state.merge_local(get_state_version(*stage));
   frame_interval_ = from_seconds(1 / stage->frame_rate_hz);
   merger_.set_frame_interval(frame_interval_);
   // A node whose own registration has lapsed keeps its last candidates.
@@ -94,8 +95,14 @@ bool StageSubscriber::handle_message(TimePoint now, ConnectionId connection, Byt
       if (const SharedLayer layer = make_shared_layer(received)) handle_layer(now, *link, layer);
     }
   } else if (const auto status = parse_message<PublisherStatus>(message)) {
-    merge_stage_state(status->stage_state);
+    send_later_state(transport_, connection, request_.stage, request_.stage_state,
+                     status->stage_state.change_time);
     if (link->handle_status(now, *status)) next_update_time_ = now;
+  } else if (const auto update = parse_message<SignedStageState>(message)) {
+    if (!is_authentic_update(transport_, *update, request_.stage, request_.stage_state))
+      return true;
+    merge_stage_state(update->state);
+    next_update_time_ = now;
   }
   return true;
 }

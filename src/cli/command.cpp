@@ -33,6 +33,30 @@ int run_command(const CommandRunner& runner) {
   return report_status(flush_standard_output());
 }
 
+// CLI11 splits the value "[a,b]" of a list option into two, and has no setting against that. A null
+// character, which no argument contains, hides the closing bracket until the value is converted.
+std::vector<std::string> escape_arguments(int argument_count, char** arguments) {
+  std::vector<std::string> escaped;  // CLI11 expects the reverse order.
+  for (int index = argument_count - 1; index > 0; --index) {
+    if (escaped.emplace_back(arguments[index]).ends_with(']')) escaped.back().push_back('\0');
+  }
+  return escaped;
+}
+
+void unescape_option_values(CLI::App& application) {
+  std::vector<CLI::App*> commands = {&application};
+  for (std::size_t index = 0; index < commands.size(); ++index) {
+    for (CLI::Option* option : commands[index]->get_options()) {
+      option->transform([](std::string value) {
+        std::erase(value, '\0');
+        return value;
+      });
+    }
+    for (CLI::App* subcommand : commands[index]->get_subcommands({}))
+      commands.push_back(subcommand);
+  }
+}
+
 }  // namespace
 
 CommandRegistration::CommandRegistration(const std::string& name, std::string description,
@@ -57,8 +81,9 @@ int run_command_line(int argument_count, char** arguments) {
     runners[subcommand] = command.factory(*subcommand);
   }
   application.require_subcommand(1);
+  unescape_option_values(application);
   try {
-    application.parse(argument_count, arguments);
+    application.parse(escape_arguments(argument_count, arguments));
   } catch (const CLI::ParseError& error) {
     return run_command([&] { return application.exit(error) == 0 ? 0 : usage_exit_status; });
   }

@@ -30,10 +30,21 @@ Status print_ticket(const TicketOptions& options) {
   return {};
 }
 
+// A path is a valid id too, so it would be revoked in place of the tickets in its file.
+Status check_id_is_no_path(const std::string& id) {
+  std::error_code error;
+  if (!std::filesystem::exists(id, error) || std::filesystem::is_directory(id, error)) return {};
+  return make_error(ErrorCode::InvalidInput,
+                    fmt::format("{} is a file; pass its contents, as in \"$(cat FILE)\". To revoke "
+                                "this id, run the command in another directory",
+                                quote_text(id)));
+}
+
 Status run_revocation(const TicketOptions& options) {
   std::vector<std::string> ids = options.revoked_tickets;
   for (std::string& id : ids) {
     boost::trim_right_if(id, boost::is_any_of("\r\n"));  // From a file with CRLF line endings.
+    VOXCAST_RETURN_IF_ERROR(check_id_is_no_path(id));
     id = read_ticket_id(id).value_or(id);
   }
   const auto client = OperatorClient::create(options.config_path);

@@ -39,6 +39,7 @@ struct StageRecord {
   // In ascending order of time. Read it with list_state_changes().
   std::vector<StageStateChange> state_changes;
   ClusterTime settings_change_time;  // Orders copies of the settings, independently of the state.
+  StateSignature state_signature;    // Added by the control node that serves the record.
   bool operator==(const StageRecord&) const = default;
 };
 

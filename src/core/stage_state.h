@@ -2,6 +2,7 @@
 
 #include <cstdint>
 #include <optional>
+#include <string>
 #include <string_view>
 #include <tuple>
 
@@ -30,6 +31,13 @@ struct ShowBoundary {
   static auto get_fields(auto& self) { return std::tie(self.end_time, self.start_time); }
 
   void record_change(StageState previous_state, StageState state, ClusterTime change_time);
+};
+
+// A control node's signature of a stage's name, state, change time and show boundary. Each control
+// node produces other bytes for the same state, so they take no part in comparisons.
+struct StateSignature {
+  std::string bytes;  // Empty if the state is unsigned.
+  bool operator==(const StateSignature&) const { return true; }
 };
 
 std::string_view get_stage_state_name(StageState state);

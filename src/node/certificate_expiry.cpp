@@ -12,7 +12,6 @@ CertificateExpiry::CertificateExpiry(const ClusterConfig& config, const NodeConf
   const CredentialDirectory paths{config.credentials_directory};
   load_certificate("ca", paths.get_ca_certificate());
   load_certificate("node", paths.get_certificate(node.name));
-  if (!node.relay.web_certificate.empty()) reloaded_paths_["web"] = node.relay.web_certificate;
   if (node.role == Role::Control) {
     for (const char* name :
          {relay_issuer_name, operator_certificate_name, rebroadcast_certificate_name})
@@ -33,6 +32,12 @@ nlohmann::json CertificateExpiry::describe_certificates() const {
   for (const auto& [name, expiry_time] : expiry_times_)
     certificates.push_back({{"name", name}, {"remaining_seconds", (expiry_time - now).count()}});
   return certificates;
+}
+
+bool CertificateExpiry::has_expired(const std::string& name) const {
+  const std::lock_guard lock(mutex_);
+  const auto entry = expiry_times_.find(name);
+  return entry != expiry_times_.end() && std::chrono::system_clock::now() >= entry->second;
 }
 
 void CertificateExpiry::load_certificate(const std::string& name,

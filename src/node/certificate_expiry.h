@@ -22,6 +22,7 @@ class CertificateExpiry {
   void set_certificate(const std::string& name, const std::string& pem);
   // Returns an array of objects with the members name and remaining_seconds.
   nlohmann::json describe_certificates() const;
+  bool has_expired(const std::string& name) const;
 
  private:
   void load_certificate(const std::string& name, const std::filesystem::path& path);

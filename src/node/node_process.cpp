@@ -105,12 +105,22 @@ Task<Status> NodeProcess::check_name_is_unique(Address address) {
   co_return exit_status_;
 }
 
-void NodeProcess::serve_status(const StatusProvider& get_status) {
+void NodeProcess::serve_status(const StatusProvider& get_role_status) {
+  const auto get_status = [this, get_role_status](TimePoint now) {
+    nlohmann::json status = get_role_status(now);
+    // Every new connection of a node or a headset fails.
+    if (certificate_expiry_->has_expired("node")) status["is_ready"] = false;
+    return status;
+  };
   const auto rates = std::make_shared<StageRates>();
   loop_.start_periodic_timer(certificate_reload_interval,
                              [this](TimePoint) { certificate_expiry_->reload_certificates(); });
   const auto get_full_status = [this, get_status, rates,
                                 start_time = get_monotonic_time()](TimePoint now) {
+    if (std::string pem = network_->get_web_certificate_pem(); pem != web_certificate_pem_) {
+      certificate_expiry_->set_certificate("web", pem);
+      web_certificate_pem_ = std::move(pem);
+    }
     nlohmann::json status = get_status(now);
     status.update({{"name", node_.name},
                    {"role", node_.role},

@@ -30,7 +30,7 @@ class NodeProcess {
   EventLoop& get_loop() { return loop_; }
   Network& get_network() { return *network_; }
 
-  void serve_status(const StatusProvider& get_status);
+  void serve_status(const StatusProvider& get_role_status);
   // Later handshakes present own. Established connections are unaffected.
   Status replace_certificate(const CertifiedKey& own);
 
@@ -47,6 +47,7 @@ class NodeProcess {
   FileDescriptor data_directory_lock_;
   std::shared_ptr<RenewedCertificate> renewed_certificate_;
   std::shared_ptr<CertificateExpiry> certificate_expiry_;
+  std::string web_certificate_pem_;  // The last one passed to certificate_expiry_.
   EventLoop loop_;
   std::unique_ptr<Network> network_;
   std::string identity_;  // The node's name, a space and a random number.

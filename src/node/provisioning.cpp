@@ -52,6 +52,15 @@ Result<CertifiedKey> load_or_create_authority(const CredentialDirectory& paths) 
   return authority;
 }
 
+// An operator replaces the certificates of nodes one by one. The others belong to no node, and
+// would stop working when the earlier CA is removed.
+bool is_from_earlier_authority(const NodeName& name, const std::filesystem::path& certificate_path,
+                               const CertifiedKey& authority) {
+  if (name != relay_issuer_name && name != rebroadcast_certificate_name) return false;
+  const Result<std::string> pem = read_text_file(certificate_path);
+  return pem && !is_issued_by(*pem, authority);
+}
+
 Status create_missing_token_keys(const CredentialDirectory& paths) {
   // A venue may supply only its shop's public key.
   if (is_missing(paths.get_ticket_public_key())) {
@@ -85,12 +94,19 @@ Status issue_missing_credentials(const ClusterConfig& config) {
   for (const NodeConfig& node : config.nodes) requests.push_back(make_certificate_request(node));
   for (const CertificateRequest& request : requests) {
     const std::filesystem::path certificate_path = paths.get_certificate(request.name);
-    if (!is_missing(certificate_path)) continue;
+    const bool is_replaced = is_from_earlier_authority(request.name, certificate_path, *authority);
+    if (!is_missing(certificate_path) && !is_replaced) continue;
     const Result<CertifiedKey> key = issue_certificate(*authority, request);
     VOXCAST_RETURN_IF_ERROR(key);
     VOXCAST_RETURN_IF_ERROR(create_durable_directories(certificate_path.parent_path()));
     VOXCAST_RETURN_IF_ERROR(
         save_certified_key(*key, certificate_path, paths.get_private_key(request.name)));
+    if (is_replaced && request.name == relay_issuer_name) {
+      fmt::print(stderr,
+                 "Issued {} again under the new CA. Copy it to the control nodes, and restart each "
+                 "enrolled relay with a new token from `voxcast node token`.\n",
+                 certificate_path.parent_path().string());
+    }
   }
   return create_missing_token_keys(paths);
 }

@@ -15,13 +15,9 @@ constexpr const char* membership_file_name = "membership.json";
 constexpr const char* timebase_file_name = "timebase.json";
 constexpr const char* outbound_only_file_name = "outbound_only.json";
 constexpr Duration persist_check_interval = 50ms;
+constexpr Duration write_retry_interval = 250ms;
 // A subscriber with nowhere else to go never leaves.
 constexpr Duration drain_timeout = 5s;
-
-template <typename Value>
-Result<Value> parse_json_value(std::string_view text) {
-  return convert_json(text, [](const nlohmann::json& json) { return json.get<Value>(); });
-}
 
 // The files are caches: a node without them starts from the configuration and from its peers.
 // Returns the value, and whether it had a checksum, which release 0.1 did not write.
@@ -71,6 +67,7 @@ std::vector<Address> get_rotated_control_addresses(const NodeProcess& process) {
 RoleHost::RoleHost(NodeProcess& process)
     : process_(process),
       timebase_options_(load_timebase_options(process)),
+      file_writer_([](const Error& error) { spdlog::warn("{}; retrying", error.message); }),
       follower_(
           process.get_network(), get_rotated_control_addresses(process),
           make_node_record(process.get_node()), load_membership(process),
@@ -81,7 +78,8 @@ RoleHost::RoleHost(NodeProcess& process)
       connectivity_(process, get_rotated_control_addresses(process), load_outbound_only(process),
                     [this](bool is_outbound_only) {
                       save_file(outbound_only_file_name, dump_json(is_outbound_only));
-                    }) {
+                    }),
+      control_nodes_(process.get_network(), get_rotated_control_addresses(process), Role::Control) {
   process_.get_loop().add_state_machine(follower_);
 }
 
@@ -106,13 +104,16 @@ void RoleHost::run_callbacks(const RoleCallbacks& role) {
       });
   process_.get_network().add_route(
       control_routes::get_cached_membership, {Role::Operator, Role::Relay},
-      [this](TimePoint, const HttpRequest&, const HttpResponder& respond) {
-        respond({.body = format_membership_json(follower_.get_snapshot())});
+      [this](TimePoint, const HttpRequest& request, const HttpResponder& respond) {
+        respond({.body = request.body.empty() ? format_membership_json(follower_.get_snapshot())
+                                              : format_peer_revocations(follower_, request.body)});
       });
   if (process_.get_node().role == Role::Relay) {
-    loop.add_state_machine(revocation_catch_up_.emplace(process_.get_network(), follower_,
-                                                        process_.get_node().name,
-                                                        [this] { update_role_membership(); }));
+    loop.add_state_machine(revocation_catch_up_.emplace(
+        process_.get_network(), follower_, process_.get_node().name,
+        SnapshotSigner{.is_control_signature = std::bind_front(&Network::verify_control_signature,
+                                                               &process_.get_network())},
+        [this] { update_role_membership(); }));
   }
   update_role_membership();
   ClusterTime saved_time = role.timebase.get_time_to_persist(get_monotonic_time());
@@ -123,6 +124,12 @@ void RoleHost::run_callbacks(const RoleCallbacks& role) {
   loop.start_periodic_timer(persist_check_interval, [&](TimePoint now) {
     if (role.timebase.is_persist_due(now, saved_time)) save_timebase(now);
   });
+  loop.start_periodic_timer(write_retry_interval,
+                            [this](TimePoint) { file_writer_.retry_failed_writes(); });
+  if (process_.get_node().role == Role::Encoder) {
+    loop.start_periodic_timer(control_routes::time_report_interval,
+                              std::bind_front(&RoleHost::report_cluster_time, this));
+  }
   spdlog::info("listening on {}", format_address(process_.get_node().listen));
   loop.run();
 
@@ -142,8 +149,10 @@ void RoleHost::handle_membership_change() {
   connectivity_.set_membership(get_membership());
   update_role_membership();
   if (handle_membership_) handle_membership_(get_membership());
-  if (follower_.is_confirmed())
-    save_file(membership_file_name, format_membership_json(follower_.get_cache()));
+  if (follower_.is_confirmed()) {
+    file_writer_.save_file(process_.get_data_directory() / membership_file_name,
+                           format_membership_json(follower_.get_cache()), /*uses_reserve=*/true);
+  }
 }
 
 // A relay without a membership has no timebase, so it admits no viewer.
@@ -169,11 +178,16 @@ nlohmann::json RoleHost::get_status(TimePoint now) const {
 }
 
 void RoleHost::save_file(const char* file_name, std::string contents) {
-  file_writer_.post_job(
-      [path = process_.get_data_directory() / file_name, contents = std::move(contents)] {
-        if (const Status status = write_state_file(path, contents); !status)
-          spdlog::warn("{}", status.error().message);
-      });
+  file_writer_.save_file(process_.get_data_directory() / file_name, std::move(contents));
+}
+
+// Lets the control nodes date an operator's command while no node runs.
+void RoleHost::report_cluster_time(TimePoint now) {
+  const std::optional<ClusterTime> time = role_->timebase.find_cluster_time(now);
+  if (!time || !follower_.is_connected() || std::exchange(is_reporting_time_, true)) return;
+  tasks_.start_task(
+      control_nodes_.call_any_node({control_routes::report_cluster_time, dump_json(*time)}),
+      [this](const Result<std::string>&) { is_reporting_time_ = false; });
 }
 
 }  // namespace voxcast

@@ -7,7 +7,7 @@
 #include "cluster/timebase.h"
 #include "node/node_connectivity.h"
 #include "node/node_process.h"
-#include "runtime/worker_pool.h"
+#include "runtime/state_file_writer.h"
 
 namespace voxcast {
 
@@ -28,7 +28,8 @@ class RoleHost {
     handle_membership_ = std::move(handler);
   }
 
-  // Writes a state file in the data directory, without waiting for the disk.
+  // Writes a state file in the data directory, without waiting for the disk. A failed write is
+  // repeated.
   void save_file(const char* file_name, std::string contents);
 
   // Runs the event loop until EventLoop::stop(), then until role has drained or stop() is called
@@ -57,6 +58,7 @@ class RoleHost {
   void run_callbacks(const RoleCallbacks& role);
   void handle_membership_change();
   void update_role_membership();
+  void report_cluster_time(TimePoint now);
   nlohmann::json get_status(TimePoint now) const;
 
   NodeProcess& process_;
@@ -64,10 +66,13 @@ class RoleHost {
   const RoleCallbacks* role_ = nullptr;
   std::function<void(const Membership&)> handle_membership_;
   bool is_draining_ = false;
-  WorkerPool file_writer_{1};  // A stalled disk must not stall the show.
+  StateFileWriter file_writer_;  // A stalled disk must not stall the show.
   MembershipFollower follower_;
   NodeConnectivity connectivity_;
   std::optional<RevocationCatchUp> revocation_catch_up_;  // Only for a relay.
+  NodeGroupClient control_nodes_;
+  bool is_reporting_time_ = false;
+  TaskGroup tasks_;
 };
 
 }  // namespace voxcast

@@ -30,6 +30,7 @@ enum class MessageType : std::uint8_t {
   PublisherStatus = 0x23,
   SeatReport = 0x24,
   SeatResponse = 0x25,
+  SignedStageState = 0x26,
   ReverseOffer = 0x30,
   ReverseRequest = 0x31,
   ForwardedRequest = 0x32,
@@ -46,7 +47,6 @@ enum class MessageType : std::uint8_t {
   RigHeartbeat = 0x81,
   RigImage = 0x82,
   RigAudio = 0x83,
-  RigStageState = 0x84,
 };
 
 inline MessageType get_message_type(ByteSpan message) {
@@ -58,7 +58,7 @@ inline MessageType get_message_type(ByteSpan message) {
 constexpr bool may_request_keyframe(MessageType type) {
   using enum MessageType;
   return type != SubscribeRequest && type != MediaFeedback && type != TimebaseRequest &&
-         type != TimebaseResponse;
+         type != TimebaseResponse && type != SignedStageState;
 }
 
 constexpr bool is_media_message(MessageType type) {

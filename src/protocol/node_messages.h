@@ -51,6 +51,7 @@ struct StageStateVersion {
   StageState state = StageState::Live;
   ClusterTime change_time;
   ShowBoundary show;
+  StateSignature signature;  // Only a SignedStageState transmits it.
   bool operator==(const StageStateVersion&) const = default;
   static auto get_fields(auto& self) { return std::tie(self.state, self.change_time, self.show); }
 
@@ -60,6 +61,17 @@ struct StageStateVersion {
   }
   bool merge_local(const StageStateVersion& other) {
     return other.change_time >= change_time && std::exchange(*this, other) != other;
+  }
+};
+
+// The only message from which a node adopts a stage's state. Rigs and encoders send it after
+// connecting and after each change; the backbone sends it while the peer reports an earlier state.
+struct SignedStageState {
+  static constexpr MessageType type = MessageType::SignedStageState;
+  StageName stage;
+  StageStateVersion state;
+  static auto get_fields(auto& self) {
+    return std::tie(self.stage, self.state, self.state.signature.bytes);
   }
 };
 

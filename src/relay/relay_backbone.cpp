@@ -77,9 +77,8 @@ void RelayBackbone::handle_report(TimePoint now, const ShardReport& report) {
   reports_[report.shard_index] = report;
   level_update_time_ = now;
   seats_.report_seats(now, report.seats);
-  for (const auto& [name, state] : report.forwarded_states) {
-    if (stages_.contains(name)) publisher_.merge_stage_state(name, state);
-  }
+  for (const auto& [name, state] : report.forwarded_states)
+    publisher_.merge_signed_state({name, state});
   // Shard 0 shares this thread.
   if (report.shard_index != 0) return;
   cpu_layer_limit_ = report.layer_limit;

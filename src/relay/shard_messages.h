@@ -57,7 +57,7 @@ struct ShardReport {
   std::map<StageId, AudienceStatus> audiences;
   SessionCounters sessions;
   std::vector<Seat> seats;  // Empty except once per SeatReport::interval.
-  // From the StageProofs that arrived since the last report.
+  // From the StageProofs that arrived since the last report. Their signatures are unverified.
   std::map<StageName, StageStateVersion> forwarded_states;
   double egress_mbps = 0;
   RelayLoad load;

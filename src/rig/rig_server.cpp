@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <cmath>
 
+#include "cluster/signed_stage_state.h"
 #include "cluster/topology.h"
 #include "core/random.h"
 #include "rig/rig_messages.h"
@@ -81,22 +82,21 @@ void RigServer::set_membership(TimePoint now, const Membership& membership) {
   frame_rate_hz_ = stage->frame_rate_hz;
   corrector_.set_volume(stage->volume_m);
   if (stage_state_.stage != stage->name) stage_state_ = {stage->name};
-  if (stage_state_.state.merge_local({stage->state, stage->state_change_time, stage->show}))
-    broadcast_stage_state();
+  if (stage_state_.state.merge_local(get_state_version(*stage))) broadcast_stage_state();
 }
 
-void RigServer::handle_stage_state(ConnectionId connection, const RigStageState& update) {
-  if (encoder_connections_.contains(connection) && update.stage == stage_state_.stage &&
-      stage_state_.state.merge_remote(update.state)) {
+void RigServer::handle_stage_state(ConnectionId connection, const SignedStageState& update) {
+  if (encoder_connections_.contains(connection) &&
+      is_authentic_update(transport_, update, stage_state_.stage, stage_state_.state)) {
+    stage_state_.state = update.state;
     broadcast_stage_state();
   }
 }
 
-// A full queue does not skip this message. A version with time zero outranks no other.
+// A full queue does not skip this message.
 void RigServer::broadcast_stage_state() {
-  if (stage_state_.state.change_time == ClusterTime()) return;
   for (const ConnectionId connection : encoder_connections_)
-    send_control_message(transport_, connection, stage_state_);
+    send_later_state(transport_, connection, stage_state_.stage, stage_state_.state);
 }
 
 void RigServer::start_drain(TimePoint /*now*/) {
@@ -123,7 +123,7 @@ void RigServer::handle_connected(TimePoint now, ConnectionId connection, const P
 }
 
 void RigServer::handle_message(TimePoint now, ConnectionId connection, ByteSpan message) {
-  if (const auto update = parse_message<RigStageState>(message)) {
+  if (const auto update = parse_message<SignedStageState>(message)) {
     handle_stage_state(connection, *update);
   } else if (get_message_type(message) != MessageType::RigSubscribe) {
     timebase_.handle_message(now, connection, message);

@@ -10,7 +10,7 @@
 #include "audio/audio_source.h"
 #include "audio/opus_codec.h"
 #include "cluster/timebase.h"
-#include "protocol/rig_stage_state.h"
+#include "protocol/node_messages.h"
 #include "rig/image_corrector.h"
 #include "rig/image_source.h"
 #include "rig/image_subsampling.h"
@@ -78,7 +78,7 @@ class RigServer : public ConnectionHandler {
     TimePoint request_time;
   };
 
-  void handle_stage_state(ConnectionId connection, const RigStageState& update);
+  void handle_stage_state(ConnectionId connection, const SignedStageState& update);
   void broadcast_stage_state();
   std::optional<ClusterTime> publish_corrected_image(TimePoint now, TimePoint captured_at,
                                                      ByteSpan image);
@@ -97,7 +97,7 @@ class RigServer : public ConnectionHandler {
   Transport& transport_;
   RigServerOptions options_;
   Timebase timebase_;
-  RigStageState stage_state_;
+  SignedStageState stage_state_;
   double frame_rate_hz_ = StageRecord{}.frame_rate_hz;
   std::set<ConnectionId> encoder_connections_;
   std::map<ConnectionId, Subscriber> subscribers_;

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <utility>
 
+#include "cluster/signed_stage_state.h"
 #include "rig/rig_messages.h"
 
 namespace voxcast {
@@ -78,15 +79,15 @@ void RigSubscriber::set_stage_state(const StageStateVersion& state) {
 }
 
 void RigSubscriber::send_stage_state(const Subscription& subscription) {
-  if (subscription.connection == 0 || stage_state_.change_time == ClusterTime()) return;
-  send_control_message(transport_, subscription.connection,
-                       RigStageState{options_.stage, stage_state_});
+  if (subscription.connection != 0)
+    send_later_state(transport_, subscription.connection, options_.stage, stage_state_);
 }
 
 void RigSubscriber::handle_stage_state(TimePoint now, ByteSpan message) const {
-  const auto update = parse_message<RigStageState>(message);
-  if (update && update->stage == options_.stage && options_.handle_stage_state &&
-      update->state.change_time <= timebase_.get_cluster_time(now) + max_stage_state_lead) {
+  const auto update = parse_message<SignedStageState>(message);
+  if (update && options_.handle_stage_state &&
+      update->state.change_time <= timebase_.get_cluster_time(now) + max_stage_state_lead &&
+      is_authentic_update(transport_, *update, options_.stage, stage_state_)) {
     options_.handle_stage_state(update->state);
   }
 }
@@ -156,7 +157,7 @@ bool RigSubscriber::handle_message(TimePoint now, ConnectionId connection, ByteS
   if (!timebase_.is_synchronized()) return true;
   const auto type = get_message_type(message);
   if (type == MessageType::RigHeartbeat) handle_heartbeat(now, *subscription, message);
-  if (type == MessageType::RigStageState) handle_stage_state(now, message);
+  if (type == MessageType::SignedStageState) handle_stage_state(now, message);
   if (type == MessageType::RigImage) handle_image(now, *subscription, message);
   if (type == MessageType::RigAudio) handle_audio(now, *subscription, message);
   return true;

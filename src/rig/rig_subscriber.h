@@ -7,7 +7,7 @@
 
 #include "cluster/timebase.h"
 #include "core/audio_packet.h"
-#include "protocol/rig_stage_state.h"
+#include "protocol/node_messages.h"
 #include "rig/camera_timing.h"
 #include "rig/frame_matcher.h"
 #include "rig/rig_messages.h"

@@ -186,6 +186,14 @@ Result<std::chrono::sys_seconds> read_expiry_time(const std::string& pem) {
   return std::ranges::min(times);
 }
 
+bool is_issued_by(const std::string& certificate_pem, const CertifiedKey& authority) {
+  const auto certificate = parse_certificate(certificate_pem);
+  const auto key = parse_private_key(authority.private_key_pem);
+  const bool is_issued = certificate && key && X509_verify(certificate->get(), key->get()) == 1;
+  ERR_clear_error();
+  return is_issued;
+}
+
 Result<Credentials> load_credentials(const CredentialPaths& paths) {
   const auto authority = read_pem_file(paths.ca_certificate, parse_certificate);
   VOXCAST_RETURN_IF_ERROR(authority);

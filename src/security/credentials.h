@@ -38,6 +38,9 @@ Result<CertifiedKey> create_certificate_authority(const std::string& cluster_nam
 Result<CertifiedKey> issue_certificate(const CertifiedKey& authority,
                                        const CertificateRequest& request);
 
+// Returns true if the private key of authority has signed the first certificate of certificate_pem.
+bool is_issued_by(const std::string& certificate_pem, const CertifiedKey& authority);
+
 class RenewedCertificate;
 
 // What one process trusts and presents. A viewer has only ca_certificate_pem.

@@ -5,7 +5,7 @@
 // Signatures that let one node carry a document of another, without being able to alter it.
 namespace voxcast {
 
-// Returns the certificate and an ECDSA signature of text, as hexadecimal digits and one period.
+// Returns the certificate and an ECDSA signature of text, both in DER.
 Result<std::string> sign_document(const CertifiedKey& signer, std::string_view text);
 // Returns the signer, whose certificate must be current and issued directly by a trusted CA.
 Result<CertificateIdentity> verify_document(const std::string& ca_certificate_pem,

@@ -1,5 +1,6 @@
 #include "transport/network.h"
 
+#include "security/node_signature.h"
 #include "transport/datagram/udp_transport.h"
 #include "transport/resolver.h"
 #include "transport/stream/certificate_watcher.h"
@@ -69,6 +70,7 @@ class SocketNetwork final : public Network {
           options.certificate_path, options.private_key_path, tls_.context);
       VOXCAST_RETURN_IF_ERROR(watcher->start_watching());
       get_web_context_ = [watcher] { return watcher->get_context(); };
+      certificate_watcher_ = watcher;
     }
     VOXCAST_RETURN_IF_ERROR(open_web_server({*address}));
     web_address_ = {address->ip, web_server_->get_port()};
@@ -79,6 +81,10 @@ class SocketNetwork final : public Network {
           make_webrtc_description_handler(loop_, *options.webrtc_address, *dtls_context_));
     }
     return web_address_->port;
+  }
+
+  std::string get_web_certificate_pem() const override {
+    return certificate_watcher_ ? certificate_watcher_->get_certificate_pem() : "";
   }
 
   Result<std::vector<std::unique_ptr<Network>>> create_viewer_shards(
@@ -97,7 +103,10 @@ class SocketNetwork final : public Network {
       VOXCAST_RETURN_IF_ERROR(shard->accepted_udp_.bind_socket(listen_address_, socket_options));
       shard->add_web_route("", make_forwarding_handler(loop, loop_, web_router_));
       shard->get_web_context_ = get_web_context_;
-      if (web_address_) VOXCAST_RETURN_IF_ERROR(shard->open_web_server({*web_address_, true}));
+      if (web_address_) {
+        VOXCAST_RETURN_IF_ERROR(shard->open_web_server(
+            {.address = *web_address_, .is_shared = true, .shard_count = loops.size()}));
+      }
       shards.push_back(std::move(shard));
     }
     return shards;
@@ -116,6 +125,12 @@ class SocketNetwork final : public Network {
   const UdpCounters& get_udp_counters() const override {
     static const UdpCounters no_counters;
     return udp_counters_ ? *udp_counters_ : no_counters;
+  }
+
+  bool verify_control_signature(std::string_view text, std::string_view signature) const override {
+    const Result<CertificateIdentity> signer =
+        verify_document(credentials_.ca_certificate_pem, text, signature);
+    return signer && signer->role == Role::Control;
   }
 
   std::uint16_t get_listen_port() const override { return listen_address_.port; }
@@ -196,6 +211,7 @@ class SocketNetwork final : public Network {
   std::shared_ptr<UdpCounters> udp_counters_;
   SocketAddress listen_address_;
   std::optional<SocketAddress> web_address_;
+  std::shared_ptr<const CertificateWatcher> certificate_watcher_;
   HttpServer::ContextGetter get_web_context_ = [] { return nullptr; };
   UdpTransport accepted_udp_;
   // On its own socket, so that a flood at the public port cannot displace media from upstream.

@@ -59,6 +59,8 @@ class Network : public Transport, public HttpClient {
   // and its WebSocket connections reach the handler as Role::Viewer. With HTTPS, it presents the
   // cluster certificate to native clients.
   virtual Result<std::uint16_t> open_web_listener(const WebListenerOptions& options) = 0;
+  // The chain that the web port presents now; empty without HTTPS.
+  virtual std::string get_web_certificate_pem() const = 0;
   virtual void add_web_route(std::string path_prefix, HttpHandler handler) = 0;
 
   // Returns one Network for each of loops. They take over this one's web connections and its

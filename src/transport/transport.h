@@ -2,6 +2,7 @@
 
 #include <cstdint>
 #include <span>
+#include <string_view>
 
 #include "core/address.h"
 #include "core/bytes.h"
@@ -57,6 +58,12 @@ class Transport {
   // Returns the round trips from open_connection() to handle_connected(), without loss or load.
   virtual int get_handshake_round_trip_count(TransportKind kind) const {
     return kind == TransportKind::WebSocket ? 3 : 1;
+  }
+  // Returns true if a control node of this cluster has signed text. Only the transports of nodes
+  // can verify that.
+  virtual bool verify_control_signature(std::string_view /*text*/,
+                                        std::string_view /*signature*/) const {
+    return false;
   }
 
   // For handle_connected() of an outgoing connection to a node: closes it and returns false unless

@@ -97,6 +97,16 @@ TEST_F(ArchiveRepairerTest, FetchesAnOldIntervalThatWasReportedWithoutIt) {
   EXPECT_EQ(get_committed_hash(nodes[0], 5), id.hash);
 }
 
+TEST_F(ArchiveRepairerTest, AnEmptyNodeThatKnowsOfNoOtherDoesNotListAnEmptyArchive) {
+  stop_nodes();
+  clock.advance_by(1s);
+  store.entries.clear();
+  membership.nodes.resize(1);
+  start_node(nodes[0]);
+  clock.advance_by(20s);
+  EXPECT_FALSE(list_segments());
+}
+
 TEST_F(ArchiveRepairerTest, AnEmptyNodeIsNotCaughtUpBeforeTheRestoredNodesStart) {
   stop_nodes();
   write_copy(nodes[1], 5);

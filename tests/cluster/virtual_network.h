@@ -8,6 +8,7 @@
 #include <set>
 
 #include "cluster/membership.h"
+#include "cluster/test_signature.h"
 #include "cluster/virtual_link.h"
 #include "transport/transport.h"
 
@@ -97,6 +98,10 @@ class VirtualNetwork {
     std::size_t get_queued_size(ConnectionId) const override { return queued_size; }
     Duration get_busy_time(TimePoint) const override {
       return std::clamp(network_.time_, busy_start_time_, busy_end_time_) - busy_start_time_;
+    }
+    bool verify_control_signature(std::string_view text,
+                                  std::string_view signature) const override {
+      return signature == compute_test_signature(text);
     }
 
     NodeRecord record;

@@ -3,7 +3,6 @@
 #include "protocol/clock_estimator.h"
 #include "protocol/node_messages.h"
 #include "protocol/outbound_messages.h"
-#include "protocol/rig_stage_state.h"
 #include "protocol/seat_messages.h"
 
 namespace voxcast {
@@ -42,7 +41,7 @@ extern "C" int LLVMFuzzerTestOneInput(const std::uint8_t* data, std::size_t size
   using namespace voxcast;
   check_round_trips<ClockPing, ClockPong, JoinRequest, JoinResponse, SessionStatus,
                     DirectoryRequest, RelayList, StageList, PlaybackReport, AccessDenial,
-                    StageProofRequest, StageProof, SeatReport, SeatResponse, RigStageState,
+                    StageProofRequest, StageProof, SeatReport, SeatResponse, SignedStageState,
                     TimebaseRequest, TimebaseResponse, SubscribeRequest, PublisherStatus>(
       {data, size});
   check_round_trips<ReverseOffer, ReverseRequest, ForwardedRequest, ForwardedRequestBatch,

@@ -74,6 +74,7 @@ class RelayClusterFixture : public testing::Test {
     StageRecord& stage = membership.stages[0];
     stage.show.record_change(std::exchange(stage.state, state), state, get_cluster_time());
     stage.state_change_time = get_cluster_time();
+    sign_stage_state(stage);
     send_membership(updated_node_name);
     return get_cluster_time();
   }

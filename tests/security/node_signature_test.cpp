@@ -1,5 +1,7 @@
 #include "security/node_signature.h"
 
+#include <ranges>
+
 #include <gtest/gtest.h>
 
 namespace voxcast {
@@ -15,8 +17,7 @@ TEST(NodeSignature, IdentifiesTheSignerOnlyForTheSameTextAndATrustedAuthority) {
   EXPECT_TRUE(*signer == (CertificateIdentity{Role::Control, "control-1"}));
   EXPECT_FALSE(verify_document(authority.certificate_pem, "other text", signature));
   EXPECT_FALSE(verify_document(other_authority.certificate_pem, "text", signature));
-  for (const std::size_t size :
-       {std::size_t{0}, signature.find('.'), signature.find('.') + 1, signature.size() - 1})
+  for (const std::size_t size : std::views::iota(std::size_t{0}, signature.size()))
     EXPECT_FALSE(verify_document(authority.certificate_pem, "text", signature.substr(0, size)));
 }
 

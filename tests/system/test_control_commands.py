@@ -1,9 +1,11 @@
 """Commands that overlap, and control nodes and commands with a mistaken setup."""
 
+import json
 import os
 import re
 import shutil
 import signal
+import subprocess
 import time
 import tomllib
 
@@ -106,3 +108,67 @@ def test_a_refused_recovery_is_not_attempted_again(new_cluster, control_processe
     stop_process(control_processes["control-2"])
     time.sleep(1)  # Ten start attempts.
     assert "waiting for all control nodes" in cluster.get_node("control-1")["error"]
+
+
+def test_revoke_takes_brackets_literally_and_refuses_a_path(cluster, tmp_path):
+    assert cluster.run_command("ticket", "revoke", "[a,b]").stdout == 'Revoked "[a,b]"\n'
+    path = tmp_path / "leaked.ticket"
+    path.write_text(cluster.run_command("ticket", "--stage", "main").stdout)
+    assert "is a file" in cluster.run_command("ticket", "revoke", path, check=False).stderr
+
+
+def test_init_issues_the_certificates_that_belong_to_no_node_under_a_new_authority(new_cluster):
+    cluster = new_cluster
+    for directory in [cluster.directory, cluster.directory / "new"]:
+        cluster.run_command("init", "--directory", directory)
+    for name in ["ca.crt", "ca.key"]:
+        shutil.copy(cluster.directory / "new/credentials" / name, cluster.credentials)
+    shutil.rmtree(cluster.credentials / "operator")
+    assert "new token" in cluster.run_command("init", "--directory", cluster.directory).stderr
+    cluster.run_command("node", "token")
+    assert cluster.run_command("init", "--directory", cluster.directory).stderr == ""
+
+
+def test_a_command_while_no_node_runs_takes_effect_after_the_last_capture(new_cluster, control_processes):
+    cluster = new_cluster
+    encoders = [cluster.start_command("encoder", "--name", name) for name in ["encoder-1", "encoder-2"]]
+    wait_until_ready(cluster, ["encoder-1", "encoder-2"])
+    cluster.run_command("stage", "live", "main")
+    time.sleep(1.5)  # Exceeds the interval of an encoder's reports.
+    stop_time_s = cluster.get_node("encoder-1")["cluster_time_seconds"]
+    for process in encoders:
+        stop_process(process)
+    assert "the new state is stored" in cluster.run_command("stage", "ended", "main", check=False).stderr
+    cluster.start_command("encoder", "--name", "encoder-1")
+
+    def find_ended_stage():
+        cache = json.loads((cluster.directory / "data/encoder-1/membership.json").read_text())
+        return next((stage for stage in cache["contents"]["membership"]["stages"] if stage["state"] == "ended"), None)
+
+    assert wait_until(find_ended_stage)["state_change_time"] > stop_time_s * 10**6
+
+
+def test_status_reports_the_expiry_of_the_web_certificate_that_is_served(new_cluster, control_processes):
+    cluster = new_cluster
+    certificate_path, key_path = cluster.directory / "web.crt", cluster.directory / "web.key"
+
+    def write_certificate(day_count, new_key_path):
+        options = ["-newkey", "ec", "-pkeyopt", "ec_paramgen_curve:P-256", "-nodes", "-subj", "/CN=relay.test"]
+        paths = ["-keyout", new_key_path, "-out", certificate_path]
+        subprocess.run(["openssl", "req", "-x509", "-days", str(day_count), *options, *paths], check=True)
+
+    def get_remaining_days():
+        certificates = cluster.get_node("relay-1").get("certificates", [])
+        return next((round(entry["remaining_seconds"] / 86400) for entry in certificates if entry["name"] == "web"), 0)
+
+    write_certificate(2, key_path)
+    settings = f'[nodes.relay-1]\nweb_certificate = "{certificate_path}"\nweb_private_key = "{key_path}"'
+    text = cluster.config_path.read_text().replace("[nodes.relay-1]", settings)
+    cluster.config_path.write_text(text.replace('"http://', '"https://'))
+    cluster.start_command("relay", "--name", "relay-1")
+    wait_until(lambda: get_remaining_days() == 2)
+    write_certificate(90, cluster.directory / "renewed.key")
+    time.sleep(1.5)  # Three polls of the files.
+    assert get_remaining_days() == 2
+    (cluster.directory / "renewed.key").rename(key_path)
+    wait_until(lambda: get_remaining_days() == 90, 10)

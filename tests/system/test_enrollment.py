@@ -87,6 +87,28 @@ def test_relay_enrolls_serves_and_renews_after_its_token_has_expired(new_cluster
     assert wait_until_registered(cluster, cluster.start_command(*arguments))["name"] == node["name"]
 
 
+def test_relay_enrolls_again_after_its_certificate_has_expired(cluster, tmp_path):
+    token = cluster.run_command("node", "token", "--certificate-valid-for", "8s").stdout
+    arguments = make_join_arguments(cluster, tmp_path, 7605, token)
+    relay = cluster.start_command(*arguments, "--web-listen", f"{cluster.host}:7615", "--web-url", "http://relay.test")
+
+    def fetch_health_status():
+        connection = http.client.HTTPConnection(cluster.host, 7615, timeout=30)
+        connection.request("GET", "/health")
+        return connection.getresponse().status
+
+    wait_until_registered(cluster, relay)
+    process_id = cluster.get_process_id("control-1")
+    try:
+        os.kill(process_id, signal.SIGSTOP)
+        wait_until(lambda: fetch_health_status() == 503, 20)
+    finally:
+        os.kill(process_id, signal.SIGCONT)
+    wait_until(lambda: fetch_health_status() == 200)
+    wait_until_registered(cluster, relay)
+    relay.terminate()
+
+
 def test_enrolled_relay_publishes_its_own_web_url_and_its_load(cluster, tmp_path):
     token = cluster.run_command("node", "token", "--region", "asia").stdout
     web_options = ["--web-listen", f"{cluster.host}:7613", "--web-url", "https://{ip}.relays.test"]

@@ -5,6 +5,7 @@
 #include "runtime/temporary_directory.h"
 #include "transport/datagram/udp_transport.h"
 #include "transport/network_fixture.h"
+#include "transport/stream/tcp_listener.h"
 #include "transport/webrtc/mock_browser.h"
 
 namespace voxcast {
@@ -73,6 +74,15 @@ TEST_F(ViewerShardsTest, ViewersReachEveryShardAndNodesStayOnTheMainThread) {
   Process archive(loop, {cluster.create_credentials(Role::Archive)});
   for (int index = 0; index < 8; ++index)
     ASSERT_TRUE(connect_to_relay(archive, TransportKind::Datagram));
+}
+
+TEST(ViewerShards, BothPortsTogetherLeaveAQuarterOfTheDescriptors) {
+  constexpr std::size_t descriptor_limit = 1024;
+  for (std::size_t count = 1; count <= 64; ++count) {
+    EXPECT_LE(compute_connection_limit({}, descriptor_limit) +
+                  count * compute_connection_limit({.shard_count = count}, descriptor_limit),
+              descriptor_limit * 3 / 4);
+  }
 }
 
 TEST_F(ViewerShardsTest, SessionKeepsItsShardThroughAddressChanges) {

@@ -98,6 +98,10 @@ void ManifestMonitor::add_coverage(std::uint64_t epoch, const SegmentKey& key) {
 
 bool ManifestMonitor::have_enough_nodes_synchronized(
     const std::map<NodeName, SyncMarker>& markers) const {
+  // After a loss of etcd, an empty node may be the first to register, and knows of no other.
+  if (std::max(markers.size(), peers_.rank_peers({}).size()) < archive_quorum_size &&
+      coverage_.list_ranges().empty())
+    return false;
   std::size_t missing_count = 0;
   for (const NodeRecord& node : peers_.rank_peers({})) {
     const auto marker = markers.find(node.name);

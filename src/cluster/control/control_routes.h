@@ -10,6 +10,7 @@ namespace voxcast::control_routes {
 inline constexpr const char* poll_membership = "/control/membership";
 inline constexpr Duration max_poll_duration = 2s;
 // On every other node, for operators and relays. Returns the node's last MembershipSnapshot.
+// With a body, see format_peer_revocations().
 inline constexpr const char* get_cached_membership = "/membership";
 // Body: a NodeRecord that matches the caller's certificate.
 inline constexpr const char* register_node = "/control/nodes/register";
@@ -28,6 +29,11 @@ inline constexpr const char* restore_snapshot = "/control/membership/restore";
 // For operators, and for encoders after etcd has lost a revocation. Body: format_ticket_ids().
 // Every other node accepts the same request from an operator, and applies it to its own view.
 inline constexpr const char* revoke_tickets = "/control/tickets/revoke";
+// For encoders. Body: the cluster time in microseconds.
+inline constexpr const char* report_cluster_time = "/control/time/report";
+inline constexpr Duration time_report_interval = 1s;
+// For operators. Returns ClusterTimeRecord::estimate_time() in microseconds.
+inline constexpr const char* estimate_cluster_time = "/control/time/estimate";
 // For archive nodes: a serialized Transaction, whose keys all start with archive_key_prefix.
 inline constexpr const char* archive_transaction = "/control/archive-transaction";
 inline constexpr const char* archive_key_prefix = "/voxcast/archive/";

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "cluster/control/control_routes.h"
+#include "cluster/control/json_types.h"
 #include "cluster/control/revocations.h"
 #include "cluster/control/transaction_codec.h"
 #include "cluster/http_call.h"
@@ -42,7 +43,8 @@ Error make_permission_error(const HttpRequest& request) {
 ControlService::ControlService(KeyValueStore& store, MembershipSnapshot initial_snapshot,
                                SnapshotSigner signer, std::function<Duration()> get_wall_time)
     : store_(store),
-      membership_store_(store, std::move(initial_snapshot), std::move(get_wall_time)),
+      membership_store_(store, std::move(initial_snapshot), get_wall_time),
+      time_record_(store, std::move(get_wall_time)),
       signer_(std::move(signer)) {
   tasks_.start_task(refresh_periodically());
 }
@@ -107,6 +109,9 @@ Task<Result<std::string>> ControlService::serve_request(HttpRequest request) {
     if (request.peer_role != Role::Archive) co_return make_permission_error(request);
     co_return co_await execute_archive_transaction(std::move(request.body));
   }
+  if (request.target == control_routes::report_cluster_time ||
+      request.target == control_routes::estimate_cluster_time)
+    co_return co_await serve_time_request(std::move(request));
   VOXCAST_CO_RETURN_IF_ERROR(co_await change_membership(std::move(request)));
   tasks_.start_task(wait_for_refresh());
   co_return std::string();
@@ -128,6 +133,22 @@ Task<Result<std::string>> ControlService::poll_membership(std::string known_vers
     }
     co_await timer_.sleep_for(version_check_interval);
   }
+  co_return std::string();
+}
+
+Task<Result<std::string>> ControlService::serve_time_request(HttpRequest request) {
+  const bool is_report = request.target == control_routes::report_cluster_time;
+  if (request.peer_role != (is_report ? Role::Encoder : Role::Operator))
+    co_return make_permission_error(request);
+  VOXCAST_CO_RETURN_IF_ERROR(store_status_);
+  if (!is_report) {
+    const Result<ClusterTime> time = co_await time_record_.estimate_time();
+    VOXCAST_CO_RETURN_IF_ERROR(time);
+    co_return dump_json(*time);
+  }
+  const Result<ClusterTime> time = parse_json_value<ClusterTime>(request.body);
+  VOXCAST_CO_RETURN_IF_ERROR(time);
+  VOXCAST_CO_RETURN_IF_ERROR(co_await time_record_.store_time(*time));
   co_return std::string();
 }
 

@@ -2,6 +2,7 @@
 
 #include <deque>
 
+#include "cluster/control/cluster_time_record.h"
 #include "cluster/control/membership_store.h"
 #include "cluster/control/signed_snapshot.h"
 #include "core/task_timer.h"
@@ -36,6 +37,7 @@ class ControlService : public StateMachine {
   Task<Status> refresh_snapshot();
   Task<Result<std::string>> serve_request(HttpRequest request);
   Task<Result<std::string>> poll_membership(std::string known_version);
+  Task<Result<std::string>> serve_time_request(HttpRequest request);
   Task<Status> revoke_tickets(HttpRequest request);
   Task<Status> restore_snapshot(std::string body);
   Task<Status> change_membership(HttpRequest request);
@@ -43,6 +45,7 @@ class ControlService : public StateMachine {
 
   KeyValueStore& store_;
   MembershipStore membership_store_;
+  ClusterTimeRecord time_record_;
   SnapshotSigner signer_;
   bool is_restoring_ = false;
   MembershipSnapshot snapshot_;

@@ -51,6 +51,11 @@ auto convert_json(std::string_view text, Converter convert)
   }
 }
 
+template <typename Value>
+Result<Value> parse_json_value(std::string_view text) {
+  return convert_json(text, [](const nlohmann::json& json) { return json.get<Value>(); });
+}
+
 // Replaces invalid UTF-8, which may occur in a file name inside an error message.
 inline std::string dump_json(const nlohmann::json& json, int indent = -1) {
   return json.dump(indent, ' ', false, nlohmann::json::error_handler_t::replace);

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include <fmt/format.h>
+#include <boost/algorithm/hex.hpp>
 #include <boost/locale/encoding_utf.hpp>
 
 #include "cluster/control/json_types.h"
@@ -21,11 +22,19 @@ static void from_json(const nlohmann::json& json, StageStateChange& change) {
   change = {json.at(0).get<ClusterTime>(), json.at(1).get<StageState>(), json.at(2).get<bool>()};
 }
 
+static void to_json(nlohmann::json& json, const StateSignature& signature) {
+  json = boost::algorithm::hex(signature.bytes);
+}
+static void from_json(const nlohmann::json& json, StateSignature& signature) {
+  signature.bytes = boost::algorithm::unhex(json.get<std::string>());
+}
+
 // Records that earlier releases stored lack the later fields.
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(StageRecord, name, state, state_change_time,
                                                 frame_rate_hz, volume_m, voxel_size_m,
                                                 base_layer_cap_mbps, is_removed, show,
-                                                color_quality, state_changes, settings_change_time)
+                                                color_quality, state_changes, settings_change_time,
+                                                state_signature)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(Membership, nodes, stages, revoked_tickets)
 
 static void to_json(nlohmann::json& json, const MembershipSnapshot& snapshot) {

@@ -224,7 +224,8 @@ Task<Result<MembershipStore::StoredStage>> MembershipStore::read_stage(StageName
   co_return StoredStage{*record, result->reads[0][0].revision};
 }
 
-Task<Status> MembershipStore::swap_stage(std::int64_t expected_revision, const StageRecord& stage) {
+Task<Status> MembershipStore::swap_stage(std::int64_t expected_revision, StageRecord stage) {
+  stage.state_signature = {};
   const std::string key = stage_prefix + stage.name;
   return apply_change(
       {.conditions = {{key, expected_revision}}, .puts = {{key, format_membership_json(stage)}}});

@@ -48,7 +48,7 @@ class MembershipStore {
   Task<Status> write_node(NodeName name, std::optional<NodeRecord> node,
                           std::optional<std::int64_t> restored_version);
   Task<Result<StoredStage>> read_stage(StageName name);
-  Task<Status> swap_stage(std::int64_t expected_revision, const StageRecord& stage);
+  Task<Status> swap_stage(std::int64_t expected_revision, StageRecord stage);
   Task<Status> fill_empty_store();
   Task<Status> apply_change(Transaction change);
 

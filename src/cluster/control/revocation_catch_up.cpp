@@ -4,6 +4,7 @@
 #include <utility>
 
 #include "cluster/control/control_routes.h"
+#include "cluster/control/revocations.h"
 #include "cluster/topology.h"
 
 namespace voxcast {
@@ -13,12 +14,27 @@ constexpr Duration control_timeout = 100ms, control_check_interval = 5ms;
 // If every relay has restarted, both timeouts count toward the 2 s of P3.
 constexpr Duration peer_timeout = 700ms;
 constexpr std::size_t max_peer_count_per_role = 3;
+// A later attempt delays no viewer, so it allows for a long list on a slow link.
+constexpr Duration retry_timeout = 10s, retry_interval = 500ms;
+
+// Between two standard libraries, equal lists may have different digests, which costs a transfer.
+std::string compute_digest(const MembershipFollower& follower) {
+  return std::to_string(std::hash<std::string>()(
+      format_ticket_ids(follower.get_snapshot().membership.revoked_tickets)));
+}
 
 }  // namespace
 
+std::string format_peer_revocations(const MembershipFollower& follower,
+                                    std::string_view known_digest) {
+  if (known_digest == compute_digest(follower)) return "";
+  return format_membership_json(follower.get_cache());
+}
+
 RevocationCatchUp::RevocationCatchUp(HttpClient& client, MembershipFollower& follower,
-                                     NodeName own_name, std::function<void()> handle_completion)
-    : client_(client), follower_(follower) {
+                                     NodeName own_name, SnapshotSigner verifier,
+                                     std::function<void()> handle_completion)
+    : client_(client), follower_(follower), verifier_(std::move(verifier)) {
   tasks_.start_task(update_revocations(std::move(own_name)),
                     [this, handle_completion = std::move(handle_completion)](const Status&) {
                       is_complete_ = true;
@@ -34,24 +50,44 @@ Task<Status> RevocationCatchUp::update_revocations(NodeName own_name) {
   Membership peers = follower_.get_membership();
   std::erase_if(peers.nodes, [&](const NodeRecord& node) { return node.name == own_name; });
   std::vector<Task<Status>> calls;
+  std::vector<NodeRecord> asked_peers;
   for (const Role role : {Role::Encoder, Role::Relay}) {
     std::vector<const NodeRecord*> nodes = rank_nodes(peers, role, own_name);
     nodes.resize(std::min(nodes.size(), max_peer_count_per_role));
-    for (const NodeRecord* node : nodes) calls.push_back(merge_revocations(*node));
+    for (const NodeRecord* node : nodes)
+      calls.push_back(merge_revocations(asked_peers.emplace_back(*node), peer_timeout));
   }
   co_await gather_results(timer_, std::move(calls), first_answer_quorum);
+  for (const NodeRecord& peer : asked_peers) tasks_.start_task(retry_silent_peer(peer));
   co_return Status();
 }
 
-Task<Status> RevocationCatchUp::merge_revocations(NodeRecord peer) {
-  const Result<std::string> body =
-      co_await call_node(client_, peer, {control_routes::get_cached_membership, "", peer_timeout});
+Task<Status> RevocationCatchUp::retry_silent_peer(NodeRecord peer) {
+  while (!answered_peers_.contains(peer.name) && !follower_.is_confirmed()) {
+    const Status status = co_await merge_revocations(peer, retry_timeout);
+    if (!status) co_await timer_.sleep_for(retry_interval);
+  }
+  co_return Status();
+}
+
+Task<Status> RevocationCatchUp::merge_revocations(NodeRecord peer, Duration timeout) {
+  const Result<std::string> body = co_await call_node(
+      client_, peer, {control_routes::get_cached_membership, compute_digest(follower_), timeout});
   VOXCAST_CO_RETURN_IF_ERROR(body);
-  Result<MembershipSnapshot> snapshot = parse_membership_json<MembershipSnapshot>(*body);
-  VOXCAST_CO_RETURN_IF_ERROR(snapshot);
-  std::vector<std::string>& ids = snapshot->membership.revoked_tickets;
-  std::ranges::sort(ids);
-  if (!ids.empty()) follower_.add_revoked_tickets(ids);
+  const Result<MembershipSnapshot> cache =
+      body->empty() ? MembershipSnapshot() : parse_membership_json<MembershipSnapshot>(*body);
+  VOXCAST_CO_RETURN_IF_ERROR(cache);
+  answered_peers_.insert(peer.name);
+  std::set<std::string> ids;
+  const auto add_ids = [&ids](const MembershipSnapshot& snapshot) {
+    ids.insert(snapshot.membership.revoked_tickets.begin(),
+               snapshot.membership.revoked_tickets.end());
+  };
+  if (peer.role == Role::Encoder) add_ids(*cache);
+  for (const std::string& text : cache->signed_copies) {
+    if (const auto copy = verify_signed_snapshot(text, verifier_)) add_ids(*copy);
+  }
+  if (!ids.empty()) follower_.add_revoked_tickets({ids.begin(), ids.end()});
   co_return Status();
 }
 

@@ -4,16 +4,23 @@
 #include <vector>
 
 #include "cluster/control/membership_follower.h"
+#include "cluster/control/signed_snapshot.h"
 
 namespace voxcast {
 
-// Updates the revocations of a starting relay, whose disk may be old or empty. Unless a control
-// node answers at once, it merges those of several encoders and relays into follower.
+// Answers control_routes::get_cached_membership. known_digest is the body of the request. Returns
+// an empty string if the caller has the same list, and otherwise the node's cache.
+std::string format_peer_revocations(const MembershipFollower& follower,
+                                    std::string_view known_digest);
+
+// Updates the revocations of a starting relay, whose disk may be old or empty. Until a control node
+// answers, it asks several encoders and relays, each until it answers, and merges their revocations
+// into follower. Those of a relay count only as far as a control node has signed them.
 class RevocationCatchUp : public StateMachine {
  public:
   // handle_completion is called once: after the first answers, or when none has arrived in time.
   RevocationCatchUp(HttpClient& client, MembershipFollower& follower, NodeName own_name,
-                    std::function<void()> handle_completion);
+                    SnapshotSigner verifier, std::function<void()> handle_completion);
 
   bool is_complete() const { return is_complete_; }
 
@@ -22,10 +29,13 @@ class RevocationCatchUp : public StateMachine {
 
  private:
   Task<Status> update_revocations(NodeName own_name);
-  Task<Status> merge_revocations(NodeRecord peer);
+  Task<Status> retry_silent_peer(NodeRecord peer);
+  Task<Status> merge_revocations(NodeRecord peer, Duration timeout);
 
   HttpClient& client_;
   MembershipFollower& follower_;
+  SnapshotSigner verifier_;
+  std::set<NodeName> answered_peers_;
   bool is_complete_ = false;
   TaskTimer timer_;
   TaskGroup tasks_;

@@ -2,6 +2,9 @@
 
 #include <algorithm>
 
+#include <boost/algorithm/hex.hpp>
+
+#include "cluster/signed_stage_state.h"
 #include "cluster/stage_record.h"
 #include "cluster/topology.h"
 
@@ -17,15 +20,34 @@ std::int64_t get_node_version(const MembershipSnapshot& snapshot, const NodeName
   return find_node(snapshot.membership, name) != nullptr ? 0 : -1;
 }
 
+// Returns an empty string for invalid input.
+std::string decode_hex(std::string_view text) {
+  try {
+    return boost::algorithm::unhex(std::string(text));
+  } catch (const boost::algorithm::hex_decode_error&) {
+    return {};
+  }
+}
+
 }  // namespace
 
-Result<std::string> format_signed_snapshot(const MembershipSnapshot& snapshot,
+Result<std::string> format_signed_snapshot(MembershipSnapshot snapshot,
                                            const SnapshotSigner& signer) {
+  if (!signer.sign_text) return format_membership_json(snapshot);
+  for (StageRecord& stage : snapshot.membership.stages) {
+    if (stage.is_removed || stage.state_change_time == ClusterTime()) continue;
+    const Result<std::string> signature =
+        signer.sign_text(format_signed_state(stage.name, get_state_version(stage)));
+    VOXCAST_RETURN_IF_ERROR(signature);
+    if (signature->size() <= max_state_signature_size) stage.state_signature = {*signature};
+  }
   std::string text = format_membership_json(snapshot);
-  if (!signer.sign_text) return text;
   const Result<std::string> signature = signer.sign_text(text);
   VOXCAST_RETURN_IF_ERROR(signature);
-  text.replace(0, 1, std::string(signature_prefix).append(*signature).append(signature_suffix));
+  text.replace(0, 1,
+               std::string(signature_prefix)
+                   .append(boost::algorithm::hex(*signature))
+                   .append(signature_suffix));
   return text;
 }
 
@@ -38,8 +60,8 @@ Result<MembershipSnapshot> verify_signed_snapshot(std::string_view text,
       end_index != std::string_view::npos) {
     const std::string signed_text =
         std::string("{").append(text.substr(end_index + signature_suffix.size()));
-    if (signer.is_control_signature(signed_text,
-                                    text.substr(0, end_index).substr(signature_prefix.size())))
+    if (signer.is_control_signature(
+            signed_text, decode_hex(text.substr(0, end_index).substr(signature_prefix.size()))))
       return parse_membership_json<MembershipSnapshot>(signed_text);
   }
   return make_error(ErrorCode::InvalidInput, "no control node has signed this membership");

@@ -10,13 +10,13 @@ namespace voxcast {
 
 // Without these functions, snapshots are neither signed nor accepted.
 struct SnapshotSigner {
-  // The result must need no escaping in JSON.
   std::function<Result<std::string>(std::string_view text)> sign_text;
   std::function<bool(std::string_view text, std::string_view signature)> is_control_signature;
 };
 
-// Returns the snapshot's JSON document, with the signature as its first member.
-Result<std::string> format_signed_snapshot(const MembershipSnapshot& snapshot,
+// Returns the snapshot's JSON document, with the signature as its first member, and a
+// state_signature for each stage whose state an operator has set.
+Result<std::string> format_signed_snapshot(MembershipSnapshot snapshot,
                                            const SnapshotSigner& signer);
 bool has_snapshot_signature(std::string_view text);
 Result<MembershipSnapshot> verify_signed_snapshot(std::string_view text,

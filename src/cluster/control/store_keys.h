@@ -14,5 +14,7 @@ inline const std::string node_prefix = membership_prefix + "nodes/";
 inline const std::string node_version_prefix = membership_prefix + "node-versions/";
 inline const std::string stage_prefix = membership_prefix + "stages/";
 inline const std::string revoked_ticket_prefix = membership_prefix + "revoked-tickets/";
+// Outside the membership, since it changes every second.
+inline const std::string cluster_time_key = "/voxcast/cluster-time";
 
 }  // namespace voxcast::store_keys

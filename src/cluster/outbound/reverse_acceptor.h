@@ -25,6 +25,9 @@ class ReverseAcceptor : public Transport, public ConnectionHandler {
     return transport_.get_queued_size(connection);
   }
   Duration get_busy_time(TimePoint now) const override { return transport_.get_busy_time(now); }
+  bool verify_control_signature(std::string_view text, std::string_view signature) const override {
+    return transport_.verify_control_signature(text, signature);
+  }
 
   void handle_connected(TimePoint now, ConnectionId connection, const PeerInfo& peer) override;
   void handle_message(TimePoint now, ConnectionId connection, ByteSpan message) override;

@@ -70,16 +70,6 @@ std::vector<NodeRecord> list_enrolled_relays(const ControlService& service) {
   return relays;
 }
 
-SnapshotSigner make_snapshot_signer(const Credentials& credentials) {
-  return {.sign_text = std::bind_front(sign_document, credentials.own),
-          .is_control_signature = [authorities = credentials.ca_certificate_pem](
-                                      std::string_view text, std::string_view signature) {
-            const Result<CertificateIdentity> signer =
-                verify_document(authorities, text, signature);
-            return signer && signer->role == Role::Control;
-          }};
-}
-
 Duration read_wall_clock() {
   return std::chrono::floor<Duration>(std::chrono::system_clock::now().time_since_epoch());
 }
@@ -104,7 +94,9 @@ Status run_control_role(NodeProcess& process, bool forces_new_cluster) {
   ControlService service(store,
                          {.store_id = std::to_string(generate_run_seed()),
                           .membership = make_initial_membership(process.get_config())},
-                         make_snapshot_signer(*credentials), read_wall_clock);
+                         {std::bind_front(sign_document, credentials->own),
+                          std::bind_front(&Network::verify_control_signature, &network)},
+                         read_wall_clock);
   EtcdSupervisor supervisor(
       process, store, etcd_address, to_address(*peer_address), forces_new_cluster,
       {.has_quorum = [&] { return static_cast<bool>(service.get_store_status()); },

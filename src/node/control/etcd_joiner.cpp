@@ -10,7 +10,8 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(LogPosition, term, index)
 // With defaults, so that a member can join peers of an earlier release, which send fewer fields.
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(EtcdMemberState, name, run_id, cluster_token,
                                                 has_data, is_damaged, is_running, has_quorum,
-                                                log_position, revision, requester_address)
+                                                log_position, revision, cluster_id,
+                                                requester_address)
 
 namespace {
 
@@ -73,7 +74,8 @@ Task<Result<bool>> EtcdJoiner::check_recovery(EtcdMemberState member) {
     VOXCAST_CO_RETURN_IF_ERROR(answer);
     peers.push_back(*answer);
   }
-  co_return may_recover(member, peers);
+  exclude_other_clusters(member, peers);
+  co_return member.has_data&& may_recover(member, peers);
 }
 
 Task<std::vector<std::int64_t>> EtcdJoiner::fetch_peer_revisions() {
@@ -98,8 +100,9 @@ Task<Result<EtcdStartPlan>> EtcdJoiner::plan_start(EtcdMemberState member,
     }
     peers.push_back(*answers[index]);
   }
-  if (forces_new_cluster) co_return plan_recovery(member, peers);
-  co_return member.has_data ? plan_resumption(member, peers) : plan_bootstrap(member, peers);
+  if (!member.has_data && !forces_new_cluster) co_return plan_bootstrap(member, peers);
+  exclude_other_clusters(member, peers);
+  co_return forces_new_cluster ? plan_recovery(member, peers) : plan_resumption(member, peers);
 }
 
 Result<EtcdStartPlan> EtcdJoiner::plan_recovery(const EtcdMemberState& member,
@@ -121,7 +124,7 @@ Result<EtcdStartPlan> EtcdJoiner::plan_resumption(const EtcdMemberState& member,
                       "If one is permanently lost, restart another with --recover");
   }
   if (may_quarantine(member, peers)) return EtcdStartPlan{EtcdStartPlan::Mode::Quarantine};
-  if (!may_resume(member, peers))
+  if (!member.has_data || !may_resume(member, peers))
     return make_error(ErrorCode::Unavailable,
                       "waiting until the other etcd members elect a leader");
   return EtcdStartPlan{EtcdStartPlan::Mode::Resume, initial_cluster_};

@@ -16,6 +16,7 @@ namespace {
 constexpr std::uint64_t record_size_mask = (1ULL << 56) - 1;
 constexpr std::uint64_t max_record_size = 16 << 20;  // Above etcd's limit for a request.
 constexpr std::uint64_t frame_alignment = 8;
+constexpr std::uint64_t metadata_record_type = 1;
 constexpr std::uint64_t entry_record_type = 2;
 constexpr std::uint64_t crc_record_type = 4;
 constexpr std::uint64_t snapshot_record_type = 5;
@@ -84,6 +85,18 @@ LogPosition read_log_position(const std::filesystem::path& wal_directory) {
     position = read_log_file(file, position);
   }
   return position;
+}
+
+std::uint64_t read_cluster_id(const std::filesystem::path& wal_directory) {
+  for (const std::filesystem::path& path : list_newest_files(wal_directory)) {
+    std::ifstream file(path, std::ios::binary);
+    for (Bytes bytes; read_record(file, bytes);) {
+      const EtcdMessage record = parse_etcd_message(bytes);
+      if (record.numbers[1] == metadata_record_type)
+        return parse_etcd_message(record.bytes[3]).numbers[2];
+    }
+  }
+  return 0;
 }
 
 // Each record has the CRC of all data so far. A file starts with that of the preceding files.

@@ -22,6 +22,9 @@ LogPosition read_log_position(const std::filesystem::path& wal_directory);
 // Returns the position after one file of the log, given the position before it.
 LogPosition read_log_file(std::istream& file, LogPosition position);
 
+// Returns 0 if there is no log. The ID changes with each bootstrap, and not with a recovery.
+std::uint64_t read_cluster_id(const std::filesystem::path& wal_directory);
+
 // Fails with Corrupt if the files that read_log_position() reads have a wrong CRC.
 Status verify_log(const std::filesystem::path& wal_directory);
 bool has_valid_checksums(std::istream& file);

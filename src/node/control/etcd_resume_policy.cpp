@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <tuple>
+#include <vector>
 
 namespace voxcast {
 namespace {
@@ -26,6 +27,23 @@ std::uint64_t compute_cluster_token(const EtcdMemberState& member,
   std::uint64_t cluster_token = member.run_id;
   for (const EtcdMemberState& peer : peers) cluster_token += peer.run_id;
   return cluster_token;
+}
+
+void exclude_other_clusters(EtcdMemberState& member, std::span<EtcdMemberState> peers) {
+  std::vector<EtcdMemberState*> members = {&member};
+  for (EtcdMemberState& peer : peers) members.push_back(&peer);
+  const auto get_cluster_rank = [&members](const EtcdMemberState* candidate) {
+    const auto intact_count = std::ranges::count_if(members, [&](const EtcdMemberState* other) {
+      return other->has_data && !other->is_damaged && other->cluster_id == candidate->cluster_id;
+    });
+    return std::tuple(intact_count, get_data_rank(*candidate), candidate->cluster_id);
+  };
+  const std::uint64_t cluster_id = std::ranges::max(members, {}, get_cluster_rank)->cluster_id;
+  for (EtcdMemberState* other : members) {
+    if (cluster_id == 0 || other->cluster_id == 0 || other->cluster_id == cluster_id) continue;
+    other->has_data = other->is_running = other->is_damaged = false;
+    other->log_position = {};
+  }
 }
 
 bool has_newer_data(const EtcdMemberState& left, const EtcdMemberState& right) {

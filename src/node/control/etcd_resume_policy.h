@@ -16,8 +16,9 @@ struct EtcdMemberState {
   bool is_damaged = false;  // etcd keeps failing to start from the data.
   bool is_running = false;
   bool has_quorum = false;
-  LogPosition log_position;   // Valid only without a quorum.
-  std::int64_t revision = 0;  // Of the store. Valid only with a quorum.
+  LogPosition log_position;      // Valid only without a quorum.
+  std::int64_t revision = 0;     // Of the store. Valid only with a quorum.
+  std::uint64_t cluster_id = 0;  // Of the data; 0 if unknown. Valid only without a quorum.
   // Where this node's configuration expects the node that asked; empty if it does not list it.
   std::string requester_address;
 };
@@ -25,6 +26,11 @@ struct EtcdMemberState {
 // Identifies a bootstrap by these processes.
 std::uint64_t compute_cluster_token(const EtcdMemberState& member,
                                     std::span<const EtcdMemberState> peers);
+
+// Log positions of different etcd clusters do not compare, and their members elect no common
+// leader. This keeps the cluster with the most intact disks, or else the longest log, and makes the
+// other members count as stopped ones without data.
+void exclude_other_clusters(EtcdMemberState& member, std::span<EtcdMemberState> peers);
 
 // Returns whether left's data is a better source for the cluster than right's.
 bool has_newer_data(const EtcdMemberState& left, const EtcdMemberState& right);

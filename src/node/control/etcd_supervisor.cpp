@@ -67,7 +67,8 @@ EtcdMemberState EtcdSupervisor::get_state(bool has_quorum) const {
           .is_running = member_ != nullptr,
           .has_quorum = has_quorum,
           .log_position =
-              member_ && !has_quorum ? read_log_position(wal_directory_) : stopped_log_position_};
+              member_ && !has_quorum ? read_log_position(wal_directory_) : stopped_log_position_,
+          .cluster_id = has_quorum ? 0 : read_cluster_id(wal_directory_)};
 }
 
 void EtcdSupervisor::report_damage(const Error& error) {

@@ -92,12 +92,15 @@ Task<std::vector<NodeRecord>> OperatorClient::fetch_cached_nodes() {
   co_return membership.nodes;
 }
 
-Task<Status> OperatorClient::change_membership(std::string target, std::string body) {
+Task<Result<std::string>> OperatorClient::call_control_node(HttpCall call) {
   std::vector<Address> addresses = control_addresses_;
   for (const Address& address : foreign_addresses_) std::erase(addresses, address);
   NodeGroupClient control_nodes(*network_, std::move(addresses), Role::Control);
-  VOXCAST_CO_RETURN_IF_ERROR(
-      co_await control_nodes.call_any_node({std::move(target), std::move(body)}));
+  co_return co_await control_nodes.call_any_node(std::move(call));
+}
+
+Task<Status> OperatorClient::change_membership(std::string target, std::string body) {
+  VOXCAST_CO_RETURN_IF_ERROR(co_await call_control_node({std::move(target), std::move(body)}));
   co_return Status();
 }
 

@@ -33,6 +33,7 @@ class OperatorClient {
   Task<std::vector<NodeRecord>> fetch_cached_nodes();
   // target is one of control_routes.
   Task<Status> change_membership(std::string target, std::string body);
+  Task<Result<std::string>> call_control_node(HttpCall call);
 
   // Runs the loop until task has ended.
   template <typename Outcome>

@@ -21,6 +21,11 @@ constexpr Duration confirmation_interval = 50ms;
 constexpr Duration confirmation_timeout = 6s;
 constexpr Duration conflict_timeout = 10s;
 
+struct CommandTime {
+  ClusterTime time;
+  bool is_current = true;  // Otherwise the cluster time may be any later one.
+};
+
 // Fails for a control node, and for a node that is not synchronized yet.
 Task<Result<ClusterTime>> fetch_node_time(HttpClient& client, NodeRecord node) {
   const Result<nlohmann::json> status = co_await fetch_node_status(client, node);
@@ -32,8 +37,8 @@ Task<Result<ClusterTime>> fetch_node_time(HttpClient& client, NodeRecord node) {
 }
 
 // Returns a time during this call: going live then exposes no frame from before the command, and
-// withholds none from after it.
-Task<ClusterTime> fetch_cluster_time(OperatorClient& client, const Membership& membership) {
+// withholds none from after it. If no node has one, returns a time after the last capture, or zero.
+Task<CommandTime> fetch_cluster_time(OperatorClient& client, const Membership& membership) {
   std::vector<Task<Result<ClusterTime>>> requests;
   for (const NodeRecord& node : membership.nodes)
     requests.push_back(fetch_node_time(client.get_http_client(), node));
@@ -43,7 +48,11 @@ Task<ClusterTime> fetch_cluster_time(OperatorClient& client, const Membership& m
   for (const Result<ClusterTime>& time : times) {
     if (time) latest_time = std::max(latest_time, *time);
   }
-  co_return latest_time;
+  if (latest_time != ClusterTime()) co_return CommandTime{latest_time};
+  const Result<std::string> body =
+      co_await client.call_control_node({control_routes::estimate_cluster_time});
+  const Result<ClusterTime> estimate = body ? parse_json_value<ClusterTime>(*body) : body.error();
+  co_return CommandTime{estimate ? *estimate : ClusterTime(), false};
 }
 
 // Returns the time of the stage's record or tombstone, or zero if it has neither.
@@ -65,12 +74,12 @@ Error make_overtaken_error(const Membership& membership, const StageName& name) 
 
 // Stores the state of stage, on condition that the stored one is still that of membership.
 Task<Status> put_stage(OperatorClient& client, const Membership& membership, StageRecord stage,
-                       ClusterTime cluster_now) {
+                       CommandTime cluster_now) {
   const StageRecord* current = find_stage(membership, stage.name);
   ClusterTime expected_change_time = get_change_time(membership, stage.name);
   // Such a time would be later than every change that follows.
-  if (current != nullptr && cluster_now != ClusterTime() &&
-      has_future_change_time(*current, cluster_now)) {
+  if (current != nullptr && cluster_now.is_current &&
+      has_future_change_time(*current, cluster_now.time)) {
     VOXCAST_CO_RETURN_IF_ERROR(
         co_await commit_change(client, control_routes::reset_stage_time,
                                format_membership_json(*current), [&](const Membership& stored) {
@@ -78,7 +87,7 @@ Task<Status> put_stage(OperatorClient& client, const Membership& membership, Sta
                                }));
     expected_change_time = ClusterTime();
   }
-  stage.state_change_time = std::max(expected_change_time + 1us, cluster_now);
+  stage.state_change_time = std::max(expected_change_time + 1us, cluster_now.time);
   stage.state_changes.clear();
   const auto is_this_change = [&](const StageStateChange& change) {
     return change.time == stage.state_change_time && change.state == stage.state;
@@ -182,8 +191,8 @@ Task<Result<Membership>> store_stage_state(OperatorClient& client, StageName nam
     if (!is_needed) co_return membership;
     StageRecord stage = *current;
     stage.state = state;
-    const ClusterTime cluster_now = co_await fetch_cluster_time(client, *membership);
-    const ClusterTime cluster_start_time = cluster_now - (get_monotonic_time() - start_time);
+    const CommandTime cluster_now = co_await fetch_cluster_time(client, *membership);
+    const ClusterTime cluster_start_time = cluster_now.time - (get_monotonic_time() - start_time);
     const Status status = co_await put_stage(client, *membership, stage, cluster_now);
     current->state = state;
     if (status) co_return membership;
@@ -240,9 +249,9 @@ Task<Status> apply_stage_settings(OperatorClient& client, StageRecord stage) {
   VOXCAST_CO_RETURN_IF_ERROR(membership);
   const StageRecord* current = find_stage(*membership, stage.name);
   if (current != nullptr && has_same_settings(*current, stage)) co_return Status();
-  const ClusterTime cluster_now = co_await fetch_cluster_time(client, *membership);
+  const CommandTime cluster_now = co_await fetch_cluster_time(client, *membership);
   if (current != nullptr) {
-    stage.settings_change_time = cluster_now;
+    stage.settings_change_time = cluster_now.time;
     const auto is_stored = [&](const Membership& stored) {
       const StageRecord* record = find_stage(stored, stage.name);
       return record != nullptr && has_same_settings(*record, stage);

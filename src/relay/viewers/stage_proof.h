@@ -10,6 +10,7 @@ namespace voxcast {
 StageProof issue_stage_proof(const AccessVerifier& verifier, ClusterTime cluster_now,
                              const ShardStage& stage);
 // Returns the state in proof if a relay has just signed it for stage, and it is the later version.
+// The caller must verify the control node's signature in the result.
 std::optional<StageStateVersion> read_later_state(const AccessVerifier& verifier,
                                                   ClusterTime cluster_now, const ShardStage& stage,
                                                   const StageProof& proof);

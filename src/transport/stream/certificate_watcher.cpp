@@ -49,12 +49,18 @@ std::shared_ptr<SSL_CTX> CertificateWatcher::get_context() const {
   return context_;
 }
 
+std::string CertificateWatcher::get_certificate_pem() const {
+  const std::scoped_lock lock(mutex_);
+  return certificate_pem_;
+}
+
 Status CertificateWatcher::reload_if_changed() {
   const std::string contents =
       read_contents_or_error(certificate_path_) + read_contents_or_error(private_key_path_);
   if (std::exchange(last_contents_, contents) == contents) return {};
 
-  VOXCAST_RETURN_IF_ERROR(load_certified_key(certificate_path_, private_key_path_));
+  const Result<CertifiedKey> own = load_certified_key(certificate_path_, private_key_path_);
+  VOXCAST_RETURN_IF_ERROR(own);
   SslContextPointer context(SSL_CTX_new(TLS_server_method()));
   if (!context ||
       SSL_CTX_use_certificate_chain_file(context.get(), certificate_path_.c_str()) != 1 ||
@@ -70,6 +76,7 @@ Status CertificateWatcher::reload_if_changed() {
   accept_cluster_protocol(*context, *cluster_context_);
   const std::scoped_lock lock(mutex_);
   context_ = std::move(context);
+  certificate_pem_ = own->certificate_pem;
   return {};
 }
 

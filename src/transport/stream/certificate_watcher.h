@@ -20,6 +20,8 @@ class CertificateWatcher {
   // Fails if the files are invalid now.
   Status start_watching();
   std::shared_ptr<SSL_CTX> get_context() const;
+  // The chain that get_context() presents.
+  std::string get_certificate_pem() const;
 
  private:
   Status reload_if_changed();
@@ -30,6 +32,7 @@ class CertificateWatcher {
   std::optional<std::string> last_contents_;
   mutable std::mutex mutex_;
   std::shared_ptr<SSL_CTX> context_;
+  std::string certificate_pem_;
   std::jthread thread_;
 };
 

@@ -63,6 +63,12 @@ class AsioTcpListener final : public TcpListener {
 
 }  // namespace
 
+std::size_t compute_connection_limit(const TcpListenerOptions& options,
+                                     std::size_t descriptor_limit) {
+  return std::min({options.max_connection_count, descriptor_limit / 4,
+                   descriptor_limit / 2 / options.shard_count});
+}
+
 Result<std::unique_ptr<TcpListener>> TcpListener::open(EventLoop& loop,
                                                        const TcpListenerOptions& options,
                                                        Callback callback) {
@@ -74,8 +80,7 @@ Result<std::unique_ptr<TcpListener>> TcpListener::open(EventLoop& loop,
     acceptor.bind(endpoint);
     acceptor.listen();
     fcntl(acceptor.native_handle(), F_SETFD, FD_CLOEXEC);
-    const std::size_t slot_count =
-        std::min(options.max_connection_count, raise_descriptor_limit() / 4);
+    const std::size_t slot_count = compute_connection_limit(options, raise_descriptor_limit());
     return {std::make_unique<AsioTcpListener>(loop, std::move(acceptor), slot_count,
                                               std::move(callback))};
   } catch (const boost::system::system_error& exception) {

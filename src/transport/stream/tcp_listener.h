@@ -8,10 +8,15 @@ struct TcpListenerOptions {
   SocketAddress address;
   bool is_shared = false;  // With other listeners, over which the kernel spreads the connections.
   std::size_t max_connection_count = 8192;  // A TLS connection holds about 120 KiB of buffers.
+  std::size_t shard_count = 1;              // The listeners that share the port.
 };
 
-// Accepts TCP connections, up to a quarter of the process's file descriptor limit, which it first
-// raises to the hard limit. One source address can hold half of those connections.
+// A listener gets a quarter of the descriptors at most, and all listeners of one port half.
+std::size_t compute_connection_limit(const TcpListenerOptions& options,
+                                     std::size_t descriptor_limit);
+
+// Accepts TCP connections, up to compute_connection_limit(). It first raises the process's file
+// descriptor limit to the hard limit. One source address can hold half of those connections.
 class TcpListener {
  public:
   using Callback =

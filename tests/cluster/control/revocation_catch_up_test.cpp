@@ -7,7 +7,9 @@
 #include <gtest/gtest.h>
 
 #include "cluster/control/control_service.h"
+#include "cluster/test_signature.h"
 #include "cluster/virtual_services.h"
+#include "support/expected_failure.h"
 
 namespace voxcast::testing_services {
 namespace {
@@ -20,10 +22,12 @@ using TicketIds = std::vector<std::string>;
 
 class RevocationCatchUpTest : public testing::Test {
  protected:
-  void serve_revocations(const NodeRecord& node, const TicketIds& ids) {
-    servers[node.name] = [ids](TimePoint, const HttpRequest&, const HttpResponder& respond) {
-      const MembershipSnapshot snapshot{.membership = {.revoked_tickets = ids}};
-      respond({.body = format_membership_json(snapshot)});
+  void serve_revocations(const NodeRecord& node, const TicketIds& ids, bool is_signed = true) {
+    MembershipSnapshot cache{.membership = {.revoked_tickets = ids}};
+    const SnapshotSigner forger{[](std::string_view) { return std::string("forged"); }};
+    cache.signed_copies = {*format_signed_snapshot(cache, is_signed ? signer : forger)};
+    servers[node.name] = [cache](TimePoint, const HttpRequest&, const HttpResponder& respond) {
+      respond({.body = format_membership_json(cache)});
     };
   }
 
@@ -35,16 +39,16 @@ class RevocationCatchUpTest : public testing::Test {
 
   // Returns the relay's revocations at the completion, or nullopt if that exceeds timeout.
   std::optional<TicketIds> start_relay(Duration timeout) {
-    MembershipFollower follower(
-        client, {{"control"}}, own_relay, {{.membership = membership}},
-        {.handle_change = [] {}, .get_cluster_time = [] { return ClusterTime(100s); }});
-    std::optional<TicketIds> ids;
-    RevocationCatchUp catch_up(client, follower, own_relay.name,
-                               [&] { ids = follower.get_membership().revoked_tickets; });
-    clock.machines = {&service, &follower, &catch_up};
+    follower.emplace(
+        client, std::vector<Address>{{"control"}}, own_relay,
+        CachedMembership{{.membership = membership}},
+        MembershipFollowerCallbacks{.handle_change = [] {},
+                                    .get_cluster_time = [] { return ClusterTime(100s); }});
+    catch_up.emplace(client, *follower, own_relay.name, signer,
+                     [this] { initial_ids = follower->get_membership().revoked_tickets; });
+    clock.machines = {&service, &*follower, &*catch_up};
     clock.advance_by(timeout);
-    clock.machines.clear();
-    return ids;
+    return initial_ids;
   }
 
   VirtualClock clock;
@@ -53,6 +57,10 @@ class RevocationCatchUpTest : public testing::Test {
   VirtualHttpClient::Servers servers;
   VirtualHttpClient client{clock, servers, Role::Relay, own_relay.name};
   std::vector<HttpResponder> responders;
+  SnapshotSigner signer = make_test_signer();
+  std::optional<MembershipFollower> follower;
+  std::optional<RevocationCatchUp> catch_up;
+  std::optional<TicketIds> initial_ids;
 };
 
 TEST_F(RevocationCatchUpTest, MergesThePeersListsWithoutAControlNode) {
@@ -80,6 +88,27 @@ TEST_F(RevocationCatchUpTest, AsksNoPeerIfAControlNodeAnswers) {
   withhold_responses(encoder);
   EXPECT_EQ(start_relay(100ms), TicketIds());
   EXPECT_TRUE(responders.empty());
+}
+
+TEST_F(RevocationCatchUpTest, TakesUnsignedRevocationsOnlyFromAnEncoder) {
+  serve_revocations(encoder, {"a"}, false);
+  serve_revocations(other_relay, {"b"}, false);
+  EXPECT_EQ(start_relay(300ms), TicketIds{"a"});
+}
+
+TEST_F(RevocationCatchUpTest, AsksASilentPeerAgainAlthoughAStaleOneHasAnswered) {
+  serve_revocations(other_relay, {});
+  start_relay(3s);
+  serve_revocations(encoder, {"a"});
+  clock.advance_by(11s);
+  EXPECT_EQ(follower->get_membership().revoked_tickets, TicketIds{"a"});
+}
+
+TEST_F(RevocationCatchUpTest, AdmitsNoViewerBeforeItHasTheCurrentList) {
+  start_relay(3s);
+  serve_revocations(encoder, {"a"});
+  clock.advance_by(11s);
+  VOXCAST_EXPECT_FAILURE("S1", [&] { EXPECT_EQ(initial_ids, TicketIds{"a"}); });
 }
 
 }  // namespace

@@ -5,6 +5,7 @@
 #include "cluster/control/control_routes.h"
 #include "cluster/control/control_service.h"
 #include "cluster/control/membership_follower.h"
+#include "cluster/test_signature.h"
 #include "cluster/topology.h"
 #include "cluster/virtual_services.h"
 #include "support/expected_failure.h"
@@ -13,10 +14,6 @@ namespace voxcast::testing_services {
 namespace {
 
 using enum StageState;
-
-std::string compute_signature(std::string_view text) {
-  return std::to_string(std::hash<std::string_view>()(text));
-}
 
 class StoreRebuildTest : public testing::Test {
  protected:
@@ -27,12 +24,8 @@ class StoreRebuildTest : public testing::Test {
     const MembershipSnapshot configured{
         .store_id = std::to_string(stores.size()),
         .membership = {{{.name = "configured", .address = {"host", 1}}}, {{"main", Rehearsal}}}};
-    const SnapshotSigner signer{compute_signature,
-                                [](std::string_view text, std::string_view signature) {
-                                  return signature == compute_signature(text);
-                                }};
     ControlService& service =
-        services.emplace_back(stores.emplace_back(clock), configured, signer,
+        services.emplace_back(stores.emplace_back(clock), configured, make_test_signer(),
                               [this] { return clock.now.time_since_epoch(); });
     servers["control"] = [&service](TimePoint, HttpRequest request, HttpResponder responder) {
       service.handle_request(std::move(request), std::move(responder));
@@ -147,6 +140,47 @@ TEST_F(StoreRebuildTest, AnEncodersOldDiskAloneDoesNotPutAStageOnAir) {
   rebuild_store();
   start_node(Role::Encoder, "encoder", old_disk);
   VOXCAST_EXPECT_FAILURE("W5", [&] { EXPECT_NE(get_stored().stages.at(0).state, Live); });
+}
+
+TEST_F(StoreRebuildTest, ANodeKeepsAVerifiableStateAcrossARestartAndARebuild) {
+  put_stage({"main", Hold, ClusterTime(5s)});
+  const MembershipSnapshot cache = start_node(Role::Relay, "relay").get_cache();
+  rebuild_store();
+  const StageRecord stage = start_node(Role::Relay, "other", cache).get_membership().stages.at(0);
+  EXPECT_EQ(stage.state_signature.bytes,
+            compute_test_signature(format_signed_state("main", get_state_version(stage))));
+}
+
+TEST_F(StoreRebuildTest, AnUnsignedBackupRestoresItsRevocations) {
+  ASSERT_EQ(send_request(control_routes::revoke_tickets, R"(["refunded"])")->status, 200);
+  MembershipSnapshot backup = take_backup();
+  backup.signed_copies.clear();
+  rebuild_store();
+  start_node(Role::Archive, "archive", backup);
+  VOXCAST_EXPECT_FAILURE("OPERATOR-4", [&] { EXPECT_EQ(get_stored().revoked_tickets.size(), 1U); });
+}
+
+TEST_F(StoreRebuildTest, TheClusterTimeFollowsTheEncodersReportsAndStopsAfterTheLast) {
+  const auto estimate_time = [&] {
+    return ClusterTime(
+        Duration(std::stoll(send_request(control_routes::estimate_cluster_time, "")->body)));
+  };
+  const auto report_time = [&](Role role) {
+    VirtualHttpClient client(clock, servers, role, "reporter");
+    const auto response = clock.wait_for_callback<Result<HttpResponse>>([&](auto callback) {
+      client.send_request({"control"}, Role::Control,
+                          {.target = control_routes::report_cluster_time, .body = "500000000"}, 5s,
+                          callback);
+    });
+    return response->status;
+  };
+  EXPECT_EQ(report_time(Role::Relay), 403);
+  EXPECT_EQ(estimate_time(), ClusterTime());
+  EXPECT_EQ(report_time(Role::Encoder), 200);
+  clock.advance_by(1s);
+  EXPECT_LT(std::chrono::abs(estimate_time() - ClusterTime(501s)), 200ms);
+  clock.advance_by(1min);
+  EXPECT_EQ(estimate_time(), ClusterTime(502s));
 }
 
 }  // namespace

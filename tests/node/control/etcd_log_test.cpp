@@ -46,5 +46,10 @@ TEST(EtcdLog, ChecksumsRejectAChangedPositionAndAcceptATornWrite) {
   EXPECT_TRUE(has_valid_checksums(torn_file));
 }
 
+TEST(EtcdLog, ReadsTheClusterId) {
+  EXPECT_EQ(read_cluster_id(fixture_directory), 0xcdf818194e3a8c32U);
+  EXPECT_EQ(read_cluster_id(fixture_directory / "missing"), 0U);
+}
+
 }  // namespace
 }  // namespace voxcast

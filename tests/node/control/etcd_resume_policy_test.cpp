@@ -17,7 +17,9 @@ std::string start_members(Members& members) {
     EtcdMemberState& member = members[index];
     Members peers = members;
     peers.erase(peers.begin() + static_cast<std::ptrdiff_t>(index));
-    member.is_running |= member.has_data && may_resume(member, peers);
+    EtcdMemberState own = member;
+    exclude_other_clusters(own, peers);
+    member.is_running |= own.has_data && may_resume(own, peers);
     if (member.is_running) names += member.name;
   }
   return names;
@@ -92,6 +94,26 @@ TEST(EtcdResumePolicy, OnlyTheNewestLogRecoversAndOnlyIfNoOtherClusterCanForm) {
   EXPECT_FALSE(may_recover(member, {}));
   const EtcdMemberState founder{.run_id = 1, .cluster_token = 1, .has_data = true};
   EXPECT_FALSE(may_recover(founder, Members{empty, empty}));
+}
+
+TEST(EtcdResumePolicy, ALongerLogOfAnotherClusterDoesNotBlockTheQuorum) {
+  for (const bool is_running : {false, true}) {
+    Members members = make_members({2, 10}, {2, 20}, {9, 90});
+    members[0].cluster_id = members[1].cluster_id = 1;
+    members[2].cluster_id = 2;
+    members[2].is_running = is_running;
+    EXPECT_EQ(start_members(members), is_running ? "abc" : "ab");
+  }
+}
+
+TEST(EtcdResumePolicy, OfTwoClustersWithOneDiskEachOnlyOneResumesAndRecovers) {
+  Members members = make_members({9, 90}, {2, 20}, {});
+  members[0].cluster_id = members[0].run_id = 1;
+  members[1].cluster_id = 2;
+  members[2].has_data = false;
+  EXPECT_EQ(start_members(members), "a");
+  exclude_other_clusters(members[0], std::span(members).subspan(1));
+  EXPECT_TRUE(may_recover(members[0], std::span(members).subspan(1)));
 }
 
 }  // namespace

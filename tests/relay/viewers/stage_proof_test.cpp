@@ -78,5 +78,44 @@ TEST_F(PartitionedStageTest, RelayIgnoresAnUnsignedStaleOrSupersededProof) {
   EXPECT_FALSE(is_playing_after(superseded_live));
 }
 
+// The author's own membership has the forged state, so it uses every path to pass that on.
+TEST_F(PartitionedStageTest, NeitherARelayNorARigCanAuthorAState) {
+  network.heal_partitions();
+  auto& rig_host =
+      network.add_host({.name = "rig", .role = Role::Rig, .region = "near", .stage = "main"});
+  membership.nodes.push_back(rig_host.record);
+  RigServer rig(rig_host, {.node_name = "rig"});
+  rig_host.set_handler(&rig);
+  rig.set_membership(rig_host.get_time(), membership);
+  broadcast_membership();
+  network.run_for(2s);
+  set_stage_state(StageState::Hold, "encoder-0");
+  network.run_for(1s);
+
+  StageRecord& stage = membership.stages[0];
+  stage.state = StageState::Live;
+  stage.state_change_time = get_cluster_time();
+  send_membership("relay-0");
+  rig.set_membership(rig_host.get_time(), membership);
+  network.run_for(2s);
+  EXPECT_FALSE(is_playing_after(fetch_proof()));
+  for (const auto& [name, encoder] : encoders) {
+    for (const EncoderStageStatus& status : encoder->get_status().stages)
+      EXPECT_EQ(status.state.state, StageState::Hold) << name;
+  }
+}
+
+TEST_F(PartitionedStageTest, ALostSignedStateIsSentAgain) {
+  network.should_drop = [](const NodeRecord&, const NodeRecord&, ByteSpan message) {
+    return get_message_type(message) == MessageType::SignedStageState;
+  };
+  set_stage_state(StageState::Hold, "relay-0");
+  network.run_for(2s);
+  EXPECT_TRUE(is_playing(*viewer));
+  network.heal_partitions();
+  network.run_for(2s);
+  EXPECT_FALSE(is_playing(*viewer));
+}
+
 }  // namespace
 }  // namespace voxcast

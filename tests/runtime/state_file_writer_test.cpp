@@ -1,0 +1,80 @@
+#include "runtime/state_file_writer.h"
+
+#include <sched.h>
+#include <sys/mount.h>
+#include <sys/wait.h>
+#include <unistd.h>
+
+#include <fstream>
+#include <thread>
+
+#include <gtest/gtest.h>
+
+#include "core/time.h"
+#include "runtime/state_file.h"
+#include "runtime/temporary_directory.h"
+
+namespace voxcast {
+namespace {
+
+constexpr int no_mount_exit_status = 77;
+
+bool has_contents(const std::filesystem::path& path, std::string_view expected) {
+  const Result<StateFile> file = read_state_file(path);
+  return file && file->contents == expected;
+}
+
+// Mounts a file system of 1 MiB that only this process sees.
+bool mount_small_disk(const std::filesystem::path& directory) {
+  const uid_t user_id = getuid();
+  const gid_t group_id = getgid();
+  if (unshare(CLONE_NEWUSER | CLONE_NEWNS) != 0) return false;
+  std::ofstream("/proc/self/setgroups") << "deny";
+  std::ofstream("/proc/self/uid_map") << "0 " << user_id << " 1";
+  std::ofstream("/proc/self/gid_map") << "0 " << group_id << " 1";
+  return mount("tmpfs", directory.c_str(), "tmpfs", 0, "size=1m") == 0;
+}
+
+// Returns an exit status.
+int save_on_full_disk(const std::filesystem::path& directory) {
+  if (!mount_small_disk(directory)) return no_mount_exit_status;
+  StateFileWriter().save_file(directory / "state", "live", true);
+  for (const char* state : {"hold", "live", "ended"}) {
+    std::ofstream(directory / "filler", std::ios::app) << std::string(1 << 20, 'x');
+    if (write_state_file(directory / "other", state)) return 2;
+    StateFileWriter().save_file(directory / "state", state, true);
+    if (!has_contents(directory / "state", state)) return 1;
+  }
+  return 0;
+}
+
+TEST(StateFileWriter, RepeatsAFailedWriteWithTheLatestContents) {
+  const TemporaryDirectory directory;
+  const std::filesystem::path path = directory.get_path() / "a/state";
+  // Files are written in the order of their paths, so this one follows a failure.
+  const std::filesystem::path marker_path = directory.get_path() / "b";
+  StateFileWriter writer;
+  writer.save_file(path, "live");
+  writer.save_file(path, "hold");
+  writer.save_file(marker_path, "marker");
+  while (!std::filesystem::exists(marker_path)) std::this_thread::sleep_for(1ms);
+
+  std::filesystem::create_directory(path.parent_path());
+  writer.retry_failed_writes();
+  for (int attempt = 0; attempt < 1000 && !std::filesystem::exists(path); ++attempt)
+    std::this_thread::sleep_for(10ms);
+  EXPECT_TRUE(has_contents(path, "hold"));
+}
+
+TEST(StateFileWriter, SavesEachChangeOnAFullDisk) {
+  const TemporaryDirectory directory;
+  const pid_t process_id = fork();
+  if (process_id == 0) _exit(save_on_full_disk(directory.get_path()));
+  int status = 0;
+  ASSERT_EQ(waitpid(process_id, &status, 0), process_id);
+  if (WEXITSTATUS(status) == no_mount_exit_status) GTEST_SKIP() << "no user namespaces";
+  EXPECT_EQ(status, 0);
+}
+
+}  // namespace
+}  // namespace voxcast
