@@ -9,7 +9,10 @@
 - **OPERATOR-12:** A changed `peer_listen` added a fourth voter. The old member is now also found by its name.
 - **OPERATOR-23:** A node whose file lacked the others formed its own etcd, and took a hold. It stops serving when an unlisted control node asks
   it, and commands ignore an etcd without a majority of their control nodes.
-- **Tests:** `ALongerLogOfAnotherClusterDoesNotBlockTheQuorum`, `OfTwoClustersWithOneDiskEachOnlyOneResumesAndRecovers`, and four in
+- **Faults of earlier fixes:** A later tester (a model) found that commands failed once two lost control nodes were removed, and that a
+  replacement with a new name counted as silent at the next restart. Removed nodes now count toward that majority, and members accept
+  any name that answers at only one address.
+- **Tests:** `ALongerLogOfAnotherClusterDoesNotBlockTheQuorum`, `OfTwoClustersWithOneDiskEachOnlyOneResumesAndRecovers`, and six in
   test_control_commands.py. The five scripts pass.
 
 Two suspicions about `EtcdStore` were not bugs, by reading. etcd sets a range's `more` flag only if the request has a limit, and callers

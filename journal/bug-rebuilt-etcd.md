@@ -8,6 +8,8 @@
   node that knows of no other answers "unavailable".
 - **Downgrade:** 6c8a6fd cannot read a file with a checksum, and cannot be changed. The procedure in the changelog now converts the file. The
   tester's script passes with that step, and fails without it.
+- **Faults of the first fix:** A later tester (a model) found that a backup restored under new names brought the lost machines back, and that
+  removals by 0.1.0 had no tombstone. A copy that does not list its holder now adds no node, and control nodes add the missing tombstones.
 - **Cost:** `membership.json` has twice the size. After a restore, the operator must run `stage live`.
 - **Open:** A backup of 0.1.0 has no signature (OPERATOR-4). Accepting it would let any archive node's key revoke tickets, so the operator
   repeats its revocations with one command. See also [W5](bug-limits-without-etcd.md).

@@ -39,7 +39,9 @@ struct StageRecord {
   // In ascending order of time. Read it with list_state_changes().
   std::vector<StageStateChange> state_changes;
   ClusterTime settings_change_time;  // Orders copies of the settings, independently of the state.
-  StateSignature state_signature;    // Added by the control node that serves the record.
+  // No node had the cluster time, so state_change_time may be too early.
+  bool has_estimated_time = false;
+  StateSignature state_signature;  // Added by the control node that serves the record.
   bool operator==(const StageRecord&) const = default;
 };
 

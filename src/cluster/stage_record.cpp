@@ -31,6 +31,34 @@ ShowBoundary merge_show_boundaries(const StageRecord& earlier, const StageRecord
   return is_known ? later.show : show;
 }
 
+StageRecord merge_by_change_time(const StageRecord& stage, const StageRecord& other) {
+  const bool is_other_later = other.state_change_time > stage.state_change_time;
+  StageRecord merged = is_other_later ? other : stage;
+  const StageRecord& earlier = is_other_later ? stage : other;
+  if (earlier.settings_change_time > merged.settings_change_time) {
+    copy_stage_settings(earlier, merged);
+    merged.settings_change_time = earlier.settings_change_time;
+  }
+  // A record from a configuration file describes no past state.
+  if (earlier.state_change_time == ClusterTime()) return merged;
+  merged.show = merge_show_boundaries(earlier, merged);
+  if (earlier.state_changes.empty()) return merged;
+
+  std::vector<StageStateChange> changes = list_state_changes(merged);
+  for (const StageStateChange& change : list_state_changes(earlier)) {
+    const auto position =
+        std::ranges::lower_bound(changes, change.time, {}, &StageStateChange::time);
+    if (position != changes.end() && position->time == change.time) {
+      position->follows_gap = position->follows_gap && change.follows_gap;
+    } else {
+      changes.insert(position, change);
+    }
+  }
+  truncate_changes(changes);
+  if (changes != list_state_changes(merged)) merged.state_changes = std::move(changes);
+  return merged;
+}
+
 }  // namespace
 
 std::vector<StageStateChange> list_state_changes(const StageRecord& stage) {
@@ -71,30 +99,12 @@ bool has_same_settings(const StageRecord& stage, const StageRecord& other) {
 }
 
 StageRecord merge_stage_records(const StageRecord& stage, const StageRecord& other) {
-  const bool is_other_later = other.state_change_time > stage.state_change_time;
-  StageRecord merged = is_other_later ? other : stage;
-  const StageRecord& earlier = is_other_later ? stage : other;
-  if (earlier.settings_change_time > merged.settings_change_time) {
-    copy_stage_settings(earlier, merged);
-    merged.settings_change_time = earlier.settings_change_time;
-  }
-  // A record from a configuration file describes no past state.
-  if (earlier.state_change_time == ClusterTime()) return merged;
-  merged.show = merge_show_boundaries(earlier, merged);
-  if (earlier.state_changes.empty()) return merged;
-
-  std::vector<StageStateChange> changes = list_state_changes(merged);
-  for (const StageStateChange& change : list_state_changes(earlier)) {
-    const auto position =
-        std::ranges::lower_bound(changes, change.time, {}, &StageStateChange::time);
-    if (position != changes.end() && position->time == change.time) {
-      position->follows_gap = position->follows_gap && change.follows_gap;
-    } else {
-      changes.insert(position, change);
-    }
-  }
-  truncate_changes(changes);
-  if (changes != list_state_changes(merged)) merged.state_changes = std::move(changes);
+  StageRecord merged = merge_by_change_time(stage, other);
+  if (!stage.has_estimated_time || stage.state == StageState::Live) return merged;
+  if (merged.state != stage.state || merged.is_removed != stage.is_removed)
+    record_state_change(merged, stage.state, merged.state_change_time + 1us);
+  merged.is_removed = stage.is_removed;
+  merged.has_estimated_time = true;
   return merged;
 }
 

@@ -23,7 +23,8 @@ void copy_stage_settings(const StageRecord& source, StageRecord& target);
 bool has_same_settings(const StageRecord& stage, const StageRecord& other);
 
 // Returns the later state and the later settings of two copies, with the state changes and show
-// boundaries of both. stage wins a tie.
+// boundaries of both. stage, which is the stored copy, wins a tie. Its off-air state also wins if
+// it has an estimated time, since other is then from before a loss or rollback of the store.
 StageRecord merge_stage_records(const StageRecord& stage, const StageRecord& other);
 
 // The same for a copy of unknown age, which may predate the end of its show: a change to Live that

@@ -172,3 +172,28 @@ def test_status_reports_the_expiry_of_the_web_certificate_that_is_served(new_clu
     assert get_remaining_days() == 2
     (cluster.directory / "renewed.key").rename(key_path)
     wait_until(lambda: get_remaining_days() == 90, 10)
+
+
+def test_commands_work_after_the_removal_of_two_lost_control_nodes(new_cluster, control_processes):
+    cluster = new_cluster
+    for name in reversed(CONTROL_NAMES):
+        stop_process(control_processes[name])
+    start_control_node(cluster, "control-1", "--recover")
+    wait_until_ready(cluster, ["control-1"])
+    for name in ["control-2", "control-3"]:
+        cluster.run_command("node", "remove", name)
+    cluster.run_command("stage", "add", "side")
+
+
+def test_etcd_restarts_after_a_control_node_was_replaced_under_another_name(new_cluster, control_processes):
+    cluster = new_cluster
+    original_path = cluster.directory / "original.toml"
+    shutil.copy(cluster.config_path, original_path)
+    cluster.config_path.write_text(original_path.read_text().replace("control-3", "control-4"))
+    cluster.run_command("init", "--directory", cluster.directory)
+    for process in control_processes.values():
+        stop_process(process)
+    for name in ["control-1", "control-2"]:
+        start_control_node(cluster, name, "--config", original_path)
+    start_control_node(cluster, "control-4")
+    wait_until_ready(cluster, ["control-1", "control-2"])

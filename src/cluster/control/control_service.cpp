@@ -77,8 +77,10 @@ Task<Status> ControlService::refresh_periodically() {
 Task<Status> ControlService::keep_node_registered(NodeRecord node) {
   while (true) {
     co_await timer_.sleep_for(refresh_interval);
-    if (store_status_ && std::ranges::count(snapshot_.membership.nodes, node) == 0)
+    if (!store_status_) continue;
+    if (std::ranges::count(snapshot_.membership.nodes, node) == 0)
       std::ignore = co_await membership_store_.put_node(node);
+    std::ignore = co_await membership_store_.record_missing_nodes(snapshot_);
   }
 }
 
@@ -156,7 +158,7 @@ Task<Status> ControlService::change_membership(HttpRequest request) {
   if (request.target == control_routes::revoke_tickets)
     co_return co_await revoke_tickets(std::move(request));
   if (request.target == control_routes::restore_snapshot)
-    co_return co_await restore_snapshot(std::move(request.body));
+    co_return co_await restore_snapshot(std::move(request));
   if (request.target == control_routes::register_node) {
     const Result<NodeRecord> node = parse_membership_json<NodeRecord>(request.body);
     VOXCAST_CO_RETURN_IF_ERROR(node);
@@ -189,15 +191,16 @@ Task<Status> ControlService::change_membership(HttpRequest request) {
   co_return make_error(ErrorCode::NotFound, "unknown target " + request.target);
 }
 
-Task<Status> ControlService::restore_snapshot(std::string body) {
+Task<Status> ControlService::restore_snapshot(HttpRequest request) {
   // All nodes send nearly the same copy at once. Those that are refused poll again.
   if (is_restoring_) co_return make_error(ErrorCode::Conflict, "another copy is being restored");
-  const Result<MembershipSnapshot> copy = verify_signed_snapshot(body, signer_);
+  const Result<MembershipSnapshot> copy = verify_signed_snapshot(request.body, signer_);
   VOXCAST_CO_RETURN_IF_ERROR(copy);
   is_restoring_ = true;
   Status status = co_await wait_for_refresh();
   if (status)
-    status = co_await membership_store_.restore_records(find_lost_records(*copy, snapshot_));
+    status = co_await membership_store_.restore_records(
+        find_lost_records(*copy, snapshot_, request.peer_name));
   is_restoring_ = false;
   co_return status;
 }

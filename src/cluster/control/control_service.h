@@ -26,7 +26,8 @@ class ControlService : public StateMachine {
   Task<Status> remove_expired_node(const NodeName& name) {
     return membership_store_.remove_expired_node(name);
   }
-  // Registers node, which is this control node, whenever the store lacks it. Never ends.
+  // Registers node, which is this control node, whenever the store lacks it, and records the
+  // absence of other configured nodes. Never ends.
   Task<Status> keep_node_registered(NodeRecord node);
 
  private:
@@ -39,7 +40,7 @@ class ControlService : public StateMachine {
   Task<Result<std::string>> poll_membership(std::string known_version);
   Task<Result<std::string>> serve_time_request(HttpRequest request);
   Task<Status> revoke_tickets(HttpRequest request);
-  Task<Status> restore_snapshot(std::string body);
+  Task<Status> restore_snapshot(HttpRequest request);
   Task<Status> change_membership(HttpRequest request);
   Task<Result<std::string>> execute_archive_transaction(std::string body);
 

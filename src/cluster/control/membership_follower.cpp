@@ -22,7 +22,7 @@ MembershipFollower::MembershipFollower(HttpClient& client, std::vector<Address> 
                                        MembershipFollowerCallbacks callbacks)
     : control_nodes_(client, std::move(control_addresses), Role::Control),
       own_record_(std::move(own_record)),
-      copies_(std::exchange(cache.snapshot.signed_copies, {})),
+      copies_(std::exchange(cache.snapshot.signed_copies, {}), own_record_.name),
       view_(std::move(cache), own_record_.role == Role::Encoder),
       callbacks_(std::move(callbacks)) {
   timer_.start_timer(confirmation_timeout, [this](TimePoint, const Error&) {

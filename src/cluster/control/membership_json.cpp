@@ -29,12 +29,32 @@ static void from_json(const nlohmann::json& json, StateSignature& signature) {
   signature.bytes = boost::algorithm::unhex(json.get<std::string>());
 }
 
+static void visit_stage_fields(auto& stage, const auto& visit) {
+  visit("name", stage.name);
+  visit("state", stage.state);
+  visit("state_change_time", stage.state_change_time);
+  visit("frame_rate_hz", stage.frame_rate_hz);
+  visit("volume_m", stage.volume_m);
+  visit("voxel_size_m", stage.voxel_size_m);
+  visit("base_layer_cap_mbps", stage.base_layer_cap_mbps);
+  visit("is_removed", stage.is_removed);
+  visit("show", stage.show);
+  visit("color_quality", stage.color_quality);
+  visit("state_changes", stage.state_changes);
+  visit("settings_change_time", stage.settings_change_time);
+  visit("has_estimated_time", stage.has_estimated_time);
+  visit("state_signature", stage.state_signature);
+}
+static void to_json(nlohmann::json& json, const StageRecord& stage) {
+  visit_stage_fields(stage, [&](const char* key, const auto& value) { json[key] = value; });
+  if (!stage.has_estimated_time) json.erase("has_estimated_time");
+  if (stage.state_signature.bytes.empty()) json.erase("state_signature");
+}
 // Records that earlier releases stored lack the later fields.
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(StageRecord, name, state, state_change_time,
-                                                frame_rate_hz, volume_m, voxel_size_m,
-                                                base_layer_cap_mbps, is_removed, show,
-                                                color_quality, state_changes, settings_change_time,
-                                                state_signature)
+static void from_json(const nlohmann::json& json, StageRecord& stage) {
+  visit_stage_fields(stage, [&](const char* key, auto& value) { value = json.value(key, value); });
+}
+
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(Membership, nodes, stages, revoked_tickets)
 
 static void to_json(nlohmann::json& json, const MembershipSnapshot& snapshot) {

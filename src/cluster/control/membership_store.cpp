@@ -126,6 +126,16 @@ Task<Status> MembershipStore::write_node(NodeName name, std::optional<NodeRecord
   co_return co_await apply_change(std::move(change));
 }
 
+Task<Status> MembershipStore::record_missing_nodes(const MembershipSnapshot& stored) {
+  MembershipSnapshot tombstones;
+  for (const NodeRecord& node : initial_snapshot_.membership.nodes) {
+    if (!stored.node_versions.contains(node.name) &&
+        find_node(stored.membership, node.name) == nullptr)
+      tombstones.node_versions[node.name] = 1;
+  }
+  return restore_records(std::move(tombstones));
+}
+
 Task<Status> MembershipStore::restore_records(MembershipSnapshot lost) {
   for (const StageRecord& stage : lost.membership.stages)
     VOXCAST_CO_RETURN_IF_ERROR(co_await restore_stage(stage));
@@ -165,6 +175,7 @@ Task<Status> MembershipStore::put_stage(StageRecord stage,
   if (stored->revision == 0 && stage.state == StageState::Live) changed.show = {};
   update_settings(changed, stage, stage.state_change_time);
   changed.is_removed = false;
+  changed.has_estimated_time = stage.has_estimated_time;
   co_return co_await swap_stage(stored->revision, changed);
 }
 

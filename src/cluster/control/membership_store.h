@@ -21,6 +21,9 @@ class MembershipStore {
   Task<Status> remove_node(NodeName name);
   // Leaves none, since the names of expired relays are unbounded, and a restored one expires again.
   Task<Status> remove_expired_node(const NodeName& name);
+  // Adds a tombstone for each configured node that stored lacks, as after a removal by 0.1.0. Any
+  // registration supersedes it.
+  Task<Status> record_missing_nodes(const MembershipSnapshot& stored);
   // Takes the result of find_lost_records().
   Task<Status> restore_records(MembershipSnapshot lost);
   // Fails with Conflict if the stage exists, unless stage.state_change_time exceeds the stored one.

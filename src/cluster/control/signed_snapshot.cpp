@@ -68,14 +68,17 @@ Result<MembershipSnapshot> verify_signed_snapshot(std::string_view text,
 }
 
 MembershipSnapshot find_lost_records(const MembershipSnapshot& copy,
-                                     const MembershipSnapshot& stored) {
+                                     const MembershipSnapshot& stored,
+                                     const NodeName& holder_name) {
   MembershipSnapshot lost;
   for (const auto& [name, version] : copy.node_versions) {
-    if (version > get_node_version(stored, name)) lost.node_versions[name] = version;
+    if (find_node(copy.membership, name) == nullptr && version > get_node_version(stored, name))
+      lost.node_versions[name] = version;
   }
+  const bool is_own_copy = find_node(copy.membership, holder_name) != nullptr;
   for (const NodeRecord& node : copy.membership.nodes) {
     const std::int64_t version = get_node_version(copy, node.name);
-    if (version <= get_node_version(stored, node.name)) continue;
+    if (!is_own_copy || version <= get_node_version(stored, node.name)) continue;
     lost.node_versions[node.name] = version;
     lost.membership.nodes.push_back(node);
   }

@@ -23,8 +23,9 @@ Result<MembershipSnapshot> verify_signed_snapshot(std::string_view text,
                                                   const SnapshotSigner& signer);
 
 // Returns the part of copy that stored lacks, with each stage merged into the stored one. A copy
-// never puts a stage on air. The result equals MembershipSnapshot() if nothing is lost.
+// never puts a stage on air. A copy that does not list its holder is a backup of a machine that has
+// been replaced, and adds no node. The result equals MembershipSnapshot() if nothing is lost.
 MembershipSnapshot find_lost_records(const MembershipSnapshot& copy,
-                                     const MembershipSnapshot& stored);
+                                     const MembershipSnapshot& stored, const NodeName& holder_name);
 
 }  // namespace voxcast

@@ -7,7 +7,8 @@
 
 namespace voxcast {
 
-SnapshotCopies::SnapshotCopies(std::vector<std::string> texts) {
+SnapshotCopies::SnapshotCopies(std::vector<std::string> texts, NodeName own_name)
+    : own_name_(std::move(own_name)) {
   for (std::string& text : texts) {
     if (auto snapshot = parse_membership_json<MembershipSnapshot>(text))
       unrestored_copies_.push_back({std::move(text), std::move(*snapshot)});
@@ -66,7 +67,7 @@ void SnapshotCopies::apply_lost_nodes(std::vector<NodeRecord>& nodes) const {
 void SnapshotCopies::compare_copies(const MembershipSnapshot& stored) {
   lost_nodes_.clear();
   for (Copy& copy : std::exchange(unrestored_copies_, {})) {
-    const MembershipSnapshot lost = find_lost_records(copy.snapshot, stored);
+    const MembershipSnapshot lost = find_lost_records(copy.snapshot, stored, own_name_);
     for (const auto& [name, version] : lost.node_versions) lost_nodes_[name] = std::nullopt;
     for (const NodeRecord& node : lost.membership.nodes) lost_nodes_[node.name] = node;
     if (lost != MembershipSnapshot()) unrestored_copies_.push_back(std::move(copy));

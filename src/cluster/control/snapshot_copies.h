@@ -9,7 +9,7 @@ namespace voxcast {
 class SnapshotCopies {
  public:
   // texts is the result of list_copies().
-  explicit SnapshotCopies(std::vector<std::string> texts);
+  SnapshotCopies(std::vector<std::string> texts, NodeName own_name);
 
   // stored is the parsed text of a control node's answer. Returns true on a change.
   bool handle_snapshot(const std::string& text, const MembershipSnapshot& stored);
@@ -29,6 +29,7 @@ class SnapshotCopies {
 
   void compare_copies(const MembershipSnapshot& stored);
 
+  NodeName own_name_;
   std::vector<Copy> unrestored_copies_;                       // Oldest first.
   Copy last_copy_;                                            // Its text is empty if there is none.
   std::map<NodeName, std::optional<NodeRecord>> lost_nodes_;  // nullopt: a removal.

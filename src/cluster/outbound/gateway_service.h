@@ -22,6 +22,7 @@ class GatewayService : public StateMachine {
   void handle_request(TimePoint now, HttpRequest request, HttpResponder respond);
   void handle_timeout(TimePoint now) override { timer_.handle_timeout(now); }
   TimePoint get_next_timeout() const override { return timer_.get_next_timeout(); }
+  bool is_connected(const OutboundNodeKey& key) const { return nodes_.contains(key); }
 
  private:
   struct OutboundNode {

@@ -70,6 +70,19 @@ std::vector<NodeRecord> list_enrolled_relays(const ControlService& service) {
   return relays;
 }
 
+// Returns none while no stage is live, and omits those that are connected through the gateway.
+std::vector<NodeRecord> list_live_encoders(const Membership& membership,
+                                           const GatewayService& gateway) {
+  const bool is_live =
+      std::ranges::count(membership.stages, StageState::Live, &StageRecord::state) > 0;
+  std::vector<NodeRecord> encoders = membership.nodes;
+  std::erase_if(encoders, [&](const NodeRecord& node) {
+    return !is_live || node.role != Role::Encoder ||
+           gateway.is_connected({node.address, node.role});
+  });
+  return encoders;
+}
+
 Duration read_wall_clock() {
   return std::chrono::floor<Duration>(std::chrono::system_clock::now().time_since_epoch());
 }
@@ -140,6 +153,7 @@ Status run_control_role(NodeProcess& process, bool forces_new_cluster) {
   tasks.start_task(service.keep_node_registered(make_node_record(process.get_node())));
   tasks.start_task(remove_expired_relays(
       network, timer, [&] { return list_enrolled_relays(service); },
+      [&] { return list_live_encoders(service.get_membership(), gateway); },
       std::bind_front(&ControlService::remove_expired_node, &service)));
   loop.add_state_machine(timer);
   loop.add_state_machine(gateway);

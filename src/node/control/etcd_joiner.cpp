@@ -1,6 +1,7 @@
 #include "node/control/etcd_joiner.h"
 
 #include <algorithm>
+#include <set>
 
 #include "cluster/control/json_types.h"
 
@@ -33,9 +34,9 @@ Result<std::vector<EtcdMember>> parse_members(const Result<std::string>& body) {
   });
 }
 
-Task<Result<EtcdMemberState>> fetch_state(HttpClient& client, Address address, NodeName name) {
-  const Result<std::string> body = co_await call_node(
-      client, address, Role::Control, {.target = etcd_state_route, .server_name = name});
+Task<Result<EtcdMemberState>> fetch_state(HttpClient& client, Address address) {
+  const Result<std::string> body =
+      co_await call_node(client, address, Role::Control, {.target = etcd_state_route});
   VOXCAST_CO_RETURN_IF_ERROR(body);
   co_return convert_json(*body, [](const Json& json) { return json.get<EtcdMemberState>(); });
 }
@@ -64,8 +65,15 @@ EtcdJoiner::EtcdJoiner(NodeProcess& process, TaskTimer& timer)
 Task<std::vector<Result<EtcdMemberState>>> EtcdJoiner::fetch_peer_states() {
   std::vector<Task<Result<EtcdMemberState>>> requests;
   for (const NodeConfig& peer : peer_nodes_)
-    requests.push_back(fetch_state(client_, peer.get_advertised_address(), peer.name));
-  return gather_results(timer_, std::move(requests));
+    requests.push_back(fetch_state(client_, peer.get_advertised_address()));
+  auto answers = co_await gather_results(timer_, std::move(requests));
+  // A replacement at the same address may have another name, but no machine counts twice.
+  std::set<NodeName> names = {node_.name};
+  for (Result<EtcdMemberState>& answer : answers) {
+    if (answer && !names.insert(answer->name).second)
+      answer = make_error(ErrorCode::Conflict, answer->name + " answers at two control addresses");
+  }
+  co_return answers;
 }
 
 Task<Result<bool>> EtcdJoiner::check_recovery(EtcdMemberState member) {

@@ -46,9 +46,14 @@ Task<Result<Membership>> OperatorClient::fetch_membership_from(Address address) 
   VOXCAST_CO_RETURN_IF_ERROR(body);
   const auto snapshot = parse_membership_json<MembershipSnapshot>(*body);
   VOXCAST_CO_RETURN_IF_ERROR(snapshot);
-  // The members of a quorum keep themselves registered.
+  // The members of a quorum keep themselves registered, and a removed one leaves a tombstone.
+  const auto is_removed_member = [&](const NodeConfig& node) {
+    return node.role == Role::Control && snapshot->node_versions.contains(node.name) &&
+           find_node(snapshot->membership, node.name) == nullptr;
+  };
   const auto member_count =
-      std::ranges::count(snapshot->membership.nodes, Role::Control, &NodeRecord::role);
+      std::ranges::count(snapshot->membership.nodes, Role::Control, &NodeRecord::role) +
+      std::ranges::count_if(config_.nodes, is_removed_member);
   std::erase(foreign_addresses_, address);
   if (2 * member_count > std::ssize(control_addresses_))
     co_return snapshot->get_current_membership();

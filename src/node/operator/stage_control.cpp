@@ -88,6 +88,7 @@ Task<Status> put_stage(OperatorClient& client, const Membership& membership, Sta
     expected_change_time = ClusterTime();
   }
   stage.state_change_time = std::max(expected_change_time + 1us, cluster_now.time);
+  stage.has_estimated_time = !cluster_now.is_current;
   stage.state_changes.clear();
   const auto is_this_change = [&](const StageStateChange& change) {
     return change.time == stage.state_change_time && change.state == stage.state;
@@ -281,6 +282,9 @@ Task<Status> apply_configured_membership(OperatorClient& client) {
   }
   for (const StageRecord& stage : current->stages) {
     if (find_stage(configured, stage.name) != nullptr) continue;
+    // A removal alone is dated directly after the last change, which precedes the recording.
+    VOXCAST_CO_RETURN_IF_ERROR(
+        co_await store_stage_state(client, stage.name, StageState::Ended, std::nullopt));
     VOXCAST_CO_RETURN_IF_ERROR(co_await commit_stage_removal(client, stage.name));
   }
   for (const StageRecord& stage : configured.stages)

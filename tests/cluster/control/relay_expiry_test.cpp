@@ -36,8 +36,9 @@ TEST_F(RelayExpiryTest, RemovesOnlyARelayThatFailsEveryCheckUntilTheTimeout) {
                                    {.name = "restarted", .address = {"restarted"}}};
   };
   TaskGroup tasks;
-  tasks.start_task(remove_expired_relays(*this, timer, list_relays,
-                                         std::bind_front(&RelayExpiryTest::remove_node, this)));
+  tasks.start_task(remove_expired_relays(
+      *this, timer, list_relays, [] { return std::vector<NodeRecord>(); },
+      std::bind_front(&RelayExpiryTest::remove_node, this)));
   advance_time(relay_expiry_timeout - 1min);
   ready_host = "restarted";
   advance_time(1min);
@@ -45,6 +46,21 @@ TEST_F(RelayExpiryTest, RemovesOnlyARelayThatFailsEveryCheckUntilTheTimeout) {
   ready_host.clear();
   advance_time(2min);
   EXPECT_THAT(removed_names, testing::ElementsAre("dead"));
+}
+
+TEST_F(RelayExpiryTest, KeepsARelayThatMayBeCutOffTogetherWithAnEncoder) {
+  const auto list_node = [](const char* name) {
+    return std::vector<NodeRecord>{{.name = name, .address = {name}}};
+  };
+  TaskGroup tasks;
+  tasks.start_task(remove_expired_relays(*this, timer, std::bind_front(list_node, "relay"),
+                                         std::bind_front(list_node, "encoder"),
+                                         std::bind_front(&RelayExpiryTest::remove_node, this)));
+  advance_time(2 * relay_expiry_timeout);
+  EXPECT_THAT(removed_names, testing::IsEmpty());
+  ready_host = "encoder";
+  advance_time(1min);
+  EXPECT_THAT(removed_names, testing::ElementsAre("relay"));
 }
 
 }  // namespace

@@ -183,5 +183,44 @@ TEST_F(StoreRebuildTest, TheClusterTimeFollowsTheEncodersReportsAndStopsAfterThe
   EXPECT_EQ(estimate_time(), ClusterTime(502s));
 }
 
+TEST_F(StoreRebuildTest, AHoldWithoutAClusterTimeOutranksTheRestoredState) {
+  put_stage({"main", Live, ClusterTime(5s)});
+  const MembershipSnapshot cache = take_backup();
+  rebuild_store();
+  put_stage({.name = "main",
+             .state = Hold,
+             .state_change_time = ClusterTime(1us),
+             .has_estimated_time = true});
+  const MembershipFollower& encoder = start_node(Role::Encoder, "encoder", cache);
+  for (const Membership& membership : {encoder.get_membership(), get_stored()}) {
+    EXPECT_EQ(membership.stages.at(0).state, Hold);
+    EXPECT_GT(membership.stages.at(0).state_change_time, ClusterTime(5s));
+  }
+  put_stage({"main", Live, ClusterTime(6s)});
+  clock.advance_by(1s);
+  EXPECT_EQ(encoder.get_membership().stages.at(0).state, Live);
+}
+
+TEST_F(StoreRebuildTest, ABackupOnAMachineWithAnotherNameRestoresNoLostMachine) {
+  TaskGroup tasks;
+  tasks.start_task(services.back().keep_node_registered({"lost", Role::Archive, "", {"host", 2}}));
+  clock.advance_by(1s);
+  const MembershipSnapshot backup = take_backup();
+  ASSERT_NE(find_node(backup.membership, "lost"), nullptr);
+  rebuild_store();
+  EXPECT_EQ(find_node(start_node(Role::Archive, "new", backup).get_membership(), "lost"), nullptr);
+  EXPECT_EQ(find_node(get_stored(), "lost"), nullptr);
+}
+
+TEST_F(StoreRebuildTest, ARemovalWithoutATombstoneSurvivesARebuild) {
+  TaskGroup tasks;
+  tasks.start_task(services.back().remove_expired_node("configured"));
+  tasks.start_task(
+      services.back().keep_node_registered({"control", Role::Control, "", {"host", 2}}));
+  start_node(Role::Relay, "relay");
+  rebuild_store();
+  EXPECT_EQ(find_node(get_stored(), "configured"), nullptr);
+}
+
 }  // namespace
 }  // namespace voxcast::testing_services
