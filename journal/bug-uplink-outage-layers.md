@@ -9,3 +9,5 @@ ARCHIVE-1 and OPERATOR-18; found by independent testers (models) of the archive 
   it did not backfill, and does not count that stage against `spare_stage_count`.
 - **Cost.** During such an outage, and at startup, a standby needs a primary's CPU.
 - **Test.** `ArchiveOutage.SlowOutageOfTheVenuesUplinkLosesNoLayer`, `SlowUplinkOutageAfterATakeoverByAThirdEncoderLosesNoFrame`. The testers' two scripts pass.
+- **An unexplained gap.** A tester once saw an 11 s gap with five archive nodes and three encoders. The third encoder's stop and
+  ARCHIVE-11 could each cause it. Three runs of 160 s of that cluster, with random crashes and uplink outages, now had no gap.

@@ -64,6 +64,8 @@ class ArchiveClient::Implementation {
     follower_.poll_reports(bind_response_time(std::move(callback)));
   }
 
+  void follow_node(const Address& address) { follower_.add_node(address); }
+
  private:
   template <typename Value>
   std::function<void(Result<Value>)> bind_response_time(Callback<Value> callback) {
@@ -129,5 +131,7 @@ void ArchiveClient::read_record(const SegmentId& id, Callback<SegmentRecord> cal
 void ArchiveClient::poll_reports(Callback<std::vector<SegmentRecord>> callback) {
   implementation_->poll_reports(std::move(callback));
 }
+
+void ArchiveClient::follow_node(const Address& address) { implementation_->follow_node(address); }
 
 }  // namespace voxcast

@@ -36,6 +36,8 @@ class ArchiveClient {
   // Returns the segments, of all stages, reported archived since the previous call. The first call
   // returns the recent reports that the nodes remember. Call it again only after its callback.
   void poll_reports(Callback<std::vector<SegmentRecord>> callback);
+  // Includes a node that has joined the cluster in poll_reports().
+  void follow_node(const Address& address);
 
  private:
   class Implementation;

@@ -22,6 +22,13 @@ ReportFollower::ReportFollower(HttpClient& client, const std::vector<Address>& a
   for (const Address& address : addresses) feeds_.push_back({address});
 }
 
+void ReportFollower::add_node(const Address& address) {
+  if (std::ranges::count(feeds_, address, &Feed::address) > 0) return;
+  feeds_.push_back({address});
+  nodes_.add_address(address);
+  needs_recovery_ = true;
+}
+
 void ReportFollower::poll_reports(Callback callback) {
   callback_ = std::move(callback);
   if (++poll_count_ % polls_per_recovery == 0 && std::ranges::any_of(feeds_, &Feed::is_failing))

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <deque>
 #include <functional>
 #include <map>
 #include <optional>
@@ -20,6 +21,8 @@ class ReportFollower {
 
   ReportFollower(HttpClient& client, const std::vector<Address>& addresses);
 
+  // For a node that has joined the cluster. Ignores a known address.
+  void add_node(const Address& address);
   // Answers as soon as one node has. A slower node's reports are kept for the next poll.
   void poll_reports(Callback callback);
 
@@ -40,7 +43,7 @@ class ReportFollower {
 
   HttpClient& client_;
   NodeGroupClient nodes_;
-  std::vector<Feed> feeds_;
+  std::deque<Feed> feeds_;  // Running polls refer to its elements.
   std::set<std::pair<IntervalIndex, std::uint64_t>> seen_reports_;  // With each segment's hash.
   std::vector<SegmentRecord> new_reports_;
   // Each stage's first unrecorded interval when the follower started, if no feed had a report then.

@@ -12,13 +12,13 @@ namespace {
 constexpr Duration min_live_duration = 100ms;
 
 // What is captured just after a stage has ended belongs to the show that ended, and a rehearsal to
-// the show that follows it. The interval of the change goes to the show that is on air in it.
-void append_show_start(const StageName& stage, StageState state, const ShowBoundary& boundary,
-                       std::vector<ShowEvent>& events) {
-  if (state == StageState::Ended || boundary.end_time <= ClusterTime()) return;
-  const IntervalIndex index =
-      get_interval_index(boundary.end_time) + (boundary.start_time == boundary.end_time ? 0 : 1);
-  events.push_back({{stage, index, index}, ShowEvent::Kind::Start});
+// the show that follows it. The interval of the change goes to the show that is on air in it, and
+// to the new show if the stage was ended when the interval began.
+ShowEvent make_show_start(const StageName& stage, const ShowBoundary& boundary,
+                          bool was_ended_earlier) {
+  const bool owns_interval = was_ended_earlier || boundary.start_time == boundary.end_time;
+  const IntervalIndex index = get_interval_index(boundary.end_time) + (owns_interval ? 0 : 1);
+  return {{stage, index, index}, ShowEvent::Kind::Start};
 }
 
 // Returns the interval after the last one in which period must have a capture.
@@ -42,9 +42,9 @@ bool is_live_in_range(const StagePeriod& period, const IntervalRange& range) {
 
 std::vector<ShowEvent> derive_show_events(const StageRecord& stage) {
   std::vector<ShowEvent> events;
-  append_show_start(stage.name, stage.state, stage.show, events);
   const std::vector<StageStateChange> changes = list_state_changes(stage);
   ShowBoundary boundary;
+  ClusterTime last_start_time;
   for (std::size_t index = 1; index < changes.size(); ++index) {
     const StageStateChange& previous = changes[index - 1];
     const StageStateChange& change = changes[index];
@@ -53,13 +53,23 @@ std::vector<ShowEvent> derive_show_events(const StageRecord& stage) {
       continue;
     }
     boundary.record_change(previous.state, change.state, change.time);
-    append_show_start(stage.name, change.state, boundary, events);
+    if (change.state != StageState::Ended && boundary.end_time == change.time) {
+      last_start_time = change.time;
+      events.push_back(
+          make_show_start(stage.name, boundary,
+                          previous.state == StageState::Ended &&
+                              get_interval_index(previous.time) < get_interval_index(change.time)));
+    }
     if (is_undated(changes, index - 1) || is_undated(changes, index)) continue;
     events.push_back(
         {{stage.name, get_interval_index(previous.time), get_interval_index(change.time)},
          ShowEvent::Kind::Period,
          {previous.time, change.time, previous.state}});
   }
+  // A record of an earlier release has a boundary, but not the change that led to it.
+  if (stage.state != StageState::Ended && stage.show.end_time > ClusterTime() &&
+      stage.show.end_time != last_start_time)
+    events.push_back(make_show_start(stage.name, stage.show, false));
   return events;
 }
 

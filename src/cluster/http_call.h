@@ -30,6 +30,8 @@ class NodeGroupClient {
  public:
   NodeGroupClient(HttpClient& client, std::vector<Address> addresses, Role role);
 
+  void add_address(Address address) { addresses_.push_back(std::move(address)); }
+
   // Tries each node once, starting with the last one that answered, until one succeeds or rejects
   // the request itself.
   Task<Result<std::string>> call_any_node(HttpCall call);

@@ -94,12 +94,35 @@ TEST_F(StageHistoryTest, LongUnrecordedLiveTimeIsAGapUntilEveryEncoderDeniesCapt
   EXPECT_TRUE(*list_shows() == (Ranges{make_range(0, 2), make_range(404, 406)}));
 }
 
+TEST_F(StageHistoryTest, TheStartupOfAShowIsNoGapWhileOneOfTwoEncodersIsDown) {
+  MemoryDisk disk(clock);
+  Spool spool(disk, {});
+  clock.machines.push_back(&spool);
+  servers["running"] = std::bind_front(&Spool::handle_request, &spool);
+  membership.nodes.push_back({.name = "running", .role = Role::Encoder, .address = {"running"}});
+  membership.stages[0].state = Ended;
+  add_silent_encoder();
+  clock.advance_by(1900ms);
+  set_state(Live);
+  clock.advance_by(100ms);
+  record_for(3s);
+  clock.advance_by(10s);
+  EXPECT_TRUE(*list_shows() == Ranges{make_range(2, 4)});
+}
+
 TEST(StageHistory, AnOnAirPeriodBetweenTwoHoldsIsNotOffAir) {
   const StageHistory history =
       make_history(make_record(Live, {{5s, Hold}, {10500ms, Live}, {20500ms, Hold}}));
   EXPECT_TRUE(history.has_live_time(make_range(8, 30)));
   EXPECT_TRUE(history.remove_off_air_intervals(make_range(8, 30)) == Ranges{make_range(10, 20)});
   EXPECT_FALSE(history.has_live_time(make_range(21, 30)));
+}
+
+TEST(StageHistory, ARehearsalAddsNoGapToTheShowThatEndedBeforeIt) {
+  const StageHistory history =
+      make_history(make_record(Live, {{5s, Ended}, {15200ms, Rehearsal}, {18s, Live}}));
+  const Ranges recorded_ranges = {make_range(0, 5), make_range(15, 20)};
+  EXPECT_TRUE(history.derive_shows(recorded_ranges) == recorded_ranges);
 }
 
 TEST(StageHistory, AppliesAHoldThatTheRecorderMissed) {
@@ -144,8 +167,8 @@ TEST(StageHistory, TheInitialStateOfARestoredClusterSaysNothingAboutEarlierRecor
 TEST(StageHistory, ADeletionCoversUnreportedIntervalsButNoOtherShow) {
   const StageHistory history =
       make_history(make_record(Ended, {{10s, Rehearsal}, {20s, Live}, {30s, Ended}, {50s, Live}}));
-  EXPECT_TRUE(history.extend_to_boundaries(make_range(15, 29), 40) == make_range(11, 40));
-  EXPECT_TRUE(history.extend_to_boundaries(make_range(15, 29), 90) == make_range(11, 49));
+  EXPECT_TRUE(history.extend_to_boundaries(make_range(15, 29), 40) == make_range(10, 40));
+  EXPECT_TRUE(history.extend_to_boundaries(make_range(15, 29), 90) == make_range(10, 49));
 }
 
 TEST(ShowEvent, KeepsTheStoredFormOfEarlierReleases) {

@@ -120,7 +120,7 @@ void Spool::start_flush(TimePoint now) {
 }
 
 bool Spool::may_have_captured(const IntervalRange& range) const {
-  if (!is_loaded_ || !recovered_segments_.empty() || status_.dropped_segment_count > 0) return true;
+  if (!is_loaded_ || !recovered_segments_.empty() || drop_log_.overlaps_range(range)) return true;
   if (const auto cutter = cutters_.find(range.stage);
       cutter != cutters_.end() && cutter->second.get_first_open_interval().value_or(
                                       max_interval_index) <= range.last_interval_index)
@@ -152,6 +152,7 @@ void Spool::handle_timeout(TimePoint now) {
   next_update_time_ = now + update_interval;
   log_.start_flush();
   log_.start_sync();
+  drop_log_.start_save();
   reopen_recovered_segments(now);
   if (!cluster_time_offset_) return;
   const ClusterTime cut_time(now.time_since_epoch() + *cluster_time_offset_ - segment_cut_delay);
@@ -188,12 +189,11 @@ void Spool::add_entry(TimePoint now, Segment segment) {
 }
 
 void Spool::enforce_limits(const StageName& stage) {
-  const std::size_t initial_count = entries_.size();
   if (options_.max_duration > Duration::zero()) {
     auto oldest = entries_.lower_bound({stage, 0});
     for (auto count = std::distance(oldest, entries_.upper_bound({stage, max_interval_index}));
          count * segment_duration > options_.max_duration; --count) {
-      oldest = remove_entry(oldest);
+      oldest = drop_entry(oldest);
     }
   }
   std::size_t memory_size = 0;
@@ -206,9 +206,8 @@ void Spool::enforce_limits(const StageName& stage) {
   for (const auto& [index, entry] : entries_in_memory) {
     if (memory_size <= options_.max_memory_size) break;
     memory_size -= entry->second.size;
-    remove_entry(entry);
+    drop_entry(entry);
   }
-  status_.dropped_segment_count += initial_count - entries_.size();
 }
 
 // A file that survives its removal is loaded by the next run, and released again.
@@ -221,6 +220,12 @@ Spool::EntryMap::iterator Spool::remove_entry(EntryMap::iterator entry) {
   remove_files(entry->first);
   write_queue_.erase(entry->first);
   return entries_.erase(entry);
+}
+
+Spool::EntryMap::iterator Spool::drop_entry(EntryMap::iterator entry) {
+  ++status_.dropped_segment_count;
+  drop_log_.add_interval(entry->first);
+  return remove_entry(entry);
 }
 
 void Spool::release_segment(TimePoint now, const SegmentKey& key) {
@@ -389,8 +394,7 @@ Task<Result<std::string>> Spool::read_segment(TimePoint now, SegmentKey key) {
     co_return contents.error();
   const Result<Segment> segment = contents ? parse_segment(**contents) : contents.error();
   if (!segment || segment->key != key) {
-    ++status_.dropped_segment_count;
-    remove_entry(entry);
+    drop_entry(entry);
     co_return make_absent_error(key);
   }
   entry->second.summary = summarize_segment(*segment);

@@ -4,6 +4,7 @@
 #include "archive/segment_cutter.h"
 #include "archive/segment_summary.h"
 #include "archive/show.h"
+#include "archive/spool/drop_log.h"
 #include "archive/spool/spool_log.h"
 #include "archive/spool/spool_routes.h"
 #include "backbone/media_recorder.h"
@@ -70,6 +71,7 @@ class Spool : public MediaRecorder, public StateMachine {
   void enforce_limits(const StageName& stage);
   void remove_files(const SegmentKey& key);
   EntryMap::iterator remove_entry(EntryMap::iterator entry);
+  EntryMap::iterator drop_entry(EntryMap::iterator entry);
   void release_segment(TimePoint now, const SegmentKey& key);
   SpoolClaim claim_segments(TimePoint now);
   bool may_have_captured(const IntervalRange& range) const;
@@ -85,6 +87,7 @@ class Spool : public MediaRecorder, public StateMachine {
   Disk& disk_;
   SpoolOptions options_;
   SpoolLog log_{disk_};
+  DropLog drop_log_{disk_};
   std::map<StageName, SegmentCutter> cutters_;
   EntryMap entries_;
   std::set<SegmentKey> write_queue_;  // Keys of entries_ that are in memory.

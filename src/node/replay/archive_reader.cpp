@@ -21,6 +21,7 @@ constexpr Duration retry_duration = 5s;
 // One attempt can spend all of retry_duration on a silent node.
 constexpr int min_attempt_count = 3;
 constexpr Duration poll_interval = 100ms;
+constexpr Duration membership_poll_interval = 2s;
 constexpr Duration deletion_retry_interval = 500ms;
 // Without a fault, an interval is reported within this many intervals of its start.
 constexpr int max_commit_interval_count = 4;
@@ -229,18 +230,20 @@ Result<Segment> ArchiveReader::read_segment(const SegmentId& id) {
   return call_with_retries<Segment>(&ArchiveClient::read_segment, id);
 }
 
+bool ArchiveReader::is_segment_lost(const SegmentKey& key) {
+  const auto lacks_copy = [&](const Result<std::string>& answer) {
+    const auto indexes = parse_fields<std::vector<IntervalIndex>>(answer);
+    return indexes && std::ranges::count(*indexes, key.interval_index) == 0;
+  };
+  return std::ranges::all_of(
+      call_nodes(nodes_, {archive_routes::list_copies, serialize_fields(key)}), lacks_copy);
+}
+
 Result<std::optional<Segment>> ArchiveReader::find_segment(const SegmentId& id) {
   Completion<Result<Segment>> completion;
   archive_.read_segment(id, completion.make_callback());
   Result<Segment> segment = client_.run_task(await_completion(completion));
-  const auto lacks_copy = [&](const Result<std::string>& answer) {
-    const auto indexes = parse_fields<std::vector<IntervalIndex>>(answer);
-    return indexes && std::ranges::count(*indexes, id.key.interval_index) == 0;
-  };
-  if (!segment && !is_canceled_ &&
-      std::ranges::all_of(
-          call_nodes(nodes_, {archive_routes::list_copies, serialize_fields(id.key)}), lacks_copy))
-    return std::optional<Segment>();
+  if (!segment && !is_canceled_ && is_segment_lost(id.key)) return std::optional<Segment>();
   if (!segment || is_canceled_) segment = read_segment(id);
   VOXCAST_RETURN_IF_ERROR(segment);
   return std::optional(std::move(*segment));
@@ -250,7 +253,20 @@ Result<SegmentRecord> ArchiveReader::read_record(const SegmentId& id) {
   return call_with_retries<SegmentRecord>(&ArchiveClient::read_record, id);
 }
 
+// Only the node that backfills an interval has it in its feed.
+Task<Status> ArchiveReader::follow_added_nodes() {
+  while (true) {
+    const Result<Membership> membership = co_await client_.fetch_membership();
+    for (const NodeRecord& node : membership ? membership->nodes : nodes_) {
+      if (node.role == Role::Archive) archive_.follow_node(node.address);
+    }
+    co_await client_.get_timer().sleep_for(membership_poll_interval);
+  }
+}
+
 Status ArchiveReader::follow_reports(Duration duration, const RecordVisitor& visit_record) {
+  TaskGroup tasks;
+  tasks.start_task(follow_added_nodes());
   const TimePoint deadline = get_monotonic_time() + duration;
   Status status;
   for (bool is_first_poll = true; get_monotonic_time() < deadline; is_first_poll = false) {

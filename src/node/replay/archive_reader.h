@@ -49,8 +49,9 @@ class ArchiveReader {
   // Holds one page of the manifest at a time. Fails with NotFound if the range has no segment.
   Status visit_segments(const ReplayRange& range, const SegmentVisitor& visit_segment);
   Result<Segment> read_segment(const SegmentId& id);
-  // The same, but returns nothing if every node answers that it has no copy, as after the restore
-  // of an incomplete backup.
+  // Whether every node answers that it has no copy, as after the restore of an incomplete backup.
+  bool is_segment_lost(const SegmentKey& key);
+  // Like read_segment(), but returns nothing for a lost segment.
   Result<std::optional<Segment>> find_segment(const SegmentId& id);
   Result<SegmentRecord> read_record(const SegmentId& id);
   // Calls visit_record for each new report until duration is over.
@@ -77,6 +78,7 @@ class ArchiveReader {
   Result<Value> call_with_retries(auto method, const Arguments&... arguments);
 
   std::vector<NodeRecord> rank_archive_nodes();
+  Task<Status> follow_added_nodes();
   Status store_tombstone(const Show& show);
 
   OperatorClient& client_;

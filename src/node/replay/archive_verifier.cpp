@@ -100,8 +100,13 @@ Result<ArchiveVerification> verify_archive(ArchiveReader& reader,
   MissingFrameCounter missing_frames;
   const auto verify_segment = [&](const SegmentId& id) -> Status {
     const auto copies = read_and_repair_copies(reader, nodes, id, verification);
-    batch.push_back({id.key, reader.read_record(id),
-                     copies.empty() ? reader.read_segment(id) : parse_segment(copies[0])});
+    if (copies.empty() && reader.is_segment_lost(id.key)) {
+      const Error error = make_error(ErrorCode::NotFound, "no archive node has a copy");
+      batch.push_back({id.key, error, error});
+    } else {
+      batch.push_back({id.key, reader.read_record(id),
+                       copies.empty() ? reader.read_segment(id) : parse_segment(copies[0])});
+    }
     const auto& [key, record, segment] = batch.back();
     ++verification.segment_count;
     verification.frame_count += record ? record->frames.size() : 0;

@@ -3,6 +3,7 @@
 #include "archive/archive_fields.h"
 #include "archive/archive_routes.h"
 #include "archive/virtual_archive.h"
+#include "cluster/stage_record.h"
 #include "cluster/topology.h"
 #include "support/expected_failure.h"
 
@@ -82,10 +83,15 @@ class SpoolTest : public testing::Test, protected VirtualArchive {
     });
   }
 
+  static std::size_t count_spool_files(const Encoder& encoder) {
+    return std::ranges::count_if(encoder.disk.files,
+                                 [](const auto& file) { return file.first.starts_with("spool/"); });
+  }
+
   void expect_empty_spools() {
     for (const Encoder* encoder : {&primary, &standby}) {
       EXPECT_EQ(encoder->spool->get_status().segment_count, 0U) << encoder->name;
-      EXPECT_TRUE(encoder->disk.files.empty()) << encoder->name;
+      EXPECT_EQ(count_spool_files(*encoder), 0U) << encoder->name;
     }
   }
 
@@ -219,12 +225,26 @@ TEST_F(SpoolTest, DropsTheOldestSegmentsOverItsDuration) {
   record_for(14s);
   end_capture();
   clock.advance_by(1s);
-  EXPECT_EQ(primary.disk.files.size(), 10U);
+  EXPECT_EQ(count_spool_files(primary), 10U);
   EXPECT_EQ(primary.spool->get_status().dropped_segment_count, 5U);
   start_archive();
   clock.advance_by(6s);
   EXPECT_EQ(count_complete_reports(), 10U);
   EXPECT_EQ(list_segments()->at(0).key.interval_index, 5U);
+}
+
+TEST_F(SpoolTest, DroppedSecondsStayAGapAfterARestart) {
+  for (Encoder* encoder : {&primary, &standby}) start_encoder(*encoder, {.max_duration = 10s});
+  membership.stages[0].state = StageState::Ended;
+  record_state_change(membership.stages[0], StageState::Live, ClusterTime(1ms));
+  stop_archive();
+  record_for(14s);
+  end_capture();
+  clock.advance_by(1s);
+  for (Encoder* encoder : {&primary, &standby}) start_encoder(*encoder);
+  start_archive();
+  clock.advance_by(15s);
+  EXPECT_TRUE(*list_shows() == (std::vector<Show>{{stage, 0, 14}}));
 }
 
 TEST_F(SpoolTest, KeepsSegmentsInBoundedMemoryWhileItsDiskFails) {

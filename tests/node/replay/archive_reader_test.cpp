@@ -55,6 +55,15 @@ class ArchiveReaderTest : public testing::Test, protected VirtualArchive {
     });
   }
 
+  void add_fourth_node() {
+    membership.nodes.push_back({.name = "d", .role = Role::Archive, .address = {"d"}});
+    nodes.push_back(
+        {"d", MemoryDisk(clock), VirtualHttpClient(clock, servers, Role::Archive, "d")});
+    start_node(nodes.back());
+    start_archive_server("d");
+    broadcast_membership();
+  }
+
   // Records one second with 50 audio packets and the first frame_count of 10 frames.
   void record_second(int frame_count = 10) {
     const IntervalIndex index = get_interval_index(get_cluster_time());
@@ -141,17 +150,32 @@ TEST_F(ArchiveReaderTest, VerifyCountsAMachineAtALostNodesAddressOnce) {
 
 TEST_F(ArchiveReaderTest, VerifyRepairsAHolderAlthoughAFormerHolderHasACopy) {
   record_seconds(2);
-  membership.nodes.push_back({.name = "d", .role = Role::Archive, .address = {"d"}});
-  nodes.push_back({"d", MemoryDisk(clock), VirtualHttpClient(clock, servers, Role::Archive, "d")});
-  start_node(nodes.back());
-  start_archive_server("d");
-  broadcast_membership();
+  add_fourth_node();
   clock.advance_by(10s);
   ASSERT_TRUE(nodes.back().service->is_holder(stage));
   for (auto& [path, contents] : nodes.back().disk.files) {
     if (path.ends_with(".vxs")) contents = std::make_shared<std::string>("damaged");
   }
   EXPECT_EQ(verify_shows()->repaired_copy_count, 2U);
+}
+
+TEST_F(ArchiveReaderTest, AFollowerGetsTheReportsOfANodeThatJoinsLater) {
+  record_seconds(2);
+  ArchiveReader reader = make_reader();
+  IntervalIndex last_index = 0;
+  // The error ends the follower.
+  std::ignore = reader.follow_reports(20s, [&](const SegmentRecord& record) -> Status {
+    last_index = record.key.interval_index;
+    if (last_index == 2) return make_error(ErrorCode::Conflict, "the last report has arrived");
+    if (nodes.size() == 4) return {};
+    add_fourth_node();
+    // A holder's sweep would finish the commit too, and put it into that holder's feed.
+    clock.advance_by(2s);
+    nodes.back().service->add_segment(cut_test_segments({stage, 2})[0]);
+    clock.advance_by(2s);
+    return {};
+  });
+  EXPECT_EQ(last_index, 2U);
 }
 
 TEST_F(ArchiveReaderTest, ACaptureTimeSelectsNoOtherShowThanTheNamedOne) {
@@ -168,6 +192,8 @@ TEST_F(ArchiveReaderTest, ASecondWithoutAnyCopyIsAGapOfTheExport) {
   ASSERT_TRUE(summary) << summary.error().message;
   EXPECT_EQ(summary->frame_count, 20U);
   EXPECT_TRUE(summary->gaps == (Ranges{{stage, 1, 1}}));
+  EXPECT_THAT(verify_shows()->failures,
+              testing::ElementsAre(HasSubstr("no archive node has a copy")));
 }
 
 TEST_F(ArchiveReaderTest, AGapBecomesSilenceInAWavFile) {

@@ -1,0 +1,33 @@
+#pragma once
+
+#include "archive/coverage_index.h"
+#include "archive/disk.h"
+#include "core/task.h"
+
+namespace voxcast {
+
+// The intervals that a spool has dropped, in this run or an earlier one. Without them, the archive
+// would take the loss for time in which nothing was captured.
+class DropLog {
+ public:
+  explicit DropLog(Disk& disk);
+
+  void add_interval(const SegmentKey& key);
+  // True for any range until the file has been read.
+  bool overlaps_range(const IntervalRange& range) const;
+  // Writes the file if it is out of date. Call it again after a failure.
+  void start_save();
+
+ private:
+  Task<Status> load_ranges();
+  Task<Status> save_ranges();
+
+  Disk& disk_;
+  CoverageIndex intervals_;
+  bool is_loaded_ = false;
+  bool is_saved_ = true;
+  bool is_saving_ = false;
+  TaskGroup tasks_;
+};
+
+}  // namespace voxcast
