@@ -4,5 +4,6 @@
 - **Symptom:** On a relay within its admission limit, the viewer of a stage with a cap of 10 Mbit/s got under 15 fps.
 - **Cause:** All viewers of a thread had one max-min fair rate limit, whatever their base layers needed.
 - **Fix:** Each viewer first gets 1.2 times its base layer's rate, or the same fraction of it if those do not fit.
+  Threads divide the egress by their reservations, not by their viewer counts.
 - **Cost and limits:** Other viewers get less detail.
-- **Tests:** `LargeBaseLayerFitsBeforeAnyDetailOfOtherViewers`.
+- **Tests:** `LargeBaseLayerFitsBeforeAnyDetailOfOtherViewers`, `EachThreadGetsAtLeastTheEgressThatItsViewersHaveReserved`.

@@ -52,6 +52,19 @@ test("a reload keeps the chosen stage", async ({ page }) => {
   await expect(page.getByRole("combobox", { name: "Stage" })).toHaveValue("second");
 });
 
+test("keeps a new link while it waits for the reload", async ({ page }) => {
+  await startPlayback();
+  await page.getByRole("combobox", { name: "Stage" }).selectOption("second");
+  await expect(page).toHaveURL(/stage=second/);
+  const hash = await page.evaluate(async () => {
+    // Unlike a navigation, this fires no hashchange event.
+    history.replaceState(null, "", "#ticket=other");
+    await new Promise((resolve) => setTimeout(resolve, 1000));
+    return location.hash;
+  });
+  expect(hash).toBe("#ticket=other");
+});
+
 test("letter keys move the view while the stage list has the focus", async ({ page }) => {
   await startPlayback();
   const stageList = page.getByRole("combobox", { name: "Stage" });

@@ -146,11 +146,18 @@ std::size_t AdmissionBudget::count_withheld_for_expired_sessions(TimePoint now) 
   return clamp_count(expired_count - capacity / reused_capacity_divisor);
 }
 
-double AdmissionBudget::get_egress_share_mbps(std::size_t viewer_count) const {
+double AdmissionBudget::get_egress_share_mbps(std::span<const ReservationId> ids) const {
   const std::scoped_lock lock(mutex_);
-  if (viewer_count >= viewer_count_) return options_.egress_mbps;
-  return options_.egress_mbps * static_cast<double>(viewer_count) /
-         static_cast<double>(viewer_count_);
+  std::int64_t rate_kbps = 0;
+  for (const ReservationId id : ids) {
+    const auto entry = reservations_by_id_.find(id);
+    // A superseded session is about to be closed.
+    rate_kbps +=
+        entry != reservations_by_id_.end() ? entry->second->second.rate_kbps : min_rate_kbps_;
+  }
+  if (rate_kbps >= reserved_kbps_) return options_.egress_mbps;
+  return options_.egress_mbps * static_cast<double>(rate_kbps) /
+         static_cast<double>(reserved_kbps_);
 }
 
 void AdmissionBudget::set_withheld_count(std::size_t count) {

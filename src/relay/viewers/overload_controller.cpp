@@ -25,9 +25,11 @@ bool OverloadController::update_cpu_limits(TimePoint now, int layer_count) {
 void OverloadController::update_egress_limits(TimePoint now, const AdmissionBudget& budget,
                                               SessionCounters& counters) {
   std::vector<StreamSample> streams;
+  std::vector<ReservationId> reservation_ids;
   for (auto& [connection, session] : sessions_) {
     if (!session.sender) continue;
     const MediaSenderStatus previous = session.sender_status;
+    reservation_ids.push_back(session.access.reservation_id);
     streams.push_back(session.sample_stream());
     const MediaSenderStatus& status = session.sender_status;
     counters.sent_size += status.sent_size - previous.sent_size;
@@ -35,7 +37,7 @@ void OverloadController::update_egress_limits(TimePoint now, const AdmissionBudg
     counters.skipped_frame_count += status.skipped_frame_count - previous.skipped_frame_count;
     counters.repair_packet_count += status.repair_packet_count - previous.repair_packet_count;
   }
-  egress_.update_rate_limit(now, streams, budget.get_egress_share_mbps(streams.size()));
+  egress_.update_rate_limit(now, streams, budget.get_egress_share_mbps(reservation_ids));
   const double cpu_budget_mbps =
       cpu_.get_rate_fraction() * sum_streams(streams, &StreamSample::demand_mbps);
   cpu_rate_limit_mbps_ = compute_fair_rate_limit(streams, cpu_budget_mbps);

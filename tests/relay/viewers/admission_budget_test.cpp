@@ -107,5 +107,18 @@ TEST(AdmissionBudget, LimitsStandbySessionsPerTicket) {
   EXPECT_EQ(budget.reserve_session({"id", 5, true}).result, JoinResult::SessionLimit);
 }
 
+TEST(AdmissionBudget, EachThreadGetsAtLeastTheEgressThatItsViewersHaveReserved) {
+  AdmissionBudget budget({.egress_mbps = 58});
+  std::vector<ReservationId> ids;
+  for (std::uint64_t viewer_id = 1; viewer_id <= 17; ++viewer_id) {
+    AdmissionRequest request = make_request(viewer_id);
+    if (viewer_id == 1) request.base_layer_cap_mbps = 10;
+    ids.push_back(budget.reserve_session(request).reservation_id);
+  }
+  const double share_mbps = budget.get_egress_share_mbps(std::span(ids).first(1));
+  EXPECT_GE(share_mbps, 10 + AdmissionBudget::audio_cap_mbps);
+  EXPECT_DOUBLE_EQ(share_mbps + budget.get_egress_share_mbps(std::span(ids).subspan(1)), 58);
+}
+
 }  // namespace
 }  // namespace voxcast

@@ -2,19 +2,12 @@ import type { PlayerStatus } from "../player";
 import { getElement } from "./elements";
 import { formatSentence, setText } from "./notice";
 
-/** Makes a reload return to stage. */
-function storeStageInUrl(stage: string): void {
-  const parameters = new URLSearchParams(location.hash.slice(1));
-  if (parameters.get("stage") === stage) return;
-  parameters.set("stage", stage);
-  history.replaceState(null, "", `#${parameters}`);
-}
-
 /** The list of the stages that the ticket allows. */
 export class StagePicker {
   private readonly select = getElement("stage-picker", HTMLSelectElement);
   private shownContent = "";
   private hasUserSelection = false;
+  private ownHash = location.hash;
 
   constructor(switchStage: (stage: string) => void) {
     this.select.onchange = () => {
@@ -31,7 +24,9 @@ export class StagePicker {
     setText("stage-refusal", isRefused ? formatSentence(`cannot switch: ${lastError}`) : "");
     getElement("stage-refusal", HTMLElement).hidden = !isRefused;
     // After a refused switch, stage is the previous one again.
-    if (this.hasUserSelection || (state === "playing" && stages.length > 1)) storeStageInUrl(stage);
+    if (this.hasUserSelection || (state === "playing" && stages.length > 1)) {
+      this.storeStageInUrl(stage);
+    }
     // Replacing the options would close an open list.
     const content = JSON.stringify([stage, stages]);
     if (content === this.shownContent) return;
@@ -43,5 +38,16 @@ export class StagePicker {
     );
     this.select.value = stage;
     this.select.hidden = stages.length === 0;
+  }
+
+  /** Makes a reload return to stage. */
+  private storeStageInUrl(stage: string): void {
+    // Another fragment is a new link, for which the page is about to reload.
+    if (location.hash !== this.ownHash) return;
+    const parameters = new URLSearchParams(location.hash.slice(1));
+    if (parameters.get("stage") === stage) return;
+    parameters.set("stage", stage);
+    history.replaceState(null, "", `#${parameters}`);
+    this.ownHash = location.hash;
   }
 }
