@@ -3,13 +3,14 @@
 CLIENT-9 and CLIENT-11; found by an independent tester (a model) of the clients and inputs.
 
 - **Symptom.** A camera that started dark was never calibrated again. A camera that was turned and put back stayed misaligned,
-  even through restarts.
+  even through restarts. Also found while fixing it: the turned camera's healthy neighbor was at times left out and moved.
 - **Cause.** The calibrator proposed a gain that the rig rejects, and that proposal blocked all later ones. A gain that saturated
   the whole image left no usable color to correct it. At a large pose error, false matches led the correction anywhere, and
-  nothing led it back.
+  nothing led it back. Each frame judged the neighbor against the turned camera again.
 - **Fix.** Proposals are clamped to what a rig accepts. Colors that a rig's own gain has pushed out of range count. A search that
-  makes no progress for four frames starts anew, in turn from the last aligned correction and from none.
+  makes no progress for four frames starts anew, in turn from the last aligned correction and from none. A misaligned rig is no
+  reference for the others.
 - **Cost and limits.** None known.
-- **Test.** `RigCalibratorTest.FollowsACameraThroughAGrossExposureError`, `LowersAGainThatSaturatesTheWholeImage` and
-  `RecoversFromACorrectionThatHasRunAway`. `TurnedCameraIsAlignedSoonAfterItIsPutBackSlow` also passed without the fix. Both
-  scripts pass, but CLIENT-11's did so in 5 of 9 rounds without the fix.
+- **Test.** `RigCalibratorTest.FollowsACameraThroughAGrossExposureError`, `LowersAGainThatSaturatesTheWholeImage`,
+  `RecoversFromACorrectionThatHasRunAway` and `OnlyATurnedCameraIsMisalignedAndOnlyUntilItIsPutBackSlow`. Both scripts pass.
+  CLIENT-11's is intermittent: 6 of 6 rounds passed, while the build before failed its first.

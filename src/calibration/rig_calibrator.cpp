@@ -61,15 +61,17 @@ bool is_usable_color(float value, float log_gain) {
          (value <= max_color_value || log_gain > max_harmless_log_gain);
 }
 
-// Returns each image's median distance to the images that are not ignored.
+// Returns each image's median distance to the images that are neither outlying nor suspect.
 std::vector<std::optional<float>> compute_median_distances(std::span<const SurfaceMatch> matches,
-                                                           const std::vector<bool>& is_ignored) {
-  std::vector<std::vector<float>> distances(is_ignored.size());
+                                                           const std::vector<bool>& is_outlying,
+                                                           const std::vector<bool>& is_suspect) {
+  std::vector<std::vector<float>> distances(is_outlying.size());
   for (const SurfaceMatch& match : matches) {
     const float distance_m =
         match.patches ? std::abs(match.get_distance_m()) : free_space_distance_m;
     for (const int side : {0, 1}) {
-      if (!is_ignored[match.image_indices[1 - side]])
+      if (const int other = match.image_indices[1 - side];
+          !is_outlying[other] && !is_suspect[other])
         distances[match.image_indices[side]].push_back(distance_m);
     }
   }
@@ -81,18 +83,20 @@ std::vector<std::optional<float>> compute_median_distances(std::span<const Surfa
   return medians;
 }
 
-// Takes the worst image first, since it also raises the distances of its neighbors. A majority of
-// the images must agree with each other.
+// A misaligned image also raises the distances of its neighbors. So the worst is taken first, and
+// those in is_suspect are no reference. A majority of the images must agree with each other.
 std::vector<bool> find_outlying_images(std::span<const SurfaceMatch> matches,
-                                       std::size_t image_count) {
+                                       const std::vector<bool>& is_suspect) {
+  const std::size_t image_count = is_suspect.size();
   std::vector<bool> is_outlying(image_count);
-  std::vector<std::optional<float>> medians = compute_median_distances(matches, is_outlying);
+  std::vector<std::optional<float>> medians =
+      compute_median_distances(matches, is_outlying, is_suspect);
   while (image_count > 0) {
     const auto worst_index = std::ranges::max_element(medians) - medians.begin();
     const float worst_distance_m = medians[worst_index].value_or(0);
     if (worst_distance_m < min_misaligned_distance_m) break;
     is_outlying[worst_index] = true;
-    medians = compute_median_distances(matches, is_outlying);
+    medians = compute_median_distances(matches, is_outlying, is_suspect);
     std::size_t agreeing_count = 0;
     for (std::size_t index = 0; index < image_count; ++index) {
       if (is_outlying[index]) medians[index].reset();
@@ -119,8 +123,12 @@ class RigCalibrator::Implementation {
       images.push_back(view.image);
     }
     const std::vector<SurfaceMatch> matches = find_surface_matches(images, random_);
-    const std::vector<bool> is_outlying = find_outlying_images(matches, views.size());
-    const auto distances_m = compute_median_distances(matches, is_outlying);
+    std::vector<bool> is_suspect;
+    for (const View& view : views) is_suspect.push_back(view.rig->outlying_frame_count > 0);
+    if (2 * std::ranges::count(is_suspect, true) >= std::ssize(views))
+      is_suspect.assign(views.size(), false);
+    const std::vector<bool> is_outlying = find_outlying_images(matches, is_suspect);
+    const auto distances_m = compute_median_distances(matches, is_outlying, is_suspect);
     remaining_converging_count_ = std::max(remaining_converging_count_ - 1, 0);
     for (std::size_t index = 0; index < views.size(); ++index) {
       views[index].has_overlap = distances_m[index].has_value();

@@ -189,15 +189,17 @@ TEST(RigCalibratorTest, RecoversFromACorrectionThatHasRunAway) {
   }
 }
 
-TEST(RigCalibratorTest, TurnedCameraIsAlignedSoonAfterItIsPutBackSlow) {
+TEST(RigCalibratorTest, OnlyATurnedCameraIsMisalignedAndOnlyUntilItIsPutBackSlow) {
   CalibratedStage stage(make_six_rig_scene());
   stage.calibrate_frames(3);
   for (const float rotation : {0.15F, 0.26F}) {
-    stage.bumps[2].geometry[4] = rotation;
-    stage.calibrate_frames(40);
-    stage.bumps[2] = {};
+    stage.bumps[1].geometry[4] = rotation;
+    stage.calibrate_frames(4);
+    for (int frame = 0; frame < 20; ++frame)
+      EXPECT_THAT(stage.calibrate_frames(1), ElementsAre(1)) << rotation << " " << frame;
+    stage.bumps[1] = {};
     EXPECT_THAT(stage.calibrate_frames(10), IsEmpty()) << rotation;
-    EXPECT_LT(stage.measure_errors(2).first, 4) << rotation;
+    EXPECT_LT(stage.measure_errors(1).first, 4) << rotation;
   }
 }
 
