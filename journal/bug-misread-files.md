@@ -9,10 +9,11 @@ its test.
   digits was an integer. Times were always seconds. The temporary file had a name from the start.
 - **Fix.** A version 1 file must not hold version 2 frames. JPEG goes through libjpeg, which names each warning, so missing data
   is still refused. The other names in a directory show whether digits are a fraction, or it is refused. The unit follows from the
-  frame interval, and gaps or lists on different clocks are refused. .vxc and PLY output use `O_TMPFILE`.
+  frame interval, and gaps or lists on different clocks are refused. .vxc and PLY output use `O_TMPFILE`, and a starting node
+  removes the temporary files in its data directory.
 - **Cost and limits.** Changing version 1 to 2 cannot be detected: released exports of old archives have exactly those bytes, and
-  decode to the same points. A process killed while it replaces a small file, such as a node's state, can still leave the
+  decode to the same points. A command that is killed while it replaces a small file, such as a certificate, can still leave the
   temporary one.
 - **Test.** `VxcFileTest.RefusesAVersionThatCannotHoldItsFrames` and `UnfinishedFileHasNoNameThatAKilledWriterWouldLeave`,
-  `ColorImageTest.IgnoresPaddingInAJpegButNotMissingData`,
+  `FileTest.RemovesOnlyTheTemporaryFileOfAnUnfinishedWriter`, `ColorImageTest.IgnoresPaddingInAJpegButNotMissingData`,
   `PlySequenceTest.DigitsAfterAPointAreAFractionOrAnIndexAsTheOtherNamesShow`, `RgbdSequenceTest`.

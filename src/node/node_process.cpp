@@ -16,6 +16,7 @@
 #include "node/stage_rates.h"
 #include "runtime/clock.h"
 #include "runtime/directory.h"
+#include "runtime/file.h"
 #include "security/renewed_certificate.h"
 
 namespace voxcast {
@@ -47,6 +48,7 @@ Result<std::unique_ptr<NodeProcess>> NodeProcess::create(const ClusterConfig& co
   Result<FileDescriptor> lock = lock_directory(process->get_data_directory());
   VOXCAST_RETURN_IF_ERROR(lock);
   process->data_directory_lock_ = std::move(*lock);
+  remove_temporary_files(process->get_data_directory());
 
   credentials->renewed = process->renewed_certificate_;
   auto network = Network::create(process->loop_,

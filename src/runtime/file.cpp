@@ -12,6 +12,8 @@ namespace voxcast {
 namespace {
 
 constexpr std::size_t min_read_size = 4096;
+constexpr const char* temporary_prefix = ".voxcast-";
+constexpr const char* temporary_suffix = ".tmp";
 
 template <typename Buffer>
 Result<Buffer> read_into_buffer(const std::filesystem::path& path) {
@@ -38,7 +40,7 @@ Result<Buffer> read_into_buffer(const std::filesystem::path& path) {
 
 std::string make_temporary_name() {
   std::random_device random;
-  return ".voxcast-" + std::to_string(random()) + std::to_string(random()) + ".tmp";
+  return temporary_prefix + std::to_string(random()) + std::to_string(random()) + temporary_suffix;
 }
 
 std::string get_descriptor_path(const FileDescriptor& descriptor) {
@@ -149,6 +151,16 @@ Status OutputFile::commit() {
   temporary_path_.clear();
   if (is_durable_) status_ = sync_directory(target_path_.parent_path());
   return status_;
+}
+
+void remove_temporary_files(const std::filesystem::path& directory) {
+  std::error_code error;
+  for (std::filesystem::directory_iterator entry(directory, error), end; !error && entry != end;
+       entry.increment(error)) {
+    const std::string name = entry->path().filename();
+    if (name.starts_with(temporary_prefix) && name.ends_with(temporary_suffix))
+      unlink(entry->path().c_str());
+  }
 }
 
 Status write_file(const std::filesystem::path& path, ByteSpan contents, OutputFileOptions options) {

@@ -51,6 +51,10 @@ class OutputFile {
   Status status_;
 };
 
+// Removes the temporary files that killed writers have left in directory, as far as it can. No
+// OutputFile may be open there.
+void remove_temporary_files(const std::filesystem::path& directory);
+
 // Creates, writes and commits an OutputFile.
 Status write_file(const std::filesystem::path& path, ByteSpan contents,
                   OutputFileOptions options = {});

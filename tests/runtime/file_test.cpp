@@ -41,6 +41,15 @@ TEST_F(FileTest, AbandonedFileLeavesNothing) {
   EXPECT_EQ(count_entries(), 1);
 }
 
+TEST_F(FileTest, RemovesOnlyTheTemporaryFileOfAnUnfinishedWriter) {
+  ASSERT_TRUE(write_file(directory / "notes.tmp", {}));
+  const auto unfinished = OutputFile::create(path);
+  ASSERT_EQ(count_entries(), 3);
+  remove_temporary_files(directory.get_path());
+  EXPECT_EQ(count_entries(), 2);
+  EXPECT_TRUE(fs::exists(path) && fs::exists(directory / "notes.tmp"));
+}
+
 TEST_F(FileTest, CommitFailsAfterAFailedWrite) {
   auto file = OutputFile::create(path);
   rlimit original_limit{};
