@@ -27,8 +27,10 @@ std::string compute_digest(const MembershipFollower& follower) {
 
 std::string format_peer_revocations(const MembershipFollower& follower,
                                     std::string_view known_digest) {
-  if (known_digest == compute_digest(follower)) return "";
-  return format_membership_json(follower.get_cache());
+  MembershipSnapshot answer;
+  if (known_digest != compute_digest(follower)) answer = follower.get_cache();
+  answer.revision = follower.is_confirmed() ? follower.get_snapshot().revision : 0;
+  return format_membership_json(answer);
 }
 
 RevocationCatchUp::RevocationCatchUp(HttpClient& client, MembershipFollower& follower,
@@ -74,8 +76,7 @@ Task<Status> RevocationCatchUp::merge_revocations(NodeRecord peer, Duration time
   const Result<std::string> body = co_await call_node(
       client_, peer, {control_routes::get_cached_membership, compute_digest(follower_), timeout});
   VOXCAST_CO_RETURN_IF_ERROR(body);
-  const Result<MembershipSnapshot> cache =
-      body->empty() ? MembershipSnapshot() : parse_membership_json<MembershipSnapshot>(*body);
+  const Result<MembershipSnapshot> cache = parse_membership_json<MembershipSnapshot>(*body);
   VOXCAST_CO_RETURN_IF_ERROR(cache);
   answered_peers_.insert(peer.name);
   std::set<std::string> ids;
@@ -88,7 +89,8 @@ Task<Status> RevocationCatchUp::merge_revocations(NodeRecord peer, Duration time
     if (const auto copy = verify_signed_snapshot(text, verifier_)) add_ids(*copy);
   }
   if (!ids.empty()) follower_.add_revoked_tickets({ids.begin(), ids.end()});
-  co_return Status();
+  if (cache->revision != 0) co_return Status();
+  co_return make_error(ErrorCode::Unavailable, peer.name + " has only the list from its own disk");
 }
 
 }  // namespace voxcast

@@ -8,8 +8,9 @@
 
 namespace voxcast {
 
-// Answers control_routes::get_cached_membership. known_digest is the body of the request. Returns
-// an empty string if the caller has the same list, and otherwise the node's cache.
+// Answers control_routes::get_cached_membership, whose body is known_digest. Returns the node's
+// cache, without any records if the caller has the same revocations. Its revision is 0 unless etcd
+// has answered since the node started.
 std::string format_peer_revocations(const MembershipFollower& follower,
                                     std::string_view known_digest);
 
@@ -18,7 +19,8 @@ std::string format_peer_revocations(const MembershipFollower& follower,
 // into follower. Those of a relay count only as far as a control node has signed them.
 class RevocationCatchUp : public StateMachine {
  public:
-  // handle_completion is called once: after the first answers, or when none has arrived in time.
+  // handle_completion is called once: after the answer of a peer that has heard from etcd, after
+  // all answers, or at a timeout.
   RevocationCatchUp(HttpClient& client, MembershipFollower& follower, NodeName own_name,
                     SnapshotSigner verifier, std::function<void()> handle_completion);
 

@@ -61,13 +61,18 @@ void GatewayClient::send_request(const Address& address, Role expected_role, Htt
     return client_.send_request(address, expected_role, std::move(request), timeout,
                                 finish_request);
   const ForwardedRequest forwarded{address,        expected_role,  timeout,
-                                   request.method, request.target, std::move(request.body)};
+                                   request.method, request.target, request.body};
+  const auto handle_response = [=, this](TimePoint now, Result<HttpResponse> response) {
+    if (!response || response->status != gateway_routes::misdirected_status)
+      return finish_request(now, std::move(response));
+    client_.send_request(address, expected_role, request, timeout, finish_request);
+  };
   client_.send_request(route->second, Role::Control,
                        {.method = "POST",
                         .target = gateway_routes::forward_request,
                         .body = gateway_routes::serialize_body(forwarded),
                         .headers = {{gateway_routes::server_name_header, request.server_name}}},
-                       timeout, finish_request);
+                       timeout, handle_response);
 }
 
 }  // namespace voxcast

@@ -24,6 +24,8 @@ inline constexpr const char* list_nodes = "/gateway/nodes";
 // Operators and archive nodes. ForwardedRequest -> the node's response, or failure_status.
 inline constexpr const char* forward_request = "/gateway/forward";
 inline constexpr int failure_status = 502;
+// Only nodes of other names use the address, so the named one may be reachable directly.
+inline constexpr int misdirected_status = 421;
 
 // On every node. Returns its name, a space and a number that identifies the process.
 inline constexpr const char* get_identity = "/identity";

@@ -61,13 +61,8 @@ Task<std::string> GatewayService::probe_node(Address address, Role role, NodeNam
 
 void GatewayService::start_poll(TimePoint now, const Address& address, const HttpRequest& request,
                                 HttpResponder respond) {
-  const OutboundNodeKey key{address, request.peer_role};
-  OutboundNode& node = nodes_.try_emplace(key, OutboundNode{request.peer_name}).first->second;
-  if (node.name != request.peer_name) {
-    return respond(make_http_response(make_error(
-        ErrorCode::Conflict,
-        fmt::format("node \"{}\" advertises address {}", node.name, format_address(address)))));
-  }
+  const std::pair key(OutboundNodeKey{address, request.peer_role}, request.peer_name);
+  OutboundNode& node = nodes_[key];
   node.poll_time = now;
   node.poll_responder = std::move(respond);
   if (!node.batch.requests.empty()) finish_poll(node);
@@ -109,12 +104,17 @@ Status GatewayService::forward_request(const HttpRequest& request, const HttpRes
   auto forwarded = parse_message<ForwardedRequest>(as_byte_span(request.body));
   if (!forwarded)
     return make_error(ErrorCode::InvalidInput, "the body is not a valid ForwardedRequest");
-  const auto entry = nodes_.find({forwarded->address, forwarded->expected_role});
-  if (entry == nodes_.end())
+  const OutboundNodeKey key{forwarded->address, forwarded->expected_role};
+  const auto first_entry = nodes_.lower_bound({key, ""});
+  if (first_entry == nodes_.end() || first_entry->first.first != key)
     return make_error(ErrorCode::Unavailable, "the node is not connected to the control node");
-  if (const auto name = request.headers.find(routes::server_name_header);
-      name != request.headers.end())
-    VOXCAST_RETURN_IF_ERROR(check_server_name(entry->second.name, name->second));
+  const auto name = request.headers.find(routes::server_name_header);
+  const bool has_name = name != request.headers.end() && !name->second.empty();
+  const auto entry = has_name ? nodes_.find({key, name->second}) : first_entry;
+  if (entry == nodes_.end()) {
+    respond({routes::misdirected_status, "text/plain", "another node has this address"});
+    return {};
+  }
   if (pending_requests_.size() >= max_pending_request_count) {
     return make_error(ErrorCode::LimitExceeded,
                       fmt::format("{} forwarded requests are pending", pending_requests_.size()));
@@ -123,7 +123,7 @@ Status GatewayService::forward_request(const HttpRequest& request, const HttpRes
   forwarded->peer_role = request.peer_role;
   forwarded->peer_name = request.peer_name;
   OutboundNode& node = entry->second;
-  pending_requests_[request_id] = {node.name, respond};
+  pending_requests_[request_id] = {entry->first.second, respond};
   timer_.start_timer(std::clamp(forwarded->timeout, Duration::zero(), max_request_timeout),
                      [this, request_id](TimePoint, const Error& error) {
                        if (const auto pending = pending_requests_.extract(request_id))
@@ -136,7 +136,7 @@ Status GatewayService::forward_request(const HttpRequest& request, const HttpRes
 
 std::string GatewayService::list_nodes() const {
   OutboundNodeList list;
-  for (const auto& [key, node] : nodes_) list.keys.push_back(key);
+  for (const auto& [key, node] : nodes_) list.keys.push_back(key.first);
   return routes::serialize_body(list);
 }
 

@@ -4,6 +4,7 @@
 #include <map>
 #include <string>
 
+#include "cluster/membership.h"
 #include "cluster/outbound/gateway_routes.h"
 #include "core/task_timer.h"
 #include "transport/http.h"
@@ -22,11 +23,12 @@ class GatewayService : public StateMachine {
   void handle_request(TimePoint now, HttpRequest request, HttpResponder respond);
   void handle_timeout(TimePoint now) override { timer_.handle_timeout(now); }
   TimePoint get_next_timeout() const override { return timer_.get_next_timeout(); }
-  bool is_connected(const OutboundNodeKey& key) const { return nodes_.contains(key); }
+  bool is_connected(const NodeRecord& node) const {
+    return nodes_.contains({{node.address, node.role}, node.name});
+  }
 
  private:
   struct OutboundNode {
-    NodeName name;
     TimePoint poll_time;
     HttpResponder poll_responder;  // Empty between polls.
     ForwardedRequestBatch batch;
@@ -47,7 +49,8 @@ class GatewayService : public StateMachine {
 
   HttpClient& client_;
   std::uint64_t next_request_id_;
-  std::map<OutboundNodeKey, OutboundNode> nodes_;
+  // The name is part of the key, so that no node can occupy the route of another.
+  std::map<std::pair<OutboundNodeKey, NodeName>, OutboundNode> nodes_;
   std::map<std::uint64_t, PendingRequest> pending_requests_;
   TaskTimer timer_;
   TaskGroup tasks_;

@@ -77,8 +77,7 @@ std::vector<NodeRecord> list_live_encoders(const Membership& membership,
       std::ranges::count(membership.stages, StageState::Live, &StageRecord::state) > 0;
   std::vector<NodeRecord> encoders = membership.nodes;
   std::erase_if(encoders, [&](const NodeRecord& node) {
-    return !is_live || node.role != Role::Encoder ||
-           gateway.is_connected({node.address, node.role});
+    return !is_live || node.role != Role::Encoder || gateway.is_connected(node);
   });
   return encoders;
 }

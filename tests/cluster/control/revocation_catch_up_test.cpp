@@ -23,7 +23,7 @@ using TicketIds = std::vector<std::string>;
 class RevocationCatchUpTest : public testing::Test {
  protected:
   void serve_revocations(const NodeRecord& node, const TicketIds& ids, bool is_signed = true) {
-    MembershipSnapshot cache{.membership = {.revoked_tickets = ids}};
+    MembershipSnapshot cache{.revision = 1, .membership = {.revoked_tickets = ids}};
     const SnapshotSigner forger{[](std::string_view) { return std::string("forged"); }};
     cache.signed_copies = {*format_signed_snapshot(cache, is_signed ? signer : forger)};
     servers[node.name] = [cache](TimePoint, const HttpRequest&, const HttpResponder& respond) {
@@ -102,6 +102,22 @@ TEST_F(RevocationCatchUpTest, AsksASilentPeerAgainAlthoughAStaleOneHasAnswered) 
   serve_revocations(encoder, {"a"});
   clock.advance_by(11s);
   EXPECT_EQ(follower->get_membership().revoked_tickets, TicketIds{"a"});
+}
+
+TEST_F(RevocationCatchUpTest, WaitsForASlowerPeerIfTheFirstHasOnlyItsOwnDisk) {
+  const MembershipFollower stale_follower(
+      client, {{"control"}}, other_relay, {{.revision = 1, .membership = membership}},
+      {.handle_change = [] {}, .get_cluster_time = [] { return ClusterTime(100s); }});
+  servers[other_relay.name] = [&](TimePoint, const HttpRequest& request,
+                                  const HttpResponder& respond) {
+    respond({.body = format_peer_revocations(stale_follower, request.body)});
+  };
+  withhold_responses(encoder);
+  EXPECT_EQ(start_relay(400ms), std::nullopt);
+  responders.at(0)({.body = format_membership_json(MembershipSnapshot{
+                        .revision = 2, .membership = {.revoked_tickets = {"a"}}})});
+  clock.advance_by(100ms);
+  EXPECT_EQ(initial_ids, TicketIds{"a"});
 }
 
 TEST_F(RevocationCatchUpTest, AdmitsNoViewerBeforeItHasTheCurrentList) {

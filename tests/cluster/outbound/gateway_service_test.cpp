@@ -153,6 +153,23 @@ TEST_F(GatewayTest, RigThatClaimsAnEncodersAddressFirstDoesNotDisplaceIt) {
   EXPECT_EQ(response->status, 201);
 }
 
+TEST_F(GatewayTest, AnEncoderThatClaimsAnothersAddressBlocksNeitherRouteToIt) {
+  VirtualHttpClient other_http{clock, servers, Role::Encoder, "encoder-0"};
+  const GatewayAgent other_agent(
+      other_http, timer,
+      {control_addresses, address, true, [](bool) {},
+       [](TimePoint, const HttpRequest&, const HttpResponder&) { ADD_FAILURE(); }});
+  clock.advance_by(500ms);
+  start_agent(true);
+  const auto fetch_status = [&](const NodeName& name) {
+    const Result<HttpResponse> response = call_encoder({.target = "/status", .server_name = name});
+    return response ? response->status : 0;
+  };
+  EXPECT_EQ(fetch_status("encoder-1"), 201);
+  serve_identity("venue 1");
+  EXPECT_EQ(fetch_status("venue"), 200);
+}
+
 TEST_F(GatewayTest, ChecksTheCallerAndTheBodyOfEachRoute) {
   using namespace gateway_routes;
   start_agent(true);
@@ -160,9 +177,12 @@ TEST_F(GatewayTest, ChecksTheCallerAndTheBodyOfEachRoute) {
   clock.advance_by(100ms);
   const std::string response = serialize_body(ForwardedResponse{1, 200});
   EXPECT_EQ(fetch_status_code(rig_http, post_response, response), 404);
-  EXPECT_EQ(fetch_status_code(encoder_http, post_response, response), 200);
   VirtualHttpClient other_encoder_http(clock, servers, Role::Encoder, "encoder-2");
-  EXPECT_EQ(fetch_status_code(other_encoder_http, poll_requests, "venue:7400"), 409);
+  other_encoder_http.send_request(control_addresses[0], Role::Control,
+                                  {"POST", poll_requests, "venue:7400"}, 1min, [](auto, auto) {});
+  clock.advance_by(100ms);
+  EXPECT_EQ(fetch_status_code(other_encoder_http, post_response, response), 404);
+  EXPECT_EQ(fetch_status_code(encoder_http, post_response, response), 200);
   EXPECT_EQ(fetch_status_code(rig_http, forward_request, ""), 403);
   EXPECT_EQ(fetch_status_code(operator_http, probe_node, "venue:7400"), 403);
   EXPECT_EQ(fetch_status_code(operator_http, forward_request, "text"), failure_status);
