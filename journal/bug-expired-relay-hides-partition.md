@@ -5,4 +5,4 @@
 - **Cause:** The control nodes had removed the venue's enrolled relay as expired.
 - **Fix:** No relay expires while a stage is live and an encoder is unreachable.
 - **Cost:** Dead relays stay listed for as long as a dead encoder does.
-- **Test:** `KeepsARelayThatMayBeCutOffTogetherWithAnEncoder`.
+- **Test:** `KeepsARelayThatMayBeCutOffTogetherWithAnEncoder`. In the tester's script, the command now fails and names the nodes after 813 s.
