@@ -9,3 +9,6 @@
 - **Cost and limits:** Before a show, a moved viewer counts twice for about 6 s. As for expired sessions, a quarter of the relay's
   capacity is reused at once, and the rest after 10 minutes of the cut.
 - **Tests:** `RelayWithoutFramesResellsOnlyWhatTheSumsInclude`.
+- **Still open (LIVE-13):** The script admits 12 instead of 27, and so still fails. Viewers that move before the relay reports the loss
+  of its source are not counted, so its capacity is resold once. `RelayResellsNothingThatMovedBeforeItNoticedThePartition` is an
+  expected failure.

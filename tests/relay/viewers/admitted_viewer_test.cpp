@@ -1,5 +1,6 @@
 // What an admitted viewer keeps, and what it cannot gain, by further requests.
 #include "relay/access_fixture.h"
+#include "support/expected_failure.h"
 
 namespace voxcast {
 namespace {
@@ -130,6 +131,21 @@ TEST_P(MovedViewerTest, RelayWithoutFramesResellsOnlyWhatTheSumsInclude) {
 }
 
 INSTANTIATE_TEST_SUITE_P(IsPartitioned, MovedViewerTest, testing::Bool());
+
+TEST_F(AdmittedViewerTest, RelayResellsNothingThatMovedBeforeItNoticedThePartition) {
+  admission.max_viewer_count = 6;
+  encoder_behaviors["encoder-1"].has_rigs = false;
+  start_cluster(2, 2);
+  ASSERT_EQ(fill_relay("relay-0"), 3);
+  network.run_for(2s);
+  partition_nodes({"relay-0", "encoder-1"});
+  for (int index = 0; index < 3; ++index) {
+    join_viewer("relay-1", {.resume_token = viewers[index]->response->resume_token});
+    ASSERT_EQ(request_join(*viewers[index], {.is_standby = true}), JoinResult::Standby);
+  }
+  network.run_for(12s);
+  VOXCAST_EXPECT_FAILURE("LIVE-13", [&] { EXPECT_EQ(fill_relay("relay-0"), 0); });
+}
 
 TEST_F(AdmittedViewerTest, RestartedRelayWithholdsTheUsedReserveAtAnyCap) {
   constexpr int capacity = 6;

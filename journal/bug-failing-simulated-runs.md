@@ -1,0 +1,16 @@
+# Simulated runs that failed P3 or P5
+
+- **Found by:** The gate and generated scenarios
+- **Resumed streams:** Viewers that share a link ramped up together after a failover. Their growth is now up to 2.5 times slower:
+  `redundant_trials_fill_link` failed 2 of 30 fresh seeds before and none after, with equal bad seconds.
+- **Downloads:** Detail kept a download's queue at the deadline. It now stops 70 ms earlier. On 24 fresh seeds,
+  `download_near_deadline` failed 22 times without a margin, 8 with 60 ms and 9 with 85 ms; seconds that only lack detail rose
+  from 4.5% to 7-9%. `downloads` failed twice with each. Both stay open: 192 KiB at 5 Mbit/s hold 315 ms, which with 110 ms of
+  capture and path exceeds 400 ms whatever is sent.
+- **Seeds 8275 and 8317:** Open. The surviving encoders were idle when their CPU was limited, so they have 0.008 and 0.009 cores.
+  A frame's modeled fixed cost is 0.2 ms, and each 1,000 base points add 0.3 ms, so 15 frames a second of 1,500 points need 0.010
+  cores. That is computed from the cost model, not measured.
+- **Seed 30401:** Open. Its criterion is skipped, since no viewer has 2 s without an event in the first window.
+- **Not fixed:** `probes_on_starved_relays`, and seeds 1100, 30508, 771477, 771765 and 771770. Several other known seeds, and
+  `sold_out_last_relay`, passed after unrelated changes of timing, which is no evidence of a fix.
+- **Tests:** `KnownSeeds`.
