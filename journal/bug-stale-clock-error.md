@@ -14,5 +14,5 @@ A first attempt waited 3.2 s, and left a gap of 2.5 s in the tester's `live_7_st
 **Test.** `TimebaseTest.NewReferenceDropsTheErrorOfItsFormerSource`. Its first version had drifting clocks and passed without the fix.
 Without drift it fails, at 104 ms. The script passes, with a longest gap of 0.8 s after the crash; its `--no-restart` variant was not run.
 
-**Still open.** While the slow reference lives, nodes keep it as their source and inherit its error.
-`TimebaseTest.SlowLinkOfTheReferenceWidensNoOtherErrorBound` shows that, as an expected failure.
+**Superseded.** Clearing the error was unsafe for P2, and nodes still inherited the error of a slow reference that lived.
+The timebase now carries no error, and that test is gone: see [bug-one-way-delay](bug-one-way-delay.md).

@@ -6,10 +6,10 @@ ARCHIVE-8, found by an independent tester (a model) of the archive.
 
 **Cause.** A timebase starts at the persisted time, but `RoleHost` first rewrote `timebase.json` 5 s later, so the next run started at the same time.
 
-**Fix.** The file is written by the progress of the cluster time instead of by a fixed timer: `RoleHost` checks `Timebase::is_persist_due` every 50 ms.
-That covers large forward steps too. The cost is that timer.
+**Fix.** `Timebase` saves its time through a `TimeStore` as soon as its clock starts or steps, and every 5 s of cluster time. A rig's clock starts only
+once that write has ended, so its file covers every timestamp. A first fix had `RoleHost` poll every 50 ms, and left that window and the write uncovered.
 
-**What remains.** No frame waits for the disk. If every node crashes before its first write ends, the next run repeats those 50 ms plus the duration of the write.
+**Cost.** A starting rig waits for one write, and for at most 1 s. If its disk stalls for longer and all nodes then crash, times can still repeat:
+the alternative is a show that a stalled disk stops.
 
-**Test.** `TimebaseTest.PersistIsDueAsSoonAsTheClockStartsFromThePersistedTime` checks the rule. It calls the new function, so it was not run against the old code,
-and it does not cover the call in `RoleHost`. The tester's `timebase_repeats.py` does; it failed 3 of 4 runs before, and passed its one run after the fix.
+**Test.** `TimebaseTest.RigsRepeatNoTimeAfterACrashOfAllNodesAtAnyMoment`, and the tester's `timebase_repeats.py`.

@@ -44,3 +44,7 @@ Path MTU discovery was not built: fragments are cut once and shared by all viewe
 Sound followed the picture's delay, which does not exist before the first frame and ends at 335 ms. It now takes its own delay whenever the
 picture's would drop packets steadily. The test for that uses the earliest recent packet plus the relay's wait for a base layer, so that the burst
 after a stall of the link does not separate sound from picture.
+
+## Since
+
+The probe and its assumption broke P2 and were removed: see [bug-one-way-delay](bug-one-way-delay.md).

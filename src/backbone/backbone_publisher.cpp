@@ -60,6 +60,16 @@ bool BackbonePublisher::merge_signed_state(const SignedStageState& update) {
   return true;
 }
 
+void BackbonePublisher::set_max_capture_offset(const StageName& name,
+                                               std::optional<Duration> offset) {
+  Stage& stage = stages_.at(name);
+  stage.max_capture_offset = offset;
+  for (Subscription* subscription : stage.subscriptions) {
+    if (const auto update = subscription->clock_reporter.update_offset(offset))
+      send_control_message(transport_, subscription->connection, *update);
+  }
+}
+
 void BackbonePublisher::set_source_state(const StageName& name, SourceState source_state) {
   Stage& stage = stages_.at(name);
   if (std::exchange(stage.source_state, source_state) != source_state) update_subscriptions(stage);
@@ -210,6 +220,11 @@ void BackbonePublisher::handle_request(TimePoint now, Subscription& subscription
   const bool was_served = subscription.get_level() != SubscriptionLevel::None;
   subscription.request = request;
   subscription.request_time = now;
+  if (subscription.peer.role == Role::Relay) {
+    send_control_message(transport_, subscription.connection,
+                         subscription.clock_reporter.answer_request(now, request.sequence_number,
+                                                                    stage.max_capture_offset));
+  }
   const bool is_admitted = admit_fallback(now, stage, subscription, was_served);
   subscription.status.is_accepted =
       request.level == SubscriptionLevel::None ||

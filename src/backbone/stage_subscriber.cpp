@@ -94,6 +94,8 @@ bool StageSubscriber::handle_message(TimePoint now, ConnectionId connection, Byt
       if (!accept_capture_time(now, received.frame_id.capture_time)) continue;
       if (const SharedLayer layer = make_shared_layer(received)) handle_layer(now, *link, layer);
     }
+  } else if (const auto response = parse_message<CaptureClockResponse>(message)) {
+    link->get_capture_clock().add_response(now, *response);
   } else if (const auto status = parse_message<PublisherStatus>(message)) {
     send_later_state(transport_, connection, request_.stage, request_.stage_state,
                      status->stage_state.change_time);
@@ -180,6 +182,7 @@ bool StageSubscriber::accept_capture_time(TimePoint now, ClusterTime capture_tim
 }
 
 void StageSubscriber::handle_layer(TimePoint now, UpstreamLink& link, const SharedLayer& layer) {
+  if (layer->layer_index == 0) update_capture_offset(now, link, layer->frame_id.capture_time);
   const Duration lag = merger_.add_layer(now, layer, &link == selector_.get_active_link());
   const ClusterTime capture_time = layer->frame_id.capture_time;
   const Duration age = timebase_.get_cluster_time(now) - capture_time;
@@ -196,8 +199,10 @@ void StageSubscriber::handle_layer(TimePoint now, UpstreamLink& link, const Shar
   score.encoded.layer_count += layer->layer_count;
   score.encoded.complete_frame_count += layer->layer_count == layer->full_layer_count;
   score.full_layer_count += std::min(layer->full_layer_count, request_.layer_limit);
-  if (lag < (link.is_encoder() ? max_encoder_lag : MediaMerger::overdue_delay))
+  if (lag < (link.is_encoder() ? max_encoder_lag : MediaMerger::overdue_delay) &&
+      !has_uncertain_clock(now, link)) {
     ++score.timely_frame_count;
+  }
   if (lag < max_path_lag) link.record_fresh_frame(now, frame_interval_);
   if (!status_.newest_frame_id ||
       capture_time > status_.newest_frame_id->capture_time + frame_interval_ / 2) {
@@ -206,6 +211,24 @@ void StageSubscriber::handle_layer(TimePoint now, UpstreamLink& link, const Shar
     ++status_.frame_count;
     frame_time_ = now;
   }
+}
+
+// link has delivered a base layer. It is ignored while the active link delivers, so that a slow
+// second path does not raise the bound.
+void StageSubscriber::update_capture_offset(TimePoint now, UpstreamLink& link,
+                                            ClusterTime capture_time) {
+  const UpstreamLink* active_link = selector_.get_active_link();
+  if (active_link != nullptr && active_link != &link && active_link->is_delivering(now)) return;
+  capture_offset_.add_frame(now, capture_time, link.get_connection(), link.get_capture_clock());
+}
+
+bool StageSubscriber::has_uncertain_clock(TimePoint now, UpstreamLink& link) const {
+  const std::optional<Duration> offset = link.get_capture_clock().get_max_offset(now);
+  return offset && std::ranges::any_of(links_, [&](const auto& other) {
+           const auto other_offset = other->get_capture_clock().get_max_offset(now);
+           return other_offset && other->is_delivering(now) &&
+                  *offset > *other_offset + max_capture_offset_excess;
+         });
 }
 
 // Moves to the first link, in order of preference, that delivered the overdue frame.

@@ -17,7 +17,6 @@ constexpr Duration lateness_report_delay = 2s;
 // Holds max_frame_age of audio from two sources.
 constexpr std::size_t max_queued_audio_packet_count = 40;
 constexpr double max_bandwidth_limit_kbps = 1e9;
-constexpr std::uint32_t probing_limit_kbps = 5000;
 
 ScheduledFrame describe_decode_job(const DecodeJob& job) {
   ScheduledFrame frame{.frame_id = job.frame.frame_id,
@@ -43,7 +42,6 @@ void ViewerClient::start(TimePoint now) { update_sessions(now); }
 
 void ViewerClient::leave() {
   reconciler_.close_sessions();
-  path_probe_ = {};
   playout_.clear_frames();
 }
 
@@ -52,6 +50,7 @@ void ViewerClient::switch_stage(TimePoint now, const StageName& stage) {
   if (stage == get_stage()) return;
   playout_.clear_frames();
   audio_packets_.clear();
+  clock_.handle_stage_switch();
   last_playout_time_.reset();
   reconciler_.switch_stage(now, stage);
   update_sessions(now);
@@ -134,7 +133,9 @@ std::string ViewerClient::get_last_error() const {
   if (!statistics_.is_late) return reconciler_.get_admission().get_last_error();
   return "frames arrive " + std::to_string(arrival_age_ / 1ms) +
          " ms after their capture, too old to be displayed; the limit on this connection is " +
-         std::to_string(std::max(get_max_ready_age(statistics_.clock_error), 0us) / 1ms) + " ms";
+         std::to_string(std::max(get_max_ready_age(statistics_.clock_error), 0us) / 1ms) +
+         " ms, since the round trip to the stage leaves their age uncertain by " +
+         std::to_string(statistics_.clock_error / 1ms) + " ms";
 }
 
 const std::vector<StageListEntry>& ViewerClient::get_stages() const {
@@ -170,7 +171,6 @@ void ViewerClient::handle_message(TimePoint now, ConnectionId id, ByteSpan messa
   if (!session) return;
   statistics_.received_size += message.size();
   if (is_media_message(get_message_type(message))) return handle_media(now, *session, message);
-  if (get_message_type(message) == MessageType::Padding) return path_probe_.handle_padding(id);
   handle_control_message(now, *session, message);
   update_sessions(now);
 }
@@ -182,6 +182,7 @@ void ViewerClient::handle_media(TimePoint now, RelaySession& session, ByteSpan m
   if (!clock_.has_estimate()) return;
   const ReceivedMedia& media = session.get_receiver()->handle_message(now, message);
   if (media.layers.empty() && media.audio_packets.empty()) return;
+  clock_.record_media(now, session.get_id(), &session == reconciler_.get_primary());
 
   const ClusterTime latest_capture_time =
       clock_.get_cluster_time(now) + clock_.get_error_bound(now);
@@ -200,20 +201,14 @@ void ViewerClient::handle_media(TimePoint now, RelaySession& session, ByteSpan m
   }
   if (!has_new_frame) return;
   if (&session == reconciler_.get_primary()) {
-    record_arrival_age(now, session,
-                       clock_.get_cluster_time(now) - session.get_newest_capture_time());
+    record_arrival_age(now, clock_.get_cluster_time(now) - session.get_newest_capture_time());
   }
   reconciler_.handle_frame(now, session);
 }
 
-void ViewerClient::record_arrival_age(TimePoint now, const RelaySession& primary, Duration age) {
-  clock_.add_arrival_age(age);
+void ViewerClient::record_arrival_age(TimePoint now, Duration age) {
   arrival_age_ = age;
   (clock_.is_too_old(now, age) ? late_arrival_time_ : timely_arrival_time_) = now;
-  if (clock_.needs_path_probe(now, primary.get_detector().get_min_round_trip_time())) {
-    path_probe_.start_run(now, primary.get_id());
-    send_viewer_report(now);
-  }
 }
 
 void ViewerClient::add_audio_packet(TimePoint now, const AudioPacket& packet) {
@@ -229,6 +224,8 @@ void ViewerClient::handle_control_message(TimePoint now, RelaySession& session, 
   if (const auto pong = parse_message<ClockPong>(message)) {
     handle_pong(now, session, *pong);
     stage_forwarder_.request_proof(now, session);
+  } else if (const auto update = parse_message<ClockErrorUpdate>(message)) {
+    clock_.set_relay_error(session.get_id(), update->error_bound);
   } else if (const auto status = parse_message<SessionStatus>(message)) {
     session.handle_status(*status);
     stage_forwarder_.request_proof(now, session);
@@ -237,7 +234,7 @@ void ViewerClient::handle_control_message(TimePoint now, RelaySession& session, 
   } else if (const auto denial = parse_message<AccessDenial>(message)) {
     reconciler_.handle_denial(now, session, *denial);
   } else if (const auto response = parse_join_response(message)) {
-    if (response->clock) clock_.add_sample(now, *response->clock);
+    if (response->clock) add_clock_sample(now, session, *response->clock);
     reconciler_.handle_response(now, session, *response);
   } else if (const auto relay_list = parse_message<RelayList>(message)) {
     session.relay_name = relay_list->sender.name;
@@ -247,18 +244,21 @@ void ViewerClient::handle_control_message(TimePoint now, RelaySession& session, 
   }
 }
 
+void ViewerClient::add_clock_sample(TimePoint now, const RelaySession& session,
+                                    const ClockSample& sample) {
+  clock_.remove_sessions_if(
+      [&](ConnectionId id) { return reconciler_.get_pool().find_session(id) == nullptr; });
+  clock_.add_sample(now, session.get_id(), sample);
+  if (&session == reconciler_.get_primary()) clock_.select_idle_source(now, session.get_id());
+}
+
 void ViewerClient::handle_pong(TimePoint now, RelaySession& session, const ClockPong& pong) {
-  clock_.add_sample(now, pong.clock);
+  add_clock_sample(now, session, pong.clock);
   session.handle_pong(now, pong);
-  if (const auto result =
-          path_probe_.handle_pong(now, session.get_id(), pong.clock.request_send_time)) {
-    clock_.set_path_round_trip_time(*result);
-  }
   if (&session != reconciler_.get_primary() || !clock_.has_estimate()) return;
   // The relay may omit frames that would arrive too late.
   const Duration age = pong.status.frame_age + session.get_detector().get_min_round_trip_time() / 2;
-  if (pong.status.frame_age > 0us && clock_.is_too_old(now, age))
-    record_arrival_age(now, session, age);
+  if (pong.status.frame_age > 0us && clock_.is_too_old(now, age)) record_arrival_age(now, age);
   request_directory(session);
 }
 
@@ -275,13 +275,12 @@ void ViewerClient::request_directory(const RelaySession& primary) {
 
 void ViewerClient::handle_timeout(TimePoint now) {
   last_timeout_time_ = now;
-  if (now >= path_probe_.get_next_ping_time()) path_probe_.send_ping(now, transport_);
   if (now >= reconciler_.get_next_timeout()) update_sessions(now);
   visit_receivers([&](MediaReceiver& receiver) { receiver.handle_timeout(now); });
 }
 
 TimePoint ViewerClient::get_next_timeout() const {
-  TimePoint timeout = std::min(reconciler_.get_next_timeout(), path_probe_.get_next_ping_time());
+  TimePoint timeout = reconciler_.get_next_timeout();
   visit_receivers([&](const MediaReceiver& receiver) {
     timeout = std::min(timeout, receiver.get_next_timeout());
   });
@@ -335,12 +334,7 @@ void ViewerClient::update_state(TimePoint now) {
 
 void ViewerClient::send_viewer_report(TimePoint now) {
   ViewerReport report = playout_.get_report();
-  // Detail that arrives too late to be displayed would only build a queue that fails the probe.
-  const bool awaits_probe =
-      path_probe_.get_next_ping_time() != no_timeout && late_arrival_time_ > timely_arrival_time_;
   report.bandwidth_limit_kbps = bandwidth_limit_kbps_;
-  if (awaits_probe && (bandwidth_limit_kbps_ == 0 || bandwidth_limit_kbps_ > probing_limit_kbps))
-    report.bandwidth_limit_kbps = probing_limit_kbps;
   report.head_pose = head_pose_;
   int stream_count = 0;
   visit_receivers([&](const MediaReceiver&) { ++stream_count; });

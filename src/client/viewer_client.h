@@ -6,7 +6,6 @@
 
 #include "client/audio_delay.h"
 #include "client/display_gate.h"
-#include "client/path_probe.h"
 #include "client/session/session_reconciler.h"
 #include "client/session/stage_state_forwarder.h"
 #include "client/viewer_clock.h"
@@ -89,8 +88,9 @@ class ViewerClient : public ConnectionHandler {
   void handle_media(TimePoint now, RelaySession& session, ByteSpan message);
   void add_audio_packet(TimePoint now, const AudioPacket& packet);
   void handle_control_message(TimePoint now, RelaySession& session, ByteSpan message);
+  void add_clock_sample(TimePoint now, const RelaySession& session, const ClockSample& sample);
   void handle_pong(TimePoint now, RelaySession& session, const ClockPong& pong);
-  void record_arrival_age(TimePoint now, const RelaySession& primary, Duration age);
+  void record_arrival_age(TimePoint now, Duration age);
   void request_directory(const RelaySession& primary);
   void send_playback_report(TimePoint now);
   void update_sessions(TimePoint now);
@@ -111,7 +111,6 @@ class ViewerClient : public ConnectionHandler {
   ViewerClock clock_;
   SessionReconciler reconciler_;
   StageStateForwarder stage_forwarder_{transport_, reconciler_.get_pool()};
-  PathProbe path_probe_;
   RingBuffer<AudioPacket> audio_packets_;
   AudioDelay audio_delay_;
   std::uint32_t bandwidth_limit_kbps_ = 0;

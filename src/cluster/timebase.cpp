@@ -11,8 +11,6 @@ constexpr Duration poll_interval = 500ms;  // A drift of 500 ppm adds 0.25 ms be
 constexpr Duration search_poll_interval = 50ms;
 constexpr int search_backoff_divisor = 16;
 constexpr Duration response_timeout = 1600ms;  // Three polls.
-// An encoder without a sample for this long has lost its source and found no other above it.
-constexpr Duration reference_takeover_delay = response_timeout + poll_interval;
 // Each time that this passes without a usable answer, twice as many sources are polled.
 constexpr Duration search_step_duration = 200ms;
 constexpr std::size_t initial_search_width = 3;
@@ -41,6 +39,11 @@ constexpr Duration initial_sample_interval = 10ms;
 // a second it starts from the earliest possible time instead, and is stepped forward by its peers.
 constexpr Duration max_start_uncertainty = step_threshold / 2;
 constexpr int max_start_sample_count = 24;
+// A node looks beyond this many sources whose samples are too uncertain. If more are, the slow link
+// is probably its own.
+constexpr int max_imprecise_source_count = 2;
+// A rig waits this long for its disk before it stamps images anyway.
+constexpr Duration max_write_wait = 1s;
 constexpr std::size_t mean_child_count = 8;
 constexpr std::string_view rank_key = "timebase";
 
@@ -111,11 +114,16 @@ bool Timebase::Source::is_responsive(TimePoint now) const {
   return response_time && now - *response_time < response_timeout;
 }
 
+bool Timebase::Source::is_precise(TimePoint now) const {
+  return estimator.has_estimate() && get_uncertainty(now) <= max_start_uncertainty;
+}
+
 Timebase::Timebase(Transport& transport, NodeName node_name, TimebaseOptions options)
     : transport_(transport), node_name_(std::move(node_name)), options_(options) {
   // Other nodes would reject every message that carries such a time.
   if (options_.persisted_time < ClusterTime() || options_.persisted_time > max_persisted_time)
     options_.persisted_time = ClusterTime();
+  saved_time_ = options_.persisted_time;
 }
 
 void Timebase::set_membership(TimePoint now, const Membership& membership) {
@@ -124,6 +132,7 @@ void Timebase::set_membership(TimePoint now, const Membership& membership) {
   if (self == nodes.end()) return;
   const auto own_index = static_cast<std::size_t>(self - nodes.begin());
   is_encoder_ = (*self)->role == Role::Encoder;
+  is_rig_ = (*self)->role == Role::Rig;
 
   std::vector<Source> old_sources = std::exchange(sources_, {});
   std::erase_if(old_sources, [](const Source& source) { return !source.first_poll_time; });
@@ -191,9 +200,7 @@ void Timebase::handle_timeout(TimePoint now) {
     if (is_isolated || now - next_poll_time_ > poll_interval) search_start_time_ = now;
   }
   if (should_start_timebase(now)) start_clock(now, compute_start_time(now));
-  // The reference's clock defines the timebase, so its error against a former reference is void.
-  if (is_encoder_ && clock_ && now - clock_->slew_start_time >= reference_takeover_delay)
-    clock_->queuing_error = 0us;
+  persist_time(now);
   poll_sources(now);
   next_poll_time_ = now + get_poll_interval(now);
 }
@@ -214,16 +221,42 @@ ClusterTime Timebase::get_time_to_persist(TimePoint now) const {
   return std::max(options_.persisted_time, get_cluster_time(now) + persist_margin);
 }
 
+void Timebase::persist_time(TimePoint now) {
+  const ClusterTime time = get_time_to_persist(now);
+  if (options_.store == nullptr || !clock_ ||
+      std::chrono::abs(time - saved_time_) < persist_interval) {
+    return;
+  }
+  saved_time_ = time;
+  options_.store->save_time(time);
+}
+
+// Returns true once the clock may start at time. A rig's file must cover its first timestamps, or
+// they could repeat after a crash of all nodes.
+bool Timebase::reserve_time(TimePoint now, ClusterTime time) {
+  if (options_.store == nullptr || !is_rig_) return true;
+  if (saved_time_ < time + persist_interval) {
+    saved_time_ = time + persist_margin;
+    options_.store->save_time(saved_time_);
+    write_deadline_ = now + max_write_wait;
+  }
+  return now >= write_deadline_ || !options_.store->is_write_pending();
+}
+
 Timebase::Source* Timebase::find_source(ConnectionId connection) {
   const auto match = std::ranges::find(sources_, connection, &Source::connection);
   return match == sources_.end() ? nullptr : &*match;
 }
 
-// Polls sources in order up to the first usable one, with a bounded number of new attempts.
+// Polls sources in order up to the first precise one, with a bounded number of new attempts.
 void Timebase::poll_sources(TimePoint now) {
   const auto is_eligible = [&](const Source& source) { return source.is_above || !clock_; };
-  const auto usable = std::ranges::find_if(
-      sources_, [&](const Source& source) { return is_eligible(source) && source.is_usable(now); });
+  int imprecise_count = 0;
+  const auto usable = std::ranges::find_if(sources_, [&](const Source& source) {
+    return is_eligible(source) && source.is_usable(now) &&
+           (source.is_precise(now) || source.sample_count < initial_sample_count ||
+            ++imprecise_count > max_imprecise_source_count);
+  });
   std::size_t attempt_count = clock_ ? 1 : initial_search_width;
   // An encoder must ask every node before it starts a timebase.
   const bool polls_all =
@@ -245,7 +278,7 @@ void Timebase::poll_sources(TimePoint now) {
     poll_source(now, *source);
     // A responsive node above is searching too, so only the best-ranked node polls them all.
     const bool is_pending = source->is_responsive(now)
-                                ? source->is_above
+                                ? source->is_above && !source->is_synchronized
                                 : now - *source->first_poll_time < search_step_duration;
     attempt_count = is_pending ? attempt_count - 1 : attempt_count + 1;
   }
@@ -292,13 +325,22 @@ void Timebase::handle_response(TimePoint now, Source& source, const TimebaseResp
     if (excess > 0us && source.sample_count < max_start_sample_count) return;
     start_clock(now, source.estimator.get_cluster_time(now) - excess);
   }
-  const auto reference = std::ranges::find_if(
-      sources_, [&](const Source& candidate) { return candidate.is_usable(now); });
-  if (&*reference == &source) slew_clock(now, source, response.reading.queuing_error);
+  if (clock_ && select_reference(now) == &source) slew_clock(now, source);
+}
+
+// Returns the first precise source, or else the least uncertain one.
+const Timebase::Source* Timebase::select_reference(TimePoint now) const {
+  const Source* best = nullptr;
+  for (const Source& source : sources_) {
+    if (!source.is_usable(now) || !source.estimator.has_estimate()) continue;
+    if (source.is_precise(now)) return &source;
+    if (best == nullptr || source.get_uncertainty(now) < best->get_uncertainty(now)) best = &source;
+  }
+  return best;
 }
 
 // The offset moves only as far as the samples require.
-void Timebase::slew_clock(TimePoint now, const Source& source, Duration source_error) {
+void Timebase::slew_clock(TimePoint now, const Source& source) {
   const Duration midpoint =
       source.estimator.get_cluster_time(now).time_since_epoch() - now.time_since_epoch();
   const Duration uncertainty = source.get_uncertainty(now);
@@ -306,9 +348,7 @@ void Timebase::slew_clock(TimePoint now, const Source& source, Duration source_e
       std::clamp(clock_->target_offset, midpoint - uncertainty, midpoint + uncertainty);
   clock_ = {.slew_start_time = now,
             .start_offset = clock_->get_offset(now),
-            .target_offset = target_offset,
-            .queuing_error = std::max(source_error, 0us) + uncertainty +
-                             std::chrono::abs(target_offset - midpoint)};
+            .target_offset = target_offset};
 }
 
 void Timebase::apply_reading(TimePoint now, const NodeName& sender_name,
@@ -317,8 +357,11 @@ void Timebase::apply_reading(TimePoint now, const NodeName& sender_name,
     // The sender's clock has only advanced since the reading, however long that was in transit.
     apply_lower_bound(now, reading.time);
   } else if (!clock_) {
-    unsynchronized_peers_[sender_name] = {
-        reading.time, reading.wall_time.time_since_epoch() - now.time_since_epoch()};
+    const auto [entry, is_new] = unsynchronized_peers_.try_emplace(sender_name);
+    UnsynchronizedPeer& peer = entry->second;
+    if (std::exchange(peer.persisted_time, reading.time) != reading.time || is_new)
+      peer.first_reading_time = now;
+    peer.wall_clock_offset = reading.wall_time.time_since_epoch() - now.time_since_epoch();
   }
   if (!clock_ || !reading.claim) return;
   if (const auto time = claim_tracker_.add_claim(get_cluster_time(now), *reading.claim))
@@ -335,15 +378,40 @@ void Timebase::apply_lower_bound(TimePoint now, ClusterTime time) {
 }
 
 bool Timebase::should_start_timebase(TimePoint now) const {
-  if (clock_ || !is_encoder_) return false;
+  // A membership without other nodes may be only the configuration file of a new encoder.
+  if (clock_ || !is_encoder_ || sources_.empty()) return false;
   std::size_t responsive_count = 0;
   for (const Source& source : sources_) {
     if (!source.is_responsive(now)) continue;
     if (source.is_above || source.is_synchronized) return false;
     ++responsive_count;
   }
-  return now - search_start_time_ >=
-         (responsive_count == sources_.size() ? start_delay : unresponsive_node_delay);
+  if (responsive_count == sources_.size()) return now - search_start_time_ >= start_delay;
+  return now - search_start_time_ >= unresponsive_node_delay &&
+         (has_quorum(now) || !is_persisted_time_ahead(now));
+}
+
+// False if the show may be running elsewhere: most rigs are silent, or without rigs, most nodes.
+bool Timebase::has_quorum(TimePoint now) const {
+  const auto is_rig = [](const Source& source) { return source.node.role == Role::Rig; };
+  const bool has_rigs = std::ranges::any_of(sources_, is_rig);
+  int balance = 0;
+  for (const Source& source : sources_) {
+    if (!has_rigs || is_rig(source)) balance += source.is_responsive(now) ? 1 : -1;
+  }
+  return balance >= 0;
+}
+
+// True while a start from the persisted times could overtake a timebase that is still running.
+bool Timebase::is_persisted_time_ahead(TimePoint now) const {
+  const ClusterTime start_time = compute_start_time(now);
+  const auto is_ahead = [&](ClusterTime persisted_time, TimePoint first_reading_time) {
+    return persisted_time >= start_time && now < first_reading_time + persist_margin;
+  };
+  return is_ahead(options_.persisted_time, first_search_time_) ||
+         std::ranges::any_of(unsynchronized_peers_, [&](const auto& entry) {
+           return is_ahead(entry.second.persisted_time, entry.second.first_reading_time);
+         });
 }
 
 ClusterTime Timebase::compute_start_time(TimePoint now) const {
@@ -352,22 +420,31 @@ ClusterTime Timebase::compute_start_time(TimePoint now) const {
     peers.push_back(
         {peer.persisted_time, ClusterTime(now.time_since_epoch() + peer.wall_clock_offset)});
   }
-  const TimeEvidence own{options_.persisted_time, get_reading(now).wall_time};
+  TimeEvidence own{options_.persisted_time, get_reading(now).wall_time};
+  // Of two wall clocks, either may be wrong. Only the later one could move a running timebase.
+  if (peers.size() == 1 && !has_quorum(now) &&
+      peers[0].wall_time > own.persisted_time - persist_margin)
+    own.wall_time = std::min(own.wall_time, peers[0].wall_time);
   return std::max(min_start_time_, choose_start_time(own, peers));
 }
 
 void Timebase::start_clock(TimePoint now, ClusterTime time) {
-  if (options_.persisted_time > time + max_uncorroborated_lead) {
+  const bool needs_corroboration = options_.persisted_time > time + max_uncorroborated_lead;
+  const ClusterTime previous_run_time = options_.persisted_time - persist_margin;
+  if (!needs_corroboration && time + step_threshold < previous_run_time)
+    time = options_.persisted_time;
+  if (!reserve_time(now, time)) return;
+  if (needs_corroboration) {
     claim_tracker_.add_claim(
         time, {node_name_, std::exchange(options_.persisted_time, {}), time + claim_lifetime});
   }
-  const ClusterTime previous_run_time = options_.persisted_time - persist_margin;
-  step_clock(now, time + step_threshold < previous_run_time ? options_.persisted_time : time);
+  step_clock(now, time);
 }
 
 void Timebase::step_clock(TimePoint now, ClusterTime time) {
   const Duration offset = time.time_since_epoch() - now.time_since_epoch();
   clock_ = {.slew_start_time = now, .start_offset = offset, .target_offset = offset};
+  persist_time(now);
 }
 
 TimebaseReading Timebase::get_reading(TimePoint now) const {
@@ -377,7 +454,6 @@ TimebaseReading Timebase::get_reading(TimePoint now) const {
   }
   return {.is_synchronized = true,
           .time = get_cluster_time(now),
-          .queuing_error = clock_->queuing_error,
           .claim = claim_tracker_.get_claim(get_cluster_time(now))};
 }
 

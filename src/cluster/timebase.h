@@ -15,17 +15,27 @@
 
 namespace voxcast {
 
+// Keeps a cluster time across restarts of a node.
+class TimeStore {
+ public:
+  virtual ~TimeStore() = default;
+  // Does not wait for the disk.
+  virtual void save_time(ClusterTime time) = 0;
+  virtual bool is_write_pending() const = 0;
+};
+
 struct TimebaseOptions {
   // The wall clock minus the monotonic clock when the process started. Used only to start a new
   // timebase, when no node has one.
   Duration wall_clock_offset{};
   // The last result of get_time_to_persist() in an earlier run of this node.
   ClusterTime persisted_time;
+  TimeStore* store = nullptr;  // Gets get_time_to_persist() whenever that has changed enough.
 };
 
 // One node's copy of the cluster timebase. Nodes form a tree by a fixed rank and each slews to the
-// first responsive node above it, so the best-ranked live node is the reference without an
-// election. Any node that is provably ahead makes the others step forward; nothing steps back.
+// first node above it that answers precisely, so the best-ranked live node is the reference without
+// an election. Any node that is provably ahead makes the others step forward; nothing steps back.
 // A persisted time is no proof by itself: see time_corroboration.h.
 //
 // A role's handler embeds one and forwards its events: handle_connected() and handle_closed() for
@@ -33,7 +43,7 @@ struct TimebaseOptions {
 // Each returns true if the event concerned only the timebase.
 class Timebase : public StateMachine {
  public:
-  // The host writes get_time_to_persist() to disk at least this often.
+  // get_time_to_persist() is saved at least this often.
   static constexpr Duration persist_interval = 5s;
 
   Timebase(Transport& transport, NodeName node_name, TimebaseOptions options);
@@ -56,11 +66,6 @@ class Timebase : public StateMachine {
   const std::optional<TimebaseClock>& get_clock() const { return clock_; }
   // Returns a time that the clock will not reach before the next write.
   ClusterTime get_time_to_persist(TimePoint now) const;
-  // True persist_interval after get_time_to_persist() returned saved_time, and at once if the clock
-  // has started or stepped by that much.
-  bool is_persist_due(TimePoint now, ClusterTime saved_time) const {
-    return std::chrono::abs(get_time_to_persist(now) - saved_time) >= persist_interval;
-  }
 
  private:
   // A node that this one may poll.
@@ -83,11 +88,13 @@ class Timebase : public StateMachine {
     Duration get_uncertainty(TimePoint now) const;
     bool is_responsive(TimePoint now) const;
     bool is_usable(TimePoint now) const { return is_synchronized && is_responsive(now); }
+    bool is_precise(TimePoint now) const;
   };
 
   struct UnsynchronizedPeer {
     ClusterTime persisted_time;
     Duration wall_clock_offset{};  // From this node's monotonic clock.
+    TimePoint first_reading_time;  // Of that persisted_time.
   };
 
   Source* find_source(ConnectionId connection);
@@ -97,10 +104,15 @@ class Timebase : public StateMachine {
   void stop_polling(Source& source);
   void send_request(TimePoint now, const Source& source);
   void handle_response(TimePoint now, Source& source, const TimebaseResponse& response);
-  void slew_clock(TimePoint now, const Source& source, Duration source_error);
+  const Source* select_reference(TimePoint now) const;
+  void slew_clock(TimePoint now, const Source& source);
   void apply_reading(TimePoint now, const NodeName& sender_name, const TimebaseReading& reading);
   void apply_lower_bound(TimePoint now, ClusterTime time);
   bool should_start_timebase(TimePoint now) const;
+  bool has_quorum(TimePoint now) const;
+  bool is_persisted_time_ahead(TimePoint now) const;
+  bool reserve_time(TimePoint now, ClusterTime time);
+  void persist_time(TimePoint now);
   ClusterTime compute_start_time(TimePoint now) const;
   void start_clock(TimePoint now, ClusterTime time);
   void step_clock(TimePoint now, ClusterTime time);
@@ -110,6 +122,9 @@ class Timebase : public StateMachine {
   NodeName node_name_;
   TimebaseOptions options_;
   bool is_encoder_ = false;
+  bool is_rig_ = false;
+  ClusterTime saved_time_;                 // The last that options_.store has got.
+  TimePoint write_deadline_ = no_timeout;  // Of the write that precedes the clock's start.
   std::optional<TimebaseClock> clock_;
   ClusterTime min_start_time_;  // The latest time of a synchronized node, while this one is not.
   std::map<NodeName, UnsynchronizedPeer> unsynchronized_peers_;

@@ -15,14 +15,10 @@ inline constexpr Duration max_future_capture_time = 20ms;
 struct TimebaseClock {
   // 1/20: a correction of 40 ms takes 0.8 s and changes a frame interval by under 2 ms.
   static constexpr int slew_rate_divisor = 20;
-  // Covers the asymmetry of backbone paths, which round trips cannot measure.
-  static constexpr Duration synchronization_error = 3ms;
 
   TimePoint slew_start_time;
   Duration start_offset{};
   Duration target_offset{};
-  // How far queues on the paths to the reference node may have misplaced target_offset.
-  Duration queuing_error{};
   bool operator==(const TimebaseClock&) const = default;
 
   Duration get_offset(TimePoint now) const {
@@ -31,10 +27,6 @@ struct TimebaseClock {
   }
   ClusterTime get_cluster_time(TimePoint now) const {
     return ClusterTime(now.time_since_epoch() + get_offset(now));
-  }
-  Duration get_error_bound(TimePoint now) const {
-    return synchronization_error + queuing_error +
-           std::chrono::abs(target_offset - get_offset(now));
   }
 };
 

@@ -5,8 +5,11 @@
 // The part of max_frame_age that a viewer needs after it has decoded a frame.
 namespace voxcast {
 
-// A rig's own error in tracking the cluster timebase reaches this on a saturated network.
-inline constexpr Duration rig_clock_margin = 16ms;
+// Every deadline allows for rigs' clocks that are this far ahead of the relay's, so a relay reports
+// only the excess.
+inline constexpr Duration unreported_clock_error = 12ms;
+// Adds the changes of that bound that are too small to be reported at once.
+inline constexpr Duration rig_clock_margin = unreported_clock_error + 4ms;
 // The display lead is the time from selecting a frame to its appearance. Deadlines assume at least
 // this much, since a driver may not know its own.
 inline constexpr Duration min_display_lead = 14ms;

@@ -57,7 +57,10 @@ class FrameStore {
   // cluster_now is now on the cluster timebase. Call MediaSender::send_pending() afterwards.
   bool add_layer(TimePoint now, ClusterTime cluster_now, SharedLayer layer);
   bool add_audio(TimePoint now, ClusterTime cluster_now, AudioPacket packet);
+  // Takes the ClockSample::error_bound that viewers get, which shortens the life of every frame.
+  void set_clock_error(Duration error) { clock_error_ = error; }
 
+  Duration get_clock_error() const { return clock_error_; }
   const RingBuffer<StoredFrame>& get_frames() const { return frames_; }
   const RingBuffer<LayerArrival>& get_layer_arrivals() const { return layer_arrivals_; }
   const RingBuffer<StoredAudio>& get_audio() const { return audio_; }
@@ -79,6 +82,7 @@ class FrameStore {
   RingBuffer<LayerArrival> layer_arrivals_;
   RingBuffer<StoredAudio> audio_;
   FrameIntervalEstimator frame_interval_;
+  Duration clock_error_{};
   mutable BlockCache block_cache_;
 };
 

@@ -62,6 +62,10 @@ void EncoderNode::publish_layer(TimePoint now, const StageName& name, SharedLaye
     stage.status.frame_age = cluster_now - capture_time;
     ++stage.status.frame_count;
   }
+  if (layer->layer_index == 0) {
+    publisher_.set_max_capture_offset(name, stage.rigs->get_max_capture_offset(now).value_or(
+                                                timebase_.get_clock()->get_offset(now)));
+  }
   publisher_.publish_layer(now, cluster_now, name, layer);
   spool_media(now, name, capture_time, std::move(layer));
 }

@@ -14,7 +14,6 @@ namespace {
 constexpr const char* membership_file_name = "membership.json";
 constexpr const char* timebase_file_name = "timebase.json";
 constexpr const char* outbound_only_file_name = "outbound_only.json";
-constexpr Duration persist_check_interval = 50ms;
 constexpr Duration write_retry_interval = 250ms;
 // A subscriber with nowhere else to go never leaves.
 constexpr Duration drain_timeout = 5s;
@@ -80,6 +79,7 @@ RoleHost::RoleHost(NodeProcess& process)
                       save_file(outbound_only_file_name, dump_json(is_outbound_only));
                     }),
       control_nodes_(process.get_network(), get_rotated_control_addresses(process), Role::Control) {
+  timebase_options_.store = this;
   process_.get_loop().add_state_machine(follower_);
 }
 
@@ -116,14 +116,6 @@ void RoleHost::run_callbacks(const RoleCallbacks& role) {
         [this] { update_role_membership(); }));
   }
   update_role_membership();
-  ClusterTime saved_time = role.timebase.get_time_to_persist(get_monotonic_time());
-  const auto save_timebase = [&](TimePoint now) {
-    saved_time = role.timebase.get_time_to_persist(now);
-    save_file(timebase_file_name, dump_json(saved_time));
-  };
-  loop.start_periodic_timer(persist_check_interval, [&](TimePoint now) {
-    if (role.timebase.is_persist_due(now, saved_time)) save_timebase(now);
-  });
   loop.start_periodic_timer(write_retry_interval,
                             [this](TimePoint) { file_writer_.retry_failed_writes(); });
   if (process_.get_node().role == Role::Encoder) {
@@ -137,7 +129,7 @@ void RoleHost::run_callbacks(const RoleCallbacks& role) {
   is_draining_ = true;
   role.start_drain(get_monotonic_time());
   const bool is_drained = loop.run_until(role.is_drained, drain_timeout);
-  save_timebase(get_monotonic_time());
+  save_time(role.timebase.get_time_to_persist(get_monotonic_time()));
   spdlog::info(is_drained ? "drained" : "stopping before the drain is complete");
   role_ = nullptr;
 }
@@ -175,6 +167,12 @@ nlohmann::json RoleHost::get_status(TimePoint now) const {
         to_seconds(role_->timebase.get_cluster_time(now).time_since_epoch());
   if (role_->get_details) status.update(role_->get_details(now));
   return status;
+}
+
+void RoleHost::save_time(ClusterTime time) {
+  ++pending_time_write_count_;
+  save_file(timebase_file_name, dump_json(time));
+  file_writer_.run_after_writes([this] { --pending_time_write_count_; });
 }
 
 void RoleHost::save_file(const char* file_name, std::string contents) {

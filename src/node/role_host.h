@@ -1,5 +1,6 @@
 #pragma once
 
+#include <atomic>
 #include <optional>
 
 #include "cluster/control/membership_follower.h"
@@ -13,10 +14,10 @@ namespace voxcast {
 
 // Runs the state machine of a rig, encoder, relay or archive in a NodeProcess: feeds it the
 // membership, keeps that and the timebase on disk for a restart, and drains it on request.
-class RoleHost {
+class RoleHost : private TimeStore {
  public:
   explicit RoleHost(NodeProcess& process);
-  ~RoleHost();
+  ~RoleHost() override;
 
   NodeProcess& get_process() { return process_; }
   NodeConnectivity& get_connectivity() { return connectivity_; }
@@ -55,6 +56,8 @@ class RoleHost {
     NodeProcess::StatusProvider get_details;
   };
 
+  void save_time(ClusterTime time) override;
+  bool is_write_pending() const override { return pending_time_write_count_ > 0; }
   void run_callbacks(const RoleCallbacks& role);
   void handle_membership_change();
   void update_role_membership();
@@ -66,6 +69,7 @@ class RoleHost {
   const RoleCallbacks* role_ = nullptr;
   std::function<void(const Membership&)> handle_membership_;
   bool is_draining_ = false;
+  std::atomic<int> pending_time_write_count_ = 0;
   StateFileWriter file_writer_;  // A stalled disk must not stall the show.
   MembershipFollower follower_;
   NodeConnectivity connectivity_;

@@ -5,7 +5,7 @@
 namespace voxcast {
 
 void ClockEstimator::add_sample(TimePoint now, const ClockSample& sample) {
-  if (sample.request_send_time > now || sample.error_bound < 0us) return;
+  if (sample.request_send_time > now) return;
   const Duration remote_time = sample.cluster_time.time_since_epoch();
   Duration min_offset = remote_time - now.time_since_epoch();
   Duration max_offset = remote_time - sample.request_send_time.time_since_epoch();
@@ -27,7 +27,11 @@ void ClockEstimator::add_sample(TimePoint now, const ClockSample& sample) {
   if (!is_reordered) newest_request_time_ = sample.request_send_time;
   min_offset_ = min_offset;
   max_offset_ = max_offset;
-  remote_error_bound_ = sample.error_bound;
+}
+
+void ClockEstimator::change_source(TimePoint sample_time, const ClockSample& sample) {
+  newest_request_time_ = sample.request_send_time;
+  add_sample(sample_time, sample);
 }
 
 ClusterTime ClockEstimator::get_cluster_time(TimePoint now) const {
@@ -35,15 +39,11 @@ ClusterTime ClockEstimator::get_cluster_time(TimePoint now) const {
 }
 
 Duration ClockEstimator::get_error_bound(TimePoint now) const {
-  return max_offset_ - get_offset() + get_max_drift(now) + remote_error_bound_;
+  return max_offset_ - get_offset() + get_max_drift(now);
 }
 
 TimePoint ClockEstimator::get_local_time(ClusterTime time) const {
   return TimePoint(time.time_since_epoch() - get_offset());
-}
-
-Duration ClockEstimator::get_max_drift(TimePoint now) const {
-  return std::chrono::abs(now - sample_time_) / (1'000'000 / max_drift_ppm) + 1us;
 }
 
 }  // namespace voxcast

@@ -8,36 +8,41 @@ namespace voxcast {
 // Estimates the cluster timebase from round trips. A remote reading was taken between the request
 // and the response, which bounds the clock offset whatever the delay in each direction. The
 // estimator intersects those intervals, widening them by the worst drift as they age, so a queue
-// on the link cannot move the estimate. Samples from different relays may be mixed.
+// on the link cannot move the estimate.
 class ClockEstimator {
  public:
   // The largest frequency error between the two clocks for which the bounds hold.
   static constexpr std::int64_t max_drift_ppm = 500;
 
+  static Duration compute_max_drift(Duration interval) {
+    return std::chrono::abs(interval) / (1'000'000 / max_drift_ppm) + 1us;
+  }
+
   // Ignores a sample whose request_send_time is after now. A sample that contradicts the earlier
   // ones replaces them, since the timebase may step forward.
   void add_sample(TimePoint now, const ClockSample& sample);
+  // Like add_sample(), for the first sample of another remote clock. It may be older than the rest.
+  void change_source(TimePoint sample_time, const ClockSample& sample);
 
   bool has_estimate() const { return has_estimate_; }
 
   // The following require has_estimate(). The estimate may decrease when a sample is added.
   ClusterTime get_cluster_time(TimePoint now) const;
-  // The cluster time differs from get_cluster_time(now) by at most this much: about half of the
-  // shortest recent round trip.
+  // The remote clock differs from get_cluster_time(now) by at most this much: about half of the
+  // shortest recent round trip. It excludes ClockSample::error_bound.
   Duration get_error_bound(TimePoint now) const;
   // The inverse of get_cluster_time().
   TimePoint get_local_time(ClusterTime time) const;
 
  private:
   Duration get_offset() const { return min_offset_ + (max_offset_ - min_offset_) / 2; }
-  Duration get_max_drift(TimePoint now) const;
+  Duration get_max_drift(TimePoint now) const { return compute_max_drift(now - sample_time_); }
 
   bool has_estimate_ = false;
   TimePoint sample_time_;  // When the offset bounds were exact.
   TimePoint newest_request_time_;
   Duration min_offset_{};
   Duration max_offset_{};
-  Duration remote_error_bound_{};
 };
 
 }  // namespace voxcast

@@ -23,7 +23,8 @@ enum class MessageType : std::uint8_t {
   AccessDenial = 0x0b,
   StageProofRequest = 0x0c,
   StageProof = 0x0d,
-  Padding = 0x10,
+  // 0x10 is reserved.
+  ClockErrorUpdate = 0x11,
   TimebaseRequest = 0x20,
   TimebaseResponse = 0x21,
   SubscribeRequest = 0x22,
@@ -31,6 +32,8 @@ enum class MessageType : std::uint8_t {
   SeatReport = 0x24,
   SeatResponse = 0x25,
   SignedStageState = 0x26,
+  CaptureClockRequest = 0x28,
+  CaptureClockResponse = 0x29,
   ReverseOffer = 0x30,
   ReverseRequest = 0x31,
   ForwardedRequest = 0x32,

@@ -23,11 +23,11 @@ struct TimebaseReading {
   bool is_synchronized = false;
   // The time of sending if is_synchronized; otherwise the node's persisted time, or zero.
   ClusterTime time;
-  Duration queuing_error{};        // As in TimebaseClock.
+  Duration reserved_duration{};    // Ignored.
   ClusterTime wall_time;           // Only until is_synchronized.
   std::optional<TimeClaim> claim;  // Only if is_synchronized.
   static auto get_fields(auto& self) {
-    return std::tie(self.is_synchronized, self.time, self.queuing_error, self.wall_time,
+    return std::tie(self.is_synchronized, self.time, self.reserved_duration, self.wall_time,
                     self.claim);
   }
 };

@@ -17,31 +17,27 @@ inline constexpr Duration viewer_keepalive_interval = 2s;
 
 struct ClockPing {
   static constexpr MessageType type = MessageType::ClockPing;
-  TimePoint send_time;  // On the viewer's clock.
-  // On an active session of a relay that is not overloaded, send_padding() follows the pong.
-  bool requests_padding = false;
-  static auto get_fields(auto& self) { return std::tie(self.send_time, self.requests_padding); }
+  TimePoint send_time;         // On the viewer's clock.
+  bool reserved_flag = false;  // Ignored.
+  static auto get_fields(auto& self) { return std::tie(self.send_time, self.reserved_flag); }
 };
-
-inline constexpr int padding_messages_per_ping = 5;
-
-// Loads a viewer's downlink, so that the viewer can tell a standing queue from a long path.
-inline void send_padding(Transport& transport, ConnectionId connection) {
-  static constexpr std::array<std::uint8_t, max_downlink_message_size> message = {
-      static_cast<std::uint8_t>(MessageType::Padding)};
-  for (int index = 0; index < padding_messages_per_ping; ++index) {
-    transport.send_bytes(connection, message);
-  }
-}
 
 // The relay's reading of the cluster timebase, taken while it handled a request.
 struct ClockSample {
   TimePoint request_send_time;
   ClusterTime cluster_time;
-  Duration error_bound{};  // Of cluster_time against the cluster timebase.
+  // How far the clocks of the stage's rigs may lead cluster_time, beyond unreported_clock_error.
+  Duration error_bound{};
   static auto get_fields(auto& self) {
     return std::tie(self.request_send_time, self.cluster_time, self.error_bound);
   }
+};
+
+// Precedes media for which the error_bound of the last ClockSample is too low.
+struct ClockErrorUpdate {
+  static constexpr MessageType type = MessageType::ClockErrorUpdate;
+  Duration error_bound{};
+  static auto get_fields(auto& self) { return std::tie(self.error_bound); }
 };
 
 // The playback position of a viewer that changes relay.

@@ -95,8 +95,15 @@ void RigServer::handle_stage_state(ConnectionId connection, const SignedStageSta
 
 // A full queue does not skip this message.
 void RigServer::broadcast_stage_state() {
-  for (const ConnectionId connection : encoder_connections_)
+  for (const auto& [connection, reporter] : encoder_connections_)
     send_later_state(transport_, connection, stage_state_.stage, stage_state_.state);
+}
+
+// While the clock slews back, images that may still be displayed have the higher offset.
+std::optional<Duration> RigServer::get_capture_offset(TimePoint now) const {
+  const std::optional<TimebaseClock>& clock = timebase_.get_clock();
+  if (!clock) return std::nullopt;
+  return std::max(clock->get_offset(now), clock->get_offset(now - max_frame_age));
 }
 
 void RigServer::start_drain(TimePoint /*now*/) {
@@ -117,7 +124,7 @@ void RigServer::handle_connected(TimePoint now, ConnectionId connection, const P
   if (peer.role == Role::Viewer) {
     transport_.close_connection(connection);
   } else if (peer.role == Role::Encoder && peer.kind == TransportKind::WebSocket) {
-    encoder_connections_.insert(connection);
+    encoder_connections_.try_emplace(connection);
     broadcast_stage_state();
   }
 }
@@ -125,6 +132,11 @@ void RigServer::handle_connected(TimePoint now, ConnectionId connection, const P
 void RigServer::handle_message(TimePoint now, ConnectionId connection, ByteSpan message) {
   if (const auto update = parse_message<SignedStageState>(message)) {
     handle_stage_state(connection, *update);
+  } else if (const auto request = parse_message<CaptureClockRequest>(message)) {
+    if (!encoder_connections_.contains(connection)) return;
+    send_control_message(transport_, connection,
+                         encoder_connections_[connection].answer_request(
+                             now, request->sequence_number, get_capture_offset(now)));
   } else if (get_message_type(message) != MessageType::RigSubscribe) {
     timebase_.handle_message(now, connection, message);
   } else if (encoder_connections_.contains(connection) && !is_draining_) {
@@ -226,6 +238,8 @@ void RigServer::send_image(TimePoint now, ClusterTime capture_time, ByteSpan ima
     const ImageLimits& limits = subscriber.limits;
     if (is_frame_skipped(limits, frame_rate_hz_, capture_time)) continue;
     if (!admit_message(connection, image.size(), image_queue_limit_)) continue;
+    if (const auto update = encoder_connections_[connection].update_offset(get_capture_offset(now)))
+      send_control_message(transport_, connection, *update);
     const std::optional<Bytes> subsample =
         limit_sample_count(image, now - subscriber.request_time < limits.lease_duration
                                       ? limits.max_sample_count

@@ -10,6 +10,7 @@
 #include "audio/audio_source.h"
 #include "audio/opus_codec.h"
 #include "cluster/timebase.h"
+#include "protocol/capture_clock.h"
 #include "protocol/node_messages.h"
 #include "rig/image_corrector.h"
 #include "rig/image_source.h"
@@ -80,6 +81,7 @@ class RigServer : public ConnectionHandler {
 
   void handle_stage_state(ConnectionId connection, const SignedStageState& update);
   void broadcast_stage_state();
+  std::optional<Duration> get_capture_offset(TimePoint now) const;
   std::optional<ClusterTime> publish_corrected_image(TimePoint now, TimePoint captured_at,
                                                      ByteSpan image);
   void read_sources(TimePoint now);
@@ -99,7 +101,7 @@ class RigServer : public ConnectionHandler {
   Timebase timebase_;
   SignedStageState stage_state_;
   double frame_rate_hz_ = StageRecord{}.frame_rate_hz;
-  std::set<ConnectionId> encoder_connections_;
+  std::map<ConnectionId, CaptureClockReporter> encoder_connections_;
   std::map<ConnectionId, Subscriber> subscribers_;
   ImageCorrector corrector_;
   std::optional<AudioEncoder> audio_encoder_;

@@ -34,6 +34,7 @@ constexpr Duration max_backlog_allowance = 1s;
 constexpr std::size_t min_steady_rigs_per_omitted_rig = 3;
 // A stage state from further in the future would outrank the operator's next change.
 constexpr Duration max_stage_state_lead = 1s;
+constexpr Duration clock_request_interval = 250ms;
 
 }  // namespace
 
@@ -122,6 +123,15 @@ void RigSubscriber::limit_images(TimePoint now, ImageLimits limits) {
   }
 }
 
+std::optional<Duration> RigSubscriber::get_max_capture_offset(TimePoint now) const {
+  std::optional<Duration> offset;
+  for (const Subscription& subscription : subscriptions_) {
+    if (now < subscription.contribution_expiry_time)
+      offset = std::max(offset, subscription.capture_clock.get_max_offset(now));
+  }
+  return offset;
+}
+
 std::vector<RigStatus> RigSubscriber::get_status() const {
   std::vector<RigStatus> statuses;
   for (const Subscription& subscription : subscriptions_) {
@@ -145,6 +155,8 @@ bool RigSubscriber::handle_connected(TimePoint now, ConnectionId connection, con
   subscription->connection = connection;
   subscription->timing = {};
   subscription->delay_estimator = SocketDelayEstimator(now);
+  subscription->capture_clock = {};
+  send_clock_request(now, *subscription);
   send_subscribe_message(now, *subscription);
   send_stage_state(*subscription);
   return true;
@@ -154,6 +166,9 @@ bool RigSubscriber::handle_message(TimePoint now, ConnectionId connection, ByteS
   Subscription* subscription = find_subscription(connection);
   if (subscription == nullptr) return false;
   subscription->reconnect_time = now + receive_timeout;
+  if (const auto response = parse_message<CaptureClockResponse>(message))
+    subscription->capture_clock.add_response(now, *response);
+  if (now >= subscription->next_clock_request_time) send_clock_request(now, *subscription);
   if (!timebase_.is_synchronized()) return true;
   const auto type = get_message_type(message);
   if (type == MessageType::RigHeartbeat) handle_heartbeat(now, *subscription, message);
@@ -250,6 +265,25 @@ void RigSubscriber::send_subscribe_message(TimePoint now, const Subscription& su
                         make_rig_subscribe_message({limits, subscription.proposed_correction}));
 }
 
+void RigSubscriber::send_clock_request(TimePoint now, Subscription& subscription) {
+  const CaptureClockRequest request{++subscription.clock_request_count};
+  send_control_message(transport_, subscription.connection, request);
+  subscription.capture_clock.record_request(now, request.sequence_number);
+  subscription.next_clock_request_time = now + clock_request_interval;
+}
+
+bool RigSubscriber::has_uncertain_clock(TimePoint now, const Subscription& subscription) const {
+  const std::optional<Duration> offset = subscription.capture_clock.get_max_offset(now);
+  if (!offset) return false;
+  int balance = 0;  // The rigs with a far lower bound, minus the rest.
+  for (const Subscription& other : subscriptions_) {
+    const std::optional<Duration> other_offset = other.capture_clock.get_max_offset(now);
+    if (other_offset && (&other == &subscription || now < other.contribution_expiry_time))
+      balance += *offset - *other_offset > max_capture_offset_excess ? 1 : -1;
+  }
+  return balance >= 0;
+}
+
 void RigSubscriber::handle_heartbeat(TimePoint now, Subscription& subscription, ByteSpan message) {
   const std::optional<RigHeartbeat> heartbeat = parse_rig_heartbeat_message(message);
   if (!heartbeat) return;
@@ -299,15 +333,19 @@ void RigSubscriber::handle_image(TimePoint now, Subscription& subscription, Byte
     record_fault(now, subscription, RigHealth::Late);
   };
   // An expired image is not parsed, so that a backlog drains faster.
-  if (status.latency > max_frame_age) return record_late_image();
+  if (status.latency > max_frame_age || has_uncertain_clock(now, subscription))
+    return record_late_image();
   auto image = parse_rig_image(fields->serialized_image);
   if (!image) {
     ++status.rejected_message_count;
     return;
   }
   status.sample_count = image->depths.size();
-  if (!matcher_.add_image(now, status.name, fields->capture_time, *std::move(image)))
+  if (matcher_.add_image(now, status.name, fields->capture_time, *std::move(image))) {
+    subscription.contribution_expiry_time = now + 2 * max_frame_age;
+  } else {
     record_late_image();
+  }
   emit_frames(now);
 }
 

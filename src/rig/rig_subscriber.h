@@ -7,6 +7,7 @@
 
 #include "cluster/timebase.h"
 #include "core/audio_packet.h"
+#include "protocol/capture_clock.h"
 #include "protocol/node_messages.h"
 #include "rig/camera_timing.h"
 #include "rig/frame_matcher.h"
@@ -74,6 +75,8 @@ class RigSubscriber : public StateMachine {
   // over the rigs, or more while images are limited. Unlike the age of an image, it does not depend
   // on the camera.
   Duration get_socket_delay() const { return socket_delay_; }
+  // Covers the rigs of every frame that may still be displayed; see capture_clock.h.
+  std::optional<Duration> get_max_capture_offset(TimePoint now) const;
   // Sorted by name.
   std::vector<RigStatus> get_status() const;
 
@@ -95,6 +98,10 @@ class RigSubscriber : public StateMachine {
     bool is_next_image_subsampled = false;
     ClusterTime last_subsampled_time = ClusterTime::min();  // The capture time of such an image.
     CameraTiming timing;
+    CaptureClockTracker capture_clock;
+    std::uint32_t clock_request_count = 0;
+    TimePoint next_clock_request_time;
+    TimePoint contribution_expiry_time = TimePoint::min();  // Advances with each accepted image.
     RigCorrection
         proposed_correction;  // The newest one known, which a rig with an empty disk gets back.
     ClusterTime last_capture_time = ClusterTime::min();
@@ -111,6 +118,8 @@ class RigSubscriber : public StateMachine {
   void close_connections(Subscription& subscription);
   void mark_dead(Subscription& subscription);
   void send_subscribe_message(TimePoint now, const Subscription& subscription);
+  void send_clock_request(TimePoint now, Subscription& subscription);
+  bool has_uncertain_clock(TimePoint now, const Subscription& subscription) const;
   void handle_heartbeat(TimePoint now, Subscription& subscription, ByteSpan message);
   void update_socket_delay();
   void handle_image(TimePoint now, Subscription& subscription, ByteSpan message);

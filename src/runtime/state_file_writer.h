@@ -23,6 +23,8 @@ class StateFileWriter {
   void save_file(const std::filesystem::path& path, std::string contents,
                  bool uses_reserve = false);
   void retry_failed_writes();
+  // Runs job on the writing thread, once each earlier save_file() has been attempted.
+  void run_after_writes(std::function<void()> job) { worker_.post_job(std::move(job)); }
 
  private:
   struct PendingFile {

@@ -235,9 +235,8 @@ void FakeCluster::handle_viewer_message(ConnectionId id, ByteSpan message) {
   if (!sessions_.contains(id)) return;
   Session& session = sessions_[id];
   if (const auto ping = parse_message<ClockPing>(message)) {
-    send_control_message(*this, id + 1,
-                         ClockPong{{ping->send_time, get_cluster_time()}, session.relay->status});
-    if (ping->requests_padding) send_padding(*this, id + 1);
+    const ClusterTime time = get_cluster_time() + session.relay->clock_lead;
+    send_control_message(*this, id + 1, ClockPong{{ping->send_time, time}, session.relay->status});
   } else if (const auto request = parse_message<JoinRequest>(message)) {
     handle_join(id + 1, session, *request);
   } else if (parse_message<DirectoryRequest>(message)) {

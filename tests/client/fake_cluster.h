@@ -24,6 +24,7 @@ struct FakeRelay {
   bool is_silent = false;               // Crashed, paused or cut off from the viewer.
   bool has_source = true;
   Duration source_delay{};
+  Duration clock_lead{};  // Of the time in its pongs.
   std::map<StageName, FrameStore> stores;
 };
 

@@ -63,6 +63,15 @@ TEST_F(ViewerClientTest, PlayoutPositionMatchesTheDisplayedFrame) {
   EXPECT_LT(std::chrono::abs(get_sound_lag()), 15ms);
 }
 
+TEST_F(ViewerClientTest, IgnoresTheTimeOfStandbysWithAnotherTimebase) {
+  for (const Duration clock_lead : {7s, -7s}) {
+    for (FakeRelay& relay : cluster.relays) {
+      if (&relay != &cluster.get_primary_relay()) relay.clock_lead = clock_lead;
+    }
+    EXPECT_LT(cluster.measure_freeze(5s), 50ms);
+  }
+}
+
 TEST_F(ViewerClientTest, PictureWaitsForASlowAudioDevice) {
   constexpr Duration output_delay = 120ms;
   cluster.has_audio = true;

@@ -28,6 +28,24 @@ struct TimebaseNode : ConnectionHandler {
   Timebase timebase;
 };
 
+// Its writes take write_duration, and a crash loses those that are pending.
+struct DelayedTimeStore : TimeStore {
+  DelayedTimeStore(const VirtualNetwork& own_network, Duration duration)
+      : network(own_network), write_duration(duration) {}
+  void save_time(ClusterTime time) override { writes[network.get_time() + write_duration] = time; }
+  bool is_write_pending() const override {
+    return writes.upper_bound(network.get_time()) != writes.end();
+  }
+  ClusterTime get_saved_time(ClusterTime initial_time) const {
+    const auto pending = writes.upper_bound(network.get_time());
+    return pending == writes.begin() ? initial_time : std::prev(pending)->second;
+  }
+
+  const VirtualNetwork& network;
+  Duration write_duration;
+  std::map<Duration, ClusterTime> writes;  // By the time at which they end.
+};
+
 // Every test checks that no node's time ever decreases, across its restarts too.
 class TimebaseTest : public testing::Test {
  protected:
@@ -58,8 +76,8 @@ class TimebaseTest : public testing::Test {
     host.clock_offset = from_seconds(random.draw_uniform(0, 1e6));
     const Duration wall_time = wall_clock_origin + network.get_time() + wall_clock_error;
     nodes[name] = std::make_unique<TimebaseNode>(
-        host,
-        TimebaseOptions{wall_time - host.get_time().time_since_epoch(), persisted_times[name]});
+        host, TimebaseOptions{wall_time - host.get_time().time_since_epoch(), persisted_times[name],
+                              &stores.try_emplace(name, network, write_duration).first->second});
     host.set_handler(nodes[name].get());
     nodes[name]->timebase.set_membership(host.get_time(), membership);
   }
@@ -69,6 +87,25 @@ class TimebaseTest : public testing::Test {
     persisted_times[name] = nodes[name]->timebase.get_time_to_persist(host.get_time());
     host.set_handler(nullptr);
     nodes.erase(name);
+    stores.erase(name);
+  }
+
+  // Keeps only what the node has written. Other nodes than rigs stamp nothing, and may repeat
+  // times.
+  void crash_node(const NodeRecord& node) {
+    const ClusterTime saved_time = stores.at(node.name).get_saved_time(persisted_times[node.name]);
+    kill_node(node.name);
+    persisted_times[node.name] = saved_time;
+    if (node.role != Role::Rig) last_times.erase(node.name);
+  }
+
+  void restart_in_partition(const std::map<NodeName, Duration>& wall_clock_errors) {
+    network.should_drop = [=](const NodeRecord& source, const NodeRecord& destination, ByteSpan) {
+      return wall_clock_errors.contains(source.name) !=
+             wall_clock_errors.contains(destination.name);
+    };
+    for (const auto& [name, error] : wall_clock_errors) kill_node(name);
+    for (const auto& [name, error] : wall_clock_errors) start_node(name, error);
   }
 
   void run_for(Duration duration) {
@@ -100,11 +137,6 @@ class TimebaseTest : public testing::Test {
     return rank_nodes(membership, Role::Encoder, "timebase").front()->name;
   }
 
-  double get_error_bound_ms(const NodeName& name) {
-    const TimePoint now = network.get_host(name).get_time();
-    return to_milliseconds(nodes[name]->timebase.get_clock().value().get_error_bound(now));
-  }
-
   void set_link_delay(const NodeName& name, Duration delay) {
     network.get_delay = [=](const NodeRecord& source, const NodeRecord& destination) -> Duration {
       return source.name == name || destination.name == name ? delay : 1ms;
@@ -114,6 +146,8 @@ class TimebaseTest : public testing::Test {
   Random random{1};
   VirtualNetwork network;
   Membership membership;
+  Duration write_duration{};
+  std::map<NodeName, DelayedTimeStore> stores;
   std::map<NodeName, std::unique_ptr<TimebaseNode>> nodes;
   std::map<NodeName, ClusterTime> persisted_times;
   std::map<NodeName, ClusterTime> last_times;
@@ -182,7 +216,7 @@ TEST_F(TimebaseTest, FollowsDriftWithoutRunningAway) {
   EXPECT_NEAR(compute_wall_clock_lead_ms("rig-0"), reference_drift_ms, 2);
 }
 
-TEST_F(TimebaseTest, OneWayQueueDoesNotMoveTheClockAndWidensItsErrorBound) {
+TEST_F(TimebaseTest, OneWayQueueDoesNotMoveTheClock) {
   start_cluster(1, 1);
   for (const NodeRecord& node : membership.nodes) {
     network.get_host(node.name).clock_drift_ppm = node.role == Role::Relay ? -200 : 0;
@@ -193,14 +227,11 @@ TEST_F(TimebaseTest, OneWayQueueDoesNotMoveTheClockAndWidensItsErrorBound) {
   };
   run_for(60s);
   EXPECT_LT(std::chrono::abs(last_times["rig-0"] - last_times["encoder-0"]), 1ms);
-  // The queue hides this relay's drift.
-  const Duration relay_error = last_times["encoder-0"] - last_times["relay-0"];
-  EXPECT_GT(relay_error, TimebaseClock::synchronization_error);
-  EXPECT_LT(relay_error, nodes["relay-0"]->timebase.get_clock()->get_error_bound(
-                             network.get_host("relay-0").get_time()));
+  // The queue hides this relay's drift, up to its own length.
+  EXPECT_LT(last_times["encoder-0"] - last_times["relay-0"], 60ms);
 }
 
-TEST_F(TimebaseTest, NodeThatStartsBehindAQueueKnowsItsErrorAndStepsNoOtherNode) {
+TEST_F(TimebaseTest, NodeThatStartsBehindAQueueStepsNoOtherNode) {
   start_cluster(1, 1);
   run_for(3s);
   for (const bool is_outbound : {true, false}) {
@@ -214,8 +245,6 @@ TEST_F(TimebaseTest, NodeThatStartsBehindAQueueKnowsItsErrorAndStepsNoOtherNode)
     const std::optional<TimebaseClock>& clock = nodes["relay-0"]->timebase.get_clock();
     for (int step = 0; step < 50 && !clock; ++step) run_for(50ms);
     ASSERT_TRUE(clock);
-    EXPECT_LE(std::chrono::abs(last_times["relay-0"] - last_times["encoder-0"]),
-              clock->get_error_bound(network.get_host("relay-0").get_time()));
     run_for(10s);
     EXPECT_NEAR(compute_wall_clock_lead_ms("encoder-0"), initial_lead_ms, 5);
   }
@@ -336,66 +365,62 @@ TEST_F(TimebaseTest, ConvergesAfterALongPartitionAndAPause) {
   EXPECT_LT(compute_spread_ms(), 3);
 }
 
-TEST_F(TimebaseTest, NewReferenceDropsTheErrorOfItsFormerSource) {
-  start_cluster(2, 2);
-  // Drift would make nodes step, which also clears their error.
-  for (const NodeRecord& node : membership.nodes) network.get_host(node.name).clock_drift_ppm = 0;
-  run_for(3s);
-  set_link_delay(get_reference_name(), 400ms);
-  run_for(200s);
-  kill_node(get_reference_name());
+TEST_F(TimebaseTest, RigsRepeatNoTimeAfterACrashOfAllNodesAtAnyMoment) {
+  write_duration = 300ms;
+  start_cluster(1, 1);
   run_for(6s);
-  for (const auto& [name, node] : nodes) EXPECT_LT(get_error_bound_ms(name), 20) << name;
-}
-
-TEST_F(TimebaseTest, PersistIsDueAsSoonAsTheClockStartsFromThePersistedTime) {
-  start_cluster(1, 1);
-  run_for(2s);
-  for (const NodeRecord& node : membership.nodes) kill_node(node.name);
-  for (const NodeRecord& node : membership.nodes) start_node(node.name);
-  run_for(1s);
-  for (const auto& [name, node] : nodes) {
-    const TimePoint now = network.get_host(name).get_time();
-    EXPECT_TRUE(node->timebase.is_persist_due(now, persisted_times[name])) << name;
-    const ClusterTime saved_time = node->timebase.get_time_to_persist(now);
-    EXPECT_FALSE(node->timebase.is_persist_due(now + 4900ms, saved_time)) << name;
-    EXPECT_TRUE(node->timebase.is_persist_due(now + 5100ms, saved_time)) << name;
+  for (const Duration run_duration : {200ms, 400ms, 600ms, 800ms, 2000ms, 7000ms, 2000ms}) {
+    for (const NodeRecord& node : membership.nodes) crash_node(node);
+    for (const NodeRecord& node : membership.nodes) start_node(node.name);
+    run_for(run_duration);
   }
+  EXPECT_LT(compute_spread_ms(), 4);
 }
 
-TEST_F(TimebaseTest, SlowLinkOfTheReferenceWidensNoOtherErrorBound) {
+TEST_F(TimebaseTest, RigStartsDespiteAStalledDisk) {
+  write_duration = 1h;
+  start_cluster(1, 1);
+  run_for(1500ms);
+  EXPECT_LT(compute_spread_ms(), 4);
+}
+
+TEST_F(TimebaseTest, NodesStayTogetherWhileTheReferenceHasASlowLink) {
   start_cluster(2, 2);
   run_for(3s);
-  set_link_delay(get_reference_name(), 400ms);
+  const NodeName reference_name = get_reference_name();
+  set_link_delay(reference_name, 400ms);
   run_for(200s);
-  VOXCAST_EXPECT_FAILURE("LIVE-7", [&] { EXPECT_LT(get_error_bound_ms("relay-0"), 50); });
-}
-
-TEST_F(TimebaseTest, ErrorBoundCoversAConstantOneWayDelay) {
-  network.get_delay = [](const NodeRecord&, const NodeRecord& destination) -> Duration {
-    return destination.role == Role::Relay ? 420ms : 1ms;
-  };
-  start_cluster(1, 1);
-  run_for(10s);
-  const Duration error = last_times["encoder-0"] - last_times["relay-0"];
-  VOXCAST_EXPECT_FAILURE("DISPLAY-1",
-                         [&] { EXPECT_LE(to_milliseconds(error), get_error_bound_ms("relay-0")); });
+  kill_node(reference_name);
+  EXPECT_LT(compute_spread_ms(), 4);
 }
 
 TEST_F(TimebaseTest, NodesThatRestartInsideAPartitionDoNotMoveTheCluster) {
   start_cluster(2, 2);
+  for (const NodeRecord& node : membership.nodes) network.get_host(node.name).clock_drift_ppm = 0;
   run_for(3s);
-  const std::set<NodeName> names = {"encoder-0", "relay-0"};
-  network.should_drop = [=](const NodeRecord& source, const NodeRecord& destination, ByteSpan) {
-    return names.contains(source.name) != names.contains(destination.name);
-  };
-  for (const NodeName& name : names) kill_node(name);
-  for (const NodeName& name : names) start_node(name);
+  for (const Duration partition_duration : {6s, 20s}) {
+    for (const Duration wall_clock_error : {0h, 1h}) {
+      for (const char* other_name : {"relay-0", "rig-1"}) {
+        restart_in_partition({{"encoder-0", wall_clock_error}, {other_name, 0s}});
+        run_for(partition_duration);
+        EXPECT_TRUE(partition_duration < 10s || nodes["encoder-0"]->timebase.is_synchronized());
+        network.heal_partitions();
+        run_for(6s);
+        ASSERT_NEAR(compute_wall_clock_lead_ms("rig-0"), 0, 100);
+        EXPECT_LT(compute_spread_ms(), 4);
+      }
+    }
+  }
+}
+
+TEST_F(TimebaseTest, TwoWrongWallClocksInsideAPartitionDoNotMoveTheCluster) {
+  start_cluster(2, 2);
+  run_for(3s);
+  restart_in_partition({{"encoder-0", 1h}, {"relay-0", 1h}});
   run_for(6s);
   network.heal_partitions();
   run_for(6s);
-  VOXCAST_EXPECT_FAILURE("LIVE-6",
-                         [&] { EXPECT_NEAR(compute_wall_clock_lead_ms("rig-0"), 0, 100); });
+  VOXCAST_EXPECT_FAILURE("W4", [&] { EXPECT_NEAR(compute_wall_clock_lead_ms("rig-0"), 0, 100); });
 }
 
 TEST_F(TimebaseTest, NewEncoderWithAnIncompleteMembershipDoesNotMoveTheCluster) {
@@ -412,8 +437,7 @@ TEST_F(TimebaseTest, NewEncoderWithAnIncompleteMembershipDoesNotMoveTheCluster) 
   for (const auto& [name, node] : nodes)
     node->timebase.set_membership(network.get_host(name).get_time(), membership);
   run_for(5s);
-  VOXCAST_EXPECT_FAILURE("ARCHIVE-6",
-                         [&] { EXPECT_NEAR(compute_wall_clock_lead_ms("rig-0"), 0, 100); });
+  EXPECT_NEAR(compute_wall_clock_lead_ms("rig-0"), 0, 100);
 }
 
 TEST_F(TimebaseTest, IgnoresTheTimeOfAViewer) {

@@ -5,7 +5,7 @@ export const DISPLAY_LEAD_MS = 17;
 const MIN_SLEEP_MS = 50;
 
 /** Read once: Safari derives it from the wall clock each time, which would count sleep twice. */
-const timeOriginMs = performance.timeOrigin;
+let timeOriginMs = performance.timeOrigin;
 let totalSleepMs = 0;
 let previousWallOffsetMs = timeOriginMs;
 
@@ -24,6 +24,21 @@ export function readClockMs(): number {
   if (sleepMs > MIN_SLEEP_MS) totalSleepMs += sleepMs;
   previousWallOffsetMs = wallMs - beforeMs;
   return timeOriginMs + afterMs + totalSleepMs;
+}
+
+/** Returns readClockMs() minus the wall clock, for alignClock() on another thread. */
+export function readWallClockOffsetMs(): number {
+  // A preemption between the two readings can only lower the difference.
+  return Math.max(...[0, 1, 2].map(() => readClockMs() - Date.now()));
+}
+
+/**
+ * Makes this thread's clock that of the thread that read wallClockOffsetMs. A worker's timeOrigin
+ * comes from the wall clock at its start, so it includes every step since the page was loaded.
+ */
+export function alignClock(wallClockOffsetMs: number): void {
+  const correctionMs = wallClockOffsetMs - readWallClockOffsetMs();
+  timeOriginMs += correctionMs;
 }
 
 /** Converts a recent reading of this thread's performance.now(). */

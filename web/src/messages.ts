@@ -72,6 +72,8 @@ export interface StartCommand extends JoinOptions {
   type: "start";
   module: WebAssembly.Module;
   decoderPort: MessagePort;
+  /** The page's readWallClockOffsetMs(). */
+  wallClockOffsetMs: number;
   /** Takes each PeerRequest. Absent in a browser without WebRTC. */
   peerPort?: MessagePort;
 }

@@ -1,5 +1,5 @@
 import { expect, test } from "@playwright/test";
-import { readClockMs } from "../src/clock";
+import { alignClock, readClockMs, readWallClockOffsetMs } from "../src/clock";
 
 test("the clock counts sleep and ignores a backward step of the wall clock", () => {
   const readWallClock = Date.now;
@@ -23,4 +23,10 @@ test("the clock counts sleep once where timeOrigin follows the wall clock, as in
   Date.now = readWallClock;
   Reflect.deleteProperty(performance, "timeOrigin");
   expect(afterSleepMs - startMs).toBeCloseTo(3_600_000, -4);
+});
+
+test("a worker's clock follows the page's offset from the wall clock", () => {
+  const pageOffsetMs = readWallClockOffsetMs() + 1000;
+  alignClock(pageOffsetMs);
+  expect(readWallClockOffsetMs()).toBeCloseTo(pageOffsetMs, -1);
 });

@@ -61,6 +61,7 @@ void UpstreamLink::maintain_subscription(TimePoint now, SubscribeRequest request
   ++request_.sequence_number;
   send_control_message(transport_, connection_, request_);
   request_time_ = now;
+  capture_clock_.record_request(now, request_.sequence_number);
   if (!first_unanswered_request_) first_unanswered_request_ = {request_.sequence_number, now};
 }
 
@@ -176,6 +177,7 @@ void UpstreamLink::reset_connection() {
   transport_.close_connection(std::exchange(connection_, 0));
   receiver_.reset();
   status_.reset();
+  capture_clock_ = {};
   first_unanswered_request_.reset();
 }
 

@@ -4,6 +4,7 @@
 
 #include "cluster/topology.h"
 #include "delivery/media_receiver.h"
+#include "protocol/capture_clock.h"
 #include "protocol/node_messages.h"
 
 namespace voxcast {
@@ -80,6 +81,7 @@ class UpstreamLink {
   std::optional<AdmissionLoad> get_cluster_load() const {
     return status_ ? status_->cluster_load : std::nullopt;
   }
+  CaptureClockTracker& get_capture_clock() { return capture_clock_; }
   LinkScore& get_score() { return score_; }
 
  private:
@@ -114,6 +116,7 @@ class UpstreamLink {
   LinkHealth health_ = LinkHealth::Pending;
   bool is_cpu_starved_ = false;
   LinkScore score_;
+  CaptureClockTracker capture_clock_;
 };
 
 }  // namespace voxcast

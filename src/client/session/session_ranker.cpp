@@ -139,7 +139,7 @@ void SessionRanker::update_stall(TimePoint now, const RelaySession& primary) {
 
   const bool loses_media = stall_start_time_ && primary.get_kind() == TransportKind::Datagram &&
                            primary.is_alive(now) && has_newer_frames(primary, primary) &&
-                           reports_timely_media(now, primary);
+                           reports_timely_media(primary);
   media_loss_time_ = loses_media ? std::optional(media_loss_time_.value_or(now)) : std::nullopt;
   is_media_blocked_ = get_large_packet_loss_time(now) ||
                       (loses_media && primary.get_detector().get_answered_send_time() >=
@@ -165,8 +165,8 @@ SessionHealth SessionRanker::compute_health(TimePoint now, const RelaySession& s
   if (!session.is_alive(now)) return Lost;
   if (!primary) return Fresh;
   if (!stall_start_time_) {
-    const bool is_equivalent = reports_timely_media(now, *primary)
-                                   ? reports_timely_media(now, session)
+    const bool is_equivalent = reports_timely_media(*primary)
+                                   ? reports_timely_media(session)
                                    : has_source(session.get_status()) || !is_source_known_;
     return &session == primary || (session.has_status() && is_equivalent) ? Fresh : Unproven;
   }
@@ -189,7 +189,15 @@ bool SessionRanker::can_end_stall(const RelaySession& session, const RelaySessio
   const Duration delay = is_delayed ? base_only_trial_delay : 0us;
   const TimePoint unqueued_answer_time =
       session.get_detector().get_answered_send_time() + get_path_round_trip_time(session);
-  return unqueued_answer_time >= *stall_start_time_ + delay && has_newer_frames(session, primary);
+  return unqueued_answer_time >= *stall_start_time_ + delay &&
+         (has_newer_frames(session, primary) || avoids_clock_error(session, primary));
+}
+
+bool SessionRanker::avoids_clock_error(const RelaySession& session,
+                                       const RelaySession& primary) const {
+  return reports_timely_media(session) && !reports_timely_media(primary) &&
+         clock_.get_relay_error(primary.get_id()) >
+             clock_.get_relay_error(session.get_id()) + max_jitter_margin;
 }
 
 // One frame more may be only a lost packet, or another encoder's timestamp for the same capture.
@@ -199,10 +207,11 @@ bool SessionRanker::has_newer_frames(const RelaySession& session,
          primary.get_newest_capture_time() + monitor_.get_frame_interval() * 3 / 2;
 }
 
-bool SessionRanker::reports_timely_media(TimePoint now, const RelaySession& session) const {
+bool SessionRanker::reports_timely_media(const RelaySession& session) const {
   const SessionStatus& status = session.get_status();
   return has_media(status) && status.newest_capture_time &&
-         !clock_.is_too_old(now, status.frame_age + get_path_round_trip_time(session) / 2);
+         status.frame_age + get_path_round_trip_time(session) <=
+             get_max_ready_age(clock_.get_relay_error(session.get_id()));
 }
 
 Duration SessionRanker::compute_cost(const RelaySession& session) const {

@@ -38,6 +38,8 @@ class SessionRanker {
   TransportKind get_preferred_transport(TimePoint now) const;
   // Returns when the next stall starts unless a frame arrives.
   TimePoint get_next_timeout() const;
+  // True if the primary's clock error makes its frames too old, and that of session does not.
+  bool avoids_clock_error(const RelaySession& session, const RelaySession& primary) const;
 
  private:
   void update_link_state(TimePoint now);
@@ -48,7 +50,7 @@ class SessionRanker {
                                const RelaySession* primary) const;
   bool can_end_stall(const RelaySession& session, const RelaySession& primary) const;
   bool has_newer_frames(const RelaySession& session, const RelaySession& primary) const;
-  bool reports_timely_media(TimePoint now, const RelaySession& session) const;
+  bool reports_timely_media(const RelaySession& session) const;
   Duration compute_cost(const RelaySession& session) const;
   Duration get_path_round_trip_time(const RelaySession& session) const;
 

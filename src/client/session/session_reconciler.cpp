@@ -66,6 +66,7 @@ bool SessionReconciler::has_trial_won(TimePoint now, const RelaySession& trial) 
   if (!primary || trial.relay.is_same_relay(primary->relay)) return true;
   if (trial.get_previous_capture_time() > primary->get_newest_capture_time()) return true;
   if (trial.rank >= primary->rank) return false;
+  if (ranker_.avoids_clock_error(trial, *primary)) return true;
   return ranker_.get_stall_start_time()
              ? primary->get_detector().get_liveness(now) == Liveness::Dead
              : trial.has_timely_frame() || !has_media(trial.get_status());

@@ -172,10 +172,11 @@ double ViewerSender::compute_demand(double rate) const {
 }
 
 // The path takes half a round trip, and the viewer's clock error at most the other half. A viewer
-// that synchronized with a nearer relay has a smaller error, which its deadline_age shows.
+// with a faster uplink has a smaller error, which its deadline_age shows.
 Backlog ViewerSender::get_backlog(TimePoint now, const StoredFrame& frame) const {
   const Duration transit_time = transmitter_.get_link().min_round_trip_time / 2;
-  const Duration max_age = std::max(get_max_ready_age(transit_time), report_.deadline_age);
+  const Duration max_age =
+      std::max(get_max_ready_age(transit_time + store_->get_clock_error()), report_.deadline_age);
   // A loss burst on the uplink takes the feedback of one frame with each packet.
   const Duration lateness = transmitter_.get_feedback_lateness(now);
   const Duration lost_feedback_time =

@@ -20,6 +20,9 @@ class FanOut {
 
   void add_layer(TimePoint now, ClusterTime cluster_now, const ShardLayer& layer);
   void add_audio(TimePoint now, ClusterTime cluster_now, const ShardAudio& audio);
+  void set_clock_error(StageId stage_id, Duration error) {
+    stages_[stage_id].store.set_clock_error(error);
+  }
   // Returns nothing if the stage has no base layer younger than max_frame_age.
   std::optional<ClusterTime> get_newest_capture_time(TimePoint now, StageId stage_id) const;
   // Returns the value of SessionStatus::frame_age.

@@ -2,6 +2,8 @@
 
 #include <utility>
 
+#include "core/display_timing.h"
+#include "protocol/capture_clock.h"
 #include "protocol/version_check.h"
 #include "relay/viewers/orphaned_sessions.h"
 
@@ -47,6 +49,8 @@ ViewerShard::ViewerShard(Transport& transport, const AccessVerifier& verifier,
 
 void ViewerShard::handle_update(TimePoint now, const ShardUpdate& update) {
   if (const auto* layer = std::get_if<ShardLayer>(&update)) {
+    if (layer->max_capture_offset)
+      update_capture_offset(now, layer->stage_id, *layer->max_capture_offset);
     fan_out_.add_layer(now, configuration_.clock->get_cluster_time(now), *layer);
     full_layer_count_ = layer->layer->full_layer_count;
   } else if (const auto* audio = std::get_if<ShardAudio>(&update)) {
@@ -123,6 +127,7 @@ void ViewerShard::apply_configuration(TimePoint now, const ShardConfiguration& c
   for (const ShardStage& stage : previous.stages) {
     if (find_stage_configuration(stage.id) != nullptr) continue;
     fan_out_.remove_stage(stage.id);
+    capture_offsets_.erase(stage.id);
     report_.audiences.erase(stage.id);
   }
 }
@@ -140,10 +145,7 @@ void ViewerShard::handle_control_message(TimePoint now, ViewerSession& session, 
     if (overload_.get_load().is_base_only() && !session.admit_pong(now)) return;
     send_control_message(
         transport_, session.connection,
-        ClockPong{make_clock_sample(now, ping->send_time), make_status(now, session)});
-    if (ping->requests_padding && session.sender && !overload_.get_load().is_base_only()) {
-      send_padding(transport_, session.connection);
-    }
+        ClockPong{make_clock_sample(now, session, ping->send_time), make_status(now, session)});
   } else if (const auto page = parse_message<DirectoryRequest>(message)) {
     send_directory(session, directory_.make_relay_page(page->first_relay_index));
   } else if (const auto report = parse_message<PlaybackReport>(message); report && session.sender) {
@@ -190,7 +192,7 @@ JoinResponse ViewerShard::make_response(TimePoint now, ViewerSession& session,
   JoinResponse response{.request_id = request.request_id, .result = result};
   if (!is_refusal(result)) {
     response.stage = find_stage_configuration(session.stage_id)->name;
-    response.clock = make_clock_sample(now, request.send_time);
+    response.clock = make_clock_sample(now, session, request.send_time);
     response.status = make_status(now, session);
     if (session.sender) response.resume_token = join_policy_.issue_resume_token(session.access);
   } else if (!is_permanent_refusal(result)) {
@@ -249,9 +251,36 @@ const ShardStage* ViewerShard::find_stage_configuration(StageId stage_id) const 
   return match == configuration_.stages.end() ? nullptr : &*match;
 }
 
-ClockSample ViewerShard::make_clock_sample(TimePoint now, TimePoint request_send_time) const {
-  return {request_send_time, configuration_.clock->get_cluster_time(now),
-          configuration_.clock->get_error_bound(now)};
+// Ignores a change within capture_offset_tolerance, since each change visits every session.
+void ViewerShard::update_capture_offset(TimePoint now, StageId stage_id, Duration max_offset) {
+  CaptureOffset& stored = capture_offsets_[stage_id];
+  const bool is_current = now < std::exchange(stored.expiry_time, now + capture_offset_lifetime);
+  if (is_current && std::chrono::abs(max_offset - stored.max_offset) <= capture_offset_tolerance)
+    return;
+  stored.max_offset = max_offset;
+  const Duration error = compute_clock_error(now, stage_id);
+  fan_out_.set_clock_error(stage_id, error);
+  for (auto& [connection, session] : sessions_) {
+    if (session.stage_id != stage_id || !session.sender ||
+        error <= session.clock_error + capture_offset_tolerance) {
+      continue;
+    }
+    session.clock_error = error;
+    send_control_message(transport_, connection, ClockErrorUpdate{error});
+  }
+}
+
+Duration ViewerShard::compute_clock_error(TimePoint now, StageId stage_id) const {
+  const auto entry = capture_offsets_.find(stage_id);
+  if (entry == capture_offsets_.end() || now >= entry->second.expiry_time) return 0us;
+  const Duration lead = entry->second.max_offset - configuration_.clock->get_offset(now);
+  return std::max(lead - unreported_clock_error, 0us);
+}
+
+ClockSample ViewerShard::make_clock_sample(TimePoint now, ViewerSession& session,
+                                           TimePoint request_send_time) const {
+  session.clock_error = compute_clock_error(now, session.stage_id);
+  return {request_send_time, configuration_.clock->get_cluster_time(now), session.clock_error};
 }
 
 SessionStatus ViewerShard::make_status(TimePoint now, ViewerSession& session) const {

@@ -31,6 +31,11 @@ class ViewerShard : public ConnectionHandler {
   TimePoint get_next_timeout() const override;
 
  private:
+  struct CaptureOffset {
+    Duration max_offset{};
+    TimePoint expiry_time = TimePoint::min();
+  };
+
   void apply_configuration(TimePoint now, const ShardConfiguration& configuration);
   void handle_control_message(TimePoint now, ViewerSession& session, ByteSpan message);
   void handle_join(TimePoint now, ViewerSession& session, const JoinRequest& request);
@@ -41,7 +46,10 @@ class ViewerShard : public ConnectionHandler {
   void stop_stream(ViewerSession& session);
   void erase_session(ConnectionId connection);
   const ShardStage* find_stage_configuration(StageId stage_id) const;
-  ClockSample make_clock_sample(TimePoint now, TimePoint request_send_time) const;
+  void update_capture_offset(TimePoint now, StageId stage_id, Duration max_offset);
+  Duration compute_clock_error(TimePoint now, StageId stage_id) const;
+  ClockSample make_clock_sample(TimePoint now, ViewerSession& session,
+                                TimePoint request_send_time) const;
   SessionStatus make_status(TimePoint now, ViewerSession& session) const;
   void send_status(TimePoint now, ViewerSession& session);
   void send_directory(const ViewerSession& session, const RelayList& relays);
@@ -66,6 +74,7 @@ class ViewerShard : public ConnectionHandler {
   ViewerDirectory directory_;
   ShardConfiguration configuration_;
   FanOut fan_out_;
+  std::map<StageId, CaptureOffset> capture_offsets_;
   SessionMap sessions_;
   OverloadController overload_;
   int full_layer_count_ = 0;  // Of the last frame.

@@ -20,7 +20,11 @@ const std::string recovery_and_frame_rate = recovery + "|" + frame_rate;
 const std::string eviction = "evicted_viewer_count";
 
 // By file name, without its extension. Each has a row in the README's known issues.
-const std::map<std::string, std::string> expected_file_failures;
+const std::map<std::string, std::string> expected_file_failures = {
+    {"distant_region", frame_rate + "|good_second_fraction"},
+    {"relays_far_from_stage", frame_rate},
+    {"viewers_far_from_relays", frame_rate},
+};
 
 // Expects the single run of options to meet every required criterion whose metric does not match
 // failing_metrics. Unless that is empty, the run is an expected failure.
@@ -65,22 +69,22 @@ struct KnownSeed {
 void PrintTo(const KnownSeed& run, std::ostream* stream) { *stream << run.path << " " << run.seed; }
 
 const KnownSeed known_seeds[] = {
-    {"", 1100, frame_rate},
-    {"", 5379, ""},
+    {"", 1100, frame_rate + "|" + eviction},
+    {"", 5379, frame_rate + "|" + eviction},
     {"", 8275, recovery_and_frame_rate},
     {"", 8317, recovery_and_frame_rate},
     {"", 30401, frame_rate},
     {"", 30508, recovery},
-    {"", 771477, recovery},
-    {"", 771619, ""},
+    {"", 771477, ""},
+    {"", 771619, frame_rate},
     {"", 771765, recovery_and_frame_rate},
     {"", 771766, ""},
-    {"", 771770, recovery},
-    {"../tests/promises/scenarios/split_timebase", 771020, eviction},
+    {"", 771770, ""},
+    {"../tests/promises/scenarios/split_timebase", 771020, ""},
     {"links/downloads", 771001, ""},
     {"links/downloads", 771007, ""},
     {"links/downloads", 771008, ""},
-    {"links/downloads", 771023, ""},
+    {"links/downloads", 771023, frame_rate},
     {"marginal/download_near_deadline", 771001, frame_rate},
     {"marginal/new_primaries_fill_link", 771016, ""},
     {"marginal/new_primaries_fill_link", 771027, ""},

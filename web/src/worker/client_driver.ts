@@ -1,4 +1,4 @@
-import { DISPLAY_LEAD_MS, readClockMs } from "../clock";
+import { alignClock, DISPLAY_LEAD_MS, readClockMs } from "../clock";
 import { CoreModule } from "../core_module";
 import type {
   AudioCommand,
@@ -95,6 +95,7 @@ export class ClientDriver implements ConnectionHandler {
 
   private async startClient(command: StartCommand): Promise<void> {
     const { module, origin, ticket, stage, peerPort } = command;
+    alignClock(command.wallClockOffsetMs);
     const readText = (pointer: number): string => this.core.readText(pointer);
     this.connections = new ConnectionSet(this, new URL(origin).protocol, peerPort);
     this.decoderPort = command.decoderPort;

@@ -1,3 +1,4 @@
+import { readWallClockOffsetMs } from "../clock";
 import { createScriptUrl } from "../embedded_script";
 import type { DecoderSetup, JoinOptions, WorkerCommand } from "../messages";
 import decoderScript from "./decoder_worker.ts?script";
@@ -27,7 +28,14 @@ export class ClientThreads {
     const { port1: port, port2: decoderPort } = new MessageChannel();
     this.decoder.postMessage({ module, port } satisfies DecoderSetup, [port]);
     const peerPort = this.peers?.requestPort;
-    const command: WorkerCommand = { type: "start", module, decoderPort, peerPort, ...options };
+    const command: WorkerCommand = {
+      type: "start",
+      module,
+      decoderPort,
+      peerPort,
+      wallClockOffsetMs: readWallClockOffsetMs(),
+      ...options,
+    };
     this.worker.postMessage(command, peerPort ? [decoderPort, peerPort] : [decoderPort]);
   }
 

@@ -1,0 +1,207 @@
+// Measures the true age of displayed frames, with the production classes on every hop.
+#include <gmock/gmock.h>
+
+#include "client/viewer_client.h"
+#include "cluster/topology.h"
+#include "encoder/encoder_node.h"
+#include "relay/relay_node.h"
+#include "relay/test_viewer.h"
+#include "rig/rig_server.h"
+
+namespace voxcast {
+namespace {
+
+constexpr Duration encode_latency = 50ms;
+
+// Records the true time of each capture.
+struct RecordingImageSource : ImageSource {
+  explicit RecordingImageSource(const VirtualNetwork& own_network) : network(own_network) {}
+  Result<RigImage> read_image(ClusterTime capture_time) override {
+    capture_times[capture_time] = network.get_time();
+    RigImage image{.calibration = {.width = 1, .height = 1}};
+    image.append_sample(0, 0, 1000, {});
+    return image;
+  }
+
+  const VirtualNetwork& network;
+  std::map<ClusterTime, Duration> capture_times;
+};
+
+struct CallbackPipeline : StagePipeline {
+  void submit_frame(CapturedFrame frame, const FrameParameters&) override {
+    handle_capture(frame.capture_time);
+  }
+  std::function<void(ClusterTime)> handle_capture;
+};
+
+class ClockErrorTest : public testing::Test {
+ protected:
+  ClockErrorTest() {
+    network.get_delay = [this](const NodeRecord& source, const NodeRecord& destination) {
+      return 1ms + extra_delays[{source.name, destination.name}];
+    };
+  }
+
+  void start_cluster(int rig_count, int encoder_count, int relay_count = 1) {
+    for (const auto& [role, count] : {std::pair(Role::Rig, rig_count),
+                                      {Role::Encoder, encoder_count},
+                                      {Role::Relay, relay_count}}) {
+      for (int index = 0; index < count; ++index) {
+        auto& host = network.add_host(
+            {.name = std::string(get_role_name(role)) + "-" + std::to_string(index),
+             .role = role,
+             .stage = role == Role::Rig ? "main" : ""});
+        host.clock_offset = 1h * membership.nodes.size();
+        membership.nodes.push_back(host.record);
+      }
+    }
+    for (const NodeRecord& node : membership.nodes) start_node(network.get_host(node.name));
+    network.run_for(10s);
+    ViewerOptions options{.relay_addresses = {network.get_host("relay-0").record.address},
+                          .ticket = "ticket"};
+    options.payload_mode = PayloadMode::Discard;
+    viewer_host_.set_handler(&client.emplace(viewer_host_, options));
+    client->start(viewer_host_.get_time());
+  }
+
+  // Returns the true ages of the displayed frames, by the captures of rig-0.
+  std::vector<Duration> measure_ages(Duration duration) {
+    std::vector<Duration> ages;
+    for (Duration elapsed{}; elapsed < duration; elapsed += 5ms) {
+      network.run_for(5ms);
+      const TimePoint now = viewer_host_.get_time();
+      while (client->poll_decode_job(now) != nullptr)
+        gate_.add_frame(now, client->handle_decode_result(now, true, 1ms).value());
+      if (const auto frame = gate_.select_frame(now)) {
+        ages.push_back(network.get_time() -
+                       first_source_->capture_times.at(frame->frame_id.capture_time));
+      }
+    }
+    return ages;
+  }
+
+  VirtualNetwork network;
+  Membership membership{.stages = {{.name = "main"}}};
+  std::map<std::pair<NodeName, NodeName>, Duration> extra_delays;  // By source and destination.
+
+ private:
+  void start_node(VirtualNetwork::Host& host) {
+    const NodeName& name = host.record.name;
+    const auto start_role = [&](auto role) {
+      host.set_handler(role.get());
+      role->set_membership(host.get_time(), membership);
+      roles_[name] = std::move(role);
+    };
+    if (host.record.role == Role::Rig) {
+      const auto source =
+          name == "rig-0" ? first_source_ : std::make_shared<RecordingImageSource>(network);
+      start_role(std::make_unique<RigServer>(
+          host, RigServerOptions{.node_name = name, .image_source = source}));
+    } else if (host.record.role == Role::Relay) {
+      start_role(std::make_unique<RelayNode>(host, verifier_, RelayOptions{.name = name}));
+    } else {
+      start_role(std::make_unique<EncoderNode>(
+          host, EncoderNodeOptions{.name = name, .timebase = {.wall_clock_offset = 1000h}},
+          [this, &host](const StageRecord&) { return make_pipeline(host); }));
+    }
+  }
+
+  std::unique_ptr<StagePipeline> make_pipeline(VirtualNetwork::Host& host) {
+    auto pipeline = std::make_unique<CallbackPipeline>();
+    pipeline->handle_capture = [this, &host, stream_id = ++stream_count_](ClusterTime time) {
+      const SharedLayer layer = std::make_shared<EncodedLayer>(
+          EncodedLayer{.frame_id = {stream_id, time},
+                       .layer_count = 1,
+                       .full_layer_count = 1,
+                       .voxel_size = 0.064F,
+                       .slices = {{.key_payload = Bytes(100), .point_count = 100}}});
+      network.post_action(host, encode_latency, [this, &host, layer] {
+        dynamic_cast<EncoderNode&>(*roles_.at(host.record.name))
+            .publish_layer(host.get_time(), "main", layer);
+      });
+    };
+    return pipeline;
+  }
+
+  TableVerifier verifier_ = [] {
+    TableVerifier verifier;
+    verifier.tickets["ticket"] = {"ticket", {"*"}};
+    return verifier;
+  }();
+  std::shared_ptr<RecordingImageSource> first_source_ =
+      std::make_shared<RecordingImageSource>(network);
+  std::map<NodeName, std::unique_ptr<ConnectionHandler>> roles_;
+  StreamId stream_count_ = 0;
+  VirtualNetwork::Host& viewer_host_ = network.add_host({.name = "viewer", .role = Role::Viewer});
+  DisplayGate gate_;
+
+ protected:
+  std::optional<ViewerClient> client;
+};
+
+// The parameter is the source and destination of the delayed direction of one hop.
+class OneWayDelayTest : public ClockErrorTest,
+                        public testing::WithParamInterface<std::pair<NodeName, NodeName>> {};
+
+TEST_P(OneWayDelayTest, DisplaysNoLateFrameAndSaysWhy) {
+  extra_delays[GetParam()] = 370ms;
+  start_cluster(1, 1);
+  EXPECT_EQ(measure_ages(10s).size(), 0U);
+  EXPECT_THAT(client->get_last_error(), testing::HasSubstr("round trip to the stage"));
+}
+
+TEST_P(OneWayDelayTest, DisplaysFramesThatAreProvablyInTime) {
+  extra_delays[GetParam()] = 250ms;
+  start_cluster(1, 1);
+  const std::vector<Duration> ages = measure_ages(10s);
+  EXPECT_GT(ages.size(), 240U);
+  EXPECT_THAT(ages, testing::Each(testing::Le(max_frame_age - min_display_lead)));
+}
+
+INSTANTIATE_TEST_SUITE_P(Hops, OneWayDelayTest,
+                         testing::Values(std::pair("rig-0", "encoder-0"),
+                                         std::pair("encoder-0", "relay-0"),
+                                         std::pair("relay-0", "viewer")),
+                         [](const auto& test) { return "hop_" + std::to_string(test.index); });
+
+TEST_F(ClockErrorTest, SlowLinkOfTheReferenceWidensNoViewersBound) {
+  start_cluster(1, 2);
+  const NodeName reference = rank_nodes(membership, Role::Encoder, "timebase").front()->name;
+  for (const NodeRecord& node : membership.nodes)
+    extra_delays[{reference, node.name}] = extra_delays[{node.name, reference}] = 400ms;
+  measure_ages(100s);
+  EXPECT_LT(client->get_statistics().clock_error, 10ms);
+  EXPECT_GE(measure_ages(2s).size(), 59U);
+}
+
+TEST_F(ClockErrorTest, SlowRequestsToOneRigCostViewersABoundedError) {
+  start_cluster(3, 1);
+  extra_delays[{"encoder-0", "rig-2"}] = 400ms;
+  measure_ages(210s);
+  EXPECT_LT(client->get_statistics().clock_error, 10ms);
+  EXPECT_GE(measure_ages(2s).size(), 59U);
+}
+
+TEST_F(ClockErrorTest, RelayLeavesAnEncoderWhoseBoundIsFarHigher) {
+  for (const char* name : {"encoder-0", "encoder-1"})
+    membership.nodes.push_back({.name = name, .role = Role::Encoder});
+  const NodeName primary_name = rank_nodes(membership, Role::Encoder, "main").front()->name;
+  membership.nodes.clear();
+  extra_delays[{primary_name, "rig-0"}] = 150ms;
+  start_cluster(1, 2);
+  measure_ages(10s);
+  EXPECT_LT(client->get_statistics().clock_error, 10ms);
+  EXPECT_GE(measure_ages(2s).size(), 59U);
+}
+
+TEST_F(ClockErrorTest, ViewerLeavesARelayWhoseBoundLeavesNoTime) {
+  extra_delays[{"relay-0", "encoder-0"}] = extra_delays[{"relay-0", "relay-1"}] = 330ms;
+  extra_delays[{"viewer", "relay-1"}] = extra_delays[{"relay-1", "viewer"}] = 15ms;
+  start_cluster(1, 1, 2);
+  measure_ages(3s);
+  EXPECT_EQ(client->get_relay_name(), "relay-1");
+  EXPECT_GE(measure_ages(2s).size(), 59U);
+}
+
+}  // namespace
+}  // namespace voxcast
