@@ -23,7 +23,7 @@ class FrameIntervalEstimator {
 
  private:
   static constexpr Duration min_interval = 4ms;
-  static constexpr Duration max_interval = 200ms;
+  static constexpr Duration max_interval = 1s;
 
   std::optional<ClusterTime> newest_capture_time_;
   SampleWindow<Duration, 9> intervals_;

@@ -11,11 +11,14 @@ namespace {
 // These bound memory if a peer sends too fast; each covers max_backbone_age at 120 a second.
 constexpr std::size_t max_stored_frame_count = 128;
 constexpr std::size_t max_stored_audio_count = 128;
+constexpr Duration max_previous_frame_age = 1200ms;
 
 template <typename Element>
-void evict_expired(RingBuffer<Element>& elements, TimePoint now, std::size_t max_count) {
-  while (!elements.empty() && (elements.size() >= max_count ||
-                               now - elements.front().local_capture_time > max_backbone_age)) {
+void evict_expired(RingBuffer<Element>& elements, TimePoint now, std::size_t min_count,
+                   std::size_t max_count) {
+  while (elements.size() > min_count &&
+         (elements.size() >= max_count ||
+          now - elements.front().local_capture_time > max_backbone_age)) {
     elements.pop_front();
   }
 }
@@ -71,7 +74,7 @@ bool FrameStore::add_audio(TimePoint now, ClusterTime cluster_now, AudioPacket p
       return false;
     }
   }
-  evict_expired(audio_, now, max_stored_audio_count);
+  evict_expired(audio_, now, 0, max_stored_audio_count);
   audio_.push_back({std::move(packet), now - age, now});
   return true;
 }
@@ -80,7 +83,10 @@ std::uint64_t FrameStore::find_or_add_frame(TimePoint now, Duration age, const F
   for (auto index = frames_.get_end_index(); index-- > frames_.get_begin_index();) {
     if (frames_[index].frame_id == frame_id) return index;
   }
-  evict_expired(frames_, now, max_stored_frame_count);
+  // Senders estimate the layers of a new frame from the previous one, even at 1 fps.
+  const bool has_recent_frame =
+      !frames_.empty() && now - frames_.back().arrival_time < max_previous_frame_age;
+  evict_expired(frames_, now, has_recent_frame ? 1 : 0, max_stored_frame_count);
   while (!layer_arrivals_.empty() && !frames_.contains(layer_arrivals_.front().frame_index)) {
     layer_arrivals_.pop_front();
   }

@@ -64,7 +64,10 @@ class FrameStore {
   const RingBuffer<StoredFrame>& get_frames() const { return frames_; }
   const RingBuffer<LayerArrival>& get_layer_arrivals() const { return layer_arrivals_; }
   const RingBuffer<StoredAudio>& get_audio() const { return audio_; }
-  Duration get_frame_interval() const { return frame_interval_.get_interval(); }
+  // A sender budgets a frame for at most 200 ms, since it must arrive within max_frame_age.
+  Duration get_frame_interval() const {
+    return std::min<Duration>(frame_interval_.get_interval(), 200ms);
+  }
 
   bool has_content(const BlockContent& content) const {
     return (!content.frame_index || frames_.contains(*content.frame_index)) &&

@@ -84,8 +84,8 @@ void TestSession::publish_media() {
                       make_test_layer(stream_id, frame_index_, layer_index));
       sender->send_pending(now);
     }
-    ++frame_index_;
-    frame_time_ += test_frame_interval;
+    frame_index_ += frame_stride;
+    frame_time_ += frame_stride * test_frame_interval;
   }
   if (now >= audio_time_) {
     if (has_audio)

@@ -55,6 +55,7 @@ class TestSession {
   VirtualLink uplink = downlink;
   StreamId stream_id = 1;
   int source_layer_count = test_layer_count;
+  int frame_stride = 1;  // Divides the frame rate.
   bool has_audio = true;
   double decode_nanoseconds_per_point = 40;  // In delta form; a full frame takes 10 ms.
   std::uint32_t bandwidth_limit_kbps = 0;

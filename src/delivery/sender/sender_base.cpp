@@ -8,8 +8,6 @@ namespace {
 
 // Bounds the memory that a WebSocket peer which stops reading can hold.
 constexpr std::size_t max_socket_queue_size = 256 << 10;
-// Media continues for this long without feedback, since only the viewer's uplink may be down.
-constexpr Duration viewer_feedback_timeout = 6s;
 
 // Among the frames with a base layer, returns the first to arrive of those captured from min_time
 // on, or else the newest. Returns the end index if there is none.
@@ -65,7 +63,6 @@ void SenderBase::send_pending(TimePoint now) {
 bool SenderBase::handle_feedback(TimePoint now, ByteSpan message) {
   if (!parse_media_feedback(message, feedback_) || !transmitter_.handle_feedback(now, feedback_))
     return false;
-  if (feedback_.viewer_report) viewer_expiry_time_ = now + viewer_feedback_timeout;
   process_abandoned_layers();
   apply_feedback(now, feedback_);
   send_pending(now);
@@ -75,7 +72,6 @@ bool SenderBase::handle_feedback(TimePoint now, ByteSpan message) {
 void SenderBase::switch_stage(const FrameStore& store, MediaChannel channel) {
   store_ = &store;
   transmitter_.switch_channel(store, channel);
-  viewer_expiry_time_ = no_timeout;
   needs_restart_ = true;
 }
 
@@ -116,13 +112,12 @@ void SenderBase::queue_block(const BlockContent& content) {
 
 bool SenderBase::is_frame_sendable(TimePoint now, const StoredFrame& frame) const {
   return frame.frame_id.capture_time >= options_.earliest_capture_time &&
-         now - frame.local_capture_time <= get_max_age() && !is_receiver_unresponsive(now);
+         now - frame.local_capture_time <= get_max_age() && !is_receiver_unresponsive();
 }
 
-bool SenderBase::is_receiver_unresponsive(TimePoint now) const {
-  return now > viewer_expiry_time_ ||
-         (options_.transport_kind == TransportKind::WebSocket &&
-          transport_->get_queued_size(connection_) > max_socket_queue_size);
+bool SenderBase::is_receiver_unresponsive() const {
+  return options_.transport_kind == TransportKind::WebSocket &&
+         transport_->get_queued_size(connection_) > max_socket_queue_size;
 }
 
 Duration SenderBase::get_max_age() const {
@@ -178,7 +173,7 @@ TimePoint SenderBase::queue_overdue_audio(TimePoint now) {
   while (audio.contains(audio_index_)) {
     const StoredAudio& oldest = audio[audio_index_];
     if (now < oldest.arrival_time + max_wait) return oldest.arrival_time + max_wait;
-    if (is_receiver_unresponsive(now)) {
+    if (is_receiver_unresponsive()) {
       ++audio_index_;
     } else {
       schedule_block({}, ClusterTime::max(), oldest.local_capture_time);

@@ -52,7 +52,7 @@ class SenderBase : public MediaSender {
   // Returns false while all media is suspended.
   bool prepare_to_send(TimePoint now);
   Duration get_max_age() const;
-  bool is_receiver_unresponsive(TimePoint now) const;
+  bool is_receiver_unresponsive() const;
   void restart_stream();
   void process_abandoned_layers();
   TimePoint queue_overdue_audio(TimePoint now);
@@ -63,7 +63,6 @@ class SenderBase : public MediaSender {
   ConnectionId connection_;
   bool needs_restart_ = true;
   TimePoint next_timeout_ = no_timeout;
-  TimePoint viewer_expiry_time_ = no_timeout;
   std::uint64_t first_frame_index_ = 0;
   std::uint64_t arrival_index_ = 0;
   std::uint64_t audio_index_ = 0;  // Of the first packet not yet queued.

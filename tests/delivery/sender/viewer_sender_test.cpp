@@ -117,20 +117,29 @@ TEST_F(ViewerSenderTest, DoesNotTreatReorderingAsLoss) {
   EXPECT_EQ(sender->get_status().repair_packet_count, initial_repair_count);
 }
 
-TEST_F(ViewerSenderTest, SendsBaseLayerAndAudioWithoutFeedbackAndThenNothing) {
+TEST_F(ViewerSenderTest, SendsOnlyBaseLayerAndAudioWhileFeedbackIsLost) {
   run_for(2s);
   uplink.loss_probability = 1;
   EXPECT_LT(run_for(1s).max_interval, 100ms);
   received_audio.clear();
-  const PlaybackSummary summary = run_for(4800ms);
+  const PlaybackSummary summary = run_for(25s);
   EXPECT_GT(summary.frame_rate_hz, 29.9);
   EXPECT_LT(summary.downlink_mbps, 1);
-  EXPECT_NEAR(received_audio.size(), 240, 2);
-  run_for(700ms);
-  EXPECT_EQ(run_for(20s).downlink_mbps, 0);
+  EXPECT_NEAR(received_audio.size(), 1250, 2);
   uplink.loss_probability = 0;
   run_for(1s);
   EXPECT_EQ(run_for(1s).min_layer_count, test_layer_count);
+}
+
+TEST(ViewerSender, SendsEveryLayerAtLowFrameRates) {
+  for (const int frame_rate_hz : {1, 2, 3, 5}) {
+    TestSession session;
+    session.frame_stride = 30 / frame_rate_hz;
+    session.run_for(10s);
+    const PlaybackSummary summary = session.run_for(5s);
+    EXPECT_NEAR(summary.frame_rate_hz, frame_rate_hz, 0.01);
+    EXPECT_EQ(summary.min_layer_count, test_layer_count) << frame_rate_hz;
+  }
 }
 
 TEST_F(ViewerSenderTest, RecoversFromAnOutageOfTheDownlink) {

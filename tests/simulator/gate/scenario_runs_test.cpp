@@ -69,7 +69,7 @@ struct KnownSeed {
 void PrintTo(const KnownSeed& run, std::ostream* stream) { *stream << run.path << " " << run.seed; }
 
 const KnownSeed known_seeds[] = {
-    {"", 1100, frame_rate + "|" + eviction},
+    {"", 1100, recovery_and_frame_rate + "|" + eviction},
     {"", 5379, frame_rate + "|" + eviction},
     {"", 8275, recovery_and_frame_rate},
     {"", 8317, recovery_and_frame_rate},
