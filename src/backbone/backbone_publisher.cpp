@@ -70,6 +70,11 @@ void BackbonePublisher::set_max_capture_offset(const StageName& name,
   }
 }
 
+void BackbonePublisher::set_missing_rig_count(const StageName& name,
+                                              std::uint32_t missing_rig_count) {
+  stages_.at(name).missing_rig_count = missing_rig_count;
+}
+
 void BackbonePublisher::set_source_state(const StageName& name, SourceState source_state) {
   Stage& stage = stages_.at(name);
   if (std::exchange(stage.source_state, source_state) != source_state) update_subscriptions(stage);
@@ -225,6 +230,9 @@ void BackbonePublisher::handle_request(TimePoint now, Subscription& subscription
                          subscription.clock_reporter.answer_request(now, request.sequence_number,
                                                                     stage.max_capture_offset));
   }
+  if (stage.missing_rig_count > 0)
+    send_control_message(transport_, subscription.connection,
+                         MissingRigReport{stage.missing_rig_count});
   const bool is_admitted = admit_fallback(now, stage, subscription, was_served);
   subscription.status.is_accepted =
       request.level == SubscriptionLevel::None ||

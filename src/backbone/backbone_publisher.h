@@ -42,6 +42,7 @@ class BackbonePublisher : public StateMachine {
   bool merge_signed_state(const SignedStageState& update);
   // Call before publishing the frames that offset covers; see capture_clock.h.
   void set_max_capture_offset(const StageName& name, std::optional<Duration> offset);
+  void set_missing_rig_count(const StageName& name, std::uint32_t missing_rig_count);
   void set_source_state(const StageName& name, SourceState source_state);
   void set_cluster_load(const StageName& name, const std::optional<AdmissionLoad>& load);
   // While true, a relay of the tree that subscribes to the base layer gets all layers up to its
@@ -102,6 +103,7 @@ class BackbonePublisher : public StateMachine {
     SourceState source_state = SourceState::Idle;
     std::optional<AdmissionLoad> cluster_load;
     std::optional<Duration> max_capture_offset;
+    std::uint32_t missing_rig_count = 0;
     bool offers_all_layers = false;
     std::vector<Subscription*> subscriptions;
   };

@@ -25,6 +25,23 @@ constexpr Duration stall_recovery_delay = 3ms;
 // would lag as much once it had taken over.
 constexpr Duration max_encoder_lag = 100ms;
 
+// Exchanges the delivering encoders in links, so that one that lacks fewer rigs is preferred.
+std::vector<UpstreamLink*> rank_encoders_by_rigs(TimePoint now, std::vector<UpstreamLink*> links) {
+  const auto is_delivering_encoder = [&](const UpstreamLink* link) {
+    return link->is_encoder() && link->is_delivering(now);
+  };
+  std::vector<UpstreamLink*> encoder_links;
+  std::ranges::copy_if(links, std::back_inserter(encoder_links), is_delivering_encoder);
+  std::ranges::stable_sort(encoder_links, {}, [&](const UpstreamLink* link) {
+    return link->get_missing_rig_count(now);
+  });
+  auto next_link = encoder_links.begin();
+  for (UpstreamLink*& link : links) {
+    if (is_delivering_encoder(link)) link = *next_link++;
+  }
+  return links;
+}
+
 }  // namespace
 
 StageSubscriber::StageSubscriber(Transport& transport, const Timebase& timebase, NodeName node_name,
@@ -96,6 +113,8 @@ bool StageSubscriber::handle_message(TimePoint now, ConnectionId connection, Byt
     }
   } else if (const auto response = parse_message<CaptureClockResponse>(message)) {
     link->get_capture_clock().add_response(now, *response);
+  } else if (const auto report = parse_message<MissingRigReport>(message)) {
+    link->handle_missing_rigs(now, *report);
   } else if (const auto status = parse_message<PublisherStatus>(message)) {
     send_later_state(transport_, connection, request_.stage, request_.stage_state,
                      status->stage_state.change_time);
@@ -255,7 +274,7 @@ void StageSubscriber::update_links(TimePoint now) {
       links_, [&](const auto& link) { return link->is_delivering(now) && !link->is_draining(); });
   std::vector<UpstreamLink*> kept_links = search_links(now);
   const std::size_t needed_link_count = kept_links.size();
-  selector_.update_selection(now, kept_links);
+  selector_.update_selection(now, rank_encoders_by_rigs(now, kept_links));
   for (const UpstreamCandidate& candidate : candidates_) {
     if (!candidate.is_preconnected) continue;
     UpstreamLink* link = &find_or_add_link(now, candidate);

@@ -32,6 +32,7 @@ enum class MessageType : std::uint8_t {
   SeatReport = 0x24,
   SeatResponse = 0x25,
   SignedStageState = 0x26,
+  MissingRigReport = 0x27,
   CaptureClockRequest = 0x28,
   CaptureClockResponse = 0x29,
   ReverseOffer = 0x30,

@@ -146,4 +146,11 @@ struct PublisherStatus {
   }
 };
 
+// An encoder adds this to its answer to each SubscribeRequest while it lacks some of the rigs.
+struct MissingRigReport {
+  static constexpr MessageType type = MessageType::MissingRigReport;
+  std::uint32_t missing_rig_count = 0;
+  static auto get_fields(auto& self) { return std::tie(self.missing_rig_count); }
+};
+
 }  // namespace voxcast

@@ -1,5 +1,6 @@
 #include <cstdlib>
 
+#include "protocol/capture_clock.h"
 #include "protocol/clock_estimator.h"
 #include "protocol/node_messages.h"
 #include "protocol/outbound_messages.h"
@@ -42,7 +43,8 @@ extern "C" int LLVMFuzzerTestOneInput(const std::uint8_t* data, std::size_t size
   check_round_trips<ClockPing, ClockPong, JoinRequest, JoinResponse, SessionStatus,
                     DirectoryRequest, RelayList, StageList, PlaybackReport, AccessDenial,
                     StageProofRequest, StageProof, SeatReport, SeatResponse, SignedStageState,
-                    TimebaseRequest, TimebaseResponse, SubscribeRequest, PublisherStatus>(
+                    TimebaseRequest, TimebaseResponse, SubscribeRequest, PublisherStatus,
+                    MissingRigReport, CaptureClockRequest, CaptureClockResponse, ClockErrorUpdate>(
       {data, size});
   check_round_trips<ReverseOffer, ReverseRequest, ForwardedRequest, ForwardedRequestBatch,
                     ForwardedResponse, OutboundNodeList>({data, size});

@@ -203,5 +203,30 @@ TEST_F(ClockErrorTest, ViewerLeavesARelayWhoseBoundLeavesNoTime) {
   EXPECT_GE(measure_ages(2s).size(), 59U);
 }
 
+using EncoderChoiceTest = ClockErrorTest;
+
+TEST_F(EncoderChoiceTest, RelayAvoidsAnEncoderWhileItLacksRigs) {
+  start_cluster(4, 2);
+  const NodeName primary_name = rank_nodes(membership, Role::Encoder, "main").front()->name;
+  bool is_cut_off = false;
+  std::set<NodeName> source_names;
+  network.should_drop = [&](const NodeRecord& source, const NodeRecord& destination,
+                            ByteSpan message) {
+    const auto request = parse_message<SubscribeRequest>(message);
+    if (request && request->level == SubscriptionLevel::AllLayers)
+      source_names.insert(destination.name);
+    return is_cut_off && source.role == Role::Rig && source.name != "rig-0" &&
+           destination.name == primary_name;
+  };
+  for (const bool lacks_rigs : {false, true, false}) {
+    is_cut_off = lacks_rigs;
+    EXPECT_GE(measure_ages(8s).size(), 230U);
+    source_names.clear();
+    measure_ages(10s);
+    EXPECT_THAT(source_names, testing::SizeIs(1));
+    EXPECT_EQ(source_names.contains(primary_name), !lacks_rigs);
+  }
+}
+
 }  // namespace
 }  // namespace voxcast

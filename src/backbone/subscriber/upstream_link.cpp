@@ -125,6 +125,12 @@ void UpstreamLink::handle_closed(TimePoint now) {
   delivery_expiry_time_ = now;
 }
 
+void UpstreamLink::handle_missing_rigs(TimePoint now, const MissingRigReport& report) {
+  constexpr Duration report_lifetime = 2500ms;  // Requests repeat at least once a second.
+  missing_rig_count_ = report.missing_rig_count;
+  missing_rig_expiry_time_ = now + report_lifetime;
+}
+
 bool UpstreamLink::handle_status(TimePoint now, const PublisherStatus& status) {
   if (first_unanswered_request_ &&
       status.request_sequence_number >= first_unanswered_request_->sequence_number) {

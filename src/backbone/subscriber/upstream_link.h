@@ -81,6 +81,10 @@ class UpstreamLink {
   std::optional<AdmissionLoad> get_cluster_load() const {
     return status_ ? status_->cluster_load : std::nullopt;
   }
+  void handle_missing_rigs(TimePoint now, const MissingRigReport& report);
+  std::uint32_t get_missing_rig_count(TimePoint now) const {
+    return now < missing_rig_expiry_time_ ? missing_rig_count_ : 0;
+  }
   CaptureClockTracker& get_capture_clock() { return capture_clock_; }
   LinkScore& get_score() { return score_; }
 
@@ -107,6 +111,8 @@ class UpstreamLink {
   TimePoint request_time_;
   std::optional<SentRequest> first_unanswered_request_;
   std::optional<PublisherStatus> status_;
+  std::uint32_t missing_rig_count_ = 0;
+  TimePoint missing_rig_expiry_time_ = TimePoint::min();
   TimePoint pending_expiry_time_;
   TimePoint startup_expiry_time_;
   TimePoint media_time_ = TimePoint::min();
