@@ -105,13 +105,113 @@ from when they were measured; the current ones are in [docs/performance](../docs
 |---|---|
 | [bug-anonymous-cpu](bug-anonymous-cpu.md) | TLS hellos below the rate limit saturated a relay (ACCESS-10) |
 | [bug-asset-copies](bug-asset-copies.md) | Anonymous downloads took gigabytes of a relay's memory (ACCESS-3) |
+| [bug-audio-file-length](bug-audio-file-length.md) | Audio files were silent or looped early |
+| [bug-backbone-queue](bug-backbone-queue.md) | LIVE-10: the backbone's own queue made the base layer too old |
+| [bug-blackout-without-alarm](bug-blackout-without-alarm.md) | No alarm during a blackout |
+| [bug-browser-clock-origin](bug-browser-clock-origin.md) | A browser showed nothing after its wall clock stepped back |
+| [bug-capacity-units](bug-capacity-units.md) | LIVE-8: relay restarts oversold a stage with a small cap |
+| [bug-certificate-lifecycle](bug-certificate-lifecycle.md) | Certificates and keys were lost or misreported (ACCESS-4, 9, 12, OPERATOR-9, 14, 26) |
+| [bug-command-without-cluster-time](bug-command-without-cluster-time.md) | A stage command while no node ran split a show (ARCHIVE-26) |
+| [bug-deletion-races](bug-deletion-races.md) | A deleted second was reported, and a deletion was not durable |
+| [bug-descriptor-exhaustion](bug-descriptor-exhaustion.md) | Web connections could use all descriptors of a relay |
+| [bug-egress-collapse](bug-egress-collapse.md) | LIVE-4: heavy random loss left relays at 10 fps long afterwards |
+| [bug-empty-relay-full](bug-empty-relay-full.md) | W7: an empty relay answers `Full` after many sessions expired |
+| [bug-empty-tombstone](bug-empty-tombstone.md) | An old backup restored a deleted show |
+| [bug-encoder-without-rigs](bug-encoder-without-rigs.md) | An encoder that had lost most rigs stayed primary (RIGS-1) |
+| [bug-entries-without-copies](bug-entries-without-copies.md) | Nodes never caught up after a restore |
+| [bug-etcd-membership](bug-etcd-membership.md) | Control nodes lost their quorum or formed another (ARCHIVE-13, 17, OPERATOR-11, 12, 23) |
+| [bug-expired-relay-hides-partition](bug-expired-relay-hides-partition.md) | A hold exited 0 while a cut-off venue stayed on air |
+| [bug-export-missing-media](bug-export-missing-media.md) | An export hid missing pictures, and shifted the sound |
+| [bug-failing-simulated-runs](bug-failing-simulated-runs.md) | Simulated runs that failed P3 or P5 |
+| [bug-failover-after-12-hours](bug-failover-after-12-hours.md) | ACCESS-8: viewers lost their standbys 12 hours after admission |
+| [bug-fair-share-below-base-layer](bug-fair-share-below-base-layer.md) | A large base layer lost frames to other viewers' detail |
+| [bug-false-caught-up](bug-false-caught-up.md) | A node said that it had caught up |
+| [bug-false-degraded-alarm](bug-false-degraded-alarm.md) | An etcd outage blamed the archive disks |
+| [bug-false-no-frames-alarm](bug-false-no-frames-alarm.md) | "Live without frames" while viewers played |
+| [bug-fast-camera](bug-fast-camera.md) | A camera faster than its stage gave an irregular frame rate |
+| [bug-filtered-recording](bug-filtered-recording.md) | PLY recordings were filtered over time |
+| [bug-final-partial-second](bug-final-partial-second.md) | A partial second became final |
+| [bug-follow-omissions](bug-follow-omissions.md) | A follower omitted reports after an outage |
+| [bug-forged-stage-state](bug-forged-stage-state.md) | A relay or rig could author a stage's state or revocations (S6, S9, and part of S1) |
+| [bug-hidden-archive-lag](bug-hidden-archive-lag.md) | No lag while nothing was recorded |
+| [bug-hidden-on-air-gap](bug-hidden-on-air-gap.md) | An export hid a missing on-air period |
 | [bug-hidden-test-failures](bug-hidden-test-failures.md) | Tests hid failing scenarios and skipped upgrades (known X1, X2, X3, X13) |
+| [bug-hold-exported](bug-hold-exported.md) | A confirmed hold was exported as on air |
+| [bug-hold-on-full-disk](bug-hold-on-full-disk.md) | A hold on a full disk was never saved (OPERATOR-25) |
+| [bug-idle-archive-nodes](bug-idle-archive-nodes.md) | Two idle nodes being down stopped replay |
+| [bug-idle-side-freeze](bug-idle-side-freeze.md) | LIVE-1: viewers stayed frozen beside an encoder without rigs |
+| [bug-ignored-spool-log](bug-ignored-spool-log.md) | A restart on a stalled disk ignored the earlier log |
+| [bug-incomplete-backup-export](bug-incomplete-backup-export.md) | An incomplete backup could not be exported |
 | [bug-layer-limit-reference](bug-layer-limit-reference.md) | `decode --layers` failed on a valid file (FILE-2) |
+| [bug-lens-wraparound](bug-lens-wraparound.md) | A distorted lens folded other objects over the performer |
+| [bug-limits-without-etcd](bug-limits-without-etcd.md) | Limits of a show that continues without etcd (S1, S2, S6, S7, S9, W5, L7) |
+| [bug-lone-commit-record](bug-lone-commit-record.md) | A lone commit record replaced reported frames |
+| [bug-long-outage-split](bug-long-outage-split.md) | A long pending backfill split a show |
+| [bug-lost-output](bug-lost-output.md) | Commands succeeded although their output was lost (OPERATOR-27) |
+| [bug-lost-uplink](bug-lost-uplink.md) | Media stopped after 6 s without an uplink |
+| [bug-low-frame-rates](bug-low-frame-rates.md) | Stages at 1 or 2 fps had only the base layer |
+| [bug-map-coordinates](bug-map-coordinates.md) | Map coordinates were rounded or lost their offset |
+| [bug-merged-shows](bug-merged-shows.md) | Two shows merged while the archive was down |
+| [bug-misread-files](bug-misread-files.md) | Four kinds of file were misread, and killed writers left files |
+| [bug-moved-camera-background](bug-moved-camera-background.md) | A moved camera's background removed the performer's legs |
+| [bug-no-capacity-alarm](bug-no-capacity-alarm.md) | No alarm while every viewer was refused |
+| [bug-no-encoder-no-recording](bug-no-encoder-no-recording.md) | Nothing is recorded without an encoder |
+| [bug-non-holder-report](bug-non-holder-report.md) | A backfilled second reached no report feed |
+| [bug-occupied-route](bug-occupied-route.md) | A node could occupy another's route at a control node (S8) |
+| [bug-off-air-sound](bug-off-air-sound.md) | Sound from a hold played after it |
+| [bug-one-way-delay](bug-one-way-delay.md) | A one-way delay made late frames look young |
+| [bug-outdated-dashboard](bug-outdated-dashboard.md) | Outdated messages and figures, and a false alarm (DASHBOARD-2, 3, 9) |
 | [bug-output-replaces-frame](bug-output-replaces-frame.md) | `encode -o frames/*.ply` destroyed the first frame (FILE-14) |
 | [bug-overwritten-frames](bug-overwritten-frames.md) | At 90 or 120 fps, a native viewer overwrote each frame before it was due |
-| [bug-reused-address](bug-reused-address.md) | One machine counted as two nodes |
-| [bug-stale-clock-error](bug-stale-clock-error.md) | A new reference kept its clock error for good |
-| [bug-timebase-repeats](bug-timebase-repeats.md) | Two quick restarts stepped the timebase back |
-| [bug-undecodable-delta-forms](bug-undecodable-delta-forms.md) | `encode` wrote delta forms that `decode` rejected (FILE-1) |
-| [bug-uplink-outage-layers](bug-uplink-outage-layers.md) | An uplink outage was recorded with the base layer only |
+| [bug-overwritten-stage-state](bug-overwritten-stage-state.md) | Stage commands overwrote each other (ACCESS-1, ACCESS-2, DASHBOARD-1, DASHBOARD-4, OPERATOR-19) |
+| [bug-page-rewrites-new-link](bug-page-rewrites-new-link.md) | A playing page wrote its stage into a newly opened link |
+| [bug-partition-oversells](bug-partition-oversells.md) | One network cut oversold a sold-out show |
+| [bug-pcm-backlog](bug-pcm-backlog.md) | A stalled PCM writer left the sound seconds late |
+| [bug-pcm-partial-frame](bug-pcm-partial-frame.md) | A cut PCM writer turned the sound into noise |
+| [bug-placeholder-points](bug-placeholder-points.md) | Invalid pixels shrank a recording |
 | [bug-queued-handshakes](bug-queued-handshakes.md) | Queued TLS handshakes timed out |
+| [bug-readded-stage-stays-ended](bug-readded-stage-stays-ended.md) | ACCESS-5: viewers stayed `ended` after their stage was added again |
+| [bug-rebroadcast-lifecycle](bug-rebroadcast-lifecycle.md) | A rebroadcast aborted, failed to start or left its stage live |
+| [bug-rebroadcast-sound](bug-rebroadcast-sound.md) | A rebroadcast skipped sound without frames |
+| [bug-rebuilt-etcd](bug-rebuilt-etcd.md) | A rebuilt etcd forgot or revived records (OPERATOR-3, 4, 5, 8, 20, 21, ARCHIVE-12, 18, ACCESS-13) |
+| [bug-reconnections-starve-archive](bug-reconnections-starve-archive.md) | Reconnections took all of the archive's CPU time |
+| [bug-refused-switch-evicts](bug-refused-switch-evicts.md) | LIVE-5, CLIENT-3, PAGE-6: a refused stage switch stopped the current stage |
+| [bug-rehearsal-adds-gap](bug-rehearsal-adds-gap.md) | A rehearsal added a gap to the previous show |
+| [bug-rejoining-client-hides-viewers](bug-rejoining-client-hides-viewers.md) | ACCESS-14: a client that kept rejoining let others share its seat |
+| [bug-reload-loses-stage](bug-reload-loses-stage.md) | ACCESS-11, PAGE-1: a reload changed the stage and ejected the viewer |
+| [bug-removed-last-holders](bug-removed-last-holders.md) | Removing every holder hid the loss |
+| [bug-replay-membership](bug-replay-membership.md) | Replay ignored registered archive nodes |
+| [bug-replay-small-errors](bug-replay-small-errors.md) | Wrong answers of verify and export |
+| [bug-reused-address](bug-reused-address.md) | One machine counted as two nodes |
+| [bug-search-drops-starting-relay](bug-search-drops-starting-relay.md) | The search closed the only relay that would get frames (LIVE-14) |
+| [bug-search-fills-narrow-uplink](bug-search-fills-narrow-uplink.md) | Seed 771619: a search for relays filled the viewer's uplink |
+| [bug-seat-sharing-limits](bug-seat-sharing-limits.md) | S4: a partition or a modified client lets viewers share a seat |
+| [bug-second-timebase](bug-second-timebase.md) | Nodes that were cut off started a second timebase |
+| [bug-sequence-scan](bug-sequence-scan.md) | Pipes hung `encode`, and the first frame decided the color range |
+| [bug-shared-ticket-sleepers](bug-shared-ticket-sleepers.md) | LIVE-9: suspended viewers of a multi-seat ticket were evicted |
+| [bug-small-frame-psnr](bug-small-frame-psnr.md) | Some frames missed 38 dB |
+| [bug-small-mtu-stays-on-udp](bug-small-mtu-stays-on-udp.md) | LIVE-12: a viewer stayed on UDP where only long datagrams were dropped |
+| [bug-spool-limits](bug-spool-limits.md) | The spool dropped seconds without need |
+| [bug-stale-clock-error](bug-stale-clock-error.md) | A new reference kept its clock error for good |
+| [bug-stale-directory](bug-stale-directory.md) | A viewer kept stale lists of relays and stages after a failover |
+| [bug-stale-relay-denies-viewer](bug-stale-relay-denies-viewer.md) | ACCESS-6, LIVE-11: one stale relay denied a paying viewer |
+| [bug-stalled-log](bug-stalled-log.md) | A full log pipe stopped a node (OPERATOR-28) |
+| [bug-stalled-search](bug-stalled-search.md) | LIVE-2: a stalled viewer closed each further relay before asking it |
+| [bug-stuck-calibration](bug-stuck-calibration.md) | Calibration stopped for good, or ran away |
+| [bug-surround-downmix](bug-surround-downmix.md) | Surround channels reached the wrong ear |
+| [bug-switch-back-evicts](bug-switch-back-evicts.md) | A return to the admitted stage was refused as `Full` |
+| [bug-switches-evade-seat-limit](bug-switches-evade-seat-limit.md) | ACCESS-7, PAGE-2: stage switches evaded the seat limit |
+| [bug-timebase-repeats](bug-timebase-repeats.md) | Two quick restarts stepped the timebase back |
+| [bug-trials-on-isolated-relays](bug-trials-on-isolated-relays.md) | Seeds 771766 and 1100: trials filled relays that were cut off |
+| [bug-undated-stage-change](bug-undated-stage-change.md) | An undated stage change rewrote what was on air |
+| [bug-undecodable-delta-forms](bug-undecodable-delta-forms.md) | `encode` wrote delta forms that `decode` rejected (FILE-1) |
+| [bug-unreadable-archive-file](bug-unreadable-archive-file.md) | One unreadable file stopped repairs |
+| [bug-unreported-show-end](bug-unreported-show-end.md) | A show without its end looked complete |
+| [bug-unsynced-spool-log](bug-unsynced-spool-log.md) | A power loss cost an encoder 2.5 s |
+| [bug-uplink-outage-layers](bug-uplink-outage-layers.md) | An uplink outage was recorded with the base layer only |
+| [bug-verify-counts](bug-verify-counts.md) | Wrong missing-frame counts of verify |
+| [bug-viewer-id-collisions](bug-viewer-id-collisions.md) | Viewer ids had 32 random bits |
+| [bug-viewer-page](bug-viewer-page.md) | Faults of the viewer page and the player (PAGE-3, 4, 5, 7, 8, 9, CLIENT-13) |
+| [bug-websocket-preference](bug-websocket-preference.md) | CLIENT-12: a viewer that preferred WebSocket never tried UDP |
+| [bug-wrong-ticket-revoked](bug-wrong-ticket-revoked.md) | `ticket revoke` revoked another id (ACCESS-15) |
+| [leads-packaging](leads-packaging.md) | Leads on packaging and `up` that are no bugs |

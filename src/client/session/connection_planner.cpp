@@ -45,11 +45,12 @@ bool has_failed(TimePoint now, const RelaySession& session) {
 }
 
 // A relay without viewers subscribes to the stage only after a request, so its first status has no
-// frames.
+// frames. If its parents are cut off, it has to search for an encoder first.
 bool awaits_first_frames(TimePoint now, const RelaySession& session) {
+  constexpr Duration subscription_timeout = 1500ms;
   return session.rank.health != SessionHealth::Lost && !is_connecting(session) &&
          !has_source(session.get_status()) &&
-         (!session.has_status() || now < session.get_state_time() + max_round_trip_time);
+         (!session.has_status() || now < session.get_state_time() + subscription_timeout);
 }
 
 }  // namespace

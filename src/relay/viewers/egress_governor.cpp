@@ -33,6 +33,9 @@ constexpr double increase_fraction_growth = 1.15;
 // loss was random. It must outlast a burst of feedback.
 constexpr double obsolete_capacity_factor = 1.15;
 constexpr int min_above_capacity_interval_count = 3;
+// Lower budgets end a congestion within this time. A longer loss has another cause, so the rate
+// that was delivered during it is no capacity.
+constexpr int max_congestion_interval_count = 15;
 constexpr double recovery_increase_fraction = 0.15;
 
 double get_loss_fraction(const StreamSample& stream) {
@@ -97,9 +100,17 @@ void EgressGovernor::update_rate_limit(TimePoint now, std::span<const StreamSamp
   // While is_congested(), has_loss() suffices without has_shared_loss().
   const bool is_lossy = has_loss() && (is_congested() || has_shared_loss(streams));
   lossy_interval_count_ = is_lossy ? lossy_interval_count_ + 1 : 0;
-  const bool is_above_capacity = bottleneck_ && mean_loss_ < min_congestive_loss &&
-                                 std::min(delivered_mbps_, egress_mbps_) >
-                                     obsolete_capacity_factor * bottleneck_->capacity_mbps;
+  if (mean_loss_ < min_congestive_loss) {
+    ++lossless_interval_count_;
+  } else {
+    const bool is_new_loss =
+        std::exchange(lossless_interval_count_, 0) >= min_above_capacity_interval_count;
+    loss_duration_interval_count_ = is_new_loss ? 1 : loss_duration_interval_count_ + 1;
+  }
+  const bool is_above_capacity = bottleneck_ && lossless_interval_count_ > 0 &&
+                                 (loss_duration_interval_count_ > max_congestion_interval_count ||
+                                  std::min(delivered_mbps_, egress_mbps_) >
+                                      obsolete_capacity_factor * bottleneck_->capacity_mbps);
   above_capacity_interval_count_ = is_above_capacity ? above_capacity_interval_count_ + 1 : 0;
   const double base_layer_mbps = sum_streams(streams, &StreamSample::base_layer_mbps);
   if (lossy_interval_count_ >= min_lossy_interval_count) decrease_budget(base_layer_mbps);

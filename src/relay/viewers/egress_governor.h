@@ -75,6 +75,8 @@ class EgressGovernor {
   double random_loss_ = 0;  // The usual mean_loss_ below the capacity.
 
   int lossy_interval_count_ = 0;
+  int lossless_interval_count_ = 0;
+  int loss_duration_interval_count_ = 0;   // Of the latest loss.
   int above_capacity_interval_count_ = 0;  // Consecutive, and without loss.
   std::optional<Bottleneck> bottleneck_;
   double base_layer_load_ = 0;

@@ -2,6 +2,7 @@
 #include <gmock/gmock.h>
 
 #include "client/fake_cluster.h"
+#include "support/expected_failure.h"
 
 namespace voxcast {
 namespace {
@@ -37,6 +38,45 @@ TEST_P(SourceSearchTest, FindsTheOnlyRelayWithFramesWithinTwoSeconds) {
     EXPECT_LE(to_milliseconds(delay + cluster.measure_freeze(3s)), 2000) << relay_count;
     EXPECT_EQ(cluster.count_open_connections(), 3);
   }
+}
+
+// Returns the longest wait for frames, over each relay being the only one that regains its source.
+Duration measure_late_source_delay(Duration outage_duration, bool is_idle) {
+  constexpr int relay_count = 12;
+  Duration max_delay{};
+  for (int index = 0; index < relay_count; ++index) {
+    FakeCluster cluster(relay_count, 0);
+    cluster.start_viewer();
+    cluster.run_for(1s);
+    partition_relays(cluster, relay_count, is_idle);
+    cluster.run_for(outage_duration);
+    FakeRelay& relay = cluster.relays[index];
+    relay.has_source = true;
+    relay.status.is_source_idle = false;
+    relay.status.newest_capture_time = cluster.get_cluster_time();
+    cluster.broadcast_status(relay);
+    max_delay = std::max(max_delay, cluster.measure_freeze(3s));
+  }
+  return max_delay;
+}
+
+TEST_P(SourceSearchTest, FindsARelayThatNeedsASecondToSubscribe) {
+  // The search starts after 350 ms. With the detection and the outage, the limit is the 2 s of P3.
+  EXPECT_LE(to_milliseconds(measure_late_source_delay(1350ms, GetParam())), 310);
+}
+
+TEST_P(SourceSearchTest, FindsARelayThatRegainsItsSourceAfterTheSearch) {
+  const Duration delay = measure_late_source_delay(5s, GetParam());
+  VOXCAST_EXPECT_FAILURE("LIVE-14", [&] { EXPECT_LE(to_milliseconds(delay), 2000); });
+}
+
+TEST_P(SourceSearchTest, FindsTheOnlyRelayWithFramesInALargeRegion) {
+  FakeCluster cluster(200, 0);
+  cluster.start_viewer();
+  cluster.run_for(1s);
+  Duration delay = partition_relays(cluster, 199, GetParam());
+  delay += cluster.measure_freeze(3s);
+  VOXCAST_EXPECT_FAILURE("LIVE-1", [&] { EXPECT_LE(to_milliseconds(delay), 2000); });
 }
 
 TEST_P(SourceSearchTest, AsksEachRegionFirst) {

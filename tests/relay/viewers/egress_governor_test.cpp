@@ -92,6 +92,19 @@ TEST_F(EgressGovernorTest, RestoresTheBaseLayersSoonAfterHeavyRandomLoss) {
   }
 }
 
+TEST_F(EgressGovernorTest, RestoresTheBaseLayersSoonAfterLossWithManyRepairs) {
+  for (const double loss : {0.35, 0.6, 0.85}) {
+    min_sender_mbps = 1.0 / 3 / (1 - loss);
+    link_loss = loss;
+    run_for(3s);
+    min_sender_mbps = 1.0 / 3;
+    link_loss = 0;
+    run_for(700ms);
+    EXPECT_GE(governor.get_rate_limit_mbps(), 0.5) << loss;
+    run_for(20s);
+  }
+}
+
 TEST_F(EgressGovernorTest, FindsAHiddenEgressLimitAndRecovers) {
   egress_mbps = 500;
   run_for(1s);
