@@ -17,10 +17,12 @@ class MemoryDisk : public Disk {
 
   void write_file(std::string path, SharedContents contents, Callback<Status> callback) override {
     run_operation([=, this] {
-      if (!is_full) files[path] = contents;
-      if (!is_full) unreadable_paths.erase(path);
-      if (!is_full) written_paths.push_back(path);
-      callback(clock_.now, is_full ? make_error(ErrorCode::Io, "disk full") : Status());
+      if (is_full && path.find('/') != std::string::npos)
+        return callback(clock_.now, make_error(ErrorCode::Io, "disk full"));
+      files[path] = contents;
+      unreadable_paths.erase(path);
+      written_paths.push_back(path);
+      callback(clock_.now, {});
     });
   }
 
@@ -83,7 +85,7 @@ class MemoryDisk : public Disk {
   std::map<std::string, SharedContents> synced_logs;
   std::vector<std::string> written_paths;
   std::set<std::string> unreadable_paths;  // Until they are written again.
-  bool is_full = false;
+  bool is_full = false;                    // Except for the reserve of a FileDisk.
   bool is_stalled = false;
   int power_loss_count = 0;  // An increment drops the pending operations.
 

@@ -32,7 +32,8 @@ void DropLog::start_save() {
   is_saved_ = true;
   tasks_.start_task(save_ranges(), [this](const Status& status) {
     is_saving_ = false;
-    if (!status) is_saved_ = false;
+    if (status) return start_save();  // Of the intervals that were added meanwhile.
+    is_saved_ = false;
   });
 }
 

@@ -6,8 +6,8 @@
 
 namespace voxcast {
 
-// The intervals that a spool has dropped, in this run or an earlier one. Without them, the archive
-// would take the loss for time in which nothing was captured.
+// The intervals that a spool has dropped or failed to write, in this run or an earlier one. Without
+// them, the archive would take the loss for time in which nothing was captured.
 class DropLog {
  public:
   explicit DropLog(Disk& disk);
@@ -17,6 +17,7 @@ class DropLog {
   bool overlaps_range(const IntervalRange& range) const;
   // Writes the file if it is out of date. Call it again after a failure.
   void start_save();
+  bool is_saving() const { return is_saving_; }
 
  private:
   Task<Status> load_ranges();

@@ -326,7 +326,13 @@ void Spool::start_writes(TimePoint max_write_time) {
       write_queue_.insert(key);
   }
   if (write_queue_.empty() || std::exchange(is_writing_, true)) return;
-  tasks_.start_task(write_segments(), [this](const Status&) { is_writing_ = false; });
+  tasks_.start_task(write_segments(), [this](const Status& status) {
+    is_writing_ = false;
+    if (status) return;
+    // The end of this run would lose what the disk has refused.
+    for (const SegmentKey& key : write_queue_) drop_log_.add_interval(key);
+    drop_log_.start_save();
+  });
 }
 
 Task<Status> Spool::write_segments() {

@@ -49,7 +49,7 @@ class Spool : public MediaRecorder, public StateMachine {
   void handle_request(TimePoint now, HttpRequest request, HttpResponder responder);
   // For a node that stops: cuts and writes all that it holds.
   void start_flush(TimePoint now);
-  bool is_writing() const { return is_writing_; }
+  bool is_writing() const { return is_writing_ || drop_log_.is_saving(); }
   SpoolStatus get_status() const;
 
   void handle_timeout(TimePoint now) override;

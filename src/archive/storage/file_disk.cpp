@@ -114,7 +114,7 @@ void FileDisk::remove_file(std::string path, Callback<Status> callback) {
 
 Status FileDisk::prepare_write(const std::filesystem::path& path, std::size_t size) {
   update_free_size();
-  if (free_size_ < reserved_size_ + size) {
+  if (path.parent_path() != root_ && free_size_ < reserved_size_ + size) {
     return make_error(ErrorCode::Io,
                       fmt::format("disk full: {} has {} bytes free, of which {} are reserved",
                                   root_.string(), free_size_.load(), reserved_size_));

@@ -15,7 +15,7 @@ namespace voxcast {
 class FileDisk : public Disk {
  public:
   // A write fails rather than leave less than reserved_size free, which other programs on the same
-  // file system, above all etcd, still need.
+  // file system, above all etcd, still need. The small state files directly in root are exempt.
   FileDisk(EventLoop& loop, std::filesystem::path root, std::uint64_t reserved_size);
 
   void write_file(std::string path, SharedContents contents, Callback<Status> callback) override;

@@ -247,6 +247,20 @@ TEST_F(SpoolTest, DroppedSecondsStayAGapAfterARestart) {
   EXPECT_TRUE(*list_shows() == (std::vector<Show>{{stage, 0, 14}}));
 }
 
+TEST_F(SpoolTest, SecondsThatAFullDiskRefusedStayAGapAfterACrash) {
+  primary.disk.is_full = standby.disk.is_full = true;
+  membership.stages[0].state = StageState::Ended;
+  record_state_change(membership.stages[0], StageState::Live, ClusterTime(1ms));
+  stop_archive();
+  record_for(10s);
+  for (Encoder* encoder : {&primary, &standby}) start_encoder(*encoder);
+  record_for(4s);
+  end_capture();
+  start_archive();
+  clock.advance_by(15s);
+  EXPECT_TRUE(*list_shows() == (std::vector<Show>{{stage, 0, 14}}));
+}
+
 TEST_F(SpoolTest, KeepsSegmentsInBoundedMemoryWhileItsDiskFails) {
   for (Encoder* encoder : {&primary, &standby})
     start_encoder(*encoder, {.max_memory_size = 90'000});

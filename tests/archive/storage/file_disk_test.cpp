@@ -26,11 +26,12 @@ extern "C" int fsync(int descriptor) {
 namespace voxcast {
 namespace {
 
-Status write_through_disk(const std::filesystem::path& root, std::uint64_t reserved_size) {
+Status write_through_disk(const std::filesystem::path& root, std::uint64_t reserved_size,
+                          std::string path = "stage/bucket/segment") {
   EventLoop loop;
   FileDisk disk(loop, root, reserved_size);
   std::optional<Status> outcome;
-  disk.write_file("stage/bucket/segment", std::make_shared<std::string>("frames"),
+  disk.write_file(std::move(path), std::make_shared<std::string>("frames"),
                   [&](TimePoint, Status status) { outcome = std::move(status); });
   loop.run_until([&] { return outcome.has_value(); }, 60s);
   return outcome.value();
@@ -73,6 +74,12 @@ TEST(FileDisk, LeavesTheReservedSpaceFree) {
       write_through_disk(root.get_path(), std::filesystem::space(root.get_path()).capacity);
   ASSERT_FALSE(status);
   EXPECT_TRUE(status.error().message.starts_with("disk full"));
+}
+
+TEST(FileDisk, AFileInTheRootMayUseTheReservedSpace) {
+  const TemporaryDirectory root;
+  EXPECT_TRUE(write_through_disk(root.get_path(), std::filesystem::space(root.get_path()).capacity,
+                                 "state"));
 }
 
 }  // namespace
