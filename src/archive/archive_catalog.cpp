@@ -43,7 +43,7 @@ Task<Result<std::optional<IntervalRange>>> ArchiveCatalog::find_show_remainder(S
   const auto entry = co_await manifest_.read_entry(key);
   VOXCAST_CO_RETURN_IF_ERROR(entry);
   if (!entry->has_value()) co_return std::optional<IntervalRange>();
-  const auto history = co_await event_log_.fetch_history(key.stage);
+  const auto history = co_await fetch_resolved_history(key.stage);
   VOXCAST_CO_RETURN_IF_ERROR(history);
   const auto ranges = co_await list_recorded_ranges(*history, key, true);
   VOXCAST_CO_RETURN_IF_ERROR(ranges);
@@ -78,8 +78,28 @@ std::uint64_t ArchiveCatalog::count_missing_intervals(const StageName& stage) co
   return count;
 }
 
+Task<Result<StageHistory>> ArchiveCatalog::fetch_resolved_history(StageName stage) {
+  Result<StageHistory> history = co_await event_log_.fetch_history(stage);
+  VOXCAST_CO_RETURN_IF_ERROR(history);
+  for (const IntervalIndex start_index : history->list_estimated_starts()) {
+    // The coverage may lack reported intervals, which list_gaps() adds to it.
+    for (IntervalIndex index = start_index;;) {
+      const auto uncovered = monitor_.get_coverage().list_gaps({stage, index, max_interval_index});
+      if (uncovered.empty()) break;
+      index = uncovered.front().first_interval_index;
+      const IntervalRange interval{stage, index, index};
+      const auto gaps = co_await list_gaps(interval);
+      VOXCAST_CO_RETURN_IF_ERROR(gaps);
+      if (gaps->empty()) continue;
+      history->resolve_estimated_start(start_index, index);
+      break;
+    }
+  }
+  co_return history;
+}
+
 Task<Status> ArchiveCatalog::append_shows(StageName stage, std::vector<Show>& shows) {
-  const auto history = co_await event_log_.fetch_history(stage);
+  const auto history = co_await fetch_resolved_history(stage);
   VOXCAST_CO_RETURN_IF_ERROR(history);
   const auto ranges = co_await list_recorded_ranges(*history, {stage, 0}, false);
   VOXCAST_CO_RETURN_IF_ERROR(ranges);

@@ -21,6 +21,7 @@ class ArchiveCatalog {
   std::uint64_t count_missing_intervals(const StageName& stage) const;
 
  private:
+  Task<Result<StageHistory>> fetch_resolved_history(StageName stage);
   Task<Status> append_shows(StageName stage, std::vector<Show>& shows);
   // Each range starts and ends with an entry of the manifest, and lies within one show.
   Task<Result<std::vector<IntervalRange>>> list_recorded_ranges(const StageHistory& history,

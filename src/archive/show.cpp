@@ -20,6 +20,8 @@ struct RangeEvent {
 std::string format_event_name(const ShowEvent& event) {
   std::string name = format_interval_index(event.range.first_interval_index) + "-" +
                      format_interval_index(event.range.last_interval_index);
+  // These share their directory and key prefix with Kind::Idle.
+  if (event.kind == ShowEvent::Kind::EstimatedStart) return name + ".estimated";
   if (event.kind != ShowEvent::Kind::Period) return name;
   const auto& [start_time, end_time, state] = event.period;
   return fmt::format(

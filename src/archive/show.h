@@ -28,7 +28,7 @@ using Show = IntervalRange;
 
 // The time between two consecutive state changes of a stage.
 struct StagePeriod {
-  ClusterTime start_time;  // Zero for the configured initial state.
+  ClusterTime start_time;  // Zero for the configured initial state, or if it is estimated.
   ClusterTime end_time;
   StageState state = StageState::Ended;
   auto operator<=>(const StagePeriod&) const = default;
@@ -44,6 +44,8 @@ struct ShowEvent {
     Start,     // No show has intervals both before and from range.first_interval_index.
     Period,    // range holds the intervals that period touches.
     Idle,      // The stage was live in range, but no encoder captured anything.
+    // A Start at the first unrecorded interval from range.first_interval_index on.
+    EstimatedStart,
   };
   IntervalRange range;
   Kind kind = Kind::Deletion;
@@ -52,7 +54,7 @@ struct ShowEvent {
   static auto get_fields(auto& self) { return std::tie(self.range, self.kind, self.period); }
 };
 
-constexpr ShowEvent::Kind get_max_value(ShowEvent::Kind) { return ShowEvent::Kind::Idle; }
+constexpr ShowEvent::Kind get_max_value(ShowEvent::Kind) { return ShowEvent::Kind::EstimatedStart; }
 
 // Unique among the events of one stage and kind.
 std::string format_event_name(const ShowEvent& event);

@@ -32,6 +32,33 @@ bool is_undated(const std::vector<StageStateChange>& changes, std::size_t index)
   return index > 0 && changes[index].time == changes[index - 1].time + 1us;
 }
 
+// Its start_time is zero unless the time of change is exact.
+StagePeriod make_period(const StageStateChange& change, ClusterTime end_time) {
+  return {change.accuracy == TimeAccuracy::Exact ? change.time : ClusterTime(), end_time,
+          change.state};
+}
+
+// Returns true if time is estimated, or if its change may have seemed to follow an estimated one.
+bool depends_on_estimate(const std::vector<StageStateChange>& changes, ClusterTime time) {
+  const auto change = std::ranges::find(changes, time, &StageStateChange::time);
+  return change != changes.end() &&
+         (change->accuracy != TimeAccuracy::Exact ||
+          (change != changes.begin() && std::prev(change)->accuracy == TimeAccuracy::Superseded));
+}
+
+// An estimated start has no effect if an exact one precedes the first unrecorded interval.
+void add_estimated_boundary(std::set<IntervalIndex>& boundary_indexes, IntervalIndex start_index,
+                            IntervalIndex unrecorded_index) {
+  const auto next = boundary_indexes.upper_bound(start_index);
+  if (next == boundary_indexes.end() || *next > unrecorded_index)
+    boundary_indexes.insert(unrecorded_index);
+}
+
+IntervalIndex find_limit(const std::set<IntervalIndex>& boundary_indexes, IntervalIndex index) {
+  const auto boundary = boundary_indexes.upper_bound(index);
+  return boundary == boundary_indexes.end() ? max_interval_index : *boundary - 1;
+}
+
 bool is_live_in_range(const StagePeriod& period, const IntervalRange& range) {
   return period.state == StageState::Live &&
          get_interval_index(period.start_time) <= range.last_interval_index &&
@@ -42,12 +69,19 @@ bool is_live_in_range(const StagePeriod& period, const IntervalRange& range) {
 
 std::vector<ShowEvent> derive_show_events(const StageRecord& stage) {
   std::vector<ShowEvent> events;
-  const std::vector<StageStateChange> changes = list_state_changes(stage);
+  std::vector<StageStateChange> changes = list_state_changes(stage);
+  const bool has_estimated_boundary = depends_on_estimate(changes, stage.show.end_time);
+  std::erase_if(changes, [](const StageStateChange& change) {
+    return change.accuracy == TimeAccuracy::Superseded;
+  });
   ShowBoundary boundary;
   ClusterTime last_start_time;
+  ClusterTime state_entry_time;  // Of the first of consecutive changes to previous.state.
   for (std::size_t index = 1; index < changes.size(); ++index) {
     const StageStateChange& previous = changes[index - 1];
     const StageStateChange& change = changes[index];
+    if (index == 1 || previous.follows_gap || changes[index - 2].state != previous.state)
+      state_entry_time = previous.time;
     if (change.follows_gap) {
       boundary = {};
       continue;
@@ -55,20 +89,25 @@ std::vector<ShowEvent> derive_show_events(const StageRecord& stage) {
     boundary.record_change(previous.state, change.state, change.time);
     if (change.state != StageState::Ended && boundary.end_time == change.time) {
       last_start_time = change.time;
-      events.push_back(
-          make_show_start(stage.name, boundary,
-                          previous.state == StageState::Ended &&
-                              get_interval_index(previous.time) < get_interval_index(change.time)));
+      events.push_back(make_show_start(
+          stage.name, boundary,
+          previous.state == StageState::Ended &&
+              get_interval_index(state_entry_time) < get_interval_index(change.time)));
+      // Nothing is recorded after an exact end, so any later time separates the shows.
+      if (change.accuracy != TimeAccuracy::Exact &&
+          (previous.state != StageState::Ended || previous.accuracy != TimeAccuracy::Exact))
+        events.back().kind = ShowEvent::Kind::EstimatedStart;
     }
     if (is_undated(changes, index - 1) || is_undated(changes, index)) continue;
+    const StagePeriod period = make_period(previous, change.time);
     events.push_back(
-        {{stage.name, get_interval_index(previous.time), get_interval_index(change.time)},
+        {{stage.name, get_interval_index(period.start_time), get_interval_index(period.end_time)},
          ShowEvent::Kind::Period,
-         {previous.time, change.time, previous.state}});
+         period});
   }
   // A record of an earlier release has a boundary, but not the change that led to it.
   if (stage.state != StageState::Ended && stage.show.end_time > ClusterTime() &&
-      stage.show.end_time != last_start_time)
+      stage.show.end_time != last_start_time && !has_estimated_boundary)
     events.push_back(make_show_start(stage.name, stage.show, false));
   return events;
 }
@@ -81,7 +120,7 @@ StageHistory::StageHistory(StageName stage, std::set<ShowEvent> events, const St
     const std::vector<StageStateChange> changes = list_state_changes(*record);
     if (changes.back().time == record->state_change_time &&
         !is_undated(changes, changes.size() - 1))
-      periods.insert({record->state_change_time, ClusterTime::max(), record->state});
+      periods.insert(make_period(changes.back(), ClusterTime::max()));
   }
   std::set<ClusterTime> change_times = {ClusterTime()};
   for (const auto& [range, kind, period] : events) {
@@ -90,6 +129,7 @@ StageHistory::StageHistory(StageName stage, std::set<ShowEvent> events, const St
     if (kind == Kind::Deletion || kind == Kind::Idle) excluded_ranges_.push_back(range);
     if (kind == Kind::Deletion || kind == Kind::Start)
       boundary_indexes_.insert(range.first_interval_index);
+    if (kind == Kind::EstimatedStart) estimated_start_indexes_.insert(range.first_interval_index);
     if (kind == Kind::Start) change_times.insert(get_interval_start(range.last_interval_index + 1));
   }
   for (const StagePeriod& period : periods) change_times.insert(period.end_time);
@@ -112,8 +152,26 @@ StageHistory::StageHistory(StageName stage, std::set<ShowEvent> events, const St
 }
 
 IntervalIndex StageHistory::find_show_limit(IntervalIndex index) const {
-  const auto boundary = boundary_indexes_.upper_bound(index);
-  return boundary == boundary_indexes_.end() ? max_interval_index : *boundary - 1;
+  return find_limit(boundary_indexes_, index);
+}
+
+void StageHistory::resolve_estimated_start(IntervalIndex start_index,
+                                           IntervalIndex unrecorded_index) {
+  estimated_start_indexes_.erase(start_index);
+  add_estimated_boundary(boundary_indexes_, start_index, unrecorded_index);
+}
+
+std::set<IntervalIndex> StageHistory::resolve_boundaries(
+    const std::vector<IntervalRange>& recorded_ranges) const {
+  std::set<IntervalIndex> boundary_indexes = boundary_indexes_;
+  for (const IntervalIndex start_index : estimated_start_indexes_) {
+    IntervalIndex index = start_index;
+    for (const IntervalRange& range : recorded_ranges) {
+      if (range.contains_interval(index)) index = range.last_interval_index + 1;
+    }
+    add_estimated_boundary(boundary_indexes, start_index, index);
+  }
+  return boundary_indexes;
 }
 
 std::vector<IntervalRange> StageHistory::list_live_ranges(
@@ -143,14 +201,15 @@ std::vector<Show> StageHistory::derive_shows(
   CoverageIndex intervals;
   for (const IntervalRange& range : recorded_ranges) intervals.add_range(range);
   for (const IntervalRange& range : list_live_ranges(recorded_ranges)) intervals.add_range(range);
+  const std::set<IntervalIndex> boundaries = resolve_boundaries(recorded_ranges);
   std::vector<Show> shows;
   for (const IntervalRange& range : intervals.list_ranges()) {
     for (IntervalIndex index = range.first_interval_index; index <= range.last_interval_index;) {
       const bool continues_show =
-          !shows.empty() && index <= find_show_limit(shows.back().last_interval_index) &&
+          !shows.empty() && index <= find_limit(boundaries, shows.back().last_interval_index) &&
           index <= shows.back().last_interval_index + max_intervals_between_segments;
       Show& show = continues_show ? shows.back() : shows.emplace_back(Show{stage_, index});
-      show.last_interval_index = std::min(range.last_interval_index, find_show_limit(index));
+      show.last_interval_index = std::min(range.last_interval_index, find_limit(boundaries, index));
       index = show.last_interval_index + 1;
     }
   }
@@ -183,14 +242,21 @@ std::vector<IntervalRange> StageHistory::list_idle_candidates(
 IntervalRange StageHistory::extend_to_boundaries(const Show& show,
                                                  IntervalIndex current_index) const {
   IntervalRange range = show;
+  // Beyond an estimated start, the intervals may belong to another show.
+  const auto estimated_start = estimated_start_indexes_.lower_bound(show.first_interval_index);
   if (const auto next = boundary_indexes_.upper_bound(show.first_interval_index);
       next != boundary_indexes_.begin() &&
-      *std::prev(next) + max_intervals_between_segments >= show.first_interval_index)
+      *std::prev(next) + max_intervals_between_segments >= show.first_interval_index &&
+      estimated_start_indexes_.lower_bound(*std::prev(next)) ==
+          estimated_start_indexes_.upper_bound(show.first_interval_index))
     range.first_interval_index = *std::prev(next);
   const IntervalIndex last_index = show.last_interval_index;
   range.last_interval_index = std::clamp(
       current_index, last_index,
       std::min(find_show_limit(last_index), last_index + max_intervals_between_segments));
+  if (estimated_start != estimated_start_indexes_.end() &&
+      *estimated_start <= range.last_interval_index)
+    range.last_interval_index = std::max(last_index + 1, *estimated_start) - 1;
   return range;
 }
 

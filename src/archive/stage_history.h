@@ -20,6 +20,10 @@ class StageHistory {
 
   // Returns the last interval that may belong to the same show as index.
   IntervalIndex find_show_limit(IntervalIndex index) const;
+  std::set<IntervalIndex> list_estimated_starts() const { return estimated_start_indexes_; }
+  // For a caller whose recorded_ranges include gaps. unrecorded_index is the first interval without
+  // a segment from start_index on.
+  void resolve_estimated_start(IntervalIndex start_index, IntervalIndex unrecorded_index);
   // A show consists of recorded_ranges, which must be in order, and of the stage's live time.
   std::vector<Show> derive_shows(const std::vector<IntervalRange>& recorded_ranges) const;
   std::optional<Show> find_show(const std::vector<IntervalRange>& recorded_ranges,
@@ -41,15 +45,20 @@ class StageHistory {
 
  private:
   struct Period : StagePeriod {
-    bool is_initial = false;  // The configured state, whose start_time is only a lower bound.
+    // The configured state, or one with an estimated time: start_time is only a lower bound.
+    bool is_initial = false;
   };
 
+  // Returns boundary_indexes_ and the estimated starts, each at its first unrecorded interval.
+  std::set<IntervalIndex> resolve_boundaries(
+      const std::vector<IntervalRange>& recorded_ranges) const;
   std::vector<IntervalRange> list_live_ranges(
       const std::vector<IntervalRange>& recorded_ranges) const;
 
   StageName stage_;
-  std::vector<Period> periods_;                 // In order, without overlap.
-  std::set<IntervalIndex> boundary_indexes_;    // No show continues into one of these intervals.
+  std::vector<Period> periods_;               // In order, without overlap.
+  std::set<IntervalIndex> boundary_indexes_;  // No show continues into one of these intervals.
+  std::set<IntervalIndex> estimated_start_indexes_;
   std::vector<IntervalRange> excluded_ranges_;  // Deleted or idle.
 };
 

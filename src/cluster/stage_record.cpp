@@ -1,6 +1,7 @@
 #include "cluster/stage_record.h"
 
 #include <algorithm>
+#include <functional>
 #include <utility>
 
 namespace voxcast {
@@ -31,6 +32,29 @@ ShowBoundary merge_show_boundaries(const StageRecord& earlier, const StageRecord
   return is_known ? later.show : show;
 }
 
+bool is_same_change(const StageStateChange& change, const StageStateChange& other) {
+  return change.time == other.time && change.state == other.state &&
+         change.command_id == other.command_id;
+}
+
+bool contains_change(const std::vector<StageStateChange>& changes, const StageStateChange& change) {
+  return std::ranges::any_of(changes, std::bind_front(is_same_change, change));
+}
+
+// A change that only other has precedes the estimated changes that only stage has.
+void mark_superseded_changes(std::vector<StageStateChange>& changes, const StageRecord& stage,
+                             const StageRecord& other) {
+  const std::vector<StageStateChange> stage_changes = list_state_changes(stage);
+  const std::vector<StageStateChange> other_changes = list_state_changes(other);
+  for (std::size_t index = changes.size() - 1; index > 0; --index) {
+    StageStateChange& change = changes[index - 1];
+    const StageStateChange& next = changes[index];
+    if (change.accuracy == TimeAccuracy::Estimated && !contains_change(other_changes, change) &&
+        (next.accuracy == TimeAccuracy::Superseded || !contains_change(stage_changes, next)))
+      change.accuracy = TimeAccuracy::Superseded;
+  }
+}
+
 StageRecord merge_by_change_time(const StageRecord& stage, const StageRecord& other) {
   const bool is_other_later = other.state_change_time > stage.state_change_time;
   StageRecord merged = is_other_later ? other : stage;
@@ -50,10 +74,13 @@ StageRecord merge_by_change_time(const StageRecord& stage, const StageRecord& ot
         std::ranges::lower_bound(changes, change.time, {}, &StageStateChange::time);
     if (position != changes.end() && position->time == change.time) {
       position->follows_gap = position->follows_gap && change.follows_gap;
+      if (is_same_change(*position, change))
+        position->accuracy = std::max(position->accuracy, change.accuracy);
     } else {
       changes.insert(position, change);
     }
   }
+  mark_superseded_changes(changes, stage, other);
   truncate_changes(changes);
   if (changes != list_state_changes(merged)) merged.state_changes = std::move(changes);
   return merged;
@@ -81,6 +108,15 @@ void record_state_change(StageRecord& stage, StageState state, ClusterTime chang
   stage.show.record_change(stage.state, state, change_time);
   stage.state = state;
   stage.state_change_time = change_time;
+  stage.has_estimated_time = false;
+}
+
+void record_estimated_change(StageRecord& stage, StageState state, ClusterTime change_time,
+                             std::int64_t command_id) {
+  record_state_change(stage, state, change_time);
+  stage.state_changes.back().accuracy = TimeAccuracy::Estimated;
+  stage.state_changes.back().command_id = command_id;
+  stage.has_estimated_time = true;
 }
 
 void clear_change_time(StageRecord& stage) {
@@ -101,10 +137,12 @@ bool has_same_settings(const StageRecord& stage, const StageRecord& other) {
 StageRecord merge_stage_records(const StageRecord& stage, const StageRecord& other) {
   StageRecord merged = merge_by_change_time(stage, other);
   if (!stage.has_estimated_time || stage.state == StageState::Live) return merged;
-  if (merged.state != stage.state || merged.is_removed != stage.is_removed)
-    record_state_change(merged, stage.state, merged.state_change_time + 1us);
+  const StageStateChange change = list_state_changes(stage).back();
+  if (other.state_change_time <= stage.state_change_time ||
+      contains_change(list_state_changes(other), change))
+    return merged;
+  record_estimated_change(merged, stage.state, merged.state_change_time + 1us, change.command_id);
   merged.is_removed = stage.is_removed;
-  merged.has_estimated_time = true;
   return merged;
 }
 

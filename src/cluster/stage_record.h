@@ -14,6 +14,9 @@ std::vector<StageStateChange> list_state_changes(const StageRecord& stage);
 
 // change_time must be later than stage.state_change_time.
 void record_state_change(StageRecord& stage, StageState state, ClusterTime change_time);
+// The same if change_time is only a lower bound.
+void record_estimated_change(StageRecord& stage, StageState state, ClusterTime change_time,
+                             std::int64_t command_id);
 
 // Sets state_change_time, which is in the future, to zero, and drops its entry of state_changes.
 void clear_change_time(StageRecord& stage);
@@ -24,7 +27,8 @@ bool has_same_settings(const StageRecord& stage, const StageRecord& other);
 
 // Returns the later state and the later settings of two copies, with the state changes and show
 // boundaries of both. stage, which is the stored copy, wins a tie. Its off-air state also wins if
-// it has an estimated time, since other is then from before a loss or rollback of the store.
+// it has an estimated time and other lacks that change, since other is then from before a loss or
+// rollback of the store.
 StageRecord merge_stage_records(const StageRecord& stage, const StageRecord& other);
 
 // The same for a copy of unknown age, which may predate the end of its show: a change to Live that

@@ -13,11 +13,20 @@ namespace voxcast {
 // The audience receives media only while a stage is Live; the crew in every state but Ended.
 enum class StageState : std::uint8_t { Rehearsal, Live, Hold, Ended };
 
+// In ascending order of precedence, when two copies of a change merge.
+enum class TimeAccuracy : std::uint8_t {
+  Exact,
+  Estimated,   // No node had the cluster time. The change occurred at or after its time.
+  Superseded,  // Estimated, and the change occurred after the entry that follows it.
+};
+
 // One entry of a stage's history. A removal is recorded as Ended.
 struct StageStateChange {
   ClusterTime time;
   StageState state = StageState::Ended;
   bool follows_gap = false;  // Changes that directly precede this one may be missing.
+  TimeAccuracy accuracy = TimeAccuracy::Exact;
+  std::int64_t command_id = 0;  // Distinguishes commands with the same estimated time.
   bool operator==(const StageStateChange&) const = default;
 };
 

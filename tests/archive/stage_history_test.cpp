@@ -4,6 +4,7 @@
 #include "archive/spool/spool.h"
 #include "archive/virtual_archive.h"
 #include "cluster/stage_record.h"
+#include "support/expected_failure.h"
 
 namespace voxcast::testing_services {
 namespace {
@@ -110,6 +111,19 @@ TEST_F(StageHistoryTest, TheStartupOfAShowIsNoGapWhileOneOfTwoEncodersIsDown) {
   EXPECT_TRUE(*list_shows() == Ranges{make_range(2, 4)});
 }
 
+TEST_F(StageHistoryTest, AnEstimatedStartTakesEffectAtTheFirstUnrecordedInterval) {
+  add_silent_encoder();
+  record_for(8s);
+  clock.advance_by(4s);
+  record_estimated_change(membership.stages[0], Rehearsal, ClusterTime(2500ms), 1);
+  broadcast_membership();
+  record_for(3s);
+  clock.advance_by(3s);
+  const Ranges expected_shows = {make_range(0, 7), make_range(12, 14)};
+  EXPECT_TRUE(*list_shows() == expected_shows);
+  EXPECT_EQ(nodes[0].service->count_missing_intervals(stage), 0U);
+}
+
 TEST(StageHistory, AnOnAirPeriodBetweenTwoHoldsIsNotOffAir) {
   const StageHistory history =
       make_history(make_record(Live, {{5s, Hold}, {10500ms, Live}, {20500ms, Hold}}));
@@ -123,6 +137,65 @@ TEST(StageHistory, ARehearsalAddsNoGapToTheShowThatEndedBeforeIt) {
       make_history(make_record(Live, {{5s, Ended}, {15200ms, Rehearsal}, {18s, Live}}));
   const Ranges recorded_ranges = {make_range(0, 5), make_range(15, 20)};
   EXPECT_TRUE(history.derive_shows(recorded_ranges) == recorded_ranges);
+}
+
+TEST(StageHistory, ARepeatedEndAddsNoGapToTheShowThatEnded) {
+  const StageHistory history = make_history(
+      make_record(Live, {{5s, Ended}, {15100ms, Ended}, {15200ms, Rehearsal}, {18s, Live}}));
+  const Ranges recorded_ranges = {make_range(0, 5), make_range(15, 20)};
+  EXPECT_TRUE(history.derive_shows(recorded_ranges) == recorded_ranges);
+}
+
+TEST(StageHistory, AChangeWithAnEstimatedTimeOverridesNoMarkOfTheRecorder) {
+  for (const bool has_later_change : {false, true}) {
+    Segment segment = cut_test_segments({get_stage(), 5})[0];
+    StageRecord ended = make_record(Rehearsal, {{1s, Live}});
+    record_estimated_change(ended, Ended, ClusterTime(3s), 1);
+    if (has_later_change) record_state_change(ended, Rehearsal, ClusterTime(60s));
+    make_history(ended).correct_off_air_times(segment);
+    EXPECT_TRUE(segment.off_air_times.empty());
+    EXPECT_FALSE(make_history(ended).remove_off_air_intervals(make_range(5, 5)).empty());
+
+    segment.off_air_times = {ClusterTime(5s)};
+    StageRecord live = make_record(Ended, {{1s, Rehearsal}});
+    record_estimated_change(live, Live, ClusterTime(3s), 1);
+    if (has_later_change) record_state_change(live, Ended, ClusterTime(60s));
+    make_history(live).correct_off_air_times(segment);
+    EXPECT_TRUE(segment.is_off_air(ClusterTime(5s)));
+    EXPECT_TRUE(make_history(live).has_live_time(make_range(50, 59)));
+  }
+}
+
+TEST(StageHistory, AnEstimatedChangeBeforeARestoredLiveSplitsNoShow) {
+  for (const StageState state : {Ended, Rehearsal, Hold}) {
+    StageRecord stored = make_record(Ended, {{1s, Live}, {9s, Hold}});
+    StageRecord cached = stored;
+    record_state_change(cached, Live, ClusterTime(11s));
+    record_estimated_change(stored, state == Hold ? Ended : state, ClusterTime(9s + 1us), 1);
+    record_estimated_change(stored, state, ClusterTime(9s + 2us), 2);
+    const std::vector<ShowEvent> events = derive_show_events(stored);
+    const StageRecord merged = merge_stage_records(stored, cached);
+    const StageHistory history(get_stage(), {events.begin(), events.end()}, &merged);
+    const Ranges recorded_ranges = {make_range(1, 16)};
+    EXPECT_TRUE(history.derive_shows(recorded_ranges) == recorded_ranges);
+  }
+}
+
+TEST(StageHistory, ADeletionCrossesNoEstimatedStart) {
+  StageRecord record = make_record(Ended, {{10s, Live}});
+  record_estimated_change(record, Rehearsal, ClusterTime(15s), 1);
+  const StageHistory history = make_history(record);
+  EXPECT_TRUE(history.extend_to_boundaries(make_range(10, 29), 90) == make_range(10, 29));
+  EXPECT_TRUE(history.extend_to_boundaries(make_range(40, 49), 90) == make_range(40, 90));
+}
+
+TEST(StageHistory, AnEstimatedStartIsAfterAGapOfTheEarlierShow) {
+  StageRecord record = make_record(Ended, {{10s, Live}});
+  record_estimated_change(record, Rehearsal, ClusterTime(15s), 1);
+  // Interval 20 was lost, and the nodes were stopped from interval 30 to 39.
+  const std::vector<Show> shows = make_history(record).derive_shows(
+      {make_range(10, 19), make_range(21, 29), make_range(40, 49)});
+  VOXCAST_EXPECT_FAILURE("ARCHIVE-26", [&] { EXPECT_TRUE(shows.at(0) == make_range(10, 29)); });
 }
 
 TEST(StageHistory, AppliesAHoldThatTheRecorderMissed) {
@@ -169,6 +242,11 @@ TEST(StageHistory, ADeletionCoversUnreportedIntervalsButNoOtherShow) {
       make_history(make_record(Ended, {{10s, Rehearsal}, {20s, Live}, {30s, Ended}, {50s, Live}}));
   EXPECT_TRUE(history.extend_to_boundaries(make_range(15, 29), 40) == make_range(10, 40));
   EXPECT_TRUE(history.extend_to_boundaries(make_range(15, 29), 90) == make_range(10, 49));
+}
+
+TEST(ShowEvent, AnEstimatedStartDoesNotHaveTheNameOfAnIdleRange) {
+  EXPECT_NE(format_event_name({make_range(7, 7), ShowEvent::Kind::EstimatedStart}),
+            format_event_name({make_range(7, 7), ShowEvent::Kind::Idle}));
 }
 
 TEST(ShowEvent, KeepsTheStoredFormOfEarlierReleases) {

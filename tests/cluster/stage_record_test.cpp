@@ -59,5 +59,32 @@ TEST(StageRecord, AMergeKeepsTheShowBoundaryThatARebuiltEtcdLacks) {
   EXPECT_TRUE(merge_stage_records(rebuilt, merged) == merged);
 }
 
+TEST(StageRecord, AnEstimatedChangeOutranksOnlyACopyThatLacksIt) {
+  StageRecord rolled_back{"main", Ended};
+  StageRecord rebuilt = rolled_back;
+  record_estimated_change(rolled_back, Rehearsal, ClusterTime(1us), 1);
+  StageRecord cached = rolled_back;
+  record_state_change(cached, Live, ClusterTime(5s));
+  EXPECT_TRUE(merge_stage_records(rolled_back, cached) == cached);
+
+  // Another command with the same state and time.
+  record_estimated_change(rebuilt, Rehearsal, ClusterTime(1us), 2);
+  const StageRecord merged = merge_stage_records(rebuilt, cached);
+  EXPECT_EQ(merged.state, Rehearsal);
+  EXPECT_TRUE(merge_stage_records(merged, cached) == merged);
+}
+
+TEST(StageRecord, AnEstimatedHoldOutranksEachLaterCopyFromBeforeARebuild) {
+  StageRecord stored{"main", Ended};
+  StageRecord cached = stored;
+  record_estimated_change(stored, Hold, ClusterTime(1us), 1);
+  for (const StageState state : {Hold, Live}) {
+    record_state_change(cached, state, cached.state_change_time + 1s);
+    stored = merge_stage_records(stored, cached);
+    EXPECT_EQ(stored.state, Hold);
+    EXPECT_TRUE(*parse_membership_json<StageRecord>(format_membership_json(stored)) == stored);
+  }
+}
+
 }  // namespace
 }  // namespace voxcast

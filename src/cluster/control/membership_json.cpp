@@ -17,9 +17,14 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(ShowBoundary, end_time, start_time)
 // An array, since a stage has hundreds of them.
 static void to_json(nlohmann::json& json, const StageStateChange& change) {
   json = nlohmann::json::array({change.time, change.state, change.follows_gap});
+  if (change.accuracy != TimeAccuracy::Exact)
+    json.insert(json.end(), {change.accuracy == TimeAccuracy::Superseded, change.command_id});
 }
 static void from_json(const nlohmann::json& json, StageStateChange& change) {
   change = {json.at(0).get<ClusterTime>(), json.at(1).get<StageState>(), json.at(2).get<bool>()};
+  if (json.size() == 3) return;
+  change.accuracy = json.at(3).get<bool>() ? TimeAccuracy::Superseded : TimeAccuracy::Estimated;
+  change.command_id = json.at(4).get<std::int64_t>();
 }
 
 static void to_json(nlohmann::json& json, const StateSignature& signature) {

@@ -170,12 +170,16 @@ Task<Status> MembershipStore::put_stage(StageRecord stage,
       co_return make_error(ErrorCode::Conflict, "stage \"" + stage.name + "\" has a later change");
     stage.state_change_time = stored->record.state_change_time + 1us;
   }
-  record_state_change(changed, stage.state, stage.state_change_time);
+  if (stage.has_estimated_time) {
+    record_estimated_change(changed, stage.state, stage.state_change_time,
+                            get_wall_time_ ? get_wall_time_().count() : 0);
+  } else {
+    record_state_change(changed, stage.state, stage.state_change_time);
+  }
   // A new stage that is added on air has no earlier show.
   if (stored->revision == 0 && stage.state == StageState::Live) changed.show = {};
   update_settings(changed, stage, stage.state_change_time);
   changed.is_removed = false;
-  changed.has_estimated_time = stage.has_estimated_time;
   co_return co_await swap_stage(stored->revision, changed);
 }
 
@@ -213,7 +217,13 @@ Task<Status> MembershipStore::remove_stage(StageName name) {
   if (stored->record.is_removed)
     co_return make_error(ErrorCode::NotFound, "the cluster has no stage \"" + name + '"');
   StageRecord tombstone = stored->record;
-  record_state_change(tombstone, StageState::Ended, tombstone.state_change_time + 1us);
+  const ClusterTime time = tombstone.state_change_time + 1us;
+  if (tombstone.has_estimated_time) {
+    record_estimated_change(tombstone, StageState::Ended, time,
+                            list_state_changes(tombstone).back().command_id);
+  } else {
+    record_state_change(tombstone, StageState::Ended, time);
+  }
   tombstone.is_removed = true;
   co_return co_await swap_stage(stored->revision, tombstone);
 }

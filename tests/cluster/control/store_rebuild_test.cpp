@@ -195,6 +195,7 @@ TEST_F(StoreRebuildTest, AHoldWithoutAClusterTimeOutranksTheRestoredState) {
   for (const Membership& membership : {encoder.get_membership(), get_stored()}) {
     EXPECT_EQ(membership.stages.at(0).state, Hold);
     EXPECT_GT(membership.stages.at(0).state_change_time, ClusterTime(5s));
+    EXPECT_EQ(membership.stages.at(0).state_changes.at(1).accuracy, TimeAccuracy::Superseded);
   }
   put_stage({"main", Live, ClusterTime(6s)});
   clock.advance_by(1s);
