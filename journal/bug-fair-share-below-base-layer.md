@@ -7,3 +7,5 @@
   Threads divide the egress by their reservations, not by their viewer counts.
 - **Cost and limits:** Other viewers get less detail.
 - **Tests:** `LargeBaseLayerFitsBeforeAnyDetailOfOtherViewers`, `EachThreadGetsAtLeastTheEgressThatItsViewersHaveReserved`.
+- **Caused by that fix:** Another independent tester (a model) saw an almost idle relay lower detail, since a thread whose viewers had a small cap got a
+  small part of all egress. A thread now gets its reservations, and the rest is divided by viewer count; `ThreadsShareTheUnreservedEgressByViewerCount`.

@@ -93,8 +93,10 @@ void write_frame_record(std::span<const SharedLayer> layers, ByteWriter writer) 
   writer.write<StreamId>(base.frame_id.stream_id);
   write_time(base.frame_id.capture_time, writer);
   write_time(base.reference_time, writer);
-  const bool has_roles = std::ranges::any_of(
-      layers, [](const SharedLayer& layer) { return layer->role != LayerRole{}; });
+  // Only a record with roles can omit a payload.
+  const bool has_roles = std::ranges::any_of(layers, [](const SharedLayer& layer) {
+    return layer->role != LayerRole{} || !std::ranges::all_of(layer->slices, has_payload);
+  });
   writer.write_varint(base.layer_count + (has_roles ? has_roles_flag : 0));
   writer.write_varint(base.full_layer_count);
   writer.write_varint(layers.size());

@@ -1,5 +1,7 @@
 #include "node/structured_log.h"
 
+#include <csignal>
+
 #include <spdlog/async.h>
 #include <spdlog/pattern_formatter.h>
 #include <spdlog/sinks/stdout_sinks.h>
@@ -25,6 +27,7 @@ class JsonMessageFormatter : public spdlog::custom_flag_formatter {
 }  // namespace
 
 void start_structured_log(const NodeName& node_name) {
+  std::signal(SIGPIPE, SIG_IGN);  // The reader of the log may exit.
   auto formatter = std::make_unique<spdlog::pattern_formatter>(spdlog::pattern_time_type::utc);
   formatter->add_flag<JsonMessageFormatter>('j').set_pattern(
       R"({"time":"%Y-%m-%dT%H:%M:%S.%eZ","level":"%l","node":"%n","message":%j})");

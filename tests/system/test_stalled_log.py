@@ -25,3 +25,15 @@ def test_a_node_runs_while_its_log_pipe_is_full(new_cluster):
         return b""
 
     wait_until(lambda: b'"node":"encoder-1"' in read_log())
+
+
+def test_a_node_runs_after_the_reader_of_its_log_has_exited(new_cluster):
+    cluster = new_cluster
+    cluster.run_command("init", "--directory", cluster.directory, "--host", cluster.host)
+    read_descriptor, write_descriptor = os.pipe()
+    os.close(read_descriptor)
+    node = subprocess.Popen([PROGRAM, "encoder", "--name", "encoder-1"], env=cluster.environment, stderr=write_descriptor)
+    cluster.processes.append(node)
+    wait_until(lambda: node.poll() is not None or cluster.get_node("encoder-1")["is_reachable"])
+    node.terminate()
+    assert node.wait(30) == 0

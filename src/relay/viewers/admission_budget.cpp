@@ -156,8 +156,12 @@ double AdmissionBudget::get_egress_share_mbps(std::span<const ReservationId> ids
         entry != reservations_by_id_.end() ? entry->second->second.rate_kbps : min_rate_kbps_;
   }
   if (rate_kbps >= reserved_kbps_) return options_.egress_mbps;
-  return options_.egress_mbps * static_cast<double>(rate_kbps) /
-         static_cast<double>(reserved_kbps_);
+  const double reserved_mbps =
+      std::min(static_cast<double>(reserved_kbps_) / 1000, options_.egress_mbps);
+  const double session_fraction = std::min(
+      static_cast<double>(ids.size()) / static_cast<double>(reservations_by_id_.size()), 1.0);
+  return reserved_mbps * static_cast<double>(rate_kbps) / static_cast<double>(reserved_kbps_) +
+         (options_.egress_mbps - reserved_mbps) * session_fraction;
 }
 
 void AdmissionBudget::set_withheld_count(std::size_t count) {

@@ -64,7 +64,8 @@ class AdmissionBudget {
   // Returns for how many such viewers capacity must be withheld from new ones.
   std::size_t count_withheld_for_expired_sessions(TimePoint now);
 
-  // The part of the relay's egress that belongs to a shard, in proportion to its reservations.
+  // The part of the relay's egress that belongs to a shard: its reservations, and an equal part of
+  // the rest for each.
   double get_egress_share_mbps(std::span<const ReservationId> ids) const;
   // Keeps capacity for this many viewers from new ones, in addition to the reserve. Each viewer
   // that leaves raises the count until the next call.

@@ -120,5 +120,16 @@ TEST(AdmissionBudget, EachThreadGetsAtLeastTheEgressThatItsViewersHaveReserved) 
   EXPECT_DOUBLE_EQ(share_mbps + budget.get_egress_share_mbps(std::span(ids).subspan(1)), 58);
 }
 
+TEST(AdmissionBudget, ThreadsShareTheUnreservedEgressByViewerCount) {
+  AdmissionBudget budget({.egress_mbps = 18});
+  std::vector<ReservationId> ids;
+  for (const double cap_mbps : {0.25, 8.0}) {
+    AdmissionRequest request = make_request(ids.size() + 1);
+    request.base_layer_cap_mbps = cap_mbps;
+    ids.push_back(budget.reserve_session(request).reservation_id);
+  }
+  EXPECT_NEAR(budget.get_egress_share_mbps(std::span(ids).first(1)), 0.25 + (18 - 8.25) / 2, 0.01);
+}
+
 }  // namespace
 }  // namespace voxcast
