@@ -10,3 +10,4 @@
   time outranks a restored one (`AHoldWithoutAClusterTimeOutranksTheRestoredState`).
 - **Cost:** One request a second from each encoder. If etcd was down or lost since the last capture, the time is still too early.
 - **Tests:** `TheClusterTimeFollowsTheEncodersReportsAndStopsAfterTheLast`, `test_a_command_while_no_node_runs_takes_effect_after_the_last_capture`.
+- **Expected failure:** `TheEstimatedTimeFollowsTheLastCaptureAfterAnOutageOrLossOfTheStore`.

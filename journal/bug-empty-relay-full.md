@@ -7,3 +7,4 @@
   2.5 C at half of the frame rate. If they return, the others are evicted, which breaks P5;
   [LIVE-9](bug-shared-ticket-sleepers.md) showed that on real processes. Refusing a new viewer breaks no promise.
 - **Status:** Open. Viewers that leave in an orderly way or play elsewhere release their capacity at once.
+- **Expected failure:** `AnEmptyRelayAdmitsAViewerAfterManySessionsExpired`.

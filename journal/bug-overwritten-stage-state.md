@@ -8,5 +8,6 @@
   dashboard is that of the page. `stage remove` fails if the end is unconfirmed.
 - **Cost:** A stage cannot be removed while an encoder and a relay are both unreachable, until one of them is removed.
 - **Tests:** `RefusesAStateChangeThatIsBasedOnAReplacedRecord`, `AChangeOfSettingsKeepsTheStateAndOutlivesTheStore`,
-  `test_a_change_of_settings_does_not_undo_a_concurrent_hold`, and "refuses a click that arrives after a later command".
+  `test_a_change_of_settings_does_not_undo_a_concurrent_hold`, `AnOvertakenChangeSaysThatItWasReplacedAndBlamesNoRelay`,
+  and "refuses a click that arrives after a later command".
   The three scripts pass. The dashboard's bugs have no script.

@@ -11,3 +11,4 @@ CLIENT-8; found by an independent tester (a model) of the clients and inputs.
   open, a cut between a frame's two samples swaps the channels: those bytes equal a valid feed's, so no fix is possible.
 - **Test.** `PcmPipeTest.WriterThatEndsWithinAFrameDoesNotShiftTheNextOne` and
   `FeedThatIsCutWithinASampleMayResumeOrRestartOnTheSameDescriptor`. The tester's script passes.
+- **Expected failure.** `FeedThatIsCutBetweenTwoSamplesAndRestartsKeepsItsChannels`.

@@ -9,3 +9,4 @@
   Such a client can anyway forward the frames that it decodes. It no longer [shields other
   viewers](bug-rejoining-client-hides-viewers.md).
 - **Status:** Open. Revoking the ticket ends both.
+- **Expected failures:** `ViewersOnTwoSidesOfAPartitionDoNotShareASeat`, `ClientsThatKeepRejoiningDoNotShareASeat`.

@@ -7,6 +7,7 @@
 #include "audio/test_signal.h"
 #include "runtime/file_descriptor.h"
 #include "runtime/temporary_directory.h"
+#include "support/expected_failure.h"
 
 namespace voxcast {
 namespace {
@@ -95,6 +96,16 @@ TEST_F(PcmPipeTest, FeedThatIsCutWithinASampleMayResumeOrRestartOnTheSameDescrip
       expect_current_tone(run_blocks(10, 1).back());
     }
   }
+}
+
+TEST_F(PcmPipeTest, FeedThatIsCutBetweenTwoSamplesAndRestartsKeepsItsChannels) {
+  run_blocks(10, 1);
+  run_blocks(1, 1, block_size - frame_size / 2);
+  run_blocks(20, 0, 0);
+  unwritten_.clear();
+  const std::vector<AudioBlock> blocks = run_blocks(10, 1);
+  ASSERT_FALSE(blocks.empty());
+  VOXCAST_EXPECT_FAILURE("CLIENT-8", [&] { expect_current_tone(blocks.back()); });
 }
 
 TEST_F(PcmPipeTest, RealTimeWriterIsCurrentAfterAStall) {

@@ -72,17 +72,41 @@ def test_a_removed_control_node_registers_again(new_cluster, control_processes):
     wait_until_ready(new_cluster, ["control-3"])
 
 
-def test_a_control_node_whose_file_lacks_the_others_takes_no_change(new_cluster, control_processes):
-    cluster = new_cluster
-    stop_process(control_processes["control-1"])
+def start_lone_control_node(cluster):
+    """Starts control-1 with an empty disk, and a file that lacks the other control nodes."""
     shutil.rmtree(cluster.directory / "data/control-1")
     path = cluster.directory / "incomplete.toml"
     path.write_text(re.sub(r"\[nodes\.control-[23]\][^\[]*", "", cluster.config_path.read_text()))
-    process = start_control_node(cluster, "control-1", "--config", path)
+    return start_control_node(cluster, "control-1", "--config", path)
+
+
+def test_a_control_node_whose_file_lacks_the_others_takes_no_change(new_cluster, control_processes):
+    cluster = new_cluster
+    stop_process(control_processes["control-1"])
+    process = start_lone_control_node(cluster)
     wait_until(lambda: "lacks control node" in cluster.get_node("control-1").get("error", ""))
     cluster.run_command("stage", "add", "side")
     stop_process(process)
     assert "side" in cluster.run_command("stage", "list").stdout
+
+
+# With raises, only pytest.fail() counts as the expected failure; a failed assertion of the setup does not.
+@pytest.mark.xfail(reason="OPERATOR-23", raises=pytest.fail.Exception, strict=True)
+def test_a_lone_control_node_takes_no_change_while_the_others_are_down(new_cluster, control_processes):
+    cluster = new_cluster
+    cluster.start_command("relay", "--name", "relay-1")
+    cluster.run_command("stage", "add", "first")
+    cache_path = cluster.directory / "data/relay-1/membership.json"
+    wait_until(lambda: cache_path.exists() and '"first"' in cache_path.read_text())
+    for process in control_processes.values():
+        stop_process(process)
+    start_lone_control_node(cluster)
+    wait_until(lambda: cluster.get_node("control-1").get("is_reachable"))
+    # Commands ignore the new etcd until the relay has restored the other control nodes' records to it.
+    deadline = time.monotonic() + 30
+    while time.monotonic() < deadline:
+        if cluster.run_command("stage", "add", "second", check=False).returncode == 0:
+            pytest.fail("one of three control nodes confirmed a change")
 
 
 def test_etcd_tolerates_a_failure_after_a_peer_address_has_changed(new_cluster, control_processes):
@@ -96,6 +120,28 @@ def test_etcd_tolerates_a_failure_after_a_peer_address_has_changed(new_cluster, 
     wait_until_ready(cluster, CONTROL_NAMES)
     stop_process(control_processes["control-2"])
     wait_until(lambda: cluster.run_command("stage", "add", "second", check=False).returncode == 0)
+
+
+# Not strict: a member that starts after the others have a quorum rejoins, which registers its new address.
+@pytest.mark.xfail(reason="OPERATOR-12", raises=pytest.fail.Exception, strict=False)
+def test_etcd_tolerates_a_failure_after_two_peer_addresses_changed_at_a_restart(new_cluster, control_processes):
+    cluster = new_cluster
+    time.sleep(1)  # All logs then end at the same position, so every member resumes.
+    for name in reversed(CONTROL_NAMES):
+        control_processes[name].kill()
+    text = cluster.config_path.read_text()
+    for name, port in [("control-2", 7996), ("control-3", 7997)]:
+        text = text.replace(tomllib.loads(text)["nodes"][name]["peer_listen"], f"{cluster.host}:{port}")
+    cluster.config_path.write_text(text)
+    for process in control_processes.values():
+        process.wait()
+    processes = {name: start_control_node(cluster, name) for name in reversed(CONTROL_NAMES)}
+    wait_until_ready(cluster, ["control-1"])
+    wait_until(lambda: cluster.run_command("stage", "add", "first", check=False).returncode == 0)
+    processes["control-1"].kill()
+    result = cluster.run_command("stage", "add", "second", check=False)
+    if result.returncode != 0:
+        pytest.fail(f"two of three control nodes confirm no change: {result.stderr}")
 
 
 def test_a_refused_recovery_is_not_attempted_again(new_cluster, control_processes):

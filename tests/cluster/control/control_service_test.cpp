@@ -7,6 +7,7 @@
 #include "cluster/control/remote_store.h"
 #include "cluster/control/transaction_codec.h"
 #include "cluster/virtual_services.h"
+#include "support/expected_failure.h"
 
 namespace voxcast::testing_services {
 namespace {
@@ -261,6 +262,20 @@ TEST_F(ControlServiceTest, ACertificateAllowsOnlyItsOwnRecord) {
   const std::string stage = format_membership_json(StageRecord{"other"});
   for (const Role role : {Role::Rig, Role::Relay, Role::Archive})
     EXPECT_EQ(request_status(role, "control", control_routes::restore_stage, stage), 403);
+}
+
+TEST_F(ControlServiceTest, AnEncodersKeyCannotChangeAStageOrRevokeATicket) {
+  ASSERT_EQ(put_stage(Role::Operator, {"main", StageState::Hold, ClusterTime(5s)}), 200);
+  clock.advance_by(1s);
+  ASSERT_EQ(service.get_membership().stages.at(0).state, StageState::Hold);
+  request_status(Role::Encoder, encoder.name, control_routes::restore_stage,
+                 format_membership_json(StageRecord{"main", StageState::Live, ClusterTime(6s)}));
+  request_status(Role::Encoder, encoder.name, control_routes::revoke_tickets, R"(["paid"])");
+  clock.advance_by(1s);
+  const Membership& stored = service.get_membership();
+  ASSERT_EQ(stored.stages.size(), 1U);
+  VOXCAST_EXPECT_FAILURE("S6", [&] { EXPECT_EQ(stored.stages[0].state, StageState::Hold); });
+  VOXCAST_EXPECT_FAILURE("S6", [&] { EXPECT_TRUE(stored.revoked_tickets.empty()); });
 }
 
 TEST_F(ControlServiceTest, OnlyArchiveNodesReachTheManifestAndNothingElse) {

@@ -183,6 +183,38 @@ TEST_F(StoreRebuildTest, TheClusterTimeFollowsTheEncodersReportsAndStopsAfterThe
   EXPECT_EQ(estimate_time(), ClusterTime(502s));
 }
 
+TEST_F(StoreRebuildTest, TheEstimatedTimeFollowsTheLastCaptureAfterAnOutageOrLossOfTheStore) {
+  VirtualHttpClient encoder_client(clock, servers, Role::Encoder, "encoder");
+  Duration capture_time = 500s;
+  const auto report_for = [&](Duration duration) {
+    for (const Duration end = capture_time + duration; capture_time < end;) {
+      capture_time += control_routes::time_report_interval;
+      encoder_client.send_request({"control"}, Role::Control,
+                                  {.target = control_routes::report_cluster_time,
+                                   .body = std::to_string(capture_time.count())},
+                                  1s, [](TimePoint, const Result<HttpResponse>&) {});
+      clock.advance_by(control_routes::time_report_interval);
+    }
+  };
+  const auto estimate_time_us = [&] {
+    return std::stoll(send_request(control_routes::estimate_cluster_time, "")->body);
+  };
+  for (const bool is_lost : {false, true}) {
+    report_for(3s);
+    ASSERT_GE(estimate_time_us(), capture_time.count());
+    if (is_lost) {
+      rebuild_store();
+    } else {
+      stores.back().is_available = false;
+      report_for(10s);
+      stores.back().is_available = true;
+      clock.advance_by(1s);
+    }
+    const auto time_us = estimate_time_us();
+    VOXCAST_EXPECT_FAILURE("ARCHIVE-26", [&] { EXPECT_GE(time_us, capture_time.count()); });
+  }
+}
+
 TEST_F(StoreRebuildTest, AHoldWithoutAClusterTimeOutranksTheRestoredState) {
   put_stage({"main", Live, ClusterTime(5s)});
   const MembershipSnapshot cache = take_backup();
