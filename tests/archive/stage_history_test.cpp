@@ -124,6 +124,18 @@ TEST_F(StageHistoryTest, AnEstimatedStartTakesEffectAtTheFirstUnrecordedInterval
   EXPECT_EQ(nodes[0].service->count_missing_intervals(stage), 0U);
 }
 
+TEST_F(StageHistoryTest, ASecondThatIsRecordedAfterTheEndAddsNoGap) {
+  add_silent_encoder();
+  record_for(4s);
+  set_state(Ended);
+  clock.advance_by(10s);
+  ASSERT_EQ(nodes[0].service->count_missing_intervals(stage), 0U);
+  record_for(2s);  // As a restarted encoder does while it applies its cached state.
+  clock.advance_by(3s);
+  VOXCAST_EXPECT_FAILURE("T5-6",
+                         [&] { EXPECT_EQ(nodes[0].service->count_missing_intervals(stage), 0U); });
+}
+
 TEST(StageHistory, AnOnAirPeriodBetweenTwoHoldsIsNotOffAir) {
   const StageHistory history =
       make_history(make_record(Live, {{5s, Hold}, {10500ms, Live}, {20500ms, Hold}}));
