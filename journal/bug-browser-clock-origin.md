@@ -8,4 +8,4 @@ CLIENT-2, found by an independent tester (a model) of the clients.
 
 **Fix.** The start command carries the page's offset from the wall clock, and the worker aligns its clock to that. The wall clock's resolution, 1 ms, remains as an error.
 
-**Test.** "a worker's clock follows the page's offset from the wall clock" in `web/tests/clock.spec.ts` checks the alignment. The tester's `player_clock_step.py` steps a real browser's clock.
+**Test.** "a worker's clock follows the page's offset from the wall clock" in `web/tests/clock.spec.ts` checks the alignment, and "plays if the wall clock stepped back…" in `viewer.spec.ts` that the worker applies it. The tester's `player_clock_step.py` steps a real browser's clock.

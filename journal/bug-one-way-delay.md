@@ -25,7 +25,7 @@ Bad seconds on 12 seeds rose from 14.6% to 19.8% in `download_near_deadline`, fr
 **No fix for distance.** A symmetric round trip of 400 ms and a one-way delay of 400 ms give every node the same observations. In the second case the
 frames are late, so a client that keeps P2 must drop them in both. Only a second time source, such as GPS, could help. `distant_region`,
 `viewers_far_from_relays` and `relays_far_from_stage` are therefore expected failures of P5, and still check P1 and P2. Generated
-seeds 1100, 5379 and 771619 have viewers at a round trip of 295 to 300 ms, and fail P5; so does `downloads` 771023. These were not traced further.
+seeds 1100, 5379 and 771619 have viewers at a round trip of 295 to 300 ms, and fail P5; so does `downloads` 771023. [The test review](test-review.md#new-expected-failures) checks that attribution.
 
 **What the bound assumes.**
 

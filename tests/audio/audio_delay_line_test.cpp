@@ -11,7 +11,9 @@ TEST(AudioDelayLineTest, MovesAClickByTheDelayInEitherDirection) {
     std::vector<ClusterTime> click_times;
     for (ClusterTime time(1s); time < ClusterTime(1100ms); time += audio_packet_duration) {
       AudioBlock block{time == ClusterTime(1s) ? 1.0F : 0.0F};
-      const ClusterTime timestamp = line.shift_block(time, block).value_or(time);
+      const std::optional<ClusterTime> shifted_time = line.shift_block(time, block);
+      if (!shifted_time) continue;
+      const ClusterTime timestamp = *shifted_time;
       EXPECT_LE(timestamp, time);
       EXPECT_EQ(timestamp.time_since_epoch() % audio_packet_duration, 0us);
       const auto index = std::ranges::find(block, 1.0F) - block.begin();

@@ -369,7 +369,8 @@ TEST_F(TimebaseTest, RigsRepeatNoTimeAfterACrashOfAllNodesAtAnyMoment) {
   write_duration = 300ms;
   start_cluster(1, 1);
   run_for(6s);
-  for (const Duration run_duration : {200ms, 400ms, 600ms, 800ms, 2000ms, 7000ms, 2000ms}) {
+  for (const Duration run_duration :
+       {200ms, 400ms, 600ms, 800ms, 2000ms, 7000ms, 25000ms, 2000ms}) {
     for (const NodeRecord& node : membership.nodes) crash_node(node);
     for (const NodeRecord& node : membership.nodes) start_node(node.name);
     run_for(run_duration);

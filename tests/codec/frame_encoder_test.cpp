@@ -35,7 +35,7 @@ TEST(FrameEncoderTest, EmptyAndTinyFramesRoundTripAtEveryPrefix) {
       EXPECT_EQ(decode_frame(layers, limit).size(), count);
     const double psnr =
         expect_exact_geometry(decode_frame(layers), std::span(corners).first(count));
-    EXPECT_TRUE(count == 0 || psnr > 38) << psnr;
+    EXPECT_TRUE(count == 0 || psnr > 45) << psnr;
   }
 }
 
@@ -188,6 +188,17 @@ TEST(FrameEncoderTest, EachRungIsLargerAndMoreAccurateThanTheOneBelow) {
         << limit;
     EXPECT_LE(errors.first, 1.01 * lower.first) << limit;
     EXPECT_LT(errors.second, (is_track ? 1 : 1.05) * lower.second) << limit;
+  }
+}
+
+TEST(FrameEncoderTest, EachRungAddsABoundedShareOfBytes) {
+  const FrameLayers layers = encode_frame(make_sheet(350));
+  for (int limit = 2; limit <= std::ssize(layers); ++limit) {
+    // Rungs 3 and 6 measure 5.0 and 2.5.
+    const double max_ratio = limit == 3 ? 5.2 : limit == 6 ? 2.6 : 1.9;
+    EXPECT_LT(count_bytes(layers, Form::Key, limit),
+              max_ratio * count_bytes(layers, Form::Key, limit - 1))
+        << limit;
   }
 }
 

@@ -38,7 +38,8 @@ COARSE_COLOR_LAYER_COUNTS = [1, 2, 3]  # The third layer has a luma step of 40.
 MAX_COLOR_MEAN_SQUARE_ERROR = 32
 MAX_BASE_COLOR_MEAN_SQUARE_ERROR = 128  # At the lowest effort, a base cube's color is the mean of about 5 samples.
 MAX_INTERPOLATION_MEAN_SQUARE_ERROR = 100  # What single voxels add to the error of their base cubes.
-MAX_TRACKLESS_FRAME_FRACTION, MAX_UNMATCHED_FRAME_FRACTION = 0.01, 0.25  # Of frames that get only the source check.
+MIN_TRACKLESS_COLOR_MEAN_SQUARE_ERROR = 40  # Five layers with their track, but not upsampled, reach 34.
+MAX_TRACKLESS_FRAME_FRACTION, MAX_UNMATCHED_FRAME_FRACTION = 0.01, 0.25  # Of all displayed frames.
 
 
 def ends_with_geometry(record, frame):
@@ -347,6 +348,9 @@ def check_coverage(record):
     unmatched_frames = [frame for frame in frames if get_frame_key(frame) not in record["exact_frames"]]
     if (trackless_count := sum(lacks_color_track(record, frame) for frame in unmatched_frames)) > MAX_TRACKLESS_FRAME_FRACTION * len(frames):
         yield f"{trackless_count} of {len(frames)} frames lack a color track and equal no reference"
+    coarse_frames = [frame for frame in frames if frame["color_mean_square_error"] > MIN_TRACKLESS_COLOR_MEAN_SQUARE_ERROR]
+    if (trackless_count := sum(lacks_color_track(record, frame) for frame in coarse_frames)) > MAX_TRACKLESS_FRAME_FRACTION * len(frames):
+        yield f"{trackless_count} of {len(frames)} frames lack a color track"
     if len(unmatched_frames) > MAX_UNMATCHED_FRAME_FRACTION * len(frames):
         yield f"{len(unmatched_frames)} of {len(frames)} frames equal no reference"
     for stage, replay in get_final_replays(record).items():

@@ -164,6 +164,22 @@ def remove_reports(record):
     record["reports"]["stage-0"] = []
 
 
+def omit_many_color_tracks(record):
+    for frame in get_viewer(record)["frame"][::50]:
+        frame.update(layer_count=8, color_mean_square_error=100)
+        record["exact_frames"] |= {get_frame_key(frame)}
+
+
+def change_many_colors_slightly(record):
+    for frame in get_viewer(record)["frame"][::50]:
+        frame.update(layer_count=8, color_mean_square_error=33, checksum=0)
+
+
+def remove_references(record):
+    for frame in get_viewer(record)["frame"][::3]:
+        frame.update(layer_count=12, checksum=0)
+
+
 MUTATIONS = {
     flip_checksum_bit: checks.check_p1_checksums,
     add_wrong_point: checks.check_p1_points,
@@ -193,6 +209,9 @@ MUTATIONS = {
     delay_live_start: checks.check_live_start,
     freeze_during_drain: checks.check_drain,
     remove_reports: checks.check_coverage,
+    omit_many_color_tracks: checks.check_coverage,
+    change_many_colors_slightly: checks.check_coverage,
+    remove_references: checks.check_coverage,
 }
 
 

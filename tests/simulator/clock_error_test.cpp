@@ -52,9 +52,11 @@ class ClockErrorTest : public testing::Test {
              .role = role,
              .stage = role == Role::Rig ? "main" : ""});
         host.clock_offset = 1h * membership.nodes.size();
+        host.clock_drift_ppm = clock_drifts_ppm[host.record.name];
         membership.nodes.push_back(host.record);
       }
     }
+    viewer_host_.clock_drift_ppm = clock_drifts_ppm["viewer"];
     for (const NodeRecord& node : membership.nodes) start_node(network.get_host(node.name));
     network.run_for(10s);
     ViewerOptions options{.relay_addresses = {network.get_host("relay-0").record.address},
@@ -83,6 +85,7 @@ class ClockErrorTest : public testing::Test {
   VirtualNetwork network;
   Membership membership{.stages = {{.name = "main"}}};
   std::map<std::pair<NodeName, NodeName>, Duration> extra_delays;  // By source and destination.
+  std::map<NodeName, double> clock_drifts_ppm;
 
  private:
   void start_node(VirtualNetwork::Host& host) {
@@ -156,6 +159,16 @@ TEST_P(OneWayDelayTest, DisplaysFramesThatAreProvablyInTime) {
   const std::vector<Duration> ages = measure_ages(10s);
   EXPECT_GT(ages.size(), 240U);
   EXPECT_THAT(ages, testing::Each(testing::Le(max_frame_age - min_display_lead)));
+}
+
+TEST_P(OneWayDelayTest, DisplaysNoLateFrameWhileAGrowingQueueHidesDrift) {
+  clock_drifts_ppm[GetParam().second] = -400;
+  start_cluster(1, 1);
+  EXPECT_GT(measure_ages(3s).size(), 60U);
+  for (Duration delay = 240ms; delay < 380ms; delay += 1ms) {
+    extra_delays[GetParam()] = delay;
+    ASSERT_THAT(measure_ages(1s), testing::Each(testing::Le(max_frame_age - min_display_lead)));
+  }
 }
 
 INSTANTIATE_TEST_SUITE_P(Hops, OneWayDelayTest,

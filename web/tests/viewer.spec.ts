@@ -41,6 +41,17 @@ test("shows a moving picture and loads nothing from other sites", async ({ page,
   );
 });
 
+test("plays if the wall clock stepped back between the page's load and the worker's start", async ({
+  page,
+}) => {
+  // Such a step leaves only the page's timeOrigin ahead of the wall clock.
+  await page.addInitScript(() =>
+    Object.defineProperty(performance, "timeOrigin", { value: performance.timeOrigin + 1000 }),
+  );
+  await startPlayback();
+  await viewer.expectMovingPicture();
+});
+
 for (const signal of ["SIGSTOP", "SIGKILL"] as const) {
   test(`shows fresh frames within 2 s of ${signal} to the relay in use`, async () => {
     await startPlayback();

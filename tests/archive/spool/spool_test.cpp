@@ -84,8 +84,7 @@ class SpoolTest : public testing::Test, protected VirtualArchive {
   }
 
   static std::size_t count_spool_files(const Encoder& encoder) {
-    return std::ranges::count_if(encoder.disk.files,
-                                 [](const auto& file) { return file.first.starts_with("spool/"); });
+    return encoder.disk.files.size() - encoder.disk.files.count("dropped-seconds");
   }
 
   void expect_empty_spools() {

@@ -70,7 +70,7 @@ TEST_F(ViewerSenderTest, CutsDetailWhileALinkIsStillFading) {
     --downlink.rate_mbps;
     run_for(10ms);
   }
-  EXPECT_LE(run_for(2s).max_interval, 300ms);
+  EXPECT_LE(run_for(2s).max_interval, 200ms);
 }
 
 TEST_F(ViewerSenderTest, LowersTheFrameRateOnALinkSlowerThanTheBaseLayer) {
@@ -191,6 +191,15 @@ TEST_F(ViewerSenderTest, RestoresDetailAfterAStepInRoundTripTime) {
   downlink.delay = uplink.delay = 90ms;
   EXPECT_GT(run_for(4s).frame_rate_hz, 27);
   EXPECT_EQ(run_for(1s).min_layer_count, test_layer_count);
+}
+
+// Half of this round trip, as clock error, would leave no time for detail.
+TEST_F(ViewerSenderTest, UsesTheDeadlineOfAViewerWithASmallClockErrorOnALongPath) {
+  downlink.delay = uplink.delay = 180ms;
+  run_for(10s);
+  const PlaybackSummary summary = run_for(2s);
+  EXPECT_GT(summary.frame_rate_hz, 29);
+  EXPECT_EQ(summary.min_layer_count, test_layer_count);
 }
 
 TEST_F(ViewerSenderTest, FollowsADecoderThatSlowsAndRecovers) {

@@ -1,5 +1,6 @@
 #include "simulator/gate/gate_runner.h"
 
+#include <cmath>
 #include <filesystem>
 
 #include <gmock/gmock.h>
@@ -40,15 +41,24 @@ TEST(Gate, SlowSharedLinksAreNoWorseThanTheBaseline) {
   }
   const Result<GateResult> result = run_gate(options);
   ASSERT_TRUE(result) << result.error().message;
-  std::vector<std::string> regressions = find_regressions(result->summary, *baseline);
-  const std::size_t churn_count = std::erase_if(regressions, [](const std::string& regression) {
-    return regression.starts_with("links/shared_link_churn: bad%");
+  EXPECT_THAT(find_regressions(result->summary, *baseline), testing::IsEmpty());
+}
+
+// The confidence interval of six seeds can hide this regression, so the limit comes from the
+// baseline alone: its mean plus two standard deviations.
+TEST(Gate, SlowChurnHasNoMoreBadSecondsThanTheBaseline) {
+  const std::string name = "links/shared_link_churn";
+  const Result<GateSummary> baseline =
+      load_gate_summary(scenario_directory + "/gate_baseline.json");
+  ASSERT_TRUE(baseline) << baseline.error().message;
+  const Result<GateResult> result =
+      run_gate({.scenario_paths = {scenario_directory + "/" + name + ".toml"}, .seed_count = 4});
+  ASSERT_TRUE(result) << result.error().message;
+  const SampleStatistics& stored = baseline->at(name).at("bad%");
+  VOXCAST_EXPECT_FAILURE("CHURN-1", [&] {
+    EXPECT_LE(result->summary.at(name).at("bad%").mean,
+              stored.mean + 2 * std::sqrt(stored.variance));
   });
-  EXPECT_THAT(regressions, testing::IsEmpty());
-  // Commit d0219de has 1.94% on 12 seeds, against the baseline's 0.79%.
-  EXPECT_LT(result->summary.at("links/shared_link_churn").at("bad%").mean, 2.5);
-  // Six seeds detect that only if they vary little.
-  if (churn_count > 0) VOXCAST_EXPECT_FAILURE("CHURN-1", [&] { EXPECT_EQ(churn_count, 0U); });
 }
 
 }  // namespace

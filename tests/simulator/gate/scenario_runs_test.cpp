@@ -17,12 +17,13 @@ const std::string scenario_directory = VOXCAST_SCENARIO_DIRECTORY;
 const std::string recovery = "recovery_max_ms";
 const std::string frame_rate = "base_layer_fps_min";
 const std::string recovery_and_frame_rate = recovery + "|" + frame_rate;
-const std::string eviction = "evicted_viewer_count";
 
 // By file name, without its extension. Each has a row in the README's known issues.
 const std::map<std::string, std::string> expected_file_failures = {
     {"distant_region", frame_rate + "|good_second_fraction"},
     {"relays_far_from_stage", frame_rate},
+    {"sweep_5276", frame_rate},
+    {"sweep_5480", recovery},
     {"viewers_far_from_relays", frame_rate},
 };
 
@@ -69,8 +70,8 @@ struct KnownSeed {
 void PrintTo(const KnownSeed& run, std::ostream* stream) { *stream << run.path << " " << run.seed; }
 
 const KnownSeed known_seeds[] = {
-    {"", 1100, recovery_and_frame_rate + "|" + eviction},
-    {"", 5379, frame_rate + "|" + eviction},
+    {"", 1100, recovery_and_frame_rate},
+    {"", 5379, frame_rate},
     {"", 8275, recovery_and_frame_rate},
     {"", 8317, recovery_and_frame_rate},
     {"", 30401, frame_rate},
@@ -80,6 +81,7 @@ const KnownSeed known_seeds[] = {
     {"", 771765, recovery_and_frame_rate},
     {"", 771766, ""},
     {"", 771770, ""},
+    {"../tests/promises/scenarios/distant_region", 9, recovery_and_frame_rate},
     {"../tests/promises/scenarios/split_timebase", 771020, ""},
     {"links/downloads", 771001, ""},
     {"links/downloads", 771007, ""},

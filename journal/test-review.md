@@ -1,0 +1,76 @@
+# Review of changed tests
+
+By an independent reviewer (a model), who wrote none of the changes. The question for each was whether the replacement is as strict
+as the old test. The reviewer's own restorations have had no second review. Figures are simulated unless stated.
+
+## Changes since d0219de
+
+| Test | Change | Verdict |
+|---|---|---|
+| `SlowSharedLinksAreNoWorseThanTheBaseline` | A conditional expected failure, and a cap of 2.5% | **Weaker; restored.** The unmodified test passes, but only because six seeds vary widely, so unrelated changes can make it fail. On 24 seeds, `shared_link_churn` has 1.8% bad seconds on d0219de and 2.3% with the clock bound, against the baseline's 0.8%. `SlowChurnHasNoMoreBadSecondsThanTheBaseline` is the strict expected failure |
+| `gate_baseline.json` | Rows of 3673ebd | Every row is from one of the two earlier files. By the mean of bad seconds plus three standard errors, only `viewers_far_from_relays` was looser than in d0219de (25.0% against 18.9%); **restored.** Four rows have more failures, which the gate no longer accepts anyway |
+| `ScenarioFiles`, `KnownSeeds` | Run every file under `scenarios/` | Stricter. Of `tests/promises/scenarios`, only `make gate` runs most: `distant_region` passed on d0219de and now fails, so it is an expected failure too |
+| `TimebaseTest` | Assertions on the error bound left with that bound | **Weaker; restored.** Nothing covered drift that a queue hides: `DisplaysNoLateFrameWhileAGrowingQueueHidesDrift` does, on true ages. Removing the periodic save passed every `TimebaseTest`: the crash test now has a run of 25 s |
+| `SpoolTest`, file counts | Only `spool/` | Weaker; **restored** for every file but `dropped-seconds` |
+| `SpoolTest`, lost primary | `node remove` replaces a wait of 10 minutes | Not equivalent: the old test required the timeout that lost layers. The assertions are the same, and `SlowReturnOfThePrimaryLosesNoLayer` covers the wait. Those seconds now need an operator |
+| `AudioDelayLineTest` | `.value_or(time)` | Weaker, since a click in a withheld block counted; **restored** |
+| `ControlServiceTest` | Expected records have a history | Stricter: whole records are still compared |
+| `GatewayTest` | No 409 for a second name at one address | As strict. That node cannot answer the other's request, and two new tests check that it receives none |
+| `test_membership.py` | `stage remove` exits 1 while nodes are unreachable | Stricter: the status is asserted, and a repeat must succeed |
+| `test_recording.py`, `dashboard.spec.ts`, `player.spec.ts` | Other waits | As strict: no assertion changed |
+| `ViewerSenderTest`, lost feedback | Media for 25 s, not 5 s and then none | The earlier, stricter promise |
+| `test_drain.py`; fixtures and signatures in seven other files | A new limit; no changed assertion | Stricter; as strict |
+
+## New expected failures
+
+On commit 3ee1bed, each run was repeated without the relay's share of the clock bound, and with the product unchanged but a shorter path: a last hop
+of 20-60 ms instead of 120-160 ms, or for `downloads`, a far region at 5 ms instead of 40.
+
+| Run | Fails | Without the relay's bound | Shorter path | Verdict |
+|---|---|---|---|---|
+| 5379 | 12.5 fps | Passes | Passes | The distance limit |
+| 771619 | 0 fps | 1 fps | Passes | Distance, but not the relay's bound alone. It also failed with the far region at 50 ms, where no viewer's own region is beyond the limit; failover to another region is the likely cause |
+| 1100 | Recovery in 2,029 ms | 2,460 ms | Passes | **Not the bound alone:** it failed before. The commits before and after this one gave 11.5 and 12 fps, so both criteria stay listed |
+| `downloads` 771023 | 0 fps, behind a download | Passes | Passes | The time that the bound takes from a queue, far inside 290 ms. Of 16 fresh seeds, 2 fail with and without it |
+
+**No run evicts.** Drafts of the fix did, for a cause that was not traced, and the entries of 1100 and 5379 still excused evictions. They no longer do.
+With the far region at 75 and 90 ms, neither seed evicts. The three distant files now fail at any frame rate, so `relays_near_distance_limit.toml` requires
+playback at 120 ms. At 130 ms, only 60% of the seconds are good.
+
+## Mutations of the fixes
+
+| Fix | Mutation | Failing test |
+|---|---|---|
+| DISPLAY-1 | The encoder ignores the rigs' bound; the relay reports none; node hops, or the viewer's hop, count as symmetric | `DisplaysNoLateFrameAndSaysWhy`, on those hops |
+| | The viewer doubles its bound | `DisplaysFramesThatAreProvablyInTime` |
+| LIVE-7 | An uncertain rig, encoder or relay is kept | One `ClockErrorTest` each |
+| | The timebase keeps its first source | `NodesStayTogetherWhileTheReferenceHasASlowLink` |
+| LIVE-6 | One estimator for all relays | `IgnoresTheTimeOfStandbysWithAnotherTimebase` |
+| | No wait without a quorum; the encoder's own wall clock | `NodesThatRestartInsideAPartitionDoNotMoveTheCluster` |
+| ARCHIVE-6 | An encoder that lists no other node starts | `NewEncoderWithAnIncompleteMembershipDoesNotMoveTheCluster` |
+| ARCHIVE-8 | No write before the start; no wait for it; no periodic save | `RigsRepeatNoTimeAfterACrashOfAllNodesAtAnyMoment` |
+| | No deadline for the write | `RigStartsDespiteAStalledDisk` |
+| CLIENT-2 | `alignClock()` does nothing | `clock.spec.ts` |
+| | The worker does not call it | **None in `clock.spec.ts`.** A new browser test in `viewer.spec.ts` fails |
+
+`SlowLinkOfTheReferenceWidensNoViewersBound` failed under none of these: the mechanism that it guards against is deleted.
+
+## Earlier changes
+
+| Change | Verdict |
+|---|---|
+| `recovery_max_ms` left eight files (X5) | As strict: it had no value there. `rig_faults` and `cellular_rate_drop` now require a limit on freezes |
+| 16 addresses; Chromium's priority; ignored connection errors (X6) | Accepted, as in the [design review](design-review.md). No test joins with three addresses |
+| The browser's P2 check starts from the animation callback (X6) | **Still weaker** for a callback over 17 ms. The old check failed on preemption; only the load test and the independent check have it |
+| The deleted sweep (X7) | **Restored** as `sweep_1066`, which passes, and `sweep_5276` and `sweep_5480`, expected failures that d0219de fails too. The generator's exclusions remain |
+| The 1% cap counts only frames without a reference (X8) | **Weaker:** a sender that omitted every color track passed. **Restored** for all frames with a color error over 40; those with their track reach 34. Two real runs had 2 such frames in about 7,000. Each cap now has a mutation |
+| Coarse color limits; 25% of frames without a reference (X8) | Accepted: those frames still get the source check. The two runs had 1.2% and 1.3% |
+| Simulated costs (X9), the starved encoder and drifting cameras (X16) | **Still easier,** and not measured again. Only real runs are evidence of CPU behavior |
+| Two-voxel frames at 38 dB (X10); the fading link's 300 ms, and `sold_out.toml`'s join answers until 38 s (X16) | **Restored:** 45 dB, 200 ms and the whole run pass |
+| `UsesTheDeadlineOfAViewerWithASmallClockErrorOnALongPath` (X10) | **Restored** on the whole sender. No other `ViewerSenderTest` fails without that rule |
+| No bound on a layer's byte step (X10) | Restored at 1.9, but **still weaker** for rungs 3 and 6, which measure 5.0 and 2.5 |
+| `JitterAtAHighFrameRate…`; over 0 repairs (X10) | As strict: the controller no longer takes a frame rate, and parity replaces repairs, with over 100 losses required |
+| The effort controller's limits (X10); 24 viewers in `sold_out_sleepers` (X16) | **Still looser,** with their policies. That run admits 21, so 20 would fail |
+| Enrollment (X11) | **Still no test** of a viewer with a choice, since any stall may rightly move it. It stayed in 8 of 8 real runs |
+| Missing criteria (X12) | **Added:** a frame rate in `redundant_trials_fill_link`, and in `downloads`, order, evictions and the deep buffer's frame rate between downloads. None is possible during the outages of `lte_traces`, or behind a queue of 560 ms |
+| The recovery clock during a pause, a reseeded file and a withdrawn one (X16) | Not checked again; see the design review |
