@@ -11,4 +11,7 @@ and the base layer's cap coarsens it.
 
 **Test.** `EncoderChoiceTest.RelayAvoidsAnEncoderWhileItLacksRigs`, which failed without the fix. The find had no script.
 
+**The first fix counted only dead rigs.** Another independent tester (a model) made a relay move to an encoder whose rigs were late. Late rigs, and
+those whose clock is ahead, now count too; `RelayAvoidsAnEncoderWhoseRigsAreLate`.
+
 **Limit.** An encoder that lacks rigs stays primary if the other one's frames are late or have fewer layers.

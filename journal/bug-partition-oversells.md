@@ -12,3 +12,5 @@
 - **Still open (LIVE-13):** The script admits 12 instead of 27, and so still fails. Viewers that move before the relay reports the loss
   of its source are not counted, so its capacity is resold once. `RelayResellsNothingThatMovedBeforeItNoticedThePartition` is an
   expected failure.
+- **Caused by that fix, and open (LIVE-17):** Another independent tester (a model) found that a moved viewer who leaves before a registrar hears of it
+  stays withheld for 10 minutes. That refuses new viewers; the earlier bug took admitted viewers' pictures, so the fix stays. No fix was attempted.

@@ -399,7 +399,8 @@ bool Timebase::has_quorum(TimePoint now) const {
   for (const Source& source : sources_) {
     if (!has_rigs || is_rig(source)) balance += source.is_responsive(now) ? 1 : -1;
   }
-  return balance >= 0;
+  // The other half of the rigs may have a running timebase. Without rigs, this node breaks a tie.
+  return has_rigs ? balance > 0 : balance >= 0;
 }
 
 // True while a start from the persisted times could overtake a timebase that is still running.

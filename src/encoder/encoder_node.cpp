@@ -23,6 +23,12 @@ bool has_spare_encoder(const Membership& membership) {
                           encoders_per_stage * stage_count);
 }
 
+// A rig that is misaligned, slow or unsynchronized is so for every encoder.
+bool is_missing(const RigStatus& rig) {
+  return rig.health == RigHealth::Dead || rig.health == RigHealth::Late ||
+         rig.health == RigHealth::ClockAhead;
+}
+
 }  // namespace
 
 EncoderNode::EncoderNode(Transport& transport, EncoderNodeOptions options,
@@ -197,8 +203,7 @@ void EncoderNode::update_stage(TimePoint now, const StageRecord& record) {
     if (is_needed) stage.stop_time = now + stop_delay;
     is_streaming = stage.status.is_streaming = now < std::min(stage.idle_time, stage.stop_time);
     if (is_streaming)
-      missing_rig_count =
-          std::ranges::count(stage.rigs->get_status(), RigHealth::Dead, &RigStatus::health);
+      missing_rig_count = std::ranges::count_if(stage.rigs->get_status(), is_missing);
     stage.rigs->set_stage_state(publisher_.get_stage_state(name));
     stage.rigs->propose_corrections(now, stage.pipeline->get_proposed_corrections());
     stage.effort_controller.check_backlog(now, stage.rigs->get_socket_delay());

@@ -56,9 +56,10 @@ class TimebaseTest : public testing::Test {
     };
   }
 
-  void start_cluster(int encoder_count, int relay_count) {
-    for (const auto& [role, count] :
-         {std::pair(Role::Encoder, encoder_count), {Role::Relay, relay_count}, {Role::Rig, 3}}) {
+  void start_cluster(int encoder_count, int relay_count, int rig_count = 3) {
+    for (const auto& [role, count] : {std::pair(Role::Encoder, encoder_count),
+                                      {Role::Relay, relay_count},
+                                      {Role::Rig, rig_count}}) {
       for (int index = 0; index < count; ++index) {
         auto& host = network.add_host(
             {.name = std::string(get_role_name(role)) + "-" + std::to_string(index),
@@ -412,6 +413,16 @@ TEST_F(TimebaseTest, NodesThatRestartInsideAPartitionDoNotMoveTheCluster) {
       }
     }
   }
+}
+
+TEST_F(TimebaseTest, HalfOfTheRigsThatRestartInsideAPartitionDoNotMoveTheCluster) {
+  start_cluster(2, 2, 2);
+  run_for(3s);
+  restart_in_partition({{"encoder-0", 0s}, {"rig-1", 0s}});
+  run_for(6s);
+  network.heal_partitions();
+  run_for(6s);
+  EXPECT_NEAR(compute_wall_clock_lead_ms("rig-0"), 0, 100);
 }
 
 TEST_F(TimebaseTest, TwoWrongWallClocksInsideAPartitionDoNotMoveTheCluster) {

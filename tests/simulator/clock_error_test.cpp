@@ -218,6 +218,22 @@ TEST_F(ClockErrorTest, ViewerLeavesARelayWhoseBoundLeavesNoTime) {
 
 using EncoderChoiceTest = ClockErrorTest;
 
+TEST_F(EncoderChoiceTest, RelayAvoidsAnEncoderWhoseRigsAreLate) {
+  start_cluster(5, 2);
+  const NodeName primary_name = rank_nodes(membership, Role::Encoder, "main").front()->name;
+  extra_delays[{"rig-3", primary_name}] = extra_delays[{"rig-4", primary_name}] = 150ms;
+  measure_ages(8s);
+  std::set<NodeName> source_names;
+  network.should_drop = [&](const NodeRecord&, const NodeRecord& destination, ByteSpan message) {
+    const auto request = parse_message<SubscribeRequest>(message);
+    if (request && request->level == SubscriptionLevel::AllLayers)
+      source_names.insert(destination.name);
+    return false;
+  };
+  measure_ages(5s);
+  EXPECT_THAT(source_names, testing::ElementsAre(testing::Ne(primary_name)));
+}
+
 TEST_F(EncoderChoiceTest, RelayAvoidsAnEncoderWhileItLacksRigs) {
   start_cluster(4, 2);
   const NodeName primary_name = rank_nodes(membership, Role::Encoder, "main").front()->name;

@@ -132,6 +132,22 @@ TEST_P(MovedViewerTest, RelayWithoutFramesResellsOnlyWhatTheSumsInclude) {
 
 INSTANTIATE_TEST_SUITE_P(IsPartitioned, MovedViewerTest, testing::Bool());
 
+TEST_F(AdmittedViewerTest, RelayWithoutFramesResellsTheSeatsOfViewersThatMovedAndLeft) {
+  admission.max_viewer_count = 6;
+  encoder_behaviors["encoder-0"].has_rigs = encoder_behaviors["encoder-1"].has_rigs = false;
+  start_cluster(2, 2);
+  network.run_for(4s);
+  ASSERT_EQ(fill_relay("relay-0"), 3);
+  network.run_for(1s);
+  for (int index = 0; index < 3; ++index) {
+    join_viewer("relay-1", {.resume_token = viewers[index]->response->resume_token});
+    ASSERT_EQ(request_join(*viewers[index], {.is_standby = true}), JoinResult::Standby);
+  }
+  for (const auto& viewer : viewers) viewer->close_connection();
+  network.run_for(12s);
+  VOXCAST_EXPECT_FAILURE("LIVE-17", [&] { EXPECT_EQ(fill_relay("relay-0"), 3); });
+}
+
 TEST_F(AdmittedViewerTest, RelayResellsNothingThatMovedBeforeItNoticedThePartition) {
   admission.max_viewer_count = 6;
   encoder_behaviors["encoder-1"].has_rigs = false;
