@@ -13,3 +13,12 @@ FILE-3 and FILE-5; found by an independent tester (a model) of the codec and fil
   and libogg, which libsndfile needs anyway, are linked directly.
 - **Test.** `AudioFileTest`, `PcmPipeTest.ReportsAFailedRead`,
   `RigSubscriberTest.RigReportsABriefFailureOfItsAudioSourceForSeconds`. Both scripts pass.
+
+## A WAV file with MP3 data was refused
+
+T4-4a; found by an independent tester (a model) of this fix.
+
+- **Symptom.** The intact file was "truncated or corrupt".
+- **Cause.** The decoder was chosen by the container, and libsndfile's length of MP3 data is an estimate.
+- **Fix.** MP3 data goes through libmpg123 in either container.
+- **Test.** `AudioFileTest.LoopsAllOfAWavFileWithMp3Data`.

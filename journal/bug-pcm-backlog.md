@@ -12,3 +12,15 @@ CLIENT-1; found by an independent tester (a model) of the clients and inputs.
   2 s.
 - **Test.** `PcmPipeTest.RealTimeWriterIsCurrentAfterAStall`, `RealTimeWriterIsCurrentAfterCatchingUpInBursts` and
   `FastWriterIsPlayedFromStartToEnd`. The read-ahead for the startup time has no test. The tester's script passes.
+
+## A second stall
+
+T4-1; found by an independent tester (a model) of this fix.
+
+- **Symptom.** A 6 s stall within 1.5 s of another stall, or of the writer's start, still left the sound 6 s late.
+- **Cause.** Each gap reset the writer's classification. The backlog then filled the queue, which marks a fast writer.
+- **Fix.** A real-time writer stays one across gaps while its input is paced. After any other gap in a writer's input, the queue
+  has room for the gap's length, so the rate can be measured and the backlog cut.
+- **Cost and limits.** After a stall in the writer's first second, the backlog plays for up to 1.5 s before it is cut. A fast writer
+  that paused is read further ahead by that time, and plays that much longer if it is killed.
+- **Test.** `PcmPipeTest.RealTimeWriterIsCurrentAfterTwoStalls` and `RealTimeWriterIsCurrentAfterAStallInItsFirstSecond`.

@@ -104,6 +104,29 @@ TEST_F(AudioFileTest, LoopsAllOfAnMp3FileWithoutAXingFrame) {
   }
 }
 
+TEST_F(AudioFileTest, LoopsAllOfAWavFileWithMp3Data) {
+  const auto encode_words = [](std::initializer_list<std::size_t> words) {
+    std::string bytes;
+    for (const std::size_t word : words)
+      bytes += {static_cast<char>(word), static_cast<char>(word >> 8)};
+    return bytes;
+  };
+  const auto make_chunk = [&](const std::string& name, const std::string& body) {
+    return name + encode_words({body.size(), body.size() >> 16}) + body;
+  };
+  // MPEGLAYER3WAVEFORMAT for 48 kHz mono.
+  const std::string format =
+      encode_words({0x55, 1, 48000, 0, 8000, 0, 1152, 0, 12, 1, 2, 0, 1152, 1, 1393});
+  for (const double noise_amplitude : {0.3, 0.0}) {
+    std::string data = encode_program(mp3_format, noise_amplitude);
+    data.erase(0, data.find("\xff\xfb", data.find("Xing") + 160));
+    const auto source = open_contents(
+        make_chunk("RIFF", "WAVE" + make_chunk("fmt ", format) + make_chunk("data", data)));
+    ASSERT_TRUE(source) << source.error().message;
+    EXPECT_NEAR(count_tone_blocks(**source), 50, 4) << noise_amplitude;
+  }
+}
+
 TEST_F(AudioFileTest, LoopsAllOfConcatenatedMp3Files) {
   const std::string silence = encode_file(mp3_format, 1, std::vector<float>(96000));
   const auto source = open_contents(silence + encode_program(mp3_format));

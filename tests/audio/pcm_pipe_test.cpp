@@ -118,6 +118,30 @@ TEST_F(PcmPipeTest, RealTimeWriterIsCurrentAfterAStall) {
   expect_current_tone(blocks.back());
 }
 
+TEST_F(PcmPipeTest, RealTimeWriterIsCurrentAfterTwoStalls) {
+  run_blocks(100, 1);
+  run_blocks(20, 1, 0);
+  run_blocks(35, 1);
+  run_blocks(300, 1, 0);
+  const double stall_end_number = frame_count_ / 960.0;
+  const std::vector<AudioBlock> blocks = run_blocks(100, 1);
+  EXPECT_GT(get_block_number(blocks.front()), stall_end_number - 1);
+  expect_current_tone(blocks.back());
+}
+
+TEST_F(PcmPipeTest, RealTimeWriterIsCurrentAfterAStallInItsFirstSecond) {
+  run_blocks(15, 1);
+  run_blocks(300, 1, 0);
+  expect_current_tone(run_blocks(150, 1).back());
+}
+
+TEST_F(PcmPipeTest, ClipsOnOneDescriptorArePlayedInFull) {
+  for (const int block_count : {15, 200, 50, 300}) {
+    generate_blocks(block_count);
+    EXPECT_NEAR(run_blocks(600, 0).size(), block_count, 2);
+  }
+}
+
 TEST_F(PcmPipeTest, RealTimeWriterIsCurrentAfterCatchingUpInBursts) {
   run_blocks(100, 1);
   run_blocks(300, 1, 0);

@@ -167,7 +167,9 @@ Result<std::unique_ptr<AudioFileDecoder>> open_audio_file_decoder(
   SndfileHandle file(path.string());
   if (file.error() != SF_ERR_NO_ERROR) return make_decoder_error(file.strError());
   const int container = file.format() & SF_FORMAT_TYPEMASK;
-  if (container == SF_FORMAT_MPEG) {
+  // A WAV file may hold MP3 data too.
+  if (container == SF_FORMAT_MPEG ||
+      (file.format() & SF_FORMAT_SUBMASK) == SF_FORMAT_MPEG_LAYER_III) {
     auto decoder = std::make_unique<MpegDecoder>();
     VOXCAST_RETURN_IF_ERROR(decoder->open_file(path));
     return {std::move(decoder)};

@@ -23,6 +23,8 @@ constexpr std::size_t max_owed_frame_count = 120 * audio_sample_rate_hz;
 
 // A writer without input for this many blocks has stalled or ended.
 constexpr std::size_t min_stall_block_count = 10;
+// A writer with input in fewer blocks between two gaps may be writing whole clips.
+constexpr std::size_t min_paced_block_count = 10;
 constexpr int window_block_count = 25;
 // A window with more input is part of a burst.
 constexpr std::size_t max_real_time_input = 4 * window_block_count * audio_packet_frame_count;
@@ -51,6 +53,8 @@ class PcmStreamSource : public AudioSource {
     if (reader_.poll_writer_end()) {
       real_time_window_count_ = 0;
       owed_frame_count_ = 0;
+      input_block_count_ = 0;
+      was_real_time_ = false;
     }
     fill_queue();
     if (queue_.size() < min_level) return false;
@@ -93,6 +97,8 @@ class PcmStreamSource : public AudioSource {
     }
     window_.input_frame_count += frame_count;
     window_.has_blocked_writer |= is_full();
+    if (is_full()) was_real_time_ = false;
+    input_block_count_ += frame_count > 0;
     if (frame_count == 0 && !is_full()) reader_.mark_gap();
     idle_block_count_ += frame_count == 0 && queue_.size() < min_level;
     // A writer that delivers no more than real time has no backlog left: it dropped those frames.
@@ -103,7 +109,15 @@ class PcmStreamSource : public AudioSource {
 
   // Drops what precedes a gap. A real-time writer may now deliver the sound of the gap itself.
   void restart_playback() {
-    if (is_real_time()) add_stale_blocks(idle_block_count_);
+    was_real_time_ =
+        is_real_time() || (was_real_time_ && input_block_count_ >= min_paced_block_count);
+    if (was_real_time_) {
+      add_stale_blocks(idle_block_count_);
+    } else if (input_block_count_ > 0) {
+      // The writer's rate is unknown, and can be measured only if a backlog does not block it.
+      owed_frame_count_ += idle_block_count_ * audio_packet_frame_count;
+    }
+    input_block_count_ = 0;
     queue_.clear();
     resampler_.discard_input();
     window_ = {};
@@ -159,7 +173,9 @@ class PcmStreamSource : public AudioSource {
   Resampler resampler_;
   double ratio_ = 1;
   Window window_;
-  int real_time_window_count_ = 0;  // With input, since the last burst, gap or writer.
+  int real_time_window_count_ = 0;     // With input, since the last burst, gap or writer.
+  std::size_t input_block_count_ = 0;  // Since the last gap or writer.
+  bool was_real_time_ = false;         // At the last gap.
 };
 
 }  // namespace
