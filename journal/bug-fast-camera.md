@@ -8,3 +8,12 @@ A lead of an independent tester (a model), reproduced by the developer (a model)
 - **Fix.** `FrameMatcher` uses only the image of a faster camera that is nearest to each frame.
 - **Cost and limits.** Cameras at 50 fps give 25 on that stage. The unused images still cross the venue network.
 - **Test.** `FrameMatcherTest.FasterCamerasGiveTheStagesRateAndSimultaneousImages`. The same six cameras give 30.0 fps.
+
+## Such cameras never calibrated
+
+T4-2; found by an independent tester (a model) of this fix.
+
+- **Symptom.** Genlocked cameras at a multiple of the stage's rate were `unsynchronized`, so `stage calibrate` failed.
+- **Cause.** The mean offset from the frame times included the images between frames.
+- **Fix.** Only the images that `FrameMatcher` uses count toward the offset.
+- **Test.** `CameraTimingTest.JudgesAFastCameraByTheImagesNearestToTheFrames`.

@@ -10,10 +10,8 @@ namespace voxcast {
 // Judges one camera's frame rate and genlock from its capture times.
 class CameraTiming {
  public:
-  // frame_time is any recent frame's capture time. If is_complete is false, the rig may have
-  // omitted images since the previous call.
-  void add_capture(ClusterTime capture_time, ClusterTime frame_time, double frame_rate_hz,
-                   bool is_complete) {
+  // If is_complete is false, the rig may have omitted images since the previous call.
+  void add_capture(ClusterTime capture_time, double frame_rate_hz, bool is_complete) {
     if (previous_capture_time_ && is_complete) {
       const bool is_gap =
           to_seconds(capture_time - *previous_capture_time_) * frame_rate_hz > max_interval_ratio;
@@ -21,6 +19,10 @@ class CameraTiming {
       is_slow_ = gap_fraction_ > (is_slow_ ? max_gap_fraction / 3 : max_gap_fraction);
     }
     previous_capture_time_ = capture_time;
+  }
+
+  // For the images that belong to a frame. frame_time is any recent frame's capture time.
+  void add_frame_offset(ClusterTime capture_time, ClusterTime frame_time, double frame_rate_hz) {
     const double offset_s =
         std::abs(std::remainder(to_seconds(capture_time - frame_time), 1 / frame_rate_hz));
     mean_offset_s_ += smoothing_factor * (offset_s - mean_offset_s_);

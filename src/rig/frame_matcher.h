@@ -21,6 +21,8 @@ class FrameMatcher {
   // Returns false, and drops the image, if its frame was already completed. Of a camera that
   // is faster than the stage, only the image nearest to each frame is used.
   bool add_image(TimePoint now, const NodeName& rig_name, ClusterTime capture_time, RigImage image);
+  // Tells whether add_image() would skip the image, since its camera has one nearer to the frame.
+  bool is_between_frames(const NodeName& rig_name, ClusterTime capture_time) const;
   // Stops waiting for a dead rig.
   void remove_rig(const NodeName& rig_name) { rigs_.erase(rig_name); }
 
@@ -54,7 +56,6 @@ class FrameMatcher {
     void record_frame(bool is_on_time);
   };
 
-  bool is_between_frames(const NodeName& rig_name, ClusterTime capture_time) const;
   PendingFrame* find_or_add_frame(TimePoint now, ClusterTime capture_time);
   bool has_quorum(const PendingFrame& frame) const;
   bool is_complete(const PendingFrame& frame) const;

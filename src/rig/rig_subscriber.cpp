@@ -322,9 +322,13 @@ void RigSubscriber::handle_image(TimePoint now, Subscription& subscription, Byte
   ++status.image_count;
   subscription.last_capture_time = fields->capture_time;
   subscription.timing.add_capture(
-      fields->capture_time, matcher_.get_frame_time(), options_.frame_rate_hz,
+      fields->capture_time, options_.frame_rate_hz,
       !is_overloaded() && image_limits_.max_frame_rate_hz == ImageLimits().max_frame_rate_hz &&
           socket_delay_ < min_backlog_delay);
+  if (!matcher_.is_between_frames(status.name, fields->capture_time)) {
+    subscription.timing.add_frame_offset(fields->capture_time, matcher_.get_frame_time(),
+                                         options_.frame_rate_hz);
+  }
   if (is_omitted_for_frame_rate(subscription)) return matcher_.remove_rig(status.name);
   if (subscription.is_next_image_subsampled)
     subscription.last_subsampled_time = fields->capture_time;

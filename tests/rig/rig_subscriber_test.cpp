@@ -171,6 +171,16 @@ TEST_F(CameraTimingTest, ReportsASlowCameraAndOmitsItFromEveryFrame) {
   }
 }
 
+TEST_F(CameraTimingTest, JudgesAFastCameraByTheImagesNearestToTheFrames) {
+  for (const double frame_rate_hz : {60, 90, 120}) {
+    run_camera(frame_rate_hz, 0ms);
+    EXPECT_EQ(get_rig_status().health, RigHealth::Healthy) << frame_rate_hz;
+    EXPECT_TRUE(encoder_.frames.back().calibrations[0].is_comparable) << frame_rate_hz;
+  }
+  run_camera(60, 7ms);
+  EXPECT_EQ(get_rig_status().health, RigHealth::Unsynchronized);
+}
+
 TEST_F(CameraTimingTest, ReportsACameraWithoutGenlock) {
   run_camera(30, 10ms);
   EXPECT_EQ(get_rig_status().health, RigHealth::Unsynchronized);
