@@ -12,3 +12,17 @@ FILE-6, FILE-7 and the stray point of FILE-15; found by an independent tester (a
 - **Cost and limits.** With `--voxel-size`, input that floats may round is read once more.
 - **Test.** `PlySequenceTest.MapCoordinatesDeclaredAsFloatKeepTheDigitsOfTheText`, `StatedOffsetsSurviveEachGeneration`,
   `PointsAtTheOriginOfMapCoordinatesAreNamedAsStray` and `MapCoordinatesMayBeEncodedIntoAPipe`. Both scripts pass.
+
+## A small object collapsed, and a dummy point set the offset
+
+T4-5; found by an independent tester (a model) of this fix.
+
+- **Symptom.** A 17 cm object in ECEF coordinates became one point. A map sequence whose first frame is one point at the origin was
+  refused.
+- **Cause.** The rounded floats were integers, which gave voxel size 1, or were all equal, like placeholders. The offset came from
+  the first frame with any point.
+- **Fix.** Rounded points count as neither integers nor placeholders, and the search for the offset passes over a single point.
+- **Open.** FILE-TRAVEL: a sequence that travels kilometers from its first frame is refused at fine voxel sizes. It needs an offset
+  for each frame, which was not attempted.
+- **Test.** `PlySequenceTest.AnObjectSmallerThanTheSpacingOfFloatsKeepsItsPoints` and
+  `ADummyPointInTheFirstFrameDoesNotSetTheOffset`; `ASequenceMayTravelFarFromItsFirstFrame` is an expected failure.

@@ -17,3 +17,17 @@ its test.
 - **Test.** `VxcFileTest.RefusesAVersionThatCannotHoldItsFrames` and `UnfinishedFileHasNoNameThatAKilledWriterWouldLeave`,
   `FileTest.RemovesOnlyTheTemporaryFileOfAnUnfinishedWriter`, `ColorImageTest.IgnoresPaddingInAJpegButNotMissingData`,
   `PlySequenceTest.DigitsAfterAPointAreAFractionOrAnIndexAsTheOtherNamesShow`, `RgbdSequenceTest`.
+
+## Frames were reordered, and sparse color lists misread
+
+T4-5a and T4-4b; found by an independent tester (a model) of this fix.
+
+- **Symptom.** `1.1, 1.3, ... 1.23` and `take1.10_0.3` were reordered without a message. A color image every 10 s was refused or
+  paired with the wrong depth images.
+- **Cause.** Bare numbers were taken for times without evidence, and one kind of suffix applied to all numbers of a name. Each
+  RGB-D list's unit was inferred alone.
+- **Fix.** Each number of a name has its own kind, which its padding or its even spacing must show; otherwise a directory whose
+  order depends on it is refused. `rgb.txt` takes the unit of `depth.txt` if the time ranges then agree better.
+- **Cost and limits.** A few unevenly spaced times of differing lengths, none with a zero after the point, are refused.
+- **Test.** `PlySequenceTest.EachNumberOfANameHasItsOwnKindOfSuffix`, `EvenlySpacedSuffixesAreIndexes` and
+  `BareNumbersInAnAmbiguousOrderAreRefused`; `RgbdSequenceTest.SparseColorImagesHaveTheUnitOfTheDepthImages`.

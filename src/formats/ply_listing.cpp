@@ -1,11 +1,13 @@
 #include <algorithm>
 #include <map>
 #include <regex>
+#include <set>
 
 #include <fmt/core.h>
 #include <boost/algorithm/string.hpp>
 
 #include "formats/ply.h"
+#include "formats/text_lines.h"
 
 namespace voxcast {
 namespace {
@@ -17,6 +19,10 @@ const std::regex number_pattern(R"((\d+)(?:[.,](\d+))?((?:[.,]\d+)*))");
 
 // What the digits after a point are: 1.10 is either before 1.9 or after it.
 enum class SuffixKind : std::uint8_t { Fraction, Index };
+// For the first, second and further numbers of the names. Empty where the names do not show it.
+using SuffixKinds = std::vector<std::optional<SuffixKind>>;
+// The digits before and after the point.
+using Number = std::pair<std::string, std::string>;
 
 std::string make_integer_key(std::string_view digits) {
   digits.remove_prefix(std::min(digits.find_first_not_of('0'), digits.size()));
@@ -25,11 +31,14 @@ std::string make_integer_key(std::string_view digits) {
 
 // Returns a key whose byte order is the natural order of names: letters compare without case, and
 // each integer is prefixed by its digit count.
-std::string make_natural_sort_key(std::string name, SuffixKind kind) {
+std::string make_natural_sort_key(std::string name, const SuffixKinds& kinds,
+                                  SuffixKind default_kind) {
   boost::to_lower(name);
   std::string key;
+  std::size_t index = 0;
   for (std::smatch match; std::regex_search(name, match, number_pattern); name = match.suffix()) {
     key += match.prefix().str();
+    const SuffixKind kind = kinds[index++].value_or(default_kind);
     if (kind == SuffixKind::Fraction && match.length(3) == 0) {
       key += make_integer_key(match.str(1)) +
              boost::trim_right_copy_if(match.str(2), boost::is_any_of("0"));
@@ -43,47 +52,86 @@ std::string make_natural_sort_key(std::string name, SuffixKind kind) {
   return key + name;
 }
 
-std::vector<fs::path> sort_naturally(const std::vector<fs::path>& paths, SuffixKind kind) {
+std::vector<fs::path> sort_naturally(const std::vector<fs::path>& paths, const SuffixKinds& kinds,
+                                     SuffixKind default_kind) {
   std::vector<std::pair<std::string, fs::path>> entries;
   for (const fs::path& path : paths)
-    entries.emplace_back(make_natural_sort_key(path.stem(), kind), path);
+    entries.emplace_back(make_natural_sort_key(path.stem(), kinds, default_kind), path);
   std::ranges::sort(entries);
   std::vector<fs::path> sorted;
   for (auto& [key, path] : entries) sorted.push_back(std::move(path));
   return sorted;
 }
 
-// Only a fraction is padded on the left while others are shorter, as in 1.05 and 1.1, and only an
-// index ends in a zero, as in 1.9 and 1.10. Without either, bare numbers are taken for times.
-std::optional<SuffixKind> infer_suffix_kind(const std::vector<fs::path>& paths) {
-  std::map<std::string, std::size_t> counts;  // By number.
-  bool has_only_numbers = true;
-  for (const fs::path& path : paths) {
-    const std::string name = path.stem();
-    has_only_numbers &= std::regex_match(name, number_pattern);
-    for (std::sregex_iterator match(name.begin(), name.end(), number_pattern), end; match != end;
-         ++match)
-      counts[match->str()] += match->length(2) > 0 && match->length(3) == 0;
+// Tells whether there are enough steps to show a pattern, and all are about equal.
+bool are_steps_even(const std::vector<double>& steps) {
+  constexpr std::size_t min_step_count = 3;
+  constexpr double max_step_ratio = 1.05;
+  return steps.size() >= min_step_count &&
+         std::ranges::max(steps) <= max_step_ratio * std::ranges::min(steps);
+}
+
+void append_steps(const std::set<double>& values, std::vector<double>& steps) {
+  for (auto value = values.begin(); value != values.end() && std::next(value) != values.end();
+       ++value)
+    steps.push_back(*std::next(value) - *value);
+}
+
+// Returns the kind that makes the numbers evenly spaced, if only one does.
+std::optional<SuffixKind> infer_kind_from_spacing(const std::set<Number>& numbers) {
+  const auto parse_value = [](const std::string& text) {
+    return parse_number_token<double>(text).value_or(0);
+  };
+  std::set<double> fractions;
+  std::map<std::string, std::set<double>> indexes;  // By the digits before the point.
+  for (const auto& [integer, suffix] : numbers) {
+    fractions.insert(parse_value(fmt::format("{}.{}0", integer, suffix)));
+    indexes[integer].insert(parse_value(suffix));
   }
+  std::vector<double> fraction_steps, index_steps;
+  append_steps(fractions, fraction_steps);
+  for (const auto& [integer, values] : indexes) append_steps(values, index_steps);
+  // Pairs such as 0.25, 0.5, 1.25, 1.5 show no spacing of indexes.
+  const bool are_indexes_even = index_steps.size() > indexes.size() && are_steps_even(index_steps);
+  if (are_indexes_even == are_steps_even(fraction_steps)) return std::nullopt;
+  return are_indexes_even ? SuffixKind::Index : SuffixKind::Fraction;
+}
+
+// Only a fraction is padded on the left while others are shorter, as in 1.05 and 1.1, and only an
+// index ends in a zero, as in 1.9 and 1.10.
+std::optional<SuffixKind> infer_suffix_kind(const std::set<Number>& numbers) {
   std::size_t min_size = SIZE_MAX, max_padded_size = 0;
   bool has_trailing_zero = false;
-  for (const auto& [number, count] : counts) {
-    if (count == 0 || count >= paths.size()) continue;
-    const std::string suffix = number.substr(number.find_first_of(".,") + 1);
+  for (const auto& [integer, suffix] : numbers) {
+    if (suffix.empty()) continue;
     min_size = std::min(min_size, suffix.size());
     if (suffix.starts_with('0')) max_padded_size = std::max(max_padded_size, suffix.size());
     has_trailing_zero |= suffix.size() > 1 && suffix.ends_with('0');
   }
-  if (max_padded_size > min_size) return SuffixKind::Fraction;
-  if (has_trailing_zero) return SuffixKind::Index;
-  return has_only_numbers ? std::optional(SuffixKind::Fraction) : std::nullopt;
+  if ((max_padded_size > min_size) == has_trailing_zero) return infer_kind_from_spacing(numbers);
+  return has_trailing_zero ? SuffixKind::Index : SuffixKind::Fraction;
+}
+
+SuffixKinds infer_suffix_kinds(const std::vector<fs::path>& paths) {
+  std::vector<std::set<Number>> columns;
+  for (const fs::path& path : paths) {
+    const std::string name = path.stem();
+    std::size_t index = 0;
+    for (std::sregex_iterator match(name.begin(), name.end(), number_pattern), end; match != end;
+         ++match, ++index) {
+      if (index == columns.size()) columns.emplace_back();
+      if (match->length(3) == 0) columns[index].emplace(match->str(1), match->str(2));
+    }
+  }
+  SuffixKinds kinds(columns.size());
+  std::ranges::transform(columns, kinds.begin(), infer_suffix_kind);
+  return kinds;
 }
 
 Result<std::vector<fs::path>> order_frames(const std::vector<fs::path>& paths) {
-  const std::optional<SuffixKind> kind = infer_suffix_kind(paths);
-  std::vector<fs::path> sorted = sort_naturally(paths, kind.value_or(SuffixKind::Index));
-  if (kind) return sorted;
-  const std::vector<fs::path> as_fractions = sort_naturally(paths, SuffixKind::Fraction);
+  const SuffixKinds kinds = infer_suffix_kinds(paths);
+  std::vector<fs::path> sorted = sort_naturally(paths, kinds, SuffixKind::Index);
+  const std::vector<fs::path> as_fractions = sort_naturally(paths, kinds, SuffixKind::Fraction);
   const auto [first, second] = std::ranges::mismatch(sorted, as_fractions);
   if (first == sorted.end()) return sorted;
   return make_error(ErrorCode::InvalidInput,

@@ -48,21 +48,27 @@ Result<PlyCloud> PlySequence::read_frame(std::size_t frame_index) const {
 CoordinateOffset PlySequence::find_centered_offset() const {
   // Beyond this, floats may round later frames even if they hold the first.
   constexpr double max_precise_coordinate = 4096;
+  CoordinateOffset centered_offset = get_offset();
   for (std::size_t index = 0; index < paths_.size(); ++index) {
-    Result<PlyCloud> cloud = read_frame(index);
+    const Result<PlyCloud> cloud = read_frame(index);
     if (!cloud) break;
-    remove_stray_points(cloud->points);
-    if (cloud->points.empty()) continue;
-    const PointBounds bounds = find_core_bounds(cloud->points);
+    PointCloud points = cloud->points;
+    remove_stray_points(points);
+    // Points that were rounded to one position are not placeholders.
+    if (points.empty() && cloud->max_rounding_error > 0) points = cloud->points;
+    if (points.empty()) continue;
+    const PointBounds bounds = find_core_bounds(points);
     CoordinateOffset offset = get_offset();
     bool may_round = cloud->max_rounding_error > 0;
     for (int axis = 0; axis < 3; ++axis) {
       offset[axis] += std::round(bounds.get_center(axis));
       may_round |= std::abs(bounds.get_center(axis)) > max_precise_coordinate;
     }
-    return may_round ? offset : get_offset();
+    if (may_round) centered_offset = offset;
+    // A single point may be a dummy that stands for an empty frame.
+    if (may_round || points.size() > 1) break;
   }
-  return get_offset();
+  return centered_offset;
 }
 
 }  // namespace voxcast

@@ -16,7 +16,8 @@ class PlySequence {
   const std::vector<std::filesystem::path>& get_paths() const { return paths_; }
 
   // If floats may round the coordinates of the first non-empty frame, returns the offset moved by
-  // whole numbers to near its center. Otherwise returns the current one.
+  // whole numbers to near its center. Otherwise returns the current one. A single point that floats
+  // hold counts as an empty frame.
   CoordinateOffset find_centered_offset() const;
   void set_offset(const CoordinateOffset& offset) { options_.offset = offset; }
   CoordinateOffset get_offset() const { return options_.offset.value_or(CoordinateOffset{}); }

@@ -63,14 +63,27 @@ double infer_units_per_second(const PathsByTime& paths) {
   return units_per_second;
 }
 
+// A list of sparse color images suggests too small a unit, so the depth list's unit applies if it
+// makes the two time ranges agree better.
+double infer_color_units_per_second(const PathsByTime& colors, const PathsByTime& depths) {
+  const double depth_units = infer_units_per_second(depths);
+  const double color_units = infer_units_per_second(colors);
+  const auto get_range_distance_s = [&](double units_per_second) {
+    return std::abs(colors.begin()->first / units_per_second -
+                    depths.begin()->first / depth_units) +
+           std::abs(colors.rbegin()->first / units_per_second -
+                    depths.rbegin()->first / depth_units);
+  };
+  return get_range_distance_s(depth_units) < get_range_distance_s(color_units) ? depth_units
+                                                                               : color_units;
+}
+
 // Returns the frames by their time in seconds.
-Result<PathsByTime> read_timed_frames(const fs::path& list_path) {
+Result<PathsByTime> convert_to_seconds(const fs::path& list_path, const PathsByTime& listed,
+                                       double units_per_second) {
   constexpr double max_gap_s = 60;
-  const Result<PathsByTime> listed = read_frame_list(list_path);
-  VOXCAST_RETURN_IF_ERROR(listed);
-  const double units_per_second = infer_units_per_second(*listed);
   PathsByTime paths;
-  for (const auto& [time, path] : *listed) {
+  for (const auto& [time, path] : listed) {
     const double time_s = time / units_per_second;
     if (!paths.empty() && time_s - paths.rbegin()->first > max_gap_s) {
       return make_error(
@@ -104,9 +117,16 @@ bool is_rgbd_directory(const fs::path& directory) {
 }
 
 Result<std::vector<RgbdFrameFiles>> list_rgbd_frames(const fs::path& directory) {
-  const auto depth_paths = read_timed_frames(directory / "depth.txt");
+  const fs::path depth_list_path = directory / "depth.txt", color_list_path = directory / "rgb.txt";
+  const auto depth_list = read_frame_list(depth_list_path);
+  VOXCAST_RETURN_IF_ERROR(depth_list);
+  const auto color_list = read_frame_list(color_list_path);
+  VOXCAST_RETURN_IF_ERROR(color_list);
+  const auto depth_paths =
+      convert_to_seconds(depth_list_path, *depth_list, infer_units_per_second(*depth_list));
   VOXCAST_RETURN_IF_ERROR(depth_paths);
-  const auto color_paths = read_timed_frames(directory / "rgb.txt");
+  const auto color_paths = convert_to_seconds(
+      color_list_path, *color_list, infer_color_units_per_second(*color_list, *depth_list));
   VOXCAST_RETURN_IF_ERROR(color_paths);
   VOXCAST_RETURN_IF_ERROR(check_overlap(directory, *depth_paths, *color_paths));
   std::vector<RgbdFrameFiles> frames;

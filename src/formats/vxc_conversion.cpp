@@ -110,8 +110,11 @@ Result<double> choose_grid(PlySequence& sequence, std::optional<double> voxel_si
   const bool can_center = centered_offset != sequence.get_offset();
   if (voxel_size && !can_center) return *voxel_size;
   Result<GridSurvey> survey = survey_frames(sequence, voxel_size);
-  if (survey && can_center &&
-      survey->max_rounding_error > max_rounding_fraction * survey->voxel_size) {
+  VOXCAST_RETURN_IF_ERROR(survey);
+  // An estimate of 1 stands for integer coordinates, which the rounding itself may have produced.
+  const double resolution =
+      !voxel_size && survey->voxel_size == 1 ? VoxelGrid{}.voxel_size : survey->voxel_size;
+  if (can_center && survey->max_rounding_error > max_rounding_fraction * resolution) {
     sequence.set_offset(centered_offset);
     if (!voxel_size) survey = survey_frames(sequence, voxel_size);
   }

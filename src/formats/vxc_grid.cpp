@@ -58,7 +58,7 @@ void VoxelSizeEstimator::add_cloud(PointCloud points) {
 
 double VoxelSizeEstimator::estimate_voxel_size() const {
   constexpr double live_size = VoxelGrid{}.voxel_size, min_voxels_across = 256,
-                   min_kept_fraction = 0.99;
+                   min_kept_fraction = 0.99, min_kept_fraction_with_strays = 0.95;
   if (has_only_integers_) return 1;
   if (max_extent_ == 0) return live_size;
   constexpr double max_voxels_across = max_grid_extent / 2.0 - 2;
@@ -66,12 +66,14 @@ double VoxelSizeEstimator::estimate_voxel_size() const {
     return live_size * std::exp2(std::floor(std::log2(extent / voxels_across / live_size)));
   };
   const double min_size = get_size(max_extent_, max_voxels_across);
-  const double min_count = min_kept_fraction * count_voxels(largest_cloud_, min_size);
+  const double distinct_count = count_voxels(largest_cloud_, min_size);
+  const double min_count = min_kept_fraction * distinct_count;
   double size = get_size(max_extent_, min_voxels_across);
   while (size > min_size && count_voxels(largest_cloud_, size) < min_count) size /= 2;
   const double size_with_strays = get_size(max_extent_with_strays_, max_voxels_across);
   if (size_with_strays > size && size_with_strays <= 4 * size &&
-      count_voxels(largest_cloud_, size_with_strays) >= min_count) {
+      count_voxels(largest_cloud_, size_with_strays) >=
+          min_kept_fraction_with_strays * distinct_count) {
     return size_with_strays;
   }
   return size;

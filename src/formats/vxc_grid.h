@@ -21,7 +21,7 @@ class VoxelSizeEstimator {
   // Returns 1 if every coordinate is an integer. Otherwise returns the largest 0.004 * 2^N that
   // gives at least 256 voxels across and merges under 1% of the largest cloud's distinct points, as
   // far as the grid's extent allows. Stray points may raise it up to fourfold if that merges
-  // nothing; otherwise they do not fit the grid.
+  // under 5%; otherwise they do not fit the grid.
   double estimate_voxel_size() const;
 
  private:

@@ -2,12 +2,15 @@
 
 #include <unistd.h>
 
+#include <fmt/core.h>
 #include <gmock/gmock.h>
 
+#include "core/random.h"
 #include "formats/ply_sequence_writer.h"
 #include "formats/vxc_conversion.h"
 #include "runtime/file.h"
 #include "runtime/temporary_directory.h"
+#include "support/expected_failure.h"
 
 namespace voxcast {
 namespace {
@@ -30,6 +33,18 @@ std::string make_map_body() {
   std::string body;
   for (int index = 0; index < 100; ++index)
     body += "500000.1 " + std::to_string(5'400'000 + index / 100.0) + " 100\n";
+  return body;
+}
+
+// 2000 random points in a square of side size, parallel to the x-y plane.
+std::string make_square_body(double x, double y, double z, double size) {
+  Random random(1);
+  const auto draw_distance = [&] { return size * (random.draw_bits() % 100'000) / 100'000; };
+  std::string body;
+  for (int index = 0; index < 2000; ++index) {
+    body += fmt::format("{:.6f} ", x + draw_distance());
+    body += fmt::format("{:.6f} {:.6f}\n", y + draw_distance(), z);
+  }
   return body;
 }
 
@@ -148,6 +163,63 @@ TEST_F(PlySequenceTest, DigitsAfterAPointAreAFractionOrAnIndexAsTheOtherNamesSho
   const auto ambiguous = list_names({"take1.5", "take1.25"});
   ASSERT_FALSE(ambiguous);
   EXPECT_THAT(ambiguous.error().message, HasSubstr("take1.25.ply"));
+}
+
+TEST_F(PlySequenceTest, EachNumberOfANameHasItsOwnKindOfSuffix) {
+  std::vector<std::string> names(12);
+  for (int index = 0; index < 12; ++index)
+    names[index] = fmt::format("take1.{}_{:.3}", index + 1, index / 20.0);
+  EXPECT_EQ(*list_names(names), names);
+}
+
+TEST_F(PlySequenceTest, EvenlySpacedSuffixesAreIndexes) {
+  for (const std::vector<std::string>& names : std::vector<std::vector<std::string>>{
+           {"1.7", "1.9", "1.11", "1.13"},
+           {"take1.7", "take1.9", "take1.11", "take1.13"},
+           {"17.5", "17.333333338", "17.666666671", "18.5", "18.333333338"}}) {
+    const auto listed = list_names(names);
+    EXPECT_TRUE(listed && *listed == names) << names[0];
+  }
+}
+
+TEST_F(PlySequenceTest, BareNumbersInAnAmbiguousOrderAreRefused) {
+  for (const std::vector<std::string>& names : std::vector<std::vector<std::string>>{
+           {"1.5", "1.25"}, {"17.41234567", "17.374567891", "17.707912345", "18.41298765"}}) {
+    const auto listed = list_names(names);
+    ASSERT_FALSE(listed) << names[0];
+    EXPECT_THAT(listed.error().message, HasSubstr("a fraction or an index"));
+  }
+}
+
+TEST_F(PlySequenceTest, AnObjectSmallerThanTheSpacingOfFloatsKeepsItsPoints) {
+  // The first rounds to one position, and the second to two.
+  for (const double y : {4'400'000.0, 4'400'000.65}) {
+    inputs_.clear();
+    add_file(make_ply(make_square_body(4'300'000, y, 4'500'000, 0.17)));
+    const Result<VxcEncodeSummary> summary = transcode_inputs();
+    ASSERT_TRUE(summary) << summary.error().message;
+    EXPECT_GT(summary->voxel_count, 1950U) << y;
+  }
+}
+
+TEST_F(PlySequenceTest, ADummyPointInTheFirstFrameDoesNotSetTheOffset) {
+  add_file(make_ply("0 0 0\n"));
+  add_file(make_ply(make_map_body()));
+  expect_map_frame(1);
+}
+
+TEST_F(PlySequenceTest, DistantPlaceholdersMayMergeAFewPoints) {
+  std::string body = make_square_body(100, 60, 10, 0.4);
+  for (int index = 0; index < 300; ++index) body += "0 0 0\n";
+  add_file(make_ply(body));
+  const Result<VxcEncodeSummary> summary = transcode_inputs();
+  ASSERT_TRUE(summary) << summary.error().message;
+  EXPECT_GT(summary->voxel_count, 1900U);
+}
+
+TEST_F(PlySequenceTest, ASequenceMayTravelFarFromItsFirstFrame) {
+  for (const double x : {0, 10'000, 20'000}) add_file(make_ply(make_square_body(x, 0, 0, 0.4)));
+  VOXCAST_EXPECT_FAILURE("FILE-TRAVEL", [&] { EXPECT_TRUE(transcode_inputs()); });
 }
 
 TEST_F(PlySequenceTest, MapCoordinatesMayBeEncodedIntoAPipe) {

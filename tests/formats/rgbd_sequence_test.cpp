@@ -39,6 +39,17 @@ TEST(RgbdSequenceTest, TimesMayBeInAnyUnitFromSecondsToNanoseconds) {
   }
 }
 
+TEST(RgbdSequenceTest, SparseColorImagesHaveTheUnitOfTheDepthImages) {
+  for (const double start_s : {0.0, 1305031102.175}) {
+    std::vector<double> depth_times(601);
+    for (int index = 0; index <= 600; ++index) depth_times[index] = start_s + index / 30.0;
+    const auto frames = list_frames(depth_times, {start_s, start_s + 10, start_s + 20});
+    EXPECT_TRUE(frames && (*frames)[30].color_path.filename() == "0" &&
+                (*frames)[300].color_path.filename() == "1")
+        << start_s;
+  }
+}
+
 TEST(RgbdSequenceTest, RefusesTimesThatWouldFreezeThePicture) {
   const auto with_gap = list_frames({0, 1.7e9, 1.7e9 + 0.03, 1.7e9 + 0.06}, {1.7e9});
   ASSERT_FALSE(with_gap);
