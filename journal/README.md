@@ -119,6 +119,7 @@ from when they were measured; the current ones are in [docs/performance](../docs
 | [bug-empty-tombstone](bug-empty-tombstone.md) | An old backup restored a deleted show |
 | [bug-encoder-without-rigs](bug-encoder-without-rigs.md) | An encoder that had lost most rigs stayed primary (RIGS-1) |
 | [bug-entries-without-copies](bug-entries-without-copies.md) | Nodes never caught up after a restore |
+| [bug-estimated-change-time](bug-estimated-change-time.md) | Stage changes with an estimated time rewrote the history (T5-1, T5-2, T5-3) |
 | [bug-etcd-membership](bug-etcd-membership.md) | Control nodes lost their quorum or formed another (ARCHIVE-13, 17, OPERATOR-11, 12, 23) |
 | [bug-expired-relay-hides-partition](bug-expired-relay-hides-partition.md) | A hold exited 0 while a cut-off venue stayed on air |
 | [bug-export-missing-media](bug-export-missing-media.md) | An export hid missing pictures, and shifted the sound |
@@ -133,6 +134,7 @@ from when they were measured; the current ones are in [docs/performance](../docs
 | [bug-final-partial-second](bug-final-partial-second.md) | A partial second became final |
 | [bug-follow-omissions](bug-follow-omissions.md) | A follower omitted reports after an outage |
 | [bug-forged-stage-state](bug-forged-stage-state.md) | A relay or rig could author a stage's state or revocations (S6, S9, and part of S1) |
+| [bug-full-disk-hides-gap](bug-full-disk-hides-gap.md) | On a nearly full disk, a restart erased the gap of lost seconds |
 | [bug-hidden-archive-lag](bug-hidden-archive-lag.md) | No lag while nothing was recorded |
 | [bug-hidden-on-air-gap](bug-hidden-on-air-gap.md) | An export hid a missing on-air period |
 | [bug-hidden-test-failures](bug-hidden-test-failures.md) | Tests hid failing scenarios and skipped upgrades (known X1, X2, X3, X13) |
@@ -175,11 +177,13 @@ from when they were measured; the current ones are in [docs/performance](../docs
 | [bug-rebroadcast-sound](bug-rebroadcast-sound.md) | A rebroadcast skipped sound without frames |
 | [bug-rebuilt-etcd](bug-rebuilt-etcd.md) | A rebuilt etcd forgot or revived records (OPERATOR-3, 4, 5, 8, 20, 21, ARCHIVE-12, 18, ACCESS-13) |
 | [bug-reconnections-starve-archive](bug-reconnections-starve-archive.md) | Reconnections took all of the archive's CPU time |
+| [bug-recording-after-end](bug-recording-after-end.md) | A restarted encoder adds a false gap to a finished show (T5-6, open) |
 | [bug-refused-switch-evicts](bug-refused-switch-evicts.md) | LIVE-5, CLIENT-3, PAGE-6: a refused stage switch stopped the current stage |
 | [bug-rehearsal-adds-gap](bug-rehearsal-adds-gap.md) | A rehearsal added a gap to the previous show |
 | [bug-rejoining-client-hides-viewers](bug-rejoining-client-hides-viewers.md) | ACCESS-14: a client that kept rejoining let others share its seat |
 | [bug-reload-loses-stage](bug-reload-loses-stage.md) | ACCESS-11, PAGE-1: a reload changed the stage and ejected the viewer |
 | [bug-removed-last-holders](bug-removed-last-holders.md) | Removing every holder hid the loss |
+| [bug-repeated-end](bug-repeated-end.md) | A repeated `stage ended` added a gap to the finished show (T5-5) |
 | [bug-replay-membership](bug-replay-membership.md) | Replay ignored registered archive nodes |
 | [bug-replay-small-errors](bug-replay-small-errors.md) | Wrong answers of verify and export |
 | [bug-reused-address](bug-reused-address.md) | One machine counted as two nodes |
@@ -206,6 +210,7 @@ from when they were measured; the current ones are in [docs/performance](../docs
 | [bug-undated-stage-change](bug-undated-stage-change.md) | An undated stage change rewrote what was on air |
 | [bug-undecodable-delta-forms](bug-undecodable-delta-forms.md) | `encode` wrote delta forms that `decode` rejected (FILE-1) |
 | [bug-unreadable-archive-file](bug-unreadable-archive-file.md) | One unreadable file stopped repairs |
+| [bug-unreadable-frame-record](bug-unreadable-frame-record.md) | A frame record that was read could be written unreadably |
 | [bug-unreported-show-end](bug-unreported-show-end.md) | A show without its end looked complete |
 | [bug-unsynced-spool-log](bug-unsynced-spool-log.md) | A power loss cost an encoder 2.5 s |
 | [bug-uplink-outage-layers](bug-uplink-outage-layers.md) | An uplink outage was recorded with the base layer only |
@@ -214,4 +219,6 @@ from when they were measured; the current ones are in [docs/performance](../docs
 | [bug-viewer-page](bug-viewer-page.md) | Faults of the viewer page and the player (PAGE-3, 4, 5, 7, 8, 9, CLIENT-13) |
 | [bug-websocket-preference](bug-websocket-preference.md) | CLIENT-12: a viewer that preferred WebSocket never tried UDP |
 | [bug-wrong-ticket-revoked](bug-wrong-ticket-revoked.md) | `ticket revoke` revoked another id (ACCESS-15) |
+| [correctness-cost](correctness-cost.md) | What the fixes of 0.2.0 cost together |
 | [leads-packaging](leads-packaging.md) | Leads on packaging and `up` that are no bugs |
+| [test-review](test-review.md) | Review of changed tests |

@@ -20,3 +20,6 @@ are small.
 After the handshake, rig and relay messages changed, six targets ran again from an empty corpus, for 600 s on a core each, without a
 finding: bitstream 260,803 inputs, datagram 335,173, control message 94.6 million, media session 172,437, rig message 24.5 million and
 segment 17.0 million.
+
+For 0.2.0, all 18 targets ran from an empty corpus for 600 s each, at a low priority on a busy machine. The segment target stopped early with
+[one finding](bug-unreadable-frame-record.md). The slowest had 18,744 inputs (bitstream), 76,668 (media session) and 95,427 (WebRTC handshake).
