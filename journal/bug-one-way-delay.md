@@ -32,7 +32,7 @@ seeds 1100, 5379 and 771619 have viewers at a round trip of 295 to 300 ms, and f
 - Monotonic clocks drift by at most 500 ppm.
 - A report of a higher bound that is lost is repeated with the next answer, within 250 ms between nodes and 500 ms to a viewer.
 - Two paths of one stage carry the same rigs.
-- If a relay's clock steps forward before the rigs' clocks do, by less than a viewer's downlink delay, that viewer's earlier samples hide the step until drift has widened them.
+- A viewer with a slow downlink gets the relay's [report of a step](bug-hidden-clock-step.md), and no rig's clock rises [just before a new connection or a change of relay](bug-rise-on-another-path.md).
 
 **Tests.** `OneWayDelayTest` and `ClockErrorTest` measure true ages with the production classes on every hop.
 `TimebaseTest.NodesStayTogetherWhileTheReferenceHasASlowLink` covers the choice of source.

@@ -328,11 +328,15 @@ void Timebase::handle_response(TimePoint now, Source& source, const TimebaseResp
   if (clock_ && select_reference(now) == &source) slew_clock(now, source);
 }
 
-// Returns the first precise source, or else the least uncertain one.
+// Returns the first precise source, or else the least uncertain one. A delay on this node's own
+// link looks like path delay to a source that is first polled during it. A later source therefore
+// counts only if its whole round trip is below the uncertainty of the earlier one.
 const Timebase::Source* Timebase::select_reference(TimePoint now) const {
   const Source* best = nullptr;
   for (const Source& source : sources_) {
     if (!source.is_usable(now) || !source.estimator.has_estimate()) continue;
+    if (best != nullptr && source.shortest_round_trips.front() >= best->get_uncertainty(now))
+      continue;
     if (source.is_precise(now)) return &source;
     if (best == nullptr || source.get_uncertainty(now) < best->get_uncertainty(now)) best = &source;
   }

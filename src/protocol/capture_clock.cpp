@@ -9,6 +9,19 @@ constexpr std::size_t max_request_count = 64;  // Exceeds a round trip of reques
 
 }  // namespace
 
+void RecentRises::add_change(TimePoint now, Duration change) {
+  while (!rises_.empty() && rises_.front().first <= now) rises_.pop_front();
+  if (change > 0us) rises_.emplace_back(now + capture_offset_lifetime, change);
+}
+
+Duration RecentRises::compute_sum(TimePoint now) const {
+  Duration sum{};
+  for (const auto& [expiry_time, rise] : rises_) {
+    if (now < expiry_time) sum += rise;
+  }
+  return sum;
+}
+
 CaptureClockResponse CaptureClockReporter::answer_request(
     TimePoint now, std::uint32_t sequence_number, std::optional<Duration> max_capture_offset) {
   return response_.emplace(sequence_number, now, max_capture_offset);
@@ -35,6 +48,8 @@ void CaptureClockTracker::add_response(TimePoint now, const CaptureClockResponse
   if (request == requests_.end()) return;
   sender_clock_.add_sample(
       now, {request->time, ClusterTime(response.request_receive_time.time_since_epoch())});
+  if (sender_offset_ && response.max_capture_offset)
+    sender_rises_.add_change(now, *response.max_capture_offset - *sender_offset_);
   sender_offset_ = response.max_capture_offset;
   requests_.erase(requests_.begin(), request);
 }
@@ -52,8 +67,8 @@ void CaptureOffsetBound::add_frame(TimePoint now, ClusterTime capture_time, Conn
   const Duration sender_offset = tracker.get_sender_offset().value();
   if (max_offset_ && now - frame_time_ < capture_offset_lifetime) {
     // A rise at the sender may be a step of a rig's clock, or another rig.
-    const Duration rise =
-        connection == connection_ ? std::max(sender_offset - sender_offset_, 0us) : 0us;
+    const Duration rise = connection == connection_ ? std::max(sender_offset - sender_offset_, 0us)
+                                                    : tracker.get_sender_rises().compute_sum(now);
     const Duration previous_offset =
         *max_offset_ + rise + ClockEstimator::compute_max_drift(now - frame_time_);
     if (capture_time.time_since_epoch() <= now.time_since_epoch() + previous_offset)

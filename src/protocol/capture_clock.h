@@ -2,6 +2,7 @@
 
 #include <deque>
 #include <optional>
+#include <utility>
 
 #include "protocol/clock_estimator.h"
 #include "protocol/message_codec.h"
@@ -41,6 +42,17 @@ struct CaptureClockResponse {
   }
 };
 
+// The rises of one path's bound within capture_offset_lifetime. Another path's bound may lack them.
+class RecentRises {
+ public:
+  // Ignores a change that is not positive.
+  void add_change(TimePoint now, Duration change);
+  Duration compute_sum(TimePoint now) const;
+
+ private:
+  std::deque<std::pair<TimePoint, Duration>> rises_;  // By expiry time.
+};
+
 // The sending side of one connection.
 class CaptureClockReporter {
  public:
@@ -62,6 +74,7 @@ class CaptureClockTracker {
   std::optional<Duration> get_max_offset(TimePoint now) const;
   // Returns the last CaptureClockResponse::max_capture_offset.
   std::optional<Duration> get_sender_offset() const { return sender_offset_; }
+  const RecentRises& get_sender_rises() const { return sender_rises_; }
 
  private:
   struct SentRequest {
@@ -72,6 +85,7 @@ class CaptureClockTracker {
   std::deque<SentRequest> requests_;  // From the last one that was answered on.
   ClockEstimator sender_clock_;       // The sender's monotonic clock.
   std::optional<Duration> sender_offset_;
+  RecentRises sender_rises_;
 };
 
 // A relay's bound for one stage. It outlasts a change to a longer path, since the rigs' clocks are

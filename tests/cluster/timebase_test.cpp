@@ -232,6 +232,37 @@ TEST_F(TimebaseTest, OneWayQueueDoesNotMoveTheClock) {
   EXPECT_LT(last_times["encoder-0"] - last_times["relay-0"], 60ms);
 }
 
+TEST_F(TimebaseTest, LastingDelayOfANodeWithSeveralSourcesMovesNoClock) {
+  start_cluster(2, 1);
+  for (const NodeRecord& node : membership.nodes) network.get_host(node.name).clock_drift_ppm = 0;
+  for (const NodeName name : {"rig-0", "relay-0"}) {
+    for (const bool is_outbound : {false, true}) {
+      SCOPED_TRACE(name + (is_outbound ? " outbound" : " inbound"));
+      set_link_delay(name, 1ms);
+      run_for(10s);
+      const double initial_lead_ms = compute_wall_clock_lead_ms(name);
+      network.get_delay = [=](const NodeRecord& source, const NodeRecord& destination) {
+        return (is_outbound ? source : destination).name == name ? 60ms : 1ms;
+      };
+      run_for(150s);  // Drift has then voided every sample from before the delay.
+      EXPECT_NEAR(compute_wall_clock_lead_ms(name), initial_lead_ms, 2);
+    }
+  }
+}
+
+TEST_F(TimebaseTest, LossOfTheSourceDuringADelayMovesNoClock) {
+  start_cluster(2, 1);
+  run_for(3s);
+  network.get_delay = [](const NodeRecord&, const NodeRecord& destination) {
+    return destination.role == Role::Relay ? 60ms : 1ms;
+  };
+  run_for(3s);
+  ASSERT_LT(compute_spread_ms(), 5);
+  kill_node(get_reference_name());
+  run_for(10s);
+  VOXCAST_EXPECT_FAILURE("LIVE-15", [&] { EXPECT_LT(compute_spread_ms(), 10); });
+}
+
 TEST_F(TimebaseTest, NodeThatStartsBehindAQueueStepsNoOtherNode) {
   start_cluster(1, 1);
   run_for(3s);

@@ -257,16 +257,17 @@ void ViewerShard::update_capture_offset(TimePoint now, StageId stage_id, Duratio
   const bool is_current = now < std::exchange(stored.expiry_time, now + capture_offset_lifetime);
   if (is_current && std::chrono::abs(max_offset - stored.max_offset) <= capture_offset_tolerance)
     return;
-  stored.max_offset = max_offset;
+  const Duration rise = max_offset - std::exchange(stored.max_offset, max_offset);
+  // If this relay's clock stepped first, error omits the step, which viewers' older samples lack.
+  const bool is_step = is_current && rise > unreported_clock_error;
   const Duration error = compute_clock_error(now, stage_id);
   fan_out_.set_clock_error(stage_id, error);
   for (auto& [connection, session] : sessions_) {
-    if (session.stage_id != stage_id || !session.sender ||
-        error <= session.clock_error + capture_offset_tolerance) {
-      continue;
-    }
-    session.clock_error = error;
-    send_control_message(transport_, connection, ClockErrorUpdate{error});
+    const bool is_understated =
+        is_step || (session.sender && error > session.clock_error + capture_offset_tolerance);
+    if (session.stage_id != stage_id || !is_understated) continue;
+    session.clock_error = is_step ? std::max(error, session.clock_error + rise) : error;
+    send_control_message(transport_, connection, ClockErrorUpdate{session.clock_error});
   }
 }
 

@@ -1,0 +1,19 @@
+# A lasting delay moved a running node's clock
+
+LIVE-15, found by an independent tester (a model) of the fix for [one-way delays](bug-one-way-delay.md), which caused it.
+
+**Symptom.** After 20 to 28 s of a one-way delay, a node's clock slewed by half of it. At 200 ms a rig was missing from every frame; at 60 ms
+frames fused images of different captures.
+
+**Cause.** Drift widened the first source's uncertainty beyond 5 ms, so the node polled the next source. All of its samples contained the delay and
+agreed, so it counted as precise and replaced the source that knew the path's real round trip.
+
+**Fix.** A later source replaces an earlier one only if its whole round trip is below the earlier one's uncertainty. A delay on the node's own link
+is in that round trip, and the uncertainty reaches only half of it.
+
+**Cost.** A distant node leaves a source with a slow link later: after 2 s for each millisecond of its round trip to the next source.
+
+**Still open.** If the first source stops during the delay, the node trusts the next one. No fix was tried.
+
+**Tests.** `TimebaseTest.LastingDelayOfANodeWithSeveralSourcesMovesNoClock` failed without the fix. `LossOfTheSourceDuringADelayMovesNoClock` is an expected failure.
+The tester's script passes.
