@@ -136,6 +136,7 @@ from when they were measured; the current ones are in [docs/performance](../docs
 | [bug-forged-stage-state](bug-forged-stage-state.md) | A relay or rig could author a stage's state or revocations (S6, S9, and part of S1) |
 | [bug-full-disk-hides-gap](bug-full-disk-hides-gap.md) | On a nearly full disk, a restart erased the gap of lost seconds |
 | [bug-hidden-archive-lag](bug-hidden-archive-lag.md) | No lag while nothing was recorded |
+| [bug-hidden-clock-step](bug-hidden-clock-step.md) | A slow downlink hid a step of the cluster's time |
 | [bug-hidden-on-air-gap](bug-hidden-on-air-gap.md) | An export hid a missing on-air period |
 | [bug-hidden-test-failures](bug-hidden-test-failures.md) | Tests hid failing scenarios and skipped upgrades (known X1, X2, X3, X13) |
 | [bug-hold-exported](bug-hold-exported.md) | A confirmed hold was exported as on air |
@@ -144,6 +145,7 @@ from when they were measured; the current ones are in [docs/performance](../docs
 | [bug-idle-side-freeze](bug-idle-side-freeze.md) | LIVE-1: viewers stayed frozen beside an encoder without rigs |
 | [bug-ignored-spool-log](bug-ignored-spool-log.md) | A restart on a stalled disk ignored the earlier log |
 | [bug-incomplete-backup-export](bug-incomplete-backup-export.md) | An incomplete backup could not be exported |
+| [bug-lasting-delay](bug-lasting-delay.md) | A lasting delay moved a running node's clock |
 | [bug-layer-limit-reference](bug-layer-limit-reference.md) | `decode --layers` failed on a valid file (FILE-2) |
 | [bug-lens-wraparound](bug-lens-wraparound.md) | A distorted lens folded other objects over the performer |
 | [bug-limits-without-etcd](bug-limits-without-etcd.md) | Limits of a show that continues without etcd (S1, S2, S6, S7, S9, W5, L7) |
@@ -161,6 +163,7 @@ from when they were measured; the current ones are in [docs/performance](../docs
 | [bug-non-holder-report](bug-non-holder-report.md) | A backfilled second reached no report feed |
 | [bug-occupied-route](bug-occupied-route.md) | A node could occupy another's route at a control node (S8) |
 | [bug-off-air-sound](bug-off-air-sound.md) | Sound from a hold played after it |
+| [bug-old-viewer-distant-standby](bug-old-viewer-distant-standby.md) | A distant standby costs a viewer of 0.1.0 frames |
 | [bug-one-way-delay](bug-one-way-delay.md) | A one-way delay made late frames look young |
 | [bug-outdated-dashboard](bug-outdated-dashboard.md) | Outdated messages and figures, and a false alarm (DASHBOARD-2, 3, 9) |
 | [bug-output-replaces-frame](bug-output-replaces-frame.md) | `encode -o frames/*.ply` destroyed the first frame (FILE-14) |
@@ -187,6 +190,7 @@ from when they were measured; the current ones are in [docs/performance](../docs
 | [bug-replay-membership](bug-replay-membership.md) | Replay ignored registered archive nodes |
 | [bug-replay-small-errors](bug-replay-small-errors.md) | Wrong answers of verify and export |
 | [bug-reused-address](bug-reused-address.md) | One machine counted as two nodes |
+| [bug-rise-on-another-path](bug-rise-on-another-path.md) | A change of path lost a rise of the rigs' clocks |
 | [bug-search-drops-starting-relay](bug-search-drops-starting-relay.md) | The search closed the only relay that would get frames (LIVE-14) |
 | [bug-search-fills-narrow-uplink](bug-search-fills-narrow-uplink.md) | Seed 771619: a search for relays filled the viewer's uplink |
 | [bug-seat-sharing-limits](bug-seat-sharing-limits.md) | S4: a partition or a modified client lets viewers share a seat |

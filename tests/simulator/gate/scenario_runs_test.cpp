@@ -87,7 +87,7 @@ const KnownSeed known_seeds[] = {
     {"links/downloads", 771007, ""},
     {"links/downloads", 771008, ""},
     {"links/downloads", 771023, frame_rate},
-    {"marginal/rate_drop_after_relay_crash", 1799482205, eviction},
+    {"marginal/rate_drop_after_relay_crash", 1799482205, "evicted_viewer_count"},
     {"regression/sold_out_last_relay", 1799482184, recovery},
     {"regression/sold_out_starved_failover", 1799482201, recovery},
     {"marginal/download_near_deadline", 771001, frame_rate},
