@@ -232,6 +232,7 @@ TEST_F(EncoderChoiceTest, RelayAvoidsAnEncoderWhoseRigsAreLate) {
   };
   measure_ages(5s);
   EXPECT_THAT(source_names, testing::ElementsAre(testing::Ne(primary_name)));
+  network.heal_partitions();  // The nodes send as they stop, and should_drop refers to locals.
 }
 
 TEST_F(EncoderChoiceTest, RelayAvoidsAnEncoderWhileItLacksRigs) {
@@ -255,6 +256,7 @@ TEST_F(EncoderChoiceTest, RelayAvoidsAnEncoderWhileItLacksRigs) {
     EXPECT_THAT(source_names, testing::SizeIs(1));
     EXPECT_EQ(source_names.contains(primary_name), !lacks_rigs);
   }
+  network.heal_partitions();  // The nodes send as they stop, and should_drop refers to locals.
 }
 
 }  // namespace
