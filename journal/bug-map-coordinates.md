@@ -22,7 +22,5 @@ T4-5; found by an independent tester (a model) of this fix.
 - **Cause.** The rounded floats were integers, which gave voxel size 1, or were all equal, like placeholders. The offset came from
   the first frame with any point.
 - **Fix.** Rounded points count as neither integers nor placeholders, and the search for the offset passes over a single point.
-- **Open.** FILE-TRAVEL: a sequence that travels kilometers from its first frame is refused at fine voxel sizes. It needs an offset
-  for each frame, which was not attempted.
 - **Test.** `PlySequenceTest.AnObjectSmallerThanTheSpacingOfFloatsKeepsItsPoints` and
-  `ADummyPointInTheFirstFrameDoesNotSetTheOffset`; `ASequenceMayTravelFarFromItsFirstFrame` is an expected failure.
+  `ADummyPointInTheFirstFrameDoesNotSetTheOffset`.

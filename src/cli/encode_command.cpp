@@ -37,6 +37,12 @@ Status run_encode(const VxcEncodeOptions& options) {
         "32-bit floats cannot hold these coordinates, so decoded points are relative to ({})\n",
         fmt::join(summary->offset, ", "));
   }
+  if (summary->distant_frame_count > 0) {
+    fmt::print(stderr,
+               "{} frames are too far from the first for 32-bit floats, so their decoded points "
+               "are relative to the offset in their own header\n",
+               summary->distant_frame_count);
+  }
   if (!summary->warning.empty()) fmt::print(stderr, "warning: {}\n", summary->warning);
   return {};
 }

@@ -7,6 +7,12 @@
 
 namespace voxcast {
 
+CoordinateOffset center_offset(CoordinateOffset offset, const PointCloud& points) {
+  const PointBounds bounds = find_core_bounds(points);
+  for (int axis = 0; axis < 3; ++axis) offset[axis] += std::round(bounds.get_center(axis));
+  return offset;
+}
+
 Result<PlySequence> PlySequence::open(std::span<const std::filesystem::path> inputs) {
   auto paths = list_ply_files(inputs);
   VOXCAST_RETURN_IF_ERROR(paths);
@@ -39,10 +45,12 @@ Status PlySequence::scan_frame(std::size_t frame_index) {
   return {};
 }
 
-Result<PlyCloud> PlySequence::read_frame(std::size_t frame_index) const {
+Result<PlyCloud> PlySequence::read_frame(std::size_t frame_index,
+                                         const std::optional<CoordinateOffset>& offset) const {
   const Result<Bytes> contents = spool_.read_input(paths_[frame_index]);
   VOXCAST_RETURN_IF_ERROR(contents);
-  return parse_ply_file(paths_[frame_index], *contents, options_);
+  return parse_ply_file(paths_[frame_index], *contents,
+                        {options_.color_maxima, offset ? offset : options_.offset});
 }
 
 CoordinateOffset PlySequence::find_centered_offset() const {
@@ -57,13 +65,10 @@ CoordinateOffset PlySequence::find_centered_offset() const {
     // Points that were rounded to one position are not placeholders.
     if (points.empty() && cloud->max_rounding_error > 0) points = cloud->points;
     if (points.empty()) continue;
-    const PointBounds bounds = find_core_bounds(points);
-    CoordinateOffset offset = get_offset();
+    const CoordinateOffset offset = center_offset(get_offset(), points);
     bool may_round = cloud->max_rounding_error > 0;
-    for (int axis = 0; axis < 3; ++axis) {
-      offset[axis] += std::round(bounds.get_center(axis));
-      may_round |= std::abs(bounds.get_center(axis)) > max_precise_coordinate;
-    }
+    for (int axis = 0; axis < 3; ++axis)
+      may_round |= std::abs(offset[axis] - get_offset()[axis]) > max_precise_coordinate;
     if (may_round) centered_offset = offset;
     // A single point may be a dummy that stands for an empty frame.
     if (may_round || points.size() > 1) break;

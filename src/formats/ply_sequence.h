@@ -5,6 +5,10 @@
 
 namespace voxcast {
 
+// Returns offset moved by whole numbers to near the center of points, which are relative to it and
+// must not be empty.
+CoordinateOffset center_offset(CoordinateOffset offset, const PointCloud& points);
+
 // PLY files that are the frames of one sequence, and therefore share one range of color values
 // and one offset.
 class PlySequence {
@@ -22,8 +26,9 @@ class PlySequence {
   void set_offset(const CoordinateOffset& offset) { options_.offset = offset; }
   CoordinateOffset get_offset() const { return options_.offset.value_or(CoordinateOffset{}); }
 
-  // Thread-safe.
-  Result<PlyCloud> read_frame(std::size_t frame_index) const;
+  // Thread-safe. The points are relative to offset, or else to get_offset().
+  Result<PlyCloud> read_frame(std::size_t frame_index,
+                              const std::optional<CoordinateOffset>& offset = {}) const;
 
  private:
   Status scan_frame(std::size_t frame_index);

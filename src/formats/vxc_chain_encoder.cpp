@@ -67,10 +67,14 @@ Result<InputFrame> voxelize_cloud(const PlyCloud& cloud, double voxel_size,
         fmt::format("{} points do not fit a grid with voxel size {:g}; use a larger --voxel-size",
                     voxelized.outside_grid_count, voxel_size));
   }
-  return InputFrame{
-      *grid,
-      std::move(voxelized.voxels),
-      {{}, cloud.points.size(), cloud.non_finite_count, cloud.clipped_color_count, cloud.warning}};
+  return InputFrame{*grid,
+                    std::move(voxelized.voxels),
+                    {{},
+                     cloud.points.size(),
+                     cloud.non_finite_count,
+                     cloud.clipped_color_count,
+                     cloud.warning,
+                     offset}};
 }
 
 // Returns an upper bound of the size of a file that holds only chain.
@@ -200,10 +204,15 @@ class ChainEncoder {
   Result<InputFrame> load_frame(std::size_t index, const std::optional<VoxelGrid>& previous_grid) {
     constexpr std::size_t max_cached_voxel_count = 10'000'000;
     if (cached_frames_[index]) return *cached_frames_[index];
-    const Result<PlyCloud> cloud = sequence_.read_frame(first_index_ + index);
+    CoordinateOffset offset = sequence_.get_offset();
+    Result<PlyCloud> cloud = sequence_.read_frame(first_index_ + index, offset);
+    if (cloud && !cloud->points.empty() &&
+        cloud->max_rounding_error > max_rounding_fraction * *options_.voxel_size) {
+      offset = center_offset(offset, cloud->points);
+      cloud = sequence_.read_frame(first_index_ + index, offset);
+    }
     VOXCAST_RETURN_IF_ERROR(cloud);
-    Result<InputFrame> frame =
-        voxelize_cloud(*cloud, *options_.voxel_size, previous_grid, sequence_.get_offset());
+    Result<InputFrame> frame = voxelize_cloud(*cloud, *options_.voxel_size, previous_grid, offset);
     if (!frame) return describe_error(index, frame.error());
     loaded_voxel_count_ += frame->voxels.size();
     if (options_.bitrate_mbps && loaded_voxel_count_ <= max_cached_voxel_count)

@@ -13,6 +13,7 @@ struct EncodedCloud {
   FrameLayers layers;
   std::size_t point_count = 0, non_finite_count = 0, clipped_color_count = 0;
   std::string warning;
+  CoordinateOffset offset{};
 };
 
 // A key frame and the deltas that follow it.

@@ -89,13 +89,28 @@ struct GridSurvey {
   double max_rounding_error = 0;
 };
 
+// Returns points that are precise enough to estimate the voxel size from, at any offset, and the
+// rounding error at the sequence's offset.
+Result<PlyCloud> read_frame_shape(const PlySequence& sequence, std::size_t index) {
+  constexpr double max_negligible_error = 1e-4;  // Floats exceed it only beyond 2048.
+  Result<PlyCloud> cloud = sequence.read_frame(index);
+  if (!cloud || cloud->points.empty() || cloud->max_rounding_error <= max_negligible_error)
+    return cloud;
+  Result<PlyCloud> centered_cloud =
+      sequence.read_frame(index, center_offset(sequence.get_offset(), cloud->points));
+  if (centered_cloud) centered_cloud->max_rounding_error = cloud->max_rounding_error;
+  return centered_cloud;
+}
+
 // Reads all frames. Estimates the voxel size unless voxel_size is set.
 Result<GridSurvey> survey_frames(const PlySequence& sequence, std::optional<double> voxel_size) {
   VoxelSizeEstimator estimator;
   double max_rounding_error = 0;
   VOXCAST_RETURN_IF_ERROR(map_in_order<PlyCloud>(
       sequence.get_paths().size(), choose_concurrency(sequence),
-      [&](std::size_t index) { return sequence.read_frame(index); },
+      [&](std::size_t index) {
+        return voxel_size ? sequence.read_frame(index) : read_frame_shape(sequence, index);
+      },
       [&](const PlyCloud& cloud) {
         max_rounding_error = std::max(max_rounding_error, cloud.max_rounding_error);
         if (!voxel_size) estimator.add_cloud(cloud.points);
@@ -122,8 +137,12 @@ Result<double> choose_grid(PlySequence& sequence, std::optional<double> voxel_si
   return survey->voxel_size;
 }
 
-Status write_chain(const EncodedChain& chain, VxcWriter& writer, VxcEncodeSummary& summary) {
+Status write_chain(const EncodedChain& chain, VxcWriter& writer, VxcEncodeSummary& summary,
+                   CoordinateOffset& written_offset) {
   for (const EncodedCloud& cloud : chain) {
+    if (std::exchange(written_offset, cloud.offset) != cloud.offset)
+      VOXCAST_RETURN_IF_ERROR(writer.write_coordinate_offset(cloud.offset));
+    summary.distant_frame_count += cloud.offset != summary.offset;
     VOXCAST_RETURN_IF_ERROR(writer.write_frame(cloud.layers));
     ++summary.frame_count;
     summary.point_count += cloud.point_count;
@@ -151,9 +170,12 @@ Status encode_sequence(const PlySequence& sequence, const VxcEncodeOptions& opti
       report_progress(std::min((encoded_count += increment) / frame_count, 1.0));
     });
   };
-  return map_in_order<EncodedChain>(
-      (frame_count + chain_length - 1) / chain_length, choose_concurrency(sequence), produce_chain,
-      [&](const EncodedChain& chain) { return write_chain(chain, writer, summary); });
+  CoordinateOffset written_offset{};
+  return map_in_order<EncodedChain>((frame_count + chain_length - 1) / chain_length,
+                                    choose_concurrency(sequence), produce_chain,
+                                    [&](const EncodedChain& chain) {
+                                      return write_chain(chain, writer, summary, written_offset);
+                                    });
 }
 
 Result<VxcEncodeSummary> write_sequence(PlySequence& sequence, const VxcEncodeOptions& options,
@@ -164,8 +186,6 @@ Result<VxcEncodeSummary> write_sequence(PlySequence& sequence, const VxcEncodeOp
   VOXCAST_RETURN_IF_ERROR(voxel_size);
 
   VxcEncodeSummary summary{.voxel_size = *voxel_size, .offset = sequence.get_offset()};
-  if (summary.offset != CoordinateOffset{})
-    VOXCAST_RETURN_IF_ERROR(writer->write_coordinate_offset(summary.offset));
   VOXCAST_RETURN_IF_ERROR(encode_sequence(sequence, options, *writer, summary, report_progress));
   VOXCAST_RETURN_IF_ERROR(writer->finish());
   summary.file_size = writer->get_size();

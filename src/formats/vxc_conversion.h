@@ -31,7 +31,8 @@ struct VxcEncodeSummary {
   std::uint64_t clipped_color_count = 0;
   std::uint64_t file_size = 0;
   CoordinateOffset offset{};  // Not zero if floats are too coarse for the input's coordinates.
-  std::string warning;        // The first of any input file.
+  std::uint64_t distant_frame_count = 0;  // Too far from offset for floats; each has its own.
+  std::string warning;                    // The first of any input file.
 };
 
 // After an error, an existing output file is unchanged.

@@ -10,7 +10,6 @@
 #include "formats/vxc_conversion.h"
 #include "runtime/file.h"
 #include "runtime/temporary_directory.h"
-#include "support/expected_failure.h"
 
 namespace voxcast {
 namespace {
@@ -218,8 +217,27 @@ TEST_F(PlySequenceTest, DistantPlaceholdersMayMergeAFewPoints) {
 }
 
 TEST_F(PlySequenceTest, ASequenceMayTravelFarFromItsFirstFrame) {
-  for (const double x : {0, 10'000, 20'000}) add_file(make_ply(make_square_body(x, 0, 0, 0.4)));
-  VOXCAST_EXPECT_FAILURE("FILE-TRAVEL", [&] { EXPECT_TRUE(transcode_inputs()); });
+  const std::vector<double> positions = {0, 10'000, 20'000, 20'001, 0, 5'000'000};
+  for (const double x : positions) {
+    // The last frame has the most points, so it sets the voxel size.
+    add_file(make_ply(make_square_body(x, 0, 0, 0.4) +
+                      (x == positions.back() ? "5000000.2 0.2 0\n" : "")));
+  }
+  const PointCloud expected_points = read_ply_file(inputs_[0])->points;
+  const Result<VxcEncodeSummary> summary = transcode_inputs();
+  ASSERT_TRUE(summary) << summary.error().message;
+  EXPECT_EQ(summary->voxel_size, 0.001);
+  for (std::size_t index = 0; index < positions.size(); ++index) {
+    const Result<PlyCloud> cloud = read_ply_file(inputs_[0] / get_frame_file_name(index),
+                                                 {.offset = CoordinateOffset{positions[index]}});
+    ASSERT_TRUE(cloud);
+    for (const Point& expected : std::span(expected_points).first(100)) {
+      const auto is_near = [&](const Point& point) {
+        return std::hypot(point.x - expected.x, point.y - expected.y) < summary->voxel_size;
+      };
+      ASSERT_TRUE(std::ranges::any_of(cloud->points, is_near)) << "frame " << index;
+    }
+  }
 }
 
 TEST_F(PlySequenceTest, MapCoordinatesMayBeEncodedIntoAPipe) {
