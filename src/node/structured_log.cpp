@@ -1,6 +1,8 @@
 #include "node/structured_log.h"
 
 #include <csignal>
+#include <cstdlib>
+#include <future>
 
 #include <spdlog/async.h>
 #include <spdlog/pattern_formatter.h>
@@ -24,6 +26,13 @@ class JsonMessageFormatter : public spdlog::custom_flag_formatter {
   }
 };
 
+// spdlog's destructor would wait forever for a reader that has stalled.
+void flush_log_at_exit(int exit_status, void* /*argument*/) {
+  constexpr Duration flush_timeout = 2s;
+  const std::future<void> shutdown = std::async(std::launch::async, spdlog::shutdown);
+  if (shutdown.wait_for(flush_timeout) == std::future_status::timeout) std::_Exit(exit_status);
+}
+
 }  // namespace
 
 void start_structured_log(const NodeName& node_name) {
@@ -33,6 +42,7 @@ void start_structured_log(const NodeName& node_name) {
       R"({"time":"%Y-%m-%dT%H:%M:%S.%eZ","level":"%l","node":"%n","message":%j})");
   spdlog::set_default_logger(spdlog::create_async_nb<spdlog::sinks::stderr_sink_mt>(node_name));
   spdlog::set_formatter(std::move(formatter));
+  on_exit(flush_log_at_exit, nullptr);
 }
 
 }  // namespace voxcast

@@ -7,8 +7,8 @@ import subprocess
 from local_cluster import PROGRAM, wait_until
 
 
-def test_a_node_runs_while_its_log_pipe_is_full(new_cluster):
-    cluster = new_cluster
+def start_node_with_full_log_pipe(cluster):
+    """Returns the descriptor from which the log can be read."""
     cluster.run_command("init", "--directory", cluster.directory, "--host", cluster.host)
     read_descriptor, write_descriptor = os.pipe2(os.O_NONBLOCK)
     with contextlib.suppress(BlockingIOError):
@@ -18,6 +18,18 @@ def test_a_node_runs_while_its_log_pipe_is_full(new_cluster):
     command = [PROGRAM, "encoder", "--name", "encoder-1"]
     cluster.processes.append(subprocess.Popen(command, env=cluster.environment, stderr=write_descriptor))
     wait_until(lambda: cluster.get_node("encoder-1")["is_reachable"], timeout_s=30)
+    return read_descriptor
+
+
+def test_a_node_exits_while_its_log_pipe_is_full(new_cluster):
+    start_node_with_full_log_pipe(new_cluster)
+    node = new_cluster.processes[-1]
+    node.terminate()
+    assert node.wait(15) == 0
+
+
+def test_a_node_runs_while_its_log_pipe_is_full(new_cluster):
+    read_descriptor = start_node_with_full_log_pipe(new_cluster)
 
     def read_log():
         with contextlib.suppress(BlockingIOError):

@@ -1,0 +1,8 @@
+# A node with a full log pipe did not exit
+
+- **Found by:** An independent tester (a model) of the media fixes, as a lead.
+- **Symptom:** After SIGTERM, the node drained and then hung.
+- **Cause:** spdlog's destructor joins its writer thread, which was blocked on the pipe.
+- **Fix:** At exit, the node waits 2 s for the log, and then exits with its own status.
+- **Cost:** Lines that the reader has not taken by then are lost.
+- **Test:** `test_a_node_exits_while_its_log_pipe_is_full` failed without the fix.
