@@ -12,9 +12,8 @@
 - **Faults of earlier fixes:** A later tester (a model) found that commands failed once two lost control nodes were removed, and that a
   replacement with a new name counted as silent at the next restart. Removed nodes now count toward that majority, and members accept
   any name that answers at only one address.
-- **Open:** The same tester found that two changed addresses at a restart of all members go unnoticed, since only a joining member registers
-  its address, and that a lone node serves until another contacts it. No fix was attempted for lack of time.
-  Each has an expected failure in test_control_commands.py, on real processes, since that logic is in no state machine.
+- **Variants:** The same tester found [two changed addresses at a restart](bug-peer-address-at-restart.md), and
+  [a lone node that no other contacts](bug-lone-control-node.md).
 - **Tests:** `ALongerLogOfAnotherClusterDoesNotBlockTheQuorum`, `OfTwoClustersWithOneDiskEachOnlyOneResumesAndRecovers`, and six in
   test_control_commands.py. The five scripts pass.
 

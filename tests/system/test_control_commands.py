@@ -90,8 +90,6 @@ def test_a_control_node_whose_file_lacks_the_others_takes_no_change(new_cluster,
     assert "side" in cluster.run_command("stage", "list").stdout
 
 
-# With raises, only pytest.fail() counts as the expected failure; a failed assertion of the setup does not.
-@pytest.mark.xfail(reason="OPERATOR-23", raises=pytest.fail.Exception, strict=True)
 def test_a_lone_control_node_takes_no_change_while_the_others_are_down(new_cluster, control_processes):
     cluster = new_cluster
     cluster.start_command("relay", "--name", "relay-1")
@@ -102,11 +100,18 @@ def test_a_lone_control_node_takes_no_change_while_the_others_are_down(new_clust
         stop_process(process)
     start_lone_control_node(cluster)
     wait_until(lambda: cluster.get_node("control-1").get("is_reachable"))
+
+    def is_refused_by_node():
+        result = cluster.run_command("stage", "add", "second", check=False)
+        assert result.returncode != 0, "one of three control nodes confirmed a change"
+        return "lacks control node" in result.stderr
+
     # Commands ignore the new etcd until the relay has restored the other control nodes' records to it.
-    deadline = time.monotonic() + 30
-    while time.monotonic() < deadline:
-        if cluster.run_command("stage", "add", "second", check=False).returncode == 0:
-            pytest.fail("one of three control nodes confirmed a change")
+    wait_until(is_refused_by_node, 30)
+    assert "lacks control node" in cluster.run_command("ticket", "revoke", "leaked", check=False).stderr
+    for name in ["control-2", "control-3"]:
+        cluster.run_command("node", "remove", name)
+    cluster.run_command("stage", "add", "second")
 
 
 def test_etcd_tolerates_a_failure_after_a_peer_address_has_changed(new_cluster, control_processes):
@@ -122,8 +127,6 @@ def test_etcd_tolerates_a_failure_after_a_peer_address_has_changed(new_cluster, 
     wait_until(lambda: cluster.run_command("stage", "add", "second", check=False).returncode == 0)
 
 
-# Not strict: a member that starts after the others have a quorum rejoins, which registers its new address.
-@pytest.mark.xfail(reason="OPERATOR-12", raises=pytest.fail.Exception, strict=False)
 def test_etcd_tolerates_a_failure_after_two_peer_addresses_changed_at_a_restart(new_cluster, control_processes):
     cluster = new_cluster
     time.sleep(1)  # All logs then end at the same position, so every member resumes.
@@ -136,12 +139,25 @@ def test_etcd_tolerates_a_failure_after_two_peer_addresses_changed_at_a_restart(
     for process in control_processes.values():
         process.wait()
     processes = {name: start_control_node(cluster, name) for name in reversed(CONTROL_NAMES)}
-    wait_until_ready(cluster, ["control-1"])
+    wait_until_ready(cluster, CONTROL_NAMES)
     wait_until(lambda: cluster.run_command("stage", "add", "first", check=False).returncode == 0)
     processes["control-1"].kill()
     result = cluster.run_command("stage", "add", "second", check=False)
     if result.returncode != 0:
         pytest.fail(f"two of three control nodes confirm no change: {result.stderr}")
+
+
+def test_members_join_a_recovered_member_whose_peer_address_has_changed(new_cluster, control_processes):
+    cluster = new_cluster
+    for name in reversed(CONTROL_NAMES):
+        stop_process(control_processes[name])
+    text = cluster.config_path.read_text()
+    address = tomllib.loads(text)["nodes"]["control-1"]["peer_listen"]
+    cluster.config_path.write_text(text.replace(address, f"{cluster.host}:7997"))
+    start_control_node(cluster, "control-1", "--recover")
+    wait_until_ready(cluster, ["control-1"])
+    start_control_node(cluster, "control-2")
+    wait_until_ready(cluster, ["control-1", "control-2"])
 
 
 def test_a_refused_recovery_is_not_attempted_again(new_cluster, control_processes):

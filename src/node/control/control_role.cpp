@@ -3,6 +3,7 @@
 #include <nlohmann/json.hpp>
 
 #include "cluster/control/checksummed_store.h"
+#include "cluster/control/control_routes.h"
 #include "cluster/control/control_service.h"
 #include "cluster/control/etcd_store.h"
 #include "cluster/control/recovering_store.h"
@@ -58,6 +59,24 @@ void add_member_routes(NodeProcess& process, const Address& etcd_address, KeyVal
                             respond(response ? *response : make_http_response(response.error()));
                           });
                     });
+}
+
+// Fails if this node's file makes it the only etcd member, although nodes have restored the record
+// of another control node. The quorum of the others would not have a change that this one confirms.
+Status check_operator_request(const NodeProcess& process, const Membership& membership,
+                              const HttpRequest& request) {
+  if (request.peer_role != Role::Operator || request.target == control_routes::poll_membership ||
+      request.target == control_routes::remove_node ||
+      process.get_config().get_advertised_addresses(Role::Control).size() > 1)
+    return {};
+  for (const NodeRecord& node : membership.nodes) {
+    if (node.role != Role::Control || node.name == process.get_node().name) continue;
+    return make_error(ErrorCode::InvalidInput,
+                      process.get_config().path.string() + " lacks control node " + node.name +
+                          "; list all control nodes in it and restart " + process.get_node().name +
+                          ", or run `voxcast node remove " + node.name + "` if that node is lost");
+  }
+  return {};
 }
 
 // Returns none without a quorum: this node may be the one that is partitioned.
@@ -125,8 +144,10 @@ Status run_control_role(NodeProcess& process, bool forces_new_cluster) {
   network.add_route("/control/",
                     {Role::Rig, Role::Encoder, Role::Relay, Role::Archive, Role::Operator},
                     [&](TimePoint, HttpRequest request, HttpResponder responder) {
-                      if (!config_status)
-                        return responder(make_http_response(config_status.error()));
+                      Status status = config_status;
+                      if (status)
+                        status = check_operator_request(process, service.get_membership(), request);
+                      if (!status) return responder(make_http_response(status.error()));
                       service.handle_request(std::move(request), std::move(responder));
                     });
   network.add_route(enrollment_route, {Role::Viewer},

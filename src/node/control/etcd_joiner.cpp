@@ -41,6 +41,12 @@ Task<Result<EtcdMemberState>> fetch_state(HttpClient& client, Address address) {
   co_return convert_json(*body, [](const Json& json) { return json.get<EtcdMemberState>(); });
 }
 
+Task<Result<std::string>> call_member_api(HttpClient& client, const Address& address,
+                                          const std::string& operation, const Json& body) {
+  return call_node(client, address, Role::Control,
+                   {etcd_member_route + operation, dump_json(body)});
+}
+
 }  // namespace
 
 std::string get_etcd_peer_url(const NodeConfig& node) {
@@ -153,19 +159,31 @@ Result<EtcdStartPlan> EtcdJoiner::plan_bootstrap(const EtcdMemberState& member,
   return EtcdStartPlan{EtcdStartPlan::Mode::Bootstrap, initial_cluster_, cluster_token};
 }
 
+Task<Status> EtcdJoiner::register_peer_url(Address control_address) {
+  const std::string own_url = get_etcd_peer_url(node_);
+  const auto members =
+      parse_members(co_await call_member_api(client_, control_address, "list", Json::object()));
+  VOXCAST_CO_RETURN_IF_ERROR(members);
+  for (const EtcdMember& member : *members) {
+    if (member.name != node_.name || member.peer_url == own_url) continue;
+    const Json body = {{"ID", member.id}, {"peerURLs", Json::array({own_url})}};
+    VOXCAST_CO_RETURN_IF_ERROR(co_await call_member_api(client_, control_address, "update", body));
+  }
+  co_return Status();
+}
+
 Task<Result<EtcdStartPlan>> EtcdJoiner::replace_member(Address peer_address) {
-  const auto call_member_api = [&](const std::string& operation, const Json& body) {
-    return call_node(client_, peer_address, Role::Control,
-                     {etcd_member_route + operation, dump_json(body)});
+  const auto call_peer = [&](const std::string& operation, const Json& body) {
+    return call_member_api(client_, peer_address, operation, body);
   };
   const std::string own_url = get_etcd_peer_url(node_);
-  auto members = parse_members(co_await call_member_api("list", Json::object()));
+  auto members = parse_members(co_await call_peer("list", Json::object()));
   VOXCAST_CO_RETURN_IF_ERROR(members);
   for (const EtcdMember& member : *members) {
     if (member.peer_url == own_url || member.name == node_.name)
-      VOXCAST_CO_RETURN_IF_ERROR(co_await call_member_api("remove", {{"ID", member.id}}));
+      VOXCAST_CO_RETURN_IF_ERROR(co_await call_peer("remove", {{"ID", member.id}}));
   }
-  members = parse_members(co_await call_member_api("add", {{"peerURLs", Json::array({own_url})}}));
+  members = parse_members(co_await call_peer("add", {{"peerURLs", Json::array({own_url})}}));
   VOXCAST_CO_RETURN_IF_ERROR(members);
 
   // etcd matches the other members by URL, so their ids serve as names.

@@ -71,6 +71,11 @@ EtcdMemberState EtcdSupervisor::get_state(bool has_quorum) const {
           .cluster_id = has_quorum ? 0 : read_cluster_id(wal_directory_)};
 }
 
+Status EtcdSupervisor::get_member_status() const {
+  if (!member_status_ || is_peer_url_registered_ || !callbacks_.has_quorum()) return member_status_;
+  return make_error(ErrorCode::Unavailable, "etcd has not confirmed this member's peer address");
+}
+
 void EtcdSupervisor::report_damage(const Error& error) {
   if (member_) data_status_ = error;
 }
@@ -103,6 +108,8 @@ Task<Status> EtcdSupervisor::wait_for_exit() {
     failed_start_count_ = 0;
   });
   tasks.start_task(scrub_periodically());
+  tasks.start_task(register_peer_url());
+  tasks.start_task(register_peer_url_without_quorum());
   while (member_->is_running() && !is_recovery_due_ && data_status_) {
     if (callbacks_.has_quorum()) failed_start_count_ = 0;
     co_await timer_.sleep_for(check_interval);
@@ -114,6 +121,29 @@ Task<Status> EtcdSupervisor::wait_for_exit() {
     data_status_ = verify_member_directory(data_directory_ / "member");
   VOXCAST_CO_RETURN_IF_ERROR(quarantine_damaged_data());
   co_return make_error(ErrorCode::Unavailable, "etcd exited");
+}
+
+Task<Status> EtcdSupervisor::register_peer_url() {
+  while (!is_peer_url_registered_) {
+    co_await timer_.sleep_for(check_interval);
+    if (!callbacks_.has_quorum()) continue;
+    const Status status =
+        co_await joiner_.register_peer_url(process_.get_node().get_advertised_address());
+    is_peer_url_registered_ = static_cast<bool>(status);
+  }
+  co_return Status();
+}
+
+// If the leader's URL has changed too, neither can connect to the other.
+Task<Status> EtcdSupervisor::register_peer_url_without_quorum() {
+  std::vector<Address> addresses = process_.get_config().get_advertised_addresses(Role::Control);
+  std::erase(addresses, process_.get_node().get_advertised_address());
+  for (std::size_t index = 0; !is_peer_url_registered_ && !addresses.empty(); ++index) {
+    co_await timer_.sleep_for(restart_delay);
+    if (!callbacks_.has_quorum())
+      std::ignore = co_await joiner_.register_peer_url(addresses[index % addresses.size()]);
+  }
+  co_return Status();
 }
 
 Task<Status> EtcdSupervisor::scrub_periodically() {
@@ -193,6 +223,8 @@ Task<Status> EtcdSupervisor::start_member() {
   auto member = ChildProcess::start_process({.arguments = arguments, .environment = {"GOGC=25"}});
   VOXCAST_CO_RETURN_IF_ERROR(member);
   member_ = std::move(*member);
+  is_peer_url_registered_ =
+      plan->mode == EtcdStartPlan::Mode::Bootstrap || plan->mode == EtcdStartPlan::Mode::Join;
   forces_new_cluster_ = false;
   co_return Status();
 }

@@ -26,8 +26,8 @@ class EtcdSupervisor {
 
   bool has_data() const;
   EtcdMemberState get_state(bool has_quorum) const;
-  // Returns the reason if the member is not running.
-  const Status& get_member_status() const { return member_status_; }
+  // Returns the reason if the member is not running, or the others may not have its peer URL.
+  Status get_member_status() const;
   void report_damage(const Error& error);
   // Lets etcd hand over its leadership, and waits briefly for it to exit.
   void stop_member();
@@ -38,6 +38,8 @@ class EtcdSupervisor {
   Task<Status> take_snapshot(std::vector<std::string> arguments);
   Task<Status> wait_for_exit();
   Task<Status> wait_until_recovery_is_due();
+  Task<Status> register_peer_url();
+  Task<Status> register_peer_url_without_quorum();
   Task<Status> scrub_periodically();
   Status quarantine_damaged_data();
   Status set_data_aside() const;
@@ -51,6 +53,7 @@ class EtcdSupervisor {
   EtcdSupervisorCallbacks callbacks_;
   bool is_recovery_due_ = false;  // Applies to one start attempt.
   bool is_stopping_ = false;
+  bool is_peer_url_registered_ = false;
   std::filesystem::path data_directory_;
   std::filesystem::path wal_directory_ = data_directory_ / "member" / "wal";
   std::uint64_t run_id_ = generate_run_seed();
