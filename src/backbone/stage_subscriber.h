@@ -38,6 +38,7 @@ class StageSubscriber : public StateMachine {
   // Adopts state, which must be authentic, if it is later than get_stage_state().
   void merge_stage_state(const StageStateVersion& state);
 
+  bool has_connection(ConnectionId connection) const { return find_link(connection) != nullptr; }
   bool handle_connected(TimePoint now, ConnectionId connection, const PeerInfo& peer);
   bool handle_message(TimePoint now, ConnectionId connection, ByteSpan message);
   bool handle_closed(TimePoint now, ConnectionId connection);

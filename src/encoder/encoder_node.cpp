@@ -3,6 +3,7 @@
 #include <utility>
 
 #include "backbone/capture_window.h"
+#include "cluster/control/revocation_transfer.h"
 #include "cluster/stage_record.h"
 #include "cluster/topology.h"
 
@@ -116,6 +117,9 @@ void EncoderNode::handle_message(TimePoint now, ConnectionId connection, ByteSpa
   for (auto& [name, stage] : running_stages_) {
     if (stage.rigs->handle_message(now, connection, message)) return;
   }
+  if (serve_revocation_request(transport_, connection, message, options_.follower,
+                               /*is_current=*/true))
+    return;
   unexpected_request_count_ += may_request_keyframe(get_message_type(message));
   publisher_.handle_message(now, connection, message);
 }

@@ -31,6 +31,8 @@ enum class StandbyLayers : std::uint8_t {
   Base,
 };
 
+class MembershipFollower;
+
 struct EncoderNodeOptions {
   NodeName name;
   // Stages that the node takes as a standby beyond those assigned to it. Further requests are
@@ -39,6 +41,7 @@ struct EncoderNodeOptions {
   TimebaseOptions timebase;
   MediaRecorder* spool = nullptr;  // Used while the cluster has an archive node.
   StandbyLayers standby_layers = StandbyLayers::Auto;
+  MembershipFollower* follower = nullptr;  // Holds the revocations that relays request.
 };
 
 struct EncoderStageStatus {

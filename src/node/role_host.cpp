@@ -102,6 +102,14 @@ void RoleHost::run_callbacks(const RoleCallbacks& role) {
         follower_.add_revoked_tickets(*ids);
         respond({});
       });
+  const SnapshotSigner verifier{.is_control_signature = std::bind_front(
+                                    &Network::verify_control_signature, &process_.get_network())};
+  process_.get_network().add_route(
+      control_routes::add_signed_revocations, {Role::Operator},
+      [this, verifier](TimePoint, const HttpRequest& request, const HttpResponder& respond) {
+        const Status status = follower_.add_signed_revocations({request.body}, verifier);
+        respond(status ? HttpResponse() : make_http_response(status.error()));
+      });
   process_.get_network().add_route(
       control_routes::get_cached_membership, {Role::Operator, Role::Relay},
       [this](TimePoint, const HttpRequest& request, const HttpResponder& respond) {
@@ -109,11 +117,9 @@ void RoleHost::run_callbacks(const RoleCallbacks& role) {
                                               : format_peer_revocations(follower_, request.body)});
       });
   if (process_.get_node().role == Role::Relay) {
-    loop.add_state_machine(revocation_catch_up_.emplace(
-        process_.get_network(), follower_, process_.get_node().name,
-        SnapshotSigner{.is_control_signature = std::bind_front(&Network::verify_control_signature,
-                                                               &process_.get_network())},
-        [this] { update_role_membership(); }));
+    loop.add_state_machine(revocation_catch_up_.emplace(process_.get_network(), follower_,
+                                                        process_.get_node().name, verifier,
+                                                        [this] { update_role_membership(); }));
   }
   update_role_membership();
   loop.start_periodic_timer(write_retry_interval,
@@ -141,7 +147,7 @@ void RoleHost::handle_membership_change() {
   connectivity_.set_membership(get_membership());
   update_role_membership();
   if (handle_membership_) handle_membership_(get_membership());
-  if (follower_.is_confirmed()) {
+  if (follower_.is_cacheable()) {
     file_writer_.save_file(process_.get_data_directory() / membership_file_name,
                            format_membership_json(follower_.get_cache()), /*uses_reserve=*/true);
   }

@@ -22,6 +22,7 @@ class RoleHost : private TimeStore {
   NodeProcess& get_process() { return process_; }
   NodeConnectivity& get_connectivity() { return connectivity_; }
   const TimebaseOptions& get_timebase_options() const { return timebase_options_; }
+  MembershipFollower& get_follower() { return follower_; }
   Membership get_membership() const { return follower_.get_membership(); }
   bool is_membership_confirmed() const { return follower_.is_confirmed(); }
   // handler is called after each change of the membership, during run_role().

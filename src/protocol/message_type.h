@@ -41,6 +41,9 @@ enum class MessageType : std::uint8_t {
   ForwardedRequestBatch = 0x33,
   ForwardedResponse = 0x34,
   OutboundNodeList = 0x35,
+  RevocationRequest = 0x38,
+  RevocationPage = 0x39,
+  RevocationStatus = 0x3a,
 
   // 0x40-0x7f: media and its feedback, defined in delivery/.
   Media = 0x40,
@@ -62,7 +65,7 @@ inline MessageType get_message_type(ByteSpan message) {
 constexpr bool may_request_keyframe(MessageType type) {
   using enum MessageType;
   return type != SubscribeRequest && type != MediaFeedback && type != TimebaseRequest &&
-         type != TimebaseResponse && type != SignedStageState;
+         type != TimebaseResponse && type != SignedStageState && type != RevocationRequest;
 }
 
 constexpr bool is_media_message(MessageType type) {

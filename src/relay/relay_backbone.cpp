@@ -50,7 +50,9 @@ RelayBackbone::RelayBackbone(Transport& transport, AdmissionBudget& budget,
              [this](TimePoint now, const std::vector<Eviction>& evictions) {
                budget_.remove_expired_sessions(evictions);
                broadcast_update_(now, ShardEvictions{evictions});
-             }) {
+             }),
+      follower_(options.follower),
+      revocations_(transport, options.follower) {
   budget_.set_withheld_count(budget_.get_load().spare_count);
 }
 
@@ -119,10 +121,16 @@ void RelayBackbone::handle_connected(TimePoint now, ConnectionId connection, con
   if (seats_.handle_connected(connection, peer)) return;
   if (timebase_.handle_connected(now, connection, peer)) return;
   for (auto& [name, stage] : stages_) stage.subscriber->handle_connected(now, connection, peer);
+  if (is_publisher_connection(connection)) revocations_.handle_connected(now, connection);
   publisher_.handle_connected(connection, peer);
 }
 
 void RelayBackbone::handle_message(TimePoint now, ConnectionId connection, ByteSpan message) {
+  if (serve_revocation_request(transport_, connection, message, follower_,
+                               revocations_.is_current()))
+    return;
+  if (is_publisher_connection(connection) || seats_.is_registrar_connection(connection))
+    revocations_.handle_message(now, connection, message);
   if (seats_.handle_message(now, connection, message)) return;
   const bool is_handled = std::ranges::any_of(stages_,
                                               [&](auto& entry) {
@@ -184,15 +192,23 @@ void RelayBackbone::handle_subscription_change(TimePoint now, const StageName& n
   update_level(now, name, stages_.at(name));
 }
 
+bool RelayBackbone::is_publisher_connection(ConnectionId connection) const {
+  return std::ranges::any_of(stages_, [&](const auto& entry) {
+    return entry.second.subscriber->has_connection(connection);
+  });
+}
+
 RelayBackbone::Stage RelayBackbone::make_stage(TimePoint now, const StageName& name) {
   const StageId id = next_stage_id_++;
   const auto forward_layer = [this, id, name](TimePoint now, const SharedLayer& layer) {
+    if (!revocations_.is_current()) return;
     const std::optional<Duration> offset = stages_.at(name).subscriber->get_max_capture_offset();
     if (layer->layer_index == 0) publisher_.set_max_capture_offset(name, offset);
     publisher_.publish_layer(now, timebase_.get_cluster_time(now), name, layer);
     broadcast_update_(now, ShardLayer{id, layer, offset});
   };
   const auto forward_audio = [this, id, name](TimePoint now, const AudioPacket& packet) {
+    if (!revocations_.is_current()) return;
     publisher_.publish_audio(now, timebase_.get_cluster_time(now), name, packet);
     broadcast_update_(now, ShardAudio{id, packet});
   };

@@ -5,6 +5,7 @@
 
 #include "backbone/backbone_publisher.h"
 #include "backbone/stage_subscriber.h"
+#include "cluster/control/revocation_transfer.h"
 #include "relay/relay_options.h"
 #include "relay/reserve_tracker.h"
 #include "relay/seats/seat_exchange.h"
@@ -50,6 +51,7 @@ class RelayBackbone : public ConnectionHandler, private BackbonePublisher::Liste
 
   bool accept_subscription(const PeerInfo& peer, const SubscribeRequest& request) override;
   void handle_subscription_change(TimePoint now, const StageName& name) override;
+  bool is_publisher_connection(ConnectionId connection) const;
   Stage make_stage(TimePoint now, const StageName& name);
   void update_level(TimePoint now, const StageName& name, Stage& stage);
   void update_layer_limit(TimePoint now, Stage& stage, int usable_layer_count) const;
@@ -65,6 +67,8 @@ class RelayBackbone : public ConnectionHandler, private BackbonePublisher::Liste
   Timebase timebase_;
   BackbonePublisher publisher_;
   SeatExchange seats_;
+  MembershipFollower* follower_;
+  RevocationFetcher revocations_;
   std::map<StageName, Stage> stages_;
   StageId next_stage_id_ = 1;
   std::shared_ptr<const Membership> membership_;

@@ -130,7 +130,7 @@ class SocketNetwork final : public Network {
   bool verify_control_signature(std::string_view text, std::string_view signature) const override {
     const Result<CertificateIdentity> signer =
         verify_document(credentials_.ca_certificate_pem, text, signature);
-    return signer && signer->role == Role::Control;
+    return signer && (signer->role == Role::Control || signer->role == Role::Operator);
   }
 
   std::uint16_t get_listen_port() const override { return listen_address_.port; }

@@ -59,8 +59,8 @@ class Transport {
   virtual int get_handshake_round_trip_count(TransportKind kind) const {
     return kind == TransportKind::WebSocket ? 3 : 1;
   }
-  // Returns true if a control node of this cluster has signed text. Only the transports of nodes
-  // can verify that.
+  // Returns true if a control node or an operator of this cluster has signed text. Only the
+  // transports of nodes can verify that.
   virtual bool verify_control_signature(std::string_view /*text*/,
                                         std::string_view /*signature*/) const {
     return false;

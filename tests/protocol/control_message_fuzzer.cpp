@@ -4,6 +4,7 @@
 #include "protocol/clock_estimator.h"
 #include "protocol/node_messages.h"
 #include "protocol/outbound_messages.h"
+#include "protocol/revocation_messages.h"
 #include "protocol/seat_messages.h"
 
 namespace voxcast {
@@ -48,6 +49,7 @@ extern "C" int LLVMFuzzerTestOneInput(const std::uint8_t* data, std::size_t size
       {data, size});
   check_round_trips<ReverseOffer, ReverseRequest, ForwardedRequest, ForwardedRequestBatch,
                     ForwardedResponse, OutboundNodeList>({data, size});
+  check_round_trips<RevocationRequest, RevocationPage, RevocationStatus>({data, size});
   check_clock_estimator({data, size});
   return 0;
 }

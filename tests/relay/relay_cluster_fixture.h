@@ -41,11 +41,11 @@ class RelayClusterFixture : public testing::Test {
     const TimebaseOptions timebase{.wall_clock_offset = 1000h};
     if (host.record.role == Role::Relay) {
       relays[name] = std::make_unique<RelayNode>(
-          host, verifier, RelayOptions{name, admission, timebase, ++run_count_});
+          host, verifier, RelayOptions{name, admission, timebase, ++run_count_, followers[name]});
       host.set_handler(relays[name].get());
     } else {
       encoders[name] = std::make_unique<EncoderNode>(
-          host, EncoderNodeOptions{.name = name, .timebase = timebase},
+          host, EncoderNodeOptions{.name = name, .timebase = timebase, .follower = followers[name]},
           [](const StageRecord&) { return std::make_unique<NullPipeline>(); });
       host.set_handler(encoders[name].get());
       generate_frames(name, stream_ids_[name] = ++run_count_);
@@ -135,6 +135,7 @@ class RelayClusterFixture : public testing::Test {
   int full_layer_count = 4;
   std::size_t fine_layer_size = 100;
   std::map<NodeName, EncoderBehavior> encoder_behaviors;
+  std::map<NodeName, MembershipFollower*> followers;
   std::map<NodeName, std::unique_ptr<EncoderNode>> encoders;
   std::map<NodeName, std::unique_ptr<RelayNode>> relays;
   std::vector<std::unique_ptr<TestViewer>> viewers;

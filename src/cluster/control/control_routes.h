@@ -29,6 +29,9 @@ inline constexpr const char* restore_snapshot = "/control/membership/restore";
 // For operators, and for encoders after etcd has lost a revocation. Body: format_ticket_ids().
 // Every other node accepts the same request from an operator, and applies it to its own view.
 inline constexpr const char* revoke_tickets = "/control/tickets/revoke";
+// On every other node, for operators. Body: a snapshot with only revoked_tickets, signed by the
+// operator, so that the node can pass it to its peers and to etcd.
+inline constexpr const char* add_signed_revocations = "/control/signed-revocations";
 // For encoders. Body: the cluster time in microseconds.
 inline constexpr const char* report_cluster_time = "/control/time/report";
 inline constexpr Duration time_report_interval = 1s;

@@ -112,6 +112,31 @@ void MembershipFollower::add_revoked_tickets(const std::vector<std::string>& ids
   callbacks_.handle_change();
 }
 
+Status MembershipFollower::add_signed_revocations(const std::vector<std::string>& texts,
+                                                  const SnapshotSigner& verifier) {
+  const std::vector<std::string> earlier_ids = copies_.list_revoked_tickets();
+  std::set<std::string> added_ids;
+  const auto is_new = [&](const std::string& id) {
+    return !std::ranges::binary_search(earlier_ids, id) && !added_ids.contains(id);
+  };
+  Status status;
+  for (const std::string& text : texts) {
+    // Parsing is much faster than verifying a signature.
+    Result<MembershipSnapshot> copy = parse_membership_json<MembershipSnapshot>(text);
+    if (copy && std::ranges::none_of(copy->membership.revoked_tickets, is_new)) continue;
+    copy = verify_signed_snapshot(text, verifier);
+    if (!copy) {
+      status = copy.error();
+      continue;
+    }
+    std::vector<std::string>& ids = copy->membership.revoked_tickets;
+    added_ids.insert(ids.begin(), ids.end());
+    copies_.add_revocation_copy(text, std::move(ids));
+  }
+  if (!added_ids.empty()) add_revoked_tickets({added_ids.begin(), added_ids.end()});
+  return status;
+}
+
 Task<Status> MembershipFollower::register_node() {
   const NodeRecord* registered = find_node(get_snapshot().membership, own_record_.name);
   if (registered != nullptr && *registered == own_record_) co_return Status();

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "cluster/control/membership_view.h"
+#include "cluster/control/signed_snapshot.h"
 #include "cluster/control/snapshot_copies.h"
 #include "cluster/http_call.h"
 #include "core/task_timer.h"
@@ -25,14 +26,20 @@ class MembershipFollower : public StateMachine {
                      NodeRecord own_record, CachedMembership cache,
                      MembershipFollowerCallbacks callbacks);
 
-  // What the node caches on its disk once is_confirmed().
+  // What the node caches on its disk if is_cacheable().
   MembershipSnapshot get_cache() const;
+  bool is_cacheable() const { return view_.is_cacheable(); }
   const MembershipSnapshot& get_snapshot() const { return view_.get_snapshot(); }
   bool is_confirmed() const { return view_.is_confirmed(); }
   // Includes own_record, even before it is registered.
   Membership get_membership() const;
   // Takes the result of parse_ticket_ids(), and works while etcd is unavailable.
   void add_revoked_tickets(const std::vector<std::string>& ids);
+  // Applies the revocations of signed snapshots, and keeps them for peers and for etcd. Fails if
+  // one is invalid; the others still apply.
+  Status add_signed_revocations(const std::vector<std::string>& texts,
+                                const SnapshotSigner& verifier);
+  const SignedRevocations& get_signed_revocations() { return copies_.get_signed_revocations(); }
   bool is_connected() const { return is_connected_; }
 
   void handle_timeout(TimePoint now) override { timer_.handle_timeout(now); }

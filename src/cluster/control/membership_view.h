@@ -40,6 +40,10 @@ class MembershipView {
   void raise_cache_trust(CacheTrust trust);
 
   bool is_confirmed() const { return is_confirmed_; }
+  // False while the view is only the configuration, or a file without a checksum.
+  bool is_cacheable() const {
+    return is_confirmed_ || (has_cache_checksum_ && stored_.revision != 0);
+  }
   bool has_withheld_time() const { return !withheld_stages_.empty(); }
   // The last answer of etcd, or the cache before the first one.
   const MembershipSnapshot& get_stored_snapshot() const { return stored_; }

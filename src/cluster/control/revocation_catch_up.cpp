@@ -79,16 +79,13 @@ Task<Status> RevocationCatchUp::merge_revocations(NodeRecord peer, Duration time
   const Result<MembershipSnapshot> cache = parse_membership_json<MembershipSnapshot>(*body);
   VOXCAST_CO_RETURN_IF_ERROR(cache);
   answered_peers_.insert(peer.name);
-  std::set<std::string> ids;
-  const auto add_ids = [&ids](const MembershipSnapshot& snapshot) {
-    ids.insert(snapshot.membership.revoked_tickets.begin(),
-               snapshot.membership.revoked_tickets.end());
-  };
-  if (peer.role == Role::Encoder) add_ids(*cache);
-  for (const std::string& text : cache->signed_copies) {
-    if (const auto copy = verify_signed_snapshot(text, verifier_)) add_ids(*copy);
-  }
-  if (!ids.empty()) follower_.add_revoked_tickets({ids.begin(), ids.end()});
+  // A copy with an invalid signature counts as absent.
+  std::ignore = follower_.add_signed_revocations(cache->signed_copies, verifier_);
+  // An encoder's disk may be of 0.1.0, which has no signatures.
+  const std::set ids(cache->membership.revoked_tickets.begin(),
+                     cache->membership.revoked_tickets.end());
+  if (peer.role == Role::Encoder && !ids.empty())
+    follower_.add_revoked_tickets({ids.begin(), ids.end()});
   if (cache->revision != 0) co_return Status();
   co_return make_error(ErrorCode::Unavailable, peer.name + " has only the list from its own disk");
 }

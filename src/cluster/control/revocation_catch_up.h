@@ -16,7 +16,7 @@ std::string format_peer_revocations(const MembershipFollower& follower,
 
 // Updates the revocations of a starting relay, whose disk may be old or empty. Until a control node
 // answers, it asks several encoders and relays, each until it answers, and merges their revocations
-// into follower. Those of a relay count only as far as a control node has signed them.
+// into follower. Those of a relay count only as far as they are signed.
 class RevocationCatchUp : public StateMachine {
  public:
   // handle_completion is called once: after the answer of a peer that has heard from etcd, after

@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <utility>
 
+#include "cluster/control/json_types.h"
+#include "cluster/control/revocations.h"
 #include "cluster/control/signed_snapshot.h"
 
 namespace voxcast {
@@ -23,7 +25,7 @@ bool SnapshotCopies::handle_snapshot(const std::string& text, const MembershipSn
   // A control node of an earlier release accepts no copy.
   if (!has_snapshot_signature(text)) {
     unrestored_copies_.clear();
-    lost_nodes_.clear();
+    compare_copies(stored);
     return !std::exchange(last_copy_, {}).text.empty();
   }
   if (text == last_copy_.text) return false;
@@ -43,6 +45,39 @@ bool SnapshotCopies::handle_snapshot(const std::string& text, const MembershipSn
 void SnapshotCopies::discard_copy(const std::string& text, const MembershipSnapshot& stored) {
   std::erase_if(unrestored_copies_, [&](const Copy& copy) { return copy.text == text; });
   compare_copies(stored);
+}
+
+void SnapshotCopies::add_revocation_copy(std::string text,
+                                         std::vector<std::string> revoked_tickets) {
+  // Only the copies that this function has added lack a store_id.
+  std::erase_if(unrestored_copies_, [&](const Copy& copy) {
+    return copy.snapshot.store_id.empty() &&
+           std::ranges::includes(revoked_tickets, copy.snapshot.membership.revoked_tickets);
+  });
+  unrestored_copies_.push_back(
+      {std::move(text), {.membership = {.revoked_tickets = std::move(revoked_tickets)}}});
+  signed_revocations_.reset();
+}
+
+std::vector<std::string> SnapshotCopies::list_revoked_tickets() const {
+  std::vector<std::string> ids = last_copy_.snapshot.membership.revoked_tickets;
+  for (const Copy& copy : unrestored_copies_)
+    std::ranges::copy(copy.snapshot.membership.revoked_tickets, std::back_inserter(ids));
+  std::ranges::sort(ids);
+  ids.erase(std::unique(ids.begin(), ids.end()), ids.end());
+  return ids;
+}
+
+const SignedRevocations& SnapshotCopies::get_signed_revocations() {
+  if (signed_revocations_) return *signed_revocations_;
+  const std::vector<std::string> ids = list_revoked_tickets();
+  if (ids.empty()) return signed_revocations_.emplace();
+  // Between two standard libraries, equal lists may have different digests, which costs a transfer.
+  const std::hash<std::string> compute_digest;
+  std::string text = dump_json(list_copies());
+  const RevocationSummary summary{compute_digest(format_ticket_ids(ids)), compute_digest(text),
+                                  text.size()};
+  return signed_revocations_.emplace(SignedRevocations{summary, std::move(text)});
 }
 
 std::vector<std::string> SnapshotCopies::list_copies() const {
@@ -65,6 +100,7 @@ void SnapshotCopies::apply_lost_nodes(std::vector<NodeRecord>& nodes) const {
 }
 
 void SnapshotCopies::compare_copies(const MembershipSnapshot& stored) {
+  signed_revocations_.reset();
   lost_nodes_.clear();
   for (Copy& copy : std::exchange(unrestored_copies_, {})) {
     const MembershipSnapshot lost = find_lost_records(copy.snapshot, stored, own_name_);

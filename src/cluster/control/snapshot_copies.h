@@ -1,11 +1,17 @@
 #pragma once
 
 #include "cluster/control/membership_json.h"
+#include "protocol/revocation_messages.h"
 
 namespace voxcast {
 
-// The signed snapshots that one node holds: the last one, and each earlier one until etcd has all
-// of its records again.
+struct SignedRevocations {
+  RevocationSummary summary;
+  std::string text;  // A JSON array of signed snapshots.
+};
+
+// The signed snapshots that one node holds: the last one, and each other one until etcd has all
+// of its records.
 class SnapshotCopies {
  public:
   // texts is the result of list_copies().
@@ -15,7 +21,12 @@ class SnapshotCopies {
   bool handle_snapshot(const std::string& text, const MembershipSnapshot& stored);
   // For a copy whose signature the control nodes reject.
   void discard_copy(const std::string& text, const MembershipSnapshot& stored);
+  // Keeps text, from an operator or a peer, for the sake of its sorted revoked_tickets.
+  void add_revocation_copy(std::string text, std::vector<std::string> revoked_tickets);
 
+  // Returns the revoked tickets of all copies, sorted.
+  std::vector<std::string> list_revoked_tickets() const;
+  const SignedRevocations& get_signed_revocations();
   std::vector<std::string> list_copies() const;
   std::vector<std::string> list_unrestored_copies() const;
   // Applies the registrations and removals that etcd lacks. nodes is sorted by name.
@@ -33,6 +44,7 @@ class SnapshotCopies {
   std::vector<Copy> unrestored_copies_;                       // Oldest first.
   Copy last_copy_;                                            // Its text is empty if there is none.
   std::map<NodeName, std::optional<NodeRecord>> lost_nodes_;  // nullopt: a removal.
+  std::optional<SignedRevocations> signed_revocations_;       // Reset by each change.
 };
 
 }  // namespace voxcast

@@ -88,7 +88,8 @@ class EncoderRole {
                    static_cast<std::size_t>(process_.get_node().encoder.spare_stage_count),
                .timebase = host.get_timebase_options(),
                .spool = &spool_,
-               .standby_layers = parse_standby_layers(process_.get_node().encoder.standby_layers)},
+               .standby_layers = parse_standby_layers(process_.get_node().encoder.standby_layers),
+               .follower = &host.get_follower()},
               [this](const StageRecord& stage) { return make_pipeline(stage); }) {}
 
   void run_node() {

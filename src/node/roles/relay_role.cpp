@@ -53,7 +53,8 @@ RelayOptions make_relay_options(RoleHost& host) {
                         .max_sessions_per_ticket =
                             static_cast<std::size_t>(node.relay.max_sessions_per_ticket)},
           .timebase = host.get_timebase_options(),
-          .seed = generate_run_seed()};
+          .seed = generate_run_seed(),
+          .follower = &host.get_follower()};
 }
 
 }  // namespace

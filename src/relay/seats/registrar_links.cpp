@@ -56,6 +56,10 @@ std::vector<ConnectionId> RegistrarLinks::select_connections(TimePoint now) {
   return connections;
 }
 
+bool RegistrarLinks::has_connection(ConnectionId connection) const {
+  return std::ranges::count(links_, connection, &Link::connection) > 0;
+}
+
 bool RegistrarLinks::handle_connected(ConnectionId connection, const PeerInfo& peer) {
   Link* link = find_link(connection);
   if (link == nullptr) return false;

@@ -24,6 +24,9 @@ class SeatExchange : public StateMachine {
   void set_membership(std::shared_ptr<const Membership> membership);
   // Call for each seat of this relay once per SeatReport::interval.
   void report_seats(TimePoint now, const std::vector<Seat>& seats);
+  bool is_registrar_connection(ConnectionId connection) const {
+    return registrars_.has_connection(connection);
+  }
 
   // Each returns true if the event concerns no other part of the relay.
   bool handle_connected(ConnectionId connection, const PeerInfo& peer);

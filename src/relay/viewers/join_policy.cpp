@@ -109,9 +109,8 @@ std::optional<JoinResult> JoinPolicy::find_denial_cause(TimePoint now,
                                                         const ShardConfiguration& configuration,
                                                         const ResumeGrant& grant,
                                                         const ShardStage* stage) const {
-  if (revoked_tickets_.contains(grant.ticket.id) ||
-      (configuration.membership &&
-       std::ranges::binary_search(configuration.membership->revoked_tickets, grant.ticket.id))) {
+  if (configuration.membership &&
+      std::ranges::binary_search(configuration.membership->revoked_tickets, grant.ticket.id)) {
     return JoinResult::TicketRevoked;
   }
   if (stage != nullptr &&

@@ -41,8 +41,6 @@ class JoinPolicy {
                                               const ShardConfiguration& configuration,
                                               const ResumeGrant& grant,
                                               const ShardStage* stage) const;
-  // For a revocation that another relay reports before this relay's membership has it.
-  void add_revoked_ticket(const std::string& ticket_id) { revoked_tickets_.insert(ticket_id); }
   // Requires access.was_admitted.
   std::string issue_resume_token(const ViewerAccess& access) const;
   // Random, so that refused viewers do not return together.
@@ -58,7 +56,6 @@ class JoinPolicy {
   const AccessVerifier& verifier_;
   AdmissionBudget& budget_;
   Random random_;
-  std::set<std::string> revoked_tickets_;
 };
 
 }  // namespace voxcast

@@ -9,7 +9,6 @@
 #include "cluster/control/control_service.h"
 #include "cluster/test_signature.h"
 #include "cluster/virtual_services.h"
-#include "support/expected_failure.h"
 
 namespace voxcast::testing_services {
 namespace {
@@ -120,11 +119,18 @@ TEST_F(RevocationCatchUpTest, WaitsForASlowerPeerIfTheFirstHasOnlyItsOwnDisk) {
   EXPECT_EQ(initial_ids, TicketIds{"a"});
 }
 
-TEST_F(RevocationCatchUpTest, AdmitsNoViewerBeforeItHasTheCurrentList) {
-  start_relay(3s);
-  serve_revocations(encoder, {"a"});
-  clock.advance_by(11s);
-  VOXCAST_EXPECT_FAILURE("S1", [&] { EXPECT_EQ(initial_ids, TicketIds{"a"}); });
+TEST_F(RevocationCatchUpTest, TakesAnOperatorsRevocationFromARelayWithoutEtcd) {
+  MembershipFollower peer(
+      client, {{"control"}}, other_relay, {{.revision = 1, .membership = membership}},
+      {.handle_change = [] {}, .get_cluster_time = [] { return ClusterTime(100s); }});
+  ASSERT_TRUE(peer.add_signed_revocations(
+      {*format_signed_snapshot({.membership = {.revoked_tickets = {"a"}}}, signer)}, signer));
+  EXPECT_TRUE(peer.is_cacheable());
+  servers[other_relay.name] = [&](TimePoint, const HttpRequest& request,
+                                  const HttpResponder& respond) {
+    respond({.body = format_peer_revocations(peer, request.body)});
+  };
+  EXPECT_EQ(start_relay(1s), TicketIds{"a"});
 }
 
 }  // namespace

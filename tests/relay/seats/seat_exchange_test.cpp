@@ -124,27 +124,6 @@ TEST_F(SeatExchangeTest, EmptyRelayWithholdsNothingForViewersThatPlayElsewhere) 
   EXPECT_EQ(relays["relay-0"]->get_status().admission.spare_viewer_count, 4U);
 }
 
-TEST_F(SeatExchangeTest, RevocationEndsSessionsAndTokensEvenOnARelayWithAStaleMembership) {
-  start_cluster(1, 2);
-  const std::string ticket = issue_ticket();
-  TestViewer& viewer = join_viewer("relay-0", {.ticket = ticket});
-  const JoinRequest standby_request{.is_standby = true,
-                                    .resume_token = viewer.response->resume_token};
-  TestViewer& standby = join_viewer("relay-1", standby_request);
-  TestViewer& bystander = add_viewer("relay-0");
-  membership.revoked_tickets = {ticket};
-  send_membership("relay-1");
-  network.run_for(3s);
-  EXPECT_EQ(viewer.denial_cause, JoinResult::TicketRevoked);
-  EXPECT_EQ(standby.denial_cause, JoinResult::TicketRevoked);
-  EXPECT_FALSE(is_playing(viewer));
-  EXPECT_TRUE(is_playing(bystander));
-  for (const auto& [name, relay] : relays) {
-    EXPECT_EQ(request_join(connect_peer(name), standby_request), JoinResult::TicketRevoked);
-    EXPECT_EQ(request_join(connect_peer(name), {.ticket = ticket}), JoinResult::TicketRevoked);
-  }
-}
-
 // A relay that only reports a fixed list of seats.
 class ReportingRelay : public ConnectionHandler {
  public:

@@ -1,0 +1,193 @@
+#include "cluster/control/revocation_transfer.h"
+
+#include <list>
+
+#include "cluster/control/membership_follower.h"
+#include "cluster/control/revocations.h"
+#include "cluster/virtual_services.h"
+#include "relay/access_fixture.h"
+
+namespace voxcast {
+namespace {
+
+// No node reaches a control node or a peer over TCP.
+class RevocationTransferTest : public AccessFixture {
+ protected:
+  void start_nodes(int relay_count) {
+    add_node("encoder", Role::Encoder);
+    for (int index = 0; index < relay_count; ++index)
+      add_node("relay-" + std::to_string(index), Role::Relay);
+    for (const NodeRecord& node : membership.nodes) start_with_empty_list(node.name);
+    network.run_for(1s);
+  }
+
+  void start_with_empty_list(const NodeName& name) {
+    const auto apply_revocations = [this, name] {
+      Membership view = membership;
+      view.revoked_tickets = followers[name]->get_membership().revoked_tickets;
+      if (relays.contains(name))
+        relays[name]->set_membership(network.get_host(name).get_time(), view);
+    };
+    kill_node(name);
+    followers[name] = &follower_storage.emplace_back(
+        client, std::vector<Address>{{"control"}}, network.get_host(name).record,
+        CachedMembership(),
+        MembershipFollowerCallbacks{.handle_change = apply_revocations,
+                                    .get_cluster_time = [] { return std::nullopt; }});
+    start_node(name);
+  }
+
+  void revoke_tickets(const NodeName& name, const std::set<std::string>& ids,
+                      const SnapshotSigner& signer = make_test_signer()) {
+    const MembershipSnapshot copy{.membership = {.revoked_tickets = {ids.begin(), ids.end()}}};
+    ASSERT_TRUE(
+        followers[name]->add_signed_revocations({*format_signed_snapshot(copy, signer)}, signer));
+  }
+
+  // Joins as soon as the starting relay decides requests.
+  TestViewer& join_starting_relay(const NodeName& name, const std::string& ticket) {
+    while (!relays[name]->get_timebase().is_synchronized()) network.run_for(1ms);
+    TestViewer& viewer = connect_peer(name);
+    EXPECT_NE(request_join(viewer, {.ticket = ticket}), JoinResult::Unavailable);
+    return viewer;
+  }
+
+  void drop_messages(const std::set<MessageType>& types, double probability = 1) {
+    network.should_drop = [=, this](const NodeRecord&, const NodeRecord&, ByteSpan message) {
+      return types.contains(get_message_type(message)) && random.draw_uniform(0, 1) < probability;
+    };
+  }
+
+  Random random{1};
+  testing_services::VirtualClock clock;
+  testing_services::VirtualHttpClient::Servers servers;
+  testing_services::VirtualHttpClient client{clock, servers, Role::Relay, "relay"};
+  std::list<MembershipFollower> follower_storage;
+};
+
+TEST_F(RevocationTransferTest, ARelayWithAnOldDiskSendsARevokedTicketNoFrame) {
+  start_nodes(1);
+  const std::string ticket = issue_ticket();
+  std::set<std::string> ids = {ticket};
+  while (ids.size() < max_revoked_ticket_count)
+    ids.insert(std::string(31, 'x') + std::to_string(ids.size()));
+  revoke_tickets("encoder", ids);
+  drop_messages(
+      {MessageType::RevocationRequest, MessageType::RevocationPage, MessageType::RevocationStatus},
+      0.1);
+  start_with_empty_list("relay-0");
+  TestViewer& viewer = join_starting_relay("relay-0", ticket);
+  TestViewer& bystander = add_viewer("relay-0");
+  network.run_for(4s);
+  EXPECT_TRUE(viewer.frames.empty());
+  EXPECT_EQ(viewer.denial_cause, JoinResult::TicketRevoked);
+  EXPECT_TRUE(is_playing(bystander));
+}
+
+TEST_F(RevocationTransferTest, RelaysThatStartTogetherDoNotTrustEachOthersOldLists) {
+  start_nodes(8);
+  std::set<std::string> tickets;
+  while (tickets.size() < relays.size()) tickets.insert(issue_ticket());
+  revoke_tickets("encoder", tickets);
+  drop_messages({MessageType::RevocationPage});
+  const auto relay_records = std::span(membership.nodes).subspan(1);
+  for (const NodeRecord& node : relay_records) start_with_empty_list(node.name);
+  for (auto ticket = tickets.begin(); const NodeRecord& node : relay_records)
+    join_starting_relay(node.name, *ticket++);
+  network.run_for(4s);
+  ASSERT_TRUE(std::ranges::any_of(relay_records, [&](const NodeRecord& node) {
+    return get_parent_name(node.name).starts_with("relay");
+  }));
+  drop_messages({});
+  network.run_for(1s);
+  for (const auto& viewer : viewers) {
+    EXPECT_TRUE(viewer->frames.empty());
+    EXPECT_EQ(viewer->denial_cause, JoinResult::TicketRevoked);
+  }
+  for (const NodeRecord& node : relay_records) EXPECT_TRUE(is_playing(add_viewer(node.name)));
+}
+
+TEST_F(RevocationTransferTest, ARunningRelayFollowsItsPublishersList) {
+  start_nodes(1);
+  const std::string ticket = issue_ticket();
+  TestViewer& viewer = join_viewer("relay-0", {.ticket = ticket});
+  ASSERT_TRUE(is_playing(viewer));
+  revoke_tickets("encoder", {ticket});
+  network.run_for(1100ms);
+  EXPECT_EQ(viewer.denial_cause, JoinResult::TicketRevoked);
+}
+
+TEST_F(RevocationTransferTest, ARelayWithALongerListReadsItsPublishersListOnce) {
+  start_nodes(1);
+  revoke_tickets("relay-0", {"a", "b"});
+  revoke_tickets("encoder", {"a"});
+  std::size_t page_count = 0;
+  network.should_drop = [&](const NodeRecord&, const NodeRecord&, ByteSpan message) {
+    page_count += get_message_type(message) == MessageType::RevocationPage;
+    return false;
+  };
+  TestViewer& viewer = add_viewer("relay-0");
+  network.run_for(5s);
+  EXPECT_TRUE(is_playing(viewer));
+  EXPECT_EQ(page_count, 2U);
+}
+
+TEST_F(RevocationTransferTest, ForwardsTheMediaOfAPublisherThatIgnoresRequests) {
+  drop_messages({MessageType::RevocationRequest});
+  start_nodes(1);
+  TestViewer& viewer = add_viewer("relay-0");
+  network.run_for(2s);
+  EXPECT_TRUE(is_playing(viewer));
+}
+
+TEST_F(RevocationTransferTest, ARelaysKeyCannotRevokeATicketOnAnotherRelay) {
+  start_nodes(2);
+  const std::string ticket = issue_ticket();
+  TestViewer& viewer = join_viewer("relay-0", {.ticket = ticket});
+  const SnapshotSigner forger{[](std::string_view) { return std::string("forged"); },
+                              [](std::string_view, std::string_view) { return true; }};
+  revoke_tickets("relay-1", {ticket}, forger);
+  network.run_for(5s);
+  ASSERT_EQ(request_join(connect_peer("relay-1"), {.ticket = ticket}), JoinResult::TicketRevoked);
+  EXPECT_TRUE(is_playing(viewer));
+}
+
+TEST_F(RevocationTransferTest, AViewerCannotReadTheList) {
+  start_nodes(1);
+  std::set<Role> answered_roles;
+  network.should_drop = [&](const NodeRecord&, const NodeRecord& destination, ByteSpan message) {
+    if (destination.name.starts_with("peer") &&
+        get_message_type(message) == MessageType::RevocationStatus)
+      answered_roles.insert(destination.role);
+    return false;
+  };
+  for (const char* name : {"encoder", "relay-0"}) {
+    for (const Role role : {Role::Viewer, Role::Relay})
+      connect_peer(name, role).send_message(RevocationRequest{1, {0, UINT16_MAX}});
+  }
+  network.run_for(100ms);
+  EXPECT_EQ(answered_roles, std::set{Role::Relay});
+}
+
+TEST_F(RevocationTransferTest, RevocationEndsSessionsAndTokensEvenOnARelayWithAStaleMembership) {
+  start_nodes(2);
+  const std::string ticket = issue_ticket();
+  TestViewer& viewer = join_viewer("relay-0", {.ticket = ticket});
+  const JoinRequest standby_request{.is_standby = true,
+                                    .resume_token = viewer.response->resume_token};
+  TestViewer& standby = join_viewer("relay-1", standby_request);
+  TestViewer& bystander = add_viewer("relay-0");
+  revoke_tickets("relay-1", {ticket});
+  network.run_for(3s);
+  EXPECT_EQ(viewer.denial_cause, JoinResult::TicketRevoked);
+  EXPECT_EQ(standby.denial_cause, JoinResult::TicketRevoked);
+  EXPECT_FALSE(is_playing(viewer));
+  EXPECT_TRUE(is_playing(bystander));
+  for (const auto& [name, relay] : relays) {
+    EXPECT_EQ(request_join(connect_peer(name), standby_request), JoinResult::TicketRevoked);
+    EXPECT_EQ(request_join(connect_peer(name), {.ticket = ticket}), JoinResult::TicketRevoked);
+  }
+}
+
+}  // namespace
+}  // namespace voxcast
