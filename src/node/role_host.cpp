@@ -61,19 +61,26 @@ std::vector<Address> get_rotated_control_addresses(const NodeProcess& process) {
   return addresses;
 }
 
+void log_refused_revocations(std::size_t ticket_count) {
+  spdlog::warn(
+      "etcd lacks {} of the revoked_tickets in {}, and takes unsigned ones only at this node's "
+      "first start; repeat them with `voxcast ticket revoke`",
+      ticket_count, membership_file_name);
+}
+
 }  // namespace
 
 RoleHost::RoleHost(NodeProcess& process)
     : process_(process),
       timebase_options_(load_timebase_options(process)),
       file_writer_([](const Error& error) { spdlog::warn("{}; retrying", error.message); }),
-      follower_(
-          process.get_network(), get_rotated_control_addresses(process),
-          make_node_record(process.get_node()), load_membership(process),
-          {.handle_change = [this] { handle_membership_change(); },
-           .get_cluster_time =
-               [this] { return role_->timebase.find_cluster_time(get_monotonic_time()); },
-           .check_replacement = std::bind_front(&NodeProcess::check_name_is_unique, &process)}),
+      follower_(process.get_network(), get_rotated_control_addresses(process),
+                make_node_record(process.get_node()), load_membership(process),
+                {.handle_change = [this] { handle_membership_change(); },
+                 .get_cluster_time =
+                     [this] { return role_->timebase.find_cluster_time(get_monotonic_time()); },
+                 .check_replacement = std::bind_front(&NodeProcess::check_name_is_unique, &process),
+                 .handle_refused_revocations = log_refused_revocations}),
       connectivity_(process, get_rotated_control_addresses(process), load_outbound_only(process),
                     [this](bool is_outbound_only) {
                       save_file(outbound_only_file_name, dump_json(is_outbound_only));

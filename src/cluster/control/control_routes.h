@@ -22,11 +22,18 @@ inline constexpr const char* remove_stage = "/control/stages/remove";
 inline constexpr const char* put_stage_settings = "/control/stages/put-settings";
 // For operators. Body: the stored StageRecord, whose state_change_time is in the future.
 inline constexpr const char* reset_stage_time = "/control/stages/reset-time";
-// For encoders. Body: a StageRecord that etcd has lost; it is merged with the stored one.
+// For encoders and archive nodes, until their finish_restore. Body: a StageRecord that etcd has
+// lost; it is merged with the stored one. Only an encoder's puts a stage on air.
 inline constexpr const char* restore_stage = "/control/stages/restore";
+// For encoders. The same for a JSON array of a stage name and a signed snapshot with its record.
+inline constexpr const char* restore_signed_stage = "/control/stages/restore-signed";
+// For encoders and archive nodes. Body: the id of a store to which the caller has returned its
+// records, which are unsigned if its disk is of 0.1.0. That store then takes only signed ones from
+// it.
+inline constexpr const char* finish_restore = "/control/membership/finish-restore";
 // For every node. Body: a signed snapshot with records that etcd has lost.
 inline constexpr const char* restore_snapshot = "/control/membership/restore";
-// For operators, and for encoders after etcd has lost a revocation. Body: format_ticket_ids().
+// For operators, and for the callers of restore_stage. Body: format_ticket_ids().
 // Every other node accepts the same request from an operator, and applies it to its own view.
 inline constexpr const char* revoke_tickets = "/control/tickets/revoke";
 // On every other node, for operators. Body: a snapshot with only revoked_tickets, signed by the

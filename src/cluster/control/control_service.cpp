@@ -7,6 +7,8 @@
 #include "cluster/control/revocations.h"
 #include "cluster/control/transaction_codec.h"
 #include "cluster/http_call.h"
+#include "cluster/stage_record.h"
+#include "cluster/topology.h"
 
 namespace voxcast {
 namespace {
@@ -166,11 +168,12 @@ Task<Status> ControlService::change_membership(HttpRequest request) {
       co_return make_permission_error(request);
     co_return co_await membership_store_.put_node(*node);
   }
-  if (request.target == control_routes::restore_stage && request.peer_role == Role::Encoder) {
-    const Result<StageRecord> stage = parse_membership_json<StageRecord>(request.body);
-    VOXCAST_CO_RETURN_IF_ERROR(stage);
-    co_return co_await membership_store_.restore_stage(*stage);
-  }
+  if (request.target == control_routes::restore_stage)
+    co_return co_await restore_unsigned_stage(std::move(request));
+  if (request.target == control_routes::restore_signed_stage && request.peer_role == Role::Encoder)
+    co_return co_await restore_signed_stage(std::move(request.body));
+  if (request.target == control_routes::finish_restore)
+    co_return co_await finish_restore(std::move(request));
   if (request.peer_role != Role::Operator) co_return make_permission_error(request);
   if (request.target == control_routes::put_stage) {
     const auto change = parse_membership_json<StageStateRequest>(request.body);
@@ -205,12 +208,51 @@ Task<Status> ControlService::restore_snapshot(HttpRequest request) {
   co_return status;
 }
 
+Task<Status> ControlService::authorize_unsigned_restore(HttpRequest request) {
+  if (!restores_unsigned_records(request.peer_role)) co_return make_permission_error(request);
+  const Result<bool> has_finished =
+      co_await membership_store_.has_finished_restore(request.peer_name);
+  VOXCAST_CO_RETURN_IF_ERROR(has_finished);
+  if (*has_finished) co_return make_permission_error(request);
+  co_return Status();
+}
+
+Task<Status> ControlService::restore_unsigned_stage(HttpRequest request) {
+  VOXCAST_CO_RETURN_IF_ERROR(co_await authorize_unsigned_restore(request));
+  Result<StageRecord> stage = parse_membership_json<StageRecord>(request.body);
+  VOXCAST_CO_RETURN_IF_ERROR(stage);
+  if (request.peer_role != Role::Encoder) {
+    VOXCAST_CO_RETURN_IF_ERROR(co_await wait_for_refresh());
+    stage = merge_old_stage_copy(find_stage(snapshot_.membership, stage->name), *stage);
+  }
+  co_return co_await membership_store_.restore_stage(*stage);
+}
+
+Task<Status> ControlService::restore_signed_stage(std::string body) {
+  const auto arguments = parse_json_value<std::pair<StageName, std::string>>(body);
+  VOXCAST_CO_RETURN_IF_ERROR(arguments);
+  const Result<MembershipSnapshot> copy = verify_signed_snapshot(arguments->second, signer_);
+  VOXCAST_CO_RETURN_IF_ERROR(copy);
+  const StageRecord* stage = find_stage(copy->membership, arguments->first);
+  if (stage == nullptr || is_from_configuration(*stage)) co_return Status();
+  co_return co_await membership_store_.restore_stage(*stage);
+}
+
+Task<Status> ControlService::finish_restore(HttpRequest request) {
+  if (!restores_unsigned_records(request.peer_role)) co_return make_permission_error(request);
+  // Another id would undo an earlier call.
+  VOXCAST_CO_RETURN_IF_ERROR(co_await wait_for_refresh());
+  if (request.body != snapshot_.store_id)
+    co_return make_error(ErrorCode::Conflict, "the store has the id " + snapshot_.store_id);
+  co_return co_await membership_store_.finish_restore(request.peer_name, request.body);
+}
+
 Task<Status> ControlService::revoke_tickets(HttpRequest request) {
-  if (request.peer_role != Role::Operator && request.peer_role != Role::Encoder)
-    co_return make_permission_error(request);
+  if (request.peer_role != Role::Operator)
+    VOXCAST_CO_RETURN_IF_ERROR(co_await authorize_unsigned_restore(request));
   Result<std::vector<std::string>> ids = parse_ticket_ids(request.body);
   VOXCAST_CO_RETURN_IF_ERROR(ids);
-  // An encoder repeats a refused write forever, and its list is already in force.
+  // A node repeats a refused write forever, and its list is already in force.
   if (request.peer_role == Role::Operator &&
       snapshot_.membership.revoked_tickets.size() >= max_revoked_ticket_count) {
     co_return make_error(ErrorCode::InvalidInput,

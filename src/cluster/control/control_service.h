@@ -41,6 +41,10 @@ class ControlService : public StateMachine {
   Task<Result<std::string>> serve_time_request(HttpRequest request);
   Task<Status> revoke_tickets(HttpRequest request);
   Task<Status> restore_snapshot(HttpRequest request);
+  Task<Status> authorize_unsigned_restore(HttpRequest request);
+  Task<Status> restore_unsigned_stage(HttpRequest request);
+  Task<Status> restore_signed_stage(std::string body);
+  Task<Status> finish_restore(HttpRequest request);
   Task<Status> change_membership(HttpRequest request);
   Task<Result<std::string>> execute_archive_transaction(std::string body);
 

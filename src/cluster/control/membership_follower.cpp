@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "cluster/control/control_routes.h"
+#include "cluster/control/json_types.h"
 #include "cluster/control/revocations.h"
 #include "cluster/topology.h"
 
@@ -23,6 +24,7 @@ MembershipFollower::MembershipFollower(HttpClient& client, std::vector<Address> 
     : control_nodes_(client, std::move(control_addresses), Role::Control),
       own_record_(std::move(own_record)),
       copies_(std::exchange(cache.snapshot.signed_copies, {}), own_record_.name),
+      stage_copies_(std::exchange(cache.snapshot.stage_copies, {})),
       view_(std::move(cache), own_record_.role == Role::Encoder),
       callbacks_(std::move(callbacks)) {
   timer_.start_timer(confirmation_timeout, [this](TimePoint, const Error&) {
@@ -36,6 +38,7 @@ MembershipFollower::MembershipFollower(HttpClient& client, std::vector<Address> 
 MembershipSnapshot MembershipFollower::get_cache() const {
   MembershipSnapshot cache = get_snapshot();
   cache.signed_copies = copies_.list_copies();
+  cache.stage_copies = stage_copies_;
   return cache;
 }
 
@@ -68,20 +71,48 @@ Task<Status> MembershipFollower::poll_membership() {
   if (!body->empty()) {
     Result<MembershipSnapshot> snapshot = parse_membership_json<MembershipSnapshot>(*body);
     VOXCAST_CO_RETURN_IF_ERROR(snapshot);
+    is_store_signed_ = has_snapshot_signature(*body);
+    if (auto copy = copies_.find_copy_with_lost_stage(*snapshot);
+        copy && own_record_.role == Role::Encoder)
+      stage_copies_.push_back(*std::move(copy));
     const bool have_copies_changed = copies_.handle_snapshot(*body, *snapshot);
-    if (view_.merge_stored_snapshot(std::move(*snapshot), callbacks_.get_cluster_time()) ||
-        have_copies_changed)
-      callbacks_.handle_change();
+    const bool has_view_changed =
+        view_.merge_stored_snapshot(std::move(*snapshot), callbacks_.get_cluster_time());
+    if (!view_.has_later_stage()) stage_copies_.clear();
+    if (has_view_changed || have_copies_changed) callbacks_.handle_change();
     if (!is_checking_times_) tasks_.start_task(check_times_until_none_is_withheld());
   }
   VOXCAST_CO_RETURN_IF_ERROR(co_await register_node());
-  if (own_record_.role != Role::Encoder) co_return co_await restore_signed_copies();
-  for (const StageRecord& stage : view_.list_lost_stages()) {
-    VOXCAST_CO_RETURN_IF_ERROR(co_await control_nodes_.call_any_node(
-        {control_routes::restore_stage, format_membership_json(stage)}));
-  }
-  VOXCAST_CO_RETURN_IF_ERROR(co_await restore_revocations());
+  if (own_record_.role == Role::Encoder ||
+      (is_store_signed_ && restores_unsigned_records(own_record_.role)))
+    VOXCAST_CO_RETURN_IF_ERROR(co_await restore_unsigned_records());
   co_return co_await restore_signed_copies();
+}
+
+Task<Status> MembershipFollower::restore_unsigned_records() {
+  const bool is_complete = !view_.has_later_stage() || !view_.has_withheld_time();
+  for (const StageRecord& stage : view_.list_lost_stages())
+    VOXCAST_CO_RETURN_IF_ERROR(co_await restore_stage(stage));
+  VOXCAST_CO_RETURN_IF_ERROR(co_await restore_revocations());
+  const std::string store_id = view_.get_stored_snapshot().store_id;
+  if (!is_complete || !is_store_signed_ || store_id == restored_store_id_) co_return Status();
+  VOXCAST_CO_RETURN_IF_ERROR(
+      co_await control_nodes_.call_any_node({control_routes::finish_restore, store_id}));
+  restored_store_id_ = store_id;
+  co_return Status();
+}
+
+Task<Status> MembershipFollower::restore_stage(StageRecord stage) {
+  Result<std::string> answer = co_await control_nodes_.call_any_node(
+      {control_routes::restore_stage, format_membership_json(stage)});
+  if (answer) co_return Status();
+  if (answer.error().code != ErrorCode::PermissionDenied) co_return answer.error();
+  for (const std::string& copy : stage_copies_) {
+    answer = co_await control_nodes_.call_any_node(
+        {control_routes::restore_signed_stage, dump_json(std::pair(stage.name, copy))});
+    if (!answer && answer.error().code != ErrorCode::InvalidInput) co_return answer.error();
+  }
+  co_return Status();
 }
 
 Task<Status> MembershipFollower::restore_signed_copies() {
@@ -100,8 +131,15 @@ Task<Status> MembershipFollower::restore_revocations() {
   const std::vector<std::string> lost_ids = view_.list_lost_revocations();
   for (std::span remaining(lost_ids); !remaining.empty();) {
     const std::size_t count = std::min(remaining.size(), max_revocation_batch_size);
-    VOXCAST_CO_RETURN_IF_ERROR(co_await control_nodes_.call_any_node(
-        {control_routes::revoke_tickets, format_ticket_ids(remaining.first(count))}));
+    const Result<std::string> answer = co_await control_nodes_.call_any_node(
+        {control_routes::revoke_tickets, format_ticket_ids(remaining.first(count))});
+    if (!answer && answer.error().code == ErrorCode::PermissionDenied) {
+      if (callbacks_.handle_refused_revocations &&
+          !std::ranges::includes(copies_.list_revoked_tickets(), remaining))
+        std::exchange(callbacks_.handle_refused_revocations, nullptr)(remaining.size());
+      break;
+    }
+    VOXCAST_CO_RETURN_IF_ERROR(answer);
     remaining = remaining.subspan(count);
   }
   co_return Status();

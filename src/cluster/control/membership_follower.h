@@ -15,6 +15,8 @@ struct MembershipFollowerCallbacks {
   std::function<std::optional<ClusterTime>()> get_cluster_time;
   // Optional. Fails if the address under which this node's name is registered must not be replaced.
   std::function<Task<Status>(Address registered_address)> check_replacement;
+  // Optional. Called once if the control nodes refuse revocations that have no signature.
+  std::function<void(std::size_t ticket_count)> handle_refused_revocations;
 };
 
 // Keeps one node registered and its MembershipView current. While no control node answers, the last
@@ -50,15 +52,20 @@ class MembershipFollower : public StateMachine {
   Task<Status> poll_membership();
   Task<Status> register_node();
   Task<Status> restore_signed_copies();
+  Task<Status> restore_unsigned_records();
+  Task<Status> restore_stage(StageRecord stage);
   Task<Status> restore_revocations();
   Task<Status> check_times_until_none_is_withheld();
 
   NodeGroupClient control_nodes_;
   NodeRecord own_record_;
   SnapshotCopies copies_;
+  std::vector<std::string> stage_copies_;  // As in MembershipSnapshot.
   MembershipView view_;
   MembershipFollowerCallbacks callbacks_;
   bool is_connected_ = false;
+  bool is_store_signed_ = false;   // False for a control node of 0.1.0.
+  std::string restored_store_id_;  // Of the last control_routes::finish_restore.
   bool is_checking_times_ = false;
   TaskTimer timer_;
   TaskGroup tasks_;

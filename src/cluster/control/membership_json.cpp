@@ -68,6 +68,7 @@ static void to_json(nlohmann::json& json, const MembershipSnapshot& snapshot) {
           {"membership", snapshot.membership}};
   if (!snapshot.node_versions.empty()) json["node_versions"] = snapshot.node_versions;
   if (!snapshot.signed_copies.empty()) json["signed_copies"] = snapshot.signed_copies;
+  if (!snapshot.stage_copies.empty()) json["stage_copies"] = snapshot.stage_copies;
 }
 static void from_json(const nlohmann::json& json, MembershipSnapshot& snapshot) {
   json.at("store_id").get_to(snapshot.store_id);
@@ -75,6 +76,7 @@ static void from_json(const nlohmann::json& json, MembershipSnapshot& snapshot) 
   json.at("membership").get_to(snapshot.membership);
   if (json.contains("node_versions")) json["node_versions"].get_to(snapshot.node_versions);
   if (json.contains("signed_copies")) json["signed_copies"].get_to(snapshot.signed_copies);
+  if (json.contains("stage_copies")) json["stage_copies"].get_to(snapshot.stage_copies);
 }
 
 // A StageRecord with one more field, which control nodes of earlier releases ignore.

@@ -16,6 +16,8 @@ struct MembershipSnapshot {
   std::map<NodeName, std::int64_t> node_versions;
   // Only in a node's cache: the last signed snapshot, preceded by those that etcd may lack.
   std::vector<std::string> signed_copies;
+  // Only in an encoder's cache: the signed snapshots with its stage records that etcd lacks.
+  std::vector<std::string> stage_copies;
   bool operator==(const MembershipSnapshot&) const = default;
 
   std::string get_version() const { return store_id + "/" + std::to_string(revision); }

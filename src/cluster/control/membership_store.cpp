@@ -234,6 +234,20 @@ Task<Status> MembershipStore::revoke_tickets(std::vector<std::string> ids) {
   return apply_change(std::move(change));
 }
 
+Task<Status> MembershipStore::finish_restore(NodeName name, std::string store_id) {
+  const Transaction change{.puts = {{restored_node_prefix + name, std::move(store_id)}}};
+  VOXCAST_CO_RETURN_IF_ERROR(co_await store_.await_transaction(change));
+  co_return Status();
+}
+
+Task<Result<bool>> MembershipStore::has_finished_restore(NodeName name) {
+  const Transaction read{.reads = {{store_id_key}, {restored_node_prefix + name}}};
+  const Result<TransactionResult> result = co_await store_.await_transaction(read);
+  VOXCAST_CO_RETURN_IF_ERROR(result);
+  co_return !result->reads[0].empty() && !result->reads[1].empty() &&
+      result->reads[0][0].value == result->reads[1][0].value;
+}
+
 Task<Result<MembershipStore::StoredStage>> MembershipStore::read_stage(StageName name) {
   VOXCAST_CO_RETURN_IF_ERROR(validate_stage_name(name));
   const auto result = co_await store_.await_transaction({.reads = {{stage_prefix + name}}});

@@ -39,6 +39,9 @@ class MembershipStore {
   Task<Status> remove_stage(StageName name);
   // Takes the result of parse_ticket_ids().
   Task<Status> revoke_tickets(std::vector<std::string> ids);
+  // See control_routes::finish_restore.
+  Task<Status> finish_restore(NodeName name, std::string store_id);
+  Task<Result<bool>> has_finished_restore(NodeName name);
 
  private:
   struct StoredStage {

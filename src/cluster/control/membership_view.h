@@ -44,6 +44,7 @@ class MembershipView {
   bool is_cacheable() const {
     return is_confirmed_ || (has_cache_checksum_ && stored_.revision != 0);
   }
+  bool has_later_stage() const { return !later_stages_.empty(); }
   bool has_withheld_time() const { return !withheld_stages_.empty(); }
   // The last answer of etcd, or the cache before the first one.
   const MembershipSnapshot& get_stored_snapshot() const { return stored_; }

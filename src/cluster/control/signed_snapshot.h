@@ -8,6 +8,12 @@
 // etcd that was rebuilt or rolled back, and none can alter it.
 namespace voxcast {
 
+// The disks of 0.1.0 have no signatures: it relies on the encoders' copies, and its backup is an
+// archive node's.
+constexpr bool restores_unsigned_records(Role role) {
+  return role == Role::Encoder || role == Role::Archive;
+}
+
 // Without these functions, snapshots are neither signed nor accepted.
 struct SnapshotSigner {
   std::function<Result<std::string>(std::string_view text)> sign_text;

@@ -6,6 +6,8 @@
 #include "cluster/control/json_types.h"
 #include "cluster/control/revocations.h"
 #include "cluster/control/signed_snapshot.h"
+#include "cluster/stage_record.h"
+#include "cluster/topology.h"
 
 namespace voxcast {
 
@@ -57,6 +59,17 @@ void SnapshotCopies::add_revocation_copy(std::string text,
   unrestored_copies_.push_back(
       {std::move(text), {.membership = {.revoked_tickets = std::move(revoked_tickets)}}});
   signed_revocations_.reset();
+}
+
+std::optional<std::string> SnapshotCopies::find_copy_with_lost_stage(
+    const MembershipSnapshot& stored) const {
+  for (const StageRecord& stage : last_copy_.snapshot.membership.stages) {
+    if (is_from_configuration(stage)) continue;
+    const StageRecord* stored_stage = find_stage(stored.membership, stage.name);
+    if (stored_stage == nullptr || merge_stage_records(*stored_stage, stage) != *stored_stage)
+      return last_copy_.text;
+  }
+  return std::nullopt;
 }
 
 std::vector<std::string> SnapshotCopies::list_revoked_tickets() const {

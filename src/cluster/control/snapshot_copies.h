@@ -24,6 +24,8 @@ class SnapshotCopies {
   // Keeps text, from an operator or a peer, for the sake of its sorted revoked_tickets.
   void add_revocation_copy(std::string text, std::vector<std::string> revoked_tickets);
 
+  // Returns the last copy if it has a change of a stage that stored lacks, even one to Live.
+  std::optional<std::string> find_copy_with_lost_stage(const MembershipSnapshot& stored) const;
   // Returns the revoked tickets of all copies, sorted.
   std::vector<std::string> list_revoked_tickets() const;
   const SignedRevocations& get_signed_revocations();

@@ -264,7 +264,7 @@ TEST_F(ControlServiceTest, ACertificateAllowsOnlyItsOwnRecord) {
     EXPECT_EQ(request_status(role, "control", control_routes::restore_stage, stage), 403);
 }
 
-TEST_F(ControlServiceTest, AnEncodersKeyCannotChangeAStageOrRevokeATicket) {
+TEST_F(ControlServiceTest, AnEncodersKeyChangesNothingBeforeThatEncoderHasReachedTheStore) {
   ASSERT_EQ(put_stage(Role::Operator, {"main", StageState::Hold, ClusterTime(5s)}), 200);
   clock.advance_by(1s);
   ASSERT_EQ(service.get_membership().stages.at(0).state, StageState::Hold);

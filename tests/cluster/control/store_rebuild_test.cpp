@@ -4,6 +4,7 @@
 
 #include "cluster/control/control_routes.h"
 #include "cluster/control/control_service.h"
+#include "cluster/control/json_types.h"
 #include "cluster/control/membership_follower.h"
 #include "cluster/test_signature.h"
 #include "cluster/topology.h"
@@ -41,8 +42,11 @@ class StoreRebuildTest : public testing::Test {
         clients.emplace_back(clock, servers, role, name), std::vector<Address>{{"control"}},
         NodeRecord{.name = name, .role = role, .address = {name, 1}},
         CachedMembership{*parse_membership_json<MembershipSnapshot>(format_membership_json(cache))},
-        MembershipFollowerCallbacks{.handle_change = [this] { handle_change(); },
-                                    .get_cluster_time = [] { return ClusterTime(100s); }});
+        MembershipFollowerCallbacks{
+            .handle_change = [this] { handle_change(); },
+            .get_cluster_time = [] { return ClusterTime(100s); },
+            .handle_refused_revocations =
+                [this](std::size_t count) { refused_ticket_count += count; }});
     clock.machines.push_back(&follower);
     clock.advance_by(2s);
     return follower;
@@ -53,6 +57,26 @@ class StoreRebuildTest : public testing::Test {
       operator_client.send_request({"control"}, Role::Control, {.target = target, .body = body}, 5s,
                                    callback);
     });
+  }
+
+  // Returns its cache.
+  MembershipSnapshot stop_last_node() {
+    MembershipSnapshot cache = followers.back().get_cache();
+    std::erase(clock.machines, &followers.back());
+    followers.pop_back();
+    return cache;
+  }
+
+  // Returns the HTTP status.
+  int send_node_request(Role role, const NodeName& name, const std::string& target,
+                        const std::string& body) {
+    servers[name] = {};
+    VirtualHttpClient& client = clients.emplace_back(clock, servers, role, name);
+    const auto response = clock.wait_for_callback<Result<HttpResponse>>([&](auto callback) {
+      client.send_request({"control"}, Role::Control, {.target = target, .body = body}, 5s,
+                          callback);
+    });
+    return response->status;
   }
 
   void put_stage(const StageRecord& stage) {
@@ -73,6 +97,7 @@ class StoreRebuildTest : public testing::Test {
   VirtualHttpClient::Servers servers;
   VirtualHttpClient operator_client{clock, servers, Role::Operator, "operator"};
   std::function<void()> handle_change = [] {};
+  std::size_t refused_ticket_count = 0;
   std::list<MemoryStore> stores;
   std::list<ControlService> services;
   std::list<VirtualHttpClient> clients;
@@ -157,7 +182,99 @@ TEST_F(StoreRebuildTest, AnUnsignedBackupRestoresItsRevocations) {
   backup.signed_copies.clear();
   rebuild_store();
   start_node(Role::Archive, "archive", backup);
-  VOXCAST_EXPECT_FAILURE("OPERATOR-4", [&] { EXPECT_EQ(get_stored().revoked_tickets.size(), 1U); });
+  EXPECT_EQ(get_stored().revoked_tickets.size(), 1U);
+}
+
+TEST_F(StoreRebuildTest, AnUnsignedBackupRestoresItsStagesButPutsNoneOnAir) {
+  for (const char* name : {"main", "side"}) put_stage({name, Live, ClusterTime(5s)});
+  MembershipSnapshot backup = take_backup();
+  backup.signed_copies.clear();
+  rebuild_store();
+  start_node(Role::Archive, "archive", backup);
+  EXPECT_EQ(send_node_request(Role::Archive, "new-archive", control_routes::restore_stage,
+                              format_membership_json(backup.membership.stages.at(0))),
+            200);
+  clock.advance_by(1s);
+  EXPECT_EQ(get_stored().stages.size(), 2U);
+  EXPECT_EQ(std::ranges::count(get_stored().stages, Live, &StageRecord::state), 0);
+}
+
+// As after the expiry of the signer's certificate, or the replacement of the CA.
+TEST_F(StoreRebuildTest, ABackupWhoseSignatureIsNoLongerValidRestoresItsRevocations) {
+  ASSERT_EQ(send_request(control_routes::revoke_tickets, R"(["refunded"])")->status, 200);
+  MembershipSnapshot backup = take_backup();
+  std::string& text = backup.signed_copies[0];
+  text[text.find("2D")] = '3';
+  rebuild_store();
+  start_node(Role::Archive, "archive", backup);
+  EXPECT_EQ(get_stored().revoked_tickets.size(), 1U);
+}
+
+TEST_F(StoreRebuildTest, ARelayWritesAnOperatorsRevocationToTheStoreAfterARestart) {
+  const SnapshotSigner signer = make_test_signer();
+  MembershipFollower& relay = start_node(Role::Relay, "relay");
+  ASSERT_TRUE(relay.add_signed_revocations(
+      {*format_signed_snapshot({.membership = {.revoked_tickets = {"refunded"}}}, signer)},
+      signer));
+  start_node(Role::Relay, "relay", stop_last_node());
+  EXPECT_EQ(get_stored().revoked_tickets, std::vector<std::string>{"refunded"});
+}
+
+TEST_F(StoreRebuildTest, AnEncodersOrArchiveNodesKeyCannotChangeAStageOrRevokeATicket) {
+  put_stage({"main", Live, ClusterTime(4s)});
+  const std::string old_copy = take_backup().signed_copies[0];
+  put_stage({"main", Hold, ClusterTime(5s)});
+  const StageRecord live_stage{"main", Live, ClusterTime(6s)};
+  const std::string unsigned_copy =
+      format_membership_json(MembershipSnapshot{.membership = {.stages = {live_stage}}});
+  for (const Role role : {Role::Encoder, Role::Archive}) {
+    const NodeName name(get_role_name(role));
+    start_node(role, name);
+    send_node_request(role, name, control_routes::finish_restore, "another id");
+    send_node_request(role, name, control_routes::restore_stage,
+                      format_membership_json(live_stage));
+    for (const std::string& copy : {old_copy, unsigned_copy})
+      send_node_request(role, name, control_routes::restore_signed_stage,
+                        dump_json(std::pair("main", copy)));
+    send_node_request(role, name, control_routes::revoke_tickets, R"(["paid"])");
+  }
+  clock.advance_by(1s);
+  EXPECT_EQ(get_stored().stages.at(0).state, Hold);
+  EXPECT_TRUE(get_stored().revoked_tickets.empty());
+}
+
+TEST_F(StoreRebuildTest, ARestartedEncoderRestoresALiveStageAndARevocationAfterARollback) {
+  put_stage({"main", Hold, ClusterTime(5s)});
+  start_node(Role::Encoder, "encoder");
+  const auto old_entries = stores.back().entries;
+  put_stage({"main", Live, ClusterTime(6s), 25});
+  ASSERT_EQ(send_request(control_routes::revoke_tickets, R"(["refunded"])")->status, 200);
+  clock.advance_by(1s);
+  const Membership expected = get_stored();
+
+  // The encoder stops after it has read the older store, and before it has restored anything.
+  const HttpHandler serve_request = servers["control"];
+  servers["control"] = [&](TimePoint now, const HttpRequest& request,
+                           const HttpResponder& respond) {
+    if (request.target == control_routes::poll_membership) serve_request(now, request, respond);
+  };
+  stores.back().entries = old_entries;
+  clock.advance_by(5s);
+  ASSERT_EQ(get_stored().stages.at(0).state, Hold);
+  const MembershipSnapshot cache = stop_last_node();
+  servers["control"] = serve_request;
+  EXPECT_TRUE(start_node(Role::Encoder, "encoder", cache).get_cache().stage_copies.empty());
+  EXPECT_TRUE(get_stored() == expected);
+}
+
+TEST_F(StoreRebuildTest, AnUnsignedBackupAfterTheNodesFirstStartIsReportedOnce) {
+  start_node(Role::Archive, "archive");
+  stop_last_node();
+  const MembershipFollower& archive =
+      start_node(Role::Archive, "archive", {.membership = {.revoked_tickets = {"refunded"}}});
+  clock.advance_by(10s);
+  EXPECT_TRUE(archive.is_connected());
+  EXPECT_EQ(refused_ticket_count, 1U);
 }
 
 TEST_F(StoreRebuildTest, TheClusterTimeFollowsTheEncodersReportsAndStopsAfterTheLast) {
