@@ -1,10 +1,13 @@
 #include "runtime/state_file_writer.h"
 
 #include <fcntl.h>
+#include <sys/stat.h>
 #include <unistd.h>
 
+#include <cstdio>
 #include <utility>
 
+#include "runtime/file.h"
 #include "runtime/file_descriptor.h"
 #include "runtime/state_file.h"
 
@@ -15,18 +18,62 @@ namespace {
 constexpr off_t reserve_margin = off_t{256} * 1024;
 constexpr off_t min_reserve_size = 4096;
 
-// Takes less than size if the disk has no more.
-void allocate_reserve(const std::filesystem::path& path, off_t size) {
-  const FileDescriptor file(open(path.c_str(), O_WRONLY | O_CREAT | O_CLOEXEC, 0600));
-  while (size >= min_reserve_size && posix_fallocate(file.get(), 0, size) == ENOSPC)
+// Allocates blocks beyond the end of the file: fewer than size needs if the disk has no more.
+// Returns false if the file system cannot do that.
+bool allocate_blocks(const FileDescriptor& file, off_t size) {
+  for (; size >= min_reserve_size; size -= size / 4) {
+    if (fallocate(file.get(), FALLOC_FL_KEEP_SIZE, 0, size) == 0) break;
+    if (errno != ENOSPC && errno != EDQUOT) return false;
+  }
+  return true;
+}
+
+// Both files get the blocks, since replace_with_reserve() exchanges them.
+void allocate_reserve(const std::filesystem::path& path, const std::filesystem::path& reserve_path,
+                      off_t size) {
+  const FileDescriptor reserve(open(reserve_path.c_str(), O_WRONLY | O_CREAT | O_CLOEXEC, 0666));
+  if (allocate_blocks(reserve, size)) {
+    allocate_blocks(FileDescriptor(open(path.c_str(), O_WRONLY | O_CLOEXEC)), size);
+    return;
+  }
+  while (size >= min_reserve_size && posix_fallocate(reserve.get(), 0, size) == ENOSPC)
     size -= size / 4;
 }
 
-Status write_with_reserve(const std::filesystem::path& path, std::string_view contents) {
+// Overwrites the reserve and exchanges it with path. That frees no block, so another program that
+// is filling the disk cannot take one. Returns false on a failure.
+bool replace_with_reserve(const std::filesystem::path& path,
+                          const std::filesystem::path& reserve_path, std::string contents) {
+  const FileDescriptor reserve(open(reserve_path.c_str(), O_WRONLY | O_NOFOLLOW | O_CLOEXEC));
+  struct stat attributes{};
+  // Another hard link may be a backup. After a power loss, the reserve must not have path's name.
+  if (fstat(reserve.get(), &attributes) != 0 || attributes.st_nlink != 1 ||
+      !sync_directory(path.parent_path()))
+    return false;
+  // Truncation would free the blocks.
+  const off_t padding_size = attributes.st_size - std::ssize(format_state_file(contents));
+  const std::string text =
+      format_state_file(contents.append(std::max<off_t>(padding_size, 0), ' '));
+  return write(reserve.get(), text.data(), text.size()) == std::ssize(text) &&
+         fsync(reserve.get()) == 0 &&
+         renameat2(AT_FDCWD, reserve_path.c_str(), AT_FDCWD, path.c_str(), RENAME_EXCHANGE) == 0 &&
+         sync_directory(path.parent_path());
+}
+
+Status write_with_reserve(const std::filesystem::path& path, const std::string& contents) {
   const std::filesystem::path reserve_path = path.string() + ".reserve";
-  Status status = write_state_file(path, contents);
+  const off_t reserve_size = std::ssize(contents) + reserve_margin;
+  // A new file frees the blocks of the old one, which a nearly full disk may not return.
+  std::error_code error;
+  const bool is_nearly_full =
+      std::cmp_less(std::filesystem::space(path, error).available, 2 * reserve_size);
+  Status status;
+  if (!is_nearly_full || !replace_with_reserve(path, reserve_path, contents))
+    status = write_state_file(path, contents);
+  if (!status && replace_with_reserve(path, reserve_path, contents)) status = {};
+  // For a file system that copies on write or cannot exchange files.
   if (!status && unlink(reserve_path.c_str()) == 0) status = write_state_file(path, contents);
-  allocate_reserve(reserve_path, std::ssize(contents) + reserve_margin);
+  allocate_reserve(path, reserve_path, reserve_size);
   return status;
 }
 

@@ -19,7 +19,8 @@ class StateFileWriter {
       : handle_error_(std::move(handle_error)) {}
   ~StateFileWriter() { retry_failed_writes(); }
 
-  // With uses_reserve, the file PATH.reserve holds space for writing path on a full disk.
+  // With uses_reserve, the file PATH.reserve holds space for writing path on a full disk. Spaces
+  // may then be appended to contents.
   void save_file(const std::filesystem::path& path, std::string contents,
                  bool uses_reserve = false);
   void retry_failed_writes();

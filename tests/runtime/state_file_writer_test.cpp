@@ -1,5 +1,6 @@
 #include "runtime/state_file_writer.h"
 
+#include <fcntl.h>
 #include <sched.h>
 #include <sys/mount.h>
 #include <sys/wait.h>
@@ -11,6 +12,7 @@
 #include <gtest/gtest.h>
 
 #include "core/time.h"
+#include "runtime/file_descriptor.h"
 #include "runtime/state_file.h"
 #include "runtime/temporary_directory.h"
 
@@ -48,6 +50,37 @@ int save_on_full_disk(const std::filesystem::path& directory) {
   return 0;
 }
 
+int save_beside_another_writer(const std::filesystem::path& directory) {
+  if (!mount_small_disk(directory)) return no_mount_exit_status;
+  StateFileWriter().save_file(directory / "state", "live", true);
+  const FileDescriptor filler(open((directory / "filler").c_str(), O_WRONLY | O_CREAT, 0600));
+  const std::string block(1 << 20, 'x');
+  const auto fill_disk = [&] { std::ignore = write(filler.get(), block.data(), block.size()); };
+  fill_disk();
+  const std::jthread other_writer([&](const std::stop_token& stop) {
+    while (!stop.stop_requested()) fill_disk();
+  });
+  for (std::size_t index = 0; index < 200; ++index) {
+    const std::string state = std::string(index % 3 * 20'000, '-') + std::to_string(index);
+    StateFileWriter().save_file(directory / "state", state, true);
+    const Result<StateFile> file = read_state_file(directory / "state");
+    if (!file || file->contents.substr(0, file->contents.find_last_not_of(' ') + 1) != state)
+      return 1;
+  }
+  return 0;
+}
+
+// run_test returns an exit status.
+void expect_success_in_child_process(int (*run_test)(const std::filesystem::path& directory)) {
+  const TemporaryDirectory directory;
+  const pid_t process_id = fork();
+  if (process_id == 0) _exit(run_test(directory.get_path()));
+  int status = 0;
+  ASSERT_EQ(waitpid(process_id, &status, 0), process_id);
+  if (WEXITSTATUS(status) == no_mount_exit_status) GTEST_SKIP() << "no user namespaces";
+  EXPECT_EQ(status, 0);
+}
+
 TEST(StateFileWriter, RepeatsAFailedWriteWithTheLatestContents) {
   const TemporaryDirectory directory;
   const std::filesystem::path path = directory.get_path() / "a/state";
@@ -67,13 +100,11 @@ TEST(StateFileWriter, RepeatsAFailedWriteWithTheLatestContents) {
 }
 
 TEST(StateFileWriter, SavesEachChangeOnAFullDisk) {
-  const TemporaryDirectory directory;
-  const pid_t process_id = fork();
-  if (process_id == 0) _exit(save_on_full_disk(directory.get_path()));
-  int status = 0;
-  ASSERT_EQ(waitpid(process_id, &status, 0), process_id);
-  if (WEXITSTATUS(status) == no_mount_exit_status) GTEST_SKIP() << "no user namespaces";
-  EXPECT_EQ(status, 0);
+  expect_success_in_child_process(save_on_full_disk);
+}
+
+TEST(StateFileWriter, SavesEachChangeWhileAnotherProgramKeepsTheDiskFull) {
+  expect_success_in_child_process(save_beside_another_writer);
 }
 
 }  // namespace
