@@ -44,11 +44,13 @@ class RevocationTransferTest : public AccessFixture {
         followers[name]->add_signed_revocations({*format_signed_snapshot(copy, signer)}, signer));
   }
 
-  // Joins as soon as the starting relay decides requests.
+  // Joins as soon as the starting relay admits a viewer.
   TestViewer& join_starting_relay(const NodeName& name, const std::string& ticket) {
-    while (!relays[name]->get_timebase().is_synchronized()) network.run_for(1ms);
     TestViewer& viewer = connect_peer(name);
-    EXPECT_NE(request_join(viewer, {.ticket = ticket}), JoinResult::Unavailable);
+    for (int attempt = 0; attempt < 1000; ++attempt) {
+      if (request_join(viewer, {.ticket = ticket}) == JoinResult::Admitted) return viewer;
+    }
+    ADD_FAILURE() << name << " does not admit " << ticket;
     return viewer;
   }
 
@@ -72,12 +74,14 @@ TEST_F(RevocationTransferTest, ARelayWithAnOldDiskSendsARevokedTicketNoFrame) {
   while (ids.size() < max_revoked_ticket_count)
     ids.insert(std::string(31, 'x') + std::to_string(ids.size()));
   revoke_tickets("encoder", ids);
-  drop_messages(
-      {MessageType::RevocationRequest, MessageType::RevocationPage, MessageType::RevocationStatus},
-      0.1);
+  drop_messages({MessageType::RevocationPage});
   start_with_empty_list("relay-0");
   TestViewer& viewer = join_starting_relay("relay-0", ticket);
   TestViewer& bystander = add_viewer("relay-0");
+  network.run_for(1s);
+  drop_messages(
+      {MessageType::RevocationRequest, MessageType::RevocationPage, MessageType::RevocationStatus},
+      0.1);
   network.run_for(4s);
   EXPECT_TRUE(viewer.frames.empty());
   EXPECT_EQ(viewer.denial_cause, JoinResult::TicketRevoked);
