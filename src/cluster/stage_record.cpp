@@ -153,6 +153,8 @@ StageRecord merge_old_stage_copy(const StageRecord* stored, StageRecord copy) {
     while (!changes.empty() && changes.back().state == StageState::Live) changes.pop_back();
     copy.state_change_time = changes.empty() ? ClusterTime() : changes.back().time;
     copy.state = copy.state_change_time == ClusterTime() ? StageState::Hold : changes.back().state;
+    copy.has_estimated_time =
+        !changes.empty() && changes.back().accuracy == TimeAccuracy::Estimated;
     // Marks a stage that was added on air as an operator's.
     if (stored == nullptr && is_from_configuration(copy)) copy.settings_change_time += 1us;
   }

@@ -17,6 +17,7 @@ void ShowBoundary::record_change(StageState previous_state, StageState state,
   if (state == StageState::Rehearsal || state == StageState::Ended ||
       previous_state == StageState::Ended) {
     end_time = change_time;
+    start_time = std::min(start_time, change_time - 1us);  // An estimate may be in the future.
   }
   if (state == StageState::Live && start_time < end_time) start_time = change_time;
 }

@@ -34,7 +34,8 @@ struct StageStateChange {
 struct ShowBoundary {
   // When the stage last entered Rehearsal, or entered or left Ended.
   ClusterTime end_time;
-  // When it first went Live from end_time on. Before end_time until then.
+  // When it first went Live from end_time on. Before end_time until then. If no node had the
+  // cluster time, it is extrapolated with a wall clock, as the expiry of tickets is.
   ClusterTime start_time;
   bool operator==(const ShowBoundary&) const = default;
   static auto get_fields(auto& self) { return std::tie(self.end_time, self.start_time); }

@@ -25,13 +25,17 @@ Task<Status> ClusterTimeRecord::store_time(ClusterTime time) {
 }
 
 Task<Result<ClusterTime>> ClusterTimeRecord::estimate_time() {
+  return extrapolate_time(max_extrapolation);
+}
+
+Task<Result<ClusterTime>> ClusterTimeRecord::extrapolate_time(Duration max_age) {
   const Transaction read{.reads = {{store_keys::cluster_time_key}}};
   const Result<TransactionResult> result = co_await store_.await_transaction(read);
   VOXCAST_CO_RETURN_IF_ERROR(result);
   if (result->reads[0].empty()) co_return ClusterTime();
-  co_return convert_json(result->reads[0][0].value, [this](const nlohmann::json& json) {
+  co_return convert_json(result->reads[0][0].value, [&](const nlohmann::json& json) {
     const Duration age = read_wall_time() - Duration(json.at("wall_time_us").get<Duration::rep>());
-    return json.at("time").get<ClusterTime>() + std::clamp(age, Duration(), max_extrapolation);
+    return json.at("time").get<ClusterTime>() + std::clamp(age, Duration(), max_age);
   });
 }
 

@@ -178,7 +178,12 @@ Task<Status> ControlService::change_membership(HttpRequest request) {
   if (request.target == control_routes::put_stage) {
     const auto change = parse_membership_json<StageStateRequest>(request.body);
     VOXCAST_CO_RETURN_IF_ERROR(change);
-    co_return co_await membership_store_.put_stage(change->stage, change->expected_change_time);
+    Result<ClusterTime> extrapolated_time = ClusterTime();
+    if (change->stage.has_estimated_time)
+      extrapolated_time = co_await time_record_.extrapolate_time();
+    VOXCAST_CO_RETURN_IF_ERROR(extrapolated_time);
+    co_return co_await membership_store_.put_stage(change->stage, change->expected_change_time,
+                                                   *extrapolated_time);
   }
   const bool resets_time = request.target == control_routes::reset_stage_time;
   if (request.target == control_routes::put_stage_settings || resets_time) {

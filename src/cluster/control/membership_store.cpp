@@ -154,7 +154,8 @@ Task<Status> MembershipStore::restore_records(MembershipSnapshot lost) {
 }
 
 Task<Status> MembershipStore::put_stage(StageRecord stage,
-                                        std::optional<ClusterTime> expected_change_time) {
+                                        std::optional<ClusterTime> expected_change_time,
+                                        ClusterTime min_start_time) {
   const Result<StoredStage> stored = co_await read_stage(stage.name);
   VOXCAST_CO_RETURN_IF_ERROR(stored);
   StageRecord changed = stored->record;
@@ -176,6 +177,8 @@ Task<Status> MembershipStore::put_stage(StageRecord stage,
   } else {
     record_state_change(changed, stage.state, stage.state_change_time);
   }
+  if (changed.show.start_time == stage.state_change_time)
+    changed.show.start_time = std::max(changed.show.start_time, min_start_time);
   // A new stage that is added on air has no earlier show.
   if (stored->revision == 0 && stage.state == StageState::Live) changed.show = {};
   update_settings(changed, stage, stage.state_change_time);

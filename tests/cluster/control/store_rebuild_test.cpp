@@ -167,6 +167,38 @@ TEST_F(StoreRebuildTest, AnEncodersOldDiskAloneDoesNotPutAStageOnAir) {
   VOXCAST_EXPECT_FAILURE("W5", [&] { EXPECT_NE(get_stored().stages.at(0).state, Live); });
 }
 
+TEST_F(StoreRebuildTest, AnEncoderRestoresAnEstimatedLiveStateAfterARelayHasRestoredTheStage) {
+  put_stage({.name = "side", .state_change_time = ClusterTime(1us), .has_estimated_time = true});
+  const MembershipSnapshot disk = take_backup();
+  rebuild_store();
+  start_node(Role::Relay, "relay", disk);
+  ASSERT_EQ(get_stored().stages.at(1).state, Hold);
+  start_node(Role::Encoder, "encoder", disk);
+  EXPECT_EQ(get_stored().stages.at(1).state, Live);
+}
+
+TEST_F(StoreRebuildTest, AShowThatStartsWithoutAClusterTimeFollowsTheExpiryOfEarlierTickets) {
+  put_stage({"main", Live, ClusterTime(400s)});
+  ASSERT_EQ(send_node_request(Role::Encoder, "encoder", control_routes::report_cluster_time,
+                              dump_json(ClusterTime(500s))),
+            200);
+  clock.advance_by(60s);
+  ClusterTime time(502s);
+  for (const StageState state : {Rehearsal, Live})
+    put_stage({.name = "main",
+               .state = state,
+               .state_change_time = time += 1us,
+               .has_estimated_time = true});
+  const ClusterTime start_time = take_backup().membership.stages.at(0).show.start_time;
+  EXPECT_NEAR(to_seconds(start_time.time_since_epoch()), 560, 1);
+
+  // The cluster time may continue from before the extrapolated one.
+  put_stage({"main", Rehearsal, ClusterTime(510s)});
+  put_stage({"main", Live, ClusterTime(520s)});
+  EXPECT_EQ(take_backup().membership.stages.at(0).show,
+            (ShowBoundary{ClusterTime(510s), ClusterTime(520s)}));
+}
+
 TEST_F(StoreRebuildTest, ANodeKeepsAVerifiableStateAcrossARestartAndARebuild) {
   put_stage({"main", Hold, ClusterTime(5s)});
   const MembershipSnapshot cache = start_node(Role::Relay, "relay").get_cache();
