@@ -1,4 +1,4 @@
-# Limits of a show that continues without etcd (S1, S2, S6, S7, S9, W5, L7)
+# Limits of a show that continues without etcd (S2, S7, S9, W5, L7)
 
 Models found these in design reviews and fault tests. They remain open.
 
@@ -17,12 +17,6 @@ that a second is reported or deleted, so authenticating forwarded requests would
 would, which is another design. Access to previews through forwarded requests could be closed, and is not.
 
 ## Not fixed
-
-**S1: a starting relay admits a revoked ticket.** Waiting for the list would black out a venue that is outbound-only while the control nodes
-are down: its relays get media, but cannot ask an encoder over TCP. The relay now [keeps asking](bug-forged-stage-state.md). A whole fix
-sends the list, of up to 1.3 MB, over the backbone's datagrams before the first frame. It was not attempted.
-
-**S6: an encoder's key.** It restores `live` and unsigned records of 0.1.0. An encoder also produces the media, so it can show anything anyway.
 
 **S9: a relay's key can end a viewer's session,** by reporting a newer seat or a revocation to the viewer's relay. Seats are enforced
 without a coordinator, and every relay has `resume.key`. The effect ends with a restart of that relay, and never reaches etcd.

@@ -1,5 +1,6 @@
 #include "core/stage_state.h"
 
+#include <algorithm>
 #include <array>
 
 #include "core/enum_names.h"

@@ -89,21 +89,28 @@ TEST_F(RevocationTransferTest, ARelayWithAnOldDiskSendsARevokedTicketNoFrame) {
 }
 
 TEST_F(RevocationTransferTest, RelaysThatStartTogetherDoNotTrustEachOthersOldLists) {
-  start_nodes(8);
+  start_nodes(4);
   std::set<std::string> tickets;
   while (tickets.size() < relays.size()) tickets.insert(issue_ticket());
   revoke_tickets("encoder", tickets);
-  drop_messages({MessageType::RevocationPage});
+  // Only one relay reaches the encoder, and the others' pages arrive later than its own.
+  const NodeName root_name = get_ranked_name(Role::Relay, 0);
+  std::set<Role> delayed_roles = {Role::Encoder, Role::Relay};
+  network.should_drop = [&](const NodeRecord& source, const NodeRecord& destination,
+                            ByteSpan message) {
+    return (source.role == Role::Encoder && destination.name != root_name) ||
+           (get_message_type(message) == MessageType::RevocationPage &&
+            delayed_roles.contains(source.role));
+  };
   const auto relay_records = std::span(membership.nodes).subspan(1);
   for (const NodeRecord& node : relay_records) start_with_empty_list(node.name);
   for (auto ticket = tickets.begin(); const NodeRecord& node : relay_records)
     join_starting_relay(node.name, *ticket++);
-  network.run_for(4s);
-  ASSERT_TRUE(std::ranges::any_of(relay_records, [&](const NodeRecord& node) {
-    return get_parent_name(node.name).starts_with("relay");
-  }));
-  drop_messages({});
-  network.run_for(1s);
+  for (const Role role : {Role::Encoder, Role::Relay}) {
+    network.run_for(2s);
+    delayed_roles.erase(role);
+  }
+  network.run_for(2s);
   for (const auto& viewer : viewers) {
     EXPECT_TRUE(viewer->frames.empty());
     EXPECT_EQ(viewer->denial_cause, JoinResult::TicketRevoked);

@@ -260,6 +260,7 @@ TEST_F(ControlServiceTest, ACertificateAllowsOnlyItsOwnRecord) {
   EXPECT_EQ(request_status(Role::Viewer, "", control_routes::poll_membership, ""), 403);
   EXPECT_EQ(put_stage(Role::Encoder, {"other"}), 403);
   const std::string stage = format_membership_json(StageRecord{"other"});
+  ASSERT_EQ(request_status(Role::Archive, "control", control_routes::finish_restore, "id"), 200);
   for (const Role role : {Role::Rig, Role::Relay, Role::Archive})
     EXPECT_EQ(request_status(role, "control", control_routes::restore_stage, stage), 403);
 }
