@@ -142,6 +142,27 @@ TEST_F(PcmPipeTest, ClipsOnOneDescriptorArePlayedInFull) {
   }
 }
 
+TEST_F(PcmPipeTest, RealTimeWriterIsCurrentAfterASlowLink) {
+  constexpr std::size_t block_size = 4 * std::size_t{audio_packet_frame_count};
+  for (const std::size_t max_size : {block_size / 2, block_size / 20, block_size * 3 / 4}) {
+    SCOPED_TRACE(max_size);
+    run_blocks(100, 1);
+    run_blocks(900, 1, max_size);
+    expect_current_tone(run_blocks(200, 1).back());
+  }
+}
+
+TEST_F(PcmPipeTest, RealTimeWriterIsCurrentAfterCatchingUpSlowly) {
+  run_blocks(100, 1);
+  run_blocks(300, 1, 0);
+  expect_current_tone(run_blocks(1400, 1, 5 * std::size_t{audio_packet_frame_count}).back());
+}
+
+TEST_F(PcmPipeTest, WriterAtTwiceRealTimeLosesNothing) {
+  const std::vector<AudioBlock> blocks = run_blocks(400, 2);
+  EXPECT_NEAR(get_block_number(blocks.back()), 400, 2);
+}
+
 TEST_F(PcmPipeTest, RealTimeWriterIsCurrentAfterCatchingUpInBursts) {
   run_blocks(100, 1);
   run_blocks(300, 1, 0);

@@ -28,9 +28,10 @@ constexpr std::size_t min_paced_block_count = 10;
 constexpr int window_block_count = 25;
 // A window with more input is part of a burst.
 constexpr std::size_t max_real_time_input = 4 * window_block_count * audio_packet_frame_count;
+constexpr std::size_t max_steady_growth = 10 * frames_per_millisecond;  // Of the queue in a window.
 // The first of these windows may hold the end of a burst.
 constexpr int min_real_time_window_count = 2;
-// After this many real-time windows, a writer has caught up.
+// After this many real-time windows without an underrun, a writer has caught up.
 constexpr int caught_up_window_count = 20;
 constexpr double correction_time_frames = 5.0 * audio_sample_rate_hz;
 
@@ -57,7 +58,10 @@ class PcmStreamSource : public AudioSource {
       was_real_time_ = false;
     }
     fill_queue();
-    if (queue_.size() < min_level) return false;
+    if (queue_.size() < min_level) {
+      record_underrun();
+      return false;
+    }
     adjust_rate();
     return resampler_.read_block(ratio_, output);
   }
@@ -74,6 +78,13 @@ class PcmStreamSource : public AudioSource {
   void add_stale_blocks(std::size_t block_count) {
     stale_frame_count_ += block_count * audio_packet_frame_count;
     owed_frame_count_ += block_count * audio_packet_frame_count;
+  }
+
+  // A slow link owes the sound of its underruns too. restart_playback() accounts for a stall.
+  void record_underrun() {
+    steady_window_count_ = 0;
+    if (input_block_count_ > 0 && idle_block_count_ < min_stall_block_count)
+      owed_frame_count_ += audio_packet_frame_count;
   }
 
   bool is_full() const {
@@ -131,16 +142,28 @@ class PcmStreamSource : public AudioSource {
     const Window window = std::exchange(window_, {});
     ratio_ = 1;
     if (window.has_blocked_writer || window.input_frame_count > max_real_time_input) {
-      real_time_window_count_ = 0;
+      real_time_window_count_ = steady_window_count_ = 0;
     } else if (window.input_frame_count > 0) {
-      if (++real_time_window_count_ == caught_up_window_count) owed_frame_count_ = 0;
+      const bool is_growing = window.lowest_level > previous_lowest_level_ + max_steady_growth;
+      previous_lowest_level_ = window.lowest_level;
+      ++real_time_window_count_;
+      if (++steady_window_count_ == caught_up_window_count) owed_frame_count_ = 0;
       if (window.lowest_level <= max_level) {
         ratio_ -=
             (static_cast<double>(window.lowest_level) - target_level) / correction_time_frames;
       } else if (is_real_time()) {
-        remove_frames(window.lowest_level - target_level);
+        cut_backlog(window.lowest_level - target_level, is_growing);
       }
     }
+  }
+
+  // A queue that keeps growing beyond what the writer owes is that of a faster writer.
+  void cut_backlog(std::size_t frame_count, bool is_growing) {
+    if (is_growing && frame_count > owed_frame_count_) return;
+    remove_frames(frame_count);
+    owed_frame_count_ -= std::min(owed_frame_count_, frame_count);
+    previous_lowest_level_ = target_level;
+    steady_window_count_ = 0;
   }
 
   void remove_frames(std::size_t frame_count) {
@@ -173,9 +196,11 @@ class PcmStreamSource : public AudioSource {
   Resampler resampler_;
   double ratio_ = 1;
   Window window_;
-  int real_time_window_count_ = 0;     // With input, since the last burst, gap or writer.
-  std::size_t input_block_count_ = 0;  // Since the last gap or writer.
-  bool was_real_time_ = false;         // At the last gap.
+  std::size_t previous_lowest_level_ = 0;  // Of the last window with input and no burst.
+  int real_time_window_count_ = 0;         // With input, since the last burst, gap or writer.
+  int steady_window_count_ = 0;            // With input, since the last burst or underrun.
+  std::size_t input_block_count_ = 0;      // Since the last gap or writer.
+  bool was_real_time_ = false;             // At the last gap.
 };
 
 }  // namespace
