@@ -14,3 +14,9 @@ CLIENT-9 and CLIENT-11; found by an independent tester (a model) of the clients 
 - **Test.** `RigCalibratorTest.FollowsACameraThroughAGrossExposureError`, `LowersAGainThatSaturatesTheWholeImage`,
   `RecoversFromACorrectionThatHasRunAway` and `OnlyATurnedCameraIsMisalignedAndOnlyUntilItIsPutBackSlow`. Both scripts pass.
   CLIENT-11's is intermittent: 6 of 6 rounds passed, while the build before failed its first.
+
+## Two rigs after one was put back
+
+A lead of an independent tester (a model): with only two rigs, the performer was 24 mm off 10 s after a turned camera was put back. Neither
+is a majority, so both had moved. The error does not last: in 5 of 6 runs it was 21 to 23 mm after 10 s, and in all it was under 8 mm after 20 s,
+against 5 to 6 mm before the turn.

@@ -14,6 +14,12 @@ constexpr std::size_t quorum_divisor = 4;
 constexpr int hysteresis_divisor = 10;
 // A rig whose images are closer together than this share of a frame interval has a faster camera.
 constexpr double max_fast_interval_ratio = 0.7;
+// Of two images that are equally near to a frame, the earlier is used. In camera intervals.
+constexpr double early_image_preference = 0.05;
+// Camera intervals within this ratio of each other count as equal.
+constexpr double min_equal_interval_ratio = 0.9;
+constexpr Duration max_genlock_error = 2ms;
+constexpr std::size_t max_exposure_count = 64;
 
 }  // namespace
 
@@ -22,7 +28,15 @@ FrameMatcher::FrameMatcher(double frame_rate_hz, Duration max_rig_wait)
 
 bool FrameMatcher::add_image(TimePoint now, const NodeName& rig_name, ClusterTime capture_time,
                              RigImage image) {
-  if (is_between_frames(rig_name, capture_time)) {
+  const auto known_rig = rigs_.find(rig_name);
+  const Duration camera_interval =
+      known_rig == rigs_.end() ? 0us : capture_time - known_rig->second.last_capture_time;
+  const bool is_skipped = is_between_frames(rig_name, capture_time);
+  if (find_exposure(capture_time) == nullptr) {
+    recent_exposures_.push_back({capture_time, is_skipped});
+    if (recent_exposures_.size() > max_exposure_count) recent_exposures_.pop_front();
+  }
+  if (is_skipped) {
     rigs_[rig_name].last_capture_time = capture_time;
     return true;
   }
@@ -35,7 +49,7 @@ bool FrameMatcher::add_image(TimePoint now, const NodeName& rig_name, ClusterTim
     rig.record_frame(now + max_rig_wait_ / hysteresis_divisor <= deadline);
   }
   if (frame == nullptr) return false;
-  frame->images.try_emplace(rig_name, TimedImage{capture_time, std::move(image)});
+  frame->images.try_emplace(rig_name, TimedImage{capture_time, camera_interval, std::move(image)});
   if (has_quorum(*frame)) {
     frame->timing.deadline = std::min(frame->timing.deadline, now + max_rig_wait_);
   }
@@ -73,13 +87,46 @@ bool FrameMatcher::is_between_frames(const NodeName& rig_name, ClusterTime captu
   const auto rig = rigs_.find(rig_name);
   if (rig == rigs_.end() || (!last_frame_ && pending_frames_.empty())) return false;
   const Duration camera_interval = capture_time - rig->second.last_capture_time;
-  if (camera_interval <= 0us || camera_interval > max_fast_interval_ratio * frame_interval_)
+  if (camera_interval <= 0us || camera_interval > min_equal_interval_ratio * frame_interval_)
     return false;
+  if (const Exposure* exposure = find_exposure(capture_time)) return exposure->is_between_frames;
+  if (camera_interval > max_fast_interval_ratio * frame_interval_) return false;
   const ClusterTime frame_time =
-      (last_frame_ ? *last_frame_ : pending_frames_.front().timing).nominal_time;
-  const double offset_s =
-      std::remainder(to_seconds(capture_time - frame_time), to_seconds(frame_interval_));
+      last_frame_ ? phase_time_ : pending_frames_.front().timing.nominal_time;
+  const double offset_s = std::remainder(
+      to_seconds(capture_time - frame_time) + early_image_preference * to_seconds(camera_interval),
+      to_seconds(frame_interval_));
+  // Jitter must not discard both of the images around a frame's time.
+  const Exposure* previous = find_exposure(rig->second.last_capture_time);
+  if (previous != nullptr && previous->is_between_frames && offset_s >= 0 &&
+      offset_s < to_seconds(camera_interval))
+    return false;
   return std::abs(offset_s) > to_seconds(camera_interval) / 2;
+}
+
+const FrameMatcher::Exposure* FrameMatcher::find_exposure(ClusterTime capture_time) const {
+  const auto exposure = std::ranges::find_if(recent_exposures_, [&](const Exposure& candidate) {
+    return std::chrono::abs(candidate.capture_time - capture_time) <= max_genlock_error;
+  });
+  return exposure == recent_exposures_.end() ? nullptr : &*exposure;
+}
+
+// Faster cameras can match any exposure of the slowest ones that keep the stage's rate, but not the
+// reverse. Returns the median capture time of those.
+std::optional<ClusterTime> FrameMatcher::find_slowest_camera_time(const PendingFrame& frame) const {
+  std::multimap<Duration, ClusterTime> times_by_interval;
+  for (const auto& [name, image] : frame.images) {
+    if (min_equal_interval_ratio * image.camera_interval <= frame_interval_)
+      times_by_interval.emplace(image.camera_interval, image.capture_time);
+  }
+  std::vector<ClusterTime> times;
+  for (const auto& [interval, time] : times_by_interval) {
+    if (interval >= min_equal_interval_ratio * times_by_interval.rbegin()->first)
+      times.push_back(time);
+  }
+  if (times.empty()) return std::nullopt;
+  std::ranges::sort(times);
+  return times[times.size() / 2];
 }
 
 FrameMatcher::PendingFrame* FrameMatcher::find_or_add_frame(TimePoint now,
@@ -131,6 +178,7 @@ CapturedFrame FrameMatcher::take_oldest_frame() {
   std::ranges::sort(capture_times);
   frame.capture_time = capture_times.front();
   last_frame_ = {capture_times[capture_times.size() / 2], pending.timing.deadline};
+  phase_time_ = find_slowest_camera_time(pending).value_or(last_frame_->nominal_time);
   return frame;
 }
 

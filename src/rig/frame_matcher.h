@@ -1,5 +1,6 @@
 #pragma once
 
+#include <deque>
 #include <map>
 #include <optional>
 #include <vector>
@@ -35,7 +36,13 @@ class FrameMatcher {
  private:
   struct TimedImage {
     ClusterTime capture_time;
+    Duration camera_interval;  // Since the rig's previous image.
     RigImage image;
+  };
+  // The first image of an exposure decides for all genlocked cameras whether it is used.
+  struct Exposure {
+    ClusterTime capture_time;
+    bool is_between_frames;
   };
   struct FrameTiming {
     ClusterTime nominal_time;
@@ -56,6 +63,8 @@ class FrameMatcher {
     void record_frame(bool is_on_time);
   };
 
+  const Exposure* find_exposure(ClusterTime capture_time) const;
+  std::optional<ClusterTime> find_slowest_camera_time(const PendingFrame& frame) const;
   PendingFrame* find_or_add_frame(TimePoint now, ClusterTime capture_time);
   bool has_quorum(const PendingFrame& frame) const;
   bool is_complete(const PendingFrame& frame) const;
@@ -66,6 +75,8 @@ class FrameMatcher {
   std::map<NodeName, RigState> rigs_;
   std::vector<PendingFrame> pending_frames_;  // Sorted by nominal time.
   std::optional<FrameTiming> last_frame_;
+  ClusterTime phase_time_;  // In last_frame_. Faster cameras' images are selected around its phase.
+  std::deque<Exposure> recent_exposures_;
   ClusterTime last_capture_time_ = ClusterTime::min();
 };
 

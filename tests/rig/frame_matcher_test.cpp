@@ -102,33 +102,74 @@ TEST(FrameMatcherTest, GroupsRigsWithoutGenlock) {
   expect_frames(std::span(frames).subspan(10, 280), rig_count, 85ms);
 }
 
+struct GenlockedFrameCounts {
+  int frame_count = 0, late_count = 0, mixed_count = 0;
+};
+
+// Counts the 10 s that follow the first second. Camera i takes every divisors[i]-th exposure of
+// base_rate_hz, and so starts later than a faster one.
+GenlockedFrameCounts match_genlocked_cameras(double stage_rate_hz, int base_rate_hz,
+                                             const std::vector<int>& divisors) {
+  FrameMatcher matcher(stage_rate_hz, max_wait);
+  GenlockedFrameCounts counts;
+  for (int index = 0; index < 11 * base_rate_hz; ++index) {
+    const Duration time = from_seconds(1.0 * index / base_rate_hz);
+    const bool is_counted = index >= base_rate_hz;
+    for (int camera = 0; camera < std::ssize(divisors); ++camera) {
+      if ((index + 1) % divisors[camera] != 0) continue;
+      RigImage image{{.width = static_cast<std::uint16_t>(index)}};
+      const ClusterTime capture_time(time + (index * 7 + camera * 3) % 11 * 20us);
+      counts.late_count +=
+          !matcher.add_image(TimePoint(time), std::to_string(camera), capture_time, image) &&
+          is_counted;
+      while (const std::optional<CapturedFrame> frame = matcher.poll_frame(TimePoint(time))) {
+        counts.frame_count += is_counted;
+        counts.mixed_count += is_counted && std::ranges::count(frame->images, frame->images[0]) !=
+                                                std::ssize(divisors);
+      }
+    }
+  }
+  return counts;
+}
+
 TEST(FrameMatcherTest, FasterCamerasGiveTheStagesRateAndSimultaneousImages) {
   for (const int camera_rate_hz : {60, 90, 120}) {
     for (const int camera_count : {1, 3}) {
-      FrameMatcher matcher(30, max_wait);
-      int frame_count = 0, late_count = 0, mixed_count = 0;
-      for (int index = 0; index < 11 * camera_rate_hz; ++index) {
-        const Duration time = from_seconds(1.0 * index / camera_rate_hz);
-        const bool is_counted = index >= camera_rate_hz;
-        for (int camera = 0; camera < camera_count; ++camera) {
-          RigImage image{{.width = static_cast<std::uint16_t>(index)}};
-          const ClusterTime capture_time(time + (index * 7 + camera * 3) % 11 * 20us);
-          late_count +=
-              !matcher.add_image(TimePoint(time), std::to_string(camera), capture_time, image) &&
-              is_counted;
-          while (const std::optional<CapturedFrame> frame = matcher.poll_frame(TimePoint(time))) {
-            frame_count += is_counted;
-            mixed_count +=
-                is_counted && std::ranges::count(frame->images, frame->images[0]) != camera_count;
-          }
-        }
-      }
+      const auto counts = match_genlocked_cameras(30, camera_rate_hz, std::vector(camera_count, 1));
       SCOPED_TRACE(testing::Message() << camera_count << " at " << camera_rate_hz);
-      EXPECT_NEAR(frame_count, 300, 1);
-      EXPECT_EQ(late_count, 0);
-      EXPECT_EQ(mixed_count, 0);
+      EXPECT_NEAR(counts.frame_count, 300, 1);
+      EXPECT_EQ(counts.late_count, 0);
+      EXPECT_EQ(counts.mixed_count, 0);
     }
   }
+}
+
+TEST(FrameMatcherTest, GenlockedCamerasGiveSimultaneousImagesAtAnyRate) {
+  for (const int stage_rate_hz : {20, 21, 24, 25, 30, 35, 60}) {
+    for (int camera_rate_hz = stage_rate_hz; camera_rate_hz <= 120; ++camera_rate_hz) {
+      const auto counts = match_genlocked_cameras(stage_rate_hz, camera_rate_hz, {1, 1, 1});
+      SCOPED_TRACE(testing::Message() << camera_rate_hz << " on " << stage_rate_hz);
+      EXPECT_GE(counts.frame_count, 7 * stage_rate_hz);
+      EXPECT_EQ(counts.late_count, 0);
+      EXPECT_EQ(counts.mixed_count, 0);
+    }
+  }
+}
+
+TEST(FrameMatcherTest, FasterCamerasUseTheExposuresOfASlowerOne) {
+  for (const int divisor : {2, 3, 4}) {
+    for (const std::vector<int>& divisors : {std::vector{1, 1, 1, divisor}, {divisor, 1, 1, 1}}) {
+      const auto counts = match_genlocked_cameras(30, 30 * divisor, divisors);
+      SCOPED_TRACE(testing::PrintToString(divisors));
+      EXPECT_NEAR(counts.frame_count, 300, 1);
+      EXPECT_EQ(counts.late_count, 0);
+      EXPECT_EQ(counts.mixed_count, 0);
+    }
+  }
+}
+
+TEST(FrameMatcherTest, ACameraThatIsSlowerThanTheStageDoesNotSlowFasterOnes) {
+  EXPECT_NEAR(match_genlocked_cameras(30, 120, {2, 2, 2, 5}).frame_count, 300, 1);
 }
 
 }  // namespace
