@@ -128,12 +128,32 @@ SuffixKinds infer_suffix_kinds(const std::vector<fs::path>& paths) {
   return kinds;
 }
 
+// A hyphen is a minus sign if the next name has a zero in its position, as in a-1, a-2, a0.
+void reverse_negative_numbers(std::vector<fs::path>& paths) {
+  static const std::regex zero_pattern(R"((|.*?\D)0+(?:[.,]0+)?\D*)"), negative_pattern(R"(-\d.*)");
+  for (auto end = paths.begin(); end != paths.end(); ++end) {
+    const std::string zero_name = end->stem();
+    std::smatch match;
+    if (!std::regex_match(zero_name, match, zero_pattern)) continue;
+    const auto is_negative = [&](const fs::path& path) {
+      const std::string name = path.stem();
+      return name.starts_with(match.str(1)) &&
+             std::regex_match(name.substr(match.length(1)), negative_pattern);
+    };
+    const std::reverse_iterator last(end);
+    std::reverse(last, std::find_if_not(last, paths.rend(), is_negative));
+  }
+}
+
 Result<std::vector<fs::path>> order_frames(const std::vector<fs::path>& paths) {
   const SuffixKinds kinds = infer_suffix_kinds(paths);
   std::vector<fs::path> sorted = sort_naturally(paths, kinds, SuffixKind::Index);
   const std::vector<fs::path> as_fractions = sort_naturally(paths, kinds, SuffixKind::Fraction);
   const auto [first, second] = std::ranges::mismatch(sorted, as_fractions);
-  if (first == sorted.end()) return sorted;
+  if (first == sorted.end()) {
+    reverse_negative_numbers(sorted);
+    return sorted;
+  }
   return make_error(ErrorCode::InvalidInput,
                     fmt::format("the order of {} and {} is ambiguous, since the digits after the "
                                 "point may be a fraction or an index; pad them to one length",

@@ -216,6 +216,16 @@ TEST_F(PlySequenceTest, DistantPlaceholdersMayMergeAFewPoints) {
   EXPECT_GT(summary->voxel_count, 1900U);
 }
 
+TEST_F(PlySequenceTest, NegativeFrameNumbersPrecedeZero) {
+  for (const std::vector<std::string>& names :
+       {std::vector<std::string>{"-10", "-2", "-1", "0", "1"},
+        {"a.-002", "a.-001", "a.0000", "a.0001", "b-2", "b-1", "b0"},
+        {"take-1", "take-2", "take3"},
+        {"1-1", "1-2", "10"}}) {
+    EXPECT_EQ(*list_names(names), names);
+  }
+}
+
 TEST_F(PlySequenceTest, ASequenceMayTravelFarFromItsFirstFrame) {
   const std::vector<double> positions = {0, 10'000, 20'000, 20'001, 0, 5'000'000};
   for (const double x : positions) {

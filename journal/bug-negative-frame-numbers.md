@@ -1,0 +1,8 @@
+# Negative frame numbers were encoded in reverse
+
+- **Found by:** An independent tester (a model) of the clients and connectors.
+- **Symptom:** Frames -2, -1, 0 were ordered -1, -2, 0.
+- **Cause:** A hyphen was always a separator.
+- **Fix:** It is a minus sign if the directory has the same name with a zero in its position.
+- **Cost and limits:** A sequence without a frame 0 is still ordered by magnitude, since its names look like `frame-1`, `frame-2`.
+- **Test:** `PlySequenceTest.NegativeFrameNumbersPrecedeZero` failed without the fix.
