@@ -45,7 +45,7 @@ void visit_rig_fields(ConfigFieldVisitor& visitor, RigConfig& rig) {
 void visit_encoder_fields(ConfigFieldVisitor& visitor, EncoderConfig& encoder) {
   visitor.visit_integer("thread_count", encoder.thread_count, thread_count_range);
   visitor.visit_integer("spare_stage_count", encoder.spare_stage_count, {0, 64});
-  visitor.visit_integer("spool_duration_s", encoder.spool_duration_s, {0, 14400});
+  visitor.visit_limit("spool_duration_s", encoder.spool_duration_s, 14400);
   visitor.visit_text("standby_layers", encoder.standby_layers, {"auto", "all", "base"});
 }
 

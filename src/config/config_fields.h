@@ -19,6 +19,10 @@ class ConfigFieldVisitor {
 
   virtual void require_key(std::string_view key) = 0;
   virtual void visit_integer(std::string_view key, int& value, FieldRange<int> range) = 0;
+  // An integer for which 0 and a missing key both mean that there is no limit.
+  virtual void visit_limit(std::string_view key, int& value, int max_value) {
+    visit_integer(key, value, {0, max_value});
+  }
   virtual void visit_number(std::string_view key, double& value, FieldRange<double> range) = 0;
   virtual void visit_numbers(std::string_view key, std::span<double> values,
                              FieldRange<double> range) = 0;

@@ -27,6 +27,10 @@ class ConfigWriter : public ConfigFieldVisitor {
     text_ << fmt::format("{} = {}\n", key, value);
   }
 
+  void visit_limit(std::string_view key, int& value, int max_value) override {
+    if (value != 0) ConfigFieldVisitor::visit_limit(key, value, max_value);
+  }
+
   void visit_number(std::string_view key, double& value, FieldRange<double> /*range*/) override {
     text_ << fmt::format("{} = {}\n", key, value);
   }

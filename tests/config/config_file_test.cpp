@@ -36,6 +36,14 @@ TEST_F(ConfigFileTest, RoundTripsNamesAndPaths) {
   EXPECT_EQ(make_node_record(reloaded->nodes[0]).web_url, "https://[::1]:443");
 }
 
+// Enrolled relays receive the formatted file, and those of 0.1.0 reject spool_duration_s = 0.
+TEST_F(ConfigFileTest, WritesASpoolDurationOnlyIfItIsALimit) {
+  const std::string table = "[nodes.e]\nrole = 'encoder'\nlisten = '10.0.0.1:7400'\n";
+  EXPECT_EQ(format_config(*load_text(table)).find("spool_duration_s"), std::string::npos);
+  const std::string text = format_config(*load_text(table + "spool_duration_s = 60"));
+  EXPECT_EQ(load_text(text)->nodes.at(0).encoder.spool_duration_s, 60);
+}
+
 TEST_F(ConfigFileTest, BrowsersReachAWildcardWebPortAtTheAdvertisedHost) {
   const auto config =
       load_text(relay_table + "advertise = 'edge.example:7400'\nweb_listen = '0.0.0.0:8400'");
