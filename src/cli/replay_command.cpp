@@ -72,6 +72,9 @@ CommandRunner add_replay_command(CLI::App& command) {
       ->required();
   broadcast.add_option("--host", options->rebroadcast.host,
                        "This machine's IP address, as the encoders reach it");
+  broadcast.add_option(
+      "--port", options->rebroadcast.port,
+      "The TCP and UDP port to which the encoders connect; any free one by default");
   broadcast.add_option("--name", options->rebroadcast.rig_name,
                        "Rig certificate to use; each concurrent broadcast needs its own");
   broadcast.add_flag("--include-off-air", options->rebroadcast.includes_off_air,

@@ -85,6 +85,23 @@ def test_rebroadcasts_only_what_was_on_air(cluster):
     assert "off air" in cluster.run_command("replay", "broadcast", *off_air, "--to", "encore", check=False).stderr
 
 
+def test_a_rebroadcast_fails_unless_an_encoder_reaches_its_port(cluster):
+    wait_for_reports(cluster, 30)
+    process_ids = [cluster.get_process_id(name) for name in ["encoder-1", "encoder-2"]]
+    options = ["replay", "broadcast", "--stage", "main", "--duration", 1, "--include-off-air", "--to", "unreached"]
+    with socket.create_server((cluster.host, 0)) as server:
+        port_options = ["--host", cluster.host, "--port", server.getsockname()[1]]
+        assert "in use" in cluster.run_command(*options, *port_options, check=False).stderr
+    try:
+        for process_id in process_ids:
+            os.kill(process_id, signal.SIGSTOP)
+        assert "no encoder has subscribed" in cluster.run_command(*options, check=False).stderr
+    finally:
+        for process_id in process_ids:
+            os.kill(process_id, signal.SIGCONT)
+    assert ["ended", "unreached"] in map(str.split, cluster.run_command("stage", "list").stdout.splitlines())
+
+
 def test_a_follower_outlasts_a_restart_of_the_cluster(new_cluster):
     new_cluster.start_nodes(*SMALL_SCENE)
     follower = new_cluster.start_command("replay", "follow", "--json")

@@ -19,6 +19,24 @@ namespace {
 constexpr Duration end_check_interval = 100ms;
 // For etcd to regain its quorum after the recording has ended.
 constexpr Duration stage_end_timeout = 5min;
+constexpr Duration subscription_timeout = 10s;
+
+// The player's clock runs whether or not an encoder receives its frames.
+Status wait_for_subscriber(OperatorClient& client, const Address& address,
+                           const std::atomic<bool>& has_subscriber,
+                           const std::atomic<bool>& is_interrupted) {
+  const TimePoint deadline = get_monotonic_time() + subscription_timeout;
+  while (!has_subscriber && !is_interrupted) {
+    if (get_monotonic_time() >= deadline) {
+      return make_error(
+          ErrorCode::Unavailable,
+          "no encoder has subscribed at " + format_address(address) +
+              "; check that one runs, and pass a --host and --port that it can reach");
+    }
+    client.get_loop().run_for(end_check_interval);
+  }
+  return {};
+}
 
 // Calls handle_end, on another thread, while the rig still runs.
 Status run_player_rig(OperatorClient& client, const ReplayRange& range,
@@ -30,7 +48,9 @@ Status run_player_rig(OperatorClient& client, const ReplayRange& range,
   VOXCAST_RETURN_IF_ERROR(data_directory.create_directories());
   ClusterConfig config = client.get_config();
   config.data_directory = data_directory.get_path();
-  const Result<Address> address = PortAllocator().allocate_address(options.host);
+  const Result<Address> address = options.port != 0
+                                      ? Address{options.host, options.port}
+                                      : PortAllocator().allocate_address(options.host);
   VOXCAST_RETURN_IF_ERROR(address);
   std::erase_if(config.nodes,
                 [&](const NodeConfig& node) { return node.name == options.rig_name; });
@@ -51,18 +71,22 @@ Status run_player_rig(OperatorClient& client, const ReplayRange& range,
       player->close_queue();
     });
   }
-  std::atomic<bool> has_ended = false, has_rig_stopped = false;
+  std::atomic<bool> has_ended = false, has_rig_stopped = false, has_subscriber = false;
   std::future<Status> feeder = std::async(std::launch::async, [&] {
-    Status status = feed_player(client, range, options.includes_off_air, *player, is_interrupted);
+    Status status = wait_for_subscriber(client, *address, has_subscriber, is_interrupted);
+    if (status && !is_interrupted)
+      status = feed_player(client, range, options.includes_off_air, *player, is_interrupted);
     if (!has_rig_stopped) handle_end();
     has_ended = true;
     return status;
   });
+  RoleHost host(**process);
+  const auto server = make_rig_server(host, {.image_source = player, .audio_source = player});
   loop.start_periodic_timer(end_check_interval, [&](TimePoint) {
+    has_subscriber = server->get_status().subscriber_count > 0;
     if (has_ended.exchange(false)) loop.stop();
   });
-  RoleHost host(**process);
-  run_rig_server(host, *make_rig_server(host, {.image_source = player, .audio_source = player}));
+  run_rig_server(host, *server);
   has_rig_stopped = true;
   is_interrupted = true;
   player->close_queue();

@@ -12,6 +12,7 @@ struct RebroadcastOptions {
   StageName target_stage;
   NodeName rig_name = rebroadcast_certificate_name;
   std::string host = "127.0.0.1";  // Where the encoders reach this process.
+  std::uint16_t port = 0;          // 0 selects a free one.
   bool includes_off_air = false;
 };
 
