@@ -9,5 +9,5 @@
 - **Cost:** A stage cannot be removed while an encoder and a relay are both unreachable, until one of them is removed.
 - **Tests:** `RefusesAStateChangeThatIsBasedOnAReplacedRecord`, `AChangeOfSettingsKeepsTheStateAndOutlivesTheStore`,
   `test_a_change_of_settings_does_not_undo_a_concurrent_hold`, `AnOvertakenChangeSaysThatItWasReplacedAndBlamesNoRelay`,
-  and "refuses a click that arrives after a later command".
+  and "refuses a click that arrives after a later command", which fails if the page omits the change time.
   The three scripts pass. The dashboard's bugs have no script.

@@ -32,7 +32,7 @@ export async function fetchPreview(stageName: string): Promise<Blob> {
 export async function setStageState(
   name: string,
   state: string,
-  expectedChangeTime: number,
+  expectedChangeTime?: number,
 ): Promise<void> {
   const body = JSON.stringify({ name, state, expected_change_time: expectedChangeTime });
   await callServer("/api/stage", body, CHANGE_TIMEOUT_MS);

@@ -26,6 +26,9 @@ export class StageControls {
   private readonly result = createElement("output", []);
   private readonly buttons = new Map<string, HTMLButtonElement>();
   private changeTime = 0;
+  /** The changeTime of the last click, which the status may not reflect yet. */
+  private clickedChangeTime?: number;
+  private clickCount = 0;
   private isResultOutdated?: StatusPredicate;
   readonly element = createElement("div", [this.result], "controls");
 
@@ -44,7 +47,9 @@ export class StageControls {
 
   showState(stage: StageSummary, nodes: NodeStatus[]): void {
     this.changeTime = stage.state_change_time;
-    for (const [state, button] of this.buttons) button.disabled = state === stage.state;
+    const isSettled = this.changeTime !== this.clickedChangeTime;
+    for (const [state, button] of this.buttons)
+      button.disabled = isSettled && state === stage.state;
     if (this.isResultOutdated?.(stage, nodes)) this.showResult("");
   }
 
@@ -55,14 +60,24 @@ export class StageControls {
 
   private async changeState(state: string, label: string): Promise<void> {
     const { changeTime } = this;
+    const followsOwnClick = changeTime === this.clickedChangeTime;
+    this.clickedChangeTime = changeTime;
+    const clickNumber = ++this.clickCount;
+    for (const button of this.buttons.values()) button.disabled = false;
     const clickTime = new Date().toLocaleTimeString();
     this.showResult("Waiting for the nodes…");
     try {
-      await setStageState(this.stageName, state, changeTime);
+      await setStageState(
+        this.stageName,
+        state,
+        followsOwnClick && state !== "live" ? undefined : changeTime,
+      );
+      if (clickNumber !== this.clickCount) return;
       // The server's status can be seconds older than its answer.
       this.isResultOutdated = (stage) =>
         stage.state === state || stage.state_change_time !== changeTime;
     } catch (error) {
+      if (clickNumber !== this.clickCount) return;
       this.showResult(
         `“${label}” at ${clickTime} was not confirmed. ${describeFailure(error)}`,
         (stage, nodes) => stage.state === state && isStateApplied(stage, nodes),

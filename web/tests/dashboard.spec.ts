@@ -1,7 +1,7 @@
 import { execFileSync } from "node:child_process";
 import { once } from "node:events";
 import { readFileSync } from "node:fs";
-import { expect, test } from "@playwright/test";
+import { expect, test, type Page, type Route } from "@playwright/test";
 import type { ClusterStatus } from "../dashboard/cluster_status";
 import { LiveCluster } from "./live_cluster";
 
@@ -62,6 +62,49 @@ test("refuses a click that arrives after a later command", async ({ page }) => {
   await page.getByRole("button", { name: "Go live" }).click();
   await expect(page.locator("output")).toContainText("another command has changed");
   expect(cluster.runCommand("stage", "list")).toMatch(/^hold/);
+});
+
+/** Makes the page keep showing its first status. */
+async function freezeStatus(page: Page) {
+  let status: unknown;
+  await page.route("**/api/status", async (route) => {
+    status ??= await (await route.fetch()).json();
+    await route.fulfill({ json: status });
+  });
+}
+
+for (const [label, state] of Object.entries({ Hold: "hold", End: "ended" })) {
+  test(`applies ${label} before the page shows its own Go live`, async ({ page }) => {
+    cluster.runCommand("stage", "rehearsal", STAGE_NAME);
+    await page.goto(cluster.getUrl("Dashboard").href);
+    await expect(page.getByText("rehearsal", { exact: true })).toBeVisible();
+    await freezeStatus(page);
+    await page.waitForResponse("**/api/status");
+    page.on("dialog", (dialog) => dialog.accept());
+    await page.getByRole("button", { name: "Go live" }).click();
+    await expect.poll(() => cluster.runCommand("stage", "list")).toMatch(/^live/);
+    await page.getByRole("button", { name: label }).click();
+    await expect.poll(() => cluster.runCommand("stage", "list").split(" ")[0]).toBe(state);
+    cluster.runCommand("stage", "live", STAGE_NAME);
+    await page.unrouteAll({ behavior: "ignoreErrors" });
+    await expect(page.getByText("live", { exact: true })).toBeVisible();
+  });
+}
+
+test("keeps a click's failure although an earlier click then succeeds", async ({ page }) => {
+  cluster.runCommand("stage", "live", STAGE_NAME);
+  const routes: Route[] = [];
+  await page.route("**/api/stage", (route) => routes.push(route));
+  await page.goto(cluster.getUrl("Dashboard").href);
+  page.on("dialog", (dialog) => dialog.accept());
+  for (const name of ["Hold", "End"]) await page.getByRole("button", { name }).click();
+  await expect.poll(() => routes.length).toBe(2);
+  await routes[1]?.fulfill({ status: 503, body: "no quorum" });
+  await expect(page.locator("output")).toContainText("no quorum");
+  await routes[0]?.fulfill({ body: "" });
+  cluster.runCommand("stage", "hold", STAGE_NAME);
+  await expect(page.getByText("hold", { exact: true })).toBeVisible();
+  await expect(page.locator("output")).toContainText("no quorum");
 });
 
 test("removes a failed click's message once every node applies the state", async ({ page }) => {

@@ -184,7 +184,9 @@ Task<Result<Membership>> store_stage_state(OperatorClient& client, StageName nam
     if (current == membership->stages.end())
       co_return make_error(ErrorCode::NotFound,
                            fmt::format("the cluster has no stage {}", quote_text(name)));
-    if (expected_change_time && *expected_change_time != current->state_change_time) {
+    const bool holds_live_stage = state == StageState::Hold && current->state == StageState::Live;
+    if (expected_change_time && *expected_change_time != current->state_change_time &&
+        !holds_live_stage) {
       if (current->state == state) co_return membership;
       co_return make_overtaken_error(*membership, name);
     }

@@ -6,7 +6,7 @@ namespace voxcast {
 
 // Returns once every reachable encoder and relay of the stage applies the new state.
 // Fails with Conflict if another command overtakes it, or if the stage is in another state and its
-// state_change_time differs from expected_change_time.
+// state_change_time differs from expected_change_time. A live stage can always be held.
 Task<Status> set_stage_state(OperatorClient& client, StageName name, StageState state,
                              std::optional<ClusterTime> expected_change_time = std::nullopt);
 
