@@ -41,6 +41,15 @@ export function alignClock(wallClockOffsetMs: number): void {
   timeOriginMs += correctionMs;
 }
 
+/**
+ * Adds the sleep that only the other thread has counted. A step back and a later step forward cancel
+ * for a thread that reads no clock between them, such as a hidden page.
+ */
+export function addMissedSleep(wallClockOffsetMs: number): void {
+  const sleepMs = wallClockOffsetMs - readWallClockOffsetMs();
+  if (sleepMs > MIN_SLEEP_MS) totalSleepMs += sleepMs;
+}
+
 /** Converts a recent reading of this thread's performance.now(). */
 export function toClockMs(performanceMs: number): number {
   readClockMs(); // Updates totalSleepMs.

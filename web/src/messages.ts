@@ -115,7 +115,8 @@ export type WorkerCommand =
   | { type: "recycleBuffer"; buffer: ArrayBuffer };
 
 export type WorkerEvent =
-  { type: "frame"; frame: DecodedFrame } | { type: "status"; status: ClientStatus };
+  | { type: "frame"; frame: DecodedFrame }
+  | { type: "status"; status: ClientStatus; wallClockOffsetMs: number };
 
 export type AudioCommand =
   | { type: "attachWorker"; port: MessagePort }

@@ -52,6 +52,21 @@ test("plays if the wall clock stepped back between the page's load and the worke
   await viewer.expectMovingPicture();
 });
 
+test("plays after steps of the wall clock that only the worker saw", async ({ page }) => {
+  await startPlayback();
+  // A step back and a step forward, between two readings of the page.
+  for (const worker of page.workers()) {
+    await worker.evaluate(async () => {
+      const readWallClock = Date.now;
+      Date.now = () => readWallClock() - 1000;
+      await new Promise((resolve) => setTimeout(resolve, 300));
+      Date.now = readWallClock;
+    });
+  }
+  await viewer.waitForFrame(Date.now() + 1500);
+  await viewer.expectMovingPicture();
+});
+
 for (const signal of ["SIGSTOP", "SIGKILL"] as const) {
   test(`shows fresh frames within 2 s of ${signal} to the relay in use`, async () => {
     await startPlayback();

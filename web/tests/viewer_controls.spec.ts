@@ -192,3 +192,13 @@ test("crew see that the stage is on hold", async ({ page }) => {
   await viewer.waitForFrame();
   await expect(page.locator("#stage-state")).toBeVisible();
 });
+
+test("a reload plays another stage if the default one was removed", async ({ page }) => {
+  cluster.runCommand("stage", "live", "main");
+  await startPlayback();
+  await expect(page).toHaveURL(/stage=main/);
+  cluster.runCommand("stage", "remove", "main");
+  await page.reload();
+  await viewer.expectState("playing");
+  await expect(page.getByRole("combobox", { name: "Stage" })).toHaveValue("second");
+});

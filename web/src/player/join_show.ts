@@ -1,4 +1,5 @@
 import coreUrl from "@wasm/voxcast_core.wasm?url";
+import { addMissedSleep } from "../clock";
 import { CoreModule } from "../core_module";
 import type { WorkerEvent } from "../messages";
 import { ResumeTokenStore } from "../resume_token_store";
@@ -48,7 +49,10 @@ export async function joinShow(options: ShowOptions): Promise<Player> {
   const threads = new ClientThreads((message) => handleEvent(new PlayerError("internal", message)));
   const tokenStore = new ResumeTokenStore(ticket);
   threads.worker.onmessage = ({ data }: MessageEvent<WorkerEvent>) => {
-    if (data.type === "status") tokenStore.saveToken(data.status.resumeToken);
+    if (data.type === "status") {
+      addMissedSleep(data.wallClockOffsetMs);
+      tokenStore.saveToken(data.status.resumeToken);
+    }
     handleEvent(data);
   };
   const startClient = async (): Promise<WebAssembly.Module> => {

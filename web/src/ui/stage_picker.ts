@@ -2,11 +2,15 @@ import type { PlayerStatus } from "../player";
 import { getElement } from "./elements";
 import { formatSentence, setText } from "./notice";
 
+const DEFAULT_STAGE_MARKER = "default stage";
+
 /** The list of the stages that the ticket allows. */
 export class StagePicker {
   private readonly select = getElement("stage-picker", HTMLSelectElement);
   private shownContent = "";
   private hasUserSelection = false;
+  /** The page, not the link or the user, put the requested stage in the URL before a reload. */
+  private isStageOptional = history.state === DEFAULT_STAGE_MARKER;
   private ownHash = location.hash;
 
   constructor(switchStage: (stage: string) => void) {
@@ -18,6 +22,13 @@ export class StagePicker {
   }
 
   updateStatus({ state, stage, stages, refusalCause, lastError }: PlayerStatus): void {
+    if (state === "playing") this.isStageOptional = false;
+    if (this.isStageOptional && state === "denied" && refusalCause === "unknown_stage") {
+      this.isStageOptional = false;
+      const parameters = new URLSearchParams(location.hash.slice(1));
+      parameters.delete("stage");
+      location.replace(`#${parameters}`);
+    }
     // In the states "full" and "denied", the notice gives the reason.
     const isRefused =
       this.hasUserSelection && Boolean(refusalCause) && state !== "full" && state !== "denied";
@@ -47,7 +58,7 @@ export class StagePicker {
     const parameters = new URLSearchParams(location.hash.slice(1));
     if (parameters.get("stage") === stage) return;
     parameters.set("stage", stage);
-    history.replaceState(null, "", `#${parameters}`);
+    history.replaceState(this.hasUserSelection ? null : DEFAULT_STAGE_MARKER, "", `#${parameters}`);
     this.ownHash = location.hash;
   }
 }

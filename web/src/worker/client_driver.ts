@@ -1,4 +1,4 @@
-import { alignClock, DISPLAY_LEAD_MS, readClockMs } from "../clock";
+import { alignClock, DISPLAY_LEAD_MS, readClockMs, readWallClockOffsetMs } from "../clock";
 import { CoreModule } from "../core_module";
 import type {
   AudioCommand,
@@ -188,7 +188,8 @@ export class ClientDriver implements ConnectionHandler {
     const { state } = this.status;
     if (state !== previousState && (state === "off_air" || state === "ended"))
       this.postAudio({ type: "clearPackets" });
-    this.postEvent({ type: "status", status: this.status as ClientStatus }, []);
+    const status = this.status as ClientStatus;
+    this.postEvent({ type: "status", status, wallClockOffsetMs: readWallClockOffsetMs() }, []);
   }
 
   private postAudio(command: AudioCommand): void {
