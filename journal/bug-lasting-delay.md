@@ -13,7 +13,11 @@ is in that round trip, and the uncertainty reaches only half of it.
 
 **Cost.** A distant node leaves a source with a slow link later: after 2 s for each millisecond of its round trip to the next source.
 
-**Still open.** If the first source stops during the delay, the node trusts the next one. No fix was tried.
+**A source that stops.** The node then had to trust the next one, and so did all nodes if the delayed one became the reference. All sources have the same time, so a
+node now compares a new source with its own clock. It treats a difference beyond its drift as a bias of the path, up to half of the round trip's increase,
+and drops the bias as shorter round trips arrive. It still follows the source's rate. A node that starts during a delay has nothing to compare with, and one whose new
+source is in another region, or nearer despite the delay, still trusts it. [P2 holds](bug-rise-on-another-path.md) in both cases.
 
-**Tests.** `TimebaseTest.LastingDelayOfANodeWithSeveralSourcesMovesNoClock` failed without the fix. `LossOfTheSourceDuringADelayMovesNoClock` is an expected failure.
+**Tests.** In `TimebaseTest`, `LastingDelayOfANodeWithSeveralSourcesMovesNoClock`, `LossOfTheSourceDuringADelayMovesNoClock`,
+`DelayedRigKeepsItsTimeThroughTwoLossesOfItsSource` and `NewReferenceWithAOneWayDelayMovesNoClock`. Each failed without its fix.
 The tester's script passes.

@@ -102,12 +102,21 @@ void Timebase::Source::add_sample(TimePoint now, const TimebaseResponse& respons
   std::ranges::sort(shortest_round_trips);
 }
 
+bool Timebase::Source::is_path_delay_known() const {
+  return shortest_round_trips.back() - shortest_round_trips.front() <= max_round_trip_spread;
+}
+
+Duration Timebase::Source::get_bias() const {
+  if (!asymmetry) return 0us;
+  const Duration decrease = (asymmetry->round_trip_time - shortest_round_trips.front()) / 2;
+  return asymmetry->bias - std::clamp(asymmetry->bias, -decrease, decrease);
+}
+
 // The path's own delay is taken to be symmetric. Any delay beyond it is a queue in an unknown
 // direction.
 Duration Timebase::Source::get_uncertainty(TimePoint now) const {
-  const Duration shortest = shortest_round_trips.front();
-  const bool is_path_delay_known = shortest_round_trips.back() - shortest <= max_round_trip_spread;
-  return std::max(estimator.get_error_bound(now) - (is_path_delay_known ? shortest / 2 : 0us), 0us);
+  const Duration path_delay = is_path_delay_known() ? shortest_round_trips.front() / 2 : 0us;
+  return std::max(estimator.get_error_bound(now) - path_delay, 0us);
 }
 
 bool Timebase::Source::is_responsive(TimePoint now) const {
@@ -344,15 +353,40 @@ const Timebase::Source* Timebase::select_reference(TimePoint now) const {
 }
 
 // The offset moves only as far as the samples require.
-void Timebase::slew_clock(TimePoint now, const Source& source) {
-  const Duration midpoint =
+void Timebase::slew_clock(TimePoint now, Source& source) {
+  Duration midpoint =
       source.estimator.get_cluster_time(now).time_since_epoch() - now.time_since_epoch();
+  if (source.is_path_delay_known()) {
+    const Duration round_trip_time = source.shortest_round_trips.front();
+    if (!source.asymmetry) {
+      source.asymmetry = {estimate_bias(now, source, midpoint - clock_->target_offset),
+                          round_trip_time};
+    }
+    reference_path_ = {now, round_trip_time - 2 * std::chrono::abs(source.get_bias()),
+                       source.node.region};
+  }
+  midpoint -= source.get_bias();
   const Duration uncertainty = source.get_uncertainty(now);
   const Duration target_offset =
       std::clamp(clock_->target_offset, midpoint - uncertainty, midpoint + uncertainty);
   clock_ = {.slew_start_time = now,
             .start_offset = clock_->get_offset(now),
             .target_offset = target_offset};
+}
+
+// Returns the part of a new source's lead that a one-way delay explains. All sources have the same
+// time, so that is the part beyond the clock's drift, up to half of the round trip's increase.
+Duration Timebase::estimate_bias(TimePoint now, const Source& source, Duration lead) const {
+  // Distance explains a longer round trip to another region.
+  if (!reference_path_ || reference_path_->region != source.node.region) return 0us;
+  const Duration round_trip_time = source.shortest_round_trips.front();
+  const Duration drift = ClockEstimator::compute_max_drift(now - reference_path_->sample_time);
+  const Duration bias = lead - std::clamp(lead, -drift, drift);
+  const bool is_clock_wrong = std::chrono::abs(lead) > round_trip_time / 2 + step_threshold;
+  if (is_clock_wrong || std::chrono::abs(bias) <= max_round_trip_spread) return 0us;
+  const Duration max_bias =
+      std::max(round_trip_time - reference_path_->symmetric_round_trip_time, 0us) / 2;
+  return std::clamp(bias, -max_bias, max_bias);
 }
 
 void Timebase::apply_reading(TimePoint now, const NodeName& sender_name,
@@ -449,6 +483,7 @@ void Timebase::start_clock(TimePoint now, ClusterTime time) {
 void Timebase::step_clock(TimePoint now, ClusterTime time) {
   const Duration offset = time.time_since_epoch() - now.time_since_epoch();
   clock_ = {.slew_start_time = now, .start_offset = offset, .target_offset = offset};
+  reference_path_.reset();
   persist_time(now);
 }
 

@@ -68,6 +68,20 @@ class Timebase : public StateMachine {
   ClusterTime get_time_to_persist(TimePoint now) const;
 
  private:
+  // How far the midpoint of a path's round trips was ahead of the node's clock, when the shortest
+  // took round_trip_time.
+  struct PathAsymmetry {
+    Duration bias{};
+    Duration round_trip_time{};
+  };
+
+  // The path to the last source whose delay was known.
+  struct ReferencePath {
+    TimePoint sample_time;
+    Duration symmetric_round_trip_time{};
+    std::string region;  // Of the source.
+  };
+
   // A node that this one may poll.
   struct Source {
     NodeRecord node;
@@ -82,8 +96,12 @@ class Timebase : public StateMachine {
     std::array<Duration, 3> shortest_round_trips = {Duration::max(), Duration::max(),
                                                     Duration::max()};  // Sorted.
     ClockEstimator estimator;
+    std::optional<PathAsymmetry> asymmetry;  // Set when the clock first follows a known path.
 
     void add_sample(TimePoint now, const TimebaseResponse& response);
+    bool is_path_delay_known() const;
+    // Returns the part of the asymmetry's bias that no shorter round trip has disproved.
+    Duration get_bias() const;
     // Returns how far queues may have moved the estimate.
     Duration get_uncertainty(TimePoint now) const;
     bool is_responsive(TimePoint now) const;
@@ -105,7 +123,8 @@ class Timebase : public StateMachine {
   void send_request(TimePoint now, const Source& source);
   void handle_response(TimePoint now, Source& source, const TimebaseResponse& response);
   const Source* select_reference(TimePoint now) const;
-  void slew_clock(TimePoint now, const Source& source);
+  void slew_clock(TimePoint now, Source& source);
+  Duration estimate_bias(TimePoint now, const Source& source, Duration lead) const;
   void apply_reading(TimePoint now, const NodeName& sender_name, const TimebaseReading& reading);
   void apply_lower_bound(TimePoint now, ClusterTime time);
   bool should_start_timebase(TimePoint now) const;
@@ -126,6 +145,7 @@ class Timebase : public StateMachine {
   ClusterTime saved_time_;                 // The last that options_.store has got.
   TimePoint write_deadline_ = no_timeout;  // Of the write that precedes the clock's start.
   std::optional<TimebaseClock> clock_;
+  std::optional<ReferencePath> reference_path_;  // Absent after a step.
   ClusterTime min_start_time_;  // The latest time of a synchronized node, while this one is not.
   std::map<NodeName, UnsynchronizedPeer> unsynchronized_peers_;
   TimeClaimTracker claim_tracker_;

@@ -260,7 +260,37 @@ TEST_F(TimebaseTest, LossOfTheSourceDuringADelayMovesNoClock) {
   ASSERT_LT(compute_spread_ms(), 5);
   kill_node(get_reference_name());
   run_for(10s);
-  VOXCAST_EXPECT_FAILURE("LIVE-15", [&] { EXPECT_LT(compute_spread_ms(), 10); });
+  EXPECT_LT(compute_spread_ms(), 10);
+}
+
+TEST_F(TimebaseTest, DelayedRigKeepsItsTimeThroughTwoLossesOfItsSource) {
+  start_cluster(3, 1);
+  run_for(3s);
+  network.get_delay = [](const NodeRecord& source, const NodeRecord&) {
+    return source.name == "rig-0" ? 200ms : 1ms;
+  };
+  const auto encoders = rank_nodes(membership, Role::Encoder, "timebase");
+  run_for(3s);
+  for (const NodeRecord* encoder : std::span(encoders).first(2)) {
+    kill_node(encoder->name);
+    run_for(100s);
+    EXPECT_LT(compute_spread_ms(), 6) << encoder->name;
+  }
+  set_link_delay("rig-0", 1ms);
+  run_for(5s);
+  EXPECT_LT(compute_spread_ms(), 2);
+}
+
+TEST_F(TimebaseTest, NewReferenceWithAOneWayDelayMovesNoClock) {
+  start_cluster(2, 1);
+  run_for(3s);
+  const NodeName next_name = rank_nodes(membership, Role::Encoder, "timebase").back()->name;
+  network.get_delay = [=](const NodeRecord& source, const NodeRecord&) {
+    return source.name == next_name ? 100ms : 1ms;
+  };
+  kill_node(get_reference_name());
+  run_for(30s);
+  EXPECT_LT(compute_spread_ms(), 5);
 }
 
 TEST_F(TimebaseTest, NodeThatStartsBehindAQueueStepsNoOtherNode) {
