@@ -1,12 +1,14 @@
-# A distant standby costs a viewer of 0.1.0 frames
+# A distant standby cost a viewer of 0.1.0 frames
 
-LIVE-16, found by an independent tester (a model) of the fix for [one-way delays](bug-one-way-delay.md), which caused it. It is open.
+LIVE-16, found by an independent tester (a model) of the fix for [one-way delays](bug-one-way-delay.md), which caused it.
 
 **Symptom.** With no fault, a viewer of 0.1.0 on upgraded relays displayed 213 to 230 of 240 frames, if its standby was 140 or 200 ms from the stage.
 
 **Cause.** A relay's `ClockSample::error_bound` now contains the whole delay of its requests toward the stage. The old viewer applies the last sample's bound, from whichever relay.
 
-**Why it is open.** Both releases send the same `JoinRequest`, so a relay cannot report 0 to old viewers only. New viewers need a standby's bound to rank it
-and to fail over. A fix needs a new message, and was not tried.
+**Fix.** A new viewer numbers its requests from 2^27, which relays of both releases accept, so a relay can tell the releases apart. It gives
+an old viewer's standby a negative `error_bound`, and that viewer ignores such a sample. Its active sessions still get the real bound.
 
-**Test.** `ViewerClockTest.DistantStandbyWidensNoBoundOfAnOldViewer` is an expected failure.
+**Rejected.** Reporting 0 would hide the primary's bound until the next pong. A new protocol version would deny new viewers on old relays.
+
+**Test.** `ViewerClockTest.DistantStandbyWidensNoBoundOfAnOldViewer`, which was an expected failure.

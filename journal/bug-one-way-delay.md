@@ -27,12 +27,22 @@ frames are late, so a client that keeps P2 must drop them in both. Only a second
 `viewers_far_from_relays` and `relays_far_from_stage` are therefore expected failures of P5, and still check P1 and P2. Generated
 seeds 1100, 5379 and 771619 have viewers at a round trip of 295 to 300 ms, and fail P5; so does `downloads` 771023. [The test review](test-review.md#new-expected-failures) checks that attribution.
 
-**What the bound assumes.**
+**The bound is tight** (DISTANCE-1). A frame's provable age is its real age plus the fastest recent request on each hop, once. With a bound in each frame, the
+16 ms margin for the rigs' clocks fell to 2 ms. Viewers near the stage gained up to 14 ms, and distant ones 2 ms, since their relays had already deducted 12.
+Seed 771619 now passes. `relays_far_from_stage` with only its broadband cohort, a 20 ms access round trip and other backbone delays, on seeds 1 to 3:
 
-- Monotonic clocks drift by at most 500 ppm.
-- A report of a higher bound that is lost is repeated with the next answer, within 250 ms between nodes and 500 ms to a viewer.
-- Two paths of one stage carry the same rigs.
-- A viewer with a slow downlink gets the relay's [report of a step](bug-hidden-clock-step.md), and no rig's clock rises [just before a new connection or a change of relay](bug-rise-on-another-path.md).
+| Round trip to the stage, ms | 280 | 290 | 300 | 310 | 320 | 330 | 340 |
+|---|---|---|---|---|---|---|---|
+| Frames a second, before and after | 29.8; 29.8 | 29.3; 29.5 | 27.9; 28.1 | 29.6; 29.6 | 27.9; 28.6 | 10.0; 13.2 | 0.1; 0.3 |
+| Bad seconds, % | 0; 0 | 5.9; 1.3 | 81; 67 | 100 | 100 | 100 | 100 |
+
+At 330 ms, the camera's 45 ms, the display's 14 ms and the margin leave 9 ms for encoding, jitter, decoding and the next refresh. No client could pass 355 ms.
+The slowest viewers of the three files have round trips of about 350, 355 and 520 ms.
+
+**The reported age** is the midpoint of what the round trips allow, so under a one-way delay of 280 ms it was 194 ms for a true 334. By the same argument, no better estimate
+exists. Reporting the upper bound would overstate every age on a symmetric path by as much.
+
+**What the bound assumes.** Monotonic clocks drift by at most 500 ppm. Its other assumptions ended when [each frame got its own bound](bug-rise-on-another-path.md).
 
 **Tests.** `OneWayDelayTest` and `ClockErrorTest` measure true ages with the production classes on every hop.
 `TimebaseTest.NodesStayTogetherWhileTheReferenceHasASlowLink` covers the choice of source.

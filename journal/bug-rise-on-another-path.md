@@ -4,18 +4,21 @@ DISPLAY-2, found by an independent tester (a model) of the fix for [one-way dela
 
 **Symptom.** A rig restarted while its packets had 150 ms of delay, so its clock was 75 ms ahead. A distant viewer then displayed every frame at a true age of 430 to 445 ms.
 
-**Cause.** A relay keeps its bound across a change of path, and counted a sender's rise only between two frames of one connection. The first frame after the
-restart came from the other encoder. `ViewerClock` makes the same mistake across relays.
+**Cause.** A relay kept its bound across a change of path, and counted a sender's rise only between two frames of one connection. The first frame after the
+restart came from the other encoder. `ViewerClock` made the same mistake across relays.
 
-**Fix.** Each upstream path of a relay remembers its rises of the last 3 s (`RecentRises`), and a change to that path adds them to the earlier bound.
+**What failed.** The first fix let each upstream path remember its rises of the last 3 s. A connection that opened after the rise had no history, and its
+higher bound looked like a longer path. With the same rule in `ViewerClock`, generated seed 771619 needed 9.7 s to recover.
 
-**Cost.** A rise that both paths reported may count twice, up to the new path's own bound.
+**Fix.** The kept value was the sum of two: the offset of the rigs' timestamps, which can change with any frame, and offsets between monotonic clocks,
+which cannot. They are now separate fields of a `CaptureBound` in each base layer's block. The encoder dates each frame on its own monotonic clock.
+Relays and viewers keep only a bound on that clock, for each stream (`EncoderOffsetTable`), and the display gate gets each frame's own result.
+No frame can arrive without its bound, so the reports of rises are gone. The encoder also records the bound when an image arrives: it used to
+read it after encoding, when the rig might have reconnected.
 
-**What failed.** With the same rule in `ViewerClock`, generated seed 771619 needed 9.7 s to recover, so it was taken out. The cause was not traced.
+**Cost.** 16 bytes a frame and about 9 a pong. A bound is not kept when the encoder and the path change together. A relay drops the base layers of a new
+stream that arrive on a new connection before its first `CaptureClockResponse`, for up to 250 ms if that message is lost.
 
-**Still open.** A viewer that changes relay keeps the old bound. A connection that opens after the rise has no history, and its higher bound looks like a longer path. Taking that bound
-[left distant viewers without a picture](bug-one-way-delay.md). A fix needs the rigs' restarts in the protocol, and was not tried.
-
-**Tests.** `CaptureOffsetBoundTest.CountsARiseThatArrivesFirstOnAnotherPath` failed without the fix.
-`CountsARiseThatPrecedesANewConnection` and `ViewerClockTest.CountsARiseThatArrivesFirstFromAnotherRelay` are expected failures.
-The tester's script passes.
+**Tests.** In `ClockChangeTest`, `RigRestartBeforeANewBackboneConnectionDisplaysNoLateFrame` and `RigRestartBeforeAChangeOfRelayDisplaysNoLateFrame`.
+`RandomClockFaultTest` mixes one-way delays, drift, steps and restarts. All measure true ages with the production classes on every hop.
+Without the fix the first two failed, and so did 28 of 100 random seeds.

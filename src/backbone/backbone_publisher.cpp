@@ -3,6 +3,7 @@
 #include <utility>
 
 #include "cluster/signed_stage_state.h"
+#include "protocol/capture_clock.h"
 
 namespace voxcast {
 namespace {
@@ -22,6 +23,10 @@ ClusterTime get_earliest_capture_time(const StageStateVersion& state, Role role,
       confirmed_state == state || confirmed_state.change_time > state.change_time;
   if (has_confirmed_state || role == Role::Archive) return ClusterTime::min();
   return state.state == StageState::Live ? state.change_time : ClusterTime::max();
+}
+
+bool needs_capture_bounds(const PeerInfo& peer, const SubscribeRequest& request) {
+  return peer.role == Role::Relay && requests_capture_bounds(request.sequence_number);
 }
 
 }  // namespace
@@ -58,16 +63,6 @@ bool BackbonePublisher::merge_signed_state(const SignedStageState& update) {
     return false;
   merge_stage_state(update.stage, update.state);
   return true;
-}
-
-void BackbonePublisher::set_max_capture_offset(const StageName& name,
-                                               std::optional<Duration> offset) {
-  Stage& stage = stages_.at(name);
-  stage.max_capture_offset = offset;
-  for (Subscription* subscription : stage.subscriptions) {
-    if (const auto update = subscription->clock_reporter.update_offset(offset))
-      send_control_message(transport_, subscription->connection, *update);
-  }
 }
 
 void BackbonePublisher::set_missing_rig_count(const StageName& name,
@@ -225,10 +220,10 @@ void BackbonePublisher::handle_request(TimePoint now, Subscription& subscription
   const bool was_served = subscription.get_level() != SubscriptionLevel::None;
   subscription.request = request;
   subscription.request_time = now;
-  if (subscription.peer.role == Role::Relay) {
+  if (needs_capture_bounds(subscription.peer, request)) {
     send_control_message(transport_, subscription.connection,
-                         subscription.clock_reporter.answer_request(now, request.sequence_number,
-                                                                    stage.max_capture_offset));
+                         CaptureClockResponse{.request_sequence_number = request.sequence_number,
+                                              .request_receive_time = now});
   }
   if (stage.missing_rig_count > 0)
     send_control_message(transport_, subscription.connection,
@@ -295,9 +290,11 @@ void BackbonePublisher::update_subscription(const Stage& stage, Subscription& su
     return;
   }
   if (!subscription.sender) {
-    subscription.sender =
-        make_media_sender(transport_, subscription.connection, stage.store,
-                          {.mode = SenderMode::Backbone, .transport_kind = subscription.peer.kind});
+    subscription.sender = make_media_sender(
+        transport_, subscription.connection, stage.store,
+        {.mode = SenderMode::Backbone,
+         .transport_kind = subscription.peer.kind,
+         .sends_capture_bounds = needs_capture_bounds(subscription.peer, subscription.request)});
   }
   const bool gets_all_layers = stage.offers_all_layers && subscription.peer.role == Role::Relay &&
                                subscription.request.fallback_priority == 0;

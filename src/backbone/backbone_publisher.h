@@ -7,7 +7,6 @@
 #include "backbone/backbone_status.h"
 #include "cluster/membership.h"
 #include "delivery/media_sender.h"
-#include "protocol/capture_clock.h"
 
 namespace voxcast {
 
@@ -40,8 +39,6 @@ class BackbonePublisher : public StateMachine {
   void merge_stage_state(const StageName& name, const StageStateVersion& state);
   // The same for unverified input, of any stage. Returns true on a change.
   bool merge_signed_state(const SignedStageState& update);
-  // Call before publishing the frames that offset covers; see capture_clock.h.
-  void set_max_capture_offset(const StageName& name, std::optional<Duration> offset);
   void set_missing_rig_count(const StageName& name, std::uint32_t missing_rig_count);
   void set_source_state(const StageName& name, SourceState source_state);
   void set_cluster_load(const StageName& name, const std::optional<AdmissionLoad>& load);
@@ -80,7 +77,6 @@ class BackbonePublisher : public StateMachine {
     SubscribeRequest request;
     TimePoint request_time;
     PublisherStatus status;
-    CaptureClockReporter clock_reporter;
     // Better fallback subscribers have arrived. It is served, as in a drain, until it has moved.
     bool is_displaced = false;
     // It has no fallback slot and no other source, and is served likewise, without detail.
@@ -102,7 +98,6 @@ class BackbonePublisher : public StateMachine {
     StageStateVersion state;
     SourceState source_state = SourceState::Idle;
     std::optional<AdmissionLoad> cluster_load;
-    std::optional<Duration> max_capture_offset;
     std::uint32_t missing_rig_count = 0;
     bool offers_all_layers = false;
     std::vector<Subscription*> subscriptions;

@@ -109,10 +109,11 @@ bool StageSubscriber::handle_message(TimePoint now, ConnectionId connection, Byt
       // A CPU-starved node has a backlog of the detail that it requested earlier.
       if (is_cpu_starved_ && received.layer_index > 0) continue;
       if (!accept_capture_time(now, received.frame_id.capture_time)) continue;
-      if (const SharedLayer layer = make_shared_layer(received)) handle_layer(now, *link, layer);
+      if (const SharedLayer layer = import_layer(now, *link, received))
+        handle_layer(now, *link, layer);
     }
   } else if (const auto response = parse_message<CaptureClockResponse>(message)) {
-    link->get_capture_clock().add_response(now, *response);
+    if (!link->get_capture_clock().add_response(now, *response)) encoder_offsets_.clear_bounds();
   } else if (const auto report = parse_message<MissingRigReport>(message)) {
     link->handle_missing_rigs(now, *report);
   } else if (const auto status = parse_message<PublisherStatus>(message)) {
@@ -201,7 +202,7 @@ bool StageSubscriber::accept_capture_time(TimePoint now, ClusterTime capture_tim
 }
 
 void StageSubscriber::handle_layer(TimePoint now, UpstreamLink& link, const SharedLayer& layer) {
-  if (layer->layer_index == 0) update_capture_offset(now, link, layer->frame_id.capture_time);
+  if (layer->layer_index == 0) link.set_capture_offset(layer->get_max_capture_offset());
   const Duration lag = merger_.add_layer(now, layer, &link == selector_.get_active_link());
   const ClusterTime capture_time = layer->frame_id.capture_time;
   const Duration age = timebase_.get_cluster_time(now) - capture_time;
@@ -232,19 +233,26 @@ void StageSubscriber::handle_layer(TimePoint now, UpstreamLink& link, const Shar
   }
 }
 
-// link has delivered a base layer. It is ignored while the active link delivers, so that a slow
-// second path does not raise the bound.
-void StageSubscriber::update_capture_offset(TimePoint now, UpstreamLink& link,
-                                            ClusterTime capture_time) {
-  const UpstreamLink* active_link = selector_.get_active_link();
-  if (active_link != nullptr && active_link != &link && active_link->is_delivering(now)) return;
-  capture_offset_.add_frame(now, capture_time, link.get_connection(), link.get_capture_clock());
+// Translates the CaptureBound of layer to the local clock. Returns null if layer is malformed, or
+// if no round trip proves its age yet.
+SharedLayer StageSubscriber::import_layer(TimePoint now, UpstreamLink& link,
+                                          const ReceivedLayer& layer) {
+  if (!layer.capture_bound) return make_shared_layer(layer);
+  const StreamId stream_id = layer.frame_id.stream_id;
+  if (const auto sender_offset = link.get_capture_clock().get_max_sender_offset(now)) {
+    encoder_offsets_.add_bound(now, stream_id, link.get_connection(), *layer.capture_bound,
+                               *sender_offset);
+  }
+  const std::optional<Duration> offset = encoder_offsets_.find_max_offset(now, stream_id);
+  if (!offset) return nullptr;
+  return make_shared_layer(layer,
+                           CaptureBound{layer.capture_bound->earliest_capture_time, *offset});
 }
 
 bool StageSubscriber::has_uncertain_clock(TimePoint now, UpstreamLink& link) const {
-  const std::optional<Duration> offset = link.get_capture_clock().get_max_offset(now);
+  const std::optional<Duration> offset = link.get_capture_offset();
   return offset && std::ranges::any_of(links_, [&](const auto& other) {
-           const auto other_offset = other->get_capture_clock().get_max_offset(now);
+           const auto other_offset = other->get_capture_offset();
            return other_offset && other->is_delivering(now) &&
                   *offset > *other_offset + max_capture_offset_excess;
          });

@@ -9,6 +9,7 @@
 #include "backbone/subscriber/path_selector.h"
 #include "cluster/timebase.h"
 #include "cluster/topology.h"
+#include "delivery/receiver/received_media.h"
 #include "protocol/capture_clock.h"
 
 namespace voxcast {
@@ -50,10 +51,6 @@ class StageSubscriber : public StateMachine {
   const StageStateVersion& get_stage_state() const { return request_.stage_state; }
   SourceState get_source_state() const { return status_.source_state; }
   std::optional<AdmissionLoad> get_cluster_load() const;
-  // See capture_clock.h. It is updated before a frame that needs a higher one reaches a callback.
-  std::optional<Duration> get_max_capture_offset() const {
-    return capture_offset_.get_max_offset();
-  }
   SubscriberStatus get_status() const;
 
  private:
@@ -61,7 +58,7 @@ class StageSubscriber : public StateMachine {
   SubscriptionLevel get_usable_level() const;
   UpstreamLink* find_link(ConnectionId connection) const;
   void handle_layer(TimePoint now, UpstreamLink& link, const SharedLayer& layer);
-  void update_capture_offset(TimePoint now, UpstreamLink& link, ClusterTime capture_time);
+  SharedLayer import_layer(TimePoint now, UpstreamLink& link, const ReceivedLayer& layer);
   bool has_uncertain_clock(TimePoint now, UpstreamLink& link) const;
   bool accept_capture_time(TimePoint now, ClusterTime capture_time);
   void fail_over(TimePoint now);
@@ -79,7 +76,7 @@ class StageSubscriber : public StateMachine {
   bool is_cpu_starved_ = false;
   Duration frame_interval_{};
   std::optional<TimePoint> frame_time_;  // When the newest frame arrived.
-  CaptureOffsetBound capture_offset_;
+  EncoderOffsetTable encoder_offsets_;
   std::vector<UpstreamCandidate> candidates_;
   std::vector<std::unique_ptr<UpstreamLink>> links_;
   MediaMerger merger_;

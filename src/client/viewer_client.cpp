@@ -87,7 +87,7 @@ std::optional<ScheduledFrame> ViewerClient::handle_decode_result(TimePoint now, 
     return std::nullopt;
   }
   frame->local_capture_time = clock_.get_local_time(frame->frame_id.capture_time);
-  frame->clock_error = clock_.get_error_bound(now);
+  frame->clock_error = clock_.get_frame_error(now, frame->frame_id);
   ++statistics_.decoded_frame_count;
   statistics_.decode_duration = decode_duration;
   statistics_.playout_delay = playout_.get_playout_delay().value_or(0ms);
@@ -182,7 +182,7 @@ void ViewerClient::handle_media(TimePoint now, RelaySession& session, ByteSpan m
   if (!clock_.has_estimate()) return;
   const ReceivedMedia& media = session.get_receiver()->handle_message(now, message);
   if (media.layers.empty() && media.audio_packets.empty()) return;
-  clock_.record_media(now, session.get_id(), &session == reconciler_.get_primary());
+  clock_.record_media(now, session.get_id(), &session == reconciler_.get_primary(), media);
 
   const ClusterTime latest_capture_time =
       clock_.get_cluster_time(now) + clock_.get_error_bound(now);
@@ -224,8 +224,6 @@ void ViewerClient::handle_control_message(TimePoint now, RelaySession& session, 
   if (const auto pong = parse_message<ClockPong>(message)) {
     handle_pong(now, session, *pong);
     stage_forwarder_.request_proof(now, session);
-  } else if (const auto update = parse_message<ClockErrorUpdate>(message)) {
-    clock_.set_relay_error(session.get_id(), update->error_bound);
   } else if (const auto status = parse_message<SessionStatus>(message)) {
     session.handle_status(*status);
     stage_forwarder_.request_proof(now, session);
@@ -234,7 +232,8 @@ void ViewerClient::handle_control_message(TimePoint now, RelaySession& session, 
   } else if (const auto denial = parse_message<AccessDenial>(message)) {
     reconciler_.handle_denial(now, session, *denial);
   } else if (const auto response = parse_join_response(message)) {
-    if (response->clock) add_clock_sample(now, session, *response->clock);
+    if (response->clock)
+      add_clock_sample(now, session, *response->clock, response->relay_time.value);
     reconciler_.handle_response(now, session, *response);
   } else if (const auto relay_list = parse_message<RelayList>(message)) {
     session.relay_name = relay_list->sender.name;
@@ -245,15 +244,16 @@ void ViewerClient::handle_control_message(TimePoint now, RelaySession& session, 
 }
 
 void ViewerClient::add_clock_sample(TimePoint now, const RelaySession& session,
-                                    const ClockSample& sample) {
+                                    const ClockSample& sample,
+                                    std::optional<TimePoint> relay_time) {
   clock_.remove_sessions_if(
       [&](ConnectionId id) { return reconciler_.get_pool().find_session(id) == nullptr; });
-  clock_.add_sample(now, session.get_id(), sample);
+  clock_.add_sample(now, session.get_id(), sample, relay_time);
   if (&session == reconciler_.get_primary()) clock_.select_idle_source(now, session.get_id());
 }
 
 void ViewerClient::handle_pong(TimePoint now, RelaySession& session, const ClockPong& pong) {
-  add_clock_sample(now, session, pong.clock);
+  add_clock_sample(now, session, pong.clock, pong.relay_time.value);
   session.handle_pong(now, pong);
   if (&session != reconciler_.get_primary() || !clock_.has_estimate()) return;
   // The relay may omit frames that would arrive too late.

@@ -1,55 +1,37 @@
 #include "client/viewer_clock.h"
 
 #include <algorithm>
-#include <utility>
 
 namespace voxcast {
 namespace {
 
 constexpr Duration source_timeout = 100ms;
-
-// True if sample, which arrived at now, is later than max_capture_offset allows.
-bool has_stepped(TimePoint now, const ClockSample& sample, Duration max_capture_offset) {
-  return sample.cluster_time.time_since_epoch() + sample.error_bound - now.time_since_epoch() >
-         max_capture_offset;
-}
+constexpr std::size_t max_frame_count = 256;  // max_frame_age at 120 fps, from several relays.
 
 }  // namespace
 
-Duration ViewerClock::RelayClock::get_max_capture_offset(TimePoint now) const {
-  return max_capture_offset + ClockEstimator::compute_max_drift(now - sample_time);
-}
-
-// A lower error does not lower the bound of earlier samples: the relay's clock may have advanced.
-void ViewerClock::RelayClock::set_error(Duration error_bound) {
-  max_capture_offset += std::max(error_bound - std::exchange(sample.error_bound, error_bound), 0us);
-}
-
-void ViewerClock::add_sample(TimePoint now, ConnectionId session, const ClockSample& sample) {
+void ViewerClock::add_sample(TimePoint now, ConnectionId session, const ClockSample& sample,
+                             std::optional<TimePoint> relay_time) {
   if (sample.request_send_time > now || sample.error_bound < 0us) return;
-  Duration max_offset = sample.cluster_time.time_since_epoch() + sample.error_bound -
-                        sample.request_send_time.time_since_epoch();
-  if (const auto entry = relay_clocks_.find(session); entry != relay_clocks_.end()) {
-    RelayClock& previous = entry->second;
-    if (sample.request_send_time < previous.sample.request_send_time) return;
-    previous.set_error(sample.error_bound);
-    const Duration previous_offset = previous.get_max_capture_offset(now);
-    if (!has_stepped(now, sample, previous_offset))
-      max_offset = std::min(max_offset, previous_offset);
+  RelayClock& relay = relay_clocks_[session];
+  if (sample.request_send_time < relay.sample.request_send_time) return;
+  relay.sample = sample;
+  relay.sample_time = now;
+  if (relay_time &&
+      !relay.monotonic_clock.add_monotonic_sample(now, sample.request_send_time, *relay_time)) {
+    encoder_offsets_.clear_bounds();
   }
-  relay_clocks_[session] = {sample, now, max_offset};
   if (!has_estimate()) source_ = session;
   if (session == source_) estimator_.add_sample(now, sample);
 }
 
-void ViewerClock::set_relay_error(ConnectionId session, Duration error_bound) {
-  const auto entry = relay_clocks_.find(session);
-  if (entry != relay_clocks_.end() && error_bound >= 0us) entry->second.set_error(error_bound);
-}
-
-void ViewerClock::record_media(TimePoint now, ConnectionId session, bool is_primary) {
+void ViewerClock::record_media(TimePoint now, ConnectionId session, bool is_primary,
+                               const ReceivedMedia& media) {
   if (is_primary || now >= source_expiry_time_) select_source(session);
   if (session == source_) source_expiry_time_ = now + source_timeout;
+  for (const ReceivedLayer& layer : media.layers) {
+    if (layer.layer_index == 0) add_frame(now, session, layer);
+  }
 }
 
 void ViewerClock::select_idle_source(TimePoint now, ConnectionId session) {
@@ -67,25 +49,57 @@ Duration ViewerClock::get_relay_error(ConnectionId session) const {
   return entry == relay_clocks_.end() ? 0us : entry->second.sample.error_bound;
 }
 
+Duration ViewerClock::get_frame_error(TimePoint now, const FrameId& frame_id) const {
+  const auto frame = std::ranges::find(frames_, frame_id, &ReceivedFrame::frame_id);
+  if (frame == frames_.end()) return max_frame_age;
+  return compute_error(now, *frame).value_or(max_frame_age);
+}
+
 Duration ViewerClock::get_error_bound(TimePoint now) const {
-  const Duration offset = get_cluster_time(now).time_since_epoch() - now.time_since_epoch();
-  return std::max(relay_clocks_.at(source_).get_max_capture_offset(now) - offset, 0us);
+  const std::optional<Duration> error =
+      source_frame_ ? compute_error(now, *source_frame_) : std::nullopt;
+  return error ? *error : assume_error(now);
+}
+
+void ViewerClock::add_frame(TimePoint now, ConnectionId session, const ReceivedLayer& base_layer) {
+  ReceivedFrame frame{.frame_id = base_layer.frame_id, .arrival_time = now};
+  if (const std::optional<CaptureBound>& bound = base_layer.capture_bound) {
+    frame.earliest_capture_time = bound->earliest_capture_time;
+    const auto relay = relay_clocks_.find(session);
+    if (relay != relay_clocks_.end() && relay->second.monotonic_clock.has_estimate()) {
+      encoder_offsets_.add_bound(now, frame.frame_id.stream_id, session, *bound,
+                                 relay->second.monotonic_clock.get_max_offset(now));
+    }
+  }
+  if (session == source_) source_frame_ = frame;
+  while (frames_.size() == max_frame_count ||
+         (!frames_.empty() && now - frames_.front().arrival_time > max_frame_age)) {
+    frames_.erase(frames_.begin());
+  }
+  frames_.push_back(frame);
+}
+
+std::optional<Duration> ViewerClock::compute_error(TimePoint now,
+                                                   const ReceivedFrame& frame) const {
+  if (!frame.earliest_capture_time) return assume_error(now);
+  const auto offset = encoder_offsets_.find_max_offset(now, frame.frame_id.stream_id);
+  if (!offset) return std::nullopt;
+  const TimePoint earliest_time = *frame.earliest_capture_time - *offset;
+  return std::max(get_local_time(frame.frame_id.capture_time) - earliest_time, 0us);
+}
+
+Duration ViewerClock::assume_error(TimePoint now) const {
+  return estimator_.get_error_bound(now) +
+         std::max(get_relay_error(source_), assumed_rig_clock_lead);
 }
 
 void ViewerClock::select_source(ConnectionId session) {
   if (session == source_) return;
   const auto entry = relay_clocks_.find(session);
   if (entry == relay_clocks_.end()) return;
-  // The bound of a relay that has sent this stage still holds, and the uplink may now have a queue.
-  RelayClock& next = entry->second;
-  const Duration offset = relay_clocks_.at(source_).get_max_capture_offset(next.sample_time);
-  if (source_expiry_time_ != TimePoint::min() &&
-      !has_stepped(next.sample_time, next.sample, offset)) {
-    next.max_capture_offset = std::min(next.max_capture_offset, offset);
-  }
   source_ = session;
   source_expiry_time_ = TimePoint::min();
-  estimator_.change_source(next.sample_time, next.sample);
+  estimator_.change_source(entry->second.sample_time, entry->second.sample);
 }
 
 }  // namespace voxcast

@@ -2,28 +2,31 @@
 
 #include <functional>
 #include <map>
+#include <vector>
 
 #include "core/display_timing.h"
-#include "protocol/clock_estimator.h"
+#include "delivery/receiver/received_media.h"
+#include "protocol/capture_clock.h"
 
 namespace voxcast {
 
 // A viewer's estimate of the cluster timebase, and the error that its display deadlines allow for.
 //
-// The error is a strict bound on how far the clocks of the stage's rigs are ahead of the estimate.
-// A round trip cannot show which direction was slow, so the bound contains the whole delay of the
-// viewer's requests. Only the relay that supplies the media counts: another may have another time.
+// The estimate only schedules playout. It follows the relay that supplies the media, since another
+// may have another time. The error of a frame is how much earlier than estimated its capture can
+// have been, by its own CaptureBound. A round trip cannot show which direction was slow, so that
+// contains the whole delay of the viewer's requests.
 class ViewerClock {
  public:
-  void add_sample(TimePoint now, ConnectionId session, const ClockSample& sample);
-  // Takes a new ClockSample::error_bound.
-  void set_relay_error(ConnectionId session, Duration error_bound);
+  // relay_time is the relay's monotonic clock at the sample. A relay of 0.1.0 sends none.
+  void add_sample(TimePoint now, ConnectionId session, const ClockSample& sample,
+                  std::optional<TimePoint> relay_time);
   // Call before media of session is used. It becomes the source if it is_primary, or if the source
   // has stopped sending media.
-  void record_media(TimePoint now, ConnectionId session, bool is_primary);
+  void record_media(TimePoint now, ConnectionId session, bool is_primary,
+                    const ReceivedMedia& media);
   // Makes session the source, unless the source is sending media.
   void select_idle_source(TimePoint now, ConnectionId session);
-  // Another stage has other rigs.
   void handle_stage_switch() { source_expiry_time_ = TimePoint::min(); }
   // Keeps the source, even if it is closed.
   void remove_sessions_if(const std::function<bool(ConnectionId)>& is_closed);
@@ -34,6 +37,9 @@ class ViewerClock {
   // The following require has_estimate(). See ClockEstimator.
   ClusterTime get_cluster_time(TimePoint now) const { return estimator_.get_cluster_time(now); }
   TimePoint get_local_time(ClusterTime time) const { return estimator_.get_local_time(time); }
+  // Returns max_frame_age if nothing proves the frame's age.
+  Duration get_frame_error(TimePoint now, const FrameId& frame_id) const;
+  // Predicts that of the next frames, from the source's last one.
   Duration get_error_bound(TimePoint now) const;
   // True if a frame that arrives at this age may miss its deadline.
   bool is_too_old(TimePoint now, Duration age) const {
@@ -42,20 +48,29 @@ class ViewerClock {
 
  private:
   struct RelayClock {
-    ClockSample sample;  // The newest.
+    ClockSample sample{.request_send_time = TimePoint::min()};  // The newest.
     TimePoint sample_time;
-    Duration max_capture_offset{};  // The rigs' clocks minus the viewer's, at sample_time.
-
-    Duration get_max_capture_offset(TimePoint now) const;
-    void set_error(Duration error_bound);
+    ClockEstimator monotonic_clock;
+  };
+  struct ReceivedFrame {
+    FrameId frame_id;
+    // As in CaptureBound. Absent if the frame has passed a node of 0.1.0.
+    std::optional<TimePoint> earliest_capture_time;
+    TimePoint arrival_time;
   };
 
+  void add_frame(TimePoint now, ConnectionId session, const ReceivedLayer& base_layer);
+  std::optional<Duration> compute_error(TimePoint now, const ReceivedFrame& frame) const;
+  Duration assume_error(TimePoint now) const;
   void select_source(ConnectionId session);
 
   std::map<ConnectionId, RelayClock> relay_clocks_;
   ConnectionId source_ = 0;
   TimePoint source_expiry_time_ = TimePoint::min();  // Advances with media of the stage.
   ClockEstimator estimator_;                         // Of the current and earlier sources.
+  EncoderOffsetTable encoder_offsets_;
+  std::vector<ReceivedFrame> frames_;  // By arrival, within max_frame_age of the last.
+  std::optional<ReceivedFrame> source_frame_;
 };
 
 }  // namespace voxcast

@@ -4,10 +4,12 @@
 #include <compare>
 #include <cstdint>
 #include <memory>
+#include <optional>
 #include <vector>
 
 #include "codec/limits.h"
 #include "core/bytes.h"
+#include "core/capture_bound.h"
 #include "core/time.h"
 
 // The structure of an encoded frame: all that relays, archives and clients know about the codec.
@@ -88,7 +90,15 @@ struct EncodedLayer {
   float voxel_size = 0;               // Edge of the smallest cube that this layer codes.
   std::vector<EncodedSlice> slices;
   LayerRole role = {};
+  std::optional<CaptureBound> capture_bound = {};  // Of a live base layer. It is never stored.
   bool operator==(const EncodedLayer&) const = default;
+
+  // Returns how far the clock that stamped the frame can be ahead of the local monotonic clock.
+  std::optional<Duration> get_max_capture_offset() const {
+    if (!capture_bound) return std::nullopt;
+    return frame_id.capture_time.time_since_epoch() -
+           capture_bound->get_earliest_local_time().time_since_epoch();
+  }
 };
 
 // Stored once and shared by every session.

@@ -5,11 +5,10 @@
 // The part of max_frame_age that a viewer needs after it has decoded a frame.
 namespace voxcast {
 
-// Every deadline allows for rigs' clocks that are this far ahead of the relay's, so a relay reports
-// only the excess.
-inline constexpr Duration unreported_clock_error = 12ms;
-// Adds the changes of that bound that are too small to be reported at once.
-inline constexpr Duration rig_clock_margin = unreported_clock_error + 4ms;
+// Covers capture_offset_tolerance, and the drift of the clocks during the life of a frame.
+inline constexpr Duration rig_clock_margin = 2ms;
+// Without a CaptureBound, a viewer takes the rigs' clocks to lead its relay's by at most this.
+inline constexpr Duration assumed_rig_clock_lead = 14ms;
 // The display lead is the time from selecting a frame to its appearance. Deadlines assume at least
 // this much, since a driver may not know its own.
 inline constexpr Duration min_display_lead = 14ms;

@@ -69,11 +69,14 @@ void EncoderNode::publish_layer(TimePoint now, const StageName& name, SharedLaye
     stage.status.frame_age = cluster_now - capture_time;
     ++stage.status.frame_count;
   }
+  SharedLayer live_layer = layer;
   if (layer->layer_index == 0) {
-    publisher_.set_max_capture_offset(name, stage.rigs->get_max_capture_offset(now).value_or(
-                                                timebase_.get_clock()->get_offset(now)));
+    EncodedLayer base_layer = *layer;
+    base_layer.capture_bound = {.earliest_capture_time =
+                                    stage.rigs->get_earliest_capture_time(now, capture_time)};
+    live_layer = std::make_shared<const EncodedLayer>(std::move(base_layer));
   }
-  publisher_.publish_layer(now, cluster_now, name, layer);
+  publisher_.publish_layer(now, cluster_now, name, std::move(live_layer));
   spool_media(now, name, capture_time, std::move(layer));
 }
 

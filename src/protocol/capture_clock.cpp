@@ -6,21 +6,9 @@ namespace voxcast {
 namespace {
 
 constexpr std::size_t max_request_count = 64;  // Exceeds a round trip of requests on any link.
+constexpr std::size_t max_entry_count = 16;
 
 }  // namespace
-
-void RecentRises::add_change(TimePoint now, Duration change) {
-  while (!rises_.empty() && rises_.front().first <= now) rises_.pop_front();
-  if (change > 0us) rises_.emplace_back(now + capture_offset_lifetime, change);
-}
-
-Duration RecentRises::compute_sum(TimePoint now) const {
-  Duration sum{};
-  for (const auto& [expiry_time, rise] : rises_) {
-    if (now < expiry_time) sum += rise;
-  }
-  return sum;
-}
 
 CaptureClockResponse CaptureClockReporter::answer_request(
     TimePoint now, std::uint32_t sequence_number, std::optional<Duration> max_capture_offset) {
@@ -42,42 +30,45 @@ void CaptureClockTracker::record_request(TimePoint now, std::uint32_t sequence_n
   requests_.push_back({sequence_number, now});
 }
 
-void CaptureClockTracker::add_response(TimePoint now, const CaptureClockResponse& response) {
+bool CaptureClockTracker::add_response(TimePoint now, const CaptureClockResponse& response) {
+  capture_offset_ = response.max_capture_offset;
   const auto request =
       std::ranges::find(requests_, response.request_sequence_number, &SentRequest::sequence_number);
-  if (request == requests_.end()) return;
-  sender_clock_.add_sample(
-      now, {request->time, ClusterTime(response.request_receive_time.time_since_epoch())});
-  if (sender_offset_ && response.max_capture_offset)
-    sender_rises_.add_change(now, *response.max_capture_offset - *sender_offset_);
-  sender_offset_ = response.max_capture_offset;
+  if (request == requests_.end()) return true;
   requests_.erase(requests_.begin(), request);
+  return sender_clock_.add_monotonic_sample(now, requests_.front().time,
+                                            response.request_receive_time);
+}
+
+std::optional<Duration> CaptureClockTracker::get_max_sender_offset(TimePoint now) const {
+  if (!sender_clock_.has_estimate()) return std::nullopt;
+  return sender_clock_.get_max_offset(now);
 }
 
 std::optional<Duration> CaptureClockTracker::get_max_offset(TimePoint now) const {
-  if (!sender_offset_) return std::nullopt;
-  return sender_clock_.get_cluster_time(now).time_since_epoch() - now.time_since_epoch() +
-         sender_clock_.get_error_bound(now) + *sender_offset_;
+  if (!capture_offset_ || !sender_clock_.has_estimate()) return std::nullopt;
+  return sender_clock_.get_max_offset(now) + *capture_offset_;
 }
 
-void CaptureOffsetBound::add_frame(TimePoint now, ClusterTime capture_time, ConnectionId connection,
-                                   const CaptureClockTracker& tracker) {
-  std::optional<Duration> offset = tracker.get_max_offset(now);
-  if (!offset) return;
-  const Duration sender_offset = tracker.get_sender_offset().value();
-  if (max_offset_ && now - frame_time_ < capture_offset_lifetime) {
-    // A rise at the sender may be a step of a rig's clock, or another rig.
-    const Duration rise = connection == connection_ ? std::max(sender_offset - sender_offset_, 0us)
-                                                    : tracker.get_sender_rises().compute_sum(now);
-    const Duration previous_offset =
-        *max_offset_ + rise + ClockEstimator::compute_max_drift(now - frame_time_);
-    if (capture_time.time_since_epoch() <= now.time_since_epoch() + previous_offset)
-      offset = std::min(*offset, previous_offset);
-  }
-  max_offset_ = offset;
-  frame_time_ = now;
-  connection_ = connection;
-  sender_offset_ = sender_offset;
+void EncoderOffsetTable::add_bound(TimePoint now, std::uint64_t stream_id, ConnectionId connection,
+                                   const CaptureBound& bound, Duration max_sender_offset) {
+  const Duration max_offset = bound.max_encoder_offset + max_sender_offset;
+  // A bound below this dates the capture after its arrival, so the local clock has stopped since.
+  const Duration min_offset = bound.earliest_capture_time - now;
+  std::erase_if(entries_, [&](const Entry& entry) {
+    const Duration offset = entry.get_max_offset(now);
+    return entry.stream_id == stream_id &&
+           (entry.connection == connection || offset >= max_offset || offset < min_offset);
+  });
+  if (entries_.size() == max_entry_count) entries_.erase(entries_.begin());
+  entries_.push_back({stream_id, connection, now, max_offset});
+}
+
+std::optional<Duration> EncoderOffsetTable::find_max_offset(TimePoint now,
+                                                            std::uint64_t stream_id) const {
+  const auto entry = std::ranges::find(entries_, stream_id, &Entry::stream_id);
+  if (entry == entries_.end()) return std::nullopt;
+  return entry->get_max_offset(now);
 }
 
 }  // namespace voxcast

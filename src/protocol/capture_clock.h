@@ -2,26 +2,31 @@
 
 #include <deque>
 #include <optional>
-#include <utility>
+#include <vector>
 
+#include "core/capture_bound.h"
 #include "protocol/clock_estimator.h"
 #include "protocol/message_codec.h"
 
-// Carries an upper bound on the clocks that stamp a stage's images along the media path, from the
-// rigs to each relay. A capture offset is such a clock minus a node's monotonic clock.
+// Translates a frame's CaptureBound from one monotonic clock to the next, from the rigs to the
+// viewer. An offset is a remote clock minus the local monotonic clock.
 //
 // Each hop adds the one-way delay of its requests, so the bound assumes no symmetry. It depends on
-// neither the timebase's reference node nor any link that does not carry the stage.
+// neither the timebase nor any link that does not carry the stage.
 namespace voxcast {
 
-// A sender reports a higher bound at once, before the media that needs it, if the bound has risen
-// by more than this.
+// A viewer or relay that reads a CaptureBound numbers the requests of each connection from here.
+// One of 0.1.0 starts at 0, and rejects the additional fields.
+inline constexpr std::uint32_t first_bound_request_id = 1U << 27;
+constexpr bool requests_capture_bounds(std::uint32_t request_id) {
+  return request_id >= first_bound_request_id;
+}
+
+// A rig reports a higher offset before the image that has it, if it has risen by more than this.
 inline constexpr Duration capture_offset_tolerance = 1ms;
 // Every viewer allows for the bound, so a rig or path whose bound exceeds that of the others by
 // more than this is not used.
 inline constexpr Duration max_capture_offset_excess = 100ms;
-// Without frames for this long, a bound is void. It exceeds the longest frame interval.
-inline constexpr Duration capture_offset_lifetime = 3s;
 
 // From an encoder to a rig. On the backbone, each SubscribeRequest of a relay counts as one.
 struct CaptureClockRequest {
@@ -30,30 +35,20 @@ struct CaptureClockRequest {
   static auto get_fields(auto& self) { return std::tie(self.sequence_number); }
 };
 
-// Both times refer to the sender's monotonic clock, which no slew or step affects.
+// Both times refer to the sender's monotonic clock.
 struct CaptureClockResponse {
   static constexpr MessageType type = MessageType::CaptureClockResponse;
   std::uint32_t request_sequence_number = 0;
   TimePoint request_receive_time;
-  std::optional<Duration> max_capture_offset;  // Absent until the sender has a source.
+  // From a synchronized rig: of the clock that stamps the images that follow on the connection.
+  std::optional<Duration> max_capture_offset;
   static auto get_fields(auto& self) {
     return std::tie(self.request_sequence_number, self.request_receive_time,
                     self.max_capture_offset);
   }
 };
 
-// The rises of one path's bound within capture_offset_lifetime. Another path's bound may lack them.
-class RecentRises {
- public:
-  // Ignores a change that is not positive.
-  void add_change(TimePoint now, Duration change);
-  Duration compute_sum(TimePoint now) const;
-
- private:
-  std::deque<std::pair<TimePoint, Duration>> rises_;  // By expiry time.
-};
-
-// The sending side of one connection.
+// A rig's side of one connection.
 class CaptureClockReporter {
  public:
   CaptureClockResponse answer_request(TimePoint now, std::uint32_t sequence_number,
@@ -65,16 +60,17 @@ class CaptureClockReporter {
   std::optional<CaptureClockResponse> response_;
 };
 
-// The receiving side of one connection.
+// A node's receiving side of one connection.
 class CaptureClockTracker {
  public:
   void record_request(TimePoint now, std::uint32_t sequence_number);
-  // Ignores the answer to an unknown request, or to an earlier one than the last answer.
-  void add_response(TimePoint now, const CaptureClockResponse& response);
+  // Takes no round trip from the answer to an unknown request, or to an earlier one than the last
+  // answer. Returns the result of ClockEstimator::add_sample().
+  bool add_response(TimePoint now, const CaptureClockResponse& response);
+  // Of the sender's monotonic clock.
+  std::optional<Duration> get_max_sender_offset(TimePoint now) const;
+  // Of the clock with which the sender, a rig, stamps its images.
   std::optional<Duration> get_max_offset(TimePoint now) const;
-  // Returns the last CaptureClockResponse::max_capture_offset.
-  std::optional<Duration> get_sender_offset() const { return sender_offset_; }
-  const RecentRises& get_sender_rises() const { return sender_rises_; }
 
  private:
   struct SentRequest {
@@ -84,25 +80,33 @@ class CaptureClockTracker {
 
   std::deque<SentRequest> requests_;  // From the last one that was answered on.
   ClockEstimator sender_clock_;       // The sender's monotonic clock.
-  std::optional<Duration> sender_offset_;
-  RecentRises sender_rises_;
+  std::optional<Duration> capture_offset_;
 };
 
-// A relay's bound for one stage. It outlasts a change to a longer path, since the rigs' clocks are
-// the same on every path.
-class CaptureOffsetBound {
+// A relay's or viewer's upper bounds on the offset of each stream's encoder. A stream has one
+// monotonic clock, so the lowest bound from any path holds for its frames from every path.
+class EncoderOffsetTable {
  public:
-  // Takes each frame that connection, which tracker belongs to, supplies.
-  void add_frame(TimePoint now, ClusterTime capture_time, ConnectionId connection,
-                 const CaptureClockTracker& tracker);
-  // As of the last frame.
-  std::optional<Duration> get_max_offset() const { return max_offset_; }
+  // Takes a frame's bound as the sender on connection states it, and the offset of that sender.
+  void add_bound(TimePoint now, std::uint64_t stream_id, ConnectionId connection,
+                 const CaptureBound& bound, Duration max_sender_offset);
+  std::optional<Duration> find_max_offset(TimePoint now, std::uint64_t stream_id) const;
+  // Call when round trips contradict each other: a monotonic clock has stopped, as in a paused VM.
+  void clear_bounds() { entries_.clear(); }
 
  private:
-  std::optional<Duration> max_offset_;
-  TimePoint frame_time_;
-  ConnectionId connection_ = 0;
-  Duration sender_offset_{};
+  struct Entry {
+    std::uint64_t stream_id = 0;
+    ConnectionId connection = 0;
+    TimePoint time;
+    Duration max_offset{};
+
+    Duration get_max_offset(TimePoint now) const {
+      return max_offset + ClockEstimator::compute_max_drift(now - time);
+    }
+  };
+
+  std::vector<Entry> entries_;  // By time. Those of one stream are also sorted by their bound.
 };
 
 }  // namespace voxcast

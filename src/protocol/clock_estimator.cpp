@@ -4,13 +4,14 @@
 
 namespace voxcast {
 
-void ClockEstimator::add_sample(TimePoint now, const ClockSample& sample) {
-  if (sample.request_send_time > now) return;
+bool ClockEstimator::add_sample(TimePoint now, const ClockSample& sample) {
+  if (sample.request_send_time > now) return true;
   const Duration remote_time = sample.cluster_time.time_since_epoch();
   Duration min_offset = remote_time - now.time_since_epoch();
   Duration max_offset = remote_time - sample.request_send_time.time_since_epoch();
   const bool is_reordered = has_estimate_ && sample.request_send_time < newest_request_time_;
 
+  bool is_consistent = true;
   if (has_estimate_) {
     const Duration drift = get_max_drift(now);
     const Duration common_min = std::max(min_offset, min_offset_ - drift);
@@ -19,7 +20,9 @@ void ClockEstimator::add_sample(TimePoint now, const ClockSample& sample) {
       min_offset = common_min;
       max_offset = common_max;
     } else if (is_reordered) {
-      return;  // Taken before a step that a newer sample has already shown.
+      return true;  // Taken before a step that a newer sample has already shown.
+    } else {
+      is_consistent = false;
     }
   }
   has_estimate_ = true;
@@ -27,6 +30,7 @@ void ClockEstimator::add_sample(TimePoint now, const ClockSample& sample) {
   if (!is_reordered) newest_request_time_ = sample.request_send_time;
   min_offset_ = min_offset;
   max_offset_ = max_offset;
+  return is_consistent;
 }
 
 void ClockEstimator::change_source(TimePoint sample_time, const ClockSample& sample) {

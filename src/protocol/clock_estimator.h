@@ -19,8 +19,12 @@ class ClockEstimator {
   }
 
   // Ignores a sample whose request_send_time is after now. A sample that contradicts the earlier
-  // ones replaces them, since the timebase may step forward.
-  void add_sample(TimePoint now, const ClockSample& sample);
+  // ones replaces them, since the timebase may step forward; only then is the result false.
+  bool add_sample(TimePoint now, const ClockSample& sample);
+  // Like add_sample(), for an estimator of a remote monotonic clock.
+  bool add_monotonic_sample(TimePoint now, TimePoint request_send_time, TimePoint remote_time) {
+    return add_sample(now, {request_send_time, ClusterTime(remote_time.time_since_epoch())});
+  }
   // Like add_sample(), for the first sample of another remote clock. It may be older than the rest.
   void change_source(TimePoint sample_time, const ClockSample& sample);
 
@@ -31,6 +35,8 @@ class ClockEstimator {
   // The remote clock differs from get_cluster_time(now) by at most this much: about half of the
   // shortest recent round trip. It excludes ClockSample::error_bound.
   Duration get_error_bound(TimePoint now) const;
+  // The remote clock minus the local one is at most this.
+  Duration get_max_offset(TimePoint now) const { return max_offset_ + get_max_drift(now); }
   // The inverse of get_cluster_time().
   TimePoint get_local_time(ClusterTime time) const;
 

@@ -23,8 +23,7 @@ enum class MessageType : std::uint8_t {
   AccessDenial = 0x0b,
   StageProofRequest = 0x0c,
   StageProof = 0x0d,
-  // 0x10 is reserved.
-  ClockErrorUpdate = 0x11,
+  // 0x10 and 0x11 are reserved.
   TimebaseRequest = 0x20,
   TimebaseResponse = 0x21,
   SubscribeRequest = 0x22,

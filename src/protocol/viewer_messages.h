@@ -26,18 +26,12 @@ struct ClockPing {
 struct ClockSample {
   TimePoint request_send_time;
   ClusterTime cluster_time;
-  // How far the clocks of the stage's rigs may lead cluster_time, beyond unreported_clock_error.
+  // How far the clocks of the stage's rigs may lead cluster_time. It predicts the CaptureBound of
+  // the relay's frames. A viewer ignores a sample in which it is negative.
   Duration error_bound{};
   static auto get_fields(auto& self) {
     return std::tie(self.request_send_time, self.cluster_time, self.error_bound);
   }
-};
-
-// Precedes media for which the error_bound of the last ClockSample is too low.
-struct ClockErrorUpdate {
-  static constexpr MessageType type = MessageType::ClockErrorUpdate;
-  Duration error_bound{};
-  static auto get_fields(auto& self) { return std::tie(self.error_bound); }
 };
 
 // The playback position of a viewer that changes relay.
@@ -55,7 +49,7 @@ struct JoinRequest {
   static constexpr MessageType type = MessageType::JoinRequest;
   std::uint32_t version = protocol_version;
   // Increases with each new request on a connection; the relay ignores a lower one. Its low byte is
-  // the MediaChannel of the media that follows an admission.
+  // the MediaChannel of the media that follows an admission. See also first_bound_request_id.
   std::uint32_t request_id = 0;
   TimePoint send_time;  // Of this transmission, on the viewer's clock.
   StageName stage;      // Empty: the first stage that the credentials allow.
@@ -174,7 +168,9 @@ struct ClockPong {
   static constexpr MessageType type = MessageType::ClockPong;
   ClockSample clock;
   SessionStatus status;
-  static auto get_fields(auto& self) { return std::tie(self.clock, self.status); }
+  // The relay's monotonic clock at the sample, if the session requests_capture_bounds().
+  TrailingField<TimePoint> relay_time = {};
+  static auto get_fields(auto& self) { return std::tie(self.clock, self.status, self.relay_time); }
 };
 
 // A refusal leaves the session as it was. The first response to valid credentials, even a refusal,
@@ -189,9 +185,10 @@ struct JoinResponse {
   std::string resume_token;          // If Admitted. Every relay accepts it, even into its reserve.
   Duration retry_delay{};            // In a temporary refusal.
   std::optional<RelayContact> redirect;
+  TrailingField<TimePoint> relay_time = {};  // As in ClockPong.
   static auto get_fields(auto& self) {
     return std::tie(self.request_id, self.result, self.stage, self.clock, self.status,
-                    self.resume_token, self.retry_delay, self.redirect);
+                    self.resume_token, self.retry_delay, self.redirect, self.relay_time);
   }
 };
 

@@ -202,10 +202,8 @@ RelayBackbone::Stage RelayBackbone::make_stage(TimePoint now, const StageName& n
   const StageId id = next_stage_id_++;
   const auto forward_layer = [this, id, name](TimePoint now, const SharedLayer& layer) {
     if (!revocations_.is_current()) return;
-    const std::optional<Duration> offset = stages_.at(name).subscriber->get_max_capture_offset();
-    if (layer->layer_index == 0) publisher_.set_max_capture_offset(name, offset);
     publisher_.publish_layer(now, timebase_.get_cluster_time(now), name, layer);
-    broadcast_update_(now, ShardLayer{id, layer, offset});
+    broadcast_update_(now, ShardLayer{id, layer});
   };
   const auto forward_audio = [this, id, name](TimePoint now, const AudioPacket& packet) {
     if (!revocations_.is_current()) return;

@@ -37,7 +37,6 @@ struct ShardConfiguration {
 struct ShardLayer {
   StageId stage_id = 0;
   SharedLayer layer;
-  std::optional<Duration> max_capture_offset;  // See capture_clock.h.
 };
 
 struct ShardAudio {

@@ -4,6 +4,7 @@
 #include <utility>
 
 #include "cluster/signed_stage_state.h"
+#include "core/display_timing.h"
 #include "rig/rig_messages.h"
 
 namespace voxcast {
@@ -35,6 +36,7 @@ constexpr std::size_t min_steady_rigs_per_omitted_rig = 3;
 // A stage state from further in the future would outrank the operator's next change.
 constexpr Duration max_stage_state_lead = 1s;
 constexpr Duration clock_request_interval = 250ms;
+constexpr Duration capture_bound_lifetime = 1s;  // Exceeds the age of any frame that is forwarded.
 
 }  // namespace
 
@@ -123,13 +125,26 @@ void RigSubscriber::limit_images(TimePoint now, ImageLimits limits) {
   }
 }
 
-std::optional<Duration> RigSubscriber::get_max_capture_offset(TimePoint now) const {
-  std::optional<Duration> offset;
-  for (const Subscription& subscription : subscriptions_) {
-    if (now < subscription.contribution_expiry_time)
-      offset = std::max(offset, subscription.capture_clock.get_max_offset(now));
+// A frame has the timestamp of its earliest image.
+TimePoint RigSubscriber::get_earliest_capture_time(TimePoint now, ClusterTime frame_time) const {
+  TimePoint time = TimePoint::max();
+  for (const AcceptedImage& image : accepted_images_) {
+    if (image.capture_time >= frame_time) time = std::min(time, image.earliest_capture_time);
   }
-  return offset;
+  const bool has_images = time != TimePoint::max();
+  return has_images ? time : now - (timebase_.get_cluster_time(now) - frame_time);
+}
+
+// A rig of 0.1.0 reports no offset, and is taken to lead the encoder by assumed_rig_clock_lead.
+void RigSubscriber::record_capture_bound(TimePoint now, const Subscription& subscription,
+                                         ClusterTime capture_time) {
+  const ClusterTime cluster_now = timebase_.get_cluster_time(now);
+  while (!accepted_images_.empty() &&
+         cluster_now - accepted_images_.front().capture_time > capture_bound_lifetime)
+    accepted_images_.pop_front();
+  const Duration offset = subscription.capture_clock.get_max_offset(now).value_or(
+      cluster_now.time_since_epoch() - now.time_since_epoch() + assumed_rig_clock_lead);
+  accepted_images_.push_back({capture_time, TimePoint(capture_time.time_since_epoch() - offset)});
 }
 
 std::vector<RigStatus> RigSubscriber::get_status() const {
@@ -347,6 +362,7 @@ void RigSubscriber::handle_image(TimePoint now, Subscription& subscription, Byte
   status.sample_count = image->depths.size();
   if (matcher_.add_image(now, status.name, fields->capture_time, *std::move(image))) {
     subscription.contribution_expiry_time = now + 2 * max_frame_age;
+    record_capture_bound(now, subscription, fields->capture_time);
   } else {
     record_late_image();
   }

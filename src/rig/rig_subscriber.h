@@ -1,5 +1,6 @@
 #pragma once
 
+#include <deque>
 #include <functional>
 #include <optional>
 #include <string_view>
@@ -75,8 +76,8 @@ class RigSubscriber : public StateMachine {
   // over the rigs, or more while images are limited. Unlike the age of an image, it does not depend
   // on the camera.
   Duration get_socket_delay() const { return socket_delay_; }
-  // Covers the rigs of every frame that may still be displayed; see capture_clock.h.
-  std::optional<Duration> get_max_capture_offset(TimePoint now) const;
+  // Returns CaptureBound::earliest_capture_time for a frame that may still be forwarded.
+  TimePoint get_earliest_capture_time(TimePoint now, ClusterTime frame_time) const;
   // Sorted by name.
   std::vector<RigStatus> get_status() const;
 
@@ -110,6 +111,11 @@ class RigSubscriber : public StateMachine {
     RigStatus status;
   };
 
+  struct AcceptedImage {
+    ClusterTime capture_time;
+    TimePoint earliest_capture_time;
+  };
+
   bool is_overloaded() const { return image_limits_.max_sample_count != unlimited_sample_count; }
   Duration get_backlog_allowance() const;
   Duration get_extra_rig_wait() const;
@@ -120,6 +126,8 @@ class RigSubscriber : public StateMachine {
   void send_subscribe_message(TimePoint now, const Subscription& subscription);
   void send_clock_request(TimePoint now, Subscription& subscription);
   bool has_uncertain_clock(TimePoint now, const Subscription& subscription) const;
+  void record_capture_bound(TimePoint now, const Subscription& subscription,
+                            ClusterTime capture_time);
   void handle_heartbeat(TimePoint now, Subscription& subscription, ByteSpan message);
   void update_socket_delay();
   void handle_image(TimePoint now, Subscription& subscription, ByteSpan message);
@@ -137,8 +145,9 @@ class RigSubscriber : public StateMachine {
   RigSubscriberOptions options_;
   FrameMatcher matcher_;
   StageStateVersion stage_state_;
-  std::vector<Subscription> subscriptions_;  // Sorted by rig name.
-  ImageLimits image_limits_;                 // Of each rig.
+  std::vector<Subscription> subscriptions_;    // Sorted by rig name.
+  ImageLimits image_limits_;                   // Of each rig.
+  std::deque<AcceptedImage> accepted_images_;  // By arrival.
   TimePoint lease_renewal_time_ = TimePoint::min();
   Duration socket_delay_{};
   // Of the last frame without a backlog, which would make healthy rigs miss frames.

@@ -111,7 +111,7 @@ TEST(DisplayGateTest, ShowsTheLatestReadyFrameToADriverThatSelectsOneRefreshAhea
   DisplayGate gate;
   ASSERT_TRUE(gate.add_frame(ready_time, make_key_frame(0ms)));
   EXPECT_FALSE(
-      DisplayGate(gate).select_frame(TimePoint(385ms) - max_refresh_wait, max_refresh_wait));
+      DisplayGate(gate).select_frame(TimePoint(399ms) - max_refresh_wait, max_refresh_wait));
   EXPECT_TRUE(gate.select_frame(ready_time + max_refresh_wait, max_refresh_wait));
 }
 
@@ -119,7 +119,7 @@ TEST(DisplayGateTest, CountsTheDisplayLeadOnceAgainstTheDeadline) {
   DisplayGate gate;
   ASSERT_TRUE(gate.add_frame(now, make_key_frame(0ms)));
   for (const auto& [display_lead, deadline] :
-       {std::pair(0ms, 370ms), {11ms, 370ms}, {17ms, 367ms}, {45ms, 339ms}}) {
+       {std::pair(0ms, 384ms), {11ms, 384ms}, {17ms, 381ms}, {45ms, 353ms}}) {
     EXPECT_TRUE(DisplayGate(gate).select_frame(TimePoint(deadline), display_lead));
     EXPECT_FALSE(DisplayGate(gate).select_frame(TimePoint(deadline + 1us), display_lead));
   }

@@ -1,60 +1,57 @@
 #include "protocol/capture_clock.h"
 
-#include <array>
-
-#include "support/expected_failure.h"
+#include <gtest/gtest.h>
 
 namespace voxcast {
 namespace {
 
-// Both senders' monotonic clocks equal the receiver's.
-class CaptureOffsetBoundTest : public testing::Test {
+// Every monotonic clock equals the receiver's, so a bound is the delay of the path's requests.
+class EncoderOffsetTableTest : public testing::Test {
  protected:
-  void add_response(ConnectionId connection, Duration sender_offset, Duration request_delay) {
-    CaptureClockTracker& tracker = trackers_.at(connection);
-    tracker.record_request(now - request_delay, ++sequence_number_);
-    tracker.add_response(now, {sequence_number_, now, sender_offset});
-  }
-
-  // Returns the bound after a frame whose timestamp is 200 ms old.
-  double add_frame(ConnectionId connection) {
-    bound_.add_frame(now, ClusterTime(now.time_since_epoch() - 200ms), connection,
-                     trackers_.at(connection));
-    return to_milliseconds(bound_.get_max_offset().value_or(1h));
+  // Returns the stream's bound after a frame that was captured 200 ms ago.
+  double add_frame(std::uint64_t stream_id, ConnectionId connection, Duration request_delay) {
+    table.add_bound(now, stream_id, connection, {now + encoder_offset - 200ms},
+                    encoder_offset + request_delay);
+    return to_milliseconds(table.find_max_offset(now, stream_id).value_or(1h));
   }
 
   TimePoint now{1h};
-
- private:
-  std::array<CaptureClockTracker, 3> trackers_;
-  std::uint32_t sequence_number_ = 0;
-  CaptureOffsetBound bound_;
+  Duration encoder_offset{};
+  EncoderOffsetTable table;
 };
 
-TEST_F(CaptureOffsetBoundTest, CountsARiseThatArrivesFirstOnAnotherPath) {
-  add_response(1, 0ms, 1ms);
-  add_response(2, 0ms, 80ms);
-  EXPECT_NEAR(add_frame(1), 1, 1);
-  now += 1s;
-  add_response(2, 75ms, 80ms);
-  EXPECT_NEAR(add_frame(2), 76, 1);
+TEST_F(EncoderOffsetTableTest, KeepsTheBoundOnALongerPathAndAddsDrift) {
+  EXPECT_NEAR(add_frame(1, 1, 1ms), 1, 0.01);
+  now += 10s;
+  EXPECT_NEAR(add_frame(1, 2, 80ms), 6, 0.01);
+  now += 200s;
+  EXPECT_NEAR(add_frame(1, 2, 80ms), 80, 0.01);
 }
 
-TEST_F(CaptureOffsetBoundTest, KeepsTheBoundOnALongerPathWithoutARecentRise) {
-  add_response(2, 0ms, 80ms);
-  add_response(2, 75ms, 80ms);
-  now += 2 * capture_offset_lifetime;
-  add_response(1, 75ms, 1ms);
-  EXPECT_NEAR(add_frame(1), 76, 1);
-  EXPECT_NEAR(add_frame(2), 76, 1);
+TEST_F(EncoderOffsetTableTest, AppliesNoBoundToAnotherStream) {
+  add_frame(1, 1, 1ms);
+  EXPECT_FALSE(table.find_max_offset(now, 2));
+  EXPECT_NEAR(add_frame(2, 1, 80ms), 80, 0.01);
 }
 
-TEST_F(CaptureOffsetBoundTest, CountsARiseThatPrecedesANewConnection) {
-  add_response(1, 0ms, 1ms);
-  EXPECT_NEAR(add_frame(1), 1, 1);
-  now += 1s;
-  add_response(2, 75ms, 1ms);
-  VOXCAST_EXPECT_FAILURE("DISPLAY-2", [&] { EXPECT_GE(add_frame(2), 75); });
+TEST_F(EncoderOffsetTableTest, FollowsASenderThatRaisesItsBound) {
+  add_frame(1, 1, 1ms);
+  EXPECT_NEAR(add_frame(1, 1, 80ms), 80, 0.01);
+}
+
+TEST_F(EncoderOffsetTableTest, DropsABoundFromBeforeTheLocalClockStopped) {
+  add_frame(1, 1, 1ms);
+  encoder_offset = 5s;
+  EXPECT_NEAR(add_frame(1, 2, 1ms), 5001, 0.01);
+}
+
+TEST(CaptureClockTrackerTest, TakesTheOffsetOfEveryResponse) {
+  const TimePoint now(1h);
+  CaptureClockTracker tracker;
+  tracker.record_request(now, 2);
+  tracker.add_response(now, {2, now, 0ms});
+  tracker.add_response(now, {1, now, 90ms});
+  EXPECT_NEAR(to_milliseconds(tracker.get_max_offset(now).value_or(0ms)), 90, 0.01);
 }
 
 }  // namespace

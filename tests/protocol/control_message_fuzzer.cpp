@@ -45,8 +45,7 @@ extern "C" int LLVMFuzzerTestOneInput(const std::uint8_t* data, std::size_t size
                     DirectoryRequest, RelayList, StageList, PlaybackReport, AccessDenial,
                     StageProofRequest, StageProof, SeatReport, SeatResponse, SignedStageState,
                     TimebaseRequest, TimebaseResponse, SubscribeRequest, PublisherStatus,
-                    MissingRigReport, CaptureClockRequest, CaptureClockResponse, ClockErrorUpdate>(
-      {data, size});
+                    MissingRigReport, CaptureClockRequest, CaptureClockResponse>({data, size});
   check_round_trips<ReverseOffer, ReverseRequest, ForwardedRequest, ForwardedRequestBatch,
                     ForwardedResponse, OutboundNodeList>({data, size});
   check_round_trips<RevocationRequest, RevocationPage, RevocationStatus>({data, size});

@@ -3,6 +3,7 @@
 
 #include "client/viewer_client.h"
 #include "cluster/topology.h"
+#include "core/random.h"
 #include "encoder/encoder_node.h"
 #include "relay/relay_node.h"
 #include "relay/test_viewer.h"
@@ -38,7 +39,12 @@ class ClockErrorTest : public testing::Test {
  protected:
   ClockErrorTest() {
     network.get_delay = [this](const NodeRecord& source, const NodeRecord& destination) {
-      return 1ms + extra_delays[{source.name, destination.name}];
+      const Duration delay = 1ms + extra_delays[{source.name, destination.name}];
+      if (source.role != Role::Rig) return delay;
+      // A rig sends over TCP, so a shorter delay reorders nothing.
+      Duration& arrival_time = arrival_times_[{source.name, destination.name}];
+      arrival_time = std::max(arrival_time, network.get_time() + delay);
+      return arrival_time - network.get_time();
     };
   }
 
@@ -82,10 +88,35 @@ class ClockErrorTest : public testing::Test {
     return ages;
   }
 
+  // Makes encoder-0, and through it every node, step forward.
+  void step_cluster_time(Duration step) {
+    VirtualNetwork::Host& host = network.get_host("encoder-0");
+    const auto& [capture_time, true_time] = *first_source_->capture_times.rbegin();
+    const ClusterTime time = capture_time + (network.get_time() - true_time) + step;
+    constexpr ConnectionId connection = 1'000'000;
+    ConnectionHandler& encoder = *roles_.at("encoder-0");
+    encoder.handle_connected(host.get_time(), connection,
+                             {.role = Role::Archive, .name = "archive"});
+    encoder.handle_message(
+        host.get_time(), connection,
+        serialize_message(TimebaseRequest{{}, {.is_synchronized = true, .time = time}}));
+  }
+
+  void restart_node(const NodeName& name) { start_node(network.get_host(name)); }
+
+  // Returns 0 if no frame is displayed.
+  double measure_max_age_ms(Duration duration) {
+    const std::vector<Duration> ages = measure_ages(duration);
+    return ages.empty() ? 0 : to_milliseconds(std::ranges::max(ages));
+  }
+
+  static constexpr double max_age_ms = (max_frame_age - min_display_lead) / 1.0ms;
+
   VirtualNetwork network;
   Membership membership{.stages = {{.name = "main"}}};
   std::map<std::pair<NodeName, NodeName>, Duration> extra_delays;  // By source and destination.
   std::map<NodeName, double> clock_drifts_ppm;
+  int capture_count = 0;  // Of all encoders.
 
  private:
   void start_node(VirtualNetwork::Host& host) {
@@ -112,6 +143,7 @@ class ClockErrorTest : public testing::Test {
   std::unique_ptr<StagePipeline> make_pipeline(VirtualNetwork::Host& host) {
     auto pipeline = std::make_unique<CallbackPipeline>();
     pipeline->handle_capture = [this, &host, stream_id = ++stream_count_](ClusterTime time) {
+      ++capture_count;
       const SharedLayer layer = std::make_shared<EncodedLayer>(
           EncodedLayer{.frame_id = {stream_id, time},
                        .layer_count = 1,
@@ -134,6 +166,7 @@ class ClockErrorTest : public testing::Test {
   std::shared_ptr<RecordingImageSource> first_source_ =
       std::make_shared<RecordingImageSource>(network);
   std::map<NodeName, std::unique_ptr<ConnectionHandler>> roles_;
+  std::map<std::pair<NodeName, NodeName>, Duration> arrival_times_;  // Of the last message.
   StreamId stream_count_ = 0;
   VirtualNetwork::Host& viewer_host_ = network.add_host({.name = "viewer", .role = Role::Viewer});
   DisplayGate gate_;
@@ -215,6 +248,116 @@ TEST_F(ClockErrorTest, ViewerLeavesARelayWhoseBoundLeavesNoTime) {
   EXPECT_EQ(client->get_relay_name(), "relay-1");
   EXPECT_GE(measure_ages(2s).size(), 59U);
 }
+
+// The viewer's downlink makes every frame late, and hides a smaller change of the rig's clock.
+class ClockChangeTest : public ClockErrorTest {
+ protected:
+  void start_behind_slow_downlink(int relay_count, Duration delay) {
+    start_cluster(1, 1, relay_count);
+    EXPECT_GT(measure_ages(5s).size(), 120U);
+    extra_delays[{"relay-0", "viewer"}] = extra_delays[{"relay-1", "viewer"}] = delay;
+    EXPECT_LE(measure_max_age_ms(3s), max_age_ms);
+  }
+
+  // The rig's new clock is 100 ms ahead. Returns when its first image reaches the encoder.
+  void restart_rig_during_delay() {
+    for (const char* name : {"encoder-0", "relay-0", "relay-1"})
+      extra_delays[{"rig-0", name}] = 200ms;
+    restart_node("rig-0");
+    EXPECT_LE(measure_max_age_ms(100ms), max_age_ms);
+    const int initial_count = capture_count;
+    for (int step = 0; step < 300 && capture_count == initial_count; ++step)
+      EXPECT_LE(measure_max_age_ms(10ms), max_age_ms);
+  }
+
+  void check_ages_and_recovery() {
+    EXPECT_LE(measure_max_age_ms(6s), max_age_ms);
+    extra_delays[{"relay-0", "viewer"}] = extra_delays[{"relay-1", "viewer"}] = 0ms;
+    EXPECT_LE(measure_max_age_ms(2s), max_age_ms);
+    EXPECT_GE(measure_ages(2s).size(), 55U);
+  }
+};
+
+TEST_F(ClockChangeTest, StepWhileControlMessagesAreLostDisplaysNoLateFrame) {
+  start_behind_slow_downlink(1, 380ms);
+  network.should_drop = [](const NodeRecord&, const NodeRecord& destination, ByteSpan message) {
+    return destination.name == "viewer" && get_message_type(message) != MessageType::Media;
+  };
+  step_cluster_time(150ms);
+  EXPECT_LE(measure_max_age_ms(1500ms), max_age_ms);
+  network.heal_partitions();
+  check_ages_and_recovery();
+}
+
+TEST_F(ClockChangeTest, GradualAdvanceDisplaysNoLateFrame) {
+  start_behind_slow_downlink(1, 380ms);
+  for (int step_index = 0; step_index < 14; ++step_index) {
+    step_cluster_time(10500us);
+    EXPECT_LE(measure_max_age_ms(1500ms), max_age_ms);
+  }
+  check_ages_and_recovery();
+}
+
+TEST_F(ClockChangeTest, RigRestartBeforeANewBackboneConnectionDisplaysNoLateFrame) {
+  start_behind_slow_downlink(1, 170ms);
+  network.should_drop = [](const NodeRecord& source, const NodeRecord& destination, ByteSpan) {
+    return source.name == "encoder-0" && destination.name == "relay-0";
+  };
+  restart_rig_during_delay();
+  EXPECT_LE(measure_max_age_ms(100ms), max_age_ms);
+  network.heal_partitions();
+  check_ages_and_recovery();
+}
+
+TEST_F(ClockChangeTest, RigRestartBeforeAChangeOfRelayDisplaysNoLateFrame) {
+  start_behind_slow_downlink(2, 170ms);
+  restart_rig_during_delay();
+  network.get_host(client->get_relay_name()).set_handler(nullptr);
+  check_ages_and_recovery();
+}
+
+class RandomClockFaultTest : public ClockErrorTest, public testing::WithParamInterface<int> {};
+
+TEST_P(RandomClockFaultTest, DisplaysNoLateFrame) {
+  Random random(GetParam());
+  const std::vector<NodeName> names = {"rig-0",     "relay-0",   "relay-1",
+                                       "encoder-0", "encoder-1", "viewer"};
+  const auto draw_name = [&](double count) {
+    return names[static_cast<std::size_t>(count * random.draw_uniform())];
+  };
+  const auto draw_duration = [&](double max_s) {
+    return from_seconds(max_s * random.draw_uniform());
+  };
+  for (const NodeName& name : names) clock_drifts_ppm[name] = 480 * random.draw_uniform() - 240;
+  start_cluster(1, 2, 2);
+  network.should_drop = [loss = random.derive_stream("loss")](
+                            const NodeRecord& source, const NodeRecord&, ByteSpan message) mutable {
+    return source.role == Role::Relay && get_message_type(message) != MessageType::Media &&
+           loss.draw_uniform() < 0.3;
+  };
+  std::size_t frame_count = measure_ages(2s).size();
+  for (int fault_index = 0; fault_index < 30; ++fault_index) {
+    const double choice = random.draw_uniform();
+    if (choice < 0.2) {
+      step_cluster_time(draw_duration(0.2));
+    } else if (choice < 0.35) {
+      restart_node(draw_name(3));
+    } else if (choice < 0.5) {
+      extra_delays.clear();
+    } else {
+      const NodeName name = choice < 0.85 ? draw_name(6) : "viewer";
+      const Duration delay = 150ms + draw_duration(0.27);
+      for (const NodeName& peer : names)
+        extra_delays[choice < 0.75 ? std::pair(name, peer) : std::pair(peer, name)] = delay;
+    }
+    const std::vector<Duration> ages = measure_ages(draw_duration(3));
+    ASSERT_THAT(ages, testing::Each(testing::Le(max_frame_age - min_display_lead))) << fault_index;
+    frame_count += ages.size();
+  }
+  EXPECT_GT(frame_count, 0U);
+}
+
+INSTANTIATE_TEST_SUITE_P(Slow, RandomClockFaultTest, testing::Range(0, 24));
 
 using EncoderChoiceTest = ClockErrorTest;
 

@@ -86,6 +86,9 @@ class UpstreamLink {
     return now < missing_rig_expiry_time_ ? missing_rig_count_ : 0;
   }
   CaptureClockTracker& get_capture_clock() { return capture_clock_; }
+  // EncodedLayer::get_max_capture_offset() of the last base layer.
+  std::optional<Duration> get_capture_offset() const { return capture_offset_; }
+  void set_capture_offset(std::optional<Duration> offset) { capture_offset_ = offset; }
   LinkScore& get_score() { return score_; }
 
  private:
@@ -107,7 +110,7 @@ class UpstreamLink {
   TimePoint reconnect_time_;  // Applies while not connected.
   Duration handshake_duration_{};
   Duration round_trip_time_{};
-  SubscribeRequest request_;
+  SubscribeRequest request_{.sequence_number = first_bound_request_id};
   TimePoint request_time_;
   std::optional<SentRequest> first_unanswered_request_;
   std::optional<PublisherStatus> status_;
@@ -123,6 +126,7 @@ class UpstreamLink {
   bool is_cpu_starved_ = false;
   LinkScore score_;
   CaptureClockTracker capture_clock_;
+  std::optional<Duration> capture_offset_;
 };
 
 }  // namespace voxcast

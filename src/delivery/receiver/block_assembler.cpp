@@ -148,7 +148,8 @@ void BlockAssembler::consume_prefix(Block& block, std::size_t prefix_size) {
          .voxel_size = layer.voxel_size,
          .units = units,
          .bounds = bounds,
-         .storage = storage});
+         .storage = storage,
+         .capture_bound = units.front().layer_index == 0 ? header.capture_bound : std::nullopt});
   }
 }
 

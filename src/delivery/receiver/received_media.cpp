@@ -2,7 +2,7 @@
 
 namespace voxcast {
 
-SharedLayer make_shared_layer(const ReceivedLayer& layer) {
+SharedLayer make_shared_layer(const ReceivedLayer& layer, std::optional<CaptureBound> local_bound) {
   if (layer.units.empty() || layer.bounds.size() != layer.units.front().slice_count) return nullptr;
   EncodedLayer result{.frame_id = layer.frame_id,
                       .reference_time = layer.reference_time,
@@ -11,7 +11,8 @@ SharedLayer make_shared_layer(const ReceivedLayer& layer) {
                       .full_layer_count = layer.full_layer_count,
                       .voxel_size = layer.voxel_size,
                       .slices = std::vector<EncodedSlice>(layer.bounds.size()),
-                      .role = layer.units.front().role};
+                      .role = layer.units.front().role,
+                      .capture_bound = local_bound};
   for (const FrameUnit& unit : layer.units) {
     EncodedSlice& slice = result.slices[unit.slice_index];
     slice.get_payload(unit.form).assign(unit.payload.begin(), unit.payload.end());

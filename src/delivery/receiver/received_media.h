@@ -22,6 +22,7 @@ struct ReceivedLayer {
   std::span<const FrameUnit> units;  // Ordered by slice, then form. Never empty.
   std::span<const Bounds> bounds;    // One per slice from a backbone sender; otherwise empty.
   std::shared_ptr<const std::uint8_t[]> storage;
+  std::optional<CaptureBound> capture_bound = {};  // Of a base layer, on the sender's clock.
 };
 
 // What one packet completed; usually nothing.
@@ -31,6 +32,8 @@ struct ReceivedMedia {
 };
 
 // Copies a layer from a backbone sender. Returns null if a slice lacks its key form or its bounds.
-SharedLayer make_shared_layer(const ReceivedLayer& layer);
+// local_bound is layer.capture_bound on the receiver's clock.
+SharedLayer make_shared_layer(const ReceivedLayer& layer,
+                              std::optional<CaptureBound> local_bound = {});
 
 }  // namespace voxcast

@@ -90,6 +90,8 @@ MutableByteSpan OutgoingBlock::get_parity_message(std::size_t fragment_index) {
 void OutgoingBlock::add_layer(const EncodedLayer& layer) {
   header_.frame_id = layer.frame_id;
   header_.reference_time = layer.reference_time;
+  if (content_.has_capture_bound && layer.layer_index == 0)
+    header_.capture_bound = layer.capture_bound;
   header_.layer_count = layer.layer_count;
   header_.full_layer_count = layer.full_layer_count;
   header_.layers.push_back({layer.voxel_size});

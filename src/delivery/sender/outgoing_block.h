@@ -29,6 +29,7 @@ struct BlockContent {
   std::uint8_t layer_end = 0;
   bool is_last = false;  // No block with higher layers of this frame follows.
   bool has_bounds = false;
+  bool has_capture_bound = false;
   std::uint8_t audio_count = 0;
   std::uint64_t first_audio_index = 0;
   DecodedSlices key_slices{};

@@ -103,7 +103,8 @@ MediaSenderStatus SenderBase::get_status() const {
           .queue_delay = link.standing_delay};
 }
 
-void SenderBase::queue_block(const BlockContent& content) {
+void SenderBase::queue_block(BlockContent content) {
+  content.has_capture_bound = options_.sends_capture_bounds && content.layer_begin == 0;
   const StoredFrame& frame = store_->get_frames()[*content.frame_index];
   if (content.layer_begin == 0) ++sent_frame_count_;
   if (content.is_last) last_layer_count_ = content.layer_end;

@@ -36,7 +36,7 @@ class SenderBase : public MediaSender {
   virtual Duration get_repair_age(bool is_urgent) const = 0;
 
   // Adds the pending audio to a base layer.
-  void queue_block(const BlockContent& content);
+  void queue_block(BlockContent content);
 
   bool is_frame_sendable(TimePoint now, const StoredFrame& frame) const;
   // Returns each stored layer once, in arrival order; null if there is none left.

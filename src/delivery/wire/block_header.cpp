@@ -10,6 +10,10 @@ namespace {
 
 constexpr std::uint8_t is_last_flag = 1;
 constexpr std::uint8_t has_bounds_flag = 2;
+constexpr std::uint8_t has_capture_bound_flag = 4;
+
+// Sums with a capture time and a few clock readings cannot overflow.
+constexpr Duration max_bound_magnitude(std::int64_t{1} << 58);
 
 constexpr int form_count = all_forms.size();
 
@@ -25,7 +29,12 @@ void write_layers(ByteWriter& writer, const BlockHeader& header) {
   writer.write_varint(header.layer_count);
   writer.write_varint(header.full_layer_count);
   writer.write_varint((header.is_last ? is_last_flag : 0) |
-                      (header.bounds.empty() ? 0 : has_bounds_flag));
+                      (header.bounds.empty() ? 0 : has_bounds_flag) |
+                      (header.capture_bound ? has_capture_bound_flag : 0));
+  if (header.capture_bound) {
+    write_duration(writer, header.capture_bound->earliest_capture_time.time_since_epoch());
+    write_duration(writer, header.capture_bound->max_encoder_offset);
+  }
   std::size_t unit_index = 0;
   for (const BlockHeader::Layer& layer : header.layers) {
     writer.write_varint(header.units[unit_index].layer_index);
@@ -85,8 +94,13 @@ bool read_layers(ByteReader& reader, int block_layer_count, BlockHeader& header)
   header.reference_time = ClusterTime(Duration(reader.read<std::int64_t>()));
   header.layer_count = reader.read_varint<std::uint8_t>(max_layer_count);
   header.full_layer_count = reader.read_varint<std::uint8_t>(max_layer_count);
-  const auto flags = reader.read_varint<std::uint8_t>(is_last_flag | has_bounds_flag);
+  const auto flags =
+      reader.read_varint<std::uint8_t>(is_last_flag | has_bounds_flag | has_capture_bound_flag);
   header.is_last = (flags & is_last_flag) != 0;
+  if ((flags & has_capture_bound_flag) != 0) {
+    header.capture_bound = {TimePoint(read_duration(reader, max_bound_magnitude)),
+                            read_duration(reader, max_bound_magnitude)};
+  }
   for (int offset = 0; offset < block_layer_count; ++offset) {
     if (!read_layer(reader, header)) return false;
   }
@@ -106,6 +120,7 @@ bool read_layers(ByteReader& reader, int block_layer_count, BlockHeader& header)
 void BlockHeader::clear() {
   audio.clear();
   layers.clear();
+  capture_bound.reset();
   units.clear();
   bounds.clear();
   payload_sizes.clear();

@@ -32,6 +32,7 @@ struct BlockHeader {
   std::vector<Layer> layers;  // The fields below apply if there is at least one.
   FrameId frame_id;
   ClusterTime reference_time;
+  std::optional<CaptureBound> capture_bound;
   std::uint8_t layer_count = 0;
   std::uint8_t full_layer_count = 0;
   bool is_last = false;                      // No block with higher layers of this frame follows.

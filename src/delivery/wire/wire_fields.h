@@ -10,16 +10,23 @@
 // Fields that block headers and feedback share.
 namespace voxcast {
 
+inline void write_duration(ByteWriter& writer, Duration duration) {
+  writer.write<std::int64_t>(duration.count());
+}
+
+inline Duration read_duration(ByteReader& reader, Duration max_magnitude) {
+  const Duration duration(reader.read<std::int64_t>());
+  if (duration > max_magnitude || duration < -max_magnitude) reader.set_failed();
+  return duration;
+}
+
 inline void write_capture_time(ByteWriter& writer, ClusterTime time) {
-  writer.write<std::int64_t>(time.time_since_epoch().count());
+  write_duration(writer, time.time_since_epoch());
 }
 
 // Fails for a value so large that a difference of two times could overflow.
 inline ClusterTime read_capture_time(ByteReader& reader) {
-  constexpr std::int64_t max_magnitude = std::int64_t{1} << 61;
-  const auto microseconds = reader.read<std::int64_t>();
-  if (microseconds > max_magnitude || microseconds < -max_magnitude) reader.set_failed();
-  return ClusterTime(Duration(microseconds));
+  return ClusterTime(read_duration(reader, Duration(std::int64_t{1} << 61)));
 }
 
 inline float read_finite_float(ByteReader& reader) {

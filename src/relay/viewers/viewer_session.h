@@ -52,7 +52,6 @@ struct ViewerSession {
   std::optional<AccessDenial> denial;           // Once set, the answer to every control message.
   std::optional<ClusterTime> media_start_time;  // As in Seat.
   SessionStatus status;
-  Duration clock_error{};  // The last ClockSample::error_bound that the viewer was sent.
   MediaSenderStatus sender_status;
   // From the last PlaybackReport.
   int layer_count = 0;

@@ -11,6 +11,7 @@ namespace voxcast {
 namespace {
 
 constexpr Duration maintenance_interval = 100ms;
+constexpr Duration capture_offset_lifetime = 3s;  // Exceeds the longest frame interval.
 // A report covers about a second, and a freeze lasts over 100 ms.
 constexpr std::uint16_t max_reported_freeze_count = 10;
 
@@ -32,6 +33,10 @@ void count_join(SessionCounters& counters, JoinResult result, const JoinRequest&
   }
 }
 
+TrailingField<TimePoint> make_relay_time(TimePoint now, const ViewerSession& session) {
+  return {requests_capture_bounds(session.newest_request_id) ? std::optional(now) : std::nullopt};
+}
+
 }  // namespace
 
 ViewerShard::ViewerShard(Transport& transport, const AccessVerifier& verifier,
@@ -49,8 +54,8 @@ ViewerShard::ViewerShard(Transport& transport, const AccessVerifier& verifier,
 
 void ViewerShard::handle_update(TimePoint now, const ShardUpdate& update) {
   if (const auto* layer = std::get_if<ShardLayer>(&update)) {
-    if (layer->max_capture_offset)
-      update_capture_offset(now, layer->stage_id, *layer->max_capture_offset);
+    if (const auto offset = layer->layer->get_max_capture_offset())
+      update_capture_offset(now, layer->stage_id, *offset);
     fan_out_.add_layer(now, configuration_.clock->get_cluster_time(now), *layer);
     full_layer_count_ = layer->layer->full_layer_count;
   } else if (const auto* audio = std::get_if<ShardAudio>(&update)) {
@@ -143,9 +148,9 @@ void ViewerShard::handle_control_message(TimePoint now, ViewerSession& session, 
     return;
   } else if (const auto ping = parse_message<ClockPing>(message)) {
     if (overload_.get_load().is_base_only() && !session.admit_pong(now)) return;
-    send_control_message(
-        transport_, session.connection,
-        ClockPong{make_clock_sample(now, session, ping->send_time), make_status(now, session)});
+    send_control_message(transport_, session.connection,
+                         ClockPong{make_clock_sample(now, session, ping->send_time),
+                                   make_status(now, session), make_relay_time(now, session)});
   } else if (const auto page = parse_message<DirectoryRequest>(message)) {
     send_directory(session, directory_.make_relay_page(page->first_relay_index));
   } else if (const auto report = parse_message<PlaybackReport>(message); report && session.sender) {
@@ -193,6 +198,7 @@ JoinResponse ViewerShard::make_response(TimePoint now, ViewerSession& session,
   if (!is_refusal(result)) {
     response.stage = find_stage_configuration(session.stage_id)->name;
     response.clock = make_clock_sample(now, session, request.send_time);
+    response.relay_time = make_relay_time(now, session);
     response.status = make_status(now, session);
     if (session.sender) response.resume_token = join_policy_.issue_resume_token(session.access);
   } else if (!is_permanent_refusal(result)) {
@@ -221,7 +227,8 @@ void ViewerShard::attach_session(TimePoint now, ViewerSession& session, const Jo
         session.connection, stage_id,
         {.transport_kind = session.transport_kind,
          .channel = static_cast<MediaChannel>(request.request_id),
-         .resume_point = allows_backfill ? request.resume_point : std::nullopt});
+         .resume_point = allows_backfill ? request.resume_point : std::nullopt,
+         .sends_capture_bounds = requests_capture_bounds(request.request_id)});
     overload_.apply_limits(session);
   }
   session.apply_stage_state(find_stage_configuration(stage_id), configuration_.is_draining);
@@ -251,37 +258,25 @@ const ShardStage* ViewerShard::find_stage_configuration(StageId stage_id) const 
   return match == configuration_.stages.end() ? nullptr : &*match;
 }
 
-// Ignores a change within capture_offset_tolerance, since each change visits every session.
 void ViewerShard::update_capture_offset(TimePoint now, StageId stage_id, Duration max_offset) {
-  CaptureOffset& stored = capture_offsets_[stage_id];
-  const bool is_current = now < std::exchange(stored.expiry_time, now + capture_offset_lifetime);
-  if (is_current && std::chrono::abs(max_offset - stored.max_offset) <= capture_offset_tolerance)
-    return;
-  const Duration rise = max_offset - std::exchange(stored.max_offset, max_offset);
-  // If this relay's clock stepped first, error omits the step, which viewers' older samples lack.
-  const bool is_step = is_current && rise > unreported_clock_error;
-  const Duration error = compute_clock_error(now, stage_id);
-  fan_out_.set_clock_error(stage_id, error);
-  for (auto& [connection, session] : sessions_) {
-    const bool is_understated =
-        is_step || (session.sender && error > session.clock_error + capture_offset_tolerance);
-    if (session.stage_id != stage_id || !is_understated) continue;
-    session.clock_error = is_step ? std::max(error, session.clock_error + rise) : error;
-    send_control_message(transport_, connection, ClockErrorUpdate{session.clock_error});
-  }
+  capture_offsets_[stage_id] = {max_offset, now + capture_offset_lifetime};
+  fan_out_.set_clock_error(stage_id, compute_clock_error(now, stage_id));
 }
 
 Duration ViewerShard::compute_clock_error(TimePoint now, StageId stage_id) const {
   const auto entry = capture_offsets_.find(stage_id);
   if (entry == capture_offsets_.end() || now >= entry->second.expiry_time) return 0us;
-  const Duration lead = entry->second.max_offset - configuration_.clock->get_offset(now);
-  return std::max(lead - unreported_clock_error, 0us);
+  return std::max(entry->second.max_offset - configuration_.clock->get_offset(now), 0us);
 }
 
-ClockSample ViewerShard::make_clock_sample(TimePoint now, ViewerSession& session,
+ClockSample ViewerShard::make_clock_sample(TimePoint now, const ViewerSession& session,
                                            TimePoint request_send_time) const {
-  session.clock_error = compute_clock_error(now, session.stage_id);
-  return {request_send_time, configuration_.clock->get_cluster_time(now), session.clock_error};
+  Duration error = compute_clock_error(now, session.stage_id);
+  // A viewer of 0.1.0 adds assumed_rig_clock_lead itself. It applies the last sample of any session
+  // to all frames, so it must ignore those of a standby.
+  if (!requests_capture_bounds(session.newest_request_id))
+    error = session.sender ? std::max(error - assumed_rig_clock_lead, 0us) : -1us;
+  return {request_send_time, configuration_.clock->get_cluster_time(now), error};
 }
 
 SessionStatus ViewerShard::make_status(TimePoint now, ViewerSession& session) const {

@@ -48,7 +48,7 @@ class ViewerShard : public ConnectionHandler {
   const ShardStage* find_stage_configuration(StageId stage_id) const;
   void update_capture_offset(TimePoint now, StageId stage_id, Duration max_offset);
   Duration compute_clock_error(TimePoint now, StageId stage_id) const;
-  ClockSample make_clock_sample(TimePoint now, ViewerSession& session,
+  ClockSample make_clock_sample(TimePoint now, const ViewerSession& session,
                                 TimePoint request_send_time) const;
   SessionStatus make_status(TimePoint now, ViewerSession& session) const;
   void send_status(TimePoint now, ViewerSession& session);

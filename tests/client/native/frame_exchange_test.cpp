@@ -50,7 +50,7 @@ TEST(FrameExchangeTest, FramesDecodedEarlyAt120FpsKeepTheirBuffersUntilPlayout) 
 }
 
 TEST(FrameExchangeTest, PredictedDisplayTimeMayReachTheDeadline) {
-  for (const Duration display_time : {384ms, 385ms}) {
+  for (const Duration display_time : {398ms, 399ms}) {
     FrameExchange exchange;
     publish_frame(exchange, make_key_frame(0ms));
     EXPECT_EQ(exchange.select_frame(TimePoint(360ms), TimePoint(display_time)) != nullptr,
