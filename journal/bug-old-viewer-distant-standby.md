@@ -11,4 +11,4 @@ an old viewer's standby a negative `error_bound`, and that viewer ignores such a
 
 **Rejected.** Reporting 0 would hide the primary's bound until the next pong. A new protocol version would deny new viewers on old relays.
 
-**Test.** `ViewerClockTest.DistantStandbyWidensNoBoundOfAnOldViewer`, which was an expected failure.
+**Test.** `ViewerClockTest.DistantStandbyWidensNoBoundOfAnOldViewer`, which was an expected failure. In the tester's script, old and new viewers now display 236 to 240 frames alike.

@@ -22,3 +22,9 @@ stream that arrive on a new connection before its first `CaptureClockResponse`, 
 **Tests.** In `ClockChangeTest`, `RigRestartBeforeANewBackboneConnectionDisplaysNoLateFrame` and `RigRestartBeforeAChangeOfRelayDisplaysNoLateFrame`.
 `RandomClockFaultTest` mixes one-way delays, drift, steps and restarts. All measure true ages with the production classes on every hop.
 Without the fix the first two failed, and so did 28 of 100 random seeds.
+With it, 3,000 seeds pass, and so do the tester's scripts for this bug and for mixed releases. Five earlier seeds failed while the test's network
+reordered a rig's TCP messages; the one that was traced changed a delay on that connection during a step.
+
+**The gate.** `SlowSharedLinksAreNoWorseThanTheBaseline` began to detect CHURN-1, which the variance of its six seeds had hidden. On 20 seeds, bad seconds in
+`shared_link_churn` were 2.19% before this fix and 2.18% after it; in `download_near_deadline`, 20.2% and 19.1%. Seeds 1799482184, 1799482201 and 1799482205
+stopped failing, probably because packet sizes changed. That fixes none of their causes.
