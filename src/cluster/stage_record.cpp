@@ -86,6 +86,24 @@ StageRecord merge_by_change_time(const StageRecord& stage, const StageRecord& ot
   return merged;
 }
 
+// A command_id is a control node's Unix time, and the cluster time starts out as Unix time.
+ClusterTime get_command_time(const StageRecord& stage) {
+  return std::max(stage.state_change_time,
+                  ClusterTime(Duration(list_state_changes(stage).back().command_id)));
+}
+
+bool outranks_later_copy(const StageRecord& stage, const StageRecord& other) {
+  return stage.has_estimated_time && other.state_change_time > stage.state_change_time &&
+         !contains_change(list_state_changes(other), list_state_changes(stage).back()) &&
+         (stage.state != StageState::Live || get_command_time(stage) > get_command_time(other));
+}
+
+// True if both have their state from one estimated change, which a merge may have dated again.
+bool has_same_command(const StageRecord& stage, const StageRecord& other) {
+  return stage.has_estimated_time && other.has_estimated_time && stage.state == other.state &&
+         list_state_changes(stage).back().command_id == list_state_changes(other).back().command_id;
+}
+
 }  // namespace
 
 std::vector<StageStateChange> list_state_changes(const StageRecord& stage) {
@@ -119,6 +137,11 @@ void record_estimated_change(StageRecord& stage, StageState state, ClusterTime c
   stage.has_estimated_time = true;
 }
 
+void advance_show_start(StageRecord& stage, ClusterTime command_time) {
+  if (stage.show.start_time == stage.state_change_time)
+    stage.show.start_time = std::max(stage.show.start_time, command_time);
+}
+
 void clear_change_time(StageRecord& stage) {
   std::erase_if(stage.state_changes, [&](const StageStateChange& change) {
     return change.time >= stage.state_change_time;
@@ -136,19 +159,25 @@ bool has_same_settings(const StageRecord& stage, const StageRecord& other) {
 
 StageRecord merge_stage_records(const StageRecord& stage, const StageRecord& other) {
   StageRecord merged = merge_by_change_time(stage, other);
-  if (!stage.has_estimated_time || stage.state == StageState::Live) return merged;
-  const StageStateChange change = list_state_changes(stage).back();
-  if (other.state_change_time <= stage.state_change_time ||
-      contains_change(list_state_changes(other), change))
-    return merged;
-  record_estimated_change(merged, stage.state, merged.state_change_time + 1us, change.command_id);
+  if (!outranks_later_copy(stage, other)) return merged;
+  const std::vector<StageStateChange> changes = list_state_changes(stage);
+  const std::vector<StageStateChange> other_changes = list_state_changes(other);
+  auto change = changes.end() - 1;
+  while (change != changes.begin() && change[-1].accuracy == TimeAccuracy::Estimated &&
+         !contains_change(other_changes, change[-1]))
+    --change;
+  for (; change != changes.end(); ++change)
+    record_estimated_change(merged, change->state, merged.state_change_time + 1us,
+                            change->command_id);
+  advance_show_start(merged, get_command_time(stage));
   merged.is_removed = stage.is_removed;
   return merged;
 }
 
 StageRecord merge_old_stage_copy(const StageRecord* stored, StageRecord copy) {
   const ClusterTime stored_time = stored != nullptr ? stored->state_change_time : ClusterTime();
-  if (copy.state == StageState::Live && copy.state_change_time > stored_time) {
+  if (copy.state == StageState::Live && copy.state_change_time > stored_time &&
+      (stored == nullptr || !has_same_command(*stored, copy))) {
     std::vector<StageStateChange>& changes = copy.state_changes;
     while (!changes.empty() && changes.back().state == StageState::Live) changes.pop_back();
     copy.state_change_time = changes.empty() ? ClusterTime() : changes.back().time;

@@ -17,6 +17,8 @@ void record_state_change(StageRecord& stage, StageState state, ClusterTime chang
 // The same if change_time is only a lower bound.
 void record_estimated_change(StageRecord& stage, StageState state, ClusterTime change_time,
                              std::int64_t command_id);
+// If the last change has started a show, moves that start forward to command_time.
+void advance_show_start(StageRecord& stage, ClusterTime command_time);
 
 // Sets state_change_time, which is in the future, to zero, and drops its entry of state_changes.
 void clear_change_time(StageRecord& stage);
@@ -28,7 +30,7 @@ bool has_same_settings(const StageRecord& stage, const StageRecord& other);
 // Returns the later state and the later settings of two copies, with the state changes and show
 // boundaries of both. stage, which is the stored copy, wins a tie. Its off-air state also wins if
 // it has an estimated time and other lacks that change, since other is then from before a loss or
-// rollback of the store.
+// rollback of the store. So does Live, if its command is also the later one by the wall clock.
 StageRecord merge_stage_records(const StageRecord& stage, const StageRecord& other);
 
 // The same for a copy of unknown age, which may predate the end of its show: a change to Live that

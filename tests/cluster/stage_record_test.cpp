@@ -74,6 +74,14 @@ TEST(StageRecord, AnEstimatedChangeOutranksOnlyACopyThatLacksIt) {
   EXPECT_TRUE(merge_stage_records(merged, cached) == merged);
 }
 
+TEST(StageRecord, AnEstimatedLiveStateYieldsToALaterHoldOfAnotherStore) {
+  StageRecord old_disk{"main", Rehearsal};
+  StageRecord rebuilt = old_disk;
+  record_estimated_change(old_disk, Live, ClusterTime(1us), Duration(4s).count());
+  record_state_change(rebuilt, Hold, ClusterTime(5s));
+  EXPECT_EQ(merge_stage_records(old_disk, rebuilt).state, Hold);
+}
+
 TEST(StageRecord, AnEstimatedHoldOutranksEachLaterCopyFromBeforeARebuild) {
   StageRecord stored{"main", Ended};
   StageRecord cached = stored;

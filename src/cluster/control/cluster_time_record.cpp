@@ -25,14 +25,18 @@ Task<Status> ClusterTimeRecord::store_time(ClusterTime time) {
 }
 
 Task<Result<ClusterTime>> ClusterTimeRecord::estimate_time() {
-  return extrapolate_time(max_extrapolation);
+  return read_time(max_extrapolation, ClusterTime());
 }
 
-Task<Result<ClusterTime>> ClusterTimeRecord::extrapolate_time(Duration max_age) {
+Task<Result<ClusterTime>> ClusterTimeRecord::extrapolate_time() {
+  return read_time(Duration::max(), ClusterTime(read_wall_time()));
+}
+
+Task<Result<ClusterTime>> ClusterTimeRecord::read_time(Duration max_age, ClusterTime default_time) {
   const Transaction read{.reads = {{store_keys::cluster_time_key}}};
   const Result<TransactionResult> result = co_await store_.await_transaction(read);
   VOXCAST_CO_RETURN_IF_ERROR(result);
-  if (result->reads[0].empty()) co_return ClusterTime();
+  if (result->reads[0].empty()) co_return default_time;
   co_return convert_json(result->reads[0][0].value, [&](const nlohmann::json& json) {
     const Duration age = read_wall_time() - Duration(json.at("wall_time_us").get<Duration::rep>());
     return json.at("time").get<ClusterTime>() + std::clamp(age, Duration(), max_age);

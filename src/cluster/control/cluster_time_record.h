@@ -15,10 +15,11 @@ class ClusterTimeRecord {
   // Returns the current time while reports arrive, and afterwards a time shortly after the last
   // one, which precedes the time at which the nodes start again. Returns zero without any report.
   Task<Result<ClusterTime>> estimate_time();
-  // The same, but advances with the wall clock for up to max_age after the last report.
-  Task<Result<ClusterTime>> extrapolate_time(Duration max_age = Duration::max());
+  // Returns the last report plus the wall time since then, or the wall time without any report.
+  Task<Result<ClusterTime>> extrapolate_time();
 
  private:
+  Task<Result<ClusterTime>> read_time(Duration max_age, ClusterTime default_time);
   Duration read_wall_time() const { return get_wall_time_ ? get_wall_time_() : Duration(); }
 
   KeyValueStore& store_;

@@ -156,6 +156,11 @@ Task<Result<std::string>> ControlService::serve_time_request(HttpRequest request
   co_return std::string();
 }
 
+Task<Result<ClusterTime>> ControlService::estimate_command_time(StageRecord stage) {
+  if (!stage.has_estimated_time) co_return ClusterTime();
+  co_return co_await time_record_.extrapolate_time();
+}
+
 Task<Status> ControlService::change_membership(HttpRequest request) {
   if (request.target == control_routes::revoke_tickets)
     co_return co_await revoke_tickets(std::move(request));
@@ -178,18 +183,19 @@ Task<Status> ControlService::change_membership(HttpRequest request) {
   if (request.target == control_routes::put_stage) {
     const auto change = parse_membership_json<StageStateRequest>(request.body);
     VOXCAST_CO_RETURN_IF_ERROR(change);
-    Result<ClusterTime> extrapolated_time = ClusterTime();
-    if (change->stage.has_estimated_time)
-      extrapolated_time = co_await time_record_.extrapolate_time();
-    VOXCAST_CO_RETURN_IF_ERROR(extrapolated_time);
+    const Result<ClusterTime> command_time = co_await estimate_command_time(change->stage);
+    VOXCAST_CO_RETURN_IF_ERROR(command_time);
     co_return co_await membership_store_.put_stage(change->stage, change->expected_change_time,
-                                                   *extrapolated_time);
+                                                   *command_time);
   }
   const bool resets_time = request.target == control_routes::reset_stage_time;
   if (request.target == control_routes::put_stage_settings || resets_time) {
-    const Result<StageRecord> stage = parse_membership_json<StageRecord>(request.body);
+    Result<StageRecord> stage = parse_membership_json<StageRecord>(request.body);
     VOXCAST_CO_RETURN_IF_ERROR(stage);
     if (resets_time) co_return co_await membership_store_.reset_change_time(*stage);
+    const Result<ClusterTime> command_time = co_await estimate_command_time(*stage);
+    VOXCAST_CO_RETURN_IF_ERROR(command_time);
+    stage->settings_change_time = std::max(stage->settings_change_time, *command_time);
     co_return co_await membership_store_.put_stage_settings(*stage);
   }
   if (request.target == control_routes::remove_node)

@@ -45,6 +45,8 @@ class ControlService : public StateMachine {
   Task<Status> restore_unsigned_stage(HttpRequest request);
   Task<Status> restore_signed_stage(std::string body);
   Task<Status> finish_restore(HttpRequest request);
+  // Returns zero if the command that sent stage had the cluster time.
+  Task<Result<ClusterTime>> estimate_command_time(StageRecord stage);
   Task<Status> change_membership(HttpRequest request);
   Task<Result<std::string>> execute_archive_transaction(std::string body);
 

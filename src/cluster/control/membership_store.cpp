@@ -32,7 +32,6 @@ Result<std::int64_t> parse_node_version(const KeyValue& entry) {
 }
 
 void update_settings(StageRecord& stage, const StageRecord& settings, ClusterTime change_time) {
-  if (has_same_settings(stage, settings)) return;
   copy_stage_settings(settings, stage);
   stage.settings_change_time = std::max(stage.settings_change_time + 1us, change_time);
 }
@@ -155,7 +154,7 @@ Task<Status> MembershipStore::restore_records(MembershipSnapshot lost) {
 
 Task<Status> MembershipStore::put_stage(StageRecord stage,
                                         std::optional<ClusterTime> expected_change_time,
-                                        ClusterTime min_start_time) {
+                                        ClusterTime command_time) {
   const Result<StoredStage> stored = co_await read_stage(stage.name);
   VOXCAST_CO_RETURN_IF_ERROR(stored);
   StageRecord changed = stored->record;
@@ -177,11 +176,11 @@ Task<Status> MembershipStore::put_stage(StageRecord stage,
   } else {
     record_state_change(changed, stage.state, stage.state_change_time);
   }
-  if (changed.show.start_time == stage.state_change_time)
-    changed.show.start_time = std::max(changed.show.start_time, min_start_time);
+  advance_show_start(changed, command_time);
   // A new stage that is added on air has no earlier show.
   if (stored->revision == 0 && stage.state == StageState::Live) changed.show = {};
-  update_settings(changed, stage, stage.state_change_time);
+  if (!has_same_settings(changed, stage) || (changed.is_removed && stage.has_estimated_time))
+    update_settings(changed, stage, std::max(stage.state_change_time, command_time));
   changed.is_removed = false;
   co_return co_await swap_stage(stored->revision, changed);
 }

@@ -28,9 +28,9 @@ class MembershipStore {
   Task<Status> restore_records(MembershipSnapshot lost);
   // Fails with Conflict if the stage exists, unless stage.state_change_time exceeds the stored one.
   // With expected_change_time, the stored time must equal it, and the stage keeps its settings.
-  // A show that this change starts gets a ShowBoundary::start_time of at least min_start_time.
+  // command_time dates the settings and the start of a show if the change time is an earlier bound.
   Task<Status> put_stage(StageRecord stage, std::optional<ClusterTime> expected_change_time,
-                         ClusterTime min_start_time = {});
+                         ClusterTime command_time = {});
   // Changes neither the state nor its time.
   Task<Status> put_stage_settings(StageRecord stage);
   // Merges stage into the stored record or tombstone.

@@ -251,10 +251,11 @@ Task<Status> apply_stage_settings(OperatorClient& client, StageRecord stage) {
   Result<Membership> membership = co_await fetch_membership_with_retries(client);
   VOXCAST_CO_RETURN_IF_ERROR(membership);
   const StageRecord* current = find_stage(*membership, stage.name);
-  if (current != nullptr && has_same_settings(*current, stage)) co_return Status();
   const CommandTime cluster_now = co_await fetch_cluster_time(client, *membership);
   if (current != nullptr) {
+    // Equal settings are dated too, or a node could restore earlier ones to a rebuilt etcd.
     stage.settings_change_time = cluster_now.time;
+    stage.has_estimated_time = !cluster_now.is_current;
     const auto is_stored = [&](const Membership& stored) {
       const StageRecord* record = find_stage(stored, stage.name);
       return record != nullptr && has_same_settings(*record, stage);
@@ -289,8 +290,11 @@ Task<Status> apply_configured_membership(OperatorClient& client) {
         co_await store_stage_state(client, stage.name, StageState::Ended, std::nullopt));
     VOXCAST_CO_RETURN_IF_ERROR(co_await commit_stage_removal(client, stage.name));
   }
-  for (const StageRecord& stage : configured.stages)
+  for (const StageRecord& stage : configured.stages) {
+    const StageRecord* stored = find_stage(*current, stage.name);
+    if (stored != nullptr && has_same_settings(*stored, stage)) continue;
     VOXCAST_CO_RETURN_IF_ERROR(co_await apply_stage_settings(client, stage));
+  }
   co_return Status();
 }
 

@@ -199,6 +199,32 @@ TEST_F(StoreRebuildTest, AShowThatStartsWithoutAClusterTimeFollowsTheExpiryOfEar
             (ShowBoundary{ClusterTime(510s), ClusterTime(520s)}));
 }
 
+TEST_F(StoreRebuildTest, CommandsWithoutAClusterTimeOutrankTheCopiesFromBeforeARebuild) {
+  put_stage({"main", Hold, ClusterTime(2s), 10});
+  const MembershipSnapshot disk = take_backup();
+  for (const Role role : {Role::Archive, Role::Encoder, Role::Relay}) {
+    rebuild_store();
+    const ClusterTime command_time(clock.now.time_since_epoch());
+    StageRecord stage{.name = "main", .has_estimated_time = true};
+    ASSERT_EQ(
+        send_request(control_routes::put_stage_settings, format_membership_json(stage))->status,
+        200);
+    for (const StageState state : {Rehearsal, Live}) {
+      stage.state = state;
+      stage.state_change_time += 1us;
+      put_stage(stage);
+    }
+    const Membership view = start_node(role, "node", disk).get_membership();
+    stop_last_node();
+    const StageRecord& stored = get_stored().stages.at(0);
+    EXPECT_TRUE(view.stages.at(0) == stored);
+    EXPECT_EQ(stored.state, Live);
+    EXPECT_EQ(stored.frame_rate_hz, stage.frame_rate_hz);
+    EXPECT_GT(stored.show.end_time, ClusterTime(2s));
+    EXPECT_GE(stored.show.start_time, command_time);
+  }
+}
+
 TEST_F(StoreRebuildTest, ANodeKeepsAVerifiableStateAcrossARestartAndARebuild) {
   put_stage({"main", Hold, ClusterTime(5s)});
   const MembershipSnapshot cache = start_node(Role::Relay, "relay").get_cache();
