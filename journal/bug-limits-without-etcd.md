@@ -12,11 +12,20 @@ The show must continue in the second run, so it continues in the first. A lease 
 etcd and every disk that saw the hold are lost or rolled back. The surviving bytes are the same. The first run must keep the confirmed
 `live`, so the second does too. One surviving disk with the hold is enough to restore it.
 
-**S7: a control node's key can delete spooled seconds.** Control nodes are the only path to the manifest. One can tell the archive nodes
-that a second is reported or deleted, so authenticating forwarded requests would not protect the spool. Only a quorum of signed answers
-would, which is another design. Access to previews through forwarded requests could be closed, and is not.
+**S9: a relay's key can take a viewer's seat.** Tickets and resume tokens are bearer credentials, and a viewer shows them to each relay that it
+joins, keeps as a standby or tries. Such a relay can present them to another, and then sends what the owner's second device would send. The newest
+viewer must win, so the owner is displaced.
+
+A relay can also report the seat of a ticket that it has never seen. Closing that needs a proof of the ticket in each report, and none was built. The
+ticket itself would give every registrar every ticket. A MAC under the ticket's bytes would let two tokens with one `jti` share a seat. A relay can
+[no longer](bug-stale-revocation-list.md) report a false revocation.
 
 ## Not fixed
 
-**S9: a relay's key can end a viewer's session,** by reporting a newer seat or a revocation to the viewer's relay. Seats are enforced
-without a coordinator, and every relay has `resume.key`. The effect ends with a restart of that relay, and never reaches etcd.
+**S7: a control node's key can delete spooled seconds.** It can forge a forwarded request to an outbound-only encoder, forge that encoder's answer, or
+tell archive nodes that the manifest lists a second as reported or deleted. A forged deletion also removes archived seconds. Each path is enough by
+itself, so signing the forwarded requests alone would change nothing.
+
+For recordings of 0.1.0 no fix exists. A deletion that it confirmed may survive only as an unsigned manifest entry, which archive nodes must apply, and
+a control node can produce the same bytes. For later recordings, a fix needs deletions that the operator signs, signed requests and answers through
+the gateway, and the holders' confirmation before a spool releases a second. That was not attempted.

@@ -15,3 +15,8 @@
 - **Cost:** Without a control node, a relay's first frame waits a round trip, one more for each 32 KiB of a list that differs, or about 2 s behind
   a publisher of 0.1.0.
 - **Tests:** `RevocationTransferTest`, `TakesAnOperatorsRevocationFromARelayWithoutEtcd`, `ARelayWritesAnOperatorsRevocationToTheStoreAfterARestart`.
+
+## A revoked ticket kept its connection and got the relay list
+
+An independent tester (a model) of access control saw this once. The relay counted the connection as authenticated before it checked the
+list. It no longer does, so the connection ends after 5 s (`ARevokedTicketGetsNoDirectoryAndKeepsNoConnection`).

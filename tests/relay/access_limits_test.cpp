@@ -49,6 +49,24 @@ TEST_F(AccessLimitsTest, ClientsThatKeepRejoiningDoNotShareASeat) {
   VOXCAST_EXPECT_FAILURE("S4", [&] { EXPECT_EQ(playing_count, 1); });
 }
 
+TEST_F(AccessLimitsTest, ARevokedTicketGetsNoDirectoryAndKeepsNoConnection) {
+  const std::string ticket = issue_ticket();
+  membership.revoked_tickets = {ticket};
+  start_cluster(1, 2);
+  std::set<MessageType> received_types;
+  network.should_drop = [&](const NodeRecord&, const NodeRecord& destination, ByteSpan message) {
+    if (destination.role == Role::Viewer && !message.empty())
+      received_types.insert(get_message_type(message));
+    return false;
+  };
+  TestViewer& viewer = connect_peer("relay-0");
+  for (int attempt = 0; attempt < 6; ++attempt)
+    EXPECT_EQ(request_join(viewer, {.ticket = ticket}), JoinResult::TicketRevoked);
+  network.run_for(6s);
+  EXPECT_EQ(received_types, std::set{MessageType::JoinResponse});
+  EXPECT_EQ(viewer.host.get_connection_count(), 0U);
+}
+
 TEST_F(AccessLimitsTest, ARelaysKeyCannotEndTheSessionOfAnotherRelaysViewer) {
   start_cluster(1, 1);
   const std::string ticket = issue_ticket();

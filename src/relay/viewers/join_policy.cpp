@@ -28,6 +28,11 @@ JoinResult convert_fault(TicketFault fault) {
   }
 }
 
+bool is_revoked(const ShardConfiguration& configuration, const Ticket& ticket) {
+  return configuration.membership &&
+         std::ranges::binary_search(configuration.membership->revoked_tickets, ticket.id);
+}
+
 // An expired ticket covers the show in which it expired, or the one that its viewer was waiting
 // for.
 bool has_access_expired(ClusterTime cluster_now, const ResumeGrant& grant,
@@ -67,7 +72,13 @@ JoinDecision JoinPolicy::decide_join(TimePoint now, const ShardConfiguration& co
     return {JoinResult::Unavailable};
   }
   const ClusterTime cluster_now = configuration.clock->get_cluster_time(now);
+  const bool had_grant = access.grant.has_value();
   verify_credentials(cluster_now, request, access);
+  // A revoked ticket does not authenticate the connection.
+  if (!had_grant && access.grant && is_revoked(configuration, access.grant->ticket)) {
+    access = {.verification_failure = JoinResult::TicketRevoked,
+              .failed_verification_count = access.failed_verification_count + 1};
+  }
   if (!access.grant) return {access.verification_failure};
   ResumeGrant& grant = *access.grant;
   if (!access.was_admitted && cluster_now >= grant.ticket_expiry_time)
@@ -109,10 +120,7 @@ std::optional<JoinResult> JoinPolicy::find_denial_cause(TimePoint now,
                                                         const ShardConfiguration& configuration,
                                                         const ResumeGrant& grant,
                                                         const ShardStage* stage) const {
-  if (configuration.membership &&
-      std::ranges::binary_search(configuration.membership->revoked_tickets, grant.ticket.id)) {
-    return JoinResult::TicketRevoked;
-  }
+  if (is_revoked(configuration, grant.ticket)) return JoinResult::TicketRevoked;
   if (stage != nullptr &&
       has_access_expired(configuration.clock->get_cluster_time(now), grant, stage->state)) {
     return JoinResult::TicketExpired;
