@@ -3,6 +3,7 @@
 #include <gtest/gtest.h>
 
 #include "cluster/control/membership_json.h"
+#include "support/expected_failure.h"
 
 namespace voxcast {
 namespace {
@@ -80,6 +81,16 @@ TEST(StageRecord, AnEstimatedLiveStateYieldsToALaterHoldOfAnotherStore) {
   record_estimated_change(old_disk, Live, ClusterTime(1us), Duration(4s).count());
   record_state_change(rebuilt, Hold, ClusterTime(5s));
   EXPECT_EQ(merge_stage_records(old_disk, rebuilt).state, Hold);
+}
+
+TEST(StageRecord, AnEstimatedLiveStateOutranksACopyWhoseTimeLeadsTheWallClock) {
+  constexpr Duration hold_wall_time = 5s, cluster_time_lead = 1h;
+  StageRecord cached{"main", Rehearsal};
+  StageRecord rebuilt = cached;
+  record_state_change(cached, Hold, ClusterTime(hold_wall_time + cluster_time_lead));
+  record_estimated_change(rebuilt, Live, ClusterTime(1us), (hold_wall_time + 1min).count());
+  VOXCAST_EXPECT_FAILURE("T9-8",
+                         [&] { EXPECT_EQ(merge_stage_records(rebuilt, cached).state, Live); });
 }
 
 TEST(StageRecord, AnEstimatedHoldOutranksEachLaterCopyFromBeforeARebuild) {
