@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "archive/storage/archive_names.h"
+#include "archive/supplement.h"
 
 namespace voxcast {
 
@@ -14,6 +15,7 @@ Task<Result<std::vector<Show>>> ArchiveCatalog::list_shows() {
   // A show may be only in the spools.
   std::set<StageName> names = event_log_.list_stages();
   names.insert(stages->begin(), stages->end());
+  std::erase_if(names, is_supplement_stage);
   for (const StageName& stage : names)
     VOXCAST_CO_RETURN_IF_ERROR(co_await append_shows(stage, shows));
   co_return shows;

@@ -2,6 +2,7 @@
 
 #include "archive/archive_fields.h"
 #include "archive/archive_routes.h"
+#include "archive/supplement.h"
 
 namespace voxcast {
 namespace {
@@ -55,7 +56,7 @@ ArchiveService::ArchiveService(HttpClient& client, KeyValueStore& store, Disk& d
       selector_(replica_, peers_, spools_, timer_),
       committer_(manifest_, replica_, selector_, peers_, timer_,
                  [this](const SegmentRecord& record) { handle_report(record); }),
-      backfiller_(manifest_, monitor_, committer_, spools_, timer_),
+      backfiller_(manifest_, monitor_, replica_, selector_, committer_, spools_, timer_),
       repairer_(manifest_, monitor_, event_log_, segment_store_, replica_, committer_, peers_,
                 timer_),
       scrubber_(manifest_, segment_store_, replica_, timer_),
@@ -179,9 +180,9 @@ Task<Result<std::vector<IntervalRange>>> ArchiveService::list_gaps(Show show) {
 }
 
 void ArchiveService::handle_report(const SegmentRecord& record) {
+  if (is_supplement_stage(record.key.stage)) return;
   report_feed_.add_report(record);
-  selector_.handle_report(record.key);
-  spools_.release_segment(record.key);
+  selector_.handle_report(record.get_id());
   ++status_.reported_segment_count;
   IntervalIndex& last_index = status_.last_reported_intervals[record.key.stage];
   last_index = std::max(last_index, record.key.interval_index);

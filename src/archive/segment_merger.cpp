@@ -1,6 +1,7 @@
 #include "archive/segment_merger.h"
 
 #include <algorithm>
+#include <array>
 #include <map>
 #include <set>
 
@@ -26,6 +27,18 @@ std::map<ClusterTime, std::vector<ArchivedFrame>> group_frames(std::span<const S
     }
   }
   return groups;
+}
+
+// Returns the shortest distance between two frames of one stream, at most segment_duration.
+Duration find_min_frame_distance(const Segment& segment) {
+  Duration distance = segment_duration;
+  for (std::size_t index = 1; index < segment.frames.size(); ++index) {
+    const FrameId& previous = segment.frames[index - 1][0]->frame_id;
+    const FrameId& current = segment.frames[index][0]->frame_id;
+    if (previous.stream_id == current.stream_id)
+      distance = std::min(distance, current.capture_time - previous.capture_time);
+  }
+  return distance;
 }
 
 }  // namespace
@@ -60,6 +73,20 @@ Segment merge_segments(std::span<const Segment> recordings, Duration frame_inter
   for (const auto& [key, packet] : audio_packets) merged.audio_packets.push_back(packet);
   merged.off_air_times.assign(off_air_times.begin(), off_air_times.end());
   return select_stored_forms(std::move(merged));
+}
+
+Segment merge_supplement(const Segment& segment, Segment supplement) {
+  // The stage's frame rate may have changed since the recording.
+  const Duration frame_interval =
+      std::min(find_min_frame_distance(segment), find_min_frame_distance(supplement));
+  const SegmentSummary summary = summarize_segment(segment);
+  std::array recordings = {segment, std::move(supplement)};
+  // An inserted frame cuts the delta forms of segment that follow it off their reference.
+  for (std::vector<ArchivedFrame>& frames = recordings[1].frames;; frames.pop_back()) {
+    Segment merged = merge_segments(recordings, frame_interval);
+    if (summarize_segment(merged).contains_recording(summary, frame_interval)) return merged;
+    if (frames.empty()) return segment;
+  }
 }
 
 }  // namespace voxcast

@@ -12,4 +12,8 @@ namespace voxcast {
 // earliest recording. List the spools last.
 Segment merge_segments(std::span<const Segment> recordings, Duration frame_interval);
 
+// Returns segment with what supplement adds to it. The result lacks no frame, layer or audio packet
+// of segment.
+Segment merge_supplement(const Segment& segment, Segment supplement);
+
 }  // namespace voxcast

@@ -156,11 +156,16 @@ Status run_replay_export(ArchiveReader& reader, const ReplayOptions& options) {
   if (summary->reduced_frame_count > 0)
     text += fmt::format(", and the layers of {} frames that refer to them",
                         summary->reduced_frame_count);
+  if (summary->supplemented_interval_count > 0 && !export_options.includes_supplements)
+    text += fmt::format(
+        "\nThe archive holds more of {} s than was reported; --include-supplements adds it",
+        summary->supplemented_interval_count);
   print_result(options,
                {{"frame_count", summary->frame_count},
                 {"audio_packet_count", summary->audio_packet_count},
                 {"off_air_frame_count", summary->off_air_frame_count},
                 {"reduced_frame_count", summary->reduced_frame_count},
+                {"supplemented_second_count", summary->supplemented_interval_count},
                 {"missing_frame_count", summary->missing_frame_count},
                 {"gaps", make_gap_list(summary->gaps)}},
                text + describe_missing_media(summary->gaps, summary->missing_frame_count));

@@ -64,6 +64,8 @@ CommandRunner add_replay_command(CLI::App& command) {
                          "Also write what was captured in rehearsal or on hold");
   export_action.add_flag("--allow-gaps", options->export_options.allows_gaps,
                          "Write the range even if the archive lacks seconds of it");
+  export_action.add_flag("--include-supplements", options->export_options.includes_supplements,
+                         "Add the frames and layers that arrived after their second was reported");
 
   CLI::App& broadcast = add_action(
       "broadcast", "Play a show, by default the latest, as a live stage", run_replay_broadcast);

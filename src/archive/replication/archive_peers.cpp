@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "archive/supplement.h"
 #include "cluster/topology.h"
 
 namespace voxcast {
@@ -21,7 +22,7 @@ void ArchivePeers::set_membership(const Membership& membership) {
 
 std::vector<NodeRecord> ArchivePeers::rank_peers(const StageName& stage) const {
   std::vector<NodeRecord> peers;
-  for (const NodeRecord* node : rank_nodes(archive_members_, Role::Archive, stage))
+  for (const NodeRecord* node : rank_nodes(archive_members_, Role::Archive, get_base_stage(stage)))
     peers.push_back(*node);
   return peers;
 }

@@ -7,6 +7,7 @@
 #include "archive/archive_routes.h"
 #include "archive/replication/commit_survey.h"
 #include "archive/storage/archive_names.h"
+#include "archive/supplement.h"
 
 namespace voxcast {
 namespace {
@@ -212,9 +213,11 @@ Task<Status> ArchiveRepairer::restore_uncovered_bucket(SegmentKey bucket_key) {
 
 // Extends the sweep to each deletion that is new to this run, whichever node received it.
 Task<Status> ArchiveRepairer::apply_events(StageName stage) {
-  VOXCAST_CO_RETURN_IF_ERROR(co_await event_log_.synchronize_stage(stage));
-  for (const ShowEvent& event : event_log_.get_events(stage)) {
+  const StageName base_stage = get_base_stage(stage);
+  VOXCAST_CO_RETURN_IF_ERROR(co_await event_log_.synchronize_stage(base_stage));
+  for (ShowEvent event : event_log_.get_events(base_stage)) {
     if (event.kind != ShowEvent::Kind::Deletion) continue;
+    event.range.stage = stage;
     monitor_.remove_coverage(event.range);
     if (!seen_deletions_.insert(event).second) continue;
     start_indexes_[stage] =

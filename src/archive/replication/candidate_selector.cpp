@@ -7,6 +7,7 @@
 #include "archive/archive_fields.h"
 #include "archive/archive_routes.h"
 #include "archive/segment_merger.h"
+#include "archive/supplement.h"
 
 namespace voxcast {
 namespace {
@@ -19,6 +20,8 @@ constexpr Duration survey_timeout = 800ms;
 // doubles after each failure, so that a slow uplink completes the read in the end.
 constexpr Duration initial_spool_read_timeout = 20s;
 constexpr Duration max_spool_read_timeout = 160s;
+// A selection remains if this node never sees its report. Without it, a release is only later.
+constexpr std::size_t max_selection_count = 4096;
 
 }  // namespace
 
@@ -29,9 +32,11 @@ void CandidateSelector::set_membership(const Membership& membership) {
 
 Task<Duration> CandidateSelector::compute_commit_delay(SegmentKey key) {
   const Survey survey = co_await survey_nodes(key, {}, holder_quorum);
-  const bool is_complete = std::ranges::any_of(survey.offers, [&](const Offer& offer) {
+  const auto complete_offer = std::ranges::find_if(survey.offers, [&](const Offer& offer) {
     return offer.summary.is_complete(get_frame_interval(key.stage));
   });
+  const bool is_complete = complete_offer != survey.offers.end();
+  if (is_complete) record_selection(complete_offer->summary, survey.offers);
   const auto own_offer = std::ranges::find(survey.offers, peers_.get_own_name(),
                                            [](const Offer& offer) { return offer.node.name; });
   co_return (own_offer - survey.offers.begin()) *
@@ -55,7 +60,9 @@ Task<Result<SegmentId>> CandidateSelector::select_segment(SegmentKey key) {
     });
     if (survey.offers.empty() || survey.offers[0].node.role != Role::Archive) continue;
     const SegmentSummary& best = survey.offers[0].summary;
-    if (best.is_committed || best.is_complete(frame_interval)) co_return best.record.get_id();
+    if (is_supplement_stage(key.stage)) co_return best.record.get_id();
+    if (best.is_committed || best.is_complete(frame_interval))
+      co_return record_selection(best, survey.offers);
   }
   if (survey.unresponsive_source_name && should_wait_for_source(key, survey.offers)) {
     co_return make_error(
@@ -72,12 +79,43 @@ Task<Result<SegmentId>> CandidateSelector::select_segment(SegmentKey key) {
     if (std::ranges::none_of(needed_offers, contains_offer)) needed_offers.push_back(offer);
   }
   if (needed_offers.size() == 1 && needed_offers[0].node.role == Role::Archive)
-    co_return needed_offers[0].summary.record.get_id();
+    co_return record_selection(needed_offers[0].summary, survey.offers);
   // A spool without further frames still has the key forms that follow another stream's frame.
   std::erase_if(needed_offers, [](const Offer& offer) { return offer.node.role == Role::Encoder; });
   std::ranges::copy_if(survey.offers, std::back_inserter(needed_offers),
                        [](const Offer& offer) { return offer.node.role == Role::Encoder; });
   co_return co_await merge_offers(key, std::move(needed_offers));
+}
+
+SegmentId CandidateSelector::record_selection(const SegmentSummary& selected,
+                                              const std::vector<Offer>& offers) {
+  // The summary of a committed segment does not describe its audio.
+  if (selected.is_committed) return selected.record.get_id();
+  const SegmentKey& key = selected.record.key;
+  const Duration frame_interval = get_frame_interval(key.stage);
+  Selection selection{selected.record.hash};
+  if (selected.is_complete(frame_interval)) {
+    for (const NodeRecord& encoder : spools_.get_encoders()) {
+      if (spools_.is_source(encoder.name, key.stage)) selection.encoder_names.insert(encoder.name);
+    }
+  }
+  for (const auto& [node, summary] : offers) {
+    if (node.role == Role::Encoder && selected.contains_recording(summary, frame_interval))
+      selection.encoder_names.insert(node.name);
+  }
+  if (selections_.size() >= max_selection_count) selections_.clear();
+  selections_[key] = std::move(selection);
+  return selected.record.get_id();
+}
+
+void CandidateSelector::handle_report(const SegmentId& id) {
+  spool_read_timeouts_.erase(id.key);
+  const auto selection = selections_.extract(id.key);
+  if (selection.empty() || selection.mapped().hash != id.hash) return;
+  for (const NodeRecord& encoder : spools_.get_encoders()) {
+    if (selection.mapped().encoder_names.contains(encoder.name))
+      spools_.release_segment(encoder, id.key);
+  }
 }
 
 Duration CandidateSelector::get_frame_interval(const StageName& stage) const {
@@ -148,8 +186,8 @@ Task<Result<SegmentId>> CandidateSelector::merge_offers(SegmentKey key, std::vec
   // reference.
   const auto& [best_node, best] = offers[0];
   if (best_node.role == Role::Archive && merged.record.count_layers() < best.record.count_layers())
-    co_return best.record.get_id();
-  const SegmentId id = merged.record.get_id();
+    co_return record_selection(best, offers);
+  const SegmentId id = record_selection({merged.record, merged.audio_slots}, offers);
   replica_.add_candidate(std::move(merged));
   co_return id;
 }
@@ -161,11 +199,16 @@ Task<Result<std::string>> CandidateSelector::fetch_offer(Offer offer) {
         offer.node,
         {archive_routes::read_segment, serialize_fields(id), archive_routes::transfer_timeout});
   }
-  const Duration timeout = spool_read_timeouts_.contains(id.key) ? spool_read_timeouts_.at(id.key)
-                                                                 : initial_spool_read_timeout;
+  co_return co_await read_spooled_segment(offer.node, id.key);
+}
+
+Task<Result<std::string>> CandidateSelector::read_spooled_segment(NodeRecord encoder,
+                                                                  SegmentKey key) {
+  const Duration timeout = spool_read_timeouts_.contains(key) ? spool_read_timeouts_.at(key)
+                                                              : initial_spool_read_timeout;
   Result<std::string> contents = co_await spools_.call_spool(
-      offer.node, {spool_routes::read_segment, serialize_fields(id.key), timeout});
-  if (!contents) spool_read_timeouts_[id.key] = std::min(2 * timeout, max_spool_read_timeout);
+      encoder, {spool_routes::read_segment, serialize_fields(key), timeout});
+  if (!contents) spool_read_timeouts_[key] = std::min(2 * timeout, max_spool_read_timeout);
   co_return contents;
 }
 

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <set>
+
 #include "archive/replication/segment_replica.h"
 #include "archive/spool/spool_client.h"
 
@@ -20,7 +22,12 @@ class CandidateSelector {
   // A merged segment becomes this node's candidate. Fails with Unavailable while an encoder that
   // may hold missing frames does not answer, and with NotFound if no node has a recording.
   Task<Result<SegmentId>> select_segment(SegmentKey key);
-  void handle_report(const SegmentKey& key) { spool_read_timeouts_.erase(key); }
+  // Releases the interval in the spools that are known to hold no more than the reported segment.
+  // The Backfiller compares the others' recordings when they offer them.
+  void handle_report(const SegmentId& id);
+
+  Duration get_frame_interval(const StageName& stage) const;
+  Task<Result<std::string>> read_spooled_segment(NodeRecord encoder, SegmentKey key);
 
  private:
   struct Offer {
@@ -32,8 +39,13 @@ class CandidateSelector {
     std::size_t holder_answer_count = 0;
     std::optional<NodeName> unresponsive_source_name;
   };
+  // The encoders whose recordings of an interval the segment with this hash contains.
+  struct Selection {
+    std::uint64_t hash = 0;
+    std::set<NodeName> encoder_names;
+  };
 
-  Duration get_frame_interval(const StageName& stage) const;
+  SegmentId record_selection(const SegmentSummary& selected, const std::vector<Offer>& offers);
   Task<Survey> survey_nodes(SegmentKey key, std::vector<NodeRecord> encoders, Quorum quorum);
   bool should_wait_for_source(const SegmentKey& key, const std::vector<Offer>& offers) const;
   Task<Result<SegmentId>> merge_offers(SegmentKey key, std::vector<Offer> offers);
@@ -44,6 +56,7 @@ class CandidateSelector {
   SpoolClient& spools_;
   TaskTimer& timer_;
   std::map<StageName, double> frame_rates_hz_;
+  std::map<SegmentKey, Selection> selections_;
   std::map<SegmentKey, Duration> spool_read_timeouts_;  // Of the intervals whose read has failed.
 };
 

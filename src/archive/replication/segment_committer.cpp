@@ -83,6 +83,13 @@ Task<Status> SegmentCommitter::commit_interval(SegmentKey key) {
   co_return Status();
 }
 
+Task<Status> SegmentCommitter::commit_supplement(SerializedSegment supplement) {
+  const SegmentId id = supplement.record.get_id();
+  replica_.add_candidate(std::move(supplement));
+  VOXCAST_CO_RETURN_IF_ERROR(co_await store_and_swap_entry(id));
+  co_return co_await commit_interval(id.key);
+}
+
 Task<Status> SegmentCommitter::wait_for_turn(SegmentKey key) {
   const Duration delay = co_await selector_.compute_commit_delay(key);
   for (Duration waited{}; waited < delay; waited += manifest_poll_interval) {
@@ -97,11 +104,15 @@ Task<Status> SegmentCommitter::wait_for_turn(SegmentKey key) {
 Task<Result<ManifestEntry>> SegmentCommitter::propose_segment(SegmentKey key) {
   const Result<SegmentId> id = co_await selector_.select_segment(key);
   VOXCAST_CO_RETURN_IF_ERROR(id);
-  const Status store_status = co_await call_quorum(archive_routes::store_segment, *id);
+  co_return co_await store_and_swap_entry(*id);
+}
+
+Task<Result<ManifestEntry>> SegmentCommitter::store_and_swap_entry(SegmentId id) {
+  const Status store_status = co_await call_quorum(archive_routes::store_segment, id);
   // The sources of a merged candidate keep their recordings until the report.
-  if (!active_keys_.contains(key)) replica_.remove_candidate(key);
+  if (!active_keys_.contains(id.key)) replica_.remove_candidate(id.key);
   VOXCAST_CO_RETURN_IF_ERROR(store_status);
-  co_return co_await manifest_.swap_entry({*id});
+  co_return co_await manifest_.swap_entry({id});
 }
 
 Task<Result<SegmentRecord>> SegmentCommitter::fetch_record(SegmentId id) {

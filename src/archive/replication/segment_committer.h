@@ -23,6 +23,8 @@ class SegmentCommitter {
   Task<Status> commit_candidate(SerializedSegment candidate);
   // Makes one attempt, with whatever the holders have.
   Task<Status> commit_interval(SegmentKey key);
+  // Makes one attempt. It also succeeds if another segment is committed for the same key.
+  Task<Status> commit_supplement(SerializedSegment supplement);
 
   // The intervals for which commit_candidate() is running.
   const std::set<SegmentKey>& get_active_keys() const { return active_keys_; }
@@ -32,6 +34,7 @@ class SegmentCommitter {
  private:
   Task<Status> wait_for_turn(SegmentKey key);
   Task<Result<ManifestEntry>> propose_segment(SegmentKey key);
+  Task<Result<ManifestEntry>> store_and_swap_entry(SegmentId id);
   Task<Result<SegmentRecord>> fetch_record(SegmentId id);
   Task<Status> call_quorum(const char* target, SegmentId id);
 

@@ -88,6 +88,15 @@ Task<Result<SegmentRecord>> SegmentReplica::read_record(SegmentId id) {
   co_return summary->record;
 }
 
+Task<Result<SegmentSummary>> SegmentReplica::fetch_summary(SegmentId id) {
+  Result<SharedContents> contents = co_await read_segment(id);
+  if (!contents) contents = co_await fetch_segment(id);
+  VOXCAST_CO_RETURN_IF_ERROR(contents);
+  const Result<Segment> segment = parse_segment(**contents);
+  VOXCAST_CO_RETURN_IF_ERROR(segment);
+  co_return summarize_segment(*segment);
+}
+
 Task<Result<SegmentSummary>> SegmentReplica::summarize_file(SegmentId id) {
   const Result<SharedContents> contents = co_await read_segment(id);
   VOXCAST_CO_RETURN_IF_ERROR(contents);

@@ -33,6 +33,8 @@ class SegmentReplica {
   Task<Result<SharedContents>> read_segment(SegmentId id);
   // Describes a segment that this node has, whether or not it has committed it.
   Task<Result<SegmentRecord>> read_record(SegmentId id);
+  // Summarizes a segment that this node or another has.
+  Task<Result<SegmentSummary>> fetch_summary(SegmentId id);
   // Returns the committed intervals in the bucket of key.
   Task<Result<std::vector<IntervalIndex>>> list_copies(SegmentKey key);
   // Returns the segments of the intact commit records in the bucket of key.

@@ -1,5 +1,10 @@
 #include "archive/spool/backfiller.h"
 
+#include <fmt/core.h>
+
+#include "archive/archive_fields.h"
+#include "archive/supplement.h"
+
 namespace voxcast {
 namespace {
 
@@ -26,22 +31,64 @@ Task<Status> Backfiller::backfill_from_spool(NodeRecord encoder) {
     return committer_.get_active_keys().contains(key) || !active_keys_.insert(key).second;
   });
   std::vector<Task<Status>> tasks;
-  for (const SegmentKey& key : *keys) tasks.push_back(backfill_interval(key));
+  for (const SegmentKey& key : *keys) tasks.push_back(backfill_interval(encoder, key));
   // The spool offers a failed interval again.
   co_await gather_results(timer_, std::move(tasks));
   for (const SegmentKey& key : *keys) active_keys_.erase(key);
   co_return Status();
 }
 
-Task<Status> Backfiller::backfill_interval(SegmentKey key) {
+Task<Status> Backfiller::backfill_interval(NodeRecord encoder, SegmentKey key) {
   // An incomplete manifest may lack the interval's report or its tombstone.
   VOXCAST_CO_RETURN_IF_ERROR(co_await monitor_.check_completeness());
   Result<ManifestBucket> bucket = co_await manifest_.read_bucket(key);
   VOXCAST_CO_RETURN_IF_ERROR(bucket);
-  if (!bucket->entries[key.interval_index].is_reported && !bucket->is_deleted(key.interval_index))
-    co_return co_await committer_.commit_interval(key);
-  spools_.release_segment(key);
+  if (!bucket->is_deleted(key.interval_index)) {
+    if (!bucket->entries[key.interval_index].is_reported)
+      co_return co_await committer_.commit_interval(key);
+    VOXCAST_CO_RETURN_IF_ERROR(co_await supplement_interval(encoder, key));
+  }
+  spools_.release_segment(encoder, key);
   co_return Status();
+}
+
+Task<Status> Backfiller::supplement_interval(NodeRecord encoder, SegmentKey key) {
+  const auto spooled = parse_fields<std::optional<SegmentSummary>>(
+      co_await spools_.call_spool(encoder, {spool_routes::find_segment, serialize_fields(key)}));
+  VOXCAST_CO_RETURN_IF_ERROR(spooled);
+  if (!spooled->has_value()) co_return Status();
+  for (int number = 0; number <= max_supplement_count; ++number) {
+    const Result<SegmentId> id = co_await find_or_commit_supplement(encoder, key, number);
+    VOXCAST_CO_RETURN_IF_ERROR(id);
+    const Result<SegmentSummary> stored = co_await replica_.fetch_summary(*id);
+    VOXCAST_CO_RETURN_IF_ERROR(stored);
+    if (stored->contains_recording(**spooled, selector_.get_frame_interval(key.stage)))
+      co_return Status();
+  }
+  co_return make_error(ErrorCode::Conflict,
+                       fmt::format("interval {} already has max_supplement_count {} supplements",
+                                   key.interval_index, max_supplement_count));
+}
+
+Task<Result<SegmentId>> Backfiller::find_or_commit_supplement(NodeRecord encoder, SegmentKey key,
+                                                              int number) {
+  const SegmentKey supplement_key{get_supplement_stage(key.stage, number), key.interval_index};
+  while (true) {
+    const auto entry = co_await manifest_.read_entry(supplement_key);
+    VOXCAST_CO_RETURN_IF_ERROR(entry);
+    if (entry->has_value()) {
+      if ((*entry)->is_reported) co_return (*entry)->id;
+      VOXCAST_CO_RETURN_IF_ERROR(co_await committer_.commit_interval(supplement_key));
+      continue;
+    }
+    if (number == 0)
+      co_return make_error(ErrorCode::Conflict, "the manifest entry was removed during a backfill");
+    const Result<std::string> contents = co_await selector_.read_spooled_segment(encoder, key);
+    Result<Segment> segment = contents ? parse_segment(*contents) : contents.error();
+    VOXCAST_CO_RETURN_IF_ERROR(segment);
+    segment->key = supplement_key;
+    VOXCAST_CO_RETURN_IF_ERROR(co_await committer_.commit_supplement(serialize_segment(*segment)));
+  }
 }
 
 }  // namespace voxcast

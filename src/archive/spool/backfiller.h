@@ -5,13 +5,17 @@
 
 namespace voxcast {
 
-// Commits the intervals that remain in the encoders' spools because no archive node recorded them.
+// Commits the intervals that remain in the encoders' spools because no archive node recorded them,
+// and as supplements those of which a spool holds more than was reported.
 class Backfiller {
  public:
-  Backfiller(Manifest& manifest, ManifestMonitor& monitor, SegmentCommitter& committer,
-             SpoolClient& spools, TaskTimer& timer)
+  Backfiller(Manifest& manifest, ManifestMonitor& monitor, SegmentReplica& replica,
+             CandidateSelector& selector, SegmentCommitter& committer, SpoolClient& spools,
+             TaskTimer& timer)
       : manifest_(manifest),
         monitor_(monitor),
+        replica_(replica),
+        selector_(selector),
         committer_(committer),
         spools_(spools),
         timer_(timer) {}
@@ -21,10 +25,17 @@ class Backfiller {
 
  private:
   Task<Status> backfill_from_spool(NodeRecord encoder);
-  Task<Status> backfill_interval(SegmentKey key);
+  Task<Status> backfill_interval(NodeRecord encoder, SegmentKey key);
+  // Succeeds once the reported segment or a supplement contains the encoder's recording.
+  Task<Status> supplement_interval(NodeRecord encoder, SegmentKey key);
+  // Returns the reported segment with this supplement number. Commits the encoder's if there is
+  // none.
+  Task<Result<SegmentId>> find_or_commit_supplement(NodeRecord encoder, SegmentKey key, int number);
 
   Manifest& manifest_;
   ManifestMonitor& monitor_;
+  SegmentReplica& replica_;
+  CandidateSelector& selector_;
   SegmentCommitter& committer_;
   SpoolClient& spools_;
   TaskTimer& timer_;

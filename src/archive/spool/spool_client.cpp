@@ -35,12 +35,8 @@ Task<Result<std::vector<SegmentKey>>> SpoolClient::claim_segments(NodeRecord enc
   co_return std::move(claim->keys);
 }
 
-void SpoolClient::release_segment(const SegmentKey& key) {
-  for (const NodeRecord& encoder : encoders_) {
-    if (is_source(encoder.name, key.stage))
-      tasks_.start_task(
-          call_spool(encoder, {spool_routes::release_segment, serialize_fields(key)}));
-  }
+void SpoolClient::release_segment(const NodeRecord& encoder, const SegmentKey& key) {
+  tasks_.start_task(call_spool(encoder, {spool_routes::release_segment, serialize_fields(key)}));
 }
 
 }  // namespace voxcast

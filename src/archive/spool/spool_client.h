@@ -24,9 +24,9 @@ class SpoolClient {
 
   Task<Result<std::string>> call_spool(const NodeRecord& encoder, HttpCall call);
   Task<Result<std::vector<SegmentKey>>> claim_segments(NodeRecord encoder);
-  // Tells the stage's sources that the archive no longer needs the interval. A spool that misses
-  // this offers the interval in a later claim.
-  void release_segment(const SegmentKey& key);
+  // Tells the encoder that the archive no longer needs its recording of the interval. A spool that
+  // misses this offers the interval in a later claim.
+  void release_segment(const NodeRecord& encoder, const SegmentKey& key);
 
  private:
   HttpClient& client_;

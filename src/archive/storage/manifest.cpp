@@ -5,6 +5,7 @@
 
 #include "archive/archive_fields.h"
 #include "archive/storage/archive_names.h"
+#include "archive/supplement.h"
 #include "cluster/control/control_routes.h"
 
 namespace voxcast {
@@ -77,6 +78,10 @@ KeyRange make_stage_range(const std::string& prefix, const StageName& stage) {
   return make_prefix_range(prefix + encode_stage_name(stage) + "/");
 }
 
+KeyRange make_tombstone_range(const StageName& stage) {
+  return make_stage_range(tombstone_prefix, get_base_stage(stage));
+}
+
 // Skips a value that differs from its key: a damaged tombstone would delete other shows.
 std::set<ShowEvent> parse_events(const std::vector<KeyValue>& values, ShowEvent::Kind kind) {
   std::set<ShowEvent> events;
@@ -103,7 +108,7 @@ Task<Result<std::optional<ManifestEntry>>> Manifest::read_entry(SegmentKey key) 
 Task<Result<ManifestEntry>> Manifest::swap_entry(ManifestEntry entry) {
   const std::string key = make_key(entry_prefix, entry.id.key);
   Transaction transaction = make_swap({&entry, 1});
-  transaction.reads = {{key}, make_stage_range(tombstone_prefix, entry.id.key.stage)};
+  transaction.reads = {{key}, make_tombstone_range(entry.id.key.stage)};
   const auto result = co_await store_.await_transaction(std::move(transaction));
   VOXCAST_CO_RETURN_IF_ERROR(result);
   for (const ShowEvent& deletion : parse_events(result->reads[1], ShowEvent::Kind::Deletion)) {
@@ -128,7 +133,7 @@ Task<Result<ManifestBucket>> Manifest::read_bucket(SegmentKey key) {
   const IntervalIndex start = get_bucket_start(key.interval_index);
   const auto result = co_await store_.await_transaction(
       {.reads = {make_entry_range({key.stage, start}, start + intervals_per_bucket - 1),
-                 make_stage_range(tombstone_prefix, key.stage)}});
+                 make_tombstone_range(key.stage)}});
   VOXCAST_CO_RETURN_IF_ERROR(result);
   auto entries = parse_entries(result->reads[0]);
   VOXCAST_CO_RETURN_IF_ERROR(entries);
@@ -217,8 +222,11 @@ Task<Status> Manifest::add_event(ShowEvent event) {
                                 ? serialize_event(event)
                                 : serialize_fields(event.range);
   Transaction transaction{.puts = {{make_event_key(event), value}}};
-  if (event.kind == ShowEvent::Kind::Deletion)
-    transaction.deletes = {make_entry_range({stage, first_index}, last_index)};
+  if (event.kind == ShowEvent::Kind::Deletion) {
+    for (int number = 0; number <= max_supplement_count; ++number)
+      transaction.deletes.push_back(
+          make_entry_range({get_supplement_stage(stage, number), first_index}, last_index));
+  }
   VOXCAST_CO_RETURN_IF_ERROR(co_await store_.await_transaction(std::move(transaction)));
   co_return Status();
 }

@@ -5,6 +5,7 @@
 
 #include "archive/coverage_index.h"
 #include "archive/form_selector.h"
+#include "archive/segment_merger.h"
 #include "audio/wav_writer.h"
 #include "cluster/control/membership_json.h"
 #include "formats/parallel_frame_decoder.h"
@@ -144,7 +145,19 @@ class Exporter {
     return range_.contains_time(capture_time) && !segment.is_off_air(capture_time);
   }
 
+  Status merge_supplements(const std::vector<SegmentId>& ids, Segment& segment) {
+    for (const SegmentId& id : ids) {
+      auto supplement = reader_.find_segment(id);
+      VOXCAST_RETURN_IF_ERROR(supplement);
+      if (*supplement) segment = merge_supplement(segment, std::move(**supplement));
+    }
+    return {};
+  }
+
   Status visit_segments(const std::function<Status(const Segment&)>& write_segment) {
+    const auto supplements = reader_.list_supplements(range_);
+    VOXCAST_RETURN_IF_ERROR(supplements);
+    summary_.supplemented_interval_count = supplements->size();
     std::uint64_t segment_count = 0;
     VOXCAST_RETURN_IF_ERROR(reader_.visit_segments(range_, [&](const SegmentId& id) -> Status {
       auto found = reader_.find_segment(id);
@@ -155,6 +168,8 @@ class Exporter {
         return {};
       }
       Segment& segment = **found;
+      if (options_.includes_supplements && supplements->contains(id.key.interval_index))
+        VOXCAST_RETURN_IF_ERROR(merge_supplements(supplements->at(id.key.interval_index), segment));
       history_.correct_off_air_times(segment);
       if (options_.includes_off_air) segment.off_air_times.clear();
       count_frames(segment);

@@ -18,6 +18,7 @@ struct ExportOptions {
   ExportFormat format = ExportFormat::Vxc;
   bool includes_off_air = false;
   bool allows_gaps = false;
+  bool includes_supplements = false;
 };
 
 struct ExportSummary {
@@ -26,6 +27,7 @@ struct ExportSummary {
   std::uint64_t off_air_frame_count = 0;  // Omitted.
   std::uint64_t reduced_frame_count = 0;  // Without the layers that refer to an omitted frame.
   std::uint64_t missing_frame_count = 0;  // Including those of gaps.
+  std::uint64_t supplemented_interval_count = 0;  // Whether or not the supplements were included.
   std::vector<IntervalRange> gaps;
 };
 

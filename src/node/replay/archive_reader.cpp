@@ -8,6 +8,7 @@
 #include "archive/archive_fields.h"
 #include "archive/archive_routes.h"
 #include "archive/replication/archive_peers.h"
+#include "archive/supplement.h"
 #include "cluster/control/membership_json.h"
 #include "cluster/topology.h"
 #include "node/operator/cluster_status.h"
@@ -224,6 +225,22 @@ Status ArchiveReader::visit_segments(const ReplayRange& range,
       next_key.interval_index = index + 1;
     }
   }
+}
+
+Result<std::map<IntervalIndex, std::vector<SegmentId>>> ArchiveReader::list_supplements(
+    const ReplayRange& range) {
+  std::map<IntervalIndex, std::vector<SegmentId>> supplements;
+  for (int number = 1; number <= max_supplement_count; ++number) {
+    const Status status = visit_segments(
+        {get_supplement_stage(range.stage, number), range.start_time, range.end_time},
+        [&](const SegmentId& id) {
+          supplements[id.key.interval_index].push_back(id);
+          return Status();
+        });
+    if (!status && status.error().code == ErrorCode::NotFound) break;
+    VOXCAST_RETURN_IF_ERROR(status);
+  }
+  return supplements;
 }
 
 Result<Segment> ArchiveReader::read_segment(const SegmentId& id) {

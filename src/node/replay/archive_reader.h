@@ -48,6 +48,9 @@ class ArchiveReader {
   Result<std::vector<ReplayRange>> resolve_selection(const ReplaySelection& selection);
   // Holds one page of the manifest at a time. Fails with NotFound if the range has no segment.
   Status visit_segments(const ReplayRange& range, const SegmentVisitor& visit_segment);
+  // Returns the supplements of each interval of range that has any.
+  Result<std::map<IntervalIndex, std::vector<SegmentId>>> list_supplements(
+      const ReplayRange& range);
   Result<Segment> read_segment(const SegmentId& id);
   // Whether every node answers that it has no copy, as after the restore of an incomplete backup.
   bool is_segment_lost(const SegmentKey& key);

@@ -9,6 +9,7 @@
 #include "archive/archive_routes.h"
 #include "archive/replication/archive_peers.h"
 #include "archive/storage/sealed_file.h"
+#include "archive/supplement.h"
 #include "cluster/control/membership_json.h"
 #include "codec/frame_decoder.h"
 #include "node/replay/gap_report.h"
@@ -37,7 +38,7 @@ std::vector<std::string> read_and_repair_copies(ArchiveReader& reader,
                                            archive_routes::transfer_timeout});
   std::vector<std::string> copies;
   std::vector<NodeRecord> failed_nodes;
-  std::set<NodeName> holders_without_copy = reader.list_holder_names(id.key.stage);
+  std::set<NodeName> holders_without_copy = reader.list_holder_names(get_base_stage(id.key.stage));
   for (std::size_t index = 0; index < answers.size(); ++index) {
     if (answers[index] && compute_archive_hash(*answers[index]) == id.hash) {
       copies.push_back(std::move(*answers[index]));
@@ -53,6 +54,21 @@ std::vector<std::string> read_and_repair_copies(ArchiveReader& reader,
   verification.repaired_copy_count += std::ranges::count_if(reader.call_nodes(failed_nodes, repair),
                                                             &Result<std::string>::has_value);
   return copies;
+}
+
+Status verify_supplements(ArchiveReader& reader, const std::vector<NodeRecord>& nodes,
+                          const ReplayRange& range, ArchiveVerification& verification) {
+  const auto supplements = reader.list_supplements(range);
+  VOXCAST_RETURN_IF_ERROR(supplements);
+  for (const auto& [index, ids] : *supplements) {
+    for (const SegmentId& id : ids) {
+      if (!read_and_repair_copies(reader, nodes, id, verification).empty()) continue;
+      verification.failures.push_back(fmt::format(
+          "stage {}, interval {}: no reachable archive node has a copy of its supplement",
+          quote_text(range.stage), index));
+    }
+  }
+  return {};
 }
 
 struct FetchedSegment {
@@ -125,6 +141,7 @@ Result<ArchiveVerification> verify_archive(ArchiveReader& reader,
     verification.gaps.insert(verification.gaps.end(), gaps->begin(), gaps->end());
     const Status status = reader.visit_segments(range, verify_segment);
     if (!status && status.error().code != ErrorCode::NotFound) return status.error();
+    VOXCAST_RETURN_IF_ERROR(verify_supplements(reader, nodes, range, verification));
     verification.missing_frame_count += std::exchange(missing_frames, {}).count_missing_frames();
   }
   if (verification.segment_count == 0) {

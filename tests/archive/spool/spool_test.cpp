@@ -2,10 +2,11 @@
 
 #include "archive/archive_fields.h"
 #include "archive/archive_routes.h"
+#include "archive/segment_merger.h"
+#include "archive/supplement.h"
 #include "archive/virtual_archive.h"
 #include "cluster/stage_record.h"
 #include "cluster/topology.h"
-#include "support/expected_failure.h"
 
 namespace voxcast::testing_services {
 namespace {
@@ -350,22 +351,119 @@ TEST_F(SpoolTest, SlowReturnOfThePrimaryLosesNoLayer) {
   EXPECT_EQ(count_complete_reports(), 1U);
 }
 
-// The archive cannot tell this primary from a lost one, which must not stop the reports.
-TEST_F(SpoolTest, ACutOffPrimaryLosesNoLayerOfASecondThatTheHoldersRecorded) {
-  servers.erase(primary.name);
-  clock.advance_by(950ms);
-  for (Node& node : nodes) {
+// The holders have recorded interval 0 from the standby, and only the primary has its fine layers.
+class SupplementTest : public SpoolTest {
+ protected:
+  void report_base_layer() {
+    clock.advance_by(950ms);
     SegmentCutter cutter(stage);
     for (ClusterTime time; time < ClusterTime(1s); time += test_frame_interval)
       cutter.add_layer(make_archive_test_layer(time, 0, standby.stream_id));
-    node.service->add_segment(cutter.cut_segments(0).at(0));
+    const Segment segment = cutter.cut_segments(0).at(0);
+    reported_record = serialize_segment(segment).record;
+    for (Node& node : nodes) node.service->add_segment(segment);
+    clock.advance_by(3s);
+    ASSERT_EQ(std::ranges::count(reports, reported_record), 1);
   }
-  clock.advance_by(3s);
-  servers[primary.name] = std::bind_front(&Spool::handle_request, &*primary.spool);
-  clock.advance_by(5s);
-  const auto report = std::ranges::find(reports, SegmentKey{stage, 0}, &SegmentRecord::key);
-  ASSERT_NE(report, reports.end());
-  VOXCAST_EXPECT_FAILURE("L5", [&] { EXPECT_EQ(report->count_layers(), 30U); });
+
+  void report_without_primary() {
+    servers.erase(primary.name);
+    report_base_layer();
+  }
+
+  void reconnect_primary() {
+    servers[primary.name] = std::bind_front(&Spool::handle_request, &*primary.spool);
+    end_capture();
+    clock.advance_by(8s);
+  }
+
+  std::vector<SegmentId> list_supplements(int number = 1) {
+    return *clock.wait_for_callback<Result<std::vector<SegmentId>>>([&](auto callback) {
+      client.list_segments({get_supplement_stage(stage, number), 0}, callback);
+    });
+  }
+
+  Segment read_segment(const SegmentId& id) {
+    return *clock.wait_for_callback<Result<Segment>>(
+        [&](auto callback) { client.read_segment(id, callback); });
+  }
+
+  void expect_every_layer_and_an_unchanged_report() {
+    EXPECT_EQ(std::ranges::count(reports, reported_record.key, &SegmentRecord::key), 1);
+    EXPECT_TRUE(list_segments()->at(0) == reported_record.get_id());
+    const std::vector<SegmentId> ids = list_supplements();
+    ASSERT_EQ(ids.size(), 1U);
+    const Segment merged =
+        merge_supplement(read_segment(reported_record.get_id()), read_segment(ids[0]));
+    EXPECT_TRUE(serialize_segment(merged).record ==
+                serialize_segment(cut_test_segments({stage, 0})[0]).record);
+  }
+
+  SegmentRecord reported_record;
+};
+
+// The archive cannot tell this primary from a lost one, which must not stop the reports.
+TEST_F(SupplementTest, ACutOffPrimaryLosesNoLayerOfASecondThatTheHoldersRecorded) {
+  report_without_primary();
+  reconnect_primary();
+  expect_every_layer_and_an_unchanged_report();
+  EXPECT_TRUE(list_supplements(2).empty());
+  EXPECT_EQ(list_shows()->size(), 1U);
+  for (const SegmentRecord& report : reports) EXPECT_EQ(report.key.stage, stage);
+  expect_empty_spools();
+}
+
+TEST_F(SupplementTest, APrimaryThatMissesOnlyTheSurveyIsNotReleased) {
+  servers[primary.name] = [this](TimePoint now, const HttpRequest& request,
+                                 const HttpResponder& respond) {
+    if (request.target != spool_routes::find_segment)
+      primary.spool->handle_request(now, request, respond);
+  };
+  report_base_layer();
+  reconnect_primary();
+  expect_every_layer_and_an_unchanged_report();
+}
+
+TEST_F(SupplementTest, SurvivesALossOfEtcdAndOfEachDiskInTurn) {
+  report_without_primary();
+  reconnect_primary();
+  for (Node& node : nodes) {
+    stop_archive();
+    store.entries.clear();
+    node.disk.files.clear();
+    start_archive();
+    clock.advance_by(8s);
+  }
+  expect_every_layer_and_an_unchanged_report();
+}
+
+TEST_F(SupplementTest, IsDeletedWithItsShowOnANodeThatMissedTheDeletion) {
+  report_without_primary();
+  reconnect_primary();
+  ASSERT_EQ(list_supplements().size(), 1U);
+  stop_node(nodes[2]);
+  ASSERT_EQ(request_status(Role::Operator, archive_routes::delete_show,
+                           serialize_fields(Show{stage, 0, 9})),
+            200);
+  start_node(nodes[2]);
+  clock.advance_by(8s);
+  for (const Node& node : nodes) {
+    for (const auto& [path, contents] : node.disk.files)
+      EXPECT_FALSE(path.ends_with(".vxs")) << path;
+  }
+  for (const auto& [key, value] : store.entries)
+    EXPECT_EQ(key.find("/segments/"), std::string::npos) << key;
+}
+
+TEST(Supplement, AMergeCutsNoReportedFrameOffItsReference) {
+  const Segment segment = cut_test_segments({"main", 0}, ClusterTime(300ms))[0];
+  Segment supplement{.key = segment.key};
+  for (ClusterTime time; time < ClusterTime(500ms); time += test_frame_interval) {
+    ArchivedFrame& frame = supplement.frames.emplace_back();
+    for (int index = 0; index < 3; ++index)
+      frame.push_back(make_archive_test_layer(time, index, 2));
+  }
+  EXPECT_EQ(summarize_segment(merge_supplement(segment, supplement)).record.count_layers(), 30U);
 }
 
 TEST_F(SpoolTest, RestartedArchiveNodesWaitForAnUnassignedEncoder) {
