@@ -14,6 +14,6 @@
 - **Cost:** Two more JSON values for each estimated change, and a new kind of event, which earlier releases ignore. A hold with an estimated time does not
   correct the marks of an encoder that missed it. `delete` does not reach spooled seconds beyond an estimated start. If nodes did record during the
   command, because the operator could reach none, the show starts only at the next gap.
-- **Still open (ARCHIVE-26):** If the earlier show has a gap after the estimated time, the next show starts there.
+- **Later:** If the earlier show had a gap after the estimated time, the next show [started there](bug-estimated-show-start.md).
 - **Tests:** `AChangeWithAnEstimatedTimeOverridesNoMarkOfTheRecorder` (T5-1), `AnEstimatedChangeOutranksOnlyACopyThatLacksIt` (T5-2),
   `AnEstimatedChangeBeforeARestoredLiveSplitsNoShow` and `AnEstimatedStartTakesEffectAtTheFirstUnrecordedInterval` (T5-3).

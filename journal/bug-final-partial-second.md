@@ -8,9 +8,20 @@ Known L5, found in design reviews of the spool; and a lead suspected from readin
 - **Fix.** The wait ends with an answer or `node remove`. The timeout of a read doubles up to 160 s. An encoder that has never answered
   may hold any stage. A spool drops a file that stays unreadable for 10 minutes, so that it blocks nothing for good.
 - **Cost.** After the loss of an encoder in an archive outage, incomplete seconds are a gap until the operator removes it.
-- **Still open.** If the holders recorded all that the answering encoders have, the second is final after 800 ms. They cannot tell a cut-off
-  encoder from a lost one, and a report never changes. Waiting would turn the failover's second, and each later second with a dropped
-  frame or layer, into a gap for as long as one machine is down.
 - **Tests.** `SpoolTest.SlowReturnOfThePrimaryLosesNoLayer`, `AReadThatOutlastsTheFirstTimeoutLosesNoLayer`,
-  `RestartedArchiveNodesWaitForAnUnassignedEncoder`, `SlowUnreadableFileIsDroppedAfterTenMinutes`. Expected to fail:
+  `RestartedArchiveNodesWaitForAnUnassignedEncoder`, `SlowUnreadableFileIsDroppedAfterTenMinutes`.
+
+## A second that the holders recorded from the other encoder
+
+- **Symptom.** Such a second was final after 800 ms. A cut-off encoder then deleted its fuller copy.
+- **Cause.** A report released the second in every spool, whatever it held.
+- **Why the report cannot wait.** The holders cannot tell a cut-off encoder from a lost one. Waiting would turn the failover's second, and each later
+  second with a dropped frame or layer, into a gap for as long as one machine is down. Nor can the report change afterwards (P4).
+- **Fix.** A spool is released only if a stored segment contains its recording. Otherwise that recording is committed as a supplement, a segment of a
+  derived stage, so that commit, repair, scrub and restore need no second mechanism. `export --include-supplements` merges it in. The default export
+  must keep the reported hashes, and says that supplements exist.
+- **Cost.** About twice a second's size for each supplement. A spool that missed a release costs a read of the stored segment for each second.
+  `broadcast` and `frames` use only the reported frames. Archive nodes of 0.1.0 list supplements as another stage.
+- **Tests.** `SupplementTest`, `AnExportWithSupplementsDecodesTheFramesThatArrivedLate`. This former expected failure asserted that the report has every
+  layer, and now asserts that of the report and its supplement together, and that the report is unchanged:
   `ACutOffPrimaryLosesNoLayerOfASecondThatTheHoldersRecorded`.

@@ -6,6 +6,13 @@
 #include "archive/supplement.h"
 
 namespace voxcast {
+namespace {
+
+Error make_replacement_error() {
+  return make_error(ErrorCode::Unavailable, "the manifest was replaced during the listing");
+}
+
+}  // namespace
 
 Task<Result<std::vector<Show>>> ArchiveCatalog::list_shows() {
   VOXCAST_CO_RETURN_IF_ERROR(co_await monitor_.check_completeness());
@@ -67,36 +74,39 @@ Task<Result<std::vector<IntervalRange>>> ArchiveCatalog::list_gaps(Show show) {
     }
   }
   if (epoch == monitor_.get_epoch()) co_return monitor_.get_coverage().list_gaps(show);
-  co_return make_error(ErrorCode::Unavailable, "the manifest was replaced during the listing");
+  co_return make_replacement_error();
 }
 
 std::uint64_t ArchiveCatalog::count_missing_intervals(const StageName& stage) const {
   const CoverageIndex& coverage = monitor_.get_coverage();
-  const std::vector<Show> shows =
-      event_log_.get_history(stage).derive_shows(coverage.list_ranges(stage));
+  const StageHistory history = event_log_.get_history(stage);
+  const std::vector<Show> shows = history.derive_shows(coverage.list_ranges(stage));
   if (shows.empty()) return 0;
   std::uint64_t count = 0;
-  for (const IntervalRange& gap : coverage.list_gaps(shows.back())) count += gap.count_intervals();
+  for (const IntervalRange& gap : history.remove_ended_intervals(coverage.list_gaps(shows.back())))
+    count += gap.count_intervals();
   return count;
 }
 
 Task<Result<StageHistory>> ArchiveCatalog::fetch_resolved_history(StageName stage) {
   Result<StageHistory> history = co_await event_log_.fetch_history(stage);
   VOXCAST_CO_RETURN_IF_ERROR(history);
-  for (const IntervalIndex start_index : history->list_estimated_starts()) {
+  const std::uint64_t epoch = monitor_.get_epoch();
+  for (const IntervalRange& start : history->list_estimated_starts()) {
     // The coverage may lack reported intervals, which list_gaps() adds to it.
-    for (IntervalIndex index = start_index;;) {
+    VOXCAST_CO_RETURN_IF_ERROR(co_await list_gaps(start));
+    for (IntervalIndex index = start.last_interval_index;;) {
       const auto uncovered = monitor_.get_coverage().list_gaps({stage, index, max_interval_index});
       if (uncovered.empty()) break;
       index = uncovered.front().first_interval_index;
       const IntervalRange interval{stage, index, index};
       const auto gaps = co_await list_gaps(interval);
       VOXCAST_CO_RETURN_IF_ERROR(gaps);
-      if (gaps->empty()) continue;
-      history->resolve_estimated_start(start_index, index);
-      break;
+      if (!gaps->empty()) break;
     }
+    if (epoch != monitor_.get_epoch()) co_return make_replacement_error();
   }
+  history->resolve_estimated_starts(monitor_.get_coverage().list_ranges(stage));
   co_return history;
 }
 

@@ -81,6 +81,7 @@ void ArchiveService::set_membership(const Membership& membership) {
 }
 
 void ArchiveService::add_segment(const Segment& segment) {
+  event_log_.check_wall_times(segment.key);
   tasks_.start_task(committer_.commit_candidate(serialize_segment(segment)));
 }
 

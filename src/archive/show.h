@@ -44,7 +44,8 @@ struct ShowEvent {
     Start,     // No show has intervals both before and from range.first_interval_index.
     Period,    // range holds the intervals that period touches.
     Idle,      // The stage was live in range, but no encoder captured anything.
-    // A Start at the first unrecorded interval from range.first_interval_index on.
+    // A Start after the recording that contains range.first_interval_index, and after each that
+    // ends before range.last_interval_index, the command's wall time. See remove_wall_time().
     EstimatedStart,
   };
   IntervalRange range;
@@ -55,6 +56,12 @@ struct ShowEvent {
 };
 
 constexpr ShowEvent::Kind get_max_value(ShowEvent::Kind) { return ShowEvent::Kind::EstimatedStart; }
+
+// Returns the event that overrides the wall time of an EstimatedStart.
+inline ShowEvent remove_wall_time(ShowEvent event) {
+  event.range.last_interval_index = event.range.first_interval_index;
+  return event;
+}
 
 // Unique among the events of one stage and kind.
 std::string format_event_name(const ShowEvent& event);

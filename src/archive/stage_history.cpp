@@ -2,7 +2,6 @@
 
 #include <algorithm>
 
-#include "archive/coverage_index.h"
 #include "cluster/stage_record.h"
 
 namespace voxcast {
@@ -10,6 +9,8 @@ namespace {
 
 // Less live time than this at the start of an interval may contain no capture.
 constexpr Duration min_live_duration = 100ms;
+// Encoders record for up to this long after a stage has ended.
+constexpr Duration max_recording_after_end = 2s;
 
 // What is captured just after a stage has ended belongs to the show that ended, and a rehearsal to
 // the show that follows it. The interval of the change goes to the show that is on air in it, and
@@ -26,10 +27,11 @@ IntervalIndex get_end_index(const StagePeriod& period) {
   return get_interval_index(std::max(period.end_time - min_live_duration, period.start_time)) + 1;
 }
 
-// A change whose author had no cluster time is put directly after its predecessor. The state is
+// A removal has no cluster time, and is put directly after its predecessor. The state is
 // unknown from then until the next change.
 bool is_undated(const std::vector<StageStateChange>& changes, std::size_t index) {
-  return index > 0 && changes[index].time == changes[index - 1].time + 1us;
+  return index > 0 && changes[index].accuracy == TimeAccuracy::Exact &&
+         changes[index].time == changes[index - 1].time + 1us;
 }
 
 // Its start_time is zero unless the time of change is exact.
@@ -46,12 +48,14 @@ bool depends_on_estimate(const std::vector<StageStateChange>& changes, ClusterTi
           (change != changes.begin() && std::prev(change)->accuracy == TimeAccuracy::Superseded));
 }
 
-// An estimated start has no effect if an exact one precedes the first unrecorded interval.
-void add_estimated_boundary(std::set<IntervalIndex>& boundary_indexes, IntervalIndex start_index,
-                            IntervalIndex unrecorded_index) {
-  const auto next = boundary_indexes.upper_bound(start_index);
-  if (next == boundary_indexes.end() || *next > unrecorded_index)
-    boundary_indexes.insert(unrecorded_index);
+// Returns the interval of an estimated change by the control node's wall clock, or 0 if a later
+// change shows that this clock was ahead. A restarted timebase is not behind a correct wall clock.
+IntervalIndex get_wall_time_index(const std::vector<StageStateChange>& changes, std::size_t index) {
+  const ClusterTime wall_time{Duration(std::max<std::int64_t>(changes[index].command_id, 0))};
+  while (++index < changes.size()) {
+    if (changes[index].accuracy == TimeAccuracy::Exact && changes[index].time < wall_time) return 0;
+  }
+  return std::min(get_interval_index(wall_time), max_interval_index);
 }
 
 IntervalIndex find_limit(const std::set<IntervalIndex>& boundary_indexes, IntervalIndex index) {
@@ -93,10 +97,16 @@ std::vector<ShowEvent> derive_show_events(const StageRecord& stage) {
           stage.name, boundary,
           previous.state == StageState::Ended &&
               get_interval_index(state_entry_time) < get_interval_index(change.time)));
-      // Nothing is recorded after an exact end, so any later time separates the shows.
+      // Any time after the recording of an exact end separates the shows.
       if (change.accuracy != TimeAccuracy::Exact &&
-          (previous.state != StageState::Ended || previous.accuracy != TimeAccuracy::Exact))
-        events.back().kind = ShowEvent::Kind::EstimatedStart;
+          (previous.state != StageState::Ended || previous.accuracy != TimeAccuracy::Exact ||
+           get_interval_index(change.time) <=
+               get_interval_index(state_entry_time + max_recording_after_end))) {
+        ShowEvent& event = events.back();
+        event.kind = ShowEvent::Kind::EstimatedStart;
+        event.range.last_interval_index =
+            std::max(event.range.first_interval_index, get_wall_time_index(changes, index));
+      }
     }
     if (is_undated(changes, index - 1) || is_undated(changes, index)) continue;
     const StagePeriod period = make_period(previous, change.time);
@@ -129,7 +139,9 @@ StageHistory::StageHistory(StageName stage, std::set<ShowEvent> events, const St
     if (kind == Kind::Deletion || kind == Kind::Idle) excluded_ranges_.push_back(range);
     if (kind == Kind::Deletion || kind == Kind::Start)
       boundary_indexes_.insert(range.first_interval_index);
-    if (kind == Kind::EstimatedStart) estimated_start_indexes_.insert(range.first_interval_index);
+    if (kind == Kind::EstimatedStart &&
+        (range.count_intervals() == 1 || !events.contains(remove_wall_time({range, kind}))))
+      estimated_starts_.push_back(range);
     if (kind == Kind::Start) change_times.insert(get_interval_start(range.last_interval_index + 1));
   }
   for (const StagePeriod& period : periods) change_times.insert(period.end_time);
@@ -155,23 +167,36 @@ IntervalIndex StageHistory::find_show_limit(IntervalIndex index) const {
   return find_limit(boundary_indexes_, index);
 }
 
-void StageHistory::resolve_estimated_start(IntervalIndex start_index,
-                                           IntervalIndex unrecorded_index) {
-  estimated_start_indexes_.erase(start_index);
-  add_estimated_boundary(boundary_indexes_, start_index, unrecorded_index);
+void StageHistory::resolve_estimated_starts(const std::vector<IntervalRange>& recorded_ranges) {
+  boundary_indexes_ = resolve_boundaries(recorded_ranges);
+  has_resolved_starts_ = true;
 }
 
 std::set<IntervalIndex> StageHistory::resolve_boundaries(
     const std::vector<IntervalRange>& recorded_ranges) const {
+  if (has_resolved_starts_) return boundary_indexes_;
   std::set<IntervalIndex> boundary_indexes = boundary_indexes_;
-  for (const IntervalIndex start_index : estimated_start_indexes_) {
-    IntervalIndex index = start_index;
+  for (const IntervalRange& start : estimated_starts_) {
+    // The earlier show has every recording that ended before the command.
+    IntervalIndex index = start.first_interval_index;
     for (const IntervalRange& range : recorded_ranges) {
-      if (range.contains_interval(index)) index = range.last_interval_index + 1;
+      if (range.last_interval_index < start.last_interval_index || range.contains_interval(index))
+        index = std::max(index, range.last_interval_index + 1);
     }
-    add_estimated_boundary(boundary_indexes, start_index, index);
+    // An estimated start has no effect if an exact one precedes the unrecorded interval.
+    if (index <= find_show_limit(start.first_interval_index)) boundary_indexes.insert(index);
   }
   return boundary_indexes;
+}
+
+IntervalIndex StageHistory::find_earliest_start(IntervalIndex first_index) const {
+  // The constructor starts such a period in the interval after its Start.
+  if (first_index > 1 && boundary_indexes_.contains(first_index - 1)) return first_index;
+  for (const IntervalRange& start : estimated_starts_) {
+    if (start.first_interval_index == first_index && start.count_intervals() > 1)
+      return start.last_interval_index;
+  }
+  return max_interval_index;
 }
 
 std::vector<IntervalRange> StageHistory::list_live_ranges(
@@ -185,7 +210,8 @@ std::vector<IntervalRange> StageHistory::list_live_ranges(
       const auto recorded = std::ranges::lower_bound(recorded_ranges, first_index, {},
                                                      &IntervalRange::last_interval_index);
       if (recorded == recorded_ranges.end()) continue;
-      first_index = std::max(first_index, recorded->first_interval_index);
+      first_index = std::max(
+          first_index, std::min(recorded->first_interval_index, find_earliest_start(first_index)));
     }
     // A show in progress has no end yet.
     if (period.end_time == ClusterTime::max())
@@ -207,7 +233,12 @@ std::vector<Show> StageHistory::derive_shows(
     for (IntervalIndex index = range.first_interval_index; index <= range.last_interval_index;) {
       const bool continues_show =
           !shows.empty() && index <= find_limit(boundaries, shows.back().last_interval_index) &&
-          index <= shows.back().last_interval_index + max_intervals_between_segments;
+          (index <= shows.back().last_interval_index + max_intervals_between_segments ||
+           // An encoder that missed the end records until it learns of it, which is no new show.
+           remove_ended_intervals(
+               {{stage_, shows.back().last_interval_index + 1,
+                 std::min(range.last_interval_index, find_limit(boundaries, index))}})
+               .empty());
       Show& show = continues_show ? shows.back() : shows.emplace_back(Show{stage_, index});
       show.last_interval_index = std::min(range.last_interval_index, find_limit(boundaries, index));
       index = show.last_interval_index + 1;
@@ -230,7 +261,7 @@ std::vector<IntervalRange> StageHistory::list_idle_candidates(
   for (const IntervalRange& range : recorded_ranges) recorded_intervals.add_range(range);
   std::vector<IntervalRange> candidates;
   for (const Show& show : derive_shows(recorded_ranges)) {
-    for (const IntervalRange& gap : recorded_intervals.list_gaps(show)) {
+    for (const IntervalRange& gap : remove_ended_intervals(recorded_intervals.list_gaps(show))) {
       if (gap.first_interval_index == show.first_interval_index ||
           gap.count_intervals() >= max_intervals_between_segments)
         candidates.push_back(gap);
@@ -243,20 +274,23 @@ IntervalRange StageHistory::extend_to_boundaries(const Show& show,
                                                  IntervalIndex current_index) const {
   IntervalRange range = show;
   // Beyond an estimated start, the intervals may belong to another show.
-  const auto estimated_start = estimated_start_indexes_.lower_bound(show.first_interval_index);
+  const auto find_estimated_start = [&](IntervalIndex min_index) {
+    const auto start = std::ranges::lower_bound(estimated_starts_, min_index, {},
+                                                &IntervalRange::first_interval_index);
+    return start == estimated_starts_.end() ? max_interval_index + 1 : start->first_interval_index;
+  };
   if (const auto next = boundary_indexes_.upper_bound(show.first_interval_index);
       next != boundary_indexes_.begin() &&
       *std::prev(next) + max_intervals_between_segments >= show.first_interval_index &&
-      estimated_start_indexes_.lower_bound(*std::prev(next)) ==
-          estimated_start_indexes_.upper_bound(show.first_interval_index))
+      find_estimated_start(*std::prev(next)) > show.first_interval_index)
     range.first_interval_index = *std::prev(next);
   const IntervalIndex last_index = show.last_interval_index;
   range.last_interval_index = std::clamp(
       current_index, last_index,
       std::min(find_show_limit(last_index), last_index + max_intervals_between_segments));
-  if (estimated_start != estimated_start_indexes_.end() &&
-      *estimated_start <= range.last_interval_index)
-    range.last_interval_index = std::max(last_index + 1, *estimated_start) - 1;
+  if (const IntervalIndex start_index = find_estimated_start(show.first_interval_index);
+      start_index <= range.last_interval_index)
+    range.last_interval_index = std::max(last_index + 1, start_index) - 1;
   return range;
 }
 
@@ -271,19 +305,46 @@ bool StageHistory::has_finished_live_time(const IntervalRange& range) const {
   });
 }
 
-std::vector<IntervalRange> StageHistory::remove_off_air_intervals(
-    const IntervalRange& range) const {
-  CoverageIndex off_air_intervals;
-  ClusterTime start_time, end_time;  // Of adjacent off-air periods.
+CoverageIndex StageHistory::find_intervals(bool (*matches_state)(StageState)) const {
+  CoverageIndex intervals;
+  ClusterTime start_time, end_time;  // Of adjacent matching periods.
   for (const Period& period : periods_) {
-    if (period.state == StageState::Live || period.is_initial) continue;
+    if (!matches_state(period.state) || period.is_initial) continue;
     if (period.start_time != end_time) start_time = period.start_time;
     end_time = period.end_time;
-    const IntervalIndex first_index = get_interval_index(start_time + segment_duration - 1us);
+    const IntervalIndex first_index =
+        get_interval_index(start_time + segment_duration - min_live_duration);
     if (first_index < get_interval_index(end_time))
-      off_air_intervals.add_range({stage_, first_index, get_interval_index(end_time) - 1});
+      intervals.add_range({stage_, first_index, get_interval_index(end_time) - 1});
   }
-  return off_air_intervals.list_gaps(range);
+  return intervals;
+}
+
+std::vector<IntervalRange> StageHistory::remove_off_air_intervals(
+    const IntervalRange& range) const {
+  return find_intervals([](StageState state) { return state != StageState::Live; })
+      .list_gaps(range);
+}
+
+std::vector<IntervalRange> StageHistory::remove_ended_intervals(
+    const std::vector<IntervalRange>& ranges) const {
+  const CoverageIndex ended_intervals =
+      find_intervals([](StageState state) { return state == StageState::Ended; });
+  std::vector<IntervalRange> remaining_ranges;
+  for (const IntervalRange& range : ranges)
+    std::ranges::move(ended_intervals.list_gaps(range), std::back_inserter(remaining_ranges));
+  return remaining_ranges;
+}
+
+std::vector<StagePeriod> StageHistory::list_exact_periods(ClusterTime first_time,
+                                                          ClusterTime last_time) const {
+  std::vector<StagePeriod> periods;
+  for (auto period = std::ranges::upper_bound(periods_, first_time, {}, &Period::end_time);
+       period != periods_.end() && period->start_time <= last_time; ++period) {
+    if (!period->is_initial)
+      periods.push_back({period->start_time, period->end_time, period->state});
+  }
+  return periods;
 }
 
 void StageHistory::correct_off_air_times(Segment& segment) const {

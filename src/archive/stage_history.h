@@ -2,6 +2,7 @@
 
 #include <set>
 
+#include "archive/coverage_index.h"
 #include "archive/segment.h"
 #include "archive/show.h"
 #include "cluster/membership.h"
@@ -20,10 +21,11 @@ class StageHistory {
 
   // Returns the last interval that may belong to the same show as index.
   IntervalIndex find_show_limit(IntervalIndex index) const;
-  std::set<IntervalIndex> list_estimated_starts() const { return estimated_start_indexes_; }
-  // For a caller whose recorded_ranges include gaps. unrecorded_index is the first interval without
-  // a segment from start_index on.
-  void resolve_estimated_start(IntervalIndex start_index, IntervalIndex unrecorded_index);
+  // Returns the ranges of the EstimatedStart events that no other overrides.
+  std::vector<IntervalRange> list_estimated_starts() const { return estimated_starts_; }
+  // For a caller whose later recorded_ranges include gaps. These must be exact from each estimated
+  // start to the first unrecorded interval after its range.
+  void resolve_estimated_starts(const std::vector<IntervalRange>& recorded_ranges);
   // A show consists of recorded_ranges, which must be in order, and of the stage's live time.
   std::vector<Show> derive_shows(const std::vector<IntervalRange>& recorded_ranges) const;
   std::optional<Show> find_show(const std::vector<IntervalRange>& recorded_ranges,
@@ -40,6 +42,10 @@ class StageHistory {
   bool has_finished_live_time(const IntervalRange& range) const;
   // Returns range without the intervals that are known to be entirely off air.
   std::vector<IntervalRange> remove_off_air_intervals(const IntervalRange& range) const;
+  // Returns ranges without the intervals in all of which the stage is known to have been ended.
+  std::vector<IntervalRange> remove_ended_intervals(const std::vector<IntervalRange>& ranges) const;
+  // Returns the periods with an exact start that overlap [first_time, last_time], in order.
+  std::vector<StagePeriod> list_exact_periods(ClusterTime first_time, ClusterTime last_time) const;
   // Corrects segment.off_air_times, which a node set from the state that it knew when recording.
   void correct_off_air_times(Segment& segment) const;
 
@@ -49,17 +55,23 @@ class StageHistory {
     bool is_initial = false;
   };
 
+  // Returns the intervals that lie entirely in exact periods whose states match.
+  CoverageIndex find_intervals(bool (*matches_state)(StageState)) const;
   // Returns boundary_indexes_ and the estimated starts, each at its first unrecorded interval.
   std::set<IntervalIndex> resolve_boundaries(
       const std::vector<IntervalRange>& recorded_ranges) const;
+  // For an initial period from first_index on whose change started a show, returns a lower bound of
+  // that change's interval. Otherwise returns max_interval_index.
+  IntervalIndex find_earliest_start(IntervalIndex first_index) const;
   std::vector<IntervalRange> list_live_ranges(
       const std::vector<IntervalRange>& recorded_ranges) const;
 
   StageName stage_;
-  std::vector<Period> periods_;               // In order, without overlap.
-  std::set<IntervalIndex> boundary_indexes_;  // No show continues into one of these intervals.
-  std::set<IntervalIndex> estimated_start_indexes_;
-  std::vector<IntervalRange> excluded_ranges_;  // Deleted or idle.
+  std::vector<Period> periods_;                  // In order, without overlap.
+  std::set<IntervalIndex> boundary_indexes_;     // No show continues into one of these intervals.
+  std::vector<IntervalRange> estimated_starts_;  // In order.
+  std::vector<IntervalRange> excluded_ranges_;   // Deleted or idle.
+  bool has_resolved_starts_ = false;             // boundary_indexes_ includes them.
 };
 
 }  // namespace voxcast

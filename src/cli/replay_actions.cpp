@@ -42,10 +42,24 @@ Json make_gap_list(const std::vector<IntervalRange>& gaps) {
   return list;
 }
 
-std::string describe_missing_media(const std::vector<IntervalRange>& gaps,
-                                   std::uint64_t frame_count) {
-  return (gaps.empty() ? "" : "\nGaps: " + describe_gaps(gaps)) +
-         (frame_count == 0 ? "" : fmt::format("\nThe recording lacks {} frames", frame_count));
+// Adds what the recording lacks to the result.
+void print_result_with_loss(const ReplayOptions& options, Json json, std::string text,
+                            const std::vector<IntervalRange>& gaps, const MediaLoss& loss) {
+  json.update({{"missing_frame_count", loss.missing_frame_count},
+               {"partial_frame_count", loss.partial_frame_count},
+               {"missing_audio_packet_count", loss.missing_audio_packet_count},
+               {"dropouts", make_gap_list(loss.dropouts)},
+               {"gaps", make_gap_list(gaps)}});
+  if (!gaps.empty()) text += "\nGaps: " + describe_gaps(gaps);
+  if (loss.missing_frame_count > 0)
+    text += fmt::format("\nThe recording lacks {} frames", loss.missing_frame_count);
+  if (!loss.dropouts.empty()) text += ", and has " + describe_dropouts(loss.dropouts);
+  if (loss.partial_frame_count > 0)
+    text += fmt::format("\nThe recording lacks layers of {} frames", loss.partial_frame_count);
+  if (loss.missing_audio_packet_count > 0)
+    text += fmt::format("\nThe recording lacks {:.2f} s of sound",
+                        to_seconds(loss.missing_audio_packet_count * audio_packet_duration));
+  print_result(options, json, text);
 }
 
 // Returns the latest selected show.
@@ -69,21 +83,21 @@ Status run_replay_list(ArchiveReader& reader, const ReplayOptions& options) {
   Json entries = Json::array();
   std::string table = fmt::format("{:<12} {:<20} {:<9} STAGE", "SHOW", "START (UTC)", "DURATION");
   for (const Show& show : *shows) {
-    const auto duration =
-        std::chrono::floor<std::chrono::seconds>(get_interval_start(show.last_interval_index + 1) -
-                                                 get_interval_start(show.first_interval_index));
+    const Result<ShowDescription> description = reader.describe_show(show);
+    VOXCAST_RETURN_IF_ERROR(description);
+    const auto& [interval_count, gaps] = *description;
+    const auto duration = std::chrono::floor<std::chrono::seconds>(
+        get_interval_start(interval_count).time_since_epoch());
     const auto start = static_cast<std::time_t>(
         to_seconds(get_interval_start(show.first_interval_index).time_since_epoch()));
-    const auto gaps = reader.list_inner_gaps(show);
-    VOXCAST_RETURN_IF_ERROR(gaps);
     entries.push_back({{"show", show.first_interval_index},
                        {"stage", show.stage},
                        {"start_time_us", get_interval_start(show.first_interval_index)},
                        {"duration_s", duration.count()},
-                       {"gaps", make_gap_list(*gaps)}});
+                       {"gaps", make_gap_list(gaps)}});
     table += fmt::format("\n{:<12} {:%F %T}  {:02}:{:%M:%S}  {}", show.first_interval_index,
                          fmt::gmtime(start), duration / 1h, duration, show.stage);
-    if (!gaps->empty()) table += "\n  Gaps: " + describe_gaps(*gaps);
+    if (!gaps.empty()) table += "\n  Gaps: " + describe_gaps(gaps);
   }
   print_result(options, {{"shows", entries}}, table);
   return {};
@@ -117,21 +131,20 @@ Status run_replay_verify(ArchiveReader& reader, const ReplayOptions& options) {
   VOXCAST_RETURN_IF_ERROR(ranges);
   const Result<ArchiveVerification> result = verify_archive(reader, *ranges);
   VOXCAST_RETURN_IF_ERROR(result);
-  print_result(options,
-               {{"segment_count", result->segment_count},
-                {"frame_count", result->frame_count},
-                {"audio_packet_count", result->audio_packet_count},
-                {"under_replicated_segment_count", result->under_replicated_segment_count},
-                {"repaired_copy_count", result->repaired_copy_count},
-                {"missing_frame_count", result->missing_frame_count},
-                {"gaps", make_gap_list(result->gaps)},
-                {"failures", result->failures}},
-               fmt::format("Checked {} frames and {} audio packets in {} segments: {} failed, {} "
-                           "lacked a copy, {} copies repaired{}",
-                           result->frame_count, result->audio_packet_count, result->segment_count,
-                           result->failures.size(), result->under_replicated_segment_count,
-                           result->repaired_copy_count,
-                           describe_missing_media(result->gaps, result->missing_frame_count)));
+  print_result_with_loss(
+      options,
+      {{"segment_count", result->segment_count},
+       {"frame_count", result->frame_count},
+       {"audio_packet_count", result->audio_packet_count},
+       {"under_replicated_segment_count", result->under_replicated_segment_count},
+       {"repaired_copy_count", result->repaired_copy_count},
+       {"failures", result->failures}},
+      fmt::format("Checked {} frames and {} audio packets in {} segments: {} failed, {} "
+                  "lacked a copy, {} copies repaired",
+                  result->frame_count, result->audio_packet_count, result->segment_count,
+                  result->failures.size(), result->under_replicated_segment_count,
+                  result->repaired_copy_count),
+      result->gaps, *result);
   if (result->failures.empty()) return {};
   return make_error(ErrorCode::Corrupt, fmt::format("{}", fmt::join(result->failures, "\n")));
 }
@@ -160,15 +173,13 @@ Status run_replay_export(ArchiveReader& reader, const ReplayOptions& options) {
     text += fmt::format(
         "\nThe archive holds more of {} s than was reported; --include-supplements adds it",
         summary->supplemented_interval_count);
-  print_result(options,
-               {{"frame_count", summary->frame_count},
-                {"audio_packet_count", summary->audio_packet_count},
-                {"off_air_frame_count", summary->off_air_frame_count},
-                {"reduced_frame_count", summary->reduced_frame_count},
-                {"supplemented_second_count", summary->supplemented_interval_count},
-                {"missing_frame_count", summary->missing_frame_count},
-                {"gaps", make_gap_list(summary->gaps)}},
-               text + describe_missing_media(summary->gaps, summary->missing_frame_count));
+  print_result_with_loss(options,
+                         {{"frame_count", summary->frame_count},
+                          {"audio_packet_count", summary->audio_packet_count},
+                          {"off_air_frame_count", summary->off_air_frame_count},
+                          {"reduced_frame_count", summary->reduced_frame_count},
+                          {"supplemented_second_count", summary->supplemented_interval_count}},
+                         text, summary->gaps, *summary);
   return {};
 }
 

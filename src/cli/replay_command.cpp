@@ -62,8 +62,9 @@ CommandRunner add_replay_command(CLI::App& command) {
       ->required();
   export_action.add_flag("--include-off-air", options->export_options.includes_off_air,
                          "Also write what was captured in rehearsal or on hold");
-  export_action.add_flag("--allow-gaps", options->export_options.allows_gaps,
-                         "Write the range even if the archive lacks seconds of it");
+  export_action.add_flag(
+      "--allow-gaps", options->export_options.allows_gaps,
+      "Write the range even if the archive lacks seconds of it, or half of the frames of a second");
   export_action.add_flag("--include-supplements", options->export_options.includes_supplements,
                          "Add the frames and layers that arrived after their second was reported");
 

@@ -4,7 +4,6 @@
 #include "archive/spool/spool.h"
 #include "archive/virtual_archive.h"
 #include "cluster/stage_record.h"
-#include "support/expected_failure.h"
 
 namespace voxcast::testing_services {
 namespace {
@@ -132,8 +131,43 @@ TEST_F(StageHistoryTest, ASecondThatIsRecordedAfterTheEndAddsNoGap) {
   ASSERT_EQ(nodes[0].service->count_missing_intervals(stage), 0U);
   record_for(2s);  // As a restarted encoder does while it applies its cached state.
   clock.advance_by(3s);
-  VOXCAST_EXPECT_FAILURE("T5-6",
-                         [&] { EXPECT_EQ(nodes[0].service->count_missing_intervals(stage), 0U); });
+  EXPECT_EQ(nodes[0].service->count_missing_intervals(stage), 0U);
+}
+
+TEST_F(StageHistoryTest, TheWallTimeOfAnEstimatedStartSelectsAmongGaps) {
+  add_silent_encoder();
+  record_for(4s);
+  clock.advance_by(1s);
+  record_for(3s);
+  clock.advance_by(4s);
+  record_estimated_change(membership.stages[0], Rehearsal, ClusterTime(2500ms),
+                          Duration(11s).count());
+  broadcast_membership();
+  record_for(3s);
+  clock.advance_by(3s);
+  EXPECT_TRUE(*list_shows() == (Ranges{make_range(0, 7), make_range(12, 14)}));
+}
+
+TEST_F(StageHistoryTest, AWallClockThatIsAheadJoinsNoShows) {
+  add_silent_encoder();
+  record_for(4s);
+  clock.advance_by(4s);
+  record_estimated_change(membership.stages[0], Rehearsal, ClusterTime(2500ms),
+                          Duration(10s).count());
+  broadcast_membership();
+  record_for(6s);
+  clock.advance_by(1s);
+  stop_archive();
+  start_archive();
+  clock.advance_by(3s);
+  EXPECT_TRUE(*list_shows() == (Ranges{make_range(0, 3), make_range(8, 13)}));
+}
+
+TEST(StageHistory, ASecondThatIsRecordedLongAfterTheEndIsNoNewShow) {
+  const StageHistory history = make_history(make_record(Live, {{5050ms, Ended}}));
+  EXPECT_TRUE(history.derive_shows({make_range(0, 4), make_range(900, 901)}) ==
+              Ranges{make_range(0, 901)});
+  EXPECT_TRUE(history.remove_ended_intervals({make_range(4, 899)}) == Ranges{make_range(4, 4)});
 }
 
 TEST(StageHistory, AnOnAirPeriodBetweenTwoHoldsIsNotOffAir) {
@@ -203,11 +237,30 @@ TEST(StageHistory, ADeletionCrossesNoEstimatedStart) {
 
 TEST(StageHistory, AnEstimatedStartIsAfterAGapOfTheEarlierShow) {
   StageRecord record = make_record(Ended, {{10s, Live}});
-  record_estimated_change(record, Rehearsal, ClusterTime(15s), 1);
+  record_estimated_change(record, Rehearsal, ClusterTime(15s), Duration(35s).count());
   // Interval 20 was lost, and the nodes were stopped from interval 30 to 39.
   const std::vector<Show> shows = make_history(record).derive_shows(
       {make_range(10, 19), make_range(21, 29), make_range(40, 49)});
-  VOXCAST_EXPECT_FAILURE("ARCHIVE-26", [&] { EXPECT_TRUE(shows.at(0) == make_range(10, 29)); });
+  EXPECT_TRUE(shows == (Ranges{make_range(10, 29), make_range(40, 49)}));
+}
+
+TEST(StageHistory, AnEstimatedLiveDirectlyAfterTheEndTakesNoSecondOfTheEndedShow) {
+  StageRecord record = make_record(Ended, {{10s, Live}, {19500ms, Ended}});
+  record_estimated_change(record, Live, ClusterTime(19500ms + 1us), Duration(35s).count());
+  const std::vector<Show> shows =
+      make_history(record).derive_shows({make_range(10, 20), make_range(40, 49)});
+  ASSERT_EQ(shows.size(), 2U);
+  EXPECT_TRUE(shows[0] == make_range(10, 20));
+}
+
+TEST(StageHistory, AnUnrecordedStartAfterAnEstimatedLiveIsAGapUntilItIsIdle) {
+  for (const Duration estimated_time : {Duration(1us), Duration(19s)}) {
+    StageRecord record = make_record(Ended, {});
+    record_estimated_change(record, Live, ClusterTime(estimated_time), Duration(20s).count());
+    record_state_change(record, Ended, ClusterTime(49500ms));
+    EXPECT_TRUE(make_history(record).list_idle_candidates({make_range(40, 49)}) ==
+                Ranges{make_range(20, 39)});
+  }
 }
 
 TEST(StageHistory, AppliesAHoldThatTheRecorderMissed) {

@@ -14,6 +14,14 @@ void ShowEventLog::set_membership(const Membership& membership) {
   }
 }
 
+void ShowEventLog::check_wall_times(const SegmentKey& current_key) {
+  for (const ShowEvent& event : stages_[current_key.stage].events) {
+    if (event.kind == ShowEvent::Kind::EstimatedStart &&
+        event.range.last_interval_index > current_key.interval_index)
+      add_event(remove_wall_time(event));
+  }
+}
+
 Task<Status> ShowEventLog::commit_event(ShowEvent event) {
   VOXCAST_CO_RETURN_IF_ERROR(co_await manifest_.add_event(event));
   add_event(event);

@@ -18,6 +18,9 @@ class ShowEventLog {
   void set_membership(const Membership& membership);
   // The next synchronize_stage() stores the event.
   void add_event(const ShowEvent& event) { stages_[event.range.stage].events.insert(event); }
+  // For an interval that has just ended. A known command with a later wall time was dated by a
+  // clock that is ahead, so that time is overridden.
+  void check_wall_times(const SegmentKey& current_key);
   // Succeeds once the manifest has the event, and this node's disk too. If only the disk fails,
   // the event still takes effect, and synchronize_stage() writes it again.
   Task<Status> commit_event(ShowEvent event);

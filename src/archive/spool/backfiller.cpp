@@ -25,7 +25,7 @@ Task<Status> Backfiller::poll_periodically() {
 }
 
 Task<Status> Backfiller::backfill_from_spool(NodeRecord encoder) {
-  Result<std::vector<SegmentKey>> keys = co_await spools_.claim_segments(std::move(encoder));
+  Result<std::vector<SegmentKey>> keys = co_await spools_.claim_segments(encoder);
   VOXCAST_CO_RETURN_IF_ERROR(keys);
   std::erase_if(*keys, [this](const SegmentKey& key) {
     return committer_.get_active_keys().contains(key) || !active_keys_.insert(key).second;
@@ -43,11 +43,15 @@ Task<Status> Backfiller::backfill_interval(NodeRecord encoder, SegmentKey key) {
   VOXCAST_CO_RETURN_IF_ERROR(co_await monitor_.check_completeness());
   Result<ManifestBucket> bucket = co_await manifest_.read_bucket(key);
   VOXCAST_CO_RETURN_IF_ERROR(bucket);
-  if (!bucket->is_deleted(key.interval_index)) {
-    if (!bucket->entries[key.interval_index].is_reported)
-      co_return co_await committer_.commit_interval(key);
-    VOXCAST_CO_RETURN_IF_ERROR(co_await supplement_interval(encoder, key));
+  if (bucket->is_deleted(key.interval_index)) {
+    for (const NodeRecord& source : spools_.get_encoders()) {
+      if (spools_.is_source(source.name, key.stage)) spools_.release_segment(source, key);
+    }
+    co_return Status();
   }
+  if (!bucket->entries[key.interval_index].is_reported)
+    co_return co_await committer_.commit_interval(key);
+  VOXCAST_CO_RETURN_IF_ERROR(co_await supplement_interval(encoder, key));
   spools_.release_segment(encoder, key);
   co_return Status();
 }

@@ -43,7 +43,6 @@ class Exporter {
     if (options_.format == ExportFormat::Vxc) VOXCAST_RETURN_IF_ERROR(write_vxc());
     if (options_.format == ExportFormat::Wav) VOXCAST_RETURN_IF_ERROR(write_wav());
     if (options_.format == ExportFormat::Ply) VOXCAST_RETURN_IF_ERROR(write_ply());
-    summary_.missing_frame_count = missing_frames_.count_missing_frames();
     return summary_;
   }
 
@@ -73,7 +72,7 @@ class Exporter {
     VOXCAST_RETURN_IF_ERROR(gaps);
     expected_segment_count_ = range_.get_intervals().count_intervals() - count_intervals(*gaps);
     summary_.gaps.clear();
-    for (const IntervalRange& gap : *gaps) {
+    for (const IntervalRange& gap : history_.remove_ended_intervals(*gaps)) {
       if (options_.includes_off_air) {
         summary_.gaps.push_back(gap);
         continue;
@@ -159,6 +158,7 @@ class Exporter {
     VOXCAST_RETURN_IF_ERROR(supplements);
     summary_.supplemented_interval_count = supplements->size();
     std::uint64_t segment_count = 0;
+    MediaLossCounter loss_counter(reader_, range_, history_, options_.includes_off_air);
     VOXCAST_RETURN_IF_ERROR(reader_.visit_segments(range_, [&](const SegmentId& id) -> Status {
       auto found = reader_.find_segment(id);
       VOXCAST_RETURN_IF_ERROR(found);
@@ -173,14 +173,27 @@ class Exporter {
       history_.correct_off_air_times(segment);
       if (options_.includes_off_air) segment.off_air_times.clear();
       count_frames(segment);
+      loss_counter.add_segment(segment);
       check_for_frames(segment);
       return write_segment(segment);
     }));
     if (!summary_.gaps.empty() && !options_.allows_gaps) return make_gap_error();
-    if (segment_count >= expected_segment_count_) return {};
-    return make_error(ErrorCode::NotFound,
-                      fmt::format("{} s of the selected range were deleted during the export",
-                                  expected_segment_count_ - segment_count));
+    if (segment_count < expected_segment_count_) {
+      return make_error(ErrorCode::NotFound,
+                        fmt::format("{} s of the selected range were deleted during the export",
+                                    expected_segment_count_ - segment_count));
+    }
+    summary_.add_loss(loss_counter.compute_loss());
+    if (summary_.dropouts.empty() || options_.allows_gaps || options_.format == ExportFormat::Wav)
+      return {};
+    return make_error(
+        ErrorCode::NotFound,
+        fmt::format(
+            "the selected range lacks {} frames, and has {}; --allow-gaps exports the rest{}",
+            summary_.missing_frame_count, describe_dropouts(summary_.dropouts),
+            supplements->empty() || options_.includes_supplements
+                ? ""
+                : ", and --include-supplements adds what arrived late"));
   }
 
   void count_frames(const Segment& segment) {
@@ -188,10 +201,8 @@ class Exporter {
       const ClusterTime capture_time = get_capture_time(frame);
       if (is_selected(segment, capture_time)) {
         ++on_air_frame_count_;
-        missing_frames_.add_frame(capture_time);
       } else if (range_.contains_time(capture_time)) {
         ++summary_.off_air_frame_count;
-        missing_frames_.interrupt_sequence();
       }
     }
   }
@@ -299,7 +310,6 @@ class Exporter {
   std::uint64_t expected_segment_count_ = 0;
   std::uint64_t on_air_frame_count_ = 0;
   std::optional<IntervalRange> frameless_range_;  // The latest.
-  MissingFrameCounter missing_frames_;
   ExportSummary summary_;
 };
 

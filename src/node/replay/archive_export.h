@@ -1,6 +1,6 @@
 #pragma once
 
-#include "node/replay/archive_reader.h"
+#include "node/replay/media_loss.h"
 
 namespace voxcast {
 
@@ -21,12 +21,11 @@ struct ExportOptions {
   bool includes_supplements = false;
 };
 
-struct ExportSummary {
+struct ExportSummary : MediaLoss {
   std::uint64_t frame_count = 0;
   std::uint64_t audio_packet_count = 0;
   std::uint64_t off_air_frame_count = 0;  // Omitted.
   std::uint64_t reduced_frame_count = 0;  // Without the layers that refer to an omitted frame.
-  std::uint64_t missing_frame_count = 0;  // Including those of gaps.
   std::uint64_t supplemented_interval_count = 0;  // Whether or not the supplements were included.
   std::vector<IntervalRange> gaps;
 };

@@ -13,6 +13,7 @@
 #include "cluster/topology.h"
 #include "node/operator/cluster_status.h"
 #include "node/operator/membership_change.h"
+#include "node/replay/gap_report.h"
 #include "runtime/clock.h"
 
 namespace voxcast {
@@ -167,6 +168,17 @@ Result<std::vector<IntervalRange>> ArchiveReader::list_inner_gaps(const Interval
       return gaps;
     client_.get_loop().run_for(poll_interval);
   }
+}
+
+Result<ShowDescription> ArchiveReader::describe_show(const Show& show) {
+  const auto unrecorded_ranges = list_inner_gaps(show);
+  VOXCAST_RETURN_IF_ERROR(unrecorded_ranges);
+  if (unrecorded_ranges->empty()) return ShowDescription{show.count_intervals()};
+  const Result<StageHistory> history = fetch_history(show.stage);
+  VOXCAST_RETURN_IF_ERROR(history);
+  const std::vector<IntervalRange> gaps = history->remove_ended_intervals(*unrecorded_ranges);
+  return ShowDescription{
+      show.count_intervals() - count_intervals(*unrecorded_ranges) + count_intervals(gaps), gaps};
 }
 
 Result<StageHistory> ArchiveReader::fetch_history(const StageName& stage) {

@@ -28,6 +28,11 @@ struct ReplayRange {
   }
 };
 
+struct ShowDescription {
+  std::uint64_t interval_count = 0;
+  std::vector<IntervalRange> gaps;
+};
+
 // Blocking access to the archive. Each call retries for a few seconds, which outlasts an election.
 class ArchiveReader {
  public:
@@ -43,6 +48,8 @@ class ArchiveReader {
   // The same without a gap of only the last interval, which a show in progress is committing.
   // It first waits for the last intervals of a show that has just ended.
   Result<std::vector<IntervalRange>> list_inner_gaps(const IntervalRange& range);
+  // Unrecorded time in which the stage was ended is neither a gap nor part of the duration.
+  Result<ShowDescription> describe_show(const Show& show);
   Result<StageHistory> fetch_history(const StageName& stage);
   // Returns a range for each selected show, oldest first; at least one.
   Result<std::vector<ReplayRange>> resolve_selection(const ReplaySelection& selection);

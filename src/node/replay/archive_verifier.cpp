@@ -113,8 +113,7 @@ Result<ArchiveVerification> verify_archive(ArchiveReader& reader,
   const std::vector<NodeRecord> nodes = list_reachable_nodes(reader);
   ArchiveVerification verification;
   std::vector<FetchedSegment> batch;
-  MissingFrameCounter missing_frames;
-  const auto verify_segment = [&](const SegmentId& id) -> Status {
+  const auto verify_segment = [&](MediaLossCounter& loss_counter, const SegmentId& id) -> Status {
     const auto copies = read_and_repair_copies(reader, nodes, id, verification);
     if (copies.empty() && reader.is_segment_lost(id.key)) {
       const Error error = make_error(ErrorCode::NotFound, "no archive node has a copy");
@@ -127,9 +126,7 @@ Result<ArchiveVerification> verify_archive(ArchiveReader& reader,
     ++verification.segment_count;
     verification.frame_count += record ? record->frames.size() : 0;
     verification.audio_packet_count += segment ? segment->audio_packets.size() : 0;
-    if (record) {
-      for (const FrameRecord& frame : record->frames) missing_frames.add_frame(frame.capture_time);
-    }
+    if (segment) loss_counter.add_segment(*segment);
     if (batch.size() == batch_segment_count) verify_batch(batch, verification.failures);
     return {};
   };
@@ -138,11 +135,16 @@ Result<ArchiveVerification> verify_archive(ArchiveReader& reader,
     if (range.start_time >= range.end_time) continue;
     const auto gaps = reader.list_inner_gaps(range.get_intervals());
     VOXCAST_RETURN_IF_ERROR(gaps);
-    verification.gaps.insert(verification.gaps.end(), gaps->begin(), gaps->end());
-    const Status status = reader.visit_segments(range, verify_segment);
+    const Result<StageHistory> history = reader.fetch_history(range.stage);
+    VOXCAST_RETURN_IF_ERROR(history);
+    std::ranges::move(history->remove_ended_intervals(*gaps),
+                      std::back_inserter(verification.gaps));
+    MediaLossCounter loss_counter(reader, range, *history, true);
+    const Status status =
+        reader.visit_segments(range, std::bind_front(verify_segment, std::ref(loss_counter)));
     if (!status && status.error().code != ErrorCode::NotFound) return status.error();
     VOXCAST_RETURN_IF_ERROR(verify_supplements(reader, nodes, range, verification));
-    verification.missing_frame_count += std::exchange(missing_frames, {}).count_missing_frames();
+    verification.add_loss(loss_counter.compute_loss());
   }
   if (verification.segment_count == 0) {
     return make_error(

@@ -1,17 +1,16 @@
 #pragma once
 
-#include "node/replay/archive_reader.h"
+#include "node/replay/media_loss.h"
 
 namespace voxcast {
 
-struct ArchiveVerification {
+struct ArchiveVerification : MediaLoss {
   std::uint64_t segment_count = 0;
   std::uint64_t frame_count = 0;
   std::uint64_t audio_packet_count = 0;
   // With fewer intact, reachable copies than due, before the repair.
   std::uint64_t under_replicated_segment_count = 0;
   std::uint64_t repaired_copy_count = 0;
-  std::uint64_t missing_frame_count = 0;  // Including those of gaps.
   std::vector<IntervalRange> gaps;
   std::vector<std::string> failures;  // One for each segment that does not replay.
 };

@@ -357,8 +357,10 @@ class SupplementTest : public SpoolTest {
   void report_base_layer() {
     clock.advance_by(950ms);
     SegmentCutter cutter(stage);
-    for (ClusterTime time; time < ClusterTime(1s); time += test_frame_interval)
+    for (ClusterTime time; time < ClusterTime(1s); time += test_frame_interval) {
       cutter.add_layer(make_archive_test_layer(time, 0, standby.stream_id));
+      for (const AudioPacket& packet : make_test_audio(time)) cutter.add_audio(packet);
+    }
     const Segment segment = cutter.cut_segments(0).at(0);
     reported_record = serialize_segment(segment).record;
     for (Node& node : nodes) node.service->add_segment(segment);

@@ -3,6 +3,7 @@
 #include <gmock/gmock.h>
 
 #include "archive/archive_routes.h"
+#include "archive/spool/spool.h"
 #include "archive/storage/archive_names.h"
 #include "archive/virtual_archive.h"
 #include "audio/opus_codec.h"
@@ -15,7 +16,6 @@
 #include "node/replay/archive_verifier.h"
 #include "node/replay/rebroadcast.h"
 #include "node/replay/staging_directory.h"
-#include "support/expected_failure.h"
 
 namespace voxcast::testing_services {
 namespace {
@@ -64,9 +64,8 @@ class ArchiveReaderTest : public testing::Test, protected VirtualArchive {
     broadcast_membership();
   }
 
-  // Records one second with 50 audio packets and the first frame_count of 10 frames.
-  void record_second(int frame_count = 10) {
-    const IntervalIndex index = get_interval_index(get_cluster_time());
+  // Returns one second with 50 audio packets and the first frame_count of 10 frames.
+  static SegmentCutter capture_second(IntervalIndex index, int frame_count = 10) {
     SegmentCutter cutter(stage);
     FrameEncoder frame_encoder;
     const std::vector<Voxel> voxels = {{1, 2, 3, {4, 5, 6}}};
@@ -78,7 +77,13 @@ class ArchiveReaderTest : public testing::Test, protected VirtualArchive {
     const Bytes payload = AudioEncoder().encode_block({});
     for (Duration offset{}; offset < segment_duration; offset += audio_packet_duration)
       cutter.add_audio({1, get_interval_start(index) + offset, payload});
-    const Segment segment = cutter.cut_segments(index).at(0);
+    return cutter;
+  }
+
+  void record_second(int frame_count = 10, const std::function<void(Segment&)>& edit_segment = {}) {
+    const IntervalIndex index = get_interval_index(get_cluster_time());
+    Segment segment = capture_second(index, frame_count).cut_segments(index).at(0);
+    if (edit_segment) edit_segment(segment);
     for (Node& node : nodes) node.service->add_segment(segment);
     clock.advance_by(segment_duration);
   }
@@ -101,17 +106,21 @@ class ArchiveReaderTest : public testing::Test, protected VirtualArchive {
     return verify_archive(reader, *reader.resolve_selection({}));
   }
 
-  Result<ExportSummary> export_show(const std::string& file_name, bool allows_gaps) {
+  Result<ExportSummary> export_show(const std::string& file_name, bool allows_gaps,
+                                    const ReplaySelection& selection = {},
+                                    ExportOptions options = {}) {
     ArchiveReader reader = make_reader();
-    const std::filesystem::path path = directory.get_path() / file_name;
-    return export_range(
-        reader, reader.resolve_selection({})->back(),
-        {.output_path = path, .format = *choose_export_format(path), .allows_gaps = allows_gaps});
+    options.output_path = directory.get_path() / file_name;
+    options.format = *choose_export_format(options.output_path);
+    options.allows_gaps = allows_gaps;
+    return export_range(reader, reader.resolve_selection(selection)->back(), options);
   }
 
   StagingDirectory directory{std::filesystem::temp_directory_path()};
   std::map<NodeName, Address> addresses;
   std::function<void()> handle_segment_read = [] {};
+  NodeName silent_node_name;
+  std::vector<std::pair<std::string, HttpResponder>> unanswered_requests;
 
  private:
   void start_server(const NodeName& name, Role role,
@@ -121,8 +130,9 @@ class ArchiveReaderTest : public testing::Test, protected VirtualArchive {
     addresses[name] = {"127.0.0.1", network.get_listen_port()};
     network.add_route(
         "/", {Role::Operator},
-        [serve_request](TimePoint, const HttpRequest& request, const HttpResponder& respond) {
-          respond(serve_request(request));
+        [=, this](TimePoint, const HttpRequest& request, const HttpResponder& respond) {
+          if (name != silent_node_name) return respond(serve_request(request));
+          unanswered_requests.emplace_back(request.target, respond);
         });
   }
 
@@ -220,7 +230,107 @@ TEST_F(ArchiveReaderTest, AnExportFailsIfASecondLacksFrames) {
   record_second();
   clock.advance_by(2s);
   EXPECT_EQ(export_show("show.vxc", true)->missing_frame_count, 5U);
-  VOXCAST_EXPECT_FAILURE("W6", [&] { EXPECT_FALSE(export_show("show.vxc", false)); });
+  EXPECT_FALSE(export_show("other.vxc", false));
+  EXPECT_FALSE(std::filesystem::exists(directory.get_path() / "other.vxc"));
+  EXPECT_TRUE(export_show("show.wav", false));
+}
+
+TEST_F(ArchiveReaderTest, SmallLossesAreCountedAndDoNotFailAnExport) {
+  record_second(9);
+  record_second(8, [](Segment& segment) {
+    segment.frames.back().resize(1);
+    segment.audio_packets.resize(47);
+  });
+  record_second();
+  const auto summary = export_show("show.vxc", false);
+  ASSERT_TRUE(summary) << summary.error().message;
+  for (const MediaLoss& loss : std::initializer_list<MediaLoss>{*summary, *verify_shows()}) {
+    EXPECT_EQ(loss.missing_frame_count, 3U);
+    EXPECT_EQ(loss.partial_frame_count, 1U);
+    EXPECT_EQ(loss.missing_audio_packet_count, 3U);
+  }
+}
+
+TEST_F(ArchiveReaderTest, ALossAtTheEndOfTheSelectionCounts) {
+  record_second(2);
+  record_second();
+  EXPECT_EQ(export_show("show.vxc", true, {.duration_s = 1})->missing_frame_count, 8U);
+  EXPECT_TRUE(export_show("show.vxc", false, {.from_s = 1}));
+}
+
+TEST_F(ArchiveReaderTest, ALossBeforeTheEndOfTheShowCounts) {
+  record_second();
+  record_second(2);
+  record_state_change(membership.stages[0], StageState::Ended, ClusterTime(1900ms));
+  broadcast_membership();
+  EXPECT_EQ(export_show("show.vxc", true)->missing_frame_count, 7U);
+  EXPECT_FALSE(export_show("show.vxc", false));
+}
+
+TEST_F(ArchiveReaderTest, OnlyTheOnAirPartOfALossCounts) {
+  record_second();
+  record_second(2);
+  record_second();
+  record_state_change(membership.stages[0], StageState::Hold, ClusterTime(1350ms));
+  record_state_change(membership.stages[0], StageState::Live, ClusterTime(2500ms));
+  const auto summary = export_show("show.vxc", false);
+  ASSERT_TRUE(summary) << summary.error().message;
+  EXPECT_EQ(summary->missing_frame_count, 2U);
+}
+
+TEST_F(ArchiveReaderTest, EndedTimeBeforeALateRecordingIsNoGap) {
+  record_seconds(2);
+  record_state_change(membership.stages[0], StageState::Ended, ClusterTime(1500ms));
+  broadcast_membership();
+  clock.advance_by(5s);
+  record_second();
+  const auto description = make_reader().describe_show(list_shows()->at(0));
+  EXPECT_TRUE(description->gaps.empty());
+  EXPECT_EQ(description->interval_count, 3U);
+  EXPECT_TRUE(verify_shows()->gaps.empty());
+  const auto summary = export_show("show.vxc", false, {}, {.includes_off_air = true});
+  ASSERT_TRUE(summary) << summary.error().message;
+  EXPECT_EQ(summary->frame_count, 30U);
+  EXPECT_EQ(summary->missing_frame_count + summary->missing_audio_packet_count, 0U);
+}
+
+TEST_F(ArchiveReaderTest, AnExportWithSupplementsDecodesTheFramesThatArrivedLate) {
+  record_second(2);
+  record_second();
+  MemoryDisk disk(clock);
+  Spool spool(disk, {});
+  const Segment captured = capture_second(0).cut_segments_with_both_forms(0).at(0);
+  for (const ArchivedFrame& frame : captured.frames) {
+    for (const SharedLayer& layer : frame)
+      spool.record_media(clock.now, {stage, get_cluster_time(), true, layer});
+  }
+  clock.machines.push_back(&spool);
+  servers["encoder"] = std::bind_front(&Spool::handle_request, &spool);
+  addresses["encoder"] = addresses["control"];
+  membership.nodes.push_back({.name = "encoder", .role = Role::Encoder, .address = {"encoder"}});
+  broadcast_membership();
+  clock.advance_by(5s);
+
+  EXPECT_FALSE(export_show("show.vxc", false));
+  const auto reported = export_show("show.vxc", true);
+  EXPECT_EQ(reported->frame_count, 12U);
+  EXPECT_EQ(reported->supplemented_interval_count, 1U);
+  const auto merged = export_show("frames", false, {}, {.includes_supplements = true});
+  ASSERT_TRUE(merged) << merged.error().message;
+  EXPECT_EQ(merged->frame_count, 20U);
+  EXPECT_TRUE(verify_shows()->failures.empty());
+}
+
+// Each further request would cost a timeout.
+TEST_F(ArchiveReaderTest, AnExportSendsASilentNodeOnlyOneProbe) {
+  record_seconds(2);
+  for (const Node& node : nodes) {
+    silent_node_name = node.name;
+    EXPECT_TRUE(export_show("show.vxc", false));
+  }
+  EXPECT_LE(unanswered_requests.size(), 2 * nodes.size());  // A probe may arrive one round late.
+  EXPECT_THAT(unanswered_requests, testing::Each(testing::Key(archive_routes::list_segments)));
+  unanswered_requests.clear();
 }
 
 TEST_F(ArchiveReaderTest, SlowDeletionFailsUnlessTwoDisksStoreIt) {

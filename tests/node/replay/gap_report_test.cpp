@@ -14,7 +14,9 @@ TEST(MissingFrameCounter, FollowsAChangeOfTheFrameRate) {
       if (index < 100 || index > 102) counter.add_frame(time);
     }
   }
-  EXPECT_EQ(counter.count_missing_frames(), 6U);
+  const std::vector<MissingRun> runs = counter.list_missing_runs();
+  ASSERT_EQ(runs.size(), 2U);
+  for (const MissingRun& run : runs) EXPECT_EQ(run.count, 3U);
 }
 
 }  // namespace

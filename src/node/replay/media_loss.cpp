@@ -1,0 +1,144 @@
+#include "node/replay/media_loss.h"
+
+#include "archive/coverage_index.h"
+
+namespace voxcast {
+namespace {
+
+// A busy encoder drops single frames in ordinary shows. Half of the rate is the minimum of P5.
+constexpr Duration dropout_window = 1s;
+constexpr Duration min_dropout_duration = dropout_window / 2;
+
+auto make_span(ClusterTime start_time, ClusterTime end_time) {
+  return boost::icl::interval<std::int64_t>::right_open(start_time.time_since_epoch().count(),
+                                                        end_time.time_since_epoch().count());
+}
+
+// Counts the captures of run whose nominal times are in times.
+std::uint64_t count_captures(const MissingRun& run, const auto& times) {
+  const auto count_before = [&](std::int64_t time_us) {
+    return std::min<std::uint64_t>(
+        run.count, (ClusterTime(Duration(time_us - 1)) - run.previous_time) / run.interval);
+  };
+  std::uint64_t count = 0;
+  for (const auto& span : times) count += count_before(span.upper()) - count_before(span.lower());
+  return count;
+}
+
+std::vector<IntervalRange> find_dropouts(const StageName& stage, const auto& missing_time) {
+  CoverageIndex dropouts;
+  for (const auto& span : missing_time) {
+    const ClusterTime start_time{Duration(span.lower())};
+    const auto window =
+        missing_time & make_span(start_time, std::max(start_time + dropout_window,
+                                                      ClusterTime(Duration(span.upper()))));
+    if (Duration(boost::icl::length(window)) < min_dropout_duration) continue;
+    dropouts.add_range({stage, get_interval_index(start_time),
+                        get_interval_index(ClusterTime(Duration(boost::icl::last(window))))});
+  }
+  return dropouts.list_ranges();
+}
+
+// A segment outside the range that cannot be read does not fail the command.
+std::optional<Segment> read_adjacent_segment(ArchiveReader& reader, const StageHistory& history,
+                                             const SegmentKey& key) {
+  std::optional<Segment> segment;
+  std::ignore = reader.visit_segments({key.stage, get_interval_start(key.interval_index),
+                                       get_interval_start(key.interval_index + 1)},
+                                      [&](const SegmentId& id) {
+                                        if (auto found = reader.find_segment(id))
+                                          segment = std::move(*found);
+                                        return Status();
+                                      });
+  if (segment) history.correct_off_air_times(*segment);
+  return segment;
+}
+
+}  // namespace
+
+void MediaLoss::add_loss(const MediaLoss& other) {
+  missing_frame_count += other.missing_frame_count;
+  partial_frame_count += other.partial_frame_count;
+  missing_audio_packet_count += other.missing_audio_packet_count;
+  dropouts.insert(dropouts.end(), other.dropouts.begin(), other.dropouts.end());
+}
+
+MediaLossCounter::MediaLossCounter(ArchiveReader& reader, const ReplayRange& range,
+                                   const StageHistory& history, bool includes_off_air)
+    : range_(range), history_(history), includes_off_air_(includes_off_air) {
+  const auto [stage, first_index, last_index] = range.get_intervals();
+  next_segment_ = read_adjacent_segment(reader, history, {stage, last_index + 1});
+  if (first_index == 0) return;
+  if (const auto previous = read_adjacent_segment(reader, history, {stage, first_index - 1}))
+    add_segment(*previous);
+}
+
+void MediaLossCounter::add_segment(const Segment& segment) {
+  for (const ArchivedFrame& frame : segment.frames) {
+    const ClusterTime time = get_capture_time(frame);
+    frames_.add_frame(time);
+    last_frame_time_ = time;
+    if (is_omitted(segment, time)) {
+      omitted_frame_times_.push_back(time);
+    } else if (range_.contains_time(time)) {
+      loss_.partial_frame_count += frame.size() < frame[0]->full_layer_count;
+    }
+  }
+  for (const AudioPacket& packet : segment.audio_packets) {
+    const ClusterTime time = packet.capture_time;
+    const ClusterTime previous_time = std::exchange(last_audio_time_, time).value_or(time);
+    const bool was_omitted = std::exchange(is_last_audio_omitted_, is_omitted(segment, time));
+    const std::int64_t count = (time - previous_time) / audio_packet_duration - 1;
+    if (count <= 0) continue;
+    const MissingRun run{previous_time, time, audio_packet_duration,
+                         static_cast<std::uint64_t>(count)};
+    loss_.missing_audio_packet_count +=
+        count_captures(run, find_expected_time(run, was_omitted, is_last_audio_omitted_));
+  }
+}
+
+MediaLoss MediaLossCounter::compute_loss() {
+  if (next_segment_) add_segment(*next_segment_);
+  if (!last_frame_time_) return loss_;
+  // Frames were due until the next state change. One that is later than this follows idle time.
+  for (const StagePeriod& period :
+       history_.list_exact_periods(*last_frame_time_, range_.end_time + segment_duration)) {
+    if (period.start_time > *last_frame_time_ && period.state != StageState::Live)
+      frames_.add_frame(period.start_time);
+  }
+  TimeSet missing_time;
+  for (const MissingRun& run : frames_.list_missing_runs()) {
+    const TimeSet times =
+        find_expected_time(run, std::ranges::binary_search(omitted_frame_times_, run.previous_time),
+                           std::ranges::binary_search(omitted_frame_times_, run.next_time));
+    loss_.missing_frame_count += count_captures(run, times);
+    missing_time += times;
+  }
+  loss_.dropouts = find_dropouts(range_.stage, missing_time);
+  return loss_;
+}
+
+MediaLossCounter::TimeSet MediaLossCounter::find_expected_time(const MissingRun& run,
+                                                               bool is_previous_omitted,
+                                                               bool is_next_omitted) const {
+  const std::vector<StagePeriod> periods =
+      history_.list_exact_periods(run.previous_time, run.next_time);
+  // Where the state is unknown, the marks of the adjacent media decide.
+  const bool is_next_state_known = !periods.empty() && periods.back().end_time > run.next_time;
+  TimeSet times;
+  if (!is_previous_omitted && (!is_next_omitted || is_next_state_known))
+    times += make_span(run.previous_time, run.next_time);
+  ClusterTime end_time = std::min(run.next_time, range_.end_time);
+  for (const StagePeriod& period : periods) {
+    if (period.state == StageState::Live || includes_off_air_) {
+      times += make_span(period.start_time, period.end_time);
+    } else {
+      times -= make_span(period.start_time, period.end_time);
+    }
+    // That includes the startup of the next show.
+    if (period.state == StageState::Ended) end_time = std::min(end_time, period.start_time);
+  }
+  return times & make_span(std::max(run.previous_time + run.interval, range_.start_time), end_time);
+}
+
+}  // namespace voxcast

@@ -1,0 +1,56 @@
+#pragma once
+
+#include <boost/icl/interval_set.hpp>
+
+#include "node/replay/archive_reader.h"
+#include "node/replay/gap_report.h"
+
+namespace voxcast {
+
+// What a recording lacks. The counts include the media of gaps.
+struct MediaLoss {
+  std::uint64_t missing_frame_count = 0;
+  std::uint64_t partial_frame_count = 0;  // Stored without all of their layers.
+  std::uint64_t missing_audio_packet_count = 0;
+  // The intervals in which half or more of the frames of one second are missing.
+  std::vector<IntervalRange> dropouts;
+
+  void add_loss(const MediaLoss& other);
+};
+
+// Finds the MediaLoss of one range. It expects media from the first frame or audio packet on,
+// except while the stage was ended and, unless includes_off_air, off air.
+class MediaLossCounter {
+ public:
+  // Reads the segments next to range, which show a loss at its start or end.
+  MediaLossCounter(ArchiveReader& reader, const ReplayRange& range, const StageHistory& history,
+                   bool includes_off_air);
+
+  // Takes the segments of the range in order, after StageHistory::correct_off_air_times().
+  void add_segment(const Segment& segment);
+  // Call it once, after the last segment.
+  MediaLoss compute_loss();
+
+ private:
+  using TimeSet = boost::icl::interval_set<std::int64_t>;  // In microseconds.
+
+  bool is_omitted(const Segment& segment, ClusterTime capture_time) const {
+    return !includes_off_air_ && segment.is_off_air(capture_time);
+  }
+  // Returns the part of run in which media was expected.
+  TimeSet find_expected_time(const MissingRun& run, bool is_previous_omitted,
+                             bool is_next_omitted) const;
+
+  const ReplayRange& range_;
+  const StageHistory& history_;
+  bool includes_off_air_;
+  std::optional<Segment> next_segment_;
+  MissingFrameCounter frames_;
+  std::vector<ClusterTime> omitted_frame_times_;
+  std::optional<ClusterTime> last_frame_time_;
+  std::optional<ClusterTime> last_audio_time_;
+  bool is_last_audio_omitted_ = false;
+  MediaLoss loss_;
+};
+
+}  // namespace voxcast
