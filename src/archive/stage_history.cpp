@@ -27,10 +27,12 @@ IntervalIndex get_end_index(const StagePeriod& period) {
   return get_interval_index(std::max(period.end_time - min_live_duration, period.start_time)) + 1;
 }
 
-// A removal has no cluster time, and is put directly after its predecessor. The state is
-// unknown from then until the next change.
+// A removal has no cluster time, and is put directly after its predecessor. Earlier releases dated
+// commands in the same way, and kept no predecessor that would show it. The state is unknown from
+// then until the next change.
 bool is_undated(const std::vector<StageStateChange>& changes, std::size_t index) {
-  return index > 0 && changes[index].accuracy == TimeAccuracy::Exact &&
+  if (index == 0) return changes[0].follows_gap;
+  return changes[index].accuracy == TimeAccuracy::Exact &&
          changes[index].time == changes[index - 1].time + 1us;
 }
 

@@ -263,6 +263,28 @@ TEST(StageHistory, AnUnrecordedStartAfterAnEstimatedLiveIsAGapUntilItIsIdle) {
   }
 }
 
+TEST(StageHistory, AnUnreportedEndAfterTwoEstimatedChangesIsPartOfTheShow) {
+  StageRecord record = make_record(Ended, {});
+  record_estimated_change(record, Rehearsal, ClusterTime(19s), 1);
+  record_estimated_change(record, Live, ClusterTime(19s + 1us), 2);
+  record_state_change(record, Ended, ClusterTime(49500ms));
+  EXPECT_TRUE(make_history(record).derive_shows({make_range(20, 29)}) ==
+              Ranges{make_range(20, 49)});
+}
+
+TEST(StageHistory, TheChangeTimeOfAnEarlierReleaseOverridesNoMarkOfTheRecorder) {
+  for (const bool has_later_change : {false, true}) {
+    for (const StageState state : {Ended, Live}) {
+      Segment segment = cut_test_segments({get_stage(), 5})[0];
+      if (state == Live) segment.off_air_times = {ClusterTime(5s)};
+      StageRecord record{.name = get_stage(), .state = state, .state_change_time = ClusterTime(1s)};
+      if (has_later_change) record_state_change(record, Hold, ClusterTime(60s));
+      make_history(record).correct_off_air_times(segment);
+      EXPECT_EQ(segment.is_off_air(ClusterTime(5s)), state == Live);
+    }
+  }
+}
+
 TEST(StageHistory, AppliesAHoldThatTheRecorderMissed) {
   Segment segment = cut_test_segments({get_stage(), 5})[0];
   make_history(make_record(Live, {{5500ms, Hold}})).correct_off_air_times(segment);
