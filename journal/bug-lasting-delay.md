@@ -20,4 +20,4 @@ source is in another region, or nearer despite the delay, still trusts it. [P2 h
 
 **Tests.** In `TimebaseTest`, `LastingDelayOfANodeWithSeveralSourcesMovesNoClock`, `LossOfTheSourceDuringADelayMovesNoClock`,
 `DelayedRigKeepsItsTimeThroughTwoLossesOfItsSource` and `NewReferenceWithAOneWayDelayMovesNoClock`. Each failed without its fix.
-The tester's script passes.
+The tester's script passes. With a crash of the reference added, the delayed rig was missing from every frame before the second fix, and from none after it.

@@ -23,7 +23,7 @@ it listed none, from a persisted time that is up to 10 s in the future.
 **What remains of W4.** Two nodes whose wall clocks are both 1 h ahead see exactly what they would see an hour after a full stop, with the other nodes
 still off. They must start then, and a timebase never steps back, so the cluster follows them. Likewise, a sole persisted time that is ahead looks like that of
 the only node that kept its disk, and one under 30 s ahead like that of a node that missed a restart. Only a quorum would tell these apart, and it would keep a
-venue from starting with most of its nodes off. `TwoWrongWallClocksInsideAPartitionDoNotMoveTheCluster` is the expected failure.
+venue from starting with most of its nodes off. `TwoWrongWallClocksInsideAPartitionDoNotMoveTheCluster` is the expected failure. Such a step [cannot break P2](bug-hidden-clock-step.md).
 
 **Half of the rigs.** An independent tester (a model) of this fix restarted an encoder and one of two rigs inside a partition, and the cluster's time
 stepped by 6 s. A tie counted as a quorum on both sides. A start now needs more than half of the rigs, or else waits;
