@@ -16,7 +16,8 @@ is in that round trip, and the uncertainty reaches only half of it.
 **A source that stops.** The node then had to trust the next one, and so did all nodes if the delayed one became the reference. All sources have the same time, so a
 node now compares a new source with its own clock. It treats a difference beyond its drift as a bias of the path, up to half of the round trip's increase,
 and drops the bias as shorter round trips arrive. It still follows the source's rate. A node that starts during a delay has nothing to compare with, and one whose new
-source is in another region, or nearer despite the delay, still trusts it. [P2 holds](bug-rise-on-another-path.md) in both cases.
+source is nearer despite the delay takes that better estimate. A relay or archive node also trusts another region, since its whole region may be wrong; it stamps no images.
+[P2 holds](bug-rise-on-another-path.md) in each case.
 
 **Tests.** In `TimebaseTest`, `LastingDelayOfANodeWithSeveralSourcesMovesNoClock`, `LossOfTheSourceDuringADelayMovesNoClock`,
 `DelayedRigKeepsItsTimeThroughTwoLossesOfItsSource` and `NewReferenceWithAOneWayDelayMovesNoClock`. Each failed without its fix.

@@ -377,8 +377,9 @@ void Timebase::slew_clock(TimePoint now, Source& source) {
 // Returns the part of a new source's lead that a one-way delay explains. All sources have the same
 // time, so that is the part beyond the clock's drift, up to half of the round trip's increase.
 Duration Timebase::estimate_bias(TimePoint now, const Source& source, Duration lead) const {
-  // Distance explains a longer round trip to another region.
-  if (!reference_path_ || reference_path_->region != source.node.region) return 0us;
+  if (!reference_path_) return 0us;
+  // A region's relays can share an error, which only another region's source corrects.
+  if (!is_rig_ && !is_encoder_ && reference_path_->region != source.node.region) return 0us;
   const Duration round_trip_time = source.shortest_round_trips.front();
   const Duration drift = ClockEstimator::compute_max_drift(now - reference_path_->sample_time);
   const Duration bias = lead - std::clamp(lead, -drift, drift);

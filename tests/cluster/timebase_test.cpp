@@ -265,6 +265,9 @@ TEST_F(TimebaseTest, LossOfTheSourceDuringADelayMovesNoClock) {
 
 TEST_F(TimebaseTest, DelayedRigKeepsItsTimeThroughTwoLossesOfItsSource) {
   start_cluster(3, 1);
+  for (NodeRecord& node : membership.nodes) node.region = node.name;
+  for (const auto& [name, node] : nodes)
+    node->timebase.set_membership(network.get_host(name).get_time(), membership);
   run_for(3s);
   network.get_delay = [](const NodeRecord& source, const NodeRecord&) {
     return source.name == "rig-0" ? 200ms : 1ms;
