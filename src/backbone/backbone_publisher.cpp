@@ -126,6 +126,8 @@ void BackbonePublisher::handle_message(TimePoint now, ConnectionId connection, B
     send_time_ = std::min(send_time_, subscription.sender->get_next_timeout());
   } else if (const auto request = parse_message<SubscribeRequest>(message)) {
     handle_request(now, subscription, *request);
+  } else if (const auto report = parse_message<RelayCountReport>(message)) {
+    handle_relay_count(now, subscription, *report);
   } else if (const auto update = parse_message<SignedStageState>(message)) {
     if (merge_signed_state(*update)) listener_.handle_subscription_change(now, update->stage);
   }
@@ -183,6 +185,7 @@ AdmissionLoad BackbonePublisher::sum_subscriber_load(const StageName& name) cons
   AdmissionLoad load;
   for (const Subscription* subscription : stages_.at(name).subscriptions) {
     load = load + subscription->request.subtree_load;
+    load.relay_count += subscription->relay_count;
   }
   return load;
 }
@@ -236,6 +239,16 @@ void BackbonePublisher::handle_request(TimePoint now, Subscription& subscription
   send_media(now, subscription);
   expiry_check_time_ = std::min(expiry_check_time_, now + expiry_check_interval);
   listener_.handle_subscription_change(now, request.stage);
+}
+
+void BackbonePublisher::handle_relay_count(TimePoint now, Subscription& subscription,
+                                           const RelayCountReport& report) {
+  subscription.relay_count = report.relay_count;
+  subscription.relay_count_expiry_time = now + RelayCountReport::lifetime;
+  const auto stage = stages_.find(subscription.request.stage);
+  if (stage == stages_.end() || !stage->second.cluster_load) return;
+  send_control_message(transport_, subscription.connection,
+                       RelayCountReport{stage->second.cluster_load->relay_count});
 }
 
 // Applies max_fallback_count_. Returns false if the subscription must be refused.
@@ -318,7 +331,8 @@ void BackbonePublisher::send_media(TimePoint now, Subscription& subscription) {
 void BackbonePublisher::close_expired_subscriptions(TimePoint now) {
   std::vector<ConnectionId> expired_connections;
   for (const auto& [name, stage] : stages_) {
-    for (const Subscription* subscription : stage.subscriptions) {
+    for (Subscription* subscription : stage.subscriptions) {
+      if (now >= subscription->relay_count_expiry_time) subscription->relay_count = 0;
       if (now - subscription->request_time > subscription_timeout) {
         expired_connections.push_back(subscription->connection);
       }

@@ -75,6 +75,8 @@ class BackbonePublisher : public StateMachine {
     ConnectionId connection = 0;
     PeerInfo peer;
     SubscribeRequest request;
+    std::uint32_t relay_count = 0;  // From the last RelayCountReport.
+    TimePoint relay_count_expiry_time;
     TimePoint request_time;
     PublisherStatus status;
     // Better fallback subscribers have arrived. It is served, as in a drain, until it has moved.
@@ -104,6 +106,8 @@ class BackbonePublisher : public StateMachine {
   };
 
   void handle_request(TimePoint now, Subscription& subscription, const SubscribeRequest& request);
+  void handle_relay_count(TimePoint now, Subscription& subscription,
+                          const RelayCountReport& report);
   bool admit_fallback(TimePoint now, const Stage& stage, Subscription& subscription,
                       bool was_served) const;
   bool has_fallback_capacity(const Stage& stage, const Subscription& subscription) const;

@@ -116,6 +116,8 @@ bool StageSubscriber::handle_message(TimePoint now, ConnectionId connection, Byt
     if (!link->get_capture_clock().add_response(now, *response)) encoder_offsets_.clear_bounds();
   } else if (const auto report = parse_message<MissingRigReport>(message)) {
     link->handle_missing_rigs(now, *report);
+  } else if (const auto count_report = parse_message<RelayCountReport>(message)) {
+    link->handle_relay_count(now, *count_report);
   } else if (const auto status = parse_message<PublisherStatus>(message)) {
     send_later_state(transport_, connection, request_.stage, request_.stage_state,
                      status->stage_state.change_time);
@@ -157,9 +159,9 @@ TimePoint StageSubscriber::get_next_timeout() const {
   return timeout;
 }
 
-std::optional<AdmissionLoad> StageSubscriber::get_cluster_load() const {
+std::optional<AdmissionLoad> StageSubscriber::get_cluster_load(TimePoint now) const {
   const UpstreamLink* link = selector_.get_active_link();
-  return link != nullptr ? link->get_cluster_load() : std::nullopt;
+  return link != nullptr ? link->get_cluster_load(now) : std::nullopt;
 }
 
 SubscriberStatus StageSubscriber::get_status() const {

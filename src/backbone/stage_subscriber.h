@@ -50,7 +50,7 @@ class StageSubscriber : public StateMachine {
   // frame that its publisher knew to be off air reaches a callback.
   const StageStateVersion& get_stage_state() const { return request_.stage_state; }
   SourceState get_source_state() const { return status_.source_state; }
-  std::optional<AdmissionLoad> get_cluster_load() const;
+  std::optional<AdmissionLoad> get_cluster_load(TimePoint now) const;
   SubscriberStatus get_status() const;
 
  private:

@@ -34,6 +34,7 @@ enum class MessageType : std::uint8_t {
   MissingRigReport = 0x27,
   CaptureClockRequest = 0x28,
   CaptureClockResponse = 0x29,
+  RelayCountReport = 0x2f,
   ReverseOffer = 0x30,
   ReverseRequest = 0x31,
   ForwardedRequest = 0x32,
@@ -64,7 +65,8 @@ inline MessageType get_message_type(ByteSpan message) {
 constexpr bool may_request_keyframe(MessageType type) {
   using enum MessageType;
   return type != SubscribeRequest && type != MediaFeedback && type != TimebaseRequest &&
-         type != TimebaseResponse && type != SignedStageState && type != RevocationRequest;
+         type != TimebaseResponse && type != SignedStageState && type != RevocationRequest &&
+         type != RelayCountReport;
 }
 
 constexpr bool is_media_message(MessageType type) {

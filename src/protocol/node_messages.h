@@ -79,11 +79,13 @@ struct SignedStageState {
 struct AdmissionLoad {
   std::uint32_t spare_count = 0;
   std::uint32_t excess_count = 0;  // Viewers in a reserve.
+  std::uint32_t relay_count = 0;   // Only a RelayCountReport transmits it.
   bool operator==(const AdmissionLoad&) const = default;
   static auto get_fields(auto& self) { return std::tie(self.spare_count, self.excess_count); }
 
   AdmissionLoad operator+(const AdmissionLoad& other) const {
-    return {spare_count + other.spare_count, excess_count + other.excess_count};
+    return {spare_count + other.spare_count, excess_count + other.excess_count,
+            relay_count + other.relay_count};
   }
 };
 
@@ -144,6 +146,16 @@ struct PublisherStatus {
                     self.is_draining, self.is_overloaded, self.source_state, self.stage_state,
                     self.cluster_load);
   }
+};
+
+// A subscriber adds the relay_count of its subtree_load to some requests, unless that is zero. The
+// publisher answers with the relay_count of its cluster_load.
+struct RelayCountReport {
+  static constexpr MessageType type = MessageType::RelayCountReport;
+  static constexpr Duration min_interval = 500ms;
+  static constexpr Duration lifetime = 3s;
+  std::uint32_t relay_count = 0;
+  static auto get_fields(auto& self) { return std::tie(self.relay_count); }
 };
 
 // An encoder adds this to its answer to each SubscribeRequest while it lacks some of the rigs.

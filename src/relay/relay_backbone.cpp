@@ -8,6 +8,9 @@ constexpr Duration downgrade_delay = 2s;
 // Keeps most layers through a short loss of detail, such as an encoder's failover.
 constexpr Duration layer_decrease_interval = 250ms;
 constexpr Duration load_update_interval = 50ms;
+// A relay that is cut off stays in the sum until its RelayCountReport has expired, and that change
+// has passed up and down the tree.
+constexpr Duration max_sum_lag = 10s;
 
 void add_audience(AudienceStatus& total, const AudienceStatus& part) {
   total.viewer_count += part.viewer_count;
@@ -272,10 +275,17 @@ void RelayBackbone::propagate_load(TimePoint now) {
   std::optional<AdmissionLoad> cluster_load;
   for (auto& [name, stage] : stages_) {
     stage.subscriber->set_subtree_load(own_load + publisher_.sum_subscriber_load(name));
-    publisher_.set_cluster_load(name, stage.subscriber->get_cluster_load());
-    if (!cluster_load) cluster_load = stage.subscriber->get_cluster_load();
+    publisher_.set_cluster_load(name, stage.subscriber->get_cluster_load(now));
+    if (!cluster_load) cluster_load = stage.subscriber->get_cluster_load(now);
   }
   budget_.set_cluster_full(cluster_load && cluster_load->spare_count <= cluster_load->excess_count);
+  // The sum on one side of a partition omits the viewers that have moved to the other.
+  if (!cluster_load || cluster_load->relay_count <
+                           std::ranges::count(membership_->nodes, Role::Relay, &NodeRecord::role)) {
+    incomplete_sum_time_ = now;
+  } else if (now - max_sum_lag > incomplete_sum_time_) {
+    budget_.remove_moved_sessions(now - max_sum_lag);
+  }
   // A viewer that returns after its session expired is in the reserve, so the two counts overlap.
   const std::size_t withheld_count =
       std::max(reserve_tracker_.compute_withheld_count(now, own_load, cluster_load),

@@ -78,9 +78,8 @@ class UpstreamLink {
   bool is_starting(TimePoint now) const { return now < startup_expiry_time_; }
   bool is_overloaded() const { return status_ && status_->is_overloaded; }
   bool is_draining() const { return status_ && status_->is_draining; }
-  std::optional<AdmissionLoad> get_cluster_load() const {
-    return status_ ? status_->cluster_load : std::nullopt;
-  }
+  std::optional<AdmissionLoad> get_cluster_load(TimePoint now) const;
+  void handle_relay_count(TimePoint now, const RelayCountReport& report);
   void handle_missing_rigs(TimePoint now, const MissingRigReport& report);
   std::uint32_t get_missing_rig_count(TimePoint now) const {
     return now < missing_rig_expiry_time_ ? missing_rig_count_ : 0;
@@ -114,6 +113,9 @@ class UpstreamLink {
   TimePoint request_time_;
   std::optional<SentRequest> first_unanswered_request_;
   std::optional<PublisherStatus> status_;
+  std::uint32_t cluster_relay_count_ = 0;
+  TimePoint relay_count_expiry_time_ = TimePoint::min();
+  TimePoint next_relay_count_time_ = TimePoint::min();
   std::uint32_t missing_rig_count_ = 0;
   TimePoint missing_rig_expiry_time_ = TimePoint::min();
   TimePoint pending_expiry_time_;

@@ -102,14 +102,21 @@ std::set<ReservationId> AdmissionBudget::get_superseded_ids() const {
   return superseded_ids_;
 }
 
-void AdmissionBudget::add_expired_session(TimePoint now, const Seat& seat) {
+void AdmissionBudget::add_absent_viewer(TimePoint now, const Seat& seat, bool has_moved) {
   const std::scoped_lock lock(mutex_);
   const auto reservation = reservations_by_id_.find(seat.id.reservation_id);
   const std::int64_t rate_kbps = reservation != reservations_by_id_.end()
                                      ? reservation->second->second.rate_kbps
                                      : min_rate_kbps_;
   trim_expired_sessions(seat.id.ticket_id, seat.id.viewer_id, std::int64_t{seat.seat_count} - 1);
-  expired_sessions_.emplace(seat.id.ticket_id, ExpiredSession{now, seat, rate_kbps});
+  expired_sessions_.emplace(seat.id.ticket_id, ExpiredSession{now, seat, rate_kbps, has_moved});
+}
+
+void AdmissionBudget::remove_moved_sessions(TimePoint end_time) {
+  const std::scoped_lock lock(mutex_);
+  std::erase_if(expired_sessions_, [&](const auto& entry) {
+    return entry.second.has_moved && entry.second.expiry_time < end_time;
+  });
 }
 
 std::vector<Seat> AdmissionBudget::get_expired_seats() const {
@@ -136,14 +143,20 @@ std::size_t AdmissionBudget::count_withheld_for_expired_sessions(TimePoint now) 
     return now - entry.second.expiry_time > expired_session_hold_duration;
   });
   Capacity remaining = get_spare_capacity(false);
-  for (const auto& [ticket_id, session] : expired_sessions_)
-    remaining = remaining - Capacity{1, session.rate_kbps};
+  Capacity remaining_after_moves = remaining;
+  for (const auto& [ticket_id, session] : expired_sessions_) {
+    const Capacity reserved{1, session.rate_kbps};
+    remaining = remaining - reserved;
+    if (session.has_moved) remaining_after_moves = remaining_after_moves - reserved;
+  }
+  const std::int64_t moved_count =
+      count_spare_viewers() - remaining_after_moves.count_viewers(min_rate_kbps_);
   const std::int64_t expired_count =
       count_spare_viewers() - remaining.count_viewers(min_rate_kbps_);
   const std::int64_t capacity = get_limit(false).count_viewers(min_rate_kbps_);
   // The count has no upper bound: otherwise each further group of suspended viewers would raise the
   // total of admitted viewers.
-  return clamp_count(expired_count - capacity / reused_capacity_divisor);
+  return clamp_count(std::max(moved_count, expired_count - capacity / reused_capacity_divisor));
 }
 
 double AdmissionBudget::get_egress_share_mbps(std::span<const ReservationId> ids) const {
@@ -172,7 +185,9 @@ void AdmissionBudget::set_withheld_count(std::size_t count) {
 AdmissionLoad AdmissionBudget::get_load() const {
   const std::scoped_lock lock(mutex_);
   const std::int64_t spare_count = count_spare_viewers();
-  return {clamp_count(spare_count), clamp_count(-spare_count)};
+  return {.spare_count = clamp_count(spare_count),
+          .excess_count = clamp_count(-spare_count),
+          .relay_count = 1};
 }
 
 AdmissionStatus AdmissionBudget::get_status() const {

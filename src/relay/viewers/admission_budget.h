@@ -55,9 +55,13 @@ class AdmissionBudget {
   std::set<ReservationId> get_superseded_ids() const;
 
   // Call when an active session expires. Its viewer may only be suspended, and return with its
-  // resume token after its capacity has gone to another. Likewise for a viewer that may have moved
-  // beyond a partition, where no sum counts it.
-  void add_expired_session(TimePoint now, const Seat& seat);
+  // resume token after its capacity has gone to another.
+  void add_expired_session(TimePoint now, const Seat& seat) { add_absent_viewer(now, seat, false); }
+  // Call when a viewer moves to another relay, which may be beyond a partition, where no sum counts
+  // it. Its session counts as an expired one, but none of its capacity is reused.
+  void add_moved_session(TimePoint now, const Seat& seat) { add_absent_viewer(now, seat, true); }
+  // Call while the sums include the viewers that moved before end_time.
+  void remove_moved_sessions(TimePoint end_time);
   std::vector<Seat> get_expired_seats() const;
   // An evicted viewer plays elsewhere or has lost its seat, so it will not return.
   void remove_expired_sessions(const std::vector<Eviction>& evictions);
@@ -86,6 +90,7 @@ class AdmissionBudget {
     TimePoint expiry_time;
     Seat seat;
     std::int64_t rate_kbps = 0;
+    bool has_moved = false;
   };
   // An amount of both limited resources. Spare capacity is negative beyond a limit.
   struct Capacity {
@@ -106,6 +111,7 @@ class AdmissionBudget {
   Capacity get_capacity_for_new_viewers() const;
   // Outside the reserve, at min_rate_kbps_.
   std::int64_t count_spare_viewers() const;
+  void add_absent_viewer(TimePoint now, const Seat& seat, bool has_moved);
   // Erases the expired session of viewer_id, and the ticket's oldest ones beyond max_count.
   void trim_expired_sessions(const std::string& ticket_id, std::uint64_t viewer_id,
                              std::int64_t max_count);

@@ -47,14 +47,9 @@ void ViewerShard::collect_seats(TimePoint now) {
   }
 }
 
-// A relay without frames may be on one side of a partition, whose sums omit the other side. It
-// would then resell the capacity of each viewer that moves there.
 void ViewerShard::withhold_for_moved_viewer(TimePoint now, const ViewerSession& session) {
-  if (!session.sender || session.is_trial ||
-      find_stage_configuration(session.stage_id)->source_state == SourceState::Streaming) {
-    return;
-  }
-  budget_.add_expired_session(
+  if (!session.sender || session.is_trial) return;
+  budget_.add_moved_session(
       now, session.make_seat(now, configuration_.clock->get_cluster_time(now), budget_));
 }
 

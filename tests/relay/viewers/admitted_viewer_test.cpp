@@ -1,6 +1,5 @@
 // What an admitted viewer keeps, and what it cannot gain, by further requests.
 #include "relay/access_fixture.h"
-#include "support/expected_failure.h"
 
 namespace voxcast {
 namespace {
@@ -130,6 +129,23 @@ TEST_P(MovedViewerTest, RelayWithoutFramesResellsOnlyWhatTheSumsInclude) {
   EXPECT_EQ(fill_relay("relay-0"), GetParam() ? 0 : 3);
 }
 
+TEST_P(MovedViewerTest, RelayOfALargeClusterResellsOnlyIfTheSumsIncludeEveryRelay) {
+  constexpr int capacity = 8;
+  admission.max_viewer_count = std::size_t{2} * capacity;
+  start_cluster(2, 30);
+  network.run_for(4s);
+  ASSERT_EQ(fill_relay("relay-0"), capacity);
+  if (GetParam()) partition_nodes({"relay-0", "encoder-1"});
+  for (int index = 0; index < capacity; ++index)
+    ASSERT_EQ(request_join(*viewers[index], {.is_standby = true}), JoinResult::Standby);
+  int resold_count = 0;
+  for (int step = 0; step < 15; ++step) {
+    network.run_for(1s);
+    resold_count += fill_relay("relay-0");
+  }
+  EXPECT_EQ(resold_count, GetParam() ? 0 : capacity);
+}
+
 INSTANTIATE_TEST_SUITE_P(IsPartitioned, MovedViewerTest, testing::Bool());
 
 TEST_F(AdmittedViewerTest, RelayWithoutFramesResellsTheSeatsOfViewersThatMovedAndLeft) {
@@ -145,7 +161,7 @@ TEST_F(AdmittedViewerTest, RelayWithoutFramesResellsTheSeatsOfViewersThatMovedAn
   }
   for (const auto& viewer : viewers) viewer->close_connection();
   network.run_for(12s);
-  VOXCAST_EXPECT_FAILURE("LIVE-17", [&] { EXPECT_EQ(fill_relay("relay-0"), 3); });
+  EXPECT_EQ(fill_relay("relay-0"), 3);
 }
 
 TEST_F(AdmittedViewerTest, RelayResellsNothingThatMovedBeforeItNoticedThePartition) {
@@ -160,7 +176,7 @@ TEST_F(AdmittedViewerTest, RelayResellsNothingThatMovedBeforeItNoticedThePartiti
     ASSERT_EQ(request_join(*viewers[index], {.is_standby = true}), JoinResult::Standby);
   }
   network.run_for(12s);
-  VOXCAST_EXPECT_FAILURE("LIVE-13", [&] { EXPECT_EQ(fill_relay("relay-0"), 0); });
+  EXPECT_EQ(fill_relay("relay-0"), 0);
 }
 
 TEST_F(AdmittedViewerTest, RestartedRelayWithholdsTheUsedReserveAtAnyCap) {
