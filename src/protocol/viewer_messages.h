@@ -7,7 +7,7 @@
 #include "protocol/message_codec.h"
 
 // Control messages between a viewer and a relay. Each fits one datagram. The viewer repeats a
-// request until it is answered; the relay never retransmits.
+// request until it is answered; the relay never retransmits, but sends a first admission twice.
 namespace voxcast {
 
 inline constexpr std::uint32_t protocol_version = 3;

@@ -11,6 +11,8 @@ constexpr int standby_count = 2;
 // Multiplies the join delay: a redirect, or 100 ms in a relay's queue, spreads the standby
 // handshakes of a join storm over about 4 s.
 constexpr int deferral_factor = 40;
+// A longer stall ends the deferral: a relay that delivers a few frames never starts a search.
+constexpr Duration max_deferred_stall_duration = 100ms;
 
 // While nothing answers, each step of a search doubles, since such handshakes cost the cluster
 // nothing. With a fifth of a region dead, the first step of a failover fails for one viewer in
@@ -27,6 +29,9 @@ constexpr int max_websocket_handshake_count = 8;
 // One more relay is tried at this interval while the primary is overloaded or on the fallback
 // transport.
 constexpr Duration alternative_interval = 10s;
+// The retransmissions of two handshakes with dead relays take half of an uplink of 0.3 Mbit/s. With
+// a stream's feedback they would fill it, so on a congested link a missing standby waits this long.
+constexpr Duration congested_standby_interval = 3s;
 
 bool is_connecting(const RelaySession& session) {
   return session.get_state() == SessionState::Connecting;
@@ -99,17 +104,27 @@ bool ConnectionPlanner::contact_other_relays(TimePoint now, TransportKind kind,
   return pool_.count_sessions(is_candidate) > 0;
 }
 
-void ConnectionPlanner::end_search() {
+void ConnectionPlanner::reset_search_steps() {
   search_step_count_ = 0;
   search_step_time_ = TimePoint::min();
+}
+
+void ConnectionPlanner::end_search() {
+  reset_search_steps();
   pool_.close_sessions_if(is_connecting);
 }
 
 TimePoint ConnectionPlanner::update_connections(TimePoint now) {
   const RelaySession* primary = pool_.get_primary();
   const bool is_playing = primary && !ranker_.get_stall_start_time();
-  if (is_playing && search_step_count_ > 0) end_search();
   const bool needs_source = ranker_.get_source_loss_time() && !ranker_.is_source_known();
+  // With needs_source, the pending handshakes may be those of the SourceSearch.
+  if (is_playing && search_step_count_ > 0) needs_source ? reset_search_steps() : end_search();
+  // A lack of CPU may be caused by the crowd for which the standbys wait.
+  if (primary && first_standby_time_ > now && !primary->get_status().load.is_base_only() &&
+      now - ranker_.get_stall_start_time().value_or(now) >= max_deferred_stall_duration) {
+    first_standby_time_ = now;
+  }
   pool_.close_sessions_if([&](const RelaySession& session) {
     if (&session == primary) return false;
     // Like Liveness::Dead, this ignores the time for which the access link was down.
@@ -245,7 +260,21 @@ bool ConnectionPlanner::is_surplus_in_stall(TimePoint now, const RelaySession& s
     if (other.rank.health != SessionHealth::Lost) return other.rank <= session.rank;
     return session.rank.health == SessionHealth::Lost &&
            other.get_detector().get_receive_time() >= session.get_detector().get_receive_time();
-  }) > failover_search_width;
+  }) > get_max_stall_session_count(now);
+}
+
+// While no known relay has frames, the sessions of the SourceSearch stay open, since each relay
+// reports when it regains them. Relays have fewer slots for WebRTC and TCP than for native UDP.
+int ConnectionPlanner::get_max_stall_session_count(TimePoint now) const {
+  constexpr int max_webrtc_session_count = 12;
+  const RelaySession* primary = pool_.get_primary();
+  if (!primary || !primary->is_alive(now - max_round_trip_time) ||
+      !primary->get_status().is_media_allowed || primary->get_kind() != TransportKind::Datagram ||
+      !ranker_.get_source_loss_time() || ranker_.is_source_known()) {
+    return failover_search_width;
+  }
+  return options_.uses_web_addresses ? max_webrtc_session_count
+                                     : 1 + standby_count + SourceSearch::max_attempt_count;
 }
 
 bool ConnectionPlanner::is_surplus_standby(TimePoint now, const RelaySession& session) const {
@@ -279,6 +308,8 @@ int ConnectionPlanner::get_group_size(bool is_home) const {
 
 // A full group gets one more session if a region may be nearer than those of its members.
 void ConnectionPlanner::fill_group(TimePoint now, bool is_home) {
+  TimePoint& attempt_time = standby_attempt_times_[is_home ? 0 : 1];
+  if (pool_.link.was_congested() && now < attempt_time + congested_standby_interval) return;
   RelayDirectory& directory = pool_.directory;
   const TransportKind kind = pool_.get_primary()->get_kind();
   const auto estimate_round_trip = [&](const KnownRelay& relay) {
@@ -298,7 +329,9 @@ void ConnectionPlanner::fill_group(TimePoint now, bool is_home) {
            known.attempt_times[static_cast<std::size_t>(kind)] <= now - stall_step_interval &&
            !has_session(now, known, kind);
   });
-  if (relay) pool_.open_session(now, *relay, kind);
+  if (!relay) return;
+  pool_.open_session(now, *relay, kind);
+  attempt_time = now;
 }
 
 void ConnectionPlanner::try_alternative(TimePoint now, const RelaySession& primary) {

@@ -26,12 +26,14 @@ class ConnectionPlanner {
   TimePoint update_connections(TimePoint now);
 
  private:
+  void reset_search_steps();
   bool needs_search() const;
   TimePoint run_search(TimePoint now);
   void open_handshakes(TimePoint now, TransportKind kind, int count);
   bool has_session(TimePoint now, const KnownRelay& relay, TransportKind kind) const;
   bool is_handshake_expired(TimePoint now, const RelaySession& session) const;
   bool is_surplus_in_stall(TimePoint now, const RelaySession& session) const;
+  int get_max_stall_session_count(TimePoint now) const;
   bool is_surplus_standby(TimePoint now, const RelaySession& session) const;
   bool is_in_group(const RelaySession& session, bool is_home) const;
   int get_group_size(bool is_home) const;
@@ -44,6 +46,8 @@ class ConnectionPlanner {
   SourceSearch source_search_{pool_, ranker_};
   Random random_;
   std::optional<TimePoint> first_standby_time_;  // Absent until the first admission.
+  // Of the last handshake for the home group, and for the other.
+  std::array<TimePoint, 2> standby_attempt_times_ = {TimePoint::min(), TimePoint::min()};
   int search_step_count_ = 0;
   TimePoint search_step_time_ = TimePoint::min();
   TimePoint alternative_time_;  // Of the last attempt.

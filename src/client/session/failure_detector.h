@@ -21,9 +21,13 @@ struct AccessLinkState {
   TimePoint recovery_time = TimePoint::min();  // The end of the last time without an Alive session.
   // By how much the newest answer exceeded its path's round trip; zero once as long has passed.
   Duration queue_delay{};
+  Duration last_queue_delay{};  // The same, until the next answer.
+
+  static constexpr Duration max_queue_delay = 150ms;
 
   // Handshakes and probes would then lengthen the queue of a slow uplink until no answer is timely.
-  bool is_congested() const { return queue_delay > 150ms; }
+  bool is_congested() const { return queue_delay > max_queue_delay; }
+  bool was_congested() const { return last_queue_delay > max_queue_delay; }
 };
 
 // Judges one relay by its answers to pings and requests, and measures their round trip.

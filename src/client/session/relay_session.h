@@ -87,7 +87,9 @@ class RelaySession {
   NodeName relay_name;                         // Empty until a RelayList arrives.
   SessionRank rank;                            // Set by SessionRanker.
   TimePoint demotion_time = TimePoint::min();  // When it last stopped being Trial or Primary.
-  bool requires_ticket = false;                // The relay has rejected the resume token.
+  // Until then, a former primary stays a Trial in case its successor cannot carry all layers.
+  TimePoint overlap_end_time = TimePoint::min();
+  bool requires_ticket = false;  // The relay has rejected the resume token.
 
  private:
   void send_request_or_ping(TimePoint now);

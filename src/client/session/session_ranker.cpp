@@ -104,6 +104,7 @@ void SessionRanker::update_link_state(TimePoint now) {
       continue;
     const Duration round_trip_time = detector.get_last_round_trip_time();
     const Duration delay = round_trip_time - get_path_round_trip_time(*session);
+    link.last_queue_delay = delay;
     if (now < link.answered_send_time + round_trip_time + delay) link.queue_delay = delay;
   }
 }
@@ -130,6 +131,17 @@ void SessionRanker::update_stall(TimePoint now, const RelaySession& primary) {
     const bool is_idle = primary.get_status().is_media_allowed && source_loss_time_ &&
                          now >= *source_loss_time_ + max_frame_age;
     monitor_.restart(now, is_idle ? idle_primary_timeout : max_frame_age);
+  }
+  // Frames that a search finds are not ones that have just started, and will soon reach the
+  // primary.
+  if (primary.get_status().is_media_allowed && source_loss_time_ &&
+      now >= *source_loss_time_ + max_frame_age &&
+      pool_.count_sessions([&](const RelaySession& session) {
+        return session.get_open_time() > *source_loss_time_ && has_source(session.get_status()) &&
+               has_media(session.get_status()) &&
+               now < session.get_state_time() + idle_primary_timeout;
+      }) > 0) {
+    monitor_.restart(now, 0us);
   }
   if (now < monitor_.get_overdue_time() && primary.is_alive(now)) {
     stall_start_time_.reset();
@@ -183,6 +195,10 @@ SessionHealth SessionRanker::compute_health(TimePoint now, const RelaySession& s
 }
 
 bool SessionRanker::can_end_stall(const RelaySession& session, const RelaySession& primary) const {
+  // The primary has itself reported that it has no frames, so the access link is not the cause.
+  if (source_loss_time_ && session.get_open_time() > *source_loss_time_ &&
+      has_newer_frames(session, primary))
+    return true;
   const bool is_delayed = primary.rank.health != SessionHealth::Lost &&
                           session.get_state() != SessionState::Trial &&
                           session.get_status().load.is_base_only();

@@ -7,6 +7,11 @@ namespace {
 
 using enum SessionState;
 
+// A relay may carry a trial's base layer and then stall under all layers, as one does whose egress
+// has failed. Its load looks light, since its viewers have left.
+constexpr Duration overlap_duration = 1s;
+constexpr Duration failed_move_backoff = 10s;
+
 }  // namespace
 
 SessionReconciler::SessionReconciler(Transport& transport, const ViewerOptions& options,
@@ -65,7 +70,7 @@ bool SessionReconciler::has_trial_won(TimePoint now, const RelaySession& trial) 
   // A relay closes a viewer's active session when it admits another.
   if (!primary || trial.relay.is_same_relay(primary->relay)) return true;
   if (trial.get_previous_capture_time() > primary->get_newest_capture_time()) return true;
-  if (trial.rank >= primary->rank) return false;
+  if (trial.rank >= primary->rank || trial.overlap_end_time != TimePoint::min()) return false;
   if (ranker_.avoids_clock_error(trial, *primary)) return true;
   return ranker_.get_stall_start_time()
              ? primary->get_detector().get_liveness(now) == Liveness::Dead
@@ -77,6 +82,7 @@ bool SessionReconciler::has_trial_lost(TimePoint now, const RelaySession& trial)
   if (!get_primary() || (!trial.is_confirmed() && ranker_.get_stall_start_time())) return false;
   // Its reservation would keep out viewers that have no other, once its relay has frames again.
   if (trial.get_status().is_isolated && get_primary()->is_alive(now)) return true;
+  if (now < trial.overlap_end_time) return false;
   const SessionRank& primary_rank = get_primary()->rank;
   // The timeout ends at the last answered ping, so an outage of the link does not count.
   return (trial.rank >= primary_rank && primary_rank.health != SessionHealth::Lost) ||
@@ -99,10 +105,23 @@ RelaySession* SessionReconciler::select_new_trial(TimePoint now) const {
 
 void SessionReconciler::promote_trial(TimePoint now, RelaySession& trial) {
   if (now != statistics_.admission_time) ++statistics_.failover_count;
-  if (RelaySession* primary = get_primary()) request_state(now, *primary, Standby);
+  if (RelaySession* primary = get_primary()) demote_primary(now, *primary, trial);
   trial.promote_trial(now);
   ranker_.restart_stream(now);
   ranker_.update_ranks(now);
+}
+
+void SessionReconciler::demote_primary(TimePoint now, RelaySession& primary,
+                                       const RelaySession& successor) {
+  const bool is_return = now < successor.overlap_end_time;
+  const SessionStatus& status = primary.get_status();
+  const bool overlaps = !is_return && !ranker_.get_stall_start_time() &&
+                        primary.has_timely_frame() && has_media(status) && !status.is_draining &&
+                        !status.load.is_base_only() &&
+                        !primary.relay.is_same_relay(successor.relay);
+  request_state(now, primary, overlaps ? Trial : Standby);
+  if (overlaps) primary.overlap_end_time = now + overlap_duration;
+  if (is_return) primary.demotion_time = now + failed_move_backoff;
 }
 
 void SessionReconciler::request_state(TimePoint now, RelaySession& session, SessionState state) {
@@ -114,6 +133,7 @@ void SessionReconciler::request_state(TimePoint now, RelaySession& session, Sess
   } else if (session.get_receiver()) {
     session.demotion_time = now;
   }
+  session.overlap_end_time = TimePoint::min();
   session.send_request(now, state, std::move(request), options_.payload_mode);
   ranker_.update_ranks(now);
 }

@@ -37,6 +37,7 @@ class SessionReconciler {
   bool has_trial_lost(TimePoint now, const RelaySession& trial) const;
   RelaySession* select_new_trial(TimePoint now) const;
   void promote_trial(TimePoint now, RelaySession& trial);
+  void demote_primary(TimePoint now, RelaySession& primary, const RelaySession& successor);
   void request_state(TimePoint now, RelaySession& session, SessionState state);
   void repeat_requests(TimePoint now);
   void handle_refusal(TimePoint now, RelaySession& session, const JoinResponse& response);

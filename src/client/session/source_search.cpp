@@ -9,9 +9,6 @@ namespace {
 
 // Outlasts an encoder's failover, which would otherwise make the whole audience search.
 constexpr Duration start_delay = 350ms;
-// The attempts that can end a freeze within the 2 s of P3. Every viewer searches when the show has
-// stopped, so the count must not grow with the cluster.
-constexpr int max_attempt_count = 24;
 constexpr int on_air_step_width = 6;
 constexpr int off_air_step_width = 2;
 // A handshake, a request and the first status with frames. An earlier step would only delay them.

@@ -8,6 +8,10 @@ namespace voxcast {
 // cannot tell whether the show has stopped or they are partitioned from it.
 class SourceSearch {
  public:
+  // The attempts that can end a freeze within the 2 s of P3. Every viewer searches when the show
+  // has stopped, so the count must not grow with the cluster.
+  static constexpr int max_attempt_count = 24;
+
   SourceSearch(SessionPool& pool, const SessionRanker& ranker) : pool_(pool), ranker_(ranker) {}
 
   // Requires current ranks and a primary. other_step_time is that of the last step of the search

@@ -175,7 +175,9 @@ void ViewerShard::handle_join(TimePoint now, ViewerSession& session, const JoinR
   if (session.refusal) {
     result = *session.refusal;
   } else if (request.request_id != session.accepted_request_id || session.stage_id == 0) {
-    if (request.is_standby) withhold_for_moved_viewer(now, session);
+    session.was_primary |= session.sender && !session.is_trial;
+    if (request.is_standby && std::exchange(session.was_primary, false))
+      withhold_for_moved_viewer(now, session);
     const JoinDecision decision =
         join_policy_.decide_join(now, configuration_, request, session.access);
     result = decision.result;
@@ -185,9 +187,14 @@ void ViewerShard::handle_join(TimePoint now, ViewerSession& session, const JoinR
   } else if (session.sender && !request.is_trial && std::exchange(session.is_trial, false)) {
     overload_.apply_limits(session);
   }
-  send_control_message(transport_, session.connection,
-                       make_response(now, session, request, result));
+  const JoinResponse response = make_response(now, session, request, result);
+  send_control_message(transport_, session.connection, response);
   fan_out_.send_pending(now, session.connection);
+  // If this relay fails before a new viewer has its resume token, the others may refuse that
+  // viewer.
+  if (result == JoinResult::Admitted && !request.ticket.empty() &&
+      session.transport_kind == TransportKind::Datagram)
+    send_control_message(transport_, session.connection, response);
   if (session.access.grant && !was_authenticated)
     send_directory(session, directory_.draw_relay_list());
 }

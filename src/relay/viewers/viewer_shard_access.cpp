@@ -48,7 +48,7 @@ void ViewerShard::collect_seats(TimePoint now) {
 }
 
 void ViewerShard::withhold_for_moved_viewer(TimePoint now, const ViewerSession& session) {
-  if (!session.sender || session.is_trial) return;
+  if (!session.sender) return;
   budget_.add_moved_session(
       now, session.make_seat(now, configuration_.clock->get_cluster_time(now), budget_));
 }

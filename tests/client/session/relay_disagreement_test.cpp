@@ -66,8 +66,7 @@ TEST_P(SourceSearchTest, FindsARelayThatNeedsASecondToSubscribe) {
 }
 
 TEST_P(SourceSearchTest, FindsARelayThatRegainsItsSourceAfterTheSearch) {
-  const Duration delay = measure_late_source_delay(5s, GetParam());
-  VOXCAST_EXPECT_FAILURE("LIVE-14", [&] { EXPECT_LE(to_milliseconds(delay), 2000); });
+  EXPECT_LE(to_milliseconds(measure_late_source_delay(5s, GetParam())), 2000);
 }
 
 TEST_P(SourceSearchTest, FindsTheOnlyRelayWithFramesInALargeRegion) {
@@ -77,6 +76,23 @@ TEST_P(SourceSearchTest, FindsTheOnlyRelayWithFramesInALargeRegion) {
   Duration delay = partition_relays(cluster, 199, GetParam());
   delay += cluster.measure_freeze(3s);
   VOXCAST_EXPECT_FAILURE("LIVE-1", [&] { EXPECT_LE(to_milliseconds(delay), 2000); });
+}
+
+TEST(SourceSearchInterruptionTest, KeepsItsHandshakesWhenASuspectPrimaryAnswersAgain) {
+  FakeCluster cluster(9, 0);
+  cluster.start_viewer();
+  cluster.run_for(1s);
+  FakeRelay& primary = cluster.get_primary_relay();
+  for (FakeRelay& relay : cluster.relays) relay.is_silent = &relay != &primary;
+  partition_relays(cluster, 9, true);
+  cluster.run_for(400ms);
+  primary.is_silent = true;
+  cluster.run_for(250ms);
+  const int handshake_count = cluster.count_pending_handshakes(TransportKind::Datagram);
+  ASSERT_GE(handshake_count, 6);
+  primary.is_silent = false;
+  cluster.run_for(100ms);
+  EXPECT_GE(cluster.count_pending_handshakes(TransportKind::Datagram), handshake_count);
 }
 
 TEST_P(SourceSearchTest, AsksEachRegionFirst) {

@@ -31,6 +31,20 @@ TEST_F(AdmittedViewerTest, SessionIsClosedWhenItsRemovedStageIsAddedAgain) {
   EXPECT_TRUE(is_playing(join_viewer("relay-0", {.resume_token = viewer.response->resume_token})));
 }
 
+TEST_F(AdmittedViewerTest, NewViewerGetsItsResumeTokenDespiteOneLostDatagram) {
+  start_cluster(1, 1);
+  network.should_drop = [has_dropped = false](const NodeRecord&, const NodeRecord&,
+                                              ByteSpan message) mutable {
+    return get_message_type(message) == MessageType::JoinResponse &&
+           !std::exchange(has_dropped, true);
+  };
+  TestViewer& viewer = connect_peer("relay-0");
+  viewer.send_join({.ticket = issue_ticket()});
+  network.run_for(100ms);
+  ASSERT_TRUE(viewer.response);
+  EXPECT_NE(viewer.response->resume_token, "");
+}
+
 TEST_F(AdmittedViewerTest, UnknownStageNamesAnotherRelay) {
   start_cluster(1, 2);
   TestViewer& viewer = connect_peer("relay-0");
@@ -136,8 +150,10 @@ TEST_P(MovedViewerTest, RelayOfALargeClusterResellsOnlyIfTheSumsIncludeEveryRela
   network.run_for(4s);
   ASSERT_EQ(fill_relay("relay-0"), capacity);
   if (GetParam()) partition_nodes({"relay-0", "encoder-1"});
-  for (int index = 0; index < capacity; ++index)
+  for (int index = 0; index < capacity; ++index) {
+    ASSERT_EQ(request_join(*viewers[index], {.is_trial = true}), JoinResult::Admitted);
     ASSERT_EQ(request_join(*viewers[index], {.is_standby = true}), JoinResult::Standby);
+  }
   int resold_count = 0;
   for (int step = 0; step < 15; ++step) {
     network.run_for(1s);
