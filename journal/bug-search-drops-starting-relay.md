@@ -11,6 +11,10 @@ for 500 ms, and the search asks no relay twice.
 **Test.** `FindsARelayThatNeedsASecondToSubscribe`. Its first version failed with the fix too, since its relay did not announce its frames as a real one does.
 With a subscription of 1.05 s instead of 1 s, the freeze is 2,026 ms. Without the fix it is over 4.7 s.
 
-**Still open.** The tester's script had gaps of 2.2 to 5.1 s after 1 of 12 cuts, on a machine with a load of twice its cores; that was not traced. A relay
-that gets frames later is found only by the slow search, which asks one relay every 0.8 to 10 s. A faster one would load the relays whenever the show
-has stopped. `FindsARelayThatRegainsItsSourceAfterTheSearch` is an expected failure.
+**A relay that gets frames later** was found only by the slow search, which asks one relay every 0.8 to 10 s. Asking faster would load the
+relays whenever the show has stopped. The viewer now keeps the searched sessions while its stage is on air and no relay has frames, so it needs
+no further handshake. `FindsARelayThatRegainsItsSourceAfterTheSearch` was an expected failure.
+
+**Cost and limits.** While a live stage has no frames, a viewer holds up to 27 sessions instead of 6. A relay's thread has only 8,192 slots for
+WebRTC and for TCP, which an idle stage must not take from the others, so a browser keeps 12 and a WebSocket client still 6. With more relays
+than that, the bug remains.

@@ -24,6 +24,13 @@ TEST(RandomScenarios, SlowFixedSeedsKeepThePromises) {
   expect_every_run_to_pass({.generated_count = 12}, 12);
 }
 
+TEST(RandomScenarios, SlowPartitionsKeepThePromises) {
+  for (const std::uint32_t seed : {22, 30, 33, 44, 286}) {
+    expect_every_run_to_pass(
+        {.first_seed = seed, .generated_count = 1, .family = ScenarioFamily::Partitions}, 1);
+  }
+}
+
 TEST(Gate, RejectsAMissingFileAndAnEmptySelection) {
   EXPECT_FALSE(run_gate({.scenario_paths = {scenario_directory + "/absent.toml"}}));
   EXPECT_FALSE(run_gate({}));
