@@ -7,3 +7,5 @@
 - **Fix:** Such a trial returns to standby while the primary answers.
 - **Cost and limits:** One more round trip if that relay gets frames before the primary does.
 - **Tests:** `ViewerKeepsOneReservationWhileAllRelaysAreIsolated`, and `KnownSeeds` 771766, which failed before the fix.
+- **Not enough:** After a change of timing, that seed failed again: the trials filled a relay before its first answers arrived. While the
+  primary answers, a new session now reports its frames before it gets a trial, which costs such a failover one round trip.

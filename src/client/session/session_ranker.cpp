@@ -184,13 +184,14 @@ SessionHealth SessionRanker::compute_health(TimePoint now, const RelaySession& s
   }
   if (session.get_status().is_isolated) return Lost;
   if (&session == primary) return Overdue;
-  const bool is_primary_lost = primary->rank.health == Lost;
   if (session.get_state() == SessionState::Standby &&
       session.get_detector().get_receive_time() < *stall_start_time_) {
     return Lost;
   }
-  // A new session would lose a round trip by asking for the relay's frames first.
-  if (!session.has_status()) return is_primary_lost ? Fresh : Unproven;
+  // A new session would lose a round trip by asking for the relay's frames first. An isolated
+  // primary keeps the viewer's reservation, though, and a whole audience's trials would fill the
+  // other relays.
+  if (!session.has_status()) return primary->is_alive(now) ? Unproven : Fresh;
   return can_end_stall(session, *primary) ? Fresh : Unproven;
 }
 

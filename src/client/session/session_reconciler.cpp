@@ -80,6 +80,8 @@ bool SessionReconciler::has_trial_won(TimePoint now, const RelaySession& trial) 
 bool SessionReconciler::has_trial_lost(TimePoint now, const RelaySession& trial) const {
   // In a stall, the request may only be waiting in the queue of the access link.
   if (!get_primary() || (!trial.is_confirmed() && ranker_.get_stall_start_time())) return false;
+  // Once its request arrives, the relay closes the primary.
+  if (trial.relay.is_same_relay(get_primary()->relay)) return false;
   // Its reservation would keep out viewers that have no other, once its relay has frames again.
   if (trial.get_status().is_isolated && get_primary()->is_alive(now)) return true;
   if (now < trial.overlap_end_time) return false;
