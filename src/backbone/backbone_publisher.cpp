@@ -65,9 +65,8 @@ bool BackbonePublisher::merge_signed_state(const SignedStageState& update) {
   return true;
 }
 
-void BackbonePublisher::set_missing_rig_count(const StageName& name,
-                                              std::uint32_t missing_rig_count) {
-  stages_.at(name).missing_rig_count = missing_rig_count;
+void BackbonePublisher::set_missing_rigs(const StageName& name, const MissingRigReport& report) {
+  stages_.at(name).missing_rigs = report;
 }
 
 void BackbonePublisher::set_source_state(const StageName& name, SourceState source_state) {
@@ -228,9 +227,8 @@ void BackbonePublisher::handle_request(TimePoint now, Subscription& subscription
                          CaptureClockResponse{.request_sequence_number = request.sequence_number,
                                               .request_receive_time = now});
   }
-  if (stage.missing_rig_count > 0)
-    send_control_message(transport_, subscription.connection,
-                         MissingRigReport{stage.missing_rig_count});
+  if (stage.missing_rigs.missing_rig_count > 0)
+    send_control_message(transport_, subscription.connection, stage.missing_rigs);
   const bool is_admitted = admit_fallback(now, stage, subscription, was_served);
   subscription.status.is_accepted =
       request.level == SubscriptionLevel::None ||

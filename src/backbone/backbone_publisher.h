@@ -39,7 +39,7 @@ class BackbonePublisher : public StateMachine {
   void merge_stage_state(const StageName& name, const StageStateVersion& state);
   // The same for unverified input, of any stage. Returns true on a change.
   bool merge_signed_state(const SignedStageState& update);
-  void set_missing_rig_count(const StageName& name, std::uint32_t missing_rig_count);
+  void set_missing_rigs(const StageName& name, const MissingRigReport& report);
   void set_source_state(const StageName& name, SourceState source_state);
   void set_cluster_load(const StageName& name, const std::optional<AdmissionLoad>& load);
   // While true, a relay of the tree that subscribes to the base layer gets all layers up to its
@@ -100,7 +100,7 @@ class BackbonePublisher : public StateMachine {
     StageStateVersion state;
     SourceState source_state = SourceState::Idle;
     std::optional<AdmissionLoad> cluster_load;
-    std::uint32_t missing_rig_count = 0;
+    MissingRigReport missing_rigs;
     bool offers_all_layers = false;
     std::vector<Subscription*> subscriptions;
   };

@@ -32,9 +32,8 @@ std::vector<UpstreamLink*> rank_encoders_by_rigs(TimePoint now, std::vector<Upst
   };
   std::vector<UpstreamLink*> encoder_links;
   std::ranges::copy_if(links, std::back_inserter(encoder_links), is_delivering_encoder);
-  std::ranges::stable_sort(encoder_links, {}, [&](const UpstreamLink* link) {
-    return link->get_missing_rig_count(now);
-  });
+  std::ranges::stable_sort(encoder_links, {},
+                           [&](const UpstreamLink* link) { return link->get_missing_rigs(now); });
   auto next_link = encoder_links.begin();
   for (UpstreamLink*& link : links) {
     if (is_delivering_encoder(link)) link = *next_link++;
@@ -262,20 +261,24 @@ bool StageSubscriber::has_uncertain_clock(TimePoint now, UpstreamLink& link) con
 
 // Moves to the first link, in order of preference, that delivered the overdue frame.
 void StageSubscriber::fail_over(TimePoint now) {
-  // The PathSelector leaves a live encoder only if its frames stay late.
   const UpstreamLink* active_link = selector_.get_active_link();
-  if (active_link != nullptr && active_link->is_live_encoder(now))
+  const TimePoint min_frame_time = now - MediaMerger::overdue_delay - frame_interval_;
+  const auto next_link = std::ranges::find_if(links_, [&](const auto& link) {
+    return link.get() != active_link && link->get_fresh_frame_time() > min_frame_time;
+  });
+  // An encoder is late whenever it waits for a rig that the other one lacks.
+  const bool has_more_rigs =
+      active_link != nullptr && next_link != links_.end() && active_link->is_encoder() &&
+      active_link->is_delivering(now) &&
+      active_link->get_missing_rigs(now) < (*next_link)->get_missing_rigs(now);
+  // The PathSelector leaves such an encoder, or a live one, only if its frames stay late.
+  if (has_more_rigs || (active_link != nullptr && active_link->is_live_encoder(now)))
     return merger_.release_overdue_frames(now);
   merger_.handle_path_change(now);
-  const TimePoint min_frame_time = now - MediaMerger::overdue_delay - frame_interval_;
-  for (const auto& link : links_) {
-    if (link.get() == selector_.get_active_link() || link->get_fresh_frame_time() <= min_frame_time)
-      continue;
-    selector_.fail_over(now, *link);
-    ++status_.failover_count;
-    next_update_time_ = now;
-    return;
-  }
+  if (next_link == links_.end()) return;
+  selector_.fail_over(now, **next_link);
+  ++status_.failover_count;
+  next_update_time_ = now;
 }
 
 void StageSubscriber::update_links(TimePoint now) {

@@ -30,6 +30,12 @@ bool is_missing(const RigStatus& rig) {
          rig.health == RigHealth::ClockAhead;
 }
 
+MissingRigReport count_missing_rigs(const std::vector<RigStatus>& rigs) {
+  return {
+      static_cast<std::uint32_t>(std::ranges::count_if(rigs, is_missing)),
+      static_cast<std::uint32_t>(std::ranges::count(rigs, RigHealth::Dead, &RigStatus::health))};
+}
+
 }  // namespace
 
 EncoderNode::EncoderNode(Transport& transport, EncoderNodeOptions options,
@@ -204,13 +210,12 @@ void EncoderNode::update_stage(TimePoint now, const StageRecord& record) {
   if (is_needed && !running_stages_.contains(name)) start_stage(now, record);
 
   bool is_streaming = false;
-  std::uint32_t missing_rig_count = 0;
+  MissingRigReport missing_rigs;
   if (const auto match = running_stages_.find(name); match != running_stages_.end()) {
     RunningStage& stage = match->second;
     if (is_needed) stage.stop_time = now + stop_delay;
     is_streaming = stage.status.is_streaming = now < std::min(stage.idle_time, stage.stop_time);
-    if (is_streaming)
-      missing_rig_count = std::ranges::count_if(stage.rigs->get_status(), is_missing);
+    if (is_streaming) missing_rigs = count_missing_rigs(stage.rigs->get_status());
     stage.rigs->set_stage_state(publisher_.get_stage_state(name));
     stage.rigs->propose_corrections(now, stage.pipeline->get_proposed_corrections());
     stage.effort_controller.check_backlog(now, stage.rigs->get_socket_delay());
@@ -218,7 +223,7 @@ void EncoderNode::update_stage(TimePoint now, const StageRecord& record) {
     stage.is_only_recording = now >= stage.stop_time && may_be_only_recorder(stage);
     if (now >= stage.stop_time && !stage.is_only_recording) running_stages_.erase(match);
   }
-  publisher_.set_missing_rig_count(name, missing_rig_count);
+  publisher_.set_missing_rigs(name, missing_rigs);
   publisher_.set_offers_all_layers(name, encodes_unrequested_layers());
   publisher_.set_cluster_load(name, publisher_.sum_subscriber_load(name));
   publisher_.set_source_state(name, is_streaming ? SourceState::Streaming : SourceState::Idle);

@@ -162,7 +162,11 @@ struct RelayCountReport {
 struct MissingRigReport {
   static constexpr MessageType type = MessageType::MissingRigReport;
   std::uint32_t missing_rig_count = 0;
-  static auto get_fields(auto& self) { return std::tie(self.missing_rig_count); }
+  std::uint32_t dead_rig_count = 0;  // Of those. The others may be in some frames.
+  auto operator<=>(const MissingRigReport&) const = default;
+  static auto get_fields(auto& self) {
+    return std::tie(self.missing_rig_count, self.dead_rig_count);
+  }
 };
 
 }  // namespace voxcast

@@ -378,6 +378,31 @@ TEST_F(EncoderChoiceTest, RelayAvoidsAnEncoderWhoseRigsAreLate) {
   network.heal_partitions();  // The nodes send as they stop, and should_drop refers to locals.
 }
 
+// The parameter is the interval between two stalls of a camera.
+class CameraStallTest : public ClockErrorTest, public testing::WithParamInterface<int> {};
+
+TEST_P(CameraStallTest, RelayAvoidsTheEncoderThatIsCutOffFromTheCamera) {
+  start_cluster(3, 2);
+  const NodeName cut_off_name = rank_nodes(membership, Role::Encoder, "main").front()->name;
+  std::set<NodeName> source_names;
+  network.should_drop = [&](const NodeRecord& source, const NodeRecord& destination,
+                            ByteSpan message) {
+    const auto request = parse_message<SubscribeRequest>(message);
+    if (request && request->level == SubscriptionLevel::AllLayers)
+      source_names.insert(destination.name);
+    const bool is_stalled = get_message_type(message) == MessageType::RigImage &&
+                            network.get_time() % (GetParam() * 1ms) < 110ms;
+    return source.name == "rig-2" && (is_stalled || destination.name == cut_off_name);
+  };
+  measure_ages(10s);
+  source_names.clear();
+  measure_ages(15s);
+  EXPECT_THAT(source_names, testing::ElementsAre(testing::Ne(cut_off_name)));
+  network.heal_partitions();  // The nodes send as they stop, and should_drop refers to locals.
+}
+
+INSTANTIATE_TEST_SUITE_P(IntervalMs, CameraStallTest, testing::Values(800, 5000));
+
 TEST_F(EncoderChoiceTest, RelayAvoidsAnEncoderWhileItLacksRigs) {
   start_cluster(4, 2);
   const NodeName primary_name = rank_nodes(membership, Role::Encoder, "main").front()->name;

@@ -132,7 +132,7 @@ void UpstreamLink::handle_closed(TimePoint now) {
 
 void UpstreamLink::handle_missing_rigs(TimePoint now, const MissingRigReport& report) {
   constexpr Duration report_lifetime = 2500ms;  // Requests repeat at least once a second.
-  missing_rig_count_ = report.missing_rig_count;
+  missing_rigs_ = report;
   missing_rig_expiry_time_ = now + report_lifetime;
 }
 

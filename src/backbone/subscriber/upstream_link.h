@@ -81,8 +81,8 @@ class UpstreamLink {
   std::optional<AdmissionLoad> get_cluster_load(TimePoint now) const;
   void handle_relay_count(TimePoint now, const RelayCountReport& report);
   void handle_missing_rigs(TimePoint now, const MissingRigReport& report);
-  std::uint32_t get_missing_rig_count(TimePoint now) const {
-    return now < missing_rig_expiry_time_ ? missing_rig_count_ : 0;
+  MissingRigReport get_missing_rigs(TimePoint now) const {
+    return now < missing_rig_expiry_time_ ? missing_rigs_ : MissingRigReport{};
   }
   CaptureClockTracker& get_capture_clock() { return capture_clock_; }
   // EncodedLayer::get_max_capture_offset() of the last base layer.
@@ -116,7 +116,7 @@ class UpstreamLink {
   std::uint32_t cluster_relay_count_ = 0;
   TimePoint relay_count_expiry_time_ = TimePoint::min();
   TimePoint next_relay_count_time_ = TimePoint::min();
-  std::uint32_t missing_rig_count_ = 0;
+  MissingRigReport missing_rigs_;
   TimePoint missing_rig_expiry_time_ = TimePoint::min();
   TimePoint pending_expiry_time_;
   TimePoint startup_expiry_time_;
