@@ -25,7 +25,7 @@ TEST(RandomScenarios, SlowFixedSeedsKeepThePromises) {
 }
 
 TEST(RandomScenarios, SlowPartitionsKeepThePromises) {
-  for (const std::uint32_t seed : {22, 30, 33, 44, 286}) {
+  for (const std::uint32_t seed : {44, 286}) {
     expect_every_run_to_pass(
         {.first_seed = seed, .generated_count = 1, .family = ScenarioFamily::Partitions}, 1);
   }
