@@ -165,6 +165,12 @@ std::vector<Recovery> measure_recoveries(const ViewerTimeline& timeline) {
   const std::vector<Interval> freezes = collect_freezes(timeline);
   const IntervalSet unpaused = get_unpaused_intervals(timeline.plan);
   const std::vector<Interval> disconnections = collect_disconnections(timeline);
+  // A recovery is suspended while no encoder or no relay is reachable, and then continues.
+  IntervalSet recoverable = unpaused;
+  for (const Role role : {Role::Encoder, Role::Relay}) {
+    for (const Interval& outage : timeline.context.get_outages(role))
+      remove_interval(recoverable, outage);
+  }
   std::vector<Recovery> recoveries;
   for (const Fault& fault : faults) {
     Interval window{fault.time};
@@ -180,7 +186,7 @@ std::vector<Recovery> measure_recoveries(const ViewerTimeline& timeline) {
         continue;
       const RunTime origin = find_recovery_origin(timeline, fault, freeze, disconnections);
       recovery.duration =
-          std::max(recovery.duration, compute_overlap(unpaused, {origin, freeze.end}));
+          std::max(recovery.duration, compute_overlap(recoverable, {origin, freeze.end}));
     }
   }
   return recoveries;

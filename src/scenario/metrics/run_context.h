@@ -17,6 +17,8 @@ class RunContext {
   double get_min_relay_share_mbps(int node_index, Interval interval) const;
   // Returns the first instant from time on at which some node of role is reachable.
   RunTime get_reachable_time(Role role, RunTime time) const;
+  // Returns when no node of role is reachable.
+  const IntervalSet& get_outages(Role role) const { return outages_.at(role); }
   // Returns whether a target of record.faults[fault_index] is the relay, or supplies it with the
   // stage directly or through other relays.
   bool is_fault_upstream(int fault_index, int stage_index, int relay_node_index) const {

@@ -184,6 +184,14 @@ TEST(Metrics, RecoveryStartsAtRevertIfWholeRoleIsDown) {
   EXPECT_EQ(run.get_metric(RecoveryMaxMs), 600);
 }
 
+TEST(Metrics, RecoveryAddsTheTimeBeforeAndAfterALaterOutageOfAWholeRole) {
+  IdealRun run(R"(events = [{kind = 'address_change', at_s = 5},
+    {kind = 'crash', role = 'encoder', select = 'all', at_s = 6.5, duration_s = 3}])");
+  run.add_fault(1, {"encoder-1", "encoder-2"});
+  run.freeze_between(5100ms, 10100ms);
+  EXPECT_EQ(run.get_metric(RecoveryMaxMs), 2100);
+}
+
 TEST(Metrics, RecoveryStartsAtRevertOfAPartitionOnlyIfItCutsOffMedia) {
   for (const auto& [peer_role, expected_ms] : {std::pair("control", 3600), {"encoder", 600}}) {
     IdealRun run(

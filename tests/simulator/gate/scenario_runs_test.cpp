@@ -23,7 +23,6 @@ const std::map<std::string, std::string> expected_file_failures = {
     {"distant_region", frame_rate + "|good_second_fraction"},
     {"relays_far_from_stage", frame_rate},
     {"sweep_5276", frame_rate},
-    {"sweep_5480", recovery},
     {"viewers_far_from_relays", frame_rate},
 };
 
