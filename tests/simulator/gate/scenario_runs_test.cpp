@@ -70,13 +70,13 @@ void PrintTo(const KnownSeed& run, std::ostream* stream) { *stream << run.path <
 
 const KnownSeed known_seeds[] = {
     {"", 1100, recovery_and_frame_rate},
-    {"", 5379, frame_rate},
+    {"", 5379, ""},
     {"", 8275, recovery_and_frame_rate},
     {"", 8317, recovery_and_frame_rate},
     {"", 30401, frame_rate},
     {"", 30508, recovery},
     {"", 771477, ""},
-    {"", 771619, ""},
+    {"", 771619, frame_rate},
     {"", 771765, recovery_and_frame_rate},
     {"", 771766, ""},
     {"", 771770, ""},
