@@ -18,3 +18,6 @@ no further handshake. `FindsARelayThatRegainsItsSourceAfterTheSearch` was an exp
 **Cost and limits.** While a live stage has no frames, a viewer holds up to 27 sessions instead of 6. A relay's thread has only 8,192 slots for
 WebRTC and for TCP, which an idle stage must not take from the others, so a browser keeps 12 and a WebSocket client still 6. With more relays
 than that, the bug remains.
+
+**The first version probed all kept sessions every 250 ms.** That queued in uplinks of 0.3 Mbit/s, and the scenario of generated seed 771619 failed P3
+on 5 of 10 other seeds, against none before. With probes every 750 ms it fails on 1, and its longest freeze averages 3.7 s instead of 4.5 s before.

@@ -14,6 +14,9 @@ constexpr Duration max_probe_interval = 250ms;
 // Probes back off slowly, because a loss burst drops a number of packets however far apart they
 // are.
 constexpr int probe_backoff_divisor = 8;
+// A relay reports when it regains frames, so its probes only cover the loss of that report. Faster
+// ones to all sessions of a SourceSearch would queue in a slow uplink.
+constexpr Duration sourceless_probe_interval = 750ms;
 
 }  // namespace
 
@@ -125,6 +128,8 @@ TimePoint RelaySession::get_send_time(std::optional<TimePoint> probe_start_time)
           : std::max(awaits_source ? idle_source_ping_interval : min_probe_interval,
                      detector_.get_last_round_trip_time() / 2);
   const Duration wait_duration = last_send_time_ - std::max(start_time, state_time_);
+  if (awaits_source && wait_duration >= sourceless_probe_interval)
+    return last_send_time_ + sourceless_probe_interval;
   const Duration interval =
       std::clamp(wait_duration / probe_backoff_divisor, min_interval, max_probe_interval);
   return std::min(keepalive_time, std::max(start_time, last_send_time_ + interval));
