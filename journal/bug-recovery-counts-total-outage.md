@@ -5,4 +5,5 @@
 - **Cause:** The check was wrong, not the product. An outage of a whole role was excused only if it had begun by the time of the fault.
   Media follows a new address one round trip after the viewer's next packet, so a freeze can begin just before the outage.
 - **Fix:** Such an outage suspends the recovery. The times before and after it are added, and must together stay within 2 s.
+  Another developer (a model) reviewed the change.
 - **Tests:** `RecoveryAddsTheTimeBeforeAndAfterALaterOutageOfAWholeRole`, `sweep_1066`, `sweep_5480`.
