@@ -310,7 +310,8 @@ void RigSubscriber::handle_heartbeat(TimePoint now, Subscription& subscription, 
   if (heartbeat->correction.version >= subscription.proposed_correction.version) {
     subscription.proposed_correction = heartbeat->correction;
   }
-  subscription.delay_estimator.record_message(now, heartbeat->send_time);
+  subscription.delay_estimator.record_message(now, heartbeat->send_time,
+                                              transport_.get_busy_time(now), is_overloaded());
   update_socket_delay();
 }
 
