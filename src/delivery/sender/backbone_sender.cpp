@@ -15,6 +15,9 @@ constexpr Duration min_block_interval = 3ms;
 // As the backlog grows from the first value to the second, the layers shrink to the base.
 constexpr Duration full_detail_backlog = 120ms;
 constexpr Duration base_only_backlog = 250ms;
+// After long loss bursts, each base layer and audio packet would otherwise get 32 rows. A
+// subscriber that lacks CPU or bandwidth loses such bursts, and can shed only detail.
+constexpr double max_excess_parity_row_count = 2;
 
 double compute_wire_size(const EncodedLayer& layer) {
   std::size_t size = 0;
@@ -30,7 +33,8 @@ BackboneSender::BackboneSender(Transport& transport, ConnectionId connection,
                                const FrameStore& store, const MediaSenderOptions& options)
     : SenderBase(transport, connection, store, options) {
   // An archive can use a late repair, but the viewers behind a relay cannot.
-  transmitter_.set_parity_options({.max_repair_delay = max_playout_lateness});
+  transmitter_.set_parity_options({.max_excess_row_count = max_excess_parity_row_count,
+                                   .max_repair_delay = max_playout_lateness});
 }
 
 void BackboneSender::reset_frames(int /*resumed_layer_count*/) {

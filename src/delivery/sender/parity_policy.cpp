@@ -91,7 +91,8 @@ std::uint32_t ParityPolicy::choose_row_count(std::uint32_t fragment_count, Durat
   // A burst may also be in progress at the first packet.
   const double mean_burst_count = loss * (1 + fragment_count / group_count / mean_burst_length);
   const double max_row_count =
-      std::min<double>(options_.max_packet_count / group_count, max_parity_row_count);
+      std::min({options_.max_packet_count / group_count,
+                fragment_count + options_.max_excess_row_count, double{max_parity_row_count}});
   return compute_loss_quantile(mean_burst_count, 1 - 1 / mean_burst_length, tolerated_probability,
                                static_cast<std::uint32_t>(max_row_count));
 }

@@ -9,6 +9,8 @@ namespace voxcast {
 
 struct ParityOptions {
   double max_packet_count = std::numeric_limits<double>::infinity();  // For one block.
+  // By how many rows the parity may exceed a block's fragments.
+  double max_excess_row_count = std::numeric_limits<double>::infinity();
   // How much later than the original a retransmission may arrive, whatever the block's deadline.
   Duration max_repair_delay = Duration::max();
   // A base layer's parity follows the detail, so that one loss burst rarely takes both. It then

@@ -100,6 +100,27 @@ TEST(Parity, RepairsALongBackboneWithoutRetransmissionsAndEndsWithTheLoss) {
   EXPECT_EQ(session.sender->get_status().parity_size, parity_size);
 }
 
+TEST(Parity, LossBurstsDoNotMultiplyThePacketsOfABaseOnlySubscription) {
+  TestSession session({.mode = SenderMode::Backbone});
+  session.downlink.rate_mbps = 1000;
+  const auto count_base_only_packets = [&] {
+    session.sender->set_layer_limit(1);
+    session.run_for(200ms);
+    const std::size_t initial_count = session.downlink.sent_message_count;
+    session.run_for(500ms);
+    session.sender->set_layer_limit(max_layer_count);
+    return session.downlink.sent_message_count - initial_count;
+  };
+  const std::size_t clean_count = count_base_only_packets();
+  // The end of each frame is lost, as in a full socket buffer.
+  session.downlink.policer_mbps = 0.9 * session.run_for(1s).downlink_mbps;
+  session.run_for(1s);
+  session.downlink.policer_mbps = VirtualLink::unlimited_mbps;
+  const std::size_t count = count_base_only_packets();
+  EXPECT_GT(count, clean_count + 10);
+  EXPECT_LE(count, 4 * clean_count);
+}
+
 class ViewerParityTest : public testing::Test, public TestSession {
  protected:
   ViewerParityTest() {
