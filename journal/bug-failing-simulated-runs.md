@@ -11,6 +11,7 @@
   A frame's modeled fixed cost is 0.2 ms, and each 1,000 base points add 0.3 ms, so 15 frames a second of 1,500 points need 0.010
   cores. That is computed from the cost model, not measured.
 - **Seed 30401:** Open. Its criterion is skipped, since no viewer has 2 s without an event in the first window.
-- **Not fixed:** `probes_on_starved_relays`, and seeds 1100, 30508, 771477, 771765 and 771770. Several other known seeds, and
+- **Later:** [Padding and a fade](bug-download-queue.md) replaced that margin, and [`probes_on_starved_relays`](bug-parity-starves-relay.md) was fixed.
+- **Not fixed:** Seeds 1100, 30508, 771477, 771765 and 771770. Several other known seeds, and
   `sold_out_last_relay`, passed after unrelated changes of timing, which is no evidence of a fix.
 - **Tests:** `KnownSeeds`.

@@ -11,7 +11,7 @@ steal in a run. Commits d0219de and bee7592 alternated, three runs each, on seed
 | Longest recovery, ms | 1,102, 1,227, 1,199 | 1,148, 1,573, 982 |
 | Median cores of encoders; relays | 5.64; 2.62 | 5.67; 2.57 |
 
-The lower fifth percentile and the doubled switches were not bisected, and the cohort was not recorded.
+The lower fifth percentile and the doubled switches were not bisected, and the cohort was not recorded. The simulator later showed [a cause of the switches](bug-download-queue.md).
 
 `make gate` from seed 1799482181 was stopped after about 26 seeds of each file, with 141 failed runs and no generated scenario among them:
 

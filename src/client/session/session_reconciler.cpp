@@ -69,6 +69,9 @@ bool SessionReconciler::has_trial_won(TimePoint now, const RelaySession& trial) 
   const RelaySession* primary = get_primary();
   // A relay closes a viewer's active session when it admits another.
   if (!primary || trial.relay.is_same_relay(primary->relay)) return true;
+  // A queue in the access link delays both streams, and only the primary's sender has measured it.
+  if (pool_.link.is_congested() && !trial.has_timely_frame() && primary->is_alive(now))
+    return false;
   if (trial.get_previous_capture_time() > primary->get_newest_capture_time()) return true;
   if (trial.rank >= primary->rank || trial.overlap_end_time != TimePoint::min()) return false;
   if (ranker_.avoids_clock_error(trial, *primary)) return true;

@@ -42,9 +42,10 @@ constexpr double max_unused_factor = 2;
 // A frame may wait for this long, or until it would be late. It shrinks by a factor of e for each
 // further wait of this length.
 constexpr Duration max_queue_delay = 60ms;
-// Detail stays out of a standing queue that is this close to the deadline, since a download's queue
-// keeps growing while the detail that is in it drains.
-constexpr Duration deadline_margin = 70ms;
+// Detail lengthens a download's queue. It fades out as that queue grows by fade_duration, and ends
+// deadline_margin before the deadline.
+constexpr Duration deadline_margin = 20ms;
+constexpr Duration fade_duration = 70ms;
 
 // After congestive loss, as at a policer or a shallow buffer, packets leave at min_burst_gain times
 // the rate, in bursts of burst_duration. The gain then grows by a factor of e in burst_growth_time.
@@ -61,9 +62,16 @@ constexpr Duration excess_smoothing_time = 1s;
 // Below min_frame_fraction, the gaps between frames would count as freezes.
 constexpr double protected_frame_fraction = 0.85;
 constexpr double min_frame_fraction = 1.0 / 3;
+// The 15 of 30 frames a second of P5, with a margin for loss.
+constexpr double promised_frame_fraction = 0.6;
 
 double divide_durations(Duration left, Duration right) {
   return to_seconds(left) / to_seconds(right);
+}
+
+// Returns the longest standing queue that detail may enter.
+Duration get_max_detail_delay(Duration max_delay) {
+  return std::max(max_delay - deadline_margin, max_queue_delay);
 }
 
 // Moves value down toward target, by the fraction weight of their logarithmic distance.
@@ -185,7 +193,8 @@ void ByteBudget::start_frame(Duration frame_interval, double base_size, std::uin
   const double charged_rate = std::max(excess_rate_, 0.0);
   const double link_rate =
       rate_ - limits.other_stream_count * to_wire_rate(base_size, frame_interval);
-  const double detail_rate = std::min({link_rate, limits.allowance, limits.detail_limit});
+  const double detail_rate =
+      std::min({link_rate, limits.allowance, limits.detail_limit, get_deadline_rate()});
   mean_size_ = to_frame_size(detail_rate - charged_rate, frame_interval);
   sustainable_size_ =
       to_frame_size(std::min(detail_rate, get_sustainable_rate()) - charged_rate, frame_interval);
@@ -194,12 +203,17 @@ void ByteBudget::start_frame(Duration frame_interval, double base_size, std::uin
     return to_frame_size(rate, frame_interval) / base_size_;
   };
   // Base layers may use more of a link than detail does, and what the headers and audio leave.
-  const double max_rate = std::min(
-      limits.allowance, std::sqrt(max_link_share) * get_capacity() + charged_rate - excess_rate_);
+  const double base_layer_rate = std::sqrt(max_link_share) * get_capacity();
+  const double unused_rate = charged_rate - excess_rate_;
+  const double max_rate = std::min(limits.allowance, base_layer_rate + unused_rate);
   const double link_fraction = std::max(to_fraction(link_rate - charged_rate), 1 - congestion_);
-  frame_fraction_ =
-      std::max({std::min({to_fraction(max_rate - charged_rate), link_fraction, 1.0}),
-                std::min(to_fraction(max_rate), protected_frame_fraction), min_frame_fraction});
+  // A stream with little audio uses less than fixed_overhead_rate of its allowance.
+  const double promised_fraction =
+      std::min(to_fraction(std::min(limits.allowance, base_layer_rate) + unused_rate),
+               promised_frame_fraction);
+  frame_fraction_ = std::max({std::min({to_fraction(max_rate - charged_rate), link_fraction, 1.0}),
+                              std::min(to_fraction(max_rate), protected_frame_fraction),
+                              promised_fraction, min_frame_fraction});
 }
 
 bool ByteBudget::admit_frame(const Backlog& backlog) {
@@ -222,16 +236,17 @@ void ByteBudget::charge_detail(double size) {
 
 double ByteBudget::get_detail_limit(const Backlog& backlog) const {
   // Any detail would keep such a queue standing, and the base layers would be late too.
-  if (link_.standing_delay > std::max(backlog.max_delay - deadline_margin, max_queue_delay))
-    return 0;
+  if (link_.standing_delay > get_max_detail_delay(backlog.max_delay)) return 0;
   const double factor = std::exp(-divide_durations(compute_excess_delay(backlog), max_queue_delay));
   return to_frame_size(factor * max_link_share * get_drain_rate(), frame_interval_) - base_size_;
 }
 
 double ByteBudget::get_share_rate() const {
-  return std::min(share_, max_link_share /
-                              (1 + divide_durations(link_.persistent_delay, half_share_delay))) *
-         get_capacity();
+  return std::min(share_, get_max_share()) * get_capacity();
+}
+
+double ByteBudget::get_max_share() const {
+  return max_link_share / (1 + divide_durations(link_.persistent_delay, half_share_delay));
 }
 
 // Scaled by safe_capacity / capacity, since a falling capacity slows all flows in proportion.
@@ -266,6 +281,15 @@ double ByteBudget::get_sustainable_rate() const {
   return std::max(
       max_link_share / (1 / get_capacity() + variation * jitter_fraction / mean_capacity),
       min_forecast_rate);
+}
+
+// Returns the limit on the rate behind a persistent queue that approaches the deadline.
+double ByteBudget::get_deadline_rate() const {
+  const Duration limit = get_max_detail_delay(max_delay_);
+  const double fraction =
+      divide_durations(limit - link_.persistent_delay, std::min(limit, fade_duration));
+  return fraction >= 1 ? unlimited_rate
+                       : std::max(fraction, 0.0) * get_max_share() * get_capacity();
 }
 
 // Returns by how much the backlog exceeds the wait that a frame may have.

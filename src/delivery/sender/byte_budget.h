@@ -79,6 +79,8 @@ class ByteBudget {
   void lower_rate(const Demand& demand, double weight);
   void raise_rate(const Demand& demand, double seconds);
   double get_capacity() const;
+  double get_max_share() const;
+  double get_deadline_rate() const;
   double get_sustainable_rate() const;
   Duration compute_excess_delay(const Backlog& backlog) const;
 

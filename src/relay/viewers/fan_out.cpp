@@ -8,6 +8,7 @@ namespace {
 // About 1 ms of work at full detail. Between batches, the driver reads its clock and its input, so
 // a new base layer does not wait behind the detail of every viewer.
 constexpr std::size_t streams_per_batch = 16;
+constexpr Duration max_pacing_duration = 30ms;
 
 }  // namespace
 
@@ -15,7 +16,11 @@ void FanOut::add_layer(TimePoint now, ClusterTime cluster_now, const ShardLayer&
   Stage& stage = stages_[layer.stage_id];
   if (!stage.store.add_layer(now, cluster_now, layer.layer)) return;
   const LayerArrival& arrival = stage.store.get_layer_arrivals().back();
-  if (arrival.layer_index == 0) stage.schedule_base_layer(now);
+  if (arrival.layer_index == 0) {
+    stage.pacing_duration =
+        is_paced_ ? std::min(stage.store.get_frame_interval(), max_pacing_duration) : 0us;
+    stage.schedule_base_layer(now);
+  }
   const StoredFrame& frame = stage.store.get_frames()[arrival.frame_index];
   const bool is_complete = frame.prefix_layer_count >= layer.layer->layer_count;
   stage.schedule_streams(now, is_complete ? max_layer_count : frame.prefix_layer_count);
@@ -125,18 +130,21 @@ std::unique_ptr<MediaSender> FanOut::remove_stream(ConnectionId connection) {
 // Runs, at time at the latest, each sender that awaits at most layer_count layers.
 void FanOut::Stage::schedule_streams(TimePoint time, int layer_count) {
   for (Stream& stream : streams) {
-    if (stream.awaited_layer_count > layer_count) continue;
-    stream.timeout = std::min(stream.timeout, time);
-    timeout = std::min(timeout, time);
+    if (stream.awaited_layer_count <= layer_count) schedule_stream(stream, time);
   }
 }
 
 void FanOut::Stage::schedule_base_layer(TimePoint now) {
-  has_new_base_layer = true;
-  for (Stream& stream : streams) {
-    stream.timeout = std::min(stream.timeout, now + stream.base_layer_wait);
-    timeout = std::min(timeout, stream.timeout);
-  }
+  has_new_base_layer = pacing_duration == 0us;
+  for (Stream& stream : streams) schedule_stream(stream, now + stream.base_layer_wait);
+}
+
+void FanOut::Stage::schedule_stream(Stream& stream, TimePoint time) {
+  // Whole milliseconds limit the wakeups.
+  const Duration delay = std::chrono::floor<std::chrono::milliseconds>(
+      pacing_duration * (&stream - streams.data()) / std::ssize(streams));
+  stream.timeout = std::min(stream.timeout, time + delay);
+  timeout = std::min(timeout, stream.timeout);
 }
 
 // Call after the stream's sender has sent what is pending.

@@ -36,6 +36,9 @@ class FanOut {
                             const MediaSenderOptions& options);
   // A full egress queue drops the end of each pass. A new order moves that loss to other streams.
   void shuffle_streams(Random& random);
+  // Spreads the streams of each frame over most of its interval, since one burst would overflow a
+  // shallow egress queue at a fraction of its rate.
+  void set_paced(bool is_paced) { is_paced_ = is_paced; }
   std::size_t get_stream_count() const { return locations_.size(); }
   // These ignore a connection without a stream.
   void stop_stream(ConnectionId connection);
@@ -58,12 +61,14 @@ class FanOut {
   struct Stage {
     void schedule_streams(TimePoint time, int layer_count = std::numeric_limits<int>::max());
     void schedule_base_layer(TimePoint now);
+    void schedule_stream(Stream& stream, TimePoint time);
     void reschedule_stream(Stream& stream);
     void serve_due_streams(TimePoint now);
 
     FrameStore store;
     std::vector<Stream> streams;
     bool has_new_base_layer = false;
+    Duration pacing_duration{};      // From the first stream of a frame to the end of the last.
     TimePoint timeout = no_timeout;  // Has expired if that of any stream has.
     std::size_t next_stream_index = 0;
   };
@@ -76,6 +81,7 @@ class FanOut {
   std::unique_ptr<MediaSender> remove_stream(ConnectionId connection);
 
   Transport& transport_;
+  bool is_paced_ = false;
   std::map<StageId, Stage> stages_;
   boost::unordered_flat_map<ConnectionId, StreamLocation> locations_;
 };

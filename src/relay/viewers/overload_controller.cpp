@@ -41,6 +41,7 @@ void OverloadController::update_egress_limits(TimePoint now, const AdmissionBudg
   const double cpu_budget_mbps =
       cpu_.get_rate_fraction() * sum_streams(streams, &StreamSample::demand_mbps);
   cpu_rate_limit_mbps_ = compute_fair_rate_limit(streams, cpu_budget_mbps);
+  fan_out_.set_paced(egress_.is_congested());
   if (egress_.has_loss()) fan_out_.shuffle_streams(random_);
   apply_limits_to_sessions();
   measured_stream_count_ = streams.size();
@@ -60,8 +61,9 @@ double OverloadController::compute_cpu_rate_limit(const ViewerSession& session) 
   // Twice the base layer's rate covers its repairs, so only get_frame_fraction() skips frames.
   if (cpu_.get_frame_fraction() == 1) return std::max(cpu_rate_limit_mbps_, 2 * base_layer_mbps);
   // A trial gets the fewest frames that a sender allows: its viewer may still have another stream.
+  if (session.is_trial) return 0;
   return std::lerp(to_megabits_per_second(fixed_overhead_rate), base_layer_mbps,
-                   session.is_trial ? 0.0 : cpu_.get_frame_fraction());
+                   cpu_.get_frame_fraction());
 }
 
 void OverloadController::fill_report(ShardReport& report) const {

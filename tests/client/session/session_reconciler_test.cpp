@@ -230,6 +230,15 @@ TEST_P(FailoverTest, AccessLinkStallStartsNoTrial) {
   expect_steady_state();
 }
 
+TEST_P(FailoverTest, LostFramesBehindALongQueueCauseNoFailover) {
+  for (; cluster.link.one_way_delay < 330ms; cluster.link.one_way_delay += 10ms)
+    cluster.run_for(100ms);
+  cluster.relays[0].has_source = false;
+  cluster.run_for(2s);
+  ASSERT_GT(cluster.trial_count, 0);
+  EXPECT_EQ(get_statistics().failover_count, 0U);
+}
+
 TEST_P(FailoverTest, AccessLinkOutageCausesNoFailover) {
   for (const Duration outage : {100ms, 200ms, 500ms, 4000ms}) {
     cluster.link.loss_probability = 1;

@@ -150,6 +150,21 @@ TEST_F(SharedLinkTest, AStreamKeepsAPartOfTheLinkBehindAQueueThatDoesNotDrain) {
   EXPECT_LT(streams[0].rate_mbps, 0.5 * capacity_mbps);
 }
 
+TEST_F(SharedLinkTest, DetailFadesOutAsADownloadsQueueApproachesTheDeadline) {
+  streams.resize(1);
+  run_for(3s);
+  foreign_delay = 120ms;
+  run_for(8s);
+  run_for(1s);
+  while (foreign_delay < no_backlog.max_delay + 20ms) {
+    const double previous_mbps = streams[0].rate_mbps;
+    foreign_delay += 10ms;
+    run_for(1s);
+    EXPECT_LT(previous_mbps - streams[0].rate_mbps, 0.1 * capacity_mbps) << foreign_delay / 1ms;
+  }
+  EXPECT_LT(streams[0].rate_mbps, 1);
+}
+
 ByteBudget make_budget(double rate_mbps) {
   ByteBudget budget(0);
   budget.resume_rate(to_bytes_per_second(rate_mbps));
@@ -195,8 +210,11 @@ TEST(ByteBudget, SkipsFramesEvenlyOnlyForTheRelaysAllowance) {
   const auto get_pattern = [](double skip_phase, const RateLimits& limits) {
     ByteBudget budget(skip_phase);
     std::string pattern;
+    double sent_size = 0;
     for (int index = 0; index < 6; ++index) {
-      budget.start_frame(frame_interval, base_size, 0, limits);
+      sent_size += to_wire_rate(pattern.ends_with('1') ? base_size : 0, frame_interval) *
+                   to_seconds(frame_interval);
+      budget.start_frame(frame_interval, base_size, static_cast<std::uint64_t>(sent_size), limits);
       pattern += budget.admit_frame(no_backlog) ? '1' : '0';
     }
     return pattern;

@@ -117,5 +117,22 @@ TEST_F(FrameBatchingTest, EndsWhenFeedbackIsOverdue) {
   EXPECT_EQ(layer_ages[0].back(), 0ms);
 }
 
+TEST(FanOut, PacingSpreadsTheStreamsOfAFrameOverItsInterval) {
+  QueuedTransport downlink;
+  FanOut fan_out(downlink);
+  for (ConnectionId connection = 1; connection <= 30; ++connection)
+    fan_out.start_stream(connection, 1, {});
+  fan_out.set_paced(true);
+  const EncodedLayer layer{.frame_id = {1, ClusterTime()},
+                           .layer_count = 1,
+                           .full_layer_count = 1,
+                           .slices = {{.key_payload = Bytes(500), .point_count = 100}}};
+  fan_out.add_layer(TimePoint(), ClusterTime(), {1, std::make_shared<EncodedLayer>(layer)});
+  for (TimePoint now; now < TimePoint(30ms); now += 1ms) {
+    while (fan_out.get_next_timeout() <= now) fan_out.handle_timeout(now);
+    ASSERT_EQ(std::exchange(downlink.messages, {}).size(), 1U);
+  }
+}
+
 }  // namespace
 }  // namespace voxcast

@@ -1,0 +1,21 @@
+# A shallow buffer held a relay at 10 frames a second
+
+T7-2, found by an independent tester (a model) of live delivery.
+
+**Symptom.** With an egress a little above 25 viewers' base layers and a buffer of 10 ms, the relay used about half of it, and all viewers stayed at 10 frames a second.
+
+| Cause | Fix |
+|---|---|
+| Each frame left for all viewers in one burst, which overflowed the buffer at any budget above a third of the frames | While the egress is congested, `FanOut` spreads the viewers over 30 ms |
+| Senders subtracted 0.25 Mbit/s for audio and headers from their allowance, although whole streams were smaller than that | For up to 60% of the frames, they subtract what they measure |
+
+**Results.** The tester's script passed at its 8 Mbit/s with and without the fix on the developer's machine, so it was run at 6.5, once with each of 5 and 10 ms.
+Before, viewers stayed at 10 frames a second to the end. Spreading alone gave 9 to 31. With both fixes they had 16 to 30 from the fifth second on, except for one second with 14.
+**The script still fails at that rate,** since the first four seconds have as few as 6. Simulated, `shallow_shared_link` failed 9 of 20 seeds before and none after;
+no simulated seed shows the remainder.
+
+**Cost.** On a congested relay, frames leave up to 30 ms later. `handover_under_egress_limit` has 3.2% bad seconds instead of 2.8%.
+`sold_out_starved_failover` has 52.4% bad seconds instead of 51.0%, and one of 30 seeds, 2018, recovers in 2,140 ms,
+against none before and one of 26 in an earlier gate. It is an expected failure.
+
+**Tests.** `FanOut.PacingSpreadsTheStreamsOfAFrameOverItsInterval`, `KeepsFifteenFramesASecondIfTheyFitTheAllowance` and `shallow_shared_link.toml`.

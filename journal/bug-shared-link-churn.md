@@ -1,0 +1,21 @@
+# Bad seconds on a slow shared link with churn
+
+CHURN-1, found by the gate. **Open.** No run breaks a promise.
+
+**Symptom.** `shared_link_churn` has 2.3% bad seconds on seeds 101 to 120, against 0.8% in the baseline. Nearly all are on the lossy links with four viewers, and 60% only lack detail.
+
+**Cause.** In traces, those links are congested for a quarter of the frames. Streams of about 3 Mbit/s respond only to a queue of 24 ms plus their jitter estimate,
+overshoot together, and the one that yields most needs seconds to regain its share.
+
+| Attempt | Bad seconds, % |
+|---|---|
+| No parity; full parity; parity charged to the budget (10 seeds, which have 2.15) | 2.2; 4.0; 3.1 |
+| No media a second after a silent leave; no merged blocks; no deferred feedback (the same seeds) | 2.3; 2.0; 1.9 |
+| Respond from a queue of 8 ms, and double the additive increase | 1.65 |
+| The same from 4 ms, with half of the jitter estimate | 1.16 |
+| Lower the threshold by 30 ms, and raise `fairness_rate` to 0.7 Mbit/s | 0.78 |
+
+The last row fits only this file: a faster stream would count as congested without any queue, and many slow ones would hardly drain one. The row before it
+misses the baseline, and changes every viewer's response to jitter. Neither was kept.
+
+**Tests.** `SlowChurnHasNoMoreBadSecondsThanTheBaseline`. Whether the six seeds of `SlowSharedLinksAreNoWorseThanTheBaseline` detect it changes with unrelated timing.
