@@ -50,6 +50,7 @@ TEST(FileDisk, FailsIfAnyFsyncFails) {
     EXPECT_EQ(std::filesystem::exists(root / "stage/bucket/segment"),
               number >= expected_fsync_count);
   }
+  failing_fsync_number = 0;
 }
 
 TEST(FileDisk, RemovesOnlyTheTemporaryFilesOfEarlierRuns) {
