@@ -14,6 +14,8 @@ class DatagramSink {
   virtual void send_datagram(const SocketAddress& destination, ByteSpan datagram) = 0;
   // A sink may return max_datagram_size bytes in which to build the next datagram, to save a copy.
   virtual MutableByteSpan get_send_buffer() { return {}; }
+  // True while over a quarter of the send buffer, which all destinations share, is in use.
+  virtual bool is_congested() { return false; }
 };
 
 }  // namespace voxcast

@@ -62,11 +62,21 @@ std::span<const DatagramRun> ReceiveBatch::receive_runs(int descriptor) {
   return std::span(runs_).first(run_count);
 }
 
-std::uint32_t get_receive_drop_count(int descriptor) {
+static std::array<std::uint32_t, SK_MEMINFO_VARS> read_memory_counters(int descriptor) {
   std::array<std::uint32_t, SK_MEMINFO_VARS> values{};
   socklen_t size = sizeof(values);
   getsockopt(descriptor, SOL_SOCKET, SO_MEMINFO, values.data(), &size);
-  return values[SK_MEMINFO_DROPS];
+  return values;
+}
+
+std::uint32_t get_receive_drop_count(int descriptor) {
+  return read_memory_counters(descriptor)[SK_MEMINFO_DROPS];
+}
+
+double get_send_buffer_usage(int descriptor) {
+  const auto counters = read_memory_counters(descriptor);
+  return static_cast<double>(counters[SK_MEMINFO_WMEM_ALLOC]) /
+         std::max(counters[SK_MEMINFO_SNDBUF], 1U);
 }
 
 }  // namespace voxcast

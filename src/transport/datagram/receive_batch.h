@@ -39,5 +39,7 @@ class ReceiveBatch {
 
 // Returns how many datagrams the kernel has dropped instead of queuing them on the socket. Wraps.
 std::uint32_t get_receive_drop_count(int descriptor);
+// Returns the fraction of the socket's send buffer that is in use.
+double get_send_buffer_usage(int descriptor);
 
 }  // namespace voxcast

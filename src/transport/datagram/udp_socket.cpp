@@ -90,6 +90,8 @@ class BatchedUdpSocket final : public UdpSocket, private StateMachine {
   SocketAddress get_local_address() const override { return local_address_; }
   MutableByteSpan get_send_buffer() override { return buffers_.send_batch.get_free_space(); }
 
+  bool is_congested() override { return get_send_buffer_usage(native_descriptor_) > 0.25; }
+
   void send_datagram(const SocketAddress& destination, ByteSpan datagram) override {
     if (datagram.empty() || datagram.size() > max_datagram_size) return;
     if (buffers_.sending_socket != this) {

@@ -26,6 +26,7 @@ class UdpTransport final : public Transport, public DatagramSink {
 
   void send_datagram(const SocketAddress& destination, ByteSpan datagram) override;
   MutableByteSpan get_send_buffer() override;
+  bool is_congested() override { return get_bound_socket() && get_bound_socket()->is_congested(); }
 
   ConnectionId open_connection(TimePoint now, const Address& address, TransportKind kind,
                                Role expected_role) override;

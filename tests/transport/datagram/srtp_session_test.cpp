@@ -51,6 +51,23 @@ TEST_F(SrtpSessionTest, RefusesEveryAlteredTruncatedOrReplayedPacket) {
   EXPECT_THAT(relay.messages, ElementsAre("feedback"));
 }
 
+TEST_F(SrtpSessionTest, DropsMessagesOnlyToASilentPeerOnACongestedSocket) {
+  relay.has_congested_socket = true;
+  relay.send_text("congested");
+  is_dropped = [this](const Datagram& datagram) { return datagram.source == viewer.address; };
+  run_for(3s);
+  relay.send_text("silent and congested");
+  relay.has_congested_socket = false;
+  relay.send_text("silent");
+  relay.has_congested_socket = true;
+  set_outage(false);
+  viewer.send_text("feedback");
+  run_for(one_way_delay);
+  relay.send_text("heard again");
+  run_for(one_way_delay);
+  EXPECT_THAT(viewer.messages, ElementsAre("congested", "silent", "heard again"));
+}
+
 TEST_F(SrtpSessionTest, AcceptsThousandsOfPacketsInReverseOrder) {
   set_outage(true);
   for (int index = 0; index < 4000; ++index) relay.send_text("media");

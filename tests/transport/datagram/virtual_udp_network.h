@@ -27,12 +27,14 @@ class VirtualUdpNetwork {
       network.sent.push_back({address, destination, {bytes.begin(), bytes.end()}});
       if (!network.is_dropped(network.sent.back())) network.inject_datagram(network.sent.back());
     }
+    bool is_congested() override { return has_congested_socket; }
     void send_text(std::string_view text) {
       endpoint->send_bytes(last_connection, as_byte_span(text));
     }
 
     VirtualUdpNetwork& network;
     SocketAddress address;
+    bool has_congested_socket = false;
     std::unique_ptr<DatagramEndpoint> endpoint;
   };
 
