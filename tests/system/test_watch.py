@@ -1,7 +1,9 @@
 import contextlib
+import ctypes
 import os
 import signal
 import socket
+import time
 
 import pytest
 
@@ -28,6 +30,37 @@ def test_prints_a_summary_after_ctrl_c(cluster):
     watch.send_signal(signal.SIGINT)
     assert read_json_lines(watch.stdout.read())[-1]["is_summary"]
     assert watch.wait(30) == 0
+
+
+def test_the_decode_time_includes_the_wait_for_the_decode_thread(cluster):
+    ptrace_seize, ptrace_interrupt, ptrace_detach, wait_for_threads = 0x4206, 0x4207, 17, 0x40000000
+    ptrace = ctypes.CDLL(None).ptrace
+    watch = cluster.start_command("watch", "--json")
+
+    def read_report():
+        return read_json_lines(watch.stdout.readline())[0]
+
+    wait_until(lambda: read_report()["frame_count"] > 0, interval_s=0)
+    cluster.run_command("stage", "hold", "main")
+    try:
+        wait_until(lambda: read_report()["state"] == "off_air", interval_s=0)
+        # The idle decode thread, which starts just before the network thread, gets no CPU for one short show.
+        thread_id = int(os.listdir(f"/proc/{watch.pid}/task")[-2])
+        if ptrace(ptrace_seize, thread_id, None, None) != 0:
+            pytest.skip("ptrace is not permitted")
+        ptrace(ptrace_interrupt, thread_id, None, None)
+        os.waitpid(thread_id, wait_for_threads)
+        try:
+            cluster.run_command("stage", "live", "main")
+            time.sleep(2)
+            cluster.run_command("stage", "hold", "main")
+            time.sleep(1)  # The other frames expire.
+        finally:
+            ptrace(ptrace_detach, thread_id, None, None)
+        wait_until(lambda: read_report()["decode_ms"] > 500, timeout_s=5, interval_s=0)
+    finally:
+        watch.kill()
+        cluster.run_command("stage", "live", "main")
 
 
 def test_names_an_unknown_stage(cluster):

@@ -159,8 +159,9 @@ class ThreadedViewer final : public Viewer, EventLoop::Flushable {
     if (!frames_.can_publish()) return;
     const FrameUnits* job = client_->poll_decode_job(get_monotonic_time());
     if (!job) return;
-    decode_loop_.post([this, job, &buffer = frames_.acquire_buffer()](TimePoint) {
-      const TimePoint start_time = get_monotonic_time();
+    // The decode thread's wait for a CPU delays the frame as much as the decode itself.
+    const TimePoint start_time = get_monotonic_time();
+    decode_loop_.post([this, job, start_time, &buffer = frames_.acquire_buffer()](TimePoint) {
       const bool has_succeeded{decode_to_buffer(decoder_, *job, buffer)};
       const Duration duration = get_monotonic_time() - start_time;
       network_loop_.post([this, has_succeeded, duration](TimePoint now) {
