@@ -33,6 +33,7 @@ class Disk {
   virtual void sync_file(std::string path, Callback<Status> callback) = 0;
   // Fails with ErrorCode::NotFound if the file does not exist.
   virtual void read_file(std::string path, Callback<Result<SharedContents>> callback) = 0;
+  virtual void read_file_size(std::string path, Callback<Result<std::size_t>> callback) = 0;
   // Returns the sorted names of files and subdirectories; none if the directory does not exist.
   // The root is "".
   virtual void list_directory(std::string path,

@@ -61,6 +61,13 @@ class MemoryDisk : public Disk {
     });
   }
 
+  void read_file_size(std::string path, Callback<Result<std::size_t>> callback) override {
+    read_file(path, [callback](TimePoint now, const Result<SharedContents>& contents) {
+      if (!contents) return callback(now, contents.error());
+      callback(now, (*contents)->size());
+    });
+  }
+
   void list_directory(std::string path,
                       Callback<Result<std::vector<std::string>>> callback) override {
     run_operation([this, prefix = path.empty() ? path : path + "/", callback] {

@@ -273,7 +273,10 @@ Task<Status> Spool::load_entries() {
       // An unreadable log stays on the disk for the next run.
       if (Status recovery = co_await recover_log(*key); !recovery) status = std::move(recovery);
     } else if (!std::ranges::binary_search(*names, name + log_suffix)) {
-      entries_.try_emplace(*key);
+      Completion<Result<std::size_t>> size_completion;
+      disk_.read_file_size(get_spool_path(*key), size_completion.make_callback());
+      const Result<std::size_t> size = co_await size_completion;
+      entries_.try_emplace(*key, Entry{.size = size ? *size : 0});
     }
   }
   co_return status;

@@ -23,9 +23,9 @@ struct SpoolStatus {
   std::size_t segment_count = 0;
   std::map<StageName, std::size_t> stage_segment_counts;
   std::map<StageName, TimePoint> live_report_times;  // See MediaRecorder.
-  std::uint64_t stored_size = 0;  // On the disk, without the unread files of earlier runs.
-  double usage_ratio = 0;         // Of the nearest limit of SpoolOptions.
-  std::uint64_t dropped_segment_count = 0;  // Over a limit of SpoolOptions, or damaged.
+  std::uint64_t stored_size = 0;                     // On the disk.
+  double usage_ratio = 0;                            // Of the nearest limit of SpoolOptions.
+  std::uint64_t dropped_segment_count = 0;           // Over a limit of SpoolOptions, or damaged.
   Status write_status;
 
   // Raises usage_ratio to stored_size / (stored_size + available_size).
@@ -59,7 +59,7 @@ class Spool : public MediaRecorder, public StateMachine {
   struct Entry {
     std::optional<Segment> segment;         // Until it is on the disk.
     std::optional<SegmentSummary> summary;  // Absent for a file of an earlier run.
-    std::size_t size = 0;                   // 0 for such a file.
+    std::size_t size = 0;
     TimePoint write_time;
     TimePoint claim_time = TimePoint::min();     // From which it may be claimed.
     std::optional<TimePoint> read_failure_time;  // Of the first read that failed.

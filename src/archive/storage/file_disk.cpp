@@ -93,6 +93,15 @@ void FileDisk::read_file(std::string path, Callback<Result<SharedContents>> call
   });
 }
 
+void FileDisk::read_file_size(std::string path, Callback<Result<std::size_t>> callback) {
+  run_job(std::move(callback), [=, this]() -> Result<std::size_t> {
+    std::error_code error;
+    const std::size_t size = std::filesystem::file_size(root_ / path, error);
+    if (error) return make_file_system_error("read the size of", root_ / path, error);
+    return size;
+  });
+}
+
 void FileDisk::list_directory(std::string path,
                               Callback<Result<std::vector<std::string>>> callback) {
   run_job(std::move(callback), [=, this] {

@@ -46,6 +46,15 @@ void SimulatedDisk::read_file(std::string path, Callback<Result<SharedContents>>
   });
 }
 
+void SimulatedDisk::read_file_size(std::string path, Callback<Result<std::size_t>> callback) {
+  const SharedContents contents = load_file(path);
+  endpoint_.schedule_task(0us, [=, this] {
+    const TimePoint now = endpoint_.machine.get_local_time();
+    if (!contents) return callback(now, make_error(ErrorCode::NotFound, path + ": no such file"));
+    callback(now, contents->size());
+  });
+}
+
 void SimulatedDisk::list_directory(std::string path,
                                    Callback<Result<std::vector<std::string>>> callback) {
   const std::string prefix = path.empty() ? path : path + '/';

@@ -16,6 +16,7 @@ class SimulatedDisk : public Disk {
   void append_file(std::string path, SharedContents contents, Callback<Status> callback) override;
   void sync_file(std::string path, Callback<Status> callback) override;
   void read_file(std::string path, Callback<Result<SharedContents>> callback) override;
+  void read_file_size(std::string path, Callback<Result<std::size_t>> callback) override;
   void list_directory(std::string path,
                       Callback<Result<std::vector<std::string>>> callback) override;
   void remove_file(std::string path, Callback<Status> callback) override;

@@ -292,6 +292,19 @@ TEST_F(SpoolTest, ADamagedFileCostsOnlyTheFineLayersOfItsInterval) {
   expect_empty_spools();
 }
 
+TEST_F(SpoolTest, ReportsTheSizeOfAnEarlierRunsSegments) {
+  stop_archive();
+  record_for(20800ms);
+  std::uint64_t stored_size = 0;
+  for (const auto& [path, contents] : primary.disk.files)
+    stored_size += path.starts_with("spool/") && !path.ends_with(".log") ? contents->size() : 0;
+  ASSERT_GT(stored_size, 0U);
+  stop_encoder(primary);
+  start_encoder(primary);
+  clock.advance_by(1s);
+  EXPECT_GE(primary.spool->get_status().stored_size, stored_size);
+}
+
 TEST_F(SpoolTest, ReportsItsUsageBeforeItDropsASegment) {
   start_encoder(primary, {.max_duration = 10s});
   stop_archive();
