@@ -8,3 +8,5 @@
   images at 111 fps on a 20 fps stage; the second is now used whenever the first was not.
 - **Cost and limits:** Such a stage runs above its configured rate: 30 fps for both 30 on 20 and 60 on 24.
 - **Test:** `FrameMatcherTest.GenlockedCamerasGiveSimultaneousImagesAtAnyRate` failed without the fix.
+- **Also:** Such cameras were `unsynchronized`, since their offset was taken against the stage's interval alone.
+  `CameraTiming.JudgesGenlockAtARateThatIsNoMultipleOfTheStages` failed without that fix.

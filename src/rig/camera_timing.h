@@ -18,13 +18,18 @@ class CameraTiming {
       gap_fraction_ += smoothing_factor * (is_gap - gap_fraction_);
       is_slow_ = gap_fraction_ > (is_slow_ ? max_gap_fraction / 3 : max_gap_fraction);
     }
+    camera_interval_s_ = to_seconds(capture_time - previous_capture_time_.value_or(capture_time));
     previous_capture_time_ = capture_time;
   }
 
   // For the images that belong to a frame. frame_time is any recent frame's capture time.
   void add_frame_offset(ClusterTime capture_time, ClusterTime frame_time, double frame_rate_hz) {
-    const double offset_s =
-        std::abs(std::remainder(to_seconds(capture_time - frame_time), 1 / frame_rate_hz));
+    const double elapsed_s = to_seconds(capture_time - frame_time);
+    double offset_s = std::abs(std::remainder(elapsed_s, 1 / frame_rate_hz));
+    // Frames follow the exposures of faster cameras, whose rate need not be a multiple of the
+    // stage's.
+    if (camera_interval_s_ > 0 && camera_interval_s_ < 1 / frame_rate_hz)
+      offset_s = std::min(offset_s, std::abs(std::remainder(elapsed_s, camera_interval_s_)));
     mean_offset_s_ += smoothing_factor * (offset_s - mean_offset_s_);
   }
 
@@ -38,6 +43,7 @@ class CameraTiming {
   static constexpr double max_offset_s = 0.004;  // A limb at 2 m/s moves by two voxels.
 
   std::optional<ClusterTime> previous_capture_time_;
+  double camera_interval_s_ = 0;
   double gap_fraction_ = 0;
   double mean_offset_s_ = 0;
   bool is_slow_ = false;

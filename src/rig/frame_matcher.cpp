@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <cmath>
+#include <utility>
 
 namespace voxcast {
 namespace {
@@ -20,6 +21,7 @@ constexpr double early_image_preference = 0.05;
 constexpr double min_equal_interval_ratio = 0.9;
 constexpr Duration max_genlock_error = 2ms;
 constexpr std::size_t max_exposure_count = 64;
+constexpr std::size_t max_interval_count = 15;
 
 }  // namespace
 
@@ -28,28 +30,27 @@ FrameMatcher::FrameMatcher(double frame_rate_hz, Duration max_rig_wait)
 
 bool FrameMatcher::add_image(TimePoint now, const NodeName& rig_name, ClusterTime capture_time,
                              RigImage image) {
-  const auto known_rig = rigs_.find(rig_name);
-  const Duration camera_interval =
-      known_rig == rigs_.end() ? 0us : capture_time - known_rig->second.last_capture_time;
   const bool is_skipped = is_between_frames(rig_name, capture_time);
   if (find_exposure(capture_time) == nullptr) {
     recent_exposures_.push_back({capture_time, is_skipped});
     if (recent_exposures_.size() > max_exposure_count) recent_exposures_.pop_front();
   }
   if (is_skipped) {
-    rigs_[rig_name].last_capture_time = capture_time;
+    rigs_[rig_name].record_capture(capture_time);
     return true;
   }
   PendingFrame* frame = find_or_add_frame(now, capture_time);
-  RigState& rig = rigs_[rig_name];
-  rig.last_capture_time = capture_time;
+  RigState& rig =
+      rigs_.try_emplace(rig_name, RigState{.last_capture_time = capture_time}).first->second;
+  rig.record_capture(capture_time);
   if (!rig.is_awaited) {
     const FrameTiming& timing = frame != nullptr ? frame->timing : *last_frame_;
     const TimePoint deadline = timing.deadline + (capture_time - timing.nominal_time);
     rig.record_frame(now + max_rig_wait_ / hysteresis_divisor <= deadline);
   }
   if (frame == nullptr) return false;
-  frame->images.try_emplace(rig_name, TimedImage{capture_time, camera_interval, std::move(image)});
+  frame->images.try_emplace(rig_name,
+                            TimedImage{capture_time, rig.camera_interval, std::move(image)});
   if (has_quorum(*frame)) {
     frame->timing.deadline = std::min(frame->timing.deadline, now + max_rig_wait_);
   }
@@ -75,6 +76,16 @@ TimePoint FrameMatcher::get_next_timeout() const {
   return timeout;
 }
 
+void FrameMatcher::RigState::record_capture(ClusterTime capture_time) {
+  const Duration interval = capture_time - std::exchange(last_capture_time, capture_time);
+  if (interval <= 0us) return;
+  recent_intervals.push_back(interval);
+  if (recent_intervals.size() > max_interval_count) recent_intervals.pop_front();
+  std::vector<Duration> intervals(recent_intervals.begin(), recent_intervals.end());
+  std::ranges::sort(intervals);
+  camera_interval = intervals[intervals.size() / 4];
+}
+
 void FrameMatcher::RigState::record_frame(bool is_on_time) {
   streak_length = is_on_time == is_awaited ? 0 : streak_length + 1;
   if (streak_length < min_streak_length) return;
@@ -86,7 +97,7 @@ void FrameMatcher::RigState::record_frame(bool is_on_time) {
 bool FrameMatcher::is_between_frames(const NodeName& rig_name, ClusterTime capture_time) const {
   const auto rig = rigs_.find(rig_name);
   if (rig == rigs_.end() || (!last_frame_ && pending_frames_.empty())) return false;
-  const Duration camera_interval = capture_time - rig->second.last_capture_time;
+  const Duration camera_interval = rig->second.camera_interval;
   if (camera_interval <= 0us || camera_interval > min_equal_interval_ratio * frame_interval_)
     return false;
   if (const Exposure* exposure = find_exposure(capture_time)) return exposure->is_between_frames;

@@ -36,7 +36,7 @@ class FrameMatcher {
  private:
   struct TimedImage {
     ClusterTime capture_time;
-    Duration camera_interval;  // Since the rig's previous image.
+    Duration camera_interval;
     RigImage image;
   };
   // The first image of an exposure decides for all genlocked cameras whether it is used.
@@ -59,7 +59,10 @@ class FrameMatcher {
     // Consecutive frames that contradict is_awaited: missed if it is true, on time if it is false.
     int streak_length = 0;
     ClusterTime last_capture_time;
+    std::deque<Duration> recent_intervals;
+    Duration camera_interval{};  // Their lower quartile, which dropped images do not change.
 
+    void record_capture(ClusterTime capture_time);
     void record_frame(bool is_on_time);
   };
 

@@ -168,6 +168,27 @@ TEST(FrameMatcherTest, FasterCamerasUseTheExposuresOfASlowerOne) {
   }
 }
 
+TEST(FrameMatcherTest, AFastCameraThatDropsImagesDoesNotDisturbTheOthers) {
+  FrameMatcher matcher(30, max_wait);
+  int frame_count = 0;
+  for (int index = 0; index < 660; ++index) {
+    const Duration time = from_seconds(index / 60.0);
+    for (int camera = index % 13 == 12 ? 1 : 0; camera < 4; ++camera) {
+      matcher.add_image(TimePoint(time), std::to_string(camera),
+                        ClusterTime(time + (index * 7 + camera * 3) % 11 * 20us),
+                        {{.width = static_cast<std::uint16_t>(index)}});
+      while (const std::optional<CapturedFrame> frame = matcher.poll_frame(TimePoint(time))) {
+        if (index < 60) continue;
+        ++frame_count;
+        ASSERT_GE(frame->images.size(), 3U) << index;
+        ASSERT_EQ(std::ranges::count(frame->images, frame->images[0]), std::ssize(frame->images))
+            << index;
+      }
+    }
+  }
+  EXPECT_NEAR(frame_count, 300, 1);
+}
+
 TEST(FrameMatcherTest, ACameraThatIsSlowerThanTheStageDoesNotSlowFasterOnes) {
   EXPECT_NEAR(match_genlocked_cameras(30, 120, {2, 2, 2, 5}).frame_count, 300, 1);
 }

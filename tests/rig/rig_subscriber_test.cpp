@@ -181,6 +181,18 @@ TEST_F(CameraTimingTest, JudgesAFastCameraByTheImagesNearestToTheFrames) {
   EXPECT_EQ(get_rig_status().health, RigHealth::Unsynchronized);
 }
 
+TEST(CameraTiming, JudgesGenlockAtARateThatIsNoMultipleOfTheStages) {
+  for (const Duration offset : {0ms, 7ms}) {
+    CameraTiming timing;
+    for (int index = 1; index < 300; ++index) {
+      const ClusterTime capture_time(from_seconds(index / 30.0) + offset);
+      timing.add_capture(capture_time, 20, true);
+      timing.add_frame_offset(capture_time, ClusterTime(from_seconds((index - 1) / 30.0)), 20);
+    }
+    EXPECT_EQ(timing.is_synchronized(), offset == 0ms);
+  }
+}
+
 TEST_F(CameraTimingTest, ReportsACameraWithoutGenlock) {
   run_camera(30, 10ms);
   EXPECT_EQ(get_rig_status().health, RigHealth::Unsynchronized);

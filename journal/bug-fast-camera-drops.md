@@ -1,0 +1,8 @@
+# One fast camera that dropped images disturbed the others (T10-1)
+
+- **Found by:** An independent tester (a model) of this round's fixes.
+- **Symptom:** At 5% drops, a tenth of the frames lacked a healthy camera or mixed exposures.
+- **Cause:** The [fix of T8-5](bug-mixed-camera-rates.md) took the interval after a drop for the rate of a slower camera.
+- **Fix:** A camera's interval is the lower quartile of its last 15.
+- **Cost and limits:** A change of rate is followed after up to 12 images.
+- **Test:** `FrameMatcherTest.AFastCameraThatDropsImagesDoesNotDisturbTheOthers` failed without the fix.
