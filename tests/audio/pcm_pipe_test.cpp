@@ -158,6 +158,17 @@ TEST_F(PcmPipeTest, RealTimeWriterIsCurrentAfterCatchingUpSlowly) {
   expect_current_tone(run_blocks(1400, 1, 5 * std::size_t{audio_packet_frame_count}).back());
 }
 
+TEST_F(PcmPipeTest, RealTimeWriterIsCurrentAfterAnInitialBacklogAtTwiceItsRate) {
+  generate_blocks(250);
+  expect_current_tone(run_blocks(400, 1, 8 * std::size_t{audio_packet_frame_count}).back());
+}
+
+TEST_F(PcmPipeTest, RealTimeWriterIsCurrentAfterAnInitialBurst) {
+  generate_blocks(250);
+  const AudioBlock block = run_blocks(400, 1).back();
+  VOXCAST_EXPECT_FAILURE("T10-2", [&] { expect_current_tone(block); });
+}
+
 TEST_F(PcmPipeTest, WriterAtTwiceRealTimeLosesNothing) {
   const std::vector<AudioBlock> blocks = run_blocks(400, 2);
   EXPECT_NEAR(get_block_number(blocks.back()), 400, 2);

@@ -53,7 +53,7 @@ class PcmStreamSource : public AudioSource {
     next_capture_time_ = capture_time + audio_packet_duration;
     if (reader_.poll_writer_end()) {
       real_time_window_count_ = 0;
-      owed_frame_count_ = 0;
+      owed_frame_count_ = surplus_frame_count_ = 0;
       input_block_count_ = 0;
       was_real_time_ = false;
     }
@@ -88,7 +88,8 @@ class PcmStreamSource : public AudioSource {
   }
 
   bool is_full() const {
-    return queue_.size() >= queue_capacity + std::min(owed_frame_count_, max_owed_frame_count);
+    return queue_.size() >= queue_capacity + std::min(owed_frame_count_ + surplus_frame_count_,
+                                                      max_owed_frame_count);
   }
   bool is_real_time() const { return real_time_window_count_ >= min_real_time_window_count; }
 
@@ -157,9 +158,11 @@ class PcmStreamSource : public AudioSource {
     }
   }
 
-  // A queue that keeps growing beyond what the writer owes is that of a faster writer.
+  // A queue that keeps growing beyond what the writer owes may be that of a faster writer. It is
+  // not blocked, so that it shows whether it returns to real time.
   void cut_backlog(std::size_t frame_count, bool is_growing) {
-    if (is_growing && frame_count > owed_frame_count_) return;
+    surplus_frame_count_ = is_growing && frame_count > owed_frame_count_ ? frame_count : 0;
+    if (surplus_frame_count_ > 0) return;
     remove_frames(frame_count);
     owed_frame_count_ -= std::min(owed_frame_count_, frame_count);
     previous_lowest_level_ = target_level;
@@ -190,8 +193,9 @@ class PcmStreamSource : public AudioSource {
   Status status_;
   std::deque<PcmFrame> queue_;
   std::optional<ClusterTime> next_capture_time_;
-  std::size_t stale_frame_count_ = 0;  // To drop from the next input.
-  std::size_t owed_frame_count_ = 0;   // The largest backlog that a real-time writer may have.
+  std::size_t stale_frame_count_ = 0;    // To drop from the next input.
+  std::size_t owed_frame_count_ = 0;     // The largest backlog that a real-time writer may have.
+  std::size_t surplus_frame_count_ = 0;  // A backlog that was not cut.
   std::size_t idle_block_count_ = 0;
   Resampler resampler_;
   double ratio_ = 1;

@@ -1,0 +1,11 @@
+# A PCM feed stayed late after its rig restarted (T10-2)
+
+- **Found by:** An independent tester (a model) of this round's fixes.
+- **Symptom:** A feed over TCP, whose forwarder kept the pipe open, stayed 5 s behind after an outage of 5 s.
+- **Cause:** A new process cannot know what a writer owes. The [fix of T8-6](bug-pcm-moderately-fast-writer.md) let a backlog at twice real
+  time fill the queue, which marks a fast writer.
+- **Fix:** Such a writer is not blocked for up to 120 s of sound, and its backlog is cut once it returns to real time.
+- **Cost and limits:** Still open if the backlog exceeds 2 s and arrives at over four times real time. It then looks like a file until it
+  has been read, and reading every fast writer that far ahead would play it for minutes after it is killed.
+- **Test:** `PcmPipeTest.RealTimeWriterIsCurrentAfterAnInitialBacklogAtTwiceItsRate` failed without the fix.
+  `RealTimeWriterIsCurrentAfterAnInitialBurst` is an expected failure.
