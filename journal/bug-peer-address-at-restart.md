@@ -4,8 +4,8 @@
 - **Symptom:** Two `peer_listen` addresses changed while all control nodes restarted. All were ready, but the loss of the third ended the
   quorum. Found while fixing it: after `--recover` with a changed address, no other member could join.
 - **Cause:** Only a joining member registered its address. One that starts from its data keeps the URL with which it was added.
-- **Fix:** Such a member compares its URL with the member list and updates it, and is not ready before. While it has no quorum, it asks
-  the other control nodes to, since it cannot reach a leader whose address has changed too. If all three change, there is no quorum,
+- **Fix:** Such a member compares its URL with the member list and updates it, and is not ready before. If it cannot, it
+  [joins anew](bug-member-never-rejoins.md). If all three change, there is no quorum,
   which raises an alarm, and `--recover` continues.
 - **Cost:** One more request before a resumed member is ready.
 - **Tests:** `test_etcd_tolerates_a_failure_after_two_peer_addresses_changed_at_a_restart`, which now waits for all three nodes to be ready, and

@@ -159,15 +159,15 @@ Result<EtcdStartPlan> EtcdJoiner::plan_bootstrap(const EtcdMemberState& member,
   return EtcdStartPlan{EtcdStartPlan::Mode::Bootstrap, initial_cluster_, cluster_token};
 }
 
-Task<Status> EtcdJoiner::register_peer_url(Address control_address) {
+Task<Status> EtcdJoiner::register_peer_url(Address etcd_address) {
   const std::string own_url = get_etcd_peer_url(node_);
   const auto members =
-      parse_members(co_await call_member_api(client_, control_address, "list", Json::object()));
+      parse_members(co_await call_member_api(client_, etcd_address, "list", Json::object()));
   VOXCAST_CO_RETURN_IF_ERROR(members);
   for (const EtcdMember& member : *members) {
     if (member.name != node_.name || member.peer_url == own_url) continue;
     const Json body = {{"ID", member.id}, {"peerURLs", Json::array({own_url})}};
-    VOXCAST_CO_RETURN_IF_ERROR(co_await call_member_api(client_, control_address, "update", body));
+    VOXCAST_CO_RETURN_IF_ERROR(co_await call_member_api(client_, etcd_address, "update", body));
   }
   co_return Status();
 }

@@ -43,9 +43,9 @@ class EtcdJoiner {
   Task<Result<bool>> check_recovery(EtcdMemberState member);
   // Of the other members that have a quorum.
   Task<std::vector<std::int64_t>> fetch_peer_revisions();
-  // Makes the member list at a control node have this member's configured peer URL. A member that
+  // Makes the member list have this member's configured peer URL. A member that
   // starts from its data keeps the URL with which it was added, although peer_listen has changed.
-  Task<Status> register_peer_url(Address control_address);
+  Task<Status> register_peer_url(Address etcd_address);
 
  private:
   // In the order of peer_nodes_.

@@ -25,6 +25,7 @@ constexpr Duration stop_timeout = 1s;
 constexpr Duration recovery_delay = 3s;
 // Each check makes the running members parse their logs.
 constexpr Duration recovery_check_interval = 500ms;
+constexpr Duration rejoin_delay = 5s;
 constexpr int max_failed_start_count = 3;
 constexpr Duration scrub_interval = 2s;
 // The first three quarantined directories are kept. A later one is removed once the member has
@@ -101,6 +102,7 @@ Task<Status> EtcdSupervisor::supervise_member() {
 
 Task<Status> EtcdSupervisor::wait_for_exit() {
   member_status_ = {};
+  bool is_rejoin_due = false;
   TaskGroup tasks;
   tasks.start_task(wait_until_recovery_is_due(), [this](const Status&) {
     spdlog::warn("a lost disk has ended the quorum; recovering etcd from this member's data");
@@ -109,8 +111,8 @@ Task<Status> EtcdSupervisor::wait_for_exit() {
   });
   tasks.start_task(scrub_periodically());
   tasks.start_task(register_peer_url());
-  tasks.start_task(register_peer_url_without_quorum());
-  while (member_->is_running() && !is_recovery_due_ && data_status_) {
+  tasks.start_task(wait_until_rejoin_is_due(), [&](const Status&) { is_rejoin_due = true; });
+  while (member_->is_running() && !is_recovery_due_ && !is_rejoin_due && data_status_) {
     if (callbacks_.has_quorum()) failed_start_count_ = 0;
     co_await timer_.sleep_for(check_interval);
   }
@@ -127,23 +129,27 @@ Task<Status> EtcdSupervisor::register_peer_url() {
   while (!is_peer_url_registered_) {
     co_await timer_.sleep_for(check_interval);
     if (!callbacks_.has_quorum()) continue;
-    const Status status =
-        co_await joiner_.register_peer_url(process_.get_node().get_advertised_address());
-    is_peer_url_registered_ = static_cast<bool>(status);
+    is_peer_url_registered_ =
+        static_cast<bool>(co_await joiner_.register_peer_url(client_address_));
   }
   co_return Status();
 }
 
-// If the leader's URL has changed too, neither can connect to the other.
-Task<Status> EtcdSupervisor::register_peer_url_without_quorum() {
-  std::vector<Address> addresses = process_.get_config().get_advertised_addresses(Role::Control);
-  std::erase(addresses, process_.get_node().get_advertised_address());
-  for (std::size_t index = 0; !is_peer_url_registered_ && !addresses.empty(); ++index) {
-    co_await timer_.sleep_for(restart_delay);
-    if (!callbacks_.has_quorum())
-      std::ignore = co_await joiner_.register_peer_url(addresses[index % addresses.size()]);
+// A resumed member stays unregistered if it cannot reach the leader's new URL, if another member
+// still has its URL, or if the others have recovered without it.
+Task<Status> EtcdSupervisor::wait_until_rejoin_is_due() {
+  // Members that stopped together would end the quorum, and resume again.
+  const auto rank = std::ranges::count_if(process_.get_config().nodes, [&](const NodeConfig& node) {
+    return node.role == Role::Control && node.name <= process_.get_node().name;
+  });
+  while (true) {
+    co_await timer_.sleep_for(recovery_check_interval);
+    if (is_peer_url_registered_) continue;
+    const std::vector<std::int64_t> peer_revisions = co_await joiner_.fetch_peer_revisions();
+    if (peer_revisions.empty()) continue;
+    co_await timer_.sleep_for(rank * rejoin_delay);
+    if (!is_peer_url_registered_) co_return Status();
   }
-  co_return Status();
 }
 
 Task<Status> EtcdSupervisor::scrub_periodically() {

@@ -39,7 +39,7 @@ class EtcdSupervisor {
   Task<Status> wait_for_exit();
   Task<Status> wait_until_recovery_is_due();
   Task<Status> register_peer_url();
-  Task<Status> register_peer_url_without_quorum();
+  Task<Status> wait_until_rejoin_is_due();
   Task<Status> scrub_periodically();
   Status quarantine_damaged_data();
   Status set_data_aside() const;
