@@ -160,6 +160,33 @@ def test_members_join_a_recovered_member_whose_peer_address_has_changed(new_clus
     wait_until_ready(cluster, ["control-1", "control-2"])
 
 
+def test_members_rejoin_after_two_exchange_their_peer_addresses(new_cluster, control_processes):
+    cluster = new_cluster
+    time.sleep(1)  # All logs then end at the same position, so every member resumes.
+    for process in control_processes.values():
+        process.kill()
+    text = cluster.config_path.read_text()
+    first, second = (tomllib.loads(text)["nodes"][name]["peer_listen"] for name in CONTROL_NAMES[1:])
+    cluster.config_path.write_text(second.join(part.replace(second, first) for part in text.split(first)))
+    for process in control_processes.values():
+        process.wait()
+    for name in CONTROL_NAMES:
+        start_control_node(cluster, name)
+    wait_until_ready(cluster, CONTROL_NAMES)
+
+
+def test_a_member_that_cannot_reach_its_own_advertised_address_becomes_ready(new_cluster, control_processes):
+    cluster = new_cluster
+    for name in reversed(CONTROL_NAMES):
+        stop_process(control_processes[name])
+    path = cluster.directory / "behind_nat.toml"
+    table = f'[nodes.control-1]\nadvertise = "{cluster.host}:7995"'
+    path.write_text(cluster.config_path.read_text().replace("[nodes.control-1]", table))
+    start_control_node(cluster, "control-1", "--recover", "--config", path)
+    url = f'https://{tomllib.loads(path.read_text())["nodes"]["control-1"]["listen"]}/health'
+    wait_until(lambda: subprocess.run(["curl", "--insecure", "--fail", "--silent", url]).returncode == 0, 30)
+
+
 def test_a_refused_recovery_is_not_attempted_again(new_cluster, control_processes):
     cluster = new_cluster
     stop_process(control_processes["control-1"])
@@ -208,6 +235,20 @@ def test_a_command_while_no_node_runs_takes_effect_after_the_last_capture(new_cl
         return next((stage for stage in cache["contents"]["membership"]["stages"] if stage["state"] == "ended"), None)
 
     assert wait_until(find_ended_stage)["state_change_time"] > stop_time_s * 10**6
+
+
+def test_going_live_dates_a_live_state_from_the_configuration(new_cluster):
+    cluster = new_cluster
+    cluster.run_command("init", "--directory", cluster.directory, "--host", cluster.host, "--rigs", 0, "--archives", 0)
+    cluster.config_path.write_text(re.sub('initial_state = .*', 'initial_state = "live"', cluster.config_path.read_text()))
+    for name in CONTROL_NAMES:
+        start_control_node(cluster, name)
+    wait_until_ready(cluster, CONTROL_NAMES)
+    cluster.run_command("stage", "live", "main")
+    cluster.start_command("relay", "--name", "relay-1")
+    cache_path = cluster.directory / "data/relay-1/membership.json"
+    wait_until(cache_path.exists)
+    assert json.loads(cache_path.read_text())["contents"]["membership"]["stages"][0]["state_change_time"] > 0
 
 
 def test_status_reports_the_expiry_of_the_web_certificate_that_is_served(new_cluster, control_processes):

@@ -49,7 +49,7 @@ export class StageControls {
     this.changeTime = stage.state_change_time;
     const isSettled = this.changeTime !== this.clickedChangeTime;
     for (const [state, button] of this.buttons)
-      button.disabled = isSettled && state === stage.state;
+      button.disabled = (isSettled || state === "live") && state === stage.state;
     if (this.isResultOutdated?.(stage, nodes)) this.showResult("");
   }
 
@@ -63,7 +63,7 @@ export class StageControls {
     const followsOwnClick = changeTime === this.clickedChangeTime;
     this.clickedChangeTime = changeTime;
     const clickNumber = ++this.clickCount;
-    for (const button of this.buttons.values()) button.disabled = false;
+    for (const [name, button] of this.buttons) button.disabled &&= name === "live";
     const clickTime = new Date().toLocaleTimeString();
     this.showResult("Waiting for the nodes…");
     try {

@@ -99,6 +99,7 @@ test("keeps a click's failure although an earlier click then succeeds", async ({
   page.on("dialog", (dialog) => dialog.accept());
   for (const name of ["Hold", "End"]) await page.getByRole("button", { name }).click();
   await expect.poll(() => routes.length).toBe(2);
+  await expect(page.getByRole("button", { name: "Go live" })).toBeDisabled();
   await routes[1]?.fulfill({ status: 503, body: "no quorum" });
   await expect(page.locator("output")).toContainText("no quorum");
   await routes[0]?.fulfill({ body: "" });

@@ -195,7 +195,9 @@ test("crew see that the stage is on hold", async ({ page }) => {
 
 test("a reload plays another stage if the default one was removed", async ({ page }) => {
   cluster.runCommand("stage", "live", "main");
-  await startPlayback();
+  const url = new URL(cluster.makeViewerUrl());
+  url.hash = `ticket=${cluster.runCommand("ticket", "--stage", "*")}`;
+  await startPlayback(url.href);
   await expect(page).toHaveURL(/stage=main/);
   cluster.runCommand("stage", "remove", "main");
   await page.reload();

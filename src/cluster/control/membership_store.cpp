@@ -170,15 +170,17 @@ Task<Status> MembershipStore::put_stage(StageRecord stage,
       co_return make_error(ErrorCode::Conflict, "stage \"" + stage.name + "\" has a later change");
     stage.state_change_time = stored->record.state_change_time + 1us;
   }
+  // A rebuilt store may merely lack the stage, and its initial state must not outrank a hold.
+  const bool is_added_on_air = stored->revision == 0 && stage.state == StageState::Live;
   if (stage.has_estimated_time) {
     record_estimated_change(changed, stage.state, stage.state_change_time,
-                            get_wall_time_ ? get_wall_time_().count() : 0);
+                            get_wall_time_ && !is_added_on_air ? get_wall_time_().count() : 0);
   } else {
     record_state_change(changed, stage.state, stage.state_change_time);
   }
   advance_show_start(changed, command_time);
   // A new stage that is added on air has no earlier show.
-  if (stored->revision == 0 && stage.state == StageState::Live) changed.show = {};
+  if (is_added_on_air) changed.show = {};
   if (!has_same_settings(changed, stage) || (changed.is_removed && stage.has_estimated_time))
     update_settings(changed, stage, std::max(stage.state_change_time, command_time));
   changed.is_removed = false;

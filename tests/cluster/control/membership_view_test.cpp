@@ -2,6 +2,8 @@
 
 #include <gtest/gtest.h>
 
+#include "support/expected_failure.h"
+
 namespace voxcast {
 namespace {
 
@@ -33,6 +35,12 @@ TEST(MembershipView, WithoutEtcdOnlyAPastTimeWithAChecksumIsPassedOn) {
   EXPECT_TRUE(is_passed_on(StageState::Live, 50s, true, CacheTrust::AllRecords));
   EXPECT_FALSE(is_passed_on(StageState::Hold, 50s, false, CacheTrust::AllRecords));
   EXPECT_FALSE(is_passed_on(StageState::Hold, 28h, true, CacheTrust::AllRecords));
+}
+
+TEST(MembershipView, AnUnsignedHoldIsRestoredBeforeAnEncoderStarts) {
+  MembershipView view({make_snapshot("id", 7, StageState::Hold, 50s)});
+  view.merge_stored_snapshot(make_snapshot("new", 1, StageState::Live, 0s), std::nullopt);
+  VOXCAST_EXPECT_FAILURE("T11-1", [&] { EXPECT_EQ(view.list_lost_stages().size(), 1U); });
 }
 
 TEST(MembershipView, ALostRecordSurvivesRestartsUntilItIsRestored) {

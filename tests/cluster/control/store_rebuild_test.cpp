@@ -225,6 +225,49 @@ TEST_F(StoreRebuildTest, CommandsWithoutAClusterTimeOutrankTheCopiesFromBeforeAR
   }
 }
 
+TEST_F(StoreRebuildTest, AnInitialLiveStateDoesNotUndoAHoldFromBeforeARebuild) {
+  put_stage({"side", Hold, ClusterTime(2s)});
+  const MembershipSnapshot disk = take_backup();
+  for (const Role role : {Role::Encoder, Role::Relay}) {
+    rebuild_store();
+    put_stage({.name = "side",
+               .state = Live,
+               .state_change_time = ClusterTime(1us),
+               .has_estimated_time = true});
+    start_node(role, "node", disk);
+    stop_last_node();
+    EXPECT_EQ(get_stored().stages.at(1).state, Hold);
+  }
+}
+
+TEST_F(StoreRebuildTest, AddingAConfiguredStageOutranksItsRemovalBeforeARebuild) {
+  put_stage({"main", Ended, ClusterTime(2s)});
+  ASSERT_EQ(send_request(control_routes::remove_stage, "main")->status, 200);
+  const MembershipSnapshot disk = take_backup();
+  rebuild_store();
+  const StageRecord stage{.name = "main", .has_estimated_time = true};
+  ASSERT_EQ(send_request(control_routes::put_stage_settings, format_membership_json(stage))->status,
+            200);
+  start_node(Role::Encoder, "encoder", disk);
+  const StageRecord stored = take_backup().membership.stages.at(0);
+  VOXCAST_EXPECT_FAILURE("T13-2", [&] { EXPECT_FALSE(stored.is_removed); });
+}
+
+TEST_F(StoreRebuildTest, AShowThatEndsWithoutAClusterTimeEndsAfterEarlierAdmissions) {
+  put_stage({"main", Live, ClusterTime(400s)});
+  ASSERT_EQ(send_node_request(Role::Encoder, "encoder", control_routes::report_cluster_time,
+                              dump_json(ClusterTime(500s))),
+            200);
+  clock.advance_by(60s);
+  put_stage({.name = "main",
+             .state = Rehearsal,
+             .state_change_time = ClusterTime(502s),
+             .has_estimated_time = true});
+  const ClusterTime end_time = take_backup().membership.stages.at(0).show.end_time;
+  VOXCAST_EXPECT_FAILURE("T11-2",
+                         [&] { EXPECT_NEAR(to_seconds(end_time.time_since_epoch()), 560, 1); });
+}
+
 TEST_F(StoreRebuildTest, ANodeKeepsAVerifiableStateAcrossARestartAndARebuild) {
   put_stage({"main", Hold, ClusterTime(5s)});
   const MembershipSnapshot cache = start_node(Role::Relay, "relay").get_cache();
