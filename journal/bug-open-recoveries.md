@@ -10,5 +10,5 @@ Generated scenarios found these. `KnownSeeds` has the expected failures, and `So
 | `sold_out_starved_failover` | In seed 1799482201, a viewer of a distant, surviving relay had one freeze of 228 ms, 1.9 s after the crash | That seed passes by timing only |
 | `sold_out_last_relay` | In seed 1799482184, a viewer's first two handshakes with the last relay did not complete | That seed passes by timing only |
 | `search_fills_stalled_uplink` | The link fails for 1.7 s before a failover to a relay 160 ms away can finish | 3 of 60 seeds before the fixes of failover, 5 after |
-| `--partitions` seed 69 | After five of six relays are cut off, a viewer on the last one gets no frame for 1.1 s | Not traced further |
+| `--partitions` seed 69 | After five of six relays are cut off, a viewer on the last one gets no frame for 1.1 s | Not traced further. It now passes, as do all of the first 400 |
 | LIVE-1 | Of 200 relays, one has frames. Asking all takes 200 handshakes of 1.6 KB, and every viewer would do so whenever the rigs stop | Relays could name the peers that they cannot reach; not built |

@@ -4,4 +4,4 @@
 - **Cause:** In a stall of its link, a viewer asked one relay for media on two sessions. The first delivered, so it closed the second.
   That one's queued request had replaced the first at the relay, which then closed the viewer's only stream.
 - **Fix:** A trial on the primary's relay is kept until it is answered, and then becomes the primary, or until it is dead.
-- **Test:** None fails without the fix.
+- **Test:** `PendingRequestOnANewSessionReplacesARecoveredPrimary`.

@@ -352,5 +352,21 @@ TEST_P(FailoverTest, PlaysWithinTwoSecondsOfTheEndOfRandomFaults) {
 
 INSTANTIATE_TEST_SUITE_P(Phases, FailoverTest, testing::Range(0, 7));
 
+// A real relay closes the old session when the new one's request arrives.
+TEST(SameRelayTest, PendingRequestOnANewSessionReplacesARecoveredPrimary) {
+  for (Duration outage_duration = 300ms; outage_duration < 340ms; outage_duration += 5ms) {
+    FakeCluster cluster(1, 0);
+    cluster.start_viewer();
+    cluster.run_for(5s);
+    cluster.link.max_udp_message_size = 0;  // Handshakes still complete.
+    cluster.run_for(outage_duration);
+    ASSERT_GE(cluster.count_open_connections(), 2);
+    cluster.link.max_udp_message_size = SIZE_MAX;
+    cluster.run_for(1s);
+    EXPECT_GE(cluster.client->get_statistics().failover_count, 1U);
+    EXPECT_EQ(cluster.count_active_sessions(), 1);
+  }
+}
+
 }  // namespace
 }  // namespace voxcast
