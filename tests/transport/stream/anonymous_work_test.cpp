@@ -80,14 +80,15 @@ TEST_F(AnonymousWorkTest, ExpensiveRequestsGetUnderHalfOfTheThread) {
 }
 
 TEST_F(AnonymousWorkTest, SlowQueueDoesNotUseUpTheHandshakeTimeout) {
-  // This delays the next step by 6 s. The client connects at its end, since 3 s of CPU time can
-  // take longer than the timeout.
-  FileDescriptor client;
+  const FileDescriptor client = connect_and_send(relay.get_address().port, "");
+  const std::string hello = make_client_hello("X25519");
+  // This delays the next step by 6 s. The hello precedes the work, since 2 s of CPU time can take
+  // longer than the timeout.
   relay.network->add_route(
       "/work", {Role::Viewer}, [&](TimePoint, const HttpRequest&, const auto& respond) {
-        for (const Duration end = get_thread_cpu_time() + 3s; get_thread_cpu_time() < end;) {
+        EXPECT_EQ(send(client.get(), hello.data(), hello.size(), MSG_NOSIGNAL), std::ssize(hello));
+        for (const Duration end = get_thread_cpu_time() + 2s; get_thread_cpu_time() < end;) {
         }
-        client = connect_and_send(relay.get_address().port, make_client_hello("X25519"));
         respond({});
       });
   ASSERT_TRUE(send_request(viewer, relay.get_address(), {.target = "/work"}));
