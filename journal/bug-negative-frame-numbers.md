@@ -6,3 +6,4 @@
 - **Fix:** It is a minus sign if the directory has the same name with a zero in its position.
 - **Cost and limits:** A sequence without a frame 0 is still ordered by magnitude, since its names look like `frame-1`, `frame-2`.
 - **Test:** `PlySequenceTest.NegativeFrameNumbersPrecedeZero` failed without the fix.
+- **First fix (T10-8):** It judged only a name's last number, as a tester (a model) found with `f-3_cam1`. The test has such names too.

@@ -130,18 +130,21 @@ SuffixKinds infer_suffix_kinds(const std::vector<fs::path>& paths) {
 
 // A hyphen is a minus sign if the next name has a zero in its position, as in a-1, a-2, a0.
 void reverse_negative_numbers(std::vector<fs::path>& paths) {
-  static const std::regex zero_pattern(R"((|.*?\D)0+(?:[.,]0+)?\D*)"), negative_pattern(R"(-\d.*)");
+  static const std::regex negative_pattern(R"(-\d.*)");
   for (auto end = paths.begin(); end != paths.end(); ++end) {
     const std::string zero_name = end->stem();
-    std::smatch match;
-    if (!std::regex_match(zero_name, match, zero_pattern)) continue;
-    const auto is_negative = [&](const fs::path& path) {
-      const std::string name = path.stem();
-      return name.starts_with(match.str(1)) &&
-             std::regex_match(name.substr(match.length(1)), negative_pattern);
-    };
-    const std::reverse_iterator last(end);
-    std::reverse(last, std::find_if_not(last, paths.rend(), is_negative));
+    for (std::sregex_iterator number(zero_name.begin(), zero_name.end(), number_pattern);
+         number != std::sregex_iterator(); ++number) {
+      if (number->str().find_first_of("123456789") != std::string::npos) continue;
+      const std::string prefix = zero_name.substr(0, number->position());
+      const auto is_negative = [&](const fs::path& path) {
+        const std::string name = path.stem();
+        return name.starts_with(prefix) &&
+               std::regex_match(name.substr(prefix.size()), negative_pattern);
+      };
+      const std::reverse_iterator last(end);
+      std::reverse(last, std::find_if_not(last, paths.rend(), is_negative));
+    }
   }
 }
 

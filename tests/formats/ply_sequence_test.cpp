@@ -221,6 +221,9 @@ TEST_F(PlySequenceTest, NegativeFrameNumbersPrecedeZero) {
        {std::vector<std::string>{"-10", "-2", "-1", "0", "1"},
         {"a.-002", "a.-001", "a.0000", "a.0001", "b-2", "b-1", "b0"},
         {"take-1", "take-2", "take3"},
+        {"f-2_cam1", "f-1_cam1", "f0_cam1"},
+        {"a1_-2_cam0", "a1_-1_cam0", "a1_0_cam0"},
+        {"cam0_-2", "cam0_-1", "cam0_0"},
         {"1-1", "1-2", "10"}}) {
     EXPECT_EQ(*list_names(names), names);
   }
