@@ -22,7 +22,10 @@ struct RevocationRequest {
   static constexpr std::size_t max_page_count = 32;
   std::uint32_t sequence_number = 0;
   std::vector<std::uint16_t> page_indices;
-  static auto get_fields(auto& self) { return std::tie(self.sequence_number, self.page_indices); }
+  std::uint64_t text_digest = 0;  // Of the text to which page_indices refer.
+  static auto get_fields(auto& self) {
+    return std::tie(self.sequence_number, self.page_indices, self.text_digest);
+  }
 };
 
 struct RevocationPage {

@@ -6,6 +6,7 @@
 #include "cluster/control/revocations.h"
 #include "cluster/virtual_services.h"
 #include "relay/access_fixture.h"
+#include "support/expected_failure.h"
 
 namespace voxcast {
 namespace {
@@ -126,6 +127,43 @@ TEST_F(RevocationTransferTest, ARunningRelayFollowsItsPublishersList) {
   revoke_tickets("encoder", {ticket});
   network.run_for(1100ms);
   EXPECT_EQ(viewer.denial_cause, JoinResult::TicketRevoked);
+}
+
+TEST_F(RevocationTransferTest, ATransferEndsAlthoughTheListKeepsChanging) {
+  start_nodes(1);
+  const std::string ticket = issue_ticket();
+  TestViewer& viewer = join_viewer("relay-0", {.ticket = ticket});
+  std::set<std::string> ids = {ticket};
+  while (ids.size() < 1000) ids.insert(std::string(60, 'x') + std::to_string(ids.size()));
+  int page_count = 0;
+  network.should_drop = [&](const NodeRecord&, const NodeRecord&, ByteSpan message) {
+    return get_message_type(message) == MessageType::RevocationPage && ++page_count > 16;
+  };
+  revoke_tickets("encoder", ids);
+  for (int index = 0; index < 10; ++index, page_count = 0) {
+    revoke_tickets("encoder", {std::to_string(index)});
+    network.run_for(300ms);
+  }
+  drop_messages({});
+  EXPECT_EQ(viewer.denial_cause, JoinResult::TicketRevoked);
+}
+
+TEST_F(RevocationTransferTest, OneMissedRevocationOfALongListTakesFewRoundTrips) {
+  start_nodes(1);
+  std::set<std::string> ids;
+  while (ids.size() < 8000) ids.insert(std::string(60, 'x') + std::to_string(ids.size()));
+  for (const char* name : {"encoder", "relay-0"}) revoke_tickets(name, ids);
+  std::size_t page_count = 0;
+  network.should_drop = [&](const NodeRecord&, const NodeRecord&, ByteSpan message) {
+    page_count += get_message_type(message) == MessageType::RevocationPage;
+    return false;
+  };
+  revoke_tickets("encoder", {"missed"});
+  network.run_for(3s);
+  drop_messages({});
+  ASSERT_EQ(followers["relay-0"]->get_membership().revoked_tickets.size(), ids.size() + 1);
+  VOXCAST_EXPECT_FAILURE("T11-3",
+                         [&] { EXPECT_LE(page_count, 4 * RevocationRequest::max_page_count); });
 }
 
 TEST_F(RevocationTransferTest, ARelayWithALongerListReadsItsPublishersListOnce) {

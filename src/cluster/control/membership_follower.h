@@ -42,6 +42,9 @@ class MembershipFollower : public StateMachine {
   Status add_signed_revocations(const std::vector<std::string>& texts,
                                 const SnapshotSigner& verifier);
   const SignedRevocations& get_signed_revocations() { return copies_.get_signed_revocations(); }
+  const SignedRevocations& retain_signed_revocations(std::uint64_t text_digest) {
+    return copies_.retain_signed_revocations(text_digest);
+  }
   bool is_connected() const { return is_connected_; }
 
   void handle_timeout(TimePoint now) override { timer_.handle_timeout(now); }

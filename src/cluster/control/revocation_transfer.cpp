@@ -29,7 +29,9 @@ bool serve_revocation_request(Transport& transport, ConnectionId connection, Byt
   if (!request) return false;
   if (follower == nullptr || request->page_indices.size() > RevocationRequest::max_page_count)
     return true;
-  const auto& [summary, text] = follower->get_signed_revocations();
+  const auto& [summary, text] = is_current && !request->page_indices.empty()
+                                    ? follower->retain_signed_revocations(request->text_digest)
+                                    : follower->get_signed_revocations();
   for (const std::uint16_t index : request->page_indices) {
     if (index >= count_pages(summary)) continue;
     send_control_message(
@@ -115,7 +117,8 @@ void RevocationFetcher::handle_page(Peer& peer, RevocationPage page) {
 }
 
 void RevocationFetcher::send_request(TimePoint now, ConnectionId connection, Peer& peer) {
-  RevocationRequest request{.sequence_number = ++peer.sequence_number};
+  RevocationRequest request{.sequence_number = ++peer.sequence_number,
+                            .text_digest = peer.summary.text_digest};
   const std::size_t page_count = is_merged(peer) ? 0 : count_pages(peer.summary);
   for (std::size_t index = 0;
        index < page_count && request.page_indices.size() < RevocationRequest::max_page_count;

@@ -93,6 +93,18 @@ const SignedRevocations& SnapshotCopies::get_signed_revocations() {
   return signed_revocations_.emplace(SignedRevocations{summary, std::move(text)});
 }
 
+const SignedRevocations& SnapshotCopies::retain_signed_revocations(std::uint64_t text_digest) {
+  constexpr std::size_t max_retained_count = 8;
+  for (const std::uint64_t digest : {text_digest, get_signed_revocations().summary.text_digest}) {
+    for (const SignedRevocations& retained : retained_revocations_) {
+      if (retained.summary.text_digest == digest) return retained;
+    }
+  }
+  if (retained_revocations_.size() == max_retained_count)
+    retained_revocations_.erase(retained_revocations_.begin());
+  return retained_revocations_.emplace_back(get_signed_revocations());
+}
+
 std::vector<std::string> SnapshotCopies::list_copies() const {
   std::vector<std::string> texts = list_unrestored_copies();
   if (!last_copy_.text.empty()) texts.push_back(last_copy_.text);

@@ -29,6 +29,9 @@ class SnapshotCopies {
   // Returns the revoked tickets of all copies, sorted.
   std::vector<std::string> list_revoked_tickets() const;
   const SignedRevocations& get_signed_revocations();
+  // Returns a recent result of this call that has text_digest, so that a transfer outlasts changes
+  // of the list. Otherwise returns the current revocations.
+  const SignedRevocations& retain_signed_revocations(std::uint64_t text_digest);
   std::vector<std::string> list_copies() const;
   std::vector<std::string> list_unrestored_copies() const;
   // Applies the registrations and removals that etcd lacks. nodes is sorted by name.
@@ -43,6 +46,7 @@ class SnapshotCopies {
   void compare_copies(const MembershipSnapshot& stored);
 
   NodeName own_name_;
+  std::vector<SignedRevocations> retained_revocations_;
   std::vector<Copy> unrestored_copies_;                       // Oldest first.
   Copy last_copy_;                                            // Its text is empty if there is none.
   std::map<NodeName, std::optional<NodeRecord>> lost_nodes_;  // nullopt: a removal.
