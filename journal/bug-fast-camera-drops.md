@@ -6,3 +6,4 @@
 - **Fix:** A camera's interval is the lower quartile of its last 15.
 - **Cost and limits:** A change of rate is followed after up to 12 images.
 - **Test:** `FrameMatcherTest.AFastCameraThatDropsImagesDoesNotDisturbTheOthers` failed without the fix.
+- **Script:** It passed twice. In a third run beside several other clusters, 34 of 600 frames lacked a camera and none was mixed; that was not traced.

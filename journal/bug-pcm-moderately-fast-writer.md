@@ -7,3 +7,5 @@
 - **Cost and limits:** A writer that is up to 2% fast still counts as real time.
 - **Test:** `PcmPipeTest.WriterAtTwiceRealTimeLosesNothing` failed without the fix. `RealTimeWriterIsCurrentAfterCatchingUpSlowly` covers
   the opposite case.
+- **Open (T10-6):** A tester (a model) of this fix found that a pause of 150 ms stops the growth for one window, so the queue is cut.
+  `ModeratelyFastWriterThatPausesLosesNothing` is an expected failure.

@@ -169,6 +169,14 @@ TEST_F(PcmPipeTest, RealTimeWriterIsCurrentAfterAnInitialBurst) {
   VOXCAST_EXPECT_FAILURE("T10-2", [&] { expect_current_tone(block); });
 }
 
+TEST_F(PcmPipeTest, ModeratelyFastWriterThatPausesLosesNothing) {
+  constexpr std::size_t max_size = 5 * std::size_t{audio_packet_frame_count};
+  run_blocks(200, 2, max_size);
+  run_blocks(8, 2, 0);
+  const AudioBlock block = run_blocks(92, 2, max_size).back();
+  VOXCAST_EXPECT_FAILURE("T10-6", [&] { EXPECT_NEAR(get_block_number(block), 300, 2); });
+}
+
 TEST_F(PcmPipeTest, WriterAtTwiceRealTimeLosesNothing) {
   const std::vector<AudioBlock> blocks = run_blocks(400, 2);
   EXPECT_NEAR(get_block_number(blocks.back()), 400, 2);

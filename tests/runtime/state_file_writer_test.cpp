@@ -15,6 +15,7 @@
 #include "runtime/file_descriptor.h"
 #include "runtime/state_file.h"
 #include "runtime/temporary_directory.h"
+#include "support/expected_failure.h"
 
 namespace voxcast {
 namespace {
@@ -50,6 +51,15 @@ int save_on_full_disk(const std::filesystem::path& directory) {
   return 0;
 }
 
+int save_larger_file_on_full_disk(const std::filesystem::path& directory) {
+  if (!mount_small_disk(directory)) return no_mount_exit_status;
+  StateFileWriter().save_file(directory / "state", "live", true);
+  std::ofstream(directory / "filler") << std::string(1 << 20, 'x');
+  const std::string state = "hold" + std::string(400'000, 'x');
+  StateFileWriter().save_file(directory / "state", state, true);
+  return has_contents(directory / "state", state) ? 0 : 1;
+}
+
 int save_beside_another_writer(const std::filesystem::path& directory) {
   if (!mount_small_disk(directory)) return no_mount_exit_status;
   StateFileWriter().save_file(directory / "state", "live", true);
@@ -71,14 +81,25 @@ int save_beside_another_writer(const std::filesystem::path& directory) {
 }
 
 // run_test returns an exit status.
-void expect_success_in_child_process(int (*run_test)(const std::filesystem::path& directory)) {
+int run_in_child_process(int (*run_test)(const std::filesystem::path& directory)) {
   const TemporaryDirectory directory;
   const pid_t process_id = fork();
   if (process_id == 0) _exit(run_test(directory.get_path()));
   int status = 0;
-  ASSERT_EQ(waitpid(process_id, &status, 0), process_id);
+  EXPECT_EQ(waitpid(process_id, &status, 0), process_id);
+  return status;
+}
+
+void expect_success_in_child_process(int (*run_test)(const std::filesystem::path& directory)) {
+  const int status = run_in_child_process(run_test);
   if (WEXITSTATUS(status) == no_mount_exit_status) GTEST_SKIP() << "no user namespaces";
   EXPECT_EQ(status, 0);
+}
+
+TEST(StateFileWriter, SavesAFileThatOutgrowsItsReserve) {
+  const int status = run_in_child_process(save_larger_file_on_full_disk);
+  if (WEXITSTATUS(status) == no_mount_exit_status) GTEST_SKIP() << "no user namespaces";
+  VOXCAST_EXPECT_FAILURE("T11-4", [&] { EXPECT_EQ(status, 0); });
 }
 
 TEST(StateFileWriter, RepeatsAFailedWriteWithTheLatestContents) {

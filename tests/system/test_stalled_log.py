@@ -4,10 +4,12 @@ import contextlib
 import os
 import subprocess
 
+import pytest
+
 from local_cluster import PROGRAM, wait_until
 
 
-def start_node_with_full_log_pipe(cluster):
+def start_node_with_full_log_pipe(cluster, name="encoder-1"):
     """Returns the descriptor from which the log can be read."""
     cluster.run_command("init", "--directory", cluster.directory, "--host", cluster.host)
     read_descriptor, write_descriptor = os.pipe2(os.O_NONBLOCK)
@@ -15,9 +17,10 @@ def start_node_with_full_log_pipe(cluster):
         while True:
             os.write(write_descriptor, b"\n" * 4096)
     os.set_blocking(write_descriptor, True)
-    command = [PROGRAM, "encoder", "--name", "encoder-1"]
+    command = [PROGRAM, "encoder", "--name", name]
     cluster.processes.append(subprocess.Popen(command, env=cluster.environment, stderr=write_descriptor))
-    wait_until(lambda: cluster.get_node("encoder-1")["is_reachable"], timeout_s=30)
+    if name == "encoder-1":
+        wait_until(lambda: cluster.get_node(name)["is_reachable"], timeout_s=30)
     return read_descriptor
 
 
@@ -26,6 +29,12 @@ def test_a_node_exits_while_its_log_pipe_is_full(new_cluster):
     node = new_cluster.processes[-1]
     node.terminate()
     assert node.wait(15) == 0
+
+
+@pytest.mark.xfail(reason="T10-7", raises=subprocess.TimeoutExpired, strict=True)
+def test_a_failing_node_exits_while_its_log_pipe_is_full(new_cluster):
+    start_node_with_full_log_pipe(new_cluster, "unknown")
+    assert new_cluster.processes[-1].wait(4) == 1
 
 
 def test_a_node_runs_while_its_log_pipe_is_full(new_cluster):
