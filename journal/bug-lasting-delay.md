@@ -19,6 +19,9 @@ and drops the bias as shorter round trips arrive. It still follows the source's 
 source is nearer despite the delay takes that better estimate. A relay or archive node also trusts another region, since its whole region may be wrong; it stamps no images.
 [P2 holds](bug-rise-on-another-path.md) in each case.
 
+**A delay that becomes one-way.** An independent tester (a model) of that fix delayed both directions during the change of source, and then restored one. The bias had been
+estimated once, as zero, so the clock moved. It is now estimated again whenever the shortest round trip falls; `DelayThatBecomesOneWayAfterALossOfTheSourceMovesNoClock`.
+
 **Tests.** In `TimebaseTest`, `LastingDelayOfANodeWithSeveralSourcesMovesNoClock`, `LossOfTheSourceDuringADelayMovesNoClock`,
 `DelayedRigKeepsItsTimeThroughTwoLossesOfItsSource` and `NewReferenceWithAOneWayDelayMovesNoClock`. Each failed without its fix.
 The tester's script passes. With a crash of the reference added, the delayed rig was missing from every frame before the second fix, and from none after it.

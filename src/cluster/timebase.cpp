@@ -100,6 +100,10 @@ void Timebase::Source::add_sample(TimePoint now, const TimebaseResponse& respons
   shortest_round_trips.back() =
       std::min(shortest_round_trips.back(), now - response.request_send_time);
   std::ranges::sort(shortest_round_trips);
+  // Either direction may have become faster, so the bias is estimated again.
+  if (asymmetry &&
+      asymmetry->round_trip_time - shortest_round_trips.front() > max_round_trip_spread)
+    asymmetry.reset();
 }
 
 bool Timebase::Source::is_path_delay_known() const {
@@ -362,8 +366,10 @@ void Timebase::slew_clock(TimePoint now, Source& source) {
       source.asymmetry = {estimate_bias(now, source, midpoint - clock_->target_offset),
                           round_trip_time};
     }
-    reference_path_ = {now, round_trip_time - 2 * std::chrono::abs(source.get_bias()),
-                       source.node.region};
+    Duration symmetric_time = round_trip_time - 2 * std::chrono::abs(source.get_bias());
+    if (reference_path_)
+      symmetric_time = std::min(symmetric_time, reference_path_->symmetric_round_trip_time);
+    reference_path_ = {now, symmetric_time, source.node.region};
   }
   midpoint -= source.get_bias();
   const Duration uncertainty = source.get_uncertainty(now);

@@ -78,8 +78,8 @@ class Timebase : public StateMachine {
   // The path to the last source whose delay was known.
   struct ReferencePath {
     TimePoint sample_time;
-    Duration symmetric_round_trip_time{};
-    std::string region;  // Of the source.
+    Duration symmetric_round_trip_time{};  // The shortest to any source since the last step.
+    std::string region;                    // Of the source.
   };
 
   // A node that this one may poll.

@@ -284,6 +284,23 @@ TEST_F(TimebaseTest, DelayedRigKeepsItsTimeThroughTwoLossesOfItsSource) {
   EXPECT_LT(compute_spread_ms(), 2);
 }
 
+TEST_F(TimebaseTest, DelayThatBecomesOneWayAfterALossOfTheSourceMovesNoClock) {
+  start_cluster(2, 1);
+  run_for(3s);
+  set_link_delay("rig-0", 60ms);
+  run_for(3s);
+  kill_node(get_reference_name());
+  run_for(6s);
+  network.get_delay = [](const NodeRecord&, const NodeRecord& destination) {
+    return destination.name == "rig-0" ? 60ms : 1ms;
+  };
+  run_for(20s);
+  EXPECT_LT(compute_spread_ms(), 6);
+  set_link_delay("rig-0", 1ms);
+  run_for(5s);
+  EXPECT_LT(compute_spread_ms(), 2);
+}
+
 TEST_F(TimebaseTest, NewReferenceWithAOneWayDelayMovesNoClock) {
   start_cluster(2, 1);
   run_for(3s);
