@@ -20,7 +20,7 @@ source is nearer despite the delay takes that better estimate. A relay or archiv
 [P2 holds](bug-rise-on-another-path.md) in each case.
 
 **A delay that becomes one-way.** An independent tester (a model) of that fix delayed both directions during the change of source, and then restored one. The bias had been
-estimated once, as zero, so the clock moved. It is now estimated again whenever the shortest round trip falls; `DelayThatBecomesOneWayAfterALossOfTheSourceMovesNoClock`.
+estimated once, as zero, so the clock moved. It is now estimated again whenever the shortest round trip falls, or the delay changes direction; `DelayThatBecomesOneWayAfterALossOfTheSourceMovesNoClock`.
 
 **Tests.** In `TimebaseTest`, `LastingDelayOfANodeWithSeveralSourcesMovesNoClock`, `LossOfTheSourceDuringADelayMovesNoClock`,
 `DelayedRigKeepsItsTimeThroughTwoLossesOfItsSource` and `NewReferenceWithAOneWayDelayMovesNoClock`. Each failed without its fix.

@@ -279,6 +279,11 @@ TEST_F(TimebaseTest, DelayedRigKeepsItsTimeThroughTwoLossesOfItsSource) {
     run_for(100s);
     EXPECT_LT(compute_spread_ms(), 6) << encoder->name;
   }
+  network.get_delay = [](const NodeRecord&, const NodeRecord& destination) {
+    return destination.name == "rig-0" ? 200ms : 1ms;
+  };
+  run_for(10s);
+  EXPECT_LT(compute_spread_ms(), 6) << "after the delay changed direction";
   set_link_delay("rig-0", 1ms);
   run_for(5s);
   EXPECT_LT(compute_spread_ms(), 2);
