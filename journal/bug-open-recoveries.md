@@ -12,3 +12,6 @@ Generated scenarios found these. `KnownSeeds` has the expected failures, and `So
 | `search_fills_stalled_uplink` | The link fails for 1.7 s before a failover to a relay 160 ms away can finish | 3 of 60 seeds before the fixes of failover, 5 after |
 | `--partitions` seed 69 | After five of six relays are cut off, a viewer on the last one gets no frame for 1.1 s | Not traced further. It now passes, as do all of the first 400 |
 | LIVE-1 | Of 200 relays, one has frames. Asking all takes 200 handshakes of 1.6 KB, and every viewer would do so whenever the rigs stop | Relays could name the peers that they cannot reach; not built |
+
+Of 500 generated scenarios from seed 900001, four failed before the fixes of failover and three after. Seed 900177 has 0 fps and 900183 a
+skipped criterion, as before. Seed 900198 newly recovers in 2,117 ms. These three were not traced, and have no test.
