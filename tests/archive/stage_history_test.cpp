@@ -153,7 +153,7 @@ TEST_F(StageHistoryTest, AWallClockThatIsAheadJoinsNoShows) {
   record_for(4s);
   clock.advance_by(4s);
   record_estimated_change(membership.stages[0], Rehearsal, ClusterTime(2500ms),
-                          Duration(10s).count());
+                          Duration(20s).count());
   broadcast_membership();
   record_for(6s);
   clock.advance_by(1s);
