@@ -1,9 +1,9 @@
-# A show that started while no node ran had wrong limits (ARCHIVE-26, T9-2, T9-4)
+# A show that started while no node ran had wrong limits (ARCHIVE-26, T9-2, T9-4, T9-9)
 
 - **Found by:** Independent testers (models) of the stage history and of the operator's tools.
 - **Symptom:** (1) If the encoders' last report to etcd preceded a gap of the earlier show, the next show started at that gap. (2) After a restore or an upgrade,
   `stage live` took the last second of the ended show, which `delete` then removed. (3) Seconds that the spools lost at the start of such a show were no gap,
-  nor was its missing end after two such commands.
+  nor was its missing end after two such commands. A backup taken during it restored it as off air, since no event closed the ended period before it.
 - **Cause:** The estimated time is only a lower bound. (2) It counted as exact after an exact end, although encoders record for a second beyond the end.
   (3) Live time with an estimated start began at its first recording, and a change 1 µs after another had no period.
 - **Fix:** An `EstimatedStart` also has the command's wall time, and the earlier show keeps every recording that ended before it. If an archive node records an
@@ -13,4 +13,5 @@
 - **Still open:** The change keeps its early time, since running nodes ignore a hold that is dated in the future. So an unreported end of the earlier show is no gap.
   Extending its live time to the wall time would make the downtime of every such show a gap. With a wrong wall clock too, (1) remains.
 - **Tests:** `AnEstimatedStartIsAfterAGapOfTheEarlierShow`, `TheWallTimeOfAnEstimatedStartSelectsAmongGaps`, `AWallClockThatIsAheadJoinsNoShows`,
-  `AnEstimatedLiveDirectlyAfterTheEndTakesNoSecondOfTheEndedShow`, `AnUnrecordedStartAfterAnEstimatedLiveIsAGapUntilItIsIdle`.
+  `AnEstimatedLiveDirectlyAfterTheEndTakesNoSecondOfTheEndedShow`, `AnUnrecordedStartAfterAnEstimatedLiveIsAGapUntilItIsIdle`,
+  `AnUnreportedEndAfterTwoEstimatedChangesIsPartOfTheShow`, `AnEstimatedLiveClosesTheEndedPeriodOfARestoredRecord`.

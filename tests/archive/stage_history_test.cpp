@@ -285,6 +285,17 @@ TEST(StageHistory, TheChangeTimeOfAnEarlierReleaseOverridesNoMarkOfTheRecorder) 
   }
 }
 
+TEST(StageHistory, AnEstimatedLiveClosesTheEndedPeriodOfARestoredRecord) {
+  const StageRecord restored = make_record(Live, {{2s, Ended}});
+  StageRecord record = restored;
+  record_estimated_change(record, Live, ClusterTime(2s + 1us), 1);
+  const std::vector<ShowEvent> events = derive_show_events(record);
+  Segment segment = cut_test_segments({get_stage(), 5})[0];
+  StageHistory(get_stage(), {events.begin(), events.end()}, &restored)
+      .correct_off_air_times(segment);
+  EXPECT_TRUE(segment.off_air_times.empty());
+}
+
 TEST(StageHistory, AppliesAHoldThatTheRecorderMissed) {
   Segment segment = cut_test_segments({get_stage(), 5})[0];
   make_history(make_record(Live, {{5500ms, Hold}})).correct_off_air_times(segment);
