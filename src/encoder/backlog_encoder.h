@@ -26,6 +26,7 @@ class BacklogEncoder {
   // Takes every layer of the stage. Returns false for one of the live pipeline.
   bool handle_layer(TimePoint now, const SharedLayer& layer);
   void handle_timeout(TimePoint now, bool is_overloaded);
+  bool is_active() const { return session_.has_value(); }
   TimePoint get_next_timeout() const { return session_ ? session_->timeout : no_timeout; }
 
  private:

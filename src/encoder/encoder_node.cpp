@@ -149,7 +149,8 @@ void EncoderNode::handle_timeout(TimePoint now) {
   }
   for (auto& [name, stage] : running_stages_) {
     if (now >= stage.rigs->get_next_timeout()) stage.rigs->handle_timeout(now);
-    stage.backlog->handle_timeout(now, stage.effort_controller.omits_layers());
+    stage.backlog->handle_timeout(now,
+                                  !stage.is_stopping && stage.effort_controller.omits_layers());
   }
 }
 
@@ -169,7 +170,8 @@ bool EncoderNode::accept_subscription(const PeerInfo&, const SubscribeRequest& r
     return true;
   }
   const auto is_spare = [&](const auto& entry) {
-    return !is_assigned(entry.first) && !entry.second.is_only_recording;
+    return !is_assigned(entry.first) && !entry.second.is_only_recording &&
+           !entry.second.is_stopping;
   };
   return std::cmp_less(std::ranges::count_if(running_stages_, is_spare),
                        options_.spare_stage_count);
@@ -224,7 +226,8 @@ void EncoderNode::update_stage(TimePoint now, const StageRecord& record) {
     stage.effort_controller.check_backlog(now, stage.rigs->get_socket_delay());
     stage.rigs->limit_images(now, stage.effort_controller.get_image_limits());
     stage.is_only_recording = now >= stage.stop_time && may_be_only_recorder(stage);
-    if (now >= stage.stop_time && !stage.is_only_recording) running_stages_.erase(match);
+    stage.is_stopping = now >= stage.stop_time && !stage.is_only_recording;
+    if (stage.is_stopping && !stage.backlog->is_active()) running_stages_.erase(match);
   }
   publisher_.set_missing_rigs(name, missing_rigs);
   publisher_.set_offers_all_layers(name, encodes_unrequested_layers());
@@ -241,10 +244,10 @@ void EncoderNode::start_stage(TimePoint now, const StageRecord& record) {
         spool_backlog(now, stage.record.name, std::move(contents));
       });
   const auto handle_frame = [this, &stage](TimePoint now, CapturedFrame frame) {
-    submit_frame(now, stage, std::move(frame));
+    if (!stage.is_stopping) submit_frame(now, stage, std::move(frame));
   };
   const auto handle_audio = [this, &stage](TimePoint now, AudioPacket packet) {
-    publish_audio(now, stage.record.name, std::move(packet));
+    if (!stage.is_stopping) publish_audio(now, stage.record.name, std::move(packet));
   };
   const auto handle_stage_state = [this, &stage](const StageStateVersion& state) {
     publisher_.merge_stage_state(stage.record.name, state);

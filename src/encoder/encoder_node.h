@@ -88,6 +88,7 @@ class EncoderNode : public ConnectionHandler, private BackbonePublisher::Listene
     std::unique_ptr<RigSubscriber> rigs;
     TimePoint stop_time;             // Advances while the stage is assigned or has subscribers.
     bool is_only_recording = false;  // It runs beyond stop_time, for the spool.
+    bool is_stopping = false;        // It only finishes the backlog.
     TimePoint idle_time = TimePoint::min();  // Advances with each frame.
     EncoderStageStatus status;               // Only the fields that describe frames.
   };
