@@ -68,9 +68,20 @@ MediaLossCounter::MediaLossCounter(ArchiveReader& reader, const ReplayRange& ran
     : range_(range), history_(history), includes_off_air_(includes_off_air) {
   const auto [stage, first_index, last_index] = range.get_intervals();
   next_segment_ = read_adjacent_segment(reader, history, {stage, last_index + 1});
-  if (first_index == 0) return;
-  if (const auto previous = read_adjacent_segment(reader, history, {stage, first_index - 1}))
-    add_segment(*previous);
+  const std::optional<Segment> previous_segment =
+      first_index == 0 ? std::nullopt
+                       : read_adjacent_segment(reader, history, {stage, first_index - 1});
+  if (previous_segment) add_segment(*previous_segment);
+  if (previous_segment && next_segment_) return;
+  // Frames were also due next to a gap of the same show.
+  const Result<std::vector<Show>> shows = reader.list_shows();
+  if (!shows) return;
+  for (const Show& show : *shows) {
+    if (show.stage != stage || !show.contains_interval(first_index)) continue;
+    if (!previous_segment && show.first_interval_index < first_index)
+      frames_.add_frame(get_interval_start(first_index - 1));
+    precedes_gap_ = !next_segment_ && show.last_interval_index > last_index;
+  }
 }
 
 void MediaLossCounter::add_segment(const Segment& segment) {
@@ -106,6 +117,7 @@ MediaLoss MediaLossCounter::compute_loss() {
     if (period.start_time > *last_frame_time_ && period.state != StageState::Live)
       frames_.add_frame(period.start_time);
   }
+  if (precedes_gap_) frames_.add_frame(range_.end_time + segment_duration);
   TimeSet missing_time;
   for (const MissingRun& run : frames_.list_missing_runs()) {
     const TimeSet times =

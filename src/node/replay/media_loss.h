@@ -45,6 +45,7 @@ class MediaLossCounter {
   const StageHistory& history_;
   bool includes_off_air_;
   std::optional<Segment> next_segment_;
+  bool precedes_gap_ = false;
   MissingFrameCounter frames_;
   std::vector<ClusterTime> omitted_frame_times_;
   std::optional<ClusterTime> last_frame_time_;

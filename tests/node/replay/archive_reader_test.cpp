@@ -258,6 +258,18 @@ TEST_F(ArchiveReaderTest, ALossAtTheEndOfTheSelectionCounts) {
   EXPECT_TRUE(export_show("show.vxc", false, {.from_s = 1}));
 }
 
+TEST_F(ArchiveReaderTest, ALossNextToAGapOutsideTheSelectionCounts) {
+  record_second();
+  record_second(2);
+  clock.advance_by(1s);
+  record_second(10, [](Segment& segment) {
+    segment.frames.erase(segment.frames.begin(), segment.frames.begin() + 7);
+  });
+  record_second();
+  EXPECT_EQ(export_show("show.vxc", true, {.duration_s = 2})->missing_frame_count, 8U);
+  EXPECT_EQ(export_show("show.vxc", true, {.from_s = 3})->missing_frame_count, 7U);
+}
+
 TEST_F(ArchiveReaderTest, ALossBeforeTheEndOfTheShowCounts) {
   record_second();
   record_second(2);
