@@ -10,8 +10,8 @@ Known W6, from the documents; and a lead suspected from reading by an independen
   show or before a hold, were not even counted.
 - **Second fix.** `MediaLossCounter` counts all of these for `export` and `verify`. It reads the adjacent seconds and the stage's history. An export fails
   if half of the frames of any one second are missing, which is the frame rate below which P5 counts as broken.
-- **Next to a gap.** A tester (a model) of that fix found that a selection next to a gap still hid its loss. The show's limits now bound it
-  (`ALossNextToAGapOutsideTheSelectionCounts`).
+- **Next to a gap (T13-3).** A tester (a model) of that fix found that a selection next to a gap still hid its loss. The show's limits now bound it
+  (`ALossNextToAGapOutsideTheSelectionCounts`). Sound that is missing there is still not counted.
 - **Rejected.** Failing on every missing frame. A busy encoder drops single frames, so `--allow-gaps` would become a habit that hides real gaps.
   Taking the frame rate from the stage's settings: they have no history, and a camera may be slower than its stage.
 - **Result.** On real processes, 12 of 12 healthy shows exported. After a pause of both encoders for 1.2 s, 6 of 6 exports failed; before, none did.

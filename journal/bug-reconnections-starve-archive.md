@@ -10,8 +10,12 @@ Known H1, H3 and H4; found by the [independent check](independent-check.md) and 
   that timed out before the handshake is never sent. `replay` starts with the nodes that answer.
 - **Cost.** Connections to a silent peer stay open 10 s longer.
 - **Results.** Real processes, one run each. The table has the spooled seconds from 5 to 50 s after a 16 s pause of etcd. With one
-  archive and one control node paused, two listings and an export took 0.5, 0.4 and 0.6 s. H4's load test was not repeated.
-- **Tests.** `HttpTest.LateResponseCostsNoNewHandshake`, `RequestThatTimesOutBeforeTheHandshakeIsNeverSent`.
+  archive and one control node paused, two listings and an export took 0.5, 0.4 and 0.6 s.
+- **H4 is still open.** `control_faults` on two cores beside two busy loops archived 0.23 to 0.97 of the frames in ten runs, and 0 to 0.84 in six beside five,
+  with no mismatch. Other work also used those cores. In four simultaneous runs, builds with and without supplements and backlogs archived 0.84 to 0.92
+  and 0.69 to 0.91. Whether the rest was never encoded or still in the spools was not examined, and no further fix was tried.
+- **Tests.** `HttpTest.LateResponseCostsNoNewHandshake`, `RequestThatTimesOutBeforeTheHandshakeIsNeverSent`, and for H3
+  `ArchiveReaderTest.AnExportSendsASilentNodeOnlyOneProbe`.
 
 | CPU limit, as a multiple of the usual use | Before | After |
 |---|---|---|

@@ -133,6 +133,12 @@ StageHistory::StageHistory(StageName stage, std::set<ShowEvent> events, const St
     if (changes.back().time == record->state_change_time &&
         !is_undated(changes, changes.size() - 1))
       periods.insert(make_period(changes.back(), ClusterTime::max()));
+    if (is_undated(changes, 0) && changes[0].state == StageState::Ended) {
+      const IntervalIndex first_index = get_interval_index(changes[0].time) + 1;
+      const IntervalIndex end_index =
+          get_interval_index(changes.size() > 1 ? changes[1].time : ClusterTime::max());
+      if (first_index < end_index) undated_ended_range_ = {stage_, first_index, end_index - 1};
+    }
   }
   std::set<ClusterTime> change_times = {ClusterTime()};
   for (const auto& [range, kind, period] : events) {
@@ -330,8 +336,9 @@ std::vector<IntervalRange> StageHistory::remove_off_air_intervals(
 
 std::vector<IntervalRange> StageHistory::remove_ended_intervals(
     const std::vector<IntervalRange>& ranges) const {
-  const CoverageIndex ended_intervals =
+  CoverageIndex ended_intervals =
       find_intervals([](StageState state) { return state == StageState::Ended; });
+  if (undated_ended_range_) ended_intervals.add_range(*undated_ended_range_);
   std::vector<IntervalRange> remaining_ranges;
   for (const IntervalRange& range : ranges)
     std::ranges::move(ended_intervals.list_gaps(range), std::back_inserter(remaining_ranges));

@@ -70,8 +70,10 @@ class StageHistory {
   std::vector<Period> periods_;                  // In order, without overlap.
   std::set<IntervalIndex> boundary_indexes_;     // No show continues into one of these intervals.
   std::vector<IntervalRange> estimated_starts_;  // In order.
-  std::vector<IntervalRange> excluded_ranges_;   // Deleted or idle.
-  bool has_resolved_starts_ = false;             // boundary_indexes_ includes them.
+  // After an end that an earlier release stored. It has no gaps, but corrects no marks.
+  std::optional<IntervalRange> undated_ended_range_;
+  std::vector<IntervalRange> excluded_ranges_;  // Deleted or idle.
+  bool has_resolved_starts_ = false;            // boundary_indexes_ includes them.
 };
 
 }  // namespace voxcast

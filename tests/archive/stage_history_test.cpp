@@ -296,6 +296,14 @@ TEST(StageHistory, AnEstimatedLiveClosesTheEndedPeriodOfARestoredRecord) {
   EXPECT_TRUE(segment.off_air_times.empty());
 }
 
+TEST(StageHistory, TheTimeAfterAnEndOnAnEarlierReleaseIsNoGap) {
+  StageRecord record{.name = get_stage(), .state = Ended, .state_change_time = ClusterTime(4500ms)};
+  EXPECT_TRUE(make_history(record).remove_ended_intervals({make_range(6, 69)}).empty());
+  record_state_change(record, Live, ClusterTime(60s));
+  EXPECT_TRUE(make_history(record).remove_ended_intervals({make_range(6, 69)}) ==
+              Ranges{make_range(60, 69)});
+}
+
 TEST(StageHistory, AppliesAHoldThatTheRecorderMissed) {
   Segment segment = cut_test_segments({get_stage(), 5})[0];
   make_history(make_record(Live, {{5500ms, Hold}})).correct_off_air_times(segment);
