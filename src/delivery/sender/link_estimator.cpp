@@ -59,6 +59,11 @@ void LinkEstimator::update_state(Duration round_trip_time, std::uint32_t packet_
   state_.round_trip_time = round_trip_time;
   state_.min_round_trip_time = min_round_trip_time_ =
       std::min(min_round_trip_time_, round_trip_time);
+  // No queue is longer than the round trip through it, so the receiver's clock has stepped.
+  if (state_.last_delay > round_trip_time + max_feedback_delay) {
+    const Duration delay = round_trip_time - min_round_trip_time_;
+    min_transit_time_ += std::exchange(state_.last_delay, delay) - delay;
+  }
   const std::uint64_t first_index = find_window_start(standing_window);
   state_.standing_delay = find_min_delay(first_index);
   state_.persistent_delay =

@@ -55,12 +55,15 @@ class SharedLinkTest : public testing::Test {
   void deliver_feedback(Stream& stream) const {
     auto& packets = stream.packets_in_flight;
     const std::size_t initial_count = packets.size();
+    Duration round_trip_time{};
     for (; !packets.empty() && TimePoint(Duration(packets[0].receive_time_us)) + 40ms <= now;
          packets.pop_front()) {
       stream.link.add_packet(packets[0]);
+      round_trip_time =
+          TimePoint(Duration(packets[0].receive_time_us)) + 40ms - packets[0].send_time;
     }
     if (packets.size() == initial_count) return;
-    stream.link.update_state(40ms, 0);
+    stream.link.update_state(round_trip_time, 0);
     stream.budget.update_rate(now, stream.link.get_state(), {stream.budget.get_rate()});
   }
 
