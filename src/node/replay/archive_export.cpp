@@ -32,6 +32,16 @@ bool is_near_off_air_media(const Segment& segment, ClusterTime time) {
   return next != segment.off_air_times.end() && *next <= time + max_distance;
 }
 
+// For the last capture of segment if is_end, and otherwise for the first.
+bool is_edge_off_air(const Segment& segment, bool is_end) {
+  std::vector<ClusterTime> times;
+  std::ranges::transform(segment.frames, std::back_inserter(times), get_capture_time);
+  std::ranges::transform(segment.audio_packets, std::back_inserter(times),
+                         &AudioPacket::capture_time);
+  return !times.empty() &&
+         segment.is_off_air(is_end ? std::ranges::max(times) : std::ranges::min(times));
+}
+
 class Exporter {
  public:
   Exporter(ArchiveReader& reader, const ReplayRange& range, const ExportOptions& options,
@@ -58,9 +68,7 @@ class Exporter {
       const auto segment = reader_.find_segment(id);
       VOXCAST_RETURN_IF_ERROR(segment);
       off_air_side_count +=
-          *segment &&
-          is_near_off_air_media(**segment, get_interval_start(std::max(id.key.interval_index,
-                                                                       gap.first_interval_index)));
+          *segment && is_edge_off_air(**segment, id.key.interval_index < gap.first_interval_index);
       return {};
     });
     if (!status && status.error().code != ErrorCode::NotFound) return status.error();

@@ -16,6 +16,7 @@
 #include "node/replay/archive_verifier.h"
 #include "node/replay/rebroadcast.h"
 #include "node/replay/staging_directory.h"
+#include "support/expected_failure.h"
 
 namespace voxcast::testing_services {
 namespace {
@@ -268,6 +269,35 @@ TEST_F(ArchiveReaderTest, ALossNextToAGapOutsideTheSelectionCounts) {
   record_second();
   EXPECT_EQ(export_show("show.vxc", true, {.duration_s = 2})->missing_frame_count, 8U);
   EXPECT_EQ(export_show("show.vxc", true, {.from_s = 3})->missing_frame_count, 7U);
+}
+
+class RehearsalOutageTest : public ArchiveReaderTest {
+ protected:
+  // The stage's history is unknown. An outage starts at 0.4 s, and only second 3 is on air.
+  void record_show() {
+    const auto mark_off_air = [](Segment& segment) {
+      segment.audio_packets.resize(5 * segment.frames.size());
+      for (const AudioPacket& packet : segment.audio_packets)
+        segment.off_air_times.push_back(packet.capture_time);
+    };
+    membership.stages[0].state = StageState::Rehearsal;
+    record_second(4, mark_off_air);
+    clock.advance_by(1s);
+    record_second(10, mark_off_air);
+    record_second();
+  }
+};
+
+TEST_F(RehearsalOutageTest, DoesNotFailTheExport) {
+  record_show();
+  EXPECT_TRUE(export_show("show.vxc", false));
+}
+
+TEST_F(RehearsalOutageTest, AddsNoSilenceToAWavFile) {
+  record_show();
+  ASSERT_TRUE(export_show("show.wav", true));
+  const std::uintmax_t size = std::filesystem::file_size(directory.get_path() / "show.wav");
+  VOXCAST_EXPECT_FAILURE("T13-5", [&] { EXPECT_LT(size, 200'000U); });  // One second has 192,000.
 }
 
 TEST_F(ArchiveReaderTest, ALossBeforeTheEndOfTheShowCounts) {
