@@ -19,7 +19,7 @@ and drops the bias as shorter round trips arrive. It still follows the source's 
 source is nearer despite the delay takes that better estimate. A relay or archive node also trusts another region, since its whole region may be wrong; it stamps no images.
 [P2 holds](bug-rise-on-another-path.md) in each case.
 
-**A delay that becomes one-way.** An independent tester (a model) of that fix delayed both directions during the change of source, and then restored one. The bias had been
+**A delay that becomes one-way** (T12-1). An independent tester (a model) of that fix delayed both directions during the change of source, and then restored one. The bias had been
 estimated once, as zero, so the clock moved. It is now estimated again whenever the shortest round trip falls, or the delay changes direction; `DelayThatBecomesOneWayAfterALossOfTheSourceMovesNoClock`.
 
 **Tests.** In `TimebaseTest`, `LastingDelayOfANodeWithSeveralSourcesMovesNoClock`, `LossOfTheSourceDuringADelayMovesNoClock`,

@@ -8,6 +8,7 @@
 #include "relay/relay_node.h"
 #include "relay/test_viewer.h"
 #include "rig/rig_server.h"
+#include "support/expected_failure.h"
 
 namespace voxcast {
 namespace {
@@ -247,6 +248,19 @@ TEST_F(ClockErrorTest, ViewerLeavesARelayWhoseBoundLeavesNoTime) {
   measure_ages(3s);
   EXPECT_EQ(client->get_relay_name(), "relay-1");
   EXPECT_GE(measure_ages(2s).size(), 59U);
+}
+
+TEST_F(ClockErrorTest, ViewerWithASlowUplinkOutlastsRestartsOfItsRelayAndEncoder) {
+  start_cluster(1, 1);
+  ASSERT_GT(measure_ages(3s).size(), 60U);
+  extra_delays[{"viewer", "relay-0"}] = 400ms;
+  restart_node("relay-0");
+  measure_ages(15s);
+  ASSERT_GE(measure_ages(2s).size(), 30U);
+  restart_node("encoder-0");
+  EXPECT_LE(measure_max_age_ms(4s), max_age_ms);
+  const std::size_t frame_count = measure_ages(2s).size();
+  VOXCAST_EXPECT_FAILURE("T12-2", [&] { EXPECT_GE(frame_count, 30U); });
 }
 
 // The viewer's downlink makes every frame late, and hides a smaller change of the rig's clock.
