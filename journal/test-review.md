@@ -1,9 +1,37 @@
 # Review of changed tests
 
 By an independent reviewer (a model), who wrote none of the changes. The question for each was whether the replacement is as strict
-as the old test. The reviewer's own restorations have had no second review. Figures are simulated unless stated.
+as the old test. A second reviewer wrote the first section, and its restorations have had no further review. Figures are simulated unless stated.
 
-## Changes since d0219de
+## Changes since d261dba
+
+The verdicts come from reading the changes. Only the restorations were run, without mutations.
+
+| Test | Change | Verdict |
+|---|---|---|
+| `SlowSharedLinksAreNoWorseThanTheBaseline` | The churn's bad seconds are an expected failure (CHURN-1) | **Still weaker:** the comparison passed on d261dba and now fails, at 2.5%. The change excused any value, so a cap of 3% was added |
+| `ClockErrorTest`'s network | A shorter delay no longer reorders a rig's messages | Right for TCP, but easier; **restored** for every test but the new `RandomClockFaultTest`. With reordering, 5 of its author's 3,000 seeds failed, and four were not traced |
+| `recovery_max_ms` | Excludes a later outage of all relays or encoders | Looser, and accepted: no recovery is possible then, and the times before and after it add up. `sweep_5480` passes for this reason, not through a fix |
+| `KnownSeeds` | Eight runs must now pass; two new seeds are expected failures | Stricter. Several pass only by timing, and seed 2018 of `sold_out_starved_failover` is a new failure |
+| `DisplayGateTest`, `FrameExchangeTest` | Deadlines are 14 ms later | As strict: the 14 ms moved from the gate's margin into the clock bound, and the limit on true ages is unchanged |
+| `ViewerClockTest`'s steps, `CaptureOffsetBoundTest` | Deleted with their interfaces | `ClockChangeTest` checks steps, lost reports, new connections and other relays on true ages. **Still weaker:** no test requires a bound within 20 ms after a step, and only random faults step a standby |
+| `DistantStandbyWidensNoBoundOfAnOldViewer` | A negative bound, not one under 10 ms | Stricter |
+| `ACutOffPrimaryLosesNoLayer…` (L5) | The report and its supplement have every layer | **Still weaker:** the old expected failure required them in the report. The default export lacks them |
+| `AnEstimatedStartIsAfterAGap…` (ARCHIVE-26) | The change has a correct wall time; both shows are compared | A stricter assertion on an **easier input** |
+| `AdmitsNoViewerBeforeItHasTheCurrentList` (S1) | Replaced by `ARelayWithAnOldDiskSendsARevokedTicketNoFrame` | Stricter on frames, with loss and a full list. **Still weaker** on admission, which precedes the denial, and behind a publisher of 0.1.0 |
+| `ACertificateAllowsOnlyItsOwnRecord` | An archive node gets 403 only after `finish_restore` | **Still weaker,** as is the product since OPERATOR-4. It is part of S6, whose expected failure uses only an encoder's key |
+| `RevocationEndsSessionsAndTokens…` | Moved; the revocation is signed | The same assertions. Relays no longer accept an unsigned one from each other (S9) |
+| `test_etcd_tolerates_a_failure_after_two_peer_addresses…` | No expected failure; waits for three ready nodes, not one | Stricter, but a failure before all are ready is not covered |
+| `test_a_lone_control_node_takes_no_change…` | Ends at the node's refusal, not after 30 s | As strict until then, and checks the reason |
+| `SlowQueueDoesNotUseUpTheHandshakeTimeout` | The hello is sent as the work starts | As strict: the same thread reads it only after the work |
+| `SkipsFramesEvenlyOnlyForTheRelaysAllowance`; `SharedLinkTest` | The bytes sent, not 0; the measured round trip, not 40 ms | As strict: the same assertions on consistent inputs |
+| `FollowsAChangeOfTheFrameRate`; tests of T5-6, W6, FILE-TRAVEL and LIVE-13, -14, -15 and -17 | Two runs of 3; no expected failures | Stricter |
+| Other fixtures and extracted helpers | No changed assertion | As strict |
+| The first reviewer's restorations (699b74d) | More criteria, lower limits, older baseline rows | Stricter. The restored `viewers_far_from_relays` row has fewer bad seconds, but 14% failed runs, not 10% |
+| `TimebaseTest`'s `rig_count` | Defaults to the earlier 3 | As strict |
+| `FindsARelayThatNeedsASecondToSubscribe` | An outage of 1,350 ms, not 1,400 | Weaker; **restored.** Both now pass |
+
+## Changes from d0219de to d261dba
 
 | Test | Change | Verdict |
 |---|---|---|

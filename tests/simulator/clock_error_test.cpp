@@ -41,7 +41,7 @@ class ClockErrorTest : public testing::Test {
   ClockErrorTest() {
     network.get_delay = [this](const NodeRecord& source, const NodeRecord& destination) {
       const Duration delay = 1ms + extra_delays[{source.name, destination.name}];
-      if (source.role != Role::Rig) return delay;
+      if (source.role != Role::Rig || !preserves_rig_message_order) return delay;
       // A rig sends over TCP, so a shorter delay reorders nothing.
       Duration& arrival_time = arrival_times_[{source.name, destination.name}];
       arrival_time = std::max(arrival_time, network.get_time() + delay);
@@ -117,6 +117,7 @@ class ClockErrorTest : public testing::Test {
   Membership membership{.stages = {{.name = "main"}}};
   std::map<std::pair<NodeName, NodeName>, Duration> extra_delays;  // By source and destination.
   std::map<NodeName, double> clock_drifts_ppm;
+  bool preserves_rig_message_order = false;
   int capture_count = 0;  // Of all encoders.
 
  private:
@@ -333,6 +334,7 @@ TEST_F(ClockChangeTest, RigRestartBeforeAChangeOfRelayDisplaysNoLateFrame) {
 class RandomClockFaultTest : public ClockErrorTest, public testing::WithParamInterface<int> {};
 
 TEST_P(RandomClockFaultTest, DisplaysNoLateFrame) {
+  preserves_rig_message_order = true;
   Random random(GetParam());
   const std::vector<NodeName> names = {"rig-0",     "relay-0",   "relay-1",
                                        "encoder-0", "encoder-1", "viewer"};

@@ -63,6 +63,7 @@ Duration measure_late_source_delay(Duration outage_duration, bool is_idle) {
 TEST_P(SourceSearchTest, FindsARelayThatNeedsASecondToSubscribe) {
   // The search starts after 350 ms. With the detection and the outage, the limit is the 2 s of P3.
   EXPECT_LE(to_milliseconds(measure_late_source_delay(1350ms, GetParam())), 310);
+  EXPECT_LE(to_milliseconds(measure_late_source_delay(1400ms, GetParam())), 310);
 }
 
 TEST_P(SourceSearchTest, FindsARelayThatRegainsItsSourceAfterTheSearch) {
