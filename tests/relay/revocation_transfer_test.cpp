@@ -117,6 +117,7 @@ TEST_F(RevocationTransferTest, RelaysThatStartTogetherDoNotTrustEachOthersOldLis
     EXPECT_EQ(viewer->denial_cause, JoinResult::TicketRevoked);
   }
   for (const NodeRecord& node : relay_records) EXPECT_TRUE(is_playing(add_viewer(node.name)));
+  drop_messages({});
 }
 
 TEST_F(RevocationTransferTest, ARunningRelayFollowsItsPublishersList) {
@@ -179,6 +180,7 @@ TEST_F(RevocationTransferTest, ARelayWithALongerListReadsItsPublishersListOnce) 
   network.run_for(5s);
   EXPECT_TRUE(is_playing(viewer));
   EXPECT_EQ(page_count, 2U);
+  drop_messages({});
 }
 
 TEST_F(RevocationTransferTest, ForwardsTheMediaOfAPublisherThatIgnoresRequests) {
@@ -216,6 +218,7 @@ TEST_F(RevocationTransferTest, AViewerCannotReadTheList) {
   }
   network.run_for(100ms);
   EXPECT_EQ(answered_roles, std::set{Role::Relay});
+  drop_messages({});
 }
 
 TEST_F(RevocationTransferTest, RevocationEndsSessionsAndTokensEvenOnARelayWithAStaleMembership) {
