@@ -25,6 +25,9 @@ class OverflowPolicy {
   };
 
   std::optional<DelaySample> steady_start_;  // Since then, the queue has only grown slowly.
+  std::optional<TimePoint> poll_time_;
+  double share_ = 0, peak_share_ = 0;  // Of the link's capacity.
+  Duration peak_max_delay_{};
   TimePoint next_burst_time_ = TimePoint::min();
   Duration burst_interval_ = min_burst_interval;
   Duration burst_delay_{};  // The standing_delay at the last burst.
