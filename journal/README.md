@@ -109,18 +109,28 @@ from when they were measured; the current ones are in [docs/performance](../docs
 | [bug-backbone-queue](bug-backbone-queue.md) | LIVE-10: the backbone's own queue made the base layer too old |
 | [bug-blackout-without-alarm](bug-blackout-without-alarm.md) | No alarm during a blackout |
 | [bug-browser-clock-origin](bug-browser-clock-origin.md) | A browser showed nothing after its wall clock stepped back |
+| [bug-camera-rate-tie](bug-camera-rate-tie.md) | Cameras at 1.5 or 2.5 times the stage's rate gave double images (T8-4) |
+| [bug-camera-stall-selects-encoder](bug-camera-stall-selects-encoder.md) | T8-7: a camera's stalls kept a relay on the encoder that lacked it |
 | [bug-capacity-units](bug-capacity-units.md) | LIVE-8: relay restarts oversold a stage with a small cap |
 | [bug-certificate-lifecycle](bug-certificate-lifecycle.md) | Certificates and keys were lost or misreported (ACCESS-4, 9, 12, OPERATOR-9, 14, 26) |
+| [bug-command-equals-configuration](bug-command-equals-configuration.md) | Commands that matched the configuration were undone after a loss of etcd (T13-2) |
 | [bug-command-without-cluster-time](bug-command-without-cluster-time.md) | A stage command while no node ran split a show (ARCHIVE-26) |
+| [bug-control-node-behind-nat](bug-control-node-behind-nat.md) | A restarted control node behind NAT never became ready (T10-3) |
+| [bug-dashboard-loses-go-live](bug-dashboard-loses-go-live.md) | The dashboard lost a Go live that followed its own Hold (T10-5) |
+| [bug-dashboard-refuses-hold](bug-dashboard-refuses-hold.md) | The dashboard refused a Hold after its own Go live (T8-1) |
 | [bug-deletion-races](bug-deletion-races.md) | A deleted second was reported, and a deletion was not durable |
 | [bug-descriptor-exhaustion](bug-descriptor-exhaustion.md) | Web connections could use all descriptors of a relay |
+| [bug-download-queue](bug-download-queue.md) | A download kept its queue beyond the deadline |
 | [bug-egress-collapse](bug-egress-collapse.md) | LIVE-4: heavy random loss left relays at 10 fps long afterwards |
 | [bug-empty-relay-full](bug-empty-relay-full.md) | W7: an empty relay answers `Full` after many sessions expired |
 | [bug-empty-tombstone](bug-empty-tombstone.md) | An old backup restored a deleted show |
 | [bug-encoder-without-rigs](bug-encoder-without-rigs.md) | An encoder that had lost most rigs stayed primary (RIGS-1) |
 | [bug-entries-without-copies](bug-entries-without-copies.md) | Nodes never caught up after a restore |
 | [bug-estimated-change-time](bug-estimated-change-time.md) | Stage changes with an estimated time rewrote the history (T5-1, T5-2, T5-3) |
+| [bug-estimated-live-state](bug-estimated-live-state.md) | Errors after commands while no node had the cluster time (T9-5, T9-6, T9-8) |
+| [bug-estimated-show-start](bug-estimated-show-start.md) | A show that started while no node ran had wrong limits (ARCHIVE-26, T9-2, T9-4, T9-9) |
 | [bug-etcd-membership](bug-etcd-membership.md) | Control nodes lost their quorum or formed another (ARCHIVE-13, 17, OPERATOR-11, 12, 23) |
+| [bug-exit-with-full-log](bug-exit-with-full-log.md) | A node with a full log pipe did not exit |
 | [bug-expired-relay-hides-partition](bug-expired-relay-hides-partition.md) | A hold exited 0 while a cut-off venue stayed on air |
 | [bug-export-missing-media](bug-export-missing-media.md) | An export hid missing pictures, and shifted the sound |
 | [bug-failing-simulated-runs](bug-failing-simulated-runs.md) | Simulated runs that failed P3 or P5 |
@@ -129,6 +139,7 @@ from when they were measured; the current ones are in [docs/performance](../docs
 | [bug-false-caught-up](bug-false-caught-up.md) | A node said that it had caught up |
 | [bug-false-degraded-alarm](bug-false-degraded-alarm.md) | An etcd outage blamed the archive disks |
 | [bug-false-no-frames-alarm](bug-false-no-frames-alarm.md) | "Live without frames" while viewers played |
+| [bug-fast-camera-drops](bug-fast-camera-drops.md) | One fast camera that dropped images disturbed the others (T10-1) |
 | [bug-fast-camera](bug-fast-camera.md) | A camera faster than its stage gave an irregular frame rate |
 | [bug-filtered-recording](bug-filtered-recording.md) | PLY recordings were filtered over time |
 | [bug-final-partial-second](bug-final-partial-second.md) | A partial second became final |
@@ -138,6 +149,7 @@ from when they were measured; the current ones are in [docs/performance](../docs
 | [bug-hidden-archive-lag](bug-hidden-archive-lag.md) | No lag while nothing was recorded |
 | [bug-hidden-clock-step](bug-hidden-clock-step.md) | A slow downlink hid a step of the cluster's time |
 | [bug-hidden-on-air-gap](bug-hidden-on-air-gap.md) | An export hid a missing on-air period |
+| [bug-hidden-tab-clock](bug-hidden-tab-clock.md) | A hidden tab showed no frame after two steps of the wall clock (T8-3) |
 | [bug-hidden-test-failures](bug-hidden-test-failures.md) | Tests hid failing scenarios and skipped upgrades (known X1, X2, X3, X13) |
 | [bug-hold-exported](bug-hold-exported.md) | A confirmed hold was exported as on air |
 | [bug-hold-on-full-disk](bug-hold-on-full-disk.md) | A hold on a full disk was never saved (OPERATOR-25) |
@@ -145,34 +157,54 @@ from when they were measured; the current ones are in [docs/performance](../docs
 | [bug-idle-side-freeze](bug-idle-side-freeze.md) | LIVE-1: viewers stayed frozen beside an encoder without rigs |
 | [bug-ignored-spool-log](bug-ignored-spool-log.md) | A restart on a stalled disk ignored the earlier log |
 | [bug-incomplete-backup-export](bug-incomplete-backup-export.md) | An incomplete backup could not be exported |
+| [bug-initial-state-outranks-hold](bug-initial-state-outranks-hold.md) | After a loss of etcd, `stage add` put a held stage on air (T13-1) |
+| [bug-interrupted-source-search](bug-interrupted-source-search.md) | The search for frames lost time, or its handshakes |
 | [bug-lasting-delay](bug-lasting-delay.md) | A lasting delay moved a running node's clock |
+| [bug-late-admission-enters-next-show](bug-late-admission-enters-next-show.md) | A ticket admitted after the venue stopped enters the next show (T11-2, open) |
 | [bug-layer-limit-reference](bug-layer-limit-reference.md) | `decode --layers` failed on a valid file (FILE-2) |
 | [bug-lens-wraparound](bug-lens-wraparound.md) | A distorted lens folded other objects over the performer |
-| [bug-limits-without-etcd](bug-limits-without-etcd.md) | Limits of a show that continues without etcd (S1, S2, S6, S7, S9, W5, L7) |
+| [bug-limits-without-etcd](bug-limits-without-etcd.md) | Limits of a show that continues without etcd (S2, S7, S9, W5, L7) |
 | [bug-lone-commit-record](bug-lone-commit-record.md) | A lone commit record replaced reported frames |
+| [bug-lone-control-node](bug-lone-control-node.md) | A lone control node confirmed changes while the others were down (OPERATOR-23) |
 | [bug-long-outage-split](bug-long-outage-split.md) | A long pending backfill split a show |
+| [bug-longer-route-slows-search](bug-longer-route-slows-search.md) | A longer route slows the search for frames (T14-3, open) |
+| [bug-lost-admission](bug-lost-admission.md) | A viewer whose admission was lost was refused after a crash |
 | [bug-lost-output](bug-lost-output.md) | Commands succeeded although their output was lost (OPERATOR-27) |
 | [bug-lost-uplink](bug-lost-uplink.md) | Media stopped after 6 s without an uplink |
 | [bug-low-frame-rates](bug-low-frame-rates.md) | Stages at 1 or 2 fps had only the base layer |
 | [bug-map-coordinates](bug-map-coordinates.md) | Map coordinates were rounded or lost their offset |
+| [bug-member-never-rejoins](bug-member-never-rejoins.md) | Resumed etcd members never joined a quorum that they could not reach (T10-4) |
+| [bug-membership-outgrows-reserve](bug-membership-outgrows-reserve.md) | A full disk loses holds once the membership outgrows its reserve (T11-4, open) |
 | [bug-merged-shows](bug-merged-shows.md) | Two shows merged while the archive was down |
 | [bug-misread-files](bug-misread-files.md) | Four kinds of file were misread, and killed writers left files |
+| [bug-mixed-camera-rates](bug-mixed-camera-rates.md) | A 30 fps camera among 60 fps ones was unsynchronized (T8-5) |
 | [bug-moved-camera-background](bug-moved-camera-background.md) | A moved camera's background removed the performer's legs |
+| [bug-moves-to-failed-egress](bug-moves-to-failed-egress.md) | Viewers kept moving to a relay whose egress had failed |
+| [bug-negative-frame-numbers](bug-negative-frame-numbers.md) | Negative frame numbers were encoded in reverse |
+| [bug-new-stream-loses-bound](bug-new-stream-loses-bound.md) | A new stream loses a viewer's bound |
 | [bug-no-capacity-alarm](bug-no-capacity-alarm.md) | No alarm while every viewer was refused |
 | [bug-no-encoder-no-recording](bug-no-encoder-no-recording.md) | Nothing is recorded without an encoder |
 | [bug-non-holder-report](bug-non-holder-report.md) | A backfilled second reached no report feed |
 | [bug-occupied-route](bug-occupied-route.md) | A node could occupy another's route at a control node (S8) |
 | [bug-off-air-sound](bug-off-air-sound.md) | Sound from a hold played after it |
-| [bug-old-viewer-distant-standby](bug-old-viewer-distant-standby.md) | A distant standby costs a viewer of 0.1.0 frames |
+| [bug-old-relay-rejects-config](bug-old-relay-rejects-config.md) | Enrolled relays of 0.1.0 could not start after the control nodes' upgrade (T9-1) |
+| [bug-old-viewer-distant-standby](bug-old-viewer-distant-standby.md) | A distant standby cost a viewer of 0.1.0 frames |
 | [bug-one-way-delay](bug-one-way-delay.md) | A one-way delay made late frames look young |
+| [bug-open-recoveries](bug-open-recoveries.md) | T1 to T11 and LIVE-1: recoveries that still exceed 2 s |
 | [bug-outdated-dashboard](bug-outdated-dashboard.md) | Outdated messages and figures, and a false alarm (DASHBOARD-2, 3, 9) |
 | [bug-output-replaces-frame](bug-output-replaces-frame.md) | `encode -o frames/*.ply` destroyed the first frame (FILE-14) |
 | [bug-overwritten-frames](bug-overwritten-frames.md) | At 90 or 120 fps, a native viewer overwrote each frame before it was due |
 | [bug-overwritten-stage-state](bug-overwritten-stage-state.md) | Stage commands overwrote each other (ACCESS-1, ACCESS-2, DASHBOARD-1, DASHBOARD-4, OPERATOR-19) |
+| [bug-padding-on-shared-link](bug-padding-on-shared-link.md) | Padding bursts added up on a shared link (T15-1) |
 | [bug-page-rewrites-new-link](bug-page-rewrites-new-link.md) | A playing page wrote its stage into a newly opened link |
-| [bug-partition-oversells](bug-partition-oversells.md) | One network cut oversold a sold-out show |
+| [bug-parity-starves-relay](bug-parity-starves-relay.md) | Parity kept starved relays saturated |
+| [bug-partition-oversells](bug-partition-oversells.md) | One network cut oversold a sold-out show (LIVE-13, LIVE-17) |
+| [bug-pcm-backlog-at-start](bug-pcm-backlog-at-start.md) | A PCM feed stayed late after its rig restarted (T10-2) |
 | [bug-pcm-backlog](bug-pcm-backlog.md) | A stalled PCM writer left the sound seconds late |
+| [bug-pcm-moderately-fast-writer](bug-pcm-moderately-fast-writer.md) | A PCM writer at twice real time lost a third of its sound (T8-6) |
 | [bug-pcm-partial-frame](bug-pcm-partial-frame.md) | A cut PCM writer turned the sound into noise |
+| [bug-pcm-slow-link](bug-pcm-slow-link.md) | A PCM feed that slowed down stayed seconds late (T8-2) |
+| [bug-peer-address-at-restart](bug-peer-address-at-restart.md) | A member that resumed kept its old peer address (OPERATOR-12) |
 | [bug-placeholder-points](bug-placeholder-points.md) | Invalid pixels shrank a recording |
 | [bug-queued-handshakes](bug-queued-handshakes.md) | Queued TLS handshakes timed out |
 | [bug-readded-stage-stays-ended](bug-readded-stage-stays-ended.md) | ACCESS-5: viewers stayed `ended` after their stage was added again |
@@ -180,22 +212,32 @@ from when they were measured; the current ones are in [docs/performance](../docs
 | [bug-rebroadcast-sound](bug-rebroadcast-sound.md) | A rebroadcast skipped sound without frames |
 | [bug-rebuilt-etcd](bug-rebuilt-etcd.md) | A rebuilt etcd forgot or revived records (OPERATOR-3, 4, 5, 8, 20, 21, ARCHIVE-12, 18, ACCESS-13) |
 | [bug-reconnections-starve-archive](bug-reconnections-starve-archive.md) | Reconnections took all of the archive's CPU time |
-| [bug-recording-after-end](bug-recording-after-end.md) | A restarted encoder adds a false gap to a finished show (T5-6, open) |
+| [bug-recording-after-end](bug-recording-after-end.md) | A restarted encoder adds a false gap to a finished show (T5-6) |
+| [bug-recovery-counts-total-outage](bug-recovery-counts-total-outage.md) | T11: the recovery metric counted a pause of all relays |
 | [bug-refused-switch-evicts](bug-refused-switch-evicts.md) | LIVE-5, CLIENT-3, PAGE-6: a refused stage switch stopped the current stage |
 | [bug-rehearsal-adds-gap](bug-rehearsal-adds-gap.md) | A rehearsal added a gap to the previous show |
+| [bug-rehearsal-outage-fails-export](bug-rehearsal-outage-fails-export.md) | An outage in a rehearsal failed the export (T13-5) |
 | [bug-rejoining-client-hides-viewers](bug-rejoining-client-hides-viewers.md) | ACCESS-14: a client that kept rejoining let others share its seat |
 | [bug-reload-loses-stage](bug-reload-loses-stage.md) | ACCESS-11, PAGE-1: a reload changed the stage and ejected the viewer |
+| [bug-removed-default-stage](bug-removed-default-stage.md) | A reload was denied after the default stage was removed (T8-8) |
 | [bug-removed-last-holders](bug-removed-last-holders.md) | Removing every holder hid the loss |
 | [bug-repeated-end](bug-repeated-end.md) | A repeated `stage ended` added a gap to the finished show (T5-5) |
 | [bug-replay-membership](bug-replay-membership.md) | Replay ignored registered archive nodes |
 | [bug-replay-small-errors](bug-replay-small-errors.md) | Wrong answers of verify and export |
+| [bug-restart-clears-spool-alarm](bug-restart-clears-spool-alarm.md) | An encoder's restart cleared `SpoolFilling` (T9-10) |
+| [bug-restarted-rig-disagrees](bug-restarted-rig-disagrees.md) | A rig that restarts during a one-way delay disagrees with the others (T15-3, open) |
+| [bug-returning-relay](bug-returning-relay.md) | A relay that returns during a partition is found late (T14-1, open) |
 | [bug-reused-address](bug-reused-address.md) | One machine counted as two nodes |
+| [bug-revocation-transfer-restarts](bug-revocation-transfer-restarts.md) | A relay sent nothing while a long revocation list kept changing (T11-3) |
+| [bug-rig-route-change](bug-rig-route-change.md) | A longer route from a rig was taken for an encoder's backlog |
 | [bug-rise-on-another-path](bug-rise-on-another-path.md) | A change of path lost a rise of the rigs' clocks |
 | [bug-search-drops-starting-relay](bug-search-drops-starting-relay.md) | The search closed the only relay that would get frames (LIVE-14) |
 | [bug-search-fills-narrow-uplink](bug-search-fills-narrow-uplink.md) | Seed 771619: a search for relays filled the viewer's uplink |
 | [bug-seat-sharing-limits](bug-seat-sharing-limits.md) | S4: a partition or a modified client lets viewers share a seat |
 | [bug-second-timebase](bug-second-timebase.md) | Nodes that were cut off started a second timebase |
 | [bug-sequence-scan](bug-sequence-scan.md) | Pipes hung `encode`, and the first frame decided the color range |
+| [bug-shallow-egress-buffer](bug-shallow-egress-buffer.md) | A shallow buffer held a relay at 10 frames a second |
+| [bug-shared-link-churn](bug-shared-link-churn.md) | Bad seconds on a slow shared link with churn |
 | [bug-shared-ticket-sleepers](bug-shared-ticket-sleepers.md) | LIVE-9: suspended viewers of a multi-seat ticket were evicted |
 | [bug-small-frame-psnr](bug-small-frame-psnr.md) | Some frames missed 38 dB |
 | [bug-small-mtu-stays-on-udp](bug-small-mtu-stays-on-udp.md) | LIVE-12: a viewer stayed on UDP where only long datagrams were dropped |
@@ -203,26 +245,40 @@ from when they were measured; the current ones are in [docs/performance](../docs
 | [bug-stale-clock-error](bug-stale-clock-error.md) | A new reference kept its clock error for good |
 | [bug-stale-directory](bug-stale-directory.md) | A viewer kept stale lists of relays and stages after a failover |
 | [bug-stale-relay-denies-viewer](bug-stale-relay-denies-viewer.md) | ACCESS-6, LIVE-11: one stale relay denied a paying viewer |
+| [bug-stale-revocation-list](bug-stale-revocation-list.md) | A relay with an old disk played a revoked ticket (S1, part of S9) |
 | [bug-stalled-log](bug-stalled-log.md) | A full log pipe stopped a node (OPERATOR-28) |
 | [bug-stalled-search](bug-stalled-search.md) | LIVE-2: a stalled viewer closed each further relay before asking it |
+| [bug-standby-handshakes-fill-uplink](bug-standby-handshakes-fill-uplink.md) | Handshakes with paused relays filled a slow uplink |
+| [bug-starved-decode-thread](bug-starved-decode-thread.md) | A starved decode thread kept its detail and lost most frames (T7-4) |
 | [bug-stuck-calibration](bug-stuck-calibration.md) | Calibration stopped for good, or ran away |
+| [bug-superseded-primary](bug-superseded-primary.md) | A viewer's abandoned request ended its own stream |
 | [bug-surround-downmix](bug-surround-downmix.md) | Surround channels reached the wrong ear |
+| [bug-suspected-p1-mismatches](bug-suspected-p1-mismatches.md) | Suspected P1 mismatches did not reproduce |
 | [bug-switch-back-evicts](bug-switch-back-evicts.md) | A return to the admitted stage was refused as `Full` |
 | [bug-switches-evade-seat-limit](bug-switches-evade-seat-limit.md) | ACCESS-7, PAGE-2: stage switches evaded the seat limit |
 | [bug-timebase-repeats](bug-timebase-repeats.md) | Two quick restarts stepped the timebase back |
+| [bug-travelling-sequence](bug-travelling-sequence.md) | `encode` refused a sequence that travels kilometers (FILE-TRAVEL) |
+| [bug-trial-releases-capacity](bug-trial-releases-capacity.md) | A lost trial resells a moved viewer's capacity (T14-2, open) |
 | [bug-trials-on-isolated-relays](bug-trials-on-isolated-relays.md) | Seeds 771766 and 1100: trials filled relays that were cut off |
 | [bug-undated-stage-change](bug-undated-stage-change.md) | An undated stage change rewrote what was on air |
 | [bug-undecodable-delta-forms](bug-undecodable-delta-forms.md) | `encode` wrote delta forms that `decode` rejected (FILE-1) |
+| [bug-unreachable-rebroadcast](bug-unreachable-rebroadcast.md) | A rebroadcast that no encoder reached exited 0 (T9-7) |
 | [bug-unreadable-archive-file](bug-unreadable-archive-file.md) | One unreadable file stopped repairs |
 | [bug-unreadable-frame-record](bug-unreadable-frame-record.md) | A frame record that was read could be written unreadably |
 | [bug-unreported-show-end](bug-unreported-show-end.md) | A show without its end looked complete |
+| [bug-unsigned-backup-waits-for-encoder](bug-unsigned-backup-waits-for-encoder.md) | A backup of 0.1.0 restores its stages only once an encoder runs (T11-1, open) |
+| [bug-unsigned-restore](bug-unsigned-restore.md) | A backup of 0.1.0 lost its revocations, and an encoder's key could write any (OPERATOR-4, S6) |
 | [bug-unsynced-spool-log](bug-unsynced-spool-log.md) | A power loss cost an encoder 2.5 s |
+| [bug-upgrade-rewrites-on-air-time](bug-upgrade-rewrites-on-air-time.md) | An upgrade changed what an old recording had on air (T9-3, T13-4) |
 | [bug-uplink-outage-layers](bug-uplink-outage-layers.md) | An uplink outage was recorded with the base layer only |
+| [bug-vanished-neighbors](bug-vanished-neighbors.md) | Viewers that vanished from a relay's subnet blocked its socket (T7-3) |
 | [bug-verify-counts](bug-verify-counts.md) | Wrong missing-frame counts of verify |
+| [bug-viewer-clock-step](bug-viewer-clock-step.md) | A step of a viewer's clock was taken for a queue |
 | [bug-viewer-id-collisions](bug-viewer-id-collisions.md) | Viewer ids had 32 random bits |
 | [bug-viewer-page](bug-viewer-page.md) | Faults of the viewer page and the player (PAGE-3, 4, 5, 7, 8, 9, CLIENT-13) |
 | [bug-websocket-preference](bug-websocket-preference.md) | CLIENT-12: a viewer that preferred WebSocket never tried UDP |
 | [bug-wrong-ticket-revoked](bug-wrong-ticket-revoked.md) | `ticket revoke` revoked another id (ACCESS-15) |
 | [correctness-cost](correctness-cost.md) | What the fixes of 0.2.0 cost together |
+| [leads-archive](leads-archive.md) | Suspected bugs of the archive |
 | [leads-packaging](leads-packaging.md) | Leads on packaging and `up` that are no bugs |
 | [test-review](test-review.md) | Review of changed tests |

@@ -14,4 +14,6 @@ Generated scenarios found these. `KnownSeeds` has the expected failures, and `So
 | LIVE-1 | Of 200 relays, one has frames. Asking all takes 200 handshakes of 1.6 KB, and every viewer would do so whenever the rigs stop | Relays could name the peers that they cannot reach; not built |
 
 Of 500 generated scenarios from seed 900001, four failed before the fixes of failover and three after. Seed 900177 has 0 fps and 900183 a
-skipped criterion, as before. Seed 900198 newly recovers in 2,117 ms. These three were not traced, and have no test.
+skipped criterion, as before. Seed 900198 newly recovers in 2,117 ms. These three were not traced, and have no test;
+after later fixes, 900177 passes. Seeds 910002 (2.1 s) and 910046 (a distant viewer without a picture for 13 s, only since the fixes of delivery) are
+untraced expected failures.

@@ -263,6 +263,22 @@ TEST_F(TimebaseTest, LossOfTheSourceDuringADelayMovesNoClock) {
   EXPECT_LT(compute_spread_ms(), 10);
 }
 
+TEST_F(TimebaseTest, RigThatRestartsDuringADelayAgreesWithTheOthers) {
+  start_cluster(1, 1);
+  run_for(3s);
+  network.get_delay = [](const NodeRecord& source, const NodeRecord&) {
+    return source.role == Role::Rig ? 100ms : 1ms;
+  };
+  run_for(3s);
+  ASSERT_LT(compute_spread_ms(), 5);
+  kill_node("rig-0");
+  run_for(15s);
+  start_node("rig-0");
+  run_for(5s);
+  const double spread_ms = compute_spread_ms();
+  VOXCAST_EXPECT_FAILURE("T15-3", [&] { EXPECT_LT(spread_ms, 16); });
+}
+
 TEST_F(TimebaseTest, DelayedRigKeepsItsTimeThroughTwoLossesOfItsSource) {
   start_cluster(3, 1);
   for (NodeRecord& node : membership.nodes) node.region = node.name;

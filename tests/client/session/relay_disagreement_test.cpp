@@ -79,6 +79,33 @@ TEST_P(SourceSearchTest, FindsTheOnlyRelayWithFramesInALargeRegion) {
   VOXCAST_EXPECT_FAILURE("LIVE-1", [&] { EXPECT_LE(to_milliseconds(delay), 2000); });
 }
 
+TEST(SourceSearchReturnTest, FindsARelayThatReturnsDuringALongPartition) {
+  Duration max_delay{};
+  for (const Duration outage_duration : {24s, 27s, 30s}) {
+    FakeCluster cluster(4, 0);
+    cluster.start_viewer();
+    cluster.run_for(1s);
+    cluster.relays.back().is_silent = true;
+    partition_relays(cluster, 3, true);
+    cluster.run_for(outage_duration);
+    cluster.relays.back().is_silent = false;
+    max_delay = std::max(max_delay, cluster.measure_freeze(3s));
+  }
+  VOXCAST_EXPECT_FAILURE("T14-1", [&] { EXPECT_LE(to_milliseconds(max_delay), 2000); });
+}
+
+TEST(SourceSearchRouteTest, FindsTheOnlyRelayWithFramesAfterTheRouteHasBecomeLonger) {
+  FakeCluster cluster(16, 0);
+  cluster.link.one_way_delay = 5ms;
+  cluster.start_viewer();
+  cluster.run_for(2s);
+  cluster.link.one_way_delay = 90ms;
+  cluster.run_for(12s);
+  Duration delay = partition_relays(cluster, 15, true);
+  delay += cluster.measure_freeze(3s);
+  VOXCAST_EXPECT_FAILURE("T14-3", [&] { EXPECT_LE(to_milliseconds(delay), 2000); });
+}
+
 TEST(SourceSearchInterruptionTest, KeepsItsHandshakesWhenASuspectPrimaryAnswersAgain) {
   FakeCluster cluster(9, 0);
   cluster.start_viewer();

@@ -1,5 +1,6 @@
 // What an admitted viewer keeps, and what it cannot gain, by further requests.
 #include "relay/access_fixture.h"
+#include "support/expected_failure.h"
 
 namespace voxcast {
 namespace {
@@ -193,6 +194,24 @@ TEST_F(AdmittedViewerTest, RelayResellsNothingThatMovedBeforeItNoticedThePartiti
   }
   network.run_for(12s);
   EXPECT_EQ(fill_relay("relay-0"), 0);
+}
+
+TEST_F(AdmittedViewerTest, ALostTrialKeepsAMovedViewersCapacityWithheld) {
+  admission.max_viewer_count = 6;
+  encoder_behaviors["encoder-1"].has_rigs = false;
+  start_cluster(2, 2);
+  ASSERT_EQ(fill_relay("relay-0"), 3);
+  network.run_for(2s);
+  partition_nodes({"relay-0", "encoder-1"});
+  for (int index = 0; index < 3; ++index) {
+    join_viewer("relay-1", {.resume_token = viewers[index]->response->resume_token});
+    ASSERT_EQ(request_join(*viewers[index], {.is_standby = true}), JoinResult::Standby);
+    ASSERT_EQ(request_join(*viewers[index], {.is_trial = true}), JoinResult::Admitted);
+    ASSERT_EQ(request_join(*viewers[index], {.is_standby = true}), JoinResult::Standby);
+  }
+  network.run_for(12s);
+  const int admitted_count = fill_relay("relay-0");
+  VOXCAST_EXPECT_FAILURE("T14-2", [&] { EXPECT_EQ(admitted_count, 0); });
 }
 
 TEST_F(AdmittedViewerTest, RestartedRelayWithholdsTheUsedReserveAtAnyCap) {

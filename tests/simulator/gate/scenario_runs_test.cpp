@@ -80,6 +80,8 @@ const KnownSeed known_seeds[] = {
     {"", 771765, recovery_and_frame_rate},
     {"", 771766, ""},
     {"", 771770, ""},
+    {"", 910002, recovery},
+    {"", 910046, recovery_and_frame_rate},
     {"../tests/promises/scenarios/distant_region", 9, recovery_and_frame_rate},
     {"../tests/promises/scenarios/split_timebase", 771020, ""},
     {"links/downloads", 771001, ""},

@@ -1,5 +1,6 @@
 #include <gmock/gmock.h>
 
+#include "support/expected_failure.h"
 #include "transport/connection_limits.h"
 #include "transport/datagram/datagram_header.h"
 #include "transport/datagram/virtual_udp_network.h"
@@ -66,6 +67,16 @@ TEST_F(SrtpSessionTest, DropsMessagesOnlyToASilentPeerOnACongestedSocket) {
   relay.send_text("heard again");
   run_for(one_way_delay);
   EXPECT_THAT(viewer.messages, ElementsAre("congested", "silent", "heard again"));
+}
+
+// A loss of the carrier flushes the neighbor table, so the kernel holds datagrams at once.
+TEST_F(SrtpSessionTest, StopsFillingACongestedSocketWithinASecondOfSilence) {
+  relay.has_congested_socket = true;
+  is_dropped = [this](const Datagram& datagram) { return datagram.source == viewer.address; };
+  run_for(1s);
+  relay.send_text("media");
+  run_for(one_way_delay);
+  VOXCAST_EXPECT_FAILURE("T15-2", [&] { EXPECT_THAT(viewer.messages, IsEmpty()); });
 }
 
 TEST_F(SrtpSessionTest, AcceptsThousandsOfPacketsInReverseOrder) {
