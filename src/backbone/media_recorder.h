@@ -13,19 +13,11 @@ inline bool is_capture_on_air(const StageStateVersion& state, ClusterTime captur
   return state.state == StageState::Live && capture_time >= state.change_time;
 }
 
-using RecordedContent = std::variant<SharedLayer, AudioPacket>;
-
-inline ClusterTime get_content_time(const RecordedContent& content) {
-  const SharedLayer* layer = std::get_if<SharedLayer>(&content);
-  return layer != nullptr ? (*layer)->frame_id.capture_time
-                          : std::get<AudioPacket>(content).capture_time;
-}
-
 struct RecordedMedia {
   StageName stage;
   ClusterTime publish_time;
   bool is_on_air = true;
-  RecordedContent content;
+  std::variant<SharedLayer, AudioPacket> content;
 };
 
 // Receives all that an encoder node publishes. A call must not block.
@@ -34,8 +26,6 @@ class MediaRecorder {
   virtual ~MediaRecorder() = default;
   // now is media.publish_time on this machine's clock.
   virtual void record_media(TimePoint now, RecordedMedia media) = 0;
-  // For the media of one earlier second, which was not published. media is not empty.
-  virtual void record_past_second(TimePoint now, std::vector<RecordedMedia> media) = 0;
   // Returns when the archive last reported a second of stage that it had recorded from a
   // subscription rather than backfilled, or TimePoint::min().
   virtual TimePoint get_live_report_time(const StageName& stage) const = 0;

@@ -65,7 +65,6 @@ void EncoderNode::publish_layer(TimePoint now, const StageName& name, SharedLaye
   const auto match = running_stages_.find(name);
   if (match == running_stages_.end()) return;
   RunningStage& stage = match->second;
-  if (stage.backlog->handle_layer(now, layer)) return;
   const ClusterTime capture_time = layer->frame_id.capture_time;
   stage.effort_controller.record_layer(now, *layer, stage.rigs->get_socket_delay());
   stage.rigs->limit_images(now, stage.effort_controller.get_image_limits());
@@ -149,8 +148,6 @@ void EncoderNode::handle_timeout(TimePoint now) {
   }
   for (auto& [name, stage] : running_stages_) {
     if (now >= stage.rigs->get_next_timeout()) stage.rigs->handle_timeout(now);
-    stage.backlog->handle_timeout(now,
-                                  !stage.is_stopping && stage.effort_controller.omits_layers());
   }
 }
 
@@ -158,8 +155,7 @@ TimePoint EncoderNode::get_next_timeout() const {
   TimePoint timeout =
       std::min({next_update_time_, timebase_.get_next_timeout(), publisher_.get_next_timeout()});
   for (const auto& [name, stage] : running_stages_) {
-    timeout =
-        std::min({timeout, stage.rigs->get_next_timeout(), stage.backlog->get_next_timeout()});
+    timeout = std::min(timeout, stage.rigs->get_next_timeout());
   }
   return timeout;
 }
@@ -170,8 +166,7 @@ bool EncoderNode::accept_subscription(const PeerInfo&, const SubscribeRequest& r
     return true;
   }
   const auto is_spare = [&](const auto& entry) {
-    return !is_assigned(entry.first) && !entry.second.is_only_recording &&
-           !entry.second.is_stopping;
+    return !is_assigned(entry.first) && !entry.second.is_only_recording;
   };
   return std::cmp_less(std::ranges::count_if(running_stages_, is_spare),
                        options_.spare_stage_count);
@@ -226,8 +221,7 @@ void EncoderNode::update_stage(TimePoint now, const StageRecord& record) {
     stage.effort_controller.check_backlog(now, stage.rigs->get_socket_delay());
     stage.rigs->limit_images(now, stage.effort_controller.get_image_limits());
     stage.is_only_recording = now >= stage.stop_time && may_be_only_recorder(stage);
-    stage.is_stopping = now >= stage.stop_time && !stage.is_only_recording;
-    if (stage.is_stopping && !stage.backlog->is_active()) running_stages_.erase(match);
+    if (now >= stage.stop_time && !stage.is_only_recording) running_stages_.erase(match);
   }
   publisher_.set_missing_rigs(name, missing_rigs);
   publisher_.set_offers_all_layers(name, encodes_unrequested_layers());
@@ -238,29 +232,22 @@ void EncoderNode::update_stage(TimePoint now, const StageRecord& record) {
 void EncoderNode::start_stage(TimePoint now, const StageRecord& record) {
   RunningStage& stage = running_stages_.try_emplace(record.name, record).first->second;
   stage.pipeline = make_pipeline_(record);
-  stage.backlog = std::make_unique<BacklogEncoder>(
-      transport_, record, make_pipeline_,
-      [this, &stage](TimePoint now, std::vector<RecordedContent> contents) {
-        spool_backlog(now, stage.record.name, std::move(contents));
-      });
   const auto handle_frame = [this, &stage](TimePoint now, CapturedFrame frame) {
-    if (!stage.is_stopping) submit_frame(now, stage, std::move(frame));
+    submit_frame(now, stage, std::move(frame));
   };
   const auto handle_audio = [this, &stage](TimePoint now, AudioPacket packet) {
-    if (!stage.is_stopping) publish_audio(now, stage.record.name, std::move(packet));
+    publish_audio(now, stage.record.name, std::move(packet));
   };
   const auto handle_stage_state = [this, &stage](const StageStateVersion& state) {
     publisher_.merge_stage_state(stage.record.name, state);
   };
   stage.rigs = std::make_unique<RigSubscriber>(
       transport_, timebase_,
-      RigSubscriberOptions{
-          .stage = record.name,
-          .frame_rate_hz = record.frame_rate_hz,
-          .handle_frame = handle_frame,
-          .handle_audio = handle_audio,
-          .handle_stage_state = handle_stage_state,
-          .handle_backlog = std::bind_front(&BacklogEncoder::handle_message, stage.backlog.get())});
+      RigSubscriberOptions{.stage = record.name,
+                           .frame_rate_hz = record.frame_rate_hz,
+                           .handle_frame = handle_frame,
+                           .handle_audio = handle_audio,
+                           .handle_stage_state = handle_stage_state});
   stage.rigs->set_membership(now, membership_);
 }
 
@@ -280,24 +267,6 @@ void EncoderNode::spool_media(TimePoint now, const StageName& name, ClusterTime 
   options_.spool->record_media(
       now, {name, timebase_.get_cluster_time(now),
             is_capture_on_air(publisher_.get_stage_state(name), capture_time), std::move(content)});
-}
-
-void EncoderNode::spool_backlog(TimePoint now, const StageName& name,
-                                std::vector<RecordedContent> contents) {
-  if (!is_recording()) return;
-  const StageStateVersion current = publisher_.get_stage_state(name);
-  const std::vector<StageStateChange> changes = list_state_changes(*find_stage(membership_, name));
-  std::vector<RecordedMedia> media;
-  for (RecordedContent& content : contents) {
-    const ClusterTime time = get_content_time(content);
-    const auto next_change = std::ranges::upper_bound(changes, time, {}, &StageStateChange::time);
-    const bool is_on_air =
-        time >= current.change_time
-            ? current.state == StageState::Live
-            : next_change != changes.begin() && std::prev(next_change)->state == StageState::Live;
-    media.push_back({name, timebase_.get_cluster_time(now), is_on_air, std::move(content)});
-  }
-  options_.spool->record_past_second(now, std::move(media));
 }
 
 bool EncoderNode::accept_capture_time(TimePoint now, ClusterTime capture_time) {

@@ -7,11 +7,22 @@
 #include "backbone/media_recorder.h"
 #include "cluster/timebase.h"
 #include "codec/frame_encoder.h"
-#include "encoder/backlog_encoder.h"
 #include "encoder/effort_controller.h"
 #include "rig/rig_subscriber.h"
 
 namespace voxcast {
+
+// Turns one running stage's captures into layers, which it passes to EncoderNode::publish_layer()
+// on the node's thread. Each instance has a new random stream_id. It is destroyed when the stage
+// stops.
+class StagePipeline {
+ public:
+  virtual ~StagePipeline() = default;
+  virtual void submit_frame(CapturedFrame frame, const FrameParameters& parameters) = 0;
+  virtual std::map<NodeName, RigCorrection> get_proposed_corrections() const { return {}; }
+};
+
+using StagePipelineFactory = std::function<std::unique_ptr<StagePipeline>(const StageRecord&)>;
 
 // What a node encodes of a stage while no subscriber needs its fine layers.
 enum class StandbyLayers : std::uint8_t {
@@ -84,11 +95,9 @@ class EncoderNode : public ConnectionHandler, private BackbonePublisher::Listene
     StageRecord record;
     EffortController effort_controller{};
     std::unique_ptr<StagePipeline> pipeline;
-    std::unique_ptr<BacklogEncoder> backlog;
     std::unique_ptr<RigSubscriber> rigs;
     TimePoint stop_time;             // Advances while the stage is assigned or has subscribers.
     bool is_only_recording = false;  // It runs beyond stop_time, for the spool.
-    bool is_stopping = false;        // It only finishes the backlog.
     TimePoint idle_time = TimePoint::min();  // Advances with each frame.
     EncoderStageStatus status;               // Only the fields that describe frames.
   };
@@ -103,7 +112,6 @@ class EncoderNode : public ConnectionHandler, private BackbonePublisher::Listene
   void update_stage(TimePoint now, const StageRecord& record);
   void start_stage(TimePoint now, const StageRecord& record);
   void submit_frame(TimePoint now, RunningStage& stage, CapturedFrame frame);
-  void spool_backlog(TimePoint now, const StageName& name, std::vector<RecordedContent> contents);
   bool accept_capture_time(TimePoint now, ClusterTime capture_time);
   void spool_media(TimePoint now, const StageName& name, ClusterTime capture_time,
                    std::variant<SharedLayer, AudioPacket> content);

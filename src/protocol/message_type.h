@@ -54,9 +54,6 @@ enum class MessageType : std::uint8_t {
   RigHeartbeat = 0x81,
   RigImage = 0x82,
   RigAudio = 0x83,
-  RigBacklogRequest = 0x84,
-  RigBacklogStatus = 0x85,
-  RigBacklogMedia = 0x86,
 };
 
 inline MessageType get_message_type(ByteSpan message) {

@@ -70,9 +70,7 @@ std::optional<ClusterTime> RigServer::publish_corrected_image(TimePoint now, Tim
 
 void RigServer::publish_audio(const AudioPacket& packet) {
   ++status_.audio_packet_count;
-  const Bytes header = make_rig_audio_header(packet);
-  send_to_subscribers(header, packet.payload);
-  add_to_backlog(packet.capture_time, header, packet.payload);
+  send_to_subscribers(make_rig_audio_header(packet), packet.payload);
 }
 
 void RigServer::set_membership(TimePoint now, const Membership& membership) {
@@ -127,7 +125,6 @@ void RigServer::handle_connected(TimePoint now, ConnectionId connection, const P
     transport_.close_connection(connection);
   } else if (peer.role == Role::Encoder && peer.kind == TransportKind::WebSocket) {
     encoder_connections_.try_emplace(connection);
-    backlog_.add_encoder(connection, peer.name);
     broadcast_stage_state();
   }
 }
@@ -140,9 +137,6 @@ void RigServer::handle_message(TimePoint now, ConnectionId connection, ByteSpan 
     send_control_message(transport_, connection,
                          encoder_connections_[connection].answer_request(
                              now, request->sequence_number, get_capture_offset(now)));
-    backlog_.record_contact(now, connection);
-  } else if (const auto backlog_request = parse_message<RigBacklogRequest>(message)) {
-    backlog_.handle_request(now, connection, *backlog_request);
   } else if (get_message_type(message) != MessageType::RigSubscribe) {
     timebase_.handle_message(now, connection, message);
   } else if (encoder_connections_.contains(connection) && !is_draining_) {
@@ -156,12 +150,10 @@ void RigServer::handle_message(TimePoint now, ConnectionId connection, ByteSpan 
 void RigServer::handle_closed(TimePoint now, ConnectionId connection, const Error& /*reason*/) {
   timebase_.handle_closed(now, connection);
   encoder_connections_.erase(connection);
-  backlog_.remove_encoder(connection);
   subscribers_.erase(connection);
 }
 
 void RigServer::handle_timeout(TimePoint now) {
-  event_time_ = now;
   timebase_.handle_timeout(now);
   if (timebase_.is_synchronized()) read_sources(now);
   if (now >= next_heartbeat_time_) {
@@ -258,13 +250,6 @@ void RigServer::send_image(TimePoint now, ClusterTime capture_time, ByteSpan ima
     transport_.send_message(connection, parts);
   }
   if (!subscribers_.empty()) next_heartbeat_time_ = now + max_rig_heartbeat_interval;
-  event_time_ = now;
-  add_to_backlog(capture_time, header, image);
-}
-
-void RigServer::add_to_backlog(ClusterTime capture_time, ByteSpan header, ByteSpan body) {
-  if (stage_state_.state.state == StageState::Ended) backlog_.suspend_recording();
-  backlog_.add_capture(event_time_, capture_time, header, body);
 }
 
 void RigServer::send_to_subscribers(ByteSpan header, ByteSpan body) {

@@ -12,7 +12,6 @@
 #include "cluster/timebase.h"
 #include "protocol/capture_clock.h"
 #include "protocol/node_messages.h"
-#include "rig/capture_backlog.h"
 #include "rig/image_corrector.h"
 #include "rig/image_source.h"
 #include "rig/image_subsampling.h"
@@ -93,7 +92,6 @@ class RigServer : public ConnectionHandler {
   RigImage correct_image(RigImage image) const;
   ByteSpan serialize_image(const RigImage& image);
   void send_image(TimePoint now, ClusterTime capture_time, ByteSpan image);
-  void add_to_backlog(ClusterTime capture_time, ByteSpan header, ByteSpan body);
   void send_to_subscribers(ByteSpan header, ByteSpan body);
   // Returns false, and counts a skipped message, if the connection's socket is full.
   bool admit_message(ConnectionId connection, std::size_t body_size, std::size_t queue_limit);
@@ -105,8 +103,6 @@ class RigServer : public ConnectionHandler {
   double frame_rate_hz_ = StageRecord{}.frame_rate_hz;
   std::map<ConnectionId, CaptureClockReporter> encoder_connections_;
   std::map<ConnectionId, Subscriber> subscribers_;
-  CaptureBacklog backlog_{transport_};
-  TimePoint event_time_;  // Of the latest timeout or image.
   ImageCorrector corrector_;
   std::optional<AudioEncoder> audio_encoder_;
   AudioDelayLine audio_delay_line_{options_.audio_delay};

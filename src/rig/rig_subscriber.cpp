@@ -190,9 +190,6 @@ bool RigSubscriber::handle_message(TimePoint now, ConnectionId connection, ByteS
   if (type == MessageType::SignedStageState) handle_stage_state(now, message);
   if (type == MessageType::RigImage) handle_image(now, *subscription, message);
   if (type == MessageType::RigAudio) handle_audio(now, *subscription, message);
-  if ((type == MessageType::RigBacklogStatus || type == MessageType::RigBacklogMedia) &&
-      options_.handle_backlog)
-    options_.handle_backlog(now, connection, subscription->rig.name, message);
   return true;
 }
 

@@ -51,10 +51,6 @@ struct RigSubscriberOptions {
   std::function<void(TimePoint now, CapturedFrame frame)> handle_frame;
   std::function<void(TimePoint now, AudioPacket packet)> handle_audio;
   std::function<void(const StageStateVersion& state)> handle_stage_state;  // Optional.
-  // Optional. For the messages of backlog_messages.h.
-  std::function<void(TimePoint now, ConnectionId connection, const NodeName& rig_name,
-                     ByteSpan message)>
-      handle_backlog;
 };
 
 // An encoder's subscriptions to the rigs and audio sources of one stage. It reconnects to silent

@@ -53,20 +53,6 @@ TEST(ArchiveOutage, SlowCrashOfEveryEncoderLosesNoCapture) {
       "L4", [&] { EXPECT_EQ(simulation.get_metrics()[Metric::ArchivedFrameFraction], 1); });
 }
 
-TEST(ArchiveOutage, SlowOutageOfEveryEncoderLosesNoWholeSecond) {
-  for (const std::string fault : {"'crash'", "'pause'", "'partition', peer_role = 'rig'"}) {
-    const SmallSimulation simulation(
-        "criteria = [{metric = 'archived_frame_fraction', window_s = [3, 5], min = 1}]\n"
-        "events = [{at_s = 2, duration_s = 4, role = 'encoder', select = 'all', kind = " +
-            fault + "}]",
-        24);
-    const Evaluation evaluation =
-        evaluate_run(RunContext(simulation.plan, simulation.record, simulation.catalog));
-    EXPECT_EQ(evaluation.criteria.at(0).value, 1) << fault;
-    EXPECT_EQ(evaluation.audience.metrics[Metric::ArchiveMismatchCount], 0) << fault;
-  }
-}
-
 TEST(ArchiveOutage, SlowCrashOfEachEncoderDuringItLosesOnlyTheFramesInProgress) {
   const SmallSimulation simulation(
       "criteria = [{metric = 'archived_frame_fraction', window_s = [1, 3.2], min = 1}]\n"

@@ -77,7 +77,9 @@ Spool::Spool(Disk& disk, const SpoolOptions& options) : disk_(disk), options_(op
 void Spool::record_media(TimePoint now, RecordedMedia media) {
   cluster_time_offset_ = media.publish_time.time_since_epoch() - now.time_since_epoch();
   const SharedLayer* layer = std::get_if<SharedLayer>(&media.content);
-  const ClusterTime capture_time = get_content_time(media.content);
+  const ClusterTime capture_time = layer != nullptr
+                                       ? (*layer)->frame_id.capture_time
+                                       : std::get<AudioPacket>(media.content).capture_time;
   const SegmentKey key{media.stage, get_interval_index(capture_time)};
   SegmentCutter& cutter = cutters_.try_emplace(key.stage, key.stage).first->second;
   if (!cutter.accepts_interval(key.interval_index)) return;
@@ -96,31 +98,6 @@ void Spool::record_media(TimePoint now, RecordedMedia media) {
   if (ArchivedFrame frame = cutter.get_frame(capture_time); !frame.empty())
     record.frames.push_back(std::move(frame));
   if ((*layer)->layer_index + 1 == (*layer)->layer_count) log_.start_flush();
-}
-
-void Spool::record_past_second(TimePoint now, std::vector<RecordedMedia> media) {
-  SegmentCutter cutter(media.at(0).stage);
-  for (const RecordedMedia& item : media) {
-    if (!item.is_on_air) cutter.mark_off_air(get_content_time(item.content));
-    if (const auto* layer = std::get_if<SharedLayer>(&item.content)) cutter.add_layer(*layer);
-    if (const auto* packet = std::get_if<AudioPacket>(&item.content)) cutter.add_audio(*packet);
-  }
-  std::ranges::move(cutter.cut_segments_with_both_forms(max_interval_index),
-                    std::back_inserter(past_segments_));
-  add_past_segments(now);
-}
-
-void Spool::add_past_segments(TimePoint now) {
-  if (!is_loaded_) return;
-  for (Segment& segment : std::exchange(past_segments_, {})) {
-    if (entries_.contains(segment.key)) {
-      past_segments_.push_back(std::move(segment));
-    } else {
-      const SegmentKey key = segment.key;
-      add_entry(now, std::move(segment));
-      if (entries_.contains(key)) entries_[key].ignores_release = true;
-    }
-  }
 }
 
 TimePoint Spool::get_live_report_time(const StageName& stage) const {
@@ -177,7 +154,6 @@ void Spool::handle_timeout(TimePoint now) {
   log_.start_sync();
   drop_log_.start_save();
   reopen_recovered_segments(now);
-  add_past_segments(now);
   if (!cluster_time_offset_) return;
   const ClusterTime cut_time(now.time_since_epoch() + *cluster_time_offset_ - segment_cut_delay);
   if (cut_time >= get_interval_start(1)) {
@@ -254,7 +230,6 @@ Spool::EntryMap::iterator Spool::drop_entry(EntryMap::iterator entry) {
 
 void Spool::release_segment(TimePoint now, const SegmentKey& key) {
   if (const auto entry = entries_.find(key); entry != entries_.end()) {
-    if (entry->second.ignores_release) return;
     if (now < entry->second.write_time + max_live_report_delay)
       status_.live_report_times[key.stage] = now;
     remove_entry(entry);
@@ -280,7 +255,6 @@ SpoolClaim Spool::claim_segments(TimePoint now) {
     claim.keys.push_back(key);
     size += entries_[key].size;
     entries_[key].claim_time = now + claim_delay;
-    entries_[key].ignores_release = false;
   }
   return claim;
 }

@@ -44,7 +44,6 @@ class Spool : public MediaRecorder, public StateMachine {
   Spool(Disk& disk, const SpoolOptions& options);
 
   void record_media(TimePoint now, RecordedMedia media) override;
-  void record_past_second(TimePoint now, std::vector<RecordedMedia> media) override;
   TimePoint get_live_report_time(const StageName& stage) const override;
   // The HttpHandler for spool_routes::prefix.
   void handle_request(TimePoint now, HttpRequest request, HttpResponder responder);
@@ -64,14 +63,11 @@ class Spool : public MediaRecorder, public StateMachine {
     TimePoint write_time;
     TimePoint claim_time = TimePoint::min();     // From which it may be claimed.
     std::optional<TimePoint> read_failure_time;  // Of the first read that failed.
-    // Until a past second is offered, a release may be meant for an earlier entry with its key.
-    bool ignores_release = false;
   };
   using EntryMap = std::map<SegmentKey, Entry>;
 
   void cut_segments(TimePoint now, SegmentCutter& cutter, IntervalIndex last_index);
   void add_entry(TimePoint now, Segment segment);
-  void add_past_segments(TimePoint now);
   void enforce_limits(const StageName& stage);
   void remove_files(const SegmentKey& key);
   EntryMap::iterator remove_entry(EntryMap::iterator entry);
@@ -98,7 +94,6 @@ class Spool : public MediaRecorder, public StateMachine {
   // The cluster time minus the local time. Until this run records media, a lower bound.
   std::optional<Duration> cluster_time_offset_;
   std::vector<Segment> recovered_segments_;  // From the logs of an earlier run.
-  std::vector<Segment> past_segments_;       // Each waits for the release of an entry with its key.
   TimePoint next_update_time_;
   TimePoint last_write_time_ = TimePoint::min();
   bool is_loaded_ = false;

@@ -119,8 +119,7 @@ class EncoderRole {
         CapturePipelineOptions{stage, generate_run_seed(),
                                process_.get_node().encoder.thread_count},
         emit_layer);
-    // A second pipeline encodes the backlog.
-    if (!find_pipeline(stage.name)) pipelines_[stage.name] = pipeline;
+    pipelines_[stage.name] = pipeline;
     return std::make_unique<ThreadedStagePipeline>(pipeline);
   }
 

@@ -44,12 +44,6 @@ ThreadedSpool::~ThreadedSpool() {
   if (spool_.is_writing()) loop_.run_until([this] { return !spool_.is_writing(); }, flush_timeout);
 }
 
-void ThreadedSpool::record_past_second(TimePoint now, std::vector<RecordedMedia> media) {
-  loop_.post([this, now, media = std::move(media)](TimePoint) mutable {
-    spool_.record_past_second(now, std::move(media));
-  });
-}
-
 void ThreadedSpool::record_media(TimePoint now, RecordedMedia media) {
   loop_.post([this, now, media = std::move(media)](TimePoint) mutable {
     spool_.record_media(now, std::move(media));

@@ -17,7 +17,6 @@ class ThreadedSpool : public MediaRecorder {
   ~ThreadedSpool() override;
 
   void record_media(TimePoint now, RecordedMedia media) override;
-  void record_past_second(TimePoint now, std::vector<RecordedMedia> media) override;
   TimePoint get_live_report_time(const StageName& stage) const override {
     return status_.get_live_report_time(stage);
   }
