@@ -7,5 +7,6 @@
 - **Cost and limits:** A writer that is up to 2% fast still counts as real time.
 - **Test:** `PcmPipeTest.WriterAtTwiceRealTimeLosesNothing` failed without the fix. `RealTimeWriterIsCurrentAfterCatchingUpSlowly` covers
   the opposite case.
-- **Open (T10-6):** A tester (a model) of this fix found that a pause of 150 ms stops the growth for one window, so the queue is cut.
-  `ModeratelyFastWriterThatPausesLosesNothing` is an expected failure.
+- **Faults of this fix (T10-6, T16-3):** Two testers (models) found that a pause or the writer's end stops the growth, so the queue was cut: 11 s of
+  it after the [fix of T10-2](bug-pcm-backlog-at-start.md). A cut now needs four windows with input and no growth. `ModeratelyFastWriterThatPausesLosesNothing`
+  failed before that.

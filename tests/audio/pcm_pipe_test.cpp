@@ -174,7 +174,12 @@ TEST_F(PcmPipeTest, ModeratelyFastWriterThatPausesLosesNothing) {
   run_blocks(200, 2, max_size);
   run_blocks(8, 2, 0);
   const AudioBlock block = run_blocks(92, 2, max_size).back();
-  VOXCAST_EXPECT_FAILURE("T10-6", [&] { EXPECT_NEAR(get_block_number(block), 300, 2); });
+  EXPECT_NEAR(get_block_number(block), 300, 2);
+}
+
+TEST_F(PcmPipeTest, WriterAtTwiceRealTimeIsPlayedToItsEnd) {
+  run_blocks(305, 2);
+  EXPECT_NEAR(run_blocks(400, 0).size(), 305, 2);
 }
 
 TEST_F(PcmPipeTest, WriterAtTwiceRealTimeLosesNothing) {

@@ -29,6 +29,8 @@ constexpr int window_block_count = 25;
 // A window with more input is part of a burst.
 constexpr std::size_t max_real_time_input = 4 * window_block_count * audio_packet_frame_count;
 constexpr std::size_t max_steady_growth = 10 * frames_per_millisecond;  // Of the queue in a window.
+// A pause of a faster writer, or its end, stops that growth for up to three windows with input.
+constexpr int min_stable_window_count = 4;
 // The first of these windows may hold the end of a burst.
 constexpr int min_real_time_window_count = 2;
 // After this many real-time windows without an underrun, a writer has caught up.
@@ -161,7 +163,10 @@ class PcmStreamSource : public AudioSource {
   // A queue that keeps growing beyond what the writer owes may be that of a faster writer. It is
   // not blocked, so that it shows whether it returns to real time.
   void cut_backlog(std::size_t frame_count, bool is_growing) {
-    surplus_frame_count_ = is_growing && frame_count > owed_frame_count_ ? frame_count : 0;
+    stable_window_count_ = is_growing ? 0 : stable_window_count_ + 1;
+    const bool may_be_fast =
+        is_growing || (surplus_frame_count_ > 0 && stable_window_count_ < min_stable_window_count);
+    surplus_frame_count_ = may_be_fast && frame_count > owed_frame_count_ ? frame_count : 0;
     if (surplus_frame_count_ > 0) return;
     remove_frames(frame_count);
     owed_frame_count_ -= std::min(owed_frame_count_, frame_count);
@@ -200,6 +205,7 @@ class PcmStreamSource : public AudioSource {
   Resampler resampler_;
   double ratio_ = 1;
   Window window_;
+  int stable_window_count_ = 0;            // With a backlog that did not grow.
   std::size_t previous_lowest_level_ = 0;  // Of the last window with input and no burst.
   int real_time_window_count_ = 0;         // With input, since the last burst, gap or writer.
   int steady_window_count_ = 0;            // With input, since the last burst or underrun.
