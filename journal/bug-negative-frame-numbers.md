@@ -7,3 +7,4 @@
 - **Cost and limits:** A sequence without a frame 0 is still ordered by magnitude, since its names look like `frame-1`, `frame-2`.
 - **Test:** `PlySequenceTest.NegativeFrameNumbersPrecedeZero` failed without the fix.
 - **First fix (T10-8):** It judged only a name's last number, as a tester (a model) found with `f-3_cam1`. The test has such names too.
+- **Second fix (T16-1):** Another tester (a model) found that it missed `take1.0000`, and reversed `f-1_1`, `f-1_2`. The test has those too.

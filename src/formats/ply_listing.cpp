@@ -130,20 +130,31 @@ SuffixKinds infer_suffix_kinds(const std::vector<fs::path>& paths) {
 
 // A hyphen is a minus sign if the next name has a zero in its position, as in a-1, a-2, a0.
 void reverse_negative_numbers(std::vector<fs::path>& paths) {
-  static const std::regex negative_pattern(R"(-\d.*)");
+  static const std::regex digits_pattern(R"(\d+)"), negative_pattern(R"((-\d+(?:[.,]\d+)?).*)");
   for (auto end = paths.begin(); end != paths.end(); ++end) {
     const std::string zero_name = end->stem();
-    for (std::sregex_iterator number(zero_name.begin(), zero_name.end(), number_pattern);
+    for (std::sregex_iterator number(zero_name.begin(), zero_name.end(), digits_pattern);
          number != std::sregex_iterator(); ++number) {
       if (number->str().find_first_of("123456789") != std::string::npos) continue;
       const std::string prefix = zero_name.substr(0, number->position());
-      const auto is_negative = [&](const fs::path& path) {
+      // Returns an empty string for a name without a hyphen and a number after prefix.
+      const auto get_negative_number = [&](const fs::path& path) {
         const std::string name = path.stem();
-        return name.starts_with(prefix) &&
-               std::regex_match(name.substr(prefix.size()), negative_pattern);
+        std::smatch match;
+        const bool is_negative =
+            name.starts_with(prefix) && std::regex_match(name.begin() + std::ssize(prefix),
+                                                         name.end(), match, negative_pattern);
+        return is_negative ? match.str(1) : std::string();
       };
-      const std::reverse_iterator last(end);
-      std::reverse(last, std::find_if_not(last, paths.rend(), is_negative));
+      auto begin = end;
+      while (begin != paths.begin() && !get_negative_number(begin[-1]).empty()) {
+        const auto group_end = begin--;
+        while (begin != paths.begin() &&
+               get_negative_number(begin[-1]) == get_negative_number(*begin))
+          --begin;
+        std::reverse(begin, group_end);  // Names with the same number keep their order.
+      }
+      std::reverse(begin, end);
     }
   }
 }
