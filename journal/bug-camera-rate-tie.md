@@ -10,3 +10,5 @@
 - **Test:** `FrameMatcherTest.GenlockedCamerasGiveSimultaneousImagesAtAnyRate` failed without the fix.
 - **Also:** Such cameras were `unsynchronized`, since their offset was taken against the stage's interval alone.
   `CameraTiming.JudgesGenlockAtARateThatIsNoMultipleOfTheStages` failed without that fix.
+- **A fault of that fix (T16-4):** It used the camera's own interval, so one 45 fps camera among 30 fps ones was healthy, as a tester (a model) found. It now
+  uses the spacing of the frames (`ReportsAFasterCameraThatMatchesOnlyEverySecondFrame`).

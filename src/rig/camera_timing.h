@@ -18,18 +18,19 @@ class CameraTiming {
       gap_fraction_ += smoothing_factor * (is_gap - gap_fraction_);
       is_slow_ = gap_fraction_ > (is_slow_ ? max_gap_fraction / 3 : max_gap_fraction);
     }
-    camera_interval_s_ = to_seconds(capture_time - previous_capture_time_.value_or(capture_time));
     previous_capture_time_ = capture_time;
   }
 
   // For the images that belong to a frame. frame_time is any recent frame's capture time.
   void add_frame_offset(ClusterTime capture_time, ClusterTime frame_time, double frame_rate_hz) {
+    if (frame_time > frame_time_) frame_spacing_s_ = to_seconds(frame_time - frame_time_);
+    frame_time_ = frame_time;
     const double elapsed_s = to_seconds(capture_time - frame_time);
     double offset_s = std::abs(std::remainder(elapsed_s, 1 / frame_rate_hz));
     // Frames follow the exposures of faster cameras, whose rate need not be a multiple of the
     // stage's.
-    if (camera_interval_s_ > 0 && camera_interval_s_ < 1 / frame_rate_hz)
-      offset_s = std::min(offset_s, std::abs(std::remainder(elapsed_s, camera_interval_s_)));
+    if (frame_spacing_s_ > 0)
+      offset_s = std::min(offset_s, std::abs(std::remainder(elapsed_s, frame_spacing_s_)));
     mean_offset_s_ += smoothing_factor * (offset_s - mean_offset_s_);
   }
 
@@ -43,7 +44,8 @@ class CameraTiming {
   static constexpr double max_offset_s = 0.004;  // A limb at 2 m/s moves by two voxels.
 
   std::optional<ClusterTime> previous_capture_time_;
-  double camera_interval_s_ = 0;
+  ClusterTime frame_time_;
+  double frame_spacing_s_ = 0;
   double gap_fraction_ = 0;
   double mean_offset_s_ = 0;
   bool is_slow_ = false;

@@ -193,6 +193,11 @@ TEST(CameraTiming, JudgesGenlockAtARateThatIsNoMultipleOfTheStages) {
   }
 }
 
+TEST_F(CameraTimingTest, ReportsAFasterCameraThatMatchesOnlyEverySecondFrame) {
+  run_camera(45, 0ms);
+  EXPECT_EQ(get_rig_status().health, RigHealth::Unsynchronized);
+}
+
 TEST_F(CameraTimingTest, ReportsACameraWithoutGenlock) {
   run_camera(30, 10ms);
   EXPECT_EQ(get_rig_status().health, RigHealth::Unsynchronized);
