@@ -241,6 +241,7 @@ from when they were measured; the current ones are in [docs/performance](../docs
 | [bug-shared-ticket-sleepers](bug-shared-ticket-sleepers.md) | LIVE-9: suspended viewers of a multi-seat ticket were evicted |
 | [bug-small-frame-psnr](bug-small-frame-psnr.md) | Some frames missed 38 dB |
 | [bug-small-mtu-stays-on-udp](bug-small-mtu-stays-on-udp.md) | LIVE-12: a viewer stayed on UDP where only long datagrams were dropped |
+| [bug-sound-hides-dropout](bug-sound-hides-dropout.md) | A second with only sound hid a dropout next to a selection (T17-5) |
 | [bug-spool-limits](bug-spool-limits.md) | The spool dropped seconds without need |
 | [bug-stale-clock-error](bug-stale-clock-error.md) | A new reference kept its clock error for good |
 | [bug-stale-directory](bug-stale-directory.md) | A viewer kept stale lists of relays and stages after a failover |

@@ -6,7 +6,7 @@ Known L4; found in design reviews of the spool. Open.
   `export` show whole seconds of it as a gap.
 - **Cause.** A frame exists only after an encoder has fused the rigs' images, and rigs store nothing.
 - **Why it is open.** The only copy would be the raw images, at over 100 times the archive's rate, and a spare encoder would have to
-  encode them later ([spool.md](spool.md)). That is a new subsystem, and was not attempted.
+  encode them later ([spool.md](spool.md)). One attempt at that failed.
 - **Test.** `ArchiveOutage.SlowCrashOfEveryEncoderLosesNoCapture`, expected to fail.
 
 ## A failed attempt

@@ -72,15 +72,17 @@ MediaLossCounter::MediaLossCounter(ArchiveReader& reader, const ReplayRange& ran
       first_index == 0 ? std::nullopt
                        : read_adjacent_segment(reader, history, {stage, first_index - 1});
   if (previous_segment) add_segment(*previous_segment);
-  if (previous_segment && next_segment_) return;
+  const bool has_previous_frame = previous_segment && !previous_segment->frames.empty();
+  const bool has_next_frame = next_segment_ && !next_segment_->frames.empty();
+  if (has_previous_frame && has_next_frame) return;
   // Frames were also due next to a gap of the same show.
   const Result<std::vector<Show>> shows = reader.list_shows();
   if (!shows) return;
   for (const Show& show : *shows) {
     if (show.stage != stage || !show.contains_interval(first_index)) continue;
-    if (!previous_segment && show.first_interval_index < first_index)
+    if (!has_previous_frame && show.first_interval_index < first_index)
       frames_.add_frame(get_interval_start(first_index - 1));
-    precedes_gap_ = !next_segment_ && show.last_interval_index > last_index;
+    precedes_gap_ = !has_next_frame && show.last_interval_index > last_index;
   }
 }
 

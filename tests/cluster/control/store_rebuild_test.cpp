@@ -240,6 +240,20 @@ TEST_F(StoreRebuildTest, AnInitialLiveStateDoesNotUndoAHoldFromBeforeARebuild) {
   }
 }
 
+TEST_F(StoreRebuildTest, AddingALiveStageOutranksItsRemovalBeforeARebuild) {
+  put_stage({"side", Ended, ClusterTime(2s)});
+  ASSERT_EQ(send_request(control_routes::remove_stage, "side")->status, 200);
+  const MembershipSnapshot disk = take_backup();
+  rebuild_store();
+  put_stage({.name = "side",
+             .state = Live,
+             .state_change_time = ClusterTime(1us),
+             .has_estimated_time = true});
+  start_node(Role::Encoder, "encoder", disk);
+  const StageRecord stored = take_backup().membership.stages.at(1);
+  VOXCAST_EXPECT_FAILURE("T16-2", [&] { EXPECT_FALSE(stored.is_removed); });
+}
+
 TEST_F(StoreRebuildTest, AddingAConfiguredStageOutranksItsRemovalBeforeARebuild) {
   put_stage({"main", Ended, ClusterTime(2s)});
   ASSERT_EQ(send_request(control_routes::remove_stage, "main")->status, 200);

@@ -300,6 +300,21 @@ TEST_F(RehearsalOutageTest, AddsNoSilenceToAWavFile) {
   VOXCAST_EXPECT_FAILURE("T13-5", [&] { EXPECT_LT(size, 200'000U); });  // One second has 192,000.
 }
 
+TEST_F(ArchiveReaderTest, ALossNextToASecondWithOnlySoundCounts) {
+  record_second();
+  record_second(2);
+  record_second(10, [](Segment& segment) {
+    segment.audio_packets = {{.capture_time = get_interval_start(segment.key.interval_index)}};
+    segment.frames.clear();
+  });
+  record_second(10, [](Segment& segment) {
+    segment.frames.erase(segment.frames.begin(), segment.frames.begin() + 7);
+  });
+  record_second();
+  EXPECT_EQ(export_show("show.vxc", true, {.duration_s = 2})->missing_frame_count, 8U);
+  EXPECT_EQ(export_show("show.vxc", true, {.from_s = 3})->missing_frame_count, 7U);
+}
+
 TEST_F(ArchiveReaderTest, ALossBeforeTheEndOfTheShowCounts) {
   record_second();
   record_second(2);
