@@ -160,8 +160,7 @@ def test_members_join_a_recovered_member_whose_peer_address_has_changed(new_clus
     wait_until_ready(cluster, ["control-1", "control-2"])
 
 
-def test_members_rejoin_after_two_exchange_their_peer_addresses(new_cluster, control_processes):
-    cluster = new_cluster
+def restart_with_exchanged_peer_addresses(cluster, control_processes):
     time.sleep(1)  # All logs then end at the same position, so every member resumes.
     for process in control_processes.values():
         process.kill()
@@ -170,9 +169,29 @@ def test_members_rejoin_after_two_exchange_their_peer_addresses(new_cluster, con
     cluster.config_path.write_text(second.join(part.replace(second, first) for part in text.split(first)))
     for process in control_processes.values():
         process.wait()
-    for name in CONTROL_NAMES:
-        start_control_node(cluster, name)
-    wait_until_ready(cluster, CONTROL_NAMES)
+    return {name: start_control_node(cluster, name) for name in CONTROL_NAMES}
+
+
+def test_members_rejoin_after_two_exchange_their_peer_addresses(new_cluster, control_processes):
+    restart_with_exchanged_peer_addresses(new_cluster, control_processes)
+    wait_until_ready(new_cluster, CONTROL_NAMES)
+
+
+def test_a_member_does_not_stop_to_rejoin_a_quorum_that_was_lost(new_cluster, control_processes):
+    processes = restart_with_exchanged_peer_addresses(new_cluster, control_processes)
+
+    def list_member_processes():
+        return subprocess.run(["pgrep", "-P", str(processes["control-3"].pid)], capture_output=True).stdout
+
+    wait_until_ready(new_cluster, ["control-1"])
+    time.sleep(1.5)  # control-3 learns of the quorum.
+    processes["control-1"].kill()
+    processes["control-2"].kill()
+    time.sleep(2)
+    if not (expected_processes := list_member_processes()):
+        pytest.skip("control-3 started too late to resume from its data")
+    time.sleep(15)  # Exceeds its delay before a rejoin.
+    assert list_member_processes() == expected_processes
 
 
 def test_a_member_that_cannot_reach_its_own_advertised_address_becomes_ready(new_cluster, control_processes):

@@ -145,10 +145,11 @@ Task<Status> EtcdSupervisor::wait_until_rejoin_is_due() {
   while (true) {
     co_await timer_.sleep_for(recovery_check_interval);
     if (is_peer_url_registered_) continue;
-    const std::vector<std::int64_t> peer_revisions = co_await joiner_.fetch_peer_revisions();
+    std::vector<std::int64_t> peer_revisions = co_await joiner_.fetch_peer_revisions();
     if (peer_revisions.empty()) continue;
     co_await timer_.sleep_for(rank * rejoin_delay);
-    if (!is_peer_url_registered_) co_return Status();
+    peer_revisions = co_await joiner_.fetch_peer_revisions();
+    if (!is_peer_url_registered_ && !peer_revisions.empty()) co_return Status();
   }
 }
 
