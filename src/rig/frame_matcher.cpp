@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <cmath>
+#include <span>
 #include <utility>
 
 namespace voxcast {
@@ -22,6 +23,8 @@ constexpr double min_equal_interval_ratio = 0.9;
 constexpr Duration max_genlock_error = 2ms;
 constexpr std::size_t max_exposure_count = 64;
 constexpr std::size_t max_interval_count = 15;
+// This many long intervals in a row are a lower rate, not dropped images.
+constexpr std::size_t rate_change_interval_count = 4;
 
 }  // namespace
 
@@ -82,8 +85,10 @@ void FrameMatcher::RigState::record_capture(ClusterTime capture_time) {
   recent_intervals.push_back(interval);
   if (recent_intervals.size() > max_interval_count) recent_intervals.pop_front();
   std::vector<Duration> intervals(recent_intervals.begin(), recent_intervals.end());
+  const Duration latest_interval = std::ranges::min(
+      std::span(intervals).last(std::min(intervals.size(), rate_change_interval_count)));
   std::ranges::sort(intervals);
-  camera_interval = intervals[intervals.size() / 4];
+  camera_interval = std::max(intervals[intervals.size() / 4], latest_interval);
 }
 
 void FrameMatcher::RigState::record_frame(bool is_on_time) {

@@ -189,6 +189,21 @@ TEST(FrameMatcherTest, AFastCameraThatDropsImagesDoesNotDisturbTheOthers) {
   EXPECT_NEAR(frame_count, 300, 1);
 }
 
+TEST(FrameMatcherTest, FollowsACameraThatFallsToTheStagesRate) {
+  for (const int phase : {0, 1}) {
+    FrameMatcher matcher(30, max_wait);
+    Duration last_time{}, max_gap{};
+    for (int index = 0; index < 240; ++index) {
+      if (index >= 120 && index % 2 != phase) continue;
+      const Duration time = from_seconds(index / 60.0);
+      matcher.add_image(TimePoint(time), "rig", ClusterTime(time), {});
+      while (matcher.poll_frame(TimePoint(time)))
+        max_gap = std::max(max_gap, time - std::exchange(last_time, time));
+    }
+    EXPECT_LT(to_milliseconds(max_gap), 200) << phase;
+  }
+}
+
 TEST(FrameMatcherTest, ACameraThatIsSlowerThanTheStageDoesNotSlowFasterOnes) {
   EXPECT_NEAR(match_genlocked_cameras(30, 120, {2, 2, 2, 5}).frame_count, 300, 1);
 }
