@@ -125,7 +125,9 @@ from when they were measured; the current ones are in [docs/performance](../docs
 | [bug-empty-relay-full](bug-empty-relay-full.md) | W7: an empty relay answers `Full` after many sessions expired |
 | [bug-empty-tombstone](bug-empty-tombstone.md) | An old backup restored a deleted show |
 | [bug-encoder-without-rigs](bug-encoder-without-rigs.md) | An encoder that had lost most rigs stayed primary (RIGS-1) |
+| [bug-end-of-earlier-release](bug-end-of-earlier-release.md) | An end that 0.1.0 stored hides a gap, or adds a dropout (T17-6, T17-7, open) |
 | [bug-entries-without-copies](bug-entries-without-copies.md) | Nodes never caught up after a restore |
+| [bug-equal-round-trip-moves-clock](bug-equal-round-trip-moves-clock.md) | A delay that becomes one-way at an equal round trip moves a clock (T16-7, open) |
 | [bug-estimated-change-time](bug-estimated-change-time.md) | Stage changes with an estimated time rewrote the history (T5-1, T5-2, T5-3) |
 | [bug-estimated-live-state](bug-estimated-live-state.md) | Errors after commands while no node had the cluster time (T9-5, T9-6, T9-8) |
 | [bug-estimated-show-start](bug-estimated-show-start.md) | A show that started while no node ran had wrong limits (ARCHIVE-26, T9-2, T9-4, T9-9) |
@@ -217,6 +219,7 @@ from when they were measured; the current ones are in [docs/performance](../docs
 | [bug-refused-switch-evicts](bug-refused-switch-evicts.md) | LIVE-5, CLIENT-3, PAGE-6: a refused stage switch stopped the current stage |
 | [bug-rehearsal-adds-gap](bug-rehearsal-adds-gap.md) | A rehearsal added a gap to the previous show |
 | [bug-rehearsal-outage-fails-export](bug-rehearsal-outage-fails-export.md) | An outage in a rehearsal failed the export (T13-5) |
+| [bug-rejoin-without-quorum](bug-rejoin-without-quorum.md) | An etcd member stopped to join a quorum that no longer existed (T16-5) |
 | [bug-rejoining-client-hides-viewers](bug-rejoining-client-hides-viewers.md) | ACCESS-14: a client that kept rejoining let others share its seat |
 | [bug-reload-loses-stage](bug-reload-loses-stage.md) | ACCESS-11, PAGE-1: a reload changed the stage and ejected the viewer |
 | [bug-removed-default-stage](bug-removed-default-stage.md) | A reload was denied after the default stage was removed (T8-8) |

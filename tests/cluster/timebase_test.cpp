@@ -322,6 +322,21 @@ TEST_F(TimebaseTest, DelayThatBecomesOneWayAfterALossOfTheSourceMovesNoClock) {
   EXPECT_LT(compute_spread_ms(), 2);
 }
 
+TEST_F(TimebaseTest, DelayThatBecomesOneWayAtAnEqualRoundTripMovesNoClock) {
+  start_cluster(2, 1);
+  run_for(3s);
+  set_link_delay("rig-0", 60ms);
+  run_for(3s);
+  kill_node(get_reference_name());
+  run_for(6s);
+  network.get_delay = [](const NodeRecord&, const NodeRecord& destination) {
+    return destination.name == "rig-0" ? 119ms : 1ms;
+  };
+  run_for(20s);
+  const double spread_ms = compute_spread_ms();
+  VOXCAST_EXPECT_FAILURE("T16-7", [&] { EXPECT_LT(spread_ms, 6); });
+}
+
 TEST_F(TimebaseTest, NewReferenceWithAOneWayDelayMovesNoClock) {
   start_cluster(2, 1);
   run_for(3s);

@@ -324,6 +324,28 @@ TEST_F(ArchiveReaderTest, ALossBeforeTheEndOfTheShowCounts) {
   EXPECT_FALSE(export_show("show.vxc", false));
 }
 
+TEST_F(ArchiveReaderTest, AnEarlyEndOfAnEarlierReleaseHidesNoGapOfTheSound) {
+  record_seconds(2);
+  clock.advance_by(3s);
+  record_seconds(2);
+  membership.stages[0] = {stage, StageState::Ended, ClusterTime(500ms)};
+  broadcast_membership();
+  clock.advance_by(5s);
+  ASSERT_TRUE(export_show("allowed.wav", true));
+  VOXCAST_EXPECT_FAILURE("T17-6", [&] { EXPECT_FALSE(export_show("show.wav", false)); });
+}
+
+TEST_F(ArchiveReaderTest, EndedTimeOfAnEarlierReleaseIsNoDropout) {
+  record_seconds(2);
+  membership.stages[0] = {stage, StageState::Ended, ClusterTime(1950ms)};
+  broadcast_membership();
+  clock.advance_by(5s);
+  record_second();
+  const auto summary = export_show("show.vxc", true, {}, {.includes_off_air = true});
+  ASSERT_TRUE(summary) << summary.error().message;
+  VOXCAST_EXPECT_FAILURE("T17-7", [&] { EXPECT_TRUE(summary->dropouts.empty()); });
+}
+
 TEST_F(ArchiveReaderTest, OnlyTheOnAirPartOfALossCounts) {
   record_second();
   record_second(2);
