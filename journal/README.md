@@ -197,12 +197,14 @@ from when they were measured; the current ones are in [docs/performance](../docs
 | [bug-output-replaces-frame](bug-output-replaces-frame.md) | `encode -o frames/*.ply` destroyed the first frame (FILE-14) |
 | [bug-overwritten-frames](bug-overwritten-frames.md) | At 90 or 120 fps, a native viewer overwrote each frame before it was due |
 | [bug-overwritten-stage-state](bug-overwritten-stage-state.md) | Stage commands overwrote each other (ACCESS-1, ACCESS-2, DASHBOARD-1, DASHBOARD-4, OPERATOR-19) |
+| [bug-padding-after-rate-dip](bug-padding-after-rate-dip.md) | Padding bursts add up after a dip of a shared link (T18-2, open) |
 | [bug-padding-on-shared-link](bug-padding-on-shared-link.md) | Padding bursts added up on a shared link (T15-1) |
 | [bug-page-rewrites-new-link](bug-page-rewrites-new-link.md) | A playing page wrote its stage into a newly opened link |
 | [bug-parity-starves-relay](bug-parity-starves-relay.md) | Parity kept starved relays saturated |
 | [bug-partition-oversells](bug-partition-oversells.md) | One network cut oversold a sold-out show (LIVE-13, LIVE-17) |
 | [bug-pcm-backlog-at-start](bug-pcm-backlog-at-start.md) | A PCM feed stayed late after its rig restarted (T10-2) |
 | [bug-pcm-backlog](bug-pcm-backlog.md) | A stalled PCM writer left the sound seconds late |
+| [bug-pcm-jitter-keeps-backlog](bug-pcm-jitter-keeps-backlog.md) | Jitter keeps a PCM feed's initial backlog (T18-1, open) |
 | [bug-pcm-moderately-fast-writer](bug-pcm-moderately-fast-writer.md) | A PCM writer at twice real time lost a third of its sound (T8-6) |
 | [bug-pcm-partial-frame](bug-pcm-partial-frame.md) | A cut PCM writer turned the sound into noise |
 | [bug-pcm-slow-link](bug-pcm-slow-link.md) | A PCM feed that slowed down stayed seconds late (T8-2) |
@@ -242,6 +244,7 @@ from when they were measured; the current ones are in [docs/performance](../docs
 | [bug-shallow-egress-buffer](bug-shallow-egress-buffer.md) | A shallow buffer held a relay at 10 frames a second |
 | [bug-shared-link-churn](bug-shared-link-churn.md) | Bad seconds on a slow shared link with churn |
 | [bug-shared-ticket-sleepers](bug-shared-ticket-sleepers.md) | LIVE-9: suspended viewers of a multi-seat ticket were evicted |
+| [bug-slow-egress-recovery](bug-slow-egress-recovery.md) | A relay still recovers slowly after a short dip or loss (LIVE-4, T18-3, open) |
 | [bug-small-frame-psnr](bug-small-frame-psnr.md) | Some frames missed 38 dB |
 | [bug-small-mtu-stays-on-udp](bug-small-mtu-stays-on-udp.md) | LIVE-12: a viewer stayed on UDP where only long datagrams were dropped |
 | [bug-sound-hides-dropout](bug-sound-hides-dropout.md) | A second with only sound hid a dropout next to a selection (T17-5) |

@@ -17,7 +17,7 @@ F1, found by the gate, and the arena's [doubled quality switches](correctness-co
 | `downloads`, bad seconds on seeds 3001 to 3020, which all pass | 11.5% | 10.3% |
 | Switches a minute at p95 of 12 of the arena's households, 70% of them distant, on 5 seeds. d0219de has 8 | 61 | 12 |
 
-The arena was not run again on real processes, and its lower fifth percentile of good seconds is not explained.
+On real processes, the arena's [switches did not fall](correctness-cost.md#the-later-fixes), and its lower fifth percentile of good seconds is not explained.
 
 **Cost.** A burst is up to 290 KB. It costs other flows on the viewer's link a few packets, and the download half of its window. On a longer route or in a deep
 buffer it achieves nothing, and is repeated ever more rarely. Only the simulator's Reno was tested; a download that ignores loss will not back off.

@@ -25,3 +25,16 @@ The lower fifth percentile and the doubled switches were not bisected, and the c
 | `rate_drop_after_relay_crash`, seed 1799482205 | 1 | An eviction |
 
 Of `simulate-random --partitions` seeds 22, 30, 33 and 44, which failed before the timebase's fixes, only 44 still does: it recovers in 2,203 ms.
+
+## The later fixes
+
+The same arena, with d261dba alternating against f7d8457 (the first three figures) and 8eb40d3 (the last three). The host was busier in each first run.
+
+| | d261dba | f7d8457; 8eb40d3 |
+|---|---|---|
+| Runs that failed a required criterion | None | **The first, with a viewer at 3 fps.** Its report was not kept |
+| Good seconds, % | 93.9, 96.4, 95.7; 94.8, 96.5, 96.6 | 95.5, 95.9, 95.7; 94.7, 96.6, 97.1 |
+| Late viewer-seconds | 463, 220, 214; 348, 204, 176 | 497, 455, 437; 637, 280, 235 |
+
+The additional late seconds were not traced. The simulator's fix of the quality switches does not show on real processes: households had 67 to 80
+a minute on f7d8457, against 74 to 87.

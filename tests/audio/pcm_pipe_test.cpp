@@ -163,6 +163,16 @@ TEST_F(PcmPipeTest, RealTimeWriterIsCurrentAfterAnInitialBacklogAtTwiceItsRate) 
   expect_current_tone(run_blocks(400, 1, 8 * std::size_t{audio_packet_frame_count}).back());
 }
 
+TEST_F(PcmPipeTest, RealTimeWriterWithJitterIsCurrentAfterAnInitialBacklog) {
+  generate_blocks(150);
+  AudioBlock block{};
+  for (int second = 0; second < 10; ++second) {
+    run_blocks(2, 1, 0);
+    block = run_blocks(48, 1, 12 * std::size_t{audio_packet_frame_count}).back();
+  }
+  VOXCAST_EXPECT_FAILURE("T18-1", [&] { EXPECT_LT(get_lag_block_count(block), 10); });
+}
+
 TEST_F(PcmPipeTest, RealTimeWriterIsCurrentAfterAnInitialBurst) {
   generate_blocks(250);
   const AudioBlock block = run_blocks(400, 1).back();

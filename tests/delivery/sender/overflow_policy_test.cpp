@@ -2,19 +2,22 @@
 
 #include <gtest/gtest.h>
 
+#include "support/expected_failure.h"
+
 namespace voxcast {
 namespace {
 
 // A stream uses share of its link, which then has a queue of 200 ms for a second. The frames from
 // first_late_index on may wait only 150 ms.
-std::uint32_t count_padding_packets(double share, int first_late_index) {
+std::uint32_t count_padding_packets(double share, int first_late_index,
+                                    double earlier_capacity = 1e6) {
   constexpr double capacity = 1e6;
   OverflowPolicy policy;
   LinkState link;
-  link.capacity = capacity;
   std::uint32_t packet_count = 0;
   for (int index = -90; index < 30; ++index) {
-    link.send_rate = (index < 0 ? share : 0.05) * capacity;
+    link.capacity = index < 0 ? earlier_capacity : capacity;
+    link.send_rate = (index < 0 ? share : 0.05) * link.capacity;
     link.standing_delay = index < 0 ? 0ms : 200ms;
     packet_count += policy.poll_padding_count(TimePoint(10s + index * 33ms), link,
                                               index < first_late_index ? 300ms : 150ms, capacity);
@@ -25,6 +28,10 @@ std::uint32_t count_padding_packets(double share, int first_late_index) {
 TEST(OverflowPolicy, OnlyAStreamWithALargeShareOfItsLinkSendsABurst) {
   EXPECT_GT(count_padding_packets(0.8, -90), 0U);
   EXPECT_EQ(count_padding_packets(1.0 / 16, -90), 0U);
+}
+
+TEST(OverflowPolicy, AShareDuringADipOfTheCapacityCausesNoBurst) {
+  VOXCAST_EXPECT_FAILURE("T18-2", [] { EXPECT_EQ(count_padding_packets(0.8, -90, 6e4), 0U); });
 }
 
 TEST(OverflowPolicy, FramesThatReachTheSenderLateCauseNoBurst) {

@@ -3,6 +3,7 @@
 #include <gtest/gtest.h>
 
 #include "protocol/viewer_messages.h"
+#include "support/expected_failure.h"
 
 namespace voxcast {
 namespace {
@@ -103,6 +104,15 @@ TEST_F(EgressGovernorTest, RestoresTheBaseLayersSoonAfterLossWithManyRepairs) {
     EXPECT_GE(governor.get_rate_limit_mbps(), 0.5) << loss;
     run_for(20s);
   }
+}
+
+TEST_F(EgressGovernorTest, RestoresTheBaseLayersSoonAfterAShortDipOfTheRate) {
+  min_sender_mbps = 1.0 / 3;
+  egress_mbps = 33;
+  run_for(1s);
+  egress_mbps = 10000;
+  run_for(2s);
+  VOXCAST_EXPECT_FAILURE("LIVE-4", [&] { EXPECT_GE(governor.get_rate_limit_mbps(), 0.5); });
 }
 
 TEST_F(EgressGovernorTest, FindsAHiddenEgressLimitAndRecovers) {
