@@ -5,52 +5,31 @@
 #include "cluster/control/control_routes.h"
 #include "cluster/control/json_types.h"
 #include "cluster/control/revocations.h"
+#include "node/cache_files.h"
 #include "runtime/clock.h"
-#include "runtime/state_file.h"
 
 namespace voxcast {
 namespace {
 
-constexpr const char* membership_file_name = "membership.json";
 constexpr const char* timebase_file_name = "timebase.json";
 constexpr const char* outbound_only_file_name = "outbound_only.json";
 constexpr Duration write_retry_interval = 250ms;
 // A subscriber with nowhere else to go never leaves.
 constexpr Duration drain_timeout = 5s;
 
-// The files are caches: a node without them starts from the configuration and from its peers.
-// Returns the value, and whether it had a checksum, which release 0.1 did not write.
-template <typename Value>
-std::optional<std::pair<Value, bool>> load_file(const NodeProcess& process, const char* file_name,
-                                                Result<Value> (*parse_value)(std::string_view)) {
-  const Result<StateFile> file =
-      read_state_file(process.get_data_directory() / file_name,
-                      [&](std::string_view text) { return parse_value(text).has_value(); });
-  Result<Value> value = file ? parse_value(file->contents) : file.error();
-  if (value) return std::pair(std::move(*value), file->has_checksum);
-  if (value.error().code != ErrorCode::NotFound)
-    spdlog::warn("starting without {}: {}", file_name, value.error().message);
-  return std::nullopt;
-}
-
-CachedMembership load_membership(const NodeProcess& process) {
-  if (auto file =
-          load_file(process, membership_file_name, parse_membership_json<MembershipSnapshot>))
-    return {std::move(file->first), file->second};
-  return {{.membership = make_initial_membership(process.get_config())}};
-}
-
 TimebaseOptions load_timebase_options(const NodeProcess& process) {
   const auto wall_time = std::chrono::floor<Duration>(std::chrono::system_clock::now());
   TimebaseOptions options{.wall_clock_offset = wall_time.time_since_epoch() -
                                                get_monotonic_time().time_since_epoch()};
-  if (const auto file = load_file(process, timebase_file_name, parse_json_value<ClusterTime>))
+  if (const auto file = load_cache_file(process.get_data_directory() / timebase_file_name,
+                                        parse_json_value<ClusterTime>))
     options.persisted_time = file->first;
   return options;
 }
 
 bool load_outbound_only(const NodeProcess& process) {
-  const auto file = load_file(process, outbound_only_file_name, parse_json_value<bool>);
+  const auto file = load_cache_file(process.get_data_directory() / outbound_only_file_name,
+                                    parse_json_value<bool>);
   return file && file->first;
 }
 
@@ -63,9 +42,10 @@ std::vector<Address> get_rotated_control_addresses(const NodeProcess& process) {
 
 void log_refused_revocations(std::size_t ticket_count) {
   spdlog::warn(
-      "etcd lacks {} of the revoked_tickets in {}, and takes unsigned ones only at this node's "
+      "etcd lacks {} of the revoked_tickets in membership.json, and takes unsigned ones only at "
+      "this node's "
       "first start; repeat them with `voxcast ticket revoke`",
-      ticket_count, membership_file_name);
+      ticket_count);
 }
 
 }  // namespace
@@ -75,7 +55,9 @@ RoleHost::RoleHost(NodeProcess& process)
       timebase_options_(load_timebase_options(process)),
       file_writer_([](const Error& error) { spdlog::warn("{}; retrying", error.message); }),
       follower_(process.get_network(), get_rotated_control_addresses(process),
-                make_node_record(process.get_node()), load_membership(process),
+                make_node_record(process.get_node()),
+                load_membership(process.get_data_directory(),
+                                make_initial_membership(process.get_config())),
                 {.handle_change = [this] { handle_membership_change(); },
                  .get_cluster_time =
                      [this] { return role_->timebase.find_cluster_time(get_monotonic_time()); },
@@ -154,10 +136,8 @@ void RoleHost::handle_membership_change() {
   connectivity_.set_membership(get_membership());
   update_role_membership();
   if (handle_membership_) handle_membership_(get_membership());
-  if (follower_.is_cacheable()) {
-    file_writer_.save_file(process_.get_data_directory() / membership_file_name,
-                           format_membership_json(follower_.get_cache()), /*uses_reserve=*/true);
-  }
+  if (follower_.is_cacheable())
+    save_membership(file_writer_, process_.get_data_directory(), follower_.get_cache());
 }
 
 // A relay without a membership has no timebase, so it admits no viewer.

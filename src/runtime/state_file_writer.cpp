@@ -60,19 +60,32 @@ bool replace_with_reserve(const std::filesystem::path& path,
          sync_directory(path.parent_path());
 }
 
-Status write_with_reserve(const std::filesystem::path& path, const std::string& contents) {
+off_t get_allocated_size(const std::filesystem::path& path) {
+  struct stat attributes{};
+  // A file system that compresses reports fewer blocks than the file's size.
+  return stat(path.c_str(), &attributes) == 0
+             ? std::max(attributes.st_size, attributes.st_blocks * S_BLKSIZE)
+             : 0;
+}
+
+Status write_with_reserve(const std::filesystem::path& path, const std::string& contents,
+                          std::size_t growth_size) {
   const std::filesystem::path reserve_path = path.string() + ".reserve";
-  const off_t reserve_size = std::ssize(contents) + reserve_margin;
-  // A new file frees the blocks of the old one, which a nearly full disk may not return.
   std::error_code error;
-  const bool is_nearly_full =
-      std::cmp_less(std::filesystem::space(path, error).available, 2 * reserve_size);
+  const std::size_t available_size = std::filesystem::space(path.parent_path(), error).available;
+  const off_t base_size = std::ssize(contents) + reserve_margin;
+  const off_t reserve_size =
+      base_size + static_cast<off_t>(std::min(growth_size, available_size / 4));
+  // A new file frees the blocks of the old one, which a nearly full disk may not return.
+  const bool is_nearly_full = available_size < 2 * base_size + 4 * growth_size;
   Status status;
   if (!is_nearly_full || !replace_with_reserve(path, reserve_path, contents))
     status = write_state_file(path, contents);
   if (!status && replace_with_reserve(path, reserve_path, contents)) status = {};
   // For a file system that copies on write or cannot exchange files.
-  if (!status && unlink(reserve_path.c_str()) == 0) status = write_state_file(path, contents);
+  if (!status && get_allocated_size(reserve_path) > std::ssize(contents) &&
+      unlink(reserve_path.c_str()) == 0)
+    status = write_state_file(path, contents);
   allocate_reserve(path, reserve_path, reserve_size);
   return status;
 }
@@ -80,12 +93,13 @@ Status write_with_reserve(const std::filesystem::path& path, const std::string& 
 }  // namespace
 
 void StateFileWriter::save_file(const std::filesystem::path& path, std::string contents,
-                                bool uses_reserve) {
+                                bool uses_reserve, std::size_t growth_size) {
   {
     const std::lock_guard lock(mutex_);
     PendingFile& file = pending_files_[path];
     file.contents = std::move(contents);
     file.uses_reserve = uses_reserve;
+    file.growth_size = growth_size;
   }
   retry_failed_writes();
 }
@@ -102,8 +116,9 @@ void StateFileWriter::write_pending_files() {
   is_job_queued_ = false;
   for (auto& [path, file] : std::exchange(pending_files_, {})) {
     lock.unlock();
-    const Status status = file.uses_reserve ? write_with_reserve(path, file.contents)
-                                            : write_state_file(path, file.contents);
+    const Status status = file.uses_reserve
+                              ? write_with_reserve(path, file.contents, file.growth_size)
+                              : write_state_file(path, file.contents);
     if (!status && !std::exchange(file.has_failed, true)) handle_error_(status.error());
     lock.lock();
     // Later contents may have arrived during the write.

@@ -1,0 +1,15 @@
+#pragma once
+
+#include "cluster/control/membership_json.h"
+
+// A node saves its stage records a second time, in a small file. On a full disk, a hold then does
+// not depend on space for the revocations and the signed copies of the whole cache.
+namespace voxcast {
+
+// Returns the version and the stage records of cache.
+MembershipSnapshot extract_stage_cache(const MembershipSnapshot& cache);
+
+// Adds the changes that only stage_cache has to cache. Either may have been saved later.
+void merge_stage_cache(const MembershipSnapshot& stage_cache, MembershipSnapshot& cache);
+
+}  // namespace voxcast

@@ -1,0 +1,40 @@
+#include "node/cache_files.h"
+
+#include "cluster/control/revocations.h"
+#include "cluster/control/stage_cache.h"
+
+namespace voxcast {
+namespace {
+
+constexpr const char* membership_file_name = "membership.json";
+constexpr const char* stages_file_name = "stages.json";
+// The cache has each ticket id twice, with quotes, their escapes and a comma.
+constexpr std::size_t max_revocation_size = 2 * (max_name_size + 4);
+
+}  // namespace
+
+CachedMembership load_membership(const std::filesystem::path& data_directory,
+                                 Membership initial_membership) {
+  const auto load_snapshot = [&](const char* file_name) {
+    return load_cache_file(data_directory / file_name, parse_membership_json<MembershipSnapshot>);
+  };
+  CachedMembership cache{{.membership = std::move(initial_membership)}};
+  if (auto file = load_snapshot(membership_file_name))
+    cache = {std::move(file->first), file->second};
+  if (const auto file = load_snapshot(stages_file_name); file && file->second)
+    merge_stage_cache(file->first, cache.snapshot);
+  return cache;
+}
+
+void save_membership(StateFileWriter& writer, const std::filesystem::path& data_directory,
+                     const MembershipSnapshot& cache) {
+  writer.save_file(data_directory / stages_file_name,
+                   format_membership_json(extract_stage_cache(cache)), /*uses_reserve=*/true);
+  const std::size_t revoked_count =
+      std::min(cache.membership.revoked_tickets.size(), max_revoked_ticket_count);
+  writer.save_file(data_directory / membership_file_name, format_membership_json(cache),
+                   /*uses_reserve=*/true,
+                   (max_revoked_ticket_count - revoked_count) * max_revocation_size);
+}
+
+}  // namespace voxcast

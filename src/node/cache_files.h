@@ -1,0 +1,31 @@
+#pragma once
+
+#include <spdlog/spdlog.h>
+
+#include "cluster/control/membership_view.h"
+#include "runtime/state_file.h"
+#include "runtime/state_file_writer.h"
+
+// The files in a node's data directory. A node without them starts from the configuration and from
+// its peers.
+namespace voxcast {
+
+// Returns the value, and whether it had a checksum, which release 0.1 did not write.
+template <typename Value>
+std::optional<std::pair<Value, bool>> load_cache_file(
+    const std::filesystem::path& path, Result<Value> (*parse_value)(std::string_view)) {
+  const Result<StateFile> file =
+      read_state_file(path, [&](std::string_view text) { return parse_value(text).has_value(); });
+  Result<Value> value = file ? parse_value(file->contents) : file.error();
+  if (value) return std::pair(std::move(*value), file->has_checksum);
+  if (value.error().code != ErrorCode::NotFound)
+    spdlog::warn("starting without {}: {}", path.filename().string(), value.error().message);
+  return std::nullopt;
+}
+
+CachedMembership load_membership(const std::filesystem::path& data_directory,
+                                 Membership initial_membership);
+void save_membership(StateFileWriter& writer, const std::filesystem::path& data_directory,
+                     const MembershipSnapshot& cache);
+
+}  // namespace voxcast
