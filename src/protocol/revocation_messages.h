@@ -10,9 +10,11 @@ struct RevocationSummary {
   std::uint64_t ids_digest = 0;  // Equal for equal sets of ticket ids, and 0 for the empty set.
   std::uint64_t text_digest = 0;
   std::uint64_t text_size = 0;
+  // Of the text's chunk index, whose pages follow those of the text. A short text has none.
+  std::uint64_t chunk_index_size = 0;
   bool operator==(const RevocationSummary&) const = default;
   static auto get_fields(auto& self) {
-    return std::tie(self.ids_digest, self.text_digest, self.text_size);
+    return std::tie(self.ids_digest, self.text_digest, self.text_size, self.chunk_index_size);
   }
 };
 

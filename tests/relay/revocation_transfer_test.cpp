@@ -163,8 +163,24 @@ TEST_F(RevocationTransferTest, OneMissedRevocationOfALongListTakesFewRoundTrips)
   network.run_for(3s);
   drop_messages({});
   ASSERT_EQ(followers["relay-0"]->get_membership().revoked_tickets.size(), ids.size() + 1);
-  VOXCAST_EXPECT_FAILURE("T11-3",
-                         [&] { EXPECT_LE(page_count, 4 * RevocationRequest::max_page_count); });
+  EXPECT_LE(page_count, 4 * RevocationRequest::max_page_count);
+}
+
+TEST_F(RevocationTransferTest, ReadsOnlyTheChangedPagesOfALaterSnapshotDespiteLoss) {
+  start_nodes(1);
+  std::set<std::string> ids;
+  while (ids.size() < 8000) ids.insert(std::to_string(ids.size()) + std::string(60, 'x'));
+  revoke_tickets("relay-0", ids);
+  for (int index = 0; index < 10; ++index) ids.insert(std::to_string(index) + "5-missed");
+  std::size_t page_count = 0;
+  network.should_drop = [&](const NodeRecord&, const NodeRecord&, ByteSpan message) {
+    return get_message_type(message) == MessageType::RevocationPage && ++page_count % 7 == 0;
+  };
+  revoke_tickets("encoder", ids);
+  network.run_for(2s);
+  drop_messages({});
+  EXPECT_EQ(followers["relay-0"]->get_membership().revoked_tickets.size(), ids.size());
+  EXPECT_LE(page_count, 3 * RevocationRequest::max_page_count);
 }
 
 TEST_F(RevocationTransferTest, ARelayWithALongerListReadsItsPublishersListOnce) {
@@ -189,6 +205,20 @@ TEST_F(RevocationTransferTest, ForwardsTheMediaOfAPublisherThatIgnoresRequests) 
   TestViewer& viewer = add_viewer("relay-0");
   network.run_for(2s);
   EXPECT_TRUE(is_playing(viewer));
+}
+
+// An encoder of 0.1.0 ignores RevocationRequest.
+TEST_F(RevocationTransferTest, ARelayBehindAPublisherOfAnEarlierReleaseSendsARevokedTicketNoFrame) {
+  drop_messages({MessageType::RevocationRequest});
+  start_nodes(1);
+  const std::string ticket = issue_ticket();
+  revoke_tickets("encoder", {ticket});
+  start_with_empty_list("relay-0");
+  TestViewer& viewer = join_starting_relay("relay-0", ticket);
+  TestViewer& bystander = add_viewer("relay-0");
+  network.run_for(4s);
+  ASSERT_TRUE(is_playing(bystander));
+  VOXCAST_EXPECT_FAILURE("S1", [&] { EXPECT_TRUE(viewer.frames.empty()); });
 }
 
 TEST_F(RevocationTransferTest, ARelaysKeyCannotRevokeATicketOnAnotherRelay) {

@@ -2,6 +2,7 @@
 
 #include <utility>
 
+#include "cluster/control/chunk_index.h"
 #include "cluster/control/json_types.h"
 #include "cluster/control/membership_follower.h"
 
@@ -15,10 +16,17 @@ constexpr Duration status_retry_interval = 50ms, page_retry_interval = 250ms;
 constexpr std::uint32_t max_unanswered_request_count = 30;
 // The owner of a connection may close it without notice.
 constexpr Duration peer_lifetime = 1min;
-constexpr std::uint64_t max_text_size = std::uint64_t{UINT16_MAX} * RevocationPage::max_size;
+// A text and its chunk index share the 16-bit page indices.
+constexpr std::uint64_t max_text_size = std::uint64_t{UINT16_MAX} / 2 * RevocationPage::max_size;
 
-std::size_t count_pages(const RevocationSummary& summary) {
-  return (summary.text_size + RevocationPage::max_size - 1) / RevocationPage::max_size;
+std::size_t count_pages(std::size_t size) {
+  return (size + RevocationPage::max_size - 1) / RevocationPage::max_size;
+}
+
+std::string join_pages(const std::map<std::size_t, std::string>& pages) {
+  std::string text;
+  for (const auto& [index, bytes] : pages) text += bytes;
+  return text;
 }
 
 }  // namespace
@@ -29,15 +37,19 @@ bool serve_revocation_request(Transport& transport, ConnectionId connection, Byt
   if (!request) return false;
   if (follower == nullptr || request->page_indices.size() > RevocationRequest::max_page_count)
     return true;
-  const auto& [summary, text] = is_current && !request->page_indices.empty()
-                                    ? follower->retain_signed_revocations(request->text_digest)
-                                    : follower->get_signed_revocations();
+  const auto& [summary, text, chunk_index] =
+      is_current && !request->page_indices.empty()
+          ? follower->retain_signed_revocations(request->text_digest)
+          : follower->get_signed_revocations();
   for (const std::uint16_t index : request->page_indices) {
-    if (index >= count_pages(summary)) continue;
-    send_control_message(
-        transport, connection,
-        RevocationPage{summary.text_digest, index,
-                       text.substr(index * RevocationPage::max_size, RevocationPage::max_size)});
+    const bool is_text = index < count_pages(text.size());
+    const std::string& source = is_text ? text : chunk_index;
+    const std::size_t offset =
+        (is_text ? index : index - count_pages(text.size())) * RevocationPage::max_size;
+    if (offset >= source.size()) continue;
+    send_control_message(transport, connection,
+                         RevocationPage{summary.text_digest, index,
+                                        source.substr(offset, RevocationPage::max_size)});
   }
   send_control_message(transport, connection,
                        RevocationStatus{request->sequence_number, summary, is_current});
@@ -90,23 +102,35 @@ bool RevocationFetcher::allows_media(const Peer& peer) const {
 void RevocationFetcher::handle_status(TimePoint now, ConnectionId connection, Peer& peer,
                                       const RevocationStatus& status) {
   if (status.request_sequence_number <= peer.answered_sequence_number ||
-      status.summary.text_size > max_text_size)
+      std::max(status.summary.text_size, status.summary.chunk_index_size) > max_text_size)
     return;
   peer.answered_sequence_number = status.request_sequence_number;
   peer.is_current = status.is_current;
-  if (std::exchange(peer.summary, status.summary) != status.summary) peer.pages.clear();
+  if (std::exchange(peer.summary, status.summary) != status.summary) {
+    peer.pages.clear();
+    peer.chunk_index_pages.clear();
+  }
   if (!is_merged(peer) && status.request_sequence_number == peer.sequence_number)
     send_request(now, connection, peer);
 }
 
 void RevocationFetcher::handle_page(Peer& peer, RevocationPage page) {
-  const std::size_t page_count = count_pages(peer.summary);
-  if (page.text_digest != peer.summary.text_digest || page.index >= page_count || is_merged(peer))
+  const std::size_t page_count = count_pages(peer.summary.text_size);
+  const std::size_t index_page_count = count_pages(peer.summary.chunk_index_size);
+  if (page.text_digest != peer.summary.text_digest || page.index >= page_count + index_page_count ||
+      is_merged(peer))
     return;
-  peer.pages.emplace(page.index, std::move(page.bytes));
+  if (page.index < page_count) {
+    peer.pages.emplace(page.index, std::move(page.bytes));
+  } else if (peer.chunk_index_pages.emplace(page.index, std::move(page.bytes)).second &&
+             peer.chunk_index_pages.size() == index_page_count) {
+    peer.pages.merge(find_known_pages(join_pages(peer.chunk_index_pages), peer.summary.text_size,
+                                      RevocationPage::max_size,
+                                      follower_->get_signed_revocations().text));
+  }
   if (peer.pages.size() < page_count) return;
-  std::string text;
-  for (const auto& [index, bytes] : std::exchange(peer.pages, {})) text += bytes;
+  const std::string text = join_pages(std::exchange(peer.pages, {}));
+  peer.chunk_index_pages.clear();
   peer.merged_ids_digest = peer.summary.ids_digest;
   const auto copies = parse_json_value<std::vector<std::string>>(text);
   if (!copies) return;
@@ -119,11 +143,20 @@ void RevocationFetcher::handle_page(Peer& peer, RevocationPage page) {
 void RevocationFetcher::send_request(TimePoint now, ConnectionId connection, Peer& peer) {
   RevocationRequest request{.sequence_number = ++peer.sequence_number,
                             .text_digest = peer.summary.text_digest};
-  const std::size_t page_count = is_merged(peer) ? 0 : count_pages(peer.summary);
-  for (std::size_t index = 0;
-       index < page_count && request.page_indices.size() < RevocationRequest::max_page_count;
-       ++index) {
-    if (!peer.pages.contains(index)) request.page_indices.push_back(index);
+  const auto add_missing_pages = [&](const auto& pages, std::size_t first_index,
+                                     std::size_t count) {
+    for (std::size_t index = first_index;
+         index < first_index + count &&
+         request.page_indices.size() < RevocationRequest::max_page_count;
+         ++index) {
+      if (!pages.contains(index)) request.page_indices.push_back(index);
+    }
+  };
+  if (!is_merged(peer)) {
+    const std::size_t page_count = count_pages(peer.summary.text_size);
+    add_missing_pages(peer.chunk_index_pages, page_count,
+                      count_pages(peer.summary.chunk_index_size));
+    add_missing_pages(peer.pages, 0, page_count);
   }
   peer.request_time = now;
   send_control_message(transport_, connection, request);

@@ -41,7 +41,8 @@ class RevocationFetcher {
     bool is_current = false;
     bool has_sent_media = false;
     std::uint64_t merged_ids_digest = 0;
-    std::map<std::uint16_t, std::string> pages;  // Of summary's text.
+    std::map<std::size_t, std::string> pages;  // Of summary's text.
+    std::map<std::size_t, std::string> chunk_index_pages;
   };
 
   Peer& find_or_add_peer(TimePoint now, ConnectionId connection);

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <utility>
 
+#include "cluster/control/chunk_index.h"
 #include "cluster/control/json_types.h"
 #include "cluster/control/revocations.h"
 #include "cluster/control/signed_snapshot.h"
@@ -88,9 +89,13 @@ const SignedRevocations& SnapshotCopies::get_signed_revocations() {
   // Between two standard libraries, equal lists may have different digests, which costs a transfer.
   const std::hash<std::string> compute_digest;
   std::string text = dump_json(list_copies());
+  std::string chunk_index;
+  if (text.size() > RevocationRequest::max_page_count * RevocationPage::max_size)
+    chunk_index = make_chunk_index(text);
   const RevocationSummary summary{compute_digest(format_ticket_ids(ids)), compute_digest(text),
-                                  text.size()};
-  return signed_revocations_.emplace(SignedRevocations{summary, std::move(text)});
+                                  text.size(), chunk_index.size()};
+  return signed_revocations_.emplace(
+      SignedRevocations{summary, std::move(text), std::move(chunk_index)});
 }
 
 const SignedRevocations& SnapshotCopies::retain_signed_revocations(std::uint64_t text_digest) {

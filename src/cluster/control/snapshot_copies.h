@@ -7,7 +7,8 @@ namespace voxcast {
 
 struct SignedRevocations {
   RevocationSummary summary;
-  std::string text;  // A JSON array of signed snapshots.
+  std::string text;         // A JSON array of signed snapshots.
+  std::string chunk_index;  // Empty if one request can read text.
 };
 
 // The signed snapshots that one node holds: the last one, and each other one until etcd has all
