@@ -4,7 +4,10 @@
 - **Symptom:** A restarted relay without a control node, 120 ms from its encoder, had no frame for up to 22 s.
 - **Cause:** The [fix of S1](bug-stale-revocation-list.md) discarded a transfer whenever the list changed.
 - **Fix:** A request names its text, and the publisher keeps the last eight that were requested.
-- **Cost and limits:** Memory for those texts. Still open: one missed id costs the whole list, about 2 s for 8,000 long ids at that
-  distance.
-- **Test:** `RevocationTransferTest.ATransferEndsAlthoughTheListKeepsChanging` failed without the fix.
-  `OneMissedRevocationOfALongListTakesFewRoundTrips` is an expected failure.
+- **Second cause:** A signature covers a whole snapshot, so one missed id cost the whole list: 3 s without a frame for 8,000 long ids.
+- **Second fix:** The relay first reads the digests of the text's content-defined chunks, and builds the pages that its own copies contain. It
+  verifies the signature of the result as before. The tester's script shows one second without a frame, as with a short list.
+- **Cost and limits:** Memory for the kept texts, and 2% more bytes for a relay with an empty disk. That relay, or one that missed hundreds of
+  revocations, still needs a round trip for each 32 KiB.
+- **Tests:** `ATransferEndsAlthoughTheListKeepsChanging`, `OneMissedRevocationOfALongListTakesFewRoundTrips`,
+  `ReadsOnlyTheChangedPagesOfALaterSnapshotDespiteLoss`, `ChunkIndex`.

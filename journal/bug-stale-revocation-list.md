@@ -16,6 +16,13 @@
   a publisher of 0.1.0.
 - **Tests:** `RevocationTransferTest`, `TakesAnOperatorsRevocationFromARelayWithoutEtcd`, `ARelayWritesAnOperatorsRevocationToTheStoreAfterARestart`.
 
+## Behind a publisher of 0.1.0
+
+No complete fix exists. An outbound-only encoder of 0.1.0 accepts no TCP connection, and sends nothing about revocations with its media. A relay that
+reaches only that encoder therefore receives the same messages whether or not a ticket was revoked, and must play it in the second case. Relays of
+0.1.0 do offer a list, but an unsigned one, with which any relay's key could lock out any ticket.
+`ARelayBehindAPublisherOfAnEarlierReleaseSendsARevokedTicketNoFrame` is an expected failure.
+
 ## A revoked ticket kept its connection and got the relay list
 
 An independent tester (a model) of access control saw this once. The relay counted the connection as authenticated before it checked the
