@@ -17,6 +17,11 @@ ClusterTime get_change_time(const MembershipSnapshot& snapshot, const StageName&
   return stage != nullptr ? stage->state_change_time : ClusterTime();
 }
 
+bool has_exact_change_time(const MembershipSnapshot& snapshot, const StageName& name) {
+  return get_change_time(snapshot, name) != ClusterTime() &&
+         !find_stage(snapshot.membership, name)->has_estimated_time;
+}
+
 }  // namespace
 
 bool has_future_change_time(const StageRecord& stage, ClusterTime cluster_now) {
@@ -53,6 +58,7 @@ bool MembershipView::merge_stored_snapshot(MembershipSnapshot stored,
 }
 
 bool MembershipView::check_times(std::optional<ClusterTime> cluster_now) {
+  has_cluster_time_ = cluster_now.has_value();
   const auto is_in_future = [&](const StageRecord& stage) {
     return cluster_now && has_future_change_time(stage, *cluster_now);
   };
@@ -85,8 +91,13 @@ Membership MembershipView::get_membership() const {
 
 std::vector<StageRecord> MembershipView::list_lost_stages() const {
   std::vector<StageRecord> stages = later_stages_;
-  std::erase_if(stages,
-                [this](const StageRecord& stage) { return withheld_stages_.contains(stage.name); });
+  std::erase_if(stages, [this](const StageRecord& stage) {
+    // The cluster time starts together with the media, which is too late for an off-air state.
+    const bool is_urgent = !has_cluster_time_ &&
+                           (stage.state != StageState::Live || stage.is_removed) &&
+                           !has_exact_change_time(stored_, stage.name);
+    return withheld_stages_.contains(stage.name) && !is_urgent;
+  });
   return stages;
 }
 

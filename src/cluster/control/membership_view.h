@@ -52,7 +52,8 @@ class MembershipView {
   const MembershipSnapshot& get_snapshot() const { return merged_; }
   // Omits tombstones and withheld times.
   Membership get_membership() const;
-  // Returns the checked records that are later than the stored ones.
+  // Returns the checked records that are later than the stored ones. Before the node is
+  // synchronized, also returns the off-air ones that replace no state with an exact time.
   std::vector<StageRecord> list_lost_stages() const;
   // Returns the revoked tickets that etcd lacks.
   std::vector<std::string> list_lost_revocations() const;
@@ -68,6 +69,7 @@ class MembershipView {
   bool has_cache_checksum_;
   bool restores_live_state_;
   CacheTrust cache_trust_ = CacheTrust::NoRecords;
+  bool has_cluster_time_ = false;
   bool is_confirmed_ = false;  // etcd has answered since the node started.
 };
 

@@ -2,8 +2,6 @@
 
 #include <gtest/gtest.h>
 
-#include "support/expected_failure.h"
-
 namespace voxcast {
 namespace {
 
@@ -40,7 +38,7 @@ TEST(MembershipView, WithoutEtcdOnlyAPastTimeWithAChecksumIsPassedOn) {
 TEST(MembershipView, AnUnsignedHoldIsRestoredBeforeAnEncoderStarts) {
   MembershipView view({make_snapshot("id", 7, StageState::Hold, 50s)});
   view.merge_stored_snapshot(make_snapshot("new", 1, StageState::Live, 0s), std::nullopt);
-  VOXCAST_EXPECT_FAILURE("T11-1", [&] { EXPECT_EQ(view.list_lost_stages().size(), 1U); });
+  EXPECT_EQ(view.list_lost_stages().size(), 1U);
 }
 
 TEST(MembershipView, ALostRecordSurvivesRestartsUntilItIsRestored) {
@@ -52,7 +50,7 @@ TEST(MembershipView, ALostRecordSurvivesRestartsUntilItIsRestored) {
       MembershipView view({cached});
       view.merge_stored_snapshot(stored, std::nullopt);
       EXPECT_EQ(get_version(view), std::pair(StageState::Hold, 0us));
-      EXPECT_TRUE(view.list_lost_stages().empty());
+      EXPECT_EQ(view.list_lost_stages().size(), stored.store_id == "new" ? 1U : 0U);
       EXPECT_TRUE(view.check_times(cluster_now));
       EXPECT_TRUE(view.list_lost_stages() == cached.membership.stages);
       cached = view.get_snapshot();

@@ -44,7 +44,7 @@ class StoreRebuildTest : public testing::Test {
         CachedMembership{*parse_membership_json<MembershipSnapshot>(format_membership_json(cache))},
         MembershipFollowerCallbacks{
             .handle_change = [this] { handle_change(); },
-            .get_cluster_time = [] { return ClusterTime(100s); },
+            .get_cluster_time = [this] { return cluster_now; },
             .handle_refused_revocations =
                 [this](std::size_t count) { refused_ticket_count += count; }});
     clock.machines.push_back(&follower);
@@ -97,6 +97,7 @@ class StoreRebuildTest : public testing::Test {
   VirtualHttpClient::Servers servers;
   VirtualHttpClient operator_client{clock, servers, Role::Operator, "operator"};
   std::function<void()> handle_change = [] {};
+  std::optional<ClusterTime> cluster_now = ClusterTime(100s);
   std::size_t refused_ticket_count = 0;
   std::list<MemoryStore> stores;
   std::list<ControlService> services;
@@ -312,6 +313,16 @@ TEST_F(StoreRebuildTest, AnUnsignedBackupRestoresItsStagesButPutsNoneOnAir) {
   clock.advance_by(1s);
   EXPECT_EQ(get_stored().stages.size(), 2U);
   EXPECT_EQ(std::ranges::count(get_stored().stages, Live, &StageRecord::state), 0);
+}
+
+TEST_F(StoreRebuildTest, AnUnsignedBackupRestoresAnOffAirStateWithoutAClusterTime) {
+  put_stage({"main", Ended, ClusterTime(50s)});
+  MembershipSnapshot backup = take_backup();
+  backup.signed_copies.clear();
+  rebuild_store();
+  cluster_now.reset();
+  start_node(Role::Archive, "archive", backup);
+  EXPECT_EQ(get_stored().stages.at(0).state, Ended);
 }
 
 // As after the expiry of the signer's certificate, or the replacement of the CA.
