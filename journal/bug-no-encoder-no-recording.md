@@ -19,4 +19,5 @@ In commits 6c41f76 and 426dac8, each rig kept 256 MiB of captures, which an enco
 - T17-4: Rigs that reconnected late lost their captures, and the gap closed without them.
 
 These are wrong recordings in place of a visible gap, so the attempt was undone. Another needs a merge that ranks frames by their views.
-The tester also found (T17-3) that the lost time is no gap if the stage went live from `ended` while no encoder ran.
+The tester also found (T17-3) that the lost time was no gap if the stage went live from `ended` while no encoder ran. That is
+[fixed](bug-start-without-encoder.md) for outages of under five minutes.

@@ -5,5 +5,6 @@
 - **Cause:** Without a history, a gap was off air only with off-air media within 100 ms of both limits, but outages start and end within a second.
 - **Fix:** The last capture before the gap and the first after it decide.
 - **Cost:** In a recording without a history, an on-air period that lies entirely within such an outage is no gap of the export.
-- **Still open:** A .wav file has the unrecorded part of an off-air second as silence. No fix was tried.
-- **Tests:** `RehearsalOutageTest.DoesNotFailTheExport`. Expected to fail: `AddsNoSilenceToAWavFile`.
+- **Silence:** The same 100 ms rule made the unrecorded part of an off-air second silence in a .wav file. Now the history decides for a missing packet,
+  or else the mark of the capture before it.
+- **Tests:** `RehearsalOutageTest.DoesNotFailTheExport`, `AddsNoSilenceToAWavFile`, `OnlyTheOnAirPartOfAGapBecomesSilence`.

@@ -79,13 +79,12 @@ Task<Result<std::vector<IntervalRange>>> ArchiveCatalog::list_gaps(Show show) {
 
 std::uint64_t ArchiveCatalog::count_missing_intervals(const StageName& stage) const {
   const CoverageIndex& coverage = monitor_.get_coverage();
-  const StageHistory history = event_log_.get_history(stage);
-  const std::vector<Show> shows = history.derive_shows(coverage.list_ranges(stage));
+  StageHistory history = event_log_.get_history(stage);
+  const std::vector<IntervalRange> recorded_ranges = coverage.list_ranges(stage);
+  const std::vector<Show> shows = history.derive_shows(recorded_ranges);
   if (shows.empty()) return 0;
-  std::uint64_t count = 0;
-  for (const IntervalRange& gap : history.remove_ended_intervals(coverage.list_gaps(shows.back())))
-    count += gap.count_intervals();
-  return count;
+  history.check_undated_end(recorded_ranges);
+  return count_intervals(history.remove_ended_intervals(coverage.list_gaps(shows.back())));
 }
 
 Task<Result<StageHistory>> ArchiveCatalog::fetch_resolved_history(StageName stage) {

@@ -6,9 +6,18 @@ namespace voxcast {
 namespace {
 
 constexpr Duration check_interval = 1s;
-// Encoders and rigs need up to this long to start. One encoder's denial suffices for such a range,
-// so that another's outage makes no gap. A later backfill still extends the show.
-constexpr std::uint64_t max_startup_interval_count = 2;
+// One encoder's denial suffices for a range of this length, so that another's outage makes no gap.
+// A later backfill still extends the show.
+constexpr std::uint64_t max_startup_interval_count = max_startup_duration / segment_duration;
+
+// A range of max_intervals_between_segments separates shows even if the cluster was shut down in
+// it. After a command that no node could date, the rigs were not running either.
+bool requires_running_encoder(const StageHistory& history, const IntervalRange& range) {
+  const ClusterTime time = get_interval_start(range.last_interval_index);
+  return range.count_intervals() > max_startup_interval_count &&
+         range.count_intervals() < max_intervals_between_segments &&
+         !history.list_exact_periods(time, time).empty();
+}
 
 }  // namespace
 
@@ -19,15 +28,36 @@ Task<Status> IdleDetector::check_periodically() {
     for (const IntervalRange& range : monitor_.get_coverage().list_ranges())
       stages.insert(range.stage);
     for (const StageName& stage : stages) {
+      const StageHistory history = event_log_.get_history(stage);
       const std::vector<IntervalRange> candidates =
-          event_log_.get_history(stage).list_idle_candidates(
-              monitor_.get_coverage().list_ranges(stage));
+          history.list_idle_candidates(monitor_.get_coverage().list_ranges(stage));
       for (const IntervalRange& range : candidates) {
+        if (requires_running_encoder(history, range)) {
+          if (co_await had_encoder_outage(range)) continue;
+        }
         if (co_await is_range_idle(range))
           std::ignore = co_await event_log_.commit_event({range, ShowEvent::Kind::Idle});
       }
     }
   }
+}
+
+// True unless some encoder ran the stage in all of range but max_startup_interval_count intervals.
+Task<bool> IdleDetector::had_encoder_outage(IntervalRange range) {
+  const std::vector<NodeRecord> encoders = spools_.get_encoders();
+  CoverageIndex outage;
+  outage.add_range(range);
+  for (const NodeRecord& encoder : encoders) {
+    const auto answer = parse_fields<std::vector<IntervalRange>>(co_await spools_.call_spool(
+        encoder, {spool_routes::list_downtime, serialize_fields(range)}));
+    // An encoder of an earlier release rejects the request.
+    if (!answer && answer.error().code == ErrorCode::InvalidInput) co_return false;
+    if (!answer) continue;
+    CoverageIndex downtime;
+    for (const IntervalRange& part : *answer) downtime.add_range(part);
+    for (const IntervalRange& uptime : downtime.list_gaps(range)) outage.remove_range(uptime);
+  }
+  co_return count_intervals(outage.list_ranges()) > max_startup_interval_count;
 }
 
 // An interval moves from a spool to the manifest, so they are asked in that order.

@@ -6,7 +6,8 @@
 namespace voxcast {
 
 // Unrecorded live time is a gap while an encoder may hold it. This adds a ShowEvent::Kind::Idle for
-// each of StageHistory::list_idle_candidates() once every encoder has denied capturing it.
+// each of StageHistory::list_idle_candidates() once every encoder has denied capturing it. The
+// start of a show also needs an encoder that ran the stage: without one, captures may be lost.
 class IdleDetector {
  public:
   IdleDetector(ManifestMonitor& monitor, ShowEventLog& event_log, ArchiveCatalog& catalog,
@@ -21,6 +22,7 @@ class IdleDetector {
   Task<Status> check_periodically();
 
  private:
+  Task<bool> had_encoder_outage(IntervalRange range);
   Task<bool> is_range_idle(IntervalRange range);
 
   ManifestMonitor& monitor_;

@@ -19,6 +19,14 @@ std::uint64_t append_frame(Bytes& output, const ArchivedFrame& frame) {
 
 }  // namespace
 
+std::vector<ClusterTime> Segment::list_capture_times() const {
+  std::vector<ClusterTime> times;
+  std::ranges::transform(frames, std::back_inserter(times), get_capture_time);
+  std::ranges::transform(audio_packets, std::back_inserter(times), &AudioPacket::capture_time);
+  std::ranges::sort(times);
+  return times;
+}
+
 std::uint64_t Segment::compute_audio_slots() const {
   static_assert(audio_slots_per_segment <= 64);
   std::uint64_t slots = 0;

@@ -30,6 +30,8 @@ struct Segment {
   bool is_off_air(ClusterTime capture_time) const {
     return std::ranges::binary_search(off_air_times, capture_time);
   }
+  // Of the frames and audio packets, in order.
+  std::vector<ClusterTime> list_capture_times() const;
   // See SegmentSummary::audio_slots.
   std::uint64_t compute_audio_slots() const;
 };

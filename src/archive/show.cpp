@@ -17,6 +17,12 @@ struct RangeEvent {
 
 }  // namespace
 
+std::uint64_t count_intervals(const std::vector<IntervalRange>& gaps) {
+  std::uint64_t count = 0;
+  for (const IntervalRange& gap : gaps) count += gap.count_intervals();
+  return count;
+}
+
 std::string format_event_name(const ShowEvent& event) {
   std::string name = format_interval_index(event.range.first_interval_index) + "-" +
                      format_interval_index(event.range.last_interval_index);

@@ -8,6 +8,8 @@ namespace voxcast {
 // A stage's recording is divided into shows at each ShowEvent::Kind::Start, and wherever segments
 // and live time are further apart than this.
 inline constexpr IntervalIndex max_intervals_between_segments = 300;
+// Encoders and rigs need up to this long to start.
+inline constexpr Duration max_startup_duration = 2s;
 
 struct IntervalRange {
   StageName stage;
@@ -22,6 +24,8 @@ struct IntervalRange {
     return std::tie(self.stage, self.first_interval_index, self.last_interval_index);
   }
 };
+
+std::uint64_t count_intervals(const std::vector<IntervalRange>& gaps);
 
 // first_interval_index identifies a show within its stage.
 using Show = IntervalRange;

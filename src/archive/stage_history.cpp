@@ -11,6 +11,12 @@ namespace {
 constexpr Duration min_live_duration = 100ms;
 // Encoders record for up to this long after a stage has ended.
 constexpr Duration max_recording_after_end = 2s;
+// A connected encoder learns of a state change within this time.
+constexpr Duration max_state_change_delay = 1s;
+// An encoder that missed an end records from its restart until it learns of it.
+constexpr Duration max_recording_after_restart = 10s;
+// An earlier release added 1 us for each command without a cluster time.
+constexpr Duration max_undated_change_distance = 1ms;
 
 // What is captured just after a stage has ended belongs to the show that ended, and a rehearsal to
 // the show that follows it. The interval of the change goes to the show that is on air in it, and
@@ -133,12 +139,10 @@ StageHistory::StageHistory(StageName stage, std::set<ShowEvent> events, const St
     if (changes.back().time == record->state_change_time &&
         !is_undated(changes, changes.size() - 1))
       periods.insert(make_period(changes.back(), ClusterTime::max()));
-    if (is_undated(changes, 0) && changes[0].state == StageState::Ended) {
-      const IntervalIndex first_index = get_interval_index(changes[0].time) + 1;
-      const IntervalIndex end_index =
-          get_interval_index(changes.size() > 1 ? changes[1].time : ClusterTime::max());
-      if (first_index < end_index) undated_ended_range_ = {stage_, first_index, end_index - 1};
-    }
+    if (is_undated(changes, 0) && changes[0].state == StageState::Ended &&
+        changes[0].time > ClusterTime(max_undated_change_distance) &&
+        std::chrono::abs(changes[0].time - record->show.start_time) > max_undated_change_distance)
+      undated_end_ = {changes[0].time, changes.size() > 1 ? changes[1].time : ClusterTime::max()};
   }
   std::set<ClusterTime> change_times = {ClusterTime()};
   for (const auto& [range, kind, period] : events) {
@@ -178,6 +182,31 @@ IntervalIndex StageHistory::find_show_limit(IntervalIndex index) const {
 void StageHistory::resolve_estimated_starts(const std::vector<IntervalRange>& recorded_ranges) {
   boundary_indexes_ = resolve_boundaries(recorded_ranges);
   has_resolved_starts_ = true;
+}
+
+bool StageHistory::contradicts_undated_end(const IntervalRange& recorded_range) const {
+  if (!undated_end_) return false;
+  const auto& [stage, first_index, last_index] = recorded_range;
+  return std::min(undated_end_->end_time, get_interval_start(last_index + 1)) -
+             std::max(undated_end_->start_time, get_interval_start(first_index)) >
+         max_recording_after_restart;
+}
+
+void StageHistory::check_undated_end(const std::vector<IntervalRange>& recorded_ranges) {
+  for (const IntervalRange& range : recorded_ranges) {
+    if (!undated_end_) return;
+    const IntervalIndex stop_index =
+        get_interval_index(undated_end_->start_time + max_recording_after_end) + 1;
+    if (range.contains_interval(stop_index) || contradicts_undated_end(range)) undated_end_.reset();
+  }
+}
+
+void StageHistory::check_undated_end(const Segment& segment) {
+  for (const ClusterTime time : segment.list_capture_times()) {
+    if (undated_end_ && time > undated_end_->start_time + max_state_change_delay &&
+        time < undated_end_->end_time && !segment.is_off_air(time))
+      undated_end_.reset();
+  }
 }
 
 std::set<IntervalIndex> StageHistory::resolve_boundaries(
@@ -243,9 +272,9 @@ std::vector<Show> StageHistory::derive_shows(
           !shows.empty() && index <= find_limit(boundaries, shows.back().last_interval_index) &&
           (index <= shows.back().last_interval_index + max_intervals_between_segments ||
            // An encoder that missed the end records until it learns of it, which is no new show.
-           remove_ended_intervals(
-               {{stage_, shows.back().last_interval_index + 1,
-                 std::min(range.last_interval_index, find_limit(boundaries, index))}})
+           find_ended_intervals(!contradicts_undated_end(range))
+               .list_gaps({stage_, shows.back().last_interval_index + 1,
+                           std::min(range.last_interval_index, find_limit(boundaries, index))})
                .empty());
       Show& show = continues_show ? shows.back() : shows.emplace_back(Show{stage_, index});
       show.last_interval_index = std::min(range.last_interval_index, find_limit(boundaries, index));
@@ -334,11 +363,19 @@ std::vector<IntervalRange> StageHistory::remove_off_air_intervals(
       .list_gaps(range);
 }
 
+CoverageIndex StageHistory::find_ended_intervals(bool includes_undated_end) const {
+  CoverageIndex intervals =
+      find_intervals([](StageState state) { return state == StageState::Ended; });
+  if (!includes_undated_end || !undated_end_) return intervals;
+  const IntervalIndex first_index = get_interval_index(undated_end_->start_time) + 1;
+  const IntervalIndex end_index = get_interval_index(undated_end_->end_time);
+  if (first_index < end_index) intervals.add_range({stage_, first_index, end_index - 1});
+  return intervals;
+}
+
 std::vector<IntervalRange> StageHistory::remove_ended_intervals(
     const std::vector<IntervalRange>& ranges) const {
-  CoverageIndex ended_intervals =
-      find_intervals([](StageState state) { return state == StageState::Ended; });
-  if (undated_ended_range_) ended_intervals.add_range(*undated_ended_range_);
+  const CoverageIndex ended_intervals = find_ended_intervals(/*includes_undated_end=*/true);
   std::vector<IntervalRange> remaining_ranges;
   for (const IntervalRange& range : ranges)
     std::ranges::move(ended_intervals.list_gaps(range), std::back_inserter(remaining_ranges));

@@ -26,6 +26,13 @@ class StageHistory {
   // For a caller whose later recorded_ranges include gaps. These must be exact from each estimated
   // start to the first unrecorded interval after its range.
   void resolve_estimated_starts(const std::vector<IntervalRange>& recorded_ranges);
+  // An earlier release dated an end directly after the previous change if no node had the cluster
+  // time. Returns the time after an end of that release, unless the recording has contradicted it.
+  // That time has no gaps or dropouts, but corrects no marks.
+  const std::optional<StagePeriod>& get_undated_end() const { return undated_end_; }
+  // These discard the undated end if their argument shows that the stage ran after it.
+  void check_undated_end(const std::vector<IntervalRange>& recorded_ranges);
+  void check_undated_end(const Segment& segment);
   // A show consists of recorded_ranges, which must be in order, and of the stage's live time.
   std::vector<Show> derive_shows(const std::vector<IntervalRange>& recorded_ranges) const;
   std::optional<Show> find_show(const std::vector<IntervalRange>& recorded_ranges,
@@ -57,6 +64,8 @@ class StageHistory {
 
   // Returns the intervals that lie entirely in exact periods whose states match.
   CoverageIndex find_intervals(bool (*matches_state)(StageState)) const;
+  CoverageIndex find_ended_intervals(bool includes_undated_end) const;
+  bool contradicts_undated_end(const IntervalRange& recorded_range) const;
   // Returns boundary_indexes_ and the estimated starts, each at its first unrecorded interval.
   std::set<IntervalIndex> resolve_boundaries(
       const std::vector<IntervalRange>& recorded_ranges) const;
@@ -70,8 +79,7 @@ class StageHistory {
   std::vector<Period> periods_;                  // In order, without overlap.
   std::set<IntervalIndex> boundary_indexes_;     // No show continues into one of these intervals.
   std::vector<IntervalRange> estimated_starts_;  // In order.
-  // After an end that an earlier release stored. It has no gaps, but corrects no marks.
-  std::optional<IntervalRange> undated_ended_range_;
+  std::optional<StagePeriod> undated_end_;
   std::vector<IntervalRange> excluded_ranges_;  // Deleted or idle.
   bool has_resolved_starts_ = false;            // boundary_indexes_ includes them.
 };

@@ -26,6 +26,8 @@ class MediaRecorder {
   virtual ~MediaRecorder() = default;
   // now is media.publish_time on this machine's clock.
   virtual void record_media(TimePoint now, RecordedMedia media) = 0;
+  // The node runs stage at time, so it records whatever the rigs send.
+  virtual void record_uptime(const StageName& stage, ClusterTime time) = 0;
   // Returns when the archive last reported a second of stage that it had recorded from a
   // subscription rather than backfilled, or TimePoint::min().
   virtual TimePoint get_live_report_time(const StageName& stage) const = 0;

@@ -214,6 +214,8 @@ void EncoderNode::update_stage(TimePoint now, const StageRecord& record) {
   if (const auto match = running_stages_.find(name); match != running_stages_.end()) {
     RunningStage& stage = match->second;
     if (is_needed) stage.stop_time = now + stop_delay;
+    if (is_needed && options_.spool != nullptr)
+      options_.spool->record_uptime(name, timebase_.get_cluster_time(now));
     is_streaming = stage.status.is_streaming = now < std::min(stage.idle_time, stage.stop_time);
     if (is_streaming) missing_rigs = count_missing_rigs(stage.rigs->get_status());
     stage.rigs->set_stage_state(publisher_.get_stage_state(name));

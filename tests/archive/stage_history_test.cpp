@@ -110,6 +110,43 @@ TEST_F(StageHistoryTest, TheStartupOfAShowIsNoGapWhileOneOfTwoEncodersIsDown) {
   EXPECT_TRUE(*list_shows() == Ranges{make_range(2, 4)});
 }
 
+class UnrecordedStartTest : public StageHistoryTest {
+ protected:
+  // The stage goes live in interval 1, and is recorded from interval 9 to 11. Encoder i runs it in
+  // uptimes[i]. Returns the shows.
+  Ranges record_show(const std::array<IntervalRange, 2>& uptimes) {
+    for (std::size_t index = 0; index < spools_.size(); ++index) {
+      const NodeName name = "encoder-" + std::to_string(index);
+      clock.machines.push_back(&spools_[index]);
+      servers[name] = std::bind_front(&Spool::handle_request, &spools_[index]);
+      membership.nodes.push_back({.name = name, .role = Role::Encoder, .address = {name}});
+      for (IntervalIndex interval_index = uptimes[index].first_interval_index;
+           interval_index <= uptimes[index].last_interval_index; ++interval_index)
+        spools_[index].record_uptime(stage, get_interval_start(interval_index));
+    }
+    membership.stages[0].state = Ended;
+    clock.advance_by(1500ms);
+    set_state(Live);
+    clock.advance_by(7500ms);
+    record_for(3s);
+    clock.advance_by(10s);
+    return *list_shows();
+  }
+
+ private:
+  MemoryDisk disk_{clock};
+  std::array<Spool, 2> spools_{Spool(disk_, {}), Spool(disk_, {})};
+};
+
+TEST_F(UnrecordedStartTest, IsAGapIfNoEncoderRanTheStage) {
+  EXPECT_TRUE(record_show({make_range(1, 2), make_range(8, 11)}) == Ranges{make_range(1, 11)});
+  EXPECT_EQ(nodes[0].service->count_missing_intervals(stage), 8U);
+}
+
+TEST_F(UnrecordedStartTest, IsNoGapIfTheEncodersWaitedForTheRigs) {
+  EXPECT_TRUE(record_show({make_range(2, 4), make_range(5, 11)}) == Ranges{make_range(9, 11)});
+}
+
 TEST_F(StageHistoryTest, AnEstimatedStartTakesEffectAtTheFirstUnrecordedInterval) {
   add_silent_encoder();
   record_for(8s);
@@ -302,6 +339,18 @@ TEST(StageHistory, TheTimeAfterAnEndOnAnEarlierReleaseIsNoGap) {
   record_state_change(record, Live, ClusterTime(60s));
   EXPECT_TRUE(make_history(record).remove_ended_intervals({make_range(6, 69)}) ==
               Ranges{make_range(60, 69)});
+}
+
+TEST(StageHistory, AnEndOfAnEarlierReleaseDirectlyAfterTheStartHidesNoGap) {
+  StageRecord record = make_record(Ended, {{4s, Live}, {4s + 1us, Ended}});
+  record.state_changes.clear();
+  EXPECT_FALSE(make_history(record).remove_ended_intervals({make_range(6, 69)}).empty());
+}
+
+TEST(StageHistory, AnEarlyEndOfAnEarlierReleaseJoinsNoShows) {
+  const StageHistory history = make_history({get_stage(), Ended, ClusterTime(4500ms)});
+  const Ranges recorded_ranges = {make_range(0, 59), make_range(900, 959)};
+  EXPECT_TRUE(history.derive_shows(recorded_ranges) == recorded_ranges);
 }
 
 TEST(StageHistory, AppliesAHoldThatTheRecorderMissed) {

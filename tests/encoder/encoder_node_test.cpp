@@ -50,6 +50,25 @@ TEST_F(EncoderNodeTest, FullEncoderRefusesAStandbyButNotAnOnlySource) {
   }
 }
 
+struct UptimeRecorder : MediaRecorder {
+  void record_media(TimePoint, RecordedMedia) override {}
+  void record_uptime(const StageName& stage, ClusterTime time) override {
+    last_times[stage] = time;
+  }
+  TimePoint get_live_report_time(const StageName&) const override { return TimePoint::min(); }
+  std::map<StageName, ClusterTime> last_times;
+};
+
+TEST_F(EncoderNodeTest, RecordsItsUptimeWithoutRigsUntilTheStageEnds) {
+  UptimeRecorder recorder;
+  spool = &recorder;
+  start_cluster(1, 1);
+  const ClusterTime end_time = set_stage_state(StageState::Ended, "encoder-0");
+  network.run_for(2s);
+  EXPECT_LT(std::chrono::abs(recorder.last_times["main"] - end_time), 100ms);
+  spool = nullptr;
+}
+
 TEST_F(EncoderNodeTest, DropsFutureAndExpiredFrames) {
   start_cluster(2, 1);
   const TestViewer& viewer = add_viewer("relay-0");

@@ -45,7 +45,9 @@ class RelayClusterFixture : public testing::Test {
       host.set_handler(relays[name].get());
     } else {
       encoders[name] = std::make_unique<EncoderNode>(
-          host, EncoderNodeOptions{.name = name, .timebase = timebase, .follower = followers[name]},
+          host,
+          EncoderNodeOptions{
+              .name = name, .timebase = timebase, .spool = spool, .follower = followers[name]},
           [](const StageRecord&) { return std::make_unique<NullPipeline>(); });
       host.set_handler(encoders[name].get());
       generate_frames(name, stream_ids_[name] = ++run_count_);
@@ -136,6 +138,7 @@ class RelayClusterFixture : public testing::Test {
   std::size_t fine_layer_size = 100;
   std::map<NodeName, EncoderBehavior> encoder_behaviors;
   std::map<NodeName, MembershipFollower*> followers;
+  MediaRecorder* spool = nullptr;  // Of every encoder.
   std::map<NodeName, std::unique_ptr<EncoderNode>> encoders;
   std::map<NodeName, std::unique_ptr<RelayNode>> relays;
   std::vector<std::unique_ptr<TestViewer>> viewers;

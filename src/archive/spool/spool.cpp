@@ -100,6 +100,10 @@ void Spool::record_media(TimePoint now, RecordedMedia media) {
   if ((*layer)->layer_index + 1 == (*layer)->layer_count) log_.start_flush();
 }
 
+void Spool::record_uptime(const StageName& stage, ClusterTime time) {
+  uptime_intervals_.add_range({stage, get_interval_index(time), get_interval_index(time)});
+}
+
 TimePoint Spool::get_live_report_time(const StageName& stage) const {
   return status_.get_live_report_time(stage);
 }
@@ -367,6 +371,11 @@ Task<Result<std::string>> Spool::serve_request(TimePoint now, HttpRequest reques
     const Result<IntervalRange> range = parse_fields<IntervalRange>(request.body);
     VOXCAST_CO_RETURN_IF_ERROR(range);
     co_return serialize_fields(may_have_captured(*range));
+  }
+  if (request.target == spool_routes::list_downtime) {
+    const Result<IntervalRange> range = parse_fields<IntervalRange>(request.body);
+    VOXCAST_CO_RETURN_IF_ERROR(range);
+    co_return serialize_fields(uptime_intervals_.list_gaps(*range));
   }
   const Result<SegmentKey> key = parse_fields<SegmentKey>(request.body);
   VOXCAST_CO_RETURN_IF_ERROR(key);

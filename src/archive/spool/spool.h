@@ -44,6 +44,7 @@ class Spool : public MediaRecorder, public StateMachine {
   Spool(Disk& disk, const SpoolOptions& options);
 
   void record_media(TimePoint now, RecordedMedia media) override;
+  void record_uptime(const StageName& stage, ClusterTime time) override;
   TimePoint get_live_report_time(const StageName& stage) const override;
   // The HttpHandler for spool_routes::prefix.
   void handle_request(TimePoint now, HttpRequest request, HttpResponder responder);
@@ -89,6 +90,7 @@ class Spool : public MediaRecorder, public StateMachine {
   SpoolLog log_{disk_};
   DropLog drop_log_{disk_};
   std::map<StageName, SegmentCutter> cutters_;
+  CoverageIndex uptime_intervals_;  // Only of this run.
   EntryMap entries_;
   std::set<SegmentKey> write_queue_;  // Keys of entries_ that are in memory.
   // The cluster time minus the local time. Until this run records media, a lower bound.

@@ -23,6 +23,8 @@ inline constexpr const char* read_segment = "/spool/read";        // SegmentKey 
 inline constexpr const char* release_segment = "/spool/release";  // SegmentKey -> nothing.
 // IntervalRange -> whether the spool holds, or may have dropped, any of its intervals.
 inline constexpr const char* check_capture = "/spool/captured";
+// IntervalRange -> its IntervalRanges in which this process did not run the stage.
+inline constexpr const char* list_downtime = "/spool/downtime";
 
 }  // namespace spool_routes
 }  // namespace voxcast

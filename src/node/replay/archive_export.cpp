@@ -32,14 +32,11 @@ bool is_near_off_air_media(const Segment& segment, ClusterTime time) {
   return next != segment.off_air_times.end() && *next <= time + max_distance;
 }
 
-// For the last capture of segment if is_end, and otherwise for the first.
-bool is_edge_off_air(const Segment& segment, bool is_end) {
-  std::vector<ClusterTime> times;
-  std::ranges::transform(segment.frames, std::back_inserter(times), get_capture_time);
-  std::ranges::transform(segment.audio_packets, std::back_inserter(times),
-                         &AudioPacket::capture_time);
-  return !times.empty() &&
-         segment.is_off_air(is_end ? std::ranges::max(times) : std::ranges::min(times));
+// For the last capture of segment before time or, if there is none, for its first.
+bool is_adjacent_capture_off_air(const Segment& segment, ClusterTime time) {
+  const std::vector<ClusterTime> times = segment.list_capture_times();
+  if (times.empty()) return false;
+  return segment.is_off_air(*std::prev(std::lower_bound(times.begin() + 1, times.end(), time)));
 }
 
 class Exporter {
@@ -68,7 +65,8 @@ class Exporter {
       const auto segment = reader_.find_segment(id);
       VOXCAST_RETURN_IF_ERROR(segment);
       off_air_side_count +=
-          *segment && is_edge_off_air(**segment, id.key.interval_index < gap.first_interval_index);
+          *segment &&
+          is_adjacent_capture_off_air(**segment, get_interval_start(gap.first_interval_index));
       return {};
     });
     if (!status && status.error().code != ErrorCode::NotFound) return status.error();
@@ -150,6 +148,15 @@ class Exporter {
 
   bool is_selected(const Segment& segment, ClusterTime capture_time) const {
     return range_.contains_time(capture_time) && !segment.is_off_air(capture_time);
+  }
+
+  // For a time without an audio packet, which has no mark of its own.
+  bool is_missing_sound_omitted(const Segment& segment, ClusterTime time) const {
+    if (options_.includes_off_air) return false;
+    if (is_near_off_air_media(segment, time)) return true;
+    const std::vector<StagePeriod> periods = history_.list_exact_periods(time, time);
+    return periods.empty() ? is_adjacent_capture_off_air(segment, time)
+                           : periods[0].state != StageState::Live;
   }
 
   Status merge_supplements(const std::vector<SegmentId>& ids, Segment& segment) {
@@ -257,7 +264,7 @@ class Exporter {
         if (decoder.decode_block(segment, time, block)) {
           ++summary_.audio_packet_count;
           VOXCAST_RETURN_IF_ERROR(writer->write_block(block));
-        } else if (!is_near_off_air_media(segment, time)) {
+        } else if (!is_missing_sound_omitted(segment, time)) {
           VOXCAST_RETURN_IF_ERROR(writer->write_block({}));
         }
       }

@@ -81,6 +81,26 @@ IntervalIndex fetch_current_interval(OperatorClient& client, std::vector<NodeRec
   return get_interval_index(ClusterTime(from_seconds(time_s)));
 }
 
+Status check_undated_end(ArchiveReader& reader, const StageName& stage, StageHistory& history) {
+  const std::optional<StagePeriod> period = history.get_undated_end();
+  if (!period) return {};
+  const IntervalRange range{stage, get_interval_index(period->start_time),
+                            std::min(get_interval_index(period->end_time), max_interval_index - 1)};
+  if (range.first_interval_index > range.last_interval_index) return {};
+  const auto gaps = reader.list_gaps(range);
+  VOXCAST_RETURN_IF_ERROR(gaps);
+  CoverageIndex recorded_intervals;
+  recorded_intervals.add_range(range);
+  for (const IntervalRange& gap : *gaps) recorded_intervals.remove_range(gap);
+  history.check_undated_end(recorded_intervals.list_ranges());
+  // Encoders may record these intervals after a correctly dated end too, but as off air.
+  for (const IntervalIndex offset : {1, 2}) {
+    if (const auto segment = reader.try_read_interval({stage, range.first_interval_index + offset}))
+      history.check_undated_end(*segment);
+  }
+  return {};
+}
+
 }  // namespace
 
 ArchiveReader::ArchiveReader(OperatorClient& client)
@@ -190,7 +210,9 @@ Result<StageHistory> ArchiveReader::fetch_history(const StageName& stage) {
   // The archive node may not have received the latest change yet.
   const Result<Membership> membership = client_.run_task(fetch_membership_with_retries(client_));
   VOXCAST_RETURN_IF_ERROR(membership);
-  return StageHistory(stage, {events->begin(), events->end()}, find_stage(*membership, stage));
+  StageHistory history(stage, {events->begin(), events->end()}, find_stage(*membership, stage));
+  VOXCAST_RETURN_IF_ERROR(check_undated_end(*this, stage, history));
+  return history;
 }
 
 Result<std::vector<ReplayRange>> ArchiveReader::resolve_selection(
@@ -276,6 +298,17 @@ Result<std::optional<Segment>> ArchiveReader::find_segment(const SegmentId& id) 
   if (!segment || is_canceled_) segment = read_segment(id);
   VOXCAST_RETURN_IF_ERROR(segment);
   return std::optional(std::move(*segment));
+}
+
+std::optional<Segment> ArchiveReader::try_read_interval(const SegmentKey& key) {
+  std::optional<Segment> segment;
+  std::ignore = visit_segments({key.stage, get_interval_start(key.interval_index),
+                                get_interval_start(key.interval_index + 1)},
+                               [&](const SegmentId& id) {
+                                 if (auto found = find_segment(id)) segment = std::move(*found);
+                                 return Status();
+                               });
+  return segment;
 }
 
 Result<SegmentRecord> ArchiveReader::read_record(const SegmentId& id) {

@@ -63,6 +63,8 @@ class ArchiveReader {
   bool is_segment_lost(const SegmentKey& key);
   // Like read_segment(), but returns nothing for a lost segment.
   Result<std::optional<Segment>> find_segment(const SegmentId& id);
+  // Returns nothing if the interval is not reported or cannot be read.
+  std::optional<Segment> try_read_interval(const SegmentKey& key);
   Result<SegmentRecord> read_record(const SegmentId& id);
   // Calls visit_record for each new report until duration is over.
   Status follow_reports(Duration duration, const RecordVisitor& visit_record);

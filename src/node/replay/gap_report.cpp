@@ -33,12 +33,6 @@ std::string describe_ranges(const std::vector<IntervalRange>& ranges) {
 
 }  // namespace
 
-std::uint64_t count_intervals(const std::vector<IntervalRange>& gaps) {
-  std::uint64_t count = 0;
-  for (const IntervalRange& gap : gaps) count += gap.count_intervals();
-  return count;
-}
-
 std::string describe_gaps(const std::vector<IntervalRange>& gaps) {
   if (gaps.empty()) return "no gaps";
   return fmt::format("{} s missing ({})", count_intervals(gaps), describe_ranges(gaps));

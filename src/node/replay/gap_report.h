@@ -6,7 +6,6 @@
 
 namespace voxcast {
 
-std::uint64_t count_intervals(const std::vector<IntervalRange>& gaps);
 // Such as "7 s missing (5 s at 20:15:03, 2 s at 20:31:40 UTC)". It names only the first few gaps.
 std::string describe_gaps(const std::vector<IntervalRange>& gaps);
 // Such as "dropouts (2 s at 20:15:03 UTC)". See MediaLoss.

@@ -14,6 +14,14 @@ auto make_span(ClusterTime start_time, ClusterTime end_time) {
                                                         end_time.time_since_epoch().count());
 }
 
+// Returns the time of period, in which the stage was ended, and the startup of the next show if run
+// spans both.
+auto make_ended_span(const StagePeriod& period, const MissingRun& run) {
+  const bool ends_at_startup = run.previous_time < period.end_time &&
+                               run.next_time - max_startup_duration <= period.end_time;
+  return make_span(period.start_time, ends_at_startup ? ClusterTime::max() : period.end_time);
+}
+
 // Counts the captures of run whose nominal times are in times.
 std::uint64_t count_captures(const MissingRun& run, const auto& times) {
   const auto count_before = [&](std::int64_t time_us) {
@@ -42,14 +50,7 @@ std::vector<IntervalRange> find_dropouts(const StageName& stage, const auto& mis
 // A segment outside the range that cannot be read does not fail the command.
 std::optional<Segment> read_adjacent_segment(ArchiveReader& reader, const StageHistory& history,
                                              const SegmentKey& key) {
-  std::optional<Segment> segment;
-  std::ignore = reader.visit_segments({key.stage, get_interval_start(key.interval_index),
-                                       get_interval_start(key.interval_index + 1)},
-                                      [&](const SegmentId& id) {
-                                        if (auto found = reader.find_segment(id))
-                                          segment = std::move(*found);
-                                        return Status();
-                                      });
+  std::optional<Segment> segment = reader.try_read_interval(key);
   if (segment) history.correct_off_air_times(*segment);
   return segment;
 }
@@ -89,6 +90,7 @@ MediaLossCounter::MediaLossCounter(ArchiveReader& reader, const ReplayRange& ran
 void MediaLossCounter::add_segment(const Segment& segment) {
   for (const ArchivedFrame& frame : segment.frames) {
     const ClusterTime time = get_capture_time(frame);
+    if (!last_frame_time_) add_late_start(time);
     frames_.add_frame(time);
     last_frame_time_ = time;
     if (is_omitted(segment, time)) {
@@ -101,6 +103,8 @@ void MediaLossCounter::add_segment(const Segment& segment) {
     const ClusterTime time = packet.capture_time;
     const ClusterTime previous_time = std::exchange(last_audio_time_, time).value_or(time);
     const bool was_omitted = std::exchange(is_last_audio_omitted_, is_omitted(segment, time));
+    if (!first_audio_time_) first_audio_time_ = time;
+    if (!first_included_audio_time_ && !is_last_audio_omitted_) first_included_audio_time_ = time;
     const std::int64_t count = (time - previous_time) / audio_packet_duration - 1;
     if (count <= 0) continue;
     const MissingRun run{previous_time, time, audio_packet_duration,
@@ -108,6 +112,13 @@ void MediaLossCounter::add_segment(const Segment& segment) {
     loss_.missing_audio_packet_count +=
         count_captures(run, find_expected_time(run, was_omitted, is_last_audio_omitted_));
   }
+}
+
+void MediaLossCounter::add_late_start(ClusterTime first_frame_time) {
+  if (!first_audio_time_ || first_frame_time <= *first_audio_time_ + max_startup_duration) return;
+  // If all of the sound so far is omitted, the history decides from when frames were due.
+  if (!first_included_audio_time_) omitted_frame_times_.push_back(*first_audio_time_);
+  frames_.add_frame(first_included_audio_time_.value_or(*first_audio_time_));
 }
 
 MediaLoss MediaLossCounter::compute_loss() {
@@ -142,17 +153,19 @@ MediaLossCounter::TimeSet MediaLossCounter::find_expected_time(const MissingRun&
   TimeSet times;
   if (!is_previous_omitted && (!is_next_omitted || is_next_state_known))
     times += make_span(run.previous_time, run.next_time);
-  ClusterTime end_time = std::min(run.next_time, range_.end_time);
   for (const StagePeriod& period : periods) {
     if (period.state == StageState::Live || includes_off_air_) {
       times += make_span(period.start_time, period.end_time);
     } else {
       times -= make_span(period.start_time, period.end_time);
     }
-    // That includes the startup of the next show.
-    if (period.state == StageState::Ended) end_time = std::min(end_time, period.start_time);
   }
-  return times & make_span(std::max(run.previous_time + run.interval, range_.start_time), end_time);
+  for (const StagePeriod& period : periods) {
+    if (period.state == StageState::Ended) times -= make_ended_span(period, run);
+  }
+  if (const auto& period = history_.get_undated_end()) times -= make_ended_span(*period, run);
+  return times & make_span(std::max(run.previous_time + run.interval, range_.start_time),
+                           std::min(run.next_time, range_.end_time));
 }
 
 }  // namespace voxcast

@@ -18,8 +18,9 @@ struct MediaLoss {
   void add_loss(const MediaLoss& other);
 };
 
-// Finds the MediaLoss of one range. It expects media from the first frame or audio packet on,
-// except while the stage was ended and, unless includes_off_air, off air.
+// Finds the MediaLoss of one range. It expects sound from the first audio packet on, and frames
+// from the first frame or audio packet on, except while the stage was ended or starting and, unless
+// includes_off_air, off air.
 class MediaLossCounter {
  public:
   // Reads the segments next to range, which show a loss at its start or end.
@@ -37,6 +38,8 @@ class MediaLossCounter {
   bool is_omitted(const Segment& segment, ClusterTime capture_time) const {
     return !includes_off_air_ && segment.is_off_air(capture_time);
   }
+  // Expects frames from the start of the sound, if that precedes them by over max_startup_duration.
+  void add_late_start(ClusterTime first_frame_time);
   // Returns the part of run in which media was expected.
   TimeSet find_expected_time(const MissingRun& run, bool is_previous_omitted,
                              bool is_next_omitted) const;
@@ -49,6 +52,8 @@ class MediaLossCounter {
   MissingFrameCounter frames_;
   std::vector<ClusterTime> omitted_frame_times_;
   std::optional<ClusterTime> last_frame_time_;
+  std::optional<ClusterTime> first_audio_time_;
+  std::optional<ClusterTime> first_included_audio_time_;  // Of the first that is not omitted.
   std::optional<ClusterTime> last_audio_time_;
   bool is_last_audio_omitted_ = false;
   MediaLoss loss_;

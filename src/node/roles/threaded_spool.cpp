@@ -50,4 +50,8 @@ void ThreadedSpool::record_media(TimePoint now, RecordedMedia media) {
   });
 }
 
+void ThreadedSpool::record_uptime(const StageName& stage, ClusterTime time) {
+  loop_.post([this, stage, time](TimePoint) { spool_.record_uptime(stage, time); });
+}
+
 }  // namespace voxcast

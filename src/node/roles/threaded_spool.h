@@ -17,6 +17,7 @@ class ThreadedSpool : public MediaRecorder {
   ~ThreadedSpool() override;
 
   void record_media(TimePoint now, RecordedMedia media) override;
+  void record_uptime(const StageName& stage, ClusterTime time) override;
   TimePoint get_live_report_time(const StageName& stage) const override {
     return status_.get_live_report_time(stage);
   }

@@ -7,6 +7,7 @@
 #include "archive/virtual_archive.h"
 #include "cluster/stage_record.h"
 #include "cluster/topology.h"
+#include "support/expected_failure.h"
 
 namespace voxcast::testing_services {
 namespace {
@@ -426,6 +427,14 @@ TEST_F(SupplementTest, ACutOffPrimaryLosesNoLayerOfASecondThatTheHoldersRecorded
   EXPECT_EQ(list_shows()->size(), 1U);
   for (const SegmentRecord& report : reports) EXPECT_EQ(report.key.stage, stage);
   expect_empty_spools();
+}
+
+TEST_F(SupplementTest, TheReportHasTheLayersOfACutOffPrimary) {
+  report_without_primary();
+  reconnect_primary();
+  const Segment reported = read_segment(list_segments()->at(0));
+  VOXCAST_EXPECT_FAILURE(
+      "L5", [&] { EXPECT_EQ(std::ssize(reported.frames.at(0)), primary.layer_count); });
 }
 
 TEST_F(SupplementTest, APrimaryThatMissesOnlyTheSurveyIsNotReleased) {

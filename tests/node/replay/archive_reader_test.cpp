@@ -226,6 +226,53 @@ TEST_F(ArchiveReaderTest, SoundWithoutFramesIsAGapOfThePicturesOnly) {
   EXPECT_TRUE(export_show("show.wav", false));
 }
 
+TEST_F(ArchiveReaderTest, CamerasThatStartLongAfterTheSoundLeaveADropout) {
+  record_seconds(3, 0);
+  record_seconds(2);
+  EXPECT_FALSE(export_show("show.vxc", false));
+  EXPECT_TRUE(export_show("show.wav", false));
+  EXPECT_TRUE(verify_shows()->dropouts == (Ranges{{stage, 0, 2}}));
+}
+
+TEST_F(ArchiveReaderTest, CamerasThatStartShortlyAfterTheSoundLeaveNoDropout) {
+  record_second(0);
+  record_seconds(2);
+  EXPECT_TRUE(export_show("show.vxc", false));
+}
+
+TEST_F(ArchiveReaderTest, OnlyTheOnAirPartOfALateStartOfTheCamerasCounts) {
+  record_state_change(membership.stages[0], StageState::Hold, ClusterTime(10ms));
+  record_seconds(4, 0);
+  record_seconds(2);
+  const StageRecord held_stage = membership.stages[0];
+  record_state_change(membership.stages[0], StageState::Live, ClusterTime(4s));
+  EXPECT_TRUE(export_show("show.vxc", false));
+  membership.stages[0] = held_stage;
+  record_state_change(membership.stages[0], StageState::Live, ClusterTime(3s));
+  EXPECT_TRUE(export_show("show.vxc", true)->dropouts == (Ranges{{stage, 3, 3}}));
+}
+
+TEST_F(ArchiveReaderTest, AnAdjacentEarlierShowHidesNoLateStartOfTheCameras) {
+  record_seconds(2);
+  record_state_change(membership.stages[0], StageState::Ended, ClusterTime(1500ms));
+  record_state_change(membership.stages[0], StageState::Live, ClusterTime(2s));
+  broadcast_membership();
+  record_seconds(3, 0);
+  record_seconds(2);
+  EXPECT_TRUE(export_show("show.vxc", true)->dropouts == (Ranges{{stage, 2, 4}}));
+}
+
+TEST_F(ArchiveReaderTest, OnlyTheOnAirPartOfAGapBecomesSilence) {
+  record_second();
+  record_state_change(membership.stages[0], StageState::Hold, ClusterTime(1s));
+  record_state_change(membership.stages[0], StageState::Live, ClusterTime(2700ms));
+  clock.advance_by(2s);
+  record_second();
+  ASSERT_TRUE(export_show("show.wav", true));
+  constexpr std::uintmax_t bytes_per_100_ms = 19'200;
+  EXPECT_EQ(std::filesystem::file_size(directory.get_path() / "show.wav") / bytes_per_100_ms, 23U);
+}
+
 TEST_F(ArchiveReaderTest, AnExportFailsIfASecondLacksFrames) {
   record_second(5);
   record_second();
@@ -297,7 +344,7 @@ TEST_F(RehearsalOutageTest, AddsNoSilenceToAWavFile) {
   record_show();
   ASSERT_TRUE(export_show("show.wav", true));
   const std::uintmax_t size = std::filesystem::file_size(directory.get_path() / "show.wav");
-  VOXCAST_EXPECT_FAILURE("T13-5", [&] { EXPECT_LT(size, 200'000U); });  // One second has 192,000.
+  EXPECT_LT(size, 200'000U);  // One second has 192,000.
 }
 
 TEST_F(ArchiveReaderTest, ALossNextToASecondWithOnlySoundCounts) {
@@ -332,7 +379,26 @@ TEST_F(ArchiveReaderTest, AnEarlyEndOfAnEarlierReleaseHidesNoGapOfTheSound) {
   broadcast_membership();
   clock.advance_by(5s);
   ASSERT_TRUE(export_show("allowed.wav", true));
-  VOXCAST_EXPECT_FAILURE("T17-6", [&] { EXPECT_FALSE(export_show("show.wav", false)); });
+  EXPECT_EQ(std::filesystem::file_size(directory.get_path() / "allowed.wav") / 192'000, 7U);
+  EXPECT_FALSE(export_show("show.wav", false));
+}
+
+TEST_F(ArchiveReaderTest, AnEarlyEndOfAnEarlierReleaseHidesNoGapThatStartsAtIt) {
+  record_second();
+  clock.advance_by(5s);
+  record_seconds(11);
+  membership.stages[0] = {stage, StageState::Ended, ClusterTime(950ms)};
+  EXPECT_TRUE(make_reader().describe_show(list_shows()->at(0))->gaps == (Ranges{{stage, 1, 5}}));
+}
+
+// The same data results from a correct end that a restarted encoder missed.
+TEST_F(ArchiveReaderTest, AnEarlyEndOfAnEarlierReleaseHidesNoGapBeforeAShortRecording) {
+  record_second();
+  clock.advance_by(5s);
+  record_seconds(2);
+  membership.stages[0] = {stage, StageState::Ended, ClusterTime(950ms)};
+  const Ranges gaps = make_reader().describe_show(list_shows()->at(0))->gaps;
+  VOXCAST_EXPECT_FAILURE("T17-6", [&] { EXPECT_FALSE(gaps.empty()); });
 }
 
 TEST_F(ArchiveReaderTest, EndedTimeOfAnEarlierReleaseIsNoDropout) {
@@ -343,7 +409,8 @@ TEST_F(ArchiveReaderTest, EndedTimeOfAnEarlierReleaseIsNoDropout) {
   record_second();
   const auto summary = export_show("show.vxc", true, {}, {.includes_off_air = true});
   ASSERT_TRUE(summary) << summary.error().message;
-  VOXCAST_EXPECT_FAILURE("T17-7", [&] { EXPECT_TRUE(summary->dropouts.empty()); });
+  EXPECT_TRUE(summary->dropouts.empty());
+  EXPECT_TRUE(summary->gaps.empty());
 }
 
 TEST_F(ArchiveReaderTest, OnlyTheOnAirPartOfALossCounts) {
