@@ -1,4 +1,4 @@
-# Limits of a show that continues without etcd (S2, S7, S9, W5, L7)
+# Limits of a show that continues without etcd (S2, S9, W5, L7)
 
 Models found these in design reviews and fault tests. They remain open.
 
@@ -16,16 +16,11 @@ etcd and every disk that saw the hold are lost or rolled back. The surviving byt
 joins, keeps as a standby or tries. Such a relay can present them to another, and then sends what the owner's second device would send. The newest
 viewer must win, so the owner is displaced.
 
-A relay can also report the seat of a ticket that it has never seen. Closing that needs a proof of the ticket in each report, and none was built. The
-ticket itself would give every registrar every ticket. A MAC under the ticket's bytes would let two tokens with one `jti` share a seat. A relay can
+A relay can also take the seat of a ticket that it has never seen, in three ways: it reports a newer seat, answers as a registrar with an eviction,
+or signs a resume token with `resume.key` and joins another relay with it. The third cannot be closed while viewers may fail over from relays of
+0.1.0. In one run, the owner's second device joins such a relay and fails over at once, with only its resume token. In another, a relay's key makes
+the same bytes. The second device must win in the first run, so the forger wins in the second.
+
+A proof of the ticket in each report would close only the first two, so none was built. It also has no safe form: the ticket itself would give every
+registrar every ticket, and a MAC under its bytes would let two tokens with one `jti` share a seat. A relay can
 [no longer](bug-stale-revocation-list.md) report a false revocation.
-
-## Not fixed
-
-**S7: a control node's key can delete spooled seconds.** It can forge a forwarded request to an outbound-only encoder, forge that encoder's answer, or
-tell archive nodes that the manifest lists a second as reported or deleted. A forged deletion also removes archived seconds. Each path is enough by
-itself, so signing the forwarded requests alone would change nothing.
-
-For recordings of 0.1.0 no fix exists. A deletion that it confirmed may survive only as an unsigned manifest entry, which archive nodes must apply, and
-a control node can produce the same bytes. For later recordings, a fix needs deletions that the operator signs, signed requests and answers through
-the gateway, and the holders' confirmation before a spool releases a second. That was not attempted.

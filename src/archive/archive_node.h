@@ -10,6 +10,7 @@ struct ArchiveNodeOptions {
   NodeName name;
   TimebaseOptions timebase;
   std::uint64_t seed = 0;  // Must differ between runs.
+  DocumentSigner signer;   // For deletions.
 };
 
 struct ArchiveStageStatus {

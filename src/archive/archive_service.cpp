@@ -40,7 +40,7 @@ Error make_permission_error(Role role, const std::string& target) {
 }  // namespace
 
 ArchiveService::ArchiveService(HttpClient& client, KeyValueStore& store, Disk& disk, NodeName name,
-                               std::uint64_t run_id)
+                               std::uint64_t run_id, DocumentSigner signer)
     : manifest_(store),
       segment_store_(disk),
       peers_(client, timer_, std::move(name),
@@ -51,12 +51,13 @@ ArchiveService::ArchiveService(HttpClient& client, KeyValueStore& store, Disk& d
              }),
       spools_(client),
       monitor_(manifest_, peers_, timer_),
-      event_log_(manifest_, segment_store_),
+      event_log_(manifest_, segment_store_, std::move(signer)),
       replica_(segment_store_, peers_),
       selector_(replica_, peers_, spools_, timer_),
       committer_(manifest_, replica_, selector_, peers_, timer_,
                  [this](const SegmentRecord& record) { handle_report(record); }),
-      backfiller_(manifest_, monitor_, replica_, selector_, committer_, spools_, timer_),
+      backfiller_(manifest_, monitor_, event_log_, replica_, selector_, committer_, spools_,
+                  timer_),
       repairer_(manifest_, monitor_, event_log_, segment_store_, replica_, committer_, peers_,
                 timer_),
       scrubber_(manifest_, segment_store_, replica_, timer_),
@@ -154,8 +155,10 @@ Task<Result<std::string>> ArchiveService::serve_peer(std::string target, std::st
   }
   if (target == archive_routes::store_segment || target == archive_routes::commit_segment) {
     // A backfilled interval may be older than those that the next sweep would cover.
-    if (const Result<SegmentId> id = parse_fields<SegmentId>(body))
+    if (const Result<SegmentId> id = parse_fields<SegmentId>(body)) {
       repairer_.request_sweep(id->key);
+      if (target == archive_routes::commit_segment) selector_.handle_commit(*id);
+    }
     co_return co_await invoke_replica(target == archive_routes::store_segment
                                           ? &SegmentReplica::store_segment
                                           : &SegmentReplica::commit_segment);

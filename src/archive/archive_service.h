@@ -24,7 +24,7 @@ class ArchiveService : public StateMachine {
  public:
   // run_id must differ between runs of the node.
   ArchiveService(HttpClient& client, KeyValueStore& store, Disk& disk, NodeName name,
-                 std::uint64_t run_id);
+                 std::uint64_t run_id, DocumentSigner signer);
 
   void set_membership(const Membership& membership);
   bool is_holder(const StageName& stage) const { return peers_.is_holder(stage); }

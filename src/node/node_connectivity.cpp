@@ -17,7 +17,15 @@ NodeConnectivity::NodeConnectivity(NodeProcess& process,
       gateway_client_(process.get_network(), timer_, control_addresses) {
   process.get_loop().add_state_machine(timer_);
   const Role role = process.get_node().role;
-  if (role == Role::Archive) tasks_.start_task(gateway_client_.refresh_routes_after_failures());
+  const CallSigning signing{
+      process.get_node().name, process.get_signer(), [this](const NodeName& name) {
+        return (connector_ ? connector_->get_unsigned_peers() : acceptor_.get_unsigned_peers())
+            .contains_peer(name);
+      }};
+  if (role == Role::Archive) {
+    gateway_client_.enable_signing(signing, generate_run_seed());
+    tasks_.start_task(gateway_client_.refresh_routes_after_failures());
+  }
   if (role != Role::Rig && role != Role::Encoder) return;
 
   const Address address = process.get_node().get_advertised_address();
@@ -31,7 +39,7 @@ NodeConnectivity::NodeConnectivity(NodeProcess& process,
   Network& network = process.get_network();
   agent_.emplace(network, timer_,
                  GatewayAgentOptions{control_addresses, address, was_outbound_only, apply_verdict,
-                                     std::bind_front(&Network::route_request, &network)});
+                                     std::bind_front(&Network::route_request, &network), signing});
 }
 
 NodeConnectivity::~NodeConnectivity() { process_.get_loop().remove_state_machine(timer_); }

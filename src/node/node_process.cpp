@@ -50,6 +50,7 @@ Result<std::unique_ptr<NodeProcess>> NodeProcess::create(const ClusterConfig& co
   process->data_directory_lock_ = std::move(*lock);
   remove_temporary_files(process->get_data_directory());
 
+  process->signer_ = make_document_signer(*credentials);
   credentials->renewed = process->renewed_certificate_;
   auto network = Network::create(process->loop_,
                                  {.credentials = *credentials, .listen_address = node->listen});

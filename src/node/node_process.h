@@ -5,6 +5,7 @@
 #include "config/cluster_config.h"
 #include "core/task.h"
 #include "runtime/file_descriptor.h"
+#include "security/node_signature.h"
 #include "transport/network.h"
 
 namespace voxcast {
@@ -28,6 +29,7 @@ class NodeProcess {
   const NodeConfig& get_node() const { return node_; }
   std::filesystem::path get_data_directory() const { return config_.data_directory / node_.name; }
   EventLoop& get_loop() { return loop_; }
+  const DocumentSigner& get_signer() const { return signer_; }
   Network& get_network() { return *network_; }
 
   void serve_status(const StatusProvider& get_role_status);
@@ -49,6 +51,7 @@ class NodeProcess {
   std::shared_ptr<CertificateExpiry> certificate_expiry_;
   std::string web_certificate_pem_;  // The last one passed to certificate_expiry_.
   EventLoop loop_;
+  DocumentSigner signer_;
   std::unique_ptr<Network> network_;
   std::string identity_;  // The node's name, a space and a random number.
   bool is_advertised_address_verified_ = false;

@@ -41,6 +41,8 @@ enum class MessageType : std::uint8_t {
   ForwardedRequestBatch = 0x33,
   ForwardedResponse = 0x34,
   OutboundNodeList = 0x35,
+  AddressedRequest = 0x36,
+  SignedPayload = 0x37,
   RevocationRequest = 0x38,
   RevocationPage = 0x39,
   RevocationStatus = 0x3a,

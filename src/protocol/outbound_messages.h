@@ -32,6 +32,11 @@ struct ReverseRequest {
   static auto get_fields(auto& self) { return std::tie(self.request_ids); }
 };
 
+// An encoder and an archive node tell each other that they sign forwarded calls. These forms have
+// no effect on a node of 0.1.0, which would end the signaling at an unknown message.
+inline ReverseOffer make_encoder_signing_notice() { return {{"signing.invalid", 1}}; }
+inline ReverseRequest make_archive_signing_notice() { return {{0}}; }
+
 // The remaining messages are HTTP bodies; see cluster/outbound/gateway_routes.h.
 struct ForwardedRequest {
   static constexpr MessageType type = MessageType::ForwardedRequest;
@@ -66,6 +71,25 @@ struct ForwardedResponse {
   static auto get_fields(auto& self) {
     return std::tie(self.request_id, self.status, self.content_type, self.body);
   }
+};
+
+struct AddressedRequest {
+  static constexpr MessageType type = MessageType::AddressedRequest;
+  NodeName server_name;
+  std::uint64_t nonce = 0;
+  std::string method;
+  std::string target;
+  std::string body;
+  static auto get_fields(auto& self) {
+    return std::tie(self.server_name, self.nonce, self.method, self.target, self.body);
+  }
+};
+
+struct SignedPayload {
+  static constexpr MessageType type = MessageType::SignedPayload;
+  std::string payload;  // An AddressedRequest or a ForwardedResponse.
+  std::string signature;
+  static auto get_fields(auto& self) { return std::tie(self.payload, self.signature); }
 };
 
 // The role is part of the key, so that a rig cannot take the route to an encoder.

@@ -7,6 +7,7 @@
 #include "archive/archive_client.h"
 #include "archive/archive_service.h"
 #include "archive/test_segments.h"
+#include "cluster/test_signature.h"
 #include "cluster/virtual_services.h"
 
 namespace voxcast::testing_services {
@@ -132,7 +133,8 @@ class VirtualArchive {
 
   void start_node(Node& node) {
     node.service =
-        std::make_unique<ArchiveService>(node.client, store, node.disk, node.name, ++run_count_);
+        std::make_unique<ArchiveService>(node.client, store, node.disk, node.name, ++run_count_,
+                                         make_test_document_signer(Role::Archive, node.name));
     node.service->set_membership(membership);
     clock.machines.push_back(node.service.get());
     connect_node(node);

@@ -2,6 +2,7 @@
 
 #include "cluster/control/signed_snapshot.h"
 #include "cluster/signed_stage_state.h"
+#include "security/node_signature.h"
 
 namespace voxcast {
 
@@ -15,6 +16,20 @@ inline std::string compute_test_signature(std::string_view text) {
 inline SnapshotSigner make_test_signer() {
   return {compute_test_signature, [](std::string_view text, std::string_view signature) {
             return signature == compute_test_signature(text);
+          }};
+}
+
+// A signature is compute_test_signature(), followed by the signer's role and name.
+inline DocumentSigner make_test_document_signer(Role role, const NodeName& name) {
+  return {[=](std::string_view text) {
+            return compute_test_signature(text) + static_cast<char>(role) + name;
+          },
+          [](std::string_view text, std::string_view signature) -> Result<CertificateIdentity> {
+            if (!signature.starts_with(compute_test_signature(text)))
+              return make_error(ErrorCode::PermissionDenied, "invalid test signature");
+            signature.remove_prefix(max_state_signature_size);
+            return CertificateIdentity{static_cast<Role>(signature.at(0)),
+                                       NodeName(signature.substr(1))};
           }};
 }
 

@@ -48,7 +48,8 @@ extern "C" int LLVMFuzzerTestOneInput(const std::uint8_t* data, std::size_t size
                     MissingRigReport, RelayCountReport, CaptureClockRequest, CaptureClockResponse>(
       {data, size});
   check_round_trips<ReverseOffer, ReverseRequest, ForwardedRequest, ForwardedRequestBatch,
-                    ForwardedResponse, OutboundNodeList>({data, size});
+                    ForwardedResponse, OutboundNodeList, AddressedRequest, SignedPayload>(
+      {data, size});
   check_round_trips<RevocationRequest, RevocationPage, RevocationStatus>({data, size});
   check_clock_estimator({data, size});
   return 0;

@@ -81,6 +81,19 @@ TEST_F(AccessLimitsTest, ARelaysKeyCannotEndTheSessionOfAnotherRelaysViewer) {
   VOXCAST_EXPECT_FAILURE("S9", [&] { EXPECT_NE(viewer.denial_cause, JoinResult::TicketInUse); });
 }
 
+TEST_F(AccessLimitsTest, TheResumeKeyCannotTakeTheSeatOfAnUnseenTicket) {
+  start_cluster(1, 1);
+  const std::string ticket = issue_ticket();
+  TestViewer& viewer = join_viewer("relay-0", {.ticket = ticket});
+  ASSERT_TRUE(is_playing(viewer));
+  const ClusterTime now = get_cluster_time();
+  const ResumeGrant forged_grant{{ticket, {"*"}}, 7, now, now, now + 1h};
+  request_join(connect_peer("relay-0"),
+               {.resume_token = verifier.issue_resume_token(forged_grant)});
+  network.run_for(3s);
+  VOXCAST_EXPECT_FAILURE("S9", [&] { EXPECT_NE(viewer.denial_cause, JoinResult::TicketInUse); });
+}
+
 TEST_F(AccessLimitsTest, AnEmptyRelayAdmitsAViewerAfterManySessionsExpired) {
   admission.max_viewer_count = 8;
   start_cluster(1, 1);

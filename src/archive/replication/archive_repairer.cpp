@@ -276,7 +276,9 @@ Task<Status> ArchiveRepairer::remove_deleted_files(StageName stage, const Stored
   for (const Show& show : bucket.deleted_shows) {
     const auto is_deleted = [&](const auto& entry) { return show.contains_interval(entry.first); };
     // A commit that was under way during the deletion may have added an entry since.
-    if (std::erase_if(bucket.entries, is_deleted) > 0)
+    const bool has_entry = std::erase_if(bucket.entries, is_deleted) > 0;
+    if (!event_log_.has_deletion(show)) continue;
+    if (has_entry)
       VOXCAST_CO_RETURN_IF_ERROR(co_await manifest_.add_event({show, ShowEvent::Kind::Deletion}));
     for (const auto& [index, stored] : files | std::views::filter(is_deleted))
       VOXCAST_CO_RETURN_IF_ERROR(co_await store_.remove_interval({stage, index}, stored));

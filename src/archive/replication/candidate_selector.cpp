@@ -108,10 +108,18 @@ SegmentId CandidateSelector::record_selection(const SegmentSummary& selected,
   return selected.record.get_id();
 }
 
+void CandidateSelector::handle_commit(const SegmentId& id) {
+  if (committed_hashes_.size() >= max_selection_count) committed_hashes_.clear();
+  committed_hashes_[id.key] = id.hash;
+}
+
 void CandidateSelector::handle_report(const SegmentId& id) {
   spool_read_timeouts_.erase(id.key);
   const auto selection = selections_.extract(id.key);
+  const auto committed = committed_hashes_.extract(id.key);
   if (selection.empty() || selection.mapped().hash != id.hash) return;
+  // Otherwise only the manifest, which a control node serves, says that the segment is stored.
+  if (committed.empty() || committed.mapped() != id.hash) return;
   for (const NodeRecord& encoder : spools_.get_encoders()) {
     if (selection.mapped().encoder_names.contains(encoder.name))
       spools_.release_segment(encoder, id.key);

@@ -25,6 +25,8 @@ class CandidateSelector {
   // Releases the interval in the spools that are known to hold no more than the reported segment.
   // The Backfiller compares the others' recordings when they offer them.
   void handle_report(const SegmentId& id);
+  // Call once an archive node has started to write the commit records of id.
+  void handle_commit(const SegmentId& id);
 
   Duration get_frame_interval(const StageName& stage) const;
   Task<Result<std::string>> read_spooled_segment(NodeRecord encoder, SegmentKey key);
@@ -57,6 +59,7 @@ class CandidateSelector {
   TaskTimer& timer_;
   std::map<StageName, double> frame_rates_hz_;
   std::map<SegmentKey, Selection> selections_;
+  std::map<SegmentKey, std::uint64_t> committed_hashes_;
   std::map<SegmentKey, Duration> spool_read_timeouts_;  // Of the intervals whose read has failed.
 };
 

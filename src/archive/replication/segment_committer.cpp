@@ -69,6 +69,7 @@ Task<Status> SegmentCommitter::commit_interval(SegmentKey key) {
       VOXCAST_CO_RETURN_IF_ERROR(co_await call_quorum(archive_routes::store_segment, entry->id));
       VOXCAST_CO_RETURN_IF_ERROR(co_await call_quorum(archive_routes::commit_segment, entry->id));
     }
+    selector_.handle_commit(entry->id);
     entry->is_reported = true;
     pending_report_keys_.insert(key);
     entry = co_await manifest_.swap_entry(*entry);

@@ -97,6 +97,22 @@ Task<Result<SegmentSummary>> SegmentReplica::fetch_summary(SegmentId id) {
   co_return summarize_segment(*segment);
 }
 
+Task<Status> SegmentReplica::confirm_commit(SegmentId id) {
+  const Result<SegmentRecord> committed = co_await store_.read_commit_record(id.key);
+  if (committed && committed->hash == id.hash) co_return Status();
+  const HttpCall call{archive_routes::list_commits, serialize_fields(id.key),
+                      archive_routes::transfer_timeout};
+  const auto answers =
+      co_await peers_.call_peers(peers_.rank_peers(id.key.stage), call, {archive_quorum_size, 1s});
+  for (const Result<std::string>& answer : answers) {
+    const auto ids = parse_fields<std::vector<SegmentId>>(answer);
+    if (ids && std::ranges::count(*ids, id) > 0) co_return Status();
+  }
+  co_return make_error(
+      ErrorCode::Unavailable,
+      fmt::format("no reachable archive node has committed interval {}", id.key.interval_index));
+}
+
 Task<Result<SegmentSummary>> SegmentReplica::summarize_file(SegmentId id) {
   const Result<SharedContents> contents = co_await read_segment(id);
   VOXCAST_CO_RETURN_IF_ERROR(contents);

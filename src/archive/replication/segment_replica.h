@@ -35,6 +35,8 @@ class SegmentReplica {
   Task<Result<SegmentRecord>> read_record(SegmentId id);
   // Summarizes a segment that this node or another has.
   Task<Result<SegmentSummary>> fetch_summary(SegmentId id);
+  // Succeeds if this node or a peer has a commit record of id, whatever the manifest says.
+  Task<Status> confirm_commit(SegmentId id);
   // Returns the committed intervals in the bucket of key.
   Task<Result<std::vector<IntervalIndex>>> list_copies(SegmentKey key);
   // Returns the segments of the intact commit records in the bucket of key.

@@ -3,6 +3,15 @@
 #include <algorithm>
 
 namespace voxcast {
+namespace {
+
+bool is_deletion(const ShowEvent& event) { return event.kind == ShowEvent::Kind::Deletion; }
+
+std::string format_signed_deletion(const ShowEvent& deletion) {
+  return "deletion " + serialize_event(deletion);
+}
+
+}  // namespace
 
 void ShowEventLog::set_membership(const Membership& membership) {
   has_encoder_ = std::ranges::count(membership.nodes, Role::Encoder, &NodeRecord::role) > 0;
@@ -23,7 +32,7 @@ void ShowEventLog::check_wall_times(const SegmentKey& current_key) {
 }
 
 Task<Status> ShowEventLog::commit_event(ShowEvent event) {
-  VOXCAST_CO_RETURN_IF_ERROR(co_await manifest_.add_event(event));
+  VOXCAST_CO_RETURN_IF_ERROR(co_await publish_event(event));
   add_event(event);
   co_return co_await save_event(event);
 }
@@ -37,15 +46,47 @@ Task<Status> ShowEventLog::synchronize_stage(StageName stage) {
     state.saved_events.insert(saved_events->begin(), saved_events->end());
     state.is_loaded = true;
   }
-  const auto listed_events = co_await manifest_.read_events(stage);
+  const auto listed_events = co_await read_authentic_events(stage);
   VOXCAST_CO_RETURN_IF_ERROR(listed_events);
   state.events.insert(listed_events->begin(), listed_events->end());
   for (const ShowEvent& event : state.events) {
-    if (!listed_events->contains(event))
-      VOXCAST_CO_RETURN_IF_ERROR(co_await manifest_.add_event(event));
+    if (!listed_events->contains(event)) VOXCAST_CO_RETURN_IF_ERROR(co_await publish_event(event));
     if (!state.saved_events.contains(event)) std::ignore = co_await save_event(event);
   }
   co_return Status();
+}
+
+Task<Result<std::set<ShowEvent>>> ShowEventLog::read_authentic_events(StageName stage) {
+  Result<std::set<ShowEvent>> events = co_await manifest_.read_events(stage);
+  if (!events || std::erase_if(*events, is_deletion) == 0) co_return events;
+  const auto deletions = co_await manifest_.read_signed_deletions(stage);
+  VOXCAST_CO_RETURN_IF_ERROR(deletions);
+  std::map<Show, std::string>& verified = stages_[stage].verified_signatures;
+  for (const auto& [show, signature] : *deletions) {
+    const ShowEvent deletion{show, ShowEvent::Kind::Deletion};
+    if (!verified.contains(show) || verified.at(show) != signature) {
+      const auto signer = signer_.verify_text(format_signed_deletion(deletion), signature);
+      if (!signer || signer->role != Role::Archive) continue;
+      verified[show] = signature;
+    }
+    events->insert(deletion);
+  }
+  co_return events;
+}
+
+Task<Status> ShowEventLog::publish_event(ShowEvent event) {
+  Result<std::string> signature = std::string();
+  if (is_deletion(event)) signature = signer_.sign_text(format_signed_deletion(event));
+  VOXCAST_CO_RETURN_IF_ERROR(signature);
+  co_return co_await manifest_.add_event(event, *signature);
+}
+
+bool ShowEventLog::has_deletion(const IntervalRange& range) const {
+  return stages_.contains(range.stage) &&
+         std::ranges::any_of(stages_.at(range.stage).events, [&](const ShowEvent& event) {
+           return is_deletion(event) && event.range.contains_interval(range.first_interval_index) &&
+                  event.range.contains_interval(range.last_interval_index);
+         });
 }
 
 std::set<ShowEvent> ShowEventLog::get_events(const StageName& stage) const {

@@ -5,14 +5,19 @@
 #include "archive/stage_history.h"
 #include "archive/storage/manifest.h"
 #include "archive/storage/segment_store.h"
+#include "security/node_signature.h"
 
 namespace voxcast {
 
 // Keeps every ShowEvent both in the manifest and on this node's disk, so that either restores the
 // other. Without that, a node that missed a deletion would restore the show into a lost manifest.
+//
+// A control node can put any tombstone in the manifest. One therefore only hides its show, until
+// an archive node that has it from the operator or from its own disk has signed it.
 class ShowEventLog {
  public:
-  ShowEventLog(Manifest& manifest, SegmentStore& store) : manifest_(manifest), store_(store) {}
+  ShowEventLog(Manifest& manifest, SegmentStore& store, DocumentSigner signer)
+      : manifest_(manifest), store_(store), signer_(std::move(signer)) {}
 
   // Adds the events that the records of current and removed stages imply.
   void set_membership(const Membership& membership);
@@ -28,6 +33,8 @@ class ShowEventLog {
     return commit_event({std::move(show), ShowEvent::Kind::Deletion});
   }
   Task<Status> synchronize_stage(StageName stage);
+  // Whether an authentic deletion that this node has seen contains range.
+  bool has_deletion(const IntervalRange& range) const;
   // Returns the events that this node has seen, ordered by interval.
   std::set<ShowEvent> get_events(const StageName& stage) const;
   StageHistory get_history(const StageName& stage) const;
@@ -41,15 +48,20 @@ class ShowEventLog {
   struct Stage {
     std::set<ShowEvent> events;
     std::set<ShowEvent> saved_events;
+    std::map<Show, std::string> verified_signatures;
     bool is_loaded = false;
     std::optional<StageRecord> record;
   };
 
   StageHistory make_history(const StageName& stage, std::set<ShowEvent> events) const;
+  // Returns the manifest's events without the deletions that lack a valid signature.
+  Task<Result<std::set<ShowEvent>>> read_authentic_events(StageName stage);
+  Task<Status> publish_event(ShowEvent event);
   Task<Status> save_event(ShowEvent event);
 
   Manifest& manifest_;
   SegmentStore& store_;
+  DocumentSigner signer_;
   std::map<StageName, Stage> stages_;
   bool has_encoder_ = false;
 };

@@ -44,6 +44,11 @@ Task<Status> Backfiller::backfill_interval(NodeRecord encoder, SegmentKey key) {
   Result<ManifestBucket> bucket = co_await manifest_.read_bucket(key);
   VOXCAST_CO_RETURN_IF_ERROR(bucket);
   if (bucket->is_deleted(key.interval_index)) {
+    const IntervalRange range{key.stage, key.interval_index, key.interval_index};
+    if (!event_log_.has_deletion(range))
+      VOXCAST_CO_RETURN_IF_ERROR(co_await event_log_.synchronize_stage(key.stage));
+    if (!event_log_.has_deletion(range))
+      co_return make_error(ErrorCode::Unavailable, "no archive node has signed the deletion");
     for (const NodeRecord& source : spools_.get_encoders()) {
       if (spools_.is_source(source.name, key.stage)) spools_.release_segment(source, key);
     }
@@ -67,7 +72,7 @@ Task<Status> Backfiller::supplement_interval(NodeRecord encoder, SegmentKey key)
     const Result<SegmentSummary> stored = co_await replica_.fetch_summary(*id);
     VOXCAST_CO_RETURN_IF_ERROR(stored);
     if (stored->contains_recording(**spooled, selector_.get_frame_interval(key.stage)))
-      co_return Status();
+      co_return co_await replica_.confirm_commit(*id);
   }
   co_return make_error(ErrorCode::Conflict,
                        fmt::format("interval {} already has max_supplement_count {} supplements",

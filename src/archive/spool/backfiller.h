@@ -2,6 +2,7 @@
 
 #include "archive/replication/manifest_monitor.h"
 #include "archive/replication/segment_committer.h"
+#include "archive/replication/show_event_log.h"
 
 namespace voxcast {
 
@@ -9,11 +10,12 @@ namespace voxcast {
 // and as supplements those of which a spool holds more than was reported.
 class Backfiller {
  public:
-  Backfiller(Manifest& manifest, ManifestMonitor& monitor, SegmentReplica& replica,
-             CandidateSelector& selector, SegmentCommitter& committer, SpoolClient& spools,
-             TaskTimer& timer)
+  Backfiller(Manifest& manifest, ManifestMonitor& monitor, ShowEventLog& event_log,
+             SegmentReplica& replica, CandidateSelector& selector, SegmentCommitter& committer,
+             SpoolClient& spools, TaskTimer& timer)
       : manifest_(manifest),
         monitor_(monitor),
+        event_log_(event_log),
         replica_(replica),
         selector_(selector),
         committer_(committer),
@@ -34,6 +36,7 @@ class Backfiller {
 
   Manifest& manifest_;
   ManifestMonitor& monitor_;
+  ShowEventLog& event_log_;
   SegmentReplica& replica_;
   CandidateSelector& selector_;
   SegmentCommitter& committer_;

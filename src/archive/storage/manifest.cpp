@@ -13,6 +13,8 @@ namespace {
 
 const std::string entry_prefix = std::string(control_routes::archive_key_prefix) + "segments/";
 const std::string tombstone_prefix = std::string(control_routes::archive_key_prefix) + "deleted/";
+const std::string signature_prefix =
+    std::string(control_routes::archive_key_prefix) + "signatures/";
 const std::string start_prefix = std::string(control_routes::archive_key_prefix) + "starts/";
 const std::string history_prefix = std::string(control_routes::archive_key_prefix) + "history/";
 const std::string coverage_prefix = std::string(control_routes::archive_key_prefix) + "coverage/";
@@ -216,12 +218,17 @@ Task<Result<IntervalIndex>> Manifest::skip_within_show(SegmentKey key, IntervalI
   co_return key.interval_index + (step_count * max_intervals_between_segments);
 }
 
-Task<Status> Manifest::add_event(ShowEvent event) {
+Task<Status> Manifest::add_event(ShowEvent event, std::string deletion_signature) {
   const auto& [stage, first_index, last_index] = event.range;
   const std::string value = get_event_prefix(event.kind) == history_prefix
                                 ? serialize_event(event)
                                 : serialize_fields(event.range);
   Transaction transaction{.puts = {{make_event_key(event), value}}};
+  if (!deletion_signature.empty()) {
+    transaction.puts.push_back(
+        {signature_prefix + encode_stage_name(stage) + "/" + format_event_name(event),
+         serialize_fields(SignedDeletion{event.range, std::move(deletion_signature)})});
+  }
   if (event.kind == ShowEvent::Kind::Deletion) {
     for (int number = 0; number <= max_supplement_count; ++number)
       transaction.deletes.push_back(
@@ -229,6 +236,18 @@ Task<Status> Manifest::add_event(ShowEvent event) {
   }
   VOXCAST_CO_RETURN_IF_ERROR(co_await store_.await_transaction(std::move(transaction)));
   co_return Status();
+}
+
+Task<Result<std::vector<SignedDeletion>>> Manifest::read_signed_deletions(StageName stage) {
+  const auto result =
+      co_await store_.await_transaction({.reads = {make_stage_range(signature_prefix, stage)}});
+  VOXCAST_CO_RETURN_IF_ERROR(result);
+  std::vector<SignedDeletion> deletions;
+  for (const KeyValue& value : result->reads[0]) {
+    Result<SignedDeletion> deletion = parse_fields<SignedDeletion>(value.value);
+    if (deletion && deletion->show.stage == stage) deletions.push_back(std::move(*deletion));
+  }
+  co_return deletions;
 }
 
 Task<Result<std::set<ShowEvent>>> Manifest::read_events(StageName stage) {

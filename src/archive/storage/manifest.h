@@ -28,6 +28,13 @@ struct SyncMarker {
   std::int64_t revision = 0;  // 0 if the marker does not exist.
 };
 
+// An archive node's statement that an operator has deleted show.
+struct SignedDeletion {
+  Show show;
+  std::string signature;
+  static auto get_fields(auto& self) { return std::tie(self.show, self.signature); }
+};
+
 // The archive's index in etcd: at most one segment for each interval of each stage.
 class Manifest {
  public:
@@ -50,7 +57,9 @@ class Manifest {
   // Returns the last interval, at most max_index, of the show that has an entry for key.
   Task<Result<IntervalIndex>> find_show_end(SegmentKey key, IntervalIndex max_index);
   // A deletion also removes the show's entries. Its tombstone makes each node remove its files.
-  Task<Status> add_event(ShowEvent event);
+  // A deletion_signature is stored under another key, which 0.1.0 ignores.
+  Task<Status> add_event(ShowEvent event, std::string deletion_signature = {});
+  Task<Result<std::vector<SignedDeletion>>> read_signed_deletions(StageName stage);
   Task<Result<std::set<ShowEvent>>> read_events(StageName stage);
 
   Task<Result<std::map<NodeName, SyncMarker>>> read_markers();

@@ -60,9 +60,26 @@ Task<Status> GatewayAgent::poll_requests(Address control_address) {
   co_return Status();
 }
 
-Task<Status> GatewayAgent::serve_request(Address control_address, ForwardedRequest request) {
+Task<HttpResponse> GatewayAgent::authenticate_and_route_request(ForwardedRequest request) {
+  const CallSigning& signing = options_.signing;
+  if (request.target == routes::signed_request) {
+    const Result<HttpRequest> verified = verify_request(signing, request.body);
+    if (!verified) co_return make_http_response(verified.error());
+    HttpResponse response = co_await route_request(*verified);
+    co_return make_http_response(sign_response(signing.signer, request.body, std::move(response)),
+                                 "application/octet-stream");
+  }
+  if (request.peer_role == Role::Archive && !signing.is_unsigned_peer(request.peer_name)) {
+    co_return make_http_response(make_error(
+        ErrorCode::Unavailable,
+        "the request has no signature, and " + request.peer_name + " is not known to run 0.1.0"));
+  }
   const HttpRequest local_request{request.method, request.target, std::move(request.body),
                                   request.peer_role, request.peer_name};
+  co_return co_await route_request(local_request);
+}
+
+Task<HttpResponse> GatewayAgent::route_request(HttpRequest local_request) {
   Completion<HttpResponse> completion;
   // The timer supplies the current time.
   timer_.start_timer(0us, [route_request = options_.route_request, local_request,
@@ -70,7 +87,11 @@ Task<Status> GatewayAgent::serve_request(Address control_address, ForwardedReque
     route_request(now, local_request,
                   [=](HttpResponse response) { complete(now, std::move(response)); });
   });
-  HttpResponse response = co_await completion;
+  co_return co_await completion;
+}
+
+Task<Status> GatewayAgent::serve_request(Address control_address, ForwardedRequest request) {
+  HttpResponse response = co_await authenticate_and_route_request(request);
   HttpCall call{routes::post_response,
                 routes::serialize_body(ForwardedResponse{
                     request.request_id, static_cast<std::uint16_t>(response.status),

@@ -4,6 +4,7 @@
 #include <vector>
 
 #include "cluster/outbound/gateway_routes.h"
+#include "cluster/outbound/signed_call.h"
 #include "core/task_timer.h"
 #include "transport/http.h"
 
@@ -15,6 +16,7 @@ struct GatewayAgentOptions {
   bool is_outbound_only = false;  // The last verdict of an earlier run.
   std::function<void(bool is_outbound_only)> handle_verdict_change;
   HttpHandler route_request;
+  CallSigning signing;
 };
 
 // Runs on a rig or an encoder. It asks a control node to connect to this node, and repeats that
@@ -31,6 +33,8 @@ class GatewayAgent {
   void start_polling();
   Task<Status> poll_requests(Address control_address);
   Task<Status> serve_request(Address control_address, ForwardedRequest request);
+  Task<HttpResponse> authenticate_and_route_request(ForwardedRequest request);
+  Task<HttpResponse> route_request(HttpRequest local_request);
 
   HttpClient& client_;
   TaskTimer& timer_;

@@ -60,12 +60,30 @@ void GatewayClient::send_request(const Address& address, Role expected_role, Htt
   if (route == control_address_by_node_.end())
     return client_.send_request(address, expected_role, std::move(request), timeout,
                                 finish_request);
-  const ForwardedRequest forwarded{address,        expected_role,  timeout,
-                                   request.method, request.target, request.body};
+  ForwardedRequest forwarded{address,        expected_role,  timeout,
+                             request.method, request.target, request.body};
+  const bool is_signed = signing_ && !signing_->is_unsigned_peer(request.server_name);
+  if (is_signed) {
+    const Result<std::string> body = sign_request(signing_->signer, request, next_nonce_++);
+    if (!body) {
+      timer_.start_timer(0us,
+                         [=](TimePoint now, const Error&) { finish_request(now, body.error()); });
+      return;
+    }
+    forwarded.target = gateway_routes::signed_request;
+    forwarded.body = *body;
+  }
   const auto handle_response = [=, this](TimePoint now, Result<HttpResponse> response) {
-    if (!response || response->status != gateway_routes::misdirected_status)
-      return finish_request(now, std::move(response));
-    client_.send_request(address, expected_role, request, timeout, finish_request);
+    if (response && response->status == gateway_routes::misdirected_status)
+      return client_.send_request(address, expected_role, request, timeout, finish_request);
+    if (response && is_signed) {
+      // The node's own status is inside the signed body.
+      response = response->status == HttpResponse().status
+                     ? verify_response(signing_->signer, {expected_role, request.server_name},
+                                       forwarded.body, response->body)
+                     : make_error(ErrorCode::Unavailable, response->body);
+    }
+    finish_request(now, std::move(response));
   };
   client_.send_request(route->second, Role::Control,
                        {.method = "POST",

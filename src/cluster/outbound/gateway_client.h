@@ -3,6 +3,7 @@
 #include <map>
 #include <vector>
 
+#include "cluster/outbound/signed_call.h"
 #include "core/task_timer.h"
 #include "protocol/outbound_messages.h"
 #include "transport/http.h"
@@ -14,6 +15,12 @@ namespace voxcast {
 class GatewayClient : public HttpClient {
  public:
   GatewayClient(HttpClient& client, TaskTimer& timer, std::vector<Address> control_addresses);
+
+  // Signs forwarded requests, and requires signed answers. first_nonce must differ between runs.
+  void enable_signing(CallSigning signing, std::uint64_t first_nonce) {
+    signing_ = std::move(signing);
+    next_nonce_ = first_nonce;
+  }
 
   // Asks the control nodes which nodes they forward to. Fails if none answers.
   Task<Status> refresh_routes();
@@ -29,6 +36,8 @@ class GatewayClient : public HttpClient {
   std::vector<Address> control_addresses_;
   std::map<OutboundNodeKey, Address> control_address_by_node_;
   bool needs_refresh_ = true;
+  std::optional<CallSigning> signing_;
+  std::uint64_t next_nonce_ = 0;
 };
 
 }  // namespace voxcast

@@ -27,6 +27,9 @@ inline constexpr int failure_status = 502;
 // Only nodes of other names use the address, so the named one may be reachable directly.
 inline constexpr int misdirected_status = 421;
 
+// The target of a ForwardedRequest from an archive node. SignedPayload -> SignedPayload.
+inline constexpr const char* signed_request = "/gateway/signed";
+
 // On every node. Returns its name, a space and a number that identifies the process.
 inline constexpr const char* get_identity = "/identity";
 

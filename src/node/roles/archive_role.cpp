@@ -45,7 +45,8 @@ Status run_archive_role(RoleHost& host) {
   ArchiveNode node(connectivity.get_transport(), connectivity.get_http_client(), store, disk,
                    {.name = process.get_node().name,
                     .timebase = host.get_timebase_options(),
-                    .seed = generate_run_seed()});
+                    .seed = generate_run_seed(),
+                    .signer = process.get_signer()});
   network.add_route(archive_routes::prefix, {Role::Archive, Role::Operator},
                     std::bind_front(&ArchiveNode::handle_request, &node));
   host.run_role(node, [&](TimePoint) { return describe_archive(node.get_status(), disk); });

@@ -2,7 +2,6 @@
 #include "archive/spool/spool.h"
 #include "archive/virtual_archive.h"
 #include "cluster/outbound/gateway_agent.h"
-#include "support/expected_failure.h"
 
 namespace voxcast::testing_services {
 namespace {
@@ -42,7 +41,7 @@ TEST(SpoolAccess, AControlNodesKeyCannotDeleteASpooledSecond) {
                             .route_request = std::bind_front(&Spool::handle_request, &spool)});
   clock.advance_by(1s);
   ASSERT_TRUE(is_forwarded);
-  VOXCAST_EXPECT_FAILURE("S7", [&] { EXPECT_EQ(spool.get_status().segment_count, 2U); });
+  EXPECT_EQ(spool.get_status().segment_count, 2U);
 }
 
 }  // namespace

@@ -103,6 +103,46 @@ class SpoolTest : public testing::Test, protected VirtualArchive {
   bool is_capturing_ = true;
 };
 
+TEST_F(SpoolTest, AForgedTombstoneReleasesNoSecond) {
+  Manifest manifest(store);
+  TaskGroup tasks;
+  tasks.start_task(manifest.add_event({{stage, 0, 99}, ShowEvent::Kind::Deletion}));
+  record_for(2s);
+  end_capture();
+  clock.advance_by(8s);
+  EXPECT_TRUE(reports.empty());
+  EXPECT_EQ(primary.spool->get_status().segment_count, recorded_count);
+}
+
+TEST_F(SpoolTest, AForgedReportReleasesNoSecond) {
+  Manifest manifest(store);
+  TaskGroup tasks;
+  const SegmentId id = serialize_segment(cut_test_segments({stage, 0})[0]).record.get_id();
+  tasks.start_task(manifest.swap_entry({id, /*is_reported=*/true}));
+  for (Node& node : nodes) node.disk.is_full = true;
+  end_capture();
+  clock.advance_by(8s);
+  EXPECT_EQ(primary.spool->get_status().segment_count, 1U);
+}
+
+TEST_F(SpoolTest, AReportWithoutACommitRecordReleasesNoSecond) {
+  servers.erase(primary.name);
+  end_capture();
+  clock.advance_by(3s);
+  ASSERT_EQ(count_complete_reports(), 1U);
+  for (Node& node : nodes) {
+    std::erase_if(node.disk.files,
+                  [](const auto& file) { return file.first.ends_with(".commit"); });
+    node.disk.is_full = true;
+  }
+  start_encoder(primary);
+  clock.advance_by(8s);
+  EXPECT_EQ(primary.spool->get_status().segment_count, 1U);
+  for (Node& node : nodes) node.disk.is_full = false;
+  clock.advance_by(8s);
+  expect_empty_spools();
+}
+
 TEST_F(SpoolTest, WritesOnlyLogsWhileTheArchiveReports) {
   record_for(10s);
   EXPECT_LE(primary.disk.files.size(), 2U);  // The logs of the unreported intervals.

@@ -9,6 +9,7 @@
 
 #include "cluster/outbound/gateway_agent.h"
 #include "cluster/outbound/gateway_client.h"
+#include "cluster/test_signature.h"
 #include "cluster/virtual_services.h"
 
 namespace voxcast {
@@ -33,13 +34,30 @@ struct GatewayTest : testing::Test {
                std::string(get_role_name(request.peer_role)) + " " + request.peer_name + " " +
                    request.method + " " + request.target + " " + request.body});
     };
-    agent.emplace(
-        encoder_http, timer,
-        GatewayAgentOptions{control_addresses, address, was_outbound_only,
-                            [this](bool verdict) { verdicts.push_back(verdict); }, echo_request});
+    agent.emplace(encoder_http, timer,
+                  GatewayAgentOptions{control_addresses, address, was_outbound_only,
+                                      [this](bool verdict) { verdicts.push_back(verdict); },
+                                      echo_request, make_signing(Role::Encoder, "encoder-1")});
     clock.advance_by(500ms);
     tasks.start_task(client.refresh_routes_after_failures());
     clock.advance_by(1s);
+  }
+
+  CallSigning make_signing(Role role, const NodeName& name) {
+    return {name, make_test_document_signer(role, name),
+            [this](const NodeName& peer_name) { return peer_name == unsigned_peer_name; }};
+  }
+
+  Result<HttpResponse> call_encoder_from_archive(bool is_signing = true) {
+    GatewayClient archive_client(archive_http, timer, control_addresses);
+    servers["archive-1"] = [](TimePoint, const HttpRequest&, const HttpResponder&) {};
+    if (is_signing)
+      archive_client.enable_signing(make_signing(Role::Archive, "archive-1"), ++call_count);
+    TaskGroup refresh_tasks;
+    refresh_tasks.start_task(archive_client.refresh_routes());
+    clock.advance_by(500ms);
+    return send_request(archive_client, address, Role::Encoder,
+                        {.target = "/spool", .server_name = "encoder-1"});
   }
 
   void serve_identity(const std::string& identity) {
@@ -73,6 +91,9 @@ struct GatewayTest : testing::Test {
   VirtualHttpClient encoder_http{clock, servers, Role::Encoder, "encoder-1"};
   VirtualHttpClient rig_http{clock, servers, Role::Rig, "rig-1"};
   VirtualHttpClient operator_http{clock, servers, Role::Operator, "desk"};
+  VirtualHttpClient archive_http{clock, servers, Role::Archive, "archive-1"};
+  NodeName unsigned_peer_name;
+  std::uint64_t call_count = 0;
   GatewayService first_service{control_http, 1}, second_service{control_http, 1};
   TaskTimer timer;
   GatewayClient client{operator_http, timer, control_addresses};
@@ -105,6 +126,54 @@ TEST_F(GatewayTest, ForwardsWithTheCallersIdentityUntilTheNodeIsReachable) {
   EXPECT_THAT(verdicts, ElementsAre(true, false));
   expect_stale_route();
   EXPECT_EQ(call_encoder()->body, "encoder-1 7");
+}
+
+TEST_F(GatewayTest, AnArchiveNodeSignsItsRequestsUnlessItRunsAnEarlierRelease) {
+  start_agent(true);
+  const Result<HttpResponse> response = call_encoder_from_archive();
+  ASSERT_TRUE(response) << response.error().message;
+  EXPECT_EQ(response->status, 201);
+  EXPECT_EQ(response->body, "archive archive-1 GET /spool ");
+  EXPECT_EQ(call_encoder_from_archive(false)->status, 503);
+  unsigned_peer_name = "archive-1";
+  EXPECT_EQ(call_encoder_from_archive(false)->status, 201);
+}
+
+TEST_F(GatewayTest, AControlNodeCannotForgeOrReplayAnEncodersAnswer) {
+  start_agent(true);
+  std::function<void(HttpResponse&)> alter_response;
+  servers["control-1"] = [&](TimePoint now, const HttpRequest& request,
+                             const HttpResponder& respond) {
+    first_service.handle_request(now, request, [&, request, respond](HttpResponse response) {
+      if (request.target == gateway_routes::forward_request) alter_response(response);
+      respond(std::move(response));
+    });
+  };
+  HttpResponse earlier_response;
+  alter_response = [&](HttpResponse& response) { earlier_response = response; };
+  ASSERT_TRUE(call_encoder_from_archive());
+  for (const HttpResponse& forged :
+       {earlier_response, HttpResponse{404}, HttpResponse{.body = "forged"}}) {
+    alter_response = [forged](HttpResponse& response) { response = forged; };
+    EXPECT_FALSE(call_encoder_from_archive());
+  }
+  unsigned_peer_name = "encoder-1";
+  EXPECT_TRUE(call_encoder_from_archive());
+}
+
+TEST_F(GatewayTest, ASignedCallCountsOnlyForTheNamedEncoder) {
+  const CallSigning archive = make_signing(Role::Archive, "archive-1");
+  const std::string request = *sign_request(archive.signer, {.server_name = "encoder-1"}, 1);
+  EXPECT_TRUE(verify_request(make_signing(Role::Encoder, "encoder-1"), request));
+  EXPECT_FALSE(verify_request(make_signing(Role::Encoder, "encoder-2"), request));
+  const auto is_accepted = [&](Role role, const NodeName& name) {
+    return verify_response(archive.signer, {Role::Encoder, "encoder-1"}, request,
+                           *sign_response(make_signing(role, name).signer, request, {}))
+        .has_value();
+  };
+  EXPECT_TRUE(is_accepted(Role::Encoder, "encoder-1"));
+  EXPECT_FALSE(is_accepted(Role::Encoder, "encoder-2"));
+  EXPECT_FALSE(is_accepted(Role::Control, "encoder-1"));
 }
 
 TEST_F(GatewayTest, AnotherNodeAtThePrivateAddressIsNoProofOfReachability) {
