@@ -5,6 +5,5 @@
   `stage add`.
 - **Cause:** The rebuilt etcd already had that state, so the command stored none.
 - **Fix:** `stage live` stores an undated state again if no node reports one.
-- **Cost and limits:** The removal still returns. `stage add` cannot tell it from a change of settings, which must not touch the state.
+- **Later:** [Command versions](bug-command-order.md) fixed the removal.
 - **Test:** `test_going_live_dates_a_live_state_from_the_configuration` failed without the fix.
-  `AddingAConfiguredStageOutranksItsRemovalBeforeARebuild` is an expected failure.

@@ -23,5 +23,5 @@ An independent tester (a model) of the control plane found these.
 - **Fix:** Settings are dated like a show's start, even if etcd has equal ones from a configuration file.
   `live` outranks a copy that lacks it if the control node's wall time at the command is after
   that copy's last change. The estimated changes before it are repeated too, so a `rehearsal` still starts a show.
-- **Limits:** If the cluster time leads the wall clock by more than the interval between the two commands, the earlier one wins.
+- **Later:** That failed if the cluster time led the wall clock, so [command versions](bug-command-order.md) replaced it.
 - **Tests:** `CommandsWithoutAClusterTimeOutrankTheCopiesFromBeforeARebuild`, `AnEstimatedLiveStateYieldsToALaterHoldOfAnotherStore`.

@@ -6,5 +6,4 @@
 - **Fix:** The state of a stage that is added on air has no command time, so it outranks no copy.
 - **Cost and limits:** The stage is listed as `live` until a node restores the hold.
 - **Test:** `StoreRebuildTest.AnInitialLiveStateDoesNotUndoAHoldFromBeforeARebuild` failed without the fix.
-- **Open (T16-2):** A tester (a model) of this fix found that an older removal now wins too. That is safer than the bug, so the fix stays.
-  `AddingALiveStageOutranksItsRemovalBeforeARebuild` is an expected failure.
+- **Later (T16-2):** A tester (a model) of this fix found that an older removal won too. [Command versions](bug-command-order.md) fixed that.

@@ -50,10 +50,14 @@ StagePeriod make_period(const StageStateChange& change, ClusterTime end_time) {
 
 // Returns true if time is estimated, or if its change may have seemed to follow an estimated one.
 bool depends_on_estimate(const std::vector<StageStateChange>& changes, ClusterTime time) {
-  const auto change = std::ranges::find(changes, time, &StageStateChange::time);
-  return change != changes.end() &&
-         (change->accuracy != TimeAccuracy::Exact ||
-          (change != changes.begin() && std::prev(change)->accuracy == TimeAccuracy::Superseded));
+  const auto next = std::ranges::upper_bound(changes, time, {}, &StageStateChange::time);
+  if (next == changes.begin()) return false;
+  const auto change = std::prev(next);
+  // Any other time is that of a missing change, or has been extrapolated from an estimated one.
+  if (change->time != time)
+    return change->accuracy != TimeAccuracy::Exact && (next == changes.end() || !next->follows_gap);
+  return change->accuracy != TimeAccuracy::Exact ||
+         (change != changes.begin() && std::prev(change)->accuracy == TimeAccuracy::Superseded);
 }
 
 // Returns the interval of an estimated change by the control node's wall clock, or 0 if a later

@@ -189,6 +189,12 @@ AdmissionLoad BackbonePublisher::sum_subscriber_load(const StageName& name) cons
   return load;
 }
 
+std::map<StageName, StageStateVersion> BackbonePublisher::list_stage_states() const {
+  std::map<StageName, StageStateVersion> states;
+  for (const auto& [name, stage] : stages_) states[name] = stage.state;
+  return states;
+}
+
 const StageStateVersion& BackbonePublisher::get_stage_state(const StageName& name) const {
   return stages_.at(name).state;
 }

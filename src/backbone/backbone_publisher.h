@@ -68,6 +68,7 @@ class BackbonePublisher : public StateMachine {
   bool has_subscriber(const StageName& name, Role role) const;
   AdmissionLoad sum_subscriber_load(const StageName& name) const;
   const StageStateVersion& get_stage_state(const StageName& name) const;
+  std::map<StageName, StageStateVersion> list_stage_states() const;
   std::vector<DownstreamStatus> get_subscribers(const StageName& name) const;
 
  private:

@@ -38,10 +38,13 @@ struct StageRecord {
   int color_quality = 60;          // Of the top layer, as in FrameEncoderOptions.
   // In ascending order of time. Read it with list_state_changes().
   std::vector<StageStateChange> state_changes;
-  ClusterTime settings_change_time;  // Orders copies of the settings, independently of the state.
+  ClusterTime settings_change_time;  // Orders copies of the settings that lack a command version.
   // No node had the cluster time, so state_change_time may be too early.
   bool has_estimated_time = false;
   StateSignature state_signature;  // Added by the control node that serves the record.
+  // Of the last commands that set the state and the settings, or 0. See make_command_version().
+  std::int64_t state_command_version = 0;
+  std::int64_t settings_command_version = 0;
   bool operator==(const StageRecord&) const = default;
 };
 

@@ -6,6 +6,13 @@ StageStateVersion get_state_version(const StageRecord& stage) {
   return {stage.state, stage.state_change_time, stage.show, stage.state_signature};
 }
 
+void set_state_version(StageRecord& stage, const StageStateVersion& state) {
+  stage.state = state.state;
+  stage.state_change_time = state.change_time;
+  stage.show = state.show;
+  stage.state_signature = state.signature;
+}
+
 // The leading message type separates these bytes from a signed snapshot, which starts with '{'.
 std::string format_signed_state(const StageName& name, const StageStateVersion& state) {
   return std::string(as_string_view(

@@ -11,6 +11,7 @@ namespace voxcast {
 inline constexpr std::size_t max_state_signature_size = 850;
 
 StageStateVersion get_state_version(const StageRecord& stage);
+void set_state_version(StageRecord& stage, const StageStateVersion& state);
 // Returns the bytes that a StateSignature covers.
 std::string format_signed_state(const StageName& name, const StageStateVersion& state);
 

@@ -20,7 +20,8 @@ void ShowBoundary::record_change(StageState previous_state, StageState state,
     end_time = change_time;
     start_time = std::min(start_time, change_time - 1us);  // An estimate may be in the future.
   }
-  if (state == StageState::Live && start_time < end_time) start_time = change_time;
+  if (state == StageState::Live && start_time < end_time)
+    start_time = std::max(change_time, end_time);
 }
 
 std::string_view get_stage_state_name(StageState state) {

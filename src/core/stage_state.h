@@ -30,12 +30,12 @@ struct StageStateChange {
   bool operator==(const StageStateChange&) const = default;
 };
 
-// The latest break between two shows of a stage. A hold is part of a show.
+// The latest break between two shows of a stage. A hold is part of a show. If no node had the
+// cluster time, both times are extrapolated with a wall clock, as the expiry of tickets is.
 struct ShowBoundary {
   // When the stage last entered Rehearsal, or entered or left Ended.
   ClusterTime end_time;
-  // When it first went Live from end_time on. Before end_time until then. If no node had the
-  // cluster time, it is extrapolated with a wall clock, as the expiry of tickets is.
+  // When it first went Live from end_time on. Before end_time until then.
   ClusterTime start_time;
   bool operator==(const ShowBoundary&) const = default;
   static auto get_fields(auto& self) { return std::tie(self.end_time, self.start_time); }

@@ -82,6 +82,7 @@ class EncoderNode : public ConnectionHandler, private BackbonePublisher::Listene
   // Stays false while a subscriber has nowhere else to go, so the host also needs a timeout.
   bool is_drained() const { return is_draining_ && !publisher_.has_demand(); }
   EncoderNodeStatus get_status() const;
+  auto list_stage_states() const { return publisher_.list_stage_states(); }
   const Timebase& get_timebase() const { return timebase_; }
 
   void handle_connected(TimePoint now, ConnectionId connection, const PeerInfo& peer) override;

@@ -14,6 +14,7 @@ namespace {
 constexpr const char* timebase_file_name = "timebase.json";
 constexpr const char* outbound_only_file_name = "outbound_only.json";
 constexpr Duration write_retry_interval = 250ms;
+constexpr Duration stage_state_check_interval = 100ms;
 // A subscriber with nowhere else to go never leaves.
 constexpr Duration drain_timeout = 5s;
 
@@ -82,7 +83,11 @@ void RoleHost::run_callbacks(const RoleCallbacks& role) {
   EventLoop& loop = process_.get_loop();
   connectivity_.set_handler(role.handler);
   connectivity_.set_membership(get_membership());
-  process_.serve_status([this](TimePoint now) { return get_status(now); });
+  process_.serve_status([this](TimePoint now) {
+    save_stage_states();
+    return get_status(now);
+  });
+  loop.start_periodic_timer(stage_state_check_interval, [this](TimePoint) { save_stage_states(); });
   process_.get_network().add_route(
       control_routes::revoke_tickets, {Role::Operator},
       [this](TimePoint, const HttpRequest& request, const HttpResponder& respond) {
@@ -144,6 +149,11 @@ void RoleHost::handle_membership_change() {
 void RoleHost::update_role_membership() {
   if (!revocation_catch_up_ || revocation_catch_up_->is_complete())
     role_->set_membership(get_monotonic_time());
+}
+
+void RoleHost::save_stage_states() {
+  if (!list_stage_states_ || role_ == nullptr) return;
+  for (const auto& [name, state] : list_stage_states_()) follower_.merge_applied_state(name, state);
 }
 
 nlohmann::json RoleHost::get_status(TimePoint now) const {

@@ -29,6 +29,12 @@ class RoleHost : private TimeStore {
   void set_membership_handler(std::function<void(const Membership&)> handler) {
     handle_membership_ = std::move(handler);
   }
+  // provider returns the states that the role applies, during run_role(). They are saved regularly,
+  // and whenever a status confirms them.
+  using StageStateProvider = std::function<std::map<StageName, StageStateVersion>()>;
+  void set_stage_state_provider(StageStateProvider provider) {
+    list_stage_states_ = std::move(provider);
+  }
 
   // Writes a state file in the data directory, without waiting for the disk. A failed write is
   // repeated.
@@ -62,6 +68,7 @@ class RoleHost : private TimeStore {
   void run_callbacks(const RoleCallbacks& role);
   void handle_membership_change();
   void update_role_membership();
+  void save_stage_states();
   void report_cluster_time(TimePoint now);
   nlohmann::json get_status(TimePoint now) const;
 
@@ -69,6 +76,7 @@ class RoleHost : private TimeStore {
   TimebaseOptions timebase_options_;
   const RoleCallbacks* role_ = nullptr;
   std::function<void(const Membership&)> handle_membership_;
+  StageStateProvider list_stage_states_;
   bool is_draining_ = false;
   std::atomic<int> pending_time_write_count_ = 0;
   StateFileWriter file_writer_;  // A stalled disk must not stall the show.

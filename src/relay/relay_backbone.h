@@ -30,6 +30,7 @@ class RelayBackbone : public ConnectionHandler, private BackbonePublisher::Liste
   void start_drain(TimePoint now);
   bool is_drained() const;
   RelayStatus get_status() const;
+  auto list_stage_states() const { return publisher_.list_stage_states(); }
   const Timebase& get_timebase() const { return timebase_; }
 
   void handle_connected(TimePoint now, ConnectionId connection, const PeerInfo& peer) override;

@@ -264,6 +264,13 @@ TEST(StageHistory, AnEstimatedChangeBeforeARestoredLiveSplitsNoShow) {
   }
 }
 
+TEST(StageHistory, AnExtrapolatedShowBoundarySplitsNoShow) {
+  StageRecord record = make_record(Ended, {{10s, Live}, {19500ms, Ended}});
+  record_estimated_change(record, Rehearsal, ClusterTime(25s), 1, ClusterTime(45s));
+  const Ranges recorded_ranges = {make_range(10, 19), make_range(40, 49)};
+  EXPECT_TRUE(make_history(record).derive_shows(recorded_ranges) == recorded_ranges);
+}
+
 TEST(StageHistory, ADeletionCrossesNoEstimatedStart) {
   StageRecord record = make_record(Ended, {{10s, Live}});
   record_estimated_change(record, Rehearsal, ClusterTime(15s), 1);

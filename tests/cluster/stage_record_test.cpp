@@ -83,14 +83,22 @@ TEST(StageRecord, AnEstimatedLiveStateYieldsToALaterHoldOfAnotherStore) {
   EXPECT_EQ(merge_stage_records(old_disk, rebuilt).state, Hold);
 }
 
-TEST(StageRecord, AnEstimatedLiveStateOutranksACopyWhoseTimeLeadsTheWallClock) {
-  constexpr Duration hold_wall_time = 5s, cluster_time_lead = 1h;
+TEST(StageRecord, AnEstimatedLiveStateOutranksACopyFromAControlNodeWhoseClockWasAhead) {
   StageRecord cached{"main", Rehearsal};
   StageRecord rebuilt = cached;
-  record_state_change(cached, Hold, ClusterTime(hold_wall_time + cluster_time_lead));
-  record_estimated_change(rebuilt, Live, ClusterTime(1us), (hold_wall_time + 1min).count());
+  record_state_change(cached, Hold, ClusterTime(5s));
+  cached.state_command_version = make_command_version(cached, 1h + 5s);
+  record_estimated_change(rebuilt, Live, ClusterTime(1us), Duration(65s).count());
+  rebuilt.state_command_version = make_command_version(rebuilt, 65s);
   VOXCAST_EXPECT_FAILURE("T9-8",
                          [&] { EXPECT_EQ(merge_stage_records(rebuilt, cached).state, Live); });
+}
+
+TEST(StageRecord, AnExactChangeLimitsAnExtrapolatedEndOfTheLastShow) {
+  StageRecord stage{"main", Live};
+  record_estimated_change(stage, Rehearsal, ClusterTime(5s), 1, ClusterTime(60s));
+  record_state_change(stage, Live, ClusterTime(20s));
+  EXPECT_EQ(stage.show, (ShowBoundary{ClusterTime(20s - 1us), ClusterTime(20s)}));
 }
 
 TEST(StageRecord, AnEstimatedHoldOutranksEachLaterCopyFromBeforeARebuild) {

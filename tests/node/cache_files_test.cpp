@@ -48,6 +48,16 @@ TEST(CacheFiles, SavesAHoldOnAFullDiskAlthoughTheRevocationsOutgrowTheirReserve)
   });
 }
 
+TEST(CacheFiles, AHoldFromAPeerOutlastsADamagedMembershipFile) {
+  const TemporaryDirectory directory;
+  MembershipSnapshot cache = make_live_cache();
+  cache.peer_states = {{"main", StageState::Hold, ClusterTime(2s)}};
+  save_and_wait(directory.get_path(), cache);
+  std::ofstream(directory.get_path() / "membership.json") << "damaged";
+  const MembershipView view(load_membership(directory.get_path(), {}));
+  EXPECT_EQ(view.get_membership().stages.at(0).state, StageState::Hold);
+}
+
 TEST(CacheFiles, SavesTheLongestRevocationListOnAFullDisk) {
   expect_success_in_child_process([](const std::filesystem::path& directory) {
     if (!mount_small_disk(directory, "size=16m")) return no_mount_exit_status;

@@ -153,7 +153,21 @@ Task<Result<std::string>> ControlService::serve_time_request(HttpRequest request
   const Result<ClusterTime> time = parse_json_value<ClusterTime>(request.body);
   VOXCAST_CO_RETURN_IF_ERROR(time);
   VOXCAST_CO_RETURN_IF_ERROR(co_await time_record_.store_time(*time));
+  VOXCAST_CO_RETURN_IF_ERROR(co_await limit_show_ends(*time));
   co_return std::string();
+}
+
+Task<Status> ControlService::limit_show_ends(ClusterTime reported_time) {
+  // The first report follows the start of a timebase by less than this, and a timebase starts
+  // further than this after the last time of the previous one.
+  const ClusterTime max_time = reported_time - 2 * control_routes::time_report_interval;
+  std::vector<StageName> names;
+  for (const StageRecord& stage : snapshot_.membership.stages) {
+    if (stage.has_estimated_time && stage.show.end_time > max_time) names.push_back(stage.name);
+  }
+  for (const StageName& name : names)
+    VOXCAST_CO_RETURN_IF_ERROR(co_await membership_store_.limit_show_end(name, max_time));
+  co_return Status();
 }
 
 Task<Result<ClusterTime>> ControlService::estimate_command_time(StageRecord stage) {

@@ -39,6 +39,8 @@ class ControlService : public StateMachine {
   Task<Result<std::string>> serve_request(HttpRequest request);
   Task<Result<std::string>> poll_membership(std::string known_version);
   Task<Result<std::string>> serve_time_request(HttpRequest request);
+  // A timebase that led the wall clock restarts before a time that was extrapolated from it.
+  Task<Status> limit_show_ends(ClusterTime reported_time);
   Task<Status> revoke_tickets(HttpRequest request);
   Task<Status> restore_snapshot(HttpRequest request);
   Task<Status> authorize_unsigned_restore(HttpRequest request);

@@ -39,6 +39,7 @@ MembershipSnapshot MembershipFollower::get_cache() const {
   MembershipSnapshot cache = get_snapshot();
   cache.signed_copies = copies_.list_copies();
   cache.stage_copies = stage_copies_;
+  cache.peer_states = view_.get_peer_states();
   return cache;
 }
 
@@ -143,6 +144,13 @@ Task<Status> MembershipFollower::restore_revocations() {
     remaining = remaining.subspan(count);
   }
   co_return Status();
+}
+
+void MembershipFollower::merge_applied_state(const StageName& name,
+                                             const StageStateVersion& state) {
+  if (!view_.merge_applied_state(name, state, callbacks_.get_cluster_time())) return;
+  callbacks_.handle_change();
+  if (!is_checking_times_) tasks_.start_task(check_times_until_none_is_withheld());
 }
 
 void MembershipFollower::add_revoked_tickets(const std::vector<std::string>& ids) {

@@ -35,6 +35,8 @@ class MembershipFollower : public StateMachine {
   bool is_confirmed() const { return view_.is_confirmed(); }
   // Includes own_record, even before it is registered.
   Membership get_membership() const;
+  // Keeps an off-air state that the node has only from a peer across a restart.
+  void merge_applied_state(const StageName& name, const StageStateVersion& state);
   // Takes the result of parse_ticket_ids(), and works while etcd is unavailable.
   void add_revoked_tickets(const std::vector<std::string>& ids);
   // Applies the revocations of signed snapshots, and keeps them for peers and for etcd. Fails if

@@ -48,6 +48,8 @@ static void visit_stage_fields(auto& stage, const auto& visit) {
   visit("state_changes", stage.state_changes);
   visit("settings_change_time", stage.settings_change_time);
   visit("has_estimated_time", stage.has_estimated_time);
+  visit("state_command_version", stage.state_command_version);
+  visit("settings_command_version", stage.settings_command_version);
   visit("state_signature", stage.state_signature);
 }
 static void to_json(nlohmann::json& json, const StageRecord& stage) {
@@ -69,6 +71,7 @@ static void to_json(nlohmann::json& json, const MembershipSnapshot& snapshot) {
   if (!snapshot.node_versions.empty()) json["node_versions"] = snapshot.node_versions;
   if (!snapshot.signed_copies.empty()) json["signed_copies"] = snapshot.signed_copies;
   if (!snapshot.stage_copies.empty()) json["stage_copies"] = snapshot.stage_copies;
+  if (!snapshot.peer_states.empty()) json["peer_states"] = snapshot.peer_states;
 }
 static void from_json(const nlohmann::json& json, MembershipSnapshot& snapshot) {
   json.at("store_id").get_to(snapshot.store_id);
@@ -77,6 +80,7 @@ static void from_json(const nlohmann::json& json, MembershipSnapshot& snapshot) 
   if (json.contains("node_versions")) json["node_versions"].get_to(snapshot.node_versions);
   if (json.contains("signed_copies")) json["signed_copies"].get_to(snapshot.signed_copies);
   if (json.contains("stage_copies")) json["stage_copies"].get_to(snapshot.stage_copies);
+  if (json.contains("peer_states")) json["peer_states"].get_to(snapshot.peer_states);
 }
 
 // A StageRecord with one more field, which control nodes of earlier releases ignore.

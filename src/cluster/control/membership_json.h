@@ -18,6 +18,9 @@ struct MembershipSnapshot {
   std::vector<std::string> signed_copies;
   // Only in an encoder's cache: the signed snapshots with its stage records that etcd lacks.
   std::vector<std::string> stage_copies;
+  // Only in a node's cache: off-air states from peers that are later than those of membership. Each
+  // record has only a name and the fields of a StageStateVersion.
+  std::vector<StageRecord> peer_states;
   bool operator==(const MembershipSnapshot&) const = default;
 
   std::string get_version() const { return store_id + "/" + std::to_string(revision); }

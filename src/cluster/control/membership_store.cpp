@@ -31,8 +31,10 @@ Result<std::int64_t> parse_node_version(const KeyValue& entry) {
                       [](const nlohmann::json& json) { return json.get<std::int64_t>(); });
 }
 
-void update_settings(StageRecord& stage, const StageRecord& settings, ClusterTime change_time) {
+void update_settings(StageRecord& stage, const StageRecord& settings, ClusterTime change_time,
+                     Duration wall_time) {
   copy_stage_settings(settings, stage);
+  stage.settings_command_version = make_command_version(stage, wall_time);
   stage.settings_change_time = std::max(stage.settings_change_time + 1us, change_time);
 }
 
@@ -172,17 +174,19 @@ Task<Status> MembershipStore::put_stage(StageRecord stage,
   }
   // A rebuilt store may merely lack the stage, and its initial state must not outrank a hold.
   const bool is_added_on_air = stored->revision == 0 && stage.state == StageState::Live;
+  const Duration wall_time = read_wall_time();
   if (stage.has_estimated_time) {
     record_estimated_change(changed, stage.state, stage.state_change_time,
-                            get_wall_time_ && !is_added_on_air ? get_wall_time_().count() : 0);
+                            is_added_on_air ? 0 : wall_time.count(), command_time);
   } else {
     record_state_change(changed, stage.state, stage.state_change_time);
   }
-  advance_show_start(changed, command_time);
+  if (!changed.is_removed || stage.state != StageState::Live || !stage.has_estimated_time)
+    changed.state_command_version = make_command_version(changed, wall_time);
   // A new stage that is added on air has no earlier show.
   if (is_added_on_air) changed.show = {};
-  if (!has_same_settings(changed, stage) || (changed.is_removed && stage.has_estimated_time))
-    update_settings(changed, stage, std::max(stage.state_change_time, command_time));
+  if (!has_same_settings(changed, stage) || changed.is_removed)
+    update_settings(changed, stage, std::max(stage.state_change_time, command_time), wall_time);
   changed.is_removed = false;
   co_return co_await swap_stage(stored->revision, changed);
 }
@@ -192,12 +196,14 @@ Task<Status> MembershipStore::put_stage_settings(StageRecord stage) {
   VOXCAST_CO_RETURN_IF_ERROR(stored);
   if (stored->record.is_removed)
     co_return make_error(ErrorCode::NotFound, "the cluster has no stage \"" + stage.name + '"');
-  update_settings(stored->record, stage, stage.settings_change_time);
+  update_settings(stored->record, stage, stage.settings_change_time, read_wall_time());
   co_return co_await swap_stage(stored->revision, stored->record);
 }
 
 Task<Status> MembershipStore::restore_stage(StageRecord stage) {
-  if (std::max(stage.state_change_time, stage.settings_change_time) > max_restored_change_time)
+  const Duration version(std::max(stage.state_command_version, stage.settings_command_version));
+  if (std::max({stage.state_change_time, stage.settings_change_time, ClusterTime(version)}) >
+      max_restored_change_time)
     co_return make_error(ErrorCode::InvalidInput, "a change time of the stage is out of range");
   const Result<StoredStage> stored = co_await read_stage(stage.name);
   VOXCAST_CO_RETURN_IF_ERROR(stored);
@@ -215,6 +221,13 @@ Task<Status> MembershipStore::reset_change_time(StageRecord stage) {
   co_return co_await swap_stage(stored->revision, stage);
 }
 
+Task<Status> MembershipStore::limit_show_end(StageName name, ClusterTime max_time) {
+  Result<StoredStage> stored = co_await read_stage(name);
+  VOXCAST_CO_RETURN_IF_ERROR(stored);
+  if (!limit_extrapolated_end(stored->record, max_time)) co_return Status();
+  co_return co_await swap_stage(stored->revision, stored->record);
+}
+
 Task<Status> MembershipStore::remove_stage(StageName name) {
   const Result<StoredStage> stored = co_await read_stage(name);
   VOXCAST_CO_RETURN_IF_ERROR(stored);
@@ -223,12 +236,12 @@ Task<Status> MembershipStore::remove_stage(StageName name) {
   StageRecord tombstone = stored->record;
   const ClusterTime time = tombstone.state_change_time + 1us;
   if (tombstone.has_estimated_time) {
-    record_estimated_change(tombstone, StageState::Ended, time,
-                            list_state_changes(tombstone).back().command_id);
+    record_estimated_change(tombstone, StageState::Ended, time, read_wall_time().count());
   } else {
     record_state_change(tombstone, StageState::Ended, time);
   }
   tombstone.is_removed = true;
+  tombstone.state_command_version = make_command_version(tombstone, read_wall_time());
   co_return co_await swap_stage(stored->revision, tombstone);
 }
 

@@ -28,7 +28,7 @@ class MembershipStore {
   Task<Status> restore_records(MembershipSnapshot lost);
   // Fails with Conflict if the stage exists, unless stage.state_change_time exceeds the stored one.
   // With expected_change_time, the stored time must equal it, and the stage keeps its settings.
-  // command_time dates the settings and the start of a show if the change time is an earlier bound.
+  // command_time dates the settings and the show boundary if the change time is an earlier bound.
   Task<Status> put_stage(StageRecord stage, std::optional<ClusterTime> expected_change_time,
                          ClusterTime command_time = {});
   // Changes neither the state nor its time.
@@ -37,6 +37,8 @@ class MembershipStore {
   Task<Status> restore_stage(StageRecord stage);
   // Sets state_change_time to zero if the stored record equals stage.
   Task<Status> reset_change_time(StageRecord stage);
+  // See limit_extrapolated_end().
+  Task<Status> limit_show_end(StageName name, ClusterTime max_time);
   // Leaves a tombstone, so that a node that missed the removal cannot restore the stage.
   Task<Status> remove_stage(StageName name);
   // Takes the result of parse_ticket_ids().
@@ -59,6 +61,7 @@ class MembershipStore {
   Task<Status> swap_stage(std::int64_t expected_revision, StageRecord stage);
   Task<Status> fill_empty_store();
   Task<Status> apply_change(Transaction change);
+  Duration read_wall_time() const { return get_wall_time_ ? get_wall_time_() : Duration(); }
 
   KeyValueStore& store_;
   MembershipSnapshot initial_snapshot_;

@@ -29,7 +29,8 @@ bool has_future_change_time(const StageRecord& stage, ClusterTime cluster_now) {
 }
 
 MembershipView::MembershipView(CachedMembership cache, bool restores_live_state)
-    : stored_(std::move(cache.snapshot)),
+    : peer_states_(std::exchange(cache.snapshot.peer_states, {})),
+      stored_(std::move(cache.snapshot)),
       merged_(stored_),
       has_cache_checksum_(cache.has_checksum),
       restores_live_state_(restores_live_state) {
@@ -63,18 +64,41 @@ bool MembershipView::check_times(std::optional<ClusterTime> cluster_now) {
     return cluster_now && has_future_change_time(stage, *cluster_now);
   };
   // Without a state that an operator has set, the node's own is still the best one to apply.
-  const std::size_t erased_count = std::erase_if(later_stages_, [&](const StageRecord& stage) {
+  std::size_t erased_count = std::erase_if(later_stages_, [&](const StageRecord& stage) {
     return is_in_future(stage) && get_change_time(stored_, stage.name) != ClusterTime();
   });
   if (erased_count > 0) rebuild_merged_snapshot();
+  erased_count += std::erase_if(peer_states_, [&](const StageRecord& stage) {
+    return is_in_future(stage) || stage.state_change_time <= get_change_time(merged_, stage.name);
+  });
 
   std::set<StageName> withheld_stages;
-  for (const StageRecord& stage : merged_.membership.stages) {
+  for (StageRecord stage : merged_.membership.stages) {
+    apply_peer_state(stage);
     if (stage.state_change_time == ClusterTime()) continue;
     if (!cluster_now || is_in_future(stage) || !is_trusted(stage))
       withheld_stages.insert(stage.name);
   }
   return std::exchange(withheld_stages_, withheld_stages) != withheld_stages || erased_count > 0;
+}
+
+bool MembershipView::merge_applied_state(const StageName& name, const StageStateVersion& state,
+                                         std::optional<ClusterTime> cluster_now) {
+  StageRecord stage{.name = name, .state_change_time = get_change_time(merged_, name)};
+  apply_peer_state(stage);
+  if (state.change_time <= stage.state_change_time) return false;
+  set_state_version(stage, state);
+  if (cluster_now && has_future_change_time(stage, *cluster_now)) return false;
+  const std::size_t erased_count =
+      std::erase_if(peer_states_, [&](const StageRecord& other) { return other.name == name; });
+  const bool is_off_air = state.state != StageState::Live;
+  if (is_off_air) peer_states_.push_back(std::move(stage));
+  return check_times(cluster_now) || is_off_air || erased_count > 0;
+}
+
+void MembershipView::apply_peer_state(StageRecord& stage) const {
+  const auto state = std::ranges::find(peer_states_, stage.name, &StageRecord::name);
+  if (state != peer_states_.end()) set_state_version(stage, get_state_version(*state));
 }
 
 void MembershipView::raise_cache_trust(CacheTrust trust) {
@@ -84,6 +108,7 @@ void MembershipView::raise_cache_trust(CacheTrust trust) {
 Membership MembershipView::get_membership() const {
   Membership membership = merged_.get_current_membership();
   for (StageRecord& stage : membership.stages) {
+    apply_peer_state(stage);
     if (withheld_stages_.contains(stage.name)) stage.state_change_time = ClusterTime();
   }
   return membership;

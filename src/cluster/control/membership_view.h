@@ -4,6 +4,7 @@
 #include <set>
 
 #include "cluster/control/membership_json.h"
+#include "cluster/signed_stage_state.h"
 
 namespace voxcast {
 
@@ -31,9 +32,14 @@ class MembershipView {
   // Unless restores_live_state, a cached change to Live counts only while etcd has not answered.
   explicit MembershipView(CachedMembership cache, bool restores_live_state = true);
 
-  // Both return true on a change. cluster_now is nullopt until the node is synchronized.
+  // These return true on a change. cluster_now is nullopt until the node is synchronized.
   bool merge_stored_snapshot(MembershipSnapshot stored, std::optional<ClusterTime> cluster_now);
   bool check_times(std::optional<ClusterTime> cluster_now);
+  // Takes the state that the node applies, which may come from a peer. An off-air one overrides an
+  // earlier record in get_membership().
+  bool merge_applied_state(const StageName& name, const StageStateVersion& state,
+                           std::optional<ClusterTime> cluster_now);
+  const std::vector<StageRecord>& get_peer_states() const { return peer_states_; }
   // ids must be sorted. Like cached revocations, they stay in force whatever etcd holds.
   void add_revoked_tickets(const std::vector<std::string>& ids);
   // Takes effect in the next check_times(), and never for a cache without a checksum.
@@ -59,9 +65,11 @@ class MembershipView {
   std::vector<std::string> list_lost_revocations() const;
 
  private:
+  void apply_peer_state(StageRecord& stage) const;
   bool is_trusted(const StageRecord& stage) const;
   void rebuild_merged_snapshot();
 
+  std::vector<StageRecord> peer_states_;  // As in MembershipSnapshot.
   MembershipSnapshot stored_;
   std::vector<StageRecord> later_stages_;  // Than those of stored_.
   MembershipSnapshot merged_;

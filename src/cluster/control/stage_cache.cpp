@@ -9,10 +9,12 @@ namespace voxcast {
 MembershipSnapshot extract_stage_cache(const MembershipSnapshot& cache) {
   return {.store_id = cache.store_id,
           .revision = cache.revision,
-          .membership = {.stages = cache.membership.stages}};
+          .membership = {.stages = cache.membership.stages},
+          .peer_states = cache.peer_states};
 }
 
 void merge_stage_cache(const MembershipSnapshot& stage_cache, MembershipSnapshot& cache) {
+  if (!stage_cache.peer_states.empty()) cache.peer_states = stage_cache.peer_states;
   std::vector<StageRecord> stages = stage_cache.membership.stages;
   if (!cache.store_id.empty() && cache.store_id == stage_cache.store_id) {
     if (cache.revision >= stage_cache.revision) return;

@@ -6,7 +6,7 @@
 // not depend on space for the revocations and the signed copies of the whole cache.
 namespace voxcast {
 
-// Returns the version and the stage records of cache.
+// Returns the version, the stage records and the peer_states of cache.
 MembershipSnapshot extract_stage_cache(const MembershipSnapshot& cache);
 
 // Adds the changes that only stage_cache has to cache. Either may have been saved later.

@@ -106,6 +106,7 @@ class EncoderRole {
             pipeline->get_calibration_worker().restart_calibration();
           respond({});
         });
+    host_.set_stage_state_provider([this] { return node_.list_stage_states(); });
     host_.run_role(node_, [this](TimePoint) { return describe_node(); });
   }
 

@@ -72,6 +72,7 @@ Status run_relay_role(RoleHost& host) {
   VOXCAST_RETURN_IF_ERROR(relay.start_threads(process.get_node().relay.thread_count));
   RelayNode& node = relay.get_node();
   const TimePoint membership_deadline = get_monotonic_time() + membership_timeout;
+  host.set_stage_state_provider([&] { return node.list_stage_states(); });
   host.run_role(node, [&](TimePoint now) {
     const RelayStatus status = node.get_status();
     nlohmann::json description = describe_relay(status);

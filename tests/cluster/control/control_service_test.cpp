@@ -23,6 +23,7 @@ StageRecord make_changed_stage(StageName name, StageState initial_state, StageSt
                                Duration change_time) {
   StageRecord stage{std::move(name), state, ClusterTime(change_time)};
   stage.state_changes = {{ClusterTime(), initial_state}, {ClusterTime(change_time), state}};
+  stage.state_command_version = 1;
   return stage;
 }
 
@@ -161,9 +162,11 @@ TEST_F(ControlServiceTest, SimultaneousPollsShareOneReadOfTheStore) {
 }
 
 TEST_F(ControlServiceTest, AStageNeverStepsBackAndAnEncoderRestoresIt) {
+  StageRecord added = make_changed_stage("added", StageState::Ended, StageState::Live, 4s);
+  added.settings_change_time = ClusterTime(4s);
+  added.settings_command_version = 2;
   const std::vector<StageRecord> stages = {
-      make_changed_stage("added", StageState::Ended, StageState::Live, 4s),
-      make_changed_stage("main", StageState::Live, StageState::Hold, 5s)};
+      added, make_changed_stage("main", StageState::Live, StageState::Hold, 5s)};
   for (const StageRecord& stage : stages) ASSERT_EQ(put_stage(Role::Operator, stage), 200);
   clock.advance_by(1s);
   store.entries.clear();

@@ -245,14 +245,18 @@ TEST_F(StoreRebuildTest, AddingALiveStageOutranksItsRemovalBeforeARebuild) {
   put_stage({"side", Ended, ClusterTime(2s)});
   ASSERT_EQ(send_request(control_routes::remove_stage, "side")->status, 200);
   const MembershipSnapshot disk = take_backup();
-  rebuild_store();
-  put_stage({.name = "side",
-             .state = Live,
-             .state_change_time = ClusterTime(1us),
-             .has_estimated_time = true});
-  start_node(Role::Encoder, "encoder", disk);
-  const StageRecord stored = take_backup().membership.stages.at(1);
-  VOXCAST_EXPECT_FAILURE("T16-2", [&] { EXPECT_FALSE(stored.is_removed); });
+  for (const Role role : {Role::Archive, Role::Encoder, Role::Relay}) {
+    rebuild_store();
+    put_stage({.name = "side",
+               .state = Live,
+               .state_change_time = ClusterTime(1us),
+               .has_estimated_time = true});
+    start_node(role, "node", disk);
+    stop_last_node();
+    const StageRecord stored = take_backup().membership.stages.at(1);
+    EXPECT_FALSE(stored.is_removed);
+    EXPECT_EQ(stored.state, Live);
+  }
 }
 
 TEST_F(StoreRebuildTest, AddingAConfiguredStageOutranksItsRemovalBeforeARebuild) {
@@ -265,7 +269,8 @@ TEST_F(StoreRebuildTest, AddingAConfiguredStageOutranksItsRemovalBeforeARebuild)
             200);
   start_node(Role::Encoder, "encoder", disk);
   const StageRecord stored = take_backup().membership.stages.at(0);
-  VOXCAST_EXPECT_FAILURE("T13-2", [&] { EXPECT_FALSE(stored.is_removed); });
+  EXPECT_FALSE(stored.is_removed);
+  EXPECT_EQ(stored.state, Rehearsal);
 }
 
 TEST_F(StoreRebuildTest, AShowThatEndsWithoutAClusterTimeEndsAfterEarlierAdmissions) {
@@ -279,8 +284,49 @@ TEST_F(StoreRebuildTest, AShowThatEndsWithoutAClusterTimeEndsAfterEarlierAdmissi
              .state_change_time = ClusterTime(502s),
              .has_estimated_time = true});
   const ClusterTime end_time = take_backup().membership.stages.at(0).show.end_time;
-  VOXCAST_EXPECT_FAILURE("T11-2",
-                         [&] { EXPECT_NEAR(to_seconds(end_time.time_since_epoch()), 560, 1); });
+  EXPECT_NEAR(to_seconds(end_time.time_since_epoch()), 560, 1);
+
+  // A viewer who is admitted after the timebase has restarted waits for the next show.
+  ASSERT_EQ(send_node_request(Role::Encoder, "encoder", control_routes::report_cluster_time,
+                              dump_json(ClusterTime(511s))),
+            200);
+  const StageRecord stored = take_backup().membership.stages.at(0);
+  EXPECT_EQ(stored.show.end_time, ClusterTime(509s));
+  EXPECT_LT(stored.show.start_time, stored.show.end_time);
+  EXPECT_GT(stored.state_change_time, ClusterTime(502s));
+}
+
+TEST_F(StoreRebuildTest, AShowThatEndsInARebuiltStoreEndsAfterAdmissionsThatLeadTheWallClock) {
+  put_stage({"main", Live, ClusterTime(50s)});
+  const MembershipSnapshot disk = take_backup();
+  const ClusterTime admission_time(90s);
+  rebuild_store();
+  put_stage({.name = "main",
+             .state = Rehearsal,
+             .state_change_time = ClusterTime(1us),
+             .has_estimated_time = true});
+  start_node(Role::Encoder, "encoder", disk);
+  ASSERT_EQ(send_node_request(Role::Encoder, "encoder", control_routes::report_cluster_time,
+                              dump_json(ClusterTime(100s))),
+            200);
+  const ClusterTime end_time = take_backup().membership.stages.at(0).show.end_time;
+  VOXCAST_EXPECT_FAILURE("T11-2", [&] { EXPECT_GT(end_time, admission_time); });
+}
+
+TEST_F(StoreRebuildTest, AnEstimatedLiveStateOutranksACopyWhoseTimeLeadsTheWallClock) {
+  put_stage({"main", Hold, ClusterTime(99s), 10});
+  const MembershipSnapshot disk = take_backup();
+  for (const Role role : {Role::Archive, Role::Encoder, Role::Relay}) {
+    rebuild_store();
+    put_stage({.name = "main",
+               .state_change_time = ClusterTime(1us),
+               .frame_rate_hz = 25,
+               .has_estimated_time = true});
+    start_node(role, "node", disk);
+    stop_last_node();
+    EXPECT_EQ(get_stored().stages.at(0).state, Live);
+    EXPECT_EQ(get_stored().stages.at(0).frame_rate_hz, 25);
+  }
 }
 
 TEST_F(StoreRebuildTest, ANodeKeepsAVerifiableStateAcrossARestartAndARebuild) {
@@ -290,6 +336,25 @@ TEST_F(StoreRebuildTest, ANodeKeepsAVerifiableStateAcrossARestartAndARebuild) {
   const StageRecord stage = start_node(Role::Relay, "other", cache).get_membership().stages.at(0);
   EXPECT_EQ(stage.state_signature.bytes,
             compute_test_signature(format_signed_state("main", get_state_version(stage))));
+}
+
+TEST_F(StoreRebuildTest, AHoldFromAPeerSurvivesARestartWithoutTheStore) {
+  put_stage({"main", Live, ClusterTime(5s)});
+  MembershipFollower& relay = start_node(Role::Relay, "relay");
+  stores.back().is_available = false;
+  const StageStateVersion hold{Hold, ClusterTime(6s), {}, {"signature"}};
+  relay.merge_applied_state("main", hold);
+  relay.merge_applied_state("main", {Ended, ClusterTime(28h)});
+  const MembershipFollower& restarted = start_node(Role::Relay, "relay", stop_last_node());
+  const StageStateVersion applied = get_state_version(restarted.get_membership().stages.at(0));
+  EXPECT_TRUE(applied == hold);
+  EXPECT_EQ(applied.signature.bytes, hold.signature.bytes);
+
+  stores.back().is_available = true;
+  put_stage({"main", Live, ClusterTime(7s)});
+  clock.advance_by(2s);
+  EXPECT_EQ(restarted.get_membership().stages.at(0).state, Live);
+  EXPECT_TRUE(restarted.get_cache().peer_states.empty());
 }
 
 TEST_F(StoreRebuildTest, AnUnsignedBackupRestoresItsRevocations) {
