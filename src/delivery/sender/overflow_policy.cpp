@@ -15,7 +15,8 @@ constexpr Duration max_delay_increase = 20ms;
 // Of the capacity. A faster stream may be the cause of the queue.
 constexpr double max_stream_share = 0.25;
 // All streams of a link see the same delay, and their bursts add up. So only one that recently had
-// this share of the capacity sends any.
+// this share of the capacity sends any. Every stream may have that share of a capacity that dips,
+// so its rate of that time must also be that share of the current capacity.
 constexpr double min_peak_share = 0.3;
 constexpr Duration share_smoothing_time = 1s, peak_share_decay_time = 120s;
 // Frames that reach the sender late, as after its pause, do not make the queue too long.
@@ -37,10 +38,11 @@ std::uint32_t OverflowPolicy::poll_padding_count(TimePoint now, const LinkState&
   const Duration delay = link.standing_delay;
   const double elapsed_s = to_seconds(now - std::exchange(poll_time_, now).value_or(now));
   const auto get_decay = [&](Duration time) { return std::exp(-elapsed_s / to_seconds(time)); };
-  if (link.capacity > 0)
-    share_ = std::lerp(std::min(link.send_rate / link.capacity, 1.0), share_,
-                       get_decay(share_smoothing_time));
-  peak_share_ = std::max(share_, peak_share_ * get_decay(peak_share_decay_time));
+  const double rate = std::min(link.send_rate, link.capacity);
+  dominant_rate_ = std::lerp(rate > max_stream_share * link.capacity ? rate : 0.0, dominant_rate_,
+                             get_decay(share_smoothing_time));
+  peak_dominant_rate_ =
+      std::max(dominant_rate_, peak_dominant_rate_ * get_decay(peak_share_decay_time));
   peak_max_delay_ = std::max(
       max_delay, from_seconds(to_seconds(peak_max_delay_) * get_decay(max_delay_decay_time)));
   if (delay < drained_fraction * burst_delay_) {
@@ -55,7 +57,8 @@ std::uint32_t OverflowPolicy::poll_padding_count(TimePoint now, const LinkState&
   const double size = std::min(link.capacity * to_seconds(burst_duration), max_burst_size);
   if (size < link.capacity * to_seconds(min_burst_duration) ||
       size > spare_rate * to_seconds(min_burst_interval) ||
-      delay <= std::max(peak_max_delay_, min_queue_delay) || peak_share_ < min_peak_share ||
+      delay <= std::max(peak_max_delay_, min_queue_delay) ||
+      peak_dominant_rate_ < min_peak_share * link.capacity ||
       now < std::max(steady_start_->time + steady_duration, next_burst_time_)) {
     return 0;
   }

@@ -26,7 +26,8 @@ class OverflowPolicy {
 
   std::optional<DelaySample> steady_start_;  // Since then, the queue has only grown slowly.
   std::optional<TimePoint> poll_time_;
-  double share_ = 0, peak_share_ = 0;  // Of the link's capacity.
+  // Smoothed. The stream's rate counts as 0 while it is a small part of the link's capacity.
+  double dominant_rate_ = 0, peak_dominant_rate_ = 0;
   Duration peak_max_delay_{};
   TimePoint next_burst_time_ = TimePoint::min();
   Duration burst_interval_ = min_burst_interval;

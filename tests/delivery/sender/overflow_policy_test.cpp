@@ -2,8 +2,6 @@
 
 #include <gtest/gtest.h>
 
-#include "support/expected_failure.h"
-
 namespace voxcast {
 namespace {
 
@@ -31,7 +29,11 @@ TEST(OverflowPolicy, OnlyAStreamWithALargeShareOfItsLinkSendsABurst) {
 }
 
 TEST(OverflowPolicy, AShareDuringADipOfTheCapacityCausesNoBurst) {
-  VOXCAST_EXPECT_FAILURE("T18-2", [] { EXPECT_EQ(count_padding_packets(0.8, -90, 6e4), 0U); });
+  EXPECT_EQ(count_padding_packets(0.8, -90, 6e4), 0U);
+}
+
+TEST(OverflowPolicy, ASmallShareOfAnEarlierHigherCapacityCausesNoBurst) {
+  EXPECT_EQ(count_padding_packets(1.0 / 16, -90, 1e7), 0U);
 }
 
 TEST(OverflowPolicy, FramesThatReachTheSenderLateCauseNoBurst) {
