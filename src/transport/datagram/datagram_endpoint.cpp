@@ -8,6 +8,7 @@
 #include "transport/connection_limits.h"
 #include "transport/datagram/dtls_acceptor.h"
 #include "transport/datagram/dtls_connector.h"
+#include "transport/datagram/silent_peer_gate.h"
 
 namespace voxcast {
 namespace {
@@ -56,7 +57,9 @@ class DtlsSrtpEndpoint final : public DatagramEndpoint {
   }
 
   void send_message(ConnectionId connection, std::span<const ByteSpan> parts) override {
-    if (Session* session = find_session(connection)) {
+    Session* const session = find_session(connection);
+    if (session && silent_peer_gate_.may_send(session->srtp.get_last_receive_time(),
+                                              session->srtp.is_peer_viewer())) {
       session->srtp.send_packet(DatagramType::Message, parts);
     }
   }
@@ -69,6 +72,7 @@ class DtlsSrtpEndpoint final : public DatagramEndpoint {
   std::size_t get_queued_size(ConnectionId) const override { return 0; }
 
   void handle_datagram(TimePoint now, const SocketAddress& source, ByteSpan datagram) override {
+    silent_peer_gate_.update_time(now);
     const std::optional<DatagramHeader> header = parse_datagram_header(datagram);
     if (!header) return;
     const auto entry = connection_by_session_id_.find(header->session_id);
@@ -97,6 +101,7 @@ class DtlsSrtpEndpoint final : public DatagramEndpoint {
   }
 
   void handle_timeout(TimePoint now) override {
+    silent_peer_gate_.update_time(now);
     std::vector<ConnectionId> ended_connections;
     for (const auto& [connection, connector] : connectors_) {
       connector->handle_timeout(now, connectors_.size());
@@ -210,6 +215,7 @@ class DtlsSrtpEndpoint final : public DatagramEndpoint {
 
   std::shared_ptr<const DtlsContext> context_;
   DatagramSink& sink_;
+  SilentPeerGate silent_peer_gate_{sink_};
   ConnectionHandler* handler_ = nullptr;
   ConnectionId next_connection_;
   std::unique_ptr<DtlsAcceptor> acceptor_;

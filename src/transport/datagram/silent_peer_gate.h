@@ -1,5 +1,6 @@
 #pragma once
 
+#include "core/time.h"
 #include "transport/datagram/datagram_sink.h"
 
 namespace voxcast {
@@ -8,17 +9,22 @@ namespace voxcast {
 // a vanished host of its own subnet there, for as long as it tries to resolve the host's address.
 class SilentPeerGate {
  public:
-  void record_packet() { silent_tick_count_ = 0; }
-  // Call once per transport_tick_interval.
-  void handle_tick() { ++silent_tick_count_; }
-  bool may_send(DatagramSink& sink) const {
-    return silent_tick_count_ < min_silent_tick_count || !sink.is_congested();
+  explicit SilentPeerGate(DatagramSink& sink) : sink_(sink) {}
+
+  // Call with the time of each datagram and timeout of the endpoint.
+  void update_time(TimePoint now) { now_ = now; }
+  bool may_send(TimePoint last_receive_time, bool is_viewer) const {
+    return now_ < last_receive_time + (is_viewer ? viewer_timeout : node_timeout) ||
+           !sink_.is_congested();
   }
 
  private:
-  static constexpr int min_silent_tick_count = 3;  // Linux probes a known neighbor for 3 s.
+  // A viewer with a stream sends feedback at least every 250 ms.
+  static constexpr Duration viewer_timeout = 300ms;
+  static constexpr Duration node_timeout = 3s;  // An idle node sends only keepalives.
 
-  int silent_tick_count_ = 0;
+  DatagramSink& sink_;
+  TimePoint now_ = TimePoint::min();
 };
 
 }  // namespace voxcast

@@ -24,7 +24,6 @@ SrtpSession::SrtpSession(TimePoint now, const SrtpSessionParameters& parameters,
       handshake_deadline_(now + transport_handshake_timeout) {}
 
 void SrtpSession::send_packet(DatagramType type, std::span<const ByteSpan> parts) {
-  if (type != DatagramType::Keepalive && !silent_peer_gate_.may_send(sink_)) return;
   ticks_since_send_ = 0;
   send_to_address(peer_address_, type, parts);
 }
@@ -59,7 +58,6 @@ std::optional<SrtpSession::Packet> SrtpSession::handle_datagram(TimePoint now,
   replay_window_.mark_received(header.index);
   ++received_packet_count_;
   last_receive_time_ = now;
-  silent_peer_gate_.record_packet();
 
   const Packet packet{header.type, *payload};
   if (is_outgoing_) {
@@ -92,7 +90,6 @@ void SrtpSession::validate_address(TimePoint now, const SocketAddress& source, c
 }
 
 void SrtpSession::handle_tick() {
-  silent_peer_gate_.handle_tick();
   received_packet_count_ = 0;
   if (++ticks_since_send_ >= keepalive_tick_count) send_packet(DatagramType::Keepalive);
 }

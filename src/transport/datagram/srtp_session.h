@@ -3,7 +3,6 @@
 #include "security/credentials.h"
 #include "transport/datagram/datagram_sink.h"
 #include "transport/datagram/replay_window.h"
-#include "transport/datagram/silent_peer_gate.h"
 #include "transport/datagram/srtp_cipher.h"
 
 namespace voxcast {
@@ -55,6 +54,7 @@ class SrtpSession {
   void handle_tick();
 
   DatagramSessionId get_session_id() const { return session_id_; }
+  bool is_peer_viewer() const { return is_rate_limited_; }
   TimePoint get_last_receive_time() const { return last_receive_time_; }
 
  private:
@@ -77,7 +77,6 @@ class SrtpSession {
   SrtpCipher send_cipher_;
   std::uint64_t next_send_index_ = 1;  // A ReplayWindow starts with 0 as its highest index.
   int ticks_since_send_ = 0;
-  SilentPeerGate silent_peer_gate_;
 
   SrtpCipher receive_cipher_;
   int received_packet_count_ = 0;  // Since the last tick.

@@ -5,6 +5,7 @@
 #include "core/byte_reader.h"
 #include "core/random.h"
 #include "transport/connection_limits.h"
+#include "transport/datagram/silent_peer_gate.h"
 #include "transport/webrtc/stun.h"
 #include "transport/webrtc/webrtc_session.h"
 
@@ -26,6 +27,7 @@ class IceLiteEndpoint final : public WebRtcEndpoint {
   void set_handler(ConnectionHandler& handler) override { handler_ = &handler; }
 
   void handle_datagram(TimePoint now, const SocketAddress& source, ByteSpan datagram) override {
+    silent_peer_gate_.update_time(now);
     if (!handler_ || !is_webrtc_datagram(datagram)) return;
     if (datagram[0] == stun_first_byte) {
       if (!acceptor_.admit_hello(now, get_source_prefix(source))) return;
@@ -43,7 +45,10 @@ class IceLiteEndpoint final : public WebRtcEndpoint {
 
   void send_message(ConnectionId connection, std::span<const ByteSpan> parts) override {
     const auto entry = sessions_.find(connection);
-    if (entry != sessions_.end()) entry->second.send_message(parts);
+    if (entry != sessions_.end() &&
+        silent_peer_gate_.may_send(entry->second.get_last_receive_time(), /*is_viewer=*/true)) {
+      entry->second.send_message(parts);
+    }
   }
 
   void close_connection(ConnectionId connection) override {
@@ -56,6 +61,7 @@ class IceLiteEndpoint final : public WebRtcEndpoint {
   }
 
   void handle_timeout(TimePoint now) override {
+    silent_peer_gate_.update_time(now);
     if (now >= next_handshake_time_) {
       std::erase_if(opening_connections_, [&](ConnectionId connection) {
         const auto entry = sessions_.find(connection);
@@ -129,6 +135,7 @@ class IceLiteEndpoint final : public WebRtcEndpoint {
 
   std::shared_ptr<const DtlsContext> context_;
   DatagramSink& sink_;
+  SilentPeerGate silent_peer_gate_{sink_};
   ConnectionHandler* handler_ = nullptr;
   ConnectionId next_connection_;
   std::uint64_t hash_key_ = generate_random_number<std::uint64_t>();

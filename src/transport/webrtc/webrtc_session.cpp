@@ -22,8 +22,7 @@ WebRtcSession::WebRtcSession(TimePoint now, DtlsAcceptor::AcceptedSession handsh
       handshake_deadline_(now + transport_handshake_timeout) {}
 
 void WebRtcSession::send_message(std::span<const ByteSpan> parts) {
-  if (get_total_size(parts) > max_downlink_message_size || !silent_peer_gate_.may_send(sink_))
-    return;
+  if (get_total_size(parts) > max_downlink_message_size) return;
   if (srtp_payload_type_) return send_srtp_packet(*srtp_payload_type_, parts);
   ++sent_channel_message_count_;
   association_.send_message(parts);
@@ -42,7 +41,6 @@ std::vector<Bytes> WebRtcSession::handle_datagram(TimePoint now, ByteSpan datagr
     if (packet.empty()) return std::exchange(received_messages_, {});
     ++received_packet_count_;
     last_receive_time_ = now;
-    silent_peer_gate_.record_packet();
     association_.handle_packet(now, packet);
   }
 }
@@ -54,7 +52,6 @@ bool WebRtcSession::continue_handshake(TimePoint now) {
 }
 
 void WebRtcSession::handle_tick() {
-  silent_peer_gate_.handle_tick();
   received_packet_count_ = received_message_count_ = 0;
   sent_channel_message_count_ = sent_sctp_packet_count_ = 0;
 }

@@ -3,7 +3,6 @@
 #include <vector>
 
 #include "transport/datagram/dtls_acceptor.h"
-#include "transport/datagram/silent_peer_gate.h"
 #include "transport/webrtc/dtls_record_layer.h"
 #include "transport/webrtc/sctp_association.h"
 
@@ -50,7 +49,6 @@ class WebRtcSession : private SctpAssociation::Handler {
   SrtpCipher srtp_cipher_;
   std::uint64_t next_srtp_index_ = 1;
   std::optional<std::uint8_t> srtp_payload_type_;
-  SilentPeerGate silent_peer_gate_;
 
   TimePoint last_receive_time_;
   TimePoint handshake_deadline_;

@@ -1,6 +1,5 @@
 #include <gmock/gmock.h>
 
-#include "support/expected_failure.h"
 #include "transport/connection_limits.h"
 #include "transport/datagram/datagram_header.h"
 #include "transport/datagram/virtual_udp_network.h"
@@ -76,7 +75,18 @@ TEST_F(SrtpSessionTest, StopsFillingACongestedSocketWithinASecondOfSilence) {
   run_for(1s);
   relay.send_text("media");
   run_for(one_way_delay);
-  VOXCAST_EXPECT_FAILURE("T15-2", [&] { EXPECT_THAT(viewer.messages, IsEmpty()); });
+  EXPECT_THAT(viewer.messages, IsEmpty());
+}
+
+TEST_F(SrtpSessionTest, ACongestedSocketDropsNothingForAViewerThatSendsFeedback) {
+  relay.has_congested_socket = true;
+  for (int index = 0; index < 300; ++index) {
+    if (index % 25 == 0) viewer.send_text("feedback");
+    run_for(10ms);
+    if (index >= 25) relay.send_text("media");
+  }
+  run_for(one_way_delay);
+  EXPECT_THAT(viewer.messages, SizeIs(275));
 }
 
 TEST_F(SrtpSessionTest, AcceptsThousandsOfPacketsInReverseOrder) {
