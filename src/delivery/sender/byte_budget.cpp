@@ -62,8 +62,6 @@ constexpr Duration excess_smoothing_time = 1s;
 // Below min_frame_fraction, the gaps between frames would count as freezes.
 constexpr double protected_frame_fraction = 0.85;
 constexpr double min_frame_fraction = 1.0 / 3;
-// The 15 of 30 frames a second of P5, with a margin for loss.
-constexpr double promised_frame_fraction = 0.6;
 
 double divide_durations(Duration left, Duration right) {
   return to_seconds(left) / to_seconds(right);

@@ -19,6 +19,8 @@ constexpr double to_megabits_per_second(double bytes_per_second) {
 inline constexpr double payload_fraction = static_cast<double>(fragment_size) / full_packet_size;
 // Audio, block headers and the two short packets of each frame.
 inline constexpr double fixed_overhead_rate = to_bytes_per_second(0.25);
+// The 15 of 30 frames a second of P5, with a margin for loss.
+inline constexpr double promised_frame_fraction = 0.6;
 
 inline double to_wire_rate(double frame_size, Duration frame_interval) {
   return frame_size / to_seconds(frame_interval) / payload_fraction + fixed_overhead_rate;

@@ -19,6 +19,7 @@ constexpr double max_base_layer_factor = 1.2;
 // The end of an outage that viewers share shows as loss in one interval.
 constexpr int min_lossy_interval_count = 2;
 constexpr double min_congestive_loss = 0.03;
+constexpr double heavy_loss_fraction = 0.1;
 constexpr double smoothing_gain = 0.2;
 constexpr double max_random_loss = 0.4;
 
@@ -47,7 +48,6 @@ double get_loss_fraction(const StreamSample& stream) {
 // egress rather than on access links.
 bool has_shared_loss(std::span<const StreamSample> streams) {
   constexpr std::size_t min_viewer_count = 5;
-  constexpr double heavy_loss_fraction = 0.1;
   const auto affected_count = std::ranges::count_if(streams, [](const StreamSample& stream) {
     return get_loss_fraction(stream) > heavy_loss_fraction;
   });
@@ -79,6 +79,14 @@ double compute_limit_above_base_layers(std::span<const StreamSample> all_streams
 }
 
 }  // namespace
+
+void PathLossTracker::add_sample(const StreamSample& stream) {
+  if (get_loss_fraction(stream) > heavy_loss_fraction) {
+    lossless_sample_count_ = 0;
+  } else if (stream.reported_packet_count > 0 && !is_lossless()) {
+    ++lossless_sample_count_;
+  }
+}
 
 double compute_fair_rate_limit(std::span<const StreamSample> streams, double budget_mbps) {
   if (streams.empty()) return budget_mbps;
@@ -127,10 +135,18 @@ void EgressGovernor::update_rate_limit(TimePoint now, std::span<const StreamSamp
   const double budget_mbps = bottleneck_ ? bottleneck_->budget_mbps : max_budget_mbps;
   base_layer_factor_ =
       base_layer_mbps > 0 ? std::min(budget_mbps / base_layer_mbps, max_base_layer_factor) : 0;
+  configured_base_layer_factor_ = base_layer_mbps > 0 ? max_budget_mbps / base_layer_mbps : 0;
   rate_limit_mbps_ = compute_limit_above_base_layers(streams, budget_mbps, base_layer_factor_);
   load_ = streams.empty() ? 0 : sum_streams(streams, &StreamSample::demand_mbps) / budget_mbps;
   // A sender that is held below its demand cannot measure it, but the base layer's rate is exact.
   if (load_ > 1) load_ = std::max(RelayLoad::base_only_ratio * base_layer_load_, 1.0);
+}
+
+double EgressGovernor::get_lossless_rate_limit_mbps(double base_layer_mbps) const {
+  const double promised_mbps = std::lerp(to_megabits_per_second(fixed_overhead_rate),
+                                         base_layer_mbps, promised_frame_fraction);
+  return std::max(get_rate_limit_mbps(base_layer_mbps),
+                  std::min(promised_mbps, configured_base_layer_factor_ * base_layer_mbps));
 }
 
 bool EgressGovernor::has_loss() const { return mean_loss_ > random_loss_ + min_congestive_loss; }
@@ -180,9 +196,6 @@ void EgressGovernor::increase_budget() {
     // Senders have a minimum frame rate, so they may deliver far more than the budget.
     budget_mbps = std::max(budget_mbps, delivered_mbps_);
     increase_fraction = std::max(increase_fraction, recovery_increase_fraction);
-  } else if (base_layer_load_ > 1) {
-    // There is no acceleration while an overshoot would drop base layers.
-    increase_fraction = initial_increase_fraction;
   }
   budget_mbps *= 1 + increase_fraction;
 }

@@ -27,6 +27,18 @@ double sum_streams(std::span<const StreamSample> streams, auto projection) {
   return sum;
 }
 
+// Detects that a stream's path, and thus the egress, carries the stream's current rate.
+class PathLossTracker {
+ public:
+  void add_sample(const StreamSample& stream);
+  bool is_lossless() const { return lossless_sample_count_ == min_lossless_sample_count; }
+
+ private:
+  static constexpr int min_lossless_sample_count = 4;
+
+  int lossless_sample_count_ = 0;
+};
+
 // Returns the max-min fair rate limit: the sum of min(demand_mbps, limit) is budget_mbps. If every
 // demand fits, the limit lets the largest grow by an equal share of the spare rate.
 double compute_fair_rate_limit(std::span<const StreamSample> streams, double budget_mbps);
@@ -44,6 +56,9 @@ class EgressGovernor {
   double get_rate_limit_mbps(double base_layer_mbps = 0) const {
     return std::max(rate_limit_mbps_, base_layer_factor_ * base_layer_mbps);
   }
+  // The same for a stream without loss. An estimate of the capacity may be outdated, or that of a
+  // link which other viewers share, so only the configured egress takes it below P5's frame rate.
+  double get_lossless_rate_limit_mbps(double base_layer_mbps) const;
   double get_egress_mbps() const { return egress_mbps_; }
   // On the scale of RelayLoad.
   double get_load() const { return load_; }
@@ -83,6 +98,7 @@ class EgressGovernor {
   double rate_limit_mbps_ = std::numeric_limits<double>::infinity();
   double base_layer_factor_ =
       0;  // The multiple of its base layer's rate that each stream may have.
+  double configured_base_layer_factor_ = 0;  // The same without a Bottleneck, and without a limit.
   double load_ = 0;
 };
 

@@ -51,8 +51,11 @@ void OverloadController::apply_limits(const ViewerSession& session) const {
   MediaSender& sender = *session.sender;
   sender.set_layer_limit(session.is_trial ? 1 : cpu_.get_layer_limit());
   sender.set_frame_batching(fan_out_.get_stream_count() >= min_batched_stream_count);
-  sender.set_rate_limit(std::min(egress_.get_rate_limit_mbps(session.sender_status.base_layer_mbps),
-                                 compute_cpu_rate_limit(session)));
+  const double base_layer_mbps = session.sender_status.base_layer_mbps;
+  const double egress_limit_mbps = session.path_loss.is_lossless()
+                                       ? egress_.get_lossless_rate_limit_mbps(base_layer_mbps)
+                                       : egress_.get_rate_limit_mbps(base_layer_mbps);
+  sender.set_rate_limit(std::min(egress_limit_mbps, compute_cpu_rate_limit(session)));
 }
 
 double OverloadController::compute_cpu_rate_limit(const ViewerSession& session) const {

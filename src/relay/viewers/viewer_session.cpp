@@ -79,12 +79,15 @@ StreamSample ViewerSession::sample_stream() {
   const auto get_increase = [&](std::uint64_t MediaSenderStatus::* counter) {
     return static_cast<double>(sender_status.*counter - previous.*counter);
   };
-  return {.demand_mbps = sender_status.demand_mbps,
-          .base_layer_mbps = sender_status.base_layer_mbps,
-          .sent_size = get_increase(&MediaSenderStatus::sent_size),
-          .delivered_size = get_increase(&MediaSenderStatus::delivered_size),
-          .reported_packet_count = get_increase(&MediaSenderStatus::reported_packet_count),
-          .lost_packet_count = get_increase(&MediaSenderStatus::lost_packet_count)};
+  const StreamSample sample{
+      .demand_mbps = sender_status.demand_mbps,
+      .base_layer_mbps = sender_status.base_layer_mbps,
+      .sent_size = get_increase(&MediaSenderStatus::sent_size),
+      .delivered_size = get_increase(&MediaSenderStatus::delivered_size),
+      .reported_packet_count = get_increase(&MediaSenderStatus::reported_packet_count),
+      .lost_packet_count = get_increase(&MediaSenderStatus::lost_packet_count)};
+  path_loss.add_sample(sample);
+  return sample;
 }
 
 SessionStatus ViewerSession::make_status(std::uint32_t directory_version) {

@@ -21,7 +21,7 @@ struct ViewerSession {
   // Gates the sender by the stage's state, and returns true if that changed status. stage is
   // nullptr once the stage has been removed.
   bool apply_stage_state(const ShardStage* stage, bool is_draining);
-  // Updates sender_status. Requires a sender.
+  // Updates sender_status and path_loss. Requires a sender.
   StreamSample sample_stream();
   SessionStatus make_status(std::uint32_t directory_version);
   // Requires a sender.
@@ -54,6 +54,7 @@ struct ViewerSession {
   std::optional<ClusterTime> media_start_time;  // As in Seat.
   SessionStatus status;
   MediaSenderStatus sender_status;
+  PathLossTracker path_loss;
   // From the last PlaybackReport.
   int layer_count = 0;
   Duration frame_age{};

@@ -3,7 +3,6 @@
 #include <gtest/gtest.h>
 
 #include "protocol/viewer_messages.h"
-#include "support/expected_failure.h"
 
 namespace voxcast {
 namespace {
@@ -112,7 +111,27 @@ TEST_F(EgressGovernorTest, RestoresTheBaseLayersSoonAfterAShortDipOfTheRate) {
   run_for(1s);
   egress_mbps = 10000;
   run_for(2s);
-  VOXCAST_EXPECT_FAILURE("LIVE-4", [&] { EXPECT_GE(governor.get_rate_limit_mbps(), 0.5); });
+  EXPECT_GE(governor.get_rate_limit_mbps(), 0.5);
+}
+
+TEST_F(EgressGovernorTest, OnlyTheConfiguredEgressHoldsALosslessStreamUnderFifteenFramesASecond) {
+  egress_mbps = 33;
+  run_for(2s);
+  EXPECT_LT(governor.get_rate_limit_mbps(1), 0.4);
+  EXPECT_GT(governor.get_lossless_rate_limit_mbps(1), 0.65);
+  governor.update_rate_limit(now + 100ms, std::vector<StreamSample>(100, {20, 1}), 40);
+  EXPECT_LT(governor.get_lossless_rate_limit_mbps(1), 0.4);
+}
+
+TEST(PathLossTracker, NeedsFeedbackWithoutHeavyLoss) {
+  PathLossTracker tracker;
+  for (int index = 0; index < 10; ++index) tracker.add_sample({});
+  EXPECT_FALSE(tracker.is_lossless());
+  for (int index = 0; index < 10; ++index) tracker.add_sample({.reported_packet_count = 5});
+  EXPECT_TRUE(tracker.is_lossless());
+  tracker.add_sample({.reported_packet_count = 5, .lost_packet_count = 1});
+  tracker.add_sample({.reported_packet_count = 5});
+  EXPECT_FALSE(tracker.is_lossless());
 }
 
 TEST_F(EgressGovernorTest, FindsAHiddenEgressLimitAndRecovers) {
