@@ -197,11 +197,13 @@ TimePoint PlayoutBuffer::get_playout_time(const PendingFrame& pending) const {
       time - max_advance, time);
 }
 
+// A wait for a repair ends before the picture freezes, or the displayed frame becomes too old.
 TimePoint PlayoutBuffer::get_latest_display_time(const PendingFrame& pending) const {
   const TimePoint playout_time = get_playout_time(pending);
-  return std::max(playout_time,
-                  std::min({last_display_time_ + max_display_interval,
-                            playout_time + max_playout_lateness, get_expiry_time(pending)}));
+  return std::max(
+      playout_time,
+      std::min({last_display_time_ + max_display_interval, hold_end_time_ - max_refresh_wait,
+                playout_time + max_playout_lateness, get_expiry_time(pending)}));
 }
 
 // While no frames arrive, the buffered ones are displayed late, which shortens the freeze that may

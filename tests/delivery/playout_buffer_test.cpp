@@ -4,6 +4,7 @@
 
 #include <gtest/gtest.h>
 
+#include "core/display_timing.h"
 #include "delivery/test_media.h"
 
 namespace voxcast {
@@ -56,6 +57,16 @@ TEST_F(PlayoutBufferTest, WaitsLongerForAnIncompleteFrameThanForACompleteOne) {
   EXPECT_LT(playout.get_next_decode_time(), incomplete_time - 30ms);
   EXPECT_EQ(decode_next_frame(), 2u);
   EXPECT_FALSE(playout.get_report().reduced_frame);
+}
+
+TEST_F(PlayoutBufferTest, WaitsForARepairOnlyWhileTheDisplayedFrameIsYoungEnough) {
+  for (int frame_index = 60; frame_index < 400; ++frame_index) {
+    add_layers(frame_index, {0, 1}, 1, 300ms);
+    decode_next_frame();
+  }
+  add_layers(400, {0}, 1, 300ms);
+  EXPECT_LE(playout.get_next_decode_time() + max_refresh_wait,
+            TimePoint(399 * test_frame_interval + max_frame_age));
 }
 
 TEST_F(PlayoutBufferTest, DecodesOneDisplayLeadBeforeTheFrameAppears) {
