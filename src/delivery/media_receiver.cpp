@@ -10,6 +10,10 @@ constexpr Duration min_frame_feedback_interval = 8ms;
 // A sender stops for a viewer that it does not hear, so a viewer also reports while nothing
 // arrives.
 constexpr Duration max_viewer_feedback_interval = 250ms;
+// Random loss in a fast stream makes hundreds of gaps a second. One message for each would queue in
+// a slow uplink, and the sender would learn of a lower capacity seconds late.
+constexpr double max_viewer_feedback_rate = 20'000;  // In wire bytes per second.
+constexpr Duration max_feedback_burst_duration = 100ms;
 
 }  // namespace
 
@@ -31,7 +35,7 @@ const ReceivedMedia& MediaReceiver::handle_message(TimePoint now, ByteSpan messa
   // The end of a frame triggers all feedback that could not wait for the next frame.
   if (ends_frame && feedback_time_ <= now + max_feedback_delay)
     feedback_time_ = std::min(feedback_time_, last_feedback_time_ + min_frame_feedback_interval);
-  if (feedback_time_ <= now) send_feedback(now);
+  handle_timeout(now);
   return media;
 }
 
@@ -44,10 +48,14 @@ void MediaReceiver::set_viewer_report(TimePoint now, const ViewerReport& report)
   // The sender would reject all feedback that carries such a pose.
   if (report.head_pose && !report.head_pose->is_finite())
     feedback_.viewer_report->head_pose.reset();
-  if (is_urgent) send_feedback(now);
+  if (!is_urgent) return;
+  feedback_time_ = now;
+  handle_timeout(now);
 }
 
 void MediaReceiver::handle_timeout(TimePoint now) {
+  if (feedback_.viewer_report && !arrival_log_.is_full())
+    feedback_time_ = std::max(feedback_time_, earliest_feedback_time_);
   if (feedback_time_ <= now) send_feedback(now);
 }
 
@@ -57,6 +65,9 @@ void MediaReceiver::send_feedback(TimePoint now) {
   if (feedback_.viewer_report)
     feedback_time_ = std::min(feedback_time_, now + max_viewer_feedback_interval);
   serialize_media_feedback(feedback_, feedback_message_);
+  const auto wire_size = static_cast<double>(feedback_message_.size() + wire_overhead_size);
+  earliest_feedback_time_ = std::max(earliest_feedback_time_, now - max_feedback_burst_duration) +
+                            from_seconds(wire_size / max_viewer_feedback_rate);
   transport_->send_bytes(connection_, feedback_message_);
 }
 

@@ -32,6 +32,7 @@ class MediaReceiver {
   Transport* transport_;
   ConnectionId connection_;
   TimePoint feedback_time_ = no_timeout;
+  TimePoint earliest_feedback_time_ = TimePoint::min();  // By a viewer's rate limit.
   TimePoint last_feedback_time_ = TimePoint::min();
   ArrivalLog arrival_log_;
   PacketSizeMonitor size_monitor_;

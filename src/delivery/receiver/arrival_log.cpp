@@ -60,7 +60,7 @@ TimePoint ArrivalLog::add_packet(TimePoint now, const MediaPacket& packet) {
                       static_cast<std::uint32_t>(now.time_since_epoch().count()), received_size_};
   is_run_end_recorded_ = continues_run;
   run_block_id_ = packet.block_id;
-  return arrivals_.size() == max_feedback_arrival_count ? now : feedback_time;
+  return is_full() ? now : feedback_time;
 }
 
 TimePoint ArrivalLog::fill_feedback(TimePoint now, MediaFeedback& feedback) {

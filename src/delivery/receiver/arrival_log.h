@@ -14,6 +14,8 @@ class ArrivalLog {
   TimePoint add_packet(TimePoint now, const MediaPacket& packet);
   // Sets the arrivals, gaps and delay. Returns when a gap is next due, or no_timeout.
   TimePoint fill_feedback(TimePoint now, MediaFeedback& feedback);
+  // If true, fill_feedback() must precede the next add_packet().
+  bool is_full() const { return arrivals_.size() == max_feedback_arrival_count; }
 
  private:
   struct Gap {

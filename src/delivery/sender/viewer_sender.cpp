@@ -21,6 +21,9 @@ constexpr double lossy_path_threshold = 0.01;
 
 // A small frame's base layer waits this long for its detail, which halves the cost of sending it.
 constexpr Duration max_base_layer_wait = 4ms;
+// In one block with its detail, a base layer may wait a frame interval for that detail, and another
+// behind the detail of other viewers. A distant viewer's frames would then be late.
+constexpr Duration min_merge_slack = 70ms;
 // Detail waits at least this long for its layers, since a viewer's deadline adapts to their delay.
 constexpr Duration min_detail_wait = 60ms;
 
@@ -272,7 +275,8 @@ void ViewerSender::start_frame(TimePoint now, std::uint64_t frame_index) {
                           level_selector_.get_mean_size(2) - level_selector_.get_mean_size(1);
   cut_frame_count_ += needs_detail && !has_detail;
   merge_policy_.add_frame(now, level_selector_.get_mean_size(level_selector_.get_level()),
-                          budget_.get_congestion() > 0 || backlog.feedback_lateness > 0ms);
+                          budget_.get_congestion() > 0 || backlog.feedback_lateness > 0ms ||
+                              backlog.max_delay < min_merge_slack);
   const bool is_one_block =
       has_detail && merge_policy_.should_merge_blocks(now) && frames_awaiting_detail_.empty();
   batched_layer_count_ =

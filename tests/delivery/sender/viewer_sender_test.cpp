@@ -109,6 +109,26 @@ TEST_F(ViewerSenderTest, RepairsRandomLossWithoutLoweringDetail) {
   EXPECT_GT(sender->get_status().repair_packet_count, 0u);
 }
 
+TEST_F(ViewerSenderTest, FeedbackOnRandomLossDoesNotQueueInASlowUplink) {
+  downlink.loss_probability = 0.05;
+  uplink.rate_mbps = 0.2;
+  for (int second = 0; second < 8; ++second) {
+    run_for(1s);
+    EXPECT_LT(uplink.drain_time - now, 150ms);
+  }
+  EXPECT_GT(run_for(1s).frame_rate_hz, 27);
+}
+
+TEST(ViewerSender, ABaseLayerWaitsForItsDetailOnlyIfItHasTimeToSpare) {
+  for (const Duration delay : {15ms, 240ms}) {
+    TestSession session;
+    session.downlink.delay = session.uplink.delay = delay;
+    session.sender->set_frame_batching(true);
+    session.run_for(6s);
+    EXPECT_EQ(session.sender->get_base_layer_wait() > 0us, delay == 15ms);
+  }
+}
+
 TEST_F(ViewerSenderTest, DoesNotTreatReorderingAsLoss) {
   downlink.reorder_probability = 0.1;
   run_for(2s);
