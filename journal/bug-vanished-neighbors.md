@@ -8,5 +8,7 @@
 - **Cost and limits:** On such a relay, a viewer without an uplink loses its media after 2 to 3 s instead of 15.
 - **Test:** `SrtpSessionTest.DropsMessagesOnlyToASilentPeerOnACongestedSocket` failed without the fix. Only the script covers the real
   socket, and nothing covers the same call for browsers.
-- **Open (T15-2):** A tester (a model) of this fix found that a loss of the relay's carrier flushes the neighbor table, so the buffer fills
-  before the third tick. `StopsFillingACongestedSocketWithinASecondOfSilence` is an expected failure.
+- **T15-2:** A tester (a model) of this fix found that a loss of the relay's carrier flushes the neighbor table, so the buffer fills
+  before the third tick. A viewer now counts as silent after 300 ms. In that tester's script the buffer peaks at 3 MiB instead of 8, and 3 of 3 runs
+  pass. While the socket is congested, a viewer without an uplink loses its media that soon, and a standby gets only answers.
+  `StopsFillingACongestedSocketWithinASecondOfSilence` failed without the fix.
