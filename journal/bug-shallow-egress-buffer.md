@@ -26,6 +26,6 @@ Seed 6 of `shallow_link_near_capacity` is the expected failure.
 
 **Cost.** On a congested relay, frames leave up to 30 ms later. `handover_under_egress_limit` has 3.2% bad seconds instead of 2.8%.
 `sold_out_starved_failover` has 52.4% bad seconds instead of 51.0%, and one of 30 seeds, 2018, recovers in 2,140 ms,
-against none before and one of 26 in an earlier gate. It is an expected failure.
+against none before and one of 26 in an earlier gate.
 
 **Tests.** `FanOut.PacingSpreadsTheStreamsOfAFrameOverItsInterval`, `KeepsFifteenFramesASecondIfTheyFitTheAllowance` and `shallow_shared_link.toml`.
