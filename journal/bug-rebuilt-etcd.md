@@ -6,9 +6,10 @@
 - **Cause:** Only encoders could write records back, since a control node cannot tell a loss from a forgery. Nodes had no tombstones.
 - **Fix:** Control nodes sign each membership, so any node can return its copy ([rules](../docs/node-state.md#a-lost-etcd)). An empty archive
   node that knows of no other answers "unavailable".
-- **Downgrade:** 6c8a6fd cannot read a file with a checksum, and cannot be changed. The procedure in the changelog now converts the file. The
-  tester's script passes with that step, and fails without it. Writing a file that both releases read would change the form that
-  d0219de documents, only so that an older program runs, so `TheFirstReleaseReadsTheMembershipFile` stays an expected failure.
+- **Downgrade (OPERATOR-8):** 6c8a6fd ignored a file with a checksum, and put a held stage on air. A conversion step in the changelog did not
+  help an operator who followed the earlier text. `membership.json` now also has, at its top level, the members that 6c8a6fd reads
+  (`TheFirstReleaseReadsTheMembershipFile`). That costs half of the file's size again. d0219de reads such a file as one without a checksum, since no
+  text has both forms. 6c8a6fd still drops the revocations, which it does not support.
 - **Faults of the first fix:** A later tester (a model) found that a backup restored under new names brought the lost machines back, and that
   removals by 0.1.0 had no tombstone. A copy that does not list its holder now adds no node, and control nodes add the missing tombstones.
 - **Cost:** `membership.json` has twice the size. After a restore, the operator must run `stage live`.

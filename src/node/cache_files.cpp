@@ -8,10 +8,24 @@ namespace {
 
 constexpr const char* membership_file_name = "membership.json";
 constexpr const char* stages_file_name = "stages.json";
-// The cache has each ticket id twice, with quotes, their escapes and a comma.
-constexpr std::size_t max_revocation_size = 2 * (max_name_size + 4);
+// The file has each ticket id three times, with quotes, their escapes and a comma.
+constexpr std::size_t max_revocation_size = 3 * (max_name_size + 4);
+
+// Commit 6c8a6fd reads these members at the top level. Without them, a downgrade would put a held
+// stage on air. 0.1.0 then reads them too, as a file without a checksum.
+std::string format_outer_members(const MembershipSnapshot& cache) {
+  std::string text =
+      format_membership_json(MembershipSnapshot{cache.store_id, cache.revision, cache.membership});
+  text.back() = ',';
+  return text.substr(1);
+}
 
 }  // namespace
+
+bool has_state_file_member(std::string_view text) {
+  return text.starts_with(R"({"checksum":)") ||
+         text.find(R"("contents":)") != std::string_view::npos;
+}
 
 CachedMembership load_membership(const std::filesystem::path& data_directory,
                                  Membership initial_membership) {
@@ -34,7 +48,8 @@ void save_membership(StateFileWriter& writer, const std::filesystem::path& data_
       std::min(cache.membership.revoked_tickets.size(), max_revoked_ticket_count);
   writer.save_file(data_directory / membership_file_name, format_membership_json(cache),
                    /*uses_reserve=*/true,
-                   (max_revoked_ticket_count - revoked_count) * max_revocation_size);
+                   (max_revoked_ticket_count - revoked_count) * max_revocation_size,
+                   format_outer_members(cache));
 }
 
 }  // namespace voxcast

@@ -11,30 +11,36 @@ namespace voxcast {
 namespace {
 
 constexpr std::string_view trailer = "}\n";
+constexpr std::string_view contents_key = R"("contents":)";
 
-std::string format_header(std::string_view contents) {
-  return fmt::format(R"({{"checksum":"{:016x}","contents":)",
-                     XXH3_64bits(contents.data(), contents.size()));
+std::string format_header(std::string_view contents, std::string_view outer_members) {
+  const std::string text = std::string(outer_members).append(contents);
+  return fmt::format(R"({{"checksum":"{:016x}",)", XXH3_64bits(text.data(), text.size()));
 }
 
 }  // namespace
 
-std::string format_state_file(std::string_view contents) {
-  return format_header(contents).append(contents).append(trailer);
+std::string format_state_file(std::string_view contents, std::string_view outer_members) {
+  return fmt::format("{}{}{}{}{}", format_header(contents, outer_members), outer_members,
+                     contents_key, contents, trailer);
 }
 
 Result<std::string_view> parse_state_file(std::string_view text) {
-  const std::size_t header_size = format_header("").size();
-  if (text.size() >= header_size + trailer.size() && text.ends_with(trailer)) {
-    const auto contents = text.substr(header_size, text.size() - header_size - trailer.size());
-    if (text.starts_with(format_header(contents))) return contents;
+  const std::size_t header_size = format_header("", "").size();
+  const std::size_t key_index = text.find(contents_key, header_size);
+  if (key_index != std::string_view::npos && text.ends_with(trailer)) {
+    std::string_view contents = text.substr(key_index + contents_key.size());
+    contents.remove_suffix(trailer.size());
+    if (text.starts_with(format_header(contents, text.substr(0, key_index).substr(header_size))))
+      return contents;
   }
   return make_error(ErrorCode::Corrupt,
                     fmt::format("state file of {} bytes fails its checksum", text.size()));
 }
 
-Status write_state_file(const std::filesystem::path& path, std::string_view contents) {
-  return write_file(path, as_byte_span(format_state_file(contents)));
+Status write_state_file(const std::filesystem::path& path, std::string_view contents,
+                        std::string_view outer_members) {
+  return write_file(path, as_byte_span(format_state_file(contents, outer_members)));
 }
 
 Result<StateFile> read_state_file(const std::filesystem::path& path,

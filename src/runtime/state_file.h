@@ -10,12 +10,15 @@
 // {"checksum":"XXH3 of CONTENTS","contents":CONTENTS}, which is JSON if CONTENTS is.
 namespace voxcast {
 
-std::string format_state_file(std::string_view contents);
+// outer_members precedes "contents", and the checksum covers it too. It is a list of JSON members,
+// each followed by a comma, without a key "contents" at any depth.
+std::string format_state_file(std::string_view contents, std::string_view outer_members = {});
 // Returns the contents, which point into text. Fails with Corrupt after any change of text.
 Result<std::string_view> parse_state_file(std::string_view text);
 
 // Atomic and durable.
-Status write_state_file(const std::filesystem::path& path, std::string_view contents);
+Status write_state_file(const std::filesystem::path& path, std::string_view contents,
+                        std::string_view outer_members = {});
 
 struct StateFile {
   std::string contents;

@@ -2,6 +2,7 @@
 
 #include "cluster/control/stage_cache.h"
 #include "cluster/stage_record.h"
+#include "runtime/file.h"
 #include "support/small_disk.h"
 
 namespace voxcast {
@@ -60,10 +61,24 @@ TEST(CacheFiles, AHoldFromAPeerOutlastsADamagedMembershipFile) {
 
 TEST(CacheFiles, SavesTheLongestRevocationListOnAFullDisk) {
   expect_success_in_child_process([](const std::filesystem::path& directory) {
-    if (!mount_small_disk(directory, "size=16m")) return no_mount_exit_status;
+    if (!mount_small_disk(directory, "size=20m")) return no_mount_exit_status;
     const MembershipSnapshot cache = make_held_cache(20'000);
     return save_on_full_disk(directory, cache) == cache ? 0 : 1;
   });
+}
+
+TEST(CacheFiles, DetectsDamageToAnyByteOfTheMembershipFile) {
+  const TemporaryDirectory directory;
+  save_and_wait(directory.get_path(), make_live_cache());
+  const std::string text = *read_text_file(directory / "membership.json");
+  for (std::size_t index = 0; index < text.size(); ++index) {
+    std::string damaged = text;
+    damaged[index] ^= 1;
+    ASSERT_FALSE(parse_state_file(damaged)) << index;
+    ASSERT_TRUE(has_state_file_member(damaged)) << index;
+  }
+  std::ofstream(directory / "membership.json") << text << ' ';
+  EXPECT_EQ(load_membership(directory.get_path(), {}).snapshot.revision, 0);
 }
 
 TEST(CacheFiles, AHoldOutlastsADamagedMembershipFile) {

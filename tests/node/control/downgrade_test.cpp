@@ -1,9 +1,9 @@
 #include <gtest/gtest.h>
 #include <nlohmann/json.hpp>
 
-#include "cluster/control/membership_json.h"
-#include "runtime/state_file.h"
-#include "support/expected_failure.h"
+#include "node/cache_files.h"
+#include "runtime/file.h"
+#include "runtime/temporary_directory.h"
 
 namespace voxcast {
 namespace {
@@ -14,10 +14,20 @@ bool has_first_release_members(const nlohmann::json& file) {
 }
 
 TEST(Downgrade, TheFirstReleaseReadsTheMembershipFile) {
-  const auto file =
-      nlohmann::json::parse(format_state_file(format_membership_json(MembershipSnapshot{})));
-  EXPECT_TRUE(has_first_release_members(file.at("contents")));  // The documented conversion.
-  VOXCAST_EXPECT_FAILURE("OPERATOR-8", [&] { EXPECT_TRUE(has_first_release_members(file)); });
+  const TemporaryDirectory directory;
+  const MembershipSnapshot cache{
+      "store",
+      1,
+      {.stages = {{.name = "main", .state = StageState::Hold}}, .revoked_tickets = {"a"}}};
+  {
+    StateFileWriter writer;
+    save_membership(writer, directory.get_path(), cache);
+  }
+  const std::string text = *read_text_file(directory / "membership.json");
+  const auto file = nlohmann::json::parse(text);
+  EXPECT_TRUE(has_first_release_members(file.at("contents")));
+  ASSERT_TRUE(has_first_release_members(file));
+  EXPECT_EQ(*parse_membership_json<MembershipSnapshot>(text), cache);
 }
 
 }  // namespace
