@@ -79,6 +79,11 @@ TEST(EtcdResumePolicy, AMemberThatCannotStartKeepsItsDataUnlessAnIntactOneRuns) 
   EXPECT_FALSE(may_quarantine(intact, Members{intact, intact}));
 }
 
+TEST(EtcdResumePolicy, AMemberThatCannotStartOnAFullDiskKeepsItsData) {
+  const EtcdMemberState member{.has_data = true, .is_damaged = true, .is_blocked_by_disk = true};
+  EXPECT_FALSE(may_quarantine(member, Members{member, {.has_data = true, .is_running = true}}));
+}
+
 TEST(EtcdResumePolicy, OnlyTheNewestLogRecoversAndOnlyIfNoOtherClusterCanForm) {
   const EtcdMemberState member{.run_id = 1, .has_data = true, .log_position = {1, 20}};
   const EtcdMemberState empty;
