@@ -25,4 +25,4 @@ Known L5, found in design reviews of the spool; and a lead suspected from readin
 - **Result.** With each encoder cut off twice for 8 s, real processes reported 20 of 2,044 frames without fine layers. With two supplements, none lacked any.
 - **Tests.** `SupplementTest`, `AnExportWithSupplementsDecodesTheFramesThatArrivedLate`. This former expected failure asserted that the report has every
   layer, and now asserts that of the report and its supplement together, and that the report is unchanged:
-  `ACutOffPrimaryLosesNoLayerOfASecondThatTheHoldersRecorded`.
+  `ACutOffPrimaryLosesNoLayerOfASecondThatTheHoldersRecorded`. The original requirement is the expected failure `TheReportHasTheLayersOfACutOffPrimary`.

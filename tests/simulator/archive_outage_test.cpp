@@ -53,6 +53,16 @@ TEST(ArchiveOutage, SlowCrashOfEveryEncoderLosesNoCapture) {
       "L4", [&] { EXPECT_EQ(simulation.get_metrics()[Metric::ArchivedFrameFraction], 1); });
 }
 
+TEST(ArchiveOutage, SlowCpuStarvationOfEveryEncoderLosesNoCapture) {
+  const SmallSimulation simulation(
+      "events = [{at_s = 2, duration_s = 3, role = 'encoder', select = 'all', kind = 'cpu_limit', "
+      "multiplier = 0.05}]",
+      8);
+  EXPECT_EQ(simulation.get_metrics()[Metric::ArchiveMismatchCount], 0);
+  VOXCAST_EXPECT_FAILURE(
+      "H4", [&] { EXPECT_GE(simulation.get_metrics()[Metric::ArchivedFrameFraction], 0.99); });
+}
+
 TEST(ArchiveOutage, SlowCrashOfEachEncoderDuringItLosesOnlyTheFramesInProgress) {
   const SmallSimulation simulation(
       "criteria = [{metric = 'archived_frame_fraction', window_s = [1, 3.2], min = 1}]\n"

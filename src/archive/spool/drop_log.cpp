@@ -8,12 +8,12 @@
 namespace voxcast {
 namespace {
 
-constexpr const char* file_path = "dropped-seconds";
 constexpr std::string_view file_magic = "VXDR";
 
 }  // namespace
 
-DropLog::DropLog(Disk& disk) : disk_(disk) {
+DropLog::DropLog(Disk& disk, std::string file_path)
+    : disk_(disk), file_path_(std::move(file_path)) {
   // A missing or damaged file counts as empty.
   tasks_.start_task(load_ranges(), [this](const Status&) { is_loaded_ = true; });
 }
@@ -39,7 +39,7 @@ void DropLog::start_save() {
 
 Task<Status> DropLog::load_ranges() {
   Completion<Result<SharedContents>> completion;
-  disk_.read_file(file_path, completion.make_callback());
+  disk_.read_file(file_path_, completion.make_callback());
   const Result<SharedContents> contents = co_await completion;
   VOXCAST_CO_RETURN_IF_ERROR(contents);
   const Result<std::string_view> body = unseal_file(file_magic, **contents);
@@ -52,7 +52,7 @@ Task<Status> DropLog::load_ranges() {
 
 Task<Status> DropLog::save_ranges() {
   Completion<Status> completion;
-  disk_.write_file(file_path,
+  disk_.write_file(file_path_,
                    std::make_shared<std::string>(
                        seal_file(file_magic, serialize_fields(intervals_.list_ranges()))),
                    completion.make_callback());

@@ -6,11 +6,11 @@
 
 namespace voxcast {
 
-// The intervals that a spool has dropped or failed to write, in this run or an earlier one. Without
-// them, the archive would take the loss for time in which nothing was captured.
+// A set of intervals that a spool may no longer hold, of this run or an earlier one. Without it,
+// the archive would take their loss for time in which nothing was captured.
 class DropLog {
  public:
-  explicit DropLog(Disk& disk);
+  DropLog(Disk& disk, std::string file_path);
 
   void add_interval(const SegmentKey& key);
   // True for any range until the file has been read.
@@ -24,6 +24,7 @@ class DropLog {
   Task<Status> save_ranges();
 
   Disk& disk_;
+  std::string file_path_;
   CoverageIndex intervals_;
   bool is_loaded_ = false;
   bool is_saved_ = true;

@@ -17,6 +17,8 @@ constexpr Duration update_interval = 100ms;
 // From a cut. The archive normally reports within a third of this.
 constexpr Duration write_delay = 800ms;
 constexpr Duration write_retry_interval = 1s;
+// Well below max_intervals_between_segments, so a crash cannot make a recorded show seem idle.
+constexpr Duration release_log_save_delay = 1min;
 // From a cut or the previous claim. Longer than a commit with an unresponsive node.
 constexpr Duration claim_delay = 2s;
 // From write_time. The holders' own recording is reported by then, and a backfilled one later.
@@ -121,10 +123,13 @@ void Spool::start_flush(TimePoint now) {
   reopen_recovered_segments(now);
   for (auto& [stage, cutter] : cutters_) cut_segments(now, cutter, max_interval_index);
   start_writes(no_timeout);
+  release_log_.start_save();
 }
 
 bool Spool::may_have_captured(const IntervalRange& range) const {
-  if (!is_loaded_ || !recovered_segments_.empty() || drop_log_.overlaps_range(range)) return true;
+  if (!is_loaded_ || !recovered_segments_.empty() || drop_log_.overlaps_range(range) ||
+      release_log_.overlaps_range(range))
+    return true;
   if (const auto cutter = cutters_.find(range.stage);
       cutter != cutters_.end() && cutter->second.get_first_open_interval().value_or(
                                       max_interval_index) <= range.last_interval_index)
@@ -157,6 +162,10 @@ void Spool::handle_timeout(TimePoint now) {
   log_.start_flush();
   log_.start_sync();
   drop_log_.start_save();
+  if (now >= release_log_save_time_) {
+    release_log_.start_save();
+    release_log_save_time_ = now + release_log_save_delay;
+  }
   reopen_recovered_segments(now);
   if (!cluster_time_offset_) return;
   const ClusterTime cut_time(now.time_since_epoch() + *cluster_time_offset_ - segment_cut_delay);
@@ -236,6 +245,8 @@ void Spool::release_segment(TimePoint now, const SegmentKey& key) {
   if (const auto entry = entries_.find(key); entry != entries_.end()) {
     if (now < entry->second.write_time + max_live_report_delay)
       status_.live_report_times[key.stage] = now;
+    release_log_.add_interval(key);
+    release_log_save_time_ = std::min(release_log_save_time_, now + release_log_save_delay);
     remove_entry(entry);
   }
   if (entries_.empty()) status_.write_status = {};

@@ -50,7 +50,9 @@ class Spool : public MediaRecorder, public StateMachine {
   void handle_request(TimePoint now, HttpRequest request, HttpResponder responder);
   // For a node that stops: cuts and writes all that it holds.
   void start_flush(TimePoint now);
-  bool is_writing() const { return is_writing_ || drop_log_.is_saving(); }
+  bool is_writing() const {
+    return is_writing_ || drop_log_.is_saving() || release_log_.is_saving();
+  }
   SpoolStatus get_status() const;
 
   void handle_timeout(TimePoint now) override;
@@ -88,7 +90,10 @@ class Spool : public MediaRecorder, public StateMachine {
   Disk& disk_;
   SpoolOptions options_;
   SpoolLog log_{disk_};
-  DropLog drop_log_{disk_};
+  DropLog drop_log_{disk_, "dropped-seconds"};  // Includes those that the disk has refused.
+  // The archive lacks these after the restore of an older backup.
+  DropLog release_log_{disk_, "released-seconds"};
+  TimePoint release_log_save_time_ = no_timeout;
   std::map<StageName, SegmentCutter> cutters_;
   CoverageIndex uptime_intervals_;  // Only of this run.
   EntryMap entries_;

@@ -86,7 +86,8 @@ class SpoolTest : public testing::Test, protected VirtualArchive {
   }
 
   static std::size_t count_spool_files(const Encoder& encoder) {
-    return encoder.disk.files.size() - encoder.disk.files.count("dropped-seconds");
+    return encoder.disk.files.size() - encoder.disk.files.count("dropped-seconds") -
+           encoder.disk.files.count("released-seconds");
   }
 
   void expect_empty_spools() {
@@ -163,6 +164,22 @@ TEST_F(SpoolTest, SlowTenMinutesWithoutArchiveNodesAreBackfilled) {
   clock.advance_by(2s);
   EXPECT_EQ(count_complete_reports(), recorded_count);
   expect_empty_spools();
+}
+
+TEST_F(SpoolTest, SlowReleasedSecondsThatARestoredBackupLacksStayAGap) {
+  record_for(5s);
+  const auto backup_files = nodes[0].disk.files;
+  record_for(310s);
+  end_capture();
+  record_state_change(membership.stages[0], StageState::Ended, get_cluster_time());
+  clock.advance_by(3s);
+  stop_archive();
+  store.entries.clear();
+  for (Node& node : nodes) node.disk.files = backup_files;
+  for (Encoder* encoder : {&primary, &standby}) start_encoder(*encoder);
+  start_archive();
+  clock.advance_by(10s);
+  EXPECT_GE(nodes[0].service->count_missing_intervals(stage), 310U);
 }
 
 TEST_F(SpoolTest, BackfillsAfterEveryArchiveDiskWasFull) {
