@@ -41,6 +41,13 @@ class PcmPipeTest : public testing::Test {
     unwritten_.erase(0, std::max<ssize_t>(size, 0));
   }
 
+  // The writer fills the pipe and keeps it open.
+  void restart_source() {
+    write_bytes();
+    source_.reset();
+    source_ = *open_pcm_pipe_source(directory_ / "sound.pcm");
+  }
+
   // Returns the blocks with a signal among the next block_count. Before each, the writer generates
   // generated_count blocks and writes up to max_size bytes.
   std::vector<AudioBlock> run_blocks(int block_count, int generated_count,
@@ -170,13 +177,36 @@ TEST_F(PcmPipeTest, RealTimeWriterWithJitterIsCurrentAfterAnInitialBacklog) {
     run_blocks(2, 1, 0);
     block = run_blocks(48, 1, 12 * std::size_t{audio_packet_frame_count}).back();
   }
-  VOXCAST_EXPECT_FAILURE("T18-1", [&] { EXPECT_LT(get_lag_block_count(block), 10); });
+  EXPECT_LT(get_lag_block_count(block), 10);
 }
 
 TEST_F(PcmPipeTest, RealTimeWriterIsCurrentAfterAnInitialBurst) {
   generate_blocks(250);
   const AudioBlock block = run_blocks(400, 1).back();
   VOXCAST_EXPECT_FAILURE("T10-2", [&] { expect_current_tone(block); });
+}
+
+TEST_F(PcmPipeTest, RealTimeWriterThatOutlastsTheSourceIsCurrent) {
+  generate_blocks(250);
+  restart_source();
+  expect_current_tone(run_blocks(400, 1).back());
+}
+
+TEST_F(PcmPipeTest, FastWriterThatOutlastsTheSourceLosesNothing) {
+  generate_blocks(500);
+  restart_source();
+  EXPECT_NEAR(run_blocks(600, 0).size(), 500, 2);
+}
+
+TEST_F(PcmPipeTest, ModeratelyFastWriterLosesNothingInAPauseOfAnyLength) {
+  constexpr std::size_t max_size = 5 * std::size_t{audio_packet_frame_count};
+  int block_count = 0;
+  for (const int pause_block_count : {0, 3, 13, 26, 40, 63}) {
+    run_blocks(pause_block_count, 2, 0);
+    const AudioBlock block = run_blocks(208, 2, max_size).back();
+    block_count += pause_block_count + 208;
+    EXPECT_NEAR(get_block_number(block), block_count, 2) << pause_block_count;
+  }
 }
 
 TEST_F(PcmPipeTest, ModeratelyFastWriterThatPausesLosesNothing) {

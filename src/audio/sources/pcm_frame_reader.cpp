@@ -51,6 +51,7 @@ Result<PcmFrameReader> PcmFrameReader::open_pipe(const std::filesystem::path& pa
   // the next writer opened the pipe at once.
   PcmFrameReader reader(open(path.c_str(), O_RDWR | O_NONBLOCK | O_CLOEXEC));
   if (reader.file_descriptor_ < 0) return make_pipe_error();
+  reader.has_earlier_writer_ = reader.get_pending_size() > 0;
   reader.pipe_ = FileDescriptor(reader.file_descriptor_);
   reader.close_events_ = FileDescriptor(inotify_init1(IN_NONBLOCK | IN_CLOEXEC));
   if (!reader.close_events_.is_open() ||
@@ -60,13 +61,18 @@ Result<PcmFrameReader> PcmFrameReader::open_pipe(const std::filesystem::path& pa
   return reader;
 }
 
+int PcmFrameReader::get_pending_size() const {
+  int pending_size = 0;
+  ioctl(file_descriptor_, FIONREAD, &pending_size);
+  return pending_size;
+}
+
 bool PcmFrameReader::poll_writer_end() {
   std::array<char, read_size> events;
   if (!close_events_.is_open() || read(close_events_.get(), events.data(), events.size()) <= 0)
     return false;
   restart_offset_ = 0;
-  int pending_size = 0;
-  ioctl(file_descriptor_, FIONREAD, &pending_size);
+  const int pending_size = get_pending_size();
   if ((input_.size() + pending_size) % sizeof(PcmFrame) != 0) {
     // The next writer's first byte may be anywhere among the pending ones.
     input_.resize(pending_size);

@@ -21,6 +21,8 @@ class PcmFrameReader {
   // Creates the named pipe if it is missing.
   static Result<PcmFrameReader> open_pipe(const std::filesystem::path& path);
 
+  // True if the named pipe had input when it was opened: its writer has outlasted a reader.
+  bool has_earlier_writer() const { return has_earlier_writer_; }
   // Returns true if a writer has closed the named pipe since the last call.
   bool poll_writer_end();
   // Tells that the input has paused. What follows may continue it or start with a new frame.
@@ -29,6 +31,7 @@ class PcmFrameReader {
   Result<std::vector<PcmFrame>> read_frames();
 
  private:
+  int get_pending_size() const;
   void resolve_alignment();
 
   int file_descriptor_;
@@ -36,6 +39,7 @@ class PcmFrameReader {
   std::vector<std::uint8_t> input_;     // A partial frame between calls.
   // The number of bytes to drop if the input restarted in a gap; 0 once that is decided.
   std::size_t restart_offset_ = 0;
+  bool has_earlier_writer_ = false;
 };
 
 }  // namespace voxcast

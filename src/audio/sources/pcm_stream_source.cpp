@@ -41,7 +41,10 @@ class PcmStreamSource : public AudioSource {
  public:
   explicit PcmStreamSource(PcmFrameReader reader)
       : reader_(std::move(reader)),
-        resampler_([this](std::span<float> output) { pop_frames(output); }) {}
+        resampler_([this](std::span<float> output) { pop_frames(output); }) {
+    // That writer may have buffered the time without a reader, and must not be blocked on it.
+    if (reader_.has_earlier_writer()) surplus_frame_count_ = max_owed_frame_count;
+  }
 
   bool read_block(ClusterTime capture_time, AudioBlock& output) override {
     if (!next_capture_time_) {
@@ -73,7 +76,7 @@ class PcmStreamSource : public AudioSource {
  private:
   struct Window {
     int block_count = 0;
-    std::size_t input_frame_count = 0, lowest_level = SIZE_MAX;
+    std::size_t input_frame_count = 0, lowest_level = SIZE_MAX, highest_level = 0;
     bool has_blocked_writer = false;
   };
 
@@ -141,14 +144,16 @@ class PcmStreamSource : public AudioSource {
   // Only a real-time writer has a backlog. What any other writer has queued is played in full.
   void adjust_rate() {
     window_.lowest_level = std::min(window_.lowest_level, queue_.size());
+    window_.highest_level = std::max(window_.highest_level, queue_.size());
     if (++window_.block_count < window_block_count) return;
     const Window window = std::exchange(window_, {});
     ratio_ = 1;
     if (window.has_blocked_writer || window.input_frame_count > max_real_time_input) {
       real_time_window_count_ = steady_window_count_ = 0;
     } else if (window.input_frame_count > 0) {
-      const bool is_growing = window.lowest_level > previous_lowest_level_ + max_steady_growth;
-      previous_lowest_level_ = window.lowest_level;
+      // A late write lowers only the lowest level.
+      const bool is_growing = window.highest_level > previous_highest_level_ + max_steady_growth;
+      previous_highest_level_ = window.highest_level;
       ++real_time_window_count_;
       if (++steady_window_count_ == caught_up_window_count) owed_frame_count_ = 0;
       if (window.lowest_level <= max_level) {
@@ -170,7 +175,7 @@ class PcmStreamSource : public AudioSource {
     if (surplus_frame_count_ > 0) return;
     remove_frames(frame_count);
     owed_frame_count_ -= std::min(owed_frame_count_, frame_count);
-    previous_lowest_level_ = target_level;
+    previous_highest_level_ -= frame_count;
     steady_window_count_ = 0;
   }
 
@@ -205,12 +210,12 @@ class PcmStreamSource : public AudioSource {
   Resampler resampler_;
   double ratio_ = 1;
   Window window_;
-  int stable_window_count_ = 0;            // With a backlog that did not grow.
-  std::size_t previous_lowest_level_ = 0;  // Of the last window with input and no burst.
-  int real_time_window_count_ = 0;         // With input, since the last burst, gap or writer.
-  int steady_window_count_ = 0;            // With input, since the last burst or underrun.
-  std::size_t input_block_count_ = 0;      // Since the last gap or writer.
-  bool was_real_time_ = false;             // At the last gap.
+  int stable_window_count_ = 0;             // With a backlog that did not grow.
+  std::size_t previous_highest_level_ = 0;  // Of the last window with input and no burst.
+  int real_time_window_count_ = 0;          // With input, since the last burst, gap or writer.
+  int steady_window_count_ = 0;             // With input, since the last burst or underrun.
+  std::size_t input_block_count_ = 0;       // Since the last gap or writer.
+  bool was_real_time_ = false;              // At the last gap.
 };
 
 }  // namespace
