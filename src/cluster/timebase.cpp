@@ -100,9 +100,9 @@ void Timebase::Source::add_sample(TimePoint now, const TimebaseResponse& respons
   shortest_round_trips.back() =
       std::min(shortest_round_trips.back(), now - response.request_send_time);
   std::ranges::sort(shortest_round_trips);
-  // After a one-way delay has changed direction, two samples together show the path's own delay.
+  // After a delay has moved between directions, two samples together show the path's own delay.
   const Duration combined_time = 2 * estimator.get_error_bound(now);
-  if (get_bias() != 0us && shortest_round_trips.front() - combined_time > max_round_trip_spread)
+  if (asymmetry && shortest_round_trips.front() - combined_time > max_round_trip_spread)
     shortest_round_trips.fill(combined_time);
   // Either direction may have become faster, so the bias is estimated again.
   if (asymmetry &&
@@ -267,7 +267,12 @@ Timebase::Source* Timebase::find_source(ConnectionId connection) {
 
 // Polls sources in order up to the first precise one, with a bounded number of new attempts.
 void Timebase::poll_sources(TimePoint now) {
-  const auto is_eligible = [&](const Source& source) { return source.is_above || !clock_; };
+  // A starting rig asks the other rigs at once, and nodes outside the venue later. A one-way delay
+  // of the venue's uplink then cannot separate the rigs' clocks.
+  const bool polls_rigs = is_rig_ && !clock_ && now - first_search_time_ < search_step_duration;
+  const auto is_eligible = [&](const Source& source) {
+    return source.is_above || (polls_rigs ? source.node.role == Role::Rig : !clock_);
+  };
   int imprecise_count = 0;
   const auto usable = std::ranges::find_if(sources_, [&](const Source& source) {
     return is_eligible(source) && source.is_usable(now) &&
@@ -285,7 +290,8 @@ void Timebase::poll_sources(TimePoint now) {
     role_counts[source.node.role] += is_eligible(source);
   for (auto source = sources_.begin(); source != sources_.end(); ++source) {
     const Role role = source->node.role;
-    const bool is_searched = source < usable && attempt_count > 0 && is_eligible(*source) &&
+    const bool has_attempt = attempt_count > 0 || (polls_rigs && role == Role::Rig);
+    const bool is_searched = source < usable && has_attempt && is_eligible(*source) &&
                              (is_in_search_group(now, role_indices[role]++, role_counts[role]) ||
                               polls_all || source->is_responsive(now));
     if (source != usable && !is_searched) {
@@ -297,7 +303,7 @@ void Timebase::poll_sources(TimePoint now) {
     const bool is_pending = source->is_responsive(now)
                                 ? source->is_above && !source->is_synchronized
                                 : now - *source->first_poll_time < search_step_duration;
-    attempt_count = is_pending ? attempt_count - 1 : attempt_count + 1;
+    if (attempt_count > 0) attempt_count = is_pending ? attempt_count - 1 : attempt_count + 1;
   }
 }
 
@@ -341,6 +347,9 @@ void Timebase::handle_response(TimePoint now, Source& source, const TimebaseResp
     const Duration excess = std::max(source.get_uncertainty(now) - max_start_uncertainty, 0us);
     if (excess > 0us && source.sample_count < max_start_sample_count) return;
     start_clock(now, source.estimator.get_cluster_time(now) - excess);
+    // The other rig may be polled too briefly for its path's delay to become known.
+    if (clock_ && is_rig_ && source.node.role == Role::Rig && excess == 0us)
+      reference_path_ = {now, source.shortest_round_trips.front(), source.node.region};
   }
   if (clock_ && select_reference(now) == &source) slew_clock(now, source);
 }

@@ -279,6 +279,22 @@ TEST_F(TimebaseTest, RigThatRestartsDuringADelayAgreesWithTheOthers) {
   VOXCAST_EXPECT_FAILURE("T15-3", [&] { EXPECT_LT(spread_ms, 16); });
 }
 
+TEST_F(TimebaseTest, RigThatRestartsBehindADelayedUplinkAgreesWithTheOthers) {
+  start_cluster(3, 8, 2);
+  run_for(3s);
+  network.get_delay = [](const NodeRecord& source, const NodeRecord& destination) {
+    return source.role == Role::Rig && destination.role != Role::Rig ? 100ms : 1ms;
+  };
+  run_for(3s);
+  for (const NodeName name : {"rig-0", "rig-1"}) {
+    kill_node(name);
+    run_for(15s);
+    start_node(name);
+    run_for(15s);
+    EXPECT_LT(compute_spread_ms(), 6) << name;
+  }
+}
+
 TEST_F(TimebaseTest, DelayedRigKeepsItsTimeThroughTwoLossesOfItsSource) {
   start_cluster(3, 1);
   for (NodeRecord& node : membership.nodes) node.region = node.name;
@@ -333,8 +349,7 @@ TEST_F(TimebaseTest, DelayThatBecomesOneWayAtAnEqualRoundTripMovesNoClock) {
     return destination.name == "rig-0" ? 119ms : 1ms;
   };
   run_for(20s);
-  const double spread_ms = compute_spread_ms();
-  VOXCAST_EXPECT_FAILURE("T16-7", [&] { EXPECT_LT(spread_ms, 6); });
+  EXPECT_LT(compute_spread_ms(), 6);
 }
 
 TEST_F(TimebaseTest, NewReferenceWithAOneWayDelayMovesNoClock) {
