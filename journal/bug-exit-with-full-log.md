@@ -6,5 +6,5 @@
 - **Fix:** At exit, the node waits 2 s for the log, and then exits with its own status.
 - **Cost:** Lines that the reader has not taken by then are lost.
 - **Test:** `test_a_node_exits_while_its_log_pipe_is_full` failed without the fix.
-- **Open (T10-7):** A tester (a model) of this fix found that a node that fails still blocks, since its last error bypasses the log.
-  `test_a_failing_node_exits_while_its_log_pipe_is_full` is an expected failure.
+- **A failing node (T10-7):** A tester (a model) of this fix found that it still blocked, since its last error bypasses the log. That write
+  now has the same timeout. `test_a_failing_node_exits_while_its_log_pipe_is_full` failed before.

@@ -107,8 +107,11 @@ CommandRunner add_role_command(CLI::App& command) {
       throw CLI::RequiredError("--name");
   });
   return [options] {
-    return report_status(options->name.empty() ? run_enrolled_relay(options->enrollment)
-                                               : run_node(*options, role));
+    const Status status =
+        options->name.empty() ? run_enrolled_relay(options->enrollment) : run_node(*options, role);
+    if (status) return EXIT_SUCCESS;
+    write_final_output(EXIT_FAILURE, [&] { report_status(status); });
+    return EXIT_FAILURE;
   };
 }
 

@@ -28,12 +28,16 @@ class JsonMessageFormatter : public spdlog::custom_flag_formatter {
 
 // spdlog's destructor would wait forever for a reader that has stalled.
 void flush_log_at_exit(int exit_status, void* /*argument*/) {
-  constexpr Duration flush_timeout = 2s;
-  const std::future<void> shutdown = std::async(std::launch::async, spdlog::shutdown);
-  if (shutdown.wait_for(flush_timeout) == std::future_status::timeout) std::_Exit(exit_status);
+  write_final_output(exit_status, spdlog::shutdown);
 }
 
 }  // namespace
+
+void write_final_output(int exit_status, const std::function<void()>& write_output) {
+  constexpr Duration write_timeout = 2s;
+  const std::future<void> write = std::async(std::launch::async, write_output);
+  if (write.wait_for(write_timeout) == std::future_status::timeout) std::_Exit(exit_status);
+}
 
 void start_structured_log(const NodeName& node_name) {
   std::signal(SIGPIPE, SIG_IGN);  // The reader of the log may exit.

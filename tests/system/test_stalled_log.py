@@ -4,8 +4,6 @@ import contextlib
 import os
 import subprocess
 
-import pytest
-
 from local_cluster import PROGRAM, wait_until
 
 
@@ -31,7 +29,6 @@ def test_a_node_exits_while_its_log_pipe_is_full(new_cluster):
     assert node.wait(15) == 0
 
 
-@pytest.mark.xfail(reason="T10-7", raises=subprocess.TimeoutExpired, strict=True)
 def test_a_failing_node_exits_while_its_log_pipe_is_full(new_cluster):
     start_node_with_full_log_pipe(new_cluster, "unknown")
     assert new_cluster.processes[-1].wait(4) == 1
