@@ -8,6 +8,9 @@
 namespace voxcast {
 namespace {
 
+// Intervals from a capture until its report and the next sweep have added it to the coverage.
+constexpr IntervalIndex max_coverage_lag_count = 8;
+
 Error make_replacement_error() {
   return make_error(ErrorCode::Unavailable, "the manifest was replaced during the listing");
 }
@@ -77,14 +80,19 @@ Task<Result<std::vector<IntervalRange>>> ArchiveCatalog::list_gaps(Show show) {
   co_return make_replacement_error();
 }
 
-std::uint64_t ArchiveCatalog::count_missing_intervals(const StageName& stage) const {
+std::uint64_t ArchiveCatalog::count_missing_intervals(const StageName& stage,
+                                                      IntervalIndex current_index) const {
   const CoverageIndex& coverage = monitor_.get_coverage();
   StageHistory history = event_log_.get_history(stage);
   const std::vector<IntervalRange> recorded_ranges = coverage.list_ranges(stage);
   const std::vector<Show> shows = history.derive_shows(recorded_ranges);
   if (shows.empty()) return 0;
   history.check_undated_end(recorded_ranges);
-  return count_intervals(history.remove_ended_intervals(coverage.list_gaps(shows.back())));
+  std::vector<IntervalRange> gaps = coverage.list_gaps(shows.back());
+  if (!gaps.empty() && gaps.back().last_interval_index == shows.back().last_interval_index &&
+      gaps.back().first_interval_index + max_coverage_lag_count > current_index)
+    gaps.pop_back();
+  return count_intervals(history.remove_ended_intervals(gaps));
 }
 
 Task<Result<StageHistory>> ArchiveCatalog::fetch_resolved_history(StageName stage) {

@@ -18,7 +18,8 @@ class ArchiveCatalog {
   Task<Result<std::optional<IntervalRange>>> find_show_remainder(SegmentKey key);
   Task<Result<std::vector<IntervalRange>>> list_gaps(Show show);
   // Returns the gaps' size in the stage's latest show, from memory: it lags by up to one sweep.
-  std::uint64_t count_missing_intervals(const StageName& stage) const;
+  // A gap at the show's end counts only once that lag cannot explain it at current_index.
+  std::uint64_t count_missing_intervals(const StageName& stage, IntervalIndex current_index) const;
 
  private:
   Task<Result<StageHistory>> fetch_resolved_history(StageName stage);

@@ -60,7 +60,7 @@ ArchiveNodeStatus ArchiveNode::get_status() const {
     if (!recording.subscriber) continue;
     ArchiveStageStatus& stage_status =
         status.stages.emplace_back(ArchiveStageStatus{stage, recording.subscriber->get_status()});
-    stage_status.missing_interval_count = service_.count_missing_intervals(stage);
+    stage_status.missing_interval_count = service_.count_missing_intervals(stage, current_index_);
     const std::optional<FrameId>& newest_frame_id = stage_status.subscriber.newest_frame_id;
     if (!newest_frame_id || !recording.first_capture_time) continue;
     ClusterTime archived_time = *recording.first_capture_time;
@@ -150,6 +150,7 @@ void ArchiveNode::cut_due_segments(TimePoint now) {
   if (cut_time < get_interval_start(1)) return;
 
   const IntervalIndex open_index = get_interval_index(cut_time);
+  current_index_ = open_index;
   for (auto& [stage, recording] : recordings_) cut_segments(recording, open_index - 1);
   std::erase_if(recordings_, [](const auto& entry) {
     return !entry.second.subscriber && !entry.second.cutter.get_first_open_interval();

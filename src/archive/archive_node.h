@@ -66,6 +66,7 @@ class ArchiveNode : public ConnectionHandler {
   ArchiveService service_;
   std::map<StageName, Recording> recordings_;
   TimePoint next_cut_time_ = no_timeout;
+  IntervalIndex current_index_ = max_interval_index;  // Until the node has the cluster time.
   bool is_draining_ = false;
 };
 

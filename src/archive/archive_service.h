@@ -31,8 +31,9 @@ class ArchiveService : public StateMachine {
   void add_segment(const Segment& segment);
   void handle_request(HttpRequest request, HttpResponder responder);
   ArchiveServiceStatus get_status() const;
-  std::uint64_t count_missing_intervals(const StageName& stage) const {
-    return catalog_.count_missing_intervals(stage);
+  std::uint64_t count_missing_intervals(const StageName& stage,
+                                        IntervalIndex current_index = max_interval_index) const {
+    return catalog_.count_missing_intervals(stage, current_index);
   }
 
   void handle_timeout(TimePoint now) override { timer_.handle_timeout(now); }

@@ -77,6 +77,23 @@ TEST_F(StageHistoryTest, AnUnreportedEndIsAGap) {
   EXPECT_EQ(nodes[0].service->count_missing_intervals(stage), 40U);
 }
 
+TEST_F(StageHistoryTest, AShowsEndIsMissingOnlyOnceItsSweepIsOverdue) {
+  const auto count_missing_intervals = [&] {
+    return nodes[0].service->count_missing_intervals(stage, get_interval_index(get_cluster_time()));
+  };
+  record_for(7500ms);
+  set_state(Hold);
+  for (int index = 0; index < 20; ++index) {
+    EXPECT_EQ(count_missing_intervals(), 0U);
+    record_for(500ms);
+  }
+  set_state(Live);
+  clock.advance_by(3s);
+  set_state(Ended);
+  clock.advance_by(5s);
+  EXPECT_EQ(count_missing_intervals(), 4U);
+}
+
 TEST_F(StageHistoryTest, LongUnrecordedLiveTimeIsAGapUntilEveryEncoderDeniesCapturingIt) {
   add_silent_encoder();
   record_for(3s);
