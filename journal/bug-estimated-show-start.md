@@ -10,7 +10,7 @@
   earlier second while it knows of the command, or a later exact change precedes that time, the clock was ahead, and a second event overrides it.
   (2) A change within 2 s of the end is an `EstimatedStart` too. (3) The live time starts at the lower bound, and is a gap until the encoders deny capturing it.
 - **Cost:** With an encoder down, the time from that bound to the first capture is a gap, as it is after an exact `stage live`.
-- **Still open:** The change keeps its early time, since running nodes ignore a hold that is dated in the future. So an unreported end of the earlier show is no gap.
+- **Still open:** The change keeps its early time, since running nodes ignore a hold that is dated in the future. So an unreported end of the earlier show [was no gap](bug-undated-show-limits.md).
   Extending its live time to the wall time would make the downtime of every such show a gap. With a wrong wall clock too, (1) remains.
 - **Tests:** `AnEstimatedStartIsAfterAGapOfTheEarlierShow`, `TheWallTimeOfAnEstimatedStartSelectsAmongGaps`, `AWallClockThatIsAheadJoinsNoShows`,
   `AnEstimatedLiveDirectlyAfterTheEndTakesNoSecondOfTheEndedShow`, `AnUnrecordedStartAfterAnEstimatedLiveIsAGapUntilItIsIdle`,

@@ -2,6 +2,7 @@
 
 #include "archive/archive_fields.h"
 #include "archive/archive_routes.h"
+#include "archive/drop_collector.h"
 #include "archive/supplement.h"
 
 namespace voxcast {
@@ -79,6 +80,7 @@ void ArchiveService::set_membership(const Membership& membership) {
   tasks_.start_task(scrubber_.scrub_periodically());
   tasks_.start_task(backfiller_.poll_periodically());
   tasks_.start_task(idle_detector_.check_periodically());
+  tasks_.start_task(collect_drops_periodically(monitor_, event_log_, spools_, timer_));
 }
 
 void ArchiveService::add_segment(const Segment& segment) {

@@ -28,6 +28,7 @@ std::string format_event_name(const ShowEvent& event) {
                      format_interval_index(event.range.last_interval_index);
   // These share their directory and key prefix with Kind::Idle.
   if (event.kind == ShowEvent::Kind::EstimatedStart) return name + ".estimated";
+  if (event.kind == ShowEvent::Kind::Dropped) return name + ".dropped";
   if (event.kind != ShowEvent::Kind::Period) return name;
   const auto& [start_time, end_time, state] = event.period;
   return fmt::format(

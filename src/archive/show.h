@@ -51,6 +51,7 @@ struct ShowEvent {
     // A Start after the recording that contains range.first_interval_index, and after each that
     // ends before range.last_interval_index, the command's wall time. See remove_wall_time().
     EstimatedStart,
+    Dropped,  // A spool has dropped range, which is part of a show although no period shows that.
   };
   IntervalRange range;
   Kind kind = Kind::Deletion;
@@ -59,7 +60,7 @@ struct ShowEvent {
   static auto get_fields(auto& self) { return std::tie(self.range, self.kind, self.period); }
 };
 
-constexpr ShowEvent::Kind get_max_value(ShowEvent::Kind) { return ShowEvent::Kind::EstimatedStart; }
+constexpr ShowEvent::Kind get_max_value(ShowEvent::Kind) { return ShowEvent::Kind::Dropped; }
 
 // Returns the event that overrides the wall time of an EstimatedStart.
 inline ShowEvent remove_wall_time(ShowEvent event) {

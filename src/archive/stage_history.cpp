@@ -17,6 +17,9 @@ constexpr Duration max_state_change_delay = 1s;
 constexpr Duration max_recording_after_restart = 10s;
 // An earlier release added 1 us for each command without a cluster time.
 constexpr Duration max_undated_change_distance = 1ms;
+// Longer than a startup, so that every encoder must deny it, and shorter than the step of a
+// timebase that restarts.
+constexpr IntervalIndex open_end_interval_count = 3;
 
 // What is captured just after a stage has ended belongs to the show that ended, and a rehearsal to
 // the show that follows it. The interval of the change goes to the show that is on air in it, and
@@ -140,7 +143,9 @@ StageHistory::StageHistory(StageName stage, std::set<ShowEvent> events, const St
   if (record != nullptr) {
     std::ranges::move(derive_show_events(*record), std::inserter(events, events.end()));
     const std::vector<StageStateChange> changes = list_state_changes(*record);
-    if (changes.back().time == record->state_change_time &&
+    // A node without the cluster time withholds state_change_time, which an estimated period lacks.
+    if ((changes.back().time == record->state_change_time ||
+         changes.back().accuracy != TimeAccuracy::Exact) &&
         !is_undated(changes, changes.size() - 1))
       periods.insert(make_period(changes.back(), ClusterTime::max()));
     if (is_undated(changes, 0) && changes[0].state == StageState::Ended &&
@@ -151,6 +156,7 @@ StageHistory::StageHistory(StageName stage, std::set<ShowEvent> events, const St
   std::set<ClusterTime> change_times = {ClusterTime()};
   for (const auto& [range, kind, period] : events) {
     using Kind = ShowEvent::Kind;
+    if (kind == Kind::Dropped) dropped_intervals_.add_range(range);
     if (kind == Kind::Period) periods.insert(period);
     if (kind == Kind::Deletion || kind == Kind::Idle) excluded_ranges_.push_back(range);
     if (kind == Kind::Deletion || kind == Kind::Start)
@@ -160,6 +166,7 @@ StageHistory::StageHistory(StageName stage, std::set<ShowEvent> events, const St
       estimated_starts_.push_back(range);
     if (kind == Kind::Start) change_times.insert(get_interval_start(range.last_interval_index + 1));
   }
+  for (const IntervalRange& range : excluded_ranges_) dropped_intervals_.remove_range(range);
   for (const StagePeriod& period : periods) change_times.insert(period.end_time);
 
   // A cluster that was restored from a backup is in its initial state again after earlier changes.
@@ -217,15 +224,24 @@ std::set<IntervalIndex> StageHistory::resolve_boundaries(
     const std::vector<IntervalRange>& recorded_ranges) const {
   if (has_resolved_starts_) return boundary_indexes_;
   std::set<IntervalIndex> boundary_indexes = boundary_indexes_;
+  const std::vector<IntervalRange> captured_ranges = add_dropped_ranges(recorded_ranges);
   for (const IntervalRange& start : estimated_starts_) {
     // The earlier show has every recording that ended before the command.
     IntervalIndex index = start.first_interval_index;
-    for (const IntervalRange& range : recorded_ranges) {
+    for (const IntervalRange& range : captured_ranges) {
       if (range.last_interval_index < start.last_interval_index || range.contains_interval(index))
         index = std::max(index, range.last_interval_index + 1);
     }
     // An estimated start has no effect if an exact one precedes the unrecorded interval.
-    if (index <= find_show_limit(start.first_interval_index)) boundary_indexes.insert(index);
+    const IntervalIndex max_index = find_show_limit(start.first_interval_index);
+    if (index > max_index) continue;
+    // The earlier show also has its open end.
+    auto range = std::ranges::find(captured_ranges, index - 1, &IntervalRange::last_interval_index);
+    if (range != captured_ranges.end() && may_hide_live_time(find_period(index))) {
+      index = std::min(index + open_end_interval_count, max_index + 1);
+      if (++range != captured_ranges.end()) index = std::min(index, range->first_interval_index);
+    }
+    boundary_indexes.insert(index);
   }
   return boundary_indexes;
 }
@@ -263,11 +279,75 @@ std::vector<IntervalRange> StageHistory::list_live_ranges(
   return live_intervals.list_ranges();
 }
 
+std::vector<IntervalRange> StageHistory::add_dropped_ranges(
+    const std::vector<IntervalRange>& recorded_ranges) const {
+  CoverageIndex intervals = dropped_intervals_;
+  for (const IntervalRange& range : recorded_ranges) intervals.add_range(range);
+  return intervals.list_ranges();
+}
+
+const StageHistory::Period* StageHistory::find_period(IntervalIndex index) const {
+  const ClusterTime time = get_interval_start(index + 1) - 1us;
+  const auto period = std::ranges::upper_bound(periods_, time, {}, &Period::end_time);
+  return period != periods_.end() && period->start_time <= time ? &*period : nullptr;
+}
+
+bool StageHistory::may_hide_live_time(const Period* period) const {
+  for (; period != nullptr && period->is_initial; --period) {
+    // An initial state is not known to have lasted: a rebuilt etcd has it again.
+    if (period == periods_.data() || period[-1].end_time != period->start_time ||
+        period[-1].state == StageState::Live || period[-1].start_time == ClusterTime())
+      return period->start_time != ClusterTime();
+  }
+  return false;
+}
+
+std::vector<IntervalRange> StageHistory::list_open_ends(
+    const std::vector<IntervalRange>& captured_ranges) const {
+  const std::set<IntervalIndex> boundaries = resolve_boundaries(captured_ranges);
+  CoverageIndex intervals;
+  for (const IntervalRange& range : captured_ranges) {
+    const IntervalIndex index = range.last_interval_index + 1;
+    const IntervalIndex limit = find_limit(boundaries, range.last_interval_index);
+    const IntervalIndex last_index = std::min(limit, index + open_end_interval_count - 1);
+    const Period* period = find_period(index);
+    if (index <= last_index && period != nullptr && may_hide_live_time(period) &&
+        (period->state == StageState::Ended || last_index == limit))
+      intervals.add_range({stage_, index, last_index});
+  }
+  for (const IntervalRange& range : captured_ranges) intervals.remove_range(range);
+  for (const IntervalRange& range : excluded_ranges_) intervals.remove_range(range);
+  return intervals.list_ranges();
+}
+
+std::vector<IntervalRange> StageHistory::list_hidden_losses(
+    const std::vector<IntervalRange>& recorded_ranges,
+    const std::vector<IntervalRange>& dropped_ranges) const {
+  CoverageIndex known_intervals;
+  for (const Show& show : derive_shows(recorded_ranges)) known_intervals.add_range(show);
+  for (const IntervalRange& range : excluded_ranges_) known_intervals.add_range(range);
+  std::vector<IntervalRange> losses;
+  for (const Period& period : periods_) {
+    if (!period.is_initial || (period.state != StageState::Live && !may_hide_live_time(&period)))
+      continue;
+    for (IntervalRange range : dropped_ranges) {
+      auto& [stage, first_index, last_index] = range;
+      first_index = std::max(first_index, get_interval_index(period.start_time));
+      last_index = std::min(last_index, get_end_index(period) - 1);
+      if (first_index <= last_index && !known_intervals.list_gaps(range).empty())
+        losses.push_back(range);
+    }
+  }
+  return losses;
+}
+
 std::vector<Show> StageHistory::derive_shows(
     const std::vector<IntervalRange>& recorded_ranges) const {
+  const std::vector<IntervalRange> captured_ranges = add_dropped_ranges(recorded_ranges);
   CoverageIndex intervals;
-  for (const IntervalRange& range : recorded_ranges) intervals.add_range(range);
-  for (const IntervalRange& range : list_live_ranges(recorded_ranges)) intervals.add_range(range);
+  for (const IntervalRange& range : captured_ranges) intervals.add_range(range);
+  for (const IntervalRange& range : list_live_ranges(captured_ranges)) intervals.add_range(range);
+  for (const IntervalRange& range : list_open_ends(captured_ranges)) intervals.add_range(range);
   const std::set<IntervalIndex> boundaries = resolve_boundaries(recorded_ranges);
   std::vector<Show> shows;
   for (const IntervalRange& range : intervals.list_ranges()) {
@@ -300,7 +380,7 @@ std::vector<IntervalRange> StageHistory::list_idle_candidates(
     const std::vector<IntervalRange>& recorded_ranges) const {
   CoverageIndex recorded_intervals;
   for (const IntervalRange& range : recorded_ranges) recorded_intervals.add_range(range);
-  std::vector<IntervalRange> candidates;
+  std::vector<IntervalRange> candidates = list_open_ends(add_dropped_ranges(recorded_ranges));
   for (const Show& show : derive_shows(recorded_ranges)) {
     for (const IntervalRange& gap : remove_ended_intervals(recorded_intervals.list_gaps(show))) {
       if (gap.first_interval_index == show.first_interval_index ||

@@ -38,9 +38,14 @@ class StageHistory {
   std::optional<Show> find_show(const std::vector<IntervalRange>& recorded_ranges,
                                 IntervalIndex index) const;
   // Returns the unrecorded live time that is part of a show only if something was captured in it:
-  // at the start of a show, or longer than max_intervals_between_segments.
+  // at the start of a show, longer than max_intervals_between_segments, or at an estimated end.
   std::vector<IntervalRange> list_idle_candidates(
       const std::vector<IntervalRange>& recorded_ranges) const;
+  // Returns the parts of dropped_ranges that may have been on air, but that no show includes, since
+  // the start or end of their live time is not exact.
+  std::vector<IntervalRange> list_hidden_losses(
+      const std::vector<IntervalRange>& recorded_ranges,
+      const std::vector<IntervalRange>& dropped_ranges) const;
   // Adds the intervals up to current_index that would join show if a spool delivered them.
   IntervalRange extend_to_boundaries(const Show& show, IntervalIndex current_index) const;
 
@@ -74,12 +79,25 @@ class StageHistory {
   IntervalIndex find_earliest_start(IntervalIndex first_index) const;
   std::vector<IntervalRange> list_live_ranges(
       const std::vector<IntervalRange>& recorded_ranges) const;
+  // Returns what is known to have been captured.
+  std::vector<IntervalRange> add_dropped_ranges(
+      const std::vector<IntervalRange>& recorded_ranges) const;
+  // Returns the period at the end of the interval, or null.
+  const Period* find_period(IntervalIndex index) const;
+  // True if the start of period, which may be null, is estimated, and the stage may have been live
+  // until its real start.
+  bool may_hide_live_time(const Period* period) const;
+  // Returns the intervals directly after each show whose end is estimated. An encoder that could
+  // reach no other node may have captured them, and any number that follow.
+  std::vector<IntervalRange> list_open_ends(
+      const std::vector<IntervalRange>& captured_ranges) const;
 
   StageName stage_;
   std::vector<Period> periods_;                  // In order, without overlap.
   std::set<IntervalIndex> boundary_indexes_;     // No show continues into one of these intervals.
   std::vector<IntervalRange> estimated_starts_;  // In order.
   std::optional<StagePeriod> undated_end_;
+  CoverageIndex dropped_intervals_;
   std::vector<IntervalRange> excluded_ranges_;  // Deleted or idle.
   bool has_resolved_starts_ = false;            // boundary_indexes_ includes them.
 };

@@ -4,12 +4,16 @@
 #include "archive/spool/spool.h"
 #include "archive/virtual_archive.h"
 #include "cluster/stage_record.h"
+#include "support/expected_failure.h"
 
 namespace voxcast::testing_services {
 namespace {
 
 using enum StageState;
 using Ranges = std::vector<IntervalRange>;
+
+// The gap after a live show with an estimated end, while an encoder has not denied it.
+constexpr IntervalIndex open_end_count = 3;
 
 const StageName& get_stage() { return VirtualArchive::stage; }
 
@@ -172,7 +176,7 @@ TEST_F(StageHistoryTest, AnEstimatedStartTakesEffectAtTheFirstUnrecordedInterval
   broadcast_membership();
   record_for(3s);
   clock.advance_by(3s);
-  const Ranges expected_shows = {make_range(0, 7), make_range(12, 14)};
+  const Ranges expected_shows = {make_range(0, 7 + open_end_count), make_range(12, 14)};
   EXPECT_TRUE(*list_shows() == expected_shows);
   EXPECT_EQ(nodes[0].service->count_missing_intervals(stage), 0U);
 }
@@ -199,7 +203,7 @@ TEST_F(StageHistoryTest, TheWallTimeOfAnEstimatedStartSelectsAmongGaps) {
   broadcast_membership();
   record_for(3s);
   clock.advance_by(3s);
-  EXPECT_TRUE(*list_shows() == (Ranges{make_range(0, 7), make_range(12, 14)}));
+  EXPECT_TRUE(*list_shows() == (Ranges{make_range(0, 7 + open_end_count), make_range(12, 14)}));
 }
 
 TEST_F(StageHistoryTest, AWallClockThatIsAheadJoinsNoShows) {
@@ -214,7 +218,7 @@ TEST_F(StageHistoryTest, AWallClockThatIsAheadJoinsNoShows) {
   stop_archive();
   start_archive();
   clock.advance_by(3s);
-  EXPECT_TRUE(*list_shows() == (Ranges{make_range(0, 3), make_range(8, 13)}));
+  EXPECT_TRUE(*list_shows() == (Ranges{make_range(0, 3 + open_end_count), make_range(8, 13)}));
 }
 
 TEST(StageHistory, ASecondThatIsRecordedLongAfterTheEndIsNoNewShow) {
@@ -276,8 +280,8 @@ TEST(StageHistory, AnEstimatedChangeBeforeARestoredLiveSplitsNoShow) {
     const std::vector<ShowEvent> events = derive_show_events(stored);
     const StageRecord merged = merge_stage_records(stored, cached);
     const StageHistory history(get_stage(), {events.begin(), events.end()}, &merged);
-    const Ranges recorded_ranges = {make_range(1, 16)};
-    EXPECT_TRUE(history.derive_shows(recorded_ranges) == recorded_ranges);
+    EXPECT_TRUE(history.derive_shows({make_range(1, 16)}) ==
+                Ranges{make_range(1, 16 + open_end_count)});
   }
 }
 
@@ -286,6 +290,38 @@ TEST(StageHistory, AnExtrapolatedShowBoundarySplitsNoShow) {
   record_estimated_change(record, Rehearsal, ClusterTime(25s), 1, ClusterTime(45s));
   const Ranges recorded_ranges = {make_range(10, 19), make_range(40, 49)};
   EXPECT_TRUE(make_history(record).derive_shows(recorded_ranges) == recorded_ranges);
+}
+
+TEST(StageHistory, ADroppedEndBelongsToTheShowBeforeAnEstimatedStart) {
+  StageRecord record = make_record(Ended, {{10s, Live}});
+  record_estimated_change(record, Rehearsal, ClusterTime(15s), 1);
+  const Ranges recorded_ranges = {make_range(10, 19), make_range(40, 49)};
+  const Ranges losses =
+      make_history(record).list_hidden_losses(recorded_ranges, {make_range(20, 29)});
+  ASSERT_TRUE(losses == Ranges{make_range(20, 29)});
+  const StageHistory history(
+      get_stage(),
+      {{losses[0], ShowEvent::Kind::Dropped}, {make_range(30, 32), ShowEvent::Kind::Idle}},
+      &record);
+  EXPECT_TRUE(history.derive_shows(recorded_ranges) ==
+              (Ranges{make_range(10, 29), make_range(40, 49)}));
+  EXPECT_TRUE(history.list_hidden_losses(recorded_ranges, losses).empty());
+}
+
+TEST(StageHistory, AnEstimatedEndAfterAnExactHoldAddsNoGap) {
+  StageRecord record = make_record(Ended, {{10s, Live}, {15s, Hold}});
+  record_estimated_change(record, Ended, ClusterTime(16s), 1);
+  const Ranges recorded_ranges = {make_range(10, 19)};
+  EXPECT_TRUE(make_history(record).derive_shows(recorded_ranges) == recorded_ranges);
+}
+
+TEST(StageHistory, ASecondThatIsRecordedAfterAnEstimatedEndAddsNoGap) {
+  StageRecord record = make_record(Ended, {{10s, Live}});
+  record_estimated_change(record, Ended, ClusterTime(15s), Duration(30s).count());
+  const StageHistory history = make_history(record);
+  ASSERT_EQ(history.derive_shows({make_range(10, 19), make_range(40, 40)}).size(), 1U);
+  VOXCAST_EXPECT_FAILURE(
+      "T5-6", [&] { EXPECT_TRUE(history.remove_ended_intervals({make_range(30, 39)}).empty()); });
 }
 
 TEST(StageHistory, ADeletionCrossesNoEstimatedStart) {
@@ -302,7 +338,7 @@ TEST(StageHistory, AnEstimatedStartIsAfterAGapOfTheEarlierShow) {
   // Interval 20 was lost, and the nodes were stopped from interval 30 to 39.
   const std::vector<Show> shows = make_history(record).derive_shows(
       {make_range(10, 19), make_range(21, 29), make_range(40, 49)});
-  EXPECT_TRUE(shows == (Ranges{make_range(10, 29), make_range(40, 49)}));
+  EXPECT_TRUE(shows == (Ranges{make_range(10, 29 + open_end_count), make_range(40, 49)}));
 }
 
 TEST(StageHistory, AnEstimatedLiveDirectlyAfterTheEndTakesNoSecondOfTheEndedShow) {

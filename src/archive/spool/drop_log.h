@@ -15,6 +15,7 @@ class DropLog {
   void add_interval(const SegmentKey& key);
   // True for any range until the file has been read.
   bool overlaps_range(const IntervalRange& range) const;
+  const CoverageIndex& get_intervals() const { return intervals_; }
   // Writes the file if it is out of date. Call it again after a failure.
   void start_save();
   bool is_saving() const { return is_saving_; }

@@ -138,6 +138,14 @@ bool Spool::may_have_captured(const IntervalRange& range) const {
          entries_.upper_bound({range.stage, range.last_interval_index});
 }
 
+std::vector<IntervalRange> Spool::list_dropped_ranges() const {
+  CoverageIndex intervals = drop_log_.get_intervals();
+  // After a failed write, an interval is still in memory.
+  for (const auto& [key, entry] : entries_)
+    intervals.remove_range({key.stage, key.interval_index, key.interval_index});
+  return intervals.list_ranges();
+}
+
 SpoolStatus Spool::get_status() const {
   SpoolStatus status = status_;
   status.segment_count = entries_.size();
@@ -378,6 +386,8 @@ Task<Result<std::string>> Spool::serve_request(TimePoint now, HttpRequest reques
     co_return make_error(ErrorCode::PermissionDenied, request.target + " requires role archive");
   if (request.target == spool_routes::claim_segments)
     co_return serialize_fields(claim_segments(now));
+  if (request.target == spool_routes::list_dropped_ranges)
+    co_return serialize_fields(list_dropped_ranges());
   if (request.target == spool_routes::check_capture) {
     const Result<IntervalRange> range = parse_fields<IntervalRange>(request.body);
     VOXCAST_CO_RETURN_IF_ERROR(range);

@@ -77,6 +77,7 @@ class Spool : public MediaRecorder, public StateMachine {
   EntryMap::iterator drop_entry(EntryMap::iterator entry);
   void release_segment(TimePoint now, const SegmentKey& key);
   SpoolClaim claim_segments(TimePoint now);
+  std::vector<IntervalRange> list_dropped_ranges() const;
   bool may_have_captured(const IntervalRange& range) const;
   Task<Status> load_entries();
   Task<Status> recover_log(SegmentKey key);

@@ -25,6 +25,8 @@ inline constexpr const char* release_segment = "/spool/release";  // SegmentKey 
 inline constexpr const char* check_capture = "/spool/captured";
 // IntervalRange -> its IntervalRanges in which this process did not run the stage.
 inline constexpr const char* list_downtime = "/spool/downtime";
+// Nothing -> the IntervalRanges that the spool has dropped, in this run or an earlier one.
+inline constexpr const char* list_dropped_ranges = "/spool/dropped";
 
 }  // namespace spool_routes
 }  // namespace voxcast

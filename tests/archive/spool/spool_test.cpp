@@ -305,6 +305,38 @@ TEST_F(SpoolTest, DroppedSecondsStayAGapAfterARestart) {
   EXPECT_TRUE(*list_shows() == (std::vector<Show>{{stage, 0, 14}}));
 }
 
+TEST_F(SpoolTest, ADroppedStartOfAnInitialLiveStateIsAGap) {
+  for (Encoder* encoder : {&primary, &standby}) start_encoder(*encoder, {.max_duration = 10s});
+  stop_archive();
+  record_for(14s);
+  end_capture();
+  clock.advance_by(1s);
+  for (Encoder* encoder : {&primary, &standby}) start_encoder(*encoder);
+  start_archive();
+  clock.advance_by(15s);
+  EXPECT_TRUE(*list_shows() == (std::vector<Show>{{stage, 0, 14}}));
+  EXPECT_EQ(nodes[0].service->count_missing_intervals(stage), 5U);
+}
+
+TEST_F(SpoolTest, AnEstimatedEndIsAGapUntilTheEncodersReturn) {
+  record_for(5s);
+  stop_archive();
+  record_for(9s);
+  end_capture();
+  clock.advance_by(1s);
+  for (Encoder* encoder : {&primary, &standby}) stop_encoder(*encoder);
+  record_estimated_change(membership.stages[0], StageState::Ended, ClusterTime(1us), 1);
+  membership.stages[0].state_change_time = {};  // As in a node without the cluster time.
+  start_archive();
+  clock.advance_by(10s);
+  EXPECT_GT(nodes[0].service->count_missing_intervals(stage), 0U);
+
+  for (Encoder* encoder : {&primary, &standby}) start_encoder(*encoder);
+  clock.advance_by(15s);
+  EXPECT_TRUE(*list_shows() == (std::vector<Show>{{stage, 0, 14}}));
+  EXPECT_EQ(nodes[0].service->count_missing_intervals(stage), 0U);
+}
+
 TEST_F(SpoolTest, SecondsThatAFullDiskRefusedStayAGapAfterACrash) {
   primary.disk.is_full = standby.disk.is_full = true;
   membership.stages[0].state = StageState::Ended;
