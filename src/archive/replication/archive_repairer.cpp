@@ -71,6 +71,7 @@ Task<Status> ArchiveRepairer::sweep_archive(std::uint64_t epoch) {
     start_indexes_.clear();
     swept_intervals_ = {};
   }
+  for (const SegmentKey& key : store_.take_new_corrupt_keys()) request_sweep(key);
   for (auto& [key, count] : requested_sweep_counts_) {
     start_indexes_[key.stage] = std::min(start_indexes_[key.stage], key.interval_index);
     --count;
@@ -151,11 +152,13 @@ Task<Status> ArchiveRepairer::sweep_bucket(Pass& pass, SegmentKey bucket_key) {
     if (committer_.is_report_pending(entry.id.key)) tasks.push_back(finish_commit(entry.id.key));
     if (!is_holder) continue;
     const bool is_stored = co_await has_copy(*files, entry.id);
-    if (is_stored) continue;
+    if (is_stored && !store_.is_corrupt(entry.id)) continue;
     if (!copy_counts) copy_counts = co_await count_copies(bucket_key);
     const std::size_t copy_count = copy_counts->by_interval[index];
     if (copy_count == 0 && copy_counts->has_all_answers) {
       tasks.push_back(search_lost_segment(pass, entry.id));
+    } else if (is_stored) {
+      continue;  // The scrubber replaces the corrupt file, and reports the damage.
     } else if (copy_count <= pass.max_copy_count) {
       tasks.push_back(repair_segment(entry.id));
     } else {

@@ -131,7 +131,15 @@ Task<Result<std::vector<IntervalIndex>>> SegmentReplica::list_copies(SegmentKey 
   VOXCAST_CO_RETURN_IF_ERROR(bucket);
   std::vector<IntervalIndex> indexes;
   for (const auto& [index, files] : *bucket) {
-    if (files.has_commit_record && !files.segment_hashes.empty()) indexes.push_back(index);
+    if (!files.has_commit_record || files.segment_hashes.empty()) continue;
+    key.interval_index = index;
+    const auto is_corrupt = [&](std::uint64_t hash) { return store_.is_corrupt({key, hash}); };
+    if (std::ranges::any_of(files.segment_hashes, is_corrupt)) {
+      // The corrupt file may be another candidate.
+      const Result<SegmentRecord> record = co_await store_.read_commit_record(key);
+      if (!record || is_corrupt(record->hash)) continue;
+    }
+    indexes.push_back(index);
   }
   co_return indexes;
 }

@@ -37,7 +37,7 @@ class SegmentReplica {
   Task<Result<SegmentSummary>> fetch_summary(SegmentId id);
   // Succeeds if this node or a peer has a commit record of id, whatever the manifest says.
   Task<Status> confirm_commit(SegmentId id);
-  // Returns the committed intervals in the bucket of key.
+  // Returns the committed intervals in the bucket of key, except those known to be corrupt.
   Task<Result<std::vector<IntervalIndex>>> list_copies(SegmentKey key);
   // Returns the segments of the intact commit records in the bucket of key.
   Task<Result<std::vector<SegmentId>>> list_commits(SegmentKey key);

@@ -85,14 +85,19 @@ Task<Result<std::vector<std::string>>> SegmentStore::list_directory(std::string 
 }
 
 Task<Status> SegmentStore::write_segment(SegmentId id, SharedContents contents) {
-  return write_file(get_segment_path(id.key, id.hash), std::move(contents));
+  const Status status = co_await write_file(get_segment_path(id.key, id.hash), std::move(contents));
+  if (status) corrupt_files_.erase({id.key, id.hash});
+  co_return status;
 }
 
 Task<Result<SharedContents>> SegmentStore::read_segment(SegmentKey key, std::uint64_t hash) {
   const std::string path = get_segment_path(key, hash);
   Result<SharedContents> contents = co_await read_file(path);
-  if (contents && compute_archive_hash(**contents) != hash)
+  if (contents && compute_archive_hash(**contents) != hash) {
+    if (corrupt_files_.emplace(key, hash).second) new_corrupt_keys_.insert(key);
     co_return make_error(ErrorCode::Corrupt, path + " does not match its hash");
+  }
+  if (contents) corrupt_files_.erase({key, hash});
   co_return contents;
 }
 

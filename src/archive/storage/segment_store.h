@@ -1,6 +1,8 @@
 #pragma once
 
 #include <map>
+#include <set>
+#include <utility>
 
 #include "archive/disk.h"
 #include "archive/show.h"
@@ -44,6 +46,11 @@ class SegmentStore {
   // Lists the bucket that contains key.
   Task<Result<StoredBucket>> list_bucket(SegmentKey key);
 
+  // Whether the last read of the segment's file found other bytes, and no write has followed.
+  bool is_corrupt(const SegmentId& id) const { return corrupt_files_.contains({id.key, id.hash}); }
+  // Returns the intervals in which a read has found a new corrupt file since the previous call.
+  std::set<SegmentKey> take_new_corrupt_keys() { return std::exchange(new_corrupt_keys_, {}); }
+
   // The outcome of the last write.
   const Status& get_write_status() const { return write_status_; }
 
@@ -57,6 +64,8 @@ class SegmentStore {
 
   Disk& disk_;
   Status write_status_;
+  std::set<std::pair<SegmentKey, std::uint64_t>> corrupt_files_;  // With the hash in the name.
+  std::set<SegmentKey> new_corrupt_keys_;
   // Shared with the disk's callbacks, which may outlive this object.
   std::shared_ptr<std::size_t> pending_count_ = std::make_shared<std::size_t>(0);
 };

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <csignal>
+#include <utility>
 
 #include <fmt/format.h>
 
@@ -31,6 +32,10 @@ constexpr int max_commit_interval_count = 4;
 template <typename Outcome>
 Task<Outcome> await_completion(Completion<Outcome> completion) {
   co_return co_await completion;
+}
+
+Error make_cancellation_error() {
+  return make_error(ErrorCode::Unavailable, "interrupted by a signal");
 }
 
 ReplayRange make_range(const ReplaySelection& selection, const Show& show) {
@@ -141,6 +146,11 @@ std::vector<Result<std::string>> ArchiveReader::call_nodes(const std::vector<Nod
   return client_.run_task(gather_results(client_.get_timer(), std::move(calls), quorum));
 }
 
+bool ArchiveReader::may_retry(int attempt_count, TimePoint deadline) const {
+  return attempt_count < min_attempt_count || get_monotonic_time() < deadline ||
+         (should_retry_ && should_retry_());
+}
+
 template <typename Value, typename... Arguments>
 Result<Value> ArchiveReader::call_with_retries(auto method, const Arguments&... arguments) {
   const TimePoint deadline = get_monotonic_time() + retry_duration;
@@ -148,13 +158,11 @@ Result<Value> ArchiveReader::call_with_retries(auto method, const Arguments&... 
     Completion<Result<Value>> completion;
     (archive_.*method)(arguments..., completion.make_callback());
     Result<Value> result = client_.run_task(await_completion(completion));
-    if (is_canceled_) return make_error(ErrorCode::Unavailable, "interrupted by a signal");
+    if (is_canceled_) return make_cancellation_error();
     if (result || result.error().code != ErrorCode::Unavailable || nodes_.empty()) {
       return result;
     }
-    if (attempt_count >= min_attempt_count && get_monotonic_time() >= deadline &&
-        !(should_retry_ && should_retry_()))
-      return result;
+    if (!may_retry(attempt_count, deadline)) return result;
     client_.get_loop().run_for(poll_interval);
   }
 }
@@ -281,23 +289,43 @@ Result<Segment> ArchiveReader::read_segment(const SegmentId& id) {
   return call_with_retries<Segment>(&ArchiveClient::read_segment, id);
 }
 
-bool ArchiveReader::is_segment_lost(const SegmentKey& key) {
-  const auto lacks_copy = [&](const Result<std::string>& answer) {
+ArchiveReader::CopyState ArchiveReader::fetch_copy_state(const SegmentKey& key) {
+  std::size_t denial_count = 0;
+  for (const Result<std::string>& answer :
+       call_nodes(nodes_, {archive_routes::list_copies, serialize_fields(key)})) {
+    if (!answer && answer.error().code == ErrorCode::Unavailable) continue;
     const auto indexes = parse_fields<std::vector<IntervalIndex>>(answer);
-    return indexes && std::ranges::count(*indexes, key.interval_index) == 0;
-  };
-  return std::ranges::all_of(
-      call_nodes(nodes_, {archive_routes::list_copies, serialize_fields(key)}), lacks_copy);
+    if (!indexes || std::ranges::count(*indexes, key.interval_index) > 0)
+      return CopyState::MayBeReadable;
+    ++denial_count;
+  }
+  if (denial_count == nodes_.size()) return CopyState::Lost;
+  return denial_count >= archive_quorum_size && denial_count + 1 == nodes_.size()
+             ? CopyState::Unreachable
+             : CopyState::MayBeReadable;
+}
+
+bool ArchiveReader::is_segment_lost(const SegmentKey& key) {
+  return fetch_copy_state(key) == CopyState::Lost;
 }
 
 Result<std::optional<Segment>> ArchiveReader::find_segment(const SegmentId& id) {
-  Completion<Result<Segment>> completion;
-  archive_.read_segment(id, completion.make_callback());
-  Result<Segment> segment = client_.run_task(await_completion(completion));
-  if (!segment && !is_canceled_ && is_segment_lost(id.key)) return std::optional<Segment>();
-  if (!segment || is_canceled_) segment = read_segment(id);
-  VOXCAST_RETURN_IF_ERROR(segment);
-  return std::optional(std::move(*segment));
+  const bool has_waited = std::exchange(was_last_segment_unreachable_, false);
+  const TimePoint deadline = get_monotonic_time() + retry_duration;
+  for (int attempt_count = 1;; ++attempt_count) {
+    Completion<Result<Segment>> completion;
+    archive_.read_segment(id, completion.make_callback());
+    Result<Segment> segment = client_.run_task(await_completion(completion));
+    if (is_canceled_) return make_cancellation_error();
+    if (segment) return std::optional(std::move(*segment));
+    const CopyState state = fetch_copy_state(id.key);
+    const bool is_last_attempt = !may_retry(attempt_count, deadline);
+    was_last_segment_unreachable_ =
+        state == CopyState::Unreachable && (has_waited || get_monotonic_time() >= deadline);
+    if (state == CopyState::Lost || was_last_segment_unreachable_) return std::optional<Segment>();
+    if (segment.error().code != ErrorCode::Unavailable || is_last_attempt) return segment.error();
+    client_.get_loop().run_for(poll_interval);
+  }
 }
 
 std::optional<Segment> ArchiveReader::try_read_interval(const SegmentKey& key) {

@@ -61,7 +61,8 @@ class ArchiveReader {
   Result<Segment> read_segment(const SegmentId& id);
   // Whether every node answers that it has no copy, as after the restore of an incomplete backup.
   bool is_segment_lost(const SegmentKey& key);
-  // Like read_segment(), but returns nothing for a lost segment.
+  // Like read_segment(), but returns nothing for a lost segment. So it does if only one node may
+  // have a copy, and that node stays unreachable during the retries.
   Result<std::optional<Segment>> find_segment(const SegmentId& id);
   // Returns nothing if the interval is not reported or cannot be read.
   std::optional<Segment> try_read_interval(const SegmentKey& key);
@@ -86,6 +87,14 @@ class ArchiveReader {
                                               const HttpCall& call, Quorum quorum = {});
 
  private:
+  enum class CopyState {
+    MayBeReadable,
+    Unreachable,  // One node does not answer. All others, at least two, have no copy.
+    Lost,
+  };
+
+  CopyState fetch_copy_state(const SegmentKey& key);
+  bool may_retry(int attempt_count, TimePoint deadline) const;
   template <typename Value, typename... Arguments>
   Result<Value> call_with_retries(auto method, const Arguments&... arguments);
 
@@ -99,6 +108,8 @@ class ArchiveReader {
   ArchiveClient archive_;
   std::function<bool()> should_retry_;
   bool is_canceled_ = false;
+  // Consecutive segments in CopyState::Unreachable share one retry period.
+  bool was_last_segment_unreachable_ = false;
 };
 
 }  // namespace voxcast

@@ -13,27 +13,57 @@
 #include "cluster/control/membership_json.h"
 #include "codec/frame_decoder.h"
 #include "node/replay/gap_report.h"
+#include "runtime/clock.h"
 
 namespace voxcast {
 namespace {
 
 constexpr std::size_t batch_segment_count = 16;
+constexpr Duration node_exclusion_duration = 20s;
 
-// A silent node would otherwise cost a timeout for each segment.
-std::vector<NodeRecord> list_reachable_nodes(ArchiveReader& reader) {
-  const auto answers = reader.call_nodes(reader.get_nodes(), {"/status"});
-  std::vector<NodeRecord> nodes;
-  for (std::size_t index = 0; index < answers.size(); ++index) {
-    if (answers[index]) nodes.push_back(reader.get_nodes()[index]);
+// Excludes the nodes that are silent, or whose disk is, which would cost timeouts for each segment.
+class ResponsiveNodes {
+ public:
+  explicit ResponsiveNodes(ArchiveReader& reader) : reader_(reader) {}
+
+  std::vector<NodeRecord> list_nodes(const SegmentKey& key) {
+    if (nodes_.empty() || get_monotonic_time() >= next_probe_time_) {
+      nodes_ = reader_.get_nodes();
+      probe_nodes(reader_.get_nodes(), key);
+      next_probe_time_ = get_monotonic_time() + node_exclusion_duration;
+    }
+    return nodes_;
   }
-  return nodes;
-}
+
+  // Returns those of candidates that answer, and excludes the others.
+  std::vector<NodeRecord> probe_nodes(const std::vector<NodeRecord>& candidates,
+                                      const SegmentKey& key) {
+    const auto answers =
+        reader_.call_nodes(candidates, {archive_routes::list_copies, serialize_fields(key)});
+    std::vector<NodeRecord> responsive_nodes;
+    for (std::size_t index = 0; index < answers.size(); ++index) {
+      // A node of an earlier release answers PermissionDenied.
+      if (answers[index] || answers[index].error().code != ErrorCode::Unavailable) {
+        responsive_nodes.push_back(candidates[index]);
+      } else {
+        std::erase(nodes_, candidates[index]);
+      }
+    }
+    return responsive_nodes;
+  }
+
+ private:
+  ArchiveReader& reader_;
+  std::vector<NodeRecord> nodes_;
+  TimePoint next_probe_time_;
+};
 
 // Returns the intact copies. If a holder lacks one, asks the other nodes to repair theirs.
 std::vector<std::string> read_and_repair_copies(ArchiveReader& reader,
-                                                const std::vector<NodeRecord>& nodes,
+                                                ResponsiveNodes& responsive_nodes,
                                                 const SegmentId& id,
                                                 ArchiveVerification& verification) {
+  const std::vector<NodeRecord> nodes = responsive_nodes.list_nodes(id.key);
   auto answers = reader.call_nodes(nodes, {archive_routes::read_segment, serialize_fields(id),
                                            archive_routes::transfer_timeout});
   std::vector<std::string> copies;
@@ -47,6 +77,7 @@ std::vector<std::string> read_and_repair_copies(ArchiveReader& reader,
       failed_nodes.push_back(nodes[index]);
     }
   }
+  if (!failed_nodes.empty()) failed_nodes = responsive_nodes.probe_nodes(failed_nodes, id.key);
   if (holders_without_copy.empty()) return copies;
   ++verification.under_replicated_segment_count;
   const HttpCall repair{archive_routes::repair_segment, serialize_fields(id.key),
@@ -56,8 +87,8 @@ std::vector<std::string> read_and_repair_copies(ArchiveReader& reader,
   return copies;
 }
 
-Status verify_supplements(ArchiveReader& reader, const std::vector<NodeRecord>& nodes,
-                          const ReplayRange& range, ArchiveVerification& verification) {
+Status verify_supplements(ArchiveReader& reader, ResponsiveNodes& nodes, const ReplayRange& range,
+                          ArchiveVerification& verification) {
   const auto supplements = reader.list_supplements(range);
   VOXCAST_RETURN_IF_ERROR(supplements);
   for (const auto& [index, ids] : *supplements) {
@@ -110,7 +141,7 @@ void verify_batch(std::vector<FetchedSegment>& batch, std::vector<std::string>& 
 
 Result<ArchiveVerification> verify_archive(ArchiveReader& reader,
                                            const std::vector<ReplayRange>& ranges) {
-  const std::vector<NodeRecord> nodes = list_reachable_nodes(reader);
+  ResponsiveNodes nodes(reader);
   ArchiveVerification verification;
   std::vector<FetchedSegment> batch;
   const auto verify_segment = [&](MediaLossCounter& loss_counter, const SegmentId& id) -> Status {

@@ -3,6 +3,8 @@
 #include <csignal>
 #include <future>
 
+#include <fmt/core.h>
+
 #include "cluster/control/control_routes.h"
 #include "cluster/stage_record.h"
 #include "cluster/topology.h"
@@ -107,50 +109,122 @@ Status end_stage_with_retries(OperatorClient& client, const StageName& name) {
   return client.run_task(set_stage_state(client, name, StageState::Ended));
 }
 
+// A node that does not apply the stored state, such as a partitioned relay, is no failure.
+Status start_stage(OperatorClient& client, const StageName& name) {
+  Status status = client.run_task(set_stage_state(client, name, StageState::Live));
+  // After a Conflict, the state is that of another command.
+  if (status || status.error().code == ErrorCode::Conflict) return status;
+  const Result<Membership> membership = client.run_task(client.fetch_membership());
+  const StageRecord* stage = membership ? find_stage(*membership, name) : nullptr;
+  if (stage != nullptr && stage->state == StageState::Live) {
+    fmt::print(stderr, "warning: {}\n", status.error().message);
+    return {};
+  }
+  // The unconfirmed change may still take effect.
+  std::ignore = end_stage_with_retries(client, name);
+  return status;
+}
+
+Error make_off_air_error() {
+  return make_error(
+      ErrorCode::NotFound,
+      "the selected range was captured off air; --include-off-air broadcasts it anyway");
+}
+
+// The segments of a range that may have media to play. Only its creation needs etcd.
+struct Playlist {
+  StageHistory history;
+  std::vector<SegmentId> ids;
+};
+
+bool is_entirely_off_air(const StageHistory& history, IntervalIndex index) {
+  const ClusterTime start_time = get_interval_start(index);
+  const std::vector<StagePeriod> periods = history.list_exact_periods(start_time, start_time);
+  return !periods.empty() && periods[0].state != StageState::Live &&
+         periods[0].end_time >= start_time + segment_duration;
+}
+
+Result<Playlist> fetch_playlist(ArchiveReader& reader, const ReplayRange& range,
+                                bool includes_off_air) {
+  Result<StageHistory> history = reader.fetch_history(range.stage);
+  VOXCAST_RETURN_IF_ERROR(history);
+  Playlist playlist{std::move(*history)};
+  VOXCAST_RETURN_IF_ERROR(reader.visit_segments(range, [&](const SegmentId& id) {
+    if (includes_off_air || !is_entirely_off_air(playlist.history, id.key.interval_index))
+      playlist.ids.push_back(id);
+    return Status();
+  }));
+  return playlist;
+}
+
+// Returns nothing, after a warning, for a segment without a readable copy.
+Result<std::optional<Segment>> read_played_segment(ArchiveReader& reader,
+                                                   const StageHistory& history,
+                                                   const SegmentId& id) {
+  auto segment = reader.find_segment(id);
+  VOXCAST_RETURN_IF_ERROR(segment);
+  if (*segment) {
+    history.correct_off_air_times(**segment);
+  } else {
+    fmt::print(stderr, "warning: skipping interval {}: no reachable archive node has a copy\n",
+               id.key.interval_index);
+  }
+  return segment;
+}
+
+// Only the segments themselves show which seconds of a stage's initial state were off air.
+Result<ReplayRange> trim_off_air_start(OperatorClient& client, const ReplayRange& range) {
+  ArchiveReader reader(client);
+  const Result<Playlist> playlist = fetch_playlist(reader, range, /*includes_off_air=*/false);
+  VOXCAST_RETURN_IF_ERROR(playlist);
+  for (const SegmentId& id : playlist->ids) {
+    auto segment = read_played_segment(reader, playlist->history, id);
+    VOXCAST_RETURN_IF_ERROR(segment);
+    if (!*segment) continue;
+    if (!SegmentPlayer::is_skipped(**segment))
+      return ReplayRange{range.stage, get_interval_start(id.key.interval_index), range.end_time};
+  }
+  return make_off_air_error();
+}
+
 }  // namespace
 
 Status feed_player(OperatorClient& client, const ReplayRange& range, bool includes_off_air,
                    SegmentPlayer& player, const std::atomic<bool>& is_interrupted) {
   ArchiveReader reader(client);
   reader.set_retry_condition([&] { return !is_interrupted; });
-  const Result<StageHistory> history = reader.fetch_history(range.stage);
-  VOXCAST_RETURN_IF_ERROR(history);
-  // Only the listing needs etcd, so it precedes the show.
-  std::vector<SegmentId> ids;
-  VOXCAST_RETURN_IF_ERROR(reader.visit_segments(range, [&](const SegmentId& id) {
-    ids.push_back(id);
-    return Status();
-  }));
-  for (const SegmentId& id : ids) {
-    auto segment = reader.find_segment(id);
+  const Result<Playlist> playlist = fetch_playlist(reader, range, includes_off_air);
+  VOXCAST_RETURN_IF_ERROR(playlist);
+  for (const SegmentId& id : playlist->ids) {
+    auto segment = read_played_segment(reader, playlist->history, id);
     if (is_interrupted) return {};
     VOXCAST_RETURN_IF_ERROR(segment);
     if (!*segment) continue;
-    history->correct_off_air_times(**segment);
     if (includes_off_air) (*segment)->off_air_times.clear();
     if (!player.add_segment(std::move(**segment))) return {};
   }
   player.close_queue();
-  if (player.get_added_count() == 0) {
-    return make_error(
-        ErrorCode::NotFound,
-        "the selected range was captured off air; --include-off-air broadcasts it anyway");
-  }
+  if (player.get_added_count() == 0) return make_off_air_error();
   while (!is_interrupted && !player.is_finished()) client.get_loop().run_for(end_check_interval);
   return {};
 }
 
-StageRecord make_target_stage(const Membership& membership, const StageName& source_name,
-                              const StageName& target_name) {
-  if (const StageRecord* existing = find_stage(membership, target_name)) return *existing;
-  StageRecord stage{.name = target_name, .state = StageState::Ended};
-  if (const StageRecord* source = find_current_or_removed_stage(membership, source_name))
-    copy_stage_settings(*source, stage);
+StageRecord make_target_stage(const Membership& membership, const Membership& configured,
+                              const StageName& source_name, const StageName& target_name) {
+  const StageRecord* existing = find_stage(membership, target_name);
+  const StageRecord* settings = find_stage(configured, target_name);
+  if (existing != nullptr && settings != nullptr) return *existing;
+  if (settings == nullptr) settings = find_current_or_removed_stage(membership, source_name);
+  StageRecord stage = existing != nullptr ? *existing : StageRecord{target_name, StageState::Ended};
+  copy_stage_settings(settings != nullptr ? *settings : StageRecord(), stage);
   return stage;
 }
 
 Status rebroadcast_show(OperatorClient& client, const ReplayRange& range,
                         const RebroadcastOptions& options) {
+  const Result<ReplayRange> played_range =
+      options.includes_off_air ? range : trim_off_air_start(client, range);
+  VOXCAST_RETURN_IF_ERROR(played_range);
   const Result<Membership> membership = client.run_task(client.fetch_membership());
   VOXCAST_RETURN_IF_ERROR(membership);
   for (const NodeRecord& node : membership->nodes) {
@@ -168,19 +242,19 @@ Status rebroadcast_show(OperatorClient& client, const ReplayRange& range,
             "\" is in use by a running node; each concurrent broadcast needs its own --name");
   }
   const StageRecord* existing = find_stage(*membership, options.target_stage);
-  const StageRecord stage = make_target_stage(*membership, range.stage, options.target_stage);
+  const StageRecord stage = make_target_stage(
+      *membership, make_initial_membership(client.get_config()), range.stage, options.target_stage);
   VOXCAST_RETURN_IF_ERROR(client.run_task(apply_stage_settings(client, stage)));
   // A rebroadcast that was killed left its rig registered and its stage live.
   const bool was_interrupted =
       rig != nullptr && rig->stage == stage.name && stage.state == StageState::Live;
   const bool controls_state =
       existing == nullptr || existing->state == StageState::Ended || was_interrupted;
-  if (controls_state)
-    VOXCAST_RETURN_IF_ERROR(client.run_task(set_stage_state(client, stage.name, StageState::Live)));
+  if (controls_state) VOXCAST_RETURN_IF_ERROR(start_stage(client, stage.name));
 
   // Live time after the rig's last frame would be a gap in the recording of the target stage.
   bool must_end_stage = controls_state;
-  Status status = run_player_rig(client, range, options, stage.voxel_size_m, [&] {
+  Status status = run_player_rig(client, *played_range, options, stage.voxel_size_m, [&] {
     if (must_end_stage)
       must_end_stage = !client.run_task(set_stage_state(client, stage.name, StageState::Ended));
   });

@@ -21,10 +21,10 @@ struct RebroadcastOptions {
 Status rebroadcast_show(OperatorClient& client, const ReplayRange& range,
                         const RebroadcastOptions& options);
 
-// Returns the existing target stage, or a new one with the source's settings, even if it is
-// removed.
-StageRecord make_target_stage(const Membership& membership, const StageName& source_name,
-                              const StageName& target_name);
+// Returns the target stage with the settings of the source, even if that is removed. A target that
+// configured lists keeps its own settings. A new target is ended.
+StageRecord make_target_stage(const Membership& membership, const Membership& configured,
+                              const StageName& source_name, const StageName& target_name);
 
 // Returns once player has played the range, or is_interrupted is set.
 Status feed_player(OperatorClient& client, const ReplayRange& range, bool includes_off_air,

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <utility>
 
+#include "archive/archive_routes.h"
 #include "codec/frame_decoder.h"
 #include "rig/sources/point_cloud_image.h"
 
@@ -10,7 +11,8 @@ namespace voxcast {
 namespace {
 
 // Also the number of decoding threads. A decoded second of 300,000 points takes up to 100 MB.
-constexpr std::size_t queue_capacity = 4;
+// The queue outlasts a read from a silent archive node.
+constexpr std::size_t queue_capacity = archive_routes::transfer_timeout / segment_duration + 1;
 // Lets the encoders subscribe before the first frame.
 constexpr IntervalIndex lead_interval_count = 2;
 // Recorded and new frame times may differ by rounding and jitter.
@@ -21,14 +23,16 @@ constexpr Duration frame_time_tolerance = 4ms;
 SegmentPlayer::SegmentPlayer(double voxel_size_m)
     : voxel_size_m_(voxel_size_m), image_(make_point_cloud_image({}, voxel_size_m)) {}
 
-bool SegmentPlayer::add_segment(Segment segment) {
+bool SegmentPlayer::is_skipped(const Segment& segment) {
   const auto is_off_air = [&](ClusterTime time) { return segment.is_off_air(time); };
-  const bool is_skipped =
-      std::ranges::all_of(segment.frames, is_off_air, get_capture_time) &&
-      std::ranges::all_of(segment.audio_packets, is_off_air, &AudioPacket::capture_time);
+  return std::ranges::all_of(segment.frames, is_off_air, get_capture_time) &&
+         std::ranges::all_of(segment.audio_packets, is_off_air, &AudioPacket::capture_time);
+}
+
+bool SegmentPlayer::add_segment(Segment segment) {
   std::unique_lock lock(mutex_);
   queue_has_space_.wait(lock, [this] { return is_closed_ || queue_.size() < queue_capacity; });
-  if (!is_closed_ && !is_skipped) {
+  if (!is_closed_ && !is_skipped(segment)) {
     queue_.push_back(
         std::async(std::launch::async, decode_segment, std::move(segment), voxel_size_m_));
     ++added_count_;

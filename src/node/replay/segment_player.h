@@ -20,6 +20,9 @@ class SegmentPlayer : public ImageSource, public AudioSource {
  public:
   explicit SegmentPlayer(double voxel_size_m);
 
+  // True if all media of segment is off air, so that add_segment() omits it.
+  static bool is_skipped(const Segment& segment);
+
   // Blocks while a few seconds are queued. Returns false once close_queue() was called.
   bool add_segment(Segment segment);
   void close_queue();

@@ -34,6 +34,7 @@ class ArchiveReaderTest : public testing::Test, protected VirtualArchive {
     config_.nodes = {{.name = "control", .role = Role::Control, .listen = {"127.0.0.1", 0}}};
     for (const char* name : {"a", "b", "c", "d"})
       config_.nodes.push_back({.name = name, .role = Role::Archive, .listen = {"127.0.0.1", 0}});
+    config_.nodes.push_back({.name = "relay", .role = Role::Relay, .listen = {"127.0.0.1", 0}});
     ASSERT_TRUE(issue_missing_credentials(config_));
     config_.nodes.resize(1);
     start_server("control", Role::Control,
@@ -46,13 +47,21 @@ class ArchiveReaderTest : public testing::Test, protected VirtualArchive {
 
   void start_archive_server(const NodeName& name) {
     start_server(name, Role::Archive, [this, name](const HttpRequest& request) -> HttpResponse {
-      if (!servers.contains(name)) return {.status = 503};
+      ++request_counts[name];
       if (request.target == archive_routes::read_segment) handle_segment_read();
+      if (!servers.contains(name)) return {.status = 503};
       if (request.target == "/status")
         return {.body = R"({"is_ready": true, "is_caught_up": true, "stages": []})"};
       return *clock.wait_for_callback<Result<HttpResponse>>([&](auto callback) {
         operator_client.send_request({name}, Role::Archive, request, 1min, callback);
       });
+    });
+  }
+
+  void add_relay_without_stages() {
+    membership.nodes.push_back({.name = "relay", .role = Role::Relay});
+    start_server("relay", Role::Relay, [](const HttpRequest&) {
+      return HttpResponse{.body = R"({"is_ready": true, "is_overloaded": false, "stages": []})"};
     });
   }
 
@@ -99,6 +108,32 @@ class ArchiveReaderTest : public testing::Test, protected VirtualArchive {
     });
   }
 
+  static void mark_all_off_air(Segment& segment) {
+    segment.off_air_times.clear();
+    for (const AudioPacket& packet : segment.audio_packets)
+      segment.off_air_times.push_back(packet.capture_time);
+  }
+
+  // Returns the number of segments that feed_player() reads to queue segment_count of them.
+  int count_reads_while_playing(std::size_t segment_count) {
+    int read_count = 0;
+    handle_segment_read = [&] { ++read_count; };
+    SegmentPlayer player(0.004);
+    std::atomic<bool> is_interrupted = false;
+    client_->get_loop().start_timer(20s, [&](TimePoint) { is_interrupted = true; });
+    client_->get_loop().start_periodic_timer(1ms, [&](TimePoint) {
+      if (player.get_added_count() == segment_count) is_interrupted = true;
+    });
+    EXPECT_TRUE(feed_player(*client_, {stage}, false, player, is_interrupted));
+    EXPECT_EQ(player.get_added_count(), segment_count);
+    return read_count;
+  }
+
+  // Gives the stage commands of a rebroadcast. Its rig has no certificate, and fails at its start.
+  Status rebroadcast_without_rig() {
+    return rebroadcast_show(*client_, {stage}, {.target_stage = "target", .rig_name = "absent"});
+  }
+
   OperatorClient& get_client() { return *client_; }
   ArchiveReader make_reader() { return ArchiveReader(*client_); }
 
@@ -120,6 +155,7 @@ class ArchiveReaderTest : public testing::Test, protected VirtualArchive {
   StagingDirectory directory{std::filesystem::temp_directory_path()};
   std::map<NodeName, Address> addresses;
   std::function<void()> handle_segment_read = [] {};
+  std::map<NodeName, int> request_counts;
   NodeName silent_node_name;
   std::vector<std::pair<std::string, HttpResponder>> unanswered_requests;
 
@@ -137,7 +173,20 @@ class ArchiveReaderTest : public testing::Test, protected VirtualArchive {
         });
   }
 
+  // Only the last stage can be changed.
+  void apply_stage_command(const HttpRequest& request) {
+    if (request.target == control_routes::put_stage_settings)
+      copy_stage_settings(*parse_membership_json<StageRecord>(request.body),
+                          membership.stages.back());
+    if (request.target != control_routes::put_stage) return;
+    const StageRecord record = parse_membership_json<StageStateRequest>(request.body)->stage;
+    if (membership.stages.back().name != record.name) membership.stages.emplace_back();
+    membership.stages.back() = record;
+  }
+
   HttpResponse serve_membership(const HttpRequest& request) {
+    if (request.target == "/status") return {.body = R"({"is_ready": true})"};
+    apply_stage_command(request);
     if (request.target != control_routes::poll_membership)
       return {.body = gateway_routes::serialize_body(OutboundNodeList())};
     MembershipSnapshot snapshot{.membership = membership};
@@ -489,9 +538,8 @@ TEST_F(ArchiveReaderTest, SlowDeletionFailsUnlessTwoDisksStoreIt) {
 
 // The seconds are off air, so the player takes them without playing them in real time.
 TEST_F(ArchiveReaderTest, ARebroadcastReadsEveryBucketAfterEtcdHasFailed) {
-  record_state_change(membership.stages[0], StageState::Hold, ClusterTime(1s));
   clock.advance_by(62s);
-  record_seconds(4);
+  for (int index = 0; index < 4; ++index) record_second(10, mark_all_off_air);
   int read_count = 0;
   handle_segment_read = [&] {
     ++read_count;
@@ -506,10 +554,106 @@ TEST_F(ArchiveReaderTest, ARebroadcastReadsEveryBucketAfterEtcdHasFailed) {
   EXPECT_THAT(status.error().message, HasSubstr("off air"));
 }
 
+TEST_F(ArchiveReaderTest, ARebroadcastReadsOnlySecondsWithOnAirTime) {
+  record_seconds(7);
+  record_state_change(membership.stages[0], StageState::Hold, ClusterTime(1050ms));
+  record_state_change(membership.stages[0], StageState::Live, ClusterTime(6500ms));
+  EXPECT_EQ(count_reads_while_playing(3), 3);
+}
+
+TEST_F(ArchiveReaderTest, ARebroadcastDoesNotReadAHoldWithoutAHistoryWhilePlaying) {
+  record_second();
+  for (int index = 0; index < 4; ++index) record_second(10, mark_all_off_air);
+  record_second();
+  const int read_count = count_reads_while_playing(2);
+  VOXCAST_EXPECT_FAILURE("T21-3", [&] { EXPECT_EQ(read_count, 2); });
+}
+
+TEST_F(ArchiveReaderTest, ARebroadcastReadsAnInitialRehearsalBeforeItChangesTheStage) {
+  record_second(10, mark_all_off_air);
+  EXPECT_THAT(rebroadcast_without_rig().error().message, HasSubstr("off air"));
+  EXPECT_EQ(membership.stages.size(), 1U);
+}
+
+TEST_F(ArchiveReaderTest, ARebroadcastReplacesTheSettingsOfAnEarlierOne) {
+  record_second();
+  for (const double frame_rate_hz : {15, 60}) {
+    membership.stages[0].frame_rate_hz = frame_rate_hz;
+    EXPECT_THAT(rebroadcast_without_rig().error().message, HasSubstr("absent"));
+    EXPECT_EQ(membership.stages.at(1).frame_rate_hz, frame_rate_hz);
+  }
+}
+
+TEST_F(ArchiveReaderTest, SlowRebroadcastStartsAndEndsItsStageDespiteAPartitionedRelay) {
+  record_second();
+  add_relay_without_stages();
+  EXPECT_THAT(rebroadcast_without_rig().error().message, HasSubstr("absent"));
+  EXPECT_EQ(membership.stages.at(1).state, StageState::Ended);
+}
+
+TEST_F(ArchiveReaderTest, ASecondWithOnlyDamagedCopiesIsLost) {
+  record_seconds(2);
+  clock.advance_by(200s);  // The periodic sweep no longer covers the first bucket.
+  record_second();
+  clock.advance_by(10s);
+  for (Node& node : nodes) {
+    for (auto& [path, contents] : node.disk.files) {
+      if (path.ends_with(".vxs") && path.find(format_interval_index(1) + ".") != std::string::npos)
+        contents = std::make_shared<std::string>("damaged");
+    }
+  }
+  const auto summary = export_show("show.vxc", true, {.duration_s = 2});
+  ASSERT_TRUE(summary) << summary.error().message;
+  EXPECT_TRUE(summary->gaps == (Ranges{{stage, 1, 1}}));
+  clock.advance_by(20s);
+  for (const Node& node : nodes) {
+    EXPECT_EQ(node.service->get_status().repair.lost_count, 1U);
+    EXPECT_TRUE(node.service->get_status().repair.is_caught_up);
+  }
+}
+
+TEST_F(ArchiveReaderTest, SlowExportSkipsSecondsThatOnlyAStoppedNodeMayHave) {
+  record_seconds(4);
+  for (const int index : {0, 1}) {
+    remove_segment_files(nodes[index], 1);
+    remove_segment_files(nodes[index], 2);
+  }
+  servers.erase("c");
+  const auto summary = export_show("show.vxc", true);
+  ASSERT_TRUE(summary) << summary.error().message;
+  EXPECT_TRUE(summary->gaps == (Ranges{{stage, 1, 2}}));
+}
+
+TEST_F(ArchiveReaderTest, AnExportWaitsForTheRestartOfTheOnlyNodeWithACopy) {
+  record_seconds(3);
+  for (const int index : {0, 1}) remove_segment_files(nodes[index], 1);
+  auto server = servers.extract("c");
+  get_client().get_loop().start_timer(500ms, [&](TimePoint) { servers.insert(std::move(server)); });
+  EXPECT_EQ(export_show("show.vxc", true)->frame_count, 30U);
+}
+
+// Each request to a silent node would cost a timeout.
+TEST_F(ArchiveReaderTest, VerifyStopsReadingFromANodeThatFails) {
+  record_seconds(8);
+  handle_segment_read = [&] {
+    if (servers.erase("c") > 0) request_counts["c"] = 0;
+  };
+  EXPECT_TRUE(verify_shows()->failures.empty());
+  EXPECT_LE(request_counts["c"], 3);  // A segment, a probe and a record.
+}
+
 TEST(Rebroadcast, TakesTheSettingsOfARemovedStage) {
   Membership membership;
   membership.removed_stages = {{.name = "main", .frame_rate_hz = 60}};
-  EXPECT_EQ(make_target_stage(membership, "main", "encore").frame_rate_hz, 60);
+  EXPECT_EQ(make_target_stage(membership, {}, "main", "encore").frame_rate_hz, 60);
+}
+
+TEST(Rebroadcast, KeepsTheSettingsOfAConfiguredStage) {
+  const Membership configured{.stages = {{.name = "encore", .frame_rate_hz = 15}}};
+  Membership membership{.stages = {{.name = "main", .frame_rate_hz = 60}}};
+  EXPECT_EQ(make_target_stage(membership, configured, "main", "encore").frame_rate_hz, 15);
+  membership.stages.insert(membership.stages.begin(), {.name = "encore", .frame_rate_hz = 20});
+  EXPECT_EQ(make_target_stage(membership, configured, "main", "encore").frame_rate_hz, 20);
 }
 
 TEST_F(ArchiveReaderTest, DeletesAShowWithOneFullDisk) {

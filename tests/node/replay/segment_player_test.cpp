@@ -6,6 +6,7 @@
 
 #include <gtest/gtest.h>
 
+#include "archive/archive_routes.h"
 #include "audio/opus_codec.h"
 #include "codec/frame_decoder.h"
 #include "codec/frame_encoder.h"
@@ -54,6 +55,17 @@ TEST(SegmentPlayer, PlaysASecondWithSoundButNoFrame) {
   SegmentPlayer player(0.004);
   ASSERT_TRUE(player.add_segment(segment));
   EXPECT_EQ(player.get_added_count(), 1U);
+}
+
+TEST(SegmentPlayer, QueuesMoreThanTheTimeoutOfARead) {
+  const Segment segment{.audio_packets = {AudioPacket()}};
+  SegmentPlayer player(0.004);
+  auto feeder = std::async(std::launch::async, [&] {
+    for (Duration queued{}; queued <= archive_routes::transfer_timeout; queued += segment_duration)
+      player.add_segment(segment);
+  });
+  EXPECT_EQ(feeder.wait_for(20s), std::future_status::ready);
+  player.close_queue();
 }
 
 // The rig's thread also sends the audio, which viewers conceal if a decode delays it.
