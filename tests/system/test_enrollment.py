@@ -109,6 +109,29 @@ def test_relay_enrolls_again_after_its_certificate_has_expired(cluster, tmp_path
     relay.terminate()
 
 
+def test_relay_restarts_without_control_nodes_and_applies_their_late_answer(cluster, tmp_path):
+    arguments = make_join_arguments(cluster, tmp_path, 7606, cluster.run_command("node", "token").stdout)
+    relay = cluster.start_command(*arguments)
+    wait_until_registered(cluster, relay)
+    relay.kill()
+    relay.wait()
+    cluster.run_command("init", "--directory", tmp_path / "other", "--host", cluster.host)
+    (tmp_path / "other/credentials/ticket.pub").replace(tmp_path / "relay/credentials/ticket.pub")
+    process_id = cluster.get_process_id("control-1")
+    try:
+        os.kill(process_id, signal.SIGSTOP)
+        # Each silent --join address has a timeout of 2 s.
+        relay = cluster.start_command(*arguments, *arguments[1:3] * 9)
+        wait_until(lambda: fetch_relay_status(cluster, 7606).get("is_ready"), 10)
+    finally:
+        os.kill(process_id, signal.SIGCONT)
+    wait_until(lambda: (tmp_path / "relay/credentials/ticket.pub").read_text() == (cluster.credentials / "ticket.pub").read_text())
+    watch = ["watch", "--relay", f"{cluster.host}:7606", "--duration", "3"]
+    wait_until(lambda: cluster.run_command(*watch, check=False).returncode == 0, 20)
+    relay.send_signal(signal.SIGINT)
+    assert relay.wait(30) == 0
+
+
 def test_enrolled_relay_publishes_its_own_web_url_and_its_load(cluster, tmp_path):
     token = cluster.run_command("node", "token", "--region", "asia").stdout
     web_options = ["--web-listen", f"{cluster.host}:7613", "--web-url", "https://{ip}.relays.test"]

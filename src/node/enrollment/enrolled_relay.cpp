@@ -1,6 +1,7 @@
 #include "node/enrollment/enrolled_relay.h"
 
 #include <algorithm>
+#include <future>
 #include <random>
 
 #include <spdlog/spdlog.h>
@@ -26,6 +27,8 @@ namespace {
 
 constexpr Duration enrollment_retry_interval = 1s;
 constexpr Duration renewal_check_interval = 2s;
+// A relay with a valid certificate waits this long for current settings before it serves viewers.
+constexpr Duration settings_timeout = 300ms;
 
 // Returns the source IP address of the route to the first of destinations that has one.
 Result<std::string> find_source_host(const std::vector<Address>& destinations, bool is_ipv6) {
@@ -92,18 +95,26 @@ class RelayEnrollment {
   }
 
   // Waits for a control node only if the relay has no valid certificate.
-  Status enroll_relay() {
+  Status start_enrollment() {
     const Result<Credentials> stored = load_node_credentials(layout_, {Role::Relay, name_});
-    while (true) {
-      Status status = stored ? enroll_once(*stored) : stored.error();
-      // After a replacement of the CA, only the token is accepted.
-      if (!status && (!stored || stored->ca_certificate_pem != token_.ca_certificate_pem))
-        status = enroll_once({token_.ca_certificate_pem});
-      if (status || (!stored && status.error().code != ErrorCode::Unavailable)) return status;
-      spdlog::warn("cannot enroll: {}", status.error().message);
-      if (stored) return {};
-      EventLoop().run_for(enrollment_retry_interval);
+    initial_settings_ = read_settings();
+    enrollment_ = std::async(std::launch::async, [this, stored] { return enroll_relay(stored); });
+    if (stored && enrollment_.wait_for(settings_timeout) == std::future_status::timeout) return {};
+    return enrollment_.get();
+  }
+
+  // Stops the process's loop and sets needs_restart if the enrollment ends with other settings.
+  Task<Status> maintain_credentials(NodeProcess& process, TaskTimer& timer, bool& needs_restart) {
+    if (enrollment_.valid()) {
+      while (enrollment_.wait_for(0s) == std::future_status::timeout)
+        co_await timer.sleep_for(settings_timeout);
+      enrollment_ = {};
+      needs_restart = read_settings() != initial_settings_;
     }
+    if (!needs_restart) co_return co_await renew_periodically(process, timer);
+    spdlog::info("restarting with the settings of the control nodes");
+    process.get_loop().stop();
+    co_return Status();
   }
 
   // Never ends. The wall clock may step, so it is polled.
@@ -167,6 +178,28 @@ class RelayEnrollment {
  private:
   static constexpr int max_thread_count = 64;
 
+  Status enroll_relay(const Result<Credentials>& stored) const {
+    while (true) {
+      Status status = stored ? enroll_once(*stored) : stored.error();
+      // After a replacement of the CA, only the token is accepted.
+      if (!status && (!stored || stored->ca_certificate_pem != token_.ca_certificate_pem))
+        status = enroll_once({token_.ca_certificate_pem});
+      if (status || (!stored && status.error().code != ErrorCode::Unavailable)) return status;
+      spdlog::warn("cannot enroll: {}", status.error().message);
+      if (stored) return {};
+      EventLoop().run_for(enrollment_retry_interval);
+    }
+  }
+
+  std::string read_settings() const {
+    std::string settings;
+    for (const auto& path : {layout_.path, paths_.get_ca_certificate(),
+                             paths_.get_ticket_public_key(), paths_.get_resume_key()}) {
+      if (const Result<std::string> text = read_text_file(path)) settings += *text;
+    }
+    return settings;
+  }
+
   Status enroll_once(const Credentials& credentials) const {
     EventLoop loop;
     const auto network = Network::create(loop, {credentials});
@@ -227,10 +260,12 @@ class RelayEnrollment {
   JoinToken token_;
   std::string private_key_pem_;
   NodeName name_;
+  std::string initial_settings_;
+  std::future<Status> enrollment_;
   WorkerPool file_writer_{1};  // A stalled disk must not stall the show.
 };
 
-Status run_relay(RelayEnrollment& enrollment) {
+Status run_relay(RelayEnrollment& enrollment, bool& needs_restart) {
   const Result<ClusterConfig> config = enrollment.make_config();
   VOXCAST_RETURN_IF_ERROR(config);
   const auto process = NodeProcess::create(*config, enrollment.get_name(), Role::Relay);
@@ -241,7 +276,7 @@ Status run_relay(RelayEnrollment& enrollment) {
 
   TaskTimer timer;
   TaskGroup tasks;
-  tasks.start_task(enrollment.renew_periodically(**process, timer));
+  tasks.start_task(enrollment.maintain_credentials(**process, timer, needs_restart));
   loop.add_state_machine(timer);
   const Status status = run_relay_role(host);
   loop.remove_state_machine(timer);
@@ -255,8 +290,10 @@ Status run_enrolled_relay(const EnrolledRelayOptions& options) {
   RelayEnrollment enrollment(options);
   VOXCAST_RETURN_IF_ERROR(enrollment.load_identity());
   start_structured_log(enrollment.get_name());
-  VOXCAST_RETURN_IF_ERROR(enrollment.enroll_relay());
-  return run_relay(enrollment);
+  VOXCAST_RETURN_IF_ERROR(enrollment.start_enrollment());
+  for (bool needs_start = true; std::exchange(needs_start, false);)
+    VOXCAST_RETURN_IF_ERROR(run_relay(enrollment, needs_start));
+  return {};
 }
 
 }  // namespace voxcast
