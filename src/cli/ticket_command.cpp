@@ -1,9 +1,10 @@
 #include <fmt/format.h>
-#include <boost/algorithm/string/trim.hpp>
+#include <boost/algorithm/string.hpp>
 
 #include "cli/cluster_options.h"
 #include "cluster/control/membership_json.h"
 #include "config/config_file.h"
+#include "formats/text_lines.h"
 #include "node/operator/ticket_control.h"
 #include "node/provisioning.h"
 #include "security/tickets.h"
@@ -40,11 +41,29 @@ Status check_id_is_no_path(const std::string& id) {
                                 quote_text(id)));
 }
 
+// An argument may be the text of a file. One without a line gives an empty, invalid id.
+std::vector<std::string> split_into_lines(const std::vector<std::string>& arguments) {
+  const auto is_line_break = boost::is_any_of("\r\n");
+  std::vector<std::string> result, lines;
+  for (const std::string& argument : arguments) {
+    std::string text(remove_byte_order_mark(argument));
+    boost::trim_if(text, is_line_break);
+    boost::split(lines, text, is_line_break, boost::token_compress_on);
+    result.insert(result.end(), lines.begin(), lines.end());
+  }
+  return result;
+}
+
 Status run_revocation(const TicketOptions& options) {
-  std::vector<std::string> ids = options.revoked_tickets;
+  std::vector<std::string> ids = split_into_lines(options.revoked_tickets);
   for (std::string& id : ids) {
-    boost::trim_right_if(id, boost::is_any_of("\r\n"));  // From a file with CRLF line endings.
     VOXCAST_RETURN_IF_ERROR(check_id_is_no_path(id));
+    if (id != boost::trim_copy(id) && !read_ticket_id(id)) {
+      return make_error(
+          ErrorCode::InvalidInput,
+          fmt::format("entry {} starts or ends with a space; remove it, or pass the whole ticket",
+                      &id - ids.data() + 1));
+    }
     id = read_ticket_id(id).value_or(id);
   }
   const auto client = OperatorClient::create(options.config_path);
