@@ -9,6 +9,10 @@
 #include <timeapi.h>
 #endif
 
+#ifdef __GLIBC__
+#include <resolv.h>
+#endif
+
 namespace voxcast {
 
 void PreciseTimerScope::request_precision([[maybe_unused]] bool is_required) {
@@ -30,6 +34,17 @@ bool start_detached_thread(std::function<void()> job) {
   } catch (const std::system_error&) {
     return false;
   }
+}
+
+std::chrono::seconds exchange_name_server_timeout(std::chrono::seconds timeout) {
+#ifdef __GLIBC__
+  if ((_res.options & RES_INIT) != 0 || res_init() == 0) {
+    const std::chrono::seconds previous_timeout(_res.retrans);
+    _res.retrans = static_cast<int>(timeout.count());
+    return previous_timeout;
+  }
+#endif
+  return timeout;
 }
 
 }  // namespace voxcast

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <chrono>
 #include <functional>
 
 // What the threads of a viewer need from the operating system, beyond the standard library.
@@ -20,5 +21,9 @@ class PreciseTimerScope {
 // Runs job on a thread that nothing joins, and returns false if none can be started. The library
 // that holds this code is never unloaded afterwards; on ELF platforms, "-z nodelete" ensures that.
 bool start_detached_thread(std::function<void()> job);
+
+// Sets how long this thread's lookups wait for each name server, and returns the earlier value.
+// Only glibc has that setting; elsewhere, this returns timeout.
+std::chrono::seconds exchange_name_server_timeout(std::chrono::seconds timeout);
 
 }  // namespace voxcast

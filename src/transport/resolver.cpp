@@ -38,6 +38,15 @@ ResolvedAddresses query_system_resolver(const std::string& host) {
   }
 }
 
+// By default, a silent name server delays each lookup by 5 s, which exceeds the callers' timeouts.
+// The second query is for servers that are slow.
+ResolvedAddresses query_with_fast_failover(const std::string& host) {
+  const std::chrono::seconds configured_timeout = exchange_name_server_timeout(1s);
+  ResolvedAddresses addresses = query_system_resolver(host);
+  exchange_name_server_timeout(configured_timeout);
+  return addresses || configured_timeout <= 1s ? addresses : query_system_resolver(host);
+}
+
 class CachingResolver final : public Resolver {
  public:
   CachingResolver(EventLoop& loop, LookupFunction look_up_host)
@@ -169,7 +178,7 @@ std::unique_ptr<Resolver> Resolver::create(EventLoop& loop, LookupFunction look_
 
 void resolve_address(EventLoop& loop, const Address& address, Resolver::Callback callback) {
   auto& resolver = asio::use_service<LoopResolver>(loop.get_io_context()).resolver;
-  if (!resolver) resolver = Resolver::create(loop, query_system_resolver);
+  if (!resolver) resolver = Resolver::create(loop, query_with_fast_failover);
   resolver->resolve_address(get_monotonic_time(), address, std::move(callback));
 }
 
