@@ -28,13 +28,22 @@ export async function fetchPreview(stageName: string): Promise<Blob> {
   return (await callServer("/api/preview", stageName, READ_TIMEOUT_MS)).blob();
 }
 
-/** The server refuses the request if the stage has changed since `expectedChangeTime`. */
+/**
+ * The server refuses the request if the stage has changed since `expectedChangeTime`; with
+ * `allowsSameShow`, only if it has changed after an end since then.
+ */
 export async function setStageState(
   name: string,
   state: string,
-  expectedChangeTime?: number,
+  expectedChangeTime: number,
+  allowsSameShow: boolean,
 ): Promise<void> {
-  const body = JSON.stringify({ name, state, expected_change_time: expectedChangeTime });
+  const body = JSON.stringify({
+    name,
+    state,
+    expected_change_time: expectedChangeTime,
+    allows_same_show: allowsSameShow,
+  });
   await callServer("/api/stage", body, CHANGE_TIMEOUT_MS);
 }
 

@@ -67,11 +67,7 @@ export class StageControls {
     const clickTime = new Date().toLocaleTimeString();
     this.showResult("Waiting for the nodes…");
     try {
-      await setStageState(
-        this.stageName,
-        state,
-        followsOwnClick && state !== "live" ? undefined : changeTime,
-      );
+      await setStageState(this.stageName, state, changeTime, followsOwnClick && state !== "live");
       if (clickNumber !== this.clickCount) return;
       // The server's status can be seconds older than its answer.
       this.isResultOutdated = (stage) =>

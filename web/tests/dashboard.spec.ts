@@ -91,6 +91,24 @@ for (const [label, state] of Object.entries({ Hold: "hold", End: "ended" })) {
   });
 }
 
+test("refuses a repeated End that arrives during the next show", async ({ page }) => {
+  cluster.runCommand("stage", "live", STAGE_NAME);
+  const routes: Route[] = [];
+  await page.route("**/api/stage", (route) => routes.push(route));
+  await page.goto(cluster.getUrl("Dashboard").href);
+  await expect(page.getByText("live", { exact: true })).toBeVisible();
+  await freezeStatus(page);
+  await page.waitForResponse("**/api/status");
+  page.on("dialog", (dialog) => dialog.accept());
+  for (const name of ["End", "End"]) await page.getByRole("button", { name }).click();
+  await expect.poll(() => routes.length).toBe(2);
+  for (const state of ["ended", "live"]) cluster.runCommand("stage", state, STAGE_NAME);
+  await routes[1]?.continue();
+  await expect(page.locator("output")).toContainText("another command has changed");
+  expect(cluster.runCommand("stage", "list")).toMatch(/^live/);
+  await page.unrouteAll({ behavior: "ignoreErrors" });
+});
+
 test("keeps a click's failure although an earlier click then succeeds", async ({ page }) => {
   cluster.runCommand("stage", "live", STAGE_NAME);
   const routes: Route[] = [];

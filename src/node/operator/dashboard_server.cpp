@@ -125,14 +125,17 @@ Task<Result<std::string>> DashboardServer::produce_metrics(std::string /*body*/)
 
 Task<Result<std::string>> DashboardServer::change_stage_state(std::string body) {
   const auto change = convert_json(body, [](const nlohmann::json& json) {
-    std::optional<ClusterTime> time;
-    if (json.contains("expected_change_time"))
-      time = json["expected_change_time"].get<ClusterTime>();
-    return std::tuple(json.at("name").get<StageName>(), json.at("state").get<StageState>(), time);
+    std::optional<StageCondition> condition;
+    if (json.contains("expected_change_time")) {
+      condition = StageCondition{json["expected_change_time"].get<ClusterTime>(),
+                                 json.value("allows_same_show", false)};
+    }
+    return std::tuple(json.at("name").get<StageName>(), json.at("state").get<StageState>(),
+                      condition);
   });
   VOXCAST_CO_RETURN_IF_ERROR(change);
-  const auto& [name, state, expected_change_time] = *change;
-  VOXCAST_CO_RETURN_IF_ERROR(co_await set_stage_state(client_, name, state, expected_change_time));
+  const auto& [name, state, condition] = *change;
+  VOXCAST_CO_RETURN_IF_ERROR(co_await set_stage_state(client_, name, state, condition));
   co_return std::string();
 }
 

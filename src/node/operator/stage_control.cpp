@@ -176,9 +176,17 @@ Task<bool> needs_state_change(OperatorClient& client, const Membership& membersh
                                 [&](const auto& entry) { return entry.second != state; });
 }
 
+bool meets_condition(const StageRecord& stage, const StageCondition& condition) {
+  if (!condition.allows_same_show) return stage.state_change_time == condition.expected_change_time;
+  return std::ranges::none_of(list_state_changes(stage), [&](const StageStateChange& change) {
+    return change.state == StageState::Ended && change.time > condition.expected_change_time &&
+           change.time < stage.state_change_time;
+  });
+}
+
 // Returns the membership that the change was based on, with the new state.
 Task<Result<Membership>> store_stage_state(OperatorClient& client, StageName name, StageState state,
-                                           std::optional<ClusterTime> expected_change_time) {
+                                           std::optional<StageCondition> condition) {
   const TimePoint start_time = get_monotonic_time();
   Result<Membership> membership = co_await fetch_membership_with_retries(client);
   VOXCAST_CO_RETURN_IF_ERROR(membership);
@@ -188,8 +196,7 @@ Task<Result<Membership>> store_stage_state(OperatorClient& client, StageName nam
       co_return make_error(ErrorCode::NotFound,
                            fmt::format("the cluster has no stage {}", quote_text(name)));
     const bool holds_live_stage = state == StageState::Hold && current->state == StageState::Live;
-    if (expected_change_time && *expected_change_time != current->state_change_time &&
-        !holds_live_stage) {
+    if (condition && !meets_condition(*current, *condition) && !holds_live_stage) {
       if (current->state == state) co_return membership;
       co_return make_overtaken_error(*membership, name);
     }
@@ -233,9 +240,8 @@ Task<Status> commit_stage_removal(OperatorClient& client, StageName name) {
 }  // namespace
 
 Task<Status> set_stage_state(OperatorClient& client, StageName name, StageState state,
-                             std::optional<ClusterTime> expected_change_time) {
-  const Result<Membership> membership =
-      co_await store_stage_state(client, name, state, expected_change_time);
+                             std::optional<StageCondition> condition) {
+  const Result<Membership> membership = co_await store_stage_state(client, name, state, condition);
   VOXCAST_CO_RETURN_IF_ERROR(membership);
   co_return co_await confirm_stage_state(client, *membership, name);
 }

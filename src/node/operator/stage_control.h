@@ -4,11 +4,17 @@
 
 namespace voxcast {
 
+// The state that the author of a command has seen.
+struct StageCondition {
+  ClusterTime expected_change_time;
+  bool allows_same_show = false;  // Later changes count only if they follow a later end.
+};
+
 // Returns once every reachable encoder and relay of the stage applies the new state.
-// Fails with Conflict if another command overtakes it, or if the stage is in another state and its
-// state_change_time differs from expected_change_time. A live stage can always be held.
+// Fails with Conflict if another command overtakes it, or if the stage is in another state and
+// does not meet condition. A live stage can always be held.
 Task<Status> set_stage_state(OperatorClient& client, StageName name, StageState state,
-                             std::optional<ClusterTime> expected_change_time = std::nullopt);
+                             std::optional<StageCondition> condition = std::nullopt);
 
 // Ends the show first, and keeps the stage if set_stage_state() fails.
 Task<Status> remove_stage(OperatorClient& client, StageName name);
