@@ -18,6 +18,7 @@ function canReadSrtp(): boolean {
 export class PeerConnections {
   /** The worker sends each PeerRequest to this port. */
   readonly requestPort: MessagePort;
+  private readonly servedPort: MessagePort;
   private readonly peers = new Map<number, Peer>();
   /**
    * By origin, and only while the last attempt with it succeeded. An unreachable relay therefore
@@ -28,6 +29,7 @@ export class PeerConnections {
   constructor(private readonly worker: Worker) {
     const { port1, port2 } = new MessageChannel();
     this.requestPort = port2;
+    this.servedPort = port1;
     port1.onmessage = ({ data: request }: MessageEvent<PeerRequest>) => {
       if (request.type === "closePeer") return this.closePeer(request.id);
       this.openPeer(request.id, request.relayOrigin).catch(() => this.reportFailure(request.id));
@@ -37,6 +39,7 @@ export class PeerConnections {
   }
 
   stopServing(): void {
+    this.servedPort.onmessage = null;
     removeEventListener("pagehide", this.closeAllPeers);
     this.closeAllPeers();
   }
