@@ -18,7 +18,12 @@ class ConfigWriter : public ConfigFieldVisitor {
       : base_directory_(std::move(base_directory)) {}
 
   void start_table(std::string_view key, const std::string& name) {
-    text_ << '\n' << toml::table{{key, toml::table{{name, toml::table{}}}}} << '\n';
+    // toml++ 3.3 leaves a key bare although it has an apostrophe.
+    if (name.find('\'') != std::string::npos) {
+      text_ << "\n[" << key << '.' << toml::value<std::string>(name) << "]\n";
+    } else {
+      text_ << '\n' << toml::table{{key, toml::table{{name, toml::table{}}}}} << '\n';
+    }
   }
 
   void require_key(std::string_view /*key*/) override {}

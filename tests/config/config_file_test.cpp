@@ -36,6 +36,16 @@ TEST_F(ConfigFileTest, RoundTripsNamesAndPaths) {
   EXPECT_EQ(make_node_record(reloaded->nodes[0]).web_url, "https://[::1]:443");
 }
 
+TEST_F(ConfigFileTest, WritesAStageNameWithAnyPrintableCharacter) {
+  ClusterConfig config = *load_text("[stages.main]\n");
+  for (char character = ' '; character <= '~'; ++character) {
+    config.stages.at(0).name = {'a', character, 'b'};
+    const Result<ClusterConfig> reloaded = load_text(format_config(config));
+    ASSERT_TRUE(reloaded) << reloaded.error().message;
+    EXPECT_EQ(reloaded->stages.at(0).name, config.stages[0].name);
+  }
+}
+
 // Enrolled relays receive the formatted file, and those of 0.1.0 reject spool_duration_s = 0.
 TEST_F(ConfigFileTest, WritesASpoolDurationOnlyIfItIsALimit) {
   const std::string table = "[nodes.e]\nrole = 'encoder'\nlisten = '10.0.0.1:7400'\n";
