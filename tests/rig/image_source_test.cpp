@@ -7,6 +7,7 @@
 #include "fusion/frame_fuser.h"
 #include "runtime/file.h"
 #include "runtime/temporary_directory.h"
+#include "support/expected_failure.h"
 
 namespace voxcast {
 namespace {
@@ -87,6 +88,18 @@ TEST(ImageSourceTest, SettingsGiveTheUnitUpAxisAndPosition) {
   EXPECT_THAT((*open_recording_source({.inputs = {directory / "a.ply"}}))->get_notes(),
               testing::ElementsAre(testing::HasSubstr("scaled down"),
                                    testing::HasSubstr("recording_unit_m, recording_up_axis")));
+}
+
+TEST(ImageSourceTest, ScalesARecordingToFitEveryFrame) {
+  const TemporaryDirectory directory;
+  for (int index = 0; index < 24; ++index) {
+    const PointCloud points = {{}, {0, index == 1 ? 1800.0F : 1600.0F, 0}};
+    ASSERT_TRUE(write_file(directory / (std::to_string(index) + ".ply"), serialize_ply(points)));
+  }
+  const RecordingOptions options{.inputs = {directory.get_path()}};
+  const auto source = *open_recording_source(options);
+  const float height_m = read_stage_points(*source).at(1).y * 1800 / 1600;
+  VOXCAST_EXPECT_FAILURE("T20-5", [&] { EXPECT_LE(height_m, options.volume_m[2]); });
 }
 
 TEST(ImageSourceTest, UnitSettingAppliesToRgbdDepths) {
