@@ -117,6 +117,20 @@ TEST_F(StoreRebuildTest, ARelayRestoresRevocationsStagesAndRemovals) {
   EXPECT_EQ(relay.get_cache().signed_copies.size(), 1U);
 }
 
+TEST_F(StoreRebuildTest, ARelayWithAnEmptyDiskGetsEveryRevocationDuringARestore) {
+  MembershipSnapshot copy;
+  std::vector<std::string>& ids = copy.membership.revoked_tickets;
+  for (int index = 10'000; index < 30'000; ++index) ids.push_back(std::to_string(index));
+  operator_client.send_request({"control"}, Role::Control,
+                               {.target = control_routes::restore_snapshot,
+                                .body = *format_signed_snapshot(copy, make_test_signer())},
+                               5s, [](TimePoint, const Result<HttpResponse>&) {});
+  clock.advance_by(50ms);
+  const std::size_t served_count = take_backup().membership.revoked_tickets.size();
+  ASSERT_GT(served_count, 0U);
+  VOXCAST_EXPECT_FAILURE("RESTORE-1", [&] { EXPECT_EQ(served_count, ids.size()); });
+}
+
 TEST_F(StoreRebuildTest, ARunningNodeNeverDropsARegisteredPeer) {
   const MembershipFollower& encoder = start_node(Role::Encoder, "encoder");
   const MembershipFollower& rig = start_node(Role::Rig, "rig");
