@@ -16,7 +16,7 @@ Relays and viewers keep only a bound on that clock, for each stream (`EncoderOff
 No frame can arrive without its bound, so the reports of rises are gone. The encoder also records the bound when an image arrives: it used to
 read it after encoding, when the rig might have reconnected.
 
-**Cost.** 16 bytes a frame and about 9 a pong. A bound is [not kept](bug-new-stream-loses-bound.md) once both the path and the encoder have changed. A relay drops the base layers of a new
+**Cost.** 16 bytes a frame and about 9 a pong. At first, a bound was [not kept](bug-new-stream-loses-bound.md) once both the path and the encoder had changed. A relay drops the base layers of a new
 stream that arrive on a new connection before its first `CaptureClockResponse`, for up to 250 ms if that message is lost.
 
 **Tests.** In `ClockChangeTest`, `RigRestartBeforeANewBackboneConnectionDisplaysNoLateFrame` and `RigRestartBeforeAChangeOfRelayDisplaysNoLateFrame`.

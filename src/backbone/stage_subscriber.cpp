@@ -240,14 +240,14 @@ SharedLayer StageSubscriber::import_layer(TimePoint now, UpstreamLink& link,
                                           const ReceivedLayer& layer) {
   if (!layer.capture_bound) return make_shared_layer(layer);
   const StreamId stream_id = layer.frame_id.stream_id;
-  if (const auto sender_offset = link.get_capture_clock().get_max_sender_offset(now)) {
+  const std::optional<OffsetRange> sender_offset = link.get_capture_clock().get_sender_offset(now);
+  if (sender_offset) {
     encoder_offsets_.add_bound(now, stream_id, link.get_connection(), *layer.capture_bound,
                                *sender_offset);
   }
-  const std::optional<Duration> offset = encoder_offsets_.find_max_offset(now, stream_id);
-  if (!offset) return nullptr;
-  return make_shared_layer(layer,
-                           CaptureBound{layer.capture_bound->earliest_capture_time, *offset});
+  const std::optional<CaptureBound> bound =
+      encoder_offsets_.translate_bound(now, stream_id, *layer.capture_bound, sender_offset);
+  return bound ? make_shared_layer(layer, bound) : nullptr;
 }
 
 bool StageSubscriber::has_uncertain_clock(TimePoint now, UpstreamLink& link) const {

@@ -68,7 +68,7 @@ void ViewerClock::add_frame(TimePoint now, ConnectionId session, const ReceivedL
     const auto relay = relay_clocks_.find(session);
     if (relay != relay_clocks_.end() && relay->second.monotonic_clock.has_estimate()) {
       encoder_offsets_.add_bound(now, frame.frame_id.stream_id, session, *bound,
-                                 relay->second.monotonic_clock.get_max_offset(now));
+                                 relay->second.monotonic_clock.get_offset_range(now));
     }
   }
   if (session == source_) source_frame_ = frame;

@@ -40,9 +40,9 @@ bool CaptureClockTracker::add_response(TimePoint now, const CaptureClockResponse
                                             response.request_receive_time);
 }
 
-std::optional<Duration> CaptureClockTracker::get_max_sender_offset(TimePoint now) const {
+std::optional<OffsetRange> CaptureClockTracker::get_sender_offset(TimePoint now) const {
   if (!sender_clock_.has_estimate()) return std::nullopt;
-  return sender_clock_.get_max_offset(now);
+  return sender_clock_.get_offset_range(now);
 }
 
 std::optional<Duration> CaptureClockTracker::get_max_offset(TimePoint now) const {
@@ -51,7 +51,12 @@ std::optional<Duration> CaptureClockTracker::get_max_offset(TimePoint now) const
 }
 
 void EncoderOffsetTable::add_bound(TimePoint now, std::uint64_t stream_id, ConnectionId connection,
-                                   const CaptureBound& bound, Duration max_sender_offset) {
+                                   const CaptureBound& bound, OffsetRange sender_offset) {
+  std::optional<Entry> inherited = take_inherited_bound(now, stream_id, connection);
+  // The round trips contradict it if a clock has stopped.
+  if (inherited && inherited->get_max_offset(now) < sender_offset.min) inherited.reset();
+  const Duration max_sender_offset =
+      inherited ? std::min(sender_offset.max, inherited->get_max_offset(now)) : sender_offset.max;
   const Duration max_offset = bound.max_encoder_offset + max_sender_offset;
   // A bound below this dates the capture after its arrival, so the local clock has stopped since.
   const Duration min_offset = bound.earliest_capture_time - now;
@@ -62,6 +67,41 @@ void EncoderOffsetTable::add_bound(TimePoint now, std::uint64_t stream_id, Conne
   });
   if (entries_.size() == max_entry_count) entries_.erase(entries_.begin());
   entries_.push_back({stream_id, connection, now, max_offset});
+
+  const Duration min_encoder_offset = bound.max_encoder_offset - bound.offset_uncertainty;
+  if (senders_.size() == max_entry_count) senders_.erase(senders_.begin());
+  senders_.push_back(
+      {{stream_id, connection, now, *find_max_offset(now, stream_id) - min_encoder_offset},
+       inherited});
+}
+
+std::optional<EncoderOffsetTable::Entry> EncoderOffsetTable::take_inherited_bound(
+    TimePoint now, std::uint64_t stream_id, ConnectionId connection) {
+  const auto match = std::ranges::find_if(
+      senders_, [&](const Sender& sender) { return sender.current.connection == connection; });
+  if (match == senders_.end()) return std::nullopt;
+  const auto [last, inherited] = *match;
+  senders_.erase(match);
+  if (last.stream_id == stream_id ||
+      (inherited && inherited->get_max_offset(now) < last.get_max_offset(now))) {
+    return inherited;
+  }
+  return last;
+}
+
+std::optional<CaptureBound> EncoderOffsetTable::translate_bound(
+    TimePoint now, std::uint64_t stream_id, const CaptureBound& bound,
+    std::optional<OffsetRange> sender_offset) const {
+  const std::optional<Duration> max_offset = find_max_offset(now, stream_id);
+  if (!max_offset) return std::nullopt;
+  Duration min_offset = std::min(bound.earliest_capture_time - now, *max_offset);
+  if (sender_offset) {
+    const Duration offset =
+        bound.max_encoder_offset - bound.offset_uncertainty + sender_offset->min;
+    // A higher one is from before a remote clock stopped.
+    if (offset <= *max_offset) min_offset = std::max(min_offset, offset);
+  }
+  return CaptureBound{bound.earliest_capture_time, *max_offset, *max_offset - min_offset};
 }
 
 std::optional<Duration> EncoderOffsetTable::find_max_offset(TimePoint now,

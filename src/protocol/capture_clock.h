@@ -68,7 +68,7 @@ class CaptureClockTracker {
   // answer. Returns the result of ClockEstimator::add_sample().
   bool add_response(TimePoint now, const CaptureClockResponse& response);
   // Of the sender's monotonic clock.
-  std::optional<Duration> get_max_sender_offset(TimePoint now) const;
+  std::optional<OffsetRange> get_sender_offset(TimePoint now) const;
   // Of the clock with which the sender, a rig, stamps its images.
   std::optional<Duration> get_max_offset(TimePoint now) const;
 
@@ -85,14 +85,21 @@ class CaptureClockTracker {
 
 // A relay's or viewer's upper bounds on the offset of each stream's encoder. A stream has one
 // monotonic clock, so the lowest bound from any path holds for its frames from every path.
+//
+// Together with a sender's lower bound on the encoder's clock, it also bounds that sender's clock.
+// The sender's next stream inherits this, so its bound does not depend on a slower round trip.
 class EncoderOffsetTable {
  public:
   // Takes a frame's bound as the sender on connection states it, and the offset of that sender.
   void add_bound(TimePoint now, std::uint64_t stream_id, ConnectionId connection,
-                 const CaptureBound& bound, Duration max_sender_offset);
+                 const CaptureBound& bound, OffsetRange sender_offset);
   std::optional<Duration> find_max_offset(TimePoint now, std::uint64_t stream_id) const;
+  // Returns bound as the local node states it to its own receivers. Call after add_bound().
+  std::optional<CaptureBound> translate_bound(TimePoint now, std::uint64_t stream_id,
+                                              const CaptureBound& bound,
+                                              std::optional<OffsetRange> sender_offset) const;
   // Call when round trips contradict each other: a monotonic clock has stopped, as in a paused VM.
-  void clear_bounds() { entries_.clear(); }
+  void clear_bounds() { *this = {}; }
 
  private:
   struct Entry {
@@ -106,7 +113,17 @@ class EncoderOffsetTable {
     }
   };
 
-  std::vector<Entry> entries_;  // By time. Those of one stream are also sorted by their bound.
+  struct Sender {
+    Entry current;                   // Bounds the sender's clock by its last frame.
+    std::optional<Entry> inherited;  // The lowest such bound at a change of its stream.
+  };
+
+  // Removes the Sender of connection, and returns the bound that its frames of stream_id inherit.
+  std::optional<Entry> take_inherited_bound(TimePoint now, std::uint64_t stream_id,
+                                            ConnectionId connection);
+
+  std::vector<Sender> senders_;  // By the time of their last frame.
+  std::vector<Entry> entries_;   // By time. Those of one stream are also sorted by their bound.
 };
 
 }  // namespace voxcast

@@ -5,6 +5,12 @@
 
 namespace voxcast {
 
+// Bounds a remote clock minus the local one.
+struct OffsetRange {
+  Duration min{};
+  Duration max{};
+};
+
 // Estimates the cluster timebase from round trips. A remote reading was taken between the request
 // and the response, which bounds the clock offset whatever the delay in each direction. The
 // estimator intersects those intervals, widening them by the worst drift as they age, so a queue
@@ -37,6 +43,9 @@ class ClockEstimator {
   Duration get_error_bound(TimePoint now) const;
   // The remote clock minus the local one is at most this.
   Duration get_max_offset(TimePoint now) const { return max_offset_ + get_max_drift(now); }
+  OffsetRange get_offset_range(TimePoint now) const {
+    return {min_offset_ - get_max_drift(now), get_max_offset(now)};
+  }
   // The inverse of get_cluster_time().
   TimePoint get_local_time(ClusterTime time) const;
 

@@ -260,8 +260,13 @@ TEST_F(ClockErrorTest, ViewerWithASlowUplinkOutlastsRestartsOfItsRelayAndEncoder
   ASSERT_GE(measure_ages(2s).size(), 30U);
   restart_node("encoder-0");
   EXPECT_LE(measure_max_age_ms(4s), max_age_ms);
-  const std::size_t frame_count = measure_ages(2s).size();
-  VOXCAST_EXPECT_FAILURE("T12-2", [&] { EXPECT_GE(frame_count, 30U); });
+  EXPECT_GE(measure_ages(2s).size(), 30U);
+  // The delay changes its direction, which no round trip shows.
+  for (Duration delay = 0ms; delay <= 400ms; delay += 10ms) {
+    extra_delays[{"viewer", "relay-0"}] = 400ms - delay;
+    extra_delays[{"relay-0", "viewer"}] = delay;
+    ASSERT_LE(measure_max_age_ms(500ms), max_age_ms);
+  }
 }
 
 // The viewer's downlink makes every frame late, and hides a smaller change of the rig's clock.

@@ -12,14 +12,45 @@ constexpr std::uint8_t is_last_flag = 1;
 constexpr std::uint8_t has_bounds_flag = 2;
 constexpr std::uint8_t has_capture_bound_flag = 4;
 
-// Sums with a capture time and a few clock readings cannot overflow.
-constexpr Duration max_bound_magnitude(std::int64_t{1} << 58);
+constexpr Duration uncertainty_unit = 100us;
+constexpr std::int64_t unknown_uncertainty = UINT16_MAX;
 
 constexpr int form_count = all_forms.size();
 
 // Tags increase within a layer.
 int get_unit_tag(const FrameUnit& unit) {
   return form_count * unit.slice_index + static_cast<int>(unit.form);
+}
+
+// 56 bits hold a thousand years, and sums with a capture time and a few clock readings cannot
+// overflow.
+void write_clock_value(ByteWriter& writer, Duration value) {
+  writer.write<std::uint8_t>(static_cast<std::uint8_t>(value.count()));
+  writer.write<std::uint16_t>(static_cast<std::uint16_t>(value.count() >> 8));
+  writer.write<std::int32_t>(static_cast<std::int32_t>(value.count() >> 24));
+}
+
+Duration read_clock_value(ByteReader& reader) {
+  std::int64_t value = reader.read<std::uint8_t>();
+  value |= std::int64_t{reader.read<std::uint16_t>()} << 8;
+  return Duration(value | (std::int64_t{reader.read<std::int32_t>()} << 24));
+}
+
+void write_capture_bound(ByteWriter& writer, const CaptureBound& bound) {
+  write_clock_value(writer, bound.earliest_capture_time.time_since_epoch());
+  write_clock_value(writer, bound.max_encoder_offset);
+  const std::int64_t unit_count =
+      (bound.offset_uncertainty + uncertainty_unit - 1us) / uncertainty_unit;
+  writer.write<std::uint16_t>(
+      static_cast<std::uint16_t>(std::min(unit_count, unknown_uncertainty)));
+}
+
+CaptureBound read_capture_bound(ByteReader& reader) {
+  CaptureBound bound{TimePoint(read_clock_value(reader)), read_clock_value(reader)};
+  const std::int64_t unit_count = reader.read<std::uint16_t>();
+  bound.offset_uncertainty = unit_count == unknown_uncertainty ? Duration(std::int64_t{1} << 56)
+                                                               : unit_count * uncertainty_unit;
+  return bound;
 }
 
 void write_layers(ByteWriter& writer, const BlockHeader& header) {
@@ -31,10 +62,7 @@ void write_layers(ByteWriter& writer, const BlockHeader& header) {
   writer.write_varint((header.is_last ? is_last_flag : 0) |
                       (header.bounds.empty() ? 0 : has_bounds_flag) |
                       (header.capture_bound ? has_capture_bound_flag : 0));
-  if (header.capture_bound) {
-    write_duration(writer, header.capture_bound->earliest_capture_time.time_since_epoch());
-    write_duration(writer, header.capture_bound->max_encoder_offset);
-  }
+  if (header.capture_bound) write_capture_bound(writer, *header.capture_bound);
   std::size_t unit_index = 0;
   for (const BlockHeader::Layer& layer : header.layers) {
     writer.write_varint(header.units[unit_index].layer_index);
@@ -97,10 +125,7 @@ bool read_layers(ByteReader& reader, int block_layer_count, BlockHeader& header)
   const auto flags =
       reader.read_varint<std::uint8_t>(is_last_flag | has_bounds_flag | has_capture_bound_flag);
   header.is_last = (flags & is_last_flag) != 0;
-  if ((flags & has_capture_bound_flag) != 0) {
-    header.capture_bound = {TimePoint(read_duration(reader, max_bound_magnitude)),
-                            read_duration(reader, max_bound_magnitude)};
-  }
+  if ((flags & has_capture_bound_flag) != 0) header.capture_bound = read_capture_bound(reader);
   for (int offset = 0; offset < block_layer_count; ++offset) {
     if (!read_layer(reader, header)) return false;
   }

@@ -84,5 +84,26 @@ TEST(BlockHeader, TheLargestViewerHeaderFitsAndRoundTrips) {
   expect_truncations_rejected(bytes, parse_block_header);
 }
 
+TEST(CaptureBoundField, KeepsItsTimesAndNeverLowersTheUncertainty) {
+  for (const Duration uncertainty :
+       {Duration(0us), Duration(101us), Duration(6553450us), Duration(1h)}) {
+    const CaptureBound bound{TimePoint(500'000h + 1us), -500'000h - 77us, uncertainty};
+    BlockHeader header{.layers = {{0.01F, 1}},
+                       .capture_bound = bound,
+                       .layer_count = 1,
+                       .full_layer_count = 1,
+                       .units = {{.slice_count = 1}},
+                       .payload_sizes = {1}};
+    Bytes bytes;
+    serialize_block_header(header, bytes);
+    ASSERT_TRUE(parse_block_header(bytes, header));
+    const CaptureBound parsed = header.capture_bound.value_or(CaptureBound{});
+    EXPECT_EQ(parsed.earliest_capture_time, bound.earliest_capture_time);
+    EXPECT_EQ(parsed.max_encoder_offset, bound.max_encoder_offset);
+    EXPECT_GE(parsed.offset_uncertainty, uncertainty);
+    EXPECT_EQ(parsed.offset_uncertainty < uncertainty + 100us, uncertainty < 6s);
+  }
+}
+
 }  // namespace
 }  // namespace voxcast
