@@ -272,24 +272,30 @@ void RelayBackbone::propagate_state(TimePoint now) {
 void RelayBackbone::propagate_load(TimePoint now) {
   if (!timebase_.is_synchronized()) return;
   const AdmissionLoad own_load = budget_.get_load();
+  // A relay may withhold for more viewers than it has room for, if they came from other relays.
+  const AdmissionLoad summed_load = budget_.get_load(is_sum_incomplete_);
   std::optional<AdmissionLoad> cluster_load;
   for (auto& [name, stage] : stages_) {
-    stage.subscriber->set_subtree_load(own_load + publisher_.sum_subscriber_load(name));
+    stage.subscriber->set_subtree_load(summed_load + publisher_.sum_subscriber_load(name));
     publisher_.set_cluster_load(name, stage.subscriber->get_cluster_load(now));
     if (!cluster_load) cluster_load = stage.subscriber->get_cluster_load(now);
   }
   budget_.set_cluster_full(cluster_load && cluster_load->spare_count <= cluster_load->excess_count);
   // The sum on one side of a partition omits the viewers that have moved to the other.
-  if (!cluster_load || cluster_load->relay_count <
-                           std::ranges::count(membership_->nodes, Role::Relay, &NodeRecord::role)) {
+  is_sum_incomplete_ =
+      !cluster_load || cluster_load->relay_count <
+                           std::ranges::count(membership_->nodes, Role::Relay, &NodeRecord::role);
+  if (is_sum_incomplete_) {
     incomplete_sum_time_ = now;
   } else if (now - max_sum_lag > incomplete_sum_time_) {
     budget_.remove_moved_sessions(now - max_sum_lag);
   }
+  const std::size_t moved_count =
+      own_load.spare_count - std::min(own_load.spare_count, summed_load.spare_count);
   // A viewer that returns after its session expired is in the reserve, so the two counts overlap.
-  const std::size_t withheld_count =
-      std::max(reserve_tracker_.compute_withheld_count(now, own_load, cluster_load),
-               budget_.count_withheld_for_expired_sessions(now));
+  const std::size_t withheld_count = std::max(
+      moved_count + reserve_tracker_.compute_withheld_count(now, summed_load, cluster_load),
+      budget_.count_withheld_for_expired_sessions(now));
   const bool is_base_only = std::ranges::any_of(
       reports_, [](const auto& entry) { return entry.second.load.is_base_only(); });
   budget_.set_withheld_count(is_base_only ? own_load.spare_count : withheld_count);

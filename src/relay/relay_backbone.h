@@ -78,6 +78,7 @@ class RelayBackbone : public ConnectionHandler, private BackbonePublisher::Liste
   ShardConfiguration sent_configuration_;
   std::map<std::size_t, ShardReport> reports_;
   TimePoint level_update_time_ = no_timeout;
+  bool is_sum_incomplete_ = true;
   TimePoint incomplete_sum_time_ = TimePoint::min();  // When the sum last omitted a relay.
   TimePoint load_update_time_ = no_timeout;
 };

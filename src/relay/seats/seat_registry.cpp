@@ -3,14 +3,9 @@
 #include <algorithm>
 #include <set>
 
-#include "protocol/viewer_messages.h"
-
 namespace voxcast {
 namespace {
 
-constexpr Duration entry_lifetime = 5 * SeatReport::interval / 2;
-// The receive_time of a connected viewer's entry is never further behind that of another entry.
-constexpr Duration max_receive_lag = entry_lifetime + viewer_keepalive_interval + 500ms;
 // A failover takes media from two relays for a second or two.
 constexpr Duration max_media_overlap = 6s;
 // Exceeds the difference between two relays' readings of the timebase.
@@ -18,7 +13,7 @@ constexpr Duration clock_margin = 100ms;
 
 // Both are sessions of one viewer id, which a modified client could use on many devices.
 bool is_replaced_by(const Seat& session, const Seat& other) {
-  if (other.receive_time - session.receive_time > max_receive_lag) return true;
+  if (other.receive_time - session.receive_time > max_seat_receive_lag) return true;
   return session.media_start_time && other.media_start_time > session.media_start_time &&
          std::min(session.receive_time, other.receive_time) - *other.media_start_time >
              max_media_overlap;
@@ -42,8 +37,8 @@ SeatRegistry::EvictionsByRelay SeatRegistry::collect_evictions(TimePoint now) {
   EvictionsByRelay evictions;
   for (auto ticket = tickets_.begin(); ticket != tickets_.end();) {
     Viewers& viewers = ticket->second;
-    erase_entries_if(viewers,
-                     [&](const Entry& entry) { return now - entry.report_time > entry_lifetime; });
+    erase_entries_if(
+        viewers, [&](const Entry& entry) { return now - entry.report_time > seat_entry_lifetime; });
     for (auto& [viewer_id, sessions] : viewers) mark_moved_sessions(sessions);
     if (viewers.size() > 1) mark_displaced_viewers(viewers);
     erase_entries_if(viewers, [&](const Entry& entry) {
@@ -82,7 +77,7 @@ void SeatRegistry::mark_displaced_viewers(Viewers& viewers) {
   // The viewer id breaks a tie, so all registrars choose the same viewers.
   std::ranges::stable_sort(claims, std::greater(), &Claim::time);
   const ClusterTime min_receive_time =
-      std::ranges::max(claims, {}, &Claim::receive_time).receive_time - max_receive_lag;
+      std::ranges::max(claims, {}, &Claim::receive_time).receive_time - max_seat_receive_lag;
   // For each seat that newer viewers need, since when it has been occupied.
   std::multiset<ClusterTime> occupation_times;
   for (const Claim& claim : claims) {

@@ -4,8 +4,14 @@
 #include <unordered_map>
 
 #include "protocol/seat_messages.h"
+#include "protocol/viewer_messages.h"
 
 namespace voxcast {
+
+inline constexpr Duration seat_entry_lifetime = 5 * SeatReport::interval / 2;
+// The receive_time of a connected viewer's entry is never further behind that of another entry.
+inline constexpr Duration max_seat_receive_lag =
+    seat_entry_lifetime + viewer_keepalive_interval + 500ms;
 
 // The seats that relays have reported recently. An eviction needs a report of another viewer or
 // session, so a lost report or a partition can delay one but never cause one.

@@ -143,14 +143,9 @@ std::size_t AdmissionBudget::count_withheld_for_expired_sessions(TimePoint now) 
     return now - entry.second.expiry_time > expired_session_hold_duration;
   });
   Capacity remaining = get_spare_capacity(false);
-  Capacity remaining_after_moves = remaining;
-  for (const auto& [ticket_id, session] : expired_sessions_) {
-    const Capacity reserved{1, session.rate_kbps};
-    remaining = remaining - reserved;
-    if (session.has_moved) remaining_after_moves = remaining_after_moves - reserved;
-  }
-  const std::int64_t moved_count =
-      count_spare_viewers() - remaining_after_moves.count_viewers(min_rate_kbps_);
+  for (const auto& [ticket_id, session] : expired_sessions_)
+    remaining = remaining - Capacity{1, session.rate_kbps};
+  const std::int64_t moved_count = count_spare_viewers() - count_spare_viewers_before_moves();
   const std::int64_t expired_count =
       count_spare_viewers() - remaining.count_viewers(min_rate_kbps_);
   const std::int64_t capacity = get_limit(false).count_viewers(min_rate_kbps_);
@@ -182,9 +177,10 @@ void AdmissionBudget::set_withheld_count(std::size_t count) {
   withheld_count_ = static_cast<std::int64_t>(count);
 }
 
-AdmissionLoad AdmissionBudget::get_load() const {
+AdmissionLoad AdmissionBudget::get_load(bool includes_moved) const {
   const std::scoped_lock lock(mutex_);
-  const std::int64_t spare_count = count_spare_viewers();
+  const std::int64_t spare_count =
+      includes_moved ? count_spare_viewers_before_moves() : count_spare_viewers();
   return {.spare_count = clamp_count(spare_count),
           .excess_count = clamp_count(-spare_count),
           .relay_count = 1};
@@ -243,6 +239,14 @@ AdmissionBudget::Capacity AdmissionBudget::get_capacity_for_new_viewers() const 
 
 std::int64_t AdmissionBudget::count_spare_viewers() const {
   return get_spare_capacity(false).count_viewers(min_rate_kbps_);
+}
+
+std::int64_t AdmissionBudget::count_spare_viewers_before_moves() const {
+  Capacity spare = get_spare_capacity(false);
+  for (const auto& [ticket_id, session] : expired_sessions_) {
+    if (session.has_moved) spare = spare - Capacity{1, session.rate_kbps};
+  }
+  return spare.count_viewers(min_rate_kbps_);
 }
 
 void AdmissionBudget::trim_expired_sessions(const std::string& ticket_id, std::uint64_t viewer_id,

@@ -76,7 +76,8 @@ class AdmissionBudget {
   void set_withheld_count(std::size_t count);
   void set_cluster_full(bool is_full) { is_cluster_full_ = is_full; }
   bool is_cluster_full() const { return is_cluster_full_; }
-  AdmissionLoad get_load() const;
+  // With includes_moved, the viewers of add_moved_session() count as if they had stayed.
+  AdmissionLoad get_load(bool includes_moved = false) const;
   // Counts spare viewers of the stage with the highest base-layer cap.
   AdmissionStatus get_status() const;
 
@@ -111,6 +112,7 @@ class AdmissionBudget {
   Capacity get_capacity_for_new_viewers() const;
   // Outside the reserve, at min_rate_kbps_.
   std::int64_t count_spare_viewers() const;
+  std::int64_t count_spare_viewers_before_moves() const;
   void add_absent_viewer(TimePoint now, const Seat& seat, bool has_moved);
   // Erases the expired session of viewer_id, and the ticket's oldest ones beyond max_count.
   void trim_expired_sessions(const std::string& ticket_id, std::uint64_t viewer_id,

@@ -46,7 +46,6 @@ struct ViewerSession {
   std::uint32_t newest_request_id = 0;
   std::optional<JoinResult> refusal;  // Of that request.
   bool is_trial = false;              // As in JoinRequest.
-  bool was_primary = false;           // Since it was last a standby.
   bool was_redirected = false;
   bool is_orphaned = false;  // Set by update_orphaned_sessions(). The session then gets no media.
   ViewerAccess access;

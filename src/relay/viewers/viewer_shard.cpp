@@ -92,7 +92,9 @@ void ViewerShard::handle_message(TimePoint now, ConnectionId connection, ByteSpa
   }
 }
 
-void ViewerShard::handle_closed(TimePoint, ConnectionId connection, const Error&) {
+void ViewerShard::handle_closed(TimePoint now, ConnectionId connection, const Error&) {
+  if (const auto entry = sessions_.find(connection); entry != sessions_.end())
+    record_departure(now, entry->second);
   erase_session(connection);
 }
 
@@ -175,9 +177,8 @@ void ViewerShard::handle_join(TimePoint now, ViewerSession& session, const JoinR
   if (session.refusal) {
     result = *session.refusal;
   } else if (request.request_id != session.accepted_request_id || session.stage_id == 0) {
-    session.was_primary |= session.sender && !session.is_trial;
-    if (request.is_standby && std::exchange(session.was_primary, false))
-      withhold_for_moved_viewer(now, session);
+    // That includes a trial, which has released what any relay withheld for its viewer.
+    if (request.is_standby) withhold_for_moved_viewer(now, session);
     const JoinDecision decision =
         join_policy_.decide_join(now, configuration_, request, session.access);
     result = decision.result;

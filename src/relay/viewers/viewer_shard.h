@@ -59,6 +59,7 @@ class ViewerShard : public ConnectionHandler {
   void check_access(TimePoint now);
   void collect_seats(TimePoint now);
   void withhold_for_moved_viewer(TimePoint now, const ViewerSession& session);
+  void record_departure(TimePoint now, const ViewerSession& session);
   void evict_sessions(TimePoint now, const std::vector<Eviction>& evictions);
   void deny_session(ViewerSession& session, JoinResult cause);
 

@@ -1,6 +1,7 @@
 // The part of ViewerShard that ends a viewer's access after its admission.
 #include <utility>
 
+#include "relay/seats/seat_registry.h"
 #include "relay/viewers/stage_proof.h"
 #include "relay/viewers/viewer_shard.h"
 
@@ -34,7 +35,8 @@ void ViewerShard::check_access(TimePoint now) {
 void ViewerShard::collect_seats(TimePoint now) {
   if (!configuration_.clock) return;
   const ClusterTime cluster_now = configuration_.clock->get_cluster_time(now);
-  if (report_.shard_index == 0) report_.seats = budget_.get_expired_seats();
+  if (report_.shard_index == 0)
+    std::ranges::move(budget_.get_expired_seats(), std::back_inserter(report_.seats));
   for (auto& [connection, session] : sessions_) {
     const bool has_media = session.sender && session.status.is_media_allowed &&
                            fan_out_.get_newest_capture_time(now, session.stage_id);
@@ -49,8 +51,20 @@ void ViewerShard::collect_seats(TimePoint now) {
 
 void ViewerShard::withhold_for_moved_viewer(TimePoint now, const ViewerSession& session) {
   if (!session.sender) return;
-  budget_.add_moved_session(
-      now, session.make_seat(now, configuration_.clock->get_cluster_time(now), budget_));
+  Seat seat = session.make_seat(now, configuration_.clock->get_cluster_time(now), budget_);
+  // This session has ended, so a registrar need not wait for its silence. An active session that
+  // was heard at about this time replaces it, since its relay withholds in turn if the viewer moves
+  // on.
+  seat.receive_time -= max_seat_receive_lag + SeatReport::interval / 2;
+  budget_.add_moved_session(now, seat);
+}
+
+// The last report of a primary releases what other relays withhold for a viewer that has left.
+void ViewerShard::record_departure(TimePoint now, const ViewerSession& session) {
+  if (!session.sender) return;
+  if (session.is_trial) return withhold_for_moved_viewer(now, session);
+  report_.seats.push_back(
+      session.make_seat(now, configuration_.clock->get_cluster_time(now), budget_));
 }
 
 void ViewerShard::evict_sessions(TimePoint now, const std::vector<Eviction>& evictions) {

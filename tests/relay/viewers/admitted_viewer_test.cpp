@@ -210,8 +210,63 @@ TEST_F(AdmittedViewerTest, ALostTrialKeepsAMovedViewersCapacityWithheld) {
     ASSERT_EQ(request_join(*viewers[index], {.is_standby = true}), JoinResult::Standby);
   }
   network.run_for(12s);
-  const int admitted_count = fill_relay("relay-0");
-  VOXCAST_EXPECT_FAILURE("T14-2", [&] { EXPECT_EQ(admitted_count, 0); });
+  EXPECT_EQ(fill_relay("relay-0"), 0);
+}
+
+// The parameter is true if the viewer closes the trial instead of making it a standby.
+using LostTrialTest = MovedViewerTest;
+
+TEST_P(LostTrialTest, ATrialOnAnotherCutOffRelayResellsNothing) {
+  admission.max_viewer_count = 6;
+  encoder_behaviors["encoder-1"].has_rigs = false;
+  start_cluster(2, 3);
+  ASSERT_EQ(fill_relay("relay-0"), 3);
+  ASSERT_EQ(fill_relay("relay-1"), 3);
+  network.run_for(2s);
+  partition_nodes({"relay-0", "relay-1", "encoder-1"});
+  for (int index = 0; index < 3; ++index) {
+    join_viewer("relay-2", {.resume_token = viewers[index]->response->resume_token});
+  }
+  std::vector<std::string> tokens;
+  for (int index = 0; index < 3; ++index) {
+    tokens.push_back(viewers[index]->response->resume_token);
+    ASSERT_EQ(request_join(*viewers[index], {.is_standby = true}), JoinResult::Standby);
+  }
+  network.run_for(8s);
+  for (const std::string& token : tokens) {
+    TestViewer& trial = join_viewer("relay-1", {.is_trial = true, .resume_token = token});
+    network.run_for(500ms);
+    if (GetParam()) {
+      trial.close_connection();
+    } else {
+      ASSERT_EQ(request_join(trial, {.is_standby = true}), JoinResult::Standby);
+    }
+  }
+  for (int step = 0; step < 12; ++step) {
+    network.run_for(1s);
+    ASSERT_EQ(fill_relay("relay-0") + fill_relay("relay-1"), 0) << step;
+  }
+}
+
+INSTANTIATE_TEST_SUITE_P(IsClosed, LostTrialTest, testing::Bool());
+
+TEST_F(AdmittedViewerTest, ViewersThatMoveAndLeaveWhileARelayIsDownReleaseTheirCapacity) {
+  admission.max_viewer_count = 6;
+  start_cluster(1, 3);
+  ASSERT_EQ(fill_relay("relay-0"), 3);
+  kill_node("relay-2");
+  network.run_for(8s);
+  for (int index = 0; index < 3; ++index) {
+    TestViewer& moved =
+        join_viewer("relay-1", {.resume_token = viewers[index]->response->resume_token});
+    // The first viewer leaves while its former primary is still a trial.
+    request_join(*viewers[index], {.is_standby = index > 0, .is_trial = index == 0});
+    network.run_for(index * 300ms);
+    moved.close_connection();
+    viewers[index]->close_connection();
+  }
+  network.run_for(8s);
+  EXPECT_EQ(fill_relay("relay-0"), 3);
 }
 
 TEST_F(AdmittedViewerTest, RestartedRelayWithholdsTheUsedReserveAtAnyCap) {
