@@ -1,8 +1,10 @@
-# A longer route slows the search for frames (T14-3, open)
+# A longer route slowed the search for frames (T14-3)
 
 - **Found by:** An independent tester (a model) of this round's fixes.
 - **Symptom:** After the round trip rose from 10 to 180 ms, a partition of nine of ten relays froze viewers for up to 3.3 s.
-- **Cause:** The client takes any excess over its lowest round trip for congestion, and then asks one relay at a time.
-- **Fix:** None attempted yet.
-- **Cost and limits:** None.
-- **Test:** `FindsTheOnlyRelayWithFramesAfterTheRouteHasBecomeLonger` is an expected failure.
+- **Cause:** The client took any excess over a region's lowest round trip for congestion, and then asked one relay at a time.
+  A distant relay of the same region had the same effect.
+- **Fix:** Without frames, only the growth of the primary's round trip since they stopped counts as congestion. That alone gave 2,094 ms with 16 relays,
+  since steps were four round trips apart. They now are only if a ping shows a queue.
+- **Cost and limits:** A viewer behind another host's standing queue opens six handshakes before it slows down.
+- **Tests:** `FindsTheOnlyRelayWithFramesAfterTheRouteHasBecomeLonger`, the former expected failure, and `DistantRelaysOfTheSameRegionDoNotNarrowTheSearch`.

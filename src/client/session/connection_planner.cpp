@@ -129,9 +129,14 @@ TimePoint ConnectionPlanner::update_connections(TimePoint now) {
     if (&session == primary) return false;
     // Like Liveness::Dead, this ignores the time for which the access link was down.
     if (is_connecting(session)) return is_handshake_expired(pool_.link.answered_send_time, session);
-    return (primary && has_failed(now, session)) ||
-           (is_playing && !needs_source ? is_surplus_standby(now, session)
-                                        : is_surplus_in_stall(now, session));
+    if (primary && has_failed(now, session)) return true;
+    const bool is_surplus = is_playing && !needs_source ? is_surplus_standby(now, session)
+                                                        : is_surplus_in_stall(now, session);
+    if (is_surplus && session.is_confirmed() && session.is_alive(now)) {
+      if (KnownRelay* relay = pool_.directory.find_relay(session.relay.address))
+        relay->needs_retry = false;
+    }
+    return is_surplus;
   });
   if (primary) {
     if (primary->rank.health != SessionHealth::Lost && now >= first_standby_time_) {
@@ -139,11 +144,13 @@ TimePoint ConnectionPlanner::update_connections(TimePoint now) {
     }
     try_alternative(now, *primary);
   }
-  if (needs_search()) return run_search(now);
   // A crowd that joins before the show defers this search like its standbys.
   const bool may_search =
       primary && (now >= first_standby_time_ || primary->get_status().is_media_allowed);
-  return may_search ? source_search_.open_due_sessions(now, search_step_time_) : no_timeout;
+  if (!may_search) return needs_search() ? run_search(now) : no_timeout;
+  const TimePoint step_time =
+      needs_search() ? run_search(now) : source_search_.open_due_sessions(now, search_step_time_);
+  return std::min(step_time, source_search_.retry_failed_relays(now));
 }
 
 bool ConnectionPlanner::needs_search() const {
@@ -281,6 +288,11 @@ bool ConnectionPlanner::is_surplus_standby(TimePoint now, const RelaySession& se
   const RelaySession& primary = *pool_.get_primary();
   const bool is_preferred_kind = session.get_kind() == ranker_.get_preferred_transport(now);
   if (session.get_state() == SessionState::Trial) return false;
+  // A relay that gets the close without the demotion concludes that the viewer has left the show.
+  if (session.get_state() == SessionState::Standby && !session.is_confirmed() &&
+      now < session.demotion_time + stall_step_interval) {
+    return false;
+  }
   if (ranker_.get_source_loss_time() &&
       &session == pool_.find_best_session(
                       [](const RelaySession& other) { return has_source(other.get_status()); })) {

@@ -5,8 +5,6 @@
 namespace voxcast {
 namespace {
 
-// While the source is idle, only pings show that the relay is alive.
-constexpr Duration idle_source_ping_interval = 100ms;
 constexpr Duration standby_ping_interval = viewer_keepalive_interval * 3 / 4;
 // One lost probe must leave a failover within 250 ms; a long outage needs only a few probes.
 constexpr Duration min_probe_interval = 25ms;

@@ -22,6 +22,8 @@ inline bool has_source(const SessionStatus& status) {
 
 // Frequent pings keep the clock error near half of the shortest round trip, and the load current.
 inline constexpr Duration primary_ping_interval = 500ms;
+// While the source is idle, only pings show that the relay is alive.
+inline constexpr Duration idle_source_ping_interval = 100ms;
 // A starting relay asks for a retry within this time, and a draining one after it.
 inline constexpr Duration max_startup_retry_delay = 200ms;
 

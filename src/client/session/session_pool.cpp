@@ -10,6 +10,7 @@ SessionPool::SessionPool(Transport& transport, const ViewerOptions& options)
 
 void SessionPool::open_session(TimePoint now, KnownRelay& relay, TransportKind kind) {
   relay.attempt_times[static_cast<std::size_t>(kind)] = now;
+  relay.needs_retry = true;
   sessions_.push_back(std::make_unique<RelaySession>(now, transport_, link, relay, kind));
   if (kind == TransportKind::WebSocket) relay.prefers_web_port = !relay.prefers_web_port;
 }

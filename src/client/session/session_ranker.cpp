@@ -98,15 +98,29 @@ void SessionRanker::update_link_state(TimePoint now) {
       pool_.directory.add_round_trip_time(session->relay, detector.get_min_round_trip_time());
     }
   }
+  const Duration max_delay = measure_search_delay(now);
   for (const auto& session : pool_.get_sessions()) {
     const FailureDetector& detector = session->get_detector();
     if (!session->has_status() || detector.get_answered_send_time() < link.answered_send_time)
       continue;
     const Duration round_trip_time = detector.get_last_round_trip_time();
-    const Duration delay = round_trip_time - get_path_round_trip_time(*session);
+    const Duration delay =
+        std::min(round_trip_time - get_path_round_trip_time(*session), max_delay);
     link.last_queue_delay = delay;
     if (now < link.answered_send_time + round_trip_time + delay) link.queue_delay = delay;
   }
+}
+
+// Without frames, a delay that lasts is a longer route or another host's queue. Only its growth can
+// be caused by the search for frames.
+Duration SessionRanker::measure_search_delay(TimePoint now) {
+  const RelaySession* primary = pool_.get_primary();
+  if (!primary || !source_loss_time_) return min_idle_round_trip_time_ = Duration::max();
+  const Duration round_trip_time = primary->get_detector().get_last_round_trip_time();
+  min_idle_round_trip_time_ = std::min(min_idle_round_trip_time_, round_trip_time);
+  // A sample is capped at max_round_trip_time, and an overdue answer has none.
+  if (round_trip_time >= max_round_trip_time || !primary->is_alive(now)) return Duration::max();
+  return round_trip_time - min_idle_round_trip_time_;
 }
 
 void SessionRanker::update_source_state(TimePoint now, const RelaySession* primary) {

@@ -43,6 +43,9 @@ class SessionRanker {
 
  private:
   void update_link_state(TimePoint now);
+  // Returns how much the primary's round trip has grown since it lost its source, or
+  // Duration::max() if it has one or that is unknown.
+  Duration measure_search_delay(TimePoint now);
   void update_source_state(TimePoint now, const RelaySession* primary);
   void update_stall(TimePoint now, const RelaySession& primary);
   void update_departure_load(TimePoint now, const RelaySession& primary);
@@ -60,6 +63,7 @@ class SessionRanker {
   FreshnessMonitor monitor_;
   std::optional<TimePoint> stall_start_time_;
   std::optional<TimePoint> source_loss_time_;
+  Duration min_idle_round_trip_time_ = Duration::max();  // Of the primary, since that time.
   bool is_source_known_ = false;
   bool is_link_down_ = false;
   // Since this time, the primary has reported frames and delivered none.

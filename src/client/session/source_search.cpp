@@ -11,8 +11,11 @@ namespace {
 constexpr Duration start_delay = 350ms;
 constexpr int on_air_step_width = 6;
 constexpr int off_air_step_width = 2;
-// A handshake, a request and the first status with frames. An earlier step would only delay them.
+// A handshake, a request and the first status with frames. If they queue in the uplink, an earlier
+// step would only delay them.
 constexpr int round_trips_per_step = 4;
+constexpr Duration retry_start_delay = 2s;      // Leaves the uplink to the first attempts.
+constexpr Duration min_retry_interval = 500ms;  // For one relay.
 
 }  // namespace
 
@@ -20,29 +23,63 @@ TimePoint SourceSearch::open_due_sessions(TimePoint now, TimePoint other_step_ti
   const std::optional<TimePoint> loss_time = ranker_.get_source_loss_time();
   if (!loss_time || ranker_.is_source_known()) return no_timeout;
   if (std::exchange(start_time_, *loss_time) != *loss_time) {
-    next_step_time_ = start_time_ + start_delay;
+    step_time_ = TimePoint::min();
     attempt_count_ = 0;
   }
   if (attempt_count_ >= max_attempt_count) return no_timeout;
 
   const RelaySession& primary = *pool_.get_primary();
-  const bool is_on_air = primary.get_status().is_media_allowed;
-  const Duration interval =
-      std::max(is_on_air ? search_step_interval : stall_step_interval,
-               round_trips_per_step * primary.get_detector().get_min_round_trip_time());
-  next_step_time_ = std::max(next_step_time_, other_step_time + interval);
-  if (now < next_step_time_) return next_step_time_;
+  const Duration min_interval =
+      primary.get_status().is_media_allowed ? search_step_interval : stall_step_interval;
+  const Duration round_trip_time = primary.get_detector().get_min_round_trip_time();
+  const Duration queued_interval = std::max(min_interval, round_trips_per_step * round_trip_time);
+  // By then, a ping has shown whether the last step caused a queue.
+  const Duration interval = std::max(min_interval, round_trip_time + idle_source_ping_interval);
+  const bool has_queue =
+      pool_.link.last_queue_delay > pool_.link.jitter_margin || !primary.is_alive(now);
+  const TimePoint due_time = std::max({start_time_ + start_delay, other_step_time + queued_interval,
+                                       step_time_ + (has_queue ? queued_interval : interval)});
+  if (now < due_time) return due_time;
 
-  const int width = pool_.link.is_congested() ? 1
-                    : is_on_air               ? on_air_step_width
-                                              : off_air_step_width;
+  const int width = get_step_width();
   attempt_count_ += width;
   const TransportKind kind = primary.get_kind();
   for (int count = width; count > 0; --count) {
     if (KnownRelay* relay = select_relay(now, kind)) pool_.open_session(now, *relay, kind);
   }
-  next_step_time_ = now + interval;
-  return next_step_time_;
+  step_time_ = now;
+  return now + interval;
+}
+
+TimePoint SourceSearch::retry_failed_relays(TimePoint now) {
+  const std::optional<TimePoint> loss_time = ranker_.get_source_loss_time();
+  if (!loss_time || ranker_.is_source_known()) return no_timeout;
+  next_retry_time_ = std::max(next_retry_time_, *loss_time + retry_start_delay);
+  if (now < next_retry_time_) return next_retry_time_;
+
+  const RelaySession& primary = *pool_.get_primary();
+  const TransportKind kind = primary.get_kind();
+  const int pending_count = pool_.count_sessions(
+      [](const RelaySession& session) { return session.get_state() == SessionState::Connecting; });
+  for (int count = get_step_width() - pending_count; count > 0; --count) {
+    KnownRelay* relay = pool_.directory.select_relay(now, kind, [&](const KnownRelay& known) {
+      return known.needs_retry &&
+             known.attempt_times[static_cast<std::size_t>(kind)] <= now - min_retry_interval &&
+             pool_.count_sessions([&](const RelaySession& session) {
+               return session.relay.is_same_relay(known);
+             }) == 0;
+    });
+    if (!relay) break;
+    pool_.open_session(now, *relay, kind);
+  }
+  next_retry_time_ = now + search_step_interval;
+  return next_retry_time_;
+}
+
+int SourceSearch::get_step_width() const {
+  if (pool_.link.is_congested()) return 1;
+  return pool_.get_primary()->get_status().is_media_allowed ? on_air_step_width
+                                                            : off_air_step_width;
 }
 
 KnownRelay* SourceSearch::select_relay(TimePoint now, TransportKind kind) {

@@ -17,15 +17,20 @@ class SourceSearch {
   // Requires current ranks and a primary. other_step_time is that of the last step of the search
   // for a live relay, which counts as one of this search. Returns when to call again.
   TimePoint open_due_sessions(TimePoint now, TimePoint other_step_time);
+  // Keeps asking the relays that failed or did not answer, since one may return with frames. Such
+  // handshakes cost the cluster nothing. Requires the same, and returns when to call again.
+  TimePoint retry_failed_relays(TimePoint now);
 
  private:
+  int get_step_width() const;
   // Prefers a region without a session. Returns null if every relay has been asked.
   KnownRelay* select_relay(TimePoint now, TransportKind kind);
 
   SessionPool& pool_;
   const SessionRanker& ranker_;
   TimePoint start_time_ = TimePoint::min();
-  TimePoint next_step_time_;
+  TimePoint step_time_ = TimePoint::min();  // Of the last step.
+  TimePoint next_retry_time_ = TimePoint::min();
   int attempt_count_ = 0;
 };
 

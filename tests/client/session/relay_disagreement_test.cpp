@@ -91,7 +91,23 @@ TEST(SourceSearchReturnTest, FindsARelayThatReturnsDuringALongPartition) {
     cluster.relays.back().is_silent = false;
     max_delay = std::max(max_delay, cluster.measure_freeze(3s));
   }
-  VOXCAST_EXPECT_FAILURE("T14-1", [&] { EXPECT_LE(to_milliseconds(max_delay), 2000); });
+  EXPECT_LE(to_milliseconds(max_delay), 2000);
+}
+
+TEST_P(SourceSearchTest, FindsWhicheverOfManyFailedRelaysReturns) {
+  for (int index = 3; index < 12; ++index) {
+    FakeCluster cluster(12, 0);
+    cluster.start_viewer();
+    cluster.run_for(1s);
+    for (int other = 0; other < 12; ++other) {
+      cluster.relays[other].is_silent = other >= 3;
+      cluster.relays[other].status.is_isolated = other < 3 && !GetParam();
+    }
+    partition_relays(cluster, 3, GetParam());
+    cluster.run_for(12s);
+    cluster.relays[index].is_silent = false;
+    EXPECT_LE(to_milliseconds(cluster.measure_freeze(2500ms)), 2000) << index;
+  }
 }
 
 TEST(SourceSearchRouteTest, FindsTheOnlyRelayWithFramesAfterTheRouteHasBecomeLonger) {
@@ -103,7 +119,16 @@ TEST(SourceSearchRouteTest, FindsTheOnlyRelayWithFramesAfterTheRouteHasBecomeLon
   cluster.run_for(12s);
   Duration delay = partition_relays(cluster, 15, true);
   delay += cluster.measure_freeze(3s);
-  VOXCAST_EXPECT_FAILURE("T14-3", [&] { EXPECT_LE(to_milliseconds(delay), 2000); });
+  EXPECT_LE(to_milliseconds(delay), 2000);
+}
+
+TEST(SourceSearchRouteTest, DistantRelaysOfTheSameRegionDoNotNarrowTheSearch) {
+  FakeCluster cluster(16, 0);
+  for (int index = 1; index < 16; ++index) cluster.relays[index].extra_delay = 85ms;
+  cluster.start_viewer();
+  cluster.run_for(2s);
+  const Duration delay = partition_relays(cluster, 15, true);
+  EXPECT_LE(to_milliseconds(delay + cluster.measure_freeze(3s)), 2000);
 }
 
 TEST(SourceSearchInterruptionTest, KeepsItsHandshakesWhenASuspectPrimaryAnswersAgain) {
