@@ -90,6 +90,9 @@ CommandRunner add_simulate_random_command(CLI::App& command) {
   command.add_flag_callback(
       "--partitions", [options] { options->family = ScenarioFamily::Partitions; },
       "Generate partitions across all roles, restarts during them, and slow node links");
+  command.add_flag_callback(
+      "--stage-commands", [options] { options->family = ScenarioFamily::StageCommands; },
+      "Generate the scenarios of --partitions, with a hold of a stage during the partition");
   command.add_flag("--print", options->prints_scenario,
                    "Print the scenario file of --seed and exit");
   return [options] {

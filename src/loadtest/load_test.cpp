@@ -211,6 +211,9 @@ class LoadTest {
 
 Status run_load_test(const Plan& plan, const LoadTestOptions& options,
                      const RunDirectory& directory) {
+  if (plan.has_event(EventKind::StageHold))
+    return make_error(ErrorCode::InvalidInput,
+                      "events of kind stage_hold run only in voxcast simulate");
   reserve_file_descriptors();
   VOXCAST_RETURN_IF_ERROR(create_durable_directories(directory.path));
   if (std::error_code error; !std::filesystem::is_empty(directory.path, error)) {

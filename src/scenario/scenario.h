@@ -100,13 +100,13 @@ struct CohortSpec {
 enum class EventKind : std::uint8_t {
   Crash, Pause, PowerLoss, DiskLoss, DiskStall, DiskFull, Partition, CpuLimit, EgressLimit,
   LinkChange, DecoderChange, LinkOutage, LinkStall, AddressChange, CrossTraffic, BackboneLoss,
-  ViewerPause, ClockStep, RigOutage, RigDelay, StageSwitch, Replay, NodeDelay,
+  ViewerPause, ClockStep, RigOutage, RigDelay, StageSwitch, Replay, NodeDelay, StageHold,
 };
 inline constexpr std::string_view event_kind_names[] = {
   "crash", "pause", "power_loss", "disk_loss", "disk_stall", "disk_full", "partition", "cpu_limit",
   "egress_limit", "link_change", "decoder_change", "link_outage", "link_stall", "address_change",
   "cross_traffic", "backbone_loss", "viewer_pause", "clock_step", "rig_outage", "rig_delay",
-  "stage_switch", "replay", "node_delay",
+  "stage_switch", "replay", "node_delay", "stage_hold",
 };
 // clang-format on
 

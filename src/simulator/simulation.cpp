@@ -9,6 +9,7 @@
 #include "simulator/roles/role_process.h"
 #include "simulator/simulated_audience.h"
 #include "simulator/simulated_cluster.h"
+#include "simulator/simulated_operator.h"
 
 namespace voxcast {
 namespace {
@@ -40,7 +41,9 @@ class Simulation {
         audience_(kernel_, fabric_),
         scheduler_(plan, cluster_),
         auditor_machine_(kernel_, LocalClock()),
-        auditor_endpoint_(fabric_, auditor_machine_, {.name = "auditor", .role = Role::Operator}) {}
+        auditor_endpoint_(fabric_, auditor_machine_, {.name = "auditor", .role = Role::Operator}) {
+    if (plan.has_event(EventKind::StageHold)) operator_.emplace(kernel_, fabric_, cluster_);
+  }
 
   RunRecord run_plan() {
     advance_to(-1s);
@@ -55,6 +58,7 @@ class Simulation {
     record_traffic();
     record_.viewers = audience_.finish_viewers();
     record_.faults = scheduler_.get_fault_records();
+    if (operator_) record_.holds = operator_->get_hold_records();
 
     advance_to(plan_.duration + archive_report_grace_period);
     record_.captures = cluster_.collect_captures();
@@ -66,9 +70,17 @@ class Simulation {
  private:
   void advance_to(RunTime end_time) {
     while (scheduler_.get_next_time() < end_time) {
-      kernel_.run_until(scheduler_.get_next_time());
+      run_until(scheduler_.get_next_time());
       // On this thread, the blocks of a stopped process would stay cached and count as allocated.
       std::jthread([this] { scheduler_.advance_to(kernel_.get_time()); }).join();
+    }
+    run_until(end_time);
+  }
+
+  void run_until(RunTime end_time) {
+    while (operator_ && operator_->get_next_time() < end_time) {
+      kernel_.run_until(operator_->get_next_time());
+      operator_->advance_command(kernel_.get_time());
     }
     kernel_.run_until(end_time);
   }
@@ -189,6 +201,7 @@ class Simulation {
   Machine auditor_machine_;
   Endpoint auditor_endpoint_;
   ArchiveAuditor* auditor_ = nullptr;
+  std::optional<SimulatedOperator> operator_;
   std::vector<TrafficCounters> initial_counters_;  // By node, at time 0.
   RunRecord record_{.engine = "simulate"};
 };

@@ -37,6 +37,17 @@ TEST(Simulation, ViewersPlayWithinTheirPointBudget) {
   EXPECT_EQ(simulation.get_metrics()[Metric::GoodSecondFraction], 1);
 }
 
+TEST(Simulation, AHoldStopsTheFramesAndIsNoFreeze) {
+  SmallSimulation simulation("events = [{at_s = 2.5, duration_s = 1, kind = 'stage_hold'}]");
+  const MetricValues metrics = simulation.get_metrics();
+  EXPECT_EQ(metrics[Metric::HeldFrameCount], 0);
+  EXPECT_NEAR(metrics[Metric::HoldDurationMaxMs].value_or(0), 1200, 200);
+  EXPECT_LT(metrics[Metric::FreezeMaxMs].value_or(1000), 100);
+  // Each of the four viewers displays the 30 frames of the second before the hold.
+  simulation.record.holds.at(0).confirmed = {1500ms, 2500ms};
+  EXPECT_NEAR(simulation.get_metrics()[Metric::HeldFrameCount].value_or(0), 120, 8);
+}
+
 TEST(Simulation, ViewersFollowTheirPlan) {
   const SmallSimulation simulation(R"(audience.clock_offset_ms = -9000
     cohorts = [{name = 'a', join_window_s = 1, leave_window_s = 5}]

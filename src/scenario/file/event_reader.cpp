@@ -36,6 +36,7 @@ TargetType get_target_type(EventKind kind) {
       return TargetType::Rigs;
     case BackboneLoss:
     case Replay:
+    case StageHold:
       return TargetType::None;
     default:
       return TargetType::Nodes;

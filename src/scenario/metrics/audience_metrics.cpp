@@ -38,6 +38,7 @@ double reduce_values(Metric metric, double left, double right) {
     case InvalidFrameCount:
     case OrderViolationCount:
     case LateFrameCount:
+    case HeldFrameCount:
     case EvictedViewerCount:
       return left + right;
     case BaseLayerFpsMin:
@@ -108,6 +109,16 @@ void AudienceMetrics::add_viewer(const ViewerTimeline& timeline, const IntervalS
   Duration playback_duration{};
   for (const Interval& window : windows) {
     add_frame_counts(timeline.get_frames(window));
+    for (const HoldRecord& hold : timeline.context.record.holds) {
+      add_sample(HoldDurationMaxMs,
+                 to_milliseconds(std::min(hold.interval.end, timeline.context.plan.duration) -
+                                 hold.interval.begin));
+      if (hold.confirmed.begin == infinite_run_time) continue;
+      add_sample(HeldFrameCount,
+                 std::ranges::count_if(timeline.get_frames(window), [&](const ScoredFrame& frame) {
+                   return frame.stage_index == 0 && hold.confirmed.contains(frame.capture_time);
+                 }));
+    }
     const IntervalSet intervals = intersect_intervals(timeline.playback_intervals, window);
     for (const Interval& interval : intervals) {
       add_playback(timeline, interval);

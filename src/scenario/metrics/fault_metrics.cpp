@@ -39,7 +39,11 @@ bool is_on_media_path(const ViewerTimeline& timeline, const FaultRecord& fault) 
 bool can_affect_viewer(const ViewerTimeline& timeline, const FaultRecord& fault) {
   const Plan& plan = timeline.context.plan;
   const EventSpec& spec = plan.events[fault.event_index].spec;
-  if (spec.kind == EventKind::ClockStep) return false;
+  // No live frame depends on a wall clock or a disk.
+  if (spec.kind == EventKind::ClockStep || spec.kind == EventKind::DiskStall ||
+      spec.kind == EventKind::DiskFull) {
+    return false;
+  }
   if (spec.kind == EventKind::BackboneLoss) {
     return spec.region_index.value_or(timeline.plan.region_index) == timeline.plan.region_index;
   }

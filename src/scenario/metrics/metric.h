@@ -38,6 +38,8 @@ enum class Metric : std::uint8_t {
   AudioGapMaxMs,
   AudioOffsetP99Ms,
   MemoryGrowthRatio,
+  HeldFrameCount,
+  HoldDurationMaxMs,
 };
 
 inline constexpr std::string_view metric_names[] = {
@@ -70,6 +72,8 @@ inline constexpr std::string_view metric_names[] = {
     "audio_gap_max_ms",
     "audio_offset_p99_ms",
     "memory_growth_ratio",
+    "held_frame_count",
+    "hold_duration_max_ms",
 };
 
 inline std::string_view get_metric_name(Metric metric) {

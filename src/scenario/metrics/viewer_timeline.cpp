@@ -55,6 +55,14 @@ ViewerTimeline::ViewerTimeline(const RunContext& context, const ViewerRecord& re
       remove_interval(playback_intervals, {interval.begin, interval.begin + settling_duration});
     }
   }
+  for (const HoldRecord& hold : context.record.holds) {
+    const RunTime end = std::min(hold.interval.end, context.plan.duration) + settling_duration;
+    // Stage switches have split the intervals, so each is of one stage.
+    for (const Interval& part :
+         intersect_intervals(playback_intervals, {hold.interval.begin, end})) {
+      if (plan.get_stage_index(part.begin) == 0) remove_interval(playback_intervals, part);
+    }
+  }
   add_frames();
 }
 

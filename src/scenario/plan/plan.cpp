@@ -165,6 +165,11 @@ std::optional<int> Plan::find_node_index(std::string_view name) const {
   return node - nodes.begin();
 }
 
+bool Plan::has_event(EventKind kind) const {
+  return std::ranges::any_of(events,
+                             [&](const EventOccurrence& event) { return event.spec.kind == kind; });
+}
+
 Duration Plan::get_node_delay(int node_index, int other_node_index) const {
   const NodePlan& node = nodes[node_index];
   const NodePlan& other = nodes[other_node_index];

@@ -112,6 +112,7 @@ struct Plan {
   std::optional<int> find_node_index(std::string_view name) const;
   // Returns the one-way backbone delay; 0 within a region or within the stage's site.
   Duration get_node_delay(int node_index, int other_node_index) const;
+  bool has_event(EventKind kind) const;
   Duration get_region_delay(int region_index, int other_region_index) const;
 };
 

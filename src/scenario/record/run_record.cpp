@@ -20,6 +20,8 @@ template <typename Value>
 void write_value(ByteWriter& writer, const Value& value) {
   if constexpr (std::is_same_v<Value, DisplayLog>) {
     writer.write_sized_bytes(value.get_bytes());
+  } else if constexpr (std::is_same_v<Value, std::vector<HoldRecord>>) {
+    return;
   } else if constexpr (std::is_signed_v<Value>) {
     writer.write<Value>(value);
   } else if constexpr (Container<Value>) {
@@ -41,6 +43,8 @@ void read_value(ByteReader& reader, Value& value) {
     std::optional<DisplayLog> log = DisplayLog::parse_bytes(reader.read_sized_bytes());
     if (!log) return reader.set_failed();
     value = std::move(*log);
+  } else if constexpr (std::is_same_v<Value, std::vector<HoldRecord>>) {
+    return;
   } else if constexpr (std::is_signed_v<Value>) {
     value = reader.read<Value>();
   } else if constexpr (Container<Value>) {

@@ -55,6 +55,14 @@ struct FaultRecord {
   bool operator==(const FaultRecord&) const = default;
 };
 
+// A stage_hold of the first stage.
+struct HoldRecord {
+  Interval interval;  // From the start of the hold command until every node is live again.
+  // From when every node is on hold until the start of the command to go live.
+  Interval confirmed{infinite_run_time};
+  bool operator==(const HoldRecord&) const = default;
+};
+
 // What became of one captured frame in the archive.
 struct ArchivedFrameRecord {
   RunTime capture_time{};
@@ -82,6 +90,7 @@ struct RunRecord {
   std::vector<EncoderTrafficRecord> encoder_traffic;  // By second.
   std::map<std::string, std::vector<double>> peak_memory_sizes;  // By node, then cycle; 0 if down.
   std::map<std::string, double> diagnostics;  // Figures of the engine's own, for the report.
+  std::vector<HoldRecord> holds;  // Only the simulator has any, so they are not serialized.
   bool operator==(const RunRecord&) const = default;
 };
 

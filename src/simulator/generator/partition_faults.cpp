@@ -46,6 +46,8 @@ class PartitionFaults {
         .draw_number("duration_s", 2, 6);
   }
 
+  Interval get_interval() const { return {from_seconds(start_s_), from_seconds(end_s_)}; }
+
  private:
   // Uniform from 0 to max_count.
   int draw_count(int max_count) { return static_cast<int>(random_.draw_index(max_count + 1)); }
@@ -78,7 +80,7 @@ class PartitionFaults {
 
 }  // namespace
 
-void add_partition_faults(ScenarioDraft& draft) {
+Interval add_partition_faults(ScenarioDraft& draft) {
   draft.duration_s = duration_s;
   PartitionFaults faults(draft);
   faults.add_partition();
@@ -87,6 +89,21 @@ void add_partition_faults(ScenarioDraft& draft) {
   draft.add_criterion("P4", "archived_frame_fraction")
       .append_fields("window_s = [22, 23], min = 0.9");
   draft.add_criterion("P5", "base_layer_fps_min").set_number("min", 15);
+  return faults.get_interval();
+}
+
+void add_stage_hold(ScenarioDraft& draft, Interval partition, std::uint64_t seed) {
+  Random random = Random(seed).derive_stream("stage_hold");
+  const double start_s = to_seconds(partition.begin), end_s = to_seconds(partition.end);
+  const double hold_s = random.draw_uniform(start_s - 1.5, end_s - 1);
+  const double live_s = random.draw_uniform(std::max(hold_s, start_s) + 0.2, end_s + 2);
+  draft.add_event(hold_s, "stage_hold").set_number("duration_s", live_s - hold_s);
+  draft.add_criterion("hold", "held_frame_count").set_number("max", 0);
+  // Both commands may have to wait for the end of the partition, an election and a node's next
+  // poll.
+  constexpr double max_command_delay_s = 8;
+  draft.add_criterion("hold", "hold_duration_max_ms")
+      .set_number("max", 1000 * (end_s + max_command_delay_s - hold_s));
 }
 
 }  // namespace voxcast::generator

@@ -7,6 +7,7 @@
 #include <fmt/format.h>
 
 #include "core/random.h"
+#include "scenario/scenario.h"
 
 namespace voxcast::generator {
 
@@ -106,6 +107,9 @@ void add_overlapping_faults(ScenarioDraft& draft);
 // Three encoder or relay faults of up to 33 s in sequence, and up to two permanent conditions.
 void add_sequential_faults(ScenarioDraft& draft);
 // A partition across all roles with restarts during it, and then a slow link of one node.
-void add_partition_faults(ScenarioDraft& draft);
+// Returns the interval of the partition.
+Interval add_partition_faults(ScenarioDraft& draft);
+// A hold that starts or ends during the partition, or spans it. It draws nothing from draft.random.
+void add_stage_hold(ScenarioDraft& draft, Interval partition, std::uint64_t seed);
 
 }  // namespace voxcast::generator

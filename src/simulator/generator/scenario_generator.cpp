@@ -68,8 +68,9 @@ class ScenarioGenerator {
     draw_cluster();
     draw_cohorts();
     add_promise_criteria();
-    if (family == ScenarioFamily::Partitions) {
-      add_partition_faults(draft_);
+    if (family != ScenarioFamily::Mixed) {
+      const Interval partition = add_partition_faults(draft_);
+      if (family == ScenarioFamily::StageCommands) add_stage_hold(draft_, partition, seed);
     } else {
       is_long_ ? add_sequential_faults(draft_) : add_overlapping_faults(draft_);
     }

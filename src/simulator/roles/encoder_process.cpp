@@ -165,6 +165,10 @@ class EncoderProcess : public RoleProcess {
     start_role(encoder_);
   }
 
+  std::optional<StageState> find_stage_state(const StageName& name) const override {
+    return find_state_in_status(encoder_.get_status(), name);
+  }
+
  private:
   Random random_;
   Spool spool_;

@@ -21,6 +21,9 @@ class RelayProcess : public RoleProcess {
   }
 
   RelayStatus get_status() const { return relay_.get_status(); }
+  std::optional<StageState> find_stage_state(const StageName& name) const override {
+    return find_state_in_status(relay_.get_status(), name);
+  }
 
  private:
   UnsignedVerifier verifier_;

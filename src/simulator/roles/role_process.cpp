@@ -7,14 +7,12 @@ namespace voxcast::simulation {
 RoleProcess::RoleProcess(SimulatedNode& node)
     : Process(node.endpoint),
       node_(node),
-      follower_(
-          http, get_control_addresses(),
-          *find_node(node.environment.initial_membership, node.plan.name),
-          {node.saved_membership.value_or(
-              MembershipSnapshot{.membership = node.environment.initial_membership})},
-          {.handle_change = [this] { handle_membership_change(); },
-           .get_cluster_time =
-               [this] { return timebase_->find_cluster_time(node_.machine.get_local_time()); }}) {
+      follower_(http, get_control_addresses(),
+                *find_node(node.environment.initial_membership, node.plan.name),
+                {node.saved_membership.value_or(
+                    MembershipSnapshot{.membership = node.environment.initial_membership})},
+                {.handle_change = [this] { handle_membership_change(); },
+                 .get_cluster_time = [this] { return find_cluster_time(); }}) {
   add_state_machine(follower_);
 }
 

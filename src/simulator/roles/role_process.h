@@ -9,7 +9,23 @@ namespace voxcast::simulation {
 
 // The process of a rig, encoder, relay or archive: the counterpart of RoleHost.
 class RoleProcess : public Process {
+ public:
+  std::optional<ClusterTime> find_cluster_time() const {
+    return timebase_->find_cluster_time(node_.machine.get_local_time());
+  }
+  // Returns the state that an encoder or relay applies to a stage that it runs.
+  virtual std::optional<StageState> find_stage_state(const StageName&) const {
+    return std::nullopt;
+  }
+
  protected:
+  static std::optional<StageState> find_state_in_status(const auto& status, const StageName& name) {
+    for (const auto& stage : status.stages) {
+      if (stage.name == name) return stage.state.state;
+    }
+    return std::nullopt;
+  }
+
   explicit RoleProcess(SimulatedNode& node);
 
   TimebaseOptions get_timebase_options() const;

@@ -270,6 +270,15 @@ TEST(Metrics, ClockStepsExcuseNothing) {
   EXPECT_EQ(run.get_metric(RecoveryMaxMs), 2500);
 }
 
+TEST(Metrics, StalledAndFullDisksExcuseNoFrameRate) {
+  IdealRun run(R"(events = [{kind = 'disk_stall', role = 'relay', at_s = 12},
+                            {kind = 'disk_full', role = 'encoder', at_s = 12}])");
+  run.add_fault(0, {"relay-1", "relay-2", "relay-3"});
+  run.add_fault(1, {"encoder-1", "encoder-2"});
+  run.change_frames({12s, 13s}, [](DisplayRecord& frame) { frame.slices = {1}; });
+  EXPECT_EQ(run.get_metric(BaseLayerFpsMin), 15);
+}
+
 TEST(Metrics, RecoveryContinuesAtTheRevertOfALinkOutage) {
   IdealRun run(R"(events = [{kind = 'crash', role = 'relay', at_s = 5},
                             {kind = 'link_outage', at_s = 5.01, duration_s = 0.99}])");

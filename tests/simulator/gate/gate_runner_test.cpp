@@ -31,6 +31,10 @@ TEST(RandomScenarios, SlowPartitionsKeepThePromises) {
   }
 }
 
+TEST(RandomScenarios, SlowStageCommandsDuringPartitionsKeepThePromises) {
+  expect_every_run_to_pass({.generated_count = 4, .family = ScenarioFamily::StageCommands}, 4);
+}
+
 TEST(Gate, RejectsAMissingFileAndAnEmptySelection) {
   EXPECT_FALSE(run_gate({.scenario_paths = {scenario_directory + "/absent.toml"}}));
   EXPECT_FALSE(run_gate({}));
