@@ -191,7 +191,7 @@ ConnectionId FakeCluster::open_connection(TimePoint, const Address& address, Tra
   const ConnectionId id =
       2 * network_.connect_hosts(viewer_host_, network_.get_host(address.host)) - 1;
   sessions_[id] = {&get_relay(address.host), kind};
-  attempt_handshake(id);
+  if (link.only_open_port.value_or(address.port) == address.port) attempt_handshake(id);
   return id;
 }
 

@@ -36,6 +36,7 @@ struct FakeAccessLink {
   TimePoint stall_end_time = TimePoint::min();  // Of the downlink.
   bool blocks_udp = false;
   bool blocks_tcp = false;
+  std::optional<std::uint16_t> only_open_port;
   std::size_t max_udp_message_size = SIZE_MAX;
   int udp_handshake_round_trip_count = 1;
 };

@@ -202,7 +202,7 @@ TimePoint ConnectionPlanner::run_search(TimePoint now) {
 void ConnectionPlanner::open_handshakes(TimePoint now, TransportKind kind, int count) {
   RelayDirectory& directory = pool_.directory;
   const auto is_pending = [&](const RelaySession& session) {
-    return is_connecting(session) && session.get_kind() == kind;
+    return is_connecting(session) && session.get_kind() == kind && !session.is_port_probe;
   };
   const int max_count =
       kind == TransportKind::WebSocket ? max_websocket_handshake_count : max_handshake_count;
@@ -237,7 +237,7 @@ bool ConnectionPlanner::has_session(TimePoint now, const KnownRelay& relay,
                                     TransportKind kind) const {
   return pool_.count_sessions([&](const RelaySession& session) {
     return session.get_kind() == kind && session.relay.is_same_relay(relay) &&
-           (is_connecting(session) || is_responsive(now, session));
+           !session.is_port_probe && (is_connecting(session) || is_responsive(now, session));
   }) > 0;
 }
 
@@ -309,7 +309,7 @@ bool ConnectionPlanner::is_surplus_standby(TimePoint now, const RelaySession& se
 
 bool ConnectionPlanner::is_in_group(const RelaySession& session, bool is_home) const {
   return pool_.directory.is_in_home_region(session.relay) == is_home &&
-         session.get_kind() == pool_.get_primary()->get_kind();
+         session.get_kind() == pool_.get_primary()->get_kind() && !session.is_port_probe;
 }
 
 // The primary counts in its group.

@@ -14,6 +14,8 @@ class SessionPool {
   SessionPool(Transport& transport, const ViewerOptions& options);
 
   void open_session(TimePoint now, KnownRelay& relay, TransportKind kind);
+  // Closes the handshake with the same relay's other port.
+  void handle_connected(TimePoint now, RelaySession& session);
   // Destroys session. Its relay is not contacted again before its retry time.
   void close_session(const RelaySession& session);
   void close_sessions_if(auto should_close) {
@@ -53,6 +55,7 @@ class SessionPool {
  private:
   std::vector<std::unique_ptr<RelaySession>> sessions_;  // Oldest first.
   Transport& transport_;
+  std::optional<bool> has_reached_web_port_;  // By the last WebSocket to a relay with two ports.
 };
 
 }  // namespace voxcast

@@ -59,14 +59,15 @@ TimePoint SourceSearch::retry_failed_relays(TimePoint now) {
 
   const RelaySession& primary = *pool_.get_primary();
   const TransportKind kind = primary.get_kind();
-  const int pending_count = pool_.count_sessions(
-      [](const RelaySession& session) { return session.get_state() == SessionState::Connecting; });
+  const int pending_count = pool_.count_sessions([](const RelaySession& session) {
+    return session.get_state() == SessionState::Connecting && !session.is_port_probe;
+  });
   for (int count = get_step_width() - pending_count; count > 0; --count) {
     KnownRelay* relay = pool_.directory.select_relay(now, kind, [&](const KnownRelay& known) {
       return known.needs_retry &&
              known.attempt_times[static_cast<std::size_t>(kind)] <= now - min_retry_interval &&
              pool_.count_sessions([&](const RelaySession& session) {
-               return session.relay.is_same_relay(known);
+               return session.relay.is_same_relay(known) && !session.is_port_probe;
              }) == 0;
     });
     if (!relay) break;

@@ -289,6 +289,34 @@ TEST(TransportFallbackTest, ReturnsToUdpWhenThePreferredWebSocketFails) {
   EXPECT_LE(to_milliseconds(cluster.measure_freeze(4s)), 2000);
 }
 
+// The viewer joins before its network closes every port but one.
+void start_behind_firewall(FakeCluster& cluster, std::uint16_t open_port) {
+  for (FakeRelay& relay : cluster.relays)
+    relay.contact.web_url = "https://" + relay.contact.address.host;
+  cluster.link.blocks_udp = true;
+  cluster.start_viewer();
+  while (cluster.client->get_statistics().admission_time == std::nullopt) cluster.run_for(10ms);
+  cluster.link.only_open_port = open_port;
+  cluster.run_for(12s);
+  // Each relay's connections are replaced behind the firewall.
+  for (FakeRelay& relay : cluster.relays) {
+    cluster.reset_connections(relay);
+    cluster.run_for(500ms);
+  }
+}
+
+TEST(TransportFallbackTest, FailsOverThroughTheOnlyOpenPort) {
+  constexpr int relay_count = 6;
+  for (int index = 0; index < 2 * relay_count; ++index) {
+    FakeCluster cluster(relay_count, 0);
+    start_behind_firewall(cluster,
+                          index < relay_count ? 443 : cluster.relays[0].contact.address.port);
+    for (FakeRelay& relay : cluster.relays)
+      relay.is_silent = &relay != &cluster.relays[index % relay_count];
+    EXPECT_LE(to_milliseconds(cluster.measure_freeze(2s)), 1000) << index;
+  }
+}
+
 TEST(TransportFallbackTest, LeavesUdpThatCarriesOnlySmallBaseLayers) {
   FakeCluster cluster(2, 0);
   cluster.base_layer_size = 400;
