@@ -84,8 +84,11 @@ ImageLimits EffortController::get_image_limits() const {
 
 FrameParameters EffortController::start_frame(TimePoint now, const CapturedFrame& frame,
                                               int requested_layer_count, Duration socket_delay) {
-  std::erase_if(pending_frames_,
-                [&](const auto& entry) { return now - entry.second.start_time > max_frame_age; });
+  std::erase_if(pending_frames_, [&](const auto& entry) {
+    const bool has_expired = now - entry.second.start_time > max_frame_age;
+    if (has_expired) expired_capture_time_ = entry.first;
+    return has_expired;
+  });
   const bool is_base_only =
       frame.is_subsampled || socket_delay + get_pipeline_delay(now) > max_backlog_for_fine_layers;
   const EffortLevel& effort = effort_levels[is_base_only ? max_level : level_];
@@ -102,6 +105,7 @@ void EffortController::record_layer(TimePoint now, const EncodedLayer& layer,
   if (layer.layer_index == 0) base_point_count_ = layer.slices[0].point_count;
   full_layer_count_ = layer.full_layer_count;
   const ClusterTime capture_time = layer.frame_id.capture_time;
+  if (layer.layer_index == 0) check_base_layer_expiry(now, capture_time);
   if (layer.layer_index + 1 < layer.layer_count || !pending_frames_.contains(capture_time)) return;
   const Duration pipeline_delay = get_pipeline_delay(now);
   // Each step of the pipeline keeps the order of its frames, so it has dropped any earlier ones.
@@ -118,6 +122,16 @@ void EffortController::check_backlog(TimePoint now, Duration socket_delay) {
   const Duration pipeline_delay = last_delay_ > max_delay ? get_pipeline_delay(now) : 0us;
   if (socket_delay + pipeline_delay >= std::max(max_delay, last_delay_))
     record_delay(now, socket_delay, pipeline_delay);
+}
+
+// An expired frame has no delay sample. A stall expires a few, which then finish together. If base
+// layers keep expiring, no level with whole images can help.
+void EffortController::check_base_layer_expiry(TimePoint now, ClusterTime capture_time) {
+  if (capture_time > expired_capture_time_) return expiry_start_time_.reset();
+  if (!expiry_start_time_) expiry_start_time_ = now;
+  if (now - *expiry_start_time_ < max_overload_duration || level_ >= fewest_samples_level) return;
+  lower_effort(now, 0us, max_frame_age);
+  level_ = fewest_samples_level;
 }
 
 // Returns the age of the oldest frame in the pipeline.

@@ -43,6 +43,7 @@ class EffortController {
     Duration prior_delay{};  // mean_delay_ when the level was last entered from below.
   };
 
+  void check_base_layer_expiry(TimePoint now, ClusterTime capture_time);
   Duration get_pipeline_delay(TimePoint now) const;
   void record_delay(TimePoint now, Duration socket_delay, Duration pipeline_delay);
   int choose_lower_level(Duration socket_delay, Duration delay) const;
@@ -53,6 +54,9 @@ class EffortController {
   int level_ = 0;                  // 0 is the full effort.
   std::vector<Backoff> backoffs_;  // By level.
   std::map<ClusterTime, PendingFrame> pending_frames_;
+  ClusterTime expired_capture_time_ =
+      ClusterTime::min();                       // Of the last frame that was pending too long.
+  std::optional<TimePoint> expiry_start_time_;  // Every base layer since then was of such a frame.
   int requested_layer_count_ = max_layer_count;
   int full_layer_count_ = max_layer_count;
   std::uint32_t base_point_count_ = 0;
