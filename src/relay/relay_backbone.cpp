@@ -278,7 +278,10 @@ void RelayBackbone::propagate_load(TimePoint now) {
   for (auto& [name, stage] : stages_) {
     stage.subscriber->set_subtree_load(summed_load + publisher_.sum_subscriber_load(name));
     publisher_.set_cluster_load(name, stage.subscriber->get_cluster_load(now));
-    if (!cluster_load) cluster_load = stage.subscriber->get_cluster_load(now);
+    // The sum of a stage without viewers lags by seconds, and may lack a failover.
+    const std::optional<AdmissionLoad> load = stage.subscriber->get_cluster_load(now);
+    if (!cluster_load || (load && load->excess_count > cluster_load->excess_count))
+      cluster_load = load;
   }
   budget_.set_cluster_full(cluster_load && cluster_load->spare_count <= cluster_load->excess_count);
   // The sum on one side of a partition omits the viewers that have moved to the other.

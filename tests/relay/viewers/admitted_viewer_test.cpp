@@ -286,6 +286,36 @@ TEST_F(AdmittedViewerTest, RestartedRelayWithholdsTheUsedReserveAtAnyCap) {
   EXPECT_EQ(fill_relay("relay-1"), 0);
 }
 
+TEST_F(AdmittedViewerTest, AnUnwatchedStageHidesNoUsedReserveAfterARestartOfAllRelays) {
+  admission.max_viewer_count = 6;
+  StageRecord unwatched = membership.stages[0];
+  unwatched.name = "encore";
+  unwatched.state = StageState::Ended;
+  membership.stages.insert(membership.stages.begin(), unwatched);
+  start_cluster(1, 2);
+  network.run_for(3s);
+  std::vector<std::string> tokens;
+  tokens.reserve(6);
+  for (int index = 0; index < 6; ++index) {
+    tokens.push_back(
+        join_viewer(index < 3 ? "relay-0" : "relay-1", {.stage = "main", .ticket = issue_ticket()})
+            .response->resume_token);
+  }
+  for (Duration delay = 1s; delay < 2s; delay += 250ms) {
+    network.run_for(3s);
+    for (const char* name : {"relay-0", "relay-1"}) {
+      kill_node(name);
+      start_node(name);
+    }
+    network.run_for(delay);
+    join_viewer("relay-1", {.stage = "main", .is_standby = true, .resume_token = tokens[0]});
+    for (const std::string& token : tokens)
+      connect_peer("relay-0").send_join({.stage = "main", .resume_token = token});
+    network.run_for(800ms);
+    EXPECT_EQ(relays["relay-1"]->get_status().admission.spare_viewer_count, 0U) << delay / 1ms;
+  }
+}
+
 TEST(ExpiredSessionTest, EachSeatOfATicketWithholdsCapacity) {
   AdmissionBudget budget({.max_viewer_count = 8});
   for (std::uint64_t viewer_id = 1; viewer_id <= 4; ++viewer_id)
