@@ -206,7 +206,8 @@ SessionHealth SessionRanker::compute_health(TimePoint now, const RelaySession& s
   // primary keeps the viewer's reservation, though, and a whole audience's trials would fill the
   // other relays.
   if (!session.has_status()) return primary->is_alive(now) ? Unproven : Fresh;
-  return can_end_stall(session, *primary) ? Fresh : Unproven;
+  return can_end_stall(session, *primary) || avoids_late_frames(now, session, *primary) ? Fresh
+                                                                                        : Unproven;
 }
 
 bool SessionRanker::can_end_stall(const RelaySession& session, const RelaySession& primary) const {
@@ -229,6 +230,17 @@ bool SessionRanker::avoids_clock_error(const RelaySession& session,
   return reports_timely_media(session) && !reports_timely_media(primary) &&
          clock_.get_relay_error(primary.get_id()) >
              clock_.get_relay_error(session.get_id()) + max_jitter_margin;
+}
+
+// Near the deadline, a lead of less than a frame decides whether anything is displayed.
+bool SessionRanker::avoids_late_frames(TimePoint now, const RelaySession& session,
+                                       const RelaySession& primary) const {
+  const auto predict_age = [&](const RelaySession& source) {
+    return source.get_status().frame_age + get_path_round_trip_time(source) / 2;
+  };
+  return clock_.has_estimate() && !primary.has_timely_frame() && has_source(session.get_status()) &&
+         has_media(session.get_status()) && clock_.is_too_old(now, predict_age(primary)) &&
+         !clock_.is_too_old(now, predict_age(session) + cost_hysteresis);
 }
 
 // One frame more may be only a lost packet, or another encoder's timestamp for the same capture.

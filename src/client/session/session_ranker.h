@@ -40,6 +40,9 @@ class SessionRanker {
   TimePoint get_next_timeout() const;
   // True if the primary's clock error makes its frames too old, and that of session does not.
   bool avoids_clock_error(const RelaySession& session, const RelaySession& primary) const;
+  // True if the path through the primary is too long for timely frames, and that of session is not.
+  bool avoids_late_frames(TimePoint now, const RelaySession& session,
+                          const RelaySession& primary) const;
 
  private:
   void update_link_state(TimePoint now);
