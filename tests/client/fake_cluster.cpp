@@ -56,10 +56,18 @@ void FakeCluster::start_viewer(StageName stage, std::size_t contact_count) {
   std::vector<Address> contacts;
   while (contacts.size() < contact_count)
     contacts.push_back(relays[contacts.size()].contact.address);
-  client.emplace(*this, ViewerOptions{.relay_addresses = contacts,
-                                      .ticket = "ticket",
-                                      .stage = std::move(stage),
-                                      .seed = random_.draw_bits()});
+  ViewerOptions options{.relay_addresses = contacts,
+                        .ticket = "ticket",
+                        .stage = std::move(stage),
+                        .seed = random_.draw_bits()};
+  options.uses_web_addresses = is_browser;
+  if (is_browser) {
+    for (FakeRelay& relay : relays) {
+      const Address& address = relay.contact.address;
+      relay.contact.web_url = "http://" + address.host + ":" + std::to_string(address.port);
+    }
+  }
+  client.emplace(*this, std::move(options));
   client->start(now);
 }
 
@@ -188,6 +196,7 @@ int FakeCluster::count_pending_handshakes(TransportKind kind) const {
 ConnectionId FakeCluster::open_connection(TimePoint, const Address& address, TransportKind kind,
                                           Role) {
   ++handshake_count;
+  websocket_count += kind == TransportKind::WebSocket ? 1 : 0;
   const ConnectionId id =
       2 * network_.connect_hosts(viewer_host_, network_.get_host(address.host)) - 1;
   sessions_[id] = {&get_relay(address.host), kind};
@@ -196,7 +205,12 @@ ConnectionId FakeCluster::open_connection(TimePoint, const Address& address, Tra
 }
 
 void FakeCluster::attempt_handshake(ConnectionId id) {
-  if (Session* session = find_reachable_session(id)) {
+  const bool is_queued =
+      serializes_websockets && std::ranges::any_of(sessions_, [&](const auto& entry) {
+        return entry.first < id && entry.second.kind == TransportKind::WebSocket &&
+               !entry.second.is_established;
+      });
+  if (Session* session = is_queued ? nullptr : find_reachable_session(id)) {
     session->is_established = true;
     const int flight_count = 2 * get_handshake_round_trip_count(session->kind);
     run_after(std::max(now, link.stall_end_time) - now +

@@ -84,11 +84,14 @@ class FakeCluster : public Transport {
   static constexpr std::size_t layer_size = 2000;
   std::size_t base_layer_size = layer_size;
   bool has_audio = false;  // From the first relay.
+  bool is_browser = false;
+  bool serializes_websockets = false;  // One handshake at a time, as Firefox does for one address.
   bool is_viewer_suspended = false;
   bool is_ticket_expired = false;
   bool is_resume_token_expired = false;
   StageName full_stage;  // Every relay refuses its media as Full.
   int handshake_count = 0;
+  int websocket_count = 0;  // Of those handshakes.
   int activation_count = 0;
   int trial_count = 0;  // The activations that asked for only the base layer.
   std::optional<ViewerClient> client;

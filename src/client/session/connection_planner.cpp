@@ -338,7 +338,7 @@ void ConnectionPlanner::fill_group(TimePoint now, bool is_home) {
   KnownRelay* relay = directory.select_relay(now, kind, [&](const KnownRelay& known) {
     return known.region_index != 0 && directory.is_in_home_region(known) == is_home &&
            (missing_count > 0 || estimate_round_trip(known) < shortest) &&
-           known.attempt_times[static_cast<std::size_t>(kind)] <= now - stall_step_interval &&
+           pool_.is_retry_due(now, known, kind, stall_step_interval) &&
            !has_session(now, known, kind);
   });
   if (!relay) return;

@@ -30,10 +30,10 @@ struct KnownRelay {
   Address address;
   // A network that blocks UDP may allow only port 443, so WebSocket attempts also use this.
   std::shared_ptr<const Address> https_address;
-  bool prefers_web_port = true;       // Differs only in a session's copy.
-  bool has_websocket_failed = false;  // True until the last attempt connects.
-  bool is_initial = false;            // From ViewerOptions, and never removed.
-  bool is_listed = false;             // In the current pass over the relay list.
+  bool prefers_web_port = true;             // Differs only in a session's copy.
+  std::uint8_t failed_websocket_count = 0;  // Attempts since one connected; saturates.
+  bool is_initial = false;                  // From ViewerOptions, and never removed.
+  bool is_listed = false;                   // In the current pass over the relay list.
   // From a handshake until the viewer closes the session as a surplus one that answers.
   bool needs_retry = false;
   std::uint8_t region_index = 0;  // 0, like name_hash, until a relay has named this address.

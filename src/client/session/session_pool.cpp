@@ -1,12 +1,12 @@
 #include "client/session/session_pool.h"
 
 #include <algorithm>
-#include <utility>
 
 namespace voxcast {
 namespace {
 
 constexpr int max_port_probe_count = 2;
+constexpr int max_failed_websocket_count = 6;
 
 bool has_two_ports(const KnownRelay& relay, TransportKind kind) {
   return kind == TransportKind::WebSocket && relay.https_address &&
@@ -17,7 +17,8 @@ bool has_two_ports(const KnownRelay& relay, TransportKind kind) {
 
 SessionPool::SessionPool(Transport& transport, const ViewerOptions& options)
     : directory(options.relay_addresses, options.uses_web_addresses, options.seed),
-      transport_(transport) {}
+      transport_(transport),
+      is_browser_(options.uses_web_addresses) {}
 
 void SessionPool::open_session(TimePoint now, KnownRelay& relay, TransportKind kind) {
   relay.attempt_times[static_cast<std::size_t>(kind)] = now;
@@ -30,9 +31,11 @@ void SessionPool::open_session(TimePoint now, KnownRelay& relay, TransportKind k
   };
   const bool uses_web_port = has_reached_web_port_.value_or(true);
   add_session(uses_web_port);
+  const bool has_failed = relay.failed_websocket_count > 0;
+  if (kind == TransportKind::WebSocket && relay.failed_websocket_count < max_failed_websocket_count)
+    ++relay.failed_websocket_count;
   if (!has_two_ports(relay, kind)) return;
   // A firewall drops a blocked port silently, so the other port is only ever tried in addition.
-  const bool has_failed = std::exchange(relay.has_websocket_failed, true);
   if ((has_failed || has_reached_web_port_ != true) &&
       count_sessions([](const RelaySession& session) { return session.is_port_probe; }) <
           max_port_probe_count) {
@@ -42,15 +45,22 @@ void SessionPool::open_session(TimePoint now, KnownRelay& relay, TransportKind k
 
 void SessionPool::handle_connected(TimePoint now, RelaySession& session) {
   session.handle_connected(now);
+  KnownRelay* relay = directory.find_relay(session.relay.address);
+  if (relay && session.get_kind() == TransportKind::WebSocket) relay->failed_websocket_count = 0;
   if (!has_two_ports(session.relay, session.get_kind())) return;
   session.is_port_probe = false;
   has_reached_web_port_ = session.relay.prefers_web_port;
-  if (KnownRelay* relay = directory.find_relay(session.relay.address))
-    relay->has_websocket_failed = false;
   close_sessions_if([&](const RelaySession& other) {
     return other.get_state() == SessionState::Connecting &&
            other.get_kind() == session.get_kind() && other.relay.address == session.relay.address;
   });
+}
+
+bool SessionPool::is_retry_due(TimePoint now, const KnownRelay& relay, TransportKind kind,
+                               Duration interval) const {
+  if (is_browser_ && kind == TransportKind::WebSocket)
+    interval *= 1 << relay.failed_websocket_count;
+  return relay.attempt_times[static_cast<std::size_t>(kind)] <= now - interval;
 }
 
 void SessionPool::close_session(const RelaySession& session) {

@@ -16,6 +16,10 @@ class SessionPool {
   void open_session(TimePoint now, KnownRelay& relay, TransportKind kind);
   // Closes the handshake with the same relay's other port.
   void handle_connected(TimePoint now, RelaySession& session);
+  // True if the last attempt is interval old. A browser delays every new WebSocket after failed
+  // ones, so there each failure doubles the interval.
+  bool is_retry_due(TimePoint now, const KnownRelay& relay, TransportKind kind,
+                    Duration interval) const;
   // Destroys session. Its relay is not contacted again before its retry time.
   void close_session(const RelaySession& session);
   void close_sessions_if(auto should_close) {
@@ -55,6 +59,7 @@ class SessionPool {
  private:
   std::vector<std::unique_ptr<RelaySession>> sessions_;  // Oldest first.
   Transport& transport_;
+  bool is_browser_;
   std::optional<bool> has_reached_web_port_;  // By the last WebSocket to a relay with two ports.
 };
 

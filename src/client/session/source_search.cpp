@@ -64,8 +64,7 @@ TimePoint SourceSearch::retry_failed_relays(TimePoint now) {
   });
   for (int count = get_step_width() - pending_count; count > 0; --count) {
     KnownRelay* relay = pool_.directory.select_relay(now, kind, [&](const KnownRelay& known) {
-      return known.needs_retry &&
-             known.attempt_times[static_cast<std::size_t>(kind)] <= now - min_retry_interval &&
+      return known.needs_retry && pool_.is_retry_due(now, known, kind, min_retry_interval) &&
              pool_.count_sessions([&](const RelaySession& session) {
                return session.relay.is_same_relay(known) && !session.is_port_probe;
              }) == 0;

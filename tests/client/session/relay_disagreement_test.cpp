@@ -317,6 +317,37 @@ TEST(TransportFallbackTest, FailsOverThroughTheOnlyOpenPort) {
   }
 }
 
+// Chromium's delay of a new WebSocket doubles with each recent failure, up to 5 s after 16.
+TEST(BrowserWebSocketTest, ALongOutageOfTheStandbyCausesFewFailedHandshakes) {
+  FakeCluster cluster(2, 0);
+  cluster.is_browser = cluster.link.blocks_udp = true;
+  cluster.start_viewer();
+  cluster.run_for(12s);
+  FakeRelay& primary = cluster.get_primary_relay();
+  for (FakeRelay& relay : cluster.relays) relay.is_silent = &relay != &primary;
+  cluster.websocket_count = 0;
+  cluster.run_for(60s);
+  EXPECT_LE(cluster.websocket_count, 8);
+  for (FakeRelay& relay : cluster.relays) relay.is_silent = &relay == &primary;
+  EXPECT_LE(to_milliseconds(cluster.measure_freeze(3s)), 2000);
+}
+
+TEST(BrowserWebSocketTest, ReachesAHealthyRelayThatSharesItsAddressWithPausedOnes) {
+  Duration max_freeze{};
+  for (int index = 0; index < 4; ++index) {
+    FakeCluster cluster(4, 0);
+    cluster.is_browser = cluster.serializes_websockets = cluster.link.blocks_udp = true;
+    cluster.start_viewer();
+    cluster.run_for(12s);
+    for (int round = 0; round < 3; ++round) {
+      for (FakeRelay& relay : cluster.relays)
+        relay.is_silent = &relay != &cluster.relays[(index + round) % 4];
+      max_freeze = std::max(max_freeze, cluster.measure_freeze(4s));
+    }
+  }
+  VOXCAST_EXPECT_FAILURE("T20-4", [&] { EXPECT_LE(to_milliseconds(max_freeze), 2000); });
+}
+
 TEST(TransportFallbackTest, LeavesUdpThatCarriesOnlySmallBaseLayers) {
   FakeCluster cluster(2, 0);
   cluster.base_layer_size = 400;
@@ -336,6 +367,17 @@ TEST(TransportFallbackTest, StaysOnUdpWithSmallBaseLayersAndRandomLoss) {
   cluster.link.loss_probability = 0.2;
   cluster.run_for(30s);
   EXPECT_EQ(cluster.client->get_statistics().transport_kind, TransportKind::Datagram);
+}
+
+TEST(LateRelayTest, DistantViewerMovesToARelayWhoseFramesAreJustInTime) {
+  FakeCluster cluster(2, 0);
+  cluster.link.one_way_delay = 140ms;
+  cluster.relays[0].source_delay = 40ms;
+  cluster.relays[1].source_delay = 0ms;
+  for (FakeRelay& relay : cluster.relays) relay.status.frame_age = 60ms + relay.source_delay;
+  cluster.start_viewer();
+  cluster.run_for(4s);
+  EXPECT_LE(to_milliseconds(cluster.measure_freeze(1s)), 100);
 }
 
 TEST(IsolatedRelaysTest, ViewerKeepsOneReservationWhileAllRelaysAreIsolated) {
