@@ -53,9 +53,8 @@ TEST(Gate, SlowSharedLinksAreNoWorseThanTheBaseline) {
   const Result<GateResult> result = run_gate(options);
   ASSERT_TRUE(result) << result.error().message;
   const std::vector<std::string> regressions = find_regressions(result->summary, *baseline);
-  ASSERT_THAT(regressions, testing::Each(testing::StartsWith("links/shared_link_churn: bad%")));
-  VOXCAST_EXPECT_FAILURE("CHURN-1", [&] { EXPECT_THAT(regressions, testing::IsEmpty()); });
-  // The expected failure must not excuse a further regression from 2.5%.
+  EXPECT_THAT(regressions, testing::IsEmpty());
+  // The confidence interval must not hide a further regression from 2.5%.
   EXPECT_LE(result->summary.at("links/shared_link_churn").at("bad%").mean, 3);
 }
 
