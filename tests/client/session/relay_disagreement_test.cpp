@@ -371,12 +371,12 @@ TEST(TransportFallbackTest, StaysOnUdpWithSmallBaseLayersAndRandomLoss) {
 
 TEST(LateRelayTest, DistantViewerMovesToARelayWhoseFramesAreJustInTime) {
   FakeCluster cluster(2, 0);
-  cluster.link.one_way_delay = 140ms;
+  cluster.link.one_way_delay = 136ms;  // Frames must then arrive at most 213 ms old.
   cluster.relays[0].source_delay = 40ms;
   cluster.relays[1].source_delay = 0ms;
-  for (FakeRelay& relay : cluster.relays) relay.status.frame_age = 60ms + relay.source_delay;
   cluster.start_viewer();
   cluster.run_for(4s);
+  EXPECT_EQ(cluster.client->get_relay_name(), "relay-1");
   EXPECT_LE(to_milliseconds(cluster.measure_freeze(1s)), 100);
 }
 
