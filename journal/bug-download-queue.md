@@ -25,6 +25,7 @@ buffer it achieves nothing, and is repeated ever more rarely. Only the simulator
 **Still open.** The download's slow start freezes the picture for about 0.6 s, and no sender can prevent that. If its queue then settles beyond the deadline, the
 burst adds a second freeze, and 2 s can have under 30 frames. Waiting 130 ms instead of 200 before a burst, or ending detail 40 ms before the deadline, failed 4 of 30
 other seeds instead of 5. A sender that starts behind the queue cannot measure it.
+Of the fresh seeds 5001 to 5020, 5 fail, and one of `downloads`. In 5001, a viewer changes its relay behind the queue, and then freezes for 3 s.
 
 **Tests.** `Padding`, `DetailFadesOutAsADownloadsQueueApproachesTheDeadline`, `LostFramesBehindALongQueueCauseNoFailover`, and seeds 771001 and 771023 in `KnownSeeds`.
 Seed 2001 is the expected failure.

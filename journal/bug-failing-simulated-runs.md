@@ -12,6 +12,8 @@
   cores. That is computed from the cost model, not measured.
 - **Seed 30401:** Open. Its criterion is skipped, since no viewer has 2 s without an event in the first window.
 - **Later:** [Padding and a fade](bug-download-queue.md) replaced that margin, and [`probes_on_starved_relays`](bug-parity-starves-relay.md) was fixed.
-- **Not fixed:** Seeds 1100, 30508, 771477, 771765 and 771770. Several other known seeds, and
+- **Seeds 771765 and 771619:** [Feedback filled an uplink](bug-feedback-fills-uplink.md), and [a base layer waited for detail](bug-merged-base-layer-late.md).
+  Of the fresh seeds 925001 to 925040, only 925013 fails. A distant viewer, whom 52c9b59 happens to refuse, joins a sold-out relay and displays 0 to 16 fps. It was not traced further.
+- **Not fixed:** Seeds 1100, 30508, 771477, 771770 and 910002. Several other known seeds, and
   `sold_out_last_relay`, passed after unrelated changes of timing, which is no evidence of a fix.
 - **Tests:** `KnownSeeds`.

@@ -18,4 +18,7 @@ overshoot together, and the one that yields most needs seconds to regain its sha
 The last row fits only this file: a faster stream would count as congested without any queue, and many slow ones would hardly drain one. The row before it
 misses the baseline, and changes every viewer's response to jitter. Neither was kept.
 
+**The baseline does not reproduce.** 3673ebda, which recorded the 0.79%, has 1.07% on seeds 1 to 10, 1.27% on 101 to 110 and 1.51% on 5001 to 5012.
+So about half of the difference is no regression. From seed 5001, the parent of bea00187 has 2.02%, d0219de 1.60% and 52c9b59 2.13%; no single commit was found.
+
 **Tests.** `SlowChurnHasNoMoreBadSecondsThanTheBaseline`. Whether the six seeds of `SlowSharedLinksAreNoWorseThanTheBaseline` detect it changes with unrelated timing.

@@ -36,5 +36,5 @@ The same arena, with d261dba alternating against f7d8457 (the first three figure
 | Good seconds, % | 93.9, 96.4, 95.7; 94.8, 96.5, 96.6 | 95.5, 95.9, 95.7; 94.7, 96.6, 97.1 |
 | Late viewer-seconds | 463, 220, 214; 348, 204, 176 | 497, 455, 437; 637, 280, 235 |
 
-The additional late seconds were not traced. The simulator's fix of the quality switches does not show on real processes: households had 67 to 80
+The additional late seconds are [fixed](bug-arena-late-seconds.md). The simulator's fix of the quality switches does not show on real processes: households had 67 to 80
 a minute on f7d8457, against 74 to 87.
