@@ -58,11 +58,12 @@ Status run_revocation(const TicketOptions& options) {
   std::vector<std::string> ids = split_into_lines(options.revoked_tickets);
   for (std::string& id : ids) {
     VOXCAST_RETURN_IF_ERROR(check_id_is_no_path(id));
-    if (id != boost::trim_copy(id) && !read_ticket_id(id)) {
-      return make_error(
-          ErrorCode::InvalidInput,
-          fmt::format("entry {} starts or ends with a space; remove it, or pass the whole ticket",
-                      &id - ids.data() + 1));
+    // Such a line is probably a row of a table.
+    if (id != boost::trim_copy_if(id, boost::is_any_of(" \t,;\"")) && !read_ticket_id(id)) {
+      return make_error(ErrorCode::InvalidInput,
+                        fmt::format("entry {} starts or ends with a space, separator or quote; "
+                                    "remove it, or pass the whole ticket",
+                                    &id - ids.data() + 1));
     }
     id = read_ticket_id(id).value_or(id);
   }
