@@ -267,7 +267,7 @@ constexpr auto alarm_rules = std::to_array<AlarmRule>({
      "Check the link to the node's parent, or add a relay nearer to its viewers.",
      find_nodes_with_late_frames},
     {"ArchiveDegraded", "warning", "Archive node cannot write or lacks copies",
-     "Free or replace its disk if it names an error. Otherwise it is catching up.",
+     "Free or replace its disk if it names a disk error. Otherwise it is catching up.",
      find_degraded_archives},
     {"ArchiveDiskLow", "warning", "Under 20 GB free", "Export and delete old shows.",
      find_full_disks},
