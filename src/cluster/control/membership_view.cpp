@@ -22,6 +22,15 @@ bool has_exact_change_time(const MembershipSnapshot& snapshot, const StageName& 
          !find_stage(snapshot.membership, name)->has_estimated_time;
 }
 
+// A peer's state has no command version. Its time stands in for one, as for a record of 0.1.0.
+bool supersedes_peer_state(const MembershipSnapshot& snapshot, const StageRecord& peer_state) {
+  const StageRecord* stage = find_stage(snapshot.membership, peer_state.name);
+  if (stage == nullptr) return false;
+  const ClusterTime command_time(
+      Duration(stage->has_estimated_time ? stage->state_command_version : 0));
+  return std::max(stage->state_change_time, command_time) >= peer_state.state_change_time;
+}
+
 }  // namespace
 
 bool has_future_change_time(const StageRecord& stage, ClusterTime cluster_now) {
@@ -69,7 +78,7 @@ bool MembershipView::check_times(std::optional<ClusterTime> cluster_now) {
   });
   if (erased_count > 0) rebuild_merged_snapshot();
   erased_count += std::erase_if(peer_states_, [&](const StageRecord& stage) {
-    return is_in_future(stage) || stage.state_change_time <= get_change_time(merged_, stage.name);
+    return is_in_future(stage) || supersedes_peer_state(merged_, stage);
   });
 
   std::set<StageName> withheld_stages;

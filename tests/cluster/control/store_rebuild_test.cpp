@@ -371,6 +371,34 @@ TEST_F(StoreRebuildTest, AHoldFromAPeerSurvivesARestartWithoutTheStore) {
   EXPECT_TRUE(restarted.get_cache().peer_states.empty());
 }
 
+TEST_F(StoreRebuildTest, AHoldFromAPeerYieldsOnlyToALaterEstimatedLiveState) {
+  for (const StageState expected_state : {Live, Hold}) {
+    rebuild_store();
+    put_stage({"main", Live, ClusterTime(1s)});
+    const ClusterTime hold_time(expected_state == Live ? 2s : 99s);
+    start_node(Role::Encoder, "encoder").merge_applied_state("main", {Hold, hold_time});
+    const MembershipSnapshot disk = stop_last_node();
+    rebuild_store();
+    put_stage({.name = "main", .state_change_time = ClusterTime(1us), .has_estimated_time = true});
+    EXPECT_EQ(start_node(Role::Encoder, "encoder", disk).get_membership().stages.at(0).state,
+              expected_state);
+    stop_last_node();
+  }
+}
+
+TEST_F(StoreRebuildTest, AnInitialOffAirStateDoesNotUndoALiveStateFromBeforeARebuild) {
+  put_stage({"side", Live, ClusterTime(2s)});
+  const MembershipSnapshot disk = take_backup();
+  rebuild_store();
+  put_stage({.name = "side",
+             .state = Rehearsal,
+             .state_change_time = ClusterTime(1us),
+             .has_estimated_time = true});
+  start_node(Role::Encoder, "encoder", disk);
+  const StageState state = get_stored().stages.at(1).state;
+  VOXCAST_EXPECT_FAILURE("T13-1", [&] { EXPECT_EQ(state, Live); });
+}
+
 TEST_F(StoreRebuildTest, AnUnsignedBackupRestoresItsRevocations) {
   ASSERT_EQ(send_request(control_routes::revoke_tickets, R"(["refunded"])")->status, 200);
   MembershipSnapshot backup = take_backup();
