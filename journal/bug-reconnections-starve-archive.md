@@ -30,4 +30,4 @@ Later runs on two cores of a heavily loaded machine archived 0 to 0.09 of the fr
 |---|---|---|
 | The frames are not encoded | With equal priorities, the viewers fell to between 0 and 2 fps too, in one run without any busy loop. The harness and its 23 nodes exceeded the two cores, and no function had over 3% of a profile, apart from the loops | Open. As in [L4](bug-no-encoder-no-recording.md), only the rigs could keep such captures. Expected to fail: `SlowCpuStarvationOfEveryEncoderLosesNoCapture` |
 | etcd does not recover between the scenario's faults, and reports wait for it | With the control nodes at a lower priority, viewers had 22 fps and 0.03 was reported. Each archive disk and the spool held at least 99 files, of which 6 were committed | Delay, not loss. The metric counts reports until 2 s after the end. If replay stays unavailable for another 30 s, the harness also counts the reported frames as mismatches. No run was continued until its spools were empty |
-| `disk_full` made intact etcd members discard their data | Two runs, in which the cluster then had to be recovered from one member | [Fixed](bug-full-disk-quarantines-etcd.md). Two runs with the fix had no quarantine, and still archived only 0.02 and 0.09 |
+| `disk_full` made intact etcd members discard their data | Two runs, in which the cluster then had to be recovered from one member | [Open](bug-full-disk-quarantines-etcd.md). Two runs with the reverted fix had no quarantine, and still archived only 0.02 and 0.09 |

@@ -60,8 +60,7 @@ bool may_resume(const EtcdMemberState& member, std::span<const EtcdMemberState> 
 }
 
 bool may_quarantine(const EtcdMemberState& member, std::span<const EtcdMemberState> peers) {
-  return member.is_damaged && !member.is_blocked_by_disk &&
-         std::ranges::any_of(peers, [](const EtcdMemberState& peer) {
+  return member.is_damaged && std::ranges::any_of(peers, [](const EtcdMemberState& peer) {
            return peer.has_data && peer.is_running && !peer.is_damaged;
          });
 }

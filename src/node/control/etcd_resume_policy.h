@@ -21,7 +21,6 @@ struct EtcdMemberState {
   std::uint64_t cluster_id = 0;  // Of the data; 0 if unknown. Valid only without a quorum.
   // Where this node's configuration expects the node that asked; empty if it does not list it.
   std::string requester_address;
-  bool is_blocked_by_disk = false;  // Write failures explain is_damaged. Not sent to the others.
 };
 
 // Identifies a bootstrap by these processes.

@@ -32,15 +32,6 @@ constexpr Duration scrub_interval = 2s;
 // rejoined, so that a failing disk does not fill up.
 constexpr const char* excess_quarantine_suffix = ".damaged-4";
 
-bool is_writable(const std::filesystem::path& directory) {
-  // etcd preallocates its current and its next log file.
-  constexpr std::uintmax_t min_available_size = 128'000'000;
-  const std::filesystem::path path = directory / "write-probe";
-  std::error_code error;
-  return std::filesystem::space(directory, error).available >= min_available_size &&
-         write_file(path, Bytes(1), {.is_durable = false}) && std::filesystem::remove(path, error);
-}
-
 }  // namespace
 
 EtcdSupervisor::EtcdSupervisor(NodeProcess& process, KeyValueStore& store, Address& client_address,
@@ -78,8 +69,7 @@ EtcdMemberState EtcdSupervisor::get_state(bool has_quorum) const {
           .has_quorum = has_quorum,
           .log_position =
               member_ && !has_quorum ? read_log_position(wal_directory_) : stopped_log_position_,
-          .cluster_id = has_quorum ? 0 : read_cluster_id(wal_directory_),
-          .is_blocked_by_disk = writable_failure_count_ < max_failed_start_count};
+          .cluster_id = has_quorum ? 0 : read_cluster_id(wal_directory_)};
 }
 
 Status EtcdSupervisor::get_member_status() const {
@@ -128,8 +118,6 @@ Task<Status> EtcdSupervisor::wait_for_exit() {
   }
   ++failed_start_count_;
   member_.reset();
-  writable_failure_count_ =
-      is_writable(process_.get_data_directory()) ? writable_failure_count_ + 1 : 0;
   stopped_log_position_ = read_log_position(wal_directory_);
   if (data_status_ && !is_stopping_)
     data_status_ = verify_member_directory(data_directory_ / "member");

@@ -59,8 +59,7 @@ class EtcdSupervisor {
   std::uint64_t run_id_ = generate_run_seed();
   std::uint64_t cluster_token_ = 0;
   LogPosition stopped_log_position_ = read_log_position(wal_directory_);
-  int failed_start_count_ = 0;      // Since the last quorum.
-  int writable_failure_count_ = 0;  // The latest consecutive exits at which the disk took a write.
+  int failed_start_count_ = 0;  // Since the last quorum.
   Status member_status_;
   Status data_status_;  // The damage that was found, until the data is quarantined.
   TaskTimer timer_;

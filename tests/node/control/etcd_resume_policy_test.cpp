@@ -5,6 +5,8 @@
 
 #include <gtest/gtest.h>
 
+#include "support/expected_failure.h"
+
 namespace voxcast {
 namespace {
 
@@ -79,9 +81,12 @@ TEST(EtcdResumePolicy, AMemberThatCannotStartKeepsItsDataUnlessAnIntactOneRuns) 
   EXPECT_FALSE(may_quarantine(intact, Members{intact, intact}));
 }
 
-TEST(EtcdResumePolicy, AMemberThatCannotStartOnAFullDiskKeepsItsData) {
-  const EtcdMemberState member{.has_data = true, .is_damaged = true, .is_blocked_by_disk = true};
-  EXPECT_FALSE(may_quarantine(member, Members{member, {.has_data = true, .is_running = true}}));
+// Every disk is full. Two members have failed to start three times, and the third only twice.
+TEST(EtcdResumePolicy, TheNewestLogOutlastsFullDisks) {
+  Members members = make_members({1, 20}, {1, 20}, {1, 10});
+  members[0].is_damaged = members[1].is_damaged = members[2].is_running = true;
+  VOXCAST_EXPECT_FAILURE(
+      "T22-1", [&] { EXPECT_FALSE(may_quarantine(members[0], std::span(members).subspan(1))); });
 }
 
 TEST(EtcdResumePolicy, OnlyTheNewestLogRecoversAndOnlyIfNoOtherClusterCanForm) {
