@@ -386,6 +386,19 @@ TEST_F(StoreRebuildTest, AHoldFromAPeerYieldsOnlyToALaterEstimatedLiveState) {
   }
 }
 
+TEST_F(StoreRebuildTest, AHoldFromAPeerReachesARebuiltStore) {
+  put_stage({"main", Live, ClusterTime(1s)});
+  start_node(Role::Encoder, "encoder");
+  MembershipSnapshot disk = stop_last_node();
+  put_stage({"main", Hold, ClusterTime(2s)});
+  set_state_version(disk.peer_states.emplace_back(StageRecord{"main"}),
+                    get_state_version(take_backup().membership.stages.at(0)));
+  rebuild_store();
+  ASSERT_EQ(start_node(Role::Encoder, "encoder", disk).get_membership().stages.at(0).state, Hold);
+  const StageState state = get_stored().stages.at(0).state;
+  VOXCAST_EXPECT_FAILURE("T22-4", [&] { EXPECT_EQ(state, Hold); });
+}
+
 TEST_F(StoreRebuildTest, AnInitialOffAirStateDoesNotUndoALiveStateFromBeforeARebuild) {
   put_stage({"side", Live, ClusterTime(2s)});
   const MembershipSnapshot disk = take_backup();
