@@ -7,6 +7,9 @@
 - **Fix:** Nodes save the stage records again in `stages.json`, which has its own reserve. Either file can be the older one, since 0.1.0
   writes only `membership.json`, so the later revision wins, or the later change if their stores differ. The membership's reserve has room for
   the longest revocation list, and is deleted only if that frees enough.
+- **A fault of that fix (T22-2):** An independent tester (a model) found that a stale `stages.json` undid the commands given during a downgrade, since
+  0.1.0 drops the versions that the merge compares. Against an earlier release's file, only a later state now counts
+  (`OnlyALaterStateOverridesTheFileOfAnEarlierRelease`).
 - **Cost:** About 9 MiB on each disk, and a second synchronous write for each change, on the writing thread.
 - **Limits:** While a full disk's membership has extra signed copies after a loss of etcd, new revocations may not fit. They are saved once etcd is restored.
 - **Tests:** `CacheFiles`, `KeepsAReserveThatIsTooSmallForTheContents`. They replace the expected failure `SavesAFileThatOutgrowsItsReserve`,

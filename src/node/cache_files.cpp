@@ -33,10 +33,15 @@ CachedMembership load_membership(const std::filesystem::path& data_directory,
     return load_cache_file(data_directory / file_name, parse_membership_json<MembershipSnapshot>);
   };
   CachedMembership cache{{.membership = std::move(initial_membership)}};
-  if (auto file = load_snapshot(membership_file_name))
-    cache = {std::move(file->first), file->second};
-  if (const auto file = load_snapshot(stages_file_name); file && file->second)
+  bool is_from_earlier_release = false;
+  if (auto file = load_snapshot(membership_file_name)) {
+    cache = {std::move(file->first), file->second.has_checksum};
+    is_from_earlier_release = !file->second.has_outer_members;
+  }
+  if (auto file = load_snapshot(stages_file_name); file && file->second.has_checksum) {
+    if (is_from_earlier_release) replace_stale_records(file->first, cache.snapshot);
     merge_stage_cache(file->first, cache.snapshot);
+  }
   return cache;
 }
 

@@ -13,15 +13,15 @@ namespace voxcast {
 // A damaged membership.json may still parse, and must not count as one without a checksum.
 bool has_state_file_member(std::string_view text);
 
-// Returns the value, and whether it had a checksum, which release 0.1 did not write.
+// Returns the value and its file.
 template <typename Value>
-std::optional<std::pair<Value, bool>> load_cache_file(
+std::optional<std::pair<Value, StateFile>> load_cache_file(
     const std::filesystem::path& path, Result<Value> (*parse_value)(std::string_view)) {
   const Result<StateFile> file = read_state_file(path, [&](std::string_view text) {
     return !has_state_file_member(text) && parse_value(text).has_value();
   });
   Result<Value> value = file ? parse_value(file->contents) : file.error();
-  if (value) return std::pair(std::move(*value), file->has_checksum);
+  if (value) return std::pair(std::move(*value), *file);
   if (value.error().code != ErrorCode::NotFound)
     spdlog::warn("starting without {}: {}", path.filename().string(), value.error().message);
   return std::nullopt;

@@ -48,7 +48,10 @@ Result<StateFile> read_state_file(const std::filesystem::path& path,
   const Result<std::string> text = read_text_file(path);
   VOXCAST_RETURN_IF_ERROR(text);
   const Result<std::string_view> contents = parse_state_file(*text);
-  if (contents) return StateFile{std::string(*contents)};
+  if (contents) {
+    return StateFile{.contents = std::string(*contents),
+                     .has_outer_members = text->find(contents_key) > format_header("", "").size()};
+  }
   if (is_legacy_format && is_legacy_format(*text)) return StateFile{*text, false};
   const Result<std::filesystem::path> new_path = quarantine_path(path);
   VOXCAST_RETURN_IF_ERROR(new_path);

@@ -23,6 +23,7 @@ Status write_state_file(const std::filesystem::path& path, std::string_view cont
 struct StateFile {
   std::string contents;
   bool has_checksum = true;
+  bool has_outer_members = false;
 };
 
 // A missing file gives NotFound. A damaged file is passed to quarantine_path() and gives Corrupt.

@@ -91,6 +91,27 @@ TEST(CacheFiles, AHoldOutlastsADamagedMembershipFile) {
   EXPECT_FALSE(MembershipView(loaded).is_cacheable());
 }
 
+TEST(CacheFiles, OnlyALaterStateOverridesTheFileOfAnEarlierRelease) {
+  const TemporaryDirectory directory;
+  MembershipSnapshot cache = make_live_cache();
+  record_estimated_change(cache.membership.stages[0], StageState::Hold, ClusterTime(2s), 1);
+  cache.membership.stages[0].settings_change_time = ClusterTime(2s);
+  save_and_wait(directory.get_path(), cache);
+  for (const Duration change_time : {1s, 2s, 3s}) {
+    const MembershipSnapshot earlier_release_cache{
+        "rebuilt",
+        5,
+        {.stages = {{.name = "main",
+                     .state = StageState::Live,
+                     .state_change_time = ClusterTime(change_time),
+                     .frame_rate_hz = 15}}}};
+    ASSERT_TRUE(write_state_file(directory / "membership.json",
+                                 format_membership_json(earlier_release_cache)));
+    EXPECT_EQ(load_membership(directory.get_path(), {}).snapshot,
+              change_time < 2s ? cache : earlier_release_cache);
+  }
+}
+
 // 0.1.0 updates only membership.json, so either file can be the older one.
 TEST(CacheFiles, TheLaterOfTheTwoFilesGivesTheState) {
   for (const char* store_id : {"store", "rebuilt", ""}) {

@@ -13,6 +13,16 @@ MembershipSnapshot extract_stage_cache(const MembershipSnapshot& cache) {
           .peer_states = cache.peer_states};
 }
 
+void replace_stale_records(MembershipSnapshot& stage_cache, const MembershipSnapshot& cache) {
+  for (const StageRecord& cached : cache.membership.stages) {
+    const auto is_stale = [&](const StageRecord& stage) {
+      return stage.name == cached.name && stage.state_change_time <= cached.state_change_time;
+    };
+    std::ranges::replace_if(stage_cache.membership.stages, is_stale, cached);
+    std::erase_if(stage_cache.peer_states, is_stale);
+  }
+}
+
 void merge_stage_cache(const MembershipSnapshot& stage_cache, MembershipSnapshot& cache) {
   if (!stage_cache.peer_states.empty()) cache.peer_states = stage_cache.peer_states;
   std::vector<StageRecord> stages = stage_cache.membership.stages;
