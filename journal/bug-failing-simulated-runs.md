@@ -7,10 +7,7 @@
   `download_near_deadline` failed 22 times without a margin, 8 with 60 ms and 9 with 85 ms; seconds that only lack detail rose
   from 4.5% to 7-9%. `downloads` failed twice with each. Both stay open: 192 KiB at 5 Mbit/s hold 315 ms, which with 110 ms of
   capture and path exceeds 400 ms whatever is sent.
-- **Seeds 8275 and 8317:** Open. The surviving encoders were idle when their CPU was limited, so they have 0.008 and 0.009 cores.
-  A frame's modeled fixed cost is 0.2 ms, and each 1,000 base points add 0.3 ms, so 15 frames a second of 1,500 points need 0.010
-  cores. That is computed from the cost model, not measured.
-- **Seed 30401:** Open. Its criterion is skipped, since no viewer has 2 s without an event in the first window.
+- **Seeds 8275, 8317 and 30401:** See [the later analysis](bug-open-recoveries.md). The first two were wrongly attributed to capacity.
 - **Later:** [Padding and a fade](bug-download-queue.md) replaced that margin, and [`probes_on_starved_relays`](bug-parity-starves-relay.md) was fixed.
 - **Seeds 771765 and 771619:** [Feedback filled an uplink](bug-feedback-fills-uplink.md), and [a base layer waited for detail](bug-merged-base-layer-late.md).
   Of the fresh seeds 925001 to 925040, only 925013 fails. A distant viewer, whom 52c9b59 happens to refuse, joins a sold-out relay and displays 0 to 16 fps. It was not traced further.

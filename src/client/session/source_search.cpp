@@ -25,6 +25,7 @@ TimePoint SourceSearch::open_due_sessions(TimePoint now, TimePoint other_step_ti
   if (std::exchange(start_time_, *loss_time) != *loss_time) {
     step_time_ = TimePoint::min();
     attempt_count_ = 0;
+    has_queued_ = false;
   }
   if (attempt_count_ >= max_attempt_count) return no_timeout;
 
@@ -33,12 +34,12 @@ TimePoint SourceSearch::open_due_sessions(TimePoint now, TimePoint other_step_ti
       primary.get_status().is_media_allowed ? search_step_interval : stall_step_interval;
   const Duration round_trip_time = primary.get_detector().get_min_round_trip_time();
   const Duration queued_interval = std::max(min_interval, round_trips_per_step * round_trip_time);
-  // By then, a ping has shown whether the last step caused a queue.
-  const Duration interval = std::max(min_interval, round_trip_time + idle_source_ping_interval);
-  const bool has_queue =
-      pool_.link.last_queue_delay > pool_.link.jitter_margin || !primary.is_alive(now);
+  // By then, a ping has shown whether the last step's second flights caused a queue.
+  const Duration interval = std::max(min_interval, 2 * round_trip_time + idle_source_ping_interval);
+  // Such a queue drains between the flights of the handshakes, and returns with the next.
+  has_queued_ |= pool_.link.last_queue_delay > pool_.link.jitter_margin || !primary.is_alive(now);
   const TimePoint due_time = std::max({start_time_ + start_delay, other_step_time + queued_interval,
-                                       step_time_ + (has_queue ? queued_interval : interval)});
+                                       step_time_ + (has_queued_ ? queued_interval : interval)});
   if (now < due_time) return due_time;
 
   const int width = get_step_width();

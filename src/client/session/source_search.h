@@ -32,6 +32,7 @@ class SourceSearch {
   TimePoint step_time_ = TimePoint::min();  // Of the last step.
   TimePoint next_retry_time_ = TimePoint::min();
   int attempt_count_ = 0;
+  bool has_queued_ = false;
 };
 
 }  // namespace voxcast

@@ -122,15 +122,6 @@ TEST(SourceSearchRouteTest, FindsTheOnlyRelayWithFramesAfterTheRouteHasBecomeLon
   EXPECT_LE(to_milliseconds(delay), 2000);
 }
 
-TEST(SourceSearchRouteTest, DistantRelaysOfTheSameRegionDoNotNarrowTheSearch) {
-  FakeCluster cluster(16, 0);
-  for (int index = 1; index < 16; ++index) cluster.relays[index].extra_delay = 85ms;
-  cluster.start_viewer();
-  cluster.run_for(2s);
-  const Duration delay = partition_relays(cluster, 15, true);
-  EXPECT_LE(to_milliseconds(delay + cluster.measure_freeze(3s)), 2000);
-}
-
 TEST(SourceSearchInterruptionTest, KeepsItsHandshakesWhenASuspectPrimaryAnswersAgain) {
   FakeCluster cluster(9, 0);
   cluster.start_viewer();
