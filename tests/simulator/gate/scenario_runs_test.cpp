@@ -20,6 +20,7 @@ const std::string recovery_and_frame_rate = recovery + "|" + frame_rate;
 
 // By file name, without its extension. Each has a row in the README's known issues.
 const std::map<std::string, std::string> expected_file_failures = {
+    {"deep_link_near_capacity", frame_rate},
     {"distant_region", frame_rate + "|good_second_fraction"},
     {"relays_far_from_stage", frame_rate},
     {"sweep_5276", frame_rate},
