@@ -8,3 +8,5 @@
 - **Cost and limits:** A distant relay starts twice after a change of its settings. It still needs DNS for `--join` names unless it has
   `--advertise` or a specific `--listen`.
 - **Test:** `test_relay_restarts_without_control_nodes_and_applies_their_late_answer` failed without the fix.
+- **A fault of this fix (T26-1):** A tester (a model) found that the late certificate was saved but not used, so the old one expired before
+  the next renewal. `test_relay_uses_the_certificate_of_a_late_answer` failed before the repair.

@@ -132,6 +132,30 @@ def test_relay_restarts_without_control_nodes_and_applies_their_late_answer(clus
     assert relay.wait(30) == 0
 
 
+def test_relay_uses_the_certificate_of_a_late_answer(cluster, tmp_path):
+    arguments = make_join_arguments(cluster, tmp_path, 7607, cluster.run_command("node", "token").stdout)
+    relay = cluster.start_command(*arguments)
+    wait_until_registered(cluster, relay)
+
+    def fetch_expiry_time():
+        entries = fetch_relay_status(cluster, 7607)["certificates"]
+        return time.time() + next(entry["remaining_seconds"] for entry in entries if entry["name"] == "node")
+
+    first_expiry_time = fetch_expiry_time()
+    relay.kill()
+    relay.wait()
+    process_id = cluster.get_process_id("control-1")
+    try:
+        os.kill(process_id, signal.SIGSTOP)
+        relay = cluster.start_command(*arguments, *arguments[1:3] * 9)
+        time.sleep(3)  # The next certificate expires that much later.
+        wait_until(lambda: fetch_relay_status(cluster, 7607).get("is_ready"), 10)
+    finally:
+        os.kill(process_id, signal.SIGCONT)
+    wait_until(lambda: fetch_expiry_time() > first_expiry_time + 1.5, 15)
+    relay.terminate()
+
+
 def test_enrolled_relay_publishes_its_own_web_url_and_its_load(cluster, tmp_path):
     token = cluster.run_command("node", "token", "--region", "asia").stdout
     web_options = ["--web-listen", f"{cluster.host}:7613", "--web-url", "https://{ip}.relays.test"]

@@ -109,7 +109,9 @@ class RelayEnrollment {
       while (enrollment_.wait_for(0s) == std::future_status::timeout)
         co_await timer.sleep_for(settings_timeout);
       enrollment_ = {};
-      needs_restart = read_settings() != initial_settings_;
+      const Result<Credentials> saved = load_node_credentials(layout_, {Role::Relay, name_});
+      needs_restart = read_settings() != initial_settings_ ||
+                      (saved && !process.replace_certificate(saved->own));
     }
     if (!needs_restart) co_return co_await renew_periodically(process, timer);
     spdlog::info("restarting with the settings of the control nodes");
