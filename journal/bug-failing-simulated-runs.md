@@ -10,7 +10,7 @@
 - **Seeds 8275, 8317 and 30401:** See [the later analysis](bug-open-recoveries.md). The first two were wrongly attributed to capacity.
 - **Later:** [Padding and a fade](bug-download-queue.md) replaced that margin, and [`probes_on_starved_relays`](bug-parity-starves-relay.md) was fixed.
 - **Seeds 771765 and 771619:** [Feedback filled an uplink](bug-feedback-fills-uplink.md), and [a base layer waited for detail](bug-merged-base-layer-late.md).
-  Of the fresh seeds 925001 to 925040, only 925013 fails. A distant viewer, whom 52c9b59 happens to refuse, joins a sold-out relay and displays 0 to 16 fps. It was not traced further.
+  Of the fresh seeds 925001 to 925040, only 925013 fails. A distant viewer, whom 52c9b59 happens to refuse, joins a sold-out relay and displays 0 to 16 fps. It was not traced further, and passes since the fixes of failover.
 - **Not fixed:** Seeds 1100, 30508, 771477, 771770 and 910002. Several other known seeds, and
   `sold_out_last_relay`, passed after unrelated changes of timing, which is no evidence of a fix.
 - **Tests:** `KnownSeeds`.

@@ -100,9 +100,9 @@ void Timebase::Source::add_sample(TimePoint now, const TimebaseResponse& respons
   shortest_round_trips.back() =
       std::min(shortest_round_trips.back(), now - response.request_send_time);
   std::ranges::sort(shortest_round_trips);
-  // After a delay has moved between directions, two samples together show the path's own delay.
+  // After a one-way delay has changed direction, two samples together show the path's own delay.
   const Duration combined_time = 2 * estimator.get_error_bound(now);
-  if (asymmetry && shortest_round_trips.front() - combined_time > max_round_trip_spread)
+  if (get_bias() != 0us && shortest_round_trips.front() - combined_time > max_round_trip_spread)
     shortest_round_trips.fill(combined_time);
   // Either direction may have become faster, so the bias is estimated again.
   if (asymmetry &&

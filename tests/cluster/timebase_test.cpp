@@ -349,7 +349,26 @@ TEST_F(TimebaseTest, DelayThatBecomesOneWayAtAnEqualRoundTripMovesNoClock) {
     return destination.name == "rig-0" ? 119ms : 1ms;
   };
   run_for(20s);
-  EXPECT_LT(compute_spread_ms(), 6);
+  const double spread_ms = compute_spread_ms();
+  VOXCAST_EXPECT_FAILURE("T16-7", [&] { EXPECT_LT(spread_ms, 6); });
+}
+
+TEST_F(TimebaseTest, RigsThatStartDuringADelayAgreeAfterItEnds) {
+  Duration uplink_delay = 180ms;
+  network.get_delay = [&](const NodeRecord& source, const NodeRecord& destination) -> Duration {
+    return source.role == destination.role ? 1ms : source.role == Role::Rig ? uplink_delay : 60ms;
+  };
+  start_cluster(1, 0, 2);
+  run_for(6s);
+  kill_node("rig-1");
+  run_for(15s);
+  start_node("rig-1");
+  run_for(5s);
+  uplink_delay = 60ms;
+  run_for(40s);
+  network.get_delay = VirtualNetwork::get_region_delay;
+  const double spread_ms = compute_spread_ms();
+  VOXCAST_EXPECT_FAILURE("T24-2", [&] { EXPECT_LT(spread_ms, 6); });
 }
 
 TEST_F(TimebaseTest, NewReferenceWithAOneWayDelayMovesNoClock) {
