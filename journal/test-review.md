@@ -1,24 +1,54 @@
 # Review of changed tests
 
 By an independent reviewer (a model), who wrote none of the changes. The question for each was whether the replacement is as strict
-as the old test. A second reviewer wrote the first section, and its restorations have had no further review. Figures are simulated unless stated.
+as the old test. The first two sections each had another such reviewer. The first one's restorations have had no further review. Figures are simulated unless stated.
 
-## Changes since d261dba
+## Changes from 585aa03 to a86c666
+
+The verdicts come from reading each commit's changes. Only the restored and added tests were run, without mutations. No existing scenario file or baseline changed.
+
+| Test | Change | Verdict |
+|---|---|---|
+| `DistantViewerMovesToARelay…` | A delay of 136 ms, not 140 | **Weaker, and it hid [a bug](bug-viewer-stays-on-late-relay.md).** The old input fails; **restored** as the expected failure DISTANCE-2 |
+| `DistantRelaysOfTheSameRegionDoNotNarrowTheSearch` | Deleted | Weaker; **restored,** and passes |
+| `SavesTheLongestRevocationListOnAFullDisk` | A disk of 20 MiB, not the documented 16 | Weaker; **restored,** and passes |
+| `SlowOutageOfEveryEncoderLosesNoWholeSecond`, backlog_encoder_test.cpp | Deleted with the reverted fix of L4 | L4's remaining test had no pause or partition, so the first is **restored** as an expected failure |
+| `base_layer_fps_min` | Disk faults excuse no low frame rate | Stricter: it only adds windows. Seeds 30401 and 900183 pass because the criterion now has a value, not through a fix |
+| Playback metrics | Omit a `stage_hold` and 2 s after it | As strict: no earlier scenario has one, and `hold_duration_max_ms` bounds it |
+| `SlowSharedLinksAreNoWorseThanTheBaseline` | No CHURN-1 marker; the cap of 3% stays | Stricter, but it passes only because six seeds vary widely. CHURN-1 keeps its other expected failure |
+| `KnownSeeds` | 30401, 30508, 771619, 771765, 900183 and 910002 must pass; 910046 is a new expected failure | Stricter; no seed was removed. 30508 and 910002 pass by timing. Seed 2018 of `sold_out_starved_failover` passed briefly, and fails as before. **Added** 940153, an eviction, as an expected failure |
+| `shallow_link_near_capacity` | The expected failure is seed 4, not 6 | As strict: seed 6 stays and must pass, though only by timing |
+| `SavesAFileThatOutgrowsItsReserve` (T11-4) | Replaced by `CacheFiles` and `KeepsAReserveThatIsTooSmall…` | Accepted: they require the hold and all 20,000 revocations on a full disk. On a disk too small for the reserve, revocations are still not saved |
+| `AnEstimatedLiveStateOutranksACopyWhoseTimeLeads…` (T9-8) | Moved to `StoreRebuildTest`, and passes | Stricter for commands with a version. **Still weaker** for a state without one (of 0.1.0, or from a peer): the remaining expected failure has another trigger |
+| `ALostRecordSurvivesRestartsUntilItIsRestored` | A new store gets the hold before the cluster time starts | As strict: an exact count. The old assertion required T11-1 |
+| Five `StageHistory` tests | A show with an estimated end is 3 s longer | As strict: exact ranges, and the next show's start is unchanged |
+| `AppliesNoBoundToAnotherStream` | Another sender's stream | Accepted: the old assertion required T12-2. New tests check the inherited value, and that bounds contain the true offset |
+| `ARebroadcastReadsEveryBucketAfterEtcdHasFailed` | Off air by the segments' marks, not the history | As strict: the same assertions. A hold in the history is no longer read |
+| `SpoolTest`'s file counts | Ignore `released-seconds` | As strict for every other file |
+| `ControlServiceTest`, `TheFirstReleaseReadsTheMembershipFile`, removed expected-failure markers | New fields; the production writer; the same or more assertions | Stricter |
+| `AMemberThatCannotStartOnAFullDiskKeepsItsData` | Replaced by the expected failure T22-1 after a revert | **Still weaker:** its input cannot tell a full disk from damage, so a fix must change the test |
+| `DelayThatBecomesOneWayAtAnEqualRoundTripMovesNoClock` | The expected failure T16-7 again, after a revert | The same input and limit |
+| Other fixtures and helpers; the restorations of 585aa03 | No loosened assertion | As strict; stricter |
+
+Each expected failure has a row in the README's known issues, and each row but ARENA-1 names one. T20-1, the slow etcd of H4 and the five minutes of L4 have no
+test of their own. T19-4's marker is not strict, so a fix would not fail it.
+
+## Changes from d261dba to 585aa03
 
 The verdicts come from reading the changes. Only the restorations were run, without mutations.
 
 | Test | Change | Verdict |
 |---|---|---|
-| `SlowSharedLinksAreNoWorseThanTheBaseline` | The churn's bad seconds are an expected failure (CHURN-1) | **Still weaker:** the comparison passed on d261dba and now fails, at 2.5%. The change excused any value, so a cap of 3% was added |
+| `SlowSharedLinksAreNoWorseThanTheBaseline` | The churn's bad seconds are an expected failure (CHURN-1) | Weaker: the comparison passed on d261dba and then failed, at 2.5%. The change excused any value, so a cap of 3% was added. The marker has since been **removed** |
 | `ClockErrorTest`'s network | A shorter delay no longer reorders a rig's messages | Right for TCP, but easier; **restored** for every test but the new `RandomClockFaultTest`. With reordering, 5 of its author's 3,000 seeds failed, and four were not traced |
 | `recovery_max_ms` | Excludes a later outage of all relays or encoders | Looser, and accepted: no recovery is possible then, and the times before and after it add up. `sweep_5480` passes for this reason, not through a fix |
 | `KnownSeeds` | Eight runs must now pass; two new seeds are expected failures | Stricter. Several pass only by timing, and seed 2018 of `sold_out_starved_failover` is a new failure |
 | `DisplayGateTest`, `FrameExchangeTest` | Deadlines are 14 ms later | As strict: the 14 ms moved from the gate's margin into the clock bound, and the limit on true ages is unchanged |
 | `ViewerClockTest`'s steps, `CaptureOffsetBoundTest` | Deleted with their interfaces | `ClockChangeTest` checks steps, lost reports, new connections and other relays on true ages. **Still weaker:** no test requires a bound within 20 ms after a step, and only random faults step a standby |
 | `DistantStandbyWidensNoBoundOfAnOldViewer` | A negative bound, not one under 10 ms | Stricter |
-| `ACutOffPrimaryLosesNoLayer…` (L5) | The report and its supplement have every layer | **Still weaker:** the old expected failure required them in the report. The default export lacks them |
+| `ACutOffPrimaryLosesNoLayer…` (L5) | The report and its supplement have every layer | Weaker: the old expected failure required them in the report. Since **restored** as `TheReportHasTheLayersOfACutOffPrimary` |
 | `AnEstimatedStartIsAfterAGap…` (ARCHIVE-26) | The change has a correct wall time; both shows are compared | A stricter assertion on an **easier input** |
-| `AdmitsNoViewerBeforeItHasTheCurrentList` (S1) | Replaced by `ARelayWithAnOldDiskSendsARevokedTicketNoFrame` | Stricter on frames, with loss and a full list. **Still weaker** on admission, which precedes the denial, and behind a publisher of 0.1.0 |
+| `AdmitsNoViewerBeforeItHasTheCurrentList` (S1) | Replaced by `ARelayWithAnOldDiskSendsARevokedTicketNoFrame` | Stricter on frames, with loss and a full list. **Still weaker** on admission, which precedes the denial. A publisher of 0.1.0 now has its own expected failure |
 | `ACertificateAllowsOnlyItsOwnRecord` | An archive node gets 403 only after `finish_restore` | **Still weaker,** as is the product since OPERATOR-4. It is part of S6, whose expected failure uses only an encoder's key |
 | `RevocationEndsSessionsAndTokens…` | Moved; the revocation is signed | The same assertions. Relays no longer accept an unsigned one from each other (S9) |
 | `test_etcd_tolerates_a_failure_after_two_peer_addresses…` | No expected failure; waits for three ready nodes, not one | Stricter, but a failure before all are ready is not covered |
@@ -39,7 +69,7 @@ The verdicts come from reading the changes. Only the restorations were run, with
 | `gate_baseline.json` | Rows of 3673ebd | Every row is from one of the two earlier files. By the mean of bad seconds plus three standard errors, only `viewers_far_from_relays` was looser than in d0219de (25.0% against 18.9%); **restored.** Four rows have more failures, which the gate no longer accepts anyway |
 | `ScenarioFiles`, `KnownSeeds` | Run every file under `scenarios/` | Stricter. Of `tests/promises/scenarios`, only `make gate` runs most: `distant_region` passed on d0219de and now fails, so it is an expected failure too |
 | `TimebaseTest` | Assertions on the error bound left with that bound | **Weaker; restored.** Nothing covered drift that a queue hides: `DisplaysNoLateFrameWhileAGrowingQueueHidesDrift` does, on true ages. Removing the periodic save passed every `TimebaseTest`: the crash test now has a run of 25 s |
-| `SpoolTest`, file counts | Only `spool/` | Weaker; **restored** for every file but `dropped-seconds` |
+| `SpoolTest`, file counts | Only `spool/` | Weaker; **restored** for every file but `dropped-seconds` and the later `released-seconds` |
 | `SpoolTest`, lost primary | `node remove` replaces a wait of 10 minutes | Not equivalent: the old test required the timeout that lost layers. The assertions are the same, and `SlowReturnOfThePrimaryLosesNoLayer` covers the wait. Those seconds now need an operator |
 | `AudioDelayLineTest` | `.value_or(time)` | Weaker, since a click in a withheld block counted; **restored** |
 | `ControlServiceTest` | Expected records have a history | Stricter: whole records are still compared |
@@ -52,7 +82,7 @@ The verdicts come from reading the changes. Only the restorations were run, with
 ## New expected failures
 
 On commit 3ee1bed, each run was repeated without the relay's share of the clock bound, and with the product unchanged but a shorter path: a last hop
-of 20-60 ms instead of 120-160 ms, or for `downloads`, a far region at 5 ms instead of 40.
+of 20-60 ms instead of 120-160 ms, or for `downloads`, a far region at 5 ms instead of 40. All four runs now pass in `KnownSeeds`.
 
 | Run | Fails | Without the relay's bound | Shorter path | Verdict |
 |---|---|---|---|---|
@@ -61,7 +91,7 @@ of 20-60 ms instead of 120-160 ms, or for `downloads`, a far region at 5 ms inst
 | 1100 | Recovery in 2,029 ms | 2,460 ms | Passes | **Not the bound alone:** it failed before. The commits before and after this one gave 11.5 and 12 fps, so both criteria stay listed |
 | `downloads` 771023 | 0 fps, behind a download | Passes | Passes | The time that the bound takes from a queue, far inside 290 ms. Of 16 fresh seeds, 2 fail with and without it |
 
-**No run evicts.** Drafts of the fix did, for a cause that was not traced, and the entries of 1100 and 5379 still excused evictions. They no longer do.
+**None of these runs evicts.** Drafts of the fix did, for a cause that was not traced, and the entries of 1100 and 5379 still excused evictions. They no longer do.
 With the far region at 75 and 90 ms, neither seed evicts. The three distant files now fail at any frame rate, so `relays_near_distance_limit.toml` requires
 playback at 120 ms. At 130 ms, only 60% of the seconds are good.
 
@@ -90,7 +120,7 @@ playback at 120 ms. At 130 ms, only 60% of the seconds are good.
 | `recovery_max_ms` left eight files (X5) | As strict: it had no value there. `rig_faults` and `cellular_rate_drop` now require a limit on freezes |
 | 16 addresses; Chromium's priority; ignored connection errors (X6) | Accepted, as in the [design review](design-review.md). No test joins with three addresses |
 | The browser's P2 check starts from the animation callback (X6) | **Still weaker** for a callback over 17 ms. The old check failed on preemption; only the load test and the independent check have it |
-| The deleted sweep (X7) | **Restored** as `sweep_1066`, which passes, and `sweep_5276` and `sweep_5480`, expected failures that d0219de fails too. The generator's exclusions remain |
+| The deleted sweep (X7) | **Restored** as `sweep_1066`, `sweep_5276` and `sweep_5480`. d0219de fails the last two, and `sweep_5276` is still an expected failure. The generator's exclusions remain |
 | The 1% cap counts only frames without a reference (X8) | **Weaker:** a sender that omitted every color track passed. **Restored** for all frames with a color error over 40; those with their track reach 34. Two real runs had 2 such frames in about 7,000. Each cap now has a mutation |
 | Coarse color limits; 25% of frames without a reference (X8) | Accepted: those frames still get the source check. The two runs had 1.2% and 1.3% |
 | Simulated costs (X9), the starved encoder and drifting cameras (X16) | **Still easier,** and not measured again. Only real runs are evidence of CPU behavior |

@@ -61,7 +61,7 @@ TEST(CacheFiles, AHoldFromAPeerOutlastsADamagedMembershipFile) {
 
 TEST(CacheFiles, SavesTheLongestRevocationListOnAFullDisk) {
   expect_success_in_child_process([](const std::filesystem::path& directory) {
-    if (!mount_small_disk(directory, "size=20m")) return no_mount_exit_status;
+    if (!mount_small_disk(directory, "size=16m")) return no_mount_exit_status;
     const MembershipSnapshot cache = make_held_cache(20'000);
     return save_on_full_disk(directory, cache) == cache ? 0 : 1;
   });

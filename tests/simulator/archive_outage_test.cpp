@@ -53,6 +53,24 @@ TEST(ArchiveOutage, SlowCrashOfEveryEncoderLosesNoCapture) {
       "L4", [&] { EXPECT_EQ(simulation.get_metrics()[Metric::ArchivedFrameFraction], 1); });
 }
 
+TEST(ArchiveOutage, SlowOutageOfEveryEncoderLosesNoWholeSecond) {
+  std::vector<std::optional<double>> fractions;
+  for (const std::string fault : {"'crash'", "'pause'", "'partition', peer_role = 'rig'"}) {
+    const SmallSimulation simulation(
+        "criteria = [{metric = 'archived_frame_fraction', window_s = [3, 5], min = 1}]\n"
+        "events = [{at_s = 2, duration_s = 4, role = 'encoder', select = 'all', kind = " +
+            fault + "}]",
+        24);
+    const Evaluation evaluation =
+        evaluate_run(RunContext(simulation.plan, simulation.record, simulation.catalog));
+    ASSERT_EQ(evaluation.audience.metrics[Metric::ArchiveMismatchCount], 0) << fault;
+    fractions.push_back(evaluation.criteria.at(0).value);
+  }
+  VOXCAST_EXPECT_FAILURE("L4", [&] {
+    for (const std::optional<double>& fraction : fractions) EXPECT_EQ(fraction, 1);
+  });
+}
+
 TEST(ArchiveOutage, SlowCpuStarvationOfEveryEncoderLosesNoCapture) {
   const SmallSimulation simulation(
       "events = [{at_s = 2, duration_s = 3, role = 'encoder', select = 'all', kind = 'cpu_limit', "

@@ -122,6 +122,15 @@ TEST(SourceSearchRouteTest, FindsTheOnlyRelayWithFramesAfterTheRouteHasBecomeLon
   EXPECT_LE(to_milliseconds(delay), 2000);
 }
 
+TEST(SourceSearchRouteTest, DistantRelaysOfTheSameRegionDoNotNarrowTheSearch) {
+  FakeCluster cluster(16, 0);
+  for (int index = 1; index < 16; ++index) cluster.relays[index].extra_delay = 85ms;
+  cluster.start_viewer();
+  cluster.run_for(2s);
+  const Duration delay = partition_relays(cluster, 15, true);
+  EXPECT_LE(to_milliseconds(delay + cluster.measure_freeze(3s)), 2000);
+}
+
 TEST(SourceSearchInterruptionTest, KeepsItsHandshakesWhenASuspectPrimaryAnswersAgain) {
   FakeCluster cluster(9, 0);
   cluster.start_viewer();
@@ -369,6 +378,22 @@ TEST(LateRelayTest, DistantViewerMovesToARelayWhoseFramesAreJustInTime) {
   cluster.run_for(4s);
   EXPECT_EQ(cluster.client->get_relay_name(), "relay-1");
   EXPECT_LE(to_milliseconds(cluster.measure_freeze(1s)), 100);
+}
+
+TEST(LateRelayTest, ViewerAtTheDistanceLimitMovesToARelayWhoseFramesAreInTime) {
+  const auto measure_freeze_ms = [](Duration first_source_delay) {
+    FakeCluster cluster(2, 0);
+    cluster.link.one_way_delay = 140ms;
+    cluster.relays[0].source_delay = first_source_delay;
+    cluster.relays[1].source_delay = 0ms;
+    for (FakeRelay& relay : cluster.relays) relay.status.frame_age = 60ms + relay.source_delay;
+    cluster.start_viewer();
+    cluster.run_for(4s);
+    return to_milliseconds(cluster.measure_freeze(1s));
+  };
+  ASSERT_LE(measure_freeze_ms(0ms), 100);
+  const double freeze_ms = measure_freeze_ms(40ms);
+  VOXCAST_EXPECT_FAILURE("DISTANCE-2", [&] { EXPECT_LE(freeze_ms, 100); });
 }
 
 TEST(IsolatedRelaysTest, ViewerKeepsOneReservationWhileAllRelaysAreIsolated) {

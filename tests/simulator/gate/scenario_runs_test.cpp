@@ -84,6 +84,7 @@ const KnownSeed known_seeds[] = {
     {"", 900183, ""},
     {"", 910002, ""},
     {"", 910046, recovery_and_frame_rate},
+    {"", 940153, "evicted_viewer_count"},
     {"../tests/promises/scenarios/distant_region", 9, recovery_and_frame_rate},
     {"../tests/promises/scenarios/split_timebase", 771020, ""},
     {"links/downloads", 771001, ""},
