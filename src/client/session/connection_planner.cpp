@@ -208,10 +208,17 @@ void ConnectionPlanner::open_handshakes(TimePoint now, TransportKind kind, int c
       kind == TransportKind::WebSocket ? max_websocket_handshake_count : max_handshake_count;
   // Restarting a handshake ends the backoff of its retransmissions, and many would fill the uplink.
   const int pending_count = pool_.count_sessions(is_pending);
-  if (pending_count < failover_search_width || pending_count + count > max_count) {
-    pool_.close_sessions_if([&](const RelaySession& session) {
-      return is_pending(session) && is_handshake_expired(now, session);
-    });
+  const auto is_expired = [&](const RelaySession& session) {
+    return is_connecting(session) && session.get_kind() == kind &&
+           is_handshake_expired(now, session);
+  };
+  // Only a new handshake opens the next port probe.
+  const bool has_expired_probe = pool_.count_sessions([&](const RelaySession& session) {
+    return session.is_port_probe && is_expired(session);
+  }) > 0;
+  if (has_expired_probe || pending_count < failover_search_width ||
+      pending_count + count > max_count) {
+    pool_.close_sessions_if(is_expired);
   }
   // Handshakes that began in an outage of the link must not hold every slot after it.
   if (pool_.count_sessions(is_pending) >= max_count) {

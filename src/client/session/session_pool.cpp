@@ -6,6 +6,8 @@ namespace voxcast {
 namespace {
 
 constexpr int max_port_probe_count = 2;
+// One for each pending WebSocket handshake. With fewer, the same relays get them in every step.
+constexpr int max_port_probe_count_after_failure = 8;
 constexpr int max_failed_websocket_count = 6;
 
 bool has_two_ports(const KnownRelay& relay, TransportKind kind) {
@@ -38,7 +40,7 @@ void SessionPool::open_session(TimePoint now, KnownRelay& relay, TransportKind k
   // A firewall drops a blocked port silently, so the other port is only ever tried in addition.
   if ((has_failed || has_reached_web_port_ != true) &&
       count_sessions([](const RelaySession& session) { return session.is_port_probe; }) <
-          max_port_probe_count) {
+          (has_failed ? max_port_probe_count_after_failure : max_port_probe_count)) {
     add_session(!uses_web_port).is_port_probe = true;
   }
 }

@@ -348,6 +348,18 @@ TEST(BrowserWebSocketTest, ReachesAHealthyRelayThatSharesItsAddressWithPausedOne
   VOXCAST_EXPECT_FAILURE("T20-4", [&] { EXPECT_LE(to_milliseconds(max_freeze), 2000); });
 }
 
+TEST(TransportFallbackTest, ProbesOfSilentRelaysDoNotBlockAChangeOfPort) {
+  constexpr int relay_count = 6;
+  for (int index = 0; index < relay_count; ++index) {
+    FakeCluster cluster(relay_count, 0);
+    start_behind_firewall(cluster, cluster.relays[0].contact.address.port);
+    cluster.link.only_open_port = 443;
+    for (FakeRelay& relay : cluster.relays) relay.is_silent = &relay != &cluster.relays[index];
+    cluster.reset_connections(cluster.relays[index]);
+    EXPECT_LE(to_milliseconds(cluster.measure_freeze(8s)), 4000) << index;
+  }
+}
+
 TEST(TransportFallbackTest, LeavesUdpThatCarriesOnlySmallBaseLayers) {
   FakeCluster cluster(2, 0);
   cluster.base_layer_size = 400;
