@@ -10,7 +10,7 @@
 - **Fix:** The sums count their relays, in a message of its own so that older nodes still connect. Every moved viewer is withheld, without
   the reused quarter, until a registrar hears it elsewhere or the sums have included every relay for 10 s.
 - **Cost:** A moved viewer counts twice for about 6 s instead of 3. While a relay is down, or runs an older release, a viewer who moves and
-  leaves within those seconds stays withheld for up to 10 minutes: a dead relay and one beyond a cut look the same. [Both were fixed later](bug-trial-releases-capacity.md). Two small datagrams a
+  leaves within those seconds stays withheld for up to 10 minutes: a dead relay and one beyond a cut look the same. [A later fix](bug-trial-releases-capacity.md) removed the first cost, and [part of the second](bug-departed-viewers-stay-withheld.md). Two small datagrams a
   second in each direction of an active backbone link.
 - **Tests:** `MovedViewerTest`, `RelayResellsNothingThatMovedBeforeItNoticedThePartition` and
   `RelayWithoutFramesResellsTheSeatsOfViewersThatMovedAndLeft`. The last two were expected failures.

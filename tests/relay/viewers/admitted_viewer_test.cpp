@@ -269,6 +269,44 @@ TEST_F(AdmittedViewerTest, ViewersThatMoveAndLeaveWhileARelayIsDownReleaseTheirC
   EXPECT_EQ(fill_relay("relay-0"), 3);
 }
 
+TEST_F(AdmittedViewerTest, APartitionAfterAMoveResellsNothing) {
+  admission.max_viewer_count = 6;
+  encoder_behaviors["encoder-1"].has_rigs = false;
+  start_cluster(2, 2);
+  ASSERT_EQ(fill_relay("relay-0"), 3);
+  ASSERT_EQ(fill_relay("relay-1"), 3);
+  network.run_for(2s);
+  for (int index = 0; index < 3; ++index) {
+    join_viewer("relay-1", {.resume_token = viewers[index]->response->resume_token});
+    ASSERT_EQ(request_join(*viewers[index], {.is_standby = true}), JoinResult::Standby);
+  }
+  network.run_for(15s);
+  ASSERT_EQ(fill_relay("relay-0"), 0);
+  partition_nodes({"relay-0", "encoder-1"});
+  network.run_for(12s);
+  const int admitted_count = fill_relay("relay-0");
+  VOXCAST_EXPECT_FAILURE("T25-1", [&] { EXPECT_EQ(admitted_count, 0); });
+}
+
+TEST_F(AdmittedViewerTest, ViewersThatChangeSessionsAndLeaveWhileARelayIsDownReleaseTheirCapacity) {
+  admission.max_viewer_count = 6;
+  start_cluster(1, 3);
+  ASSERT_EQ(fill_relay("relay-0"), 3);
+  kill_node("relay-2");
+  network.run_for(8s);
+  for (int index = 0; index < 3; ++index) {
+    TestViewer& moved =
+        join_viewer("relay-0", {.resume_token = viewers[index]->response->resume_token});
+    request_join(*viewers[index], {.is_standby = true});
+    network.run_for(2s);
+    moved.close_connection();
+    viewers[index]->close_connection();
+  }
+  network.run_for(30s);
+  const int admitted_count = fill_relay("relay-0");
+  VOXCAST_EXPECT_FAILURE("T25-3", [&] { EXPECT_EQ(admitted_count, 3); });
+}
+
 TEST_F(AdmittedViewerTest, RestartedRelayWithholdsTheUsedReserveAtAnyCap) {
   constexpr int capacity = 6;
   membership.stages[0].base_layer_cap_mbps = 0.25;
