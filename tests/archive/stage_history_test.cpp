@@ -427,6 +427,18 @@ TEST(StageHistory, AppliesAHoldThatTheRecorderMissed) {
   EXPECT_TRUE(segment.off_air_times.empty());
 }
 
+TEST(StageHistory, ARepeatedEndWithoutAClusterTimeKeepsFramesOffAir) {
+  StageRecord record = make_record(Rehearsal, {{1s, Live}, {5500ms, Ended}});
+  const auto is_off_air = [&] {
+    Segment segment = cut_test_segments({get_stage(), 5})[0];
+    make_history(record).correct_off_air_times(segment);
+    return segment.is_off_air(ClusterTime(5520ms));
+  };
+  ASSERT_TRUE(is_off_air());
+  record_estimated_change(record, Ended, ClusterTime(5500ms + 1us), 1);
+  VOXCAST_EXPECT_FAILURE("T23-1", [&] { EXPECT_TRUE(is_off_air()); });
+}
+
 TEST(StageHistory, AnUndatedChangeOverridesNoMarkOfTheRecorder) {
   for (const bool has_later_change : {false, true}) {
     Segment segment = cut_test_segments({get_stage(), 5})[0];
