@@ -109,51 +109,27 @@ def test_relay_enrolls_again_after_its_certificate_has_expired(cluster, tmp_path
     relay.terminate()
 
 
-def test_relay_restarts_without_control_nodes_and_applies_their_late_answer(cluster, tmp_path):
+def test_silent_control_nodes_delay_neither_a_restart_nor_new_keys(cluster, tmp_path):
     arguments = make_join_arguments(cluster, tmp_path, 7606, cluster.run_command("node", "token").stdout)
     relay = cluster.start_command(*arguments)
     wait_until_registered(cluster, relay)
-    relay.kill()
-    relay.wait()
-    cluster.run_command("init", "--directory", tmp_path / "other", "--host", cluster.host)
-    (tmp_path / "other/credentials/ticket.pub").replace(tmp_path / "relay/credentials/ticket.pub")
+    key_path, expected_key = tmp_path / "relay/credentials/ticket.pub", (cluster.credentials / "ticket.pub").read_text()
+    key_path.write_text(2 * expected_key)
+    answering_options = ["--join", cluster.get_node("control-2")["address"]]
     process_id = cluster.get_process_id("control-1")
     try:
         os.kill(process_id, signal.SIGSTOP)
-        # Each silent --join address has a timeout of 2 s.
-        relay = cluster.start_command(*arguments, *arguments[1:3] * 9)
-        wait_until(lambda: fetch_relay_status(cluster, 7606).get("is_ready"), 10)
+        for options in [[], answering_options]:
+            relay.kill()
+            relay.wait()
+            # Each silent --join address has a timeout of 2 s.
+            relay = cluster.start_command(*arguments, *arguments[1:3] * 9, *options)
+            wait_until(lambda: fetch_relay_status(cluster, 7606).get("is_ready"), 10)
     finally:
         os.kill(process_id, signal.SIGCONT)
-    wait_until(lambda: (tmp_path / "relay/credentials/ticket.pub").read_text() == (cluster.credentials / "ticket.pub").read_text())
-    watch = ["watch", "--relay", f"{cluster.host}:7606", "--duration", "3"]
-    wait_until(lambda: cluster.run_command(*watch, check=False).returncode == 0, 20)
+    assert key_path.read_text() == expected_key
     relay.send_signal(signal.SIGINT)
     assert relay.wait(30) == 0
-
-
-def test_relay_uses_the_certificate_of_a_late_answer(cluster, tmp_path):
-    arguments = make_join_arguments(cluster, tmp_path, 7607, cluster.run_command("node", "token").stdout)
-    relay = cluster.start_command(*arguments)
-    wait_until_registered(cluster, relay)
-
-    def fetch_expiry_time():
-        entries = fetch_relay_status(cluster, 7607)["certificates"]
-        return time.time() + next(entry["remaining_seconds"] for entry in entries if entry["name"] == "node")
-
-    first_expiry_time = fetch_expiry_time()
-    relay.kill()
-    relay.wait()
-    process_id = cluster.get_process_id("control-1")
-    try:
-        os.kill(process_id, signal.SIGSTOP)
-        relay = cluster.start_command(*arguments, *arguments[1:3] * 9)
-        time.sleep(3)  # The next certificate expires that much later.
-        wait_until(lambda: fetch_relay_status(cluster, 7607).get("is_ready"), 10)
-    finally:
-        os.kill(process_id, signal.SIGCONT)
-    wait_until(lambda: fetch_expiry_time() > first_expiry_time + 1.5, 15)
-    relay.terminate()
 
 
 def test_enrolled_relay_publishes_its_own_web_url_and_its_load(cluster, tmp_path):

@@ -1,7 +1,6 @@
 #include "node/enrollment/enrolled_relay.h"
 
 #include <algorithm>
-#include <future>
 #include <random>
 
 #include <spdlog/spdlog.h>
@@ -25,10 +24,11 @@
 namespace voxcast {
 namespace {
 
+constexpr Duration enrollment_timeout = 2s;
 constexpr Duration enrollment_retry_interval = 1s;
 constexpr Duration renewal_check_interval = 2s;
-// A relay with a valid certificate waits this long for current settings before it serves viewers.
-constexpr Duration settings_timeout = 300ms;
+// A restarted relay waits this long for current settings, so that its viewers return within 2 s.
+constexpr Duration restart_timeout = 1200ms;
 
 // Returns the source IP address of the route to the first of destinations that has one.
 Result<std::string> find_source_host(const std::vector<Address>& destinations, bool is_ipv6) {
@@ -95,28 +95,18 @@ class RelayEnrollment {
   }
 
   // Waits for a control node only if the relay has no valid certificate.
-  Status start_enrollment() {
+  Status enroll_relay() {
     const Result<Credentials> stored = load_node_credentials(layout_, {Role::Relay, name_});
-    initial_settings_ = read_settings();
-    enrollment_ = std::async(std::launch::async, [this, stored] { return enroll_relay(stored); });
-    if (stored && enrollment_.wait_for(settings_timeout) == std::future_status::timeout) return {};
-    return enrollment_.get();
-  }
-
-  // Stops the process's loop and sets needs_restart if the enrollment ends with other settings.
-  Task<Status> maintain_credentials(NodeProcess& process, TaskTimer& timer, bool& needs_restart) {
-    if (enrollment_.valid()) {
-      while (enrollment_.wait_for(0s) == std::future_status::timeout)
-        co_await timer.sleep_for(settings_timeout);
-      enrollment_ = {};
-      const Result<Credentials> saved = load_node_credentials(layout_, {Role::Relay, name_});
-      needs_restart = read_settings() != initial_settings_ ||
-                      (saved && !process.replace_certificate(saved->own));
+    while (true) {
+      Status status = stored ? enroll_once(*stored, restart_timeout) : stored.error();
+      // After a replacement of the CA, only the token is accepted.
+      if (!status && (!stored || stored->ca_certificate_pem != token_.ca_certificate_pem))
+        status = enroll_once({token_.ca_certificate_pem});
+      if (status || (!stored && status.error().code != ErrorCode::Unavailable)) return status;
+      spdlog::warn("cannot enroll: {}", status.error().message);
+      if (stored) return {};
+      EventLoop().run_for(enrollment_retry_interval);
     }
-    if (!needs_restart) co_return co_await renew_periodically(process, timer);
-    spdlog::info("restarting with the settings of the control nodes");
-    process.get_loop().stop();
-    co_return Status();
   }
 
   // Never ends. The wall clock may step, so it is polled.
@@ -133,7 +123,8 @@ class RelayEnrollment {
       const bool has_expired = !expiry_time || std::chrono::system_clock::now() >= *expiry_time;
       Network& network =
           has_expired && anonymous_network ? **anonymous_network : process.get_network();
-      const Result<EnrollmentResponse> response = co_await fetch_credentials(network);
+      const Result<EnrollmentResponse> response =
+          co_await fetch_credentials(network, options_.control_addresses, enrollment_timeout);
       const Status status =
           response ? process.replace_certificate({response->certificate_pem, private_key_pem_})
                    : response.error();
@@ -180,45 +171,32 @@ class RelayEnrollment {
  private:
   static constexpr int max_thread_count = 64;
 
-  Status enroll_relay(const Result<Credentials>& stored) const {
-    while (true) {
-      Status status = stored ? enroll_once(*stored) : stored.error();
-      // After a replacement of the CA, only the token is accepted.
-      if (!status && (!stored || stored->ca_certificate_pem != token_.ca_certificate_pem))
-        status = enroll_once({token_.ca_certificate_pem});
-      if (status || (!stored && status.error().code != ErrorCode::Unavailable)) return status;
-      spdlog::warn("cannot enroll: {}", status.error().message);
-      if (stored) return {};
-      EventLoop().run_for(enrollment_retry_interval);
-    }
-  }
-
-  std::string read_settings() const {
-    std::string settings;
-    for (const auto& path : {layout_.path, paths_.get_ca_certificate(),
-                             paths_.get_ticket_public_key(), paths_.get_resume_key()}) {
-      if (const Result<std::string> text = read_text_file(path)) settings += *text;
-    }
-    return settings;
-  }
-
-  Status enroll_once(const Credentials& credentials) const {
+  // Asks all control nodes at once, and takes the first answer.
+  Status enroll_once(const Credentials& credentials, Duration timeout = enrollment_timeout) const {
     EventLoop loop;
     const auto network = Network::create(loop, {credentials});
     VOXCAST_RETURN_IF_ERROR(network);
     std::optional<Status> status;
     TaskGroup tasks;
-    tasks.start_task(fetch_credentials(**network), [&](const Result<EnrollmentResponse>& response) {
+    std::size_t pending_count = options_.control_addresses.size();
+    const auto handle_response = [&](const Result<EnrollmentResponse>& response) {
+      const bool is_unavailable = !response && response.error().code == ErrorCode::Unavailable;
+      if (status || (is_unavailable && --pending_count > 0)) return;
       status = response ? save_response(*response) : response.error();
-    });
+    };
+    for (const Address& address : options_.control_addresses)
+      tasks.start_task(fetch_credentials(**network, {address}, timeout), handle_response);
     while (!status) loop.run_until([&] { return status.has_value(); }, 1h);
     return *status;
   }
 
-  Task<Result<EnrollmentResponse>> fetch_credentials(HttpClient& client) const {
-    NodeGroupClient control_nodes(client, options_.control_addresses, Role::Control);
-    const Result<std::string> body =
-        co_await control_nodes.call_any_node({enrollment_route, dump_json(request_)});
+  Task<Result<EnrollmentResponse>> fetch_credentials(HttpClient& client,
+                                                     std::vector<Address> addresses,
+                                                     Duration timeout) const {
+    NodeGroupClient control_nodes(client, std::move(addresses), Role::Control);
+    const HttpCall call{
+        .target = enrollment_route, .body = dump_json(request_), .timeout = timeout};
+    const Result<std::string> body = co_await control_nodes.call_any_node(call);
     VOXCAST_CO_RETURN_IF_ERROR(body);
     auto response = convert_json(
         *body, [](const nlohmann::json& json) { return json.get<EnrollmentResponse>(); });
@@ -262,12 +240,10 @@ class RelayEnrollment {
   JoinToken token_;
   std::string private_key_pem_;
   NodeName name_;
-  std::string initial_settings_;
-  std::future<Status> enrollment_;
   WorkerPool file_writer_{1};  // A stalled disk must not stall the show.
 };
 
-Status run_relay(RelayEnrollment& enrollment, bool& needs_restart) {
+Status run_relay(RelayEnrollment& enrollment) {
   const Result<ClusterConfig> config = enrollment.make_config();
   VOXCAST_RETURN_IF_ERROR(config);
   const auto process = NodeProcess::create(*config, enrollment.get_name(), Role::Relay);
@@ -278,7 +254,7 @@ Status run_relay(RelayEnrollment& enrollment, bool& needs_restart) {
 
   TaskTimer timer;
   TaskGroup tasks;
-  tasks.start_task(enrollment.maintain_credentials(**process, timer, needs_restart));
+  tasks.start_task(enrollment.renew_periodically(**process, timer));
   loop.add_state_machine(timer);
   const Status status = run_relay_role(host);
   loop.remove_state_machine(timer);
@@ -292,10 +268,8 @@ Status run_enrolled_relay(const EnrolledRelayOptions& options) {
   RelayEnrollment enrollment(options);
   VOXCAST_RETURN_IF_ERROR(enrollment.load_identity());
   start_structured_log(enrollment.get_name());
-  VOXCAST_RETURN_IF_ERROR(enrollment.start_enrollment());
-  for (bool needs_start = true; std::exchange(needs_start, false);)
-    VOXCAST_RETURN_IF_ERROR(run_relay(enrollment, needs_start));
-  return {};
+  VOXCAST_RETURN_IF_ERROR(enrollment.enroll_relay());
+  return run_relay(enrollment);
 }
 
 }  // namespace voxcast
