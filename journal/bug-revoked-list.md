@@ -7,3 +7,4 @@
 - **Cost and limits:** An id with a line break, or a space, comma, semicolon or quote at either end, can be revoked only through its whole ticket. A line with
   only inner spaces or commas is one id, since a shop may issue such ids.
 - **Test:** `test_each_line_of_a_saved_list_is_revoked` failed without the fix.
+- **Joined files (T26-7):** A tester (a model) of this fix found that a later line kept its byte order mark. The test has such a line.

@@ -49,7 +49,7 @@ std::vector<std::string> split_into_lines(const std::vector<std::string>& argume
     std::string text(remove_byte_order_mark(argument));
     boost::trim_if(text, is_line_break);
     boost::split(lines, text, is_line_break, boost::token_compress_on);
-    result.insert(result.end(), lines.begin(), lines.end());
+    for (const std::string& line : lines) result.emplace_back(remove_byte_order_mark(line));
   }
   return result;
 }
