@@ -11,3 +11,5 @@
   has been read, and reading every fast writer that far ahead would play it for minutes after it is killed.
 - **Test:** `PcmPipeTest.RealTimeWriterIsCurrentAfterAnInitialBacklogAtTwiceItsRate` failed without the fix.
   `RealTimeWriterIsCurrentAfterAnInitialBurst` is an expected failure.
+- **Also open (T26-8):** A tester (a model) found the same delay if the open pipe is empty when the rig starts, or the writer catches up at 3.3 to 3.5
+  times real time.

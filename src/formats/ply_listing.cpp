@@ -24,15 +24,6 @@ using SuffixKinds = std::vector<std::optional<SuffixKind>>;
 // The digits before and after the point.
 using Number = std::pair<std::string, std::string>;
 
-// Returns the stem without the spaces and plus signs that printf puts before a number. After
-// another number, a slash replaces them, and precedes a minus sign too.
-std::string get_frame_name(const fs::path& path) {
-  static const std::regex separator_pattern(R"((\d)(?:[ +]+|(?=-))(?=-?\d))"),
-      padding_pattern(R"([ +]+(?=-?\d))");
-  return std::regex_replace(std::regex_replace(path.stem().string(), separator_pattern, "$1/"),
-                            padding_pattern, "");
-}
-
 std::string make_integer_key(std::string_view digits) {
   digits.remove_prefix(std::min(digits.find_first_not_of('0'), digits.size()));
   return fmt::format("{:03}{}", digits.size(), digits);
@@ -65,7 +56,7 @@ std::vector<fs::path> sort_naturally(const std::vector<fs::path>& paths, const S
                                      SuffixKind default_kind) {
   std::vector<std::pair<std::string, fs::path>> entries;
   for (const fs::path& path : paths)
-    entries.emplace_back(make_natural_sort_key(get_frame_name(path), kinds, default_kind), path);
+    entries.emplace_back(make_natural_sort_key(path.stem(), kinds, default_kind), path);
   std::ranges::sort(entries);
   std::vector<fs::path> sorted;
   for (auto& [key, path] : entries) sorted.push_back(std::move(path));
@@ -124,7 +115,7 @@ std::optional<SuffixKind> infer_suffix_kind(const std::set<Number>& numbers) {
 SuffixKinds infer_suffix_kinds(const std::vector<fs::path>& paths) {
   std::vector<std::set<Number>> columns;
   for (const fs::path& path : paths) {
-    const std::string name = get_frame_name(path);
+    const std::string name = path.stem();
     std::size_t index = 0;
     for (std::sregex_iterator match(name.begin(), name.end(), number_pattern), end; match != end;
          ++match, ++index) {
@@ -141,14 +132,14 @@ SuffixKinds infer_suffix_kinds(const std::vector<fs::path>& paths) {
 void reverse_negative_numbers(std::vector<fs::path>& paths) {
   static const std::regex digits_pattern(R"(\d+)"), negative_pattern(R"((-\d+(?:[.,]\d+)?).*)");
   for (auto end = paths.begin(); end != paths.end(); ++end) {
-    const std::string zero_name = get_frame_name(*end);
+    const std::string zero_name = end->stem();
     for (std::sregex_iterator number(zero_name.begin(), zero_name.end(), digits_pattern);
          number != std::sregex_iterator(); ++number) {
       if (number->str().find_first_of("123456789") != std::string::npos) continue;
       const std::string prefix = zero_name.substr(0, number->position());
       // Returns an empty string for a name without a hyphen and a number after prefix.
       const auto get_negative_number = [&](const fs::path& path) {
-        const std::string name = get_frame_name(path);
+        const std::string name = path.stem();
         std::smatch match;
         const bool is_negative =
             name.starts_with(prefix) && std::regex_match(name.begin() + std::ssize(prefix),
