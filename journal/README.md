@@ -127,16 +127,18 @@ from when they were measured; the current ones are in [docs/performance](../docs
 | [bug-dashboard-refuses-hold](bug-dashboard-refuses-hold.md) | The dashboard refused a Hold after its own Go live (T8-1) |
 | [bug-deep-buffer-near-base-rate](bug-deep-buffer-near-base-rate.md) | No picture behind a deep buffer near the base layers' rate (T24-1, open) |
 | [bug-deletion-races](bug-deletion-races.md) | A deleted second was reported, and a deletion was not durable |
+| [bug-departed-viewers-stay-withheld](bug-departed-viewers-stay-withheld.md) | While a relay is down, capacity stays withheld for viewers that have left (T25-3, open) |
 | [bug-descriptor-exhaustion](bug-descriptor-exhaustion.md) | Web connections could use all descriptors of a relay |
 | [bug-dns-outage](bug-dns-outage.md) | Unused names fail during a DNS outage (T19-4, open) |
 | [bug-download-queue](bug-download-queue.md) | A download kept its queue beyond the deadline |
+| [bug-earlier-move-oversells](bug-earlier-move-oversells.md) | A partition oversells a show if viewers moved before it (T25-1, open) |
 | [bug-early-dispose-leaks-connection](bug-early-dispose-leaks-connection.md) | An early `dispose()` left a WebRTC connection open (T20-6) |
 | [bug-egress-collapse](bug-egress-collapse.md) | LIVE-4: heavy random loss left relays at 10 fps long afterwards |
 | [bug-empty-relay-full](bug-empty-relay-full.md) | W7: an empty relay answers `Full` after many sessions expired |
 | [bug-empty-tombstone](bug-empty-tombstone.md) | An old backup restored a deleted show |
 | [bug-encoder-without-rigs](bug-encoder-without-rigs.md) | An encoder that had lost most rigs stayed primary (RIGS-1) |
 | [bug-end-of-earlier-release](bug-end-of-earlier-release.md) | An end that 0.1.0 stored hid a gap, or added a dropout (T17-6, T17-7) |
-| [bug-enrolled-relay-slow-restart](bug-enrolled-relay-slow-restart.md) | An enrolled relay's restart waited for silent control nodes (T19-2) |
+| [bug-enrolled-relay-slow-restart](bug-enrolled-relay-slow-restart.md) | An enrolled relay's restart waited for silent control nodes (T19-2; T26-1 to T26-4) |
 | [bug-entries-without-copies](bug-entries-without-copies.md) | Nodes never caught up after a restore |
 | [bug-equal-round-trip-moves-clock](bug-equal-round-trip-moves-clock.md) | A delay that becomes one-way at an equal round trip moves a clock (T16-7, open; T24-3) |
 | [bug-estimated-change-time](bug-estimated-change-time.md) | Stage changes with an estimated time rewrote the history (T5-1, T5-2, T5-3) |
@@ -289,6 +291,7 @@ from when they were measured; the current ones are in [docs/performance](../docs
 | [bug-starved-decode-thread](bug-starved-decode-thread.md) | A starved decode thread kept its detail and lost most frames (T7-4) |
 | [bug-starved-spare-encoder](bug-starved-spare-encoder.md) | A starved spare encoder never lowered its effort |
 | [bug-stuck-calibration](bug-stuck-calibration.md) | Calibration stopped for good, or ran away |
+| [bug-stuck-port-probes](bug-stuck-port-probes.md) | Stuck port probes kept a viewer from the only open port (T25-2) |
 | [bug-superseded-primary](bug-superseded-primary.md) | A viewer's abandoned request ended its own stream |
 | [bug-surround-downmix](bug-surround-downmix.md) | Surround channels reached the wrong ear |
 | [bug-suspected-p1-mismatches](bug-suspected-p1-mismatches.md) | Suspected P1 mismatches did not reproduce |
