@@ -8,4 +8,5 @@
 - **What failed:** Steps of one round trip that slowed down only during a queue. With uplinks of 0.3 Mbit/s and frames on 4 of 18 relays, 12 of 50 seeds
   missed P3, against none before. The final rule was the best of four on those seeds, and fails none.
 - **Cost and limits:** A viewer behind another host's standing queue opens six handshakes before it slows down.
-- **Tests:** `FindsTheOnlyRelayWithFramesAfterTheRouteHasBecomeLonger`, the former expected failure.
+- **Tests:** `FindsTheOnlyRelayWithFramesAfterTheRouteHasBecomeLonger`, the former expected failure, and `search_requeues_in_uplink.toml`,
+  which takes 2,623 ms with the rule that failed.

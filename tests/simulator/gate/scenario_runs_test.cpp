@@ -64,7 +64,8 @@ INSTANTIATE_TEST_SUITE_P(Slow, ScenarioFiles,
 struct KnownSeed {
   std::string path;  // Relative to scenario_directory, without the extension; empty if generated.
   std::uint32_t seed;
-  std::string failing_metrics;  // Empty if the run passes.
+  std::string failing_metrics;                    // Empty if the run passes.
+  ScenarioFamily family = ScenarioFamily::Mixed;  // Of a generated scenario.
 };
 
 void PrintTo(const KnownSeed& run, std::ostream* stream) { *stream << run.path << " " << run.seed; }
@@ -85,6 +86,7 @@ const KnownSeed known_seeds[] = {
     {"", 910002, ""},
     {"", 910046, recovery_and_frame_rate},
     {"", 940153, "evicted_viewer_count"},
+    {"", 69, frame_rate, ScenarioFamily::StageCommands},
     {"../tests/promises/scenarios/distant_region", 9, recovery_and_frame_rate},
     {"../tests/promises/scenarios/split_timebase", 771020, ""},
     {"links/downloads", 771001, ""},
@@ -113,16 +115,25 @@ const KnownSeed known_seeds[] = {
 using KnownSeeds = testing::TestWithParam<KnownSeed>;
 
 TEST_P(KnownSeeds, MeetRequiredCriteria) {
-  const auto& [path, seed, failing_metrics] = GetParam();
-  GateOptions options{.first_seed = seed, .seed_count = 1, .generated_count = path.empty()};
+  const auto& [path, seed, failing_metrics, family] = GetParam();
+  GateOptions options{
+      .first_seed = seed, .seed_count = 1, .generated_count = path.empty(), .family = family};
   if (!path.empty()) options.scenario_paths = {scenario_directory + "/" + path + ".toml"};
   check_run(options, failing_metrics);
 }
 
-INSTANTIATE_TEST_SUITE_P(Slow, KnownSeeds, testing::ValuesIn(known_seeds), [](const auto& test) {
+std::string get_test_name(const testing::TestParamInfo<KnownSeed>& test) {
   const std::string name = std::filesystem::path(test.param.path).stem();
   return (name.empty() ? "generated" : name) + "_" + std::to_string(test.param.seed);
-});
+}
+
+INSTANTIATE_TEST_SUITE_P(Slow, KnownSeeds, testing::ValuesIn(known_seeds), get_test_name);
+
+// These take a CPU-minute together, so they run only with --gtest_also_run_disabled_tests.
+INSTANTIATE_TEST_SUITE_P(DISABLED_Slow, KnownSeeds,
+                         testing::Values(KnownSeed{"", 940154, recovery_and_frame_rate},
+                                         KnownSeed{"", 940163, recovery}),
+                         get_test_name);
 
 }  // namespace
 }  // namespace voxcast

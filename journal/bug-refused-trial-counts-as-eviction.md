@@ -1,0 +1,10 @@
+# A refused trial counts as an eviction (EVICTION-1, open)
+
+- **Found by:** Generated scenario 940153, which passes on 52c9b59.
+- **Symptom:** `evicted_viewer_count` is 1. Every other criterion holds, and the longest recovery is 860 ms.
+- **Cause:** The check is wrong. No relay has frames from 8.4 to 16.4 s, so viewers try other relays. At 9.68 s, one viewer's last trial gets `Full`.
+  `EvictionDetector` counts any refusal that no admission or media follows within 2 s, and ignores that the primary session is still admitted.
+  That session is neither demoted nor closed, and serves the viewer again at 16.6 s. The client had counted no eviction when the check did.
+  The detector is the same as in 52c9b59; the commit that changed this run's order of answers was not identified.
+- **Fix:** None attempted. The detector could ignore a refusal while another connection is admitted and its relay still answers.
+- **Test:** Seed 940153 is an expected failure in `KnownSeeds`.
