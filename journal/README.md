@@ -242,6 +242,7 @@ from when they were measured; the current ones are in [docs/performance](../docs
 | [bug-recording-after-end](bug-recording-after-end.md) | A restarted encoder adds a false gap to a finished show (T5-6) |
 | [bug-recovery-counts-total-outage](bug-recovery-counts-total-outage.md) | T11: the recovery metric counted a pause of all relays |
 | [bug-refused-switch-evicts](bug-refused-switch-evicts.md) | LIVE-5, CLIENT-3, PAGE-6: a refused stage switch stopped the current stage |
+| [bug-refused-trial-counts-as-eviction](bug-refused-trial-counts-as-eviction.md) | A refused trial counts as an eviction (EVICTION-1, open) |
 | [bug-rehearsal-adds-gap](bug-rehearsal-adds-gap.md) | A rehearsal added a gap to the previous show |
 | [bug-rehearsal-outage-fails-export](bug-rehearsal-outage-fails-export.md) | An outage in a rehearsal failed the export (T13-5) |
 | [bug-rejoin-without-quorum](bug-rejoin-without-quorum.md) | An etcd member stopped to join a quorum that no longer existed (T16-5) |

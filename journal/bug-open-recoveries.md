@@ -22,7 +22,7 @@ Seeds 30401 and 900183 failed only because no viewer had 2 s without an event, s
 after disk faults, on which no live frame depends. It no longer does, and both pass in `KnownSeeds`.
 
 Of 200 generated scenarios from seed 940001, three fail. Seeds 940154 (9 s) and 940163 (3.5 s) have
-encoders that lack CPU, and failed alike before the latest fixes. They are untraced. Their expected failures in `KnownSeeds` take a CPU-minute,
-so they run only with `--gtest_also_run_disabled_tests`. Seed 940153 [counts a refused trial as an eviction](bug-refused-trial-counts-as-eviction.md).
+encoders that lack CPU, and failed alike before the latest fixes. They are untraced expected failures in `KnownSeeds`.
+Seed 940153 [counts a refused trial as an eviction](bug-refused-trial-counts-as-eviction.md).
 All 100 `--partitions` seeds from 930001 pass. Of the first 120 with `--stage-commands`, none shows a held frame, and seed 69 has 9 fps (COMMANDS-1).
 That is an untraced expected failure in `KnownSeeds`.

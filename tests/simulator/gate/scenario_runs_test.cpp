@@ -86,6 +86,8 @@ const KnownSeed known_seeds[] = {
     {"", 910002, ""},
     {"", 910046, recovery_and_frame_rate},
     {"", 940153, "evicted_viewer_count"},
+    {"", 940154, recovery_and_frame_rate},
+    {"", 940163, recovery},
     {"", 69, frame_rate, ScenarioFamily::StageCommands},
     {"../tests/promises/scenarios/distant_region", 9, recovery_and_frame_rate},
     {"../tests/promises/scenarios/split_timebase", 771020, ""},
@@ -128,12 +130,6 @@ std::string get_test_name(const testing::TestParamInfo<KnownSeed>& test) {
 }
 
 INSTANTIATE_TEST_SUITE_P(Slow, KnownSeeds, testing::ValuesIn(known_seeds), get_test_name);
-
-// These take a CPU-minute together, so they run only with --gtest_also_run_disabled_tests.
-INSTANTIATE_TEST_SUITE_P(DISABLED_Slow, KnownSeeds,
-                         testing::Values(KnownSeed{"", 940154, recovery_and_frame_rate},
-                                         KnownSeed{"", 940163, recovery}),
-                         get_test_name);
 
 }  // namespace
 }  // namespace voxcast
