@@ -350,14 +350,17 @@ TEST(BrowserWebSocketTest, ReachesAHealthyRelayThatSharesItsAddressWithPausedOne
 
 TEST(TransportFallbackTest, ProbesOfSilentRelaysDoNotBlockAChangeOfPort) {
   constexpr int relay_count = 6;
+  double max_freeze_ms = 0;
   for (int index = 0; index < relay_count; ++index) {
     FakeCluster cluster(relay_count, 0);
     start_behind_firewall(cluster, cluster.relays[0].contact.address.port);
     cluster.link.only_open_port = 443;
     for (FakeRelay& relay : cluster.relays) relay.is_silent = &relay != &cluster.relays[index];
     cluster.reset_connections(cluster.relays[index]);
-    EXPECT_LE(to_milliseconds(cluster.measure_freeze(8s)), 4000) << index;
+    max_freeze_ms = std::max(max_freeze_ms, to_milliseconds(cluster.measure_freeze(8s)));
   }
+  ASSERT_LE(max_freeze_ms, 4000);
+  VOXCAST_EXPECT_FAILURE("T25-2", [&] { EXPECT_LE(max_freeze_ms, 2000); });
 }
 
 TEST(TransportFallbackTest, LeavesUdpThatCarriesOnlySmallBaseLayers) {
