@@ -131,6 +131,7 @@ from when they were measured; the current ones are in [docs/performance](../docs
 | [bug-descriptor-exhaustion](bug-descriptor-exhaustion.md) | Web connections could use all descriptors of a relay |
 | [bug-dns-outage](bug-dns-outage.md) | Unused names fail during a DNS outage (T19-4, open) |
 | [bug-download-queue](bug-download-queue.md) | A download kept its queue beyond the deadline |
+| [bug-dropped-gap-becomes-idle](bug-dropped-gap-becomes-idle.md) | A dropped start becomes idle time once the encoders are removed (T27-1) |
 | [bug-earlier-move-oversells](bug-earlier-move-oversells.md) | A partition oversells a show if viewers moved before it (T25-1, open) |
 | [bug-early-dispose-leaks-connection](bug-early-dispose-leaks-connection.md) | An early `dispose()` left a WebRTC connection open (T20-6) |
 | [bug-egress-collapse](bug-egress-collapse.md) | LIVE-4: heavy random loss left relays at 10 fps long afterwards |
@@ -142,6 +143,7 @@ from when they were measured; the current ones are in [docs/performance](../docs
 | [bug-entries-without-copies](bug-entries-without-copies.md) | Nodes never caught up after a restore |
 | [bug-equal-round-trip-moves-clock](bug-equal-round-trip-moves-clock.md) | A delay that becomes one-way at an equal round trip moves a clock (T16-7, open; T24-3) |
 | [bug-estimated-change-time](bug-estimated-change-time.md) | Stage changes with an estimated time rewrote the history (T5-1, T5-2, T5-3) |
+| [bug-estimated-hold-hides-end](bug-estimated-hold-hides-end.md) | An estimated hold hides a show's missing end (T27-2) |
 | [bug-estimated-live-state](bug-estimated-live-state.md) | Errors after commands while no node had the cluster time (T9-5, T9-6, T9-8) |
 | [bug-estimated-show-start](bug-estimated-show-start.md) | A show that started while no node ran had wrong limits (ARCHIVE-26, T9-2, T9-4, T9-9) |
 | [bug-etcd-membership](bug-etcd-membership.md) | Control nodes lost their quorum or formed another (ARCHIVE-13, 17, OPERATOR-11, 12, 23) |
@@ -232,6 +234,7 @@ from when they were measured; the current ones are in [docs/performance](../docs
 | [bug-placeholder-points](bug-placeholder-points.md) | Invalid pixels shrank a recording |
 | [bug-queued-handshakes](bug-queued-handshakes.md) | Queued TLS handshakes timed out |
 | [bug-readded-stage-stays-ended](bug-readded-stage-stays-ended.md) | ACCESS-5: viewers stayed `ended` after their stage was added again |
+| [bug-rebroadcast-current-settings](bug-rebroadcast-current-settings.md) | A rebroadcast takes the source's current settings, not the recording's (T27-3) |
 | [bug-rebroadcast-lifecycle](bug-rebroadcast-lifecycle.md) | A rebroadcast aborted, failed to start or left its stage live |
 | [bug-rebroadcast-reads-hold](bug-rebroadcast-reads-hold.md) | A rebroadcast stalled at a long hold |
 | [bug-rebroadcast-sound](bug-rebroadcast-sound.md) | A rebroadcast skipped sound without frames |

@@ -324,6 +324,21 @@ TEST(StageHistory, ASecondThatIsRecordedAfterAnEstimatedEndAddsNoGap) {
       "T5-6", [&] { EXPECT_TRUE(history.remove_ended_intervals({make_range(30, 39)}).empty()); });
 }
 
+TEST(StageHistory, AnEstimatedHoldInARebuiltStoreHidesNoMissingEnd) {
+  const auto derive_shows_after = [](StageState estimated_state) {
+    const std::vector<ShowEvent> events = derive_show_events(make_record(Rehearsal, {{10s, Live}}));
+    StageRecord rebuilt = make_record(Rehearsal, {});
+    record_estimated_change(rebuilt, estimated_state, ClusterTime(1us), Duration(35s).count());
+    return StageHistory(get_stage(), {events.begin(), events.end()}, &rebuilt)
+        .derive_shows({make_range(10, 19)});
+  };
+  const Ranges expected_shows = {make_range(10, 19 + open_end_count)};
+  ASSERT_TRUE(derive_shows_after(Ended) == expected_shows);
+  const std::vector<Show> shows = derive_shows_after(Hold);
+  ASSERT_EQ(shows.size(), 1U);
+  VOXCAST_EXPECT_FAILURE("T27-2", [&] { EXPECT_GT(shows[0].last_interval_index, 19); });
+}
+
 TEST(StageHistory, ADeletionCrossesNoEstimatedStart) {
   StageRecord record = make_record(Ended, {{10s, Live}});
   record_estimated_change(record, Rehearsal, ClusterTime(15s), 1);

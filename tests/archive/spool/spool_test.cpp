@@ -318,6 +318,25 @@ TEST_F(SpoolTest, ADroppedStartOfAnInitialLiveStateIsAGap) {
   EXPECT_EQ(nodes[0].service->count_missing_intervals(stage), 5U);
 }
 
+TEST_F(SpoolTest, ADroppedStartStaysAGapAfterTheEncodersAreRemoved) {
+  for (Encoder* encoder : {&primary, &standby}) start_encoder(*encoder, {.max_duration = 10s});
+  stop_archive();
+  record_for(14s);
+  end_capture();
+  clock.advance_by(1s);
+  start_archive();
+  clock.advance_by(15s);
+  ASSERT_EQ(nodes[0].service->count_missing_intervals(stage), 5U);
+
+  for (Encoder* encoder : {&primary, &standby}) stop_encoder(*encoder);
+  std::erase_if(membership.nodes,
+                [](const NodeRecord& node) { return node.role == Role::Encoder; });
+  broadcast_membership();
+  clock.advance_by(5s);
+  VOXCAST_EXPECT_FAILURE("T27-1",
+                         [&] { EXPECT_EQ(nodes[0].service->count_missing_intervals(stage), 5U); });
+}
+
 TEST_F(SpoolTest, AnEstimatedEndIsAGapUntilTheEncodersReturn) {
   record_for(5s);
   stop_archive();

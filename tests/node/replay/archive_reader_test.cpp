@@ -584,6 +584,16 @@ TEST_F(ArchiveReaderTest, ARebroadcastReplacesTheSettingsOfAnEarlierOne) {
   }
 }
 
+TEST_F(ArchiveReaderTest, ARebroadcastKeepsTheFrameRateOfTheRecording) {
+  membership.stages[0].frame_rate_hz = 10;
+  broadcast_membership();
+  record_second();
+  membership.stages[0].frame_rate_hz = 5;
+  broadcast_membership();
+  ASSERT_THAT(rebroadcast_without_rig().error().message, HasSubstr("absent"));
+  VOXCAST_EXPECT_FAILURE("T27-3", [&] { EXPECT_EQ(membership.stages.at(1).frame_rate_hz, 10); });
+}
+
 TEST_F(ArchiveReaderTest, SlowRebroadcastStartsAndEndsItsStageDespiteAPartitionedRelay) {
   record_second();
   add_relay_without_stages();
