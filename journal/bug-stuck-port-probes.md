@@ -7,4 +7,4 @@
 - **Failed attempt:** With expiry alone, the same two relays got the probes in every step.
 - **Cost:** Up to 8 pending probes instead of 2, restarted more often, while relays do not answer.
 - **Test:** `ProbesOfSilentRelaysDoNotBlockAChangeOfPort`.
-- **Remains:** With real processes, the freeze is now at most 2.04 s, over the 2 s limit for 4 of 12 viewers. The test's limit is 4 s, so it does not show that.
+- **Remains:** With real processes, the freeze is now at most 2.04 s, over the 2 s limit for 4 of 12 viewers. The test requires 4 s, and has 2 s as an expected failure.
