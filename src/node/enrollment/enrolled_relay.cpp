@@ -24,11 +24,8 @@
 namespace voxcast {
 namespace {
 
-constexpr Duration enrollment_timeout = 2s;
 constexpr Duration enrollment_retry_interval = 1s;
 constexpr Duration renewal_check_interval = 2s;
-// A restarted relay waits this long for current settings, so that its viewers return within 2 s.
-constexpr Duration restart_timeout = 1200ms;
 
 // Returns the source IP address of the route to the first of destinations that has one.
 Result<std::string> find_source_host(const std::vector<Address>& destinations, bool is_ipv6) {
@@ -98,7 +95,7 @@ class RelayEnrollment {
   Status enroll_relay() {
     const Result<Credentials> stored = load_node_credentials(layout_, {Role::Relay, name_});
     while (true) {
-      Status status = stored ? enroll_once(*stored, restart_timeout) : stored.error();
+      Status status = stored ? enroll_once(*stored) : stored.error();
       // After a replacement of the CA, only the token is accepted.
       if (!status && (!stored || stored->ca_certificate_pem != token_.ca_certificate_pem))
         status = enroll_once({token_.ca_certificate_pem});
@@ -124,7 +121,7 @@ class RelayEnrollment {
       Network& network =
           has_expired && anonymous_network ? **anonymous_network : process.get_network();
       const Result<EnrollmentResponse> response =
-          co_await fetch_credentials(network, options_.control_addresses, enrollment_timeout);
+          co_await fetch_credentials(network, options_.control_addresses);
       const Status status =
           response ? process.replace_certificate({response->certificate_pem, private_key_pem_})
                    : response.error();
@@ -172,7 +169,7 @@ class RelayEnrollment {
   static constexpr int max_thread_count = 64;
 
   // Asks all control nodes at once, and takes the first answer.
-  Status enroll_once(const Credentials& credentials, Duration timeout = enrollment_timeout) const {
+  Status enroll_once(const Credentials& credentials) const {
     EventLoop loop;
     const auto network = Network::create(loop, {credentials});
     VOXCAST_RETURN_IF_ERROR(network);
@@ -185,17 +182,15 @@ class RelayEnrollment {
       status = response ? save_response(*response) : response.error();
     };
     for (const Address& address : options_.control_addresses)
-      tasks.start_task(fetch_credentials(**network, {address}, timeout), handle_response);
+      tasks.start_task(fetch_credentials(**network, {address}), handle_response);
     while (!status) loop.run_until([&] { return status.has_value(); }, 1h);
     return *status;
   }
 
   Task<Result<EnrollmentResponse>> fetch_credentials(HttpClient& client,
-                                                     std::vector<Address> addresses,
-                                                     Duration timeout) const {
+                                                     std::vector<Address> addresses) const {
     NodeGroupClient control_nodes(client, std::move(addresses), Role::Control);
-    const HttpCall call{
-        .target = enrollment_route, .body = dump_json(request_), .timeout = timeout};
+    const HttpCall call{.target = enrollment_route, .body = dump_json(request_)};
     const Result<std::string> body = co_await control_nodes.call_any_node(call);
     VOXCAST_CO_RETURN_IF_ERROR(body);
     auto response = convert_json(
