@@ -8,5 +8,8 @@
 - **Test:** `PlySequenceTest.NegativeFrameNumbersPrecedeZero` failed without the fix.
 - **First fix (T10-8):** It judged only a name's last number, as a tester (a model) found with `f-3_cam1`. The test has such names too.
 - **Second fix (T16-1):** Another tester (a model) found that it missed `take1.0000`, and reversed `f-1_1`, `f-1_2`. The test has those too.
-- **Open (T26-6):** A third tester (a model) found that `%+04d` and `% 4d` put negative frames last. Ignoring plus signs and spaces fixed that, but
-  a fourth found that it misordered `take1-%d` and refused other names, so it is undone. `NegativeFrameNumbersPrecedeThoseWithAPlusSign` is an expected failure.
+- **Failed attempt (T26-6):** A third tester (a model) found that `%+04d` and `% 4d` put negative frames last. Ignoring plus signs and spaces fixed that, but
+  a fourth found that it misordered `take1-%d` and refused other names, so it was undone.
+- **Third fix (T26-6):** The sort key is unchanged. After the sort, negative numbers move before a zero with the same prefix, apart from its plus sign
+  and padding. `NegativeFrameNumbersPrecedeThoseWithAPlusSign` failed without it, and so did `encode` and `decode` of both formats.
+  `SignedFrameNumbersAreOrderedInEveryFormat` and `SpacesAndPlusSignsSeparateUnsignedNumbers` have the neighboring cases.

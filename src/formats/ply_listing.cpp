@@ -128,23 +128,54 @@ SuffixKinds infer_suffix_kinds(const std::vector<fs::path>& paths) {
   return kinds;
 }
 
+// Returns the text before each zero in path's name, without the zero's plus sign and padding.
+std::vector<std::string> list_zero_prefixes(const fs::path& path) {
+  static const std::regex signed_digits_pattern(R"( *\+?(\d+))");
+  const std::string name = path.stem();
+  std::vector<std::string> prefixes;
+  for (std::sregex_iterator number(name.begin(), name.end(), signed_digits_pattern), end;
+       number != end; ++number) {
+    if (number->str(1).find_first_not_of('0') == std::string::npos)
+      prefixes.push_back(name.substr(0, number->position()));
+  }
+  return prefixes;
+}
+
+// Returns the number, with its sign, that follows prefix in path's name, or an empty string.
+std::string find_number_after(const std::string& prefix, const fs::path& path) {
+  static const std::regex signed_number_pattern(R"( *([-+]?\d+(?:[.,]\d+)?).*)");
+  const std::string name = path.stem();
+  std::smatch match;
+  const bool has_number =
+      name.starts_with(prefix) &&
+      std::regex_match(name.begin() + std::ssize(prefix), name.end(), match, signed_number_pattern);
+  return has_number ? match.str(1) : std::string();
+}
+
+// A plus sign or a space sorts before a hyphen, so a+0, a+1, a-1 becomes a-1, a+0, a+1.
+void move_negative_numbers_first(std::vector<fs::path>& paths) {
+  std::set<std::string> visited_prefixes;
+  for (auto begin = paths.begin(); begin != paths.end(); ++begin) {
+    for (const std::string& prefix : list_zero_prefixes(*begin)) {
+      if (!visited_prefixes.insert(prefix).second) continue;
+      const auto end = std::find_if(begin, paths.end(), [&](const fs::path& path) {
+        return find_number_after(prefix, path).empty();
+      });
+      std::stable_partition(begin, end, [&](const fs::path& path) {
+        return find_number_after(prefix, path).starts_with('-');
+      });
+    }
+  }
+}
+
 // A hyphen is a minus sign if the next name has a zero in its position, as in a-1, a-2, a0.
 void reverse_negative_numbers(std::vector<fs::path>& paths) {
-  static const std::regex digits_pattern(R"(\d+)"), negative_pattern(R"((-\d+(?:[.,]\d+)?).*)");
   for (auto end = paths.begin(); end != paths.end(); ++end) {
-    const std::string zero_name = end->stem();
-    for (std::sregex_iterator number(zero_name.begin(), zero_name.end(), digits_pattern);
-         number != std::sregex_iterator(); ++number) {
-      if (number->str().find_first_of("123456789") != std::string::npos) continue;
-      const std::string prefix = zero_name.substr(0, number->position());
+    for (const std::string& prefix : list_zero_prefixes(*end)) {
       // Returns an empty string for a name without a hyphen and a number after prefix.
       const auto get_negative_number = [&](const fs::path& path) {
-        const std::string name = path.stem();
-        std::smatch match;
-        const bool is_negative =
-            name.starts_with(prefix) && std::regex_match(name.begin() + std::ssize(prefix),
-                                                         name.end(), match, negative_pattern);
-        return is_negative ? match.str(1) : std::string();
+        const std::string number = find_number_after(prefix, path);
+        return number.starts_with('-') ? number : std::string();
       };
       auto begin = end;
       while (begin != paths.begin() && !get_negative_number(begin[-1]).empty()) {
@@ -165,6 +196,7 @@ Result<std::vector<fs::path>> order_frames(const std::vector<fs::path>& paths) {
   const std::vector<fs::path> as_fractions = sort_naturally(paths, kinds, SuffixKind::Fraction);
   const auto [first, second] = std::ranges::mismatch(sorted, as_fractions);
   if (first == sorted.end()) {
+    move_negative_numbers_first(sorted);
     reverse_negative_numbers(sorted);
     return sorted;
   }

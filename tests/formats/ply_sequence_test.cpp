@@ -10,7 +10,6 @@
 #include "formats/vxc_conversion.h"
 #include "runtime/file.h"
 #include "runtime/temporary_directory.h"
-#include "support/expected_failure.h"
 
 namespace voxcast {
 namespace {
@@ -219,7 +218,29 @@ TEST_F(PlySequenceTest, DistantPlaceholdersMayMergeAFewPoints) {
 
 TEST_F(PlySequenceTest, NegativeFrameNumbersPrecedeThoseWithAPlusSign) {
   const std::vector<std::string> names = {"f-002", "f-001", "f+000", "f+001"};
-  VOXCAST_EXPECT_FAILURE("T26-6", [&] { EXPECT_EQ(*list_names(names), names); });
+  EXPECT_EQ(*list_names(names), names);
+}
+
+TEST_F(PlySequenceTest, SignedFrameNumbersAreOrderedInEveryFormat) {
+  for (const char* format : {"f{:+04}", "f{:+}", "f{: 4}", "f{:4}", "f{: }", "f{: 04}", "{:+}",
+                             "take1{:+04}", "cam 0_{:+}_v0", "f {:+4}", "f {}"}) {
+    std::vector<std::string> names;
+    for (const char* group : {"a_", "b_"}) {
+      for (int number = -12; number <= 12; ++number)
+        names.push_back(group + fmt::format(fmt::runtime(format), number));
+    }
+    EXPECT_EQ(*list_names(names), names) << format;
+  }
+}
+
+TEST_F(PlySequenceTest, SpacesAndPlusSignsSeparateUnsignedNumbers) {
+  for (const char* format :
+       {"take1-{}", "take1 {}", "take1+{}", "take 1 - {}", "f{:4}", "1 0-{}"}) {
+    std::vector<std::string> names;
+    for (int number = 0; number <= 12; ++number)
+      names.push_back(fmt::format(fmt::runtime(format), number));
+    EXPECT_EQ(*list_names(names), names) << format;
+  }
 }
 
 TEST_F(PlySequenceTest, NegativeFrameNumbersPrecedeZero) {
