@@ -5,6 +5,7 @@
 #include "formats/ply.h"
 #include "formats/png.h"
 #include "fusion/frame_fuser.h"
+#include "rig/sources/stage_placement.h"
 #include "runtime/file.h"
 #include "runtime/temporary_directory.h"
 #include "support/expected_failure.h"
@@ -99,6 +100,21 @@ TEST(ImageSourceTest, ScalesARecordingToFitEveryFrame) {
   const RecordingOptions options{.inputs = {directory.get_path()}};
   const auto source = *open_recording_source(options);
   const float height_m = read_stage_points(*source).at(1).y * 1800 / 1600;
+  EXPECT_LE(height_m, options.volume_m[2]);
+}
+
+TEST(ImageSourceTest, ScalesALargeRecordingToFitEveryFrame) {
+  // Frame 0 makes the recording seem large. The others are small, which keeps the test quick.
+  const auto load_points = [](std::size_t frame_index) -> Result<PointCloud> {
+    PointCloud points = {{}, {0, frame_index == 1 ? 1800.0F : 1600.0F, 0}};
+    for (int index = 0; frame_index == 0 && index < 200'000; ++index)
+      points.push_back({0, static_cast<float>(index % 1600), 0});
+    return points;
+  };
+  const RecordingOptions options;
+  const Result<StagePlacement> placement = place_recording(6000, load_points, options);
+  ASSERT_TRUE(placement);
+  const double height_m = placement->transform_position(1, {0, 1800, 0});
   VOXCAST_EXPECT_FAILURE("T20-5", [&] { EXPECT_LE(height_m, options.volume_m[2]); });
 }
 

@@ -11,6 +11,8 @@ namespace voxcast {
 namespace {
 
 constexpr std::size_t max_probe_count = 12;
+// Bounds the time that a rig needs to start.
+constexpr std::size_t max_measured_point_count = 50'000'000;
 // Leaves room for frames that extend beyond the probed ones.
 constexpr double max_volume_fraction = 0.98;
 constexpr double min_voxelized_fraction = 0.95;  // Of the points, with integer coordinates.
@@ -57,6 +59,15 @@ Result<StagePlacement> place_recording(std::size_t frame_count, const FramePoint
     auto points = load_points(probe * frame_count / probe_count);
     VOXCAST_RETURN_IF_ERROR(points);
     probes.add_frame(*std::move(points), placement);
+  }
+  if (settings.unit_m <= 0 && frame_count > probe_count) {
+    const std::size_t stride =
+        1 + probes.point_count / probe_count * frame_count / max_measured_point_count;
+    for (std::size_t index = 0; index < frame_count && stride * probe_count < frame_count;
+         index += stride) {
+      // Playback reports an unreadable frame.
+      if (auto points = load_points(index)) probes.add_frame(*std::move(points), placement);
+    }
   }
   const PointBounds& bounds = probes.bounds;
   if (bounds.is_empty()) {

@@ -22,7 +22,8 @@ struct StagePlacement {
 
 using FramePointLoader = std::function<Result<PointCloud>(std::size_t frame_index)>;
 
-// Judges a recording's bounds from frames spread over its length, without their stray points.
+// Judges a recording's bounds without its stray points: from every frame or, if the recording is
+// large or has a unit setting, from frames spread over its length.
 Result<StagePlacement> place_recording(std::size_t frame_count, const FramePointLoader& load_points,
                                        const RecordingOptions& options);
 
