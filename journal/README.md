@@ -198,6 +198,7 @@ from when they were measured; the current ones are in [docs/performance](../docs
 | [bug-member-never-rejoins](bug-member-never-rejoins.md) | Resumed etcd members never joined a quorum that they could not reach (T10-4) |
 | [bug-membership-outgrows-reserve](bug-membership-outgrows-reserve.md) | A full disk lost holds once the membership outgrew its reserve (T11-4) |
 | [bug-merged-base-layer-late](bug-merged-base-layer-late.md) | A distant viewer's base layer waited for detail |
+| [bug-merged-report-rate](bug-merged-report-rate.md) | A merged load test report had one part's delivered rate (W9) |
 | [bug-merged-shows](bug-merged-shows.md) | Two shows merged while the archive was down |
 | [bug-misread-files](bug-misread-files.md) | Four kinds of file were misread, and killed writers left files |
 | [bug-mixed-camera-rates](bug-mixed-camera-rates.md) | A 30 fps camera among 60 fps ones was unsynchronized (T8-5) |
@@ -269,7 +270,7 @@ from when they were measured; the current ones are in [docs/performance](../docs
 | [bug-rig-inherits-clock-error](bug-rig-inherits-clock-error.md) | A rig keeps a clock error that it took from another rig (T24-2, open) |
 | [bug-rig-route-change](bug-rig-route-change.md) | A longer route from a rig was taken for an encoder's backlog |
 | [bug-rise-on-another-path](bug-rise-on-another-path.md) | A change of path lost a rise of the rigs' clocks |
-| [bug-scaled-recording-is-cropped](bug-scaled-recording-is-cropped.md) | A recording that is scaled to fit is cropped (T20-5, open) |
+| [bug-scaled-recording-is-cropped](bug-scaled-recording-is-cropped.md) | A recording that is scaled to fit is cropped (T20-5, narrowed) |
 | [bug-search-drops-starting-relay](bug-search-drops-starting-relay.md) | The search closed the only relay that would get frames (LIVE-14) |
 | [bug-search-fills-narrow-uplink](bug-search-fills-narrow-uplink.md) | Seed 771619: a search for relays filled the viewer's uplink |
 | [bug-seat-sharing-limits](bug-seat-sharing-limits.md) | S4: a partition or a modified client lets viewers share a seat |

@@ -228,8 +228,8 @@ DelayHistogram Audience::finish_run(RunRecord& record) {
     std::ranges::move(shard.records, std::back_inserter(record.viewers));
     delays.add_histogram(shard.delays);
     if (!shard.status) record.invalid_reasons.push_back(shard.status.error().message);
-    record.diagnostics["viewer_socket_drop_count"] += shard.socket_drop_count;
-    record.diagnostics["viewer_delivered_mbps"] +=
+    record.diagnostics[viewer_socket_drop_count_name] += shard.socket_drop_count;
+    record.diagnostics[viewer_delivered_rate_name] +=
         shard.delivered_size * 8 / to_seconds(context_.plan.duration) / 1e6;
   }
   std::ranges::sort(record.viewers, {}, &ViewerRecord::viewer_index);

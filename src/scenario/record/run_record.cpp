@@ -104,8 +104,11 @@ Status merge_run_record(RunRecord& record, RunRecord part) {
   std::ranges::move(part.viewers, std::back_inserter(record.viewers));
   std::ranges::move(part.invalid_reasons, std::back_inserter(record.invalid_reasons));
   for (const auto& [name, value] : part.diagnostics) {
-    double& merged_value = record.diagnostics.try_emplace(name, value).first->second;
-    merged_value = std::max(merged_value, value);
+    const auto [entry, is_new] = record.diagnostics.try_emplace(name, value);
+    if (is_new) continue;
+    const bool is_total =
+        name == viewer_delivered_rate_name || name == viewer_socket_drop_count_name;
+    entry->second = is_total ? entry->second + value : std::max(entry->second, value);
   }
   std::ranges::sort(record.viewers, {}, &ViewerRecord::viewer_index);
   const auto duplicate =

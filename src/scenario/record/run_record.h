@@ -94,10 +94,15 @@ struct RunRecord {
   bool operator==(const RunRecord&) const = default;
 };
 
+// The diagnostics that are totals over all viewers.
+constexpr const char* viewer_delivered_rate_name = "viewer_delivered_mbps";
+constexpr const char* viewer_socket_drop_count_name = "viewer_socket_drop_count";
+
 Bytes serialize_run_record(const RunRecord& record);
 Result<RunRecord> parse_run_record(ByteSpan bytes);
 // Adds the viewers and invalid_reasons of part, which ran other viewers of the same plan with the
-// same time 0. Of two values of a diagnostic, the larger is kept. Fails if a viewer is in both.
+// same time 0. Totals are added; of other diagnostics, the larger value is kept. Fails if a viewer
+// is in both.
 Status merge_run_record(RunRecord& record, RunRecord part);
 
 }  // namespace voxcast

@@ -53,5 +53,14 @@ TEST(RunRecord, MergesDistinctViewersOnly) {
   EXPECT_FALSE(merge_run_record(record, part));
 }
 
+TEST(RunRecord, MergeAddsTheViewersTotals) {
+  RunRecord record{
+      .diagnostics = {{"viewer_delivered_mbps", 100}, {"viewer_socket_drop_count", 2}}};
+  ASSERT_TRUE(merge_run_record(
+      record, {.diagnostics = {{"viewer_delivered_mbps", 50}, {"viewer_socket_drop_count", 3}}}));
+  EXPECT_EQ(record.diagnostics["viewer_delivered_mbps"], 150);
+  EXPECT_EQ(record.diagnostics["viewer_socket_drop_count"], 5);
+}
+
 }  // namespace
 }  // namespace voxcast
