@@ -224,7 +224,7 @@ from when they were measured; the current ones are in [docs/performance](../docs
 | [bug-page-rewrites-new-link](bug-page-rewrites-new-link.md) | A playing page wrote its stage into a newly opened link |
 | [bug-parity-starves-relay](bug-parity-starves-relay.md) | Parity kept starved relays saturated |
 | [bug-partition-oversells](bug-partition-oversells.md) | One network cut oversold a sold-out show (LIVE-13, LIVE-17) |
-| [bug-partly-restored-revocations](bug-partly-restored-revocations.md) | A new relay plays revoked tickets while etcd is being restored (RESTORE-1, open) |
+| [bug-partly-restored-revocations](bug-partly-restored-revocations.md) | A new relay played revoked tickets while etcd was being restored (RESTORE-1) |
 | [bug-pcm-backlog-at-start](bug-pcm-backlog-at-start.md) | A PCM feed stayed late after its rig restarted (T10-2) |
 | [bug-pcm-backlog](bug-pcm-backlog.md) | A stalled PCM writer left the sound seconds late |
 | [bug-pcm-jitter-keeps-backlog](bug-pcm-jitter-keeps-backlog.md) | Jitter kept a PCM feed's initial backlog (T18-1) |

@@ -130,6 +130,8 @@ Task<Status> MembershipFollower::restore_signed_copies() {
 
 Task<Status> MembershipFollower::restore_revocations() {
   const std::vector<std::string> lost_ids = view_.list_lost_revocations();
+  // A signed copy restores a long list in one request. If that fails, the batches still restore it.
+  if (lost_ids.size() > max_revocation_batch_size) std::ignore = co_await restore_signed_copies();
   for (std::span remaining(lost_ids); !remaining.empty();) {
     const std::size_t count = std::min(remaining.size(), max_revocation_batch_size);
     const Result<std::string> answer = co_await control_nodes_.call_any_node(

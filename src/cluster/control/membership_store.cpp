@@ -1,6 +1,9 @@
 #include "cluster/control/membership_store.h"
 
+#include <algorithm>
+
 #include "cluster/control/json_types.h"
+#include "cluster/control/revocations.h"
 #include "cluster/control/store_keys.h"
 #include "cluster/stage_record.h"
 #include "cluster/topology.h"
@@ -12,6 +15,9 @@ namespace {
 using namespace store_keys;
 
 constexpr std::size_t max_put_count = 100;  // Below the store's limit for one transaction.
+// Keeps one value below etcd's request limit of 1.5 MiB, even if JSON escapes every byte of each
+// id.
+constexpr std::size_t max_revocation_list_size = 4000;
 // Keeps an operator's later changes within the times that messages between nodes can carry.
 constexpr ClusterTime max_restored_change_time(Duration(FieldCodec<Duration>::max_magnitude_us /
                                                         2));
@@ -23,6 +29,19 @@ Status parse_entries(const std::vector<KeyValue>& entries, std::vector<Record>& 
     VOXCAST_RETURN_IF_ERROR(record);
     records.push_back(std::move(*record));
   }
+  return {};
+}
+
+// Adds the ids of entries to ids, which stays sorted and free of duplicates.
+Status merge_revocation_lists(const std::vector<KeyValue>& entries, std::vector<std::string>& ids) {
+  if (entries.empty()) return {};
+  for (const KeyValue& entry : entries) {
+    auto list = parse_json_value<std::vector<std::string>>(entry.value);
+    VOXCAST_RETURN_IF_ERROR(list);
+    std::ranges::move(*list, std::back_inserter(ids));
+  }
+  std::ranges::sort(ids);
+  ids.erase(std::unique(ids.begin(), ids.end()), ids.end());
   return {};
 }
 
@@ -67,6 +86,7 @@ Task<Result<std::optional<MembershipSnapshot>>> MembershipStore::read_snapshot(
   transaction.reads.push_back(make_prefix_range(stage_prefix));
   transaction.reads.push_back(make_prefix_range(revoked_ticket_prefix));
   transaction.reads.push_back(make_prefix_range(node_version_prefix));
+  transaction.reads.push_back(make_prefix_range(revocation_list_prefix));
   result = co_await store_.await_transaction(transaction);
   VOXCAST_CO_RETURN_IF_ERROR(result);
   snapshot = get_snapshot_version(*result);
@@ -75,6 +95,8 @@ Task<Result<std::optional<MembershipSnapshot>>> MembershipStore::read_snapshot(
   VOXCAST_CO_RETURN_IF_ERROR(parse_entries(result->reads[3], snapshot->membership.stages));
   for (KeyValue& entry : result->reads[4])
     snapshot->membership.revoked_tickets.push_back(std::move(entry.value));
+  VOXCAST_CO_RETURN_IF_ERROR(
+      merge_revocation_lists(result->reads[6], snapshot->membership.revoked_tickets));
   for (const KeyValue& entry : result->reads[5]) {
     const Result<std::int64_t> version = parse_node_version(entry);
     VOXCAST_CO_RETURN_IF_ERROR(version);
@@ -140,16 +162,28 @@ Task<Status> MembershipStore::record_missing_nodes(const MembershipSnapshot& sto
 Task<Status> MembershipStore::restore_records(MembershipSnapshot lost) {
   for (const StageRecord& stage : lost.membership.stages)
     VOXCAST_CO_RETURN_IF_ERROR(co_await restore_stage(stage));
-  for (std::span remaining(lost.membership.revoked_tickets); !remaining.empty();) {
-    const std::span batch = remaining.first(std::min(remaining.size(), max_put_count));
-    const std::vector<std::string> ids(batch.begin(), batch.end());
-    VOXCAST_CO_RETURN_IF_ERROR(co_await revoke_tickets(ids));
-    remaining = remaining.subspan(batch.size());
-  }
+  VOXCAST_CO_RETURN_IF_ERROR(
+      co_await restore_revocations(std::move(lost.membership.revoked_tickets)));
   for (const auto& [name, version] : lost.node_versions) {
     std::optional<NodeRecord> node;
     if (const NodeRecord* record = find_node(lost.membership, name)) node = *record;
     VOXCAST_CO_RETURN_IF_ERROR(co_await write_node(name, node, version));
+  }
+  co_return Status();
+}
+
+// With one key for each id, 20,000 ids take 200 transactions, during which a relay with an empty
+// disk would be served a partial list.
+Task<Status> MembershipStore::restore_revocations(std::vector<std::string> ids) {
+  if (ids.empty()) co_return Status();
+  if (ids.size() <= max_put_count) co_return co_await revoke_tickets(std::move(ids));
+  for (std::span remaining(ids); !remaining.empty();) {
+    const std::size_t count = std::min(remaining.size(), max_revocation_list_size);
+    const std::string list = format_ticket_ids(remaining.first(count));
+    const std::string key = revocation_list_prefix + std::to_string(std::hash<std::string>()(list));
+    const Transaction change{.puts = {{key, list}}};
+    VOXCAST_CO_RETURN_IF_ERROR(co_await apply_change(change));
+    remaining = remaining.subspan(count);
   }
   co_return Status();
 }

@@ -57,6 +57,7 @@ class MembershipStore {
   // one.
   Task<Status> write_node(NodeName name, std::optional<NodeRecord> node,
                           std::optional<std::int64_t> restored_version);
+  Task<Status> restore_revocations(std::vector<std::string> ids);
   Task<Result<StoredStage>> read_stage(StageName name);
   Task<Status> swap_stage(std::int64_t expected_revision, StageRecord stage);
   Task<Status> fill_empty_store();

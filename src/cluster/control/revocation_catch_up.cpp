@@ -14,6 +14,7 @@ constexpr Duration control_timeout = 100ms, control_check_interval = 5ms;
 // If every relay has restarted, both timeouts count toward the 2 s of P3.
 constexpr Duration peer_timeout = 700ms;
 constexpr std::size_t max_peer_count_per_role = 3;
+constexpr std::size_t max_rig_count = 1;  // Each answer uses the venue's uplink.
 // A later attempt delays no viewer, so it allows for a long list on a slow link.
 constexpr Duration retry_timeout = 10s, retry_interval = 500ms;
 
@@ -45,22 +46,43 @@ RevocationCatchUp::RevocationCatchUp(HttpClient& client, MembershipFollower& fol
 }
 
 Task<Status> RevocationCatchUp::update_revocations(NodeName own_name) {
+  const bool has_empty_disk = !follower_.is_cacheable();
   for (Duration waited{}; waited < control_timeout; waited += control_check_interval) {
     co_await timer_.sleep_for(control_check_interval);
-    if (follower_.is_connected()) co_return Status();
+    if (follower_.is_connected()) break;
   }
   Membership peers = follower_.get_membership();
   std::erase_if(peers.nodes, [&](const NodeRecord& node) { return node.name == own_name; });
-  std::vector<Task<Status>> calls;
-  std::vector<NodeRecord> asked_peers;
-  for (const Role role : {Role::Encoder, Role::Relay}) {
+  const auto add_peers = [&](Role role, std::size_t max_count, std::vector<NodeRecord>& selected) {
     std::vector<const NodeRecord*> nodes = rank_nodes(peers, role, own_name);
-    nodes.resize(std::min(nodes.size(), max_peer_count_per_role));
-    for (const NodeRecord* node : nodes)
-      calls.push_back(merge_revocations(asked_peers.emplace_back(*node), peer_timeout));
+    nodes.resize(std::min(nodes.size(), max_count));
+    for (const NodeRecord* node : nodes) selected.push_back(*node);
+  };
+  std::vector<NodeRecord> media_peers;
+  if (!follower_.is_connected()) {
+    add_peers(Role::Encoder, max_peer_count_per_role, media_peers);
+    add_peers(Role::Relay, max_peer_count_per_role, media_peers);
   }
-  co_await gather_results(timer_, std::move(calls), first_answer_quorum);
-  for (const NodeRecord& peer : asked_peers) tasks_.start_task(retry_silent_peer(peer));
+  // etcd and the encoders may have lost their disks too. Their answers do not show that, so every
+  // other peer is awaited.
+  std::vector<NodeRecord> other_peers;
+  if (has_empty_disk) {
+    add_peers(Role::Archive, max_peer_count_per_role, other_peers);
+    add_peers(Role::Rig, max_rig_count, other_peers);
+  }
+  std::vector<Task<Status>> groups;
+  if (!media_peers.empty()) groups.push_back(ask_peers(media_peers, first_answer_quorum));
+  if (!other_peers.empty()) groups.push_back(ask_peers(other_peers, {}));
+  co_await gather_results(timer_, std::move(groups));
+  co_return Status();
+}
+
+Task<Status> RevocationCatchUp::ask_peers(std::vector<NodeRecord> peers, Quorum quorum) {
+  std::vector<Task<Status>> calls;
+  calls.reserve(peers.size());
+  for (const NodeRecord& peer : peers) calls.push_back(merge_revocations(peer, peer_timeout));
+  co_await gather_results(timer_, std::move(calls), quorum);
+  for (const NodeRecord& peer : peers) tasks_.start_task(retry_silent_peer(peer));
   co_return Status();
 }
 

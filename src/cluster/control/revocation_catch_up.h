@@ -16,11 +16,12 @@ std::string format_peer_revocations(const MembershipFollower& follower,
 
 // Updates the revocations of a starting relay, whose disk may be old or empty. Until a control node
 // answers, it asks several encoders and relays, each until it answers, and merges their revocations
-// into follower. Those of a relay count only as far as they are signed.
+// into follower. A relay with an empty disk also asks archive nodes and a rig, even if a control
+// node answers. Only an encoder's revocations count without a signature.
 class RevocationCatchUp : public StateMachine {
  public:
-  // handle_completion is called once: after the answer of a peer that has heard from etcd, after
-  // all answers, or at a timeout.
+  // handle_completion is called once: after all answers, or at a timeout. Of the encoders and
+  // relays, one that has heard from etcd is enough.
   RevocationCatchUp(HttpClient& client, MembershipFollower& follower, NodeName own_name,
                     SnapshotSigner verifier, std::function<void()> handle_completion);
 
@@ -31,6 +32,7 @@ class RevocationCatchUp : public StateMachine {
 
  private:
   Task<Status> update_revocations(NodeName own_name);
+  Task<Status> ask_peers(std::vector<NodeRecord> peers, Quorum quorum);
   Task<Status> retry_silent_peer(NodeRecord peer);
   Task<Status> merge_revocations(NodeRecord peer, Duration timeout);
 

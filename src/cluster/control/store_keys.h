@@ -14,6 +14,8 @@ inline const std::string node_prefix = membership_prefix + "nodes/";
 inline const std::string node_version_prefix = membership_prefix + "node-versions/";
 inline const std::string stage_prefix = membership_prefix + "stages/";
 inline const std::string revoked_ticket_prefix = membership_prefix + "revoked-tickets/";
+// Restored revocations. Each value is a JSON array of ticket ids, and its key ends in its digest.
+inline const std::string revocation_list_prefix = membership_prefix + "revocation-lists/";
 // For each node that has called control_routes::finish_restore, the store's id at that time.
 inline const std::string restored_node_prefix = membership_prefix + "restored-nodes/";
 // Outside the membership, since it changes every second.

@@ -16,6 +16,8 @@ namespace {
 const NodeRecord encoder{.name = "encoder", .role = Role::Encoder, .address = {"encoder", 1}};
 const NodeRecord own_relay{.name = "relay-1", .address = {"relay-1", 1}};
 const NodeRecord other_relay{.name = "relay-2", .address = {"relay-2", 1}};
+const NodeRecord archive{.name = "archive", .role = Role::Archive, .address = {"archive", 1}};
+const NodeRecord rig{.name = "rig", .role = Role::Rig, .address = {"rig", 1}};
 const Membership membership{.nodes = {encoder, own_relay, other_relay}};
 using TicketIds = std::vector<std::string>;
 
@@ -39,8 +41,7 @@ class RevocationCatchUpTest : public testing::Test {
   // Returns the relay's revocations at the completion, or nullopt if that exceeds timeout.
   std::optional<TicketIds> start_relay(Duration timeout) {
     follower.emplace(
-        client, std::vector<Address>{{"control"}}, own_relay,
-        CachedMembership{{.membership = membership}},
+        client, std::vector<Address>{{"control"}}, own_relay, CachedMembership{disk},
         MembershipFollowerCallbacks{.handle_change = [] {},
                                     .get_cluster_time = [] { return ClusterTime(100s); }});
     catch_up.emplace(client, *follower, own_relay.name, signer,
@@ -50,6 +51,7 @@ class RevocationCatchUpTest : public testing::Test {
     return initial_ids;
   }
 
+  MembershipSnapshot disk{.membership = membership};
   VirtualClock clock;
   MemoryStore store{clock};
   ControlService service{store, {.store_id = "id", .membership = membership}};
@@ -131,6 +133,44 @@ TEST_F(RevocationCatchUpTest, TakesAnOperatorsRevocationFromARelayWithoutEtcd) {
     respond({.body = format_peer_revocations(peer, request.body)});
   };
   EXPECT_EQ(start_relay(1s), TicketIds{"a"});
+}
+
+TEST_F(RevocationCatchUpTest, AnEmptyDiskAwaitsAnArchiveNodeAlthoughAnEncoderHasAnswered) {
+  disk.membership.nodes = {archive, encoder, own_relay, rig};
+  serve_revocations(encoder, {});
+  serve_revocations(rig, {"unsigned"}, false);
+  withhold_responses(archive);
+  EXPECT_EQ(start_relay(400ms), std::nullopt);
+  serve_revocations(archive, {"a"});
+  servers[archive.name](clock.now, {}, responders.at(0));
+  clock.advance_by(100ms);
+  EXPECT_EQ(initial_ids, TicketIds{"a"});
+}
+
+TEST_F(RevocationCatchUpTest, AnEmptyDiskTakesARigsListAlthoughARebuiltStoreHasAnswered) {
+  TaskGroup tasks;
+  tasks.start_task(service.keep_node_registered(rig));
+  clock.machines = {&service};
+  clock.advance_by(2s);
+  servers["control"] = [&](TimePoint, HttpRequest request, HttpResponder responder) {
+    service.handle_request(std::move(request), std::move(responder));
+  };
+  serve_revocations(rig, {"a"});
+  EXPECT_EQ(start_relay(100ms), TicketIds{"a"});
+}
+
+TEST_F(RevocationCatchUpTest, SilentArchiveNodesAndRigsAddNoSecondTimeout) {
+  disk.membership.nodes = {archive, encoder, own_relay, rig};
+  for (const NodeRecord& node : {archive, encoder, rig}) withhold_responses(node);
+  EXPECT_EQ(start_relay(850ms), TicketIds());
+}
+
+TEST_F(RevocationCatchUpTest, AnIntactDiskAsksNoArchiveNodeOrRig) {
+  disk = {.revision = 1, .membership = {.nodes = {archive, encoder, own_relay, rig}}};
+  serve_revocations(encoder, {"a"});
+  for (const NodeRecord& node : {archive, rig}) withhold_responses(node);
+  EXPECT_EQ(start_relay(300ms), TicketIds{"a"});
+  EXPECT_TRUE(responders.empty());
 }
 
 }  // namespace

@@ -128,7 +128,38 @@ TEST_F(StoreRebuildTest, ARelayWithAnEmptyDiskGetsEveryRevocationDuringARestore)
   clock.advance_by(50ms);
   const std::size_t served_count = take_backup().membership.revoked_tickets.size();
   ASSERT_GT(served_count, 0U);
-  VOXCAST_EXPECT_FAILURE("RESTORE-1", [&] { EXPECT_EQ(served_count, ids.size()); });
+  EXPECT_EQ(served_count, ids.size());
+}
+
+TEST_F(StoreRebuildTest, AnArchiveNodeAloneRestoresALongRevocationListAtOnce) {
+  MembershipSnapshot backup = take_backup();
+  std::vector<std::string>& ids = backup.membership.revoked_tickets;
+  for (int index = 10'000; index < 19'000; ++index) ids.push_back(std::to_string(index));
+  backup.signed_copies.clear();
+  backup.signed_copies = {*format_signed_snapshot(backup, make_test_signer())};
+  rebuild_store();
+  // Only the signed copy can complete the list while the batches fail.
+  const HttpHandler serve_request = servers["control"];
+  servers["control"] = [&](TimePoint now, const HttpRequest& request,
+                           const HttpResponder& respond) {
+    if (request.target != control_routes::revoke_tickets) serve_request(now, request, respond);
+  };
+  start_node(Role::Archive, "archive", backup);
+  EXPECT_EQ(get_stored().revoked_tickets.size(), ids.size());
+}
+
+TEST_F(StoreRebuildTest, RestoredListsAndSingleRevocationsAreServedAsOneSortedSet) {
+  MembershipSnapshot copy;
+  std::vector<std::string>& ids = copy.membership.revoked_tickets;
+  for (int index = 10'000; index < 14'500; ++index) ids.push_back(std::to_string(index));
+  ASSERT_EQ(send_request(control_routes::restore_snapshot,
+                         *format_signed_snapshot(copy, make_test_signer()))
+                ->status,
+            200);
+  ASSERT_EQ(send_request(control_routes::revoke_tickets, R"(["0", "12000", "ü"])")->status, 200);
+  ids.insert(ids.begin(), "0");
+  ids.emplace_back("ü");
+  EXPECT_TRUE(take_backup().membership.revoked_tickets == ids);
 }
 
 TEST_F(StoreRebuildTest, ARunningNodeNeverDropsARegisteredPeer) {
