@@ -8,3 +8,4 @@
 - **Cost and limits:** A name that does not exist is queried twice, and a slow server is asked again. Other C libraries keep their own
   timeouts.
 - **Test:** `test_a_silent_first_name_server_delays_a_lookup_briefly` failed without the fix.
+- **Later:** Repeating the lookup delayed slow answers, so [both now run at once](bug-slow-name-server.md).

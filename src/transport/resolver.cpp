@@ -1,6 +1,8 @@
 #include "transport/resolver.h"
 
 #include <algorithm>
+#include <atomic>
+#include <future>
 #include <map>
 #include <mutex>
 #include <utility>
@@ -19,6 +21,8 @@ namespace asio = boost::asio;
 
 // Several times the names of the largest cluster.
 constexpr std::size_t max_cached_host_count = 4096;
+// Most lookups end sooner, and so send their queries only once.
+constexpr Duration backup_lookup_delay = 50ms;
 
 Error make_lookup_error(const std::string& host, const std::string& reason) {
   return make_error(ErrorCode::Unavailable, "cannot resolve host \"" + host + "\": " + reason);
@@ -39,12 +43,14 @@ ResolvedAddresses query_system_resolver(const std::string& host) {
 }
 
 // By default, a silent name server delays each lookup by 5 s, which exceeds the callers' timeouts.
-// The second query is for servers that are slow.
 ResolvedAddresses query_with_fast_failover(const std::string& host) {
   const std::chrono::seconds configured_timeout = exchange_name_server_timeout(1s);
-  ResolvedAddresses addresses = query_system_resolver(host);
+  ResolvedAddresses addresses = configured_timeout > 1s
+                                    ? query_system_resolver(host)
+                                    : make_lookup_error(host, "the timeout is already 1 s");
+  // glibc passes the value on to the next thread that reuses this one's stack.
   exchange_name_server_timeout(configured_timeout);
-  return addresses || configured_timeout <= 1s ? addresses : query_system_resolver(host);
+  return addresses;
 }
 
 class CachingResolver final : public Resolver {
@@ -178,12 +184,40 @@ std::unique_ptr<Resolver> Resolver::create(EventLoop& loop, LookupFunction look_
 
 void resolve_address(EventLoop& loop, const Address& address, Resolver::Callback callback) {
   auto& resolver = asio::use_service<LoopResolver>(loop.get_io_context()).resolver;
-  if (!resolver) resolver = Resolver::create(loop, query_with_fast_failover);
+  if (!resolver) resolver = Resolver::create(loop, resolve_host);
   resolver->resolve_address(get_monotonic_time(), address, std::move(callback));
 }
 
+ResolvedAddresses run_hedged_lookup(const std::string& host,
+                                    const Resolver::LookupFunction& primary_lookup,
+                                    const Resolver::LookupFunction& backup_lookup) {
+  struct FirstResult {
+    void set_once(const ResolvedAddresses& result) {
+      if (!is_set.test_and_set()) promise.set_value(result);
+    }
+
+    std::atomic_flag is_set;
+    std::promise<ResolvedAddresses> promise;
+  };
+  const auto first = std::make_shared<FirstResult>();
+  std::future<ResolvedAddresses> future = first->promise.get_future();
+  if (!start_detached_thread([=] { first->set_once(primary_lookup(host)); }))
+    return primary_lookup(host);
+  if (future.wait_for(backup_lookup_delay) == std::future_status::timeout) {
+    start_detached_thread([=] {
+      if (const ResolvedAddresses result = backup_lookup(host)) first->set_once(result);
+    });
+  }
+  return future.get();
+}
+
+ResolvedAddresses resolve_host(const std::string& host) {
+  if (to_socket_address(Address{host, 0})) return query_system_resolver(host);
+  return run_hedged_lookup(host, query_system_resolver, query_with_fast_failover);
+}
+
 Result<SocketAddress> resolve_local_address(const Address& address) {
-  const ResolvedAddresses addresses = query_system_resolver(address.host);
+  const ResolvedAddresses addresses = resolve_host(address.host);
   VOXCAST_RETURN_IF_ERROR(addresses);
   const auto ipv4_address = std::ranges::find_if(*addresses, &SocketAddress::is_ipv4);
   return SocketAddress{ipv4_address == addresses->end() ? addresses->front().ip : ipv4_address->ip,

@@ -39,6 +39,16 @@ class Resolver {
 // Uses the Resolver that the objects of loop share, which asks the operating system.
 void resolve_address(EventLoop& loop, const Address& address, Resolver::Callback callback);
 
+// Runs primary_lookup and, if that is slow, backup_lookup too, each on a new thread. Blocks until
+// primary_lookup has ended or backup_lookup has succeeded.
+ResolvedAddresses run_hedged_lookup(const std::string& host,
+                                    const Resolver::LookupFunction& primary_lookup,
+                                    const Resolver::LookupFunction& backup_lookup);
+
+// Asks the operating system, and blocks. It waits for a slow name server, but not for a silent one
+// if another answers.
+ResolvedAddresses resolve_host(const std::string& host);
+
 // Blocks, so it is only for start-up. Prefers IPv4.
 Result<SocketAddress> resolve_local_address(const Address& address);
 

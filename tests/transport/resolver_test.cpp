@@ -127,5 +127,65 @@ TEST_F(ResolverTest, RepeatsALostQueryABoundedNumberOfTimes) {
   for (const int index : {0, 2, 3}) finish_lookup(index, "");
 }
 
+struct HedgedLookupTest : testing::Test {
+  // Sets has_started, and blocks until the test sets result.
+  struct MockLookup {
+    std::promise<void> has_started;
+    std::promise<ResolvedAddresses> result;
+  };
+
+  static Resolver::LookupFunction make_function(const std::shared_ptr<MockLookup>& lookup) {
+    return [lookup](const std::string&) {
+      lookup->has_started.set_value();
+      return lookup->result.get_future().get();
+    };
+  }
+
+  void SetUp() override {
+    answer = std::async(std::launch::async, run_hedged_lookup, "relay.test", make_function(primary),
+                        make_function(backup));
+    for (const auto& lookup : {primary, backup})
+      EXPECT_EQ(lookup->has_started.get_future().wait_for(3s), std::future_status::ready);
+  }
+
+  bool has_answer(Duration timeout) const {
+    return answer.wait_for(timeout) == std::future_status::ready;
+  }
+
+  const std::vector<SocketAddress> addresses = {*to_socket_address(Address{"192.0.2.1", 0})};
+  const Error failure = make_error(ErrorCode::Unavailable, "no answer");
+  std::shared_ptr<MockLookup> primary = std::make_shared<MockLookup>();
+  std::shared_ptr<MockLookup> backup = std::make_shared<MockLookup>();
+  std::future<ResolvedAddresses> answer;
+};
+
+TEST_F(HedgedLookupTest, ASlowAnswerDoesNotWaitForTheBackupLookup) {
+  primary->result.set_value(addresses);
+  EXPECT_TRUE(has_answer(3s));
+  backup->result.set_value(failure);
+  EXPECT_TRUE(answer.get());
+}
+
+TEST_F(HedgedLookupTest, TheBackupLookupsAnswerDoesNotWaitForASilentNameServer) {
+  backup->result.set_value(addresses);
+  EXPECT_TRUE(has_answer(3s));
+  primary->result.set_value(failure);
+  EXPECT_TRUE(answer.get());
+}
+
+TEST_F(HedgedLookupTest, ATimeoutOfTheBackupLookupDoesNotDiscardASlowerAnswer) {
+  backup->result.set_value(failure);
+  EXPECT_FALSE(has_answer(20ms));
+  primary->result.set_value(addresses);
+  EXPECT_TRUE(answer.get());
+}
+
+TEST_F(HedgedLookupTest, AFailureOfThePrimaryLookupIsFinal) {
+  primary->result.set_value(failure);
+  EXPECT_TRUE(has_answer(3s));
+  backup->result.set_value(addresses);
+  EXPECT_FALSE(answer.get());
+}
+
 }  // namespace
 }  // namespace voxcast
