@@ -7,4 +7,3 @@
   them to viewers. That is not attempted.
 - **Cost and limits:** None.
 - **Test:** `test_a_node_that_restarts_without_dns_reaches_the_others` is an expected failure.
-- **Also open (T26-5):** A tester (a model) found that a relay without `--advertise` looks up a `--join` name with the full timeout, in `find_source_host`.

@@ -8,5 +8,5 @@
   key (T28-1).
 - **Cost and limits:** Still open (T28-2): if every control node is silent, the relay waits 2 s, or 4 s during a replacement of the CA.
 - **Test:** `test_silent_control_nodes_delay_neither_a_restart_nor_new_keys` failed without the fix.
-- **Still open (T28-1):** With DNS answers after about 1 s, the script fails at 2 s too, and passes on 52c9b59. The probable cause is the
-  [first lookup's timeout of 1 s](bug-silent-name-server.md). Both lookups should run at once.
+- **Test of T28-2:** `EnrolledRelayTest.ARestartWithSilentControlNodesTakesUnderTwoSeconds`, expected to fail. No third fix was attempted.
+- **Later:** T28-1 had [a second cause](bug-slow-name-server.md), and asking all at once let [one refusal decide](bug-one-refusal-fails-enrollment.md).

@@ -63,8 +63,8 @@ def test_a_silent_first_name_server_delays_a_lookup_briefly(new_cluster):
 def test_a_node_that_restarts_without_dns_reaches_the_others(new_cluster):
     with_dns, without_dns = run_encoders(new_cluster, 0, 2)
     assert with_dns
-    if not without_dns:
-        pytest.xfail("T19-4")
+    assert not without_dns, "T19-4 is marked as an expected failure, but its check passes"
+    pytest.xfail("T19-4")
 
 
 if __name__ == "__main__":

@@ -20,6 +20,7 @@
 #include "runtime/file.h"
 #include "runtime/termination.h"
 #include "security/relay_issuer.h"
+#include "transport/resolver.h"
 
 namespace voxcast {
 namespace {
@@ -31,16 +32,24 @@ constexpr Duration renewal_check_interval = 2s;
 Result<std::string> find_source_host(const std::vector<Address>& destinations, bool is_ipv6) {
   using boost::asio::ip::udp;
   boost::asio::io_context context;
-  boost::system::error_code error;
+  std::string reason = is_ipv6 ? "no IPv6 address" : "no IPv4 address";
   for (const Address& destination : destinations) {
-    const auto endpoints = udp::resolver(context).resolve(
-        is_ipv6 ? udp::v6() : udp::v4(), destination.host, std::to_string(destination.port), error);
+    const ResolvedAddresses addresses = resolve_host(destination.host);
+    if (!addresses) {
+      reason = addresses.error().message;
+      continue;
+    }
+    const auto address = std::ranges::find(*addresses, !is_ipv6, &SocketAddress::is_ipv4);
+    if (address == addresses->end()) continue;
+    boost::system::error_code error;
+    const auto ip = boost::asio::ip::make_address(to_address(*address).host, error);
     udp::socket socket(context);
-    if (!error) std::ignore = socket.connect(*endpoints.begin(), error);
+    if (!error) std::ignore = socket.connect({ip, destination.port}, error);
     if (!error) return socket.local_endpoint().address().to_string();
+    reason = error.message();
   }
   return make_error(ErrorCode::Unavailable,
-                    "no route to a --join address (" + error.message() + "); pass --advertise");
+                    "no route to a --join address (" + reason + "); pass --advertise");
 }
 
 // Returns a time after half of the remaining lifetime, or the epoch for an invalid certificate. It
@@ -168,18 +177,24 @@ class RelayEnrollment {
  private:
   static constexpr int max_thread_count = 64;
 
-  // Asks all control nodes at once, and takes the first answer.
+  // Asks all control nodes at once, and takes the first certificate. A refusal counts only if none
+  // issues one, since one node may have a wrong clock or an old issuer.
   Status enroll_once(const Credentials& credentials) const {
     EventLoop loop;
     const auto network = Network::create(loop, {credentials});
     VOXCAST_RETURN_IF_ERROR(network);
     std::optional<Status> status;
+    std::optional<Error> error;
     TaskGroup tasks;
     std::size_t pending_count = options_.control_addresses.size();
     const auto handle_response = [&](const Result<EnrollmentResponse>& response) {
-      const bool is_unavailable = !response && response.error().code == ErrorCode::Unavailable;
-      if (status || (is_unavailable && --pending_count > 0)) return;
-      status = response ? save_response(*response) : response.error();
+      if (status) return;
+      if (response) {
+        status = save_response(*response);
+        return;
+      }
+      if (!error || error->code == ErrorCode::Unavailable) error = response.error();
+      if (--pending_count == 0) status = *error;
     };
     for (const Address& address : options_.control_addresses)
       tasks.start_task(fetch_credentials(**network, {address}), handle_response);
