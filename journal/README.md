@@ -166,7 +166,7 @@ from when they were measured; the current ones are in [docs/performance](../docs
 | [bug-follow-omissions](bug-follow-omissions.md) | A follower omitted reports after an outage |
 | [bug-forged-stage-state](bug-forged-stage-state.md) | A relay or rig could author a stage's state or revocations (S6, S9, and part of S1) |
 | [bug-full-disk-hides-gap](bug-full-disk-hides-gap.md) | On a nearly full disk, a restart erased the gap of lost seconds |
-| [bug-full-disk-quarantines-etcd](bug-full-disk-quarantines-etcd.md) | Full disks make etcd members discard intact data (T22-1, open) |
+| [bug-full-disk-quarantines-etcd](bug-full-disk-quarantines-etcd.md) | Full disks make etcd members discard intact data (T22-1) |
 | [bug-hidden-archive-lag](bug-hidden-archive-lag.md) | No lag while nothing was recorded |
 | [bug-hidden-clock-step](bug-hidden-clock-step.md) | A slow downlink hid a step of the cluster's time |
 | [bug-hidden-on-air-gap](bug-hidden-on-air-gap.md) | An export hid a missing on-air period |
@@ -213,6 +213,7 @@ from when they were measured; the current ones are in [docs/performance](../docs
 | [bug-off-air-sound](bug-off-air-sound.md) | Sound from a hold played after it |
 | [bug-old-relay-rejects-config](bug-old-relay-rejects-config.md) | Enrolled relays of 0.1.0 could not start after the control nodes' upgrade (T9-1) |
 | [bug-old-viewer-distant-standby](bug-old-viewer-distant-standby.md) | A distant standby cost a viewer of 0.1.0 frames |
+| [bug-one-refusal-fails-enrollment](bug-one-refusal-fails-enrollment.md) | One control node's refusal failed an enrollment |
 | [bug-one-way-delay](bug-one-way-delay.md) | A one-way delay made late frames look young |
 | [bug-open-recoveries](bug-open-recoveries.md) | T1 to T11 and LIVE-1: recoveries that still exceed 2 s |
 | [bug-outdated-dashboard](bug-outdated-dashboard.md) | Outdated messages and figures, and a false alarm (DASHBOARD-2, 3, 9) |
@@ -281,6 +282,7 @@ from when they were measured; the current ones are in [docs/performance](../docs
 | [bug-shared-ticket-sleepers](bug-shared-ticket-sleepers.md) | LIVE-9: suspended viewers of a multi-seat ticket were evicted |
 | [bug-silent-name-server](bug-silent-name-server.md) | A silent first name server kept a stage on air (T19-3) |
 | [bug-slow-egress-recovery](bug-slow-egress-recovery.md) | A relay recovered slowly after a short dip or loss (LIVE-4, T18-3) |
+| [bug-slow-name-server](bug-slow-name-server.md) | Slow or silent name servers delayed an enrolled relay (T28-1, T26-5) |
 | [bug-small-frame-psnr](bug-small-frame-psnr.md) | Some frames missed 38 dB |
 | [bug-small-mtu-stays-on-udp](bug-small-mtu-stays-on-udp.md) | LIVE-12: a viewer stayed on UDP where only long datagrams were dropped |
 | [bug-sound-hides-dropout](bug-sound-hides-dropout.md) | A second with only sound hid a dropout next to a selection (T17-5) |

@@ -26,12 +26,12 @@ The verdicts come from reading each commit's changes. Only the restored and adde
 | `ARebroadcastReadsEveryBucketAfterEtcdHasFailed` | Off air by the segments' marks, not the history | As strict: the same assertions. A hold in the history is no longer read |
 | `SpoolTest`'s file counts | Ignore `released-seconds` | As strict for every other file |
 | `ControlServiceTest`, `TheFirstReleaseReadsTheMembershipFile`, removed expected-failure markers | New fields; the production writer; the same or more assertions | Stricter |
-| `AMemberThatCannotStartOnAFullDiskKeepsItsData` | Replaced by the expected failure T22-1 after a revert | **Still weaker:** its input cannot tell a full disk from damage, so a fix must change the test |
+| `AMemberThatCannotStartOnAFullDiskKeepsItsData` | Replaced by the expected failure T22-1 after a revert | Its input could not tell a full disk from damage. [The later fix](bug-full-disk-quarantines-etcd.md) marks the disks as full, and keeps the assertion |
 | `DelayThatBecomesOneWayAtAnEqualRoundTripMovesNoClock` | The expected failure T16-7 again, after a revert | The same input and limit |
 | Other fixtures and helpers; the restorations of 585aa03 | No loosened assertion | As strict; stricter |
 
 Each expected failure has a row in the README's known issues, and each row but ARENA-1 names one. T20-1, the slow etcd of H4 and the five minutes of L4 have no
-test of their own. T19-4's marker is not strict, so a fix would not fail it.
+test of their own.
 
 ## Changes from d261dba to 585aa03
 

@@ -12,7 +12,7 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(LogPosition, term, index)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(EtcdMemberState, name, run_id, cluster_token,
                                                 has_data, is_damaged, is_running, has_quorum,
                                                 log_position, revision, cluster_id,
-                                                requester_address)
+                                                requester_address, is_disk_unwritable)
 
 namespace {
 

@@ -60,9 +60,17 @@ bool may_resume(const EtcdMemberState& member, std::span<const EtcdMemberState> 
 }
 
 bool may_quarantine(const EtcdMemberState& member, std::span<const EtcdMemberState> peers) {
-  return member.is_damaged && std::ranges::any_of(peers, [](const EtcdMemberState& peer) {
-           return peer.has_data && peer.is_running && !peer.is_damaged;
-         });
+  LogPosition newest_unwritable_position = member.log_position;
+  for (const EtcdMemberState& peer : peers) {
+    if (peer.is_disk_unwritable)
+      newest_unwritable_position = std::max(newest_unwritable_position, peer.log_position);
+  }
+  const auto can_replace_data = [&](const EtcdMemberState& peer) {
+    if (!peer.has_data || !peer.is_running || peer.is_damaged) return false;
+    return !member.is_disk_unwritable ||
+           (!peer.is_disk_unwritable && peer.log_position >= newest_unwritable_position);
+  };
+  return member.is_damaged && std::ranges::any_of(peers, can_replace_data);
 }
 
 bool may_recover(const EtcdMemberState& member, std::span<const EtcdMemberState> peers) {

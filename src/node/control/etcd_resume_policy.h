@@ -21,6 +21,9 @@ struct EtcdMemberState {
   std::uint64_t cluster_id = 0;  // Of the data; 0 if unknown. Valid only without a quorum.
   // Where this node's configuration expects the node that asked; empty if it does not list it.
   std::string requester_address;
+  // The disk has too little space for etcd or fails writes, so failed starts do not show that the
+  // data is damaged. Valid only without a quorum.
+  bool is_disk_unwritable = false;
 };
 
 // Identifies a bootstrap by these processes.
@@ -42,7 +45,9 @@ bool has_newer_data(const EtcdMemberState& left, const EtcdMemberState& right);
 bool may_resume(const EtcdMemberState& member, std::span<const EtcdMemberState> peers);
 
 // Decides whether a member that cannot start gives up its data, so that it counts as an empty one
-// in may_recover(). The last member with data never does. peers must hold all other members.
+// in may_recover(). The last member with data never does. The data on an unwritable disk may be
+// intact, so it is given up only for a member that can write and has every entry of such disks.
+// peers must hold all other members.
 bool may_quarantine(const EtcdMemberState& member, std::span<const EtcdMemberState> peers);
 
 // Decides whether a member without a quorum may become a cluster by itself. While one member is

@@ -32,6 +32,21 @@ constexpr Duration scrub_interval = 2s;
 // rejoined, so that a failing disk does not fill up.
 constexpr const char* excess_quarantine_suffix = ".damaged-4";
 
+bool has_free_space(const std::filesystem::path& directory) {
+  // etcd preallocates its current and its next log file.
+  constexpr std::uintmax_t min_available_size = 128'000'000;
+  std::error_code error;
+  return std::filesystem::space(directory, error).available >= min_available_size;
+}
+
+// Blocks while the disk is stalled, so it is called only after etcd has exited.
+bool is_writable(const std::filesystem::path& directory) {
+  const std::filesystem::path path = directory / "write-probe";
+  std::error_code error;
+  return has_free_space(directory) && write_file(path, Bytes(1), {.is_durable = false}) &&
+         std::filesystem::remove(path, error);
+}
+
 }  // namespace
 
 EtcdSupervisor::EtcdSupervisor(NodeProcess& process, KeyValueStore& store, Address& client_address,
@@ -69,7 +84,9 @@ EtcdMemberState EtcdSupervisor::get_state(bool has_quorum) const {
           .has_quorum = has_quorum,
           .log_position =
               member_ && !has_quorum ? read_log_position(wal_directory_) : stopped_log_position_,
-          .cluster_id = has_quorum ? 0 : read_cluster_id(wal_directory_)};
+          .cluster_id = has_quorum ? 0 : read_cluster_id(wal_directory_),
+          .is_disk_unwritable = !has_quorum && (has_failed_on_unwritable_disk_ ||
+                                                !has_free_space(process_.get_data_directory()))};
 }
 
 Status EtcdSupervisor::get_member_status() const {
@@ -114,15 +131,24 @@ Task<Status> EtcdSupervisor::wait_for_exit() {
   tasks.start_task(wait_until_rejoin_is_due(), [&](const Status&) { is_rejoin_due = true; });
   while (member_->is_running() && !is_recovery_due_ && !is_rejoin_due && data_status_) {
     if (callbacks_.has_quorum()) failed_start_count_ = 0;
+    reset_failures_if_disk_recovered();
     co_await timer_.sleep_for(check_interval);
   }
   ++failed_start_count_;
   member_.reset();
+  has_failed_on_unwritable_disk_ |= !is_writable(process_.get_data_directory());
   stopped_log_position_ = read_log_position(wal_directory_);
   if (data_status_ && !is_stopping_)
     data_status_ = verify_member_directory(data_directory_ / "member");
   VOXCAST_CO_RETURN_IF_ERROR(quarantine_damaged_data());
   co_return make_error(ErrorCode::Unavailable, "etcd exited");
+}
+
+// The member then ranks before those whose disks are still unwritable.
+void EtcdSupervisor::reset_failures_if_disk_recovered() {
+  if (!has_failed_on_unwritable_disk_ || !is_writable(process_.get_data_directory())) return;
+  has_failed_on_unwritable_disk_ = false;
+  failed_start_count_ = 0;
 }
 
 Task<Status> EtcdSupervisor::register_peer_url() {
@@ -200,6 +226,7 @@ Task<Status> EtcdSupervisor::wait_until_recovery_is_due() {
 
 Task<Status> EtcdSupervisor::start_member() {
   VOXCAST_CO_RETURN_IF_ERROR(quarantine_damaged_data());
+  reset_failures_if_disk_recovered();
   const bool forces_new_cluster = std::exchange(is_recovery_due_, false) || forces_new_cluster_;
   const Result<EtcdStartPlan> plan =
       co_await joiner_.plan_start(get_state(false), forces_new_cluster);

@@ -41,6 +41,7 @@ class EtcdSupervisor {
   Task<Status> register_peer_url();
   Task<Status> wait_until_rejoin_is_due();
   Task<Status> scrub_periodically();
+  void reset_failures_if_disk_recovered();
   Status quarantine_damaged_data();
   Status set_data_aside() const;
   std::vector<std::string> make_arguments(const EtcdStartPlan& plan,
@@ -59,7 +60,8 @@ class EtcdSupervisor {
   std::uint64_t run_id_ = generate_run_seed();
   std::uint64_t cluster_token_ = 0;
   LogPosition stopped_log_position_ = read_log_position(wal_directory_);
-  int failed_start_count_ = 0;  // Since the last quorum.
+  int failed_start_count_ = 0;                  // Since the last quorum.
+  bool has_failed_on_unwritable_disk_ = false;  // Until the disk takes a write.
   Status member_status_;
   Status data_status_;  // The damage that was found, until the data is quarantined.
   TaskTimer timer_;

@@ -5,8 +5,6 @@
 
 #include <gtest/gtest.h>
 
-#include "support/expected_failure.h"
-
 namespace voxcast {
 namespace {
 
@@ -85,8 +83,30 @@ TEST(EtcdResumePolicy, AMemberThatCannotStartKeepsItsDataUnlessAnIntactOneRuns) 
 TEST(EtcdResumePolicy, TheNewestLogOutlastsFullDisks) {
   Members members = make_members({1, 20}, {1, 20}, {1, 10});
   members[0].is_damaged = members[1].is_damaged = members[2].is_running = true;
-  VOXCAST_EXPECT_FAILURE(
-      "T22-1", [&] { EXPECT_FALSE(may_quarantine(members[0], std::span(members).subspan(1))); });
+  for (EtcdMemberState& member : members) member.is_disk_unwritable = true;
+  EXPECT_FALSE(may_quarantine(members[0], std::span(members).subspan(1)));
+  members[2].log_position = {1, 20};
+  EXPECT_FALSE(may_quarantine(members[0], std::span(members).subspan(1)));
+}
+
+TEST(EtcdResumePolicy, TwoFullDisksGiveUpTheirDataOnlyForAMemberWithEveryEntry) {
+  for (std::uint64_t digits = 0; digits < 27; ++digits) {
+    Members members = make_members({1, digits % 3}, {1, digits / 3 % 3}, {1, digits / 9});
+    for (EtcdMemberState& member : std::span(members).first(2))
+      member.is_damaged = member.is_disk_unwritable = true;
+    members[2].is_running = true;
+    const EtcdMemberState newest = std::ranges::max(members, {}, &EtcdMemberState::log_position);
+    EXPECT_EQ(may_quarantine(members[0], std::span(members).subspan(1)),
+              members[2].log_position == newest.log_position)
+        << "digits " << digits;
+  }
+}
+
+TEST(EtcdResumePolicy, AMemberThatFailsOnAWritableDiskGivesUpEvenTheNewestLog) {
+  Members members = make_members({1, 30}, {1, 20}, {1, 10});
+  members[0].is_damaged = members[1].is_damaged = members[2].is_running = true;
+  members[1].is_disk_unwritable = members[2].is_disk_unwritable = true;
+  EXPECT_TRUE(may_quarantine(members[0], std::span(members).subspan(1)));
 }
 
 TEST(EtcdResumePolicy, OnlyTheNewestLogRecoversAndOnlyIfNoOtherClusterCanForm) {
