@@ -45,4 +45,11 @@ std::vector<IntervalRange> CoverageIndex::list_gaps(const IntervalRange& range) 
   return gaps;
 }
 
+std::vector<IntervalRange> CoverageIndex::list_overlaps(const IntervalRange& range) const {
+  std::vector<IntervalRange> overlaps;
+  if (stages_.contains(range.stage))
+    append_ranges(range.stage, stages_.at(range.stage) & make_interval(range), overlaps);
+  return overlaps;
+}
+
 }  // namespace voxcast

@@ -18,6 +18,7 @@ class CoverageIndex {
   std::vector<IntervalRange> list_ranges() const;
   std::vector<IntervalRange> list_ranges(const StageName& stage) const;
   std::vector<IntervalRange> list_gaps(const IntervalRange& range) const;
+  std::vector<IntervalRange> list_overlaps(const IntervalRange& range) const;
 
  private:
   std::map<StageName, boost::icl::interval_set<IntervalIndex>> stages_;

@@ -51,7 +51,7 @@ struct ShowEvent {
     // A Start after the recording that contains range.first_interval_index, and after each that
     // ends before range.last_interval_index, the command's wall time. See remove_wall_time().
     EstimatedStart,
-    Dropped,  // A spool has dropped range, which is part of a show although no period shows that.
+    Dropped,  // A spool has dropped range, which is therefore part of a show and never idle.
   };
   IntervalRange range;
   Kind kind = Kind::Deletion;

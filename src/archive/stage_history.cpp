@@ -312,7 +312,8 @@ std::vector<IntervalRange> StageHistory::list_open_ends(
     const IntervalIndex last_index = std::min(limit, index + open_end_interval_count - 1);
     const Period* period = find_period(index);
     if (index <= last_index && period != nullptr && may_hide_live_time(period) &&
-        (period->state == StageState::Ended || last_index == limit))
+        (period->state == StageState::Ended || period->state == StageState::Hold ||
+         last_index == limit))
       intervals.add_range({stage_, index, last_index});
   }
   for (const IntervalRange& range : captured_ranges) intervals.remove_range(range);
@@ -338,6 +339,12 @@ std::vector<IntervalRange> StageHistory::list_hidden_losses(
         losses.push_back(range);
     }
   }
+  // Only the encoder that dropped these intervals keeps them from becoming idle.
+  CoverageIndex other_intervals;
+  for (const IntervalRange& range : dropped_ranges) other_intervals.add_range(range);
+  for (const IntervalRange& range : losses) other_intervals.remove_range(range);
+  for (const IntervalRange& candidate : list_idle_candidates(recorded_ranges))
+    std::ranges::move(other_intervals.list_overlaps(candidate), std::back_inserter(losses));
   return losses;
 }
 
@@ -388,6 +395,9 @@ std::vector<IntervalRange> StageHistory::list_idle_candidates(
         candidates.push_back(gap);
     }
   }
+  std::erase_if(candidates, [&](const IntervalRange& candidate) {
+    return !dropped_intervals_.list_overlaps(candidate).empty();
+  });
   return candidates;
 }
 

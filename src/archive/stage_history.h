@@ -39,10 +39,11 @@ class StageHistory {
                                 IntervalIndex index) const;
   // Returns the unrecorded live time that is part of a show only if something was captured in it:
   // at the start of a show, longer than max_intervals_between_segments, or at an estimated end.
+  // None overlaps a Dropped event.
   std::vector<IntervalRange> list_idle_candidates(
       const std::vector<IntervalRange>& recorded_ranges) const;
   // Returns the parts of dropped_ranges that may have been on air, but that no show includes, since
-  // the start or end of their live time is not exact.
+  // the start or end of their live time is not exact. Adds those within an idle candidate.
   std::vector<IntervalRange> list_hidden_losses(
       const std::vector<IntervalRange>& recorded_ranges,
       const std::vector<IntervalRange>& dropped_ranges) const;

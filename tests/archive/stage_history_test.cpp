@@ -334,9 +334,32 @@ TEST(StageHistory, AnEstimatedHoldInARebuiltStoreHidesNoMissingEnd) {
   };
   const Ranges expected_shows = {make_range(10, 19 + open_end_count)};
   ASSERT_TRUE(derive_shows_after(Ended) == expected_shows);
-  const std::vector<Show> shows = derive_shows_after(Hold);
-  ASSERT_EQ(shows.size(), 1U);
-  VOXCAST_EXPECT_FAILURE("T27-2", [&] { EXPECT_GT(shows[0].last_interval_index, 19); });
+  EXPECT_TRUE(derive_shows_after(Hold) == expected_shows);
+}
+
+TEST(StageHistory, AnEstimatedHoldAddsAGapOnlyAfterLiveTimeAndUntilItIsDenied) {
+  const Ranges recorded_ranges = {make_range(10, 19)};
+  StageRecord record = make_record(Ended, {{10s, Live}});
+  record_estimated_change(record, Hold, ClusterTime(15s), 1);
+  const Ranges open_ends = make_history(record).list_idle_candidates(recorded_ranges);
+  ASSERT_TRUE(open_ends == Ranges{make_range(20, 19 + open_end_count)});
+  const StageHistory denied(get_stage(), {{open_ends[0], ShowEvent::Kind::Idle}}, &record);
+  EXPECT_TRUE(denied.derive_shows(recorded_ranges) == recorded_ranges);
+
+  record = make_record(Ended, {{10s, Live}, {14s, Hold}});
+  record_estimated_change(record, Hold, ClusterTime(15s), 1);
+  EXPECT_TRUE(make_history(record).derive_shows(recorded_ranges) == recorded_ranges);
+}
+
+TEST(StageHistory, ALongGapWithDroppedSecondsNeverBecomesIdle) {
+  const StageRecord record = make_record(Ended, {{10s, Live}, {420s, Ended}});
+  const Ranges recorded_ranges = {make_range(10, 19), make_range(410, 419)};
+  const Ranges dropped_ranges = {make_range(15, 99)};
+  const Ranges losses = make_history(record).list_hidden_losses(recorded_ranges, dropped_ranges);
+  ASSERT_TRUE(losses == Ranges{make_range(20, 99)});
+  const StageHistory history(get_stage(), {{losses[0], ShowEvent::Kind::Dropped}}, &record);
+  EXPECT_TRUE(history.list_idle_candidates(recorded_ranges).empty());
+  EXPECT_TRUE(history.list_hidden_losses(recorded_ranges, dropped_ranges).empty());
 }
 
 TEST(StageHistory, ADeletionCrossesNoEstimatedStart) {

@@ -333,8 +333,29 @@ TEST_F(SpoolTest, ADroppedStartStaysAGapAfterTheEncodersAreRemoved) {
                 [](const NodeRecord& node) { return node.role == Role::Encoder; });
   broadcast_membership();
   clock.advance_by(5s);
-  VOXCAST_EXPECT_FAILURE("T27-1",
-                         [&] { EXPECT_EQ(nodes[0].service->count_missing_intervals(stage), 5U); });
+  EXPECT_EQ(nodes[0].service->count_missing_intervals(stage), 5U);
+}
+
+// One encoder's denial suffices for such a start, whose time is exact.
+TEST_F(SpoolTest, AShortDroppedStartStaysAGapAfterTheEncodersLoseTheirDisks) {
+  for (Encoder* encoder : {&primary, &standby}) start_encoder(*encoder, {.max_duration = 10s});
+  membership.stages[0].state = StageState::Ended;
+  record_state_change(membership.stages[0], StageState::Live, ClusterTime(1ms));
+  stop_archive();
+  record_for(11s);
+  end_capture();
+  clock.advance_by(1s);
+  start_archive();
+  clock.advance_by(15s);
+  ASSERT_EQ(nodes[0].service->count_missing_intervals(stage), 2U);
+
+  for (Encoder* encoder : {&primary, &standby}) {
+    stop_encoder(*encoder);
+    encoder->disk.files.clear();
+    start_encoder(*encoder);
+  }
+  clock.advance_by(10s);
+  EXPECT_EQ(nodes[0].service->count_missing_intervals(stage), 2U);
 }
 
 TEST_F(SpoolTest, AnEstimatedEndIsAGapUntilTheEncodersReturn) {
