@@ -175,6 +175,44 @@ TEST_F(ArchiveRepairerTest, CountsASegmentAsLostOnlyWhileEveryNodeLacksIt) {
   EXPECT_EQ(get_repair_status(nodes[0]).lost_count, 0U);
 }
 
+TEST_F(ArchiveRepairerTest, AScrubRetriesOnlyALostSegmentAndCountsItOnce) {
+  stop_nodes();
+  for (Node& node : nodes) {
+    for (const IntervalIndex index : {5, 6, 7}) write_copy(node, index);
+  }
+  start_nodes();
+  clock.advance_by(6s);
+  stop_nodes();
+  for (Node& node : nodes) {
+    for (auto& [path, contents] : node.disk.files) {
+      if (path.starts_with(get_path_stem(6)) && path.ends_with(".vxs"))
+        contents = std::make_shared<std::string>("damaged");
+    }
+  }
+  start_nodes();
+  clock.advance_by(45s);
+  EXPECT_EQ(nodes[0].service->get_status().scrub.verified_count, 2U);
+  EXPECT_EQ(nodes[0].service->get_status().scrub.damaged_count, 1U);
+
+  const SegmentId id = write_copy(nodes[2], 6);
+  clock.advance_by(15s);
+  const std::string path = fmt::format("{}.{:016x}.vxs", get_path_stem(6), id.hash);
+  EXPECT_EQ(*nodes[0].disk.files.at(path), *nodes[2].disk.files.at(path));
+}
+
+TEST_F(ArchiveRepairerTest, AnEmptyDiskGetsTheTombstoneOfAStageWithoutSegments) {
+  record_for(2500ms);
+  ASSERT_EQ(request_status(Role::Operator, "/archive/delete", serialize_fields(Show{stage, 0, 2})),
+            200);
+  clock.advance_by(6s);
+  stop_node(nodes[1]);
+  nodes[1].disk.files.clear();
+  start_node(nodes[1]);
+  clock.advance_by(6s);
+  EXPECT_TRUE(std::ranges::any_of(
+      nodes[1].disk.files, [](const auto& file) { return file.first.ends_with(".deleted"); }));
+}
+
 TEST_F(ArchiveRepairerTest, RemovedHoldersLeaveAGapUntilOneReturns) {
   record_for(3500ms);
   stop_nodes();

@@ -1,5 +1,7 @@
 #include "archive/replication/archive_scrubber.h"
 
+#include <utility>
+
 namespace voxcast {
 namespace {
 
@@ -12,8 +14,17 @@ constexpr Duration retry_interval = 10s;
 
 Task<Status> ArchiveScrubber::scrub_periodically() {
   while (true) {
-    const Status status = co_await scrub_stages();
-    co_await timer_.sleep_for(status ? pass_interval : retry_interval);
+    while (true) {
+      failed_keys_.clear();
+      if (co_await scrub_stages()) break;
+      co_await timer_.sleep_for(retry_interval);
+    }
+    // A failure may be permanent, so it must not repeat the pass.
+    for (Duration remaining = pass_interval; remaining > 0s; remaining -= retry_interval) {
+      co_await timer_.sleep_for(retry_interval);
+      const std::vector<SegmentKey> keys = std::exchange(failed_keys_, {});
+      for (const SegmentKey& key : keys) std::ignore = co_await scrub_interval(key);
+    }
   }
 }
 
@@ -35,24 +46,24 @@ Task<Status> ArchiveScrubber::scrub_stages() {
 Task<Status> ArchiveScrubber::scrub_bucket(SegmentKey bucket_key) {
   const Result<StoredBucket> bucket = co_await store_.list_bucket(bucket_key);
   VOXCAST_CO_RETURN_IF_ERROR(bucket);
-  Status last_failure;
   for (const auto& [index, files] : *bucket) {
-    if (!files.has_commit_record) continue;
-    if (const Status status = co_await scrub_interval({bucket_key.stage, index}); !status)
-      last_failure = status;
+    if (files.has_commit_record) std::ignore = co_await scrub_interval({bucket_key.stage, index});
   }
-  co_return last_failure;
+  co_return Status();
 }
 
 Task<Status> ArchiveScrubber::scrub_interval(SegmentKey key) {
   const Result<SegmentRecord> record = co_await store_.read_commit_record(key);
   if (record && co_await store_.read_segment(key, record->hash)) {
     ++status_.verified_count;
+    damaged_keys_.erase(key);
     co_await timer_.sleep_for(
         from_seconds(static_cast<double>(record->size) / scrubbed_bytes_per_second));
     co_return Status();
   }
-  co_return co_await repair_interval(key);
+  const Status status = co_await repair_interval(key);
+  if (!status) failed_keys_.push_back(key);
+  co_return status;
 }
 
 Task<Status> ArchiveScrubber::repair_interval(SegmentKey key) {
@@ -60,8 +71,10 @@ Task<Status> ArchiveScrubber::repair_interval(SegmentKey key) {
   VOXCAST_CO_RETURN_IF_ERROR(entry);
   if (!entry->has_value() || !(*entry)->is_reported)
     co_return make_error(ErrorCode::Unavailable, "the manifest does not list the damaged interval");
-  ++status_.damaged_count;
-  co_return co_await replica_.repair_segment((*entry)->id);
+  if (damaged_keys_.insert(key).second) ++status_.damaged_count;
+  const Status status = co_await replica_.repair_segment((*entry)->id);
+  if (status) damaged_keys_.erase(key);
+  co_return status;
 }
 
 }  // namespace voxcast

@@ -24,8 +24,10 @@ class ArchiveScrubber {
   const ScrubStatus& get_status() const { return status_; }
 
  private:
+  // These fail only if a directory cannot be listed.
   Task<Status> scrub_stages();
   Task<Status> scrub_bucket(SegmentKey bucket_key);
+  // Adds key to failed_keys_ on failure.
   Task<Status> scrub_interval(SegmentKey key);
 
   Manifest& manifest_;
@@ -33,6 +35,8 @@ class ArchiveScrubber {
   SegmentReplica& replica_;
   TaskTimer& timer_;
   ScrubStatus status_;
+  std::vector<SegmentKey> failed_keys_;  // Retried between passes.
+  std::set<SegmentKey> damaged_keys_;    // Included in damaged_count, and not repaired yet.
 };
 
 }  // namespace voxcast

@@ -147,16 +147,24 @@ Task<Result<ManifestBucket>> Manifest::read_bucket(SegmentKey key) {
 }
 
 Task<Result<std::vector<StageName>>> Manifest::list_stages() {
-  std::vector<StageName> stages;
   KeyRange range = make_prefix_range(entry_prefix);
   range.limit = 1;
+  const auto result =
+      co_await store_.await_transaction({.reads = {range, make_prefix_range(signature_prefix)}});
+  VOXCAST_CO_RETURN_IF_ERROR(result);
+  std::set<StageName> stages;
+  for (const KeyValue& value : result->reads[1]) {
+    if (const auto deletion = parse_fields<SignedDeletion>(value.value))
+      stages.insert(deletion->show.stage);
+  }
+  Result<std::vector<ManifestEntry>> entries = parse_entries(result->reads[0]);
   while (true) {
-    const auto entries = co_await read_entries(range);
     VOXCAST_CO_RETURN_IF_ERROR(entries);
-    if (entries->empty()) co_return stages;
+    if (entries->empty()) co_return std::vector(stages.begin(), stages.end());
     const SegmentKey& key = entries->front().id.key;
-    stages.push_back(key.stage);
+    stages.insert(key.stage);
     range.begin = make_entry_range(key, max_interval_index).end;
+    entries = co_await read_entries(range);
   }
 }
 

@@ -48,6 +48,7 @@ class Manifest {
   Task<Result<bool>> swap_entries(std::vector<ManifestEntry> entries);
   Task<Result<ManifestBucket>> read_bucket(SegmentKey key);
 
+  // Returns the stages that have an entry or a signed deletion. It verifies no signature.
   Task<Result<std::vector<StageName>>> list_stages();
   // Returns the first interval of first_key.stage that has an entry, from first_key on.
   Task<Result<std::optional<IntervalIndex>>> find_first_interval(SegmentKey first_key);
