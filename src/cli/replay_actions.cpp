@@ -106,10 +106,8 @@ Status run_replay_list(ArchiveReader& reader, const ReplayOptions& options) {
 Status run_replay_frames(ArchiveReader& reader, const ReplayOptions& options) {
   const Result<ReplayRange> range = select_one_range(reader, options);
   VOXCAST_RETURN_IF_ERROR(range);
-  return reader.visit_segments(*range, [&](const SegmentId& id) -> Status {
-    const Result<SegmentRecord> record = reader.read_record(id);
-    VOXCAST_RETURN_IF_ERROR(record);
-    for (const FrameRecord& frame : record->frames) {
+  return reader.visit_records(*range, [&](const SegmentRecord& record) {
+    for (const FrameRecord& frame : record.frames) {
       if (range->contains_time(frame.capture_time)) print_frame(options, range->stage, frame);
     }
     return Status();

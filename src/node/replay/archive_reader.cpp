@@ -108,6 +108,13 @@ Status check_undated_end(ArchiveReader& reader, const StageName& stage, StageHis
 
 }  // namespace
 
+std::vector<int> list_interruption_signals() {
+  struct sigaction action{};
+  sigaction(SIGHUP, nullptr, &action);
+  if (action.sa_handler == SIG_IGN) return {SIGINT, SIGTERM};
+  return {SIGINT, SIGTERM, SIGHUP};
+}
+
 ArchiveReader::ArchiveReader(OperatorClient& client)
     : client_(client),
       membership_(fetch_known_membership(client)),
@@ -309,23 +316,44 @@ bool ArchiveReader::is_segment_lost(const SegmentKey& key) {
   return fetch_copy_state(key) == CopyState::Lost;
 }
 
-Result<std::optional<Segment>> ArchiveReader::find_segment(const SegmentId& id) {
+template <typename Value>
+Result<std::optional<Value>> ArchiveReader::find_copy(auto method, const SegmentId& id) {
   const bool has_waited = std::exchange(was_last_segment_unreachable_, false);
   const TimePoint deadline = get_monotonic_time() + retry_duration;
   for (int attempt_count = 1;; ++attempt_count) {
-    Completion<Result<Segment>> completion;
-    archive_.read_segment(id, completion.make_callback());
-    Result<Segment> segment = client_.run_task(await_completion(completion));
+    Completion<Result<Value>> completion;
+    (archive_.*method)(id, completion.make_callback());
+    Result<Value> value = client_.run_task(await_completion(completion));
     if (is_canceled_) return make_cancellation_error();
-    if (segment) return std::optional(std::move(*segment));
+    if (value) return std::optional(std::move(*value));
     const CopyState state = fetch_copy_state(id.key);
     const bool is_last_attempt = !may_retry(attempt_count, deadline);
     was_last_segment_unreachable_ =
         state == CopyState::Unreachable && (has_waited || get_monotonic_time() >= deadline);
-    if (state == CopyState::Lost || was_last_segment_unreachable_) return std::optional<Segment>();
-    if (segment.error().code != ErrorCode::Unavailable || is_last_attempt) return segment.error();
+    if (state == CopyState::Lost || was_last_segment_unreachable_) return std::optional<Value>();
+    if (value.error().code != ErrorCode::Unavailable || is_last_attempt) return value.error();
     client_.get_loop().run_for(poll_interval);
   }
+}
+
+Result<std::optional<Segment>> ArchiveReader::find_segment(const SegmentId& id) {
+  return find_copy<Segment>(&ArchiveClient::read_segment, id);
+}
+
+Status ArchiveReader::visit_records(const ReplayRange& range, const RecordVisitor& visit_record) {
+  CoverageIndex skipped_intervals;
+  VOXCAST_RETURN_IF_ERROR(visit_segments(range, [&](const SegmentId& id) -> Status {
+    const auto record = find_copy<SegmentRecord>(&ArchiveClient::read_record, id);
+    VOXCAST_RETURN_IF_ERROR(record);
+    if (*record) return visit_record(**record);
+    skipped_intervals.add_range({range.stage, id.key.interval_index, id.key.interval_index});
+    return {};
+  }));
+  const std::vector<IntervalRange> gaps = skipped_intervals.list_ranges();
+  if (gaps.empty()) return {};
+  return make_error(
+      ErrorCode::Unavailable,
+      "no reachable archive node has a copy of some reported seconds: " + describe_gaps(gaps));
 }
 
 std::optional<Segment> ArchiveReader::try_read_interval(const SegmentKey& key) {
@@ -419,9 +447,7 @@ Status ArchiveReader::store_tombstone(const Show& show) {
 }
 
 void ArchiveReader::cancel_on_termination_signals() {
-  for (const int signal_number : {SIGINT, SIGTERM, SIGHUP}) {
-    // As under nohup, an ignored SIGHUP stays ignored.
-    if (signal_number == SIGHUP && std::signal(SIGHUP, SIG_IGN) == SIG_IGN) continue;
+  for (const int signal_number : list_interruption_signals()) {
     client_.get_loop().add_signal_handler(signal_number,
                                           [this](TimePoint) { is_canceled_ = true; });
   }

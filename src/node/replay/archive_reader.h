@@ -33,6 +33,9 @@ struct ShowDescription {
   std::vector<IntervalRange> gaps;
 };
 
+// Returns SIGINT and SIGTERM, and SIGHUP unless it is ignored, as under nohup.
+std::vector<int> list_interruption_signals();
+
 // Blocking access to the archive. Each call retries for a few seconds, which outlasts an election.
 class ArchiveReader {
  public:
@@ -67,6 +70,8 @@ class ArchiveReader {
   // Returns nothing if the interval is not reported or cannot be read.
   std::optional<Segment> try_read_interval(const SegmentKey& key);
   Result<SegmentRecord> read_record(const SegmentId& id);
+  // Skips the seconds that find_segment() would, unless they have a record, and fails at the end.
+  Status visit_records(const ReplayRange& range, const RecordVisitor& visit_record);
   // Calls visit_record for each new report until duration is over.
   Status follow_reports(Duration duration, const RecordVisitor& visit_record);
   // Also deletes the show's intervals that are not reported yet. Succeeds once two nodes, or the
@@ -94,6 +99,8 @@ class ArchiveReader {
   };
 
   CopyState fetch_copy_state(const SegmentKey& key);
+  template <typename Value>
+  Result<std::optional<Value>> find_copy(auto method, const SegmentId& id);
   bool may_retry(int attempt_count, TimePoint deadline) const;
   template <typename Value, typename... Arguments>
   Result<Value> call_with_retries(auto method, const Arguments&... arguments);

@@ -1,6 +1,5 @@
 #include "node/replay/rebroadcast.h"
 
-#include <csignal>
 #include <future>
 
 #include <fmt/core.h>
@@ -10,6 +9,7 @@
 #include "cluster/topology.h"
 #include "node/operator/cluster_status.h"
 #include "node/operator/stage_control.h"
+#include "node/replay/recorded_settings.h"
 #include "node/replay/staging_directory.h"
 #include "node/roles/rig_hosting.h"
 #include "runtime/clock.h"
@@ -22,6 +22,7 @@ constexpr Duration end_check_interval = 100ms;
 // For etcd to regain its quorum after the recording has ended.
 constexpr Duration stage_end_timeout = 5min;
 constexpr Duration subscription_timeout = 10s;
+constexpr std::size_t max_settings_sample_count = 8;
 
 // The player's clock runs whether or not an encoder receives its frames.
 Status wait_for_subscriber(OperatorClient& client, const Address& address,
@@ -67,7 +68,7 @@ Status run_player_rig(OperatorClient& client, const ReplayRange& range,
   const auto player = std::make_shared<SegmentPlayer>(voxel_size_m);
   EventLoop& loop = (*process)->get_loop();
   std::atomic<bool> is_interrupted = false;
-  for (const int signal_number : {SIGINT, SIGTERM}) {
+  for (const int signal_number : list_interruption_signals()) {
     loop.add_signal_handler(signal_number, [&](TimePoint) {
       if (is_interrupted.exchange(true)) loop.stop();
       player->close_queue();
@@ -187,6 +188,24 @@ Result<ReplayRange> trim_off_air_start(OperatorClient& client, const ReplayRange
   return make_off_air_error();
 }
 
+// Returns evenly spaced segments of range, from the first to the last.
+Result<std::vector<Segment>> read_sample_segments(OperatorClient& client, const ReplayRange& range,
+                                                  bool includes_off_air) {
+  ArchiveReader reader(client);
+  const Result<Playlist> playlist = fetch_playlist(reader, range, includes_off_air);
+  VOXCAST_RETURN_IF_ERROR(playlist);
+  const std::size_t last_index = playlist->ids.size() - 1;
+  const std::size_t sample_count = std::min(playlist->ids.size(), max_settings_sample_count);
+  std::vector<Segment> segments;
+  for (std::size_t sample = 0; sample < sample_count; ++sample) {
+    const std::size_t index = sample == 0 ? 0 : sample * last_index / (sample_count - 1);
+    auto segment = reader.find_segment(playlist->ids[index]);
+    VOXCAST_RETURN_IF_ERROR(segment);
+    if (*segment) segments.push_back(std::move(**segment));
+  }
+  return segments;
+}
+
 }  // namespace
 
 Status feed_player(OperatorClient& client, const ReplayRange& range, bool includes_off_air,
@@ -225,6 +244,8 @@ Status rebroadcast_show(OperatorClient& client, const ReplayRange& range,
   const Result<ReplayRange> played_range =
       options.includes_off_air ? range : trim_off_air_start(client, range);
   VOXCAST_RETURN_IF_ERROR(played_range);
+  auto samples = read_sample_segments(client, *played_range, options.includes_off_air);
+  VOXCAST_RETURN_IF_ERROR(samples);
   const Result<Membership> membership = client.run_task(client.fetch_membership());
   VOXCAST_RETURN_IF_ERROR(membership);
   for (const NodeRecord& node : membership->nodes) {
@@ -242,8 +263,13 @@ Status rebroadcast_show(OperatorClient& client, const ReplayRange& range,
             "\" is in use by a running node; each concurrent broadcast needs its own --name");
   }
   const StageRecord* existing = find_stage(*membership, options.target_stage);
-  const StageRecord stage = make_target_stage(
-      *membership, make_initial_membership(client.get_config()), range.stage, options.target_stage);
+  const Membership configured = make_initial_membership(client.get_config());
+  StageRecord stage = make_target_stage(*membership, configured, range.stage, options.target_stage);
+  // The source's settings may have changed since the recording, or during it.
+  if (find_stage(configured, stage.name) == nullptr) {
+    for (const Segment& segment : *samples) extend_settings_to_segment(segment, stage);
+  }
+  samples->clear();
   VOXCAST_RETURN_IF_ERROR(client.run_task(apply_stage_settings(client, stage)));
   // A rebroadcast that was killed left its rig registered and its stage live.
   const bool was_interrupted =

@@ -1,5 +1,7 @@
 #include "node/replay/archive_reader.h"
 
+#include <csignal>
+
 #include <gmock/gmock.h>
 
 #include "archive/archive_routes.h"
@@ -591,7 +593,22 @@ TEST_F(ArchiveReaderTest, ARebroadcastKeepsTheFrameRateOfTheRecording) {
   membership.stages[0].frame_rate_hz = 5;
   broadcast_membership();
   ASSERT_THAT(rebroadcast_without_rig().error().message, HasSubstr("absent"));
-  VOXCAST_EXPECT_FAILURE("T27-3", [&] { EXPECT_EQ(membership.stages.at(1).frame_rate_hz, 10); });
+  EXPECT_EQ(membership.stages.at(1).frame_rate_hz, 10);
+}
+
+TEST_F(ArchiveReaderTest, ARebroadcastKeepsTheVolumeAndVoxelsOfTheRecording) {
+  record_seconds(2);
+  record_second(10, [](Segment& segment) {
+    const std::vector<Voxel> voxels = {{1, 2, 3, {4, 5, 6}}};
+    segment.frames[0] = *FrameEncoder().encode(voxels, {{-3, 0, -2.5}, 0.002},
+                                               {get_capture_time(segment.frames[0])});
+    segment.frames.resize(1);
+  });
+  membership.stages[0].volume_m = {1, 1, 1};
+  membership.stages[0].voxel_size_m = 0.01;
+  ASSERT_THAT(rebroadcast_without_rig().error().message, HasSubstr("absent"));
+  EXPECT_THAT(membership.stages.at(1).volume_m, testing::ElementsAre(6, 5, 60));
+  EXPECT_EQ(membership.stages.at(1).voxel_size_m, 0.002);
 }
 
 TEST_F(ArchiveReaderTest, SlowRebroadcastStartsAndEndsItsStageDespiteAPartitionedRelay) {
@@ -622,6 +639,19 @@ TEST_F(ArchiveReaderTest, ASecondWithOnlyDamagedCopiesIsLost) {
   }
 }
 
+TEST_F(ArchiveReaderTest, ListsTheFramesAfterALostSecondAndThenFails) {
+  record_seconds(3);
+  for (Node& node : nodes) remove_segment_files(node, 1);
+  std::vector<IntervalIndex> indexes;
+  const Status status = make_reader().visit_records({stage}, [&](const SegmentRecord& record) {
+    indexes.push_back(record.key.interval_index);
+    return Status();
+  });
+  EXPECT_THAT(indexes, testing::ElementsAre(0, 2));
+  ASSERT_FALSE(status);
+  EXPECT_THAT(status.error().message, HasSubstr("1 s missing"));
+}
+
 TEST_F(ArchiveReaderTest, SlowExportSkipsSecondsThatOnlyAStoppedNodeMayHave) {
   record_seconds(4);
   for (const int index : {0, 1}) {
@@ -650,6 +680,14 @@ TEST_F(ArchiveReaderTest, VerifyStopsReadingFromANodeThatFails) {
   };
   EXPECT_TRUE(verify_shows()->failures.empty());
   EXPECT_LE(request_counts["c"], 3);  // A segment, a probe and a record.
+}
+
+TEST(Rebroadcast, HandlesSighupUnlessItIsIgnored) {
+  const auto previous_handler = std::signal(SIGHUP, SIG_IGN);
+  EXPECT_THAT(list_interruption_signals(), testing::ElementsAre(SIGINT, SIGTERM));
+  std::signal(SIGHUP, SIG_DFL);
+  EXPECT_THAT(list_interruption_signals(), testing::ElementsAre(SIGINT, SIGTERM, SIGHUP));
+  std::signal(SIGHUP, previous_handler);
 }
 
 TEST(Rebroadcast, TakesTheSettingsOfARemovedStage) {
