@@ -165,6 +165,7 @@ from when they were measured; the current ones are in [docs/performance](../docs
 | [bug-final-partial-second](bug-final-partial-second.md) | A partial second became final |
 | [bug-follow-omissions](bug-follow-omissions.md) | A follower omitted reports after an outage |
 | [bug-forged-stage-state](bug-forged-stage-state.md) | A relay or rig could author a stage's state or revocations (S6, S9, and part of S1) |
+| [bug-frames-stop-at-lost-second](bug-frames-stop-at-lost-second.md) | `replay frames` stopped at a lost second |
 | [bug-full-disk-hides-gap](bug-full-disk-hides-gap.md) | On a nearly full disk, a restart erased the gap of lost seconds |
 | [bug-full-disk-quarantines-etcd](bug-full-disk-quarantines-etcd.md) | Full disks make etcd members discard intact data (T22-1) |
 | [bug-hidden-archive-lag](bug-hidden-archive-lag.md) | No lag while nothing was recorded |
@@ -237,6 +238,7 @@ from when they were measured; the current ones are in [docs/performance](../docs
 | [bug-queued-handshakes](bug-queued-handshakes.md) | Queued TLS handshakes timed out |
 | [bug-readded-stage-stays-ended](bug-readded-stage-stays-ended.md) | ACCESS-5: viewers stayed `ended` after their stage was added again |
 | [bug-rebroadcast-current-settings](bug-rebroadcast-current-settings.md) | A rebroadcast takes the source's current settings, not the recording's (T27-3) |
+| [bug-rebroadcast-hangup](bug-rebroadcast-hangup.md) | A closed terminal left a rebroadcast's stage live |
 | [bug-rebroadcast-lifecycle](bug-rebroadcast-lifecycle.md) | A rebroadcast aborted, failed to start or left its stage live |
 | [bug-rebroadcast-reads-hold](bug-rebroadcast-reads-hold.md) | A rebroadcast stalled at a long hold |
 | [bug-rebroadcast-sound](bug-rebroadcast-sound.md) | A rebroadcast skipped sound without frames |
@@ -272,6 +274,7 @@ from when they were measured; the current ones are in [docs/performance](../docs
 | [bug-rig-route-change](bug-rig-route-change.md) | A longer route from a rig was taken for an encoder's backlog |
 | [bug-rise-on-another-path](bug-rise-on-another-path.md) | A change of path lost a rise of the rigs' clocks |
 | [bug-scaled-recording-is-cropped](bug-scaled-recording-is-cropped.md) | A recording that is scaled to fit is cropped (T20-5, narrowed) |
+| [bug-scrub-repeats](bug-scrub-repeats.md) | A lost segment repeated the scrub every 10 s |
 | [bug-search-drops-starting-relay](bug-search-drops-starting-relay.md) | The search closed the only relay that would get frames (LIVE-14) |
 | [bug-search-fills-narrow-uplink](bug-search-fills-narrow-uplink.md) | Seed 771619: a search for relays filled the viewer's uplink |
 | [bug-seat-sharing-limits](bug-seat-sharing-limits.md) | S4: a partition or a modified client lets viewers share a seat |
@@ -305,6 +308,7 @@ from when they were measured; the current ones are in [docs/performance](../docs
 | [bug-switch-back-evicts](bug-switch-back-evicts.md) | A return to the admitted stage was refused as `Full` |
 | [bug-switches-evade-seat-limit](bug-switches-evade-seat-limit.md) | ACCESS-7, PAGE-2: stage switches evaded the seat limit |
 | [bug-timebase-repeats](bug-timebase-repeats.md) | Two quick restarts stepped the timebase back |
+| [bug-tombstone-not-copied](bug-tombstone-not-copied.md) | An empty disk did not get a tombstone |
 | [bug-travelling-sequence](bug-travelling-sequence.md) | `encode` refused a sequence that travels kilometers (FILE-TRAVEL) |
 | [bug-trial-releases-capacity](bug-trial-releases-capacity.md) | A lost trial resold a moved viewer's capacity (T14-2), and a dead relay kept it withheld |
 | [bug-trials-on-isolated-relays](bug-trials-on-isolated-relays.md) | Seeds 771766 and 1100: trials filled relays that were cut off |
