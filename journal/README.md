@@ -127,12 +127,12 @@ from when they were measured; the current ones are in [docs/performance](../docs
 | [bug-dashboard-refuses-hold](bug-dashboard-refuses-hold.md) | The dashboard refused a Hold after its own Go live (T8-1) |
 | [bug-deep-buffer-near-base-rate](bug-deep-buffer-near-base-rate.md) | No picture behind a deep buffer near the base layers' rate (T24-1, open) |
 | [bug-deletion-races](bug-deletion-races.md) | A deleted second was reported, and a deletion was not durable |
-| [bug-departed-viewers-stay-withheld](bug-departed-viewers-stay-withheld.md) | While a relay is down, capacity stays withheld for viewers that have left (T25-3, open) |
+| [bug-departed-viewers-stay-withheld](bug-departed-viewers-stay-withheld.md) | While a relay is down, capacity stays withheld for viewers that have left (T25-3, partly open) |
 | [bug-descriptor-exhaustion](bug-descriptor-exhaustion.md) | Web connections could use all descriptors of a relay |
 | [bug-dns-outage](bug-dns-outage.md) | Unused names fail during a DNS outage (T19-4, open) |
 | [bug-download-queue](bug-download-queue.md) | A download kept its queue beyond the deadline |
 | [bug-dropped-gap-becomes-idle](bug-dropped-gap-becomes-idle.md) | A dropped start becomes idle time once the encoders are removed (T27-1) |
-| [bug-earlier-move-oversells](bug-earlier-move-oversells.md) | A partition oversells a show if viewers moved before it (T25-1, open) |
+| [bug-earlier-move-oversells](bug-earlier-move-oversells.md) | A partition oversold a show if viewers had moved before it (T25-1) |
 | [bug-early-dispose-leaks-connection](bug-early-dispose-leaks-connection.md) | An early `dispose()` left a WebRTC connection open (T20-6) |
 | [bug-egress-collapse](bug-egress-collapse.md) | LIVE-4: heavy random loss left relays at 10 fps long afterwards |
 | [bug-empty-relay-full](bug-empty-relay-full.md) | W7: an empty relay answers `Full` after many sessions expired |

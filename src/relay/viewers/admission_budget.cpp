@@ -104,6 +104,12 @@ std::set<ReservationId> AdmissionBudget::get_superseded_ids() const {
 
 void AdmissionBudget::add_absent_viewer(TimePoint now, const Seat& seat, bool has_moved) {
   const std::scoped_lock lock(mutex_);
+  const auto [first, end] = reservations_.equal_range({seat.id.ticket_id, /*is_standby=*/false});
+  const auto is_successor = [&](const auto& entry) {
+    return entry.second.viewer_id == seat.id.viewer_id && entry.second.id != seat.id.reservation_id;
+  };
+  // A later active session on this relay holds the capacity, and withholds it if the viewer moves.
+  if (has_moved && std::any_of(first, end, is_successor)) return;
   const auto reservation = reservations_by_id_.find(seat.id.reservation_id);
   const std::int64_t rate_kbps = reservation != reservations_by_id_.end()
                                      ? reservation->second->second.rate_kbps
@@ -127,13 +133,20 @@ std::vector<Seat> AdmissionBudget::get_expired_seats() const {
   return seats;
 }
 
-void AdmissionBudget::remove_expired_sessions(const std::vector<Eviction>& evictions) {
+void AdmissionBudget::remove_expired_sessions(const std::vector<Eviction>& evictions,
+                                              TimePoint retained_start_time,
+                                              TimePoint retained_end_time) {
   const std::scoped_lock lock(mutex_);
   for (const Eviction& eviction : evictions) {
     const auto [first, end] = expired_sessions_.equal_range(eviction.id.ticket_id);
     const auto match = std::find_if(
         first, end, [&](const auto& entry) { return entry.second.seat.id == eviction.id; });
-    if (match != end) expired_sessions_.erase(match);
+    if (match == end) continue;
+    const ExpiredSession& session = match->second;
+    const bool is_retained = eviction.cause == EvictionCause::Moved && session.has_moved &&
+                             session.expiry_time >= retained_start_time &&
+                             session.expiry_time < retained_end_time;
+    if (!is_retained) expired_sessions_.erase(match);
   }
 }
 

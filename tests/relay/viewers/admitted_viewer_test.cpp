@@ -284,8 +284,54 @@ TEST_F(AdmittedViewerTest, APartitionAfterAMoveResellsNothing) {
   ASSERT_EQ(fill_relay("relay-0"), 0);
   partition_nodes({"relay-0", "encoder-1"});
   network.run_for(12s);
-  const int admitted_count = fill_relay("relay-0");
-  VOXCAST_EXPECT_FAILURE("T25-1", [&] { EXPECT_EQ(admitted_count, 0); });
+  EXPECT_EQ(fill_relay("relay-0"), 0);
+}
+
+// The parameter is the time in milliseconds between the move and the partition.
+class EarlierMoveTest : public AdmittedViewerTest, public testing::WithParamInterface<int> {};
+
+TEST_P(EarlierMoveTest, APartitionResellsNothingAtAnyTime) {
+  admission.max_viewer_count = 6;
+  encoder_behaviors["encoder-1"].has_rigs = false;
+  start_cluster(2, 2);
+  ASSERT_EQ(fill_relay("relay-0"), 3);
+  ASSERT_EQ(fill_relay("relay-1"), 3);
+  network.run_for(2s);
+  for (int index = 0; index < 3; ++index) {
+    join_viewer("relay-1", {.resume_token = viewers[index]->response->resume_token});
+    ASSERT_EQ(request_join(*viewers[index], {.is_standby = true}), JoinResult::Standby);
+  }
+  network.run_for(GetParam() * 1ms);
+  partition_nodes({"relay-0", "encoder-1"});
+  for (int step = 0; step < 30; ++step) {
+    network.run_for(500ms);
+    ASSERT_EQ(fill_relay("relay-0"), 0) << step;
+  }
+}
+
+INSTANTIATE_TEST_SUITE_P(DelayMs, EarlierMoveTest,
+                         testing::Values(0, 100, 200, 300, 1000, 2500, 5000, 7000));
+
+TEST_F(AdmittedViewerTest, ViewersThatFailOverAndLeaveWhileTheirRelayIsDownReleaseTheReserve) {
+  admission.max_viewer_count = 6;
+  start_cluster(1, 3);
+  ASSERT_EQ(fill_relay("relay-1"), 3);
+  ASSERT_EQ(fill_relay("relay-2"), 3);
+  network.run_for(2s);
+  std::vector<std::string> tokens;
+  for (const auto& viewer : viewers) {
+    if (viewer->response->result == JoinResult::Admitted)
+      tokens.push_back(viewer->response->resume_token);
+  }
+  kill_node("relay-2");
+  std::vector<TestViewer*> moved_viewers;
+  for (int index = 3; index < 6; ++index)
+    moved_viewers.push_back(&join_viewer("relay-1", {.resume_token = tokens.at(index)}));
+  network.run_for(12s);
+  ASSERT_EQ(fill_relay("relay-0"), 0);
+  for (TestViewer* viewer : moved_viewers) viewer->close_connection();
+  network.run_for(8s);
+  EXPECT_EQ(fill_relay("relay-0"), 3);
 }
 
 TEST_F(AdmittedViewerTest, ViewersThatChangeSessionsAndLeaveWhileARelayIsDownReleaseTheirCapacity) {
@@ -300,6 +346,44 @@ TEST_F(AdmittedViewerTest, ViewersThatChangeSessionsAndLeaveWhileARelayIsDownRel
     request_join(*viewers[index], {.is_standby = true});
     network.run_for(2s);
     moved.close_connection();
+    viewers[index]->close_connection();
+  }
+  network.run_for(30s);
+  EXPECT_EQ(fill_relay("relay-0"), 3);
+}
+
+TEST_F(AdmittedViewerTest, AViewerThatChangesSessionsAndThenMovesStaysWithheldInAPartition) {
+  admission.max_viewer_count = 6;
+  encoder_behaviors["encoder-1"].has_rigs = false;
+  start_cluster(2, 2);
+  ASSERT_EQ(fill_relay("relay-0"), 3);
+  network.run_for(2s);
+  partition_nodes({"relay-0", "encoder-1"});
+  for (int index = 0; index < 3; ++index) {
+    const std::string token = viewers[index]->response->resume_token;
+    TestViewer& successor = join_viewer("relay-0", {.resume_token = token});
+    request_join(*viewers[index], {.is_standby = true});
+    join_viewer("relay-1", {.resume_token = token});
+    ASSERT_EQ(request_join(successor, {.is_standby = true}), JoinResult::Standby);
+  }
+  network.run_for(12s);
+  EXPECT_EQ(fill_relay("relay-0"), 0);
+}
+
+// A paused relay reads the demotion only after the viewer has left its next relay.
+TEST_F(AdmittedViewerTest, ViewersWhoseDemotionArrivesAfterTheyLeftReleaseTheirCapacity) {
+  admission.max_viewer_count = 6;
+  start_cluster(1, 3);
+  ASSERT_EQ(fill_relay("relay-0"), 3);
+  kill_node("relay-2");
+  network.run_for(8s);
+  for (int index = 0; index < 3; ++index) {
+    join_viewer("relay-1", {.resume_token = viewers[index]->response->resume_token})
+        .close_connection();
+  }
+  network.run_for(4s);
+  for (int index = 0; index < 3; ++index) {
+    ASSERT_EQ(request_join(*viewers[index], {.is_standby = true}), JoinResult::Standby);
     viewers[index]->close_connection();
   }
   network.run_for(30s);
