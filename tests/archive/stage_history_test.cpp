@@ -474,7 +474,44 @@ TEST(StageHistory, ARepeatedEndWithoutAClusterTimeKeepsFramesOffAir) {
   };
   ASSERT_TRUE(is_off_air());
   record_estimated_change(record, Ended, ClusterTime(5500ms + 1us), 1);
-  VOXCAST_EXPECT_FAILURE("T23-1", [&] { EXPECT_TRUE(is_off_air()); });
+  EXPECT_TRUE(is_off_air());
+  record_estimated_change(record, Ended, ClusterTime(5500ms + 2us), 2);
+  EXPECT_TRUE(is_off_air());
+  record_state_change(record, Live, ClusterTime(60s));
+  EXPECT_TRUE(is_off_air());
+  EXPECT_TRUE(make_history(record).remove_ended_intervals({make_range(6, 69)}) ==
+              Ranges{make_range(60, 69)});
+}
+
+TEST(StageHistory, AnEstimatedChangeBetweenOffAirStatesKeepsFramesOffAir) {
+  for (const auto& [exact_state, estimated_state] :
+       {std::pair(Hold, Ended), {Hold, Hold}, {Ended, Rehearsal}, {Rehearsal, Ended}}) {
+    StageRecord record = make_record(Rehearsal, {{1s, Live}, {3s, exact_state}});
+    record_estimated_change(record, estimated_state, ClusterTime(3s + 1us), 1);
+    Segment segment = cut_test_segments({get_stage(), 5})[0];
+    const StageHistory history = make_history(record);
+    history.correct_off_air_times(segment);
+    EXPECT_TRUE(segment.is_off_air(ClusterTime(5520ms)));
+    EXPECT_TRUE(history.remove_off_air_intervals(make_range(6, 9)).empty());
+    EXPECT_FALSE(history.remove_ended_intervals({make_range(6, 9)}).empty());
+  }
+}
+
+TEST(StageHistory, ARepeatedEndInARestoredRecordHidesNoLaterShow) {
+  const StageRecord restored = make_record(Live, {{2s, Ended}});
+  std::array<StageRecord, 3> lost_records = {restored, restored, restored};
+  record_state_change(lost_records[0], Live, ClusterTime(2500ms));
+  record_state_change(lost_records[1], Live, ClusterTime(4s));
+  record_estimated_change(lost_records[2], Live, ClusterTime(2s + 1us), 1);
+  for (const StageRecord& lost_record : lost_records) {
+    const std::vector<ShowEvent> events = derive_show_events(lost_record);
+    StageRecord record = restored;
+    record_estimated_change(record, Ended, ClusterTime(2s + 1us), 2);
+    Segment segment = cut_test_segments({get_stage(), 5})[0];
+    StageHistory(get_stage(), {events.begin(), events.end()}, &record)
+        .correct_off_air_times(segment);
+    EXPECT_TRUE(segment.off_air_times.empty());
+  }
 }
 
 TEST(StageHistory, AnUndatedChangeOverridesNoMarkOfTheRecorder) {
