@@ -120,9 +120,25 @@ bool may_be_later(const StageRecord& stage, const StageRecord& other) {
          !contains_command(other, list_state_changes(stage).back());
 }
 
+// True if the state is an initial_state, from a configuration file or from adding the stage.
+bool has_undated_initial_state(const StageRecord& stage) {
+  return (stage.has_estimated_time || stage.state_change_time == ClusterTime()) &&
+         list_state_changes(stage).back().command_id == 0;
+}
+
 bool outranks_copy(const StageRecord& stored, const StageRecord& copy) {
+  if (stored.state_command_version == 0 && has_undated_initial_state(stored)) return false;
   return may_be_later(stored, copy) && (stored.state != StageState::Live ||
                                         get_command_version(stored) > get_command_version(copy));
+}
+
+// A record without a command version is an initial state, a peer's state or one of 0.1.0.
+bool has_later_change(const StageRecord& copy, const StageRecord& stored) {
+  if (copy.state_change_time != stored.state_change_time)
+    return copy.state_change_time > stored.state_change_time;
+  return (copy.state != StageState::Live || stored.state == StageState::Live) &&
+         copy.state_change_time != ClusterTime() && copy.state_command_version != 0 &&
+         stored.state_command_version == 0;
 }
 
 // A control node of 0.1.0 stores neither a version nor the changes that it has seen.
@@ -132,13 +148,14 @@ bool outranks_stored_record(const StageRecord& copy, const StageRecord& stored) 
          copy.state_command_version > stored.state_command_version;
 }
 
-// Appends the last estimated changes of later, as far as earlier lacks them.
+// Appends the last estimated changes of later, as far as earlier lacks them, except an initial
+// state.
 void repeat_estimated_changes(StageRecord& merged, const StageRecord& later,
                               const StageRecord& earlier) {
   const std::vector<StageStateChange> changes = list_state_changes(later);
   auto change = changes.end() - 1;
   while (change != changes.begin() && change[-1].accuracy == TimeAccuracy::Estimated &&
-         !contains_command(earlier, change[-1]))
+         change[-1].command_id != 0 && !contains_command(earlier, change[-1]))
     --change;
   for (; change != changes.end(); ++change)
     record_estimated_change(merged, change->state, merged.state_change_time + 1us,
@@ -146,12 +163,6 @@ void repeat_estimated_changes(StageRecord& merged, const StageRecord& later,
   merged.is_removed = later.is_removed;
   merged.state_command_version =
       std::max(later.state_command_version, earlier.state_command_version);
-}
-
-// True if the state is an initial_state, from a configuration file or from adding the stage.
-bool has_undated_initial_state(const StageRecord& stage) {
-  return (stage.has_estimated_time || stage.state_change_time == ClusterTime()) &&
-         list_state_changes(stage).back().command_id == 0;
 }
 
 // The stage keeps the state of stored, except a Live that a command before the removal has set.
@@ -213,6 +224,20 @@ void record_estimated_change(StageRecord& stage, StageState state, ClusterTime c
   stage.has_estimated_time = true;
 }
 
+bool supersedes_peer_state(const StageRecord& stage, const StageRecord& peer_state) {
+  return stage.state_change_time >= peer_state.state_change_time ||
+         (stage.has_estimated_time &&
+          stage.state_command_version > peer_state.state_command_version &&
+          ClusterTime(Duration(stage.state_command_version)) >= peer_state.state_change_time);
+}
+
+void record_peer_state(StageRecord& stage, const StageRecord& peer_state) {
+  record_state_change(stage, peer_state.state, peer_state.state_change_time);
+  stage.state_changes.back().follows_gap = true;
+  stage.show = peer_state.show;
+  stage.state_command_version = 0;
+}
+
 bool limit_extrapolated_end(StageRecord& stage, ClusterTime max_time) {
   if (!stage.has_estimated_time) return false;
   // Nodes pass on only a state with a later change time.
@@ -247,8 +272,8 @@ bool has_same_settings(const StageRecord& stage, const StageRecord& other) {
 
 StageRecord merge_stage_records(const StageRecord& stage, const StageRecord& other) {
   const bool outranks_other = outranks_copy(stage, other);
-  StageRecord merged = merge_by_change_time(
-      stage, other, outranks_other || other.state_change_time > stage.state_change_time);
+  StageRecord merged =
+      merge_by_change_time(stage, other, outranks_other || has_later_change(other, stage));
   if (outranks_other) {
     repeat_estimated_changes(merged, stage, other);
   } else if (outranks_stored_record(other, stage)) {

@@ -17,6 +17,12 @@ void record_state_change(StageRecord& stage, StageState state, ClusterTime chang
 // The same if change_time is only a lower bound. A later command_time dates the show boundary.
 void record_estimated_change(StageRecord& stage, StageState state, ClusterTime change_time,
                              std::int64_t command_id, ClusterTime command_time = {});
+// These take an entry of MembershipSnapshot::peer_states. It lacks the version of its own command,
+// so its time stands in for one, as for a record of 0.1.0. An estimated change that the node
+// already had when it received peer_state does not supersede it.
+bool supersedes_peer_state(const StageRecord& stage, const StageRecord& peer_state);
+// stage must not supersede peer_state. The changes between the two are recorded as unknown.
+void record_peer_state(StageRecord& stage, const StageRecord& peer_state);
 // Moves an extrapolated end of the last show back to max_time. Returns true on a change.
 bool limit_extrapolated_end(StageRecord& stage, ClusterTime max_time);
 
@@ -32,9 +38,10 @@ void copy_stage_settings(const StageRecord& source, StageRecord& target);
 bool has_same_settings(const StageRecord& stage, const StageRecord& other);
 
 // Returns the later state and the later settings of two copies, with the state changes and show
-// boundaries of both. stage, which is the stored copy, wins a tie. An estimated time is only a
-// lower bound, so a change with such a time is repeated after a copy that lacks it:
-// - that of stage, if it is off air or has the higher command version;
+// boundaries of both. stage, which is the stored copy, wins a tie, unless only other has a command
+// version and does not put the stage on air. An estimated time is only a lower bound, so a change
+// with such a time is repeated after a copy that lacks it:
+// - that of stage, if a command has taken it off air, or if it has the higher command version;
 // - that of other, if it is off air and has the higher command version.
 // Settings of stage with a higher version than a removal in other add the stage again.
 StageRecord merge_stage_records(const StageRecord& stage, const StageRecord& other);

@@ -206,19 +206,21 @@ Task<Status> MembershipStore::put_stage(StageRecord stage,
       co_return make_error(ErrorCode::Conflict, "stage \"" + stage.name + "\" has a later change");
     stage.state_change_time = stored->record.state_change_time + 1us;
   }
-  // A rebuilt store may merely lack the stage, and its initial state must not outrank a hold.
-  const bool is_added_on_air = stored->revision == 0 && stage.state == StageState::Live;
+  // A rebuilt store may merely lack the stage, so an undated initial state must outrank no copy.
+  const bool is_new_stage = stored->revision == 0;
+  const bool is_undated_addition = is_new_stage && stage.has_estimated_time;
   const Duration wall_time = read_wall_time();
   if (stage.has_estimated_time) {
     record_estimated_change(changed, stage.state, stage.state_change_time,
-                            is_added_on_air ? 0 : wall_time.count(), command_time);
+                            is_undated_addition ? 0 : wall_time.count(), command_time);
   } else {
     record_state_change(changed, stage.state, stage.state_change_time);
   }
-  if (!changed.is_removed || stage.state != StageState::Live || !stage.has_estimated_time)
+  if (!is_undated_addition &&
+      (!changed.is_removed || stage.state != StageState::Live || !stage.has_estimated_time))
     changed.state_command_version = make_command_version(changed, wall_time);
-  // A new stage that is added on air has no earlier show.
-  if (is_added_on_air) changed.show = {};
+  // These additions end no earlier show.
+  if (is_undated_addition || (is_new_stage && stage.state == StageState::Live)) changed.show = {};
   if (!has_same_settings(changed, stage) || changed.is_removed)
     update_settings(changed, stage, std::max(stage.state_change_time, command_time), wall_time);
   changed.is_removed = false;
@@ -245,6 +247,16 @@ Task<Status> MembershipStore::restore_stage(StageRecord stage) {
       stored->revision == 0 ? stage : merge_stage_records(stored->record, stage);
   if (merged == stored->record) co_return Status();
   co_return co_await swap_stage(stored->revision, merged);
+}
+
+Task<Status> MembershipStore::restore_peer_state(StageRecord peer_state) {
+  Result<StoredStage> stored = co_await read_stage(peer_state.name);
+  VOXCAST_CO_RETURN_IF_ERROR(stored);
+  if (stored->record.is_removed || supersedes_peer_state(stored->record, peer_state) ||
+      (peer_state.state == StageState::Live && stored->record.state != StageState::Live))
+    co_return Status();
+  record_peer_state(stored->record, peer_state);
+  co_return co_await swap_stage(stored->revision, stored->record);
 }
 
 Task<Status> MembershipStore::reset_change_time(StageRecord stage) {

@@ -6,6 +6,7 @@
 #include "cluster/control/control_service.h"
 #include "cluster/control/json_types.h"
 #include "cluster/control/membership_follower.h"
+#include "cluster/stage_record.h"
 #include "cluster/test_signature.h"
 #include "cluster/topology.h"
 #include "cluster/virtual_services.h"
@@ -89,6 +90,17 @@ class StoreRebuildTest : public testing::Test {
     MembershipSnapshot cache = *parse_membership_json<MembershipSnapshot>(text);
     cache.signed_copies = {text};
     return cache;
+  }
+
+  StageStateVersion fetch_signed_state() {
+    return get_state_version(take_backup().membership.stages.at(0));
+  }
+
+  void add_stage_without_cluster_time(StageState initial_state) {
+    put_stage({.name = "side",
+               .state = initial_state,
+               .state_change_time = ClusterTime(1us),
+               .has_estimated_time = true});
   }
 
   const Membership& get_stored() const { return services.back().get_membership(); }
@@ -422,25 +434,168 @@ TEST_F(StoreRebuildTest, AHoldFromAPeerReachesARebuiltStore) {
   start_node(Role::Encoder, "encoder");
   MembershipSnapshot disk = stop_last_node();
   put_stage({"main", Hold, ClusterTime(2s)});
-  set_state_version(disk.peer_states.emplace_back(StageRecord{"main"}),
-                    get_state_version(take_backup().membership.stages.at(0)));
+  set_state_version(disk.peer_states.emplace_back(StageRecord{"main"}), fetch_signed_state());
+  for (const Role role : {Role::Encoder, Role::Relay}) {
+    rebuild_store();
+    const MembershipFollower& node = start_node(role, "node", disk);
+    ASSERT_EQ(node.get_membership().stages.at(0).state, Hold);
+    EXPECT_EQ(get_stored().stages.at(0).state, Hold);
+    // The node may have missed other changes.
+    EXPECT_EQ(list_state_changes(get_stored().stages.at(0)).back(),
+              (StageStateChange{ClusterTime(2s), Hold, true}));
+    EXPECT_TRUE(stop_last_node().peer_states.empty());
+  }
+}
+
+TEST_F(StoreRebuildTest, AHoldFromAPeerReachesTheHistoryBeforeALaterCommand) {
+  put_stage({"main", Live, ClusterTime(1s)});
+  MembershipSnapshot disk = take_backup();
+  put_stage({"main", Hold, ClusterTime(2s)});
+  set_state_version(disk.peer_states.emplace_back(StageRecord{"main"}), fetch_signed_state());
   rebuild_store();
-  ASSERT_EQ(start_node(Role::Encoder, "encoder", disk).get_membership().stages.at(0).state, Hold);
-  const StageState state = get_stored().stages.at(0).state;
-  VOXCAST_EXPECT_FAILURE("T22-4", [&] { EXPECT_EQ(state, Hold); });
+  put_stage({"main", Ended, ClusterTime(3s)});
+  start_node(Role::Encoder, "encoder", disk);
+  const std::vector<StageStateChange> changes = list_state_changes(get_stored().stages.at(0));
+  ASSERT_EQ(std::ranges::count(changes, Live, &StageStateChange::state), 1);
+  VOXCAST_EXPECT_FAILURE(
+      "T22-4", [&] { EXPECT_EQ(std::ranges::count(changes, Hold, &StageStateChange::state), 1); });
+}
+
+TEST_F(StoreRebuildTest, AFinishedHoldFromAPeerIsNoLiveTimeInARebuiltStore) {
+  put_stage({"main", Live, ClusterTime(1s)});
+  start_node(Role::Encoder, "encoder");
+  const MembershipSnapshot disk = stop_last_node();
+  put_stage({"main", Hold, ClusterTime(2s)});
+  const StageStateVersion hold = fetch_signed_state();
+  put_stage({"main", Live, ClusterTime(3s)});
+  const StageStateVersion live = fetch_signed_state();
+  stores.back().is_available = false;
+  MembershipFollower& encoder = start_node(Role::Encoder, "encoder", disk);
+  for (const StageStateVersion& state : {hold, live}) encoder.merge_applied_state("main", state);
+  const MembershipSnapshot later_disk = stop_last_node();
+  rebuild_store();
+  EXPECT_TRUE(start_node(Role::Encoder, "encoder", later_disk).get_cache().peer_states.empty());
+  EXPECT_EQ(list_state_changes(get_stored().stages.at(0)).back(),
+            (StageStateChange{ClusterTime(3s), Live, true}));
+}
+
+TEST_F(StoreRebuildTest, AHoldFromAPeerYieldsToTheRecordsOfOtherDisks) {
+  for (const bool is_estimated : {false, true}) {
+    rebuild_store();
+    put_stage({"main", Live, ClusterTime(1s)});
+    MembershipSnapshot peer_disk = take_backup();
+    put_stage({.name = "main",
+               .state = Hold,
+               .state_change_time = ClusterTime(2s),
+               .has_estimated_time = is_estimated});
+    set_state_version(peer_disk.peer_states.emplace_back(StageRecord{"main"}),
+                      fetch_signed_state());
+    std::vector disks = {take_backup()};
+    put_stage({"main", Live, ClusterTime(3s)});
+    disks.push_back(take_backup());
+    for (const MembershipSnapshot& disk : disks) {
+      rebuild_store();
+      for (const MembershipSnapshot& cache : {peer_disk, disk, peer_disk}) {
+        start_node(Role::Encoder, "encoder", cache);
+        stop_last_node();
+      }
+      const StageRecord& expected = disk.membership.stages.at(0);
+      EXPECT_EQ(get_stored().stages.at(0).state_changes, expected.state_changes);
+      EXPECT_EQ(get_stored().stages.at(0).state_command_version, expected.state_command_version);
+    }
+  }
+}
+
+TEST_F(StoreRebuildTest, APeerStateNeedsASignatureAndPutsNoStageOnAir) {
+  put_stage({"main", Live, ClusterTime(1s)});
+  StageRecord live_stage{"main"};
+  set_state_version(live_stage, fetch_signed_state());
+  StageRecord altered_stage = live_stage;
+  altered_stage.state = Hold;
+  rebuild_store();
+  for (const StageRecord& stage : {live_stage, altered_stage}) {
+    EXPECT_EQ(send_node_request(Role::Relay, "relay", control_routes::restore_peer_state,
+                                format_membership_json(stage)),
+              stage.state == Live ? 200 : 400);
+  }
+  EXPECT_EQ(take_backup().membership.stages.at(0).state, Rehearsal);
+}
+
+TEST_F(StoreRebuildTest, AControlNodeThatRefusesAPeerStateStaysConnected) {
+  put_stage({"main", Hold, ClusterTime(2s)});
+  const StageStateVersion hold = fetch_signed_state();
+  rebuild_store();
+  servers["control"] = [serve_request = servers["control"]](TimePoint now, HttpRequest request,
+                                                            const HttpResponder& respond) {
+    if (request.target == control_routes::restore_peer_state) request.target = "/unknown";
+    serve_request(now, request, respond);
+  };
+  MembershipFollower& relay = start_node(Role::Relay, "relay");
+  relay.merge_applied_state("main", hold);
+  clock.advance_by(5s);
+  EXPECT_TRUE(relay.is_connected());
+  EXPECT_EQ(relay.get_membership().stages.at(0).state, Hold);
+}
+
+TEST_F(StoreRebuildTest, AHoldFromAPeerOutlastsAnEstimatedLiveStateThatTheNodeAlreadyHad) {
+  put_stage({.name = "main", .state_change_time = ClusterTime(1us), .has_estimated_time = true});
+  start_node(Role::Relay, "relay");
+  const MembershipSnapshot disk = stop_last_node();
+  put_stage({.name = "main",
+             .state = Hold,
+             .state_change_time = ClusterTime(2us),
+             .has_estimated_time = true});
+  const StageStateVersion hold = fetch_signed_state();
+  stores.back().is_available = false;
+  start_node(Role::Relay, "relay", disk).merge_applied_state("main", hold);
+  const MembershipFollower& restarted = start_node(Role::Relay, "relay", stop_last_node());
+  EXPECT_EQ(restarted.get_membership().stages.at(0).state, Hold);
 }
 
 TEST_F(StoreRebuildTest, AnInitialOffAirStateDoesNotUndoALiveStateFromBeforeARebuild) {
   put_stage({"side", Live, ClusterTime(2s)});
   const MembershipSnapshot disk = take_backup();
+  for (const StageState initial_state : {Rehearsal, Hold, Ended}) {
+    rebuild_store();
+    add_stage_without_cluster_time(initial_state);
+    start_node(Role::Encoder, "encoder", disk);
+    stop_last_node();
+    EXPECT_EQ(get_stored().stages.at(1).state, Live);
+    EXPECT_EQ(get_stored().stages.at(1).state_change_time, ClusterTime(2s));
+  }
+}
+
+TEST_F(StoreRebuildTest, AnInitialRehearsalDoesNotEndAShowFromBeforeARebuild) {
+  put_stage({"side", Rehearsal, ClusterTime(1s)});
+  put_stage({"side", Live, ClusterTime(2s)});
+  put_stage({"side", Hold, ClusterTime(3s)});
+  const MembershipSnapshot disk = take_backup();
+  for (const StageState expected_state : {Hold, Live}) {
+    rebuild_store();
+    add_stage_without_cluster_time(Rehearsal);
+    if (expected_state == Live)
+      put_stage(
+          {.name = "side", .state_change_time = ClusterTime(2us), .has_estimated_time = true});
+    start_node(Role::Relay, "relay", disk);
+    stop_last_node();
+    EXPECT_EQ(get_stored().stages.at(1).state, expected_state);
+    EXPECT_EQ(get_stored().stages.at(1).show, disk.membership.stages.at(1).show);
+  }
+}
+
+TEST_F(StoreRebuildTest, AddingAnOffAirStageOutranksItsRemovalBeforeARebuild) {
+  put_stage({"side", Live, ClusterTime(1s)});
+  const MembershipSnapshot live_disk = take_backup();
+  put_stage({"side", Ended, ClusterTime(2s)});
+  ASSERT_EQ(send_request(control_routes::remove_stage, "side")->status, 200);
+  const MembershipSnapshot disk = take_backup();
   rebuild_store();
-  put_stage({.name = "side",
-             .state = Rehearsal,
-             .state_change_time = ClusterTime(1us),
-             .has_estimated_time = true});
-  start_node(Role::Encoder, "encoder", disk);
-  const StageState state = get_stored().stages.at(1).state;
-  VOXCAST_EXPECT_FAILURE("T13-1", [&] { EXPECT_EQ(state, Live); });
+  add_stage_without_cluster_time(Rehearsal);
+  start_node(Role::Relay, "relay", disk);
+  start_node(Role::Encoder, "encoder", live_disk);
+  const StageRecord stored = take_backup().membership.stages.at(1);
+  EXPECT_FALSE(stored.is_removed);
+  EXPECT_EQ(stored.state, Rehearsal);
 }
 
 TEST_F(StoreRebuildTest, AnUnsignedBackupRestoresItsRevocations) {
