@@ -179,11 +179,13 @@ from when they were measured; the current ones are in [docs/performance](../docs
 | [bug-idle-side-freeze](bug-idle-side-freeze.md) | LIVE-1: viewers stayed frozen beside an encoder without rigs |
 | [bug-ignored-spool-log](bug-ignored-spool-log.md) | A restart on a stalled disk ignored the earlier log |
 | [bug-incomplete-backup-export](bug-incomplete-backup-export.md) | An incomplete backup could not be exported |
+| [bug-initial-off-air-state](bug-initial-off-air-state.md) | After a loss of etcd, `stage add` took a live stage off air (T13-1) |
 | [bug-initial-state-outranks-hold](bug-initial-state-outranks-hold.md) | After a loss of etcd, `stage add` put a held stage on air (T13-1) |
 | [bug-interrupted-source-search](bug-interrupted-source-search.md) | The search for frames lost time, or its handshakes |
 | [bug-lasting-delay](bug-lasting-delay.md) | A lasting delay moved a running node's clock |
 | [bug-late-admission-enters-next-show](bug-late-admission-enters-next-show.md) | A ticket admitted after the venue stopped entered the next show (T11-2) |
 | [bug-late-cameras](bug-late-cameras.md) | Cameras that started after the sound left no reported loss |
+| [bug-later-peer-hold-erased](bug-later-peer-hold-erased.md) | An estimated `live` erased a later hold from a peer |
 | [bug-layer-limit-reference](bug-layer-limit-reference.md) | `decode --layers` failed on a valid file (FILE-2) |
 | [bug-lens-wraparound](bug-lens-wraparound.md) | A distorted lens folded other objects over the performer |
 | [bug-limits-without-etcd](bug-limits-without-etcd.md) | Limits of a show that continues without etcd (S2, S9, W5, L7) |
@@ -234,6 +236,7 @@ from when they were measured; the current ones are in [docs/performance](../docs
 | [bug-pcm-partial-frame](bug-pcm-partial-frame.md) | A cut PCM writer turned the sound into noise |
 | [bug-pcm-slow-link](bug-pcm-slow-link.md) | A PCM feed that slowed down stayed seconds late (T8-2) |
 | [bug-peer-address-at-restart](bug-peer-address-at-restart.md) | A member that resumed kept its old peer address (OPERATOR-12) |
+| [bug-peer-hold-not-restored](bug-peer-hold-not-restored.md) | A hold from a peer did not reach a rebuilt etcd (T22-4) |
 | [bug-placeholder-points](bug-placeholder-points.md) | Invalid pixels shrank a recording |
 | [bug-queued-handshakes](bug-queued-handshakes.md) | Queued TLS handshakes timed out |
 | [bug-readded-stage-stays-ended](bug-readded-stage-stays-ended.md) | ACCESS-5: viewers stayed `ended` after their stage was added again |
@@ -247,6 +250,7 @@ from when they were measured; the current ones are in [docs/performance](../docs
 | [bug-rebuilt-etcd](bug-rebuilt-etcd.md) | A rebuilt etcd forgot or revived records (OPERATOR-3, 4, 5, 8, 20, 21, ARCHIVE-12, 18, ACCESS-13) |
 | [bug-reconnections-starve-archive](bug-reconnections-starve-archive.md) | Reconnections took all of the archive's CPU time |
 | [bug-recording-after-end](bug-recording-after-end.md) | A restarted encoder adds a false gap to a finished show (T5-6) |
+| [bug-recording-after-estimated-end](bug-recording-after-estimated-end.md) | A second recorded after an estimated end adds a false gap (T5-6, open) |
 | [bug-recovery-counts-total-outage](bug-recovery-counts-total-outage.md) | T11: the recovery metric counted a pause of all relays |
 | [bug-refused-switch-evicts](bug-refused-switch-evicts.md) | LIVE-5, CLIENT-3, PAGE-6: a refused stage switch stopped the current stage |
 | [bug-refused-trial-counts-as-eviction](bug-refused-trial-counts-as-eviction.md) | A refused trial counts as an eviction (EVICTION-1, open) |
@@ -257,7 +261,7 @@ from when they were measured; the current ones are in [docs/performance](../docs
 | [bug-reload-loses-stage](bug-reload-loses-stage.md) | ACCESS-11, PAGE-1: a reload changed the stage and ejected the viewer |
 | [bug-removed-default-stage](bug-removed-default-stage.md) | A reload was denied after the default stage was removed (T8-8) |
 | [bug-removed-last-holders](bug-removed-last-holders.md) | Removing every holder hid the loss |
-| [bug-repeated-end-changes-export](bug-repeated-end-changes-export.md) | A repeated end adds off-air frames to an export (T23-1, open) |
+| [bug-repeated-end-changes-export](bug-repeated-end-changes-export.md) | A repeated end adds off-air frames to an export (T23-1) |
 | [bug-repeated-end-click](bug-repeated-end-click.md) | A repeated End ended the next show (T20-2) |
 | [bug-repeated-end](bug-repeated-end.md) | A repeated `stage ended` added a gap to the finished show (T5-5) |
 | [bug-replay-membership](bug-replay-membership.md) | Replay ignored registered archive nodes |

@@ -7,5 +7,4 @@
 - **Cost and limits:** The stage is listed as `live` until a node restores the hold.
 - **Test:** `StoreRebuildTest.AnInitialLiveStateDoesNotUndoAHoldFromBeforeARebuild` failed without the fix.
 - **Later (T16-2):** A tester (a model) of this fix found that an older removal won too. [Command versions](bug-command-order.md) fixed that.
-- **Open:** An off-air `initial_state` still replaces the restored state, as a tester's (a model's) random commands showed. No fix was tried.
-  `AnInitialOffAirStateDoesNotUndoALiveStateFromBeforeARebuild` is an expected failure.
+- **Later:** An off-air `initial_state` [had the same effect](bug-initial-off-air-state.md).

@@ -13,7 +13,6 @@
 - **Cost:** One request a second from each archive node to each encoder. With an encoder down, such a show needs `--allow-gaps`, even if it is whole.
 - **Still open:** The length of the missing end is unknown while the encoders are down, since no other node has it. The start of a stage that is
   live from its configuration is no gap while it waits in a spool.
-- **T5-6 at an estimated end (open):** In one run of the developer's script, a starting encoder recorded a second under its cached `live`, so
-  21 s of downtime became a gap. Excusing unrecorded time after an estimated end would also hide real gaps of the show.
+- **Open:** [T5-6 at an estimated end](bug-recording-after-estimated-end.md).
 - **Tests:** `AnEstimatedEndIsAGapUntilTheEncodersReturn`, `ADroppedEndBelongsToTheShowBeforeAnEstimatedStart`,
   `ADroppedStartOfAnInitialLiveStateIsAGap`.
