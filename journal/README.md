@@ -103,6 +103,7 @@ from when they were measured; the current ones are in [docs/performance](../docs
 
 | Entry | Subject |
 |---|---|
+| [bug-added-stage-has-no-boundary](bug-added-stage-has-no-boundary.md) | An expired ticket played a stage that was added on air (T29-2) |
 | [bug-anonymous-cpu](bug-anonymous-cpu.md) | TLS hellos below the rate limit saturated a relay (ACCESS-10) |
 | [bug-apostrophe-in-stage-name](bug-apostrophe-in-stage-name.md) | An apostrophe in a stage name gave invalid TOML (T20-7) |
 | [bug-arena-late-seconds](bug-arena-late-seconds.md) | The arena's late seconds, and a viewer at 3 fps (ARENA-1) |

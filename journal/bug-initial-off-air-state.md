@@ -4,7 +4,9 @@
 - **Symptom:** A rebuilt etcd lacked an added stage, and `stage add` ran before the nodes started. Its `initial_state` replaced the restored state,
   and `rehearsal` also started a new show.
 - **Cause:** [Only an initial `live`](bug-initial-state-outranks-hold.md) was exempt from the rule that an estimated state outranks a copy.
-- **Fix:** No estimated initial state has a command version or a show boundary. It outranks no copy, and a merge does not repeat it before a later command.
+- **Fix:** No estimated initial state has a command version. It outranks no copy, its show boundary yields to the copy's, and a merge does not repeat
+  it before a later command.
+- **Failed attempt:** The first version stored no boundary, which would have extended [T29-2](bug-added-stage-has-no-boundary.md) to these additions.
 - **Cost and limits:** As for a configured stage, an old disk that missed the stage's removal restores its state until another disk restores the removal.
   If a node without the stage has the cluster time, the addition is exact, and counts as the later change.
 - **Tests:** `AnInitialOffAirStateDoesNotUndoALiveStateFromBeforeARebuild` and `AnInitialRehearsalDoesNotEndAShowFromBeforeARebuild` failed without

@@ -18,8 +18,21 @@ void truncate_changes(std::vector<StageStateChange>& changes) {
   changes.front().follows_gap = true;
 }
 
+// True if the state is an initial_state, from a configuration file or from adding the stage.
+bool has_undated_initial_state(const StageRecord& stage) {
+  return (stage.has_estimated_time || stage.state_change_time == ClusterTime()) &&
+         list_state_changes(stage).back().command_id == 0;
+}
+
+// True if no command has set the state, also none before a removal.
+bool has_only_initial_state(const StageRecord& stage) {
+  return stage.state_command_version == 0 && has_undated_initial_state(stage);
+}
+
 // later may have been written to a rebuilt etcd, which lacked the boundary of earlier.
 ShowBoundary merge_show_boundaries(const StageRecord& earlier, const StageRecord& later) {
+  // Adding a stage that a rebuilt etcd merely lacked ends no show.
+  if (has_only_initial_state(earlier)) return later.show;
   ShowBoundary show = earlier.show;
   StageState state = earlier.state;
   for (const StageStateChange& change : list_state_changes(later)) {
@@ -120,14 +133,8 @@ bool may_be_later(const StageRecord& stage, const StageRecord& other) {
          !contains_command(other, list_state_changes(stage).back());
 }
 
-// True if the state is an initial_state, from a configuration file or from adding the stage.
-bool has_undated_initial_state(const StageRecord& stage) {
-  return (stage.has_estimated_time || stage.state_change_time == ClusterTime()) &&
-         list_state_changes(stage).back().command_id == 0;
-}
-
 bool outranks_copy(const StageRecord& stored, const StageRecord& copy) {
-  if (stored.state_command_version == 0 && has_undated_initial_state(stored)) return false;
+  if (has_only_initial_state(stored)) return false;
   return may_be_later(stored, copy) && (stored.state != StageState::Live ||
                                         get_command_version(stored) > get_command_version(copy));
 }

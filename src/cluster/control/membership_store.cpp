@@ -207,8 +207,7 @@ Task<Status> MembershipStore::put_stage(StageRecord stage,
     stage.state_change_time = stored->record.state_change_time + 1us;
   }
   // A rebuilt store may merely lack the stage, so an undated initial state must outrank no copy.
-  const bool is_new_stage = stored->revision == 0;
-  const bool is_undated_addition = is_new_stage && stage.has_estimated_time;
+  const bool is_undated_addition = stored->revision == 0 && stage.has_estimated_time;
   const Duration wall_time = read_wall_time();
   if (stage.has_estimated_time) {
     record_estimated_change(changed, stage.state, stage.state_change_time,
@@ -219,8 +218,6 @@ Task<Status> MembershipStore::put_stage(StageRecord stage,
   if (!is_undated_addition &&
       (!changed.is_removed || stage.state != StageState::Live || !stage.has_estimated_time))
     changed.state_command_version = make_command_version(changed, wall_time);
-  // These additions end no earlier show.
-  if (is_undated_addition || (is_new_stage && stage.state == StageState::Live)) changed.show = {};
   if (!has_same_settings(changed, stage) || changed.is_removed)
     update_settings(changed, stage, std::max(stage.state_change_time, command_time), wall_time);
   changed.is_removed = false;

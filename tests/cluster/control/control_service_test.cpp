@@ -165,6 +165,7 @@ TEST_F(ControlServiceTest, AStageNeverStepsBackAndAnEncoderRestoresIt) {
   StageRecord added = make_changed_stage("added", StageState::Ended, StageState::Live, 4s);
   added.settings_change_time = ClusterTime(4s);
   added.settings_command_version = 2;
+  added.show = {ClusterTime(4s), ClusterTime(4s)};
   const std::vector<StageRecord> stages = {
       added, make_changed_stage("main", StageState::Live, StageState::Hold, 5s)};
   for (const StageRecord& stage : stages) ASSERT_EQ(put_stage(Role::Operator, stage), 200);

@@ -583,6 +583,35 @@ TEST_F(StoreRebuildTest, AnInitialRehearsalDoesNotEndAShowFromBeforeARebuild) {
   }
 }
 
+TEST_F(StoreRebuildTest, AddingAStageStartsAShow) {
+  for (const StageState initial_state : {Rehearsal, Live, Hold}) {
+    for (const bool is_estimated : {false, true}) {
+      rebuild_store();
+      const ClusterTime command_time(clock.now.time_since_epoch());
+      put_stage({.name = "side",
+                 .state = initial_state,
+                 .state_change_time = is_estimated ? ClusterTime(1us) : command_time,
+                 .has_estimated_time = is_estimated});
+      const ShowBoundary show = take_backup().membership.stages.at(1).show;
+      EXPECT_GE(show.end_time, command_time);
+      EXPECT_EQ(show.start_time == show.end_time, initial_state == Live);
+    }
+  }
+}
+
+// As for a stage that an earlier release added on air.
+TEST_F(StoreRebuildTest, AddingAStageEndsNoRestoredShowThatLacksABoundary) {
+  const MembershipSnapshot disk{.membership = {.stages = {{"side", Live, ClusterTime(2s)}}}};
+  for (const StageState initial_state : {Rehearsal, Live}) {
+    rebuild_store();
+    add_stage_without_cluster_time(initial_state);
+    start_node(Role::Encoder, "encoder", disk);
+    stop_last_node();
+    EXPECT_EQ(get_stored().stages.at(1).state, Live);
+    EXPECT_EQ(get_stored().stages.at(1).show, ShowBoundary());
+  }
+}
+
 TEST_F(StoreRebuildTest, AddingAnOffAirStageOutranksItsRemovalBeforeARebuild) {
   put_stage({"side", Live, ClusterTime(1s)});
   const MembershipSnapshot live_disk = take_backup();
