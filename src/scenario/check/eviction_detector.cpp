@@ -15,13 +15,18 @@ void EvictionDetector::handle_message(RunTime now, ConnectionId connection, Byte
   if (is_media_message(get_message_type(message))) {
     media_connection_ = connection;
     media_time_ = now;
+  } else if (const auto pong = parse_message<ClockPong>(message)) {
+    if (!admitted_connections_.contains(connection) || pong->status.newest_capture_time) return;
   } else if (const auto response = parse_message<JoinResponse>(message); !response) {
     return;
   } else if (response->result != JoinResult::Admitted) {
+    admitted_connections_.erase(connection);
     // A relay that is starting or draining counts as down.
     if (is_refusal(response->result) && response->result != JoinResult::Unavailable)
       record_rejection(now);
     return;
+  } else {
+    admitted_connections_.insert(connection);
   }
   is_admitted_ = true;
   eviction_time_ = get_eviction_time(now);
@@ -29,6 +34,7 @@ void EvictionDetector::handle_message(RunTime now, ConnectionId connection, Byte
 }
 
 void EvictionDetector::handle_closed(RunTime now, ConnectionId connection) {
+  admitted_connections_.erase(connection);
   if (connection == media_connection_ && now - media_time_ <= max_explicit_close_delay)
     record_rejection(now);
 }

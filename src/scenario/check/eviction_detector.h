@@ -1,6 +1,7 @@
 #pragma once
 
 #include <optional>
+#include <set>
 
 #include "scenario/run_time.h"
 #include "transport/transport.h"
@@ -9,7 +10,8 @@ namespace voxcast {
 
 // Finds evictions in what one viewer receives, independently of the client. A viewer is evicted if,
 // after its admission, a relay refuses it or closes the connection that carries its media, and no
-// relay serves or admits it within max_readmission_delay.
+// relay serves or admits it within max_readmission_delay. A relay without frames serves the viewer
+// by answering a ping on a session that is still admitted.
 class EvictionDetector {
  public:
   static constexpr Duration max_readmission_delay = 2s;
@@ -24,6 +26,7 @@ class EvictionDetector {
   void record_rejection(RunTime now);
 
   bool is_admitted_ = false;
+  std::set<ConnectionId> admitted_connections_;  // Their last JoinResponse was Admitted.
   ConnectionId media_connection_ = 0;
   RunTime media_time_ = -infinite_run_time;
   RunTime resume_time_ = -infinite_run_time;

@@ -34,5 +34,42 @@ TEST(EvictionDetector, LateReadmissionDoesNotUndoOneRefusal) {
   EXPECT_EQ(detector.get_eviction_time(9s), 4s);
 }
 
+Bytes make_response(JoinResult result) {
+  return serialize_message(JoinResponse{.result = result, .clock = ClockSample{}});
+}
+
+// Connection 1 is admitted, and connection 2 is refused at 2 s.
+EvictionDetector refuse_trial() {
+  EvictionDetector detector;
+  detector.handle_message(1s, 1, make_response(JoinResult::Admitted));
+  detector.handle_message(2s, 2, make_response(JoinResult::Full));
+  return detector;
+}
+
+TEST(EvictionDetector, RefusedTrialIsNoEvictionWhileAnAdmittedRelayWithoutFramesAnswers) {
+  EvictionDetector detector = refuse_trial();
+  EXPECT_EQ(detector.get_eviction_time(9s), 2s);
+  detector.handle_message(3s, 1, serialize_message(ClockPong{}));
+  EXPECT_FALSE(detector.get_eviction_time(9s));
+}
+
+TEST(EvictionDetector, PongOfASessionThatIsNoLongerAdmittedDoesNotUndoARefusal) {
+  for (const JoinResult result : {JoinResult::Standby, JoinResult::Full}) {
+    EvictionDetector detector = refuse_trial();
+    detector.handle_message(2s, 1, make_response(result));
+    for (const ConnectionId connection : {1, 2})
+      detector.handle_message(3s, connection, serialize_message(ClockPong{}));
+    EXPECT_EQ(detector.get_eviction_time(9s), 2s);
+  }
+}
+
+TEST(EvictionDetector, PongThatIsLateOrNamesUndeliveredFramesDoesNotUndoARefusal) {
+  EvictionDetector detector = refuse_trial();
+  detector.handle_message(
+      3s, 1, serialize_message(ClockPong{.status = {.newest_capture_time = ClusterTime(3s)}}));
+  detector.handle_message(5s, 1, serialize_message(ClockPong{}));
+  EXPECT_EQ(detector.get_eviction_time(9s), 2s);
+}
+
 }  // namespace
 }  // namespace voxcast

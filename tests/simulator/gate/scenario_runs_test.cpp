@@ -85,7 +85,7 @@ const KnownSeed known_seeds[] = {
     {"", 900183, ""},
     {"", 910002, ""},
     {"", 910046, recovery_and_frame_rate},
-    {"", 940153, "evicted_viewer_count"},
+    {"", 940153, ""},
     {"", 940154, recovery_and_frame_rate},
     {"", 940163, recovery},
     {"", 69, frame_rate, ScenarioFamily::StageCommands},
