@@ -193,6 +193,7 @@ TimePoint ConnectionPlanner::run_search(TimePoint now) {
           kind == TransportKind::Datagram ? TransportKind::WebSocket : TransportKind::Datagram;
       open_handshakes(now, other_kind, join_search_width);
     }
+    if (!has_answer) pool_.open_port_probes(now, search_step_interval);
     ++search_step_count_;
     search_step_time_ = now;
   }

@@ -25,24 +25,51 @@ SessionPool::SessionPool(Transport& transport, const ViewerOptions& options)
 void SessionPool::open_session(TimePoint now, KnownRelay& relay, TransportKind kind) {
   relay.attempt_times[static_cast<std::size_t>(kind)] = now;
   relay.needs_retry = true;
-  const auto add_session = [&](bool uses_web_port) -> RelaySession& {
-    KnownRelay target = relay;
-    target.prefers_web_port = uses_web_port;
-    return *sessions_.emplace_back(
-        std::make_unique<RelaySession>(now, transport_, link, target, kind));
-  };
   const bool uses_web_port = has_reached_web_port_.value_or(true);
-  add_session(uses_web_port);
+  add_session(now, relay, kind, uses_web_port);
   const bool has_failed = relay.failed_websocket_count > 0;
   if (kind == TransportKind::WebSocket && relay.failed_websocket_count < max_failed_websocket_count)
     ++relay.failed_websocket_count;
   if (!has_two_ports(relay, kind)) return;
   // A firewall drops a blocked port silently, so the other port is only ever tried in addition.
   if ((has_failed || has_reached_web_port_ != true) &&
-      count_sessions([](const RelaySession& session) { return session.is_port_probe; }) <
+      count_port_probes() <
           (has_failed ? max_port_probe_count_after_failure : max_port_probe_count)) {
-    add_session(!uses_web_port).is_port_probe = true;
+    add_session(now, relay, kind, !uses_web_port).is_port_probe = true;
   }
+}
+
+void SessionPool::open_port_probes(TimePoint now, Duration timeout) {
+  const auto needs_probe = [&](const RelaySession& session) {
+    if (session.get_state() != SessionState::Connecting || session.is_port_probe ||
+        !has_two_ports(session.relay, session.get_kind())) {
+      return false;
+    }
+    const Duration handshake_duration =
+        get_handshake_round_trip_count(session.get_kind()) *
+        directory.get_round_trip_time(session.relay).value_or(max_round_trip_time);
+    return now >= session.get_open_time() + handshake_duration + timeout &&
+           count_sessions([&](const RelaySession& other) {
+             return other.is_port_probe && other.relay.address == session.relay.address;
+           }) == 0;
+  };
+  while (count_port_probes() < max_port_probe_count_after_failure) {
+    const RelaySession* session = find_best_session(needs_probe);
+    if (!session) return;
+    add_session(now, session->relay, session->get_kind(), !session->relay.prefers_web_port)
+        .is_port_probe = true;
+  }
+}
+
+RelaySession& SessionPool::add_session(TimePoint now, KnownRelay relay, TransportKind kind,
+                                       bool uses_web_port) {
+  relay.prefers_web_port = uses_web_port;
+  return *sessions_.emplace_back(
+      std::make_unique<RelaySession>(now, transport_, link, relay, kind));
+}
+
+int SessionPool::count_port_probes() const {
+  return count_sessions([](const RelaySession& session) { return session.is_port_probe; });
 }
 
 void SessionPool::handle_connected(TimePoint now, RelaySession& session) {

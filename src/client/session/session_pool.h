@@ -14,6 +14,8 @@ class SessionPool {
   SessionPool(Transport& transport, const ViewerOptions& options);
 
   void open_session(TimePoint now, KnownRelay& relay, TransportKind kind);
+  // Also tries the other port of each relay whose WebSocket handshake is overdue by timeout.
+  void open_port_probes(TimePoint now, Duration timeout);
   // Closes the handshake with the same relay's other port.
   void handle_connected(TimePoint now, RelaySession& session);
   // True if the last attempt is interval old. A browser delays every new WebSocket after failed
@@ -57,6 +59,10 @@ class SessionPool {
   AccessLinkState link;  // Set by SessionRanker.
 
  private:
+  RelaySession& add_session(TimePoint now, KnownRelay relay, TransportKind kind,
+                            bool uses_web_port);
+  int count_port_probes() const;
+
   std::vector<std::unique_ptr<RelaySession>> sessions_;  // Oldest first.
   Transport& transport_;
   bool is_browser_;
