@@ -232,7 +232,8 @@ bool SessionRanker::avoids_clock_error(const RelaySession& session,
              clock_.get_relay_error(session.get_id()) + max_jitter_margin;
 }
 
-// Near the deadline, a lead of less than a frame decides whether anything is displayed.
+// Near the deadline, a lead of less than a frame decides whether anything is displayed. A frame
+// that is too old by less than max_refresh_wait is still displayed if a refresh follows soon.
 bool SessionRanker::avoids_late_frames(TimePoint now, const RelaySession& session,
                                        const RelaySession& primary) const {
   const auto predict_age = [&](const RelaySession& source) {
@@ -240,7 +241,8 @@ bool SessionRanker::avoids_late_frames(TimePoint now, const RelaySession& sessio
   };
   return clock_.has_estimate() && !primary.has_timely_frame() && has_source(session.get_status()) &&
          has_media(session.get_status()) && clock_.is_too_old(now, predict_age(primary)) &&
-         !clock_.is_too_old(now, predict_age(session) + cost_hysteresis);
+         !clock_.is_too_old(now, predict_age(session) - max_refresh_wait) &&
+         predict_age(session) + cost_hysteresis < predict_age(primary);
 }
 
 // One frame more may be only a lost packet, or another encoder's timestamp for the same capture.

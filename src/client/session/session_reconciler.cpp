@@ -75,7 +75,9 @@ bool SessionReconciler::has_trial_won(TimePoint now, const RelaySession& trial) 
   if (trial.get_previous_capture_time() > primary->get_newest_capture_time()) return true;
   if (trial.rank >= primary->rank || trial.overlap_end_time != TimePoint::min()) return false;
   if (ranker_.avoids_clock_error(trial, *primary)) return true;
-  if (trial.has_timely_frame() && ranker_.avoids_late_frames(now, trial, *primary)) return true;
+  const bool is_ahead = trial.get_newest_capture_time() > primary->get_newest_capture_time();
+  if ((trial.has_timely_frame() || is_ahead) && ranker_.avoids_late_frames(now, trial, *primary))
+    return true;
   return ranker_.get_stall_start_time()
              ? primary->get_detector().get_liveness(now) == Liveness::Dead
              : trial.has_timely_frame() || !has_media(trial.get_status());

@@ -350,17 +350,17 @@ TEST(BrowserWebSocketTest, ReachesAHealthyRelayThatSharesItsAddressWithPausedOne
 
 TEST(TransportFallbackTest, ProbesOfSilentRelaysDoNotBlockAChangeOfPort) {
   constexpr int relay_count = 6;
-  double max_freeze_ms = 0;
-  for (int index = 0; index < relay_count; ++index) {
+  for (int index = 0; index < 2 * relay_count; ++index) {
     FakeCluster cluster(relay_count, 0);
-    start_behind_firewall(cluster, cluster.relays[0].contact.address.port);
-    cluster.link.only_open_port = 443;
-    for (FakeRelay& relay : cluster.relays) relay.is_silent = &relay != &cluster.relays[index];
-    cluster.reset_connections(cluster.relays[index]);
-    max_freeze_ms = std::max(max_freeze_ms, to_milliseconds(cluster.measure_freeze(8s)));
+    std::uint16_t old_port = cluster.relays[0].contact.address.port, new_port = 443;
+    if (index >= relay_count) std::swap(old_port, new_port);
+    start_behind_firewall(cluster, old_port);
+    cluster.link.only_open_port = new_port;
+    FakeRelay& healthy_relay = cluster.relays[index % relay_count];
+    for (FakeRelay& relay : cluster.relays) relay.is_silent = &relay != &healthy_relay;
+    cluster.reset_connections(healthy_relay);
+    EXPECT_LE(to_milliseconds(cluster.measure_freeze(8s)), 2000) << index;
   }
-  ASSERT_LE(max_freeze_ms, 4000);
-  VOXCAST_EXPECT_FAILURE("T25-2", [&] { EXPECT_LE(max_freeze_ms, 2000); });
 }
 
 TEST(TransportFallbackTest, LeavesUdpThatCarriesOnlySmallBaseLayers) {
@@ -396,9 +396,9 @@ TEST(LateRelayTest, DistantViewerMovesToARelayWhoseFramesAreJustInTime) {
 }
 
 TEST(LateRelayTest, ViewerAtTheDistanceLimitMovesToARelayWhoseFramesAreInTime) {
-  const auto measure_freeze_ms = [](Duration first_source_delay) {
+  const auto measure_freeze_ms = [](Duration one_way_delay, Duration first_source_delay) {
     FakeCluster cluster(2, 0);
-    cluster.link.one_way_delay = 140ms;
+    cluster.link.one_way_delay = one_way_delay;
     cluster.relays[0].source_delay = first_source_delay;
     cluster.relays[1].source_delay = 0ms;
     for (FakeRelay& relay : cluster.relays) relay.status.frame_age = 60ms + relay.source_delay;
@@ -406,9 +406,11 @@ TEST(LateRelayTest, ViewerAtTheDistanceLimitMovesToARelayWhoseFramesAreInTime) {
     cluster.run_for(4s);
     return to_milliseconds(cluster.measure_freeze(1s));
   };
-  ASSERT_LE(measure_freeze_ms(0ms), 100);
-  const double freeze_ms = measure_freeze_ms(40ms);
-  VOXCAST_EXPECT_FAILURE("DISTANCE-2", [&] { EXPECT_LE(freeze_ms, 100); });
+  for (Duration delay = 134ms; delay < 150ms; delay += 1ms) {
+    for (const Duration source_delay : {0ms, 20ms, 40ms})
+      EXPECT_LE(measure_freeze_ms(delay, source_delay), 100)
+          << delay / 1ms << " " << source_delay / 1ms;
+  }
 }
 
 TEST(IsolatedRelaysTest, ViewerKeepsOneReservationWhileAllRelaysAreIsolated) {
