@@ -23,6 +23,6 @@ after disk faults, on which no live frame depends. It no longer does, and both p
 
 Of 200 generated scenarios from seed 940001, three fail. Seeds 940154 (9 s) and 940163 (3.5 s) have
 encoders that lack CPU, and failed alike before the latest fixes. They are untraced expected failures in `KnownSeeds`.
-Seed 940153 [counts a refused trial as an eviction](bug-refused-trial-counts-as-eviction.md).
+Seed 940153 failed because [a refused trial counted as an eviction](bug-refused-trial-counts-as-eviction.md), and now passes.
 All 100 `--partitions` seeds from 930001 pass. Of the first 120 with `--stage-commands`, none shows a held frame, and seed 69 has 9 fps (COMMANDS-1).
-That is an untraced expected failure in `KnownSeeds`.
+Its cause is [loss at a shallow buffer](bug-shallow-buffer-loses-base-layers.md).

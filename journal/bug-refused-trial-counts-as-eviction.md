@@ -1,4 +1,4 @@
-# A refused trial counts as an eviction (EVICTION-1, open)
+# A refused trial counted as an eviction (EVICTION-1)
 
 - **Found by:** Generated scenario 940153, which passes on 52c9b59.
 - **Symptom:** `evicted_viewer_count` is 1. Every other criterion holds, and the longest recovery is 860 ms.
@@ -6,5 +6,6 @@
   `EvictionDetector` counts any refusal that no admission or media follows within 2 s, and ignores that the primary session is still admitted.
   That session is neither demoted nor closed, and serves the viewer again at 16.6 s. The client had counted no eviction when the check did.
   The detector is the same as in 52c9b59; the commit that changed this run's order of answers was not identified.
-- **Fix:** None attempted. The detector could ignore a refusal while another connection is admitted and its relay still answers.
-- **Test:** Seed 940153 is an expected failure in `KnownSeeds`.
+- **Fix:** A pong counts like an admission if its connection's last response was `Admitted` and its relay reports no frames. The pong of a standby, of a
+  refused session or of a relay that has frames does not, nor does one after 2 s. The client's own count of evictions is still checked too.
+- **Tests:** `RefusedTrialIsNoEvictionWhileAnAdmittedRelayWithoutFramesAnswers`, the two tests after it, and seed 940153 in `KnownSeeds`.

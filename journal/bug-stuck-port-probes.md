@@ -7,4 +7,6 @@
 - **Failed attempt:** With expiry alone, the same two relays got the probes in every step.
 - **Cost:** Up to 8 pending probes instead of 2, restarted more often, while relays do not answer.
 - **Test:** `ProbesOfSilentRelaysDoNotBlockAChangeOfPort`.
-- **Remains:** With real processes, the freeze is now at most 2.04 s, over the 2 s limit for 4 of 12 viewers. The test requires 4 s, and has 2 s as an expected failure.
+- **Second cause:** The freeze was still just over 2 s, since most relays got a probe only after their first handshake had expired.
+- **Second fix:** While no relay answers, each search step opens a probe for every handshake that is 250 ms overdue, within the same limit of 8.
+  With real processes and a round trip of 80 ms, the longest freeze of 12 viewers fell from 2.37 to 1.12 s. The test now requires 2 s, for both directions of the change.

@@ -6,7 +6,9 @@
 - **Fix:** A standby also gets a trial if its frames' age and its round trip predict timely frames, and the primary's do not. It wins with its first timely frame.
 - **Cost:** More trials for viewers at the deadline.
 - **Tests:** `DistantViewerMovesToARelayWhoseFramesAreJustInTime`, and P3 in that seed.
-- **Still open (DISTANCE-2):** The reviewer of changed tests (a model) varied that test's one-way delay from 134 to 148 ms. From 140 to 146 ms, the viewer is still on
-  the late relay after 30 s, without a picture. It plays if both relays are timely. Seen only on state machines, and no fix was tried. By reading, the likely cause is
-  that `avoids_late_frames` adds `cost_hysteresis` to the standby's predicted age.
-  `ViewerAtTheDistanceLimitMovesToARelayWhoseFramesAreInTime` is the expected failure.
+- **Second find (DISTANCE-2):** The reviewer of changed tests (a model) varied that test's one-way delay from 134 to 148 ms. From 140 to 146 ms, the viewer stayed on
+  the late relay without a picture. It was seen only on state machines.
+- **Its cause:** The standby's predicted age had to be 10 ms under the limit for a certain display, although frames up to 17 ms over it are displayed if a refresh follows soon.
+- **Its fix:** The standby's frames may be that much over the limit, if they are 10 ms younger than the primary's. Its trial also wins with a frame that the primary has
+  not delivered. Removing only the 10 ms left 145 to 147 ms failing.
+- **Its test:** `ViewerAtTheDistanceLimitMovesToARelayWhoseFramesAreInTime`, for every delay from 134 to 149 ms. At 150 ms, the better relay freezes too.
