@@ -12,7 +12,8 @@
 - **Failed attempts:** With a limit on frames alone, detail refilled the queue every 2.5 s. With no detail until the limit ended, all viewers
   resumed at once, and froze every 6 s.
 - **Cost:** After a queue that was late for a second, detail stays under four times the base layers' rate until the link has had no queue for 4 s.
-  Behind a download, such a second is followed by one at 16 fps without detail.
+  Behind a download, such a second is followed by one at 16 fps without detail. On five fresh seeds of `lte_traces`, seconds that only lack detail rose from 1.4 to 2.0%;
+  seven other files with queues or distant viewers did not change.
 - **Still open:** The picture returns only once the buffer has drained, up to 4 s after the drop at 9 Mbit/s. At 8 Mbit/s and less, the link carries
   hardly 15 frames a second, and the picture comes and goes.
 - **Tests:** `BaseLayersThatExceedTheCapacityKeepTheirQueueBelowTheDeadline`, `ARateThatTheLinkDidNotDeliverCausesNoBurst` and `FrameRateLimiterTest`.

@@ -367,8 +367,28 @@ TEST_F(TimebaseTest, RigsThatStartDuringADelayAgreeAfterItEnds) {
   uplink_delay = 60ms;
   run_for(40s);
   network.get_delay = VirtualNetwork::get_region_delay;
-  const double spread_ms = compute_spread_ms();
-  VOXCAST_EXPECT_FAILURE("T24-2", [&] { EXPECT_LT(spread_ms, 6); });
+  EXPECT_LT(compute_spread_ms(), 6);
+}
+
+TEST_F(TimebaseTest, RigThatRestartsDuringADelayToADistantEncoderKeepsTheOtherRigsTime) {
+  Duration uplink_delay = 60ms;
+  network.get_delay = [&](const NodeRecord& source, const NodeRecord& destination) -> Duration {
+    return source.role == destination.role ? 1ms : source.role == Role::Rig ? uplink_delay : 60ms;
+  };
+  start_cluster(1, 0, 2);
+  run_for(6s);
+  for (const char* name : {"rig-0", "rig-1"}) {
+    uplink_delay = 180ms;
+    kill_node(name);
+    run_for(15s);
+    start_node(name);
+    run_for(10s);
+    EXPECT_LT(compute_spread_ms(), 6) << name;
+    uplink_delay = 60ms;
+    run_for(10s);
+    EXPECT_LT(compute_spread_ms(), 6) << name << ", after the delay";
+  }
+  network.get_delay = VirtualNetwork::get_region_delay;
 }
 
 TEST_F(TimebaseTest, NewReferenceWithAOneWayDelayMovesNoClock) {
