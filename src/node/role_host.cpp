@@ -15,6 +15,7 @@ constexpr const char* timebase_file_name = "timebase.json";
 constexpr const char* outbound_only_file_name = "outbound_only.json";
 constexpr Duration write_retry_interval = 250ms;
 constexpr Duration stage_state_check_interval = 100ms;
+constexpr Duration host_address_check_interval = 1s;
 // A subscriber with nowhere else to go never leaves.
 constexpr Duration drain_timeout = 5s;
 
@@ -55,6 +56,7 @@ RoleHost::RoleHost(NodeProcess& process)
     : process_(process),
       timebase_options_(load_timebase_options(process)),
       file_writer_([](const Error& error) { spdlog::warn("{}; retrying", error.message); }),
+      host_address_file_(process.get_data_directory(), get_resolver(process.get_loop())),
       follower_(process.get_network(), get_rotated_control_addresses(process),
                 make_node_record(process.get_node()),
                 load_membership(process.get_data_directory(),
@@ -118,6 +120,9 @@ void RoleHost::run_callbacks(const RoleCallbacks& role) {
   update_role_membership();
   loop.start_periodic_timer(write_retry_interval,
                             [this](TimePoint) { file_writer_.retry_failed_writes(); });
+  loop.start_periodic_timer(host_address_check_interval, [this](TimePoint) {
+    host_address_file_.save_if_changed(file_writer_);
+  });
   if (process_.get_node().role == Role::Encoder) {
     loop.start_periodic_timer(control_routes::time_report_interval,
                               std::bind_front(&RoleHost::report_cluster_time, this));

@@ -6,6 +6,7 @@
 #include "cluster/control/membership_follower.h"
 #include "cluster/control/revocation_catch_up.h"
 #include "cluster/timebase.h"
+#include "node/host_address_file.h"
 #include "node/node_connectivity.h"
 #include "node/node_process.h"
 #include "runtime/state_file_writer.h"
@@ -80,6 +81,7 @@ class RoleHost : private TimeStore {
   bool is_draining_ = false;
   std::atomic<int> pending_time_write_count_ = 0;
   StateFileWriter file_writer_;  // A stalled disk must not stall the show.
+  HostAddressFile host_address_file_;
   MembershipFollower follower_;
   NodeConnectivity connectivity_;
   std::optional<RevocationCatchUp> revocation_catch_up_;  // Only for a relay.

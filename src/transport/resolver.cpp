@@ -70,7 +70,10 @@ class CachingResolver final : public Resolver {
     Host& host = find_or_add_host(address.host);
     if (now < host.expiry_time) return post_answer(std::move(request), host.addresses);
     host.requests.push_back(std::move(request));
-    if (host.lookup_count == 0) host.stale_answer_time = now + stale_answer_timeout;
+    if (host.lookup_count == 0) {
+      host.stale_answer_time =
+          now + (host.has_finished_lookup ? stale_answer_timeout : restored_answer_timeout);
+    }
     if (host.lookup_count == 0 ||
         (now >= host.retry_time && host.lookup_count < max_lookups_per_host)) {
       ++host.lookup_count;
@@ -78,6 +81,21 @@ class CachingResolver final : public Resolver {
       start_lookup(address.host);
     }
     if (!host.addresses.empty()) schedule_stale_answer(address.host, host.stale_answer_time - now);
+  }
+
+  HostAddresses get_addresses() const override {
+    HostAddresses addresses;
+    for (const auto& [name, host] : hosts_) {
+      if (!host.addresses.empty()) addresses.emplace(name, host.addresses);
+    }
+    return addresses;
+  }
+
+  void restore_addresses(const HostAddresses& addresses) override {
+    for (const auto& [name, restored_addresses] : addresses) {
+      Host& host = find_or_add_host(name);
+      if (host.addresses.empty()) host.addresses = restored_addresses;
+    }
   }
 
  private:
@@ -91,6 +109,7 @@ class CachingResolver final : public Resolver {
     TimePoint expiry_time = TimePoint::min();
     TimePoint stale_answer_time, retry_time;
     int lookup_count = 0;  // Running now.
+    bool has_finished_lookup = false;
     std::vector<Request> requests;
   };
 
@@ -127,6 +146,7 @@ class CachingResolver final : public Resolver {
   void finish_lookup(const std::string& name, const ResolvedAddresses& result) {
     Host& host = hosts_.at(name);
     --host.lookup_count;
+    host.has_finished_lookup = true;
     if (result) {
       host.addresses = *result;
       host.expiry_time = get_monotonic_time() + cache_duration;
@@ -182,10 +202,14 @@ std::unique_ptr<Resolver> Resolver::create(EventLoop& loop, LookupFunction look_
   return std::make_unique<CachingResolver>(loop, std::move(look_up_host));
 }
 
-void resolve_address(EventLoop& loop, const Address& address, Resolver::Callback callback) {
+Resolver& get_resolver(EventLoop& loop) {
   auto& resolver = asio::use_service<LoopResolver>(loop.get_io_context()).resolver;
   if (!resolver) resolver = Resolver::create(loop, resolve_host);
-  resolver->resolve_address(get_monotonic_time(), address, std::move(callback));
+  return *resolver;
+}
+
+void resolve_address(EventLoop& loop, const Address& address, Resolver::Callback callback) {
+  get_resolver(loop).resolve_address(get_monotonic_time(), address, std::move(callback));
 }
 
 ResolvedAddresses run_hedged_lookup(const std::string& host,

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <functional>
+#include <map>
 #include <memory>
 #include <vector>
 
@@ -11,6 +12,8 @@ namespace voxcast {
 
 // Never an empty list.
 using ResolvedAddresses = Result<std::vector<SocketAddress>>;
+// By host name.
+using HostAddresses = std::map<std::string, std::vector<SocketAddress>>;
 
 // A DNS cache on an EventLoop. Each lookup has its own thread, for which neither another lookup nor
 // the destructor waits. If a lookup fails or is slow, the host's last good addresses are used.
@@ -24,6 +27,8 @@ class Resolver {
   static constexpr Duration cache_duration = 5s;
   // Older addresses are used once their lookup has taken this long (RFC 8767).
   static constexpr Duration stale_answer_timeout = 50ms;
+  // The same for restored addresses, which may be months old. It outlasts a silent name server.
+  static constexpr Duration restored_answer_timeout = 1200ms;
   // A request starts another lookup if the newest one is this old, since a lost query takes 5 s.
   static constexpr Duration lookup_retry_interval = 1s;
   static constexpr int max_lookups_per_host = 4;
@@ -34,9 +39,16 @@ class Resolver {
 
   // Calls callback on the loop, after returning.
   virtual void resolve_address(TimePoint now, const Address& address, Callback callback) = 0;
+
+  // Returns the last good addresses of each host.
+  virtual HostAddresses get_addresses() const = 0;
+  // Takes the result of an earlier process's get_addresses(), for the hosts that have none yet.
+  virtual void restore_addresses(const HostAddresses& addresses) = 0;
 };
 
-// Uses the Resolver that the objects of loop share, which asks the operating system.
+// Returns the Resolver that the objects of loop share, which asks the operating system.
+Resolver& get_resolver(EventLoop& loop);
+// Uses get_resolver(loop).
 void resolve_address(EventLoop& loop, const Address& address, Resolver::Callback callback);
 
 // Runs primary_lookup and, if that is slow, backup_lookup too, each on a new thread. Blocks until

@@ -7,13 +7,15 @@ import struct
 import subprocess
 import sys
 import time
+from pathlib import Path
 
 import pytest
 
-from local_cluster import PROGRAM
+from local_cluster import PROGRAM, wait_until
 
 NAME_SERVERS = ["127.0.0.2", "127.0.0.3"]
 RELAY_ADDRESS = ("127.0.0.4", 7400)
+ADDRESS_FILE = "encoder-1/host_addresses.json"
 TIMEOUT_S = 4  # Below the C library's 5 s for each name server.
 
 
@@ -39,7 +41,11 @@ def can_reach_relay(command, answering_servers):
             for server in readable:
                 answer_query(server)
             readable = select.select([relay, *answering_servers], [], [], 0.1)[0]
-        process.kill()
+        try:
+            if relay in readable:
+                wait_until(Path(os.environ["VOXCAST_CONFIG"]).with_name("data").joinpath(ADDRESS_FILE).exists, 30)
+        finally:
+            process.kill()
         return relay in readable
 
 
@@ -61,10 +67,7 @@ def test_a_silent_first_name_server_delays_a_lookup_briefly(new_cluster):
 
 
 def test_a_node_that_restarts_without_dns_reaches_the_others(new_cluster):
-    with_dns, without_dns = run_encoders(new_cluster, 0, 2)
-    assert with_dns
-    assert not without_dns, "T19-4 is marked as an expected failure, but its check passes"
-    pytest.xfail("T19-4")
+    assert run_encoders(new_cluster, 0, 2) == [True, True]
 
 
 if __name__ == "__main__":

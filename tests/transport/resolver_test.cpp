@@ -104,6 +104,15 @@ TEST_F(ResolverTest, UsesExpiredAddressesUntilASlowLookupReplacesThem) {
       loop.run_until([&] { return !answers.empty() && answers.back() == "192.0.2.2:7400"; }, 30s));
 }
 
+TEST_F(ResolverTest, UsesRestoredAddressesOnlyAfterALongerTimeout) {
+  resolver->restore_addresses({{relay.host, {*to_socket_address(Address{"192.0.2.1", 0})}}});
+  const TimePoint start_time = get_monotonic_time();
+  request_address(relay);
+  EXPECT_THAT(take_answers(1), ElementsAre("192.0.2.1:7400"));
+  EXPECT_GT(get_monotonic_time() - start_time, 1s);
+  finish_lookup(0, "");
+}
+
 TEST_F(ResolverTest, ABlockedLookupDelaysNeitherAnotherHostNorTheDestructor) {
   request_address({"blocked.test", 1});
   wait_for_lookups(1);

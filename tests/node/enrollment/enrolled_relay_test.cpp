@@ -104,5 +104,14 @@ TEST_F(EnrolledRelayTest, ARestartWithSilentControlNodesTakesUnderTwoSeconds) {
   VOXCAST_EXPECT_FAILURE("T28-2", [&] { EXPECT_LT(duration_s, 2); });
 }
 
+// The lookup of a name with an empty label fails without a query.
+TEST_F(EnrolledRelayTest, ARestartNeedsNoLookupToFindTheRelaysOwnAddress) {
+  options_.node.listen.host = "0.0.0.0";
+  ASSERT_EQ(run_relay(Answer::Certificate, Answer::None), ErrorCode::Conflict);
+  options_.control_addresses = {{"control..test", 1}};
+  const ErrorCode code = run_relay(Answer::None, Answer::None);
+  VOXCAST_EXPECT_FAILURE("T19-4", [&] { EXPECT_EQ(code, ErrorCode::Conflict); });
+}
+
 }  // namespace
 }  // namespace voxcast
