@@ -28,9 +28,14 @@ std::unique_ptr<AudioSource> make_music_source();
 // position is the capture time modulo the file's duration, so two sources play in unison.
 Result<std::unique_ptr<AudioSource>> open_audio_file_source(const std::filesystem::path& path);
 
+// An unknown writer that is faster than real time may be a file, and is played in full. A live
+// writer's surplus is dropped.
+enum class PcmWriterKind : std::uint8_t { Unknown, Live };
+
 // Reads 48 kHz stereo signed 16-bit little-endian PCM from file_descriptor without blocking, and
 // resamples it to follow the drift of the writer's clock. Does not close file_descriptor.
-std::unique_ptr<AudioSource> make_pcm_stream_source(int file_descriptor);
+std::unique_ptr<AudioSource> make_pcm_stream_source(
+    int file_descriptor, PcmWriterKind writer_kind = PcmWriterKind::Unknown);
 
 // The same for a named pipe, which is created if it is missing. Writers may come and go.
 Result<std::unique_ptr<AudioSource>> open_pcm_pipe_source(const std::filesystem::path& path);

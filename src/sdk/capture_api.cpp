@@ -38,7 +38,7 @@ Result<AudioInput> open_audio_input(const RigConfig& rig) {
   }
   int ends[2];
   if (pipe2(ends, O_CLOEXEC | O_NONBLOCK) != 0) return make_errno_error("create the audio pipe");
-  return AudioInput{make_pcm_stream_source(ends[0]), FileDescriptor(ends[0]),
+  return AudioInput{make_pcm_stream_source(ends[0], PcmWriterKind::Live), FileDescriptor(ends[0]),
                     FileDescriptor(ends[1])};
 }
 

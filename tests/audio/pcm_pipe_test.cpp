@@ -79,6 +79,22 @@ class PcmPipeTest : public testing::Test {
   ClusterTime time_{1'800'000'000s};
 };
 
+TEST_F(PcmPipeTest, LiveWriterThatIsFasterThanRealTimeDoesNotFallBehind) {
+  const FileDescriptor reader(open((directory_ / "sound.pcm").c_str(), O_RDONLY | O_NONBLOCK));
+  // In 20 blocks of time: 5% fast, twice real time, and a burst.
+  for (const int surplus_block_count : {1, 20, 100}) {
+    source_ = make_pcm_stream_source(reader.get(), PcmWriterKind::Live);
+    std::vector<AudioBlock> blocks;
+    for (int index = 0; index < 40; ++index) {
+      if (surplus_block_count == 1) generate_blocks(1);
+      blocks = run_blocks(20, 1 + surplus_block_count / 20);
+    }
+    // The surplus of two windows of 25 blocks can be queued.
+    EXPECT_LT(get_lag_block_count(blocks.back()), 3 + 2.5 * surplus_block_count)
+        << surplus_block_count;
+  }
+}
+
 TEST_F(PcmPipeTest, WriterThatEndsWithinAFrameDoesNotShiftTheNextOne) {
   for (const int idle_block_count : {0, 20}) {
     for (const std::size_t partial_size : {1, 2, 3}) {

@@ -39,8 +39,9 @@ constexpr double correction_time_frames = 5.0 * audio_sample_rate_hz;
 
 class PcmStreamSource : public AudioSource {
  public:
-  explicit PcmStreamSource(PcmFrameReader reader)
+  PcmStreamSource(PcmFrameReader reader, PcmWriterKind writer_kind)
       : reader_(std::move(reader)),
+        is_live_(writer_kind == PcmWriterKind::Live),
         resampler_([this](std::span<float> output) { pop_frames(output); }) {
     // That writer may have buffered the time without a reader, and must not be blocked on it.
     if (reader_.has_earlier_writer()) surplus_frame_count_ = max_owed_frame_count;
@@ -141,7 +142,7 @@ class PcmStreamSource : public AudioSource {
     real_time_window_count_ = 0;
   }
 
-  // Only a real-time writer has a backlog. What any other writer has queued is played in full.
+  // Only a live or real-time writer has a backlog. What any other has queued is played in full.
   void adjust_rate() {
     window_.lowest_level = std::min(window_.lowest_level, queue_.size());
     window_.highest_level = std::max(window_.highest_level, queue_.size());
@@ -150,6 +151,8 @@ class PcmStreamSource : public AudioSource {
     ratio_ = 1;
     if (window.has_blocked_writer || window.input_frame_count > max_real_time_input) {
       real_time_window_count_ = steady_window_count_ = 0;
+      if (is_live_ && window.lowest_level > max_level)
+        remove_frames(window.lowest_level - target_level);
     } else if (window.input_frame_count > 0) {
       // A late write lowers only the lowest level.
       const bool is_growing = window.highest_level > previous_highest_level_ + max_steady_growth;
@@ -159,6 +162,8 @@ class PcmStreamSource : public AudioSource {
       if (window.lowest_level <= max_level) {
         ratio_ -=
             (static_cast<double>(window.lowest_level) - target_level) / correction_time_frames;
+      } else if (is_live_) {
+        remove_frames(window.lowest_level - target_level);
       } else if (is_real_time()) {
         cut_backlog(window.lowest_level - target_level, is_growing);
       }
@@ -199,6 +204,7 @@ class PcmStreamSource : public AudioSource {
   }
 
   PcmFrameReader reader_;
+  bool is_live_;
   std::chrono::steady_clock::time_point open_time_ = std::chrono::steady_clock::now();
   Status status_;
   std::deque<PcmFrame> queue_;
@@ -220,14 +226,15 @@ class PcmStreamSource : public AudioSource {
 
 }  // namespace
 
-std::unique_ptr<AudioSource> make_pcm_stream_source(int file_descriptor) {
-  return std::make_unique<PcmStreamSource>(PcmFrameReader(file_descriptor));
+std::unique_ptr<AudioSource> make_pcm_stream_source(int file_descriptor,
+                                                    PcmWriterKind writer_kind) {
+  return std::make_unique<PcmStreamSource>(PcmFrameReader(file_descriptor), writer_kind);
 }
 
 Result<std::unique_ptr<AudioSource>> open_pcm_pipe_source(const std::filesystem::path& path) {
   Result<PcmFrameReader> reader = PcmFrameReader::open_pipe(path);
   VOXCAST_RETURN_IF_ERROR(reader);
-  return {std::make_unique<PcmStreamSource>(*std::move(reader))};
+  return {std::make_unique<PcmStreamSource>(*std::move(reader), PcmWriterKind::Unknown)};
 }
 
 }  // namespace voxcast
