@@ -17,6 +17,11 @@ namespace voxcast {
 class ImageSource {
  public:
   virtual ~ImageSource() = default;
+  // Starts loading the images of the next frames, without blocking. Returns whether read_image()
+  // would return at once, or an error if the image is missing because loading is too slow.
+  virtual Result<bool> prefetch_images(ClusterTime /*capture_time*/, Duration /*frame_interval*/) {
+    return true;
+  }
   virtual Result<RigImage> read_image(ClusterTime capture_time) = 0;
   // Returns lines that tell the operator how the source was interpreted.
   virtual std::vector<std::string> get_notes() const { return {}; }

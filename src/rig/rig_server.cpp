@@ -186,6 +186,12 @@ ClusterTime RigServer::read_image_source(TimePoint now, ClusterTime cluster_time
   };
   if (const ClusterTime capture_time = get_frame_time(frame_index);
       capture_time > last_image_time_) {
+    constexpr Duration image_poll_interval = 2ms;
+    const Result<bool> is_ready =
+        options_.image_source->prefetch_images(capture_time, from_seconds(1 / frame_rate_hz_));
+    if (!is_ready) record_source_error(capture_time, is_ready.error());
+    if (!is_ready || !*is_ready)
+      return std::min(cluster_time + image_poll_interval, get_frame_time(frame_index + 1));
     last_image_time_ = capture_time;
     auto image = options_.image_source->read_image(capture_time);
     if (!image) record_source_error(capture_time, image.error());

@@ -21,9 +21,14 @@ void StageImageSource::set_stage(const StageRecord& stage) {
   worker_.post_job([this, promise, stage] { promise->set_value(open_source_(stage)); });
 }
 
-Result<RigImage> StageImageSource::read_image(ClusterTime capture_time) {
+Result<bool> StageImageSource::prefetch_images(ClusterTime capture_time, Duration frame_interval) {
   if (next_source_.valid() && next_source_.wait_for(0s) == std::future_status::ready)
     source_ = next_source_.get();
+  VOXCAST_RETURN_IF_ERROR(source_);
+  return (*source_)->prefetch_images(capture_time, frame_interval);
+}
+
+Result<RigImage> StageImageSource::read_image(ClusterTime capture_time) {
   VOXCAST_RETURN_IF_ERROR(source_);
   return (*source_)->read_image(capture_time);
 }

@@ -17,6 +17,7 @@ class StageImageSource : public ImageSource {
 
   void set_stage(const StageRecord& stage);
   // Fails if the source could not be opened with the latest settings.
+  Result<bool> prefetch_images(ClusterTime capture_time, Duration frame_interval) override;
   Result<RigImage> read_image(ClusterTime capture_time) override;
 
  private:

@@ -15,6 +15,9 @@ class Recording {
   virtual std::vector<std::string> get_notes() const = 0;
 };
 
+// Loops recording in real time.
+std::unique_ptr<ImageSource> make_recording_source(std::unique_ptr<Recording> recording);
+
 Result<std::unique_ptr<Recording>> open_ply_recording(const RecordingOptions& options);
 Result<std::unique_ptr<Recording>> open_rgbd_recording(const RecordingOptions& options);
 
