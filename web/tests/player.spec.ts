@@ -77,6 +77,38 @@ async function openProbedExample(page: Page) {
   await expect.poll(() => page.evaluate("window.pointCount ?? 0")).toBeGreaterThan(6000);
 }
 
+test("the picture is the same with a logarithmic depth buffer, and linear in a render target", async ({
+  page,
+}) => {
+  await openProbedExample(page);
+  // Each picture has the performers in front of a black wall. All are of one frame.
+  const [direct, logarithmic, linear] = await page.evaluate<
+    number[]
+  >(`import("three").then((THREE) => {
+    const size = 128;
+    const wall = new THREE.Mesh(new THREE.PlaneGeometry(40, 40), new THREE.MeshBasicMaterial({ color: 0 }));
+    wall.position.z = -4;
+    const scene = new THREE.Scene().add(player, wall);
+    const camera = new THREE.PerspectiveCamera(50, 1, 0.1, 100);
+    camera.position.set(0, 1, 4);
+    const sumPixels = (logarithmicDepthBuffer, target) => {
+      const renderer = new THREE.WebGLRenderer({ logarithmicDepthBuffer });
+      renderer.setSize(size, size);
+      renderer.setRenderTarget(target);
+      renderer.render(scene, camera);
+      const context = renderer.getContext();
+      const pixels = new Uint8Array(4 * size * size);
+      context.readPixels(0, 0, size, size, context.RGBA, context.UNSIGNED_BYTE, pixels);
+      const toSrgb = (value) => (target ? 255 * (value / 255) ** (1 / 2.2) : value);
+      return pixels.reduce((sum, value, index) => sum + (index % 4 < 3 ? toSrgb(value) : 0), 0);
+    };
+    return [sumPixels(false, null), sumPixels(true, null), sumPixels(false, new THREE.WebGLRenderTarget(size, size))];
+  })`);
+  expect(direct).toBeGreaterThan(1000);
+  expect.soft(logarithmic / direct).toBeCloseTo(1, 1);
+  expect.soft(Math.abs(linear / direct - 1)).toBeLessThan(0.15);
+});
+
 test("dispose() right after the first setVolume() reports no error", async ({ page }) => {
   const errors: Error[] = [];
   page.on("pageerror", (error) => errors.push(error));

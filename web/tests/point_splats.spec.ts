@@ -33,3 +33,11 @@ for (const spacing of [1, 4]) {
     expect(pass.material.uniforms.voxelSize?.value).toBeCloseTo(spacing * VOXEL_SIZE_M, 5);
   });
 }
+
+test("a ray through scaled splats hits nothing and does not throw", () => {
+  const splats = showSquare(1);
+  splats.scale.setScalar(0.3);
+  splats.updateMatrixWorld();
+  const raycaster = new THREE.Raycaster(new THREE.Vector3(0, 0, 3), new THREE.Vector3(0, 0, -1));
+  expect(raycaster.intersectObject(splats)).toEqual([]);
+});

@@ -11,7 +11,11 @@ const MIN_BLENDED_EDGE_PIXELS = 2;
 // One integer attribute holds a whole point, because three.js would upload the data again for each
 // component type. The diameter and the depth offset are in edges of the point's cube.
 const vertexShader = /* glsl */ `
+  #include <common>
+  #include <colorspace_pars_fragment>
+  #include <logdepthbuf_pars_vertex>
   attribute uvec4 point;
+  uniform bool isOutputLinear;
   uniform float voxelSize;
   uniform float viewportHeight;
   varying vec4 splatColor;
@@ -26,48 +30,75 @@ const vertexShader = /* glsl */ `
     viewPosition.xyz += float(DEPTH_OFFSET) * edge * normalize(viewPosition.xyz);
     gl_Position = projectionMatrix * viewPosition;
     splatColor = vec4(colorAndSize.rgb / 255.0, step(0.0, center.y) * exp(-1.8 * abs(center.y)));
+    if (isOutputLinear) splatColor = sRGBTransferEOTF(splatColor);
+    #include <logdepthbuf_vertex>
   }`;
 
-// No fragment shader discards or writes depth, which would disable a mobile GPU's early depth test.
+// No fragment shader discards or, without a logarithmic depth buffer, writes depth. Either would
+// disable a mobile GPU's early depth test.
 const opaqueFragmentShader = /* glsl */ `
+  #include <logdepthbuf_pars_fragment>
   varying vec4 splatColor;
 
   void main() {
+    #include <logdepthbuf_fragment>
     gl_FragColor = vec4(splatColor.rgb, 1.0);
   }`;
 
 const blendFragmentShader = /* glsl */ `
+  #include <logdepthbuf_pars_fragment>
   varying vec4 splatColor;
 
   void main() {
+    #include <logdepthbuf_fragment>
     vec2 offset = 2.0 * gl_PointCoord - 1.0;
     float falloff = max(0.0, 1.0 - dot(offset, offset));
     gl_FragColor = vec4(splatColor.rgb, 0.9 * falloff * falloff);
   }`;
 
 const reflectionFragmentShader = /* glsl */ `
+  #include <logdepthbuf_pars_fragment>
   varying vec4 splatColor;
 
   void main() {
+    #include <logdepthbuf_fragment>
     vec2 offset = 2.0 * gl_PointCoord - 1.0;
     gl_FragColor = vec4(splatColor.rgb, 0.09 * splatColor.a * max(0.0, 1.0 - dot(offset, offset)));
   }`;
 
+/** Returns the color space in which three.js's own materials write to the current target. */
+function getOutputColorSpace(renderer: THREE.WebGLRenderer): string {
+  const target = renderer.getRenderTarget();
+  if (!target) return renderer.outputColorSpace;
+  const isHeadset = "isXRRenderTarget" in target && target.isXRRenderTarget === true;
+  return isHeadset ? target.texture.colorSpace : THREE.LinearSRGBColorSpace;
+}
+
 class SplatPass extends THREE.Points<THREE.BufferGeometry, THREE.ShaderMaterial> {
   readonly voxelSize = { value: 0 };
   private readonly viewportHeight = { value: 0 };
+  private readonly isOutputLinear = { value: false };
   private readonly viewport = new THREE.Vector4();
 
   constructor(parameters: THREE.ShaderMaterialParameters) {
     super(new THREE.BufferGeometry(), new THREE.ShaderMaterial({ vertexShader, ...parameters }));
-    this.material.uniforms = { voxelSize: this.voxelSize, viewportHeight: this.viewportHeight };
+    this.material.uniforms = {
+      voxelSize: this.voxelSize,
+      viewportHeight: this.viewportHeight,
+      isOutputLinear: this.isOutputLinear,
+    };
     this.frustumCulled = false;
   }
 
   // In WebXR, each eye has its own viewport.
   override onBeforeRender(renderer: THREE.WebGLRenderer): void {
     this.viewportHeight.value = renderer.getCurrentViewport(this.viewport).height;
+    this.isOutputLinear.value = getOutputColorSpace(renderer) === THREE.LinearSRGBColorSpace;
     this.material.uniformsNeedUpdate = true;
+  }
+
+  override raycast(): void {
+    // Points.raycast() needs a position attribute, and throws without one.
   }
 }
 
