@@ -8,11 +8,13 @@
 namespace voxcast {
 namespace {
 
-std::string format_without_ports(ClusterConfig config) {
+std::string format_layout(ClusterConfig config) {
   std::ranges::sort(config.stages, {}, &StageRecord::name);
   std::ranges::sort(config.nodes, {}, &NodeConfig::name);
   for (NodeConfig& node : config.nodes) {
     for (Address* listener : node.get_listeners()) listener->port = 0;
+    // No option sets it, and an earlier release wrote another default.
+    node.encoder.spool_duration_s = 0;
   }
   return format_config(config);
 }
@@ -30,7 +32,7 @@ Result<ClusterConfig> prepare_cluster_directory(const std::filesystem::path& dir
     config = load_config(generated->path);
   }
   VOXCAST_RETURN_IF_ERROR(config);
-  if (is_layout_required && format_without_ports(*config) != format_without_ports(*generated)) {
+  if (is_layout_required && format_layout(*config) != format_layout(*generated)) {
     return make_error(ErrorCode::Conflict, config->path.string() +
                                                " describes another cluster than these options do; "
                                                "edit that file, or choose another --directory");
