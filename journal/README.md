@@ -161,6 +161,7 @@ from when they were measured; the current ones are in [docs/performance](../docs
 | [bug-false-no-frames-alarm](bug-false-no-frames-alarm.md) | "Live without frames" while viewers played |
 | [bug-fast-camera-drops](bug-fast-camera-drops.md) | One fast camera that dropped images disturbed the others (T10-1) |
 | [bug-fast-camera](bug-fast-camera.md) | A camera faster than its stage gave an irregular frame rate |
+| [bug-fast-driver-sound](bug-fast-driver-sound.md) | A fast driver's sound fell behind, and sound from a hold played (T31-2) |
 | [bug-feedback-fills-uplink](bug-feedback-fills-uplink.md) | A viewer's feedback filled its uplink |
 | [bug-filtered-recording](bug-filtered-recording.md) | PLY recordings were filtered over time |
 | [bug-final-partial-second](bug-final-partial-second.md) | A partial second became final |
@@ -180,6 +181,7 @@ from when they were measured; the current ones are in [docs/performance](../docs
 | [bug-idle-side-freeze](bug-idle-side-freeze.md) | LIVE-1: viewers stayed frozen beside an encoder without rigs |
 | [bug-ignored-spool-log](bug-ignored-spool-log.md) | A restart on a stalled disk ignored the earlier log |
 | [bug-incomplete-backup-export](bug-incomplete-backup-export.md) | An incomplete backup could not be exported |
+| [bug-initial-live-not-stored](bug-initial-live-not-stored.md) | A restored backup undid a confirmed `stage live` (T30-2) |
 | [bug-initial-off-air-state](bug-initial-off-air-state.md) | After a loss of etcd, `stage add` took a live stage off air (T13-1) |
 | [bug-initial-state-outranks-hold](bug-initial-state-outranks-hold.md) | After a loss of etcd, `stage add` put a held stage on air (T13-1) |
 | [bug-interrupted-source-search](bug-interrupted-source-search.md) | The search for frames lost time, or its handshakes |
@@ -239,6 +241,7 @@ from when they were measured; the current ones are in [docs/performance](../docs
 | [bug-peer-address-at-restart](bug-peer-address-at-restart.md) | A member that resumed kept its old peer address (OPERATOR-12) |
 | [bug-peer-hold-not-restored](bug-peer-hold-not-restored.md) | A hold from a peer did not reach a rebuilt etcd (T22-4) |
 | [bug-placeholder-points](bug-placeholder-points.md) | Invalid pixels shrank a recording |
+| [bug-player-in-host-scene](bug-player-in-host-scene.md) | The player misbehaved in common three.js scenes (T31-3) |
 | [bug-queued-handshakes](bug-queued-handshakes.md) | Queued TLS handshakes timed out |
 | [bug-readded-stage-stays-ended](bug-readded-stage-stays-ended.md) | ACCESS-5: viewers stayed `ended` after their stage was added again |
 | [bug-rebroadcast-current-settings](bug-rebroadcast-current-settings.md) | A rebroadcast takes the source's current settings, not the recording's (T27-3) |
@@ -292,6 +295,7 @@ from when they were measured; the current ones are in [docs/performance](../docs
 | [bug-silent-name-server](bug-silent-name-server.md) | A silent first name server kept a stage on air (T19-3) |
 | [bug-slow-egress-recovery](bug-slow-egress-recovery.md) | A relay recovered slowly after a short dip or loss (LIVE-4, T18-3) |
 | [bug-slow-name-server](bug-slow-name-server.md) | Slow or silent name servers delayed an enrolled relay (T28-1, T26-5) |
+| [bug-slow-recording-blocks-rig](bug-slow-recording-blocks-rig.md) | A recording that loads slowly stopped its rig (T31-1) |
 | [bug-small-frame-psnr](bug-small-frame-psnr.md) | Some frames missed 38 dB |
 | [bug-small-mtu-stays-on-udp](bug-small-mtu-stays-on-udp.md) | LIVE-12: a viewer stayed on UDP where only long datagrams were dropped |
 | [bug-sound-hides-dropout](bug-sound-hides-dropout.md) | A second with only sound hid a dropout next to a selection (T17-5) |
@@ -329,6 +333,7 @@ from when they were measured; the current ones are in [docs/performance](../docs
 | [bug-unsigned-backup-waits-for-encoder](bug-unsigned-backup-waits-for-encoder.md) | A backup of 0.1.0 restored its stages only once an encoder ran (T11-1) |
 | [bug-unsigned-restore](bug-unsigned-restore.md) | A backup of 0.1.0 lost its revocations, and an encoder's key could write any (OPERATOR-4, S6) |
 | [bug-unsynced-spool-log](bug-unsynced-spool-log.md) | A power loss cost an encoder 2.5 s |
+| [bug-up-refuses-earlier-directory](bug-up-refuses-earlier-directory.md) | `up` refused the directory that 0.1.0 made with the same options (T30-1) |
 | [bug-upgrade-rewrites-on-air-time](bug-upgrade-rewrites-on-air-time.md) | An upgrade changed what an old recording had on air (T9-3, T13-4) |
 | [bug-uplink-outage-layers](bug-uplink-outage-layers.md) | An uplink outage was recorded with the base layer only |
 | [bug-vanished-neighbors](bug-vanished-neighbors.md) | Viewers that vanished from a relay's subnet blocked its socket (T7-3) |

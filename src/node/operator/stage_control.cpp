@@ -164,14 +164,15 @@ Status check_no_unreachable_path(const nlohmann::json& nodes) {
 
 // A repeated off-air state is stored again, so that an earlier request to go live fails. A repeated
 // Live would withhold the frames in flight, so it is stored only if a node has another state, as
-// after a loss or rollback of etcd, or if no node can confirm a state that may be the initial one.
+// after a loss or rollback of etcd, if it is the initial state, which any restored change outranks,
+// or if no node can confirm a state that has an estimated time.
 Task<bool> needs_state_change(OperatorClient& client, const Membership& membership,
                               const StageRecord& stage, StageState state) {
-  if (state != StageState::Live || stage.state != state) co_return true;
+  if (state != StageState::Live || stage.state != state || stage.state_change_time == ClusterTime())
+    co_return true;
   const nlohmann::json nodes = co_await collect_node_statuses(client, membership.nodes);
   const auto node_states = collect_node_states(stage.name, nodes);
-  if (node_states.empty())
-    co_return stage.state_change_time == ClusterTime() || stage.has_estimated_time;
+  if (node_states.empty()) co_return stage.has_estimated_time;
   co_return std::ranges::any_of(node_states,
                                 [&](const auto& entry) { return entry.second != state; });
 }

@@ -38,6 +38,12 @@ class StageControlTest : public testing::Test {
     return client_->run_task(set_stage_state(*client_, "main", StageState::Hold));
   }
 
+  Status make_stage_live() {
+    return client_->run_task(set_stage_state(*client_, "main", StageState::Live));
+  }
+
+  StageRecord& get_stage() { return snapshot_.membership.stages[0]; }
+
   std::function<void(StageRecord&)> handle_stored_change = [](StageRecord&) {};
 
  private:
@@ -70,6 +76,17 @@ class StageControlTest : public testing::Test {
   std::vector<std::unique_ptr<Network>> networks_;
   std::unique_ptr<OperatorClient> client_;
 };
+
+TEST_F(StageControlTest, LiveIsStoredOnceOverAnInitialLiveState) {
+  get_stage().state = StageState::Live;
+  int stored_count = 0;
+  handle_stored_change = [&](StageRecord&) { ++stored_count; };
+  for (int index = 0; index < 2; ++index) {
+    ASSERT_TRUE(make_stage_live());
+    EXPECT_EQ(stored_count, 1);
+  }
+  EXPECT_GT(get_stage().state_change_time, ClusterTime());
+}
 
 TEST_F(StageControlTest, AnOvertakenChangeSaysThatItWasReplacedAndBlamesNoRelay) {
   ASSERT_TRUE(hold_stage());
