@@ -207,6 +207,7 @@ from when they were measured; the current ones are in [docs/performance](../docs
 | [bug-merged-report-rate](bug-merged-report-rate.md) | A merged load test report had one part's delivered rate (W9) |
 | [bug-merged-shows](bug-merged-shows.md) | Two shows merged while the archive was down |
 | [bug-misread-files](bug-misread-files.md) | Four kinds of file were misread, and killed writers left files |
+| [bug-missing-sound-not-counted](bug-missing-sound-not-counted.md) | Sound that stopped early was not counted as missing (T29-3) |
 | [bug-mixed-camera-rates](bug-mixed-camera-rates.md) | A 30 fps camera among 60 fps ones was unsynchronized (T8-5) |
 | [bug-moved-camera-background](bug-moved-camera-background.md) | A moved camera's background removed the performer's legs |
 | [bug-moves-to-failed-egress](bug-moves-to-failed-egress.md) | Viewers kept moving to a relay whose egress had failed |
@@ -245,12 +246,13 @@ from when they were measured; the current ones are in [docs/performance](../docs
 | [bug-queued-handshakes](bug-queued-handshakes.md) | Queued TLS handshakes timed out |
 | [bug-readded-stage-stays-ended](bug-readded-stage-stays-ended.md) | ACCESS-5: viewers stayed `ended` after their stage was added again |
 | [bug-rebroadcast-current-settings](bug-rebroadcast-current-settings.md) | A rebroadcast takes the source's current settings, not the recording's (T27-3) |
-| [bug-rebroadcast-hangup](bug-rebroadcast-hangup.md) | A closed terminal left a rebroadcast's stage live |
+| [bug-rebroadcast-hangup](bug-rebroadcast-hangup.md) | A closed terminal left a rebroadcast's stage live (T29-4) |
 | [bug-rebroadcast-lifecycle](bug-rebroadcast-lifecycle.md) | A rebroadcast aborted, failed to start or left its stage live |
 | [bug-rebroadcast-reads-hold](bug-rebroadcast-reads-hold.md) | A rebroadcast stalled at a long hold |
 | [bug-rebroadcast-sound](bug-rebroadcast-sound.md) | A rebroadcast skipped sound without frames |
 | [bug-rebroadcast-stale-settings](bug-rebroadcast-stale-settings.md) | A second rebroadcast had the first source's settings |
 | [bug-rebroadcast-unconfirmed-start](bug-rebroadcast-unconfirmed-start.md) | A cut-off relay failed a rebroadcast and left its stage live |
+| [bug-rebroadcast-whole-seconds](bug-rebroadcast-whole-seconds.md) | A rebroadcast played media outside its range (T29-5) |
 | [bug-rebuilt-etcd](bug-rebuilt-etcd.md) | A rebuilt etcd forgot or revived records (OPERATOR-3, 4, 5, 8, 20, 21, ARCHIVE-12, 18, ACCESS-13) |
 | [bug-reconnections-starve-archive](bug-reconnections-starve-archive.md) | Reconnections took all of the archive's CPU time |
 | [bug-recording-after-end](bug-recording-after-end.md) | A restarted encoder adds a false gap to a finished show (T5-6) |
@@ -292,6 +294,7 @@ from when they were measured; the current ones are in [docs/performance](../docs
 | [bug-shallow-egress-buffer](bug-shallow-egress-buffer.md) | A shallow buffer held a relay at 10 frames a second |
 | [bug-shared-link-churn](bug-shared-link-churn.md) | Bad seconds on a slow shared link with churn |
 | [bug-shared-ticket-sleepers](bug-shared-ticket-sleepers.md) | LIVE-9: suspended viewers of a multi-seat ticket were evicted |
+| [bug-shows-share-a-second](bug-shows-share-a-second.md) | Deleting a show deleted frames of the adjacent one (T29-1) |
 | [bug-silent-name-server](bug-silent-name-server.md) | A silent first name server kept a stage on air (T19-3) |
 | [bug-slow-egress-recovery](bug-slow-egress-recovery.md) | A relay recovered slowly after a short dip or loss (LIVE-4, T18-3) |
 | [bug-slow-name-server](bug-slow-name-server.md) | Slow or silent name servers delayed an enrolled relay (T28-1, T26-5) |

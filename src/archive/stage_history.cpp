@@ -143,6 +143,21 @@ std::vector<ShowEvent> derive_show_events(const StageRecord& stage) {
   return events;
 }
 
+ClusterTime find_earliest_live_time(StageRecord stage, ClusterTime time) {
+  if (stage.state == StageState::Live || time <= stage.state_change_time) return time;
+  record_state_change(stage, StageState::Live, time);
+  if (stage.show.start_time != time) return time;  // The show has been live before.
+  const IntervalIndex index = get_interval_index(time);
+  const auto shares_interval = [&](const ShowEvent& event) {
+    if (event.kind == ShowEvent::Kind::Start) return event.range.first_interval_index > index;
+    return event.kind == ShowEvent::Kind::Period && event.period.state == StageState::Live &&
+           event.period.end_time > get_interval_start(index);
+  };
+  return std::ranges::any_of(derive_show_events(stage), shares_interval)
+             ? get_interval_start(index + 1)
+             : time;
+}
+
 StageHistory::StageHistory(StageName stage, std::set<ShowEvent> events, const StageRecord* record)
     : stage_(std::move(stage)) {
   std::set<StagePeriod> periods;

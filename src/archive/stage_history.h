@@ -12,6 +12,10 @@ namespace voxcast {
 // Returns the starts of shows and the finished periods that the record's state changes imply.
 std::vector<ShowEvent> derive_show_events(const StageRecord& stage);
 
+// Returns the first time from time on at which stage can go live without being on air in an
+// interval of the previous show. That is time, or the start of the next interval.
+ClusterTime find_earliest_live_time(StageRecord stage, ClusterTime time);
+
 // What is known of a stage's past states, and the shows that follow from it. The state is unknown
 // wherever no period covers a time, as in the recordings of earlier releases.
 class StageHistory {

@@ -362,6 +362,20 @@ TEST(StageHistory, ALongGapWithDroppedSecondsNeverBecomesIdle) {
   EXPECT_TRUE(history.list_hidden_losses(recorded_ranges, dropped_ranges).empty());
 }
 
+TEST(StageHistory, AShowGoesLiveOnlyInAnIntervalOfItsOwn) {
+  const auto find_live_time = [](const std::vector<std::pair<Duration, StageState>>& changes) {
+    return find_earliest_live_time(make_record(Live, changes), ClusterTime(10500ms));
+  };
+  EXPECT_EQ(find_live_time({{10100ms, Ended}}), ClusterTime(11s));
+  EXPECT_EQ(find_live_time({{10100ms, Rehearsal}}), ClusterTime(11s));
+  EXPECT_EQ(find_live_time({{10100ms, Ended}, {10200ms, Hold}}), ClusterTime(11s));
+  EXPECT_EQ(find_live_time({{5s, Hold}, {10100ms, Rehearsal}}), ClusterTime(11s));
+  EXPECT_EQ(find_live_time({{9900ms, Ended}}), ClusterTime(10500ms));
+  EXPECT_EQ(find_live_time({{5s, Ended}, {10100ms, Rehearsal}}), ClusterTime(10500ms));
+  EXPECT_EQ(find_live_time({{10100ms, Hold}}), ClusterTime(10500ms));
+  EXPECT_EQ(find_live_time({{1s, Ended}, {3s, Live}, {10100ms, Hold}}), ClusterTime(10500ms));
+}
+
 TEST(StageHistory, ADeletionCrossesNoEstimatedStart) {
   StageRecord record = make_record(Ended, {{10s, Live}});
   record_estimated_change(record, Rehearsal, ClusterTime(15s), 1);

@@ -4,6 +4,7 @@
 
 #include <fmt/format.h>
 
+#include "archive/stage_history.h"
 #include "cluster/control/control_routes.h"
 #include "cluster/control/json_types.h"
 #include "cluster/control/membership_view.h"
@@ -55,13 +56,18 @@ Task<CommandTime> fetch_cluster_time(OperatorClient& client, const Membership& m
   co_return CommandTime{estimate ? *estimate : ClusterTime(), false};
 }
 
-// Returns the time of the stage's record or tombstone, or zero if it has neither.
-ClusterTime get_change_time(const Membership& membership, const StageName& name) {
+const StageRecord* find_record_or_tombstone(const Membership& membership, const StageName& name) {
   for (const auto* stages : {&membership.stages, &membership.removed_stages}) {
     const auto stage = std::ranges::find(*stages, name, &StageRecord::name);
-    if (stage != stages->end()) return stage->state_change_time;
+    if (stage != stages->end()) return &*stage;
   }
-  return {};
+  return nullptr;
+}
+
+// Returns the time of the stage's record or tombstone, or zero if it has neither.
+ClusterTime get_change_time(const Membership& membership, const StageName& name) {
+  const StageRecord* stage = find_record_or_tombstone(membership, name);
+  return stage != nullptr ? stage->state_change_time : ClusterTime();
 }
 
 Error make_overtaken_error(const Membership& membership, const StageName& name) {
@@ -88,6 +94,14 @@ Task<Status> put_stage(OperatorClient& client, const Membership& membership, Sta
     expected_change_time = ClusterTime();
   }
   stage.state_change_time = std::max(expected_change_time + 1us, cluster_now.time);
+  // The archive assigns each interval to one show, and deletes it with that show.
+  const StageRecord* previous = find_record_or_tombstone(membership, stage.name);
+  if (previous != nullptr && stage.state == StageState::Live && cluster_now.is_current) {
+    const ClusterTime live_time = find_earliest_live_time(*previous, stage.state_change_time);
+    if (live_time > stage.state_change_time)
+      co_await client.get_timer().sleep_for(live_time - stage.state_change_time);
+    stage.state_change_time = live_time;
+  }
   stage.has_estimated_time = !cluster_now.is_current;
   stage.state_changes.clear();
   const auto is_this_change = [&](const StageStateChange& change) {

@@ -8,6 +8,8 @@ namespace {
 // A busy encoder drops single frames in ordinary shows. Half of the rate is the minimum of P5.
 constexpr Duration dropout_window = 1s;
 constexpr Duration min_dropout_duration = dropout_window / 2;
+// The sound of a recording that stops may end this long before its frames.
+constexpr Duration max_audio_lag = 500ms;
 
 auto make_span(ClusterTime start_time, ClusterTime end_time) {
   return boost::icl::interval<std::int64_t>::right_open(start_time.time_since_epoch().count(),
@@ -90,7 +92,10 @@ MediaLossCounter::MediaLossCounter(ArchiveReader& reader, const ReplayRange& ran
 void MediaLossCounter::add_segment(const Segment& segment) {
   for (const ArchivedFrame& frame : segment.frames) {
     const ClusterTime time = get_capture_time(frame);
-    if (!last_frame_time_) add_late_start(time);
+    if (!last_frame_time_) {
+      first_frame_time_ = time;
+      add_late_start(time);
+    }
     frames_.add_frame(time);
     last_frame_time_ = time;
     if (is_omitted(segment, time)) {
@@ -103,15 +108,25 @@ void MediaLossCounter::add_segment(const Segment& segment) {
     const ClusterTime time = packet.capture_time;
     const ClusterTime previous_time = std::exchange(last_audio_time_, time).value_or(time);
     const bool was_omitted = std::exchange(is_last_audio_omitted_, is_omitted(segment, time));
-    if (!first_audio_time_) first_audio_time_ = time;
+    if (!first_audio_time_) {
+      first_audio_time_ = time;
+      if (first_frame_time_ && time > *first_frame_time_ + max_startup_duration)
+        add_silence(*first_frame_time_, time, is_frame_omitted(*first_frame_time_),
+                    is_last_audio_omitted_);
+    }
     if (!first_included_audio_time_ && !is_last_audio_omitted_) first_included_audio_time_ = time;
-    const std::int64_t count = (time - previous_time) / audio_packet_duration - 1;
-    if (count <= 0) continue;
-    const MissingRun run{previous_time, time, audio_packet_duration,
-                         static_cast<std::uint64_t>(count)};
-    loss_.missing_audio_packet_count +=
-        count_captures(run, find_expected_time(run, was_omitted, is_last_audio_omitted_));
+    add_silence(previous_time, time, was_omitted, is_last_audio_omitted_);
   }
+}
+
+void MediaLossCounter::add_silence(ClusterTime previous_time, ClusterTime next_time,
+                                   bool is_previous_omitted, bool is_next_omitted) {
+  const std::int64_t count = (next_time - previous_time) / audio_packet_duration - 1;
+  if (count <= 0) return;
+  const MissingRun run{previous_time, next_time, audio_packet_duration,
+                       static_cast<std::uint64_t>(count)};
+  loss_.missing_audio_packet_count +=
+      count_captures(run, find_expected_time(run, is_previous_omitted, is_next_omitted));
 }
 
 void MediaLossCounter::add_late_start(ClusterTime first_frame_time) {
@@ -124,6 +139,10 @@ void MediaLossCounter::add_late_start(ClusterTime first_frame_time) {
 MediaLoss MediaLossCounter::compute_loss() {
   if (next_segment_) add_segment(*next_segment_);
   if (!last_frame_time_) return loss_;
+  if (last_audio_time_ && *last_frame_time_ > *last_audio_time_ + max_audio_lag) {
+    add_silence(*last_audio_time_, *last_frame_time_, is_last_audio_omitted_,
+                is_frame_omitted(*last_frame_time_));
+  }
   // Frames were due until the next state change. One that is later than this follows idle time.
   for (const StagePeriod& period :
        history_.list_exact_periods(*last_frame_time_, range_.end_time + segment_duration)) {
@@ -133,9 +152,8 @@ MediaLoss MediaLossCounter::compute_loss() {
   if (precedes_gap_) frames_.add_frame(range_.end_time + segment_duration);
   TimeSet missing_time;
   for (const MissingRun& run : frames_.list_missing_runs()) {
-    const TimeSet times =
-        find_expected_time(run, std::ranges::binary_search(omitted_frame_times_, run.previous_time),
-                           std::ranges::binary_search(omitted_frame_times_, run.next_time));
+    const TimeSet times = find_expected_time(run, is_frame_omitted(run.previous_time),
+                                             is_frame_omitted(run.next_time));
     loss_.missing_frame_count += count_captures(run, times);
     missing_time += times;
   }

@@ -18,8 +18,8 @@ struct MediaLoss {
   void add_loss(const MediaLoss& other);
 };
 
-// Finds the MediaLoss of one range. It expects sound from the first audio packet on, and frames
-// from the first frame or audio packet on, except while the stage was ended or starting and, unless
+// Finds the MediaLoss of one range. It expects frames, and sound if there is any, from the first
+// frame or audio packet on, except while the stage was ended or starting and, unless
 // includes_off_air, off air.
 class MediaLossCounter {
  public:
@@ -38,6 +38,12 @@ class MediaLossCounter {
   bool is_omitted(const Segment& segment, ClusterTime capture_time) const {
     return !includes_off_air_ && segment.is_off_air(capture_time);
   }
+  bool is_frame_omitted(ClusterTime capture_time) const {
+    return std::ranges::binary_search(omitted_frame_times_, capture_time);
+  }
+  // Counts the audio packets that were expected between the two times.
+  void add_silence(ClusterTime previous_time, ClusterTime next_time, bool is_previous_omitted,
+                   bool is_next_omitted);
   // Expects frames from the start of the sound, if that precedes them by over max_startup_duration.
   void add_late_start(ClusterTime first_frame_time);
   // Returns the part of run in which media was expected.
@@ -51,6 +57,7 @@ class MediaLossCounter {
   bool precedes_gap_ = false;
   MissingFrameCounter frames_;
   std::vector<ClusterTime> omitted_frame_times_;
+  std::optional<ClusterTime> first_frame_time_;
   std::optional<ClusterTime> last_frame_time_;
   std::optional<ClusterTime> first_audio_time_;
   std::optional<ClusterTime> first_included_audio_time_;  // Of the first that is not omitted.

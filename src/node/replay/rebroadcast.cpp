@@ -135,6 +135,8 @@ Error make_off_air_error() {
 // The segments of a range that may have media to play. Only its creation needs etcd.
 struct Playlist {
   StageHistory history;
+  ReplayRange range;
+  bool includes_off_air = false;
   std::vector<SegmentId> ids;
 };
 
@@ -149,7 +151,7 @@ Result<Playlist> fetch_playlist(ArchiveReader& reader, const ReplayRange& range,
                                 bool includes_off_air) {
   Result<StageHistory> history = reader.fetch_history(range.stage);
   VOXCAST_RETURN_IF_ERROR(history);
-  Playlist playlist{std::move(*history)};
+  Playlist playlist{std::move(*history), range, includes_off_air};
   VOXCAST_RETURN_IF_ERROR(reader.visit_segments(range, [&](const SegmentId& id) {
     if (includes_off_air || !is_entirely_off_air(playlist.history, id.key.interval_index))
       playlist.ids.push_back(id);
@@ -158,18 +160,24 @@ Result<Playlist> fetch_playlist(ArchiveReader& reader, const ReplayRange& range,
   return playlist;
 }
 
-// Returns nothing, after a warning, for a segment without a readable copy.
-Result<std::optional<Segment>> read_played_segment(ArchiveReader& reader,
-                                                   const StageHistory& history,
+// Marks the media that must not be played as off air. Returns nothing, after a warning, for a
+// segment without a readable copy.
+Result<std::optional<Segment>> read_played_segment(ArchiveReader& reader, const Playlist& playlist,
                                                    const SegmentId& id) {
   auto segment = reader.find_segment(id);
   VOXCAST_RETURN_IF_ERROR(segment);
-  if (*segment) {
-    history.correct_off_air_times(**segment);
-  } else {
+  if (!*segment) {
     fmt::print(stderr, "warning: skipping interval {}: no reachable archive node has a copy\n",
                id.key.interval_index);
+    return segment;
   }
+  playlist.history.correct_off_air_times(**segment);
+  std::vector<ClusterTime> omitted_times = (*segment)->list_capture_times();
+  std::erase_if(omitted_times, [&](ClusterTime time) {
+    return playlist.range.contains_time(time) &&
+           (playlist.includes_off_air || !(*segment)->is_off_air(time));
+  });
+  (*segment)->off_air_times = std::move(omitted_times);
   return segment;
 }
 
@@ -179,11 +187,13 @@ Result<ReplayRange> trim_off_air_start(OperatorClient& client, const ReplayRange
   const Result<Playlist> playlist = fetch_playlist(reader, range, /*includes_off_air=*/false);
   VOXCAST_RETURN_IF_ERROR(playlist);
   for (const SegmentId& id : playlist->ids) {
-    auto segment = read_played_segment(reader, playlist->history, id);
+    auto segment = read_played_segment(reader, *playlist, id);
     VOXCAST_RETURN_IF_ERROR(segment);
     if (!*segment) continue;
-    if (!SegmentPlayer::is_skipped(**segment))
-      return ReplayRange{range.stage, get_interval_start(id.key.interval_index), range.end_time};
+    if (SegmentPlayer::is_skipped(**segment)) continue;
+    return ReplayRange{range.stage,
+                       std::max(range.start_time, get_interval_start(id.key.interval_index)),
+                       range.end_time};
   }
   return make_off_air_error();
 }
@@ -215,11 +225,10 @@ Status feed_player(OperatorClient& client, const ReplayRange& range, bool includ
   const Result<Playlist> playlist = fetch_playlist(reader, range, includes_off_air);
   VOXCAST_RETURN_IF_ERROR(playlist);
   for (const SegmentId& id : playlist->ids) {
-    auto segment = read_played_segment(reader, playlist->history, id);
+    auto segment = read_played_segment(reader, *playlist, id);
     if (is_interrupted) return {};
     VOXCAST_RETURN_IF_ERROR(segment);
     if (!*segment) continue;
-    if (includes_off_air) (*segment)->off_air_times.clear();
     if (!player.add_segment(std::move(**segment))) return {};
   }
   player.close_queue();

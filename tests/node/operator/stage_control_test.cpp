@@ -7,6 +7,7 @@
 #include "cluster/outbound/gateway_routes.h"
 #include "cluster/stage_record.h"
 #include "node/provisioning.h"
+#include "runtime/clock.h"
 #include "runtime/temporary_directory.h"
 
 namespace voxcast {
@@ -44,6 +45,11 @@ class StageControlTest : public testing::Test {
 
   StageRecord& get_stage() { return snapshot_.membership.stages[0]; }
 
+  Status set_state(StageState state) {
+    return client_->run_task(set_stage_state(*client_, "main", state));
+  }
+
+  double cluster_time_s = 100;
   std::function<void(StageRecord&)> handle_stored_change = [](StageRecord&) {};
 
  private:
@@ -64,7 +70,7 @@ class StageControlTest : public testing::Test {
         {"name", stage.name}, {"state", get_stage_state_name(stage.state)}, {"viewer_count", 0}};
     const nlohmann::json status = {{"is_ready", true},
                                    {"is_overloaded", false},
-                                   {"cluster_time_seconds", 100},
+                                   {"cluster_time_seconds", cluster_time_s},
                                    {"stages", nlohmann::json::array({stage_status})}};
     return {.body = status.dump()};
   }
@@ -98,6 +104,17 @@ TEST_F(StageControlTest, AnOvertakenChangeSaysThatItWasReplacedAndBlamesNoRelay)
   EXPECT_EQ(status.error().code, ErrorCode::Conflict);
   EXPECT_EQ(status.error().message,
             R"(another command has changed stage "main"; its state is now ended)");
+}
+
+TEST_F(StageControlTest, AShowWaitsForTheEndOfTheSecondInWhichThePreviousOneWasLive) {
+  cluster_time_s = 100.5;
+  ASSERT_TRUE(set_state(StageState::Ended));
+  ClusterTime live_time;
+  handle_stored_change = [&](StageRecord& stage) { live_time = stage.state_change_time; };
+  const TimePoint start_time = get_monotonic_time();
+  ASSERT_TRUE(set_state(StageState::Live));
+  EXPECT_EQ(live_time, ClusterTime(101s));
+  EXPECT_GE(get_monotonic_time() - start_time, 490ms);
 }
 
 }  // namespace

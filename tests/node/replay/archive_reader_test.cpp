@@ -1,6 +1,7 @@
 #include "node/replay/archive_reader.h"
 
 #include <csignal>
+#include <future>
 
 #include <gmock/gmock.h>
 
@@ -350,6 +351,18 @@ TEST_F(ArchiveReaderTest, SmallLossesAreCountedAndDoNotFailAnExport) {
   }
 }
 
+TEST_F(ArchiveReaderTest, SoundThatStartsLateOrStopsEarlyIsCounted) {
+  const auto remove_audio = [](Segment& segment) { segment.audio_packets.clear(); };
+  for (int index = 0; index < 3; ++index) record_second(10, remove_audio);
+  record_second();
+  for (int index = 0; index < 3; ++index) record_second(10, remove_audio);
+  // The first and the last frame delimit the silence.
+  EXPECT_EQ(verify_shows()->missing_audio_packet_count, 149U + 145U);
+  EXPECT_EQ(
+      export_show("end.wav", false, {.from_s = 3, .duration_s = 2})->missing_audio_packet_count,
+      50U);
+}
+
 TEST_F(ArchiveReaderTest, ALossAtTheEndOfTheSelectionCounts) {
   record_second(2);
   record_second();
@@ -554,6 +567,47 @@ TEST_F(ArchiveReaderTest, ARebroadcastReadsEveryBucketAfterEtcdHasFailed) {
   EXPECT_EQ(read_count, 4);
   ASSERT_FALSE(status);
   EXPECT_THAT(status.error().message, HasSubstr("off air"));
+}
+
+TEST_F(ArchiveReaderTest, ARebroadcastPlaysOnlyTheSelectedPartOfASecond) {
+  record_second();
+  for (const bool includes_off_air : {false, true}) {
+    SegmentPlayer player(0.004);
+    std::atomic<bool> is_interrupted = false;
+    auto feeder = std::async(std::launch::async, [&] {
+      return feed_player(get_client(), {stage, ClusterTime(300ms), ClusterTime(600ms)},
+                         includes_off_air, player, is_interrupted);
+    });
+    int frame_count = 0, block_count = 0;
+    AudioBlock block;
+    for (ClusterTime time; feeder.wait_for(100us) != std::future_status::ready;
+         time += audio_packet_duration) {
+      const Result<RigImage> image = player.read_image(time);
+      frame_count += time.time_since_epoch() % test_frame_interval == 0s && !image->depths.empty();
+      block_count += player.read_block(time, block);
+    }
+    EXPECT_TRUE(feeder.get());
+    EXPECT_EQ(frame_count, 3);
+    EXPECT_EQ(block_count, 15);
+  }
+}
+
+TEST_F(ArchiveReaderTest, ARebroadcastEndsAStageThatAKilledOneWithoutARigRecordLeftLive) {
+  record_second();
+  ASSERT_THAT(rebroadcast_without_rig().error().message, HasSubstr("absent"));
+  membership.stages.at(1).state = StageState::Live;
+  ASSERT_THAT(rebroadcast_without_rig().error().message, HasSubstr("absent"));
+  VOXCAST_EXPECT_FAILURE("T29-4",
+                         [&] { EXPECT_EQ(membership.stages.at(1).state, StageState::Ended); });
+}
+
+TEST_F(ArchiveReaderTest, ADeletionKeepsAStoredSecondInWhichTwoShowsWereOnAir) {
+  record_state_change(membership.stages[0], StageState::Ended, ClusterTime(2400ms));
+  record_state_change(membership.stages[0], StageState::Live, ClusterTime(2600ms));
+  broadcast_membership();
+  record_seconds(5);
+  ASSERT_TRUE(make_reader().delete_show(stage, list_shows()->at(1).first_interval_index));
+  VOXCAST_EXPECT_FAILURE("T29-1", [&] { EXPECT_EQ(list_segments()->size(), 3U); });
 }
 
 TEST_F(ArchiveReaderTest, ARebroadcastReadsOnlySecondsWithOnAirTime) {
