@@ -312,6 +312,26 @@ TEST_P(EarlierMoveTest, APartitionResellsNothingAtAnyTime) {
 INSTANTIATE_TEST_SUITE_P(DelayMs, EarlierMoveTest,
                          testing::Values(0, 100, 200, 300, 1000, 2500, 5000, 7000));
 
+TEST_F(AdmittedViewerTest, APartitionJustAfterAMoveResellsNothingWhileARelayIsDown) {
+  admission.max_viewer_count = 6;
+  encoder_behaviors["encoder-1"].has_rigs = false;
+  start_cluster(2, 3);
+  kill_node("relay-2");
+  network.run_for(8s);
+  ASSERT_EQ(fill_relay("relay-0"), 3);
+  ASSERT_EQ(fill_relay("relay-1"), 3);
+  network.run_for(2s);
+  for (int index = 0; index < 3; ++index) {
+    join_viewer("relay-1", {.resume_token = viewers[index]->response->resume_token});
+    ASSERT_EQ(request_join(*viewers[index], {.is_standby = true}), JoinResult::Standby);
+  }
+  network.run_for(100ms);
+  partition_nodes({"relay-0", "encoder-1"});
+  network.run_for(12s);
+  const int admitted_count = fill_relay("relay-0");
+  VOXCAST_EXPECT_FAILURE("T25-1", [&] { EXPECT_EQ(admitted_count, 0); });
+}
+
 TEST_F(AdmittedViewerTest, ViewersThatFailOverAndLeaveWhileTheirRelayIsDownReleaseTheReserve) {
   admission.max_viewer_count = 6;
   start_cluster(1, 3);
