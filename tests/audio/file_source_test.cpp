@@ -6,6 +6,7 @@
 #include "core/random.h"
 #include "runtime/file.h"
 #include "runtime/temporary_directory.h"
+#include "support/expected_failure.h"
 
 namespace voxcast {
 namespace {
@@ -91,6 +92,27 @@ TEST_F(AudioFileTest, LoopsAWavFileWithoutALength) {
   const auto source = open_contents(contents);
   ASSERT_TRUE(source) << source.error().message;
   EXPECT_NEAR(count_tone_blocks(**source), 50, 2);
+}
+
+TEST_F(AudioFileTest, RefusesAWavFileThatExceedsItsPlaceholderLength) {
+  constexpr std::uintmax_t placeholder_size = 0x7FFF'F000;
+  std::string contents = encode_program(SF_FORMAT_WAV | SF_FORMAT_PCM_16);
+  for (const int offset : {4, 40}) contents.replace(offset, 4, "\x00\xf0\xff\x7f", 4);
+  ASSERT_TRUE(open_contents(contents));
+  std::filesystem::resize_file(path_, placeholder_size + 100'000);  // Sparse. Tags may follow.
+  EXPECT_TRUE(open_audio_file_source(path_));
+  std::filesystem::resize_file(path_, placeholder_size + 100'000'000);
+  const auto source = open_audio_file_source(path_);
+  ASSERT_FALSE(source);
+  EXPECT_THAT(source.error().message, HasSubstr("longer than its WAV header"));
+}
+
+TEST_F(AudioFileTest, LoopsOrRefusesAFlacFileWithFramesBeyondItsLength) {
+  // STREAMINFO declares 48,000 of the 96,000 samples.
+  const auto source =
+      open_contents(encode_program(flac_format).replace(22, 4, "\x00\x00\xbb\x80", 4));
+  const int tone_count = source ? count_tone_blocks(**source) : 50;
+  VOXCAST_EXPECT_FAILURE("T31-4", [&] { EXPECT_NEAR(tone_count, 50, 2); });
 }
 
 TEST_F(AudioFileTest, LoopsAllOfAnMp3FileWithoutAXingFrame) {

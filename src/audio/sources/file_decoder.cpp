@@ -158,6 +158,18 @@ bool is_chained_ogg_file(const std::filesystem::path& path) {
   return false;
 }
 
+// A writer to a pipe declares about 2 or 4 GiB, and libsndfile reads no further.
+bool exceeds_declared_wav_size(SndfileHandle& file, const std::filesystem::path& path) {
+  constexpr double min_placeholder_size = 0x7FFF'F000, max_metadata_size = 16 << 20;
+  const int container = file.format() & SF_FORMAT_TYPEMASK;
+  const int byte_rate = sf_current_byterate(file.rawHandle());
+  std::error_code error;
+  const auto size = static_cast<double>(std::filesystem::file_size(path, error));
+  const double declared_size = static_cast<double>(file.frames()) / file.samplerate() * byte_rate;
+  return (container == SF_FORMAT_WAV || container == SF_FORMAT_WAVEX) && !error && byte_rate > 0 &&
+         size > min_placeholder_size && size > declared_size + max_metadata_size;
+}
+
 }  // namespace
 
 Result<std::unique_ptr<AudioFileDecoder>> open_audio_file_decoder(
@@ -176,6 +188,8 @@ Result<std::unique_ptr<AudioFileDecoder>> open_audio_file_decoder(
   }
   if (container == SF_FORMAT_OGG && is_chained_ogg_file(path))
     return make_decoder_error("the file has chained Ogg streams; convert it to a single one");
+  if (exceeds_declared_wav_size(file, path))
+    return make_decoder_error("the file is longer than its WAV header says; convert it to FLAC");
   auto decoder = std::make_unique<SndfileDecoder>(file, path);
   VOXCAST_RETURN_IF_ERROR(decoder->measure_length());
   return {std::move(decoder)};
