@@ -108,6 +108,7 @@ from when they were measured; the current ones are in [docs/performance](../docs
 | [bug-apostrophe-in-stage-name](bug-apostrophe-in-stage-name.md) | An apostrophe in a stage name gave invalid TOML (T20-7) |
 | [bug-arena-late-seconds](bug-arena-late-seconds.md) | The arena's late seconds, and a viewer at 3 fps (ARENA-1) |
 | [bug-asset-copies](bug-asset-copies.md) | Anonymous downloads took gigabytes of a relay's memory (ACCESS-3) |
+| [bug-audio-beyond-declared-length](bug-audio-beyond-declared-length.md) | Sound beyond a header's length did not play (T31-4, narrowed) |
 | [bug-audio-file-length](bug-audio-file-length.md) | Audio files were silent or looped early |
 | [bug-backbone-queue](bug-backbone-queue.md) | LIVE-10: the backbone's own queue made the base layer too old |
 | [bug-blackout-without-alarm](bug-blackout-without-alarm.md) | No alarm during a blackout |
@@ -134,6 +135,8 @@ from when they were measured; the current ones are in [docs/performance](../docs
 | [bug-download-queue](bug-download-queue.md) | A download kept its queue beyond the deadline |
 | [bug-dropped-gap-becomes-idle](bug-dropped-gap-becomes-idle.md) | A dropped start becomes idle time once the encoders are removed (T27-1) |
 | [bug-earlier-move-oversells](bug-earlier-move-oversells.md) | A partition oversold a show if viewers had moved before it (T25-1, partly open) |
+| [bug-dummy-frame-moves-recording](bug-dummy-frame-moves-recording.md) | A dummy point in an empty frame misplaced a recording (T31-5) |
+| [bug-earlier-move-oversells](bug-earlier-move-oversells.md) | A partition oversold a show if viewers had moved before it (T25-1) |
 | [bug-early-dispose-leaks-connection](bug-early-dispose-leaks-connection.md) | An early `dispose()` left a WebRTC connection open (T20-6) |
 | [bug-egress-collapse](bug-egress-collapse.md) | LIVE-4: heavy random loss left relays at 10 fps long afterwards |
 | [bug-empty-relay-full](bug-empty-relay-full.md) | W7: an empty relay answers `Full` after many sessions expired |

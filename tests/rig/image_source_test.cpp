@@ -103,6 +103,18 @@ TEST(ImageSourceTest, ScalesARecordingToFitEveryFrame) {
   EXPECT_LE(height_m, options.volume_m[2]);
 }
 
+TEST(ImageSourceTest, ADummyPointInAnEmptyFrameDoesNotMoveTheRecording) {
+  const auto place_frames = [](const PointCloud& empty_frame) {
+    const auto load_points = [&](std::size_t frame_index) -> Result<PointCloud> {
+      return frame_index < 2 ? empty_frame : PointCloud{{20, 0.5F, 0}, {20, 2.2F, 0}};
+    };
+    return *place_recording(24, load_points, {});
+  };
+  const StagePlacement expected = place_frames({}), actual = place_frames(PointCloud(1));
+  EXPECT_EQ(actual.matrix, expected.matrix);
+  EXPECT_EQ(actual.offset, expected.offset);
+}
+
 TEST(ImageSourceTest, ScalesALargeRecordingToFitEveryFrame) {
   // Frame 0 makes the recording seem large. The others are small, which keeps the test quick.
   const auto load_points = [](std::size_t frame_index) -> Result<PointCloud> {

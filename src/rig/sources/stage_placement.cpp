@@ -24,7 +24,8 @@ constexpr std::array<Coordinates, 3> up_axis_rotations[] = {
     {{{0, -1, 0}, {1, 0, 0}, {0, 0, 1}}}, {{{0, 1, 0}, {-1, 0, 0}, {0, 0, 1}}}};
 
 struct ProbeSummary {
-  PointBounds bounds;  // After the rotation.
+  // After the rotation. A frame's only point may be a dummy that stands for an empty frame.
+  PointBounds bounds, lone_point_bounds;
   std::size_t point_count = 0, integer_point_count = 0;
   std::size_t max_stray_count = 0;  // In one frame.
 
@@ -39,7 +40,7 @@ struct ProbeSummary {
       point.y = rotation.transform_position(1, position);
       point.z = rotation.transform_position(2, position);
     }
-    bounds.add_points(points);
+    (points.size() == 1 ? lone_point_bounds : bounds).add_points(points);
   }
 };
 
@@ -69,7 +70,7 @@ Result<StagePlacement> place_recording(std::size_t frame_count, const FramePoint
       if (auto points = load_points(index)) probes.add_frame(*std::move(points), placement);
     }
   }
-  const PointBounds& bounds = probes.bounds;
+  const PointBounds& bounds = probes.bounds.is_empty() ? probes.lone_point_bounds : probes.bounds;
   if (bounds.is_empty()) {
     return make_error(ErrorCode::InvalidInput,
                       options.inputs.front().string() + ": the recording has no points");
