@@ -113,6 +113,7 @@ class PcmStreamSource : public AudioSource {
         if (frame_count++ < stale_frame_count_) queue_.pop_front();
       }
     }
+    if (is_live_ && is_full()) remove_frames(queue_.size() - target_level);
     window_.input_frame_count += frame_count;
     window_.has_blocked_writer |= is_full();
     if (is_full()) was_real_time_ = false;
