@@ -183,7 +183,6 @@ void ByteBudget::raise_rate(const Demand& demand, double seconds) {
 void ByteBudget::start_frame(Duration frame_interval, double base_size, std::uint64_t sent_size,
                              const RateLimits& limits) {
   frame_interval_ = frame_interval;
-  frame_rate_limiter_.count_frame(frame_interval);
   base_size_ = std::max(base_size, 1.0);
   const double sent_rate = static_cast<double>(sent_size - std::exchange(sent_size_, sent_size)) /
                            to_seconds(frame_interval);
@@ -193,6 +192,9 @@ void ByteBudget::start_frame(Duration frame_interval, double base_size, std::uin
 
   const double charged_rate = std::max(excess_rate_, 0.0);
   const double base_rate = to_wire_rate(base_size, frame_interval);
+  frame_rate_limiter_.count_frame(frame_interval,
+                                  std::min(link_.receive_rate / get_capacity(), 1.0),
+                                  base_rate / get_capacity());
   const double link_rate = rate_ - limits.other_stream_count * base_rate;
   const double detail_rate =
       std::min({link_rate, limits.allowance, limits.detail_limit, get_deadline_rate(),

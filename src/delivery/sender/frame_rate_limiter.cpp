@@ -29,6 +29,11 @@ constexpr Duration regulation_timeout = 4s;
 // all viewers on the link would make frames late again before feedback shows the queue.
 constexpr Duration detail_rise_time = 3s;
 
+// If a stream recently received this multiple of the share that its base layers need, too few
+// viewers are on its link for their base layers to fill it.
+constexpr double max_peak_share_ratio = 4;
+constexpr Duration share_smoothing_time = 1s, peak_share_decay_time = 20s;
+
 constexpr Duration feedback_timeout = 700ms;
 
 }  // namespace
@@ -38,7 +43,9 @@ void FrameRateLimiter::update_limit(TimePoint now, Duration standing_delay, Dura
   feedback_age_ = {};
   late_start_time_ =
       delay_ratio_ > min_start_ratio ? std::optional(late_start_time_.value_or(now)) : std::nullopt;
-  const bool stays_late = late_start_time_ && now >= *late_start_time_ + min_late_duration;
+  const bool may_start = peak_share_ <= max_peak_share_ratio * peak_base_share_;
+  const bool stays_late =
+      may_start && late_start_time_ && now >= *late_start_time_ + min_late_duration;
   const bool is_empty = delay_ratio_ <= min_regulated_ratio;
   if (!is_empty) queue_time_ = now;
   empty_duration_ = now - queue_time_;
@@ -56,7 +63,14 @@ void FrameRateLimiter::update_limit(TimePoint now, Duration standing_delay, Dura
   }
 }
 
-void FrameRateLimiter::count_frame(Duration frame_interval) {
+void FrameRateLimiter::count_frame(Duration frame_interval, double received_share,
+                                   double base_share) {
+  const auto get_decay = [&](Duration time) {
+    return std::exp(-to_seconds(frame_interval) / to_seconds(time));
+  };
+  mean_share_ = std::lerp(received_share, mean_share_, get_decay(share_smoothing_time));
+  peak_share_ = std::max(mean_share_, peak_share_ * get_decay(peak_share_decay_time));
+  peak_base_share_ = std::max(base_share, peak_base_share_ * get_decay(peak_share_decay_time));
   feedback_age_ += frame_interval;
   if (feedback_age_ > feedback_timeout) state_ = State::Inactive;
 }

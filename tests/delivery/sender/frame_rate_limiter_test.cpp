@@ -31,6 +31,15 @@ TEST_F(FrameRateLimiterTest, IgnoresAQueueThatIsNotLateForASecond) {
   }
 }
 
+TEST_F(FrameRateLimiterTest, IgnoresALateQueueSoonAfterTheStreamHadALargeShareOfTheLink) {
+  for (int index = 0; index < 90; ++index) limiter.count_frame(33ms, 0.2, 0.01);
+  hold_delay(500ms, 2s);
+  EXPECT_FALSE(is_limited());
+  for (int index = 0; index < 1200; ++index) limiter.count_frame(33ms, 0.01, 0.01);
+  hold_delay(500ms, 2s);
+  EXPECT_TRUE(is_limited());
+}
+
 TEST_F(FrameRateLimiterTest, EndsWithinASecondBehindAQueueThatDoesNotDrain) {
   hold_delay(500ms, 2s);
   EXPECT_LT(limiter.get_max_fraction(), 0.5);
