@@ -168,6 +168,7 @@ from when they were measured; the current ones are in [docs/performance](../docs
 | [bug-filtered-recording](bug-filtered-recording.md) | PLY recordings were filtered over time |
 | [bug-final-partial-second](bug-final-partial-second.md) | A partial second became final |
 | [bug-follow-omissions](bug-follow-omissions.md) | A follower omitted reports after an outage |
+| [bug-follow-omits-older-gap](bug-follow-omits-older-gap.md) | A follower omitted the backfill of an older gap (T29-6) |
 | [bug-forged-stage-state](bug-forged-stage-state.md) | A relay or rig could author a stage's state or revocations (S6, S9, and part of S1) |
 | [bug-frames-stop-at-lost-second](bug-frames-stop-at-lost-second.md) | `replay frames` stopped at a lost second |
 | [bug-full-disk-hides-gap](bug-full-disk-hides-gap.md) | On a nearly full disk, a restart erased the gap of lost seconds |
@@ -309,6 +310,7 @@ from when they were measured; the current ones are in [docs/performance](../docs
 | [bug-stale-directory](bug-stale-directory.md) | A viewer kept stale lists of relays and stages after a failover |
 | [bug-stale-relay-denies-viewer](bug-stale-relay-denies-viewer.md) | ACCESS-6, LIVE-11: one stale relay denied a paying viewer |
 | [bug-stale-revocation-list](bug-stale-revocation-list.md) | A relay with an old disk played a revoked ticket (S1, part of S9) |
+| [bug-stalled-live-command](bug-stalled-live-command.md) | A stalled `stage live` starts its show with a gap (T29-8) |
 | [bug-stalled-log](bug-stalled-log.md) | A full log pipe stopped a node (OPERATOR-28) |
 | [bug-stalled-search](bug-stalled-search.md) | LIVE-2: a stalled viewer closed each further relay before asking it |
 | [bug-standby-handshakes-fill-uplink](bug-standby-handshakes-fill-uplink.md) | Handshakes with paused relays filled a slow uplink |
@@ -339,10 +341,12 @@ from when they were measured; the current ones are in [docs/performance](../docs
 | [bug-unsigned-restore](bug-unsigned-restore.md) | A backup of 0.1.0 lost its revocations, and an encoder's key could write any (OPERATOR-4, S6) |
 | [bug-unsynced-spool-log](bug-unsynced-spool-log.md) | A power loss cost an encoder 2.5 s |
 | [bug-up-refuses-earlier-directory](bug-up-refuses-earlier-directory.md) | `up` refused the directory that 0.1.0 made with the same options (T30-1) |
+| [bug-upgrade-adds-show](bug-upgrade-adds-show.md) | A show during an upgrade gained a one-second show (T30-4) |
 | [bug-upgrade-rewrites-on-air-time](bug-upgrade-rewrites-on-air-time.md) | An upgrade changed what an old recording had on air (T9-3, T13-4) |
 | [bug-uplink-outage-layers](bug-uplink-outage-layers.md) | An uplink outage was recorded with the base layer only |
 | [bug-vanished-neighbors](bug-vanished-neighbors.md) | Viewers that vanished from a relay's subnet blocked its socket (T7-3) |
 | [bug-verify-counts](bug-verify-counts.md) | Wrong missing-frame counts of verify |
+| [bug-verify-ignores-commit-records](bug-verify-ignores-commit-records.md) | `replay verify` ignored damaged commit records (T29-7) |
 | [bug-verify-silent-node](bug-verify-silent-node.md) | A node that went silent slowed `verify` and interrupted a rebroadcast |
 | [bug-viewer-clock-step](bug-viewer-clock-step.md) | A step of a viewer's clock was taken for a queue |
 | [bug-viewer-id-collisions](bug-viewer-id-collisions.md) | Viewer ids had 32 random bits |

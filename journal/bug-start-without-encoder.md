@@ -9,4 +9,5 @@
 - **Limits:** Five minutes without a recording still separate shows, since a cluster may be shut down overnight with a live stage. A command that no node
   could date needs no encoder, since no rig answered either. An encoder cannot tell a cut-off rig from a stopped one. With an encoder of 0.1.0, the old rule applies.
 - **Cost:** If rigs and encoders both start after `stage live`, or every encoder restarts before the rigs start, the wait is a gap although nothing was captured.
+  So is [a stalled `stage live`](bug-stalled-live-command.md).
 - **Tests:** `UnrecordedStartTest`, `EncoderNodeTest.RecordsItsUptimeWithoutRigsUntilTheStageEnds`.

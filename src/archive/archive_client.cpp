@@ -65,6 +65,7 @@ class ArchiveClient::Implementation {
   }
 
   void follow_node(const Address& address) { follower_.add_node(address); }
+  void track_gaps() { follower_.track_gaps(); }
 
  private:
   template <typename Value>
@@ -133,5 +134,7 @@ void ArchiveClient::poll_reports(Callback<std::vector<SegmentRecord>> callback) 
 }
 
 void ArchiveClient::follow_node(const Address& address) { implementation_->follow_node(address); }
+
+void ArchiveClient::track_gaps() { implementation_->track_gaps(); }
 
 }  // namespace voxcast

@@ -38,6 +38,8 @@ class ArchiveClient {
   void poll_reports(Callback<std::vector<SegmentRecord>> callback);
   // Includes a node that has joined the cluster in poll_reports().
   void follow_node(const Address& address);
+  // Has poll_reports() also recover the lost reports of intervals that precede its first call.
+  void track_gaps();
 
  private:
   class Implementation;

@@ -17,6 +17,7 @@ inline constexpr const char* find_show_remainder =
 inline constexpr const char* list_gaps = "/archive/gaps";  // Show -> IntervalRanges.
 inline constexpr const char* list_events = "/archive/events";     // StageName -> ShowEvents.
 inline constexpr const char* repair_segment = "/archive/repair";  // SegmentKey -> nothing.
+inline constexpr const char* is_commit_damaged = "/archive/damaged-commit";  // SegmentId -> bool.
 
 // For operators and archive nodes.
 inline constexpr const char* read_segment = "/archive/read";   // SegmentId -> the segment file.

@@ -136,6 +136,8 @@ Task<Result<std::string>> ArchiveService::serve_operator(std::string target, std
     if (is_holder(key->stage)) co_return make_body(co_await scrubber_.repair_interval(*key));
     co_return make_error(ErrorCode::Conflict, "this node does not hold stage " + key->stage);
   }
+  if (target == archive_routes::is_commit_damaged)
+    co_return co_await invoke_method(*this, &ArchiveService::is_commit_damaged, body);
   if (target == archive_routes::poll_reports) {
     const Result<ReportCursor> cursor = parse_fields<ReportCursor>(body);
     VOXCAST_CO_RETURN_IF_ERROR(cursor);
@@ -183,6 +185,15 @@ Task<Result<std::vector<IntervalRange>>> ArchiveService::list_gaps(Show show) {
   for (const IntervalRange& range : repairer_.get_lost_intervals().list_ranges(show.stage))
     stored_intervals.remove_range(range);
   co_return stored_intervals.list_gaps(show);
+}
+
+Task<Result<bool>> ArchiveService::is_commit_damaged(SegmentId id) {
+  const Result<SegmentRecord> record = co_await segment_store_.read_commit_record(id.key);
+  if (record) co_return record->hash != id.hash;
+  if (is_file_damage(record.error())) co_return true;
+  if (record.error().code != ErrorCode::NotFound) co_return record.error();
+  repairer_.request_sweep(id.key);
+  co_return false;
 }
 
 void ArchiveService::handle_report(const SegmentRecord& record) {

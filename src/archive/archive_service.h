@@ -45,6 +45,8 @@ class ArchiveService : public StateMachine {
   Task<Result<std::string>> serve_peer(std::string target, std::string body);
   // Includes the reported intervals that are lost.
   Task<Result<std::vector<IntervalRange>>> list_gaps(Show show);
+  // Leaves a missing commit record to a sweep, since its commit may still be in progress.
+  Task<Result<bool>> is_commit_damaged(SegmentId id);
   void handle_report(const SegmentRecord& record);
 
   TaskTimer timer_;

@@ -15,6 +15,16 @@ constexpr std::uint64_t polls_per_recovery = 100;
 // More than the feeds of all nodes hold, so that no report is returned twice.
 constexpr std::size_t max_remembered_report_count = 128 * ReportFeed::capacity;
 
+IntervalRange make_range(const SegmentKey& key) {
+  return {key.stage, key.interval_index, key.interval_index};
+}
+
+std::set<StageName> list_stage_names(const std::vector<Show>& shows) {
+  std::set<StageName> stages;
+  for (const Show& show : shows) stages.insert(show.stage);
+  return stages;
+}
+
 }  // namespace
 
 ReportFollower::ReportFollower(HttpClient& client, const std::vector<Address>& addresses)
@@ -34,6 +44,7 @@ void ReportFollower::poll_reports(Callback callback) {
   if (++poll_count_ % polls_per_recovery == 0 && std::ranges::any_of(feeds_, &Feed::is_failing))
     needs_recovery_ = true;
   if (needs_recovery_ && !is_recovering_) start_recovery();
+  if (needs_gap_listing_) start_gap_listing();
   for (Feed& feed : feeds_) {
     if (!std::exchange(feed.is_polling, true))
       tasks_.start_task(poll_feed(feed), [this](const Status& status) { finish_poll(status); });
@@ -82,10 +93,12 @@ Task<Status> ReportFollower::recover_reports() {
     for (const Show& show : *shows) (*start_indexes_)[show.stage] = show.last_interval_index + 1;
     co_return Status();
   }
-  std::set<StageName> stages;
-  for (const Show& show : *shows) stages.insert(show.stage);
+  const std::set<StageName> stages = list_stage_names(*shows);
   for (const StageName& stage : stages)
     VOXCAST_CO_RETURN_IF_ERROR(co_await recover_stage_reports(stage));
+  if (!has_gap_listing_) co_return Status();
+  for (const StageName& stage : stages)
+    VOXCAST_CO_RETURN_IF_ERROR(co_await recover_gap_reports(stage));
   co_return Status();
 }
 
@@ -99,18 +112,80 @@ Task<Status> ReportFollower::recover_stage_reports(StageName stage) {
         co_await nodes_.call_any_node({archive_routes::list_segments, serialize_fields(next_key)}));
     VOXCAST_CO_RETURN_IF_ERROR(ids);
     if (ids->empty()) co_return Status();
-    for (const SegmentId& id : *ids) {
-      if (seen_reports_.contains({id.key.interval_index, id.hash})) continue;
-      auto record = parse_fields<SegmentRecord>(
-          co_await nodes_.call_any_node({archive_routes::read_record, serialize_fields(id)}));
-      VOXCAST_CO_RETURN_IF_ERROR(record);
-      add_report(std::move(*record));
-    }
+    for (const SegmentId& id : *ids) VOXCAST_CO_RETURN_IF_ERROR(co_await recover_report(id));
     next_key.interval_index = ids->back().key.interval_index + 1;
   }
 }
 
+void ReportFollower::start_gap_listing() {
+  needs_gap_listing_ = false;
+  tasks_.start_task(load_known_intervals(), [this](const Status& status) {
+    has_gap_listing_ = static_cast<bool>(status);
+    needs_gap_listing_ = !has_gap_listing_;
+  });
+}
+
+Task<Status> ReportFollower::load_known_intervals() {
+  const auto shows = parse_fields<std::vector<Show>>(co_await nodes_.call_any_node(
+      {archive_routes::list_shows, "", archive_routes::show_listing_timeout}));
+  VOXCAST_CO_RETURN_IF_ERROR(shows);
+  for (const StageName& stage : list_stage_names(*shows)) {
+    const IntervalRange range{stage, 0, max_interval_index - 1};
+    const auto gaps = parse_fields<std::vector<IntervalRange>>(
+        co_await nodes_.call_any_node({archive_routes::list_gaps, serialize_fields(range),
+                                       archive_routes::show_listing_timeout}));
+    VOXCAST_CO_RETURN_IF_ERROR(gaps);
+    CoverageIndex unreported_intervals;
+    for (const IntervalRange& gap : *gaps) {
+      // The gaps include reported intervals that are lost, whose records no node can return.
+      const auto ids = co_await list_range_segments(gap);
+      VOXCAST_CO_RETURN_IF_ERROR(ids);
+      unreported_intervals.add_range(gap);
+      for (const SegmentId& id : *ids) unreported_intervals.remove_range(make_range(id.key));
+    }
+    for (const IntervalRange& reported_range : unreported_intervals.list_gaps(range))
+      known_intervals_.add_range(reported_range);
+  }
+  co_return Status();
+}
+
+Task<Status> ReportFollower::recover_gap_reports(StageName stage) {
+  const auto gaps = known_intervals_.list_gaps({std::move(stage), 0, max_interval_index - 1});
+  for (const IntervalRange& gap : gaps) {
+    const auto ids = co_await list_range_segments(gap);
+    VOXCAST_CO_RETURN_IF_ERROR(ids);
+    for (const SegmentId& id : *ids) VOXCAST_CO_RETURN_IF_ERROR(co_await recover_report(id));
+  }
+  co_return Status();
+}
+
+Task<Result<std::vector<SegmentId>>> ReportFollower::list_range_segments(IntervalRange range) {
+  std::vector<SegmentId> range_ids;
+  SegmentKey next_key{range.stage, range.first_interval_index};
+  while (range.contains_interval(next_key.interval_index)) {
+    const auto ids = parse_fields<std::vector<SegmentId>>(
+        co_await nodes_.call_any_node({archive_routes::list_segments, serialize_fields(next_key)}));
+    VOXCAST_CO_RETURN_IF_ERROR(ids);
+    if (ids->empty()) break;
+    for (const SegmentId& id : *ids) {
+      if (range.contains_interval(id.key.interval_index)) range_ids.push_back(id);
+    }
+    next_key.interval_index = ids->back().key.interval_index + 1;
+  }
+  co_return range_ids;
+}
+
+Task<Status> ReportFollower::recover_report(SegmentId id) {
+  if (seen_reports_.contains({id.key.interval_index, id.hash})) co_return Status();
+  auto record = parse_fields<SegmentRecord>(
+      co_await nodes_.call_any_node({archive_routes::read_record, serialize_fields(id)}));
+  VOXCAST_CO_RETURN_IF_ERROR(record);
+  add_report(std::move(*record));
+  co_return Status();
+}
+
 void ReportFollower::add_report(SegmentRecord record) {
+  known_intervals_.add_range(make_range(record.key));
   if (!seen_reports_.emplace(record.key.interval_index, record.hash).second) return;
   // A recovery would return a forgotten report again.
   while (!is_recovering_ && seen_reports_.size() > max_remembered_report_count) {

@@ -180,8 +180,7 @@ StageHistory::StageHistory(StageName stage, std::set<ShowEvent> events, const St
     if (kind == Kind::Dropped) dropped_intervals_.add_range(range);
     if (kind == Kind::Period) periods.insert(period);
     if (kind == Kind::Deletion || kind == Kind::Idle) excluded_ranges_.push_back(range);
-    if (kind == Kind::Deletion || kind == Kind::Start)
-      boundary_indexes_.insert(range.first_interval_index);
+    if (kind == Kind::Deletion) boundary_indexes_.insert(range.first_interval_index);
     if (kind == Kind::EstimatedStart &&
         (range.count_intervals() == 1 || !events.contains(remove_wall_time({range, kind}))))
       estimated_starts_.push_back(range);
@@ -207,7 +206,34 @@ StageHistory::StageHistory(StageName stage, std::set<ShowEvent> events, const St
     ClusterTime& end_time = periods_[index - 1].end_time;
     end_time = std::min(end_time, periods_[index].start_time);
   }
+  for (const auto& [range, kind, period] : events) {
+    if (kind == ShowEvent::Kind::Start && !is_duplicate_start(events, range.first_interval_index))
+      boundary_indexes_.insert(range.first_interval_index);
+  }
   if (record != nullptr) inherit_off_air_states(*record, end_times);
+}
+
+bool StageHistory::is_duplicate_start(const std::set<ShowEvent>& events,
+                                      IntervalIndex index) const {
+  if (index == 0 || !events.contains({{stage_, index - 1, index - 1}, ShowEvent::Kind::Start}))
+    return false;
+  const ClusterTime time = get_interval_start(index - 1);
+  auto first = std::ranges::upper_bound(periods_, time, {}, &Period::end_time);
+  // An end that 0.1.0 commanded has no period.
+  if (first != periods_.end() && first->state == StageState::Ended && first->start_time < time)
+    ++first;
+  if (first == periods_.end() || get_interval_index(first->start_time) != index - 1 ||
+      first->state == StageState::Live)
+    return false;
+  // Exact periods must show that no later change in either interval ended or started a show.
+  for (auto period = first; period != periods_.end(); ++period) {
+    if (period->is_initial || period->state == StageState::Ended) return false;
+    if (period != first &&
+        (period->start_time != period[-1].end_time || period->state == StageState::Rehearsal))
+      return false;
+    if (period->end_time > get_interval_start(index + 1)) return true;
+  }
+  return false;
 }
 
 void StageHistory::inherit_off_air_states(const StageRecord& record,

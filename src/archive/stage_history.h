@@ -80,6 +80,9 @@ class StageHistory {
     }
   };
 
+  // True if the Start at index and one at index - 1 are of the same change. An archive node of
+  // 0.1.0 stores the later one when a stage leaves Ended without going live. Reads periods_.
+  bool is_duplicate_start(const std::set<ShowEvent>& events, IntervalIndex index) const;
   // Sets inherited_state, except where record may lack a change. end_times are those of all
   // periods.
   void inherit_off_air_states(const StageRecord& record, const std::set<ClusterTime>& end_times);

@@ -376,6 +376,38 @@ TEST(StageHistory, AShowGoesLiveOnlyInAnIntervalOfItsOwn) {
   EXPECT_EQ(find_live_time({{1s, Ended}, {3s, Live}, {10100ms, Hold}}), ClusterTime(10500ms));
 }
 
+// The parameter is true if 0.1.0, which keeps no state_changes, ended the previous show.
+class DuplicateStartTest : public testing::TestWithParam<bool> {};
+INSTANTIATE_TEST_SUITE_P(StageHistory, DuplicateStartTest, testing::Bool());
+
+TEST_P(DuplicateStartTest, AStartThatAnEarlierReleaseStoredASecondLaterAddsNoShow) {
+  const ShowEvent stored_start{make_range(11, 11), ShowEvent::Kind::Start};
+  const auto list_show_ids = [](const std::set<ShowEvent>& events,
+                                const std::vector<std::pair<Duration, StageState>>& changes) {
+    StageRecord record = make_record(Live, {{5s, Ended}});
+    if (GetParam()) record.state_changes.clear();
+    for (const auto& [time, state] : changes) record_state_change(record, state, ClusterTime(time));
+    const StageHistory history(get_stage(), events, &record);
+    std::vector<IntervalIndex> ids;
+    for (const Show& show : history.derive_shows({make_range(0, 4), make_range(10, 19)}))
+      ids.push_back(show.first_interval_index);
+    return ids;
+  };
+  const std::vector<IntervalIndex> two_shows = {0, 10};
+  EXPECT_EQ(list_show_ids({stored_start}, {{10100ms, Rehearsal}}), two_shows);
+  EXPECT_EQ(list_show_ids({stored_start}, {{10100ms, Hold}, {13s, Live}, {20s, Ended}}), two_shows);
+  EXPECT_EQ(list_show_ids({stored_start}, {{10100ms, Rehearsal}, {10500ms, Live}}), two_shows);
+
+  // Another change or a deletion explains the boundary.
+  const std::vector<IntervalIndex> three_shows = {0, 10, 11};
+  EXPECT_EQ(list_show_ids({}, {{10100ms, Live}, {10500ms, Rehearsal}}), three_shows);
+  EXPECT_EQ(list_show_ids({}, {{10100ms, Live}, {10500ms, Ended}, {11500ms, Live}}), three_shows);
+  EXPECT_EQ(list_show_ids({}, {{10100ms, Live}, {10500ms, Ended}, {10700ms, Hold}}), three_shows);
+  EXPECT_EQ(list_show_ids({stored_start, {make_range(11, 12), ShowEvent::Kind::Deletion}},
+                          {{10100ms, Rehearsal}}),
+            three_shows);
+}
+
 TEST(StageHistory, ADeletionCrossesNoEstimatedStart) {
   StageRecord record = make_record(Ended, {{10s, Live}});
   record_estimated_change(record, Rehearsal, ClusterTime(15s), 1);

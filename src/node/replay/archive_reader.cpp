@@ -390,6 +390,7 @@ Task<Status> ArchiveReader::follow_added_nodes() {
 Status ArchiveReader::follow_reports(Duration duration, const RecordVisitor& visit_record) {
   TaskGroup tasks;
   tasks.start_task(follow_added_nodes());
+  archive_.track_gaps();
   const TimePoint deadline = get_monotonic_time() + duration;
   Status status;
   for (bool is_first_poll = true; get_monotonic_time() < deadline; is_first_poll = false) {

@@ -58,7 +58,8 @@ class ResponsiveNodes {
   TimePoint next_probe_time_;
 };
 
-// Returns the intact copies. If a holder lacks one, asks the other nodes to repair theirs.
+// Returns the intact copies. If a holder lacks one or has a damaged commit record, asks the
+// affected nodes for a repair.
 std::vector<std::string> read_and_repair_copies(ArchiveReader& reader,
                                                 ResponsiveNodes& responsive_nodes,
                                                 const SegmentId& id,
@@ -67,14 +68,26 @@ std::vector<std::string> read_and_repair_copies(ArchiveReader& reader,
   auto answers = reader.call_nodes(nodes, {archive_routes::read_segment, serialize_fields(id),
                                            archive_routes::transfer_timeout});
   std::vector<std::string> copies;
+  std::vector<NodeRecord> nodes_with_copy;
   std::vector<NodeRecord> failed_nodes;
   std::set<NodeName> holders_without_copy = reader.list_holder_names(get_base_stage(id.key.stage));
   for (std::size_t index = 0; index < answers.size(); ++index) {
     if (answers[index] && compute_archive_hash(*answers[index]) == id.hash) {
       copies.push_back(std::move(*answers[index]));
-      holders_without_copy.erase(nodes[index].name);
+      nodes_with_copy.push_back(nodes[index]);
     } else {
       failed_nodes.push_back(nodes[index]);
+    }
+  }
+  answers = reader.call_nodes(
+      nodes_with_copy,
+      {archive_routes::is_commit_damaged, serialize_fields(id), archive_routes::transfer_timeout});
+  for (std::size_t index = 0; index < answers.size(); ++index) {
+    // A node of an earlier release answers PermissionDenied.
+    if (const auto is_damaged = parse_fields<bool>(answers[index]); is_damaged && *is_damaged) {
+      failed_nodes.push_back(nodes_with_copy[index]);
+    } else {
+      holders_without_copy.erase(nodes_with_copy[index].name);
     }
   }
   if (!failed_nodes.empty()) failed_nodes = responsive_nodes.probe_nodes(failed_nodes, id.key);

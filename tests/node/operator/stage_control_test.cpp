@@ -3,12 +3,14 @@
 #include <gtest/gtest.h>
 #include <nlohmann/json.hpp>
 
+#include "archive/stage_history.h"
 #include "cluster/control/control_routes.h"
 #include "cluster/outbound/gateway_routes.h"
 #include "cluster/stage_record.h"
 #include "node/provisioning.h"
 #include "runtime/clock.h"
 #include "runtime/temporary_directory.h"
+#include "support/expected_failure.h"
 
 namespace voxcast {
 namespace {
@@ -115,6 +117,19 @@ TEST_F(StageControlTest, AShowWaitsForTheEndOfTheSecondInWhichThePreviousOneWasL
   ASSERT_TRUE(set_state(StageState::Live));
   EXPECT_EQ(live_time, ClusterTime(101s));
   EXPECT_GE(get_monotonic_time() - start_time, 490ms);
+}
+
+TEST_F(StageControlTest, AShowDoesNotStartLongBeforeItsCommandIsStored) {
+  get_stage().state = StageState::Ended;
+  // The commit stalls from second 100 to 104, so no encoder records before that.
+  handle_stored_change = [&](StageRecord&) { cluster_time_s = 104; };
+  ASSERT_TRUE(make_stage_live());
+  const auto shows = StageHistory("main", {}, &get_stage()).derive_shows({{"main", 104, 110}});
+  ASSERT_EQ(shows.size(), 1U);
+  VOXCAST_EXPECT_FAILURE("T29-8", [&] {
+    EXPECT_GE(get_interval_start(shows[0].first_interval_index),
+              ClusterTime(104s) - max_startup_duration);
+  });
 }
 
 }  // namespace

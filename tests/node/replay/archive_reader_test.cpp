@@ -222,6 +222,36 @@ TEST_F(ArchiveReaderTest, VerifyRepairsAHolderAlthoughAFormerHolderHasACopy) {
   EXPECT_EQ(verify_shows()->repaired_copy_count, 2U);
 }
 
+TEST_F(ArchiveReaderTest, VerifyRepairsDamagedAndMissingCommitRecords) {
+  record_seconds(2);
+  // Later sweeps start after the first bucket.
+  clock.advance_by(segment_duration * 2 * intervals_per_bucket);
+  record_seconds(1);
+  clock.advance_by(10s);
+  const auto list_commit_records = [](const Node& node) {
+    std::map<std::string, std::string> records;
+    for (const auto& [path, contents] : node.disk.files) {
+      if (path.ends_with(".commit")) records[path] = *contents;
+    }
+    return records;
+  };
+  const auto records = list_commit_records(nodes[0]);
+  ASSERT_EQ(records.size(), 3U);
+  for (const auto& [path, contents] : records)
+    nodes[0].disk.files[path] = std::make_shared<std::string>("damaged");
+  nodes[1].disk.unreadable_paths.insert(records.begin()->first);
+  nodes[2].disk.files.erase(records.begin()->first);
+
+  const auto verification = verify_shows();
+  ASSERT_TRUE(verification) << verification.error().message;
+  EXPECT_EQ(verification->under_replicated_segment_count, 3U);
+  EXPECT_EQ(verification->repaired_copy_count, 4U);
+  EXPECT_TRUE(verification->failures.empty());
+  clock.advance_by(5s);
+  for (const Node& node : nodes) EXPECT_TRUE(list_commit_records(node) == records) << node.name;
+  EXPECT_EQ(verify_shows()->under_replicated_segment_count, 0U);
+}
+
 TEST_F(ArchiveReaderTest, AFollowerGetsTheReportsOfANodeThatJoinsLater) {
   record_seconds(2);
   ArchiveReader reader = make_reader();
