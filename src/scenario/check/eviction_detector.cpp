@@ -16,7 +16,8 @@ void EvictionDetector::handle_message(RunTime now, ConnectionId connection, Byte
     media_connection_ = connection;
     media_time_ = now;
   } else if (const auto pong = parse_message<ClockPong>(message)) {
-    if (!admitted_connections_.contains(connection) || pong->status.newest_capture_time) return;
+    if (connection != media_connection_ || !admitted_connections_.contains(connection)) return;
+    if (pong->status.newest_capture_time) return;
   } else if (const auto response = parse_message<JoinResponse>(message); !response) {
     return;
   } else if (response->result != JoinResult::Admitted) {

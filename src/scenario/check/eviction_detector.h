@@ -11,7 +11,7 @@ namespace voxcast {
 // Finds evictions in what one viewer receives, independently of the client. A viewer is evicted if,
 // after its admission, a relay refuses it or closes the connection that carries its media, and no
 // relay serves or admits it within max_readmission_delay. A relay without frames serves the viewer
-// by answering a ping on a session that is still admitted.
+// by answering a ping on the connection that last carried media, if that is still admitted.
 class EvictionDetector {
  public:
   static constexpr Duration max_readmission_delay = 2s;

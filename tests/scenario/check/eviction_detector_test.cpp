@@ -38,10 +38,11 @@ Bytes make_response(JoinResult result) {
   return serialize_message(JoinResponse{.result = result, .clock = ClockSample{}});
 }
 
-// Connection 1 is admitted, and connection 2 is refused at 2 s.
+// Connection 1 is admitted and has carried media, and connection 2 is refused at 2 s.
 EvictionDetector refuse_trial() {
   EvictionDetector detector;
   detector.handle_message(1s, 1, make_response(JoinResult::Admitted));
+  detector.handle_message(1s, 1, media_message);
   detector.handle_message(2s, 2, make_response(JoinResult::Full));
   return detector;
 }
@@ -61,6 +62,31 @@ TEST(EvictionDetector, PongOfASessionThatIsNoLongerAdmittedDoesNotUndoARefusal) 
       detector.handle_message(3s, connection, serialize_message(ClockPong{}));
     EXPECT_EQ(detector.get_eviction_time(9s), 2s);
   }
+}
+
+TEST(EvictionDetector, PongOfAnotherAdmittedSessionDoesNotUndoARefusalOrAClose) {
+  for (const bool is_closed : {false, true}) {
+    EvictionDetector detector;
+    for (const ConnectionId connection : {1, 2}) {
+      detector.handle_message(1s, connection, make_response(JoinResult::Admitted));
+      detector.handle_message(2s, connection, media_message);
+    }
+    if (is_closed) {
+      detector.handle_closed(2s, 2);
+    } else {
+      detector.handle_message(2s, 2, make_response(JoinResult::Full));
+    }
+    detector.handle_message(3s, 1, serialize_message(ClockPong{}));
+    EXPECT_EQ(detector.get_eviction_time(9s), 2s) << is_closed;
+  }
+}
+
+TEST(EvictionDetector, PongOfASessionThatCarriedNoMediaDoesNotUndoARefusal) {
+  EvictionDetector detector;
+  detector.handle_message(1s, 1, make_response(JoinResult::Admitted));
+  detector.handle_message(2s, 2, make_response(JoinResult::Full));
+  detector.handle_message(3s, 1, serialize_message(ClockPong{}));
+  EXPECT_EQ(detector.get_eviction_time(9s), 2s);
 }
 
 TEST(EvictionDetector, PongThatIsLateOrNamesUndeliveredFramesDoesNotUndoARefusal) {
