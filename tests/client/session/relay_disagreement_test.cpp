@@ -432,5 +432,18 @@ TEST(IsolatedRelaysTest, ViewerKeepsOneReservationWhileAllRelaysAreIsolated) {
   EXPECT_LE(to_milliseconds(cluster.measure_freeze(3s)), 2000);
 }
 
+// The second near relay is not isolated, so its trial lasts although it has no frames.
+TEST(IsolatedRelaysTest, NewSessionsWithoutAStatusDoNotOutrankATrialWhileThePrimaryAnswers) {
+  FakeCluster cluster(2, 8);
+  cluster.start_viewer();
+  cluster.run_for(1s);
+  for (FakeRelay& relay : cluster.relays) relay.status.is_isolated = &relay != &cluster.relays[1];
+  const int initial_handshake_count = cluster.handshake_count;
+  partition_relays(cluster, 10, false);
+  cluster.run_for(2s);
+  EXPECT_GE(cluster.handshake_count, initial_handshake_count + 7);
+  EXPECT_EQ(cluster.trial_count, 1);
+}
+
 }  // namespace
 }  // namespace voxcast
