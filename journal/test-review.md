@@ -1,7 +1,40 @@
 # Review of changed tests
 
 By an independent reviewer (a model), who wrote none of the changes. The question for each was whether the replacement is as strict
-as the old test. The first two sections each had another such reviewer. The first one's restorations have had no further review. Figures are simulated unless stated.
+as the old test. The first three sections each had another such reviewer. The restorations of the first two have had no further review. Figures are simulated unless stated.
+
+## Changes from a86c666 to c978299
+
+Reviewed by an independent tester (a model), from the diff alone: no mutation was built. Twelve test files lose or replace lines; the other changes to tests only add.
+No existing scenario file, criterion or browser test changed.
+
+| Test | Change | Verdict |
+|---|---|---|
+| `EvictionDetector` (37b9695a) | A pong of an admitted session whose relay has no frames cancels a refusal | **Weaker.** Right for a refused trial while no relay has frames, as in seed 940153. But the pong may come from *any* admitted session: a viewer that the relays with frames close or refuse now passes while it holds a session on an isolated relay. It could require the connection that last carried media. The client's own count, and `recovery_max_ms` after a fault, remain. `docs/scenarios.md` does not give the new rule |
+| `KnownSeeds` 771766 and 1100 | The rows are unchanged; 771766 needs the new detector since 00f6c052 | **Weaker.** [Their bug](bug-trials-on-isolated-relays.md) was `Full` for admitted viewers while every relay was cut off, which the detector now excuses if the primary answers. That answer occurs in 771766 again. Only `ViewerKeepsOneReservationWhileAllRelaysAreIsolated` is sure to guard that fix |
+| `KnownSeeds` 940153 | New; first an expected failure, then a pass | Accepted. The detector's change alone made it pass; the product was not fixed |
+| `KnownSeeds` 940154, 940163 and 69; `family` | New expected failures | Stricter: none ran before. No earlier row, and no entry of `expected_file_failures`, was removed or widened |
+| `AStageNeverStepsBackAndAnEncoderRestoresIt` (ae285b99) | The added stage has `show = {4 s, 4 s}` | As strict: both comparisons still cover whole records, and the boundary must now survive the restore. The record is also the input, so only `AddingAStageStartsAShow` shows that the store sets it. `AddingAStageEndsNoRestoredShowThatLacksABoundary` covers the old input's restore |
+| `ARelayWithAnEmptyDiskGetsEveryRevocationDuringARestore`, `RigsThatStartDuringADelayAgreeAfterItEnds`, `test_a_node_that_restarts_without_dns_reaches_the_others` | No longer expected failures | Stricter, with the same limits. The DNS test now waits for the address file before its kill |
+| `AHoldFromAPeerReachesARebuiltStore`, `AnInitialOffAirStateDoesNotUndoALiveStateFromBeforeARebuild` | No longer expected failures; more roles and states | Stricter |
+| `TheNewestLogOutlastsFullDisks` | No longer an expected failure; the input gains `is_disk_unwritable` | Accepted, but the input changed: the old one would still give up the newest log, which `AMemberThatFailsOnAWritableDiskGivesUpEvenTheNewestLog` now requires. The new one fits the test's name |
+| `RevocationCatchUpTest`, `count_padding_packets`, `StageControlTest` | Fixtures gain a parameter | As strict: the defaults are the old values, and `receive_rate` equals `send_rate` |
+| `NegativeFrameNumbersPrecedeZero` | Three lists are removed | As strict: one moved verbatim, and `SignedFrameNumbersAreOrderedInEveryFormat` covers the forms of the other two, except two signed takes in one directory (`take1…`, `take2…`; it has `a_take1…`, `b_take1…`) |
+| `SavesTheLongestRevocationListOnAFullDisk` | The disk has 16 MiB instead of 20 | At least as strict |
+| `test_relay_restarts_without_control_nodes_and_applies_their_late_answer` | Replaced by `test_silent_control_nodes_delay_neither_a_restart_nor_new_keys` | **Weaker,** with the removal of background enrollment (5e53ba71): new keys are required only if a control node answers at the start. The test also lost its final `watch`, so it no longer shows that the restarted relay serves a viewer |
+| `test_relay_uses_the_certificate_of_a_late_answer` | Deleted | Accepted: its mechanism is deleted |
+| `test_each_line_of_a_saved_list_is_revoked` | A second byte order mark | Stricter |
+| `merge_run_record` | Two diagnostics are added instead of taking the maximum | As strict: no criterion reads a diagnostic |
+
+### Restored after this review
+
+By a developer (a model), with no further review.
+
+| Test | Restoration | Check |
+|---|---|---|
+| `EvictionDetector` | Only a pong of the still admitted connection that last carried media cancels a refusal. `docs/scenarios.md` gives the rule. The fixture `refuse_trial` now delivers media on that connection | Two new tests fail with the earlier rule. `KnownSeeds` and `ScenarioFiles` keep their results |
+| `KnownSeeds` 771766 and 1100 | The rows stay. The remaining refusals [harmed no viewer](bug-trials-on-isolated-relays.md#refusals-that-remain) in the traced runs | Without the first part of their fix, both seeds and the unit test still fail. Without the second part, none did, so it has a new unit test |
+| `test_silent_control_nodes_delay_neither_a_restart_nor_new_keys` | The final `watch` is back, with its limit of 20 s | It passes. New keys are still required only if a control node answers at the start |
 
 ## Changes from 585aa03 to a86c666
 

@@ -128,6 +128,8 @@ def test_silent_control_nodes_delay_neither_a_restart_nor_new_keys(cluster, tmp_
     finally:
         os.kill(process_id, signal.SIGCONT)
     assert key_path.read_text() == expected_key
+    watch = ["watch", "--relay", f"{cluster.host}:7606", "--duration", "3"]
+    wait_until(lambda: cluster.run_command(*watch, check=False).returncode == 0, 20)
     relay.send_signal(signal.SIGINT)
     assert relay.wait(30) == 0
 
