@@ -103,7 +103,8 @@ from when they were measured; the current ones are in [docs/performance](../docs
 
 | Entry | Subject |
 |---|---|
-| [bug-added-stage-has-no-boundary](bug-added-stage-has-no-boundary.md) | An expired ticket played a stage that was added on air (T29-2) |
+| [bug-added-stage-has-no-boundary](bug-added-stage-has-no-boundary.md) | An expired ticket played a stage that was added on air (T29-2, narrowed) |
+| [bug-addition-ends-restored-show](bug-addition-ends-restored-show.md) | `stage add` on a rebuilt etcd denied a restored show's viewers (T32-4) |
 | [bug-anonymous-cpu](bug-anonymous-cpu.md) | TLS hellos below the rate limit saturated a relay (ACCESS-10) |
 | [bug-apostrophe-in-stage-name](bug-apostrophe-in-stage-name.md) | An apostrophe in a stage name gave invalid TOML (T20-7) |
 | [bug-arena-late-seconds](bug-arena-late-seconds.md) | The arena's late seconds, and a viewer at 3 fps (ARENA-1) |
@@ -191,7 +192,7 @@ from when they were measured; the current ones are in [docs/performance](../docs
 | [bug-lasting-delay](bug-lasting-delay.md) | A lasting delay moved a running node's clock |
 | [bug-late-admission-enters-next-show](bug-late-admission-enters-next-show.md) | A ticket admitted after the venue stopped entered the next show (T11-2) |
 | [bug-late-cameras](bug-late-cameras.md) | Cameras that started after the sound left no reported loss |
-| [bug-later-peer-hold-erased](bug-later-peer-hold-erased.md) | An estimated `live` erased a later hold from a peer |
+| [bug-later-peer-hold-erased](bug-later-peer-hold-erased.md) | An estimated `live` erased a later hold from a peer (T22-3, open) |
 | [bug-layer-limit-reference](bug-layer-limit-reference.md) | `decode --layers` failed on a valid file (FILE-2) |
 | [bug-lens-wraparound](bug-lens-wraparound.md) | A distorted lens folded other objects over the performer |
 | [bug-limits-without-etcd](bug-limits-without-etcd.md) | Limits of a show that continues without etcd (S2, S9, W5, L7) |
@@ -243,7 +244,9 @@ from when they were measured; the current ones are in [docs/performance](../docs
 | [bug-pcm-partial-frame](bug-pcm-partial-frame.md) | A cut PCM writer turned the sound into noise |
 | [bug-pcm-slow-link](bug-pcm-slow-link.md) | A PCM feed that slowed down stayed seconds late (T8-2) |
 | [bug-peer-address-at-restart](bug-peer-address-at-restart.md) | A member that resumed kept its old peer address (OPERATOR-12) |
-| [bug-peer-hold-not-restored](bug-peer-hold-not-restored.md) | A hold from a peer did not reach a rebuilt etcd (T22-4) |
+| [bug-peer-hold-not-restored](bug-peer-hold-not-restored.md) | A hold from a peer did not reach a rebuilt etcd (T22-4, open) |
+| [bug-peer-state-erases-command](bug-peer-state-erases-command.md) | An old peer state erased a later stage command (T32-1) |
+| [bug-peer-state-version-unsigned](bug-peer-state-version-unsigned.md) | A relay's key could undo a stage command (T32-3) |
 | [bug-placeholder-points](bug-placeholder-points.md) | Invalid pixels shrank a recording |
 | [bug-player-in-host-scene](bug-player-in-host-scene.md) | The player misbehaved in common three.js scenes (T31-3) |
 | [bug-queued-handshakes](bug-queued-handshakes.md) | Queued TLS handshakes timed out |
@@ -270,7 +273,8 @@ from when they were measured; the current ones are in [docs/performance](../docs
 | [bug-reload-loses-stage](bug-reload-loses-stage.md) | ACCESS-11, PAGE-1: a reload changed the stage and ejected the viewer |
 | [bug-removed-default-stage](bug-removed-default-stage.md) | A reload was denied after the default stage was removed (T8-8) |
 | [bug-removed-last-holders](bug-removed-last-holders.md) | Removing every holder hid the loss |
-| [bug-repeated-end-changes-export](bug-repeated-end-changes-export.md) | A repeated end adds off-air frames to an export (T23-1) |
+| [bug-repeated-end-changes-export](bug-repeated-end-changes-export.md) | A repeated end adds off-air frames to an export (T23-1, open) |
+| [bug-restored-show-off-air](bug-restored-show-off-air.md) | A restored show exported no frame after `stage ended` (T32-2) |
 | [bug-repeated-end-click](bug-repeated-end-click.md) | A repeated End ended the next show (T20-2) |
 | [bug-repeated-end](bug-repeated-end.md) | A repeated `stage ended` added a gap to the finished show (T5-5) |
 | [bug-replay-membership](bug-replay-membership.md) | Replay ignored registered archive nodes |

@@ -9,5 +9,7 @@
 - **Failed attempt:** The first version stored no boundary, which would have extended [T29-2](bug-added-stage-has-no-boundary.md) to these additions.
 - **Cost and limits:** As for a configured stage, an old disk that missed the stage's removal restores its state until another disk restores the removal.
   If a node without the stage has the cluster time, the addition is exact, and counts as the later change.
+- **Still open:** A relay's copy of a stage that was added on air [replaces neither the initial state nor its boundary](bug-addition-ends-restored-show.md);
+  only an encoder's does. The `rehearsal` case of `AddingAStageEndsNoShowThatARelayRestores` is an expected failure.
 - **Tests:** `AnInitialOffAirStateDoesNotUndoALiveStateFromBeforeARebuild` and `AnInitialRehearsalDoesNotEndAShowFromBeforeARebuild` failed without
   the fix. `AddingAnOffAirStageOutranksItsRemovalBeforeARebuild` guards the removal.

@@ -10,6 +10,6 @@
 - **Regression (T22-3):** A tester (a model) of this fix found that such a hold undid a later `stage live` on a rebuilt etcd, whose estimated
   time preceded it. The hold now yields to a [command version](bug-command-order.md) above its time. It still wins if the cluster time led the
   wall clock by more than its age, or if the node passes it on before etcd answers. Test: `AHoldFromAPeerYieldsOnlyToALaterEstimatedLiveState`.
-- **Later:** Such a hold [was not restored to a rebuilt etcd](bug-peer-hold-not-restored.md), and the fix of T22-3 [erased a later hold](bug-later-peer-hold-erased.md).
+- **Open:** Such a hold [is not restored to a rebuilt etcd](bug-peer-hold-not-restored.md), and the fix of T22-3 [can erase a later hold](bug-later-peer-hold-erased.md).
 - **Cost:** One more write of the state files if a hold arrives over the backbone first.
 - **Tests:** `AHoldFromAPeerSurvivesARestartWithoutTheStore`, `AHoldFromAPeerOutlastsADamagedMembershipFile`.

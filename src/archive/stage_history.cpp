@@ -36,14 +36,6 @@ IntervalIndex get_end_index(const StagePeriod& period) {
   return get_interval_index(std::max(period.end_time - min_live_duration, period.start_time)) + 1;
 }
 
-std::vector<StageStateChange> list_effective_changes(const StageRecord& stage) {
-  std::vector<StageStateChange> changes = list_state_changes(stage);
-  std::erase_if(changes, [](const StageStateChange& change) {
-    return change.accuracy == TimeAccuracy::Superseded;
-  });
-  return changes;
-}
-
 // A removal has no cluster time, and is put directly after its predecessor. Earlier releases dated
 // commands in the same way, and kept no predecessor that would show it. The state is unknown from
 // then until the next change.
@@ -96,9 +88,11 @@ bool is_live_in_range(const StagePeriod& period, const IntervalRange& range) {
 
 std::vector<ShowEvent> derive_show_events(const StageRecord& stage) {
   std::vector<ShowEvent> events;
-  const std::vector<StageStateChange> changes = list_effective_changes(stage);
-  const bool has_estimated_boundary =
-      depends_on_estimate(list_state_changes(stage), stage.show.end_time);
+  std::vector<StageStateChange> changes = list_state_changes(stage);
+  const bool has_estimated_boundary = depends_on_estimate(changes, stage.show.end_time);
+  std::erase_if(changes, [](const StageStateChange& change) {
+    return change.accuracy == TimeAccuracy::Superseded;
+  });
   ShowBoundary boundary;
   ClusterTime last_start_time;
   ClusterTime state_entry_time;  // Of the first of consecutive changes to previous.state.
@@ -187,9 +181,7 @@ StageHistory::StageHistory(StageName stage, std::set<ShowEvent> events, const St
     if (kind == Kind::Start) change_times.insert(get_interval_start(range.last_interval_index + 1));
   }
   for (const IntervalRange& range : excluded_ranges_) dropped_intervals_.remove_range(range);
-  std::set<ClusterTime> end_times;
-  for (const StagePeriod& period : periods) end_times.insert(period.end_time);
-  change_times.insert(end_times.begin(), end_times.end());
+  for (const StagePeriod& period : periods) change_times.insert(period.end_time);
 
   // A cluster that was restored from a backup is in its initial state again after earlier changes.
   for (const StagePeriod& period : periods) {
@@ -210,7 +202,6 @@ StageHistory::StageHistory(StageName stage, std::set<ShowEvent> events, const St
     if (kind == ShowEvent::Kind::Start && !is_duplicate_start(events, range.first_interval_index))
       boundary_indexes_.insert(range.first_interval_index);
   }
-  if (record != nullptr) inherit_off_air_states(*record, end_times);
 }
 
 bool StageHistory::is_duplicate_start(const std::set<ShowEvent>& events,
@@ -234,39 +225,6 @@ bool StageHistory::is_duplicate_start(const std::set<ShowEvent>& events,
     if (period->end_time > get_interval_start(index + 1)) return true;
   }
   return false;
-}
-
-void StageHistory::inherit_off_air_states(const StageRecord& record,
-                                          const std::set<ClusterTime>& end_times) {
-  const std::vector<StageStateChange> changes = list_effective_changes(record);
-  for (std::size_t index = 1; index < changes.size(); ++index) {
-    const StageStateChange& change = changes[index];
-    if (change.accuracy == TimeAccuracy::Exact || change.state == StageState::Live ||
-        change.follows_gap)
-      continue;
-    const auto previous = std::ranges::find(periods_, changes[index - 1].time, &Period::start_time);
-    if (periods_.end() - previous < 2 || previous->end_time != change.time) continue;
-    const StageState previous_state = previous->get_known_state().value_or(StageState::Live);
-    if (previous_state == StageState::Live) continue;
-
-    // A record that was rolled back lacks changes, which may include a whole show.
-    Period& period = previous[1];
-    const ClusterTime end_time =
-        index + 1 < changes.size() ? changes[index + 1].time : ClusterTime::max();
-    const IntervalIndex change_index = get_interval_index(change.time);
-    const auto is_at_change = [&](const IntervalRange& start) {
-      return start.first_interval_index == change_index ||
-             start.first_interval_index == change_index + 1;
-    };
-    if (!period.is_initial || period.state != change.state || period.end_time != end_time ||
-        end_times.upper_bound(change.time) != end_times.lower_bound(end_time) ||
-        (change.state == StageState::Ended && std::ranges::any_of(estimated_starts_, is_at_change)))
-      continue;
-    // A Start at or before the change postpones the period by at most this much.
-    if (period.start_time > get_interval_start(change_index + 2)) continue;
-    period.start_time = change.time;
-    period.inherited_state = previous_state == StageState::Ended ? change.state : previous_state;
-  }
 }
 
 IntervalIndex StageHistory::find_show_limit(IntervalIndex index) const {
@@ -523,8 +481,7 @@ CoverageIndex StageHistory::find_intervals(bool (*matches_state)(StageState)) co
   CoverageIndex intervals;
   ClusterTime start_time, end_time;  // Of adjacent matching periods.
   for (const Period& period : periods_) {
-    const std::optional<StageState> state = period.get_known_state();
-    if (!state || !matches_state(*state)) continue;
+    if (!matches_state(period.state) || period.is_initial) continue;
     if (period.start_time != end_time) start_time = period.start_time;
     end_time = period.end_time;
     const IntervalIndex first_index =
@@ -575,7 +532,7 @@ void StageHistory::correct_off_air_times(Segment& segment) const {
   std::set<ClusterTime> times(segment.off_air_times.begin(), segment.off_air_times.end());
   const auto correct_time = [&](ClusterTime time) {
     const auto period = std::ranges::upper_bound(periods_, time, {}, &Period::end_time);
-    if (period == periods_.end() || time < period->start_time || !period->get_known_state()) return;
+    if (period == periods_.end() || time < period->start_time || period->is_initial) return;
     if (period->state != StageState::Live) {
       times.insert(time);
     } else if (get_interval_start(segment.key.interval_index) >=

@@ -70,23 +70,12 @@ class StageHistory {
   struct Period : StagePeriod {
     // The configured state, or one with an estimated time: start_time is only a lower bound.
     bool is_initial = false;
-    // Set if is_initial, and the stage was off air both before and after the estimated change. It
-    // is Ended only if both states are.
-    std::optional<StageState> inherited_state;
-
-    // Returns the state that holds from start_time on, if that is known.
-    std::optional<StageState> get_known_state() const {
-      return is_initial ? inherited_state : state;
-    }
   };
 
   // True if the Start at index and one at index - 1 are of the same change. An archive node of
   // 0.1.0 stores the later one when a stage leaves Ended without going live. Reads periods_.
   bool is_duplicate_start(const std::set<ShowEvent>& events, IntervalIndex index) const;
-  // Sets inherited_state, except where record may lack a change. end_times are those of all
-  // periods.
-  void inherit_off_air_states(const StageRecord& record, const std::set<ClusterTime>& end_times);
-  // Returns the intervals that lie entirely in periods whose known states match.
+  // Returns the intervals that lie entirely in exact periods whose states match.
   CoverageIndex find_intervals(bool (*matches_state)(StageState)) const;
   CoverageIndex find_ended_intervals(bool includes_undated_end) const;
   bool contradicts_undated_end(const IntervalRange& recorded_range) const;

@@ -139,7 +139,7 @@ bool outranks_copy(const StageRecord& stored, const StageRecord& copy) {
                                         get_command_version(stored) > get_command_version(copy));
 }
 
-// A record without a command version is an initial state, a peer's state or one of 0.1.0.
+// A record without a command version is an initial state or one of 0.1.0.
 bool has_later_change(const StageRecord& copy, const StageRecord& stored) {
   if (copy.state_change_time != stored.state_change_time)
     return copy.state_change_time > stored.state_change_time;
@@ -229,20 +229,6 @@ void record_estimated_change(StageRecord& stage, StageState state, ClusterTime c
   stage.state_changes.back().accuracy = TimeAccuracy::Estimated;
   stage.state_changes.back().command_id = command_id;
   stage.has_estimated_time = true;
-}
-
-bool supersedes_peer_state(const StageRecord& stage, const StageRecord& peer_state) {
-  return stage.state_change_time >= peer_state.state_change_time ||
-         (stage.has_estimated_time &&
-          stage.state_command_version > peer_state.state_command_version &&
-          ClusterTime(Duration(stage.state_command_version)) >= peer_state.state_change_time);
-}
-
-void record_peer_state(StageRecord& stage, const StageRecord& peer_state) {
-  record_state_change(stage, peer_state.state, peer_state.state_change_time);
-  stage.state_changes.back().follows_gap = true;
-  stage.show = peer_state.show;
-  stage.state_command_version = 0;
 }
 
 bool limit_extrapolated_end(StageRecord& stage, ClusterTime max_time) {

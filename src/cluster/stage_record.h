@@ -17,12 +17,6 @@ void record_state_change(StageRecord& stage, StageState state, ClusterTime chang
 // The same if change_time is only a lower bound. A later command_time dates the show boundary.
 void record_estimated_change(StageRecord& stage, StageState state, ClusterTime change_time,
                              std::int64_t command_id, ClusterTime command_time = {});
-// These take an entry of MembershipSnapshot::peer_states. It lacks the version of its own command,
-// so its time stands in for one, as for a record of 0.1.0. An estimated change that the node
-// already had when it received peer_state does not supersede it.
-bool supersedes_peer_state(const StageRecord& stage, const StageRecord& peer_state);
-// stage must not supersede peer_state. The changes between the two are recorded as unknown.
-void record_peer_state(StageRecord& stage, const StageRecord& peer_state);
 // Moves an extrapolated end of the last show back to max_time. Returns true on a change.
 bool limit_extrapolated_end(StageRecord& stage, ClusterTime max_time);
 

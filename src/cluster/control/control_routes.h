@@ -27,9 +27,6 @@ inline constexpr const char* reset_stage_time = "/control/stages/reset-time";
 inline constexpr const char* restore_stage = "/control/stages/restore";
 // For encoders. The same for a JSON array of a stage name and a signed snapshot with its record.
 inline constexpr const char* restore_signed_stage = "/control/stages/restore-signed";
-// For every node. Body: an entry of MembershipSnapshot::peer_states, with its state_signature. It
-// puts no stage on air.
-inline constexpr const char* restore_peer_state = "/control/stages/restore-peer-state";
 // For encoders and archive nodes. Body: the id of a store to which the caller has returned its
 // records, which are unsigned if its disk is of 0.1.0. That store then takes only signed ones from
 // it.

@@ -7,7 +7,6 @@
 #include "cluster/control/revocations.h"
 #include "cluster/control/transaction_codec.h"
 #include "cluster/http_call.h"
-#include "cluster/signed_stage_state.h"
 #include "cluster/stage_record.h"
 #include "cluster/topology.h"
 
@@ -192,8 +191,6 @@ Task<Status> ControlService::change_membership(HttpRequest request) {
     co_return co_await restore_unsigned_stage(std::move(request));
   if (request.target == control_routes::restore_signed_stage && request.peer_role == Role::Encoder)
     co_return co_await restore_signed_stage(std::move(request.body));
-  if (request.target == control_routes::restore_peer_state)
-    co_return co_await restore_peer_state(std::move(request.body));
   if (request.target == control_routes::finish_restore)
     co_return co_await finish_restore(std::move(request));
   if (request.peer_role != Role::Operator) co_return make_permission_error(request);
@@ -264,16 +261,6 @@ Task<Status> ControlService::restore_signed_stage(std::string body) {
   const StageRecord* stage = find_stage(copy->membership, arguments->first);
   if (stage == nullptr || is_from_configuration(*stage)) co_return Status();
   co_return co_await membership_store_.restore_stage(*stage);
-}
-
-Task<Status> ControlService::restore_peer_state(std::string body) {
-  const Result<StageRecord> stage = parse_membership_json<StageRecord>(body);
-  VOXCAST_CO_RETURN_IF_ERROR(stage);
-  if (!signer_.is_control_signature ||
-      !signer_.is_control_signature(format_signed_state(stage->name, get_state_version(*stage)),
-                                    stage->state_signature.bytes))
-    co_return make_error(ErrorCode::InvalidInput, "no control node has signed this stage state");
-  co_return co_await membership_store_.restore_peer_state(*stage);
 }
 
 Task<Status> ControlService::finish_restore(HttpRequest request) {

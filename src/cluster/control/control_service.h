@@ -46,7 +46,6 @@ class ControlService : public StateMachine {
   Task<Status> authorize_unsigned_restore(HttpRequest request);
   Task<Status> restore_unsigned_stage(HttpRequest request);
   Task<Status> restore_signed_stage(std::string body);
-  Task<Status> restore_peer_state(std::string body);
   Task<Status> finish_restore(HttpRequest request);
   // Returns zero if the command that sent stage had the cluster time.
   Task<Result<ClusterTime>> estimate_command_time(StageRecord stage);

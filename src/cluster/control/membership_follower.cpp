@@ -87,17 +87,7 @@ Task<Status> MembershipFollower::poll_membership() {
   if (own_record_.role == Role::Encoder ||
       (is_store_signed_ && restores_unsigned_records(own_record_.role)))
     VOXCAST_CO_RETURN_IF_ERROR(co_await restore_unsigned_records());
-  VOXCAST_CO_RETURN_IF_ERROR(co_await restore_signed_copies());
-  co_return co_await restore_peer_states();
-}
-
-Task<Status> MembershipFollower::restore_peer_states() {
-  for (const StageRecord& peer_state : view_.list_lost_peer_states()) {
-    // A control node of an earlier release refuses the request. The next poll repeats it.
-    std::ignore = co_await control_nodes_.call_any_node(
-        {control_routes::restore_peer_state, format_membership_json(peer_state)});
-  }
-  co_return Status();
+  co_return co_await restore_signed_copies();
 }
 
 Task<Status> MembershipFollower::restore_unsigned_records() {

@@ -57,7 +57,6 @@ class MembershipFollower : public StateMachine {
   Task<Status> poll_membership();
   Task<Status> register_node();
   Task<Status> restore_signed_copies();
-  Task<Status> restore_peer_states();
   Task<Status> restore_unsigned_records();
   Task<Status> restore_stage(StageRecord stage);
   Task<Status> restore_revocations();

@@ -18,9 +18,8 @@ struct MembershipSnapshot {
   std::vector<std::string> signed_copies;
   // Only in an encoder's cache: the signed snapshots with its stage records that etcd lacks.
   std::vector<std::string> stage_copies;
-  // Only in a node's cache: states from peers that are later than those of membership, except a
-  // Live that follows an off-air record. Each has only a name, the fields of a StageStateVersion,
-  // and the state_command_version that the stage's record had when the node received the state.
+  // Only in a node's cache: off-air states from peers that are later than those of membership. Each
+  // record has only a name and the fields of a StageStateVersion.
   std::vector<StageRecord> peer_states;
   bool operator==(const MembershipSnapshot&) const = default;
 

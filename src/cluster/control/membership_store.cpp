@@ -218,6 +218,8 @@ Task<Status> MembershipStore::put_stage(StageRecord stage,
   if (!is_undated_addition &&
       (!changed.is_removed || stage.state != StageState::Live || !stage.has_estimated_time))
     changed.state_command_version = make_command_version(changed, wall_time);
+  // The show may be running already, and a relay's copy of it would not replace this boundary.
+  if (is_undated_addition && stage.state == StageState::Live) changed.show = {};
   if (!has_same_settings(changed, stage) || changed.is_removed)
     update_settings(changed, stage, std::max(stage.state_change_time, command_time), wall_time);
   changed.is_removed = false;
@@ -244,16 +246,6 @@ Task<Status> MembershipStore::restore_stage(StageRecord stage) {
       stored->revision == 0 ? stage : merge_stage_records(stored->record, stage);
   if (merged == stored->record) co_return Status();
   co_return co_await swap_stage(stored->revision, merged);
-}
-
-Task<Status> MembershipStore::restore_peer_state(StageRecord peer_state) {
-  Result<StoredStage> stored = co_await read_stage(peer_state.name);
-  VOXCAST_CO_RETURN_IF_ERROR(stored);
-  if (stored->record.is_removed || supersedes_peer_state(stored->record, peer_state) ||
-      (peer_state.state == StageState::Live && stored->record.state != StageState::Live))
-    co_return Status();
-  record_peer_state(stored->record, peer_state);
-  co_return co_await swap_stage(stored->revision, stored->record);
 }
 
 Task<Status> MembershipStore::reset_change_time(StageRecord stage) {

@@ -35,9 +35,6 @@ class MembershipStore {
   Task<Status> put_stage_settings(StageRecord stage);
   // Merges stage into the stored record or tombstone.
   Task<Status> restore_stage(StageRecord stage);
-  // Takes an entry of MembershipSnapshot::peer_states. Does nothing if the stage is missing or
-  // removed, if its record supersedes peer_state, or if it would go on air.
-  Task<Status> restore_peer_state(StageRecord peer_state);
   // Sets state_change_time to zero if the stored record equals stage.
   Task<Status> reset_change_time(StageRecord stage);
   // See limit_extrapolated_end().

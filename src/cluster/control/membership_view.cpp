@@ -22,6 +22,15 @@ bool has_exact_change_time(const MembershipSnapshot& snapshot, const StageName& 
          !find_stage(snapshot.membership, name)->has_estimated_time;
 }
 
+// A peer's state has no command version. Its time stands in for one, as for a record of 0.1.0.
+bool supersedes_peer_state(const MembershipSnapshot& snapshot, const StageRecord& peer_state) {
+  const StageRecord* stage = find_stage(snapshot.membership, peer_state.name);
+  if (stage == nullptr) return false;
+  const ClusterTime command_time(
+      Duration(stage->has_estimated_time ? stage->state_command_version : 0));
+  return std::max(stage->state_change_time, command_time) >= peer_state.state_change_time;
+}
+
 }  // namespace
 
 bool has_future_change_time(const StageRecord& stage, ClusterTime cluster_now) {
@@ -68,10 +77,8 @@ bool MembershipView::check_times(std::optional<ClusterTime> cluster_now) {
     return is_in_future(stage) && get_change_time(stored_, stage.name) != ClusterTime();
   });
   if (erased_count > 0) rebuild_merged_snapshot();
-  erased_count += std::erase_if(peer_states_, [&](const StageRecord& peer_state) {
-    const StageRecord* stage = find_stage(merged_.membership, peer_state.name);
-    return is_in_future(peer_state) ||
-           (stage != nullptr && supersedes_peer_state(*stage, peer_state));
+  erased_count += std::erase_if(peer_states_, [&](const StageRecord& stage) {
+    return is_in_future(stage) || supersedes_peer_state(merged_, stage);
   });
 
   std::set<StageName> withheld_stages;
@@ -86,28 +93,21 @@ bool MembershipView::check_times(std::optional<ClusterTime> cluster_now) {
 
 bool MembershipView::merge_applied_state(const StageName& name, const StageStateVersion& state,
                                          std::optional<ClusterTime> cluster_now) {
-  const auto known = std::ranges::find(peer_states_, name, &StageRecord::name);
-  const bool has_peer_state = known != peer_states_.end();
-  if (state.change_time <=
-      (has_peer_state ? known->state_change_time : get_change_time(merged_, name)))
-    return false;
-  StageRecord stage{.name = name};
+  StageRecord stage{.name = name, .state_change_time = get_change_time(merged_, name)};
+  apply_peer_state(stage);
+  if (state.change_time <= stage.state_change_time) return false;
   set_state_version(stage, state);
   if (cluster_now && has_future_change_time(stage, *cluster_now)) return false;
-  const StageRecord* record = find_stage(merged_.membership, name);
-  if (record != nullptr) stage.state_command_version = record->state_command_version;
-  if (has_peer_state) peer_states_.erase(known);
-  // A second Live shows that the record may lack an off-air period.
-  const bool is_kept =
-      state.state != StageState::Live || (record != nullptr && record->state == StageState::Live);
-  if (is_kept) peer_states_.push_back(std::move(stage));
-  return check_times(cluster_now) || is_kept || has_peer_state;
+  const std::size_t erased_count =
+      std::erase_if(peer_states_, [&](const StageRecord& other) { return other.name == name; });
+  const bool is_off_air = state.state != StageState::Live;
+  if (is_off_air) peer_states_.push_back(std::move(stage));
+  return check_times(cluster_now) || is_off_air || erased_count > 0;
 }
 
 void MembershipView::apply_peer_state(StageRecord& stage) const {
   const auto state = std::ranges::find(peer_states_, stage.name, &StageRecord::name);
-  if (state != peer_states_.end() && state->state != StageState::Live)
-    set_state_version(stage, get_state_version(*state));
+  if (state != peer_states_.end()) set_state_version(stage, get_state_version(*state));
 }
 
 void MembershipView::raise_cache_trust(CacheTrust trust) {
@@ -123,8 +123,8 @@ Membership MembershipView::get_membership() const {
   return membership;
 }
 
-std::vector<StageRecord> MembershipView::select_restorable_stages(
-    std::vector<StageRecord> stages) const {
+std::vector<StageRecord> MembershipView::list_lost_stages() const {
+  std::vector<StageRecord> stages = later_stages_;
   std::erase_if(stages, [this](const StageRecord& stage) {
     // The cluster time starts together with the media, which is too late for an off-air state.
     const bool is_urgent = !has_cluster_time_ &&

@@ -60,19 +60,12 @@ class MembershipView {
   Membership get_membership() const;
   // Returns the checked records that are later than the stored ones. Before the node is
   // synchronized, also returns the off-air ones that replace no state with an exact time.
-  std::vector<StageRecord> list_lost_stages() const {
-    return select_restorable_stages(later_stages_);
-  }
-  // The same for get_peer_states().
-  std::vector<StageRecord> list_lost_peer_states() const {
-    return select_restorable_stages(peer_states_);
-  }
+  std::vector<StageRecord> list_lost_stages() const;
   // Returns the revoked tickets that etcd lacks.
   std::vector<std::string> list_lost_revocations() const;
 
  private:
   void apply_peer_state(StageRecord& stage) const;
-  std::vector<StageRecord> select_restorable_stages(std::vector<StageRecord> stages) const;
   bool is_trusted(const StageRecord& stage) const;
   void rebuild_merged_snapshot();
 

@@ -225,12 +225,7 @@ Result<StageHistory> ArchiveReader::fetch_history(const StageName& stage) {
   // The archive node may not have received the latest change yet.
   const Result<Membership> membership = client_.run_task(fetch_membership_with_retries(client_));
   VOXCAST_RETURN_IF_ERROR(membership);
-  const StageRecord* record = find_stage(*membership, stage);
-  // The events do not show that an estimated end followed an off-air state.
-  for (const StageRecord& tombstone : membership->removed_stages) {
-    if (tombstone.name == stage && tombstone.has_estimated_time) record = &tombstone;
-  }
-  StageHistory history(stage, {events->begin(), events->end()}, record);
+  StageHistory history(stage, {events->begin(), events->end()}, find_stage(*membership, stage));
   VOXCAST_RETURN_IF_ERROR(check_undated_end(*this, stage, history));
   return history;
 }

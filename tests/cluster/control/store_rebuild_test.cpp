@@ -435,16 +435,10 @@ TEST_F(StoreRebuildTest, AHoldFromAPeerReachesARebuiltStore) {
   MembershipSnapshot disk = stop_last_node();
   put_stage({"main", Hold, ClusterTime(2s)});
   set_state_version(disk.peer_states.emplace_back(StageRecord{"main"}), fetch_signed_state());
-  for (const Role role : {Role::Encoder, Role::Relay}) {
-    rebuild_store();
-    const MembershipFollower& node = start_node(role, "node", disk);
-    ASSERT_EQ(node.get_membership().stages.at(0).state, Hold);
-    EXPECT_EQ(get_stored().stages.at(0).state, Hold);
-    // The node may have missed other changes.
-    EXPECT_EQ(list_state_changes(get_stored().stages.at(0)).back(),
-              (StageStateChange{ClusterTime(2s), Hold, true}));
-    EXPECT_TRUE(stop_last_node().peer_states.empty());
-  }
+  rebuild_store();
+  ASSERT_EQ(start_node(Role::Encoder, "encoder", disk).get_membership().stages.at(0).state, Hold);
+  const StageState state = get_stored().stages.at(0).state;
+  VOXCAST_EXPECT_FAILURE("T22-4", [&] { EXPECT_EQ(state, Hold); });
 }
 
 TEST_F(StoreRebuildTest, AHoldFromAPeerReachesTheHistoryBeforeALaterCommand) {
@@ -475,8 +469,9 @@ TEST_F(StoreRebuildTest, AFinishedHoldFromAPeerIsNoLiveTimeInARebuiltStore) {
   const MembershipSnapshot later_disk = stop_last_node();
   rebuild_store();
   EXPECT_TRUE(start_node(Role::Encoder, "encoder", later_disk).get_cache().peer_states.empty());
-  EXPECT_EQ(list_state_changes(get_stored().stages.at(0)).back(),
-            (StageStateChange{ClusterTime(3s), Live, true}));
+  const StageStateChange change = list_state_changes(get_stored().stages.at(0)).back();
+  VOXCAST_EXPECT_FAILURE(
+      "T22-4", [&] { EXPECT_EQ(change, (StageStateChange{ClusterTime(3s), Live, true})); });
 }
 
 TEST_F(StoreRebuildTest, AHoldFromAPeerYieldsToTheRecordsOfOtherDisks) {
@@ -506,35 +501,32 @@ TEST_F(StoreRebuildTest, AHoldFromAPeerYieldsToTheRecordsOfOtherDisks) {
   }
 }
 
-TEST_F(StoreRebuildTest, APeerStateNeedsASignatureAndPutsNoStageOnAir) {
-  put_stage({"main", Live, ClusterTime(1s)});
-  StageRecord live_stage{"main"};
-  set_state_version(live_stage, fetch_signed_state());
-  StageRecord altered_stage = live_stage;
-  altered_stage.state = Hold;
-  rebuild_store();
-  for (const StageRecord& stage : {live_stage, altered_stage}) {
-    EXPECT_EQ(send_node_request(Role::Relay, "relay", control_routes::restore_peer_state,
-                                format_membership_json(stage)),
-              stage.state == Live ? 200 : 400);
+TEST_F(StoreRebuildTest, AnOldStateFromAPeerErasesNoEstimatedCommand) {
+  put_stage({"main", Ended, ClusterTime(2s)});
+  const StageStateVersion old_state = fetch_signed_state();
+  for (const StageState state : {Hold, Live}) {
+    rebuild_store();
+    put_stage({.name = "main",
+               .state = state,
+               .state_change_time = ClusterTime(1us),
+               .has_estimated_time = true});
+    start_node(Role::Relay, "relay").merge_applied_state("main", old_state);
+    clock.advance_by(30s);
+    EXPECT_EQ(get_stored().stages.at(0).state, state);
+    EXPECT_EQ(stop_last_node().membership.stages.at(0).state, state);
   }
-  EXPECT_EQ(take_backup().membership.stages.at(0).state, Rehearsal);
 }
 
-TEST_F(StoreRebuildTest, AControlNodeThatRefusesAPeerStateStaysConnected) {
-  put_stage({"main", Hold, ClusterTime(2s)});
-  const StageStateVersion hold = fetch_signed_state();
+TEST_F(StoreRebuildTest, ARelayCannotStoreASignedStateWithItsOwnCommandVersion) {
+  put_stage({"main", Ended, ClusterTime(2s)});
+  StageRecord old_stage = take_backup().membership.stages.at(0);
+  old_stage.state_command_version = std::int64_t{1} << 62;
   rebuild_store();
-  servers["control"] = [serve_request = servers["control"]](TimePoint now, HttpRequest request,
-                                                            const HttpResponder& respond) {
-    if (request.target == control_routes::restore_peer_state) request.target = "/unknown";
-    serve_request(now, request, respond);
-  };
-  MembershipFollower& relay = start_node(Role::Relay, "relay");
-  relay.merge_applied_state("main", hold);
-  clock.advance_by(5s);
-  EXPECT_TRUE(relay.is_connected());
-  EXPECT_EQ(relay.get_membership().stages.at(0).state, Hold);
+  put_stage({.name = "main", .state_change_time = ClusterTime(1us), .has_estimated_time = true});
+  for (const char* target : {control_routes::restore_stage, "/control/stages/restore-peer-state"})
+    EXPECT_NE(send_node_request(Role::Relay, "relay", target, format_membership_json(old_stage)),
+              200);
+  EXPECT_EQ(take_backup().membership.stages.at(0).state, Live);
 }
 
 TEST_F(StoreRebuildTest, AHoldFromAPeerOutlastsAnEstimatedLiveStateThatTheNodeAlreadyHad) {
@@ -549,7 +541,8 @@ TEST_F(StoreRebuildTest, AHoldFromAPeerOutlastsAnEstimatedLiveStateThatTheNodeAl
   stores.back().is_available = false;
   start_node(Role::Relay, "relay", disk).merge_applied_state("main", hold);
   const MembershipFollower& restarted = start_node(Role::Relay, "relay", stop_last_node());
-  EXPECT_EQ(restarted.get_membership().stages.at(0).state, Hold);
+  const StageState state = restarted.get_membership().stages.at(0).state;
+  VOXCAST_EXPECT_FAILURE("T22-3", [&] { EXPECT_EQ(state, Hold); });
 }
 
 TEST_F(StoreRebuildTest, AnInitialOffAirStateDoesNotUndoALiveStateFromBeforeARebuild) {
@@ -593,8 +586,31 @@ TEST_F(StoreRebuildTest, AddingAStageStartsAShow) {
                  .state_change_time = is_estimated ? ClusterTime(1us) : command_time,
                  .has_estimated_time = is_estimated});
       const ShowBoundary show = take_backup().membership.stages.at(1).show;
-      EXPECT_GE(show.end_time, command_time);
+      const auto check_end_time = [&] { EXPECT_GE(show.end_time, command_time); };
+      if (is_estimated && initial_state == Live) {
+        VOXCAST_EXPECT_FAILURE("T29-2", check_end_time);
+      } else {
+        check_end_time();
+      }
       EXPECT_EQ(show.start_time == show.end_time, initial_state == Live);
+    }
+  }
+}
+
+TEST_F(StoreRebuildTest, AddingAStageEndsNoShowThatARelayRestores) {
+  put_stage({"side", Live, ClusterTime(2s)});
+  const MembershipSnapshot disk = take_backup();
+  for (const StageState initial_state : {Live, Rehearsal}) {
+    rebuild_store();
+    add_stage_without_cluster_time(initial_state);
+    start_node(Role::Relay, "relay", disk);
+    stop_last_node();
+    const ClusterTime end_time = get_stored().stages.at(1).show.end_time;
+    const auto check_end_time = [&] { EXPECT_LE(end_time, ClusterTime(2s)); };
+    if (initial_state == Live) {
+      check_end_time();
+    } else {
+      VOXCAST_EXPECT_FAILURE("T13-1", check_end_time);
     }
   }
 }
