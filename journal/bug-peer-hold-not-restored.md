@@ -8,6 +8,8 @@
   [An old state erased a later command](bug-peer-state-erases-command.md), and [a relay's key could cause that](bug-peer-state-version-unsigned.md).
   That was worse than this bug, so the route was removed. It also missed a hold that a later exact command had superseded.
 - **Rejected on reading:** Restoring it as an estimated change. That outranks every copy, so an old disk would take a live stage off air.
+- **Also open:** If the only disk has a `live` from a peer, the history stays in `rehearsal`, and `export` gave 0 of about 120 on-air frames,
+  before, with and after the attempt. No test covers this case.
 - **Left to try:** Sign the command version and the accuracy together with the state.
 - **Tests:** `AHoldFromAPeerReachesARebuiltStore`, `AHoldFromAPeerReachesTheHistoryBeforeALaterCommand` and
   `AFinishedHoldFromAPeerIsNoLiveTimeInARebuiltStore` are expected failures.

@@ -6,5 +6,6 @@
   In the same way, the previous show's `ended` undid `stage live`.
 - **Cause:** A node took any peer's state as later than an estimated command that it had received first, and stored it in etcd as exact.
 - **Fix:** The route for peers' states and the comparison of versions were removed.
-- **Cost:** T22-4 and [the erased later hold](bug-later-peer-hold-erased.md) are open again.
+- **Cost:** T22-4 and [the erased later hold](bug-later-peer-hold-erased.md) are open again. While the old encoder is cut off from etcd,
+  running nodes still apply its off-air state, [as before](bug-unsaved-peer-hold.md); the command takes effect once it reaches etcd.
 - **Test:** `AnOldStateFromAPeerErasesNoEstimatedCommand` failed without the fix.
