@@ -133,6 +133,7 @@ from when they were measured; the current ones are in [docs/performance](../docs
 | [bug-departed-viewers-stay-withheld](bug-departed-viewers-stay-withheld.md) | While a relay is down, capacity stays withheld for viewers that have left (T25-3, partly open) |
 | [bug-descriptor-exhaustion](bug-descriptor-exhaustion.md) | Web connections could use all descriptors of a relay |
 | [bug-dns-outage](bug-dns-outage.md) | Unused names fail during a DNS outage (T19-4, partly open) |
+| [bug-double-count-withholds](bug-double-count-withholds.md) | While a relay is down, a fault of another withholds capacity (T34-2, open) |
 | [bug-download-queue](bug-download-queue.md) | A download kept its queue beyond the deadline |
 | [bug-dropped-gap-becomes-idle](bug-dropped-gap-becomes-idle.md) | A dropped start becomes idle time once the encoders are removed (T27-1) |
 | [bug-dummy-frame-moves-recording](bug-dummy-frame-moves-recording.md) | A dummy point in an empty frame misplaced a recording (T31-5) |

@@ -390,6 +390,47 @@ TEST_F(AdmittedViewerTest, AViewerThatChangesSessionsAndThenMovesStaysWithheldIn
   EXPECT_EQ(fill_relay("relay-0"), 0);
 }
 
+TEST_F(AdmittedViewerTest, ACutThatHealsWhileAnotherRelayIsDownWithholdsNothingAfterViewersLeave) {
+  admission.max_viewer_count = 6;
+  start_cluster(1, 4);
+  kill_node("relay-3");
+  network.run_for(8s);
+  for (const NodeName name : {"relay-1", "relay-2", "relay-0"}) ASSERT_EQ(fill_relay(name), 3);
+  for (int index = 0; index < 3; ++index) {
+    join_viewer("relay-0", {.resume_token = viewers[index]->response->resume_token});
+    ASSERT_EQ(request_join(*viewers[index], {.is_standby = true}), JoinResult::Standby);
+  }
+  network.run_for(8s);
+  partition_nodes({"relay-0"});
+  network.run_for(7s);
+  network.heal_partitions();
+  network.run_for(8s);
+  for (const auto& viewer : viewers) viewer->close_connection();
+  network.run_for(20s);
+  int admitted_count = 0;
+  for (const NodeName name : {"relay-0", "relay-1", "relay-2"}) admitted_count += fill_relay(name);
+  VOXCAST_EXPECT_FAILURE("T34-2", [&] { EXPECT_EQ(admitted_count, 9); });
+}
+
+TEST_F(AdmittedViewerTest, APartitionSoonAfterAnotherRelayReturnsResellsNothing) {
+  admission.max_viewer_count = 6;
+  encoder_behaviors["encoder-1"].has_rigs = false;
+  start_cluster(2, 3);
+  for (const NodeName name : {"relay-0", "relay-1", "relay-2"}) ASSERT_EQ(fill_relay(name), 3);
+  for (int index = 0; index < 3; ++index) {
+    join_viewer("relay-1", {.resume_token = viewers[index]->response->resume_token});
+    ASSERT_EQ(request_join(*viewers[index], {.is_standby = true}), JoinResult::Standby);
+  }
+  network.run_for(12s);
+  partition_nodes({"relay-2"});
+  network.run_for(7s);
+  network.heal_partitions();
+  network.run_for(500ms);
+  partition_nodes({"relay-1", "encoder-1"});
+  network.run_for(12s);
+  EXPECT_EQ(fill_relay("relay-0"), 0);
+}
+
 // A paused relay reads the demotion only after the viewer has left its next relay.
 TEST_F(AdmittedViewerTest, ViewersWhoseDemotionArrivesAfterTheyLeftReleaseTheirCapacity) {
   admission.max_viewer_count = 6;
