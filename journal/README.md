@@ -128,10 +128,11 @@ from when they were measured; the current ones are in [docs/performance](../docs
 | [bug-damaged-backup-file](bug-damaged-backup-file.md) | One damaged file in a backup made a show unexportable |
 | [bug-dashboard-loses-go-live](bug-dashboard-loses-go-live.md) | The dashboard lost a Go live that followed its own Hold (T10-5) |
 | [bug-dashboard-refuses-hold](bug-dashboard-refuses-hold.md) | The dashboard refused a Hold after its own Go live (T8-1) |
-| [bug-deep-buffer-near-base-rate](bug-deep-buffer-near-base-rate.md) | No picture behind a deep buffer near the base layers' rate (T24-1, partly fixed) |
+| [bug-deep-buffer-near-base-rate](bug-deep-buffer-near-base-rate.md) | No picture behind a deep buffer near the base layers' rate (T24-1, open) |
 | [bug-deletion-races](bug-deletion-races.md) | A deleted second was reported, and a deletion was not durable |
 | [bug-departed-viewers-stay-withheld](bug-departed-viewers-stay-withheld.md) | While a relay is down, capacity stays withheld for viewers that have left (T25-3, partly open) |
 | [bug-descriptor-exhaustion](bug-descriptor-exhaustion.md) | Web connections could use all descriptors of a relay |
+| [bug-detail-stays-limited](bug-detail-stays-limited.md) | After a rate drop, a download or a longer route held a viewer at the base layer (T34-1) |
 | [bug-dns-outage](bug-dns-outage.md) | Unused names fail during a DNS outage (T19-4, partly open) |
 | [bug-double-count-withholds](bug-double-count-withholds.md) | While a relay is down, a fault of another withholds capacity (T34-2, open) |
 | [bug-download-queue](bug-download-queue.md) | A download kept its queue beyond the deadline |

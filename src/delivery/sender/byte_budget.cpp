@@ -58,9 +58,8 @@ constexpr Duration burst_growth_time = 15s;
 constexpr double train_gain = 2;
 
 constexpr Duration excess_smoothing_time = 1s;
-// Only the allowance, the capacity or FrameRateLimiter lowers frame_fraction_ below
-// protected_frame_fraction (P5). Below min_frame_fraction, the gaps between frames would count as
-// freezes.
+// Only the allowance or the capacity lowers frame_fraction_ below protected_frame_fraction (P5).
+// Below min_frame_fraction, the gaps between frames would count as freezes.
 constexpr double protected_frame_fraction = 0.85;
 constexpr double min_frame_fraction = 1.0 / 3;
 
@@ -99,7 +98,6 @@ void ByteBudget::update_rate(TimePoint now, const LinkState& link, const Demand&
   const Duration elapsed = std::min(now - update_time_.value_or(now), max_sparse_feedback_delay);
   update_time_ = now;
   follow_capacity();
-  frame_rate_limiter_.update_limit(now, link.standing_delay - link.jitter, max_delay_);
   if (link.send_rate == 0) return;
 
   const Duration queue_delay = link.standing_delay - link.persistent_delay - link.jitter;
@@ -191,14 +189,10 @@ void ByteBudget::start_frame(Duration frame_interval, double base_size, std::uin
                            divide_durations(frame_interval, excess_smoothing_time));
 
   const double charged_rate = std::max(excess_rate_, 0.0);
-  const double base_rate = to_wire_rate(base_size, frame_interval);
-  frame_rate_limiter_.count_frame(frame_interval,
-                                  std::min(link_.receive_rate / get_capacity(), 1.0),
-                                  base_rate / get_capacity());
-  const double link_rate = rate_ - limits.other_stream_count * base_rate;
+  const double link_rate =
+      rate_ - limits.other_stream_count * to_wire_rate(base_size, frame_interval);
   const double detail_rate =
-      std::min({link_rate, limits.allowance, limits.detail_limit, get_deadline_rate(),
-                frame_rate_limiter_.get_max_rate_factor() * base_rate});
+      std::min({link_rate, limits.allowance, limits.detail_limit, get_deadline_rate()});
   mean_size_ = to_frame_size(detail_rate - charged_rate, frame_interval);
   sustainable_size_ =
       to_frame_size(std::min(detail_rate, get_sustainable_rate()) - charged_rate, frame_interval);
@@ -218,7 +212,6 @@ void ByteBudget::start_frame(Duration frame_interval, double base_size, std::uin
   frame_fraction_ = std::max({std::min({to_fraction(max_rate - charged_rate), link_fraction, 1.0}),
                               std::min(to_fraction(max_rate), protected_frame_fraction),
                               promised_fraction, min_frame_fraction});
-  frame_fraction_ = std::min(frame_fraction_, frame_rate_limiter_.get_max_fraction());
 }
 
 bool ByteBudget::admit_frame(const Backlog& backlog) {

@@ -3,7 +3,6 @@
 #include <limits>
 #include <optional>
 
-#include "delivery/sender/frame_rate_limiter.h"
 #include "delivery/sender/link_state.h"
 #include "delivery/sender/pacing.h"
 
@@ -105,7 +104,6 @@ class ByteBudget {
   double sustainable_size_ = 0;
   double frame_fraction_ = 1;  // Of the frames that are sent.
   double frame_credit_;
-  FrameRateLimiter frame_rate_limiter_;
   double budgeted_size_ = 0;  // Of the frames since start_frame().
   std::uint64_t sent_size_ = 0;
   double excess_rate_ = 0;     // Smoothed: what is sent beyond the budgets.

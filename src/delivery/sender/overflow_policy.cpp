@@ -38,7 +38,7 @@ std::uint32_t OverflowPolicy::poll_padding_count(TimePoint now, const LinkState&
   const Duration delay = link.standing_delay;
   const double elapsed_s = to_seconds(now - std::exchange(poll_time_, now).value_or(now));
   const auto get_decay = [&](Duration time) { return std::exp(-elapsed_s / to_seconds(time)); };
-  const double rate = std::min({link.send_rate, link.receive_rate, link.capacity});
+  const double rate = std::min(link.send_rate, link.capacity);
   dominant_rate_ = std::lerp(rate > max_stream_share * link.capacity ? rate : 0.0, dominant_rate_,
                              get_decay(share_smoothing_time));
   peak_dominant_rate_ =

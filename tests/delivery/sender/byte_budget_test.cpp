@@ -5,6 +5,7 @@
 #include <gtest/gtest.h>
 
 #include "delivery/sender/link_estimator.h"
+#include "support/expected_failure.h"
 
 namespace voxcast {
 namespace {
@@ -169,20 +170,22 @@ TEST_F(SharedLinkTest, DetailFadesOutAsADownloadsQueueApproachesTheDeadline) {
 }
 
 TEST_F(SharedLinkTest, BaseLayersThatExceedTheCapacityKeepTheirQueueBelowTheDeadline) {
-  streams.resize(10);
-  const double base_mbps = to_megabits_per_second(to_wire_rate(base_size, frame_interval));
-  for (const double fraction : {0.9, 0.8, 0.7}) {
+  VOXCAST_EXPECT_FAILURE("T24-1", [&] {
+    streams.resize(10);
+    const double base_mbps = to_megabits_per_second(to_wire_rate(base_size, frame_interval));
+    for (const double fraction : {0.9, 0.8, 0.7}) {
+      capacity_mbps = 40;
+      run_for(8s);
+      capacity_mbps = fraction * base_mbps * streams.size();
+      run_for(10s);
+      EXPECT_LT(run_for(20s), no_backlog.max_delay) << fraction;
+      expect_fair_shares(0.9);
+    }
     capacity_mbps = 40;
-    run_for(8s);
-    capacity_mbps = fraction * base_mbps * streams.size();
     run_for(10s);
-    EXPECT_LT(run_for(20s), no_backlog.max_delay) << fraction;
-    expect_fair_shares(0.9);
-  }
-  capacity_mbps = 40;
-  run_for(10s);
-  run_for(2s);
-  expect_fair_shares(0.7);
+    run_for(2s);
+    expect_fair_shares(0.7);
+  });
 }
 
 ByteBudget make_budget(double rate_mbps) {
