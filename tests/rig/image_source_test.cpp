@@ -115,6 +115,20 @@ TEST(ImageSourceTest, ADummyPointInAnEmptyFrameDoesNotMoveTheRecording) {
   EXPECT_EQ(actual.offset, expected.offset);
 }
 
+TEST(ImageSourceTest, MeasuresFewFramesOfASparseRecordingThatIsCostlyToLoad) {
+  // The cost is either declared, or that of invalid pixels at one position.
+  for (const bool is_declared : {true, false}) {
+    PointCloud points(is_declared ? 0 : 100'000);
+    points.insert(points.end(), {{1, 0.5F, 0}, {1, 2.2F, 0}});
+    int load_count = 0;
+    const auto load_points = [&](std::size_t) -> Result<PointCloud> {
+      return ++load_count <= 12 ? points : PointCloud();
+    };
+    ASSERT_TRUE(place_recording(24'000, load_points, {}, is_declared ? 100'000 : 0));
+    EXPECT_LE(load_count, 12 + 500) << is_declared;
+  }
+}
+
 TEST(ImageSourceTest, ScalesALargeRecordingToFitEveryFrame) {
   // Frame 0 makes the recording seem large. The others are small, which keeps the test quick.
   const auto load_points = [](std::size_t frame_index) -> Result<PointCloud> {

@@ -48,7 +48,10 @@ class RgbdRecording : public Recording {
       remove_background(points);
       return points;
     };
-    const auto placement = place_recording(frames_.size(), load_points, options);
+    // Both images are decoded in full, however few pixels are valid.
+    constexpr std::size_t min_frame_point_count = 1'000'000;
+    const auto placement =
+        place_recording(frames_.size(), load_points, options, min_frame_point_count);
     VOXCAST_RETURN_IF_ERROR(placement);
     for (int row = 0; row < 3; ++row) {
       for (int column = 0; column < 3; ++column) {

@@ -27,9 +27,11 @@ struct ProbeSummary {
   // After the rotation. A frame's only point may be a dummy that stands for an empty frame.
   PointBounds bounds, lone_point_bounds;
   std::size_t point_count = 0, integer_point_count = 0;
-  std::size_t max_stray_count = 0;  // In one frame.
+  std::size_t loaded_point_count = 0;  // Including stray points.
+  std::size_t max_stray_count = 0;     // In one frame.
 
   void add_frame(PointCloud points, const StagePlacement& rotation) {
+    loaded_point_count += points.size();
     max_stray_count = std::max(max_stray_count, remove_stray_points(points));
     point_count += points.size();
     for (Point& point : points) {
@@ -47,7 +49,8 @@ struct ProbeSummary {
 }  // namespace
 
 Result<StagePlacement> place_recording(std::size_t frame_count, const FramePointLoader& load_points,
-                                       const RecordingOptions& options) {
+                                       const RecordingOptions& options,
+                                       std::size_t min_frame_point_count) {
   const RecordingPlacement& settings = options.placement;
   const auto* axis_name = std::ranges::find(up_axis_names, settings.up_axis);
   if (axis_name == up_axis_names.end()) {
@@ -62,8 +65,9 @@ Result<StagePlacement> place_recording(std::size_t frame_count, const FramePoint
     probes.add_frame(*std::move(points), placement);
   }
   if (settings.unit_m <= 0 && frame_count > probe_count) {
-    const std::size_t stride =
-        1 + probes.point_count / probe_count * frame_count / max_measured_point_count;
+    const std::size_t frame_point_count =
+        std::max(min_frame_point_count, probes.loaded_point_count / probe_count);
+    const std::size_t stride = 1 + frame_point_count * frame_count / max_measured_point_count;
     for (std::size_t index = 0; index < frame_count && stride * probe_count < frame_count;
          index += stride) {
       // Playback reports an unreadable frame.

@@ -23,8 +23,10 @@ struct StagePlacement {
 using FramePointLoader = std::function<Result<PointCloud>(std::size_t frame_index)>;
 
 // Judges a recording's bounds without its stray points: from every frame or, if the recording is
-// large or has a unit setting, from frames spread over its length.
+// large or has a unit setting, from frames spread over its length. Loading a frame counts as
+// at least min_frame_point_count points.
 Result<StagePlacement> place_recording(std::size_t frame_count, const FramePointLoader& load_points,
-                                       const RecordingOptions& options);
+                                       const RecordingOptions& options,
+                                       std::size_t min_frame_point_count = 0);
 
 }  // namespace voxcast
