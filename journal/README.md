@@ -191,6 +191,7 @@ from when they were measured; the current ones are in [docs/performance](../docs
 | [bug-initial-off-air-state](bug-initial-off-air-state.md) | After a loss of etcd, `stage add` took a live stage off air (T13-1) |
 | [bug-initial-state-outranks-hold](bug-initial-state-outranks-hold.md) | After a loss of etcd, `stage add` put a held stage on air (T13-1) |
 | [bug-interrupted-source-search](bug-interrupted-source-search.md) | The search for frames lost time, or its handshakes |
+| [bug-jitter-raises-rebroadcast-rate](bug-jitter-raises-rebroadcast-rate.md) | Jitter raised a rebroadcast's frame rate (T35-4) |
 | [bug-lasting-delay](bug-lasting-delay.md) | A lasting delay moved a running node's clock |
 | [bug-late-admission-enters-next-show](bug-late-admission-enters-next-show.md) | A ticket admitted after the venue stopped entered the next show (T11-2) |
 | [bug-late-cameras](bug-late-cameras.md) | Cameras that started after the sound left no reported loss |
@@ -255,6 +256,7 @@ from when they were measured; the current ones are in [docs/performance](../docs
 | [bug-readded-stage-stays-ended](bug-readded-stage-stays-ended.md) | ACCESS-5: viewers stayed `ended` after their stage was added again |
 | [bug-rebroadcast-current-settings](bug-rebroadcast-current-settings.md) | A rebroadcast takes the source's current settings, not the recording's (T27-3) |
 | [bug-rebroadcast-hangup](bug-rebroadcast-hangup.md) | A closed terminal left a rebroadcast's stage live (T29-4) |
+| [bug-rebroadcast-lacks-sound](bug-rebroadcast-lacks-sound.md) | A rebroadcast's recording is said to lack sound (T35-1, open) |
 | [bug-rebroadcast-lifecycle](bug-rebroadcast-lifecycle.md) | A rebroadcast aborted, failed to start or left its stage live |
 | [bug-rebroadcast-reads-hold](bug-rebroadcast-reads-hold.md) | A rebroadcast stalled at a long hold |
 | [bug-rebroadcast-sound](bug-rebroadcast-sound.md) | A rebroadcast skipped sound without frames |
@@ -311,6 +313,7 @@ from when they were measured; the current ones are in [docs/performance](../docs
 | [bug-small-frame-psnr](bug-small-frame-psnr.md) | Some frames missed 38 dB |
 | [bug-small-mtu-stays-on-udp](bug-small-mtu-stays-on-udp.md) | LIVE-12: a viewer stayed on UDP where only long datagrams were dropped |
 | [bug-sound-hides-dropout](bug-sound-hides-dropout.md) | A second with only sound hid a dropout next to a selection (T17-5) |
+| [bug-sparse-recording-slow-start](bug-sparse-recording-slow-start.md) | A sparse RGB-D recording took minutes to start (T35-3) |
 | [bug-spool-limits](bug-spool-limits.md) | The spool dropped seconds without need |
 | [bug-stale-clock-error](bug-stale-clock-error.md) | A new reference kept its clock error for good |
 | [bug-stale-directory](bug-stale-directory.md) | A viewer kept stale lists of relays and stages after a failover |

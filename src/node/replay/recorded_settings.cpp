@@ -13,8 +13,9 @@ constexpr double max_volume_length_m = 60;
 constexpr double min_voxel_size_m = 0.001;
 // Jitter of the capture times must not change a frame rate.
 constexpr double frame_rate_tolerance = 1.01;
+constexpr Duration min_measured_duration = 490ms;
 
-// Returns 0 for fewer than two frames. The result is a multiple of 0.01.
+// Returns 0 if the frames span less than min_measured_duration. The result is a multiple of 0.01.
 double measure_frame_rate_hz(const std::vector<ArchivedFrame>& frames) {
   if (frames.size() < 2) return 0;
   std::vector<Duration> distances;
@@ -30,6 +31,7 @@ double measure_frame_rate_hz(const std::vector<ArchivedFrame>& frames) {
     total_duration += distance;
     ++distance_count;
   }
+  if (total_duration < min_measured_duration) return 0;
   return std::min(std::round(100 * distance_count / to_seconds(total_duration)) / 100,
                   max_frame_rate_hz);
 }

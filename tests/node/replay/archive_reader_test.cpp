@@ -680,6 +680,19 @@ TEST_F(ArchiveReaderTest, ARebroadcastKeepsTheFrameRateOfTheRecording) {
   EXPECT_EQ(membership.stages.at(1).frame_rate_hz, 10);
 }
 
+TEST_F(ArchiveReaderTest, JitterInAPartialSecondDoesNotRaiseTheFrameRateOfARebroadcast) {
+  membership.stages[0].frame_rate_hz = 10;
+  broadcast_membership();
+  record_second(10, [](Segment& segment) {
+    const std::vector<Voxel> voxels = {{1, 2, 3, {4, 5, 6}}};
+    segment.frames[1] =
+        *FrameEncoder().encode(voxels, {}, {get_capture_time(segment.frames[1]) - 4ms});
+    segment.frames.resize(2);
+  });
+  ASSERT_THAT(rebroadcast_without_rig().error().message, HasSubstr("absent"));
+  EXPECT_EQ(membership.stages.at(1).frame_rate_hz, 10);
+}
+
 TEST_F(ArchiveReaderTest, ARebroadcastKeepsTheVolumeAndVoxelsOfTheRecording) {
   record_seconds(2);
   record_second(10, [](Segment& segment) {

@@ -12,6 +12,7 @@
 #include "codec/frame_encoder.h"
 #include "codec/frame_units.h"
 #include "core/random.h"
+#include "support/expected_failure.h"
 
 namespace voxcast {
 namespace {
@@ -55,6 +56,17 @@ TEST(SegmentPlayer, PlaysASecondWithSoundButNoFrame) {
   SegmentPlayer player(0.004);
   ASSERT_TRUE(player.add_segment(segment));
   EXPECT_EQ(player.get_added_count(), 1U);
+}
+
+// Its recording would otherwise have frames without sound, which count as missing sound.
+TEST(SegmentPlayer, SendsSoundWithTheFramesOfItsLead) {
+  SegmentPlayer player(0.004);
+  ASSERT_TRUE(player.add_segment(make_recorded_segment()));
+  const ClusterTime time = get_interval_start(1000);
+  AudioBlock block;
+  VOXCAST_EXPECT_FAILURE("T35-1", [&] {
+    EXPECT_EQ(player.read_block(time, block), static_cast<bool>(player.read_image(time)));
+  });
 }
 
 TEST(SegmentPlayer, QueuesMoreThanTheTimeoutOfARead) {
