@@ -83,7 +83,7 @@ test("the picture is the same with a logarithmic depth buffer, and linear in a r
   await openProbedExample(page);
   // Each picture has the performers in front of a black wall. All are of one frame.
   const [direct, logarithmic, linear] = await page.evaluate<
-    number[]
+    [number, number, number]
   >(`import("three").then((THREE) => {
     const size = 128;
     const wall = new THREE.Mesh(new THREE.PlaneGeometry(40, 40), new THREE.MeshBasicMaterial({ color: 0 }));
