@@ -28,6 +28,8 @@ constexpr Duration recovery_check_interval = 500ms;
 constexpr Duration rejoin_delay = 5s;
 constexpr int max_failed_start_count = 3;
 constexpr Duration scrub_interval = 2s;
+// A snapshot file lists only the members, and takes about 10 KB.
+constexpr std::size_t snapshot_probe_size = 1 << 20;
 // The first three quarantined directories are kept. A later one is removed once the member has
 // rejoined, so that a failing disk does not fill up.
 constexpr const char* excess_quarantine_suffix = ".damaged-4";
@@ -40,11 +42,15 @@ bool has_free_space(const std::filesystem::path& directory) {
 }
 
 // Blocks while the disk is stalled, so it is called only after etcd has exited.
-bool is_writable(const std::filesystem::path& directory) {
+bool can_write_file(const std::filesystem::path& directory, std::size_t size) {
   const std::filesystem::path path = directory / "write-probe";
   std::error_code error;
-  return has_free_space(directory) && write_file(path, Bytes(1), {.is_durable = false}) &&
+  return write_file(path, Bytes(size), {.is_durable = false}) &&
          std::filesystem::remove(path, error);
+}
+
+bool is_writable(const std::filesystem::path& directory) {
+  return has_free_space(directory) && can_write_file(directory, 1);
 }
 
 }  // namespace
@@ -134,14 +140,18 @@ Task<Status> EtcdSupervisor::wait_for_exit() {
     reset_failures_if_disk_recovered();
     co_await timer_.sleep_for(check_interval);
   }
-  ++failed_start_count_;
   member_.reset();
-  has_failed_on_unwritable_disk_ |= !is_writable(process_.get_data_directory());
-  stopped_log_position_ = read_log_position(wal_directory_);
+  record_exit();
   if (data_status_ && !is_stopping_)
     data_status_ = verify_member_directory(data_directory_ / "member");
   VOXCAST_CO_RETURN_IF_ERROR(quarantine_damaged_data());
   co_return make_error(ErrorCode::Unavailable, "etcd exited");
+}
+
+void EtcdSupervisor::record_exit() {
+  ++failed_start_count_;
+  has_failed_on_unwritable_disk_ |= !is_writable(process_.get_data_directory());
+  stopped_log_position_ = read_log_position(wal_directory_);
 }
 
 // The member then ranks before those whose disks are still unwritable.
@@ -211,6 +221,19 @@ Status EtcdSupervisor::quarantine_damaged_data() {
   return {};
 }
 
+// The decision depends on the disk's and the peers' current states, so it applies to one attempt.
+Status EtcdSupervisor::quarantine_after_failed_starts() {
+  const Error error = make_error(ErrorCode::Corrupt, "etcd keeps failing to start");
+  // The disk may have become writable while the peers' states were fetched.
+  reset_failures_if_disk_recovered();
+  if (failed_start_count_ < max_failed_start_count)
+    return make_error(ErrorCode::Unavailable, "the disk is writable again; restarting etcd");
+  data_status_ = error;
+  const Status status = quarantine_damaged_data();
+  data_status_ = {};
+  return status ? Status(error) : status;
+}
+
 Task<Status> EtcdSupervisor::wait_until_recovery_is_due() {
   TimePoint due_time = no_timeout;
   while (true) {
@@ -233,8 +256,14 @@ Task<Status> EtcdSupervisor::start_member() {
   // A repeated attempt would succeed as soon as the peer with newer data is stopped.
   if (!plan && plan.error().code == ErrorCode::Conflict) forces_new_cluster_ = false;
   VOXCAST_CO_RETURN_IF_ERROR(plan);
-  if (plan->mode == EtcdStartPlan::Mode::Quarantine)
-    co_return data_status_ = make_error(ErrorCode::Corrupt, "etcd keeps failing to start");
+  if (plan->mode == EtcdStartPlan::Mode::Quarantine) co_return quarantine_after_failed_starts();
+  is_snapshot_due_ = plan->mode == EtcdStartPlan::Mode::Recover &&
+                     (is_snapshot_due_ || !has_snapshot(data_directory_ / "member"));
+  if (is_snapshot_due_ && !can_write_file(process_.get_data_directory(), snapshot_probe_size)) {
+    co_return make_error(ErrorCode::Io, "cannot recover etcd until " +
+                                            process_.get_data_directory().string() +
+                                            " is writable and has 1 MiB free");
+  }
   if (plan->mode == EtcdStartPlan::Mode::Bootstrap) cluster_token_ = plan->cluster_token;
   if (plan->mode == EtcdStartPlan::Mode::Recover) callbacks_.handle_recovery();
   if (plan->mode == EtcdStartPlan::Mode::Join) {
@@ -250,8 +279,7 @@ Task<Status> EtcdSupervisor::start_member() {
   const Result<Address> client_address = PortAllocator().allocate_address(client_address_.host);
   VOXCAST_CO_RETURN_IF_ERROR(client_address);
   const std::vector<std::string> arguments = make_arguments(*plan, *client_address);
-  if (plan->mode == EtcdStartPlan::Mode::Recover && !has_snapshot(data_directory_ / "member"))
-    VOXCAST_CO_RETURN_IF_ERROR(co_await take_snapshot(arguments));
+  if (is_snapshot_due_) VOXCAST_CO_RETURN_IF_ERROR(co_await take_snapshot(arguments));
   client_address_ = *client_address;
   // By default, Go's heap grows to twice the live data.
   auto member = ChildProcess::start_process({.arguments = arguments, .environment = {"GOGC=25"}});
@@ -277,7 +305,12 @@ Task<Status> EtcdSupervisor::take_snapshot(std::vector<std::string> arguments) {
   while ((*process)->is_running() && !has_usable_snapshot())
     co_await timer_.sleep_for(check_interval);
   co_await timer_.sleep_for(restart_delay);  // etcd then records the snapshot in its log.
-  co_return Status();
+  is_snapshot_due_ = !(*process)->is_running();
+  if (!is_snapshot_due_) co_return Status();
+  record_exit();
+  // The log may already describe a cluster of one, which would resume without a snapshot.
+  forces_new_cluster_ = true;
+  co_return make_error(ErrorCode::Unavailable, "etcd exited during the snapshot for a recovery");
 }
 
 Status EtcdSupervisor::set_data_aside() const {

@@ -41,8 +41,10 @@ class EtcdSupervisor {
   Task<Status> register_peer_url();
   Task<Status> wait_until_rejoin_is_due();
   Task<Status> scrub_periodically();
+  void record_exit();
   void reset_failures_if_disk_recovered();
   Status quarantine_damaged_data();
+  Status quarantine_after_failed_starts();
   Status set_data_aside() const;
   std::vector<std::string> make_arguments(const EtcdStartPlan& plan,
                                           const Address& client_address) const;
@@ -53,6 +55,7 @@ class EtcdSupervisor {
   bool forces_new_cluster_;
   EtcdSupervisorCallbacks callbacks_;
   bool is_recovery_due_ = false;  // Applies to one start attempt.
+  bool is_snapshot_due_ = false;  // A failed attempt may have left an unusable snapshot file.
   bool is_stopping_ = false;
   bool is_peer_url_registered_ = false;
   std::filesystem::path data_directory_;

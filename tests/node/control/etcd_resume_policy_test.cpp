@@ -1,9 +1,13 @@
 #include "node/control/etcd_resume_policy.h"
 
 #include <algorithm>
+#include <sstream>
 #include <vector>
 
 #include <gtest/gtest.h>
+
+#include "runtime/file.h"
+#include "support/expected_failure.h"
 
 namespace voxcast {
 namespace {
@@ -100,6 +104,27 @@ TEST(EtcdResumePolicy, TwoFullDisksGiveUpTheirDataOnlyForAMemberWithEveryEntry) 
               members[2].log_position == newest.log_position)
         << "digits " << digits;
   }
+}
+
+// --force-new-cluster drops the entries beyond the commit index that a log has recorded.
+TEST(EtcdResumePolicy, TwoFullDisksKeepAnEntryThatARecoveryWouldDrop) {
+  const std::string contents =
+      *read_text_file("tests/node/control/fixtures/0000000000000000-0000000000000000.wal");
+  const auto read_position = [&contents](std::size_t size) {
+    std::istringstream file(contents.substr(0, size));
+    return read_log_file(file, {});
+  };
+  const LogPosition position = read_position(contents.size());
+  ASSERT_GT(position.index, 0U);
+  // The shortest log with the last entry lacks the record that commits it.
+  std::size_t size = 0;
+  while (read_position(size) < position) ++size;
+  Members members = make_members(position, position, read_position(size));
+  for (EtcdMemberState& member : std::span(members).first(2))
+    member.is_damaged = member.is_disk_unwritable = true;
+  members[2].is_running = true;
+  VOXCAST_EXPECT_FAILURE(
+      "T33-2", [&] { EXPECT_FALSE(may_quarantine(members[0], std::span(members).subspan(1))); });
 }
 
 TEST(EtcdResumePolicy, AMemberThatFailsOnAWritableDiskGivesUpEvenTheNewestLog) {
