@@ -18,6 +18,7 @@ constexpr std::uint64_t max_record_size = 16 << 20;  // Above etcd's limit for a
 constexpr std::uint64_t frame_alignment = 8;
 constexpr std::uint64_t metadata_record_type = 1;
 constexpr std::uint64_t entry_record_type = 2;
+constexpr std::uint64_t state_record_type = 3;
 constexpr std::uint64_t crc_record_type = 4;
 constexpr std::uint64_t snapshot_record_type = 5;
 constexpr std::size_t sector_size = 512;
@@ -85,6 +86,19 @@ LogPosition read_log_position(const std::filesystem::path& wal_directory) {
     position = read_log_file(file, position);
   }
   return position;
+}
+
+std::uint64_t read_current_term(const std::filesystem::path& wal_directory) {
+  std::uint64_t term = 0;
+  for (const std::filesystem::path& path : list_newest_files(wal_directory)) {
+    std::ifstream file(path, std::ios::binary);
+    for (Bytes bytes; read_record(file, bytes);) {
+      const EtcdMessage record = parse_etcd_message(bytes);
+      if (record.numbers[1] == state_record_type)
+        term = parse_etcd_message(record.bytes[3]).numbers[1];
+    }
+  }
+  return term;
 }
 
 std::uint64_t read_cluster_id(const std::filesystem::path& wal_directory) {

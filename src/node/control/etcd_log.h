@@ -22,6 +22,9 @@ LogPosition read_log_position(const std::filesystem::path& wal_directory);
 // Returns the position after one file of the log, given the position before it.
 LogPosition read_log_file(std::istream& file, LogPosition position);
 
+// Returns the member's current Raft term, which can exceed that of its last entry.
+std::uint64_t read_current_term(const std::filesystem::path& wal_directory);
+
 // Returns 0 if there is no log. The ID changes with each bootstrap, and not with a recovery.
 std::uint64_t read_cluster_id(const std::filesystem::path& wal_directory);
 

@@ -295,12 +295,14 @@ Task<Status> EtcdSupervisor::start_member() {
 // replaying the log would then differ from this one; after a snapshot, it copies the database.
 Task<Status> EtcdSupervisor::take_snapshot(std::vector<std::string> arguments) {
   arguments.emplace_back("--snapshot-count=1");
+  // --force-new-cluster appends entries of this term, so only a later one shows an election.
+  const std::uint64_t previous_term = read_current_term(wal_directory_);
   const auto process = ChildProcess::start_process({.arguments = std::move(arguments)});
   VOXCAST_CO_RETURN_IF_ERROR(process);
   // etcd ignores a snapshot until its log has a commit index as high, which an election writes.
-  const auto has_usable_snapshot = [this] {
+  const auto has_usable_snapshot = [this, previous_term] {
     return has_snapshot(data_directory_ / "member") &&
-           read_log_position(wal_directory_).term > stopped_log_position_.term;
+           read_log_position(wal_directory_).term > previous_term;
   };
   while ((*process)->is_running() && !has_usable_snapshot())
     co_await timer_.sleep_for(check_interval);

@@ -46,6 +46,11 @@ TEST(EtcdLog, ChecksumsRejectAChangedPositionAndAcceptATornWrite) {
   EXPECT_TRUE(has_valid_checksums(torn_file));
 }
 
+TEST(EtcdLog, ReadsTheCurrentTermFromTheLastStateRecord) {
+  EXPECT_EQ(read_current_term(fixture_directory), fixture_position.term);
+  EXPECT_EQ(read_current_term(fixture_directory / "missing"), 0U);
+}
+
 TEST(EtcdLog, ReadsTheClusterId) {
   EXPECT_EQ(read_cluster_id(fixture_directory), 0xcdf818194e3a8c32U);
   EXPECT_EQ(read_cluster_id(fixture_directory / "missing"), 0U);

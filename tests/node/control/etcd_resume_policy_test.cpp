@@ -127,6 +127,14 @@ TEST(EtcdResumePolicy, TwoFullDisksKeepAnEntryThatARecoveryWouldDrop) {
       "T33-2", [&] { EXPECT_FALSE(may_quarantine(members[0], std::span(members).subspan(1))); });
 }
 
+// --recover is refused if has_newer_data() holds for a peer.
+TEST(EtcdResumePolicy, ANewerLogOnAFullDiskCountsAsNewerData) {
+  Members members = make_members({1, 20}, {1, 20}, {1, 10});
+  ASSERT_TRUE(has_newer_data(members[0], members[2]));
+  members[0].is_damaged = members[0].is_disk_unwritable = true;
+  VOXCAST_EXPECT_FAILURE("RECOVER-1", [&] { EXPECT_TRUE(has_newer_data(members[0], members[2])); });
+}
+
 TEST(EtcdResumePolicy, AMemberThatFailsOnAWritableDiskGivesUpEvenTheNewestLog) {
   Members members = make_members({1, 30}, {1, 20}, {1, 10});
   members[0].is_damaged = members[1].is_damaged = members[2].is_running = true;
