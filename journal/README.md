@@ -295,7 +295,7 @@ from when they were measured; the current ones are in [docs/performance](../docs
 | [bug-reused-address](bug-reused-address.md) | One machine counted as two nodes |
 | [bug-revocation-transfer-restarts](bug-revocation-transfer-restarts.md) | A relay sent nothing while a long revocation list kept changing (T11-3) |
 | [bug-revoked-list](bug-revoked-list.md) | `ticket revoke` succeeded on a list without revoking it (T21-6, T20-3) |
-| [bug-rig-inherits-clock-error](bug-rig-inherits-clock-error.md) | A rig kept a clock error that it took from another rig (T24-2) |
+| [bug-rig-inherits-clock-error](bug-rig-inherits-clock-error.md) | A rig keeps a clock error that it took from another rig (T24-2, open; T34-3) |
 | [bug-rig-route-change](bug-rig-route-change.md) | A longer route from a rig was taken for an encoder's backlog |
 | [bug-rise-on-another-path](bug-rise-on-another-path.md) | A change of path lost a rise of the rigs' clocks |
 | [bug-scaled-recording-is-cropped](bug-scaled-recording-is-cropped.md) | A recording that is scaled to fit is cropped (T20-5, narrowed) |

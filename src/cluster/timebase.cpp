@@ -341,9 +341,6 @@ void Timebase::handle_response(TimePoint now, Source& source, const TimebaseResp
     return;
 
   source.add_sample(now, response);
-  // A rig's time is no more exact than the path from which that rig has it.
-  const bool is_peer_rig = is_rig_ && source.node.role == Role::Rig;
-  if (is_peer_rig) source.upstream_round_trip_time = response.reading.wall_time.time_since_epoch();
   if (source.sample_count < initial_sample_count) send_request(now, source);
   if (!clock_) {
     next_poll_time_ = std::min(next_poll_time_, now + search_poll_interval);
@@ -351,11 +348,8 @@ void Timebase::handle_response(TimePoint now, Source& source, const TimebaseResp
     if (excess > 0us && source.sample_count < max_start_sample_count) return;
     start_clock(now, source.estimator.get_cluster_time(now) - excess);
     // The other rig may be polled too briefly for its path's delay to become known.
-    if (clock_ && is_peer_rig && excess == 0us) {
-      reference_path_ = {
-          now, std::max(source.shortest_round_trips.front(), source.upstream_round_trip_time),
-          source.node.region};
-    }
+    if (clock_ && is_rig_ && source.node.role == Role::Rig && excess == 0us)
+      reference_path_ = {now, source.shortest_round_trips.front(), source.node.region};
   }
   if (clock_ && select_reference(now) == &source) slew_clock(now, source);
 }
@@ -385,8 +379,7 @@ void Timebase::slew_clock(TimePoint now, Source& source) {
       source.asymmetry = {estimate_bias(now, source, midpoint - clock_->target_offset),
                           round_trip_time};
     }
-    Duration symmetric_time = std::max(round_trip_time - 2 * std::chrono::abs(source.get_bias()),
-                                       source.upstream_round_trip_time);
+    Duration symmetric_time = round_trip_time - 2 * std::chrono::abs(source.get_bias());
     if (reference_path_)
       symmetric_time = std::min(symmetric_time, reference_path_->symmetric_round_trip_time);
     reference_path_ = {now, symmetric_time, source.node.region};
@@ -521,8 +514,6 @@ TimebaseReading Timebase::get_reading(TimePoint now) const {
   }
   return {.is_synchronized = true,
           .time = get_cluster_time(now),
-          .wall_time = ClusterTime(
-              is_rig_ && reference_path_ ? reference_path_->symmetric_round_trip_time : 0us),
           .claim = claim_tracker_.get_claim(get_cluster_time(now))};
 }
 

@@ -95,8 +95,6 @@ class Timebase : public StateMachine {
     int sample_count = 0;
     std::array<Duration, 3> shortest_round_trips = {Duration::max(), Duration::max(),
                                                     Duration::max()};  // Sorted.
-    // What a rig reports of its own ReferencePath, if this node is a rig too.
-    Duration upstream_round_trip_time{};
     ClockEstimator estimator;
     std::optional<PathAsymmetry> asymmetry;  // Set when the clock first follows a known path.
 

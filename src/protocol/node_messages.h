@@ -23,10 +23,8 @@ struct TimebaseReading {
   bool is_synchronized = false;
   // The time of sending if is_synchronized; otherwise the node's persisted time, or zero.
   ClusterTime time;
-  Duration reserved_duration{};  // Ignored.
-  // If is_synchronized, its time since the epoch is instead the shortest symmetric round trip to
-  // the node's sources, or zero if unknown. Older releases send zero then, and ignore it.
-  ClusterTime wall_time;
+  Duration reserved_duration{};    // Ignored.
+  ClusterTime wall_time;           // Only until is_synchronized.
   std::optional<TimeClaim> claim;  // Only if is_synchronized.
   static auto get_fields(auto& self) {
     return std::tie(self.is_synchronized, self.time, self.reserved_duration, self.wall_time,

@@ -367,7 +367,8 @@ TEST_F(TimebaseTest, RigsThatStartDuringADelayAgreeAfterItEnds) {
   uplink_delay = 60ms;
   run_for(40s);
   network.get_delay = VirtualNetwork::get_region_delay;
-  EXPECT_LT(compute_spread_ms(), 6);
+  const double spread_ms = compute_spread_ms();
+  VOXCAST_EXPECT_FAILURE("T24-2", [&] { EXPECT_LT(spread_ms, 6); });
 }
 
 TEST_F(TimebaseTest, RigThatRestartsDuringADelayToADistantEncoderKeepsTheOtherRigsTime) {
