@@ -134,11 +134,11 @@ from when they were measured; the current ones are in [docs/performance](../docs
 | [bug-descriptor-exhaustion](bug-descriptor-exhaustion.md) | Web connections could use all descriptors of a relay |
 | [bug-detail-stays-limited](bug-detail-stays-limited.md) | After a rate drop, a download or a longer route held a viewer at the base layer (T34-1) |
 | [bug-dns-outage](bug-dns-outage.md) | Unused names fail during a DNS outage (T19-4, partly open) |
-| [bug-double-count-withholds](bug-double-count-withholds.md) | While a relay is down, a fault of another withholds capacity (T34-2, open) |
+| [bug-double-count-withholds](bug-double-count-withholds.md) | While a relay is down, a fault of another withheld capacity (T34-2) |
 | [bug-download-queue](bug-download-queue.md) | A download kept its queue beyond the deadline |
 | [bug-dropped-gap-becomes-idle](bug-dropped-gap-becomes-idle.md) | A dropped start becomes idle time once the encoders are removed (T27-1) |
 | [bug-dummy-frame-moves-recording](bug-dummy-frame-moves-recording.md) | A dummy point in an empty frame misplaced a recording (T31-5) |
-| [bug-earlier-move-oversells](bug-earlier-move-oversells.md) | A partition oversold a show if viewers had moved before it (T25-1, partly open) |
+| [bug-earlier-move-oversells](bug-earlier-move-oversells.md) | A partition oversells a show if viewers moved before it (T25-1, open) |
 | [bug-early-dispose-leaks-connection](bug-early-dispose-leaks-connection.md) | An early `dispose()` left a WebRTC connection open (T20-6) |
 | [bug-egress-collapse](bug-egress-collapse.md) | LIVE-4: heavy random loss left relays at 10 fps long afterwards |
 | [bug-empty-relay-full](bug-empty-relay-full.md) | W7: an empty relay answers `Full` after many sessions expired |

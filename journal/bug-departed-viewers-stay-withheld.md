@@ -8,6 +8,6 @@
 - **Fix of (a):** A session that ends adds no entry if its viewer has a later active session on the same relay, which adds one in turn. On real processes,
   0 of 3 new viewers were admitted before the fix, and 3 after it.
 - **(b) is open:** No fix was built. The registrars have forgotten the viewer's last report by then, so the relay cannot tell it from a viewer beyond a partition,
-  and releasing both would oversell. [The fix of T25-1](bug-earlier-move-oversells.md) adds two such cases. `node remove` of the dead relay releases the capacity.
+  and releasing both would oversell. `node remove` of the dead relay releases the capacity.
 - **Tests:** For (a), `ViewersThatChangeSessionsAndLeaveWhileARelayIsDownReleaseTheirCapacity`, the former expected failure, and
   `AViewerThatChangesSessionsAndThenMovesStaysWithheldInAPartition`. `ViewersWhoseDemotionArrivesAfterTheyLeftReleaseTheirCapacity` is an expected failure for (b).

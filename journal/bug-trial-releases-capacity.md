@@ -10,6 +10,6 @@
   relay can hold more of them than it has room for. The client closes a demoted session only once its relay has confirmed the demotion, or after 0.8 s.
 - **Cost and limits:** A cut-off relay also withholds for the other side's viewers that tried it. Entries are in memory, so a relay that restarts inside a
   partition admits on its own figures, as the manual says. The second bug is only partly fixed: [two cases remain (T25-3)](bug-departed-viewers-stay-withheld.md).
-  The earlier release also widened [T25-1](bug-earlier-move-oversells.md).
+  The earlier release also widens [T25-1](bug-earlier-move-oversells.md).
 - **Tests:** `ALostTrialKeepsAMovedViewersCapacityWithheld`, the former expected failure, `ATrialOnAnotherCutOffRelayResellsNothing` and
   `ViewersThatMoveAndLeaveWhileARelayIsDownReleaseTheirCapacity`.

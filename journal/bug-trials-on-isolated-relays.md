@@ -12,11 +12,11 @@
 
 ## Refusals that remain
 
-An independent tester (a model) noticed that seed 771766 fails again since 00f6c052 unless [a pong cancels a refusal](bug-refused-trial-counts-as-eviction.md).
+An independent tester (a model) noticed that seed 771766 failed again with 00f6c052 ([since undone](bug-earlier-move-oversells.md) in part) unless [a pong cancels a refusal](bug-refused-trial-counts-as-eviction.md).
 `Unproven` still outranks an isolated primary, so a viewer without a trial starts one on a new session. It holds a reservation until its answer
 reports the isolation, and many such trials at once can fill a relay.
 
-Traces of three simulated runs show no harm, so the client is unchanged. During these outages no relay got frames, no refusal came on the connection
+Traces of three simulated runs with that commit show no harm, so the client is unchanged. During these outages no relay got frames, no refusal came on the connection
 that last carried media, and the client counted no eviction. The delays run from the end of the outage to a remaining viewer's first media.
 
 | Seed and outage | Refusals | Viewers refused | Their longest delay | That of the others | `recovery_max_ms` of the run |
@@ -28,7 +28,7 @@ that last carried media, and the client counted no eviction. The delays run from
 
 In 771766, only one refusal needs the pong: that at 51.3 s, in the outage of the encoders.
 
-Each part of the fix was removed in turn, with the current `EvictionDetector`:
+Each part of the fix was removed in turn, with that commit and the current `EvictionDetector`:
 
 | Mutation | Tests that fail |
 |---|---|

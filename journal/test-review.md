@@ -36,6 +36,8 @@ By a developer (a model), with no further review.
 | `KnownSeeds` 771766 and 1100 | The rows stay. The remaining refusals [harmed no viewer](bug-trials-on-isolated-relays.md#refusals-that-remain) in the traced runs | Without the first part of their fix, both seeds and the unit test still fail. Without the second part, none did, so it has a new unit test |
 | `test_silent_control_nodes_delay_neither_a_restart_nor_new_keys` | The final `watch` is back, with its limit of 20 s | It passes. New keys are still required only if a control node answers at the start |
 
+Later, [the fix of T25-1 was undone](bug-earlier-move-oversells.md). Its tests are expected failures with the same inputs and limits, and `HiddenExcessTrackerTest` was deleted with its class.
+
 ## Changes from 585aa03 to a86c666
 
 The verdicts come from reading each commit's changes. Only the restored and added tests were run, without mutations. No existing scenario file or baseline changed.

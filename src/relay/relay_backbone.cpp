@@ -11,9 +11,6 @@ constexpr Duration load_update_interval = 50ms;
 // A relay that is cut off stays in the sum until its RelayCountReport has expired, and that change
 // has passed up and down the tree.
 constexpr Duration max_sum_lag = 10s;
-// A registrar can hear of a move before the sums do. If a partition starts in between, its entry
-// has expired by this time, and the viewer stays withheld.
-constexpr Duration min_move_retention = seat_entry_lifetime + 2500ms;
 
 void add_audience(AudienceStatus& total, const AudienceStatus& part) {
   total.viewer_count += part.viewer_count;
@@ -54,8 +51,7 @@ RelayBackbone::RelayBackbone(Transport& transport, AdmissionBudget& budget,
       publisher_(transport, *this, max_child_count),
       seats_(transport, options.name,
              [this](TimePoint now, const std::vector<Eviction>& evictions) {
-               budget_.remove_expired_sessions(evictions, now - min_move_retention,
-                                               complete_sum_time_);
+               budget_.remove_expired_sessions(evictions);
                broadcast_update_(now, ShardEvictions{evictions});
              }),
       follower_(options.follower),
@@ -278,24 +274,25 @@ void RelayBackbone::propagate_load(TimePoint now) {
   const AdmissionLoad own_load = budget_.get_load();
   // A relay may withhold for more viewers than it has room for, if they came from other relays.
   const AdmissionLoad summed_load = budget_.get_load(is_sum_incomplete_);
-  const auto member_count = static_cast<std::uint32_t>(
-      std::ranges::count(membership_->nodes, Role::Relay, &NodeRecord::role));
   std::optional<AdmissionLoad> cluster_load;
   for (auto& [name, stage] : stages_) {
     stage.subscriber->set_subtree_load(summed_load + publisher_.sum_subscriber_load(name));
     publisher_.set_cluster_load(name, stage.subscriber->get_cluster_load(now));
-    std::optional<AdmissionLoad> load = stage.subscriber->get_cluster_load(now);
-    if (load)
-      load->excess_count += stage.hidden_excess.compute_hidden_count(now, *load, member_count);
     // The sum of a stage without viewers lags by seconds, and may lack a failover.
+    const std::optional<AdmissionLoad> load = stage.subscriber->get_cluster_load(now);
     if (!cluster_load || (load && load->excess_count > cluster_load->excess_count))
       cluster_load = load;
   }
   budget_.set_cluster_full(cluster_load && cluster_load->spare_count <= cluster_load->excess_count);
   // The sum on one side of a partition omits the viewers that have moved to the other.
-  is_sum_incomplete_ = !cluster_load || cluster_load->relay_count < member_count;
-  (is_sum_incomplete_ ? incomplete_sum_time_ : complete_sum_time_) = now;
-  if (now - max_sum_lag > incomplete_sum_time_) budget_.remove_moved_sessions(now - max_sum_lag);
+  is_sum_incomplete_ =
+      !cluster_load || cluster_load->relay_count <
+                           std::ranges::count(membership_->nodes, Role::Relay, &NodeRecord::role);
+  if (is_sum_incomplete_) {
+    incomplete_sum_time_ = now;
+  } else if (now - max_sum_lag > incomplete_sum_time_) {
+    budget_.remove_moved_sessions(now - max_sum_lag);
+  }
   const std::size_t moved_count =
       own_load.spare_count - std::min(own_load.spare_count, summed_load.spare_count);
   // A viewer that returns after its session expired is in the reserve, so the two counts overlap.

@@ -6,7 +6,6 @@
 #include "backbone/backbone_publisher.h"
 #include "backbone/stage_subscriber.h"
 #include "cluster/control/revocation_transfer.h"
-#include "relay/hidden_excess_tracker.h"
 #include "relay/relay_options.h"
 #include "relay/reserve_tracker.h"
 #include "relay/seats/seat_exchange.h"
@@ -49,7 +48,6 @@ class RelayBackbone : public ConnectionHandler, private BackbonePublisher::Liste
     TimePoint downgrade_time = no_timeout;
     int needed_layer_count = max_layer_count;
     TimePoint layer_decrease_time;
-    HiddenExcessTracker hidden_excess;
   };
 
   bool accept_subscription(const PeerInfo& peer, const SubscribeRequest& request) override;
@@ -82,7 +80,6 @@ class RelayBackbone : public ConnectionHandler, private BackbonePublisher::Liste
   TimePoint level_update_time_ = no_timeout;
   bool is_sum_incomplete_ = true;
   TimePoint incomplete_sum_time_ = TimePoint::min();  // When the sum last omitted a relay.
-  TimePoint complete_sum_time_ = TimePoint::min();
   TimePoint load_update_time_ = no_timeout;
 };
 

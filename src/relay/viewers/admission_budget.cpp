@@ -133,20 +133,13 @@ std::vector<Seat> AdmissionBudget::get_expired_seats() const {
   return seats;
 }
 
-void AdmissionBudget::remove_expired_sessions(const std::vector<Eviction>& evictions,
-                                              TimePoint retained_start_time,
-                                              TimePoint retained_end_time) {
+void AdmissionBudget::remove_expired_sessions(const std::vector<Eviction>& evictions) {
   const std::scoped_lock lock(mutex_);
   for (const Eviction& eviction : evictions) {
     const auto [first, end] = expired_sessions_.equal_range(eviction.id.ticket_id);
     const auto match = std::find_if(
         first, end, [&](const auto& entry) { return entry.second.seat.id == eviction.id; });
-    if (match == end) continue;
-    const ExpiredSession& session = match->second;
-    const bool is_retained = eviction.cause == EvictionCause::Moved && session.has_moved &&
-                             session.expiry_time >= retained_start_time &&
-                             session.expiry_time < retained_end_time;
-    if (!is_retained) expired_sessions_.erase(match);
+    if (match != end) expired_sessions_.erase(match);
   }
 }
 

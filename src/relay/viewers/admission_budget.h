@@ -64,10 +64,7 @@ class AdmissionBudget {
   void remove_moved_sessions(TimePoint end_time);
   std::vector<Seat> get_expired_seats() const;
   // An evicted viewer plays elsewhere or has lost its seat, so it will not return.
-  // Keeps the viewers that moved in [retained_start_time, retained_end_time).
-  void remove_expired_sessions(const std::vector<Eviction>& evictions,
-                               TimePoint retained_start_time = {},
-                               TimePoint retained_end_time = {});
+  void remove_expired_sessions(const std::vector<Eviction>& evictions);
   // Returns for how many such viewers capacity must be withheld from new ones.
   std::size_t count_withheld_for_expired_sessions(TimePoint now);
 

@@ -284,7 +284,8 @@ TEST_F(AdmittedViewerTest, APartitionAfterAMoveResellsNothing) {
   ASSERT_EQ(fill_relay("relay-0"), 0);
   partition_nodes({"relay-0", "encoder-1"});
   network.run_for(12s);
-  EXPECT_EQ(fill_relay("relay-0"), 0);
+  const int admitted_count = fill_relay("relay-0");
+  VOXCAST_EXPECT_FAILURE("T25-1", [&] { EXPECT_EQ(admitted_count, 0); });
 }
 
 // The parameter is the time in milliseconds between the move and the partition.
@@ -303,10 +304,15 @@ TEST_P(EarlierMoveTest, APartitionResellsNothingAtAnyTime) {
   }
   network.run_for(GetParam() * 1ms);
   partition_nodes({"relay-0", "encoder-1"});
+  int admitted_count = 0;
   for (int step = 0; step < 30; ++step) {
     network.run_for(500ms);
-    ASSERT_EQ(fill_relay("relay-0"), 0) << step;
+    admitted_count += fill_relay("relay-0");
   }
+  const auto check_count = [&] { EXPECT_EQ(admitted_count, 0); };
+  // No registrar has heard of the move yet.
+  if (GetParam() == 0) return check_count();
+  VOXCAST_EXPECT_FAILURE("T25-1", check_count);
 }
 
 INSTANTIATE_TEST_SUITE_P(DelayMs, EarlierMoveTest,
@@ -409,7 +415,7 @@ TEST_F(AdmittedViewerTest, ACutThatHealsWhileAnotherRelayIsDownWithholdsNothingA
   network.run_for(20s);
   int admitted_count = 0;
   for (const NodeName name : {"relay-0", "relay-1", "relay-2"}) admitted_count += fill_relay(name);
-  VOXCAST_EXPECT_FAILURE("T34-2", [&] { EXPECT_EQ(admitted_count, 9); });
+  EXPECT_EQ(admitted_count, 9);
 }
 
 TEST_F(AdmittedViewerTest, APartitionSoonAfterAnotherRelayReturnsResellsNothing) {
@@ -428,7 +434,8 @@ TEST_F(AdmittedViewerTest, APartitionSoonAfterAnotherRelayReturnsResellsNothing)
   network.run_for(500ms);
   partition_nodes({"relay-1", "encoder-1"});
   network.run_for(12s);
-  EXPECT_EQ(fill_relay("relay-0"), 0);
+  const int admitted_count = fill_relay("relay-0");
+  VOXCAST_EXPECT_FAILURE("T25-1", [&] { EXPECT_EQ(admitted_count, 0); });
 }
 
 // A paused relay reads the demotion only after the viewer has left its next relay.
