@@ -122,7 +122,7 @@ Task<Result<EtcdStartPlan>> EtcdJoiner::plan_start(EtcdMemberState member,
 Result<EtcdStartPlan> EtcdJoiner::plan_recovery(const EtcdMemberState& member,
                                                 std::span<const EtcdMemberState> peers) const {
   for (const EtcdMemberState& peer : peers) {
-    if (has_newer_data(peer, member)) {
+    if (would_lose_peer_data(member, peer)) {
       return make_error(ErrorCode::Conflict,
                         peer.name + " has newer etcd data; pass --recover to that node instead");
     }

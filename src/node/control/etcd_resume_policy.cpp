@@ -50,6 +50,11 @@ bool has_newer_data(const EtcdMemberState& left, const EtcdMemberState& right) {
   return get_data_rank(left) > get_data_rank(right);
 }
 
+bool would_lose_peer_data(const EtcdMemberState& member, const EtcdMemberState& peer) {
+  return has_newer_data(peer, member) ||
+         (peer.has_data && peer.is_disk_unwritable && peer.log_position > member.log_position);
+}
+
 bool may_resume(const EtcdMemberState& member, std::span<const EtcdMemberState> peers) {
   const auto newest_peer = std::ranges::min_element(peers, has_newer_data);
   if (newest_peer == peers.end() || !has_newer_data(*newest_peer, member)) return true;

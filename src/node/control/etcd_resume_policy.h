@@ -38,6 +38,9 @@ void exclude_other_clusters(EtcdMemberState& member, std::span<EtcdMemberState> 
 // Returns whether left's data is a better source for the cluster than right's.
 bool has_newer_data(const EtcdMemberState& left, const EtcdMemberState& right);
 
+// Returns whether a recovery from member would discard newer data of peer, also on a full disk.
+bool would_lose_peer_data(const EtcdMemberState& member, const EtcdMemberState& peer);
+
 // Decides whether a stopped member may vote with the data on its disk while the cluster has no
 // quorum. Any one disk may be an old copy, and another may have missed the latest commits, so only
 // the newest log of all is sure to have every commit. That member resumes, with just enough others

@@ -132,7 +132,11 @@ TEST(EtcdResumePolicy, ANewerLogOnAFullDiskCountsAsNewerData) {
   Members members = make_members({1, 20}, {1, 20}, {1, 10});
   ASSERT_TRUE(has_newer_data(members[0], members[2]));
   members[0].is_damaged = members[0].is_disk_unwritable = true;
-  VOXCAST_EXPECT_FAILURE("RECOVER-1", [&] { EXPECT_TRUE(has_newer_data(members[0], members[2])); });
+  EXPECT_TRUE(would_lose_peer_data(members[2], members[0]));
+  EXPECT_TRUE(would_lose_peer_data(members[2], members[1]));
+  EXPECT_FALSE(would_lose_peer_data(members[1], members[0]));
+  members[0].is_disk_unwritable = false;
+  EXPECT_FALSE(would_lose_peer_data(members[2], members[0]));
 }
 
 TEST(EtcdResumePolicy, AMemberThatFailsOnAWritableDiskGivesUpEvenTheNewestLog) {
