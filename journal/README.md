@@ -267,7 +267,7 @@ from when they were measured; the current ones are in [docs/performance](../docs
 | [bug-reconnections-starve-archive](bug-reconnections-starve-archive.md) | Reconnections took all of the archive's CPU time |
 | [bug-recording-after-end](bug-recording-after-end.md) | A restarted encoder adds a false gap to a finished show (T5-6) |
 | [bug-recording-after-estimated-end](bug-recording-after-estimated-end.md) | A second recorded after an estimated end adds a false gap (T5-6, open) |
-| [bug-recover-ignores-full-disks](bug-recover-ignores-full-disks.md) | `--recover` discards newer data on full disks (RECOVER-1) |
+| [bug-recover-ignores-full-disks](bug-recover-ignores-full-disks.md) | `--recover` discarded newer data on full disks (RECOVER-1) |
 | [bug-recovery-counts-total-outage](bug-recovery-counts-total-outage.md) | T11: the recovery metric counted a pause of all relays |
 | [bug-recovery-drops-last-entry](bug-recovery-drops-last-entry.md) | A recovery of etcd after a crash drops the last confirmed commit (T33-2) |
 | [bug-recovery-on-full-disk](bug-recovery-on-full-disk.md) | A recovery of etcd on a full disk lost the last confirmed commit (T33-1) |

@@ -15,3 +15,5 @@
 - **Limits:** The pending snapshot is kept only in memory. From the code, a node that restarts during the snapshot, or after a failed one, can still resume without it.
   That loses only an entry that the recovery [dropped from the log](bug-recovery-drops-last-entry.md), and is listed with T33-2.
 - **Test:** Only a script on real processes, with tmpfs disks. The supervisor has no unit test.
+- **Further cost (T36-1):** A tester (a model) of this fix found that on ext4 with 30 or 50 MiB free, etcd's failed preallocation of 64 MB takes all the space, so the
+  recovery waited in five of six runs, until more was freed. The earlier code recovered onto the full disk. The fix stays, since it prevents a loss; the message now asks for 128 MB.

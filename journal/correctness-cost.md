@@ -38,3 +38,14 @@ The same arena, with d261dba alternating against f7d8457 (the first three figure
 
 The additional late seconds are [fixed](bug-arena-late-seconds.md). The simulator's fix of the quality switches does not show on real processes: households had 67 to 80
 a minute on f7d8457, against 74 to 87.
+
+## The last fixes
+
+The same arena, with b06797da alternating against 2c694751, which still had three fixes that were later undone. The host grew quieter with each run, so the pairs show no cost or gain.
+
+| | b06797da | 2c694751 |
+|---|---|---|
+| Wait for the host's CPUs, s | 1,083, 581, 66 | 737, 315, 4 |
+| Runs that failed a required criterion | The first, which was also invalid: 2,339 ms and 5.5 fps | None |
+| Good seconds, % | 69.6, 90.2, 96.7 | 87.0, 94.7, 97.2 |
+| Late viewer-seconds | 2,123, 808, 209 | 1,165, 374, 161 |

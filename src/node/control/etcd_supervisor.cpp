@@ -262,7 +262,7 @@ Task<Status> EtcdSupervisor::start_member() {
   if (is_snapshot_due_ && !can_write_file(process_.get_data_directory(), snapshot_probe_size)) {
     co_return make_error(ErrorCode::Io, "cannot recover etcd until " +
                                             process_.get_data_directory().string() +
-                                            " is writable and has 1 MiB free");
+                                            " is writable and has space; free 128 MB");
   }
   if (plan->mode == EtcdStartPlan::Mode::Bootstrap) cluster_token_ = plan->cluster_token;
   if (plan->mode == EtcdStartPlan::Mode::Recover) callbacks_.handle_recovery();

@@ -127,7 +127,7 @@ TEST(EtcdResumePolicy, TwoFullDisksKeepAnEntryThatARecoveryWouldDrop) {
       "T33-2", [&] { EXPECT_FALSE(may_quarantine(members[0], std::span(members).subspan(1))); });
 }
 
-// --recover is refused if has_newer_data() holds for a peer.
+// --recover is refused if would_lose_peer_data() holds for a peer.
 TEST(EtcdResumePolicy, ANewerLogOnAFullDiskCountsAsNewerData) {
   Members members = make_members({1, 20}, {1, 20}, {1, 10});
   ASSERT_TRUE(has_newer_data(members[0], members[2]));
