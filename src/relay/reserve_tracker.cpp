@@ -28,7 +28,13 @@ std::size_t ReserveTracker::compute_withheld_count(
   if (!startup_end_time_) startup_end_time_ = now + startup_timeout;
   // After a restart of every relay, the viewers that are still returning are in no sum.
   if (cluster_load && !is_restart_) startup_end_time_ = now;
-  if (now < *startup_end_time_) return own_load.spare_count;
+  if (now < *startup_end_time_) {
+    // A subtree may return to this relay, and so be in no sum, just as the startup ends.
+    if (cluster_load)
+      samples_.push_back(
+          {now, own_load.spare_count, compute_excess_share(own_load, *cluster_load)});
+    return own_load.spare_count;
+  }
 
   if (!cluster_load && !samples_.empty()) {
     // Without the sums, each viewer that has left may still be in another relay's reserve.

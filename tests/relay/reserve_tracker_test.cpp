@@ -23,6 +23,15 @@ TEST(ReserveTracker, WaitsForReturningViewersAfterARestart) {
   EXPECT_EQ(tracker.compute_withheld_count(TimePoint(2s), {30, 0}, AdmissionLoad{}), 0U);
 }
 
+TEST(ReserveTracker, KeepsTheExcessOfASubtreeThatReturnsAsItsStartupEnds) {
+  ReserveTracker tracker(true);
+  const AdmissionLoad cluster_load{.spare_count = 1000, .excess_count = 400};
+  EXPECT_EQ(tracker.compute_withheld_count(TimePoint(0s), {100, 0}, std::nullopt), 100U);
+  EXPECT_EQ(tracker.compute_withheld_count(TimePoint(1s), {100, 0}, cluster_load), 100U);
+  EXPECT_EQ(tracker.compute_withheld_count(TimePoint(2s), {100, 0}, AdmissionLoad{1000, 0}), 40U);
+  EXPECT_EQ(tracker.compute_withheld_count(TimePoint(5s), {100, 0}, AdmissionLoad{1000, 0}), 0U);
+}
+
 TEST(ReserveTracker, KeepsItsShareOfTheExcessWhileTheSumIsStale) {
   ReserveTracker tracker;
   const AdmissionLoad cluster_load{.spare_count = 1000, .excess_count = 400};
