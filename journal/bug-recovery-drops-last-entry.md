@@ -13,7 +13,8 @@
 ## What remains
 
 The second cause is open. With the same crash and two erased disks, five of seven runs lose the commit. With two full disks, none of eight did, but two of
-them ended in a recovery, which can lose it in the same way. The entry is also at risk if the survivor [restarts before its snapshot](bug-recovery-on-full-disk.md).
+them ended in a recovery, which can lose it in the same way. The entry is also at risk if the survivor [restarts before its snapshot](bug-recovery-on-full-disk.md):
+a SIGTERM during the snapshot lost it in four of four runs, and in one of two before these fixes.
 
 No fix was tried. The likely one appends a `HardState` record that commits the last entry before `--force-new-cluster`. It writes to the only remaining copy of
 etcd's log, and no time was left for an independent test of that.
