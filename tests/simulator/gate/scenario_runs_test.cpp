@@ -90,7 +90,7 @@ const KnownSeed known_seeds[] = {
     {"", 940163, recovery},
     {"", 69, frame_rate, ScenarioFamily::StageCommands},
     {"../tests/promises/scenarios/distant_region", 9, recovery_and_frame_rate},
-    {"../tests/promises/scenarios/sold_out", 1799600004, "admission_response_max_ms"},
+    {"../tests/promises/scenarios/sold_out", 1799600004, ""},
     {"../tests/promises/scenarios/split_timebase", 771020, ""},
     {"links/downloads", 771001, ""},
     {"links/downloads", 771007, ""},
