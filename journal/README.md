@@ -193,6 +193,7 @@ from when they were measured; the current ones are in [docs/performance](../docs
 | [bug-initial-state-outranks-hold](bug-initial-state-outranks-hold.md) | After a loss of etcd, `stage add` put a held stage on air (T13-1) |
 | [bug-interrupted-source-search](bug-interrupted-source-search.md) | The search for frames lost time, or its handshakes |
 | [bug-jitter-raises-rebroadcast-rate](bug-jitter-raises-rebroadcast-rate.md) | Jitter raised a rebroadcast's frame rate (T35-4) |
+| [bug-last-seat-unsold](bug-last-seat-unsold.md) | The last seat can stay unsold after a restart (T38-2, open) |
 | [bug-lasting-delay](bug-lasting-delay.md) | A lasting delay moved a running node's clock |
 | [bug-late-admission-enters-next-show](bug-late-admission-enters-next-show.md) | A ticket admitted after the venue stopped entered the next show (T11-2) |
 | [bug-late-cameras](bug-late-cameras.md) | Cameras that started after the sound left no reported loss |
