@@ -174,7 +174,7 @@ from when they were measured; the current ones are in [docs/performance](../docs
 | [bug-follow-omits-older-gap](bug-follow-omits-older-gap.md) | A follower omitted the backfill of an older gap (T29-6) |
 | [bug-forged-stage-state](bug-forged-stage-state.md) | A relay or rig could author a stage's state or revocations (S6, S9, and part of S1) |
 | [bug-frames-stop-at-lost-second](bug-frames-stop-at-lost-second.md) | `replay frames` stopped at a lost second |
-| [bug-fresh-gate-failures](bug-fresh-gate-failures.md) | Three more scenarios fail on fresh seeds (GATE-1, open) |
+| [bug-fresh-gate-failures](bug-fresh-gate-failures.md) | More scenarios fail on fresh seeds (GATE-1, open) |
 | [bug-full-disk-hides-gap](bug-full-disk-hides-gap.md) | On a nearly full disk, a restart erased the gap of lost seconds |
 | [bug-full-disk-quarantines-etcd](bug-full-disk-quarantines-etcd.md) | Full disks make etcd members discard intact data (T22-1) |
 | [bug-hidden-archive-lag](bug-hidden-archive-lag.md) | No lag while nothing was recorded |
