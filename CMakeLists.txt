@@ -17,8 +17,9 @@ include(cmake/targets.cmake)
 
 # In dependency order: a module includes headers only from the modules before it.
 set(VOXCAST_MODULES
-    core codec scene calibration fusion runtime audio formats security transport protocol cluster delivery
-    backbone relay rig encoder archive client config node sdk scenario loadtest simulator cli)
+    core codec scene calibration fusion runtime audio formats security transport protocol cluster control
+    delivery backbone relay rig encoder archive client config node operator replay sdk
+    scenario loadtest simulator cli)
 
 enable_testing()
 foreach(module IN LISTS VOXCAST_MODULES)

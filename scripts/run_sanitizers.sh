@@ -9,7 +9,7 @@ targets=(all)
 test_pattern=.
 if [[ $preset == tsan ]]; then
   # Debian's oneTBB is not instrumented, so TSan reports each of its hand-overs as a race. That
-  # excludes the modules formats, node, scenario, loadtest and simulator.
+  # excludes the modules formats, node, operator, replay, scenario, loadtest and simulator.
   threaded_modules=(archive audio backbone client codec encoder fusion relay rig runtime sdk transport)
   targets=(voxcast "${threaded_modules[@]/%/_test}")
   test_pattern="^($(IFS='|' && echo "${threaded_modules[*]}"))[.]"

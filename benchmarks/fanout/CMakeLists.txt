@@ -2,7 +2,7 @@ pkg_check_modules(srt REQUIRED IMPORTED_TARGET srt)
 find_program(NATS_SERVER nats-server PATHS /usr/sbin REQUIRED)
 add_library(relay_fixture STATIC relay_fixture.cpp server_process.cpp)
 target_include_directories(relay_fixture PUBLIC ${PROJECT_SOURCE_DIR}/benchmarks)
-target_link_libraries(relay_fixture PUBLIC voxcast_node voxcast_encoder Boost::headers fmt::fmt)
+target_link_libraries(relay_fixture PUBLIC voxcast_operator voxcast_encoder Boost::headers fmt::fmt)
 
 file(GLOB trial_sources CONFIGURE_DEPENDS *trial.cpp)
 add_executable(fanout_benchmark main.cpp workload.cpp ${trial_sources})

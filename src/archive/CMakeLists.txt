@@ -1,2 +1,2 @@
-voxcast_add_module(archive PUBLIC voxcast_backbone voxcast_codec voxcast_cluster voxcast_runtime
+voxcast_add_module(archive PUBLIC voxcast_backbone voxcast_codec voxcast_control voxcast_runtime
                    PRIVATE voxcast_formats fmt::fmt PkgConfig::xxhash)

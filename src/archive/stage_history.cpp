@@ -2,7 +2,7 @@
 
 #include <algorithm>
 
-#include "cluster/stage_record.h"
+#include "control/stage_record.h"
 
 namespace voxcast {
 namespace {

@@ -2,7 +2,7 @@
 
 #include <utility>
 
-#include "cluster/signed_stage_state.h"
+#include "control/signed_stage_state.h"
 #include "protocol/capture_clock.h"
 
 namespace voxcast {

@@ -5,7 +5,7 @@
 #include "backbone/capture_window.h"
 #include "backbone/subscriber/path_search.h"
 #include "backbone/subscriber/upstream_link.h"
-#include "cluster/signed_stage_state.h"
+#include "control/signed_stage_state.h"
 #include "core/display_timing.h"
 
 namespace voxcast {

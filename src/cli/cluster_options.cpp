@@ -1,8 +1,8 @@
 #include "cli/cluster_options.h"
 
 #include "config/config_file.h"
-#include "node/local/cluster_directory.h"
-#include "node/operator/operator_client.h"
+#include "operator/local/cluster_directory.h"
+#include "operator/operator_client.h"
 
 namespace voxcast {
 namespace {

@@ -1,7 +1,7 @@
 #pragma once
 
 #include "cli/command.h"
-#include "node/local/local_config.h"
+#include "operator/local/local_config.h"
 
 // Options that several subcommands share.
 namespace voxcast {

@@ -2,7 +2,7 @@
 
 #include "cli/cluster_options.h"
 #include "config/web_exposure.h"
-#include "node/operator/dashboard_server.h"
+#include "operator/dashboard_server.h"
 #include "runtime/termination.h"
 
 namespace voxcast {

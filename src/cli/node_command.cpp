@@ -2,7 +2,7 @@
 
 #include "cli/cluster_options.h"
 #include "node/enrollment/enrollment_service.h"
-#include "node/operator/membership_change.h"
+#include "operator/membership_change.h"
 
 namespace voxcast {
 namespace {

@@ -2,10 +2,10 @@
 
 #include <fmt/chrono.h>
 
-#include "cluster/control/json_types.h"
-#include "cluster/control/membership_json.h"
-#include "node/replay/archive_verifier.h"
-#include "node/replay/gap_report.h"
+#include "control/json_types.h"
+#include "control/membership_json.h"
+#include "replay/archive_verifier.h"
+#include "replay/gap_report.h"
 #include "runtime/standard_output.h"
 
 namespace voxcast {

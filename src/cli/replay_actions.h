@@ -1,7 +1,7 @@
 #pragma once
 
-#include "node/replay/archive_export.h"
-#include "node/replay/rebroadcast.h"
+#include "replay/archive_export.h"
+#include "replay/rebroadcast.h"
 
 // The actions of `voxcast replay`. Each prints its result.
 namespace voxcast {

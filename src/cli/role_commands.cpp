@@ -1,7 +1,7 @@
 #include "cli/cluster_options.h"
 #include "config/config_file.h"
-#include "node/control/control_role.h"
 #include "node/enrollment/enrolled_relay.h"
+#include "node/roles/control_role.h"
 #include "node/roles/roles.h"
 #include "node/structured_log.h"
 #include "runtime/termination.h"

@@ -2,10 +2,10 @@
 
 #include "cli/cluster_options.h"
 #include "cluster/topology.h"
-#include "node/operator/cluster_status.h"
-#include "node/operator/membership_change.h"
-#include "node/operator/stage_calibration.h"
-#include "node/operator/stage_control.h"
+#include "operator/cluster_status.h"
+#include "operator/membership_change.h"
+#include "operator/stage_calibration.h"
+#include "operator/stage_control.h"
 
 namespace voxcast {
 namespace {

@@ -1,9 +1,9 @@
 #include <fmt/core.h>
 
 #include "cli/cluster_options.h"
-#include "cluster/control/json_types.h"
-#include "node/operator/cluster_status.h"
-#include "node/operator/status_text.h"
+#include "control/json_types.h"
+#include "operator/cluster_status.h"
+#include "operator/status_text.h"
 
 namespace voxcast {
 namespace {

@@ -2,11 +2,11 @@
 #include <boost/algorithm/string.hpp>
 
 #include "cli/cluster_options.h"
-#include "cluster/control/membership_json.h"
 #include "config/config_file.h"
+#include "control/membership_json.h"
 #include "formats/text_lines.h"
-#include "node/operator/ticket_control.h"
 #include "node/provisioning.h"
+#include "operator/ticket_control.h"
 #include "security/tickets.h"
 
 namespace voxcast {

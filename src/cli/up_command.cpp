@@ -3,7 +3,7 @@
 
 #include "cli/cluster_options.h"
 #include "config/config_file.h"
-#include "node/local/local_show.h"
+#include "operator/local/local_show.h"
 
 namespace voxcast {
 namespace {

@@ -1,2 +1,2 @@
-voxcast_add_module(config PUBLIC voxcast_cluster PRIVATE voxcast_runtime fmt::fmt
+voxcast_add_module(config PUBLIC voxcast_control PRIVATE voxcast_runtime fmt::fmt
                    tomlplusplus::tomlplusplus)

@@ -6,9 +6,9 @@
 #include <toml++/toml.h>
 #include <boost/algorithm/string/case_conv.hpp>
 
-#include "cluster/control/membership_json.h"
 #include "config/config_fields.h"
 #include "config/config_file.h"
+#include "control/membership_json.h"
 #include "runtime/file.h"
 
 namespace voxcast {

@@ -3,9 +3,9 @@
 #include <utility>
 
 #include "backbone/capture_window.h"
-#include "cluster/control/revocation_transfer.h"
-#include "cluster/stage_record.h"
 #include "cluster/topology.h"
+#include "control/revocation_transfer.h"
+#include "control/stage_record.h"
 
 namespace voxcast {
 namespace {

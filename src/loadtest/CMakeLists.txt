@@ -1,6 +1,6 @@
 voxcast_add_module(
   loadtest
-  PUBLIC voxcast_scenario voxcast_node Boost::headers
+  PUBLIC voxcast_scenario voxcast_operator Boost::headers
   PRIVATE voxcast_formats voxcast_backbone voxcast_rig voxcast_security voxcast_transport
           fmt::fmt OpenSSL::Crypto PkgConfig::xxhash
           spdlog::spdlog TBB::tbb)

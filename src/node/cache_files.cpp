@@ -1,7 +1,7 @@
 #include "node/cache_files.h"
 
-#include "cluster/control/revocations.h"
-#include "cluster/control/stage_cache.h"
+#include "control/revocations.h"
+#include "control/stage_cache.h"
 
 namespace voxcast {
 namespace {

@@ -2,7 +2,7 @@
 
 #include <spdlog/spdlog.h>
 
-#include "cluster/control/membership_view.h"
+#include "control/membership_view.h"
 #include "runtime/state_file.h"
 #include "runtime/state_file_writer.h"
 

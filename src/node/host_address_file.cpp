@@ -2,7 +2,7 @@
 
 #include <algorithm>
 
-#include "cluster/control/json_types.h"
+#include "control/json_types.h"
 #include "node/cache_files.h"
 
 namespace voxcast {

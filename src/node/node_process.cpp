@@ -7,9 +7,9 @@
 #include <fmt/format.h>
 #include <spdlog/spdlog.h>
 
-#include "cluster/control/json_types.h"
 #include "cluster/http_call.h"
 #include "cluster/outbound/gateway_routes.h"
+#include "control/json_types.h"
 #include "node/certificate_expiry.h"
 #include "node/metrics_format.h"
 #include "node/provisioning.h"

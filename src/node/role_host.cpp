@@ -2,9 +2,9 @@
 
 #include <spdlog/spdlog.h>
 
-#include "cluster/control/control_routes.h"
-#include "cluster/control/json_types.h"
-#include "cluster/control/revocations.h"
+#include "control/control_routes.h"
+#include "control/json_types.h"
+#include "control/revocations.h"
 #include "node/cache_files.h"
 #include "runtime/clock.h"
 

@@ -3,9 +3,9 @@
 #include <atomic>
 #include <optional>
 
-#include "cluster/control/membership_follower.h"
-#include "cluster/control/revocation_catch_up.h"
 #include "cluster/timebase.h"
+#include "control/membership_follower.h"
+#include "control/revocation_catch_up.h"
 #include "node/host_address_file.h"
 #include "node/node_connectivity.h"
 #include "node/node_process.h"

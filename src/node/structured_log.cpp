@@ -9,7 +9,7 @@
 #include <spdlog/sinks/stdout_sinks.h>
 #include <spdlog/spdlog.h>
 
-#include "cluster/control/json_types.h"
+#include "control/json_types.h"
 
 namespace voxcast {
 namespace {

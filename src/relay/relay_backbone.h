@@ -5,7 +5,7 @@
 
 #include "backbone/backbone_publisher.h"
 #include "backbone/stage_subscriber.h"
-#include "cluster/control/revocation_transfer.h"
+#include "control/revocation_transfer.h"
 #include "relay/relay_options.h"
 #include "relay/reserve_tracker.h"
 #include "relay/seats/seat_exchange.h"

@@ -3,8 +3,8 @@
 #include <algorithm>
 #include <cmath>
 
-#include "cluster/signed_stage_state.h"
 #include "cluster/topology.h"
+#include "control/signed_stage_state.h"
 #include "core/random.h"
 #include "rig/rig_messages.h"
 

@@ -3,7 +3,7 @@
 #include <algorithm>
 #include <utility>
 
-#include "cluster/signed_stage_state.h"
+#include "control/signed_stage_state.h"
 #include "core/display_timing.h"
 #include "rig/rig_messages.h"
 

@@ -1,7 +1,7 @@
 #include "simulator/simulated_operator.h"
 
-#include "cluster/control/control_routes.h"
 #include "cluster/topology.h"
+#include "control/control_routes.h"
 #include "simulator/roles/role_process.h"
 
 namespace voxcast::simulation {

@@ -3,7 +3,7 @@
 #include "archive/archive_fields.h"
 #include "archive/spool/spool.h"
 #include "archive/virtual_archive.h"
-#include "cluster/stage_record.h"
+#include "control/stage_record.h"
 #include "support/expected_failure.h"
 
 namespace voxcast::testing_services {

@@ -7,8 +7,8 @@
 #include "archive/archive_client.h"
 #include "archive/archive_service.h"
 #include "archive/test_segments.h"
-#include "cluster/test_signature.h"
 #include "cluster/virtual_services.h"
+#include "control/test_signature.h"
 
 namespace voxcast::testing_services {
 

@@ -8,8 +8,8 @@
 #include <set>
 
 #include "cluster/membership.h"
-#include "cluster/test_signature.h"
 #include "cluster/virtual_link.h"
+#include "control/test_signature.h"
 #include "transport/transport.h"
 
 namespace voxcast {

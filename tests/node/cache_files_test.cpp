@@ -1,7 +1,7 @@
 #include "node/cache_files.h"
 
-#include "cluster/control/stage_cache.h"
-#include "cluster/stage_record.h"
+#include "control/stage_cache.h"
+#include "control/stage_record.h"
 #include "runtime/file.h"
 #include "support/small_disk.h"
 

@@ -1,10 +1,10 @@
-#include "cluster/control/revocation_transfer.h"
+#include "control/revocation_transfer.h"
 
 #include <list>
 
-#include "cluster/control/membership_follower.h"
-#include "cluster/control/revocations.h"
 #include "cluster/virtual_services.h"
+#include "control/membership_follower.h"
+#include "control/revocations.h"
 #include "relay/access_fixture.h"
 #include "support/expected_failure.h"
 

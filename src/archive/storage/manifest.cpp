@@ -6,7 +6,7 @@
 #include "archive/archive_fields.h"
 #include "archive/storage/archive_names.h"
 #include "archive/supplement.h"
-#include "cluster/control/control_routes.h"
+#include "control/control_routes.h"
 
 namespace voxcast {
 namespace {

@@ -2,7 +2,7 @@
 
 #include <fmt/format.h>
 
-#include "node/local/local_config.h"
+#include "operator/local/local_config.h"
 
 namespace voxcast {
 namespace {

@@ -1,6 +1,6 @@
 #include "loadtest/cluster/encoder_request_monitor.h"
 
-#include "cluster/control/json_types.h"
+#include "control/json_types.h"
 
 namespace voxcast {
 

@@ -5,7 +5,7 @@
 #include "loadtest/cluster/node_environment.h"
 #include "loadtest/cluster/resource_monitor.h"
 #include "loadtest/rig/capture_source.h"
-#include "node/local/local_cluster.h"
+#include "operator/local/local_cluster.h"
 #include "scenario/faults/fault_injector.h"
 
 namespace voxcast {

@@ -9,9 +9,9 @@
 #include <boost/asio/io_context.hpp>
 #include <boost/asio/ip/udp.hpp>
 
-#include "cluster/control/json_types.h"
 #include "config/config_file.h"
 #include "config/credential_directory.h"
+#include "control/json_types.h"
 #include "node/enrollment/enrollment_service.h"
 #include "node/provisioning.h"
 #include "node/roles/roles.h"

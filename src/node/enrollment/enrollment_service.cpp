@@ -2,9 +2,9 @@
 
 #include <spdlog/spdlog.h>
 
-#include "cluster/control/json_types.h"
 #include "config/config_file.h"
 #include "config/credential_directory.h"
+#include "control/json_types.h"
 #include "node/provisioning.h"
 #include "runtime/file.h"
 #include "security/relay_issuer.h"

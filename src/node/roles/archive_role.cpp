@@ -1,7 +1,7 @@
 #include "archive/archive_node.h"
 #include "archive/archive_routes.h"
 #include "archive/storage/file_disk.h"
-#include "cluster/control/remote_store.h"
+#include "control/remote_store.h"
 #include "node/roles/relay_status_json.h"
 #include "node/roles/roles.h"
 

@@ -1,4 +1,4 @@
-#include "cluster/control/json_types.h"
+#include "control/json_types.h"
 #include "encoder/capture_pipeline.h"
 #include "encoder/encoder_node.h"
 #include "encoder/heap_reserve.h"

@@ -1,6 +1,6 @@
 #include "node/roles/relay_list_route.h"
 
-#include "cluster/control/json_types.h"
+#include "control/json_types.h"
 #include "core/random.h"
 #include "node/web_assets.h"
 

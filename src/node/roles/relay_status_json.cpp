@@ -1,6 +1,6 @@
 #include "node/roles/relay_status_json.h"
 
-#include "cluster/control/json_types.h"
+#include "control/json_types.h"
 
 namespace voxcast {
 namespace {

@@ -1,6 +1,6 @@
 #include "archive/archive_node.h"
-#include "cluster/control/control_service.h"
-#include "cluster/control/remote_store.h"
+#include "control/control_service.h"
+#include "control/remote_store.h"
 #include "relay/relay_node.h"
 #include "simulator/roles/role_process.h"
 #include "simulator/roles/unsigned_verifier.h"

@@ -1,7 +1,7 @@
 #pragma once
 
-#include "cluster/control/membership_follower.h"
 #include "cluster/timebase.h"
+#include "control/membership_follower.h"
 #include "simulator/network/process.h"
 #include "simulator/roles/simulated_node.h"
 

@@ -1,6 +1,6 @@
 #pragma once
 
-#include "cluster/control/membership_json.h"
+#include "control/membership_json.h"
 #include "scenario/faults/fault_injector.h"
 #include "scenario/quality/content_catalog.h"
 #include "simulator/storage/etcd_model.h"

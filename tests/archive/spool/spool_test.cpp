@@ -5,8 +5,8 @@
 #include "archive/segment_merger.h"
 #include "archive/supplement.h"
 #include "archive/virtual_archive.h"
-#include "cluster/stage_record.h"
 #include "cluster/topology.h"
+#include "control/stage_record.h"
 #include "support/expected_failure.h"
 
 namespace voxcast::testing_services {

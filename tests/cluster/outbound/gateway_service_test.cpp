@@ -9,8 +9,8 @@
 
 #include "cluster/outbound/gateway_agent.h"
 #include "cluster/outbound/gateway_client.h"
-#include "cluster/test_signature.h"
 #include "cluster/virtual_services.h"
+#include "control/test_signature.h"
 
 namespace voxcast {
 namespace {

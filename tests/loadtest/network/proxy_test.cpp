@@ -8,7 +8,7 @@
 
 #include "loadtest/network/udp_proxy.h"
 #include "loadtest/test_plan.h"
-#include "node/local/local_config.h"
+#include "operator/local/local_config.h"
 #include "runtime/clock.h"
 
 namespace voxcast {

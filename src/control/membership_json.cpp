@@ -1,0 +1,152 @@
+#include "control/membership_json.h"
+
+#include <algorithm>
+
+#include <fmt/format.h>
+#include <boost/algorithm/hex.hpp>
+#include <boost/locale/encoding_utf.hpp>
+
+#include "control/json_types.h"
+
+namespace voxcast {
+
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(NodeRecord, name, role, region, address, web_url, stage,
+                                   has_images, has_audio)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(ShowBoundary, end_time, start_time)
+
+// An array, since a stage has hundreds of them.
+static void to_json(nlohmann::json& json, const StageStateChange& change) {
+  json = nlohmann::json::array({change.time, change.state, change.follows_gap});
+  if (change.accuracy != TimeAccuracy::Exact)
+    json.insert(json.end(), {change.accuracy == TimeAccuracy::Superseded, change.command_id});
+}
+static void from_json(const nlohmann::json& json, StageStateChange& change) {
+  change = {json.at(0).get<ClusterTime>(), json.at(1).get<StageState>(), json.at(2).get<bool>()};
+  if (json.size() == 3) return;
+  change.accuracy = json.at(3).get<bool>() ? TimeAccuracy::Superseded : TimeAccuracy::Estimated;
+  change.command_id = json.at(4).get<std::int64_t>();
+}
+
+static void to_json(nlohmann::json& json, const StateSignature& signature) {
+  json = boost::algorithm::hex(signature.bytes);
+}
+static void from_json(const nlohmann::json& json, StateSignature& signature) {
+  signature.bytes = boost::algorithm::unhex(json.get<std::string>());
+}
+
+static void visit_stage_fields(auto& stage, const auto& visit) {
+  visit("name", stage.name);
+  visit("state", stage.state);
+  visit("state_change_time", stage.state_change_time);
+  visit("frame_rate_hz", stage.frame_rate_hz);
+  visit("volume_m", stage.volume_m);
+  visit("voxel_size_m", stage.voxel_size_m);
+  visit("base_layer_cap_mbps", stage.base_layer_cap_mbps);
+  visit("is_removed", stage.is_removed);
+  visit("show", stage.show);
+  visit("color_quality", stage.color_quality);
+  visit("state_changes", stage.state_changes);
+  visit("settings_change_time", stage.settings_change_time);
+  visit("has_estimated_time", stage.has_estimated_time);
+  visit("state_command_version", stage.state_command_version);
+  visit("settings_command_version", stage.settings_command_version);
+  visit("state_signature", stage.state_signature);
+}
+static void to_json(nlohmann::json& json, const StageRecord& stage) {
+  visit_stage_fields(stage, [&](const char* key, const auto& value) { json[key] = value; });
+  if (!stage.has_estimated_time) json.erase("has_estimated_time");
+  if (stage.state_signature.bytes.empty()) json.erase("state_signature");
+}
+// Records that earlier releases stored lack the later fields.
+static void from_json(const nlohmann::json& json, StageRecord& stage) {
+  visit_stage_fields(stage, [&](const char* key, auto& value) { value = json.value(key, value); });
+}
+
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(Membership, nodes, stages, revoked_tickets)
+
+static void to_json(nlohmann::json& json, const MembershipSnapshot& snapshot) {
+  json = {{"store_id", snapshot.store_id},
+          {"revision", snapshot.revision},
+          {"membership", snapshot.membership}};
+  if (!snapshot.node_versions.empty()) json["node_versions"] = snapshot.node_versions;
+  if (!snapshot.signed_copies.empty()) json["signed_copies"] = snapshot.signed_copies;
+  if (!snapshot.stage_copies.empty()) json["stage_copies"] = snapshot.stage_copies;
+  if (!snapshot.peer_states.empty()) json["peer_states"] = snapshot.peer_states;
+}
+static void from_json(const nlohmann::json& json, MembershipSnapshot& snapshot) {
+  json.at("store_id").get_to(snapshot.store_id);
+  json.at("revision").get_to(snapshot.revision);
+  json.at("membership").get_to(snapshot.membership);
+  if (json.contains("node_versions")) json["node_versions"].get_to(snapshot.node_versions);
+  if (json.contains("signed_copies")) json["signed_copies"].get_to(snapshot.signed_copies);
+  if (json.contains("stage_copies")) json["stage_copies"].get_to(snapshot.stage_copies);
+  if (json.contains("peer_states")) json["peer_states"].get_to(snapshot.peer_states);
+}
+
+// A StageRecord with one more field, which control nodes of earlier releases ignore.
+static void to_json(nlohmann::json& json, const StageStateRequest& request) {
+  json = request.stage;
+  if (request.expected_change_time) json["expected_change_time"] = *request.expected_change_time;
+}
+static void from_json(const nlohmann::json& json, StageStateRequest& request) {
+  json.get_to(request.stage);
+  if (json.contains("expected_change_time"))
+    request.expected_change_time = json["expected_change_time"].get<ClusterTime>();
+}
+
+Membership MembershipSnapshot::get_current_membership() const {
+  Membership current = membership;
+  std::ranges::copy_if(membership.stages, std::back_inserter(current.removed_stages),
+                       &StageRecord::is_removed);
+  std::erase_if(current.stages, [](const StageRecord& stage) { return stage.is_removed; });
+  return current;
+}
+
+std::string quote_text(std::string_view text) {
+  return fmt::format("{:?}", boost::locale::conv::utf_to_utf<char>(std::string(text)));
+}
+
+Status validate_node_name(std::string_view name) {
+  const auto is_allowed = [](unsigned char character) {
+    return std::isalnum(character) || character == '-' || character == '_';
+  };
+  if (!name.empty() && name.size() <= max_name_size && std::ranges::all_of(name, is_allowed))
+    return {};
+  return make_error(ErrorCode::InvalidInput,
+                    fmt::format("node name {} must be 1 to {} ASCII letters, digits, '-' or '_'",
+                                quote_text(name), max_name_size));
+}
+
+Status validate_stage_name(std::string_view name) {
+  const bool is_utf8 = boost::locale::conv::utf_to_utf<char>(std::string(name)) == name;
+  const bool has_control_character =
+      std::ranges::any_of(name, [](unsigned char character) { return std::iscntrl(character); });
+  if (!name.empty() && name.size() <= max_name_size && is_utf8 && !has_control_character &&
+      name != "*")
+    return {};
+  return make_error(
+      ErrorCode::InvalidInput,
+      fmt::format("stage name {} must be 1 to {} bytes of printable UTF-8, and not \"*\"",
+                  quote_text(name), max_name_size));
+}
+
+template <typename Record>
+std::string format_membership_json(const Record& record) {
+  return dump_json(record);
+}
+
+template <typename Record>
+Result<Record> parse_membership_json(std::string_view text) {
+  return convert_json(text, [](const nlohmann::json& json) { return json.get<Record>(); });
+}
+
+template std::string format_membership_json(const NodeRecord&);
+template std::string format_membership_json(const StageRecord&);
+template std::string format_membership_json(const MembershipSnapshot&);
+template std::string format_membership_json(const StageStateRequest&);
+template Result<StageStateRequest> parse_membership_json(std::string_view);
+template Result<NodeRecord> parse_membership_json(std::string_view);
+template Result<StageRecord> parse_membership_json(std::string_view);
+template Result<MembershipSnapshot> parse_membership_json(std::string_view);
+
+}  // namespace voxcast

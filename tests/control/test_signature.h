@@ -1,0 +1,41 @@
+#pragma once
+
+#include "control/signed_snapshot.h"
+#include "control/signed_stage_state.h"
+#include "security/node_signature.h"
+
+namespace voxcast {
+
+// Replaces a control node's signature, and has its maximum size.
+inline std::string compute_test_signature(std::string_view text) {
+  std::string signature = std::to_string(std::hash<std::string_view>()(text));
+  signature.resize(max_state_signature_size, '-');
+  return signature;
+}
+
+inline SnapshotSigner make_test_signer() {
+  return {compute_test_signature, [](std::string_view text, std::string_view signature) {
+            return signature == compute_test_signature(text);
+          }};
+}
+
+// A signature is compute_test_signature(), followed by the signer's role and name.
+inline DocumentSigner make_test_document_signer(Role role, const NodeName& name) {
+  return {[=](std::string_view text) {
+            return compute_test_signature(text) + static_cast<char>(role) + name;
+          },
+          [](std::string_view text, std::string_view signature) -> Result<CertificateIdentity> {
+            if (!signature.starts_with(compute_test_signature(text)))
+              return make_error(ErrorCode::PermissionDenied, "invalid test signature");
+            signature.remove_prefix(max_state_signature_size);
+            return CertificateIdentity{static_cast<Role>(signature.at(0)),
+                                       NodeName(signature.substr(1))};
+          }};
+}
+
+inline void sign_stage_state(StageRecord& stage) {
+  stage.state_signature = {
+      compute_test_signature(format_signed_state(stage.name, get_state_version(stage)))};
+}
+
+}  // namespace voxcast
