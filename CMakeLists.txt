@@ -19,7 +19,7 @@ include(cmake/targets.cmake)
 set(VOXCAST_MODULES
     core codec scene calibration fusion runtime audio formats security transport protocol cluster control
     delivery backbone relay rig encoder archive client config node operator replay sdk
-    scenario loadtest simulator cli)
+    harness/scenario harness/loadtest harness/simulator cli)
 
 enable_testing()
 foreach(module IN LISTS VOXCAST_MODULES)

@@ -1,10 +1,11 @@
 # voxcast_add_module(NAME [PUBLIC libraries...] [PRIVATE libraries...] [TEST libraries...])
 #
-# Creates the library voxcast_NAME from src/NAME/**.cpp, the test program NAME_test from
-# tests/NAME/**.cpp, and one libFuzzer program from each tests/NAME/**_fuzzer.cpp.
+# Creates the library voxcast_NAME from **.cpp in the calling directory, src/PATH, the test program
+# NAME_test from tests/PATH/**.cpp, and one libFuzzer program from each tests/PATH/**_fuzzer.cpp.
 function(voxcast_add_module name)
   cmake_parse_arguments(PARSE_ARGV 1 module "" "" "PUBLIC;PRIVATE;TEST")
-  file(GLOB_RECURSE sources CONFIGURE_DEPENDS ${PROJECT_SOURCE_DIR}/src/${name}/*.cpp)
+  file(RELATIVE_PATH module_path ${PROJECT_SOURCE_DIR}/src ${CMAKE_CURRENT_SOURCE_DIR})
+  file(GLOB_RECURSE sources CONFIGURE_DEPENDS ${PROJECT_SOURCE_DIR}/src/${module_path}/*.cpp)
   if(sources)
     add_library(voxcast_${name} STATIC ${sources})
     target_include_directories(voxcast_${name} PUBLIC ${PROJECT_SOURCE_DIR}/src)
@@ -14,7 +15,7 @@ function(voxcast_add_module name)
     target_link_libraries(voxcast_${name} INTERFACE ${module_PUBLIC})
   endif()
 
-  file(GLOB_RECURSE test_sources CONFIGURE_DEPENDS ${PROJECT_SOURCE_DIR}/tests/${name}/*.cpp)
+  file(GLOB_RECURSE test_sources CONFIGURE_DEPENDS ${PROJECT_SOURCE_DIR}/tests/${module_path}/*.cpp)
   set(fuzzer_sources ${test_sources})
   list(FILTER test_sources EXCLUDE REGEX "_fuzzer\\.cpp$")
   list(FILTER fuzzer_sources INCLUDE REGEX "_fuzzer\\.cpp$")

@@ -28,7 +28,7 @@ def read_includes() -> dict[str, list[str]]:
 
 def find_violations(modules: list[str], includes: dict[str, list[str]]) -> list[str]:
     def get_module_index(path: str) -> int:
-        return modules.index(path.split("/")[0])
+        return next(index for index, module in enumerate(modules) if path.startswith(module + "/"))
 
     violations = [
         f"src/{path} includes {header}, which is later in VOXCAST_MODULES"

@@ -1,5 +1,5 @@
 add_library(codec_measurement STATIC distortion.cpp measurement.cpp scene_frames.cpp
-                                     ${PROJECT_SOURCE_DIR}/src/scenario/quality/point_index.cpp)
+                                     ${PROJECT_SOURCE_DIR}/src/harness/scenario/quality/point_index.cpp)
 target_link_libraries(codec_measurement PUBLIC voxcast_formats voxcast_fusion voxcast_scene
                       CLI11::CLI11 fmt::fmt nlohmann_json::nlohmann_json PkgConfig::hwy
                       PkgConfig::hwy_contrib TBB::tbb)

@@ -1,7 +1,7 @@
 #include <cmath>
 
+#include "harness/scenario/quality/point_index.h"
 #include "measurement.h"
-#include "scenario/quality/point_index.h"
 
 namespace voxcast {
 namespace {

@@ -1,6 +1,6 @@
 #include "broadcast.h"
 
-#include "scenario/quality/codec_cost_model.h"
+#include "harness/scenario/quality/codec_cost_model.h"
 
 namespace voxcast {
 namespace {

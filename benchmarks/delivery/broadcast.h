@@ -1,6 +1,6 @@
 #pragma once
 
-#include "scenario/quality/content_catalog.h"
+#include "harness/scenario/quality/content_catalog.h"
 
 namespace voxcast {
 

@@ -3,7 +3,7 @@
 #include <functional>
 #include <map>
 
-#include "scenario/run_time.h"
+#include "harness/scenario/run_time.h"
 
 namespace voxcast {
 

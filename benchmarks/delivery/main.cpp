@@ -6,9 +6,9 @@
 
 #include <CLI/CLI.hpp>
 
+#include "harness/scenario/file/scenario_file.h"
+#include "harness/scenario/report/report_formats.h"
 #include "result_table.h"
-#include "scenario/file/scenario_file.h"
-#include "scenario/report/report_formats.h"
 #include "senders.h"
 
 namespace voxcast {

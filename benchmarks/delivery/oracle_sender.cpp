@@ -6,8 +6,8 @@
 
 #include "codec/frame_units.h"
 #include "delivery/wire/media_packet.h"
-#include "scenario/link/emulated_link.h"
-#include "scenario/metrics/viewer_timeline.h"
+#include "harness/scenario/link/emulated_link.h"
+#include "harness/scenario/metrics/viewer_timeline.h"
 #include "senders.h"
 
 namespace voxcast {

@@ -4,7 +4,7 @@
 
 #include <numeric>
 
-#include "scenario/report/descriptions.h"
+#include "harness/scenario/report/descriptions.h"
 
 namespace voxcast {
 namespace {

@@ -2,7 +2,7 @@
 
 #include <span>
 
-#include "scenario/metrics/evaluation.h"
+#include "harness/scenario/metrics/evaluation.h"
 
 namespace voxcast {
 

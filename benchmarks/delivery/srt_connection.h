@@ -4,7 +4,7 @@
 
 #include "callback_queue.h"
 #include "core/bytes.h"
-#include "scenario/link/emulated_link.h"
+#include "harness/scenario/link/emulated_link.h"
 
 namespace voxcast {
 

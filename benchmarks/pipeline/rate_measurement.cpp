@@ -5,9 +5,9 @@
 #include "calibration/rig_calibrator.h"
 #include "codec/frame_decoder.h"
 #include "encoder/capture_encoder.h"
+#include "harness/scenario/quality/capture_reference.h"
 #include "measurements.h"
 #include "rig/sources/scene_camera.h"
-#include "scenario/quality/capture_reference.h"
 
 namespace voxcast {
 namespace {

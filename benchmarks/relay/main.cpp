@@ -8,12 +8,12 @@
 #include "config/credential_directory.h"
 #include "encoder/capture_encoder.h"
 #include "fanout/relay_fixture.h"
-#include "loadtest/run_directory.h"
-#include "loadtest/viewers/audience.h"
+#include "harness/loadtest/run_directory.h"
+#include "harness/loadtest/viewers/audience.h"
+#include "harness/scenario/file/scenario_file.h"
 #include "node/provisioning.h"
 #include "runtime/clock.h"
 #include "runtime/file.h"
-#include "scenario/file/scenario_file.h"
 
 namespace voxcast {
 namespace {

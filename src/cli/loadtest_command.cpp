@@ -2,9 +2,9 @@
 
 #include "cli/command.h"
 #include "cli/scenario_options.h"
-#include "loadtest/load_test.h"
-#include "loadtest/scoring/run_scoring.h"
-#include "scenario/report/report.h"
+#include "harness/loadtest/load_test.h"
+#include "harness/loadtest/scoring/run_scoring.h"
+#include "harness/scenario/report/report.h"
 
 namespace voxcast {
 namespace {

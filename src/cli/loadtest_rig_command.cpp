@@ -1,5 +1,5 @@
 #include "cli/command.h"
-#include "loadtest/rig/rig_player.h"
+#include "harness/loadtest/rig/rig_player.h"
 
 namespace voxcast {
 namespace {

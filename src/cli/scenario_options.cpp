@@ -2,7 +2,7 @@
 
 #include <filesystem>
 
-#include "scenario/file/scenario_file.h"
+#include "harness/scenario/file/scenario_file.h"
 
 namespace voxcast {
 

@@ -4,7 +4,7 @@
 #include <string>
 
 #include "cli/command.h"
-#include "scenario/plan/plan.h"
+#include "harness/scenario/plan/plan.h"
 
 namespace voxcast {
 

@@ -5,9 +5,9 @@
 #include <fmt/core.h>
 
 #include "cli/scenario_options.h"
-#include "scenario/report/report.h"
-#include "simulator/heap.h"
-#include "simulator/simulation.h"
+#include "harness/scenario/report/report.h"
+#include "harness/simulator/heap.h"
+#include "harness/simulator/simulation.h"
 
 namespace voxcast {
 namespace {

@@ -3,11 +3,11 @@
 #include <fmt/core.h>
 
 #include "cli/command.h"
+#include "harness/scenario/report/report.h"
+#include "harness/simulator/gate/gate_runner.h"
+#include "harness/simulator/generator/scenario_generator.h"
+#include "harness/simulator/heap.h"
 #include "runtime/file.h"
-#include "scenario/report/report.h"
-#include "simulator/gate/gate_runner.h"
-#include "simulator/generator/scenario_generator.h"
-#include "simulator/heap.h"
 
 namespace voxcast {
 namespace {

@@ -3,9 +3,9 @@
 #include <gtest/gtest.h>
 
 #include "codec/ladder.h"
+#include "harness/scenario/metrics/viewer_timeline.h"
+#include "harness/scenario/quality/frame_measurement.h"
 #include "rig/image_subsampling.h"
-#include "scenario/metrics/viewer_timeline.h"
-#include "scenario/quality/frame_measurement.h"
 
 namespace voxcast {
 namespace {

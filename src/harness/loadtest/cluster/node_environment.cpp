@@ -1,0 +1,119 @@
+#include "harness/loadtest/cluster/node_environment.h"
+
+#include <unistd.h>
+
+#include <algorithm>
+
+#include <fmt/format.h>
+#include <spdlog/spdlog.h>
+
+#include "runtime/clock.h"
+#include "runtime/directory.h"
+#include "runtime/file.h"
+
+namespace voxcast {
+namespace {
+
+bool has_event(const Plan& plan, Role role, std::initializer_list<EventKind> kinds) {
+  return std::ranges::any_of(plan.events, [&](const EventOccurrence& event) {
+    return event.spec.role == role && std::ranges::count(kinds, event.spec.kind) > 0;
+  });
+}
+
+}  // namespace
+
+Result<NodeEnvironment> NodeEnvironment::create(const Plan& plan, const ClusterConfig& config) {
+  NodeEnvironment environment(plan, config);
+  VOXCAST_RETURN_IF_ERROR(create_durable_directories(config.data_directory));
+  VOXCAST_RETURN_IF_ERROR(environment.create_disks());
+  for (int index = 0; index < std::ssize(plan.nodes); ++index) {
+    if (!has_event(plan, plan.nodes[index].role, {EventKind::ClockStep})) continue;
+    if (::access(VOXCAST_FAKETIME_LIBRARY, R_OK) != 0) {
+      return make_errno_error("load " VOXCAST_FAKETIME_LIBRARY
+                              " (package libfaketime) for clock_step");
+    }
+    VOXCAST_RETURN_IF_ERROR(environment.step_wall_clock(index, 0us));
+  }
+  return environment;
+}
+
+Status NodeEnvironment::create_disks() {
+  for (int index = 0; index < std::ssize(plan_->nodes); ++index) {
+    const NodePlan& node = plan_->nodes[index];
+    const bool has_write_fault =
+        has_event(*plan_, node.role, {EventKind::DiskStall, EventKind::DiskFull});
+    if (!has_write_fault && !has_event(*plan_, node.role, {EventKind::PowerLoss})) continue;
+    auto disk = EmulatedDisk::create(get_data_directory(index));
+    if (disk) {
+      disks_[index] = std::move(*disk);
+    } else if (has_write_fault || node.role == Role::Archive || node.role == Role::Control) {
+      return disk.error();
+    } else {
+      // The other roles store nothing that was reported archived, so they tolerate this.
+      spdlog::warn("power_loss erases the whole disk of {}: {}", node.name, disk.error().message);
+    }
+  }
+  return {};
+}
+
+std::vector<std::string> NodeEnvironment::get_variables(int node_index) const {
+  if (!clock_offsets_.contains(node_index)) return {};
+  return {std::string("LD_PRELOAD=") + VOXCAST_FAKETIME_LIBRARY,
+          "FAKETIME_TIMESTAMP_FILE=" + get_clock_path(node_index).string(),
+          "FAKETIME_NO_CACHE=1",
+          "FAKETIME_DONT_FAKE_MONOTONIC=1",
+          "FAKETIME_FORCE_MONOTONIC_FIX=0",
+          "FAKETIME_DISABLE_SHM=1"};
+}
+
+void NodeEnvironment::handle_node_stop(int node_index, EventKind kind) {
+  pending_stops_.emplace(node_index, kind);
+}
+
+Status NodeEnvironment::start_node(int node_index, const std::function<Status()>& start_process) {
+  if (pending_stops_.erase({node_index, EventKind::DiskLoss}) > 0) {
+    VOXCAST_RETURN_IF_ERROR(replace_disk(node_index));
+  }
+  EmulatedDisk* disk = find_disk(node_index);
+  if (pending_stops_.erase({node_index, EventKind::PowerLoss}) > 0) {
+    VOXCAST_RETURN_IF_ERROR(disk ? disk->discard_unsynced_writes() : replace_disk(node_index));
+  }
+  return disk ? disk->attach_process(start_process) : start_process();
+}
+
+Status NodeEnvironment::replace_disk(int node_index) {
+  // Deleting the files now would delay the next event.
+  const std::string directory = get_data_directory(node_index);
+  const std::string destination =
+      fmt::format("{}.lost-{}", directory, get_monotonic_time().time_since_epoch().count());
+  if (::rename(directory.c_str(), destination.c_str()) != 0 && errno != ENOENT) {
+    return make_errno_error("rename " + directory);
+  }
+  EmulatedDisk* disk = find_disk(node_index);
+  return disk ? disk->commit_entries() : Status();
+}
+
+void NodeEnvironment::set_disk_conditions(int node_index, bool is_stalled, bool is_full) {
+  if (EmulatedDisk* disk = find_disk(node_index)) disk->set_conditions(is_stalled, is_full);
+}
+
+Status NodeEnvironment::step_wall_clock(int node_index, Duration step) {
+  const std::string offset =
+      fmt::format("{:+.6f}\n", to_seconds(clock_offsets_[node_index] += step));
+  return write_file(get_clock_path(node_index), as_byte_span(offset), {.is_durable = false});
+}
+
+EmulatedDisk* NodeEnvironment::find_disk(int node_index) const {
+  const auto disk = disks_.find(node_index);
+  return disk == disks_.end() ? nullptr : disk->second.get();
+}
+
+std::filesystem::path NodeEnvironment::get_data_directory(int node_index) const {
+  return config_->data_directory / plan_->nodes[node_index].name;
+}
+
+std::filesystem::path NodeEnvironment::get_clock_path(int node_index) const {
+  return config_->data_directory / (plan_->nodes[node_index].name + ".clock");
+}
+
+}  // namespace voxcast

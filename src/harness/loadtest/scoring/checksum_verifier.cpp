@@ -1,0 +1,51 @@
+#include "harness/loadtest/scoring/checksum_verifier.h"
+
+#include <tbb/parallel_for_each.h>
+
+#include "codec/frame_decoder.h"
+#include "harness/loadtest/viewers/decoders.h"
+
+namespace voxcast {
+namespace {
+
+std::optional<std::uint64_t> compute_expected_checksum(const FrameLayers& layers,
+                                                       const DecodedSlices& slices,
+                                                       std::uint32_t point_budget) {
+  FrameUnits frame = make_frame_units(layers, Form::Key, slices);
+  frame.point_budget = point_budget;
+  thread_local FrameDecoder decoder;
+  thread_local PointCloud points;
+  if (!decoder.decode(frame, points)) return std::nullopt;
+  return compute_point_checksum(points);
+}
+
+}  // namespace
+
+ChecksumVerifier::ChecksumVerifier(const StreamRecording& recording,
+                                   std::span<const ViewerRecord> viewers) {
+  for (const ViewerRecord& viewer : viewers) {
+    for (const DisplayRecord& frame : viewer.frames.decode_records()) {
+      if (!frame.checksum) continue;
+      const RecordedFrame* recorded = recording.find_frame(frame.frame_id);
+      if (!recorded || !recorded->has_slices(frame.slices)) {
+        ++unverified_frame_count_;
+        continue;
+      }
+      expected_checksums_.try_emplace({frame.frame_id, frame.slices, frame.point_budget});
+      ++verified_frame_count_;
+    }
+  }
+  tbb::parallel_for_each(expected_checksums_, [&](auto& entry) {
+    const auto& [frame_id, slices, point_budget] = entry.first;
+    if (const Result<FrameLayers> layers = recording.read_layers(*recording.find_frame(frame_id)))
+      entry.second = compute_expected_checksum(*layers, slices, point_budget);
+  });
+}
+
+bool ChecksumVerifier::is_checksum_correct(const DisplayRecord& frame) const {
+  const auto expected =
+      expected_checksums_.find({frame.frame_id, frame.slices, frame.point_budget});
+  return expected == expected_checksums_.end() || expected->second == frame.checksum;
+}
+
+}  // namespace voxcast

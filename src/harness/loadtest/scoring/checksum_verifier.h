@@ -1,0 +1,30 @@
+#pragma once
+
+#include "harness/loadtest/scoring/stream_recording.h"
+#include "harness/scenario/record/run_record.h"
+
+namespace voxcast {
+
+// Compares what decoding viewers displayed with a decode of the same slices from the recorded key
+// forms, which depend on no earlier frame.
+class ChecksumVerifier {
+ public:
+  // Decodes each distinct displayed frame once, in parallel.
+  ChecksumVerifier(const StreamRecording& recording, std::span<const ViewerRecord> viewers);
+
+  // frame is one of the viewers' frames with a checksum. If the recording lacks its layers, the
+  // result is true, and RecordedQuality denies the frame base quality.
+  bool is_checksum_correct(const DisplayRecord& frame) const;
+
+  std::size_t get_verified_frame_count() const { return verified_frame_count_; }
+  std::size_t get_unverified_frame_count() const { return unverified_frame_count_; }
+
+ private:
+  // The key ends with the point budget. The value is absent if the recorded layers do not decode.
+  std::map<std::tuple<FrameId, DecodedSlices, std::uint32_t>, std::optional<std::uint64_t>>
+      expected_checksums_;
+  std::size_t verified_frame_count_ = 0;
+  std::size_t unverified_frame_count_ = 0;
+};
+
+}  // namespace voxcast

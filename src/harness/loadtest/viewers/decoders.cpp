@@ -1,0 +1,153 @@
+#include "harness/loadtest/viewers/decoders.h"
+
+#include <xxhash.h>
+
+#include <condition_variable>
+
+#include "codec/frame_decoder.h"
+#include "harness/loadtest/harness_thread.h"
+#include "harness/scenario/quality/codec_cost_model.h"
+#include "runtime/cpu_time.h"
+#include "runtime/thread_heap.h"
+
+namespace voxcast {
+namespace {
+
+// A layer's first decodes include the growth of the decoder's buffers.
+constexpr int warm_up_frame_count = 5;
+constexpr std::size_t decoder_heap_size = 48 << 20;  // The decoder's memory limit.
+
+class RealDecoder : public ViewerDecoder {
+ public:
+  explicit RealDecoder(DecodeCalibration& calibration) : calibration_(calibration) {}
+
+  // Copies the payloads, since the viewer may leave during the decode.
+  void start_decode(int, const FrameUnits& frame) override {
+    Job job{frame};
+    job.payloads.reserve(count_payload_bytes(frame));
+    for (FrameUnit& unit : job.frame.units) {
+      job.payloads.insert(job.payloads.end(), unit.payload.begin(), unit.payload.end());
+      unit.payload = ByteSpan(job.payloads).last(unit.payload.size());
+    }
+    const std::lock_guard lock(mutex_);
+    job_ = std::move(job);
+    job_arrival_.notify_one();
+  }
+
+  std::optional<DecodeOutcome> poll_outcome() override {
+    const std::lock_guard lock(mutex_);
+    return std::exchange(outcome_, std::nullopt);
+  }
+
+ private:
+  struct Job {
+    FrameUnits frame;
+    Bytes payloads;
+  };
+
+  void run_jobs(const std::stop_token& stop_token) {
+    prefault_thread_heap(decoder_heap_size);
+    configure_current_thread("decoder", ThreadPriority::High);
+    std::unique_lock lock(mutex_);
+    while (job_arrival_.wait(lock, stop_token, [&] { return job_.has_value(); })) {
+      const Job job = *std::exchange(job_, std::nullopt);
+      lock.unlock();
+      const DecodeOutcome outcome = decode_frame(job.frame);
+      lock.lock();
+      outcome_ = outcome;
+    }
+  }
+
+  DecodeOutcome decode_frame(const FrameUnits& frame) {
+    points_.resize(std::max(points_.size(), get_max_point_count(frame)));
+    const Duration start_cpu_time = get_thread_cpu_time();
+    const Result<std::size_t> point_count = decoder_.decode(frame, std::span(points_));
+    const Duration cpu_time = get_thread_cpu_time() - start_cpu_time;
+    if (!point_count) return {.has_succeeded = false, .cpu_duration = cpu_time};
+    calibration_.add_measurement(frame, cpu_time);
+    return {.cpu_duration = cpu_time,
+            .checksum = compute_point_checksum(std::span(points_).first(*point_count))};
+  }
+
+  DecodeCalibration& calibration_;
+  FrameDecoder decoder_;
+  PointCloud points_;
+  std::mutex mutex_;
+  std::condition_variable_any job_arrival_;
+  std::optional<Job> job_;
+  std::optional<DecodeOutcome> outcome_;
+  std::jthread thread_{std::bind_front(&RealDecoder::run_jobs, this)};
+};
+
+class CalibratedDecoder : public ViewerDecoder {
+ public:
+  CalibratedDecoder(const DecodeCalibration& calibration, std::uint64_t seed)
+      : calibration_(calibration), random_(Random(seed).derive_stream("decode time")) {}
+
+  void start_decode(int, const FrameUnits& frame) override {
+    outcome_ = DecodeOutcome{.cpu_duration = calibration_.draw_decode_time(frame, random_)};
+  }
+  std::optional<DecodeOutcome> poll_outcome() override {
+    return std::exchange(outcome_, std::nullopt);
+  }
+
+ private:
+  const DecodeCalibration& calibration_;
+  Random random_;
+  std::optional<DecodeOutcome> outcome_;
+};
+
+}  // namespace
+
+DecodeCalibration::DecodeCalibration() {
+  for (std::atomic<double>& scale : scales_) scale = 1;
+}
+
+void DecodeCalibration::add_measurement(const FrameUnits& frame, Duration cpu_time) {
+  const std::lock_guard lock(mutex_);
+  Totals& totals = totals_[frame.units.back().layer_index];
+  if (++totals.frame_count <= warm_up_frame_count) return;
+  totals.measured += cpu_time;
+  totals.estimated += estimate_decode_time(frame);
+  for (int layer = 0; layer < max_layer_count; ++layer) {
+    int nearest = frame.units.back().layer_index;
+    for (int other = 0; other < max_layer_count; ++other) {
+      if (totals_[other].estimated > 0us && std::abs(other - layer) < std::abs(nearest - layer))
+        nearest = other;
+    }
+    scales_[layer] = to_seconds(totals_[nearest].measured) / to_seconds(totals_[nearest].estimated);
+  }
+  deviations_[deviation_count_ % deviations_.size()] = to_seconds(cpu_time) /
+                                                       to_seconds(estimate_decode_time(frame)) /
+                                                       scales_[frame.units.back().layer_index];
+  ++deviation_count_;
+}
+
+Duration DecodeCalibration::draw_decode_time(const FrameUnits& frame, Random& random) const {
+  const std::size_t count = std::min(deviation_count_.load(), deviations_.size());
+  const double deviation = count == 0 ? 1 : deviations_[random.draw_index(count)].load();
+  return std::chrono::round<Duration>(estimate_decode_time(frame) * deviation *
+                                      scales_[frame.units.back().layer_index].load());
+}
+
+DecodeTimeScales DecodeCalibration::get_scales() const {
+  DecodeTimeScales scales;
+  std::copy(scales_.begin(), scales_.end(), scales.begin());
+  return scales;
+}
+
+std::unique_ptr<ViewerDecoder> create_real_decoder(DecodeCalibration& calibration) {
+  return std::make_unique<RealDecoder>(calibration);
+}
+
+std::unique_ptr<ViewerDecoder> create_calibrated_decoder(const DecodeCalibration& calibration,
+                                                         std::uint64_t seed) {
+  return std::make_unique<CalibratedDecoder>(calibration, seed);
+}
+
+std::uint64_t compute_point_checksum(std::span<const Point> points) {
+  // The page probe computes the same in JavaScript, which lacks fast 64-bit multiplication.
+  return XXH32(points.data(), points.size_bytes(), 0);
+}
+
+}  // namespace voxcast

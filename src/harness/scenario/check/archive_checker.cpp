@@ -1,0 +1,100 @@
+#include "harness/scenario/check/archive_checker.h"
+
+#include <algorithm>
+
+namespace voxcast {
+namespace {
+
+// The rigs' timestamps of one capture differ by less than a frame interval.
+constexpr Duration max_timestamp_distance = 50ms;
+
+// Describes the frames of segment that agree with the live stream, as a report must.
+std::vector<FrameRecord> describe_intact_frames(const Segment& segment,
+                                                const LiveStreamHashes& live_hashes) {
+  std::vector<FrameRecord> records;
+  for (const ArchivedFrame& frame : segment.frames) {
+    if (std::ranges::any_of(
+            frame, [&](const SharedLayer& layer) { return live_hashes.differs_from(*layer); }))
+      continue;
+    records.push_back({.capture_time = frame.front()->frame_id.capture_time,
+                       .hash = compute_frame_hash(frame),
+                       .layer_count = static_cast<std::uint8_t>(frame.size()),
+                       .full_layer_count = frame.front()->full_layer_count});
+  }
+  return records;
+}
+
+}  // namespace
+
+void ArchiveChecker::add_report(RunTime now, const SegmentRecord& record) {
+  ReportedSegment& reported =
+      segments_
+          .try_emplace(record.key,
+                       ReportedSegment{record, now, std::vector<bool>(record.frames.size())})
+          .first->second;
+  for (std::size_t index = 0; index < reported.record.frames.size(); ++index) {
+    if (std::ranges::count(record.frames, reported.record.frames[index]) == 0) {
+      reported.is_frame_mismatched[index] = true;
+    }
+  }
+}
+
+void ArchiveChecker::check_replay(const SegmentKey& key, const Segment* segment,
+                                  bool is_final_replay) {
+  ReportedSegment& reported = segments_.at(key);
+  reported.is_in_final_replay |= is_final_replay;
+  std::vector<FrameRecord> replayed_frames;
+  if (segment) replayed_frames = describe_intact_frames(*segment, live_hashes_);
+  for (std::size_t index = 0; index < reported.record.frames.size(); ++index) {
+    if (std::ranges::count(replayed_frames, reported.record.frames[index]) == 0) {
+      reported.is_frame_mismatched[index] = true;
+    }
+  }
+}
+
+std::vector<SegmentKey> ArchiveChecker::list_reported_keys() const {
+  std::vector<SegmentKey> keys;
+  keys.reserve(segments_.size());
+  for (const auto& [key, reported] : segments_) keys.push_back(key);
+  return keys;
+}
+
+std::optional<SegmentKey> ArchiveChecker::find_next_reported_key(const SegmentKey& key) const {
+  const auto next = segments_.upper_bound(key);
+  if (next == segments_.end() || next->first.stage != key.stage) return std::nullopt;
+  return next->first;
+}
+
+std::vector<ArchivedFrameRecord> ArchiveChecker::make_frame_records(
+    const StageName& stage, std::span<const CaptureRecord> captures, RunTime timeline_end) const {
+  std::vector<ArchivedFrameRecord> records;
+  for (const CaptureRecord& capture : captures) records.push_back({.capture_time = capture.time});
+  for (const auto& [key, reported] : segments_) {
+    if (key.stage != stage) continue;
+    for (std::size_t index = 0; index < reported.record.frames.size(); ++index) {
+      const FrameRecord& frame = reported.record.frames[index];
+      const bool is_mismatched =
+          reported.is_frame_mismatched[index] || !reported.is_in_final_replay;
+      if (const CaptureRecord* capture =
+              find_nearest_capture(captures, frame.capture_time, max_timestamp_distance)) {
+        ArchivedFrameRecord& record = records[capture - captures.data()];
+        record.is_reported |= reported.report_time <= timeline_end + archive_report_grace_period;
+        record.is_complete |= frame.layer_count == frame.full_layer_count;
+        record.is_mismatched |= is_mismatched;
+      } else if (is_mismatched) {
+        records.push_back({.is_mismatched = true});
+      }
+    }
+  }
+  return records;
+}
+
+std::size_t ArchiveChecker::get_memory_size() const {
+  std::size_t size = 0;
+  for (const auto& entry : segments_) {
+    size += sizeof(entry) + entry.second.record.frames.capacity() * sizeof(FrameRecord);
+  }
+  return size;
+}
+
+}  // namespace voxcast

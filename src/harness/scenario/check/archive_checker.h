@@ -1,0 +1,54 @@
+#pragma once
+
+#include <map>
+#include <vector>
+
+#include "archive/segment.h"
+#include "archive/segment_record.h"
+#include "harness/scenario/check/live_stream_hashes.h"
+#include "harness/scenario/record/run_record.h"
+
+namespace voxcast {
+
+// A frame counts as archived if it is reported no later than this after the end of the timeline.
+inline constexpr Duration archive_report_grace_period = 2s;
+
+// Checks promise P4: remembers every archive report and compares replays with it.
+class ArchiveChecker {
+ public:
+  // A second, different report for the same interval is a mismatch.
+  void add_report(RunTime now, const SegmentRecord& record);
+
+  // Later replays must also agree with these.
+  void set_live_hashes(LiveStreamHashes hashes) { live_hashes_ = std::move(hashes); }
+
+  // Compares what a replay returned for a reported interval. segment is null if the archive
+  // answered that it does not have it.
+  void check_replay(const SegmentKey& key, const Segment* segment, bool is_final_replay);
+
+  std::vector<SegmentKey> list_reported_keys() const;
+  // Returns the first reported interval of the same stage after key.
+  std::optional<SegmentKey> find_next_reported_key(const SegmentKey& key) const;
+
+  // Returns one entry for each of the stage's captures, and one for each mismatched frame that
+  // matches no capture. A reported frame that the final replay did not return is a mismatch.
+  std::vector<ArchivedFrameRecord> make_frame_records(const StageName& stage,
+                                                      std::span<const CaptureRecord> captures,
+                                                      RunTime timeline_end) const;
+
+  // The simulator leaves this out of the memory of its nodes.
+  std::size_t get_memory_size() const;
+
+ private:
+  struct ReportedSegment {
+    SegmentRecord record;
+    RunTime report_time;
+    std::vector<bool> is_frame_mismatched;
+    bool is_in_final_replay = false;
+  };
+
+  std::map<SegmentKey, ReportedSegment> segments_;
+  LiveStreamHashes live_hashes_;
+};
+
+}  // namespace voxcast

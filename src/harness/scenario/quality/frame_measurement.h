@@ -1,0 +1,60 @@
+#pragma once
+
+#include <span>
+#include <vector>
+
+#include "codec/encoded_frame.h"
+#include "core/result.h"
+#include "harness/scenario/metrics/quality_model.h"
+#include "scene/scene_generator.h"
+
+namespace voxcast {
+
+// How the points of a frame are divided among its slices.
+struct SliceLayout {
+  int first_sliced_layer = max_layer_count;
+  int slice_count = 1;
+  std::array<float, max_slice_count> point_fractions{1};
+
+  // Call for the layers of one frame, in any order.
+  void add_layer(const EncodedLayer& layer);
+};
+
+// Returns the index after the highest layer that has a slice.
+int count_decoded_layers(const DecodedSlices& slices);
+
+// Returns which share of the points that upsampling could add the point budget of frame allows.
+int compute_upsampled_percent(const FrameUnits& frame);
+
+// The measured quality of one encoded frame.
+struct FrameMeasurement {
+  std::vector<FrameQuality> prefix_qualities;  // By the highest layer of a rung. Never empty.
+  std::size_t particle_count = 0;
+  std::size_t recalled_particle_count = 0;                       // With every layer.
+  std::vector<FrameQuality> coded_qualities = prefix_qualities;  // The same without upsampling.
+  LayerMask geometry_layers = 0;                                 // These have no colors.
+
+  // Returns the quality of slices of a similar frame that has this layout. Where slices differ in
+  // depth, squared errors are averaged by point count.
+  FrameQuality get_quality(const DecodedSlices& slices, const SliceLayout& layout,
+                           int upsampled_percent = 100) const;
+  FrameQuality get_rung_quality(int layer_index, double upsampled_fraction) const;
+};
+
+// Decodes each rung of layers and compares it with what rig_indices captured at scene_time_s.
+Result<FrameMeasurement> measure_frame(std::span<const SharedLayer> layers,
+                                       const SceneGenerator& scene, double scene_time_s,
+                                       std::span<const int> rig_indices);
+
+class ParticleRecall {
+ public:
+  void add_frame(const FrameMeasurement& measurement);
+  // Returns nothing if no frame had particles.
+  std::optional<double> get_fraction() const;
+
+ private:
+  std::size_t particle_count_ = 0;
+  std::size_t recalled_particle_count_ = 0;
+};
+
+}  // namespace voxcast

@@ -1,0 +1,108 @@
+#include "harness/scenario/record/display_log.h"
+
+#include "core/byte_reader.h"
+#include "core/byte_writer.h"
+
+namespace voxcast {
+namespace {
+
+// The first byte of a record.
+constexpr std::uint8_t source_changed_flag = 1;  // The stream, the stage or the relay.
+constexpr std::uint8_t slices_changed_flag = 2;
+constexpr std::uint8_t complete_references_flag = 4;
+constexpr std::uint8_t checksum_flag = 8;
+constexpr std::uint8_t audio_flag = 16;
+constexpr std::uint8_t upsampling_changed_flag = 32;
+
+void write_slice_changes(ByteWriter& writer, const DecodedSlices& slices,
+                         const DecodedSlices& last) {
+  unsigned changed_layers = 0;
+  for (int layer = 0; layer < max_layer_count; ++layer) {
+    changed_layers |= (slices[layer] != last[layer]) << layer;
+  }
+  writer.write_varint(changed_layers);
+  for (int layer = 0; layer < max_layer_count; ++layer) {
+    if (slices[layer] != last[layer]) writer.write_varint(slices[layer]);
+  }
+}
+
+// record holds the previous record, and receives the next.
+void read_record(ByteReader& reader, DisplayRecord& record) {
+  const auto add_difference = [&](Duration time) {  // Wraps around on corrupt input.
+    return Duration(time.count() + static_cast<std::uint64_t>(reader.read_signed_varint()));
+  };
+  const auto flags = reader.read<std::uint8_t>();
+  record.display_time = add_difference(record.display_time);
+  record.frame_id.capture_time =
+      ClusterTime(add_difference(record.frame_id.capture_time.time_since_epoch()));
+  if (flags & source_changed_flag) {
+    record.frame_id.stream_id = reader.read<StreamId>();
+    record.stage_index = reader.read_varint<std::uint16_t>();
+    record.relay_node_index = reader.read_varint<std::uint16_t>();
+  }
+  const unsigned changed_layers =
+      flags & slices_changed_flag ? reader.read_varint<std::uint16_t>() : 0;
+  for (int layer = 0; changed_layers >> layer != 0; ++layer) {
+    if (changed_layers >> layer & 1) record.slices[layer] = reader.read_varint<SliceMask>();
+  }
+  record.has_complete_references = flags & complete_references_flag;
+  record.checksum.reset();
+  record.audio_offset.reset();
+  if (flags & checksum_flag) record.checksum = reader.read<std::uint64_t>();
+  record.point_budget =
+      flags & checksum_flag ? reader.read_varint<std::uint32_t>() : max_frame_point_count;
+  if (flags & upsampling_changed_flag) record.upsampled_percent = reader.read_varint<int>(100);
+  if (flags & audio_flag) record.audio_offset = Duration(reader.read_signed_varint());
+}
+
+}  // namespace
+
+std::optional<DisplayLog> DisplayLog::parse_bytes(ByteSpan bytes) {
+  DisplayLog log;
+  ByteReader reader(bytes);
+  while (reader.get_remaining_size() > 0) read_record(reader, log.last_record_);
+  if (reader.has_failed()) return std::nullopt;
+  log.bytes_.assign(bytes.begin(), bytes.end());
+  return log;
+}
+
+void DisplayLog::append_record(const DisplayRecord& record) {
+  const DisplayRecord& last = last_record_;
+  const bool has_source_changed = record.frame_id.stream_id != last.frame_id.stream_id ||
+                                  record.stage_index != last.stage_index ||
+                                  record.relay_node_index != last.relay_node_index;
+  const bool have_slices_changed = record.slices != last.slices;
+  const bool has_upsampling_changed = record.upsampled_percent != last.upsampled_percent;
+  ByteWriter writer(bytes_);
+  writer.write<std::uint8_t>((has_source_changed ? source_changed_flag : 0) |
+                             (have_slices_changed ? slices_changed_flag : 0) |
+                             (record.has_complete_references ? complete_references_flag : 0) |
+                             (record.checksum ? checksum_flag : 0) |
+                             (record.audio_offset ? audio_flag : 0) |
+                             (has_upsampling_changed ? upsampling_changed_flag : 0));
+  writer.write_signed_varint((record.display_time - last.display_time).count());
+  writer.write_signed_varint((record.frame_id.capture_time - last.frame_id.capture_time).count());
+  if (has_source_changed) {
+    writer.write<StreamId>(record.frame_id.stream_id);
+    writer.write_varint(record.stage_index);
+    writer.write_varint(record.relay_node_index);
+  }
+  if (have_slices_changed) write_slice_changes(writer, record.slices, last.slices);
+  if (record.checksum) writer.write<std::uint64_t>(*record.checksum);
+  if (record.checksum) writer.write_varint(record.point_budget);
+  if (has_upsampling_changed) writer.write_varint(record.upsampled_percent);
+  if (record.audio_offset) writer.write_signed_varint(record.audio_offset->count());
+  last_record_ = record;
+}
+
+std::vector<DisplayRecord> DisplayLog::decode_records() const {
+  std::vector<DisplayRecord> records;
+  DisplayRecord record;
+  for (ByteReader reader(bytes_); reader.get_remaining_size() > 0;) {
+    read_record(reader, record);
+    records.push_back(record);
+  }
+  return records;
+}
+
+}  // namespace voxcast

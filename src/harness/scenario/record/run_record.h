@@ -1,0 +1,108 @@
+#pragma once
+
+#include <map>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "core/result.h"
+#include "harness/scenario/record/display_log.h"
+
+// What a harness observed in one run, on its own clock. Metrics are computed from this and the
+// plan.
+namespace voxcast {
+
+struct SessionRecord {
+  Interval interval;                     // From the first join request to the leave.
+  std::optional<RunTime> response_time;  // Of the first admission or explicit refusal.
+  Duration max_response_delay{};         // Over all the answered join requests.
+  std::optional<RunTime> admission_time;
+  RunTime accepted_request_time{};  // Start of the join attempt that was admitted.
+  std::optional<RunTime> eviction_time;
+  bool operator==(const SessionRecord&) const = default;
+};
+
+struct ViewerRecord {
+  int viewer_index = 0;
+  std::vector<SessionRecord> sessions;
+  DisplayLog frames;
+  std::vector<Interval> audio_gaps;           // Runs of concealed or missing audio.
+  std::vector<std::uint32_t> received_sizes;  // Bytes on the link in each second of the run.
+  bool operator==(const ViewerRecord&) const = default;
+};
+
+inline void add_received_size(std::vector<std::uint32_t>& sizes, RunTime time, std::size_t size) {
+  const std::size_t second = time / 1s;
+  if (second >= sizes.size()) sizes.resize(second + 1);
+  sizes[second] += size;
+}
+
+struct CaptureRecord {
+  ClusterTime timestamp;         // As stamped by a rig. Frames are matched to the nearest one.
+  RunTime time{};                // The true instant of the capture.
+  std::int64_t frame_index = 0;  // Counted from time 0, through all cycles.
+  bool operator==(const CaptureRecord&) const = default;
+};
+
+// captures is in order of timestamp. Returns null if none is within max_distance.
+const CaptureRecord* find_nearest_capture(std::span<const CaptureRecord> captures,
+                                          ClusterTime timestamp, Duration max_distance);
+
+struct FaultRecord {
+  int event_index = 0;  // In Plan::events.
+  Interval interval;
+  std::vector<int> node_indices;
+  bool operator==(const FaultRecord&) const = default;
+};
+
+// A stage_hold of the first stage.
+struct HoldRecord {
+  Interval interval;  // From the start of the hold command until every node is live again.
+  // From when every node is on hold until the start of the command to go live.
+  Interval confirmed{infinite_run_time};
+  bool operator==(const HoldRecord&) const = default;
+};
+
+// What became of one captured frame in the archive.
+struct ArchivedFrameRecord {
+  RunTime capture_time{};
+  bool is_reported = false;    // Reported archived within 2 s of the end of the run.
+  bool is_complete = false;    // Has every layer.
+  bool is_mismatched = false;  // Reported at any time, but missing or different in a replay.
+  bool operator==(const ArchivedFrameRecord&) const = default;
+};
+
+// The encoders' traffic in one second of the run.
+struct EncoderTrafficRecord {
+  std::uint64_t egress_size = 0;
+  std::optional<std::uint64_t> keyframe_request_count;  // Absent if it was not measured.
+  bool operator==(const EncoderTrafficRecord&) const = default;
+};
+
+struct RunRecord {
+  std::string engine;                        // "loadtest" or "simulate".
+  std::vector<std::string> invalid_reasons;  // Empty for a valid run.
+  std::vector<std::string> exited_nodes;  // Those that exited by themselves, which fails the run.
+  std::vector<std::vector<CaptureRecord>> captures;  // By stage, in order of timestamp.
+  std::vector<ViewerRecord> viewers;
+  std::vector<FaultRecord> faults;
+  std::vector<ArchivedFrameRecord> archived_frames;   // One per capture; empty without an archive.
+  std::vector<EncoderTrafficRecord> encoder_traffic;  // By second.
+  std::map<std::string, std::vector<double>> peak_memory_sizes;  // By node, then cycle; 0 if down.
+  std::map<std::string, double> diagnostics;  // Figures of the engine's own, for the report.
+  std::vector<HoldRecord> holds;  // Only the simulator has any, so they are not serialized.
+  bool operator==(const RunRecord&) const = default;
+};
+
+// The diagnostics that are totals over all viewers.
+constexpr const char* viewer_delivered_rate_name = "viewer_delivered_mbps";
+constexpr const char* viewer_socket_drop_count_name = "viewer_socket_drop_count";
+
+Bytes serialize_run_record(const RunRecord& record);
+Result<RunRecord> parse_run_record(ByteSpan bytes);
+// Adds the viewers and invalid_reasons of part, which ran other viewers of the same plan with the
+// same time 0. Totals are added; of other diagnostics, the larger value is kept. Fails if a viewer
+// is in both.
+Status merge_run_record(RunRecord& record, RunRecord part);
+
+}  // namespace voxcast

@@ -1,0 +1,83 @@
+#include <algorithm>
+#include <iomanip>
+#include <sstream>
+
+#include <fmt/format.h>
+
+#include "harness/scenario/report/descriptions.h"
+#include "harness/scenario/report/report_formats.h"
+
+namespace voxcast {
+namespace {
+
+std::string format_group_line(std::string_view name, const GroupEvaluation& group) {
+  const TimeSeriesBin total = group.time_series.get_total();
+  std::string line =
+      fmt::format("{:<16} good seconds {:<7} {:4.1f} layers {:5.1f} Mbit/s ", name,
+                  format_metric_value(group.metrics[Metric::GoodSecondFraction]),
+                  total.layer_count_sum / std::max<double>(1, total.frame_count),
+                  8e-6 * total.received_size / std::max<double>(1, total.second_count));
+  for (std::size_t index = 1; index < group.verdict_counts.size(); ++index) {
+    if (group.verdict_counts[index] > 0) {
+      line += fmt::format(" {}={}", second_verdict_names[index], group.verdict_counts[index]);
+    }
+  }
+  return line + "\n";
+}
+
+// The columns from start_s on. Those that describe frames are empty in a second without any.
+std::string format_second_columns(const ViewerTimeline& timeline, const ViewerSecond& second) {
+  const std::string columns =
+      fmt::format("{:.3f},{},{},{},{:.1f}", to_seconds(second.begin),
+                  second_verdict_names[static_cast<int>(second.verdict)], second.frames.size(),
+                  second.max_gap_ms, to_milliseconds(second.max_age));
+  if (second.frames.empty()) return columns + ",,,,,,";
+  const TimeSeriesBin bin = summarize_second(timeline, second);
+  return fmt::format("{},{:.1f},{:.2f},{:.2f},{:.2f},{},{}", columns,
+                     static_cast<double>(bin.layer_count_sum) / bin.frame_count,
+                     second.median_deficit_db, 8e-6 * bin.received_size, 8e-6 * bin.fair_share_size,
+                     timeline.context.plan.nodes[second.frames.back().relay_node_index].name,
+                     std::ranges::count(second.frames, 1, &ScoredFrame::layer_count));
+}
+
+}  // namespace
+
+std::string format_summary(const RunContext& context, const Evaluation& evaluation) {
+  const Scenario& scenario = context.plan.scenario;
+  std::string text;
+  for (const CriterionResult& result : evaluation.criteria) {
+    text += fmt::format(
+        "{:<7} {:<8} {:<4} {:>9}  {}\n", criterion_status_names[static_cast<int>(result.status)],
+        criterion_level_names[static_cast<int>(result.criterion.level)], result.criterion.source,
+        format_metric_value(result.value), describe_criterion(scenario, result.criterion));
+  }
+  for (std::size_t index = 0; index < evaluation.cohorts.size(); ++index) {
+    text += format_group_line(scenario.get_cohort_name(index), evaluation.cohorts[index]);
+  }
+  text += format_group_line("all viewers", evaluation.audience);
+  for (const std::string& name : context.record.exited_nodes) {
+    text += fmt::format("{} exited by itself\n", name);
+  }
+  for (const std::string& reason : context.record.invalid_reasons) {
+    text += fmt::format("invalid run: {}\n", reason);
+  }
+  return text + fmt::format("{}: {}\n", describe_run(context),
+                            describe_outcome(context.record, evaluation));
+}
+
+std::string format_seconds_csv(const RunContext& context) {
+  std::ostringstream text;
+  text << "viewer_index,cohort,start_s,verdict,frame_count,max_gap_ms,max_age_ms,mean_layer_count,"
+          "median_deficit_db,received_mbps,fair_share_mbps,relay,base_only_frame_count\n";
+  for (const ViewerRecord& viewer : context.record.viewers) {
+    const ViewerTimeline timeline(context, viewer);
+    const std::string& cohort = context.plan.scenario.cohorts[timeline.plan.cohort_index].name;
+    for (const ViewerSecond& second : classify_seconds(timeline, {0us, context.plan.duration})) {
+      text << viewer.viewer_index << ',' << std::quoted(cohort, '"', '"') << ','
+           << format_second_columns(timeline, second) << '\n';
+    }
+  }
+  return std::move(text).str();
+}
+
+}  // namespace voxcast

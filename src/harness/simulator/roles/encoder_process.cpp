@@ -1,0 +1,184 @@
+#include <deque>
+
+#include "archive/spool/spool.h"
+#include "encoder/capture_encoder.h"
+#include "encoder/encoder_node.h"
+#include "harness/scenario/quality/codec_cost_model.h"
+#include "harness/simulator/roles/frame_tag.h"
+#include "harness/simulator/roles/role_process.h"
+
+namespace voxcast::simulation {
+namespace {
+
+// CPU time divided by elapsed time, for a CapturePipeline with its eight threads.
+constexpr double pipeline_parallelism = 4;
+// How many times less CPU time a frame takes without fusion.
+constexpr int subsampling_speedup = 6;
+// The fixed cost of a subsampled frame, in samples. On real processes, a frame of 6,000 samples
+// costs a standby about a sixth of one of 300,000.
+constexpr std::size_t overhead_sample_count = 45'000;
+
+// Under cpu_limit a job runs in slices, so that it speeds up when the limit is reverted.
+constexpr Duration throttled_slice_duration = 10ms;
+
+// Stands in for CapturePipeline: emits zero-filled layers with the sizes of the real codec, after
+// the time that fusion and the codec would take.
+class CatalogPipeline : public StagePipeline {
+ public:
+  CatalogPipeline(SimulatedNode& node, EncoderNode& encoder, const StageRecord& stage,
+                  StreamId stream_id)
+      : node_(node), encoder_(encoder), stage_name_(stage.name), stream_id_(stream_id) {
+    const std::vector<StagePlan>& stages = node.environment.plan.stages;
+    stage_index_ =
+        static_cast<int>(std::ranges::find(stages, stage.name, &StagePlan::name) - stages.begin());
+  }
+
+  void submit_frame(CapturedFrame frame, const FrameParameters& parameters) override {
+    const int frame_index = get_tagged_frame_index(frame.images.front());
+    const ContentSample& sample = node_.environment.catalog.get_frame(stage_index_, frame_index);
+    Job job{frame.capture_time, &sample,
+            std::min<int>(parameters.layer_limit, sample.layers.size()), parameters.key_only,
+            sample.rig_sample_count};
+    if (parameters.key_only) {
+      job.sample_count = std::min(job.sample_count, get_max_sample_count() + overhead_sample_count);
+      if (job.layer_count == 1 && !base_jobs_.empty()) base_jobs_.resize(1);
+    }
+    newest_capture_time_ = frame.capture_time;
+    base_jobs_.push_back(job);
+    if (base_jobs_.size() == 1) start_base_job();
+  }
+
+ private:
+  struct Job {
+    ClusterTime capture_time;
+    const ContentSample* sample = nullptr;
+    int layer_count = 0;
+    bool key_only = false;
+    std::size_t sample_count = 0;
+    ClusterTime reference_time;
+  };
+
+  // Simulated images have no samples that the rigs could omit.
+  std::size_t get_max_sample_count() const {
+    const std::vector<EncoderStageStatus> stages = encoder_.get_status().stages;
+    return std::ranges::find(stages, stage_name_, &EncoderStageStatus::name)->max_sample_count;
+  }
+
+  // Runs task when cpu_time has been spent.
+  void spend_cpu_time(Duration cpu_time, std::function<void()> task) {
+    double core_count = pipeline_parallelism;
+    Duration slice = cpu_time;
+    if (node_.core_limit) {
+      core_count = std::min(core_count,
+                            *node_.core_limit / (base_jobs_.empty() || fine_jobs_.empty() ? 1 : 2));
+      slice =
+          std::min(slice, from_seconds(core_count * to_seconds(throttled_slice_duration)) + 1us);
+    }
+    node_.encode_cpu_time += slice;
+    node_.endpoint.schedule_task(
+        from_seconds(to_seconds(slice) / core_count),
+        [=, this, task = std::move(task), lifetime = std::weak_ptr(lifetime_)] {
+          if (lifetime.expired()) return;
+          if (slice < cpu_time) return spend_cpu_time(cpu_time - slice, task);
+          task();
+        });
+  }
+
+  void start_base_job() {
+    if (base_jobs_.empty()) return;
+    Job& job = base_jobs_.front();
+    job.reference_time = std::exchange(last_base_time_, job.capture_time);
+    const int speedup = job.layer_count <= max_unfused_layer_count ? subsampling_speedup : 1;
+    const Duration cpu_time = estimate_fusion_time(job.sample_count) / speedup +
+                              estimate_encode_time(*job.sample->layers[0], job.key_only);
+    spend_cpu_time(cpu_time, [this, job] {
+      base_jobs_.pop_front();
+      if (job.layer_count > 1) {
+        fine_jobs_.push_back(job);
+        if (fine_jobs_.size() == 1) start_fine_job();
+      }
+      start_base_job();
+      publish_layer(job, 0);
+    });
+  }
+
+  void start_fine_job() {
+    std::erase_if(fine_jobs_, [&](const Job& job) {
+      return newest_capture_time_ > job.capture_time + max_fine_layer_lag;
+    });
+    if (!fine_jobs_.empty()) encode_fine_layer(fine_jobs_.front(), 1);
+  }
+
+  void encode_fine_layer(const Job& job, int layer_index) {
+    spend_cpu_time(estimate_encode_time(*job.sample->layers[layer_index], job.key_only), [=, this] {
+      publish_layer(job, layer_index);
+      if (layer_index + 1 < job.layer_count) return encode_fine_layer(job, layer_index + 1);
+      reference_job_ = job;
+      fine_jobs_.pop_front();
+      start_fine_job();
+    });
+  }
+
+  void publish_layer(const Job& job, int layer_index) {
+    auto layer = std::make_shared<EncodedLayer>(*job.sample->layers[layer_index]);
+    layer->frame_id = {stream_id_, job.capture_time};
+    layer->reference_time = job.reference_time;
+    layer->layer_count = job.layer_count;
+    const bool has_reference = !job.key_only && job.reference_time == reference_job_.capture_time &&
+                               layer_index < reference_job_.layer_count;
+    const std::size_t reference_slice_count =
+        has_reference ? reference_job_.sample->layers[layer_index]->slices.size() : 0;
+    for (EncodedSlice& slice : layer->slices) {
+      slice.reference_slices &= (1U << reference_slice_count) - 1;
+      if (slice.reference_slices == 0) slice.delta_payload.clear();
+      std::ranges::fill(slice.key_payload, 0);
+      std::ranges::fill(slice.delta_payload, 0);
+    }
+    encoder_.publish_layer(node_.machine.get_local_time(), stage_name_, std::move(layer));
+  }
+
+  SimulatedNode& node_;
+  EncoderNode& encoder_;
+  StageName stage_name_;
+  int stage_index_;
+  StreamId stream_id_;
+  ClusterTime newest_capture_time_, last_base_time_;
+  Job reference_job_;
+  std::deque<Job> base_jobs_, fine_jobs_;  // The first of each is running.
+  std::shared_ptr<bool> lifetime_ = std::make_shared<bool>();
+};
+
+class EncoderProcess : public RoleProcess {
+ public:
+  explicit EncoderProcess(SimulatedNode& node)
+      : RoleProcess(node),
+        random_(node.get_run_random()),
+        spool_(node.disk, {}),
+        encoder_(transport,
+                 {.name = node.plan.name, .timebase = get_timebase_options(), .spool = &spool_},
+                 [this](const StageRecord& stage) {
+                   return std::make_unique<CatalogPipeline>(node_, encoder_, stage,
+                                                            random_.draw_bits());
+                 }) {
+    add_state_machine(spool_);
+    http.set_handler(std::bind_front(&Spool::handle_request, &spool_));
+    start_role(encoder_);
+  }
+
+  std::optional<StageState> find_stage_state(const StageName& name) const override {
+    return find_state_in_status(encoder_.get_status(), name);
+  }
+
+ private:
+  Random random_;
+  Spool spool_;
+  EncoderNode encoder_;
+};
+
+}  // namespace
+
+std::unique_ptr<Process> make_encoder_process(SimulatedNode& node) {
+  return std::make_unique<EncoderProcess>(node);
+}
+
+}  // namespace voxcast::simulation

@@ -1,0 +1,98 @@
+#include "archive/archive_node.h"
+#include "control/control_service.h"
+#include "control/remote_store.h"
+#include "harness/simulator/roles/role_process.h"
+#include "harness/simulator/roles/unsigned_verifier.h"
+#include "relay/relay_node.h"
+
+namespace voxcast::simulation {
+namespace {
+
+class RelayProcess : public RoleProcess {
+ public:
+  explicit RelayProcess(SimulatedNode& node)
+      : RoleProcess(node),
+        relay_(transport, verifier_,
+               {.name = node.plan.name,
+                .admission = {.egress_mbps = node.environment.plan.scale.relay_egress_mbps},
+                .timebase = get_timebase_options(),
+                .seed = node.get_run_random().draw_bits()}) {
+    start_role(relay_);
+  }
+
+  RelayStatus get_status() const { return relay_.get_status(); }
+  std::optional<StageState> find_stage_state(const StageName& name) const override {
+    return find_state_in_status(relay_.get_status(), name);
+  }
+
+ private:
+  UnsignedVerifier verifier_;
+  RelayNode relay_;
+};
+
+class ArchiveProcess : public RoleProcess {
+ public:
+  explicit ArchiveProcess(SimulatedNode& node)
+      : RoleProcess(node),
+        store_(http, get_control_addresses()),
+        archive_(transport, http, store_, node.disk,
+                 {.name = node.plan.name,
+                  .timebase = get_timebase_options(),
+                  .seed = node.get_run_random().draw_bits()}) {
+    http.set_handler(std::bind_front(&ArchiveNode::handle_request, &archive_));
+    start_role(archive_);
+  }
+
+ private:
+  RemoteStore store_;
+  ArchiveNode archive_;
+};
+
+class ControlProcess : public Process {
+ public:
+  explicit ControlProcess(SimulatedNode& node)
+      : Process(node.endpoint),
+        store_(node.environment.etcd, node.endpoint),
+        service_(store_, {.store_id = std::to_string(node.get_run_random().draw_bits()),
+                          .membership = node.environment.initial_membership}) {
+    add_state_machine(service_);
+    http.set_handler([this](TimePoint, HttpRequest request, HttpResponder responder) {
+      service_.handle_request(std::move(request), std::move(responder));
+    });
+  }
+
+ private:
+  SimulatedStore store_;
+  ControlService service_;
+};
+
+}  // namespace
+
+std::unique_ptr<Process> make_node_process(SimulatedNode& node) {
+  switch (node.plan.role) {
+    case Role::Rig:
+      return make_rig_process(node);
+    case Role::Encoder:
+      return make_encoder_process(node);
+    case Role::Relay:
+      return std::make_unique<RelayProcess>(node);
+    case Role::Archive:
+      return std::make_unique<ArchiveProcess>(node);
+    default:
+      return std::make_unique<ControlProcess>(node);
+  }
+}
+
+std::pair<int, int> count_relay_stages(const Process& relay_process) {
+  int received_count = 0, unused_count = 0;
+  for (const RelayStageStatus& stage :
+       dynamic_cast<const RelayProcess&>(relay_process).get_status().stages) {
+    if (stage.subscriber.level == SubscriptionLevel::None) continue;
+    ++received_count;
+    unused_count +=
+        stage.children.empty() && stage.audience.viewer_count + stage.audience.standby_count == 0;
+  }
+  return {received_count, unused_count};
+}
+
+}  // namespace voxcast::simulation

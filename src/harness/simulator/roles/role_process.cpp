@@ -1,0 +1,46 @@
+#include "harness/simulator/roles/role_process.h"
+
+#include "cluster/topology.h"
+
+namespace voxcast::simulation {
+
+RoleProcess::RoleProcess(SimulatedNode& node)
+    : Process(node.endpoint),
+      node_(node),
+      follower_(http, get_control_addresses(),
+                *find_node(node.environment.initial_membership, node.plan.name),
+                {node.saved_membership.value_or(
+                    MembershipSnapshot{.membership = node.environment.initial_membership})},
+                {.handle_change = [this] { handle_membership_change(); },
+                 .get_cluster_time = [this] { return find_cluster_time(); }}) {
+  add_state_machine(follower_);
+}
+
+TimebaseOptions RoleProcess::get_timebase_options() const {
+  const Duration wall_time = std::max(0us, node_.machine.get_time() + node_.wall_clock_offset);
+  return {.wall_clock_offset = wall_time - node_.machine.get_local_time().time_since_epoch(),
+          .persisted_time = node_.saved_cluster_time};
+}
+
+std::vector<Address> RoleProcess::get_control_addresses() const {
+  const Plan& plan = node_.environment.plan;
+  std::vector<Address> addresses = get_node_addresses(plan, plan.get_node_indices(Role::Control));
+  node_.get_run_random().shuffle_range(addresses);
+  return addresses;
+}
+
+void RoleProcess::handle_membership_change() {
+  apply_membership_();
+  if (can_save_files() && follower_.is_confirmed()) node_.saved_membership = follower_.get_cache();
+}
+
+void RoleProcess::schedule_timebase_save(const Timebase& timebase) {
+  endpoint.schedule_task(Timebase::persist_interval, [&timebase, this] {
+    if (can_save_files()) {
+      node_.saved_cluster_time = timebase.get_time_to_persist(node_.machine.get_local_time());
+    }
+    schedule_timebase_save(timebase);
+  });
+}
+
+}  // namespace voxcast::simulation

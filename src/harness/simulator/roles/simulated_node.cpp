@@ -1,0 +1,35 @@
+#include "harness/simulator/roles/simulated_node.h"
+
+namespace voxcast::simulation {
+namespace {
+
+constexpr UniformRange server_clock_offset_s{0, 1e6};
+constexpr UniformRange server_clock_drift_ppm{-30, 30};  // An undisciplined crystal.
+
+LocalClock draw_clock(const NodePlan& plan) {
+  Random random = Random(plan.seed).derive_stream("clock");
+  const Duration offset = from_seconds(draw_value(random, server_clock_offset_s));
+  return LocalClock(offset, plan.role == Role::Rig ? plan.clock_drift_ppm
+                                                   : draw_value(random, server_clock_drift_ppm));
+}
+
+}  // namespace
+
+std::vector<Address> get_node_addresses(const Plan& plan, const std::vector<int>& node_indices) {
+  std::vector<Address> addresses;
+  for (const int node_index : node_indices) {
+    addresses.push_back(get_simulated_address(plan.nodes[node_index].name));
+  }
+  return addresses;
+}
+
+SimulatedNode::SimulatedNode(Kernel& kernel, Fabric& fabric, const ClusterEnvironment& environment,
+                             int node_index)
+    : environment(environment),
+      plan(environment.plan.nodes[node_index]),
+      wall_clock_offset(environment.plan.first_timestamp.time_since_epoch()),
+      machine(kernel, draw_clock(plan)),
+      endpoint(fabric, machine, {plan.name, plan.role, node_index, plan.region_index}),
+      disk(endpoint, Random(plan.seed).derive_stream("disk")) {}
+
+}  // namespace voxcast::simulation

@@ -1,0 +1,129 @@
+#include "harness/loadtest/scoring/recorded_quality.h"
+
+#include <gtest/gtest.h>
+
+#include "codec/frame_decoder.h"
+#include "encoder/capture_encoder.h"
+#include "harness/loadtest/test_plan.h"
+#include "harness/loadtest/viewers/decoders.h"
+#include "harness/scenario/quality/capture_reference.h"
+#include "runtime/temporary_directory.h"
+
+namespace voxcast {
+namespace {
+
+class RecordedQualityTest : public testing::Test {
+ protected:
+  // Encodes and records the next frame, and returns it as a viewer of the delta chain displays it.
+  DisplayRecord stream_frame(const SceneDescription& scene,
+                             int recorded_layer_count = max_layer_count) {
+    const auto frame_index = std::ssize(record_.captures[0]);
+    const double time_s = frame_index / 30.0;
+    const ClusterTime timestamp(1h + from_seconds(time_s));
+    record_.captures[0].push_back({timestamp, from_seconds(time_s), frame_index});
+    const FrameLayers layers = *encoder_.encode_images(
+        SceneGenerator(scene).render_all_images(time_s + scene_time_error_s_),
+        {.capture_time = timestamp});
+    for (const SharedLayer& layer : layers) {
+      if (layer->layer_index < recorded_layer_count)
+        recorder_.add_layer({}, plan_.stages[0].name, *layer);
+    }
+
+    PointCloud points;
+    EXPECT_TRUE(decoder_.decode(make_frame_units(layers, Form::Delta), points));
+    return {.frame_id = layers[0]->frame_id,
+            .slices = decoder_.get_reference().slices,
+            .checksum = compute_point_checksum(points)};
+  }
+
+  RecordedQuality score_frames(const std::vector<DisplayRecord>& frames) {
+    for (const DisplayRecord& frame : frames)
+      record_.viewers.emplace_back().frames.append_record(frame);
+    EXPECT_TRUE(recorder_.finish_file());
+    recording_ = *StreamRecording::open(directory_ / "streams");
+    return *RecordedQuality::create(plan_, record_, catalog_, recording_, deliveries_);
+  }
+
+  const Plan plan_ = make_load_test_plan();
+  const SceneDescription& scene_ = plan_.stages[0].scene;
+  double scene_time_error_s_ = 0;
+  TemporaryDirectory directory_;
+  ContentSampleCache cache_;
+  const ContentCatalog catalog_ = *ContentCatalog::create(plan_, cache_);
+  const RigDeliveries deliveries_{Bytes(100, 1)};
+  CaptureEncoder encoder_{{}, 9};
+  FrameDecoder decoder_;
+  StreamRecorder recorder_ = *StreamRecorder::create(directory_ / "streams");
+  StreamRecording recording_;
+  RunRecord record_{.captures = {{}}};
+};
+
+TEST_F(RecordedQualityTest, DetectsChecksumThatDiffersFromTheKeyForms) {
+  stream_frame(scene_);
+  const DisplayRecord correct = stream_frame(scene_);
+  DisplayRecord wrong = correct;
+  wrong.slices = {1};
+  DisplayRecord unrecorded = correct;
+  ++unrecorded.frame_id.stream_id;
+
+  const RecordedQuality quality = score_frames({correct, wrong, unrecorded});
+  EXPECT_TRUE(quality.is_checksum_correct(correct));
+  EXPECT_FALSE(quality.is_checksum_correct(wrong));
+  EXPECT_EQ(quality.get_checksum_verifier().get_verified_frame_count(), 2U);
+  EXPECT_EQ(quality.get_checksum_verifier().get_unverified_frame_count(), 1U);
+}
+
+TEST_F(RecordedQualityTest, OneWrongFrameDoesNotStandForItsNeighbors) {
+  SceneDescription misaligned_scene = scene_;
+  misaligned_scene.rig_sensors.assign(scene_.rig_count, {.calibration_error_mm = 25});
+  const DisplayRecord correct = stream_frame(scene_);
+  const DisplayRecord misaligned =
+      stream_frame(misaligned_scene);  // Nearest to the catalog's sample.
+
+  const RecordedQuality quality = score_frames({correct, misaligned});
+  EXPECT_GT(quality.score_frame(record_.captures[0][1], misaligned).geometry_error_mm,
+            2 * quality.score_frame(record_.captures[0][0], correct).geometry_error_mm);
+}
+
+TEST_F(RecordedQualityTest, OneCorrectFrameDoesNotStandForItsNeighbors) {
+  scene_time_error_s_ = 1.3;
+  const DisplayRecord stale = stream_frame(scene_);
+  scene_time_error_s_ = 0;
+  const DisplayRecord correct = stream_frame(scene_);  // Nearest to the catalog's sample.
+
+  const RecordedQuality quality = score_frames({stale, correct});
+  EXPECT_GT(quality.score_frame(record_.captures[0][0], stale).geometry_error_mm,
+            2 * quality.score_frame(record_.captures[0][1], correct).geometry_error_mm);
+}
+
+TEST_F(RecordedQualityTest, UnrecordedLayersEarnNoQuality) {
+  const DisplayRecord unrecorded = stream_frame(scene_, 0);
+  const DisplayRecord unverified = stream_frame(scene_, 1);
+  DisplayRecord undecoded = unverified;
+  undecoded.checksum.reset();
+  DisplayRecord base_only = undecoded;
+  base_only.slices = {1};
+
+  const RecordedQuality quality = score_frames({unrecorded, unverified, undecoded, base_only});
+  const auto get_error_mm = [&](const DisplayRecord& frame) {
+    return quality.score_frame(record_.captures[0][1], frame).geometry_error_mm;
+  };
+  EXPECT_EQ(get_error_mm(unrecorded), unmatched_frame_quality.geometry_error_mm);
+  EXPECT_EQ(get_error_mm(unverified), unmatched_frame_quality.geometry_error_mm);
+  EXPECT_EQ(get_error_mm(undecoded), get_error_mm(base_only));
+  EXPECT_EQ(quality.get_unrecorded_fraction(), 0.75);
+}
+
+TEST_F(RecordedQualityTest, ScoresWhatTheEncoderSentAndNotTheCatalog) {
+  SceneDescription empty_scene = scene_;
+  empty_scene.segments[0].point_multiplier = 0;
+  const DisplayRecord complete = stream_frame(scene_);
+  const DisplayRecord empty = stream_frame(empty_scene);
+
+  const RecordedQuality quality = score_frames({complete, empty});
+  EXPECT_LT(quality.score_frame(record_.captures[0][0], complete).geometry_error_mm, 35);
+  EXPECT_GT(quality.score_frame(record_.captures[0][1], empty).geometry_error_mm, 35);
+}
+
+}  // namespace
+}  // namespace voxcast

@@ -1,0 +1,69 @@
+#include "harness/scenario/report/report.h"
+
+#include <gmock/gmock.h>
+#include <nlohmann/json.hpp>
+
+#include "harness/scenario/ideal_run.h"
+#include "runtime/file.h"
+#include "runtime/temporary_directory.h"
+
+namespace voxcast {
+namespace {
+
+using testing::HasSubstr;
+
+TEST(Report, ExitStatusFollowsValidityAndRequiredCriteria) {
+  const std::pair<const char*, int> cases[] = {
+      {"level = 'required', metric = 'freeze_max_ms', max = 100", exit_criteria_passed},
+      {"level = 'required', metric = 'freeze_max_ms', max = 10", exit_criterion_failed},
+      {"level = 'target', metric = 'freeze_max_ms', max = 10", exit_criteria_passed},
+      {"level = 'required', metric = 'memory_growth_ratio', max = 2", exit_criterion_failed}};
+  for (const auto& [criterion, expected_status] : cases) {
+    IdealRun run(std::string("criteria = [{") + criterion + "}]");
+    EXPECT_EQ(report_run(run.plan, run.record, run.quality, ""), expected_status) << criterion;
+    run.record.invalid_reasons = {"the harness was late"};
+    EXPECT_EQ(report_run(run.plan, run.record, run.quality, ""), exit_invalid_run);
+  }
+}
+
+TEST(Report, WritesJsonHtmlAndCsvWithNamesAsText) {
+  const IdealRun run(R"(name = '<script>'
+    cohorts = [{name = '<script>,"'}]
+    events = [{kind = 'clock_step', cohort = '<script>,"', step_ms = 1}]
+    [[criteria]]
+    source = '<script>'
+    metric = 'freeze_max_ms'
+    max = 100
+    cohorts = ['<script>,"']
+    window_s = [3, 5])");
+  const TemporaryDirectory directory;
+  ASSERT_EQ(
+      report_run(run.plan, run.record, run.quality, directory / "r.json", directory / "r.csv"), 0);
+
+  const auto json = nlohmann::json::parse(*read_text_file(directory / "r.json"));
+  EXPECT_EQ(json["valid"], true);
+  EXPECT_EQ(json["metrics"].size(), std::size(metric_names));
+  EXPECT_EQ(json["cohorts"]["<script>,\""]["good_second_fraction"], 1);
+  EXPECT_EQ(json["criteria"], nlohmann::json::parse(R"([{"level": "required", "source": "<script>",
+      "metric": "freeze_max_ms", "max": 100, "cohorts": ["<script>,\""], "window_s": [3, 5],
+      "value": 33.3, "status": "pass"}])"));
+  const std::string html = *read_text_file(directory / "r.html");
+  EXPECT_THAT(html, HasSubstr("clock_step &#60;script&#62;"));
+  EXPECT_THAT(html, testing::Not(HasSubstr("<script>")));
+  EXPECT_THAT(*read_text_file(directory / "r.csv"),
+              HasSubstr("\n1,\"<script>,\"\"\",2.000,good,30,"));
+}
+
+TEST(Report, CsvCountsFramesWithOnlyTheBaseLayer) {
+  IdealRun run;
+  run.frames[100].slices = run.frames[101].slices = {1};
+  run.record.viewers[0].frames = run.make_log();
+  const TemporaryDirectory directory;
+  report_run(run.plan, run.record, run.quality, directory / "r.json", directory / "r.csv");
+  const std::string csv = *read_text_file(directory / "r.csv");
+  EXPECT_THAT(csv, HasSubstr(",relay,base_only_frame_count\n"));
+  EXPECT_THAT(csv, testing::ContainsRegex(",relay-1,0\n0,[^\n]*,3.000,[^\n]*,relay-1,2\n"));
+}
+
+}  // namespace
+}  // namespace voxcast
