@@ -20,6 +20,7 @@ inline constexpr std::array<std::string_view, 6> lighting_names = {
 inline constexpr double show_beat_duration_s = 0.5;
 
 inline constexpr int max_performer_count = 64;
+inline constexpr double max_set_area_m2 = 1000;
 
 struct SceneSegment {
   double at_s = 0;
@@ -30,6 +31,7 @@ struct SceneSegment {
   double strobe_hz = 5;
   double point_multiplier = 1;   // 0 gives empty images.
   double particle_fraction = 0;  // Share of the samples that are confetti.
+  double set_area_m2 = 0;        // Visible surface of the risers, drums and amplifiers.
   bool operator==(const SceneSegment&) const = default;
 };
 

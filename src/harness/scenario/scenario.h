@@ -40,11 +40,14 @@ struct ScaleSpec {
   int decoding_viewer_count = 1;
   int browser_viewer_count = 0;  // In addition to viewer_count.
   double relay_egress_mbps = 10'000;
+  std::optional<int> encoder_core_count;  // For each node. Absent: unlimited.
+  std::optional<int> relay_core_count;
 };
 
 struct CaptureSpec {
   double frame_rate_hz = 30;
   std::array<double, 3> volume_m = {4, 4, 3};
+  double voxel_size_mm = 4;
   UniformRange sensor_latency_ms;
   UniformRange depth_noise_mm;
   UniformRange color_noise_levels;
@@ -82,11 +85,21 @@ struct LinkSpec {
   std::shared_ptr<const CapacityTrace> downlink_trace;
 };
 
+// The head pose of a cohort's viewers.
+struct ViewSpec {
+  UniformRange distance_m;
+  UniformRange field_of_view_deg{100};
+  UniformRange pixels_per_degree{20};
+  std::optional<UniformRange> mean_dwell_s;  // Absent: the viewer turns only at scene cuts.
+  UniformRange turn_rate_deg_s{120};
+};
+
 struct CohortSpec {
   std::string name = "viewers";
   double fraction = 1;
   UniformRange decoder_slowdown{1};
-  UniformRange max_point_count{0};  // 0: no limit.
+  UniformRange decoder_thread_count{1};  // Integers.
+  UniformRange max_point_count{0};       // 0: no limit.
   UniformRange join_window_s;
   std::optional<UniformRange> leave_window_s;
   std::optional<UniformRange> mean_session_s;
@@ -94,6 +107,7 @@ struct CohortSpec {
   double silent_leave_fraction = 0;
   LinkSpec link;
   int viewers_per_link = 1;
+  std::optional<ViewSpec> view;
 };
 
 // clang-format off
@@ -101,12 +115,13 @@ enum class EventKind : std::uint8_t {
   Crash, Pause, PowerLoss, DiskLoss, DiskStall, DiskFull, Partition, CpuLimit, EgressLimit,
   LinkChange, DecoderChange, LinkOutage, LinkStall, AddressChange, CrossTraffic, BackboneLoss,
   ViewerPause, ClockStep, RigOutage, RigDelay, StageSwitch, Replay, NodeDelay, StageHold,
+  CpuStall,
 };
 inline constexpr std::string_view event_kind_names[] = {
   "crash", "pause", "power_loss", "disk_loss", "disk_stall", "disk_full", "partition", "cpu_limit",
   "egress_limit", "link_change", "decoder_change", "link_outage", "link_stall", "address_change",
   "cross_traffic", "backbone_loss", "viewer_pause", "clock_step", "rig_outage", "rig_delay",
-  "stage_switch", "replay", "node_delay", "stage_hold",
+  "stage_switch", "replay", "node_delay", "stage_hold", "cpu_stall",
 };
 // clang-format on
 
@@ -157,6 +172,7 @@ struct EventSpec {
   UniformRange delay_ms;
   StageDestination destination = StageDestination::Random;
   int reader_count = 1;
+  UniformRange stall_fraction;  // A draw for each node.
 };
 
 enum class CriterionLevel : std::uint8_t { Required, Target };
@@ -176,6 +192,7 @@ struct Scenario {
   std::string name;
   std::uint64_t seed = 0;
   double duration_s = 60;
+  double time_service_error_ms = 2;  // Infinite: servers have no time service.
   std::map<std::string, ScaleSpec> scales;
   CaptureSpec capture;
   std::vector<SceneSegment> scene;  // Never empty, like regions and cohorts.

@@ -99,6 +99,7 @@ void read_parameters(TableReader& reader, const std::string& scenario_path, Even
   if (kind == RigDelay) read_required("delay_ms", event.delay_ms, {});
   if (kind == NodeDelay) read_required("delay_ms", event.delay_ms, {0, 60'000});
   if (kind == StageSwitch) reader.read_value("destination", event.destination, destination_names);
+  if (kind == CpuStall) read_required("stall_fraction", event.stall_fraction, fraction_limits);
   if (kind == Replay) reader.read_value("reader_count", event.reader_count, Limits{0, 10'000});
 }
 

@@ -1,7 +1,9 @@
 #include "harness/scenario/file/scenario_file.h"
 
 #include <algorithm>
+#include <cmath>
 #include <filesystem>
+#include <limits>
 #include <numeric>
 
 #include <fmt/core.h>
@@ -18,6 +20,7 @@ using namespace scenario_file;
 
 constexpr Limits drift_limits{-100'000, 100'000};
 constexpr Limits zipf_limits{0, 100};
+constexpr Limits core_count_limits{1, 1024};
 constexpr double max_viewer_count = 1'000'000;
 
 ScaleSpec read_scale(TableReader reader) {
@@ -35,6 +38,8 @@ ScaleSpec read_scale(TableReader reader) {
   reader.read_value("browser_viewer_count", scale.browser_viewer_count,
                     Limits{0, max_browser_viewer_count});
   reader.read_value("relay_egress_mbps", scale.relay_egress_mbps, Limits{.min = 0.001});
+  reader.read_optional("encoder_core_count", scale.encoder_core_count, core_count_limits);
+  reader.read_optional("relay_core_count", scale.relay_core_count, core_count_limits);
   reader.reject_unknown_keys();
   return scale;
 }
@@ -43,6 +48,7 @@ CaptureSpec read_capture(TableReader reader) {
   CaptureSpec capture;
   reader.read_value("frame_rate_hz", capture.frame_rate_hz, Limits{1, 240});
   reader.read_numbers("volume_m", capture.volume_m, {0.1, 250});
+  reader.read_value("voxel_size_mm", capture.voxel_size_mm, Limits{1, 50});
   reader.read_value("sensor_latency_ms", capture.sensor_latency_ms, Limits{0, 10'000});
   reader.read_value("depth_noise_mm", capture.depth_noise_mm, Limits{0, 1000});
   reader.read_value("color_noise_levels", capture.color_noise_levels, Limits{0, 255});
@@ -64,6 +70,7 @@ SceneSegment read_segment(TableReader& reader) {
   reader.read_value("at_s", segment.at_s);
   reader.read_value("motion", segment.motion, motion_names);
   reader.read_value("performer_count", segment.performer_count, Limits{0, max_performer_count});
+  reader.read_value("set_area_m2", segment.set_area_m2, Limits{0, max_set_area_m2});
   reader.read_value("lighting", segment.lighting, lighting_names);
   reader.read_value("scene_cut", segment.scene_cut);
   reader.read_value("strobe_hz", segment.strobe_hz, Limits{0.001, 1000});
@@ -108,16 +115,37 @@ AudienceSpec read_audience(TableReader reader) {
   return audience;
 }
 
+ViewSpec read_view(TableReader reader) {
+  ViewSpec view;
+  reader.require_key("distance_m");
+  reader.read_value("distance_m", view.distance_m, Limits{0.01, 1000});
+  reader.read_value("field_of_view_deg", view.field_of_view_deg, Limits{1, 360});
+  reader.read_value("pixels_per_degree", view.pixels_per_degree, Limits{0.1, 1000});
+  reader.read_optional("mean_dwell_s", view.mean_dwell_s,
+                       Limits{0.01, std::numeric_limits<double>::infinity()});
+  if (view.mean_dwell_s && std::isinf(view.mean_dwell_s->high)) view.mean_dwell_s.reset();
+  reader.read_value("turn_rate_deg_s", view.turn_rate_deg_s, Limits{.min = 0.1});
+  reader.reject_unknown_keys();
+  return view;
+}
+
 CohortSpec read_cohort(TableReader& reader, const Scenario& scenario, const std::string& path) {
   CohortSpec cohort{.name = read_unique_name(reader, scenario.cohorts)};
   reader.read_value("fraction", cohort.fraction, fraction_limits);
   reader.read_value("decoder_slowdown", cohort.decoder_slowdown, Limits{0, 10'000});
+  UniformRange& thread_count = cohort.decoder_thread_count;
+  reader.read_value("decoder_thread_count", thread_count, core_count_limits);
+  if (std::fmod(thread_count.low, 1) != 0 || std::fmod(thread_count.high, 1) != 0) {
+    reader.reject_value("decoder_thread_count", "expected an integer or a range of integers");
+  }
   reader.read_value("max_point_count", cohort.max_point_count, Limits{1, 1e9});
   reader.read_value("join_window_s", cohort.join_window_s);
   reader.read_optional("leave_window_s", cohort.leave_window_s);
   reader.read_optional("mean_session_s", cohort.mean_session_s, Limits{.min = 0.01});
   reader.read_optional("rejoin_delay_s", cohort.rejoin_delay_s);
   reader.read_value("silent_leave_fraction", cohort.silent_leave_fraction, fraction_limits);
+  TableReader view_reader = reader.read_table("view");
+  if (reader.has_key("view")) cohort.view = read_view(std::move(view_reader));
   TableReader link_reader = reader.read_table("link");
   cohort.link = read_link(link_reader, path);
   for (TableReader* table : {&reader, &link_reader}) {
@@ -162,6 +190,8 @@ Scenario read_scenario(TableReader reader, const std::string& path) {
   reader.read_value("name", scenario.name);
   reader.read_value("seed", scenario.seed);
   reader.read_value("duration_s", scenario.duration_s, Limits{0.1, 86'400});
+  reader.read_value("time_service_error_ms", scenario.time_service_error_ms,
+                    Limits{0, std::numeric_limits<double>::infinity()});
   TableReader scales = reader.read_table("scale");
   for (const std::string& name : scales.get_keys()) {
     scenario.scales[name] = read_scale(scales.read_table(name));

@@ -40,6 +40,13 @@ enum class Metric : std::uint8_t {
   MemoryGrowthRatio,
   HeldFrameCount,
   HoldDurationMaxMs,
+  ViewErrorP50Px,
+  ViewErrorP95Px,
+  ViewLumaPsnrP50Db,
+  FaceLumaPsnrP50Db,
+  FaceLumaDeficitP50Db,
+  PeakAgeP50Ms,
+  AdmittedGoodSecondFraction,
 };
 
 inline constexpr std::string_view metric_names[] = {
@@ -74,6 +81,13 @@ inline constexpr std::string_view metric_names[] = {
     "memory_growth_ratio",
     "held_frame_count",
     "hold_duration_max_ms",
+    "view_error_p50_px",
+    "view_error_p95_px",
+    "view_luma_psnr_p50_db",
+    "face_luma_psnr_p50_db",
+    "face_luma_deficit_p50_db",
+    "peak_age_p50_ms",
+    "admitted_good_second_fraction",
 };
 
 inline std::string_view get_metric_name(Metric metric) {
