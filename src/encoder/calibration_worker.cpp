@@ -1,6 +1,6 @@
 #include "encoder/calibration_worker.h"
 
-#include "encoder/thread_pool.h"
+#include "encoder/thread_priority.h"
 
 namespace voxcast {
 namespace {

@@ -1,15 +1,15 @@
 #include "encoder/capture_pipeline.h"
 
-#include <sched.h>
-
 #include <algorithm>
 #include <atomic>
 #include <mutex>
 
 #include "encoder/bounded_queue_worker.h"
 #include "encoder/capture_encoder.h"
-#include "encoder/thread_pool.h"
+#include "encoder/thread_priority.h"
 #include "runtime/clock.h"
+#include "runtime/platform.h"
+#include "runtime/thread_pool.h"
 
 namespace voxcast {
 namespace {
@@ -41,11 +41,6 @@ std::span<const RigImage> partition_aligned_images(CapturedFrame& frame) {
   }
   return std::span(frame.images)
       .first(2 * aligned_count > frame.images.size() ? aligned_count : frame.images.size());
-}
-
-int count_available_cores() {
-  cpu_set_t cores;
-  return sched_getaffinity(0, sizeof(cores), &cores) == 0 ? CPU_COUNT(&cores) : CPU_SETSIZE;
 }
 
 }  // namespace

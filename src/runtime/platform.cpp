@@ -1,5 +1,6 @@
 #include "runtime/platform.h"
 
+#include <algorithm>
 #include <system_error>
 #include <thread>
 
@@ -7,6 +8,10 @@
 #include <windows.h>
 // After windows.h.
 #include <timeapi.h>
+#endif
+
+#ifdef __linux__
+#include <sched.h>
 #endif
 
 #ifdef __GLIBC__
@@ -19,6 +24,14 @@ void PreciseTimerScope::request_precision([[maybe_unused]] bool is_required) {
 #ifdef _WIN32
   (is_required ? timeBeginPeriod : timeEndPeriod)(1);
 #endif
+}
+
+int count_available_cores() {
+#ifdef __linux__
+  cpu_set_t cores;
+  if (sched_getaffinity(0, sizeof(cores), &cores) == 0) return CPU_COUNT(&cores);
+#endif
+  return std::max(static_cast<int>(std::thread::hardware_concurrency()), 1);
 }
 
 bool start_detached_thread(std::function<void()> job) {

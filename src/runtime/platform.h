@@ -18,6 +18,9 @@ class PreciseTimerScope {
   static void request_precision(bool is_required);
 };
 
+// Returns the cores that the calling thread may run on; at least 1.
+int count_available_cores();
+
 // Runs job on a thread that nothing joins, and returns false if none can be started. The library
 // that holds this code is never unloaded afterwards; on ELF platforms, "-z nodelete" ensures that.
 bool start_detached_thread(std::function<void()> job);

@@ -1,7 +1,4 @@
-#include "encoder/thread_pool.h"
-
-#include <sys/resource.h>
-#include <unistd.h>
+#include "runtime/thread_pool.h"
 
 #include <algorithm>
 #include <atomic>
@@ -27,11 +24,6 @@ struct TaskBatch {
 };
 
 }  // namespace
-
-void lower_thread_priority() {
-  constexpr int nice_increment = 5;  // A third of the main thread's weight.
-  setpriority(PRIO_PROCESS, gettid(), getpriority(PRIO_PROCESS, getpid()) + nice_increment);
-}
 
 void ThreadPool::run_tasks(int task_count, const std::function<void(int)>& task) {
   if (task_count == 0) return;

@@ -6,9 +6,6 @@
 
 namespace voxcast {
 
-// Gives the calling thread, and those that it starts, a lower priority than the main thread's.
-void lower_thread_priority();
-
 // Implements a ParallelFor. Unlike oneTBB's, idle threads do not spin, which matters under a CPU
 // limit. Every method is thread-safe.
 class ThreadPool {

@@ -1,4 +1,4 @@
-#include "encoder/thread_pool.h"
+#include "runtime/thread_pool.h"
 
 #include <latch>
 #include <thread>
