@@ -25,10 +25,6 @@ ClusterTime get_earliest_capture_time(const StageStateVersion& state, Role role,
   return state.state == StageState::Live ? state.change_time : ClusterTime::max();
 }
 
-bool needs_capture_bounds(const PeerInfo& peer, const SubscribeRequest& request) {
-  return peer.role == Role::Relay && requests_capture_bounds(request.sequence_number);
-}
-
 }  // namespace
 
 BackbonePublisher::BackbonePublisher(Transport& transport, Listener& listener,
@@ -228,7 +224,7 @@ void BackbonePublisher::handle_request(TimePoint now, Subscription& subscription
   const bool was_served = subscription.get_level() != SubscriptionLevel::None;
   subscription.request = request;
   subscription.request_time = now;
-  if (needs_capture_bounds(subscription.peer, request)) {
+  if (subscription.peer.role == Role::Relay) {
     send_control_message(transport_, subscription.connection,
                          CaptureClockResponse{.request_sequence_number = request.sequence_number,
                                               .request_receive_time = now});
@@ -307,11 +303,11 @@ void BackbonePublisher::update_subscription(const Stage& stage, Subscription& su
     return;
   }
   if (!subscription.sender) {
-    subscription.sender = make_media_sender(
-        transport_, subscription.connection, stage.store,
-        {.mode = SenderMode::Backbone,
-         .transport_kind = subscription.peer.kind,
-         .sends_capture_bounds = needs_capture_bounds(subscription.peer, subscription.request)});
+    subscription.sender =
+        make_media_sender(transport_, subscription.connection, stage.store,
+                          {.mode = SenderMode::Backbone,
+                           .transport_kind = subscription.peer.kind,
+                           .sends_capture_bounds = subscription.peer.role == Role::Relay});
   }
   const bool gets_all_layers = stage.offers_all_layers && subscription.peer.role == Role::Relay &&
                                subscription.request.fallback_priority == 0;

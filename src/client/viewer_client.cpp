@@ -232,8 +232,7 @@ void ViewerClient::handle_control_message(TimePoint now, RelaySession& session, 
   } else if (const auto denial = parse_message<AccessDenial>(message)) {
     reconciler_.handle_denial(now, session, *denial);
   } else if (const auto response = parse_join_response(message)) {
-    if (response->clock)
-      add_clock_sample(now, session, *response->clock, response->relay_time.value);
+    if (response->clock) add_clock_sample(now, session, *response->clock);
     reconciler_.handle_response(now, session, *response);
   } else if (const auto relay_list = parse_message<RelayList>(message)) {
     session.relay_name = relay_list->sender.name;
@@ -244,16 +243,15 @@ void ViewerClient::handle_control_message(TimePoint now, RelaySession& session, 
 }
 
 void ViewerClient::add_clock_sample(TimePoint now, const RelaySession& session,
-                                    const ClockSample& sample,
-                                    std::optional<TimePoint> relay_time) {
+                                    const ClockSample& sample) {
   clock_.remove_sessions_if(
       [&](ConnectionId id) { return reconciler_.get_pool().find_session(id) == nullptr; });
-  clock_.add_sample(now, session.get_id(), sample, relay_time);
+  clock_.add_sample(now, session.get_id(), sample);
   if (&session == reconciler_.get_primary()) clock_.select_idle_source(now, session.get_id());
 }
 
 void ViewerClient::handle_pong(TimePoint now, RelaySession& session, const ClockPong& pong) {
-  add_clock_sample(now, session, pong.clock, pong.relay_time.value);
+  add_clock_sample(now, session, pong.clock);
   session.handle_pong(now, pong);
   if (&session != reconciler_.get_primary() || !clock_.has_estimate()) return;
   // The relay may omit frames that would arrive too late.

@@ -88,8 +88,7 @@ class ViewerClient : public ConnectionHandler {
   void handle_media(TimePoint now, RelaySession& session, ByteSpan message);
   void add_audio_packet(TimePoint now, const AudioPacket& packet);
   void handle_control_message(TimePoint now, RelaySession& session, ByteSpan message);
-  void add_clock_sample(TimePoint now, const RelaySession& session, const ClockSample& sample,
-                        std::optional<TimePoint> relay_time);
+  void add_clock_sample(TimePoint now, const RelaySession& session, const ClockSample& sample);
   void handle_pong(TimePoint now, RelaySession& session, const ClockPong& pong);
   void record_arrival_age(TimePoint now, Duration age);
   void request_directory(const RelaySession& primary);

@@ -6,19 +6,20 @@ namespace voxcast {
 namespace {
 
 constexpr Duration source_timeout = 100ms;
+// Until a frame has a bound, the rigs' clocks are expected to lead the relay's by at least this.
+constexpr Duration min_predicted_rig_clock_lead = 14ms;
 constexpr std::size_t max_frame_count = 256;  // max_frame_age at 120 fps, from several relays.
 
 }  // namespace
 
-void ViewerClock::add_sample(TimePoint now, ConnectionId session, const ClockSample& sample,
-                             std::optional<TimePoint> relay_time) {
+void ViewerClock::add_sample(TimePoint now, ConnectionId session, const ClockSample& sample) {
   if (sample.request_send_time > now || sample.error_bound < 0us) return;
   RelayClock& relay = relay_clocks_[session];
   if (sample.request_send_time < relay.sample.request_send_time) return;
   relay.sample = sample;
   relay.sample_time = now;
-  if (relay_time &&
-      !relay.monotonic_clock.add_monotonic_sample(now, sample.request_send_time, *relay_time)) {
+  if (!relay.monotonic_clock.add_monotonic_sample(now, sample.request_send_time,
+                                                  sample.monotonic_time)) {
     encoder_offsets_.clear_bounds();
   }
   if (!has_estimate()) source_ = session;
@@ -30,7 +31,7 @@ void ViewerClock::record_media(TimePoint now, ConnectionId session, bool is_prim
   if (is_primary || now >= source_expiry_time_) select_source(session);
   if (session == source_) source_expiry_time_ = now + source_timeout;
   for (const ReceivedLayer& layer : media.layers) {
-    if (layer.layer_index == 0) add_frame(now, session, layer);
+    if (layer.capture_bound) add_frame(now, session, layer.frame_id, *layer.capture_bound);
   }
 }
 
@@ -58,18 +59,16 @@ Duration ViewerClock::get_frame_error(TimePoint now, const FrameId& frame_id) co
 Duration ViewerClock::get_error_bound(TimePoint now) const {
   const std::optional<Duration> error =
       source_frame_ ? compute_error(now, *source_frame_) : std::nullopt;
-  return error ? *error : assume_error(now);
+  return error ? *error : predict_error(now);
 }
 
-void ViewerClock::add_frame(TimePoint now, ConnectionId session, const ReceivedLayer& base_layer) {
-  ReceivedFrame frame{.frame_id = base_layer.frame_id, .arrival_time = now};
-  if (const std::optional<CaptureBound>& bound = base_layer.capture_bound) {
-    frame.earliest_capture_time = bound->earliest_capture_time;
-    const auto relay = relay_clocks_.find(session);
-    if (relay != relay_clocks_.end() && relay->second.monotonic_clock.has_estimate()) {
-      encoder_offsets_.add_bound(now, frame.frame_id.stream_id, session, *bound,
-                                 relay->second.monotonic_clock.get_offset_range(now));
-    }
+void ViewerClock::add_frame(TimePoint now, ConnectionId session, const FrameId& frame_id,
+                            const CaptureBound& bound) {
+  const ReceivedFrame frame{frame_id, bound.earliest_capture_time, now};
+  const auto relay = relay_clocks_.find(session);
+  if (relay != relay_clocks_.end() && relay->second.monotonic_clock.has_estimate()) {
+    encoder_offsets_.add_bound(now, frame_id.stream_id, session, bound,
+                               relay->second.monotonic_clock.get_offset_range(now));
   }
   if (session == source_) source_frame_ = frame;
   while (frames_.size() == max_frame_count ||
@@ -81,16 +80,15 @@ void ViewerClock::add_frame(TimePoint now, ConnectionId session, const ReceivedL
 
 std::optional<Duration> ViewerClock::compute_error(TimePoint now,
                                                    const ReceivedFrame& frame) const {
-  if (!frame.earliest_capture_time) return assume_error(now);
   const auto offset = encoder_offsets_.find_max_offset(now, frame.frame_id.stream_id);
   if (!offset) return std::nullopt;
-  const TimePoint earliest_time = *frame.earliest_capture_time - *offset;
+  const TimePoint earliest_time = frame.earliest_capture_time - *offset;
   return std::max(get_local_time(frame.frame_id.capture_time) - earliest_time, 0us);
 }
 
-Duration ViewerClock::assume_error(TimePoint now) const {
+Duration ViewerClock::predict_error(TimePoint now) const {
   return estimator_.get_error_bound(now) +
-         std::max(get_relay_error(source_), assumed_rig_clock_lead);
+         std::max(get_relay_error(source_), min_predicted_rig_clock_lead);
 }
 
 void ViewerClock::select_source(ConnectionId session) {

@@ -18,9 +18,7 @@ namespace voxcast {
 // contains the whole delay of the viewer's requests.
 class ViewerClock {
  public:
-  // relay_time is the relay's monotonic clock at the sample. A relay of 0.1.0 sends none.
-  void add_sample(TimePoint now, ConnectionId session, const ClockSample& sample,
-                  std::optional<TimePoint> relay_time);
+  void add_sample(TimePoint now, ConnectionId session, const ClockSample& sample);
   // Call before media of session is used. It becomes the source if it is_primary, or if the source
   // has stopped sending media.
   void record_media(TimePoint now, ConnectionId session, bool is_primary,
@@ -54,14 +52,14 @@ class ViewerClock {
   };
   struct ReceivedFrame {
     FrameId frame_id;
-    // As in CaptureBound. Absent if the frame has passed a node of 0.1.0.
-    std::optional<TimePoint> earliest_capture_time;
+    TimePoint earliest_capture_time;  // As in CaptureBound.
     TimePoint arrival_time;
   };
 
-  void add_frame(TimePoint now, ConnectionId session, const ReceivedLayer& base_layer);
+  void add_frame(TimePoint now, ConnectionId session, const FrameId& frame_id,
+                 const CaptureBound& bound);
   std::optional<Duration> compute_error(TimePoint now, const ReceivedFrame& frame) const;
-  Duration assume_error(TimePoint now) const;
+  Duration predict_error(TimePoint now) const;
   void select_source(ConnectionId session);
 
   std::map<ConnectionId, RelayClock> relay_clocks_;

@@ -7,8 +7,6 @@ namespace voxcast {
 
 // Covers capture_offset_tolerance, and the drift of the clocks during the life of a frame.
 inline constexpr Duration rig_clock_margin = 2ms;
-// Without a CaptureBound, a viewer takes the rigs' clocks to lead its relay's by at most this.
-inline constexpr Duration assumed_rig_clock_lead = 14ms;
 // The display lead is the time from selecting a frame to its appearance. Deadlines assume at least
 // this much, since a driver may not know its own.
 inline constexpr Duration min_display_lead = 14ms;

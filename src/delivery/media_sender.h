@@ -26,7 +26,7 @@ struct MediaSenderOptions {
   int layer_limit = max_layer_count;                       // 1 sends only the base layer and audio.
   ClusterTime earliest_capture_time = ClusterTime::min();  // Nothing older is ever sent.
   std::optional<ResumePoint> resume_point;                 // Viewer mode.
-  bool sends_capture_bounds = false;                       // See requests_capture_bounds().
+  bool sends_capture_bounds = true;                        // An archive node needs none.
 };
 
 // Counters run from construction.

@@ -15,13 +15,6 @@
 // neither the timebase nor any link that does not carry the stage.
 namespace voxcast {
 
-// A viewer or relay that reads a CaptureBound numbers the requests of each connection from here.
-// One of 0.1.0 starts at 0, and rejects the additional fields.
-inline constexpr std::uint32_t first_bound_request_id = 1U << 27;
-constexpr bool requests_capture_bounds(std::uint32_t request_id) {
-  return request_id >= first_bound_request_id;
-}
-
 // A rig reports a higher offset before the image that has it, if it has risen by more than this.
 inline constexpr Duration capture_offset_tolerance = 1ms;
 // Every viewer allows for the bound, so a rig or path whose bound exceeds that of the others by

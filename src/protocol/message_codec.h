@@ -118,24 +118,6 @@ struct FieldCodec<std::optional<Value>> {
   }
 };
 
-// An optional last field. It takes no bytes while absent, so older releases can read the message.
-template <typename Value>
-struct TrailingField {
-  std::optional<Value> value;
-};
-
-template <typename Value>
-struct FieldCodec<TrailingField<Value>> {
-  static void write_field(ByteWriter& writer, const TrailingField<Value>& field) {
-    if (field.value) FieldCodec<std::optional<Value>>::write_field(writer, field.value);
-  }
-  static void read_field(ByteReader& reader, TrailingField<Value>& field) {
-    if (reader.get_remaining_size() == 0) return;
-    FieldCodec<std::optional<Value>>::read_field(reader, field.value);
-    if (!field.value) reader.set_failed();
-  }
-};
-
 template <typename Element>
 struct FieldCodec<std::vector<Element>> {
   static void write_field(ByteWriter& writer, const std::vector<Element>& elements) {

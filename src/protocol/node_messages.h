@@ -23,12 +23,10 @@ struct TimebaseReading {
   bool is_synchronized = false;
   // The time of sending if is_synchronized; otherwise the node's persisted time, or zero.
   ClusterTime time;
-  Duration reserved_duration{};    // Ignored.
   ClusterTime wall_time;           // Only until is_synchronized.
   std::optional<TimeClaim> claim;  // Only if is_synchronized.
   static auto get_fields(auto& self) {
-    return std::tie(self.is_synchronized, self.time, self.reserved_duration, self.wall_time,
-                    self.claim);
+    return std::tie(self.is_synchronized, self.time, self.wall_time, self.claim);
   }
 };
 

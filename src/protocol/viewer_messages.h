@@ -17,9 +17,8 @@ inline constexpr Duration viewer_keepalive_interval = 2s;
 
 struct ClockPing {
   static constexpr MessageType type = MessageType::ClockPing;
-  TimePoint send_time;         // On the viewer's clock.
-  bool reserved_flag = false;  // Ignored.
-  static auto get_fields(auto& self) { return std::tie(self.send_time, self.reserved_flag); }
+  TimePoint send_time;  // On the viewer's clock.
+  static auto get_fields(auto& self) { return std::tie(self.send_time); }
 };
 
 // The relay's reading of the cluster timebase, taken while it handled a request.
@@ -27,10 +26,12 @@ struct ClockSample {
   TimePoint request_send_time;
   ClusterTime cluster_time;
   // How far the clocks of the stage's rigs may lead cluster_time. It predicts the CaptureBound of
-  // the relay's frames. A viewer ignores a sample in which it is negative.
+  // the relay's frames.
   Duration error_bound{};
+  TimePoint monotonic_time;  // The relay's monotonic clock at cluster_time.
   static auto get_fields(auto& self) {
-    return std::tie(self.request_send_time, self.cluster_time, self.error_bound);
+    return std::tie(self.request_send_time, self.cluster_time, self.error_bound,
+                    self.monotonic_time);
   }
 };
 
@@ -49,7 +50,7 @@ struct JoinRequest {
   static constexpr MessageType type = MessageType::JoinRequest;
   std::uint32_t version = protocol_version;
   // Increases with each new request on a connection; the relay ignores a lower one. Its low byte is
-  // the MediaChannel of the media that follows an admission. See also first_bound_request_id.
+  // the MediaChannel of the media that follows an admission.
   std::uint32_t request_id = 0;
   TimePoint send_time;  // Of this transmission, on the viewer's clock.
   StageName stage;      // Empty: the first stage that the credentials allow.
@@ -168,9 +169,7 @@ struct ClockPong {
   static constexpr MessageType type = MessageType::ClockPong;
   ClockSample clock;
   SessionStatus status;
-  // The relay's monotonic clock at the sample, if the session requests_capture_bounds().
-  TrailingField<TimePoint> relay_time = {};
-  static auto get_fields(auto& self) { return std::tie(self.clock, self.status, self.relay_time); }
+  static auto get_fields(auto& self) { return std::tie(self.clock, self.status); }
 };
 
 // A refusal leaves the session as it was. The first response to valid credentials, even a refusal,
@@ -185,10 +184,9 @@ struct JoinResponse {
   std::string resume_token;          // If Admitted. Every relay accepts it, even into its reserve.
   Duration retry_delay{};            // In a temporary refusal.
   std::optional<RelayContact> redirect;
-  TrailingField<TimePoint> relay_time = {};  // As in ClockPong.
   static auto get_fields(auto& self) {
     return std::tie(self.request_id, self.result, self.stage, self.clock, self.status,
-                    self.resume_token, self.retry_delay, self.redirect, self.relay_time);
+                    self.resume_token, self.retry_delay, self.redirect);
   }
 };
 

@@ -26,11 +26,6 @@ Duration read_timed_header(ByteReader& reader) {
   return read_timestamp(reader);
 }
 
-RigCorrection read_optional_correction(ByteReader& reader) {
-  const RigCorrection correction = read_correction(reader);
-  return reader.has_failed() ? RigCorrection() : correction;
-}
-
 }  // namespace
 
 Bytes make_rig_subscribe_message(const RigSubscribeMessage& fields) {
@@ -63,27 +58,28 @@ Bytes make_rig_audio_header(const AudioPacket& packet) {
   return header;
 }
 
-RigSubscribeMessage parse_rig_subscribe_message(ByteSpan message) {
+std::optional<RigSubscribeMessage> parse_rig_subscribe_message(ByteSpan message) {
   ByteReader reader(message);
   reader.read<std::uint8_t>();
   const auto max_sample_count = reader.read<std::uint32_t>();
-  if (reader.has_failed()) return {};
   const auto max_frame_rate_hz = reader.read<std::uint16_t>();
   const ClusterTime frame_time(read_timestamp(reader));
   const auto fallback_sample_count = reader.read<std::uint32_t>();
   const Duration lease_duration = read_timestamp(reader);
-  if (reader.has_failed())
-    return {{.max_sample_count = max_sample_count, .fallback_sample_count = max_sample_count}};
-  return {{max_sample_count, max_frame_rate_hz, frame_time, fallback_sample_count, lease_duration},
-          read_optional_correction(reader)};
+  const RigCorrection correction = read_correction(reader);
+  if (reader.has_failed()) return std::nullopt;
+  return RigSubscribeMessage{
+      {max_sample_count, max_frame_rate_hz, frame_time, fallback_sample_count, lease_duration},
+      correction};
 }
 
 std::optional<RigHeartbeat> parse_rig_heartbeat_message(ByteSpan message) {
   ByteReader reader(message);
   const TimePoint send_time(read_timed_header(reader));
+  const RigHeartbeat heartbeat{send_time, reader.read<std::uint8_t>() != 0,
+                               read_correction(reader)};
   if (reader.has_failed()) return std::nullopt;
-  return RigHeartbeat{send_time, reader.read<std::uint8_t>() != 0,
-                      read_optional_correction(reader)};
+  return heartbeat;
 }
 
 std::optional<RigImageMessage> parse_rig_image_message(ByteSpan message) {

@@ -18,8 +18,6 @@
 //                 image, and also shows that a rig whose camera delivers nothing is reachable
 //   RigImage      int64 capture time in microseconds, serialized image
 //   RigAudio      int64 capture time in microseconds, uint32 source_id, Opus packet
-//
-// Earlier releases send the first two with fewer fields, and ignore the others.
 namespace voxcast {
 
 inline constexpr Duration max_rig_heartbeat_interval = 50ms;
@@ -46,8 +44,7 @@ Bytes make_rig_image_header(ClusterTime capture_time);
 // The payload follows the result.
 Bytes make_rig_audio_header(const AudioPacket& packet);
 
-// A field that message lacks sets no limit.
-RigSubscribeMessage parse_rig_subscribe_message(ByteSpan message);
+std::optional<RigSubscribeMessage> parse_rig_subscribe_message(ByteSpan message);
 std::optional<RigHeartbeat> parse_rig_heartbeat_message(ByteSpan message);
 std::optional<RigImageMessage> parse_rig_image_message(ByteSpan message);
 std::optional<AudioPacket> parse_rig_audio_message(ByteSpan message);

@@ -140,10 +140,11 @@ void RigServer::handle_message(TimePoint now, ConnectionId connection, ByteSpan 
   } else if (get_message_type(message) != MessageType::RigSubscribe) {
     timebase_.handle_message(now, connection, message);
   } else if (encoder_connections_.contains(connection) && !is_draining_) {
+    const std::optional<RigSubscribeMessage> request = parse_rig_subscribe_message(message);
+    if (!request) return;
     if (!subscribers_.contains(connection)) next_heartbeat_time_ = now;
-    const RigSubscribeMessage request = parse_rig_subscribe_message(message);
-    subscribers_[connection] = {request, now};
-    corrector_.adopt_correction(request.proposed_correction);
+    subscribers_[connection] = {*request, now};
+    corrector_.adopt_correction(request->proposed_correction);
   }
 }
 

@@ -4,7 +4,6 @@
 #include <utility>
 
 #include "control/signed_stage_state.h"
-#include "core/display_timing.h"
 #include "rig/rig_messages.h"
 
 namespace voxcast {
@@ -135,15 +134,14 @@ TimePoint RigSubscriber::get_earliest_capture_time(TimePoint now, ClusterTime fr
   return has_images ? time : now - (timebase_.get_cluster_time(now) - frame_time);
 }
 
-// A rig of 0.1.0 reports no offset, and is taken to lead the encoder by assumed_rig_clock_lead.
+// Requires that has_uncertain_clock() is false.
 void RigSubscriber::record_capture_bound(TimePoint now, const Subscription& subscription,
                                          ClusterTime capture_time) {
   const ClusterTime cluster_now = timebase_.get_cluster_time(now);
   while (!accepted_images_.empty() &&
          cluster_now - accepted_images_.front().capture_time > capture_bound_lifetime)
     accepted_images_.pop_front();
-  const Duration offset = subscription.capture_clock.get_max_offset(now).value_or(
-      cluster_now.time_since_epoch() - now.time_since_epoch() + assumed_rig_clock_lead);
+  const Duration offset = *subscription.capture_clock.get_max_offset(now);
   accepted_images_.push_back({capture_time, TimePoint(capture_time.time_since_epoch() - offset)});
 }
 
@@ -289,7 +287,7 @@ void RigSubscriber::send_clock_request(TimePoint now, Subscription& subscription
 
 bool RigSubscriber::has_uncertain_clock(TimePoint now, const Subscription& subscription) const {
   const std::optional<Duration> offset = subscription.capture_clock.get_max_offset(now);
-  if (!offset) return false;
+  if (!offset) return true;
   int balance = 0;  // The rigs with a far lower bound, minus the rest.
   for (const Subscription& other : subscriptions_) {
     const std::optional<Duration> other_offset = other.capture_clock.get_max_offset(now);

@@ -11,13 +11,16 @@ constexpr Duration pipeline_delay = 60ms;
 constexpr std::uint8_t layer_count = 3;
 
 SharedLayer make_layer(ClusterTime capture_time, std::uint8_t layer_index, std::size_t size) {
+  std::optional<CaptureBound> bound;
+  if (layer_index == 0) bound = {TimePoint(capture_time.time_since_epoch() - cluster_clock_offset)};
   return std::make_shared<EncodedLayer>(
       EncodedLayer{.frame_id = {1, capture_time},
                    .layer_index = layer_index,
                    .layer_count = layer_count,
                    .full_layer_count = layer_count,
                    .voxel_size = 0.064F / static_cast<float>(1 << layer_index),
-                   .slices = {{.key_payload = Bytes(size), .point_count = 1000U << layer_index}}});
+                   .slices = {{.key_payload = Bytes(size), .point_count = 1000U << layer_index}},
+                   .capture_bound = bound});
 }
 
 }  // namespace
@@ -250,7 +253,8 @@ void FakeCluster::handle_viewer_message(ConnectionId id, ByteSpan message) {
   Session& session = sessions_[id];
   if (const auto ping = parse_message<ClockPing>(message)) {
     const ClusterTime time = get_cluster_time() + session.relay->clock_lead;
-    send_control_message(*this, id + 1, ClockPong{{ping->send_time, time}, session.relay->status});
+    send_control_message(*this, id + 1,
+                         ClockPong{{ping->send_time, time, 0us, now}, session.relay->status});
   } else if (const auto request = parse_message<JoinRequest>(message)) {
     handle_join(id + 1, session, *request);
   } else if (parse_message<DirectoryRequest>(message)) {
@@ -280,7 +284,7 @@ void FakeCluster::handle_join(ConnectionId id, Session& session, const JoinReque
   if (response.stage == full_stage && !request.is_standby) response.result = JoinResult::Full;
   if (response.result == JoinResult::Admitted) response.resume_token = "token";
   if (!is_refusal(response.result))
-    response.clock = ClockSample{request.send_time, get_cluster_time()};
+    response.clock = ClockSample{request.send_time, get_cluster_time(), 0us, now};
   send_control_message(*this, id, response);
   if (session.request_id == 0) send_directory(id, relay);
   if (is_refusal(response.result)) return;

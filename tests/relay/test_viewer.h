@@ -153,7 +153,7 @@ class TestViewer : public ConnectionHandler {
           frames.try_emplace(layer.frame_id.capture_time, Frame{layer.frame_id.stream_id, now})
               .first->second;
       EXPECT_EQ(frame.stream_id, layer.frame_id.stream_id);
-      EXPECT_FALSE(layer.capture_bound) << "a viewer with the request ids of 0.1.0 rejects it";
+      EXPECT_EQ(layer.capture_bound.has_value(), layer.layer_index == 0);
       ++frame.layer_count;
     }
   }

@@ -371,10 +371,17 @@ TEST_F(RigSubscriberTest, SocketDelayCountsABusyEncoderButNotASlowCamera) {
   }
 }
 
-TEST(RigMessagesTest, AcceptsTheMessagesOfEarlierReleases) {
-  EXPECT_EQ(parse_rig_subscribe_message(Bytes{0x80}).fallback_sample_count, unlimited_sample_count);
-  EXPECT_EQ(parse_rig_subscribe_message(Bytes{0x80, 7, 0, 0, 0}).fallback_sample_count, 7U);
-  EXPECT_FALSE(parse_rig_heartbeat_message(Bytes{0x81}));
+TEST(RigMessagesTest, RejectsEveryTruncation) {
+  const Bytes subscribe = make_rig_subscribe_message({});
+  for (std::size_t size = 0; size <= subscribe.size(); ++size) {
+    EXPECT_EQ(parse_rig_subscribe_message(ByteSpan(subscribe).first(size)).has_value(),
+              size == subscribe.size());
+  }
+  const Bytes heartbeat = make_rig_heartbeat_message({});
+  for (std::size_t size = 0; size <= heartbeat.size(); ++size) {
+    EXPECT_EQ(parse_rig_heartbeat_message(ByteSpan(heartbeat).first(size)).has_value(),
+              size == heartbeat.size());
+  }
 }
 
 TEST_F(RigSubscriberTest, OnlyAnEncoderMaySubscribe) {

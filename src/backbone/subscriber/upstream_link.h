@@ -109,7 +109,7 @@ class UpstreamLink {
   TimePoint reconnect_time_;  // Applies while not connected.
   Duration handshake_duration_{};
   Duration round_trip_time_{};
-  SubscribeRequest request_{.sequence_number = first_bound_request_id};
+  SubscribeRequest request_;
   TimePoint request_time_;
   std::optional<SentRequest> first_unanswered_request_;
   std::optional<PublisherStatus> status_;

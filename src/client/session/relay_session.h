@@ -7,7 +7,6 @@
 #include "client/session/relay_directory.h"
 #include "client/session/session_rank.h"
 #include "delivery/media_receiver.h"
-#include "protocol/capture_clock.h"
 
 namespace voxcast {
 
@@ -108,7 +107,7 @@ class RelaySession {
   TimePoint open_time_;
   TimePoint state_time_;
   TimePoint last_send_time_;
-  JoinRequest request_{.request_id = first_bound_request_id};
+  JoinRequest request_;
   bool is_request_pending_ = false;
   SessionStatus status_;
   ClusterTime newest_capture_time_ = ClusterTime::min();

@@ -2,8 +2,6 @@
 
 #include <utility>
 
-#include "core/display_timing.h"
-#include "protocol/capture_clock.h"
 #include "protocol/version_check.h"
 #include "relay/viewers/orphaned_sessions.h"
 
@@ -31,10 +29,6 @@ void count_join(SessionCounters& counters, JoinResult result, const JoinRequest&
     ++counters.admitted_count;
     if (request.ticket.empty() || !request.resume_token.empty()) ++counters.resumed_count;
   }
-}
-
-TrailingField<TimePoint> make_relay_time(TimePoint now, const ViewerSession& session) {
-  return {requests_capture_bounds(session.newest_request_id) ? std::optional(now) : std::nullopt};
 }
 
 }  // namespace
@@ -150,9 +144,9 @@ void ViewerShard::handle_control_message(TimePoint now, ViewerSession& session, 
     return;
   } else if (const auto ping = parse_message<ClockPing>(message)) {
     if (overload_.get_load().is_base_only() && !session.admit_pong(now)) return;
-    send_control_message(transport_, session.connection,
-                         ClockPong{make_clock_sample(now, session, ping->send_time),
-                                   make_status(now, session), make_relay_time(now, session)});
+    send_control_message(
+        transport_, session.connection,
+        ClockPong{make_clock_sample(now, session, ping->send_time), make_status(now, session)});
   } else if (const auto page = parse_message<DirectoryRequest>(message)) {
     send_directory(session, directory_.make_relay_page(page->first_relay_index));
   } else if (const auto report = parse_message<PlaybackReport>(message); report && session.sender) {
@@ -206,7 +200,6 @@ JoinResponse ViewerShard::make_response(TimePoint now, ViewerSession& session,
   if (!is_refusal(result)) {
     response.stage = find_stage_configuration(session.stage_id)->name;
     response.clock = make_clock_sample(now, session, request.send_time);
-    response.relay_time = make_relay_time(now, session);
     response.status = make_status(now, session);
     if (session.sender) response.resume_token = join_policy_.issue_resume_token(session.access);
   } else if (!is_permanent_refusal(result)) {
@@ -235,8 +228,7 @@ void ViewerShard::attach_session(TimePoint now, ViewerSession& session, const Jo
         session.connection, stage_id,
         {.transport_kind = session.transport_kind,
          .channel = static_cast<MediaChannel>(request.request_id),
-         .resume_point = allows_backfill ? request.resume_point : std::nullopt,
-         .sends_capture_bounds = requests_capture_bounds(request.request_id)});
+         .resume_point = allows_backfill ? request.resume_point : std::nullopt});
     overload_.apply_limits(session);
   }
   session.apply_stage_state(find_stage_configuration(stage_id), configuration_.is_draining);
@@ -279,12 +271,8 @@ Duration ViewerShard::compute_clock_error(TimePoint now, StageId stage_id) const
 
 ClockSample ViewerShard::make_clock_sample(TimePoint now, const ViewerSession& session,
                                            TimePoint request_send_time) const {
-  Duration error = compute_clock_error(now, session.stage_id);
-  // A viewer of 0.1.0 adds assumed_rig_clock_lead itself. It applies the last sample of any session
-  // to all frames, so it must ignore those of a standby.
-  if (!requests_capture_bounds(session.newest_request_id))
-    error = session.sender ? std::max(error - assumed_rig_clock_lead, 0us) : -1us;
-  return {request_send_time, configuration_.clock->get_cluster_time(now), error};
+  return {request_send_time, configuration_.clock->get_cluster_time(now),
+          compute_clock_error(now, session.stage_id), now};
 }
 
 SessionStatus ViewerShard::make_status(TimePoint now, ViewerSession& session) const {
