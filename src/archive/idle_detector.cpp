@@ -50,8 +50,6 @@ Task<bool> IdleDetector::had_encoder_outage(IntervalRange range) {
   for (const NodeRecord& encoder : encoders) {
     const auto answer = parse_fields<std::vector<IntervalRange>>(co_await spools_.call_spool(
         encoder, {spool_routes::list_downtime, serialize_fields(range)}));
-    // An encoder of an earlier release rejects the request.
-    if (!answer && answer.error().code == ErrorCode::InvalidInput) co_return false;
     if (!answer) continue;
     CoverageIndex downtime;
     for (const IntervalRange& part : *answer) downtime.add_range(part);
@@ -68,8 +66,7 @@ Task<bool> IdleDetector::is_range_idle(IntervalRange range) {
     const auto is_captured = parse_fields<bool>(co_await spools_.call_spool(
         encoder, {spool_routes::check_capture, serialize_fields(range)}));
     if (is_captured && *is_captured) co_return false;
-    // An encoder of an earlier release rejects the request.
-    if (!is_captured && is_captured.error().code != ErrorCode::InvalidInput &&
+    if (!is_captured &&
         (++silent_count == encoders.size() || range.count_intervals() > max_startup_interval_count))
       co_return false;
   }

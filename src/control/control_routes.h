@@ -34,7 +34,6 @@ inline constexpr const char* finish_restore = "/control/membership/finish-restor
 // For every node. Body: a signed snapshot with records that etcd has lost.
 inline constexpr const char* restore_snapshot = "/control/membership/restore";
 // For operators, and for the callers of restore_stage. Body: format_ticket_ids().
-// Every other node accepts the same request from an operator, and applies it to its own view.
 inline constexpr const char* revoke_tickets = "/control/tickets/revoke";
 // On every other node, for operators. Body: a snapshot with only revoked_tickets, signed by the
 // operator, so that the node can pass it to its peers and to etcd.

@@ -83,7 +83,7 @@ static void from_json(const nlohmann::json& json, MembershipSnapshot& snapshot) 
   if (json.contains("peer_states")) json["peer_states"].get_to(snapshot.peer_states);
 }
 
-// A StageRecord with one more field, which control nodes of earlier releases ignore.
+// A StageRecord with one more field.
 static void to_json(nlohmann::json& json, const StageStateRequest& request) {
   json = request.stage;
   if (request.expected_change_time) json["expected_change_time"] = *request.expected_change_time;

@@ -31,7 +31,7 @@ struct MembershipSnapshot {
 // The body of control_routes::put_stage.
 struct StageStateRequest {
   StageRecord stage;
-  // The state_change_time that the author read. Commands of earlier releases send none.
+  // The state_change_time that the author read.
   std::optional<ClusterTime> expected_change_time;
 };
 

@@ -11,9 +11,6 @@ namespace {
 
 constexpr Duration poll_interval = 1s;
 constexpr Duration status_retry_interval = 50ms, page_retry_interval = 250ms;
-// A node of 0.1.0 ignores requests. A publisher that cannot hear the relay loses its connection
-// before this many are sent.
-constexpr std::uint32_t max_unanswered_request_count = 30;
 // The owner of a connection may close it without notice.
 constexpr Duration peer_lifetime = 1min;
 // A text and its chunk index share the 16-bit page indices.
@@ -94,9 +91,7 @@ bool RevocationFetcher::is_merged(const Peer& peer) const {
 
 // With etcd's list, a relay waits only for a difference that it knows of.
 bool RevocationFetcher::allows_media(const Peer& peer) const {
-  const bool ignores_requests =
-      peer.answered_sequence_number == 0 && peer.sequence_number > max_unanswered_request_count;
-  return is_merged(peer) && (peer.is_current || follower_->is_connected() || ignores_requests);
+  return is_merged(peer) && (peer.is_current || follower_->is_connected());
 }
 
 void RevocationFetcher::handle_status(TimePoint now, ConnectionId connection, Peer& peer,

@@ -25,7 +25,7 @@ SnapshotCopies::SnapshotCopies(std::vector<std::string> texts, NodeName own_name
 }
 
 bool SnapshotCopies::handle_snapshot(const std::string& text, const MembershipSnapshot& stored) {
-  // A control node of an earlier release accepts no copy.
+  // A ControlService without a signer accepts no copy.
   if (!has_snapshot_signature(text)) {
     unrestored_copies_.clear();
     compare_copies(stored);

@@ -8,17 +8,11 @@ namespace {
 
 constexpr const char* membership_file_name = "membership.json";
 constexpr const char* stages_file_name = "stages.json";
-// The file has each ticket id three times, with quotes, their escapes and a comma.
-constexpr std::size_t max_revocation_size = 3 * (max_name_size + 4);
-
-// Commit 6c8a6fd reads these members at the top level. Without them, a downgrade would put a held
-// stage on air. 0.1.0 then reads them too, as a file without a checksum.
-std::string format_outer_members(const MembershipSnapshot& cache) {
-  std::string text =
-      format_membership_json(MembershipSnapshot{cache.store_id, cache.revision, cache.membership});
-  text.back() = ',';
-  return text.substr(1);
-}
+// The file has each ticket id twice, with quotes, their escapes and a comma.
+constexpr std::size_t max_revocation_size = 2 * (max_name_size + 4);
+// Starts the contents of a membership.json that was saved together with stages.json. Release 0.2.0
+// marked that with outer members instead, and the releases before it never update stages.json.
+constexpr std::string_view paired_file_prefix = R"({"has_stages_file":true,)";
 
 }  // namespace
 
@@ -36,7 +30,8 @@ CachedMembership load_membership(const std::filesystem::path& data_directory,
   bool is_from_earlier_release = false;
   if (auto file = load_snapshot(membership_file_name)) {
     cache = {std::move(file->first), file->second.has_checksum};
-    is_from_earlier_release = !file->second.has_outer_members;
+    is_from_earlier_release =
+        !file->second.has_outer_members && !file->second.contents.starts_with(paired_file_prefix);
   }
   if (auto file = load_snapshot(stages_file_name); file && file->second.has_checksum) {
     if (is_from_earlier_release) replace_stale_records(file->first, cache.snapshot);
@@ -51,10 +46,10 @@ void save_membership(StateFileWriter& writer, const std::filesystem::path& data_
                    format_membership_json(extract_stage_cache(cache)), /*uses_reserve=*/true);
   const std::size_t revoked_count =
       std::min(cache.membership.revoked_tickets.size(), max_revoked_ticket_count);
-  writer.save_file(data_directory / membership_file_name, format_membership_json(cache),
+  writer.save_file(data_directory / membership_file_name,
+                   format_membership_json(cache).replace(0, 1, paired_file_prefix),
                    /*uses_reserve=*/true,
-                   (max_revoked_ticket_count - revoked_count) * max_revocation_size,
-                   format_outer_members(cache));
+                   (max_revoked_ticket_count - revoked_count) * max_revocation_size);
 }
 
 }  // namespace voxcast

@@ -17,11 +17,7 @@ NodeConnectivity::NodeConnectivity(NodeProcess& process,
       gateway_client_(process.get_network(), timer_, control_addresses) {
   process.get_loop().add_state_machine(timer_);
   const Role role = process.get_node().role;
-  const CallSigning signing{
-      process.get_node().name, process.get_signer(), [this](const NodeName& name) {
-        return (connector_ ? connector_->get_unsigned_peers() : acceptor_.get_unsigned_peers())
-            .contains_peer(name);
-      }};
+  const CallSigning signing{process.get_node().name, process.get_signer()};
   if (role == Role::Archive) {
     gateway_client_.enable_signing(signing, generate_run_seed());
     tasks_.start_task(gateway_client_.refresh_routes_after_failures());

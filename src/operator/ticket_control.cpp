@@ -10,18 +10,6 @@
 #include "security/node_signature.h"
 
 namespace voxcast {
-namespace {
-
-// A node of 0.1.0 has only the route of unsigned_call.
-Task<Result<std::string>> send_revocation(OperatorClient& client, NodeRecord node,
-                                          HttpCall signed_call, HttpCall unsigned_call) {
-  Result<std::string> answer =
-      co_await call_node(client.get_http_client(), node, std::move(signed_call));
-  if (answer || answer.error().code != ErrorCode::NotFound) co_return answer;
-  co_return co_await call_node(client.get_http_client(), node, std::move(unsigned_call));
-}
-
-}  // namespace
 
 Task<Result<std::vector<NodeName>>> revoke_tickets(OperatorClient& client,
                                                    std::vector<std::string> ids) {
@@ -50,7 +38,7 @@ Task<Result<std::vector<NodeName>>> revoke_tickets(OperatorClient& client,
   std::vector<Task<Result<std::string>>> calls;
   calls.reserve(nodes.size());
   for (const NodeRecord& node : nodes)
-    calls.push_back(send_revocation(client, node, signed_call, call));
+    calls.push_back(call_node(client.get_http_client(), node, signed_call));
   const auto answers = co_await gather_results(client.get_timer(), std::move(calls), {});
   std::vector<NodeName> unreachable_relays;
   std::size_t relay_count = 0;

@@ -32,11 +32,6 @@ struct ReverseRequest {
   static auto get_fields(auto& self) { return std::tie(self.request_ids); }
 };
 
-// An encoder and an archive node tell each other that they sign forwarded calls. These forms have
-// no effect on a node of 0.1.0, which would end the signaling at an unknown message.
-inline ReverseOffer make_encoder_signing_notice() { return {{"signing.invalid", 1}}; }
-inline ReverseRequest make_archive_signing_notice() { return {{0}}; }
-
 // The remaining messages are HTTP bodies; see cluster/outbound/gateway_routes.h.
 struct ForwardedRequest {
   static constexpr MessageType type = MessageType::ForwardedRequest;

@@ -217,10 +217,7 @@ Result<ShowDescription> ArchiveReader::describe_show(const Show& show) {
 }
 
 Result<StageHistory> ArchiveReader::fetch_history(const StageName& stage) {
-  auto events = call_with_retries<std::vector<ShowEvent>>(&ArchiveClient::list_events, stage);
-  // A node of an earlier release has no such route.
-  if (!events && events.error().code == ErrorCode::PermissionDenied)
-    events = std::vector<ShowEvent>();
+  const auto events = call_with_retries<std::vector<ShowEvent>>(&ArchiveClient::list_events, stage);
   VOXCAST_RETURN_IF_ERROR(events);
   // The archive node may not have received the latest change yet.
   const Result<Membership> membership = client_.run_task(fetch_membership_with_retries(client_));

@@ -42,7 +42,6 @@ class ResponsiveNodes {
         reader_.call_nodes(candidates, {archive_routes::list_copies, serialize_fields(key)});
     std::vector<NodeRecord> responsive_nodes;
     for (std::size_t index = 0; index < answers.size(); ++index) {
-      // A node of an earlier release answers PermissionDenied.
       if (answers[index] || answers[index].error().code != ErrorCode::Unavailable) {
         responsive_nodes.push_back(candidates[index]);
       } else {
@@ -83,7 +82,6 @@ std::vector<std::string> read_and_repair_copies(ArchiveReader& reader,
       nodes_with_copy,
       {archive_routes::is_commit_damaged, serialize_fields(id), archive_routes::transfer_timeout});
   for (std::size_t index = 0; index < answers.size(); ++index) {
-    // A node of an earlier release answers PermissionDenied.
     if (const auto is_damaged = parse_fields<bool>(answers[index]); is_damaged && *is_damaged) {
       failed_nodes.push_back(nodes_with_copy[index]);
     } else {

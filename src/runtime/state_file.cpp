@@ -20,9 +20,8 @@ std::string format_header(std::string_view contents, std::string_view outer_memb
 
 }  // namespace
 
-std::string format_state_file(std::string_view contents, std::string_view outer_members) {
-  return fmt::format("{}{}{}{}{}", format_header(contents, outer_members), outer_members,
-                     contents_key, contents, trailer);
+std::string format_state_file(std::string_view contents) {
+  return fmt::format("{}{}{}{}", format_header(contents, ""), contents_key, contents, trailer);
 }
 
 Result<std::string_view> parse_state_file(std::string_view text) {
@@ -38,9 +37,8 @@ Result<std::string_view> parse_state_file(std::string_view text) {
                     fmt::format("state file of {} bytes fails its checksum", text.size()));
 }
 
-Status write_state_file(const std::filesystem::path& path, std::string_view contents,
-                        std::string_view outer_members) {
-  return write_file(path, as_byte_span(format_state_file(contents, outer_members)));
+Status write_state_file(const std::filesystem::path& path, std::string_view contents) {
+  return write_file(path, as_byte_span(format_state_file(contents)));
 }
 
 Result<StateFile> read_state_file(const std::filesystem::path& path,

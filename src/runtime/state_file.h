@@ -10,19 +10,17 @@
 // {"checksum":"XXH3 of CONTENTS","contents":CONTENTS}, which is JSON if CONTENTS is.
 namespace voxcast {
 
-// outer_members precedes "contents", and the checksum covers it too. It is a list of JSON members,
-// each followed by a comma, without a key "contents" at any depth.
-std::string format_state_file(std::string_view contents, std::string_view outer_members = {});
+std::string format_state_file(std::string_view contents);
 // Returns the contents, which point into text. Fails with Corrupt after any change of text.
 Result<std::string_view> parse_state_file(std::string_view text);
 
 // Atomic and durable.
-Status write_state_file(const std::filesystem::path& path, std::string_view contents,
-                        std::string_view outer_members = {});
+Status write_state_file(const std::filesystem::path& path, std::string_view contents);
 
 struct StateFile {
   std::string contents;
   bool has_checksum = true;
+  // Release 0.2.0 wrote further JSON members before "contents", which the checksum covers too.
   bool has_outer_members = false;
 };
 

@@ -43,8 +43,7 @@ void allocate_reserve(const std::filesystem::path& path, const std::filesystem::
 // Overwrites the reserve and exchanges it with path. That frees no block, so another program that
 // is filling the disk cannot take one. Returns false on a failure.
 bool replace_with_reserve(const std::filesystem::path& path,
-                          const std::filesystem::path& reserve_path, std::string contents,
-                          std::string_view outer_members) {
+                          const std::filesystem::path& reserve_path, std::string contents) {
   const FileDescriptor reserve(open(reserve_path.c_str(), O_WRONLY | O_NOFOLLOW | O_CLOEXEC));
   struct stat attributes{};
   // Another hard link may be a backup. After a power loss, the reserve must not have path's name.
@@ -52,10 +51,9 @@ bool replace_with_reserve(const std::filesystem::path& path,
       !sync_directory(path.parent_path()))
     return false;
   // Truncation would free the blocks.
-  const off_t padding_size =
-      attributes.st_size - std::ssize(format_state_file(contents, outer_members));
+  const off_t padding_size = attributes.st_size - std::ssize(format_state_file(contents));
   const std::string text =
-      format_state_file(contents.append(std::max<off_t>(padding_size, 0), ' '), outer_members);
+      format_state_file(contents.append(std::max<off_t>(padding_size, 0), ' '));
   return write(reserve.get(), text.data(), text.size()) == std::ssize(text) &&
          fsync(reserve.get()) == 0 &&
          renameat2(AT_FDCWD, reserve_path.c_str(), AT_FDCWD, path.c_str(), RENAME_EXCHANGE) == 0 &&
@@ -71,23 +69,23 @@ off_t get_allocated_size(const std::filesystem::path& path) {
 }
 
 Status write_with_reserve(const std::filesystem::path& path, const std::string& contents,
-                          std::string_view outer_members, std::size_t growth_size) {
+                          std::size_t growth_size) {
   const std::filesystem::path reserve_path = path.string() + ".reserve";
   std::error_code error;
   const std::size_t available_size = std::filesystem::space(path.parent_path(), error).available;
-  const off_t size = std::ssize(contents) + std::ssize(outer_members);
+  const off_t size = std::ssize(contents);
   const off_t base_size = size + reserve_margin;
   const off_t reserve_size =
       base_size + static_cast<off_t>(std::min(growth_size, available_size / 4));
   // A new file frees the blocks of the old one, which a nearly full disk may not return.
   const bool is_nearly_full = available_size < 2 * base_size + 4 * growth_size;
   Status status;
-  if (!is_nearly_full || !replace_with_reserve(path, reserve_path, contents, outer_members))
-    status = write_state_file(path, contents, outer_members);
-  if (!status && replace_with_reserve(path, reserve_path, contents, outer_members)) status = {};
+  if (!is_nearly_full || !replace_with_reserve(path, reserve_path, contents))
+    status = write_state_file(path, contents);
+  if (!status && replace_with_reserve(path, reserve_path, contents)) status = {};
   // For a file system that copies on write or cannot exchange files.
   if (!status && get_allocated_size(reserve_path) > size && unlink(reserve_path.c_str()) == 0)
-    status = write_state_file(path, contents, outer_members);
+    status = write_state_file(path, contents);
   allocate_reserve(path, reserve_path, reserve_size);
   return status;
 }
@@ -95,15 +93,13 @@ Status write_with_reserve(const std::filesystem::path& path, const std::string& 
 }  // namespace
 
 void StateFileWriter::save_file(const std::filesystem::path& path, std::string contents,
-                                bool uses_reserve, std::size_t growth_size,
-                                std::string outer_members) {
+                                bool uses_reserve, std::size_t growth_size) {
   {
     const std::lock_guard lock(mutex_);
     PendingFile& file = pending_files_[path];
     file.contents = std::move(contents);
     file.uses_reserve = uses_reserve;
     file.growth_size = growth_size;
-    file.outer_members = std::move(outer_members);
   }
   retry_failed_writes();
 }
@@ -120,10 +116,9 @@ void StateFileWriter::write_pending_files() {
   is_job_queued_ = false;
   for (auto& [path, file] : std::exchange(pending_files_, {})) {
     lock.unlock();
-    const Status status =
-        file.uses_reserve
-            ? write_with_reserve(path, file.contents, file.outer_members, file.growth_size)
-            : write_state_file(path, file.contents, file.outer_members);
+    const Status status = file.uses_reserve
+                              ? write_with_reserve(path, file.contents, file.growth_size)
+                              : write_state_file(path, file.contents);
     if (!status && !std::exchange(file.has_failed, true)) handle_error_(status.error());
     lock.lock();
     // Later contents may have arrived during the write.

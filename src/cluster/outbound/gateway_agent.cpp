@@ -69,10 +69,9 @@ Task<HttpResponse> GatewayAgent::authenticate_and_route_request(ForwardedRequest
     co_return make_http_response(sign_response(signing.signer, request.body, std::move(response)),
                                  "application/octet-stream");
   }
-  if (request.peer_role == Role::Archive && !signing.is_unsigned_peer(request.peer_name)) {
+  if (request.peer_role == Role::Archive) {
     co_return make_http_response(make_error(
-        ErrorCode::Unavailable,
-        "the request has no signature, and " + request.peer_name + " is not known to run 0.1.0"));
+        ErrorCode::Unavailable, "the request of " + request.peer_name + " has no signature"));
   }
   const HttpRequest local_request{request.method, request.target, std::move(request.body),
                                   request.peer_role, request.peer_name};

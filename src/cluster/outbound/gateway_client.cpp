@@ -62,8 +62,7 @@ void GatewayClient::send_request(const Address& address, Role expected_role, Htt
                                 finish_request);
   ForwardedRequest forwarded{address,        expected_role,  timeout,
                              request.method, request.target, request.body};
-  const bool is_signed = signing_ && !signing_->is_unsigned_peer(request.server_name);
-  if (is_signed) {
+  if (signing_) {
     const Result<std::string> body = sign_request(signing_->signer, request, next_nonce_++);
     if (!body) {
       timer_.start_timer(0us,
@@ -76,7 +75,7 @@ void GatewayClient::send_request(const Address& address, Role expected_role, Htt
   const auto handle_response = [=, this](TimePoint now, Result<HttpResponse> response) {
     if (response && response->status == gateway_routes::misdirected_status)
       return client_.send_request(address, expected_role, request, timeout, finish_request);
-    if (response && is_signed) {
+    if (response && signing_) {
       // The node's own status is inside the signed body.
       response = response->status == HttpResponse().status
                      ? verify_response(signing_->signer, {expected_role, request.server_name},

@@ -33,7 +33,7 @@ inline constexpr const char* signed_request = "/gateway/signed";
 // On every node. Returns its name, a space and a number that identifies the process.
 inline constexpr const char* get_identity = "/identity";
 
-// Of forward_request: HttpRequest::server_name. It is a header so that earlier releases ignore it.
+// Of forward_request: HttpRequest::server_name.
 inline constexpr const char* server_name_header = "x-voxcast-server-name";
 
 template <typename Message>

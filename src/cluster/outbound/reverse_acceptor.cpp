@@ -89,11 +89,6 @@ TimePoint ReverseAcceptor::get_next_timeout() const {
 void ReverseAcceptor::handle_offer(TimePoint now, ConnectionId connection,
                                    const ReverseOffer& offer) {
   if (offer.request_id == 0) {
-    const bool is_notice = offer.address == make_encoder_signing_notice().address;
-    unsigned_peers_.handle_signaling_message(accepted_connections_.at(connection).peer.name,
-                                             connection, is_notice);
-    if (is_notice)
-      return send_control_message(transport_, connection, make_archive_signing_notice());
     signaling_connections_[offer.address] = connection;
     return send_requests(offer.address);
   }

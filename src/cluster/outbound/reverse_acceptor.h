@@ -2,7 +2,6 @@
 
 #include <map>
 
-#include "cluster/outbound/unsigned_peers.h"
 #include "protocol/outbound_messages.h"
 #include "transport/transport.h"
 
@@ -29,7 +28,6 @@ class ReverseAcceptor : public Transport, public ConnectionHandler {
   bool verify_control_signature(std::string_view text, std::string_view signature) const override {
     return transport_.verify_control_signature(text, signature);
   }
-  const UnsignedPeers& get_unsigned_peers() const { return unsigned_peers_; }
 
   void handle_connected(TimePoint now, ConnectionId connection, const PeerInfo& peer) override;
   void handle_message(TimePoint now, ConnectionId connection, ByteSpan message) override;
@@ -59,7 +57,6 @@ class ReverseAcceptor : public Transport, public ConnectionHandler {
   std::map<ConnectionId, AcceptedConnection> accepted_connections_;
   std::map<ConnectionId, ConnectionId> connection_by_request_id_;
   std::map<Address, ConnectionId> signaling_connections_;
-  UnsignedPeers unsigned_peers_;
 };
 
 }  // namespace voxcast

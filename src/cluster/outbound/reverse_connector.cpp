@@ -88,8 +88,6 @@ void ReverseConnector::open_offer(TimePoint now, Offer offer) {
 }
 
 void ReverseConnector::send_offer(ConnectionId connection, const Offer& offer) {
-  if (offer.request_id == 0 && offer.node.role == Role::Archive)
-    send_control_message(transport_, connection, make_encoder_signing_notice());
   send_control_message(transport_, connection, ReverseOffer{advertised_address_, offer.request_id});
 }
 
@@ -97,11 +95,6 @@ void ReverseConnector::handle_request(TimePoint now, ConnectionId connection,
                                       const ReverseRequest& request) {
   Offer& signaling_offer = offers_.at(connection);
   signaling_offer.deadline = now + offer_timeout;
-  if (signaling_offer.node.role == Role::Archive) {
-    unsigned_peers_.handle_signaling_message(
-        signaling_offer.node.name, connection,
-        request.request_ids == make_archive_signing_notice().request_ids);
-  }
   if (request.request_ids.empty()) return;
   std::set<std::uint64_t> pending_ids;
   for (const auto& [offered_connection, offer] : offers_) {

@@ -4,7 +4,6 @@
 #include <optional>
 
 #include "cluster/membership.h"
-#include "cluster/outbound/unsigned_peers.h"
 #include "protocol/outbound_messages.h"
 #include "transport/transport.h"
 
@@ -19,7 +18,6 @@ class ReverseConnector : public ConnectionHandler {
 
   // An empty membership ends the signaling. Established connections stay open.
   void set_membership(TimePoint now, const Membership& membership);
-  const UnsignedPeers& get_unsigned_peers() const { return unsigned_peers_; }
 
   void handle_connected(TimePoint now, ConnectionId connection, const PeerInfo& peer) override;
   void handle_message(TimePoint now, ConnectionId connection, ByteSpan message) override;
@@ -47,7 +45,6 @@ class ReverseConnector : public ConnectionHandler {
   Address advertised_address_;
   std::map<ConnectionId, Offer> offers_;
   TimePoint next_offer_time_ = no_timeout;
-  UnsignedPeers unsigned_peers_;
 };
 
 }  // namespace voxcast

@@ -11,8 +11,6 @@ namespace voxcast {
 struct CallSigning {
   NodeName own_name;
   DocumentSigner signer;
-  // True for a node that is known to run 0.1.0.
-  std::function<bool(const NodeName&)> is_unsigned_peer = [](const NodeName&) { return false; };
 };
 
 // Returns the body for gateway_routes::signed_request. Each request needs another nonce.

@@ -8,11 +8,9 @@
 namespace voxcast {
 
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(LogPosition, term, index)
-// With defaults, so that a member can join peers of an earlier release, which send fewer fields.
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(EtcdMemberState, name, run_id, cluster_token,
-                                                has_data, is_damaged, is_running, has_quorum,
-                                                log_position, revision, cluster_id,
-                                                requester_address, is_disk_unwritable)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(EtcdMemberState, name, run_id, cluster_token, has_data,
+                                   is_damaged, is_running, has_quorum, log_position, revision,
+                                   cluster_id, requester_address, is_disk_unwritable)
 
 namespace {
 

@@ -44,8 +44,7 @@ struct GatewayTest : testing::Test {
   }
 
   CallSigning make_signing(Role role, const NodeName& name) {
-    return {name, make_test_document_signer(role, name),
-            [this](const NodeName& peer_name) { return peer_name == unsigned_peer_name; }};
+    return {name, make_test_document_signer(role, name)};
   }
 
   Result<HttpResponse> call_encoder_from_archive(bool is_signing = true) {
@@ -92,7 +91,6 @@ struct GatewayTest : testing::Test {
   VirtualHttpClient rig_http{clock, servers, Role::Rig, "rig-1"};
   VirtualHttpClient operator_http{clock, servers, Role::Operator, "desk"};
   VirtualHttpClient archive_http{clock, servers, Role::Archive, "archive-1"};
-  NodeName unsigned_peer_name;
   std::uint64_t call_count = 0;
   GatewayService first_service{control_http, 1}, second_service{control_http, 1};
   TaskTimer timer;
@@ -128,15 +126,13 @@ TEST_F(GatewayTest, ForwardsWithTheCallersIdentityUntilTheNodeIsReachable) {
   EXPECT_EQ(call_encoder()->body, "encoder-1 7");
 }
 
-TEST_F(GatewayTest, AnArchiveNodeSignsItsRequestsUnlessItRunsAnEarlierRelease) {
+TEST_F(GatewayTest, AnArchiveNodeMustSignItsRequests) {
   start_agent(true);
   const Result<HttpResponse> response = call_encoder_from_archive();
   ASSERT_TRUE(response) << response.error().message;
   EXPECT_EQ(response->status, 201);
   EXPECT_EQ(response->body, "archive archive-1 GET /spool ");
   EXPECT_EQ(call_encoder_from_archive(false)->status, 503);
-  unsigned_peer_name = "archive-1";
-  EXPECT_EQ(call_encoder_from_archive(false)->status, 201);
 }
 
 TEST_F(GatewayTest, AControlNodeCannotForgeOrReplayAnEncodersAnswer) {
@@ -157,7 +153,7 @@ TEST_F(GatewayTest, AControlNodeCannotForgeOrReplayAnEncodersAnswer) {
     alter_response = [forged](HttpResponse& response) { response = forged; };
     EXPECT_FALSE(call_encoder_from_archive());
   }
-  unsigned_peer_name = "encoder-1";
+  alter_response = [](HttpResponse&) {};
   EXPECT_TRUE(call_encoder_from_archive());
 }
 

@@ -99,29 +99,6 @@ TEST_F(ReverseConnectorTest, ConnectsInTwoRoundTripsAndReportsTheLogicalDirectio
   EXPECT_EQ(encoder_host.get_connection_count(), 1U);
 }
 
-TEST_F(ReverseConnectorTest, APeerCountsAsUnsignedOnlyUntilItsFirstSigningNotice) {
-  VirtualNetwork::Host& archive_host = network.add_host({"archive", Role::Archive, "cloud"});
-  EventRecorder archive;
-  ReverseAcceptor archive_acceptor(archive_host);
-  archive_acceptor.set_handler(archive);
-  archive_host.set_handler(&archive_acceptor);
-  connector->set_membership(encoder_host.get_time(), {{archive_host.record}});
-  const auto count_unsigned_peers = [&](Duration duration, bool drops_notices) {
-    network.should_drop = [=](const NodeRecord&, const NodeRecord&, ByteSpan message) {
-      const auto offer = parse_message<ReverseOffer>(message);
-      return drops_notices && offer && offer->address == make_encoder_signing_notice().address;
-    };
-    network.run_for(duration);
-    return archive_acceptor.get_unsigned_peers().contains_peer("encoder") +
-           connector->get_unsigned_peers().contains_peer("archive");
-  };
-  EXPECT_EQ(count_unsigned_peers(1s, true), 0);
-  EXPECT_EQ(count_unsigned_peers(2s, true), 2);
-  EXPECT_EQ(count_unsigned_peers(1s, false), 0);
-  EXPECT_EQ(count_unsigned_peers(5s, true), 0);
-  archive_host.set_handler(nullptr);
-}
-
 TEST_F(ReverseConnectorTest, ConnectsSoonAfterEitherNodeRestarts) {
   for (Duration phase{}; phase < 1s; phase += 70ms) {
     network.run_for(phase);
