@@ -13,6 +13,7 @@ set(native_sources
     runtime/event_loop.cpp
     runtime/platform.cpp
     security/handshake_library.cpp
+    security/node_protocol.cpp
     security/openssl.cpp
     security/renewed_certificate.cpp
     security/tls_context.cpp

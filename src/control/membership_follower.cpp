@@ -55,9 +55,17 @@ Membership MembershipFollower::get_membership() const {
 }
 
 Task<Status> MembershipFollower::follow_membership() {
+  std::string last_error_message;
   while (true) {
-    is_connected_ = static_cast<bool>(co_await poll_membership());
-    if (is_connected_) continue;
+    const Status status = co_await poll_membership();
+    is_connected_ = static_cast<bool>(status);
+    if (is_connected_) {
+      last_error_message.clear();
+      continue;
+    }
+    if (std::exchange(last_error_message, status.error().message) != status.error().message &&
+        callbacks_.handle_poll_error)
+      callbacks_.handle_poll_error(status.error());
     view_.raise_cache_trust(CacheTrust::OffAirRecords);
     co_await timer_.sleep_for(retry_interval);
   }

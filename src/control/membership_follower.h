@@ -17,6 +17,8 @@ struct MembershipFollowerCallbacks {
   std::function<Task<Status>(Address registered_address)> check_replacement;
   // Optional. Called once if the control nodes refuse revocations that have no signature.
   std::function<void(std::size_t ticket_count)> handle_refused_revocations;
+  // Optional. Called when a poll fails, unless the previous one failed for the same reason.
+  std::function<void(const Error& error)> handle_poll_error;
 };
 
 // Keeps one node registered and its MembershipView current. While no control node answers, the last
@@ -69,7 +71,7 @@ class MembershipFollower : public StateMachine {
   MembershipView view_;
   MembershipFollowerCallbacks callbacks_;
   bool is_connected_ = false;
-  bool is_store_signed_ = false;   // False for a control node of 0.1.0.
+  bool is_store_signed_ = false;   // False for a ControlService without a signer.
   std::string restored_store_id_;  // Of the last control_routes::finish_restore.
   bool is_checking_times_ = false;
   TaskTimer timer_;

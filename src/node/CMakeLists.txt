@@ -5,3 +5,5 @@ voxcast_add_module(
          voxcast_archive nlohmann_json::nlohmann_json
   PRIVATE voxcast_encoder voxcast_relay voxcast_formats fmt::fmt spdlog::spdlog OpenSSL::Crypto
           PkgConfig::prometheus TBB::tbb)
+set_source_files_properties(node_process.cpp PROPERTIES COMPILE_DEFINITIONS
+                            VOXCAST_VERSION="${PROJECT_VERSION}")

@@ -17,6 +17,7 @@
 #include "runtime/clock.h"
 #include "runtime/directory.h"
 #include "runtime/file.h"
+#include "security/node_protocol.h"
 #include "security/renewed_certificate.h"
 
 namespace voxcast {
@@ -127,6 +128,8 @@ void NodeProcess::serve_status(const StatusProvider& get_role_status) {
     nlohmann::json status = get_status(now);
     status.update({{"name", node_.name},
                    {"role", node_.role},
+                   {"version", VOXCAST_VERSION},
+                   {"protocol_version", node_protocol_version},
                    {"process_id", getpid()},
                    {"certificates", certificate_expiry_->describe_certificates()},
                    {"uptime_seconds", to_seconds(now - start_time)}});
@@ -135,7 +138,7 @@ void NodeProcess::serve_status(const StatusProvider& get_role_status) {
   };
   loop_.start_periodic_timer(StageRates::sample_interval,
                              [=](TimePoint now) { rates->add_sample(get_full_status(now)); });
-  network_->add_route("/status", {Role::Operator},
+  network_->add_route(status_route, {Role::Operator},
                       [=](TimePoint now, const HttpRequest&, const HttpResponder& respond) {
                         respond({.body = dump_json(get_full_status(now))});
                       });

@@ -50,6 +50,10 @@ void log_refused_revocations(std::size_t ticket_count) {
       ticket_count);
 }
 
+void log_poll_error(const Error& error) {
+  spdlog::info("no control node supplies the membership: {}", error.message);
+}
+
 }  // namespace
 
 RoleHost::RoleHost(NodeProcess& process)
@@ -65,7 +69,8 @@ RoleHost::RoleHost(NodeProcess& process)
                  .get_cluster_time =
                      [this] { return role_->timebase.find_cluster_time(get_monotonic_time()); },
                  .check_replacement = std::bind_front(&NodeProcess::check_name_is_unique, &process),
-                 .handle_refused_revocations = log_refused_revocations}),
+                 .handle_refused_revocations = log_refused_revocations,
+                 .handle_poll_error = log_poll_error}),
       connectivity_(process, get_rotated_control_addresses(process), load_outbound_only(process),
                     [this](bool is_outbound_only) {
                       save_file(outbound_only_file_name, dump_json(is_outbound_only));
@@ -90,14 +95,6 @@ void RoleHost::run_callbacks(const RoleCallbacks& role) {
     return get_status(now);
   });
   loop.start_periodic_timer(stage_state_check_interval, [this](TimePoint) { save_stage_states(); });
-  process_.get_network().add_route(
-      control_routes::revoke_tickets, {Role::Operator},
-      [this](TimePoint, const HttpRequest& request, const HttpResponder& respond) {
-        const Result<std::vector<std::string>> ids = parse_ticket_ids(request.body);
-        if (!ids) return respond(make_http_response(ids.error()));
-        follower_.add_revoked_tickets(*ids);
-        respond({});
-      });
   const SnapshotSigner verifier{.is_control_signature = std::bind_front(
                                     &Network::verify_control_signature, &process_.get_network())};
   process_.get_network().add_route(

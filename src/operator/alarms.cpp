@@ -80,6 +80,10 @@ Subjects find_cluster_without_quorum(const Json& status) {
   return select_cluster(!status["has_control_quorum"]);
 }
 
+Subjects find_nodes_of_other_versions(const Json& status) {
+  return select_subjects(status["nodes"], has_other_protocol_version);
+}
+
 Subjects find_full_cluster(const Json& status) {
   double viewer_count = 0;
   for (const Json& node : status["nodes"]) viewer_count += get_number(node, "viewer_count");
@@ -246,6 +250,9 @@ constexpr auto alarm_rules = std::to_array<AlarmRule>({
     {"ArchiveSegmentsLost", "critical", "No archive node has a copy of some reported seconds",
      "Start any removed archive node that has its disk, or restore a newer backup.",
      find_nodes_with_lost_segments},
+    {"ProtocolMismatch", "critical", "Uses another node protocol version than this program",
+     "Nodes of different versions refuse each other. Run the same release on all of them.",
+     find_nodes_of_other_versions},
     {"NodeDown", "warning", "Down",
      "Restart each node. Other nodes of its role take over meanwhile, if there are any.",
      find_unreachable_nodes},

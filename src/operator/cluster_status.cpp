@@ -5,6 +5,7 @@
 #include "control/json_types.h"
 #include "operator/alarms.h"
 #include "operator/status_text.h"
+#include "security/node_protocol.h"
 
 namespace voxcast {
 namespace {
@@ -23,6 +24,11 @@ Json describe_node(const NodeRecord& node, Result<Json> status) {
                       {"region", node.region},
                       {"address", node.address},
                       {"is_reachable", status.has_value()}});
+  // Releases up to 0.2.0 state neither.
+  if (description["is_reachable"]) {
+    description.emplace("version", "<=0.2.0");
+    description.emplace("protocol_version", 1);
+  }
   if (!node.web_url.empty()) description["web_url"] = node.web_url;
   description["state"] = describe_node_state(description);
   description["activity"] = describe_node_activity(description);
@@ -83,6 +89,10 @@ void add_spool_backlog(Json& summary, const Json& nodes) {
 }
 
 }  // namespace
+
+bool has_other_protocol_version(const Json& node) {
+  return node.value("protocol_version", node_protocol_version) != node_protocol_version;
+}
 
 std::optional<double> get_silence_seconds(const Json& node, const Json& stage) {
   if (!node.contains("cluster_time_seconds") || !stage.contains("newest_capture_time_seconds"))
@@ -172,7 +182,7 @@ Json summarize_cluster(std::vector<StageRecord> stages, Json nodes, bool has_con
 
 Task<Result<Json>> fetch_node_status(HttpClient& client, NodeRecord node) {
   const Result<std::string> body =
-      co_await call_node(client, node, {"/status", "", status_timeout});
+      co_await call_node(client, node, {status_route, "", status_timeout});
   VOXCAST_CO_RETURN_IF_ERROR(body);
   co_return convert_json(*body, [](const Json& json) { return json; });
 }
@@ -198,7 +208,12 @@ Task<Json> collect_cluster_status(OperatorClient& client) {
   Membership membership = current ? *current : make_initial_membership(client.get_config());
   if (!current) membership.nodes = co_await client.fetch_cached_nodes();
   Json nodes = co_await collect_node_statuses(client, membership.nodes);
-  co_return summarize_cluster(membership.stages, std::move(nodes), current.has_value());
+  // A control node of another version refuses the membership, but still states its quorum.
+  const bool has_quorum =
+      current || std::ranges::any_of(nodes, [](const Json& node) {
+        return has_other_protocol_version(node) && node["role"] == "control" && node["is_ready"];
+      });
+  co_return summarize_cluster(membership.stages, std::move(nodes), has_quorum);
 }
 
 }  // namespace voxcast

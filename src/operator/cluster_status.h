@@ -8,6 +8,9 @@
 
 namespace voxcast {
 
+// True if node, an element of the status's "nodes", refuses this program's other requests.
+bool has_other_protocol_version(const nlohmann::json& node);
+
 Task<Result<nlohmann::json>> fetch_node_status(HttpClient& client, NodeRecord node);
 
 // Asks nodes for their status, concurrently, and returns an array with one document for each.

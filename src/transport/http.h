@@ -13,6 +13,9 @@
 // Callbacks run on the thread of the state machine that made the call, never during the call.
 namespace voxcast {
 
+// On every node. The only route that works between different node protocol versions.
+inline constexpr const char* status_route = "/status";
+
 using HttpHeaders = std::map<std::string, std::string>;  // Received names are in lower case.
 
 struct HttpRequest {

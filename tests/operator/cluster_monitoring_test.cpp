@@ -57,6 +57,7 @@ TEST(Alarms, EachFaultRaisesOnlyItsOwnAlarm) {
       {"SpoolFilling", make_status({{"/0/spool_usage_ratio", 0.6}})},
       {"SpoolDroppedSeconds", make_status({{"/0/dropped_spool_segments_total", 1}})},
       {"ArchiveSegmentsLost", make_status({{"/2/lost_segment_count", 1}})},
+      {"ProtocolMismatch", make_status({{"/1/protocol_version", 1}})},
       {"NodeDown", make_status({{"/3", make_unreachable_node("rig")}})},
       {"NodeFaulty", make_status({{"/0/error", Json("spool: disk full")}})},
       {"RigUnhealthy", make_status({{"/0/stages/0/rigs/0/is_healthy", false}})},

@@ -1,8 +1,11 @@
 """Node names, and what the stage commands report and change."""
 
+import http.client
+import json
 import os
 import re
 import signal
+import ssl
 
 import pytest
 
@@ -24,6 +27,24 @@ def test_a_second_node_with_a_name_in_use_exits(cluster, tmp_path, name, keeps_a
     assert f"is in use by a running node at {original['address']}" in result.stderr
     node = cluster.get_node(name)
     assert (node["address"], node["process_id"], node["is_ready"]) == (original["address"], original["process_id"], True)
+
+
+def test_a_program_of_another_node_protocol_gets_only_the_status(cluster):
+    context = ssl.create_default_context(cafile=cluster.credentials / "ca.crt")
+    context.load_cert_chain(cluster.credentials / "operator/node.crt", cluster.credentials / "operator/node.key")
+    context.set_alpn_protocols(["voxcast", "http/1.1"])  # The offer of 0.2.0.
+    connection = http.client.HTTPSConnection(cluster.get_node("relay-1")["address"], context=context, timeout=30)
+
+    connection.request("GET", "/membership")
+    refusal = connection.getresponse()
+    assert refusal.status == 426
+    assert "does not use node protocol version 2" in refusal.read().decode()
+
+    connection.request("GET", "/status")
+    status = json.load(connection.getresponse())
+    assert status["protocol_version"] == 2
+    assert status["version"] in cluster.run_command("--version").stdout
+    assert re.search(rf"(?m)^relay-1 .* {re.escape(status['version'])} ", cluster.run_command("status").stdout)
 
 
 def test_stage_remove_and_add_report_their_effect_just_after_a_machine_dies(cluster):

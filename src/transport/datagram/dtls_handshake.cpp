@@ -9,6 +9,7 @@
 #include <fmt/format.h>
 
 #include "security/handshake_library.h"
+#include "security/node_protocol.h"
 #include "security/tls_context.h"
 #include "transport/connection_limits.h"
 
@@ -89,6 +90,7 @@ class DtlsContext {
 Result<std::shared_ptr<const DtlsContext>> create_dtls_context(const Credentials& credentials) {
   auto context = create_cluster_context(DTLS_method(), credentials, select_handshake_library());
   VOXCAST_RETURN_IF_ERROR(context);
+  negotiate_node_protocol(**context);
   // One choice of each algorithm keeps every flight within one datagram.
   if (!SSL_CTX_set_min_proto_version(context->get(), DTLS1_2_VERSION) ||
       !SSL_CTX_set_cipher_list(context->get(), "ECDHE-ECDSA-AES128-GCM-SHA256") ||
@@ -217,6 +219,7 @@ Result<SrtpSessionParameters> DtlsHandshake::export_session(
     const SocketAddress& peer_address) const {
   const auto peer = verify_peer_role(*ssl_, expected_role_);
   VOXCAST_RETURN_IF_ERROR(peer);
+  VOXCAST_RETURN_IF_ERROR(check_node_protocol(*ssl_, *peer));
 
   struct {  // RFC 5764, section 4.2.
     AesGcm::Key client_key, server_key;

@@ -52,7 +52,7 @@ class DtlsHandshake {
   bool is_complete() const;
   // A client has the keys, and has authenticated the server, one round trip before it is complete.
   bool has_keys() const;
-  // Requires has_keys(). Fails if the peer has the wrong role.
+  // Requires has_keys(). Fails if the peer has the wrong role or node protocol version.
   Result<SrtpSessionParameters> export_session(const SocketAddress& peer_address) const;
   // No other method may be called afterwards, and the caller must replace the connection's BIO.
   SslPointer release_ssl() { return std::move(ssl_); }

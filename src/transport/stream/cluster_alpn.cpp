@@ -1,11 +1,12 @@
 #include "transport/stream/cluster_alpn.h"
 
+#include "security/node_protocol.h"
 #include "security/tls_context.h"
 
 namespace voxcast {
 namespace {
 
-// Each name follows its length. A server of another kind, such as etcd, selects the second.
+// Each name follows its length. A server of another kind, such as etcd, needs the second.
 constexpr std::string_view protocol_list = "\7voxcast\10http/1.1";
 
 int select_context(SSL* ssl, int* /*alert*/, void* cluster_context) {
@@ -25,7 +26,7 @@ Result<SslContextPointer> create_cluster_tls_context(const Credentials& credenti
   auto context = create_cluster_context(TLS_method(), credentials);
   VOXCAST_RETURN_IF_ERROR(context);
   SSL_CTX_set_min_proto_version(context->get(), TLS1_2_VERSION);
-  SSL_CTX_set_alpn_protos(context->get(), as_byte_span(protocol_list).data(), protocol_list.size());
+  negotiate_node_protocol(**context, protocol_list);
   return context;
 }
 

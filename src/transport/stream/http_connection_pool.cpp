@@ -42,6 +42,7 @@ struct PooledConnection {
   Role expected_role;
   NodeName expected_name;
   std::shared_ptr<TcpStream> stream;
+  CertificateIdentity peer;
   BeastStream beast_stream{stream};
   boost::beast::flat_buffer read_buffer;
   std::optional<http::response_parser<http::string_body>> parser;
@@ -109,6 +110,7 @@ class HttpConnectionPool final : public HttpClient {
           if (!peer) return fail_request(entry, peer.error());
           const Status status = check_server_name(peer->name, entry->second->expected_name);
           if (!status) return fail_request(entry, status.error());
+          entry->second->peer = *peer;
           entry->second->read_buffer.reserve(http_read_size);
           read_response(entry);
           if (entry->second->callback) return write_request(*entry->second);
@@ -128,6 +130,9 @@ class HttpConnectionPool final : public HttpClient {
   }
 
   static void write_request(PooledConnection& connection) {
+    const Status status =
+        connection.stream->check_protocol(connection.peer, connection.request.target());
+    if (!status) return connection.stream->fail_connection(status.error());
     connection.parser->skip(connection.request.method() == http::verb::head);
     http::write(connection.beast_stream, std::exchange(connection.request, {}));
   }

@@ -34,6 +34,8 @@ constexpr int max_anonymous_unsent_size = 64 << 10;
 // For a handler to respond, and for a node to transfer a body of max_http_body_size.
 constexpr Duration long_transfer_timeout = 5min;
 
+constexpr int protocol_mismatch_status = static_cast<int>(http::status::upgrade_required);
+
 // Owned by its pending operation or its HttpResponder, so dropping a responder closes it.
 struct ServerConnection : intrusive::list_base_hook<intrusive::link_mode<intrusive::auto_unlink>> {
   ServerConnection(std::shared_ptr<TcpStream> stream, const SocketAddress& address)
@@ -184,6 +186,10 @@ class BeastHttpServer final : public HttpServer, public StateMachine {
     if (connection->is_anonymous()) steps_.add_delay(request_delay);
     http::request<http::string_body>& message = connection->parser->get();
     const std::string_view target = message.target();
+    if (const Status status = connection->stream->check_protocol(connection->peer, target); !status)
+      return write_response(connection,
+                            make_text_response(protocol_mismatch_status,
+                                               "refused: " + status.error().message + "\n"));
     if (boost::beast::websocket::is_upgrade(message) &&
         target.substr(0, target.find('?')) == websocket_path) {
       connection->stream->set_read_scheduler(nullptr);

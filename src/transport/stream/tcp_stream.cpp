@@ -5,7 +5,9 @@
 #include <boost/asio/ssl/stream.hpp>
 #include <boost/asio/steady_timer.hpp>
 
+#include "security/node_protocol.h"
 #include "security/tls_context.h"
+#include "transport/http.h"
 #include "transport/resolver.h"
 #include "transport/socket_option.h"
 
@@ -66,6 +68,11 @@ class AsioTcpStream final : public TcpStream, public std::enable_shared_from_thi
   void accept_as_server(SSL_CTX* context, PeerCallback callback) override {
     if (context) tls_.emplace(socket_, SSL_new(context));
     start_handshake(asio::ssl::stream_base::server, callback);
+  }
+
+  Status check_protocol(const CertificateIdentity& peer, std::string_view target) override {
+    if (!tls_ || target == status_route) return {};
+    return check_node_protocol(*tls_->native_handle(), peer);
   }
 
   void set_read_scheduler(ReadScheduler scheduler) override {

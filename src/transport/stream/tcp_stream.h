@@ -39,6 +39,8 @@ class TcpStream {
   virtual void connect_as_client(const TlsClientSettings& settings, const Address& address,
                                  Role expected_role, PeerCallback callback) = 0;
   virtual void accept_as_server(SSL_CTX* context, PeerCallback callback) = 0;
+  // Requires a finished handshake. As check_node_protocol(), but passes for status_route.
+  virtual Status check_protocol(const CertificateIdentity& peer, std::string_view target) = 0;
 
   // While scheduler is set, received bytes reach TLS or a reader only when it calls process_bytes.
   // The deadline, which must be set, excludes that wait. close() resets scheduler.
