@@ -1,7 +1,7 @@
 voxcast_add_module(
   simulator
   PUBLIC voxcast_scenario
-  PRIVATE voxcast_archive voxcast_encoder voxcast_relay voxcast_rig voxcast_runtime Boost::headers fmt::fmt
+  PRIVATE voxcast_archive voxcast_config voxcast_encoder voxcast_relay voxcast_rig voxcast_runtime Boost::headers fmt::fmt
           nlohmann_json::nlohmann_json TBB::tbb Threads::Threads
   TEST voxcast_runtime)
 if(TARGET simulator_test)

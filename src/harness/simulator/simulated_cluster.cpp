@@ -1,12 +1,14 @@
 #include "harness/simulator/simulated_cluster.h"
 
+#include <fmt/core.h>
+
 #include "harness/simulator/roles/role_process.h"
 
 namespace voxcast::simulation {
 namespace {
 
 // An idle process still uses some CPU, so a limit on it is not zero.
-constexpr double min_encoder_core_count = 0.01;
+constexpr double min_core_count = 0.01;
 constexpr double min_packets_per_second = 1000;
 
 Membership make_membership(const Plan& plan) {
@@ -23,8 +25,10 @@ Membership make_membership(const Plan& plan) {
   }
   const CaptureSpec& capture = plan.scenario.capture;
   for (const StagePlan& stage : plan.stages) {
-    membership.stages.push_back(
-        {.name = stage.name, .frame_rate_hz = capture.frame_rate_hz, .volume_m = capture.volume_m});
+    membership.stages.push_back({.name = stage.name,
+                                 .frame_rate_hz = capture.frame_rate_hz,
+                                 .volume_m = capture.volume_m,
+                                 .voxel_size_m = capture.voxel_size_mm / 1000});
   }
   std::ranges::sort(membership.nodes, {}, &NodeRecord::name);
   std::ranges::sort(membership.stages, {}, &StageRecord::name);
@@ -49,10 +53,25 @@ void SimulatedCluster::sample_cpu_use() {
   for (std::size_t index = 0; index < nodes_.size(); ++index) {
     const SimulatedNode& node = *nodes_[index];
     const TrafficCounters& counters = node.endpoint.counters;
-    const double total = node.plan.role == Role::Encoder
+    const double total = node.machine.is_metered() ? to_seconds(node.get_cpu_time())
+                         : node.plan.role == Role::Encoder
                              ? to_seconds(node.encode_cpu_time)
                              : counters.sent_packet_count + counters.received_packet_count;
     cpu_uses_[index] = {total, total - cpu_uses_[index].total};
+  }
+}
+
+void SimulatedCluster::add_cpu_diagnostics(int sign,
+                                           std::map<std::string, double>& diagnostics) const {
+  const double factor = sign / to_seconds(fabric_.plan.duration);
+  for (const auto& node : nodes_) {
+    if (!node->machine.is_metered()) continue;
+    const std::string_view role = get_role_name(node->plan.role);
+    diagnostics[fmt::format("cpu_cores_{}", role)] += factor * to_seconds(node->get_cpu_time());
+    for (std::size_t index = 0; index < std::size(cpu_costs); ++index) {
+      if (const double count = node->machine.get_operation_counts()[index]; count > 0)
+        diagnostics[fmt::format("{}_rate_{}", role, cpu_costs[index].name)] += factor * count;
+    }
   }
 }
 
@@ -112,14 +131,18 @@ void SimulatedCluster::set_node_conditions(int node_index, const NodeConditions&
   SimulatedNode& node = *nodes_[node_index];
   const std::optional<double> multiplier = conditions.cpu_multiplier;
   const double recent_use = cpu_uses_[node_index].last_second;
-  if (multiplier != node.conditions.cpu_multiplier && node.plan.role == Role::Encoder) {
+  if (multiplier != node.conditions.cpu_multiplier &&
+      (node.plan.role == Role::Encoder || node.machine.is_metered())) {
     node.core_limit.reset();
-    if (multiplier) node.core_limit = *multiplier * std::max(recent_use, min_encoder_core_count);
+    if (multiplier) node.core_limit = *multiplier * std::max(recent_use, min_core_count);
+    if (node.plan.role == Role::Relay) node.machine.set_core_limit(node.core_limit);
   } else if (multiplier != node.conditions.cpu_multiplier) {
     const double cost_ns =
         multiplier ? 1e9 / (*multiplier * std::max(recent_use, min_packets_per_second)) : 0;
     node.machine.set_packet_cost(std::chrono::nanoseconds(std::llround(cost_ns)));
   }
+  if (conditions.cpu_stalls != node.conditions.cpu_stalls)
+    node.machine.set_stalls(conditions.cpu_stalls);
   node.conditions = conditions;
   node.machine.set_paused(conditions.is_paused);
   node.disk.set_conditions(conditions.is_disk_stalled, conditions.is_disk_full);

@@ -13,6 +13,9 @@ class SimulatedCluster : public FaultInjector {
   // Call once a second: a CPU limit is relative to the use between the last two calls.
   void sample_cpu_use();
   const std::vector<std::unique_ptr<SimulatedNode>>& get_nodes() const { return nodes_; }
+  // Call at time 0 with a sign of -1, and at the end with 1. For each role with a core count, adds
+  // its mean CPU use and its operations per second.
+  void add_cpu_diagnostics(int sign, std::map<std::string, double>& diagnostics) const;
   // Returns each stage's captures, with the earliest timestamp that any rig gave them.
   std::vector<std::vector<CaptureRecord>> collect_captures() const;
   // Returns the memory that stands for disks or holds the harness's own record.
@@ -31,7 +34,7 @@ class SimulatedCluster : public FaultInjector {
   std::function<void(int reader_count, RunTime end_time, std::uint64_t seed)> replay_handler;
 
  private:
-  // In seconds for an encoder, and in packets for any other node.
+  // In seconds for an encoder or a node with a core count, and in packets for any other node.
   struct CpuUse {
     double total = 0;
     double last_second = 0;

@@ -54,7 +54,9 @@ class Simulation {
     for (const auto& node : cluster_.get_nodes()) {
       initial_counters_.push_back(node->endpoint.counters);
     }
+    cluster_.add_cpu_diagnostics(-1, record_.diagnostics);
     while (kernel_.get_time() < plan_.duration) run_second();
+    cluster_.add_cpu_diagnostics(1, record_.diagnostics);
     record_traffic();
     record_.viewers = audience_.finish_viewers();
     record_.faults = scheduler_.get_fault_records();

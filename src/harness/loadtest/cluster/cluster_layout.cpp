@@ -18,6 +18,7 @@ constexpr std::uint32_t subnet_count = 127;
 // Of the mean audience of a relay. The most popular relay has about three times the mean.
 constexpr int viewers_per_relay_thread = 100;
 constexpr int max_relay_thread_count = 4;
+constexpr int max_thread_count = 64;  // The limit of the configuration file.
 
 Status allocate_addresses(std::uint32_t node_ip, std::uint16_t port, Address& listen,
                           std::optional<Address>& advertise) {
@@ -40,9 +41,13 @@ NodeConfig make_node_config(const Plan& plan, const NodePlan& node) {
   config.rig.images = "camera";
   config.rig.audio = node.has_audio ? "generated" : "none";
   config.relay.egress_mbps = plan.scale.relay_egress_mbps;
-  config.relay.thread_count = std::clamp(
+  config.encoder.thread_count = std::min(
+      plan.scale.encoder_core_count.value_or(config.encoder.thread_count), max_thread_count);
+  const int default_relay_thread_count = std::clamp(
       1 + (plan.scale.viewer_count - 1) / (plan.scale.relay_count * viewers_per_relay_thread), 1,
       max_relay_thread_count);
+  config.relay.thread_count =
+      std::min(plan.scale.relay_core_count.value_or(default_relay_thread_count), max_thread_count);
   return config;
 }
 
@@ -68,7 +73,8 @@ Result<ClusterConfig> make_load_test_config(const Plan& plan, const LoopbackSubn
   for (const StagePlan& stage : plan.stages) {
     config.stages.push_back({.name = stage.name,
                              .frame_rate_hz = plan.scenario.capture.frame_rate_hz,
-                             .volume_m = plan.scenario.capture.volume_m});
+                             .volume_m = plan.scenario.capture.volume_m,
+                             .voxel_size_m = plan.scenario.capture.voxel_size_mm / 1000});
   }
 
   for (int index = 0; index < std::ssize(plan.nodes); ++index) {

@@ -36,6 +36,10 @@ Status ManagedCluster::start_all_nodes(const NodeDirectory& directory) {
   Result<NodeEnvironment> environment = NodeEnvironment::create(plan_, config_);
   VOXCAST_RETURN_IF_ERROR(environment);
   environment_ = std::move(*environment);
+  if (plan_.scale.encoder_core_count || plan_.scale.relay_core_count) {
+    cores_ = allocate_cores(plan_, available_cores_);
+    VOXCAST_RETURN_IF_ERROR(set_process_affinity(cores_->shared_cores));
+  }
   auto backbone = Backbone::start(config_, directory, network_);
   VOXCAST_RETURN_IF_ERROR(backbone);
   backbone_ = std::move(*backbone);
@@ -53,6 +57,7 @@ Status ManagedCluster::start_rigs() {
 Status ManagedCluster::wait_until_ready() { return processes_.wait_until_ready(start_timeout); }
 
 void ManagedCluster::start_timeline(TimePoint time_zero) {
+  time_zero_ = time_zero;
   if (backbone_) backbone_->measure_scheduling_delay(time_zero, time_zero + plan_.duration);
 }
 
@@ -78,6 +83,7 @@ void ManagedCluster::sample_processes() {
 DelayHistogram ManagedCluster::finish_run(RunRecord& record) {
   restart_exited_nodes();
   for (int index = 0; index < std::ssize(nodes_); ++index) stop_node(index, EventKind::Crash);
+  if (cores_) record_failure(set_process_affinity(available_cores_));
   std::ranges::copy(failures_, std::back_inserter(record.invalid_reasons));
   record.diagnostics["unexpected_exit_count"] = exited_nodes_.size();
   record.exited_nodes = exited_nodes_;
@@ -140,8 +146,11 @@ Status ManagedCluster::launch_process(int node_index) {
   std::vector<std::string> command;
   if (planned.role == Role::Rig)
     command = {rig_player_command_name, "--feed", capture_.get_feed(node_index).get_path()};
-  const auto start_process = [&] {
-    return processes_.start_node(planned.name, variables, command);
+  const auto start_process = [&]() -> Status {
+    if (cores_) VOXCAST_RETURN_IF_ERROR(set_thread_affinity(cores_->node_cores[node_index]));
+    Status status = processes_.start_node(planned.name, variables, command);
+    if (cores_) VOXCAST_RETURN_IF_ERROR(set_thread_affinity(cores_->shared_cores));
+    return status;
   };
   VOXCAST_RETURN_IF_ERROR(environment_ ? environment_->start_node(node_index, start_process)
                                        : start_process());
@@ -161,8 +170,12 @@ void ManagedCluster::apply_process_conditions(int node_index) {
   if (node.group_id == 0) return;
   processes_.signal_node(plan_.nodes[node_index].name,
                          node.conditions.is_paused ? SIGSTOP : SIGCONT);
-  if (node.conditions.cpu_multiplier && !node.conditions.is_paused)
-    node.cpu_limiter.emplace(node.group_id, node.cpu_limit_core_count);
+  const NodeConditions& conditions = node.conditions;
+  if (conditions.is_paused || (!conditions.cpu_multiplier && conditions.cpu_stalls.empty())) return;
+  node.cpu_limiter.emplace(
+      node.group_id,
+      conditions.cpu_multiplier ? std::optional(node.cpu_limit_core_count) : std::nullopt,
+      StallSchedule(conditions.cpu_stalls), time_zero_);
 }
 
 void ManagedCluster::record_failure(const Status& status) {

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "harness/loadtest/cluster/backbone.h"
+#include "harness/loadtest/cluster/core_allocation.h"
 #include "harness/loadtest/cluster/cpu_limiter.h"
 #include "harness/loadtest/cluster/node_environment.h"
 #include "harness/loadtest/cluster/resource_monitor.h"
@@ -66,6 +67,9 @@ class ManagedCluster : public FaultInjector {
   NetworkState& network_;
   CaptureSource& capture_;
   ReplayStarter start_replay_;
+  const CoreList available_cores_ = get_thread_affinity();
+  std::optional<CoreAllocation> cores_;  // Only if the plan has a core count.
+  TimePoint time_zero_;
   std::optional<NodeEnvironment> environment_;
   std::unique_ptr<Backbone> backbone_;
   LocalCluster processes_;

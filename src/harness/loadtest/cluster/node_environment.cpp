@@ -7,6 +7,7 @@
 #include <fmt/format.h>
 #include <spdlog/spdlog.h>
 
+#include "harness/scenario/plan/server_resources.h"
 #include "runtime/clock.h"
 #include "runtime/directory.h"
 #include "runtime/file.h"
@@ -26,15 +27,32 @@ Result<NodeEnvironment> NodeEnvironment::create(const Plan& plan, const ClusterC
   NodeEnvironment environment(plan, config);
   VOXCAST_RETURN_IF_ERROR(create_durable_directories(config.data_directory));
   VOXCAST_RETURN_IF_ERROR(environment.create_disks());
-  for (int index = 0; index < std::ssize(plan.nodes); ++index) {
-    if (!has_event(plan, plan.nodes[index].role, {EventKind::ClockStep})) continue;
-    if (::access(VOXCAST_FAKETIME_LIBRARY, R_OK) != 0) {
-      return make_errno_error("load " VOXCAST_FAKETIME_LIBRARY
-                              " (package libfaketime) for clock_step");
-    }
-    VOXCAST_RETURN_IF_ERROR(environment.step_wall_clock(index, 0us));
-  }
+  VOXCAST_RETURN_IF_ERROR(environment.create_clocks());
   return environment;
+}
+
+Status NodeEnvironment::create_clocks() {
+  const Scenario& scenario = plan_->scenario;
+  const bool has_library = ::access(VOXCAST_FAKETIME_LIBRARY, R_OK) == 0;
+  for (int index = 0; index < std::ssize(plan_->nodes); ++index) {
+    const Duration error = draw_wall_clock_error(scenario, plan_->nodes[index]);
+    if (error == 0us && !has_clock_steps(index)) continue;
+    if (has_library) {
+      VOXCAST_RETURN_IF_ERROR(step_wall_clock(index, error));
+    } else if (has_clock_steps(index) ||
+               scenario.time_service_error_ms > Scenario().time_service_error_ms) {
+      return make_error(ErrorCode::NotFound,
+                        "clock_step and time_service_error_ms need " VOXCAST_FAKETIME_LIBRARY
+                        " (package libfaketime)");
+    }
+  }
+  if (!has_library && scenario.time_service_error_ms > 0)
+    spdlog::warn("without package libfaketime, the nodes' wall clocks have no error");
+  return {};
+}
+
+bool NodeEnvironment::has_clock_steps(int node_index) const {
+  return has_event(*plan_, plan_->nodes[node_index].role, {EventKind::ClockStep});
 }
 
 Status NodeEnvironment::create_disks() {
@@ -60,9 +78,9 @@ std::vector<std::string> NodeEnvironment::get_variables(int node_index) const {
   if (!clock_offsets_.contains(node_index)) return {};
   return {std::string("LD_PRELOAD=") + VOXCAST_FAKETIME_LIBRARY,
           "FAKETIME_TIMESTAMP_FILE=" + get_clock_path(node_index).string(),
-          "FAKETIME_NO_CACHE=1",
-          "FAKETIME_DONT_FAKE_MONOTONIC=1",
-          "FAKETIME_FORCE_MONOTONIC_FIX=0",
+          // Without the cache, each reading of the wall clock reads the file.
+          has_clock_steps(node_index) ? "FAKETIME_NO_CACHE=1" : "FAKETIME_CACHE_DURATION=86400",
+          "FAKETIME_DONT_FAKE_MONOTONIC=1", "FAKETIME_FORCE_MONOTONIC_FIX=0",
           "FAKETIME_DISABLE_SHM=1"};
 }
 

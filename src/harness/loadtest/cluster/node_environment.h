@@ -8,8 +8,8 @@
 
 namespace voxcast {
 
-// The disks and wall clocks of a local cluster. A node gets an emulated disk or clock only if an
-// event of the plan may need it; the others use the machine's own.
+// The disks and wall clocks of a local cluster. A node gets an emulated disk only if an event of
+// the plan may need it.
 class NodeEnvironment {
  public:
   // plan and config must outlive the result.
@@ -30,6 +30,8 @@ class NodeEnvironment {
  private:
   NodeEnvironment(const Plan& plan, const ClusterConfig& config) : plan_(&plan), config_(&config) {}
   Status create_disks();
+  Status create_clocks();
+  bool has_clock_steps(int node_index) const;
   Status replace_disk(int node_index);
   std::filesystem::path get_data_directory(int node_index) const;
   EmulatedDisk* find_disk(int node_index) const;

@@ -44,6 +44,11 @@ void add_effect(NodeConditions& conditions, const EventOccurrence& event, int no
     case EventKind::CpuLimit:
       conditions.cpu_multiplier = multiplier;
       break;
+    case EventKind::CpuStall:
+      conditions.cpu_stalls.push_back(
+          {event.interval.begin, event.draw_node_value(node_index, event.spec.stall_fraction),
+           Random(event.seed).derive_stream("bursts").derive_stream(node_index).draw_bits()});
+      break;
     case EventKind::EgressLimit:
       conditions.egress_multiplier = multiplier;
       break;
@@ -123,7 +128,8 @@ std::vector<int> EventScheduler::select_targets(int event_index) {
   }
   if (spec.rig_count) count = *spec.rig_count;
   std::erase_if(targets, [&](int node_index) {
-    const NodeConditions& conditions = conditions_[node_index];
+    NodeConditions conditions = conditions_[node_index];
+    conditions.cpu_stalls.clear();  // They are no fault.
     const bool is_affected = is_stopped(node_index) || conditions != NodeConditions{};
     return (spec.select == TargetSelection::Other && contains_node(previous, node_index)) ||
            (spec.rig_count && is_affected);

@@ -4,6 +4,7 @@
 #include <optional>
 
 #include "harness/scenario/faults/network_faults.h"
+#include "harness/scenario/faults/stall_schedule.h"
 
 namespace voxcast {
 
@@ -16,6 +17,7 @@ struct NodeConditions {
   std::optional<double> egress_multiplier;  // Of relay_egress_mbps.
   bool is_rig_stopped = false;
   Duration rig_delay{};
+  std::vector<CpuStall> cpu_stalls;
   bool operator==(const NodeConditions&) const = default;
 };
 

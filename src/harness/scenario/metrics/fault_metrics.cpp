@@ -44,6 +44,7 @@ bool can_affect_viewer(const ViewerTimeline& timeline, const FaultRecord& fault)
       spec.kind == EventKind::DiskFull) {
     return false;
   }
+  if (spec.kind == EventKind::CpuStall) return false;  // It is a condition, not a fault.
   if (spec.kind == EventKind::BackboneLoss) {
     return spec.region_index.value_or(timeline.plan.region_index) == timeline.plan.region_index;
   }
@@ -65,7 +66,7 @@ bool are_all_rigs_faulty(const ViewerTimeline& timeline, RunTime time) {
   for (const FaultRecord& fault : timeline.context.record.faults) {
     const EventOccurrence& event = plan.events[fault.event_index];
     if (event.spec.role != Role::Rig || event.spec.kind == EventKind::ClockStep ||
-        !event.interval.contains(time)) {
+        event.spec.kind == EventKind::CpuStall || !event.interval.contains(time)) {
       continue;
     }
     faulty_rigs.insert(fault.node_indices.begin(), fault.node_indices.end());
@@ -81,7 +82,7 @@ std::vector<Fault> collect_faults(const ViewerTimeline& timeline) {
   std::vector<Fault> faults;
   for (const FaultRecord& fault : timeline.context.record.faults) {
     const EventOccurrence& event = timeline.context.plan.events[fault.event_index];
-    if (!is_recovering_role(event.spec.role)) continue;
+    if (!is_recovering_role(event.spec.role) || event.spec.kind == EventKind::CpuStall) continue;
     faults.push_back(
         {event.interval.begin, *event.spec.role, event.spec.kind == EventKind::ClockStep});
   }

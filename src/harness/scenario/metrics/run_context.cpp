@@ -80,7 +80,8 @@ void RunContext::find_affected_nodes(int stage_index) {
     std::vector<bool> is_faulty(plan.nodes.size());
     for (const int node_index : fault.node_indices) is_affected[node_index] = true;
     for (const FaultRecord& other : record.faults) {
-      if (!other.interval.overlaps(
+      if (plan.events[other.event_index].spec.kind == EventKind::CpuStall ||
+          !other.interval.overlaps(
               {fault.interval.begin - max_path_return_delay, fault.interval.end}))
         continue;
       for (const int node_index : other.node_indices) is_faulty[node_index] = true;

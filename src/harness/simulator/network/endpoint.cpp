@@ -66,6 +66,12 @@ std::optional<RunTime> Endpoint::route_datagram(const Endpoint& peer, std::size_
   if (is_stopping_) return std::nullopt;
   ++counters.sent_packet_count;
   counters.sent_size += size;
+  if (machine.is_metered()) {
+    // Consecutive datagrams to one peer cross the kernel's network stack as one.
+    const std::pair send(&peer, machine.get_time());
+    if (std::exchange(last_send_, send) != send) machine.charge_operation(CpuOperation::BurstSent);
+    machine.charge_operation(CpuOperation::DatagramSent);
+  }
   RunTime time = machine.spend_packet_time();
   double loss_probability = 0;
   if (identity.role == Role::Viewer) {

@@ -37,6 +37,7 @@ struct TrafficCounters {
   std::uint64_t backbone_size = 0;  // Media and its feedback, sent to nodes.
   std::uint64_t control_size = 0;   // Other datagram messages sent to nodes.
   std::uint64_t keyframe_request_count = 0;
+  std::uint64_t seat_report_size = 0;  // Received.
 };
 
 Address get_simulated_address(const NodeName& name);
@@ -85,6 +86,7 @@ class Endpoint {
   std::uint32_t run_index_ = 0;
   bool is_stopping_ = false;
   Random random_;
+  std::pair<const Endpoint*, RunTime> last_send_{};  // The peer and time of the last datagram.
 };
 
 }  // namespace voxcast::simulation

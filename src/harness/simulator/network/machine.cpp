@@ -6,14 +6,22 @@ namespace voxcast::simulation {
 namespace {
 
 constexpr std::size_t socket_buffer_size = 4 << 20;
+// A relay rounds its timeouts to this, and polls a busy socket.
+constexpr Duration min_wakeup_interval = 1ms;
 constexpr int max_inputs_per_iteration = 64;  // An event loop checks its timers between batches.
 constexpr int max_immediate_timeout_count = 1000;
 constexpr Duration busy_loop_step = 1ms;
 
+// Linux doubles the requested size, and counts the memory that it allocated for a datagram.
+std::size_t get_allocated_size(std::size_t datagram_size) {
+  if (datagram_size == 0) return 0;
+  return datagram_size < 200 ? 832 : datagram_size < 650 ? 1280 : 2304;
+}
+
 }  // namespace
 
 bool Machine::try_deliver_input(Input& input) {
-  if (is_blocked() || !backlog_.empty()) return false;
+  if (is_paused_ || is_busy() || !backlog_.empty()) return false;
   spend_packet_time();
   input.deliver();
   update_alarm();
@@ -21,8 +29,9 @@ bool Machine::try_deliver_input(Input& input) {
 }
 
 void Machine::queue_input(std::unique_ptr<Input> input) {
-  if (backlog_size_ + input->get_buffer_size() > socket_buffer_size) return;
-  backlog_size_ += input->get_buffer_size();
+  const std::size_t capacity = socket_buffer_size * (meter_ ? 2 * meter_->thread_count : 1);
+  if (backlog_size_ + get_buffer_size(*input) > capacity) return;
+  backlog_size_ += get_buffer_size(*input);
   backlog_.push_back(std::move(input));
   update_alarm();
 }
@@ -47,6 +56,53 @@ void Machine::set_packet_cost(std::chrono::nanoseconds packet_cost) {
   update_alarm();
 }
 
+void Machine::set_stalls(std::span<const CpuStall> stalls) {
+  stalls_.reset();
+  if (stalls.empty()) return;
+  stalls_ = std::make_shared<StallSchedule>(stalls);
+  schedule_stall();
+}
+
+void Machine::schedule_stall() {
+  const Interval burst = stalls_->find_next_burst(std::max(get_time(), stall_end_time_));
+  if (burst.begin == infinite_run_time) return;
+  post_task(*this, std::max(burst.begin, stall_end_time_),
+            [this, burst, stalls = std::weak_ptr(stalls_)] {
+              if (stalls.expired()) return;
+              stall_end_time_ = burst.end;
+              throttle_.add_stall({get_time(), burst.end}, get_next_timeout());
+              update_alarm();
+              schedule_stall();
+            });
+}
+
+void Machine::start_metering(int thread_count) {
+  meter_ = std::make_unique<Meter>(Meter{.thread_count = thread_count});
+}
+
+std::chrono::nanoseconds Machine::count_operation(CpuOperation operation, double count) {
+  const auto index = static_cast<std::size_t>(operation);
+  meter_->counts[index] += count;
+  return std::chrono::nanoseconds(std::llround(count * cpu_costs[index].nanoseconds));
+}
+
+void Machine::spend_loop_time(std::chrono::nanoseconds cpu_time) {
+  if (!is_busy() && get_time() >= meter_->next_wakeup_time) {
+    meter_->next_wakeup_time = get_time() + min_wakeup_interval;
+    cpu_time += count_operation(CpuOperation::Wakeup, meter_->thread_count);
+  }
+  throttle_.spend_time(get_time(), cpu_time / meter_->thread_count);
+}
+
+void Machine::set_core_limit(std::optional<double> core_count) {
+  throttle_.set_time_fraction(get_time(), core_count.value_or(0) / meter_->thread_count);
+  update_alarm();
+}
+
+std::size_t Machine::get_buffer_size(const Input& input) const {
+  return meter_ ? get_allocated_size(input.get_buffer_size()) : input.get_buffer_size();
+}
+
 void Machine::handle_alarm() {
   deliver_backlog();
   for (Endpoint* endpoint : endpoints_) {
@@ -60,7 +116,7 @@ void Machine::deliver_backlog() {
   for (int count = 0; count < max_inputs_per_iteration && !backlog_.empty(); ++count) {
     const std::unique_ptr<Input> input = std::move(backlog_.front());
     backlog_.pop_front();
-    backlog_size_ -= input->get_buffer_size();
+    backlog_size_ -= get_buffer_size(*input);
     spend_packet_time();
     input->deliver();
   }

@@ -211,8 +211,11 @@ void SimulatedTransport::handle_packet(const Packet& packet) {
   ++endpoint_.counters.received_packet_count;
   if (endpoint_.identity.role == Role::Relay) {
     const TimePoint now = endpoint_.machine.get_local_time();
-    saturation_detector_.detect_saturation(now, get_busy_time(now));
+    is_saturated_ = saturation_detector_.detect_saturation(now, get_busy_time(now));
   }
+  endpoint_.machine.charge_operation(packet.source->identity.role == Role::Viewer
+                                         ? CpuOperation::ViewerDatagramReceived
+                                         : CpuOperation::NodeDatagramReceived);
   if (packet.type == PacketType::HandshakeRequest) return handle_handshake_request(packet);
   Connection* connection = find_destination(packet);
   if (!connection) return send_reset(endpoint_, packet);
@@ -258,6 +261,8 @@ void SimulatedTransport::handle_handshake_request(const Packet& packet) {
                             [this, client] { unvalidated_clients_.erase(client); });
     reply->skips_cookie = true;
   }
+  if (reply->skips_cookie || packet.handshake_step == CookieHello)
+    endpoint_.machine.charge_operation(CpuOperation::ServerFlight);
   reply->datagrams.front().size =
       flight_sizes[reply->skips_cookie ? CookieHello : packet.handshake_step].response_size;
   if (packet.handshake_step != Finished) return endpoint_.send_packet(std::move(reply));
@@ -265,6 +270,7 @@ void SimulatedTransport::handle_handshake_request(const Packet& packet) {
   if (unvalidated_clients_.erase(client) > 0) unvalidated_budget_.release_slot();
   const auto [entry, is_new] = accepted_ids_.try_emplace(client, last_id_ + 1);
   reply->source_connection = entry->second;
+  if (is_new) endpoint_.machine.charge_operation(CpuOperation::HandshakeCompleted);
   endpoint_.send_packet(std::move(reply));
   if (!is_new) return;
   const ConnectionId id = ++last_id_;
@@ -324,6 +330,10 @@ void SimulatedTransport::deliver_message(ConnectionId id, const Packet& packet) 
   packet.messages.copy_to(datagram.message_begin, message);
   if (endpoint_.identity.role == Role::Encoder && packet.kind == TransportKind::Datagram) {
     endpoint_.counters.keyframe_request_count += may_request_keyframe(get_message_type(message));
+  }
+  if (endpoint_.machine.is_metered() && get_message_type(message) == MessageType::SeatReport) {
+    endpoint_.counters.seat_report_size += message.size();
+    endpoint_.machine.charge_operation(CpuOperation::SeatReportByte, message.size());
   }
   handler_->handle_message(endpoint_.machine.get_local_time(), id, message);
 }

@@ -24,6 +24,12 @@ class SimulatedTransport : public ViewerEndpoint {
   // Without a handler, no connection is accepted.
   void set_handler(ConnectionHandler& handler) { handler_ = &handler; }
   void handle_packet(const Packet& packet);
+  // Returns whether the socket filter of a saturated relay drops a handshake request. Only a
+  // metered machine has one.
+  bool is_filtered(const Packet& request) const {
+    return is_saturated_ && endpoint_.machine.is_metered() &&
+           request.source->identity.role == Role::Viewer;
+  }
   // Does what the operating system does for a killed process.
   void reset_streams();
 
@@ -74,6 +80,7 @@ class SimulatedTransport : public ViewerEndpoint {
 
   Endpoint& endpoint_;
   SaturationDetector saturation_detector_;
+  bool is_saturated_ = false;
   ConnectionHandler* handler_ = nullptr;
   boost::unordered_flat_map<ConnectionId, Connection> connections_;
   ConnectionId last_id_;  // Identifiers are unique across the endpoint's runs.

@@ -4,6 +4,7 @@
 #include "encoder/capture_encoder.h"
 #include "encoder/encoder_node.h"
 #include "harness/scenario/quality/codec_cost_model.h"
+#include "harness/simulator/roles/encoder_cores.h"
 #include "harness/simulator/roles/frame_tag.h"
 #include "harness/simulator/roles/role_process.h"
 
@@ -20,14 +21,20 @@ constexpr std::size_t overhead_sample_count = 45'000;
 
 // Under cpu_limit a job runs in slices, so that it speeds up when the limit is reverted.
 constexpr Duration throttled_slice_duration = 10ms;
+// Under cpu_stall, a job stops at the end of the slice in which a stall begins.
+constexpr Duration stalled_slice_duration = 500us;
 
 // Stands in for CapturePipeline: emits zero-filled layers with the sizes of the real codec, after
 // the time that fusion and the codec would take.
 class CatalogPipeline : public StagePipeline {
  public:
-  CatalogPipeline(SimulatedNode& node, EncoderNode& encoder, const StageRecord& stage,
-                  StreamId stream_id)
-      : node_(node), encoder_(encoder), stage_name_(stage.name), stream_id_(stream_id) {
+  CatalogPipeline(SimulatedNode& node, EncoderCores* cores, EncoderNode& encoder,
+                  const StageRecord& stage, StreamId stream_id)
+      : node_(node),
+        cores_(cores),
+        encoder_(encoder),
+        stage_name_(stage.name),
+        stream_id_(stream_id) {
     const std::vector<StagePlan>& stages = node.environment.plan.stages;
     stage_index_ =
         static_cast<int>(std::ranges::find(stages, stage.name, &StagePlan::name) - stages.begin());
@@ -39,6 +46,9 @@ class CatalogPipeline : public StagePipeline {
     Job job{frame.capture_time, &sample,
             std::min<int>(parameters.layer_limit, sample.layers.size()), parameters.key_only,
             sample.rig_sample_count};
+    const std::size_t received_count =
+        cores_ ? std::min(job.sample_count, get_max_sample_count()) : 0;
+    node_.machine.charge_operation(CpuOperation::SampleReceived, received_count);
     if (parameters.key_only) {
       job.sample_count = std::min(job.sample_count, get_max_sample_count() + overhead_sample_count);
       if (job.layer_count == 1 && !base_jobs_.empty()) base_jobs_.resize(1);
@@ -64,7 +74,41 @@ class CatalogPipeline : public StagePipeline {
     return std::ranges::find(stages, stage_name_, &EncoderStageStatus::name)->max_sample_count;
   }
 
-  // Runs task when cpu_time has been spent.
+  // Returns the CPU time of one layer, which for the base layer includes fusion.
+  Duration count_layer_time(const Job& job, int layer_index) {
+    const EncodedLayer& layer = *job.sample->layers[layer_index];
+    const bool is_fused = job.layer_count > max_unfused_layer_count;
+    if (!cores_) {
+      return estimate_encode_time(layer, job.key_only) +
+             (layer_index == 0
+                  ? estimate_fusion_time(job.sample_count) / (is_fused ? 1 : subsampling_speedup)
+                  : 0us);
+    }
+    using enum CpuOperation;
+    Machine& machine = node_.machine;
+    std::chrono::nanoseconds time{};
+    if (layer_index == 0)
+      time = machine.count_operation(is_fused ? SampleFused : SampleSubsampled, job.sample_count);
+    for (const EncodedSlice& slice : layer.slices) {
+      time += machine.count_operation(layer_index == 0 ? BasePointEncoded : KeyPointEncoded,
+                                      slice.point_count);
+      if (!job.key_only && !slice.delta_payload.empty())
+        time += machine.count_operation(DeltaPointEncoded, slice.point_count);
+    }
+    return std::chrono::ceil<Duration>(time);
+  }
+
+  // Runs task when the layer is encoded.
+  void start_layer(const Job& job, int layer_index, std::function<void()> task) {
+    const Duration cpu_time = count_layer_time(job, layer_index);
+    if (!cores_) return spend_cpu_time(cpu_time, std::move(task));
+    cores_->start_step(cpu_time, layer_index > 0,
+                       [task = std::move(task), lifetime = std::weak_ptr(lifetime_)] {
+                         if (!lifetime.expired()) task();
+                       });
+  }
+
+  // For an encoder without a core count: runs task when cpu_time has been spent.
   void spend_cpu_time(Duration cpu_time, std::function<void()> task) {
     double core_count = pipeline_parallelism;
     Duration slice = cpu_time;
@@ -74,6 +118,8 @@ class CatalogPipeline : public StagePipeline {
       slice =
           std::min(slice, from_seconds(core_count * to_seconds(throttled_slice_duration)) + 1us);
     }
+    if (node_.machine.has_stalls())
+      slice = std::min(slice, from_seconds(core_count * to_seconds(stalled_slice_duration)) + 1us);
     node_.encode_cpu_time += slice;
     node_.endpoint.schedule_task(
         from_seconds(to_seconds(slice) / core_count),
@@ -88,10 +134,7 @@ class CatalogPipeline : public StagePipeline {
     if (base_jobs_.empty()) return;
     Job& job = base_jobs_.front();
     job.reference_time = std::exchange(last_base_time_, job.capture_time);
-    const int speedup = job.layer_count <= max_unfused_layer_count ? subsampling_speedup : 1;
-    const Duration cpu_time = estimate_fusion_time(job.sample_count) / speedup +
-                              estimate_encode_time(*job.sample->layers[0], job.key_only);
-    spend_cpu_time(cpu_time, [this, job] {
+    start_layer(job, 0, [this, job] {
       base_jobs_.pop_front();
       if (job.layer_count > 1) {
         fine_jobs_.push_back(job);
@@ -110,7 +153,7 @@ class CatalogPipeline : public StagePipeline {
   }
 
   void encode_fine_layer(const Job& job, int layer_index) {
-    spend_cpu_time(estimate_encode_time(*job.sample->layers[layer_index], job.key_only), [=, this] {
+    start_layer(job, layer_index, [=, this] {
       publish_layer(job, layer_index);
       if (layer_index + 1 < job.layer_count) return encode_fine_layer(job, layer_index + 1);
       reference_job_ = job;
@@ -138,6 +181,7 @@ class CatalogPipeline : public StagePipeline {
   }
 
   SimulatedNode& node_;
+  EncoderCores* cores_;  // Null without a core count.
   EncoderNode& encoder_;
   StageName stage_name_;
   int stage_index_;
@@ -157,9 +201,11 @@ class EncoderProcess : public RoleProcess {
         encoder_(transport,
                  {.name = node.plan.name, .timebase = get_timebase_options(), .spool = &spool_},
                  [this](const StageRecord& stage) {
-                   return std::make_unique<CatalogPipeline>(node_, encoder_, stage,
+                   return std::make_unique<CatalogPipeline>(node_, cores_.get(), encoder_, stage,
                                                             random_.draw_bits());
                  }) {
+    if (const std::optional<int> core_count = node.environment.plan.scale.encoder_core_count)
+      cores_ = std::make_unique<EncoderCores>(node, *core_count);
     add_state_machine(spool_);
     http.set_handler(std::bind_front(&Spool::handle_request, &spool_));
     start_role(encoder_);
@@ -171,6 +217,7 @@ class EncoderProcess : public RoleProcess {
 
  private:
   Random random_;
+  std::unique_ptr<EncoderCores> cores_;
   Spool spool_;
   EncoderNode encoder_;
 };

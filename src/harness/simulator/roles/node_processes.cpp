@@ -1,4 +1,5 @@
 #include "archive/archive_node.h"
+#include "config/cluster_config.h"
 #include "control/control_service.h"
 #include "control/remote_store.h"
 #include "harness/simulator/roles/role_process.h"
@@ -8,16 +9,38 @@
 namespace voxcast::simulation {
 namespace {
 
+class MeteredVerifier : public UnsignedVerifier {
+ public:
+  explicit MeteredVerifier(Machine& machine) : machine_(machine) {}
+
+  TicketVerdict verify_ticket(std::string_view token) const override {
+    machine_.charge_operation(CpuOperation::TicketCheck);
+    return UnsignedVerifier::verify_ticket(token);
+  }
+
+ private:
+  Machine& machine_;
+};
+
+AdmissionOptions make_admission_options(const ScaleSpec& scale) {
+  const RelayConfig config{.thread_count = scale.relay_core_count.value_or(1)};
+  return {.egress_mbps = scale.relay_egress_mbps,
+          .max_viewer_count = config.get_max_viewer_count()};
+}
+
 class RelayProcess : public RoleProcess {
  public:
   explicit RelayProcess(SimulatedNode& node)
       : RoleProcess(node),
+        verifier_(node.machine),
         relay_(transport, verifier_,
                {.name = node.plan.name,
-                .admission = {.egress_mbps = node.environment.plan.scale.relay_egress_mbps},
+                .admission = make_admission_options(node.environment.plan.scale),
                 .timebase = get_timebase_options(),
                 .seed = node.get_run_random().draw_bits()}) {
     start_role(relay_);
+    const std::uint64_t report_size = endpoint.counters.seat_report_size;
+    if (node.machine.is_metered()) schedule_seat_scan(report_size, report_size);
   }
 
   RelayStatus get_status() const { return relay_.get_status(); }
@@ -26,7 +49,17 @@ class RelayProcess : public RoleProcess {
   }
 
  private:
-  UnsignedVerifier verifier_;
+  // A registrar scans the seats of the last SeatReport::interval twice in each. The arguments are
+  // the totals of received reports at the last two scans.
+  void schedule_seat_scan(std::uint64_t earlier_size, std::uint64_t last_size) {
+    endpoint.schedule_task(SeatReport::interval / 2, [=, this] {
+      const std::uint64_t size = endpoint.counters.seat_report_size;
+      endpoint.machine.charge_operation(CpuOperation::SeatScanByte, size - earlier_size);
+      schedule_seat_scan(last_size, size);
+    });
+  }
+
+  MeteredVerifier verifier_;
   RelayNode relay_;
 };
 

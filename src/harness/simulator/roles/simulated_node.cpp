@@ -1,5 +1,7 @@
 #include "harness/simulator/roles/simulated_node.h"
 
+#include "harness/scenario/plan/server_resources.h"
+
 namespace voxcast::simulation {
 namespace {
 
@@ -27,9 +29,21 @@ SimulatedNode::SimulatedNode(Kernel& kernel, Fabric& fabric, const ClusterEnviro
                              int node_index)
     : environment(environment),
       plan(environment.plan.nodes[node_index]),
-      wall_clock_offset(environment.plan.first_timestamp.time_since_epoch()),
+      wall_clock_offset(environment.plan.first_timestamp.time_since_epoch() +
+                        draw_wall_clock_error(environment.plan.scenario, plan)),
       machine(kernel, draw_clock(plan)),
       endpoint(fabric, machine, {plan.name, plan.role, node_index, plan.region_index}),
-      disk(endpoint, Random(plan.seed).derive_stream("disk")) {}
+      disk(endpoint, Random(plan.seed).derive_stream("disk")) {
+  // An encoder has one event loop, and gives its other threads to EncoderCores.
+  if (const std::optional<int> core_count = find_core_count(environment.plan.scale, plan.role))
+    machine.start_metering(plan.role == Role::Relay ? *core_count : 1);
+}
+
+Duration SimulatedNode::get_cpu_time() const {
+  double time_ns = 0;
+  for (std::size_t index = 0; index < std::size(cpu_costs); ++index)
+    time_ns += machine.get_operation_counts()[index] * cpu_costs[index].nanoseconds;
+  return from_seconds(1e-9 * time_ns);
+}
 
 }  // namespace voxcast::simulation

@@ -28,6 +28,9 @@ struct SimulatedNode {
     return Random(plan.seed).derive_stream(endpoint.get_run_index());
   }
 
+  // Of a node with a core count, in all its runs.
+  Duration get_cpu_time() const;
+
   const ClusterEnvironment& environment;
   const NodePlan& plan;
   NodeConditions conditions;
@@ -38,7 +41,7 @@ struct SimulatedNode {
 
   std::vector<CaptureRecord> captures;  // Rigs only.
   Duration encode_cpu_time{};           // Encoders only.
-  std::optional<double> core_limit;     // Encoders only.
+  std::optional<double> core_limit;     // Under cpu_limit: encoders, and relays with a core count.
 
   Machine machine;
   Endpoint endpoint;
