@@ -21,6 +21,7 @@ from when they were measured; the current ones are in [docs/performance](../docs
 | [damaged-state](damaged-state.md) | Checksums, and why no single node's time or version wins |
 | [ticket-seats](ticket-seats.md) | One viewer for each ticket, without a coordinator |
 | [ticket-lifetime](ticket-lifetime.md) | Expiry, revocation, and a hold across a partition |
+| [command-log](command-log.md) | Signed commands ordered by their parents, and which frames were on air |
 | [relay-enrollment](relay-enrollment.md) | Join tokens, an issuer for relays only, and the start of 200 relays |
 | [archive-commit](archive-commit.md) | Choosing one of three recordings, and making it durable |
 | [spool](spool.md) | Backfilling the archive from the encoders, and when a second is final |
@@ -93,6 +94,7 @@ from when they were measured; the current ones are in [docs/performance](../docs
 | [soak](soak.md) | Memory and frame age over a long show |
 | [first-use](first-use.md) | The package under systemd, and caveats that were bugs |
 | [design-review](design-review.md) | The code reviews, and a verdict on each changed test |
+| [command-log](command-log.md) | Signed commands ordered by their parents, and which frames were on air |
 | [relay-enrollment](relay-enrollment.md) | Join tokens, an issuer for relays only, and the start of 200 relays |
 | [encoder-scaling](encoder-scaling.md) | The encoder's roofline, and two busy encoders on one machine |
 | [show-address](show-address.md) | One name for all relays |

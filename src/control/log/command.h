@@ -1,0 +1,92 @@
+#pragma once
+
+#include <compare>
+#include <cstdint>
+#include <map>
+#include <string>
+#include <vector>
+
+#include "protocol/field_serialization.h"
+
+// The records of the command log. See journal/command-log.md.
+namespace voxcast {
+
+// Random, and new at each start of an author, so that no author has to persist a counter.
+using RunId = std::uint64_t;
+
+struct CommandId {
+  RunId run = 0;
+  std::uint64_t sequence = 0;  // Starts at 1 in each run.
+  auto operator<=>(const CommandId&) const = default;
+  static auto get_fields(auto& self) { return std::tie(self.run, self.sequence); }
+};
+
+enum class CommandKind : std::uint8_t { StageState, StageSettings, Node, Revocation, Checkpoint };
+constexpr CommandKind get_max_value(CommandKind) { return CommandKind::Checkpoint; }
+
+// What a command sets.
+struct CommandKey {
+  CommandKind kind = CommandKind::StageState;
+  std::string subject;  // A stage name, node name or ticket id.
+  auto operator<=>(const CommandKey&) const = default;
+  static auto get_fields(auto& self) { return std::tie(self.kind, self.subject); }
+};
+
+struct Command {
+  CommandKey key;
+  // The commands of the same key that this one supersedes. Nothing else orders two commands.
+  std::vector<CommandId> parents;
+  Duration wall_time{};  // The author's Unix time, which may be wrong.
+  std::string payload;   // Its format depends on key.kind.
+  bool operator==(const Command&) const = default;
+  static auto get_fields(auto& self) {
+    return std::tie(self.key, self.parents, self.wall_time, self.payload);
+  }
+};
+
+struct LogEntry {
+  CommandId id;
+  Command command;
+  bool operator==(const LogEntry&) const = default;
+  static auto get_fields(auto& self) { return std::tie(self.id, self.command); }
+};
+
+// Consecutive commands of one run. Each run is a hash chain, so one signature covers them all.
+struct CommandBatch {
+  CommandId first_id;
+  std::vector<Command> commands;
+  std::string signature;  // Of the RunPrefix that ends with the last command.
+  static auto get_fields(auto& self) {
+    return std::tie(self.first_id, self.commands, self.signature);
+  }
+};
+
+// The commands of last_id.run up to last_id.
+struct RunPrefix {
+  CommandId last_id;
+  std::string hash;  // SHA-256 of the previous prefix's hash and the last command.
+  static auto get_fields(auto& self) { return std::tie(self.last_id, self.hash); }
+};
+
+// The payload of CommandKind::Checkpoint, which replaces the commands that it covers.
+struct Checkpoint {
+  std::vector<RunPrefix> covered_runs;
+  std::vector<LogEntry> retained_entries;  // The covered commands that are still in force.
+  std::vector<CommandId> superseded_ids;   // Parents of covered commands that are not covered.
+  // The latest expiry time of a revocation that was dropped, in this or an earlier checkpoint.
+  Duration expiry_horizon{};
+  static auto get_fields(auto& self) {
+    return std::tie(self.covered_runs, self.retained_entries, self.superseded_ids,
+                    self.expiry_horizon);
+  }
+};
+
+// The payload of CommandKind::Revocation.
+struct Revocation {
+  // The Unix time from which neither the ticket nor any resume token of it admits a viewer. Absent
+  // if it is unknown, which makes the revocation permanent.
+  std::optional<Duration> expiry_time;
+  static auto get_fields(auto& self) { return std::tie(self.expiry_time); }
+};
+
+}  // namespace voxcast

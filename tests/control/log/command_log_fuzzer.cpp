@@ -1,0 +1,22 @@
+#include <cstdlib>
+
+#include "control/log/command_log.h"
+#include "control/log/stage_commands.h"
+
+// Every signature passes, so that the input reaches the checkpoints and the heads.
+extern "C" int LLVMFuzzerTestOneInput(const std::uint8_t* data, std::size_t size) {
+  using namespace voxcast;
+  const auto batches =
+      parse_fields<std::vector<CommandBatch>>(std::string(as_string_view({data, size})));
+  if (!batches) return 0;
+  CommandLog log({.verify_text = [](std::string_view, std::string_view) {
+    return Result<CertificateIdentity>(CertificateIdentity{Role::Control, "control-1"});
+  }});
+  for (const CommandBatch& batch : *batches) std::ignore = log.merge_batch(batch);
+  if (!log.list_missing_batches(log.get_summary()).empty()) std::abort();
+  std::ignore = log.list_missing_batches({});
+  std::ignore = log.make_checkpoint(1s);
+  for (const auto& [key, heads] : log.get_all_heads())
+    compute_off_air_time(heads, find_command_in_force(heads)->id);
+  return 0;
+}
