@@ -1,5 +1,7 @@
 #include "scene/show_timeline.h"
 
+#include "scene/stage_set.h"
+
 namespace voxcast::scene {
 namespace {
 
@@ -20,6 +22,10 @@ ShowTimeline::ShowTimeline(SceneDescription description) : description_(std::mov
   int cut_count = 0;
   for (const SceneSegment& segment : description_.segments) {
     cut_counts_.push_back(cut_count += segment.scene_cut ? 1 : 0);
+    const std::size_t index = sets_.size();
+    const bool keeps_set = index > 0 && !segment.scene_cut &&
+                           segment.set_area_m2 == description_.segments[index - 1].set_area_m2;
+    sets_.push_back(keeps_set ? sets_.back() : build_set(index));
   }
 }
 
@@ -63,7 +69,21 @@ StageMesh ShowTimeline::build_mesh(ShowInstant instant) const {
       mesh.add_part(make_skirt(pose.skirt_length, instant.time_s), transforms);
     }
   }
+  mesh.add_mesh(sets_[instant.segment_index]);
   return mesh;
+}
+
+StageMesh ShowTimeline::build_set(std::size_t segment_index) const {
+  const SceneSegment& segment = description_.segments[segment_index];
+  // Without performers, the microphone stand has the position of a soloist.
+  const int count = std::max(segment.performer_count, 1);
+  std::vector<Vector3> positions;
+  for (int index = 0; index < count; ++index)
+    positions.push_back(
+        compute_pose({Motion::Static, index, count, description_.volume_m}, 0).position);
+  return build_set_mesh(
+      segment.set_area_m2, positions, description_.volume_m,
+      Random(description_.seed).derive_stream("set").derive_stream(cut_counts_[segment_index]));
 }
 
 PointCloud ShowTimeline::build_particles(ShowInstant instant) const {

@@ -31,4 +31,25 @@ void StageMesh::add_part(const BodyPart& part, const BoneTransforms& transforms)
   }
 }
 
+void StageMesh::add_mesh(const StageMesh& other) {
+  for (MeshTriangle triangle : other.triangles) {
+    for (std::uint32_t& index : triangle.vertex_indices) index += vertices.size();
+    triangle.appearance_index += appearances.size();
+    triangles.push_back(triangle);
+  }
+  vertices.insert(vertices.end(), other.vertices.begin(), other.vertices.end());
+  appearances.insert(appearances.end(), other.appearances.begin(), other.appearances.end());
+}
+
+double StageMesh::compute_area_m2() const {
+  double area_m2 = 0;
+  for (const MeshTriangle& triangle : triangles) {
+    const auto [first, second, third] = triangle.vertex_indices;
+    const Vector3& corner = vertices[first].position;
+    area_m2 +=
+        (vertices[second].position - corner).cross(vertices[third].position - corner).norm() / 2;
+  }
+  return area_m2;
+}
+
 }  // namespace voxcast::scene

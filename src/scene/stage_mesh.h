@@ -27,6 +27,8 @@ struct StageMesh {
 
   // Adds a posed part, which uses the last element of appearances.
   void add_part(const BodyPart& part, const BoneTransforms& transforms);
+  void add_mesh(const StageMesh& other);
+  double compute_area_m2() const;
 };
 
 }  // namespace voxcast::scene

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <array>
 #include <cstdint>
 #include <map>
@@ -201,6 +202,10 @@ struct Scenario {
   std::vector<CohortSpec> cohorts;
   std::vector<EventSpec> events;
   std::vector<Criterion> criteria;
+
+  bool has_views() const {
+    return std::ranges::any_of(cohorts, [](const auto& cohort) { return cohort.view.has_value(); });
+  }
 
   // The index after the last cohort stands for the browser viewers of all cohorts.
   std::string get_cohort_name(std::size_t index) const {

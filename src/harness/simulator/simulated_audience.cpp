@@ -12,20 +12,24 @@ namespace {
 // Accepts any units, so a missing reference reaches the display and the harness's checker.
 class ModeledDecoder : public ViewerDecoder {
  public:
+  explicit ModeledDecoder(int thread_count) : thread_count_(count_decode_threads(thread_count)) {}
+
   void start_decode(int /*stage_index*/, const FrameUnits& frame) override {
-    duration_ = estimate_decode_time(frame);
+    duration_ = estimate_decode_time(frame, thread_count_);
   }
   std::optional<DecodeOutcome> poll_outcome() override {
     return DecodeOutcome{.cpu_duration = duration_};
   }
 
  private:
+  int thread_count_;
   Duration duration_{};
 };
 
 struct ViewerProcess : Process {
   ViewerProcess(Endpoint& endpoint, const Plan& plan, int viewer_index)
       : Process(endpoint),
+        decoder(plan.viewers[viewer_index].decoder_thread_count),
         viewer(plan, viewer_index,
                {.relay_addresses =
                     get_node_addresses(plan, plan.viewers[viewer_index].contact_node_indices),

@@ -149,6 +149,32 @@ Rgb compute_shoe_color(const Appearance& appearance, const Vector3& position) {
                             compute_edge_mask(position.y() - 0.022F));
 }
 
+// Wooden planks with dark joints.
+Rgb compute_riser_color(const Appearance&, const Vector3& position) {
+  const float across = position.y() + position.z();
+  const float joint = smooth_step(0.93F, 1, compute_wave(7 * across));
+  const float grain = compute_wave(38 * across + 1.5F * compute_wave(2.3F * position.x()));
+  return to_rgb(0xa8793f) * (0.82F + 0.18F * grain) * (1 - 0.55F * joint);
+}
+
+// A lacquered shell with light hoops and lugs.
+Rgb compute_drum_color(const Appearance& appearance, const Vector3& position) {
+  const float hoop = smooth_step(0.88F, 0.96F, compute_wave(4 * position.y()));
+  const float lug = smooth_step(0.8F, 0.95F, compute_wave(9 * position.x() + 5 * position.z()));
+  return interpolate_linear<Rgb>(appearance.shirt * compute_fabric_shade(position),
+                                 appearance.accent, std::max(hoop, 0.5F * lug));
+}
+
+// A cabinet with a woven grille in front of its loudspeakers.
+Rgb compute_amplifier_color(const Appearance& appearance, const Vector3& position) {
+  const float grille = compute_wave(33 * position.x()) * compute_wave(33 * position.y());
+  const float loudspeaker =
+      smooth_step(0.35F, 0.25F, compute_wave(3 * position.x()) * compute_wave(3 * position.y()));
+  const Rgb front = appearance.accent * (0.3F + 0.15F * loudspeaker + 0.12F * grille);
+  return interpolate_linear<Rgb>(appearance.trousers * compute_fabric_shade(position), front,
+                                 compute_edge_mask(position.z() - 0.1F));
+}
+
 // With every call inlined, the compiler vectorizes the loop.
 template <auto compute_color>
 [[gnu::flatten]] TextureBatch map_texture(const Appearance appearance,
@@ -213,6 +239,12 @@ TextureBatch compute_albedos(const Appearance& appearance, Material material,
       return map_texture<compute_shoe_color>(appearance, rest_positions);
     case Material::Skirt:
       return map_fabric<compute_skirt_color>(appearance, rest_positions);
+    case Material::Riser:
+      return map_texture<compute_riser_color>(appearance, rest_positions);
+    case Material::Drum:
+      return map_texture<compute_drum_color>(appearance, rest_positions);
+    case Material::Amplifier:
+      return map_texture<compute_amplifier_color>(appearance, rest_positions);
     case Material::Skin:
       return appearance.skin.transpose().replicate<texture_batch_size, 1>();
     case Material::Metal:

@@ -7,12 +7,25 @@
 
 namespace voxcast::scene {
 
-enum class Material : std::uint8_t { Face, Skin, Hair, Torso, Arm, Leg, Shoe, Skirt, Metal };
+enum class Material : std::uint8_t {
+  Face,
+  Skin,
+  Hair,
+  Torso,
+  Arm,
+  Leg,
+  Shoe,
+  Skirt,
+  Riser,
+  Drum,
+  Amplifier,
+  Metal
+};
 inline constexpr int material_count = static_cast<int>(Material::Metal) + 1;
 
 enum class FabricPattern : std::uint8_t { Stripes, Plaid, Dots, Jacket, Count };
 
-// The colors and clothes of one performer.
+// The colors and clothes of one performer, or the colors of one piece of the set.
 struct Appearance {
   Rgb skin, hair, iris, shirt, accent, trousers, shoes;
   FabricPattern pattern = FabricPattern::Stripes;

@@ -20,6 +20,12 @@ class LayerQualityModel : public QualityModel {
     return get_quality(static_cast<int>(
         std::min({5.0, budget.rate_mbps / 4, to_milliseconds(budget.decode_duration) / 2})));
   }
+  DisplayedErrors get_displayed_errors(const CaptureRecord&, const DisplayRecord&) const override {
+    throw std::logic_error("LayerQualityModel cannot score a viewer with a view");
+  }
+  const ViewReference& get_view_reference(int, const CaptureRecord&) const override {
+    throw std::logic_error("LayerQualityModel cannot score a viewer with a view");
+  }
   bool is_checksum_correct(const DisplayRecord& frame) const override {
     return frame.checksum == correct_checksum;
   }

@@ -12,6 +12,7 @@ namespace {
 // After this long without a running client, the viewer opens the page of its next relay.
 constexpr Duration page_load_timeout = 8s;
 constexpr Duration stop_check_interval = 200ms;
+constexpr Duration head_pose_interval = 33ms;
 
 }  // namespace
 
@@ -33,11 +34,17 @@ Status BrowserViewer::run_timeline(const std::stop_token& stop_token, TimePoint 
   wall_time_zero_ = wall_time.time_since_epoch() + (time_zero - get_monotonic_time());
   std::vector<ViewerStep> steps = list_viewer_steps(viewer_);
   std::erase_if(steps, [&](const ViewerStep& step) { return step.time > plan_.duration; });
+  RunTime next_priority_time = -infinite_run_time;
   for (auto step = steps.begin(); step != steps.end() && !stop_token.stop_requested();) {
     const RunTime now = get_monotonic_time() - time_zero;
     if (now >= reload_time_) load_page(now);
-    chromium_.raise_priority();  // It stands for a device that does not share its CPU with nodes.
-    const RunTime wait_end = std::min(step->time, now + stop_check_interval);
+    if (now >= next_priority_time) {
+      chromium_.raise_priority();  // It stands for a device that does not share its CPU with nodes.
+      next_priority_time = viewer_.view ? now + stop_check_interval : now;
+    }
+    send_head_pose(now);
+    const RunTime wait_end =
+        std::min(step->time, now + (viewer_.view ? head_pose_interval : stop_check_interval));
     Status status = now >= step->time ? execute_step(*step++)
                                       : chromium_.handle_events_until(time_zero + wait_end);
     if (status) continue;
@@ -92,6 +99,7 @@ Status BrowserViewer::open_tab() {
 
 void BrowserViewer::join_show(RunTime now) {
   leave_time_ = viewer_.sessions.at(record_.sessions.size()).interval.end;
+  if (viewer_.view) view_path_.emplace(plan_, viewer_, record_.sessions.size());
   recorder_.emplace(now, plan_, record_);
   load_attempt_count_ = 0;
   first_stage_index_ = viewer_.get_stage_index(now);
@@ -127,6 +135,18 @@ void BrowserViewer::switch_stage(RunTime now, int stage_index) {
   chromium_.send_command(
       tab_session_id_, "Runtime.evaluate",
       {{"expression", fmt::format("{}({})", probe_switch_stage_name, name.dump())}});
+}
+
+void BrowserViewer::send_head_pose(RunTime now) {
+  if (!view_path_ || !recorder_ || reload_time_ != infinite_run_time || pause_count_ > 0) return;
+  const HeadPose pose = view_path_->advance_to(now).pose;
+  const nlohmann::json argument = {{"position", pose.position},
+                                   {"forward", pose.forward},
+                                   {"fieldOfViewRad", pose.field_of_view_rad},
+                                   {"pixelsPerRadian", pose.pixels_per_radian}};
+  chromium_.send_command(
+      tab_session_id_, "Runtime.evaluate",
+      {{"expression", fmt::format("{}({})", probe_set_head_pose_name, argument.dump())}});
 }
 
 void BrowserViewer::handle_event(const std::string& method, const nlohmann::json& parameters) {

@@ -4,6 +4,7 @@
 #include "harness/loadtest/browser/chromium.h"
 #include "harness/loadtest/browser/page_probe.h"
 #include "harness/loadtest/browser/page_recorder.h"
+#include "harness/scenario/plan/view_path.h"
 #include "harness/scenario/viewer/viewer_steps.h"
 
 namespace voxcast {
@@ -34,6 +35,7 @@ class BrowserViewer {
   Status leave_show(RunTime now, bool is_silent);
   void load_page(RunTime now);
   void switch_stage(RunTime now, int stage_index);
+  void send_head_pose(RunTime now);
   void handle_event(const std::string& method, const nlohmann::json& parameters);
 
   const Plan& plan_;
@@ -53,6 +55,7 @@ class BrowserViewer {
   RunTime leave_time_{};
   ViewerRecord record_;
   std::optional<PageRecorder> recorder_;
+  std::optional<ViewPath> view_path_;
 };
 
 }  // namespace voxcast

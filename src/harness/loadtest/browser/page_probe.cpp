@@ -49,12 +49,13 @@ const handleWorkerEvent = ({ data: { type, status, frame } }) => {
 
 const postCommand = Worker.prototype.postMessage;
 Worker.prototype.postMessage = function (command, transfer) {
-  if (command.type === "setHeadPose") return;  // Every viewer is scored on the whole stage.
+  if (command.type === "setHeadPose") return;  // The plan has the pose, not the page's camera.
   postCommand.call(this, command, transfer);
   if (command.type !== "start") return;
   report("start", {});
   this.addEventListener("message", handleWorkerEvent);
   window.switchStageForHarness = (stage) => this.postMessage({ type: "switchStage", stage });
+  window.setHeadPoseForHarness = (pose) => postCommand.call(this, { type: "setHeadPose", pose });
   const { port1, port2: port } = new MessageChannel();
   port1.onmessage = ({ data: { type, sourceId, captureTimeMs } }) => {
     if (type === "addPacket") report("audio", { sourceId: sourceId >>> 0, captureTimeMs });

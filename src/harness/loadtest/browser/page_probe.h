@@ -12,6 +12,8 @@ enum class BrowserTransport : std::uint8_t { Srtp, DataChannel, WebSocket };
 inline constexpr const char* probe_binding_name = "reportToHarness";
 // The probe defines this function of a stage's name.
 inline constexpr const char* probe_switch_stage_name = "switchStageForHarness";
+// The probe defines this function of a HeadPose of web/src/messages.ts once the client has started.
+inline constexpr const char* probe_set_head_pose_name = "setHeadPoseForHarness";
 
 // Returns the script that runs before the unmodified viewer page. It observes the messages between
 // the page and its worker (web/src/messages.ts), and the frames that the page displays.

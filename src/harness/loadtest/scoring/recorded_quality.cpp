@@ -7,6 +7,7 @@
 
 #include "harness/scenario/metrics/histogram.h"
 #include "harness/scenario/quality/capture_reference.h"
+#include "harness/scenario/quality/view/view_samples.h"
 
 namespace voxcast {
 namespace {
@@ -78,11 +79,12 @@ class FrameSetMeasurer {
     return get_scene_frame_index(plan_, frame.capture->frame_index);
   }
 
-  Result<FrameMeasurement> measure_layers(const MatchedFrame& frame, int layer_count,
-                                          const SceneGenerator& scene) const {
+  template <auto measure = measure_frame>
+  auto measure_layers(const MatchedFrame& frame, int layer_count, const SceneGenerator& scene) const
+      -> decltype(measure({}, scene, 0, {})) {
     const Result<FrameLayers> layers = recording_.read_layers(*frame.recorded);
     VOXCAST_RETURN_IF_ERROR(layers);
-    return measure_frame(
+    return measure(
         std::span(*layers).first(layer_count), scene,
         get_scene_index(frame) / plan_.scenario.capture.frame_rate_hz,
         deliveries_.list_on_time_rigs(plan_, frame.stage_index, frame.capture->frame_index));
@@ -109,6 +111,16 @@ class FrameSetMeasurer {
     const auto shared_measurement =
         std::make_shared<const FrameMeasurement>(std::move(*measurement));
     for (MatchedFrame* member : frames) member->measurement = shared_measurement;
+    if (!plan_.scenario.has_views()) return {};
+
+    Result<ViewMeasurement> view_measurement = measure_layers<measure_view_errors>(
+        frame, frame.recorded->layer_count, scenes_[frame.stage_index]);
+    VOXCAST_RETURN_IF_ERROR(view_measurement);
+    const auto shared_view = std::make_shared<const ViewMeasurement>(std::move(*view_measurement));
+    for (MatchedFrame* member : frames) {
+      member->view_measurement = shared_view;
+      member->patch_slices = shared_view->assign_slices(member->recorded->slice_layout);
+    }
     return {};
   }
 
@@ -163,16 +175,30 @@ void RecordedQuality::match_displayed_frames(const Plan& plan, const RunRecord& 
   unrecorded_fraction_ = unrecorded_count / std::max(displayed_count, 1.0);
 }
 
+const MatchedFrame* RecordedQuality::find_match(const DisplayRecord& frame) const {
+  const auto match = frames_.find(frame.frame_id);
+  if (match == frames_.end() || match->second.stage_index != frame.stage_index) return nullptr;
+  // Points whose checksum cannot be verified may be any points.
+  if (frame.checksum && !match->second.recorded->has_slices(frame.slices)) return nullptr;
+  return &match->second;
+}
+
 FrameQuality RecordedQuality::score_frame(const CaptureRecord& /*capture*/,
                                           const DisplayRecord& frame) const {
-  const auto match = frames_.find(frame.frame_id);
-  if (match == frames_.end() || match->second.stage_index != frame.stage_index)
-    return unmatched_frame_quality;
-  const RecordedFrame& recorded = *match->second.recorded;
-  // Points whose checksum cannot be verified may be any points.
-  if (frame.checksum && !recorded.has_slices(frame.slices)) return unmatched_frame_quality;
-  return match->second.measurement->get_quality(frame.slices, recorded.slice_layout,
-                                                frame.upsampled_percent);
+  const MatchedFrame* match = find_match(frame);
+  if (!match) return unmatched_frame_quality;
+  return match->measurement->get_quality(frame.slices, match->recorded->slice_layout,
+                                         frame.upsampled_percent);
+}
+
+DisplayedErrors RecordedQuality::get_displayed_errors(const CaptureRecord& capture,
+                                                      const DisplayRecord& frame) const {
+  const MatchedFrame* match = find_match(frame);
+  if (!match)
+    return DisplayedErrors(get_view_reference(frame.stage_index, capture).get_measurement());
+  DisplayedErrors errors(*match->view_measurement, match->patch_slices);
+  errors.set_slices(frame, match->recorded->slice_layout);
+  return errors;
 }
 
 std::optional<double> RecordedQuality::get_particle_recall(

@@ -27,6 +27,12 @@ class RecordedQuality : public QualityModel {
                                 const ViewerBudget& budget) const override {
     return catalog_.get_best_quality(stage_index, capture, budget);
   }
+  DisplayedErrors get_displayed_errors(const CaptureRecord& capture,
+                                       const DisplayRecord& frame) const override;
+  const ViewReference& get_view_reference(int stage_index,
+                                          const CaptureRecord& capture) const override {
+    return catalog_.get_view_reference(stage_index, capture);
+  }
   bool is_checksum_correct(const DisplayRecord& frame) const override {
     return checksum_verifier_.is_checksum_correct(frame);
   }
@@ -38,6 +44,8 @@ class RecordedQuality : public QualityModel {
     int stage_index = 0;
     double screening_error_mm = 0;
     std::shared_ptr<const FrameMeasurement> measurement;
+    std::shared_ptr<const ViewMeasurement> view_measurement;  // If the plan has views.
+    std::vector<std::uint8_t> patch_slices;  // Those of view_measurement in this frame.
   };
 
  private:
@@ -45,6 +53,9 @@ class RecordedQuality : public QualityModel {
       : catalog_(catalog), checksum_verifier_(std::move(checksum_verifier)) {}
   void match_displayed_frames(const Plan& plan, const RunRecord& record,
                               const StreamRecording& recording);
+
+  // Returns null if frame earns no quality.
+  const MatchedFrame* find_match(const DisplayRecord& frame) const;
 
   const ContentCatalog& catalog_;
   ChecksumVerifier checksum_verifier_;

@@ -64,8 +64,9 @@ Result<RunRecord> merge_parts(const Plan& plan, std::span<const RunDirectory> pa
 
 // A page reveals a frame's slices and point budget, but not the point counts of its units. Only a
 // frame with a checksum has its budget recorded, and stands for the frames up to the next one.
-void fill_upsampled_percents(const StreamRecording& recording, ViewerRecord& browser) {
+void fill_upsampling(const StreamRecording& recording, ViewerRecord& browser) {
   int percent = 100;
+  UpsamplingDepths depths{};
   for (DisplayRecord& frame : std::exchange(browser.frames, {}).decode_records()) {
     const RecordedFrame* recorded = recording.find_frame(frame.frame_id);
     if (frame.checksum && recorded && recorded->has_slices(frame.slices)) {
@@ -73,9 +74,11 @@ void fill_upsampled_percents(const StreamRecording& recording, ViewerRecord& bro
         FrameUnits units = make_frame_units(*layers, Form::Key, frame.slices);
         units.point_budget = frame.point_budget;
         percent = compute_upsampled_percent(units);
+        depths = plan_upsampling_depths(units);
       }
     }
     frame.upsampled_percent = percent;
+    frame.upsampling_depths = depths;
     browser.frames.append_record(frame);
   }
 }
@@ -96,8 +99,7 @@ Result<int> score_run(const Plan& plan, std::span<const RunDirectory> parts,
   const Result<StreamRecording> recording = StreamRecording::open(parts.front().get_streams_path());
   VOXCAST_RETURN_IF_ERROR(recording);
   tbb::parallel_for_each(record->viewers, [&](ViewerRecord& viewer) {
-    if (plan.viewers.at(viewer.viewer_index).is_browser)
-      fill_upsampled_percents(*recording, viewer);
+    if (plan.viewers.at(viewer.viewer_index).is_browser) fill_upsampling(*recording, viewer);
   });
   Result<Bytes> delivery_flags = read_file(parts.front().get_rig_deliveries_path());
   VOXCAST_RETURN_IF_ERROR(delivery_flags);

@@ -19,7 +19,8 @@ constexpr std::size_t decoder_heap_size = 48 << 20;  // The decoder's memory lim
 
 class RealDecoder : public ViewerDecoder {
  public:
-  explicit RealDecoder(DecodeCalibration& calibration) : calibration_(calibration) {}
+  RealDecoder(DecodeCalibration& calibration, int thread_count)
+      : calibration_(calibration), thread_count_(thread_count) {}
 
   // Copies the payloads, since the viewer may leave during the decode.
   void start_decode(int, const FrameUnits& frame) override {
@@ -64,12 +65,13 @@ class RealDecoder : public ViewerDecoder {
     const Result<std::size_t> point_count = decoder_.decode(frame, std::span(points_));
     const Duration cpu_time = get_thread_cpu_time() - start_cpu_time;
     if (!point_count) return {.has_succeeded = false, .cpu_duration = cpu_time};
-    calibration_.add_measurement(frame, cpu_time);
+    calibration_.add_measurement(frame, cpu_time, thread_count_);
     return {.cpu_duration = cpu_time,
             .checksum = compute_point_checksum(std::span(points_).first(*point_count))};
   }
 
   DecodeCalibration& calibration_;
+  const int thread_count_;  // At most max_decoder_thread_count.
   FrameDecoder decoder_;
   PointCloud points_;
   std::mutex mutex_;
@@ -81,11 +83,14 @@ class RealDecoder : public ViewerDecoder {
 
 class CalibratedDecoder : public ViewerDecoder {
  public:
-  CalibratedDecoder(const DecodeCalibration& calibration, std::uint64_t seed)
-      : calibration_(calibration), random_(Random(seed).derive_stream("decode time")) {}
+  CalibratedDecoder(const DecodeCalibration& calibration, std::uint64_t seed, int thread_count)
+      : calibration_(calibration),
+        thread_count_(thread_count),
+        random_(Random(seed).derive_stream("decode time")) {}
 
   void start_decode(int, const FrameUnits& frame) override {
-    outcome_ = DecodeOutcome{.cpu_duration = calibration_.draw_decode_time(frame, random_)};
+    outcome_ =
+        DecodeOutcome{.cpu_duration = calibration_.draw_decode_time(frame, random_, thread_count_)};
   }
   std::optional<DecodeOutcome> poll_outcome() override {
     return std::exchange(outcome_, std::nullopt);
@@ -93,6 +98,7 @@ class CalibratedDecoder : public ViewerDecoder {
 
  private:
   const DecodeCalibration& calibration_;
+  const int thread_count_;
   Random random_;
   std::optional<DecodeOutcome> outcome_;
 };
@@ -103,12 +109,14 @@ DecodeCalibration::DecodeCalibration() {
   for (std::atomic<double>& scale : scales_) scale = 1;
 }
 
-void DecodeCalibration::add_measurement(const FrameUnits& frame, Duration cpu_time) {
+void DecodeCalibration::add_measurement(const FrameUnits& frame, Duration decode_time,
+                                        int thread_count) {
   const std::lock_guard lock(mutex_);
   Totals& totals = totals_[frame.units.back().layer_index];
   if (++totals.frame_count <= warm_up_frame_count) return;
-  totals.measured += cpu_time;
-  totals.estimated += estimate_decode_time(frame);
+  const Duration estimated_time = estimate_decode_time(frame, thread_count);
+  totals.measured += decode_time;
+  totals.estimated += estimated_time;
   for (int layer = 0; layer < max_layer_count; ++layer) {
     int nearest = frame.units.back().layer_index;
     for (int other = 0; other < max_layer_count; ++other) {
@@ -117,16 +125,17 @@ void DecodeCalibration::add_measurement(const FrameUnits& frame, Duration cpu_ti
     }
     scales_[layer] = to_seconds(totals_[nearest].measured) / to_seconds(totals_[nearest].estimated);
   }
-  deviations_[deviation_count_ % deviations_.size()] = to_seconds(cpu_time) /
-                                                       to_seconds(estimate_decode_time(frame)) /
+  deviations_[deviation_count_ % deviations_.size()] = to_seconds(decode_time) /
+                                                       to_seconds(estimated_time) /
                                                        scales_[frame.units.back().layer_index];
   ++deviation_count_;
 }
 
-Duration DecodeCalibration::draw_decode_time(const FrameUnits& frame, Random& random) const {
+Duration DecodeCalibration::draw_decode_time(const FrameUnits& frame, Random& random,
+                                             int thread_count) const {
   const std::size_t count = std::min(deviation_count_.load(), deviations_.size());
   const double deviation = count == 0 ? 1 : deviations_[random.draw_index(count)].load();
-  return std::chrono::round<Duration>(estimate_decode_time(frame) * deviation *
+  return std::chrono::round<Duration>(estimate_decode_time(frame, thread_count) * deviation *
                                       scales_[frame.units.back().layer_index].load());
 }
 
@@ -136,13 +145,14 @@ DecodeTimeScales DecodeCalibration::get_scales() const {
   return scales;
 }
 
-std::unique_ptr<ViewerDecoder> create_real_decoder(DecodeCalibration& calibration) {
-  return std::make_unique<RealDecoder>(calibration);
+std::unique_ptr<ViewerDecoder> create_real_decoder(DecodeCalibration& calibration,
+                                                   int thread_count) {
+  return std::make_unique<RealDecoder>(calibration, count_decode_threads(thread_count));
 }
 
 std::unique_ptr<ViewerDecoder> create_calibrated_decoder(const DecodeCalibration& calibration,
-                                                         std::uint64_t seed) {
-  return std::make_unique<CalibratedDecoder>(calibration, seed);
+                                                         std::uint64_t seed, int thread_count) {
+  return std::make_unique<CalibratedDecoder>(calibration, seed, count_decode_threads(thread_count));
 }
 
 std::uint64_t compute_point_checksum(std::span<const Point> points) {

@@ -16,9 +16,9 @@ class DecodeCalibration {
  public:
   DecodeCalibration();
 
-  void add_measurement(const FrameUnits& frame, Duration cpu_time);
+  void add_measurement(const FrameUnits& frame, Duration decode_time, int thread_count = 1);
   // Returns the mean time for frame, times the relative deviation of a random recent measurement.
-  Duration draw_decode_time(const FrameUnits& frame, Random& random) const;
+  Duration draw_decode_time(const FrameUnits& frame, Random& random, int thread_count = 1) const;
   DecodeTimeScales get_scales() const;
 
  private:
@@ -35,11 +35,12 @@ class DecodeCalibration {
 };
 
 // Decodes on a thread of its own, reports checksums and adds to calibration.
-std::unique_ptr<ViewerDecoder> create_real_decoder(DecodeCalibration& calibration);
+std::unique_ptr<ViewerDecoder> create_real_decoder(DecodeCalibration& calibration,
+                                                   int thread_count);
 
 // Decodes nothing, and reports times drawn from calibration.
 std::unique_ptr<ViewerDecoder> create_calibrated_decoder(const DecodeCalibration& calibration,
-                                                         std::uint64_t seed);
+                                                         std::uint64_t seed, int thread_count = 1);
 
 // The checksum that a decoding viewer reports.
 std::uint64_t compute_point_checksum(std::span<const Point> points);

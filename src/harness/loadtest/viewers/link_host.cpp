@@ -19,10 +19,13 @@ class LinkHost::Viewer final : public ViewerEndpoint, public DatagramSink {
       : link_(link),
         audience_(link.context_.audience),
         viewer_index_(viewer_index),
-        decoder_(audience_.plan.viewers[viewer_index].is_decoding
-                     ? create_real_decoder(audience_.calibration)
-                     : create_calibrated_decoder(audience_.calibration,
-                                                 audience_.plan.viewers[viewer_index].seed)),
+        decoder_(
+            audience_.plan.viewers[viewer_index].is_decoding
+                ? create_real_decoder(audience_.calibration,
+                                      audience_.plan.viewers[viewer_index].decoder_thread_count)
+                : create_calibrated_decoder(
+                      audience_.calibration, audience_.plan.viewers[viewer_index].seed,
+                      audience_.plan.viewers[viewer_index].decoder_thread_count)),
         viewer_(audience_.plan, viewer_index, make_options(), *this, *decoder_,
                 audience_.time_zero) {
     discard_connections();

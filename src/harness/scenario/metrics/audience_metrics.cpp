@@ -19,10 +19,16 @@ constexpr std::optional<double> get_reported_percentile(Metric metric) {
     case GeometryErrorP50Mm:
     case LumaPsnrP50Db:
     case QualityDeficitP50Db:
+    case ViewErrorP50Px:
+    case ViewLumaPsnrP50Db:
+    case FaceLumaPsnrP50Db:
+    case FaceLumaDeficitP50Db:
+    case PeakAgeP50Ms:
       return 50;
     case ExcessJoinP95Ms:
     case StageSwitchP95Ms:
     case QualitySwitchesPerMinuteP95:
+    case ViewErrorP95Px:
       return 95;
     case FrameAgeP99Ms:
     case ExcessAgeP99Ms:
@@ -53,8 +59,11 @@ int count_quality_switches(const ViewerTimeline& timeline, Interval interval) {
   int switch_count = 0;
   for (std::size_t index = 1; index < frames.size(); ++index) {
     const ScoredFrame& previous = frames[index - 1];
-    const double change_db = get_geometry_loss_db(frames[index].quality.geometry_error_mm,
-                                                  previous.quality.geometry_error_mm);
+    const std::optional<ViewScore>& view = frames[index].view;
+    const double change_db =
+        view ? get_geometry_loss_db(view->quality.error_px, view->previous_error_px)
+             : get_geometry_loss_db(frames[index].quality.geometry_error_mm,
+                                    previous.quality.geometry_error_mm);
     switch_count +=
         std::abs(change_db) > min_quality_switch_db &&
         !timeline.context.has_scene_cut(previous.frame_index, frames[index].frame_index);
@@ -141,6 +150,7 @@ void AudienceMetrics::add_seconds(const ViewerTimeline& timeline, const Interval
       ++verdict_counts_[static_cast<int>(second.verdict)];
       good_count += second.verdict == SecondVerdict::Good;
       ++second_count;
+      if (second.max_age > 0us) add_sample(PeakAgeP50Ms, to_milliseconds(second.max_age));
     }
   }
   if (second_count > 0) add_sample(GoodSecondFractionP5, good_count / second_count);
@@ -223,6 +233,7 @@ void AudienceMetrics::add_playback(const ViewerTimeline& timeline, Interval inte
     add_sample(GeometryErrorP50Mm, frame.quality.geometry_error_mm);
     add_sample(LumaPsnrP50Db, frame.quality.luma_psnr_db);
     add_sample(QualityDeficitP50Db, frame.deficit_db);
+    if (frame.view) add_view_score(*frame.view);
   });
   add_sample(AudioGapMaxMs, 0);
   for (const Interval& gap : intersect_intervals(timeline.record.audio_gaps, interval)) {
@@ -231,6 +242,15 @@ void AudienceMetrics::add_playback(const ViewerTimeline& timeline, Interval inte
   for (const ScoredFrame& frame : timeline.get_frames(interval)) {
     if (frame.audio_offset) add_sample(AudioOffsetP99Ms, to_milliseconds(abs(*frame.audio_offset)));
   }
+}
+
+void AudienceMetrics::add_view_score(const ViewScore& score) {
+  add_sample(ViewErrorP50Px, score.quality.error_px);
+  add_sample(ViewErrorP95Px, score.quality.error_px);
+  add_sample(ViewLumaPsnrP50Db, score.quality.luma_psnr_db);
+  if (!score.face) return;
+  add_sample(FaceLumaPsnrP50Db, score.face->luma_psnr_db);
+  add_sample(FaceLumaDeficitP50Db, score.face->deficit_db);
 }
 
 void AudienceMetrics::add_sample(Metric metric, double value) {
@@ -263,10 +283,11 @@ void AudienceMetrics::write_values(MetricValues& values) const {
     if (reduced_values_[metric]) values[metric] = reduced_values_[metric];
   }
   const double second_count = std::reduce(verdict_counts_.begin(), verdict_counts_.end());
-  if (second_count > 0) {
-    values[GoodSecondFraction] =
-        verdict_counts_[static_cast<int>(SecondVerdict::Good)] / second_count;
-  }
+  const double good_count = verdict_counts_[static_cast<int>(SecondVerdict::Good)];
+  const double admitted_count =
+      second_count - verdict_counts_[static_cast<int>(SecondVerdict::Refused)];
+  if (second_count > 0) values[GoodSecondFraction] = good_count / second_count;
+  if (admitted_count > 0) values[AdmittedGoodSecondFraction] = good_count / admitted_count;
   if (offered_viewer_count_ > 0) {
     values[AdmittedFraction] = static_cast<double>(admitted_viewer_count_) / offered_viewer_count_;
   }

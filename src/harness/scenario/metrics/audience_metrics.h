@@ -30,6 +30,7 @@ class AudienceMetrics {
                               const IntervalSet& windows);
   void add_fault_metrics(const ViewerTimeline& timeline, const IntervalSet& windows);
   void add_playback(const ViewerTimeline& timeline, Interval interval);
+  void add_view_score(const ViewScore& score);
   void add_sample(Metric metric, double value);
 
   MetricValues reduced_values_;  // Of the metrics that are a sum, a minimum or a maximum.

@@ -1,5 +1,6 @@
 #include "harness/scenario/metrics/viewer_timeline.h"
 
+#include "harness/scenario/quality/codec_cost_model.h"
 #include "harness/scenario/quality/frame_measurement.h"
 
 namespace voxcast {
@@ -9,6 +10,7 @@ namespace {
 constexpr double usable_share_fraction = 0.6;
 constexpr Duration fair_share_window = 2s;
 constexpr Duration decode_budget = 25ms;
+constexpr double min_view_error_px = 1;
 
 constexpr Duration conditions_update_interval = 100ms;
 constexpr double min_geometry_error_mm = 0.01;  // Keeps ratios with an empty frame's error finite.
@@ -23,6 +25,12 @@ int count_link_users(const Plan& plan, int link_index, Interval interval) {
           return session.interval.overlaps(interval);
         });
       });
+}
+
+double get_view_deficit_db(const ViewScore& score) {
+  return std::max({0.0, score.best_quality.luma_psnr_db - score.quality.luma_psnr_db,
+                   get_geometry_loss_db(std::max(score.quality.error_px, min_view_error_px),
+                                        std::max(score.best_quality.error_px, min_view_error_px))});
 }
 
 }  // namespace
@@ -73,6 +81,7 @@ void ViewerTimeline::add_frames() {
   RunTime next_update_time = -infinite_run_time;
   auto next_session = record.sessions.begin();
   const DisplayRecord* previous = nullptr;  // In the same session.
+  std::optional<ViewScorer> view_scorer;
   for (const DisplayRecord& displayed : displayed_frames) {
     if (displayed.display_time >= next_update_time) {
       conditions = get_conditions(displayed.display_time);
@@ -82,8 +91,11 @@ void ViewerTimeline::add_frames() {
            next_session->interval.begin <= displayed.display_time;
          ++next_session) {
       previous = nullptr;
+      if (!plan.view) continue;
+      view_scorer.emplace(context.quality,
+                          ViewPath(context.plan, plan, next_session - record.sessions.begin()));
     }
-    ScoredFrame frame = score_frame(displayed, conditions);
+    ScoredFrame frame = score_frame(displayed, conditions, view_scorer);
     // Two streams may stamp one capture differently, so the true capture must advance as well.
     frame.is_in_order =
         !previous || (displayed.frame_id.capture_time > previous->frame_id.capture_time &&
@@ -114,8 +126,8 @@ ViewerTimeline::Conditions ViewerTimeline::get_conditions(RunTime time) const {
           from_milliseconds(context.plan.scenario.regions[plan.region_index].backbone_delay_ms)};
 }
 
-ScoredFrame ViewerTimeline::score_frame(const DisplayRecord& frame,
-                                        const Conditions& conditions) const {
+ScoredFrame ViewerTimeline::score_frame(const DisplayRecord& frame, const Conditions& conditions,
+                                        std::optional<ViewScorer>& view_scorer) const {
   ScoredFrame scored{.display_time = frame.display_time,
                      .capture_time = frame.display_time,
                      .stage_index = frame.stage_index,
@@ -138,10 +150,15 @@ ScoredFrame ViewerTimeline::score_frame(const DisplayRecord& frame,
       conditions.fair_share_mbps,
       context.get_min_relay_share_mbps(
           frame.relay_node_index, {frame.display_time - fair_share_window, frame.display_time}));
-  const FrameQuality best =
-      context.quality.get_best_quality(frame.stage_index, *capture,
-                                       {usable_share_fraction * scored.fair_share_mbps,
-                                        conditions.decode_budget, plan.max_point_count});
+  const ViewerBudget budget{usable_share_fraction * scored.fair_share_mbps,
+                            conditions.decode_budget, plan.max_point_count,
+                            count_decode_threads(plan.decoder_thread_count)};
+  if (view_scorer) {
+    scored.view = view_scorer->score_frame(*capture, frame, budget);
+    scored.deficit_db = get_view_deficit_db(*scored.view);
+    return scored;
+  }
+  const FrameQuality best = context.quality.get_best_quality(frame.stage_index, *capture, budget);
   scored.deficit_db =
       std::max({0.0, best.luma_psnr_db - scored.quality.luma_psnr_db,
                 get_geometry_loss_db(scored.quality.geometry_error_mm, best.geometry_error_mm)});

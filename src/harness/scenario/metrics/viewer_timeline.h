@@ -3,6 +3,7 @@
 #include <span>
 
 #include "harness/scenario/metrics/run_context.h"
+#include "harness/scenario/metrics/view_scorer.h"
 
 namespace voxcast {
 
@@ -23,6 +24,7 @@ struct ScoredFrame {
   bool is_in_order = true;
   bool has_base_quality = false;
   FrameQuality quality;
+  std::optional<ViewScore> view;
   double deficit_db = 0;
   double fair_share_mbps = 0;
   Duration unavoidable_age{};  // Sensor latency and one-way propagation.
@@ -78,7 +80,8 @@ class ViewerTimeline {
   // A browser rounds its timestamps.
   Duration get_tick_tolerance() const { return plan.is_browser ? 1ms : 0ms; }
   Conditions get_conditions(RunTime time) const;
-  ScoredFrame score_frame(const DisplayRecord& frame, const Conditions& conditions) const;
+  ScoredFrame score_frame(const DisplayRecord& frame, const Conditions& conditions,
+                          std::optional<ViewScorer>& view_scorer) const;
   void add_frames();
 
   const LinkPlan& link_;

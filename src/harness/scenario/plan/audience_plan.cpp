@@ -56,6 +56,22 @@ std::vector<SessionPlan> draw_sessions(Random random, const CohortSpec& cohort,
   return sessions;
 }
 
+int draw_integer(Random random, UniformRange range) {
+  return static_cast<int>(range.low + random.draw_index(range.high - range.low + 1));
+}
+
+std::optional<ViewPlan> draw_view(Random random, const std::optional<ViewSpec>& spec) {
+  if (!spec) return std::nullopt;
+  constexpr double degree_rad = std::numbers::pi / 180;
+  const auto draw = [&](UniformRange range) { return draw_value(random, range); };
+  return ViewPlan{
+      .distance_m = draw(spec->distance_m),
+      .field_of_view_rad = static_cast<float>(draw(spec->field_of_view_deg) * degree_rad),
+      .pixels_per_radian = static_cast<float>(draw(spec->pixels_per_degree) / degree_rad),
+      .mean_dwell_s = spec->mean_dwell_s ? std::optional(draw(*spec->mean_dwell_s)) : std::nullopt,
+      .turn_rate_rad_s = draw(spec->turn_rate_deg_s) * degree_rad};
+}
+
 ViewerPlan draw_viewer(Random random, const Plan& plan, int cohort_index, int region_index) {
   const AudienceSpec& audience = plan.scenario.audience;
   const CohortSpec& cohort = plan.scenario.cohorts[cohort_index];
@@ -69,6 +85,8 @@ ViewerPlan draw_viewer(Random random, const Plan& plan, int cohort_index, int re
           .seed = random.draw_bits(),
           .contact_node_indices = draw_contacts(random, plan, region_index),
           .decoder_slowdown = draw_value(random, cohort.decoder_slowdown),
+          .decoder_thread_count = draw_integer(random.derive_stream("decoder_thread_count"),
+                                               cohort.decoder_thread_count),
           .max_point_count =
               static_cast<std::uint32_t>(draw_value(point_count_random, cohort.max_point_count)),
           .display_rate_hz = draw_value(random, audience.display_rate_hz),
@@ -76,7 +94,8 @@ ViewerPlan draw_viewer(Random random, const Plan& plan, int cohort_index, int re
           .clock_offset = from_milliseconds(draw_value(random, audience.clock_offset_ms)),
           .clock_drift_ppm = draw_value(random, audience.clock_drift_ppm),
           .retry_interval = from_milliseconds(draw_value(random, audience.retry_interval_ms)),
-          .sessions = draw_sessions(random.derive_stream("sessions"), cohort, plan.duration)};
+          .sessions = draw_sessions(random.derive_stream("sessions"), cohort, plan.duration),
+          .view = draw_view(random.derive_stream("view"), cohort.view)};
 }
 
 LinkPlan draw_link(Random random, const LinkSpec& spec) {

@@ -65,6 +65,7 @@ void add_stage(Plan& plan, int stage_index) {
                          draw_value(error_random, capture.color_gain_error)};
     stage.sensor_latency = std::max(stage.sensor_latency, rig.sensor_latency);
   }
+  stage.heads = HeadLocator(stage.scene);
   plan.stages.push_back(std::move(stage));
 }
 

@@ -8,6 +8,7 @@
 #include "core/result.h"
 #include "harness/scenario/link/link_plan.h"
 #include "harness/scenario/scenario.h"
+#include "scene/head_locator.h"
 #include "scene/scene_generator.h"
 
 namespace voxcast {
@@ -34,6 +35,7 @@ struct StagePlan {
   StageName name;
   SceneDescription scene;
   Duration sensor_latency{};  // Of the slowest rig: no frame is complete earlier.
+  HeadLocator heads;
 };
 
 struct SessionPlan {
@@ -50,6 +52,15 @@ struct ViewerEvent {
   Duration clock_step{};  // clock_step only.
 };
 
+// The draws from a ViewSpec. ViewPath turns them into head poses.
+struct ViewPlan {
+  double distance_m = 1;
+  float field_of_view_rad = 0;
+  float pixels_per_radian = 0;
+  std::optional<double> mean_dwell_s;
+  double turn_rate_rad_s = 0;
+};
+
 struct ViewerPlan {
   int cohort_index = 0;
   int region_index = 0;
@@ -60,6 +71,7 @@ struct ViewerPlan {
   bool is_decoding = false;
   bool is_browser = false;  // These follow the others in Plan::viewers, each on a link of its own.
   double decoder_slowdown = 1;
+  int decoder_thread_count = 1;
   std::uint32_t max_point_count = 0;  // 0: no limit.
   double display_rate_hz = 90;
   Duration display_phase{};
@@ -68,6 +80,7 @@ struct ViewerPlan {
   Duration retry_interval = 1s;
   std::vector<SessionPlan> sessions;
   std::vector<ViewerEvent> events;  // Ordered by start.
+  std::optional<ViewPlan> view;
 
   // Includes decoder_change events.
   double get_decoder_slowdown(RunTime time) const;

@@ -12,24 +12,6 @@ constexpr float particle_recall_distance_m = 0.010F;
 // A decoded point that is farther from a sample does not represent it. This is half the diagonal of
 // a 70 mm voxel, the largest that has base quality.
 constexpr float max_represented_distance_m = 0.061F;
-constexpr double peak_luma = 255;
-
-// ITU-R BT.709.
-double compute_luma(Color color) {
-  return 0.2126 * color.red + 0.7152 * color.green + 0.0722 * color.blue;
-}
-
-// Stratified sampling: one random point from each of max_query_count equal ranges.
-PointCloud select_queries(std::span<const Point> points, std::size_t max_query_count) {
-  if (points.size() <= max_query_count) return {points.begin(), points.end()};
-  Random random(points.size());
-  PointCloud queries(max_query_count);
-  for (std::size_t index = 0; index < max_query_count; ++index) {
-    queries[index] =
-        points[(index * points.size() + random.draw_index(points.size())) / max_query_count];
-  }
-  return queries;
-}
 
 class DirectedError {
  public:
@@ -54,6 +36,27 @@ class DirectedError {
 
 }  // namespace
 
+double compute_luma(Color color) {
+  return 0.2126 * color.red + 0.7152 * color.green + 0.0722 * color.blue;
+}
+
+PointCloud select_queries(std::span<const Point> points, std::size_t max_query_count) {
+  if (points.size() <= max_query_count) return {points.begin(), points.end()};
+  Random random(points.size());
+  PointCloud queries(max_query_count);
+  for (std::size_t index = 0; index < max_query_count; ++index) {
+    queries[index] =
+        points[(index * points.size() + random.draw_index(points.size())) / max_query_count];
+  }
+  return queries;
+}
+
+bool is_inside_volume(const Point& point, const std::array<double, 3>& volume_m) {
+  const auto [width, depth, height] = volume_m;
+  return std::abs(point.x) <= width / 2 && std::abs(point.z) <= depth / 2 && point.y >= 0 &&
+         point.y <= height;
+}
+
 double to_luma_psnr_db(double mean_squared_error) {
   if (mean_squared_error <= 0) return max_luma_psnr_db;
   return std::min(max_luma_psnr_db, 10 * std::log10(peak_luma * peak_luma / mean_squared_error));
@@ -64,13 +67,11 @@ double to_luma_squared_error(double psnr_db) {
 }
 
 void LabeledSamples::add_image(const LabeledImage& image, const std::array<double, 3>& volume_m) {
-  const auto [width, depth, height] = volume_m;
   PointCloud image_points;
   unproject_rig_image(image.image, image_points);
   for (std::size_t index = 0; index < image_points.size(); ++index) {
     const Point& point = image_points[index];
-    if (std::abs(point.x) <= width / 2 && std::abs(point.z) <= depth / 2 && point.y >= 0 &&
-        point.y <= height) {
+    if (is_inside_volume(point, volume_m)) {
       points.push_back(point);
       labels.push_back(image.labels[index]);
     }

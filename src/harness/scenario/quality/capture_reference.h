@@ -14,8 +14,16 @@ inline constexpr double max_luma_psnr_db = 100;
 inline constexpr FrameQuality unmatched_frame_quality = {.geometry_error_mm = 10'000,
                                                          .luma_psnr_db = 0};
 
+inline constexpr double peak_luma = 255;
+
+// ITU-R BT.709.
+double compute_luma(Color color);
 double to_luma_psnr_db(double mean_squared_error);
 double to_luma_squared_error(double psnr_db);
+
+// Stratified sampling: one random point from each of max_query_count equal ranges.
+PointCloud select_queries(std::span<const Point> points, std::size_t max_query_count);
+bool is_inside_volume(const Point& point, const std::array<double, 3>& volume_m);
 
 // The rig samples of one capture that lie in the stage's volume, with what each of them is.
 struct LabeledSamples {

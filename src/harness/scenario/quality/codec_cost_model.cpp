@@ -17,8 +17,34 @@ Duration from_nanoseconds(double nanoseconds) { return from_seconds(nanoseconds 
 
 }  // namespace
 
-Duration estimate_decode_time(const FrameUnits& frame) {
-  return from_nanoseconds(decode_ns_per_frame + decode_ns_per_cost * get_decode_cost(frame));
+double get_slice_speedup(int slice_count, int thread_count) {
+  const int round_count = (slice_count + thread_count - 1) / thread_count;
+  return slice_count > 1 ? static_cast<double>(slice_count) / round_count : 1;
+}
+
+// The unsliced units are serial. Each slice is decoded and upsampled by one thread.
+Duration estimate_decode_time(const FrameUnits& frame, int thread_count) {
+  double cost = get_decode_cost(frame);
+  if (thread_count > 1 && !frame.units.empty()) {
+    double serial_cost = 0;
+    for (const FrameUnit& unit : frame.units)
+      serial_cost += unit.slice_count > 1 ? 0 : get_decode_cost(unit);
+    cost = serial_cost +
+           (cost - serial_cost) / get_slice_speedup(frame.units.back().slice_count, thread_count);
+  }
+  return from_nanoseconds(decode_ns_per_frame + decode_ns_per_cost * cost);
+}
+
+double estimate_part_decode_time_s(double unit_cost, double added_point_count,
+                                   bool has_frame_cost) {
+  static const double cost_per_added_point = [] {
+    const FrameUnit unit{.point_count = 1000, .role = {.node_level = 1, .upsampling_depth = 1}};
+    const FrameUnits frame{.units = {unit}};
+    return (get_decode_cost(frame) - get_decode_cost(unit)) /
+           (estimate_point_count(frame) - unit.point_count);
+  }();
+  return 1e-9 * ((has_frame_cost ? decode_ns_per_frame : 0) +
+                 decode_ns_per_cost * (unit_cost + cost_per_added_point * added_point_count));
 }
 
 Duration estimate_fusion_time(std::size_t sample_count) {

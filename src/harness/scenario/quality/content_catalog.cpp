@@ -17,6 +17,9 @@ namespace {
 // A sample takes about half a CPU-second at 300,000 points, so spans grow with the timeline.
 constexpr double min_span_duration_s = 2;
 constexpr double max_span_count = 48;
+// A view error depends on where the performers are. In this part of a span of the least duration,
+// walkers move by one cube in either direction.
+constexpr double walking_span_fraction = 0.25;
 // A strobe has four groups in each span: lit or dark, after a lit or a dark frame.
 constexpr double strobe_group_count = 4;
 // With CatalogSampling::SegmentKind, the scene time at which the sampled segment starts.
@@ -45,6 +48,7 @@ std::map<GroupKey, std::vector<int>> group_frames(const Plan& plan, const SceneG
   const auto get_end_s = [&](int index) {
     return index + 1 < std::ssize(segments) ? segments[index + 1].at_s : plan.scenario.duration_s;
   };
+  const bool has_views = plan.scenario.has_views();
   std::map<GroupKey, std::vector<int>> groups;
   int segment_index = 0;
   for (int frame_index = 0; frame_index < count_scene_frames(plan); ++frame_index) {
@@ -56,7 +60,10 @@ std::map<GroupKey, std::vector<int>> group_frames(const Plan& plan, const SceneG
     const SceneSegment& segment = segments[segment_index];
     const double length_s = std::max(get_end_s(segment_index) - segment.at_s, 1 / frame_rate_hz);
     const double phase_count = segment.lighting == Lighting::Strobe ? strobe_group_count : 1;
-    const double span_count = std::max(1.0, std::round(length_s / span_duration_s / phase_count));
+    const double span_fraction =
+        has_views && segment.motion == Motion::Walk ? walking_span_fraction : 1;
+    const double span_count =
+        std::max(1.0, std::round(length_s / span_duration_s / span_fraction / phase_count));
     const auto span_index = static_cast<int>((time_s - segment.at_s) / length_s * span_count);
     groups[{segment_index, span_index, is_cut, get_strobe_phase(scene, frame_index, frame_rate_hz)}]
         .push_back(frame_index);
@@ -96,11 +103,15 @@ ContentCatalog::PrefixCost compute_prefix_cost(const FrameLayers& layers, int la
   const double payload_size = count_payload_bytes(units);
   const double wire_size =
       payload_size + std::ceil(payload_size / fragment_size) * packet_overhead_size;
+  FrameUnits trunk = units;
+  std::erase_if(trunk.units, [](const FrameUnit& unit) { return unit.slice_count > 1; });
   return {.rate_mbps = wire_size * 8 * frame_rate_hz / 1e6,
           .decode_time = estimate_decode_time(units),
           .upsampling_time = upsampled_time - estimate_decode_time(units),
           .coded_point_count = estimate_point_count(units),
-          .upsampled_point_count = upsampled_point_count};
+          .upsampled_point_count = upsampled_point_count,
+          .serial_decode_time = estimate_decode_time(trunk),
+          .slice_count = units.units.back().slice_count};
 }
 
 // Returns the share of the upsampling that fits max_point_count; negative if even none does.
@@ -140,6 +151,7 @@ Result<ContentCatalog> ContentCatalog::create(const Plan& plan, ContentSampleCac
     group.sample = *sample;
   }
   catalog.compute_prefix_costs();
+  catalog.build_view_references();
   return catalog;
 }
 
@@ -154,7 +166,8 @@ void ContentCatalog::add_stage_groups(const SceneDescription& scene, CatalogSamp
   for (const auto& [group, frames] : group_frames(*plan_, SceneGenerator(scene), span_duration_s)) {
     const auto group_index = static_cast<int>(groups_.size());
     for (const int frame_index : frames) group_indices[frame_index] = group_index;
-    ContentSampleKey key{scene, plan_->scenario.capture.frame_rate_hz, frames[frames.size() / 2]};
+    ContentSampleKey key{scene, plan_->scenario.capture.frame_rate_hz, frames[frames.size() / 2],
+                         plan_->scenario.capture.voxel_size_mm / 1000, plan_->scenario.has_views()};
     if (sampling == CatalogSampling::SegmentKind) key = make_shared_key(std::move(key), group);
     const auto span =
         span_indices.try_emplace({group.segment_index, group.span_index}, group_index);
@@ -191,6 +204,30 @@ void ContentCatalog::compute_prefix_costs() {
   }
 }
 
+// A rung's price per byte covers the packet headers, and the other frames of its span.
+void ContentCatalog::build_view_references() {
+  for (FrameGroup& group : groups_) {
+    if (!group.key.has_view_measurement) continue;
+    const FrameLayers& layers = group.sample->layers;
+    std::vector<RungPrices> prices(layers.size());
+    for (int layer = 0; layer < std::ssize(layers); ++layer) {
+      prices[layer].decode_time_scale = decode_time_scales_[layer];
+      for (const Form form : all_forms) {
+        const auto index = static_cast<int>(form);
+        prices[layer].mbps_per_byte[index] =
+            group.prefix_costs[layer][index].rate_mbps /
+            count_payload_bytes(make_frame_units(layers, form, layer + 1));
+      }
+    }
+    group.view_reference.emplace(layers, group.sample->view_measurement, prices);
+  }
+}
+
+void ContentCatalog::set_decode_time_scales(const DecodeTimeScales& scales) {
+  decode_time_scales_ = scales;
+  build_view_references();
+}
+
 const ContentCatalog::FrameGroup& ContentCatalog::get_group(int stage_index,
                                                             std::int64_t frame_index) const {
   const std::vector<int>& indices = group_indices_[stage_index];
@@ -205,14 +242,25 @@ FrameQuality ContentCatalog::score_frame(const CaptureRecord& capture,
   return sample.measurement.get_quality(frame.slices, sample.slice_layout, frame.upsampled_percent);
 }
 
+DisplayedErrors ContentCatalog::get_displayed_errors(const CaptureRecord& capture,
+                                                     const DisplayRecord& frame) const {
+  const ContentSample& sample = get_frame(frame.stage_index, capture.frame_index);
+  DisplayedErrors errors(sample.view_measurement, sample.patch_slices);
+  errors.set_slices(frame, sample.slice_layout);
+  return errors;
+}
+
 FrameQuality ContentCatalog::get_best_quality(int stage_index, const CaptureRecord& capture,
                                               const ViewerBudget& budget) const {
   const FrameGroup& group = get_group(stage_index, capture.frame_index);
   for (int layer = static_cast<int>(group.prefix_costs.size()) - 1;; --layer) {
     double upsampled_fraction = -1;
     for (const PrefixCost& cost : group.prefix_costs[layer]) {
-      const double spare_time_s = to_seconds(budget.decode_duration) / decode_time_scales_[layer] -
-                                  to_seconds(cost.decode_time);
+      // The time that is left, as the time of one thread.
+      const double speedup = get_slice_speedup(cost.slice_count, budget.decode_thread_count);
+      const double spare_time_s =
+          speedup * to_seconds(budget.decode_duration) / decode_time_scales_[layer] -
+          to_seconds(cost.decode_time) - (speedup - 1) * to_seconds(cost.serial_decode_time);
       if ((layer > 0 && cost.rate_mbps > budget.rate_mbps) || spare_time_s < 0) continue;
       upsampled_fraction = std::clamp(spare_time_s / to_seconds(cost.upsampling_time + 1us),
                                       upsampled_fraction, 1.0);

@@ -5,6 +5,7 @@
 #include "harness/scenario/metrics/quality_model.h"
 #include "harness/scenario/plan/plan.h"
 #include "harness/scenario/quality/content_sample.h"
+#include "harness/scenario/quality/view/view_reference.h"
 
 namespace voxcast {
 
@@ -37,6 +38,8 @@ class ContentCatalog : public QualityModel {
     Duration decode_time{};  // Without upsampling.
     Duration upsampling_time{};
     std::size_t coded_point_count = 0, upsampled_point_count = 0;
+    Duration serial_decode_time{};  // The part of decode_time that threads cannot share.
+    int slice_count = 1;
   };
 
   struct FrameGroup {
@@ -45,7 +48,8 @@ class ContentCatalog : public QualityModel {
     ContentSampleKey key;
     SharedContentSample sample;
     std::vector<std::array<PrefixCost, all_forms.size()>>
-        prefix_costs;  // By highest layer, then by Form.
+        prefix_costs;                             // By highest layer, then by Form.
+    std::optional<ViewReference> view_reference;  // If the plan has viewers with a view.
   };
 
   const FrameGroup& get_group(int stage_index, std::int64_t frame_index) const;
@@ -53,11 +57,17 @@ class ContentCatalog : public QualityModel {
     return *get_group(stage_index, frame_index).sample;
   }
 
-  void set_decode_time_scales(const DecodeTimeScales& scales) { decode_time_scales_ = scales; }
+  void set_decode_time_scales(const DecodeTimeScales& scales);
 
   FrameQuality score_frame(const CaptureRecord& capture, const DisplayRecord& frame) const override;
   FrameQuality get_best_quality(int stage_index, const CaptureRecord& capture,
                                 const ViewerBudget& budget) const override;
+  DisplayedErrors get_displayed_errors(const CaptureRecord& capture,
+                                       const DisplayRecord& frame) const override;
+  const ViewReference& get_view_reference(int stage_index,
+                                          const CaptureRecord& capture) const override {
+    return get_group(stage_index, capture.frame_index).view_reference.value();
+  }
   // Always false: the catalog has no loss-free decode of a real stream to compare with.
   bool is_checksum_correct(const DisplayRecord&) const override { return false; }
   std::optional<double> get_particle_recall(std::span<const Interval> intervals) const override;
@@ -66,6 +76,7 @@ class ContentCatalog : public QualityModel {
   explicit ContentCatalog(const Plan& plan);
   void add_stage_groups(const SceneDescription& scene, CatalogSampling sampling);
   void compute_prefix_costs();
+  void build_view_references();
 
   const Plan* plan_;
   std::vector<FrameGroup> groups_;

@@ -4,6 +4,7 @@
 #include <numeric>
 
 #include "encoder/capture_encoder.h"
+#include "harness/scenario/quality/view/view_samples.h"
 
 namespace voxcast {
 namespace {
@@ -22,7 +23,10 @@ SharedLayer restrict_reference_slices(const EncodedLayer& layer) {
 
 Result<SharedContentSample> compute_sample(const ContentSampleKey& key) {
   const SceneGenerator scene(key.scene);
-  CaptureEncoder encoder({.frame_rate_hz = key.frame_rate_hz, .volume_m = key.scene.volume_m}, 0);
+  CaptureEncoder encoder({.frame_rate_hz = key.frame_rate_hz,
+                          .volume_m = key.scene.volume_m,
+                          .voxel_size_m = key.voxel_size_m},
+                         0);
   std::vector<int> rig_indices(key.scene.rig_count);
   std::iota(rig_indices.begin(), rig_indices.end(), 0);
 
@@ -46,6 +50,13 @@ Result<SharedContentSample> compute_sample(const ContentSampleKey& key) {
   for (SharedLayer& layer : sample->layers) {
     sample->slice_layout.add_layer(*layer);
     layer = restrict_reference_slices(*layer);
+  }
+  if (key.has_view_measurement) {
+    Result<ViewMeasurement> view_measurement = measure_view_errors(
+        sample->layers, scene, key.frame_index / key.frame_rate_hz, rig_indices);
+    VOXCAST_RETURN_IF_ERROR(view_measurement);
+    sample->view_measurement = std::move(*view_measurement);
+    sample->patch_slices = sample->view_measurement.assign_slices(sample->slice_layout);
   }
   return SharedContentSample(std::move(sample));
 }

@@ -17,6 +17,8 @@ struct ContentSampleKey {
   SceneDescription scene;
   double frame_rate_hz = 30;
   int frame_index = 0;
+  double voxel_size_m = 0.004;
+  bool has_view_measurement = false;
   bool operator==(const ContentSampleKey&) const = default;
 };
 
@@ -26,6 +28,8 @@ struct ContentSample {
   SliceLayout slice_layout;
   std::size_t rig_sample_count = 0;
   FrameMeasurement measurement;
+  ViewMeasurement view_measurement;        // Empty unless the key asks for it.
+  std::vector<std::uint8_t> patch_slices;  // Of view_measurement.
 };
 
 using SharedContentSample = std::shared_ptr<const ContentSample>;

@@ -5,6 +5,7 @@
 #include <cmath>
 #include <utility>
 
+#include "codec/decoder/upsampling_plan.h"
 #include "codec/frame_decoder.h"
 #include "codec/ladder.h"
 #include "harness/scenario/quality/capture_reference.h"
@@ -44,17 +45,6 @@ class QualityMean {
 
 }  // namespace
 
-void SliceLayout::add_layer(const EncodedLayer& layer) {
-  if (layer.slices.size() <= 1 || layer.layer_index > first_sliced_layer) return;
-  first_sliced_layer = layer.layer_index;
-  slice_count = static_cast<int>(layer.slices.size());
-  float point_count = 0;
-  for (const EncodedSlice& slice : layer.slices) point_count += slice.point_count;
-  for (int index = 0; index < slice_count; ++index) {
-    point_fractions[index] = layer.slices[index].point_count / std::max(point_count, 1.0F);
-  }
-}
-
 int count_decoded_layers(const DecodedSlices& slices) {
   int count = max_layer_count;
   while (count > 0 && slices[count - 1] == 0) --count;
@@ -72,6 +62,25 @@ int compute_upsampled_percent(const FrameUnits& frame) {
                           (full_count - coded_count));
 }
 
+UpsamplingDepths plan_upsampling_depths(const FrameUnits& frame) {
+  const FrameUnit* trunk = &frame.units.front();
+  UpsamplingDepths depths{};  // The node levels, until the plan's are subtracted.
+  for (const FrameUnit& unit : frame.units) {
+    if (unit.slice_count > 1) {
+      depths[unit.slice_index] = unit.role.node_level;
+    } else {
+      trunk = &unit;
+      depths.fill(unit.role.node_level);
+    }
+  }
+  const int slice_count = frame.units.back().slice_count;
+  const codec::UpsamplingPlan plan(frame, *trunk, slice_count);
+  for (int index = 0; index < max_slice_count; ++index)
+    depths[index] -= plan.get_level(std::min(index, slice_count - 1));
+  if (slice_count > 1) std::fill(depths.begin() + slice_count, depths.end(), 0);
+  return depths;
+}
+
 FrameQuality FrameMeasurement::get_rung_quality(int layer_index, double upsampled_fraction) const {
   QualityMean mean;
   mean.add_quality(prefix_qualities[layer_index], upsampled_fraction);
@@ -86,9 +95,7 @@ FrameQuality FrameMeasurement::get_quality(const DecodedSlices& slices, const Sl
   FrameQuality quality;
   unsigned previous_layers = 0;
   for (int slice = 0; slice < layout.slice_count; ++slice) {
-    unsigned layers = 1;
-    for (int index = 1; index < std::ssize(prefix_qualities); ++index)
-      layers |= (slices[index] >> (index < layout.first_sliced_layer ? 0 : slice) & 1) << index;
+    const unsigned layers = layout.get_slice_layers(slices, slice, prefix_qualities.size());
     if (std::exchange(previous_layers, layers) != layers) {
       const int top_layer = std::bit_width(layers) - 1;
       const int color_layer = std::bit_width(layers & ~geometry_layers) - 1;

@@ -6,25 +6,19 @@
 #include "codec/encoded_frame.h"
 #include "core/result.h"
 #include "harness/scenario/metrics/quality_model.h"
+#include "harness/scenario/quality/slice_layout.h"
 #include "scene/scene_generator.h"
 
 namespace voxcast {
-
-// How the points of a frame are divided among its slices.
-struct SliceLayout {
-  int first_sliced_layer = max_layer_count;
-  int slice_count = 1;
-  std::array<float, max_slice_count> point_fractions{1};
-
-  // Call for the layers of one frame, in any order.
-  void add_layer(const EncodedLayer& layer);
-};
 
 // Returns the index after the highest layer that has a slice.
 int count_decoded_layers(const DecodedSlices& slices);
 
 // Returns which share of the points that upsampling could add the point budget of frame allows.
 int compute_upsampled_percent(const FrameUnits& frame);
+
+// Returns how far the decoder upsamples each slice of frame within its point budget.
+UpsamplingDepths plan_upsampling_depths(const FrameUnits& frame);
 
 // The measured quality of one encoded frame.
 struct FrameMeasurement {

@@ -24,15 +24,6 @@ void extend_bounds(Bounds& bounds, const Bounds& other) {
   }
 }
 
-float get_squared_distance(const Bounds& bounds, const Position& query) {
-  float sum = 0;
-  for (int axis = 0; axis < 3; ++axis) {
-    const float offset = query[axis] - std::clamp(query[axis], bounds.min[axis], bounds.max[axis]);
-    sum += offset * offset;
-  }
-  return sum;
-}
-
 // Inserts two zero bits above each of the low 10 bits.
 std::uint64_t spread_bits(std::uint32_t value) {
   value = (value | value << 16) & 0x030000ff;
@@ -64,6 +55,15 @@ std::vector<std::uint64_t> make_sorted_keys(std::span<const Point> points) {
 }
 
 }  // namespace
+
+float get_squared_distance(const Bounds& bounds, const Position& query) {
+  float sum = 0;
+  for (int axis = 0; axis < 3; ++axis) {
+    const float offset = query[axis] - std::clamp(query[axis], bounds.min[axis], bounds.max[axis]);
+    sum += offset * offset;
+  }
+  return sum;
+}
 
 PointIndex::PointIndex(std::span<const Point> points) {
   if (points.empty()) return;

@@ -9,6 +9,9 @@
 
 namespace voxcast {
 
+// Returns 0 if query is inside bounds.
+float get_squared_distance(const Bounds& bounds, const std::array<float, 3>& query);
+
 struct NearestPoint {
   std::uint32_t index = 0;
   float squared_distance = std::numeric_limits<float>::infinity();

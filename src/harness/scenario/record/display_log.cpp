@@ -13,6 +13,19 @@ constexpr std::uint8_t complete_references_flag = 4;
 constexpr std::uint8_t checksum_flag = 8;
 constexpr std::uint8_t audio_flag = 16;
 constexpr std::uint8_t upsampling_changed_flag = 32;
+constexpr std::uint8_t depths_changed_flag = 64;
+
+std::uint32_t pack_depths(const UpsamplingDepths& depths) {
+  std::uint32_t bits = 0;
+  for (int slice = 0; slice < max_slice_count; ++slice) bits |= (depths[slice] & 3U) << 2 * slice;
+  return bits;
+}
+
+UpsamplingDepths unpack_depths(std::uint32_t bits) {
+  UpsamplingDepths depths;
+  for (int slice = 0; slice < max_slice_count; ++slice) depths[slice] = bits >> 2 * slice & 3;
+  return depths;
+}
 
 void write_slice_changes(ByteWriter& writer, const DecodedSlices& slices,
                          const DecodedSlices& last) {
@@ -52,6 +65,8 @@ void read_record(ByteReader& reader, DisplayRecord& record) {
   record.point_budget =
       flags & checksum_flag ? reader.read_varint<std::uint32_t>() : max_frame_point_count;
   if (flags & upsampling_changed_flag) record.upsampled_percent = reader.read_varint<int>(100);
+  if (flags & depths_changed_flag)
+    record.upsampling_depths = unpack_depths(reader.read<std::uint32_t>());
   if (flags & audio_flag) record.audio_offset = Duration(reader.read_signed_varint());
 }
 
@@ -73,13 +88,15 @@ void DisplayLog::append_record(const DisplayRecord& record) {
                                   record.relay_node_index != last.relay_node_index;
   const bool have_slices_changed = record.slices != last.slices;
   const bool has_upsampling_changed = record.upsampled_percent != last.upsampled_percent;
+  const bool have_depths_changed = record.upsampling_depths != last.upsampling_depths;
   ByteWriter writer(bytes_);
   writer.write<std::uint8_t>((has_source_changed ? source_changed_flag : 0) |
                              (have_slices_changed ? slices_changed_flag : 0) |
                              (record.has_complete_references ? complete_references_flag : 0) |
                              (record.checksum ? checksum_flag : 0) |
                              (record.audio_offset ? audio_flag : 0) |
-                             (has_upsampling_changed ? upsampling_changed_flag : 0));
+                             (has_upsampling_changed ? upsampling_changed_flag : 0) |
+                             (have_depths_changed ? depths_changed_flag : 0));
   writer.write_signed_varint((record.display_time - last.display_time).count());
   writer.write_signed_varint((record.frame_id.capture_time - last.frame_id.capture_time).count());
   if (has_source_changed) {
@@ -91,6 +108,7 @@ void DisplayLog::append_record(const DisplayRecord& record) {
   if (record.checksum) writer.write<std::uint64_t>(*record.checksum);
   if (record.checksum) writer.write_varint(record.point_budget);
   if (has_upsampling_changed) writer.write_varint(record.upsampled_percent);
+  if (have_depths_changed) writer.write<std::uint32_t>(pack_depths(record.upsampling_depths));
   if (record.audio_offset) writer.write_signed_varint(record.audio_offset->count());
   last_record_ = record;
 }

@@ -8,6 +8,10 @@
 
 namespace voxcast {
 
+// By slice, the octree levels that the decoder added, up to 3. An unsliced frame has one value for
+// all.
+using UpsamplingDepths = std::array<std::uint8_t, max_slice_count>;
+
 // A frame at the display tick that first showed it.
 struct DisplayRecord {
   RunTime display_time{};
@@ -20,6 +24,7 @@ struct DisplayRecord {
   std::optional<Duration> audio_offset;   // Capture time of the audio playing minus the frame's.
   int upsampled_percent = 100;  // Of the points that upsampling without a budget would add.
   std::uint32_t point_budget = max_frame_point_count;  // Recorded only with a checksum.
+  UpsamplingDepths upsampling_depths{};                // Needed only for a viewer with a view.
   bool operator==(const DisplayRecord&) const = default;
 };
 

@@ -28,7 +28,9 @@ EmulatedSession::EmulatedSession(RunTime now, const Plan& plan, ViewerOptions op
       stage_indices_{viewer_.get_stage_index(now)},
       audio_(now, has_audio_player(plan, record.viewer_index), record.audio_gaps),
       unanswered_request_time_(now) {
+  if (viewer_.view) view_path_.emplace(plan, viewer_, record_.sessions.size());
   record_.sessions.push_back({.interval = {now}});
+  update_head_pose(now);
   client_.set_max_point_count(viewer_.max_point_count);
   client_.start(clock_.get_local_time(now));
 }
@@ -111,6 +113,14 @@ void EmulatedSession::advance_playback(RunTime now) {
     }
     next_audio_tick_ += audio_decode_interval;
   }
+  update_head_pose(now);
+}
+
+// A headset has a new pose at each display tick. The client sends it with its next feedback.
+void EmulatedSession::update_head_pose(RunTime now) {
+  if (!view_path_ || now < next_pose_time_) return;
+  client_.set_head_pose(clock_.get_local_time(now), view_path_->advance_to(now).pose);
+  next_pose_time_ = viewer_.get_next_display_tick(now + 1us);
 }
 
 void EmulatedSession::display_frame(RunTime tick) {
@@ -174,6 +184,7 @@ void EmulatedSession::finish_decode(RunTime now) {
   for (const FrameUnit& unit : decode.frame->units) {
     record.slices[unit.layer_index] |= 1U << unit.slice_index;
   }
+  if (viewer_.view) record.upsampling_depths = plan_upsampling_depths(*decode.frame);
 
   const bool is_drawable =
       viewer_.max_point_count == 0 ||

@@ -4,7 +4,7 @@
 #include "harness/scenario/check/eviction_detector.h"
 #include "harness/scenario/check/reference_checker.h"
 #include "harness/scenario/local_clock.h"
-#include "harness/scenario/plan/plan.h"
+#include "harness/scenario/plan/view_path.h"
 #include "harness/scenario/record/run_record.h"
 #include "harness/scenario/viewer/audio_meter.h"
 #include "harness/scenario/viewer/viewer_environment.h"
@@ -42,6 +42,7 @@ class EmulatedSession {
   };
 
   void advance_playback(RunTime now);
+  void update_head_pose(RunTime now);
   void display_frame(RunTime tick);
   void schedule_display_tick(RunTime earliest_time);
   void run_decoder(RunTime now);
@@ -67,6 +68,8 @@ class EmulatedSession {
   std::optional<RunTime> unanswered_request_time_;  // Of the first join request, or of a retry.
   RunTime last_response_time_{};
   std::uint32_t refusal_count_ = 0;
+  std::optional<ViewPath> view_path_;
+  RunTime next_pose_time_{};
 };
 
 }  // namespace voxcast

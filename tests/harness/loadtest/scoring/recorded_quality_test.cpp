@@ -44,7 +44,13 @@ class RecordedQualityTest : public testing::Test {
     return *RecordedQuality::create(plan_, record_, catalog_, recording_, deliveries_);
   }
 
-  const Plan plan_ = make_load_test_plan();
+  static Plan make_plan_with_views() {
+    Plan plan = make_load_test_plan();
+    plan.scenario.cohorts[0].view.emplace();
+    return plan;
+  }
+
+  const Plan plan_ = make_plan_with_views();
   const SceneDescription& scene_ = plan_.stages[0].scene;
   double scene_time_error_s_ = 0;
   TemporaryDirectory directory_;
@@ -112,6 +118,26 @@ TEST_F(RecordedQualityTest, UnrecordedLayersEarnNoQuality) {
   EXPECT_EQ(get_error_mm(unverified), unmatched_frame_quality.geometry_error_mm);
   EXPECT_EQ(get_error_mm(undecoded), get_error_mm(base_only));
   EXPECT_EQ(quality.get_unrecorded_fraction(), 0.75);
+}
+
+TEST_F(RecordedQualityTest, ViewErrorIsThatOfWhatTheEncoderSent) {
+  SceneDescription misaligned_scene = scene_;
+  misaligned_scene.rig_sensors.assign(scene_.rig_count, {.calibration_error_mm = 25});
+  const DisplayRecord correct = stream_frame(scene_);
+  const DisplayRecord misaligned = stream_frame(misaligned_scene);
+  const DisplayRecord unrecorded = stream_frame(scene_, 0);
+
+  const RecordedQuality quality = score_frames({correct, misaligned, unrecorded});
+  const auto get_error_px = [&](int frame_index, const DisplayRecord& frame) {
+    const DisplayedErrors errors =
+        quality.get_displayed_errors(record_.captures[0][frame_index], frame);
+    std::vector<PatchWeight> weights;
+    errors.get_measurement().compute_weights({.position = {0, 1, 10}, .pixels_per_radian = 1000},
+                                             weights);
+    return errors.get_quality(weights).error_px;
+  };
+  EXPECT_GT(get_error_px(1, misaligned), 2 * get_error_px(0, correct));
+  EXPECT_NEAR(get_error_px(2, unrecorded), 6.4, 0.1);
 }
 
 TEST_F(RecordedQualityTest, ScoresWhatTheEncoderSentAndNotTheCatalog) {

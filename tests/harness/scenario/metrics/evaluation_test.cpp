@@ -63,6 +63,24 @@ TEST(Metrics, MeasuresAgeOnTheHarnessClock) {
   EXPECT_NEAR(*run.get_metric(FrameAgeP99Ms), 422.2, 0.1);
 }
 
+TEST(Metrics, PeakAgeRisesWithOneLostFrameInEachSecond) {
+  IdealRun run;
+  run.record.viewers.resize(1);
+  EXPECT_NEAR(*run.get_metric(PeakAgeP50Ms), 122.2, 0.1);
+  for (RunTime time = 500ms; time < 20s; time += 1s) run.freeze_between(time, time + 66ms);
+  EXPECT_NEAR(*run.get_metric(PeakAgeP50Ms), 155.6, 0.2);
+}
+
+TEST(Metrics, AdmittedGoodSecondsLeaveOutRefusedTime) {
+  IdealRun run;
+  run.record.viewers.resize(1);
+  run.record.viewers[0].sessions[0].admission_time = 8s;
+  EXPECT_EQ(run.get_metric(GoodSecondFraction), 10.0 / 18);
+  EXPECT_EQ(run.get_metric(AdmittedGoodSecondFraction), 1);
+  run.freeze_between(15100ms, 15400ms);
+  EXPECT_EQ(run.get_metric(AdmittedGoodSecondFraction), 0.9);
+}
+
 TEST(Metrics, MeasuresABrowsersAgeAtItsOwnDisplayTicks) {
   // Each frame is on screen for two ticks, so its highest age is 16.7 ms over its first.
   for (const Duration first_age : {383ms, 384ms}) {

@@ -69,6 +69,16 @@ TEST(ContentCatalog, SamplesEachSegmentAndRepeatsCycles) {
   EXPECT_FALSE(catalog.get_particle_recall({{Interval{1s, 2s}}}));
 }
 
+TEST(ContentCatalog, TopLayerHasTheStagesVoxelSize) {
+  Plan plan = make_small_plan({{}});
+  ContentSampleCache cache;
+  for (const double voxel_size_mm : {2, 4}) {
+    plan.scenario.capture.voxel_size_mm = voxel_size_mm;
+    EXPECT_FLOAT_EQ(ContentCatalog::create(plan, cache)->get_frame(0, 0).layers.back()->voxel_size,
+                    voxel_size_mm / 1000);
+  }
+}
+
 TEST(ContentCatalog, SeparatesStrobePhases) {
   const Plan plan = make_small_plan({{.lighting = Lighting::Strobe}});
   ContentSampleCache cache;

@@ -13,7 +13,8 @@ TEST(DisplayLog, RoundTripsCompactly) {
                    .stage_index = 7,
                    .relay_node_index = 250,
                    .has_complete_references = false,
-                   .checksum = ~0ULL};
+                   .checksum = ~0ULL,
+                   .upsampling_depths = {3, 0, 1, 2}};
   EXPECT_EQ(run.make_log().decode_records(), run.frames);
   EXPECT_LT(run.make_log().get_bytes().size(), 11 * run.frames.size());
 }
