@@ -90,6 +90,7 @@ std::optional<ScheduledFrame> ViewerClient::handle_decode_result(TimePoint now, 
   frame->clock_error = clock_.get_frame_error(now, frame->frame_id);
   ++statistics_.decoded_frame_count;
   statistics_.decode_duration = decode_duration;
+  playback_timer_.record_decode(now, *frame, decode_duration);
   statistics_.playout_delay = playout_.get_playout_delay().value_or(0ms);
   if (frame->stage_switch_count == statistics_.stage_switch_count) record_playback(now, *frame);
   return frame;
@@ -112,6 +113,7 @@ void ViewerClient::send_playback_report(TimePoint now) {
   const RelaySession* primary = reconciler_.get_primary();
   if (!primary || now < next_playback_report_time_) return;
   playback_report_.is_late = statistics_.is_late;
+  playback_report_.timing = playback_timer_.take_timing();
   send_control_message(transport_, primary->get_id(), std::exchange(playback_report_, {}));
   next_playback_report_time_ = now + playback_report_interval;
 }
@@ -193,6 +195,8 @@ void ViewerClient::handle_media(TimePoint now, RelaySession& session, ByteSpan m
   for (const ReceivedLayer& layer : media.layers) {
     if (layer.frame_id.capture_time > latest_capture_time) continue;
     playout_.add_layer(now, layer);
+    playback_timer_.record_layer(clock_.get_cluster_time(now), layer.frame_id.capture_time,
+                                 layer.layer_index);
     statistics_.full_layer_count = layer.full_layer_count;
     has_new_frame |= layer.layer_index == 0 &&
                      session.add_frame(layer.frame_id.capture_time,

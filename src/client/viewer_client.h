@@ -6,6 +6,7 @@
 
 #include "client/audio_delay.h"
 #include "client/display_gate.h"
+#include "client/playback_timer.h"
 #include "client/session/session_reconciler.h"
 #include "client/session/stage_state_forwarder.h"
 #include "client/viewer_clock.h"
@@ -52,6 +53,11 @@ class ViewerClient : public ConnectionHandler {
   const FrameUnits* poll_decode_job(TimePoint now);
   std::optional<ScheduledFrame> handle_decode_result(TimePoint now, bool has_succeeded,
                                                      Duration decode_duration);
+  // Call when a frame first appears, with its age, for the operator's timings. A repeat is ignored.
+  void record_display(ClusterTime capture_time, Duration age) {
+    playback_timer_.record_display(capture_time, age);
+  }
+  std::uint32_t get_viewer_tag() const { return playback_timer_.get_viewer_tag(); }
 
   // Returns packets in arrival order. The queue is bounded, so a driver may leave it unread.
   std::optional<AudioPacket> poll_audio_packet();
@@ -123,6 +129,7 @@ class ViewerClient : public ConnectionHandler {
   TimePoint late_arrival_time_ = TimePoint::min();  // Of the last one, if it was too old.
   TimePoint timely_arrival_time_ = TimePoint::min();
   PlaybackReport playback_report_;
+  PlaybackTimer playback_timer_{options_.seed};
   TimePoint next_playback_report_time_ = TimePoint::min();
 };
 

@@ -90,6 +90,9 @@ class MediaSender {
   virtual void set_frame_batching(bool /*is_enabled*/) {}
 
   virtual MediaSenderStatus get_status() const = 0;
+  // For a recent timed frame, returns its age when the last byte of its first layer_count layers
+  // was first sent, and forgets the frame.
+  virtual std::optional<Duration> take_send_age(ClusterTime capture_time, int layer_count) = 0;
 };
 
 // transport and store must outlive the sender.

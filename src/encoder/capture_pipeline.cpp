@@ -54,6 +54,7 @@ class CapturePipeline::Implementation {
  public:
   Implementation(const CapturePipelineOptions& options, LayerCallback emit_layer)
       : emit_layer_(std::move(emit_layer)),
+        handle_fusion_(options.handle_fusion),
         base_threads_(std::min(options.thread_count, count_available_cores())),
         fine_threads_(std::min(options.thread_count, count_available_cores())),
         encoder_(options.stage, options.stream_id,
@@ -105,6 +106,7 @@ class CapturePipeline::Implementation {
     const TimePoint start_time = get_monotonic_time();
     const auto frame = std::make_shared<const FusedFrame>(
         encoder_.fuse_images(partition_aligned_images(job.frame), job.parameters));
+    handle_fusion_(job.parameters.capture_time);
     const std::size_t dropped_count =
         base_worker_.submit_job({frame, job.parameters, get_monotonic_time() - start_time},
                                 choose_job_options(job.frame, job.parameters));
@@ -149,6 +151,7 @@ class CapturePipeline::Implementation {
   }
 
   LayerCallback emit_layer_;
+  std::function<void(ClusterTime)> handle_fusion_;
   ThreadPool base_threads_, fine_threads_;
   CaptureEncoder encoder_;
   CalibrationWorker calibration_worker_;

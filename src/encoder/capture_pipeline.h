@@ -16,6 +16,8 @@ struct CapturePipelineOptions {
   StageRecord stage;
   StreamId stream_id = 0;
   int thread_count = 8;  // For one step. At most the number of cores is used.
+  // Runs as emit_layer does, when the images of a frame have been fused.
+  std::function<void(ClusterTime capture_time)> handle_fusion = [](ClusterTime) {};
 };
 
 struct CapturePipelineStatus {

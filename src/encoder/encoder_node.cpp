@@ -75,6 +75,7 @@ void EncoderNode::publish_layer(TimePoint now, const StageName& name, SharedLaye
     stage.status.frame_age = cluster_now - capture_time;
     ++stage.status.frame_count;
   }
+  timing_log_.record_layer(cluster_now, name, *layer);
   SharedLayer live_layer = layer;
   if (layer->layer_index == 0) {
     EncodedLayer base_layer = *layer;
@@ -260,6 +261,9 @@ void EncoderNode::submit_frame(TimePoint now, RunningStage& stage, CapturedFrame
   const FrameParameters parameters =
       stage.effort_controller.start_frame(now, frame, layer_limit, stage.rigs->get_socket_delay());
   stage.status.reduced_frame_count += stage.effort_controller.omits_layers();
+  const ClusterTime cluster_now = timebase_.get_cluster_time(now);
+  timing_log_.record_match(cluster_now, stage.record.name, frame.capture_time,
+                           cluster_now - (now - frame.send_time) - frame.capture_time);
   stage.pipeline->submit_frame(std::move(frame), parameters);
 }
 

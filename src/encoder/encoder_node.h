@@ -9,6 +9,7 @@
 #include "codec/frame_encoder.h"
 #include "encoder/effort_controller.h"
 #include "rig/rig_subscriber.h"
+#include "timing/frame_timing_log.h"
 
 namespace voxcast {
 
@@ -76,6 +77,10 @@ class EncoderNode : public ConnectionHandler, private BackbonePublisher::Listene
   void publish_layer(TimePoint now, const StageName& name, SharedLayer layer);
   // Drops a packet in the same cases.
   void publish_audio(TimePoint now, const StageName& name, AudioPacket packet);
+  // Call when a pipeline has fused the images of a frame.
+  void record_fusion(TimePoint now, const StageName& name, ClusterTime capture_time) {
+    timing_log_.record_fusion(timebase_.get_cluster_time(now), name, capture_time);
+  }
 
   // Asks subscribers to move, and keeps serving until they have.
   void start_drain(TimePoint now);
@@ -84,6 +89,7 @@ class EncoderNode : public ConnectionHandler, private BackbonePublisher::Listene
   EncoderNodeStatus get_status() const;
   auto list_stage_states() const { return publisher_.list_stage_states(); }
   const Timebase& get_timebase() const { return timebase_; }
+  const FrameTimingLog& get_timing_log() const { return timing_log_; }
 
   void handle_connected(TimePoint now, ConnectionId connection, const PeerInfo& peer) override;
   void handle_message(TimePoint now, ConnectionId connection, ByteSpan message) override;
@@ -122,6 +128,7 @@ class EncoderNode : public ConnectionHandler, private BackbonePublisher::Listene
   StagePipelineFactory make_pipeline_;
   Timebase timebase_;
   BackbonePublisher publisher_;
+  FrameTimingLog timing_log_;
   Membership membership_;
   std::vector<StageName> assigned_stages_;
   std::map<StageName, RunningStage> running_stages_;

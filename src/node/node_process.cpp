@@ -19,6 +19,7 @@
 #include "runtime/file.h"
 #include "security/node_protocol.h"
 #include "security/renewed_certificate.h"
+#include "timing/timing_document.h"
 
 namespace voxcast {
 namespace {
@@ -147,6 +148,8 @@ void NodeProcess::serve_status(const StatusProvider& get_role_status) {
                         respond({.content_type = metrics_content_type,
                                  .body = format_metrics(get_full_status(now))});
                       });
+  network_->add_route(timings_route, {Role::Operator},
+                      std::bind_front(&TimingRoute::handle_request, &timing_route_));
   const auto serve_health = [=](TimePoint now, const HttpRequest&, const HttpResponder& respond) {
     const bool is_ready = get_status(now).at("is_ready");
     respond({is_ready ? 200 : 503, "text/plain", is_ready ? "ready\n" : "not ready\n"});

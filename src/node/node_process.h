@@ -4,6 +4,7 @@
 
 #include "config/cluster_config.h"
 #include "core/task.h"
+#include "node/timing_route.h"
 #include "runtime/file_descriptor.h"
 #include "security/node_signature.h"
 #include "transport/network.h"
@@ -13,7 +14,7 @@ namespace voxcast {
 class CertificateExpiry;
 
 // What the process of every node has, whatever its role: an event loop, authenticated sockets, a
-// locked data directory, and the routes /status, /metrics, /health and /identity.
+// locked data directory, and the routes /status, /metrics, /timings, /health and /identity.
 class NodeProcess {
  public:
   // Returns an object that has at least the member is_ready.
@@ -31,6 +32,7 @@ class NodeProcess {
   EventLoop& get_loop() { return loop_; }
   const DocumentSigner& get_signer() const { return signer_; }
   Network& get_network() { return *network_; }
+  TimingRoute& get_timing_route() { return timing_route_; }
 
   void serve_status(const StatusProvider& get_role_status);
   // Later handshakes present own. Established connections are unaffected.
@@ -52,6 +54,7 @@ class NodeProcess {
   std::string web_certificate_pem_;  // The last one passed to certificate_expiry_.
   EventLoop loop_;
   DocumentSigner signer_;
+  TimingRoute timing_route_;
   std::unique_ptr<Network> network_;
   std::string identity_;  // The node's name, a space and a random number.
   bool is_advertised_address_verified_ = false;

@@ -5,6 +5,7 @@
 #include "core/address.h"
 #include "core/identity.h"
 #include "protocol/message_codec.h"
+#include "protocol/playback_timing.h"
 
 // Control messages between a viewer and a relay. Each fits one datagram. The viewer repeats a
 // request until it is answered; the relay never retransmits, but sends a first admission twice.
@@ -260,12 +261,13 @@ struct StageList {
 // on the active session.
 struct PlaybackReport {
   static constexpr MessageType type = MessageType::PlaybackReport;
-  std::uint8_t layer_count = 0;    // Of the frame on screen.
-  Duration frame_age{};            // Of that frame when it was first displayed.
-  std::uint16_t freeze_count = 0;  // Intervals over 100 ms without a new frame.
-  bool is_late = false;            // Frames arrive too old to be displayed.
+  std::uint8_t layer_count = 0;               // Of the frame on screen.
+  Duration frame_age{};                       // Of that frame when it was first displayed.
+  std::uint16_t freeze_count = 0;             // Intervals over 100 ms without a new frame.
+  bool is_late = false;                       // Frames arrive too old to be displayed.
+  std::optional<PlaybackTiming> timing = {};  // Of the last timed frame.
   static auto get_fields(auto& self) {
-    return std::tie(self.layer_count, self.frame_age, self.freeze_count, self.is_late);
+    return std::tie(self.layer_count, self.frame_age, self.freeze_count, self.is_late, self.timing);
   }
 };
 

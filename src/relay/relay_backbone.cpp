@@ -84,6 +84,11 @@ void RelayBackbone::handle_report(TimePoint now, const ShardReport& report) {
   seats_.report_seats(now, report.seats);
   for (const auto& [name, state] : report.forwarded_states)
     publisher_.merge_signed_state({name, state});
+  for (const auto& [stage_id, timing] : report.viewer_timings) {
+    for (const auto& [name, stage] : stages_) {
+      if (stage.id == stage_id) timing_log_.record_viewer(name, timing);
+    }
+  }
   // Shard 0 shares this thread.
   if (report.shard_index != 0) return;
   cpu_layer_limit_ = report.layer_limit;
@@ -207,6 +212,7 @@ RelayBackbone::Stage RelayBackbone::make_stage(TimePoint now, const StageName& n
     if (!revocations_.is_current()) return;
     publisher_.publish_layer(now, timebase_.get_cluster_time(now), name, layer);
     broadcast_update_(now, ShardLayer{id, layer});
+    record_layer_timing(now, name, *layer);
   };
   const auto forward_audio = [this, id, name](TimePoint now, const AudioPacket& packet) {
     if (!revocations_.is_current()) return;
@@ -219,6 +225,15 @@ RelayBackbone::Stage RelayBackbone::make_stage(TimePoint now, const StageName& n
           transport_, timebase_, name_, name, MediaCallbacks{forward_layer, forward_audio})};
   stage.subscriber->set_level(now, stage.level);
   return stage;
+}
+
+void RelayBackbone::record_layer_timing(TimePoint now, const StageName& name,
+                                        const EncodedLayer& layer) {
+  FrameTiming* frame = timing_log_.record_layer(timebase_.get_cluster_time(now), name, layer);
+  if (frame == nullptr || !frame->parent.empty()) return;
+  for (const UpstreamStatus& upstream : stages_.at(name).subscriber->get_status().upstreams) {
+    if (upstream.is_active) frame->parent = upstream.name;
+  }
 }
 
 void RelayBackbone::update_level(TimePoint now, const StageName& name, Stage& stage) {

@@ -11,6 +11,7 @@
 #include "relay/seats/seat_exchange.h"
 #include "relay/shard_messages.h"
 #include "relay/viewers/admission_budget.h"
+#include "timing/frame_timing_log.h"
 
 namespace voxcast {
 
@@ -32,6 +33,7 @@ class RelayBackbone : public ConnectionHandler, private BackbonePublisher::Liste
   RelayStatus get_status() const;
   auto list_stage_states() const { return publisher_.list_stage_states(); }
   const Timebase& get_timebase() const { return timebase_; }
+  const FrameTimingLog& get_timing_log() const { return timing_log_; }
 
   void handle_connected(TimePoint now, ConnectionId connection, const PeerInfo& peer) override;
   void handle_message(TimePoint now, ConnectionId connection, ByteSpan message) override;
@@ -54,6 +56,7 @@ class RelayBackbone : public ConnectionHandler, private BackbonePublisher::Liste
   void handle_subscription_change(TimePoint now, const StageName& name) override;
   bool is_publisher_connection(ConnectionId connection) const;
   Stage make_stage(TimePoint now, const StageName& name);
+  void record_layer_timing(TimePoint now, const StageName& name, const EncodedLayer& layer);
   void update_level(TimePoint now, const StageName& name, Stage& stage);
   void update_layer_limit(TimePoint now, Stage& stage, int usable_layer_count) const;
   void propagate_state(TimePoint now);
@@ -67,6 +70,7 @@ class RelayBackbone : public ConnectionHandler, private BackbonePublisher::Liste
   UpdateCallback broadcast_update_;
   Timebase timebase_;
   BackbonePublisher publisher_;
+  FrameTimingLog timing_log_;
   SeatExchange seats_;
   MembershipFollower* follower_;
   RevocationFetcher revocations_;

@@ -27,6 +27,7 @@ class RelayNode : public ConnectionHandler {
   RelayStatus get_status() const { return backbone_.get_status(); }
   auto list_stage_states() const { return backbone_.list_stage_states(); }
   const Timebase& get_timebase() const { return backbone_.get_timebase(); }
+  const FrameTimingLog& get_timing_log() const { return backbone_.get_timing_log(); }
 
   void handle_connected(TimePoint now, ConnectionId connection, const PeerInfo& peer) override;
   void handle_message(TimePoint now, ConnectionId connection, ByteSpan message) override;

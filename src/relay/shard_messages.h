@@ -9,6 +9,7 @@
 #include "core/audio_packet.h"
 #include "protocol/seat_messages.h"
 #include "relay/relay_status.h"
+#include "timing/frame_timing.h"
 
 // The values that a RelayBackbone and its ViewerShards exchange, possibly between threads.
 namespace voxcast {
@@ -59,6 +60,7 @@ struct ShardReport {
   std::vector<Seat> seats;  // Empty except once per SeatReport::interval.
   // From the StageProofs that arrived since the last report. Their signatures are unverified.
   std::map<StageName, StageStateVersion> forwarded_states;
+  std::vector<std::pair<StageId, ViewerTiming>> viewer_timings;  // Since the last report.
   double egress_mbps = 0;
   RelayLoad load;
   int layer_limit = max_layer_count;  // As in CpuGovernor.

@@ -22,6 +22,7 @@ struct CapturedFrame {
   std::vector<RigImage> images;
   bool is_subsampled = false;  // Most images have only enough samples for the base layer.
   std::vector<ImageCalibration> calibrations;  // One per image, or none.
+  TimePoint send_time = {};  // When the slowest rig sent its image, on the local clock.
 };
 
 }  // namespace voxcast

@@ -301,6 +301,9 @@ void RigSubscriber::handle_heartbeat(TimePoint now, Subscription& subscription, 
   const std::optional<RigHeartbeat> heartbeat = parse_rig_heartbeat_message(message);
   if (!heartbeat) return;
   subscription.is_next_image_subsampled = heartbeat->precedes_subsampled_image;
+  const std::optional<OffsetRange> rig_offset = subscription.capture_clock.get_sender_offset(now);
+  subscription.next_image_send_time =
+      rig_offset ? heartbeat->send_time - (rig_offset->min + rig_offset->max) / 2 : now;
   if (std::exchange(subscription.status.correction, heartbeat->correction) !=
       heartbeat->correction) {
     subscription.correction_change_time = subscription.last_capture_time;
@@ -359,7 +362,8 @@ void RigSubscriber::handle_image(TimePoint now, Subscription& subscription, Byte
     return;
   }
   status.sample_count = image->depths.size();
-  if (matcher_.add_image(now, status.name, fields->capture_time, *std::move(image))) {
+  if (matcher_.add_image(now, status.name, fields->capture_time, *std::move(image),
+                         subscription.next_image_send_time)) {
     subscription.contribution_expiry_time = now + 2 * max_frame_age;
     record_capture_bound(now, subscription, fields->capture_time);
   } else {

@@ -97,6 +97,7 @@ class RigSubscriber : public StateMachine {
     TimePoint fault_expiry_time;  // Until then, status.health keeps a Late or ClockAhead value.
     SocketDelayEstimator delay_estimator;  // Of heartbeats.
     bool is_next_image_subsampled = false;
+    TimePoint next_image_send_time;                         // On the local clock.
     ClusterTime last_subsampled_time = ClusterTime::min();  // The capture time of such an image.
     CameraTiming timing;
     CaptureClockTracker capture_clock;

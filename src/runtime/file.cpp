@@ -7,6 +7,7 @@
 #include <algorithm>
 #include <cerrno>
 #include <random>
+#include "runtime/resource_meter.h"
 
 namespace voxcast {
 namespace {
@@ -58,7 +59,7 @@ Result<std::string> read_text_file(const std::filesystem::path& path) {
 Status sync_directory(const std::filesystem::path& directory) {
   const std::string name = directory.empty() ? "." : directory.string();
   const FileDescriptor descriptor(open(name.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC));
-  if (!descriptor.is_open() || fsync(descriptor.get()) != 0) {
+  if (!descriptor.is_open() || sync_file(descriptor.get()) != 0) {
     return make_errno_error("sync directory " + name);
   }
   return {};
@@ -129,7 +130,7 @@ Status OutputFile::write(ByteSpan bytes) {
 
 // Syncs first, so that the name exists only briefly.
 Status OutputFile::link_temporary_file() {
-  if ((is_durable_ && fsync(descriptor_.get()) != 0) ||
+  if ((is_durable_ && sync_file(descriptor_.get()) != 0) ||
       linkat(AT_FDCWD, get_descriptor_path(descriptor_).c_str(), AT_FDCWD, temporary_path_.c_str(),
              AT_SYMLINK_FOLLOW) != 0) {
     return make_errno_error("write " + target_path_.string());
@@ -141,7 +142,7 @@ Status OutputFile::commit() {
   if (status_ && is_unnamed_) status_ = link_temporary_file();
   if (!status_ || temporary_path_.empty()) return status_;
   // The error is kept: the kernel reports a failed writeback once, so a second fsync would succeed.
-  if (is_durable_ && fsync(descriptor_.get()) != 0) {
+  if (is_durable_ && sync_file(descriptor_.get()) != 0) {
     return status_ = make_errno_error("sync " + target_path_.string());
   }
   if (close(descriptor_.release()) != 0 ||

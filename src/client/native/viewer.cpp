@@ -31,6 +31,11 @@ struct StageRequest {
   std::array<char, max_name_size + 1> stage{};
 };
 
+struct FrameDisplay {
+  ClusterTime capture_time;
+  Duration age{};
+};
+
 Status validate_options(const ViewerOptions& options) {
   if (options.relay_addresses.empty()) {
     return make_error(ErrorCode::InvalidInput, "at least one relay address is required");
@@ -102,7 +107,13 @@ class ThreadedViewer final : public Viewer, EventLoop::Flushable {
     const TimePoint now = get_monotonic_time();
     display_time = std::max(now, display_time);
     display_lead_ = display_time - now;
-    return frames_.select_frame(now, display_time);
+    const DisplayedFrame* frame = frames_.select_frame(now, display_time);
+    if (frame != nullptr && frame->is_new) {
+      const ScheduledFrame& description = frame->description;
+      last_display_.store(
+          {description.frame_id.capture_time, display_time - description.local_capture_time});
+    }
+    return frame;
   }
 
   std::optional<ClusterTime> pull_audio(TimePoint output_time, std::span<float> output) override {
@@ -181,6 +192,8 @@ class ThreadedViewer final : public Viewer, EventLoop::Flushable {
     client_->set_bandwidth_limit(now, bandwidth_limit_mbps_);
     client_->set_max_point_count(max_point_count_);
     client_->set_display_lead(display_lead_);
+    const FrameDisplay display = last_display_.load();
+    client_->record_display(display.capture_time, display.age);
   }
 
   void decode_audio(TimePoint now) {
@@ -232,6 +245,7 @@ class ThreadedViewer final : public Viewer, EventLoop::Flushable {
   AudioPlayer audio_{make_opus_decoder()};
   AtomicSnapshot<ViewerStatus> status_;
   AtomicSnapshot<StageRequest> stage_request_;
+  AtomicSnapshot<FrameDisplay> last_display_;
   AtomicSnapshot<std::optional<HeadPose>> head_pose_;
   AtomicSnapshot<std::optional<Duration>> playout_offset_;  // Playout position minus local time.
   std::atomic<Duration> display_lead_{};

@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <utility>
 
+#include "timing/frame_sampling.h"
+
 namespace voxcast {
 namespace {
 
@@ -244,6 +246,7 @@ std::uint32_t BlockTransmitter::send_burst(TimePoint now, const FragmentRange& f
     ++packet.sequence_number;
     ++packet.fragment_index;
   }
+  record_send_ages(now, block, fragments.first_index + fragments.count);
 
   const bool continues_train =
       pacing.forms_trains && !bursts_.empty() &&
@@ -259,6 +262,20 @@ std::uint32_t BlockTransmitter::send_burst(TimePoint now, const FragmentRange& f
   counters_.sent_packet_count += fragments.count;
   counters_.sent_size += size;
   return bursts_.back().size;
+}
+
+// The fragments of block below fragment_end have been sent.
+void BlockTransmitter::record_send_ages(TimePoint now, const OutgoingBlock& block,
+                                        std::uint32_t fragment_end) {
+  const BlockContent& content = block.get_content();
+  if (!content.frame_index) return;
+  const StoredFrame& frame = store_->get_frames()[*content.frame_index];
+  if (!is_frame_timed(frame.frame_id.capture_time)) return;
+  const int layer_end = fragment_end < block.get_fragment_count()
+                            ? block.get_layer_index(fragment_end)
+                            : content.layer_end;
+  send_ages_.record_layers(frame.frame_id.capture_time, content.layer_begin, layer_end,
+                           now - frame.local_capture_time);
 }
 
 // A receiver sees a gap only when a later packet arrives, so an idle sender repeats its last one.

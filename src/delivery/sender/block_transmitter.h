@@ -9,6 +9,7 @@
 #include "delivery/sender/parity_coverage.h"
 #include "delivery/sender/parity_policy.h"
 #include "delivery/wire/media_feedback.h"
+#include "timing/layer_age_log.h"
 
 namespace voxcast {
 
@@ -73,6 +74,8 @@ class BlockTransmitter {
   const TransmitCounters& get_counters() const { return counters_; }
   // The caller empties the list.
   std::vector<AbandonedLayer>& get_abandoned_layers() { return abandoned_layers_; }
+  // When the last byte of each layer of a timed frame was first sent.
+  LayerAgeLog& get_send_ages() { return send_ages_; }
 
  private:
   struct BlockEntry {
@@ -105,6 +108,7 @@ class BlockTransmitter {
   void add_parity(TimePoint now, RingBuffer<FragmentRange>& queue);
   std::uint32_t send_burst(TimePoint now, const FragmentRange& fragments,
                            const Pacing& pacing = {});
+  void record_send_ages(TimePoint now, const OutgoingBlock& block, std::uint32_t fragment_end);
   TimePoint send_queued_bursts(TimePoint now, const Pacing& pacing, Priority last_priority);
   TimePoint send_tail_probe(TimePoint now);
   const Burst* find_sparse_base(TimePoint now) const;
@@ -141,6 +145,7 @@ class BlockTransmitter {
   std::optional<FragmentRange> deferred_parity_;  // Follows the next block.
   TransmitCounters counters_;
   std::vector<AbandonedLayer> abandoned_layers_;
+  LayerAgeLog send_ages_;
 };
 
 }  // namespace voxcast

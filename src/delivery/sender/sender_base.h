@@ -20,6 +20,9 @@ class SenderBase : public MediaSender {
   void set_earliest_capture_time(ClusterTime capture_time) final;
   void set_layer_limit(int layer_limit) final;
   MediaSenderStatus get_status() const override;
+  std::optional<Duration> take_send_age(ClusterTime capture_time, int layer_count) final {
+    return transmitter_.get_send_ages().take_age(capture_time, layer_count);
+  }
 
  protected:
   // Discards all state that refers to frames. resumed_layer_count is 0 without a resume point.

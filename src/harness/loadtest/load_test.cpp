@@ -135,7 +135,7 @@ class LoadTest {
     time_zero_ = now + (start_time - clock->get_cluster_time(now));
     record_.diagnostics[start_time_diagnostic_name] = to_seconds(start_time.time_since_epoch());
     cluster_->start_timeline(time_zero_);
-    observer_->start_observing(time_zero_);
+    observer_->start_observing(time_zero_, options_.part_index);
     audience_->start_viewers(time_zero_);
     browsers_.start_viewers(time_zero_);
     if (runs_rigs()) capture_->start_capture(time_zero_);

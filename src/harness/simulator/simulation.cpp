@@ -10,6 +10,7 @@
 #include "harness/simulator/simulated_audience.h"
 #include "harness/simulator/simulated_cluster.h"
 #include "harness/simulator/simulated_operator.h"
+#include "harness/simulator/timing_collector.h"
 
 namespace voxcast {
 namespace {
@@ -64,6 +65,8 @@ class Simulation {
 
     advance_to(plan_.duration + archive_report_grace_period);
     record_.captures = cluster_.collect_captures();
+    collect_timings();
+    record_.timings = timing_collector_.take_record();
     audit_archive();
     record_busy_loops();
     return std::move(record_);
@@ -97,7 +100,13 @@ class Simulation {
          *after.keyframe_request_count - *before.keyframe_request_count});
     cluster_.sample_cpu_use();
     if (options_.measures_memory && plan_.scale.cycle_count > 1) sample_memory(cycle_index);
+    collect_timings();
     if (options_.report_progress) options_.report_progress(kernel_.get_time());
+  }
+
+  // The record would count as the nodes' memory growth.
+  void collect_timings() {
+    if (plan_.scale.cycle_count == 1) timing_collector_.collect_frames(cluster_);
   }
 
   EncoderTrafficRecord sum_encoder_traffic() const {
@@ -205,6 +214,7 @@ class Simulation {
   ArchiveAuditor* auditor_ = nullptr;
   std::optional<SimulatedOperator> operator_;
   std::vector<TrafficCounters> initial_counters_;  // By node, at time 0.
+  TimingCollector timing_collector_;
   RunRecord record_{.engine = "simulate"};
 };
 

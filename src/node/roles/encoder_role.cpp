@@ -5,6 +5,8 @@
 #include "formats/point_renderer.h"
 #include "node/roles/roles.h"
 #include "node/roles/threaded_spool.h"
+#include "runtime/clock.h"
+#include "timing/frame_sampling.h"
 
 namespace voxcast {
 namespace {
@@ -107,6 +109,7 @@ class EncoderRole {
           respond({});
         });
     host_.set_stage_state_provider([this] { return node_.list_stage_states(); });
+    process_.get_timing_route().set_frame_source(node_.get_timing_log(), node_.get_timebase());
     host_.run_role(node_, [this](TimePoint) { return describe_node(); });
   }
 
@@ -116,9 +119,15 @@ class EncoderRole {
       process_.get_loop().post(
           [this, name, layer](TimePoint now) { node_.publish_layer(now, name, layer); });
     };
+    const auto handle_fusion = [this, name = stage.name](ClusterTime capture_time) {
+      if (!is_frame_timed(capture_time)) return;
+      process_.get_loop().post([this, name, capture_time, time = get_monotonic_time()](TimePoint) {
+        node_.record_fusion(time, name, capture_time);
+      });
+    };
     const auto pipeline = std::make_shared<CapturePipeline>(
-        CapturePipelineOptions{stage, generate_run_seed(),
-                               process_.get_node().encoder.thread_count},
+        CapturePipelineOptions{stage, generate_run_seed(), process_.get_node().encoder.thread_count,
+                               handle_fusion},
         emit_layer);
     pipelines_[stage.name] = pipeline;
     return std::make_unique<ThreadedStagePipeline>(pipeline);

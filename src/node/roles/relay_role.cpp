@@ -73,6 +73,7 @@ Status run_relay_role(RoleHost& host) {
   RelayNode& node = relay.get_node();
   const TimePoint membership_deadline = get_monotonic_time() + membership_timeout;
   host.set_stage_state_provider([&] { return node.list_stage_states(); });
+  process.get_timing_route().set_frame_source(node.get_timing_log(), node.get_timebase());
   host.run_role(node, [&](TimePoint now) {
     const RelayStatus status = node.get_status();
     nlohmann::json description = describe_relay(status);

@@ -153,6 +153,10 @@ void ViewerShard::handle_control_message(TimePoint now, ViewerSession& session, 
     session.layer_count = std::min<int>(report->layer_count, max_layer_count);
     session.frame_age = std::min(report->frame_age, max_frame_age);
     session.is_late = report->is_late;
+    if (const std::optional<PlaybackTiming>& timing = report->timing) {
+      if (const auto age = session.sender->take_send_age(timing->capture_time, timing->layer_count))
+        report_.viewer_timings.push_back({session.stage_id, {*age, *timing}});
+    }
     report_.audiences.at(session.stage_id).freeze_count +=
         std::min(report->freeze_count, max_reported_freeze_count);
   } else {
@@ -357,6 +361,7 @@ void ViewerShard::send_report(TimePoint now) {
   send_report_(now, report_);
   report_.seats.clear();
   report_.forwarded_states.clear();
+  report_.viewer_timings.clear();
 }
 
 }  // namespace voxcast

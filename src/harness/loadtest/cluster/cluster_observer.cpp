@@ -95,6 +95,8 @@ Status ClusterObserver::create_archive_client(const ClusterConfig& config,
     archive_addresses_.push_back(get_direct_address(directory, index));
   for (const int index : plan_.get_node_indices(Role::Encoder))
     encoder_addresses_.push_back(get_direct_address(directory, index));
+  for (int index = 0; index < std::ssize(plan_.nodes); ++index)
+    node_addresses_.push_back(get_direct_address(directory, index));
   return create_network(auditor_thread_.get_loop(),
                         load_node_credentials(config, {Role::Operator, operator_certificate_name}),
                         auditor_network_);
@@ -108,16 +110,20 @@ Result<TimebaseClock> ClusterObserver::synchronize_clock() {
   return make_error(ErrorCode::Timeout, "no node of the cluster answered with the cluster time");
 }
 
-void ClusterObserver::start_observing(TimePoint time_zero) {
+void ClusterObserver::start_observing(TimePoint time_zero, int part_index) {
   for (int index = 0; index < std::ssize(plan_.stages); ++index) {
     tap_->set_start_time(plan_.stages[index].name,
                          time_zero + find_first_viewing_time(plan_, index));
   }
   tap_thread_.start("stream-tap", ThreadPriority::High);
-  if (!auditor_network_) return;
   EventLoop& loop = auditor_thread_.get_loop();
-  loop.add_state_machine(
-      request_monitor_.emplace(*auditor_network_, encoder_addresses_, time_zero));
+  loop.add_state_machine(timing_monitor_.emplace(
+      plan_, TimingMonitor::Options{"load generator " + std::to_string(part_index),
+                                    auditor_network_.get(), node_addresses_, time_zero}));
+  if (auditor_network_) {
+    loop.add_state_machine(
+        request_monitor_.emplace(*auditor_network_, encoder_addresses_, time_zero));
+  }
   if (!archive_addresses_.empty()) {
     loop.add_state_machine(auditor_.emplace(*auditor_network_, archive_addresses_, time_zero));
   }
@@ -134,6 +140,7 @@ Status ClusterObserver::finish_run(RunRecord& record) {
   tap_thread_.stop();
   auditor_thread_.stop();
   if (request_monitor_) request_monitor_->add_to_record(record);
+  record.timings = timing_monitor_->take_record();
   if (auditor_) {
     auditor_->start_final_replay(get_monotonic_time(), std::move(live_hashes_));
     // The auditor has its own timeout.

@@ -3,6 +3,7 @@
 #include "harness/loadtest/cluster/cluster_layout.h"
 #include "harness/loadtest/cluster/encoder_request_monitor.h"
 #include "harness/loadtest/cluster/stream_tap.h"
+#include "harness/loadtest/cluster/timing_monitor.h"
 #include "harness/loadtest/harness_thread.h"
 #include "harness/loadtest/scoring/stream_recording.h"
 #include "harness/scenario/check/archive_auditor.h"
@@ -10,9 +11,9 @@
 
 namespace voxcast {
 
-// The harness's own clients of the cluster: a StreamTap on one thread, and an ArchiveAuditor and an
-// EncoderRequestMonitor on another. They reach the nodes directly, so no emulated delay, loss or
-// partition affects them.
+// The harness's own clients of the cluster: a StreamTap on one thread, and an ArchiveAuditor, a
+// TimingMonitor and an EncoderRequestMonitor on another. They reach the nodes directly, so no
+// emulated delay, loss or partition affects them.
 class ClusterObserver {
  public:
   // Records the streams at streams_path and audits the archive. With an empty path, only follows
@@ -26,11 +27,11 @@ class ClusterObserver {
 
   // Blocks until the tap is synchronized. Call it before start_observing().
   Result<TimebaseClock> synchronize_clock();
-  void start_observing(TimePoint time_zero);
+  void start_observing(TimePoint time_zero, int part_index);
   void start_replay(int reader_count, RunTime end_time, std::uint64_t seed);
 
   // Call after the timeline, with record.captures set and all faults reverted. Blocks during the
-  // final replay, and sets record.archived_frames and the keyframe request counts.
+  // final replay, and sets record.archived_frames, record.timings and the keyframe request counts.
   Status finish_run(RunRecord& record);
 
  private:
@@ -47,8 +48,10 @@ class ClusterObserver {
   std::unique_ptr<Network> auditor_network_;
   std::vector<Address> archive_addresses_;
   std::vector<Address> encoder_addresses_;
+  std::vector<Address> node_addresses_;
   std::optional<ArchiveAuditor> auditor_;
   std::optional<EncoderRequestMonitor> request_monitor_;
+  std::optional<TimingMonitor> timing_monitor_;
 };
 
 }  // namespace voxcast

@@ -129,6 +129,7 @@ Evaluation evaluate_run(const RunContext& context) {
     }
     evaluation.criteria.push_back(check_criterion(criterion, group_values));
   }
+  evaluation.time_table = compute_time_table(context);
   return evaluation;
 }
 

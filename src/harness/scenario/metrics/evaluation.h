@@ -2,6 +2,7 @@
 
 #include "harness/scenario/metrics/audience_metrics.h"
 #include "harness/scenario/metrics/time_series.h"
+#include "harness/scenario/metrics/time_table.h"
 
 namespace voxcast {
 
@@ -31,6 +32,7 @@ struct Evaluation {
   std::vector<GroupEvaluation> cohorts;
   std::vector<CriterionResult> criteria;
   bool has_exited_node = false;
+  TimeTable time_table;
 
   bool has_passed() const {
     return !has_exited_node && std::ranges::none_of(criteria, &CriterionResult::fails_run);

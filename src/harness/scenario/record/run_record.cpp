@@ -10,7 +10,7 @@
 namespace voxcast {
 namespace {
 
-constexpr std::string_view record_signature = "voxcast run record 2";
+constexpr std::string_view record_signature = "voxcast run record 3";
 
 template <typename Value>
 concept Container = requires(Value value) { value.insert(value.end(), *value.begin()); };
@@ -103,6 +103,7 @@ Result<RunRecord> parse_run_record(ByteSpan bytes) {
 Status merge_run_record(RunRecord& record, RunRecord part) {
   std::ranges::move(part.viewers, std::back_inserter(record.viewers));
   std::ranges::move(part.invalid_reasons, std::back_inserter(record.invalid_reasons));
+  record.timings.merge(part.timings);
   for (const auto& [name, value] : part.diagnostics) {
     const auto [entry, is_new] = record.diagnostics.try_emplace(name, value);
     if (is_new) continue;

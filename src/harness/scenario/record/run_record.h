@@ -7,6 +7,7 @@
 
 #include "core/result.h"
 #include "harness/scenario/record/display_log.h"
+#include "harness/scenario/record/timing_record.h"
 
 // What a harness observed in one run, on its own clock. Metrics are computed from this and the
 // plan.
@@ -19,6 +20,7 @@ struct SessionRecord {
   std::optional<RunTime> admission_time;
   RunTime accepted_request_time{};  // Start of the join attempt that was admitted.
   std::optional<RunTime> eviction_time;
+  std::uint32_t viewer_tag = 0;  // As in PlaybackTiming.
   bool operator==(const SessionRecord&) const = default;
 };
 
@@ -91,6 +93,7 @@ struct RunRecord {
   std::map<std::string, std::vector<double>> peak_memory_sizes;  // By node, then cycle; 0 if down.
   std::map<std::string, double> diagnostics;  // Figures of the engine's own, for the report.
   std::vector<HoldRecord> holds;  // Only the simulator has any, so they are not serialized.
+  TimingRecord timings;
   bool operator==(const RunRecord&) const = default;
 };
 
@@ -100,9 +103,9 @@ constexpr const char* viewer_socket_drop_count_name = "viewer_socket_drop_count"
 
 Bytes serialize_run_record(const RunRecord& record);
 Result<RunRecord> parse_run_record(ByteSpan bytes);
-// Adds the viewers and invalid_reasons of part, which ran other viewers of the same plan with the
-// same time 0. Totals are added; of other diagnostics, the larger value is kept. Fails if a viewer
-// is in both.
+// Adds the viewers, timings and invalid_reasons of part, which ran other viewers of the same plan
+// with the same time 0. Totals are added; of other diagnostics, the larger value is kept. Fails if
+// a viewer is in both.
 Status merge_run_record(RunRecord& record, RunRecord part);
 
 }  // namespace voxcast

@@ -3,7 +3,9 @@
 #include <fmt/format.h>
 
 #include "harness/scenario/report/descriptions.h"
+#include "harness/scenario/report/html_elements.h"
 #include "harness/scenario/report/report_formats.h"
+#include "harness/scenario/report/time_table_report.h"
 
 namespace voxcast {
 namespace {
@@ -16,6 +18,7 @@ td, th { padding: 3px 8px; border-bottom: 1px solid #e3e6ec; text-align: right; 
 td:first-child, th:first-child { text-align: left; }
 svg { width: 100%; font-size: 11px; overflow: visible; } text { fill: #596275; }
 .grid { stroke: #e3e6ec; } .event { fill: #596275; opacity: 0.12; }
+.bar { text-anchor: middle; fill: #fff; stroke: #1d2330; stroke-width: 2; paint-order: stroke; }
 .series { fill: none; stroke-width: 1.7; stroke-linejoin: round; }
 .passed { color: #15803d; } .fail, .failed, .invalid { color: #c62828; } .skipped { color: #9a6700; }
 )";
@@ -23,10 +26,6 @@ svg { width: 100%; font-size: 11px; overflow: visible; } text { fill: #596275; }
 // The Okabe-Ito palette, which stays distinct with color blindness.
 constexpr std::string_view cohort_colors[] = {"#0072b2", "#e69f00", "#009e73", "#d55e00",
                                               "#cc79a7", "#56b4e9", "#000000"};
-
-constexpr double plot_width = 940;
-constexpr double plot_height = 110;
-constexpr int max_numbered_event_count = 40;
 
 struct Chart {
   std::string_view title;
@@ -46,54 +45,8 @@ constexpr Chart charts[] = {
      [](const TimeSeriesBin& bin) { return bin.max_gap_ms; }},
 };
 
-std::string escape_html(std::string_view text) {
-  std::string escaped;
-  for (const char character : text) {
-    const bool is_markup = std::string_view("&<>\"'").find(character) != std::string_view::npos;
-    escaped += is_markup ? fmt::format("&#{:d};", character) : std::string(1, character);
-  }
-  return escaped;
-}
-
 std::string_view get_cohort_color(std::size_t index) {
   return cohort_colors[index % std::size(cohort_colors)];
-}
-
-// Returns the smallest of 1, 2 and 5 times a power of ten that is at least min_step.
-double get_axis_step(double min_step) {
-  const double magnitude = std::pow(10, std::floor(std::log10(min_step)));
-  for (const double factor : {1, 2, 5}) {
-    if (factor * magnitude >= min_step) return factor * magnitude;
-  }
-  return 10 * magnitude;
-}
-
-double get_plot_x(const Plan& plan, RunTime time) {
-  return plot_width * std::min(1.0, to_seconds(time) / to_seconds(plan.duration));
-}
-
-std::string format_time_axis(const RunContext& context) {
-  const Plan& plan = context.plan;
-  std::string svg;
-  const Duration step = from_seconds(get_axis_step(to_seconds(plan.duration) / 12));
-  for (RunTime time{}; time <= plan.duration; time += step) {
-    svg += fmt::format(R"(<text x="{:.1f}" y="{}" text-anchor="middle">{} s</text>)",
-                       get_plot_x(plan, time), plot_height + 15, to_seconds(time));
-  }
-  for (int index = 0; index < std::ssize(plan.events); ++index) {
-    const double left = get_plot_x(plan, plan.events[index].interval.begin);
-    const double right = plan.events[index].spec.duration_s
-                             ? get_plot_x(plan, plan.events[index].interval.end)
-                             : left;
-    svg += fmt::format(
-        R"(<rect class="event" x="{:.1f}" width="{:.1f}" height="{}"><title>{}</title></rect>)",
-        left, std::max(1.0, right - left), plot_height,
-        escape_html(describe_event(context, index)));
-    if (std::ssize(plan.events) <= max_numbered_event_count) {
-      svg += fmt::format(R"(<text x="{:.1f}" y="-4">{}</text>)", left, index + 1);
-    }
-  }
-  return svg;
 }
 
 std::string format_series_path(const Plan& plan, const Chart& chart, const TimeSeries& series,
@@ -121,21 +74,11 @@ std::string format_chart(const RunContext& context, const Evaluation& evaluation
       max_value = std::fmax(max_value, chart.get_value(bin));
     }
   }
-  const double step = get_axis_step(max_value / 5);
-  const int step_count = static_cast<int>(std::ceil(max_value / step));
-  std::string html = fmt::format(R"(<h2>{}</h2><svg viewBox="-45 -15 {} {}">)", chart.title,
-                                 plot_width + 60, plot_height + 35);
-  for (int index = 0; index <= step_count; ++index) {
-    html += fmt::format(R"(<path class="grid" d="M0 {0:.1f}H{1}"/>)"
-                        R"(<text x="-6" y="{0:.1f}" dy="4" text-anchor="end">{2:g}</text>)",
-                        plot_height * (step_count - index) / step_count, plot_width, index * step);
-  }
-  html += format_time_axis(context);
+  auto [html, axis_max] = start_time_plot(context, chart.title, max_value);
   for (std::size_t index = 0; index < evaluation.cohorts.size(); ++index) {
-    html +=
-        fmt::format(R"(<path class="series" stroke="{}" d="{}"/>)", get_cohort_color(index),
-                    format_series_path(context.plan, chart, evaluation.cohorts[index].time_series,
-                                       step * step_count));
+    html += format_series(
+        get_cohort_color(index),
+        format_series_path(context.plan, chart, evaluation.cohorts[index].time_series, axis_max));
   }
   return html + "</svg>\n";
 }
@@ -144,8 +87,7 @@ std::string format_legend(const RunContext& context, const Evaluation& evaluatio
   const Plan& plan = context.plan;
   std::string html = "<p>";
   for (std::size_t index = 0; index < evaluation.cohorts.size(); ++index) {
-    html += fmt::format(R"(<span style="color:{}">&#9632;</span> {} &ensp;)",
-                        get_cohort_color(index), escape_html(plan.scenario.get_cohort_name(index)));
+    html += format_legend_entry(get_cohort_color(index), plan.scenario.get_cohort_name(index));
   }
   html += "</p><p>";
   for (int index = 0;
@@ -207,6 +149,7 @@ std::string format_html_report(const RunContext& context, const Evaluation& eval
   }
   html += format_legend(context, evaluation);
   for (const Chart& chart : charts) html += format_chart(context, evaluation, chart);
+  html += format_time_table_html(context, evaluation.time_table);
   html += format_criteria(scenario, evaluation);
   html += format_group_table(
       scenario, evaluation, "Viewer-seconds by cause", second_verdict_names,

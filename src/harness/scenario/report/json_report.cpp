@@ -3,6 +3,7 @@
 
 #include "harness/scenario/report/descriptions.h"
 #include "harness/scenario/report/report_formats.h"
+#include "harness/scenario/report/time_table_report.h"
 
 namespace voxcast {
 namespace {
@@ -100,6 +101,7 @@ std::string format_json_report(const RunContext& context, const Evaluation& eval
   for (int index = 0; index < std::ssize(plan.events); ++index) {
     json["events"].push_back(make_event(context, index));
   }
+  json["time_table"] = make_time_table_json(context, evaluation.time_table);
   return json.dump(2, ' ', false, Json::error_handler_t::replace) + "\n";
 }
 

@@ -6,6 +6,7 @@
 
 #include "harness/scenario/report/descriptions.h"
 #include "harness/scenario/report/report_formats.h"
+#include "harness/scenario/report/time_table_report.h"
 
 namespace voxcast {
 namespace {
@@ -44,7 +45,7 @@ std::string format_second_columns(const ViewerTimeline& timeline, const ViewerSe
 
 std::string format_summary(const RunContext& context, const Evaluation& evaluation) {
   const Scenario& scenario = context.plan.scenario;
-  std::string text;
+  std::string text = format_time_table_text(context, evaluation.time_table);
   for (const CriterionResult& result : evaluation.criteria) {
     text += fmt::format(
         "{:<7} {:<8} {:<4} {:>9}  {}\n", criterion_status_names[static_cast<int>(result.status)],

@@ -29,7 +29,7 @@ EmulatedSession::EmulatedSession(RunTime now, const Plan& plan, ViewerOptions op
       audio_(now, has_audio_player(plan, record.viewer_index), record.audio_gaps),
       unanswered_request_time_(now) {
   if (viewer_.view) view_path_.emplace(plan, viewer_, record_.sessions.size());
-  record_.sessions.push_back({.interval = {now}});
+  record_.sessions.push_back({.interval = {now}, .viewer_tag = client_.get_viewer_tag()});
   update_head_pose(now);
   client_.set_max_point_count(viewer_.max_point_count);
   client_.start(clock_.get_local_time(now));
@@ -127,6 +127,7 @@ void EmulatedSession::display_frame(RunTime tick) {
   const TimePoint local_time = clock_.get_local_time(tick);
   const std::optional<ScheduledFrame> frame = gate_.select_frame(local_time);
   if (!frame) return;
+  client_.record_display(frame->frame_id.capture_time, local_time - frame->local_capture_time);
   const auto decoded =
       std::ranges::find(decoded_frames_, frame->frame_id, &DisplayRecord::frame_id);
   DisplayRecord record =

@@ -141,6 +141,7 @@ class CatalogPipeline : public StagePipeline {
         if (fine_jobs_.size() == 1) start_fine_job();
       }
       start_base_job();
+      encoder_.record_fusion(node_.machine.get_local_time(), stage_name_, job.capture_time);
       publish_layer(job, 0);
     });
   }
@@ -214,6 +215,7 @@ class EncoderProcess : public RoleProcess {
   std::optional<StageState> find_stage_state(const StageName& name) const override {
     return find_state_in_status(encoder_.get_status(), name);
   }
+  const FrameTimingLog* find_timing_log() const override { return &encoder_.get_timing_log(); }
 
  private:
   Random random_;

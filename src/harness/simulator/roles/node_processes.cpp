@@ -44,6 +44,7 @@ class RelayProcess : public RoleProcess {
   }
 
   RelayStatus get_status() const { return relay_.get_status(); }
+  const FrameTimingLog* find_timing_log() const override { return &relay_.get_timing_log(); }
   std::optional<StageState> find_stage_state(const StageName& name) const override {
     return find_state_in_status(relay_.get_status(), name);
   }

@@ -4,6 +4,7 @@
 #include "control/membership_follower.h"
 #include "harness/simulator/network/process.h"
 #include "harness/simulator/roles/simulated_node.h"
+#include "timing/frame_timing_log.h"
 
 namespace voxcast::simulation {
 
@@ -17,6 +18,7 @@ class RoleProcess : public Process {
   virtual std::optional<StageState> find_stage_state(const StageName&) const {
     return std::nullopt;
   }
+  virtual const FrameTimingLog* find_timing_log() const { return nullptr; }
 
  protected:
   static std::optional<StageState> find_state_in_status(const auto& status, const StageName& name) {
