@@ -285,7 +285,7 @@ from when they were measured; the current ones are in [docs/performance](../docs
 | [bug-reload-loses-stage](bug-reload-loses-stage.md) | ACCESS-11, PAGE-1: a reload changed the stage and ejected the viewer |
 | [bug-removed-default-stage](bug-removed-default-stage.md) | A reload was denied after the default stage was removed (T8-8) |
 | [bug-removed-last-holders](bug-removed-last-holders.md) | Removing every holder hid the loss |
-| [bug-repeated-end-changes-export](bug-repeated-end-changes-export.md) | A repeated end adds off-air frames to an export (T23-1, open) |
+| [bug-repeated-end-changes-export](bug-repeated-end-changes-export.md) | A repeated end adds off-air frames to an export (T23-1) |
 | [bug-restarted-parent-oversells](bug-restarted-parent-oversells.md) | A restarted parent relay oversold a show (T38-1) |
 | [bug-restored-show-off-air](bug-restored-show-off-air.md) | A restored show exported no frame after `stage ended` (T32-2) |
 | [bug-repeated-end-click](bug-repeated-end-click.md) | A repeated End ended the next show (T20-2) |

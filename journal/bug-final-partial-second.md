@@ -26,3 +26,16 @@ Known L5, found in design reviews of the spool; and a lead suspected from readin
 - **Tests.** `SupplementTest`, `AnExportWithSupplementsDecodesTheFramesThatArrivedLate`. This former expected failure asserted that the report has every
   layer, and now asserts that of the report and its supplement together, and that the report is unchanged:
   `ACutOffPrimaryLosesNoLayerOfASecondThatTheHoldersRecorded`. The original requirement is the expected failure `TheReportHasTheLayersOfACutOffPrimary`.
+
+## The default export lacked whole frames
+
+- **Symptom.** Supplements hold not only layers. After four partitions of 3 s between the encoders, the default export lacked 27 of 855 frames that a viewer
+  had displayed, and 0.98 s of sound, and exited 1.
+- **Options.** Making `--include-supplements` the default changes the hashes of reported frames (P4). Adding only what is missing does not.
+- **Fix.** Every reader inserts the missing frames, starting with a key form, and the missing audio packets. `follow` polls the manifest for supplements
+  every 2 s, since no feed has them. Added media keeps its recorder's off-air marks, which the history corrects as usual.
+- **A frame in the middle of a second** would cut the next reported delta form off its reference. Segments therefore store the first frame after a missing
+  one in key form. In a segment of 0.2.0, such a frame is left out, and `export` names `--include-supplements`.
+- **Cost.** One key form for each run of frames that a busy encoder drops; not measured. One more listing for `frames` and `broadcast`.
+- **Result.** The same partitions leave no displayed frame missing (shared machine).
+- **Tests.** `LateSpoolTest`, which replaces `AnExportWithSupplementsDecodesTheFramesThatArrivedLate`, and three `SegmentMerger` tests.

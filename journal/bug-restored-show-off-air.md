@@ -5,5 +5,5 @@
   and none after `stage ended`.
 - **Cause:** The restore drops the `live`, and the new command got the same estimated time. The history then seemed complete, and off air throughout.
 - **Fix:** The attempt was undone, so the recorder's marks decide after every estimated change.
-- **Cost:** T23-1 is open again.
+- **Cost:** T23-1 was open again, until estimated changes became events.
 - **Test:** `AnEstimatedChangeAtTheTimeOfALostLiveStateHidesNoShow` failed without the fix.

@@ -45,12 +45,28 @@ ArchivedFrame FormSelector::select_forms(const ArchivedFrame& layers, Form prefe
   return frame;
 }
 
+Duration find_min_frame_distance(const Segment& segment) {
+  Duration distance = segment_duration;
+  for (std::size_t index = 1; index < segment.frames.size(); ++index) {
+    const FrameId& previous = segment.frames[index - 1][0]->frame_id;
+    const FrameId& current = segment.frames[index][0]->frame_id;
+    if (previous.stream_id == current.stream_id)
+      distance = std::min(distance, current.capture_time - previous.capture_time);
+  }
+  return distance;
+}
+
 Segment select_stored_forms(Segment segment) {
   FormSelector selector;
+  const Duration max_distance = find_min_frame_distance(segment) * 3 / 2;
   bool was_off_air = false;
+  ClusterTime previous_time;
   for (ArchivedFrame& frame : segment.frames) {
-    const bool is_off_air = segment.is_off_air(get_capture_time(frame));
-    frame = selector.select_forms(frame, was_off_air && !is_off_air ? Form::Key : Form::Delta);
+    const ClusterTime time = get_capture_time(frame);
+    const bool is_off_air = segment.is_off_air(time);
+    const bool follows_missing_frame = time - std::exchange(previous_time, time) > max_distance;
+    frame = selector.select_forms(
+        frame, follows_missing_frame || (was_off_air && !is_off_air) ? Form::Key : Form::Delta);
     was_off_air = is_off_air;
   }
   std::erase(segment.frames, ArchivedFrame());

@@ -18,8 +18,12 @@ class FormSelector {
   DecodedSlices top_rung_{};  // Of the same frame.
 };
 
+// Returns the shortest distance between two frames of one stream, at most segment_duration.
+Duration find_min_frame_distance(const Segment& segment);
+
 // Returns segment as the archive stores it: in delta form wherever possible, except for the first
-// frame after off-air ones, so that the on-air part decodes alone.
+// frame after off-air or missing ones. The on-air part then decodes alone, and a reader can insert
+// the frames of a supplement.
 Segment select_stored_forms(Segment segment);
 
 }  // namespace voxcast

@@ -4,6 +4,7 @@
 #include <array>
 #include <map>
 #include <set>
+#include <utility>
 
 #include "archive/form_selector.h"
 #include "archive/segment_summary.h"
@@ -29,16 +30,50 @@ std::map<ClusterTime, std::vector<ArchivedFrame>> group_frames(std::span<const S
   return groups;
 }
 
-// Returns the shortest distance between two frames of one stream, at most segment_duration.
-Duration find_min_frame_distance(const Segment& segment) {
-  Duration distance = segment_duration;
-  for (std::size_t index = 1; index < segment.frames.size(); ++index) {
-    const FrameId& previous = segment.frames[index - 1][0]->frame_id;
-    const FrameId& current = segment.frames[index][0]->frame_id;
-    if (previous.stream_id == current.stream_id)
-      distance = std::min(distance, current.capture_time - previous.capture_time);
+// Merges the frames of recordings in [start_time, end_time) into frames that decode alone.
+std::vector<ArchivedFrame> merge_frames(std::span<const Segment> recordings, ClusterTime start_time,
+                                        ClusterTime end_time, Duration frame_interval) {
+  std::vector<Segment> parts;
+  for (const Segment& recording : recordings) {
+    Segment& part = parts.emplace_back(Segment{.off_air_times = recording.off_air_times});
+    std::ranges::copy_if(
+        recording.frames, std::back_inserter(part.frames),
+        [&](ClusterTime time) { return start_time <= time && time < end_time; }, get_capture_time);
   }
-  return distance;
+  return merge_segments(parts, frame_interval).frames;
+}
+
+void add_missing_frames(Segment& segment, std::span<const Segment> supplements) {
+  // The stage's frame rate may have changed since the recording.
+  Duration frame_interval = find_min_frame_distance(segment);
+  for (const Segment& supplement : supplements)
+    frame_interval = std::min(frame_interval, find_min_frame_distance(supplement));
+  const Duration tolerance = get_capture_time_tolerance(frame_interval);
+  ClusterTime start_time;
+  const auto append_frames_before = [&](ClusterTime end_time) {
+    std::ranges::move(merge_frames(supplements, start_time, end_time, frame_interval),
+                      std::back_inserter(segment.frames));
+  };
+  for (ArchivedFrame& frame : std::exchange(segment.frames, {})) {
+    const bool decodes_alone = FormSelector().select_forms(frame).size() == frame.size();
+    if (decodes_alone) append_frames_before(get_capture_time(frame) - tolerance);
+    start_time = get_capture_time(frame) + tolerance + 1us;
+    segment.frames.push_back(std::move(frame));
+  }
+  append_frames_before(ClusterTime::max());
+}
+
+void add_missing_audio(Segment& segment, const Segment& supplement) {
+  const auto get_slot = [](const AudioPacket& packet) {
+    return packet.capture_time.time_since_epoch() / audio_packet_duration;
+  };
+  std::vector<AudioPacket> packets;
+  for (const AudioPacket& packet : supplement.audio_packets) {
+    if (!std::ranges::binary_search(segment.audio_packets, get_slot(packet), {}, get_slot))
+      packets.push_back(packet);
+  }
+  std::ranges::move(packets, std::back_inserter(segment.audio_packets));
+  std::ranges::stable_sort(segment.audio_packets, {}, &AudioPacket::capture_time);
 }
 
 }  // namespace
@@ -87,6 +122,22 @@ Segment merge_supplement(const Segment& segment, Segment supplement) {
     if (summarize_segment(merged).contains_recording(summary, frame_interval)) return merged;
     if (frames.empty()) return segment;
   }
+}
+
+Segment add_missing_media(Segment segment, std::span<const Segment> supplements) {
+  if (supplements.empty()) return segment;
+  const std::vector<ClusterTime> own_times = segment.list_capture_times();
+  add_missing_frames(segment, supplements);
+  std::set<ClusterTime> off_air_times(segment.off_air_times.begin(), segment.off_air_times.end());
+  for (const Segment& supplement : supplements) {
+    add_missing_audio(segment, supplement);
+    std::ranges::set_difference(supplement.off_air_times, own_times,
+                                std::inserter(off_air_times, off_air_times.end()));
+  }
+  const std::vector<ClusterTime> times = segment.list_capture_times();
+  segment.off_air_times.clear();
+  std::ranges::set_intersection(off_air_times, times, std::back_inserter(segment.off_air_times));
+  return segment;
 }
 
 }  // namespace voxcast

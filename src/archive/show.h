@@ -46,8 +46,10 @@ struct ShowEvent {
   enum class Kind : std::uint8_t {
     Deletion,  // A tombstone for range.
     Start,     // No show has intervals both before and from range.first_interval_index.
-    Period,    // range holds the intervals that period touches.
-    Idle,      // The stage was live in range, but no encoder captured anything.
+    // range holds the intervals that period touches. An empty period is a change to its state with
+    // an estimated time, which is stored at once.
+    Period,
+    Idle,  // The stage was live in range, but no encoder captured anything.
     // A Start after the recording that contains range.first_interval_index, and after each that
     // ends before range.last_interval_index, the command's wall time. See remove_wall_time().
     EstimatedStart,

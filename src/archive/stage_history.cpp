@@ -1,6 +1,7 @@
 #include "archive/stage_history.h"
 
 #include <algorithm>
+#include <ranges>
 
 #include "control/stage_record.h"
 
@@ -49,6 +50,12 @@ bool is_undated(const std::vector<StageStateChange>& changes, std::size_t index)
 StagePeriod make_period(const StageStateChange& change, ClusterTime end_time) {
   return {change.accuracy == TimeAccuracy::Exact ? change.time : ClusterTime(), end_time,
           change.state};
+}
+
+ShowEvent make_period_event(const StageName& stage, const StagePeriod& period) {
+  return {{stage, get_interval_index(period.start_time), get_interval_index(period.end_time)},
+          ShowEvent::Kind::Period,
+          period};
 }
 
 // Returns true if time is estimated, or if its change may have seemed to follow an estimated one.
@@ -101,6 +108,11 @@ std::vector<ShowEvent> derive_show_events(const StageRecord& stage) {
     const StageStateChange& change = changes[index];
     if (index == 1 || previous.follows_gap || changes[index - 2].state != previous.state)
       state_entry_time = previous.time;
+    // A change to Live must leave evidence even if a restored record lacks it. After a gap, no
+    // change shows that the stage has stayed off air.
+    if (change.accuracy == TimeAccuracy::Estimated &&
+        (change.state == StageState::Live || !change.follows_gap))
+      events.push_back(make_period_event(stage.name, {change.time, change.time, change.state}));
     if (change.follows_gap) {
       boundary = {};
       continue;
@@ -124,11 +136,7 @@ std::vector<ShowEvent> derive_show_events(const StageRecord& stage) {
       }
     }
     if (is_undated(changes, index - 1) || is_undated(changes, index)) continue;
-    const StagePeriod period = make_period(previous, change.time);
-    events.push_back(
-        {{stage.name, get_interval_index(period.start_time), get_interval_index(period.end_time)},
-         ShowEvent::Kind::Period,
-         period});
+    events.push_back(make_period_event(stage.name, make_period(previous, change.time)));
   }
   // A record of an earlier release has a boundary, but not the change that led to it.
   if (stage.state != StageState::Ended && stage.show.end_time > ClusterTime() &&
@@ -181,13 +189,18 @@ StageHistory::StageHistory(StageName stage, std::set<ShowEvent> events, const St
     if (kind == Kind::Start) change_times.insert(get_interval_start(range.last_interval_index + 1));
   }
   for (const IntervalRange& range : excluded_ranges_) dropped_intervals_.remove_range(range);
-  for (const StagePeriod& period : periods) change_times.insert(period.end_time);
+  StateChangeIndex state_changes;
+  for (const StagePeriod& period : periods) {
+    state_changes.add_period(period);
+    if (period.start_time != period.end_time) change_times.insert(period.end_time);
+  }
 
   // A cluster that was restored from a backup is in its initial state again after earlier changes.
   for (const StagePeriod& period : periods) {
     if (period.start_time < ClusterTime() || period.end_time <= period.start_time) continue;
     Period& added = periods_.emplace_back(Period{period, period.start_time == ClusterTime()});
     if (added.is_initial) added.start_time = *std::prev(change_times.lower_bound(period.end_time));
+    if (added.state == StageState::Live) state_changes.add_live_start(added.start_time);
   }
   // A record that was rolled back lacks changes, so the shortest period from each time counts.
   std::ranges::sort(periods_, {}, [](const Period& period) {
@@ -202,6 +215,35 @@ StageHistory::StageHistory(StageName stage, std::set<ShowEvent> events, const St
     if (kind == ShowEvent::Kind::Start && !is_duplicate_start(events, range.first_interval_index))
       boundary_indexes_.insert(range.first_interval_index);
   }
+  find_off_air_time(state_changes);
+}
+
+void StageHistory::find_off_air_time(const StateChangeIndex& changes) {
+  ClusterTime next_start_time = ClusterTime::max();  // Of an exact period.
+  for (const Period& period : periods_ | std::views::reverse) {
+    if (period.is_initial) continue;
+    if (period.state != StageState::Live && period.end_time != next_start_time) {
+      const auto [end_time, is_estimated] = changes.find_earliest_live_time(period.end_time);
+      add_off_air_time(period.end_time, std::min(end_time, next_start_time));
+      if (is_estimated && end_time < next_start_time)
+        open_off_air_periods_.emplace_back(period.start_time, next_start_time);
+    }
+    if (period.state != StageState::Live) add_off_air_time(period.start_time, period.end_time);
+    next_start_time = period.start_time;
+  }
+}
+
+void StageHistory::add_off_air_time(ClusterTime start_time, ClusterTime end_time) {
+  off_air_time_ += make_time_span(start_time, end_time);
+}
+
+bool StageHistory::is_off_air(ClusterTime time) const {
+  return boost::icl::contains(off_air_time_, time.time_since_epoch().count());
+}
+
+bool StageHistory::is_interval_off_air(IntervalIndex index) const {
+  return boost::icl::contains(
+      off_air_time_, make_time_span(get_interval_start(index), get_interval_start(index + 1)));
 }
 
 bool StageHistory::is_duplicate_start(const std::set<ShowEvent>& events,
@@ -477,13 +519,10 @@ bool StageHistory::has_finished_live_time(const IntervalRange& range) const {
   });
 }
 
-CoverageIndex StageHistory::find_intervals(bool (*matches_state)(StageState)) const {
+CoverageIndex StageHistory::find_intervals(const TimeSet& times) const {
   CoverageIndex intervals;
-  ClusterTime start_time, end_time;  // Of adjacent matching periods.
-  for (const Period& period : periods_) {
-    if (!matches_state(period.state) || period.is_initial) continue;
-    if (period.start_time != end_time) start_time = period.start_time;
-    end_time = period.end_time;
+  for (const auto& span : times) {
+    const ClusterTime start_time{Duration(span.lower())}, end_time{Duration(span.upper())};
     const IntervalIndex first_index =
         get_interval_index(start_time + segment_duration - min_live_duration);
     if (first_index < get_interval_index(end_time))
@@ -494,13 +533,16 @@ CoverageIndex StageHistory::find_intervals(bool (*matches_state)(StageState)) co
 
 std::vector<IntervalRange> StageHistory::remove_off_air_intervals(
     const IntervalRange& range) const {
-  return find_intervals([](StageState state) { return state != StageState::Live; })
-      .list_gaps(range);
+  return find_intervals(off_air_time_).list_gaps(range);
 }
 
 CoverageIndex StageHistory::find_ended_intervals(bool includes_undated_end) const {
-  CoverageIndex intervals =
-      find_intervals([](StageState state) { return state == StageState::Ended; });
+  TimeSet ended_time;
+  for (const Period& period : periods_) {
+    if (period.state == StageState::Ended && !period.is_initial)
+      ended_time += make_time_span(period.start_time, period.end_time);
+  }
+  CoverageIndex intervals = find_intervals(ended_time);
   if (!includes_undated_end || !undated_end_) return intervals;
   const IntervalIndex first_index = get_interval_index(undated_end_->start_time) + 1;
   const IntervalIndex end_index = get_interval_index(undated_end_->end_time);
@@ -532,11 +574,11 @@ void StageHistory::correct_off_air_times(Segment& segment) const {
   std::set<ClusterTime> times(segment.off_air_times.begin(), segment.off_air_times.end());
   const auto correct_time = [&](ClusterTime time) {
     const auto period = std::ranges::upper_bound(periods_, time, {}, &Period::end_time);
-    if (period == periods_.end() || time < period->start_time || period->is_initial) return;
-    if (period->state != StageState::Live) {
+    if (is_off_air(time)) {
       times.insert(time);
-    } else if (get_interval_start(segment.key.interval_index) >=
-               period->start_time + segment_duration) {
+    } else if (period != periods_.end() && !period->is_initial &&
+               get_interval_start(segment.key.interval_index) >=
+                   period->start_time + segment_duration) {
       // Closer to the change, the marks stay: the first frame after them is the one in key form.
       times.erase(time);
     }

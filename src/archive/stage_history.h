@@ -5,6 +5,8 @@
 #include "archive/coverage_index.h"
 #include "archive/segment.h"
 #include "archive/show.h"
+#include "archive/state_change_index.h"
+#include "archive/time_set.h"
 #include "cluster/membership.h"
 
 namespace voxcast {
@@ -63,6 +65,16 @@ class StageHistory {
   std::vector<IntervalRange> remove_ended_intervals(const std::vector<IntervalRange>& ranges) const;
   // Returns the periods with an exact start that overlap [first_time, last_time], in order.
   std::vector<StagePeriod> list_exact_periods(ClusterTime first_time, ClusterTime last_time) const;
+  // An off-air state with an exact time lasts until the stage may have gone live again, whatever a
+  // recorder has marked. These return true if that covers time, or all of the interval.
+  bool is_off_air(ClusterTime time) const;
+  bool is_interval_off_air(IntervalIndex index) const;
+  // Returns the start and the latest possible end of each off-air period that an estimated change
+  // to Live ends. Only the recording shows how long after its estimate that change took effect.
+  std::vector<std::pair<ClusterTime, ClusterTime>> list_open_off_air_periods() const {
+    return open_off_air_periods_;
+  }
+  void add_off_air_time(ClusterTime start_time, ClusterTime end_time);
   // Corrects segment.off_air_times, which a node set from the state that it knew when recording.
   void correct_off_air_times(Segment& segment) const;
 
@@ -75,8 +87,9 @@ class StageHistory {
   // True if the Start at index and one at index - 1 are of the same change. An archive node of
   // 0.1.0 stores the later one when a stage leaves Ended without going live. Reads periods_.
   bool is_duplicate_start(const std::set<ShowEvent>& events, IntervalIndex index) const;
-  // Returns the intervals that lie entirely in exact periods whose states match.
-  CoverageIndex find_intervals(bool (*matches_state)(StageState)) const;
+  void find_off_air_time(const StateChangeIndex& changes);
+  // Returns the intervals that lie entirely in times.
+  CoverageIndex find_intervals(const TimeSet& times) const;
   CoverageIndex find_ended_intervals(bool includes_undated_end) const;
   bool contradicts_undated_end(const IntervalRange& recorded_range) const;
   // Returns boundary_indexes_ and the estimated starts, each at its first unrecorded interval.
@@ -105,6 +118,8 @@ class StageHistory {
   std::set<IntervalIndex> boundary_indexes_;     // No show continues into one of these intervals.
   std::vector<IntervalRange> estimated_starts_;  // In order.
   std::optional<StagePeriod> undated_end_;
+  TimeSet off_air_time_;
+  std::vector<std::pair<ClusterTime, ClusterTime>> open_off_air_periods_;
   CoverageIndex dropped_intervals_;
   std::vector<IntervalRange> excluded_ranges_;  // Deleted or idle.
   bool has_resolved_starts_ = false;            // boundary_indexes_ includes them.

@@ -5,6 +5,7 @@
 #include "control/json_types.h"
 #include "control/membership_json.h"
 #include "replay/archive_verifier.h"
+#include "replay/frame_listing.h"
 #include "replay/gap_report.h"
 #include "runtime/standard_output.h"
 
@@ -19,17 +20,22 @@ void print_result(const ReplayOptions& options, const Json& json, const std::str
   fmt::print("{}\n", options.prints_json ? dump_json(json) : text);
 }
 
-void print_frame(const ReplayOptions& options, const StageName& stage, const FrameRecord& frame) {
-  const std::string hash = fmt::format("{:016x}", frame.hash);
-  print_result(
-      options,
-      {{"stage", stage},
-       {"capture_time_us", frame.capture_time},
-       {"hash", hash},
-       {"layer_count", frame.layer_count},
-       {"full_layer_count", frame.full_layer_count}},
-      fmt::format("{}  {}  {:2}/{} layers  {}", frame.capture_time.time_since_epoch().count(), hash,
-                  frame.layer_count, frame.full_layer_count, stage));
+Status print_frames(const ReplayOptions& options, const StageName& stage,
+                    const std::vector<ListedFrame>& frames) {
+  for (const ListedFrame& frame : frames) {
+    const std::string hash = fmt::format("{:016x}", frame.hash);
+    print_result(
+        options,
+        {{"stage", stage},
+         {"capture_time_us", frame.capture_time},
+         {"hash", hash},
+         {"layer_count", frame.layer_count},
+         {"full_layer_count", frame.full_layer_count},
+         {"is_from_supplement", frame.is_from_supplement}},
+        fmt::format("{}  {}  {:2}/{} layers  {}", frame.capture_time.time_since_epoch().count(),
+                    hash, frame.layer_count, frame.full_layer_count, stage));
+  }
+  return flush_standard_output();
 }
 
 Json make_gap_list(const std::vector<IntervalRange>& gaps) {
@@ -106,22 +112,14 @@ Status run_replay_list(ArchiveReader& reader, const ReplayOptions& options) {
 Status run_replay_frames(ArchiveReader& reader, const ReplayOptions& options) {
   const Result<ReplayRange> range = select_one_range(reader, options);
   VOXCAST_RETURN_IF_ERROR(range);
-  return reader.visit_records(*range, [&](const SegmentRecord& record) {
-    for (const FrameRecord& frame : record.frames) {
-      if (range->contains_time(frame.capture_time)) print_frame(options, range->stage, frame);
-    }
-    return Status();
-  });
+  return visit_frames(reader, *range, std::bind_front(print_frames, std::cref(options)));
 }
 
 Status run_replay_follow(ArchiveReader& reader, const ReplayOptions& options) {
   const Duration duration =
       from_seconds(options.selection.duration_s.value_or(unlimited_duration_s));
-  return reader.follow_reports(duration, [&](const SegmentRecord& record) {
-    if (options.selection.stage.value_or(record.key.stage) != record.key.stage) return Status();
-    for (const FrameRecord& frame : record.frames) print_frame(options, record.key.stage, frame);
-    return flush_standard_output();
-  });
+  return follow_frames(reader, options.selection.stage, duration,
+                       std::bind_front(print_frames, std::cref(options)));
 }
 
 Status run_replay_verify(ArchiveReader& reader, const ReplayOptions& options) {
@@ -167,14 +165,21 @@ Status run_replay_export(ArchiveReader& reader, const ReplayOptions& options) {
   if (summary->reduced_frame_count > 0)
     text += fmt::format(", and the layers of {} frames that refer to them",
                         summary->reduced_frame_count);
-  if (summary->supplemented_interval_count > 0 && !export_options.includes_supplements)
+  if (summary->off_air_frame_count > 0) text += "; --include-off-air adds them";
+  if (summary->unconfirmed_frame_count > 0)
+    text += fmt::format(
+        "\n{} of the omitted frames were recorded as on air, but follow an off-air command, and "
+        "no later `stage live` is known to precede them",
+        summary->unconfirmed_frame_count);
+  if (summary->extendable_interval_count > 0)
     text += fmt::format(
         "\nThe archive holds more of {} s than was reported; --include-supplements adds it",
-        summary->supplemented_interval_count);
+        summary->extendable_interval_count);
   print_result_with_loss(options,
                          {{"frame_count", summary->frame_count},
                           {"audio_packet_count", summary->audio_packet_count},
                           {"off_air_frame_count", summary->off_air_frame_count},
+                          {"unconfirmed_frame_count", summary->unconfirmed_frame_count},
                           {"reduced_frame_count", summary->reduced_frame_count},
                           {"supplemented_second_count", summary->supplemented_interval_count}},
                          text, summary->gaps, *summary);

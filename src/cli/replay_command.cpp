@@ -66,7 +66,7 @@ CommandRunner add_replay_command(CLI::App& command) {
       "--allow-gaps", options->export_options.allows_gaps,
       "Write the range even if the archive lacks seconds of it, or half of the frames of a second");
   export_action.add_flag("--include-supplements", options->export_options.includes_supplements,
-                         "Add the frames and layers that arrived after their second was reported");
+                         "Replace reported frames by the fuller copies that arrived later");
 
   CLI::App& broadcast = add_action(
       "broadcast", "Play a show, by default the latest, as a live stage", run_replay_broadcast);

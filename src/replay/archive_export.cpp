@@ -5,15 +5,16 @@
 
 #include "archive/coverage_index.h"
 #include "archive/form_selector.h"
-#include "archive/segment_merger.h"
 #include "audio/wav_writer.h"
 #include "control/membership_json.h"
 #include "formats/parallel_frame_decoder.h"
 #include "formats/ply_sequence_writer.h"
 #include "formats/vxc_file.h"
 #include "replay/gap_report.h"
+#include "replay/playback_history.h"
 #include "replay/segment_audio_decoder.h"
 #include "replay/staging_directory.h"
+#include "replay/supplement_index.h"
 #include "runtime/clock.h"
 
 namespace voxcast {
@@ -42,11 +43,17 @@ bool is_adjacent_capture_off_air(const Segment& segment, ClusterTime time) {
 class Exporter {
  public:
   Exporter(ArchiveReader& reader, const ReplayRange& range, const ExportOptions& options,
-           const StageHistory& history)
-      : reader_(reader), range_(range), options_(options), history_(history) {}
+           StageHistory history)
+      : reader_(reader), range_(range), options_(options), history_(std::move(history)) {}
 
   Result<ExportSummary> export_range() {
     VOXCAST_RETURN_IF_ERROR(check_gaps());
+    if (has_waited_) {
+      // The seconds that have closed the gaps may extend an off-air period.
+      Result<StageHistory> history = fetch_playback_history(reader_, range_);
+      VOXCAST_RETURN_IF_ERROR(history);
+      history_ = std::move(*history);
+    }
     if (options_.format == ExportFormat::Vxc) VOXCAST_RETURN_IF_ERROR(write_vxc());
     if (options_.format == ExportFormat::Wav) VOXCAST_RETURN_IF_ERROR(write_wav());
     if (options_.format == ExportFormat::Ply) VOXCAST_RETURN_IF_ERROR(write_ply());
@@ -99,6 +106,7 @@ class Exporter {
       VOXCAST_RETURN_IF_ERROR(find_gaps());
       if (summary_.gaps.empty() || options_.allows_gaps) return {};
       reader_.get_client().get_loop().run_for(gap_poll_interval);
+      has_waited_ = true;
     }
     return make_gap_error();
   }
@@ -153,25 +161,15 @@ class Exporter {
   // For a time without an audio packet, which has no mark of its own.
   bool is_missing_sound_omitted(const Segment& segment, ClusterTime time) const {
     if (options_.includes_off_air) return false;
-    if (is_near_off_air_media(segment, time)) return true;
-    const std::vector<StagePeriod> periods = history_.list_exact_periods(time, time);
-    return periods.empty() ? is_adjacent_capture_off_air(segment, time)
-                           : periods[0].state != StageState::Live;
-  }
-
-  Status merge_supplements(const std::vector<SegmentId>& ids, Segment& segment) {
-    for (const SegmentId& id : ids) {
-      auto supplement = reader_.find_segment(id);
-      VOXCAST_RETURN_IF_ERROR(supplement);
-      if (*supplement) segment = merge_supplement(segment, std::move(**supplement));
-    }
-    return {};
+    if (history_.is_off_air(time) || is_near_off_air_media(segment, time)) return true;
+    return history_.list_exact_periods(time, time).empty() &&
+           is_adjacent_capture_off_air(segment, time);
   }
 
   Status visit_segments(const std::function<Status(const Segment&)>& write_segment) {
-    const auto supplements = reader_.list_supplements(range_);
+    const auto supplements = SupplementIndex::fetch(reader_, range_);
     VOXCAST_RETURN_IF_ERROR(supplements);
-    summary_.supplemented_interval_count = supplements->size();
+    summary_.supplemented_interval_count = supplements->get_ids().size();
     std::uint64_t segment_count = 0;
     MediaLossCounter loss_counter(reader_, range_, history_, options_.includes_off_air);
     VOXCAST_RETURN_IF_ERROR(reader_.visit_segments(range_, [&](const SegmentId& id) -> Status {
@@ -183,8 +181,12 @@ class Exporter {
         return {};
       }
       Segment& segment = **found;
-      if (options_.includes_supplements && supplements->contains(id.key.interval_index))
-        VOXCAST_RETURN_IF_ERROR(merge_supplements(supplements->at(id.key.interval_index), segment));
+      const Result<bool> has_more_layers = supplements->complete_segment(
+          reader_, segment,
+          options_.includes_supplements ? SupplementUse::AllLayers : SupplementUse::MissingMedia);
+      VOXCAST_RETURN_IF_ERROR(has_more_layers);
+      summary_.extendable_interval_count += *has_more_layers;
+      if (!options_.includes_off_air) count_unconfirmed_frames(segment);
       history_.correct_off_air_times(segment);
       if (options_.includes_off_air) segment.off_air_times.clear();
       count_frames(segment);
@@ -206,9 +208,18 @@ class Exporter {
         fmt::format(
             "the selected range lacks {} frames, and has {}; --allow-gaps exports the rest{}",
             summary_.missing_frame_count, describe_dropouts(summary_.dropouts),
-            supplements->empty() || options_.includes_supplements
+            summary_.extendable_interval_count == 0
                 ? ""
                 : ", and --include-supplements adds what arrived late"));
+  }
+
+  // Takes segment with the marks of its recorders.
+  void count_unconfirmed_frames(const Segment& segment) {
+    for (const ArchivedFrame& frame : segment.frames) {
+      const ClusterTime time = get_capture_time(frame);
+      summary_.unconfirmed_frame_count += is_selected(segment, time) && history_.is_off_air(time) &&
+                                          history_.list_exact_periods(time, time).empty();
+    }
   }
 
   void count_frames(const Segment& segment) {
@@ -321,7 +332,8 @@ class Exporter {
   ArchiveReader& reader_;
   const ReplayRange& range_;
   const ExportOptions& options_;
-  const StageHistory& history_;
+  StageHistory history_;
+  bool has_waited_ = false;
   std::uint64_t expected_segment_count_ = 0;
   std::uint64_t on_air_frame_count_ = 0;
   std::optional<IntervalRange> frameless_range_;  // The latest.
@@ -349,9 +361,9 @@ Result<ExportSummary> export_range(ArchiveReader& reader, ReplayRange range,
   reader.cancel_on_termination_signals();
   if (options.format == ExportFormat::Vxc)
     range.start_time = get_interval_start(get_interval_index(range.start_time));
-  const Result<StageHistory> history = reader.fetch_history(range.stage);
+  Result<StageHistory> history = fetch_playback_history(reader, range);
   VOXCAST_RETURN_IF_ERROR(history);
-  return Exporter(reader, range, options, *history).export_range();
+  return Exporter(reader, range, options, std::move(*history)).export_range();
 }
 
 }  // namespace voxcast

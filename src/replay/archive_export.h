@@ -25,8 +25,12 @@ struct ExportSummary : MediaLoss {
   std::uint64_t frame_count = 0;
   std::uint64_t audio_packet_count = 0;
   std::uint64_t off_air_frame_count = 0;  // Omitted.
+  // Of those, the ones that were recorded as on air, at a time whose state is only inferred.
+  std::uint64_t unconfirmed_frame_count = 0;
   std::uint64_t reduced_frame_count = 0;  // Without the layers that refer to an omitted frame.
-  std::uint64_t supplemented_interval_count = 0;  // Whether or not the supplements were included.
+  std::uint64_t supplemented_interval_count = 0;
+  // The intervals to which includes_supplements would add layers or frames.
+  std::uint64_t extendable_interval_count = 0;
   std::vector<IntervalRange> gaps;
 };
 

@@ -379,7 +379,8 @@ Task<Status> ArchiveReader::follow_added_nodes() {
   }
 }
 
-Status ArchiveReader::follow_reports(Duration duration, const RecordVisitor& visit_record) {
+Status ArchiveReader::follow_reports(Duration duration, const RecordVisitor& visit_record,
+                                     const std::function<Status()>& handle_poll) {
   TaskGroup tasks;
   tasks.start_task(follow_added_nodes());
   archive_.track_gaps();
@@ -393,6 +394,7 @@ Status ArchiveReader::follow_reports(Duration duration, const RecordVisitor& vis
     if (!status && !is_first_poll && status.error().code == ErrorCode::Unavailable) continue;
     VOXCAST_RETURN_IF_ERROR(status);
     for (const SegmentRecord& record : *records) VOXCAST_RETURN_IF_ERROR(visit_record(record));
+    if (handle_poll) VOXCAST_RETURN_IF_ERROR(handle_poll());
     client_.get_loop().run_for(poll_interval);
   }
   return status;

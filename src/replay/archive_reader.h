@@ -72,8 +72,10 @@ class ArchiveReader {
   Result<SegmentRecord> read_record(const SegmentId& id);
   // Skips the seconds that find_segment() would, unless they have a record, and fails at the end.
   Status visit_records(const ReplayRange& range, const RecordVisitor& visit_record);
-  // Calls visit_record for each new report until duration is over.
-  Status follow_reports(Duration duration, const RecordVisitor& visit_record);
+  // Calls visit_record for each new report until duration is over, and handle_poll after each
+  // successful poll.
+  Status follow_reports(Duration duration, const RecordVisitor& visit_record,
+                        const std::function<Status()>& handle_poll = {});
   // Also deletes the show's intervals that are not reported yet. Succeeds once two nodes, or the
   // only one, have the tombstone on their disks.
   Status delete_show(const StageName& stage, IntervalIndex show_id);

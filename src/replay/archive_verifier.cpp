@@ -13,6 +13,7 @@
 #include "codec/frame_decoder.h"
 #include "control/membership_json.h"
 #include "replay/gap_report.h"
+#include "replay/supplement_index.h"
 #include "runtime/clock.h"
 
 namespace voxcast {
@@ -98,29 +99,27 @@ std::vector<std::string> read_and_repair_copies(ArchiveReader& reader,
   return copies;
 }
 
-Status verify_supplements(ArchiveReader& reader, ResponsiveNodes& nodes, const ReplayRange& range,
-                          ArchiveVerification& verification) {
-  const auto supplements = reader.list_supplements(range);
-  VOXCAST_RETURN_IF_ERROR(supplements);
-  for (const auto& [index, ids] : *supplements) {
+void verify_supplements(ArchiveReader& reader, ResponsiveNodes& nodes,
+                        const SupplementIndex& supplements, ArchiveVerification& verification) {
+  for (const auto& [index, ids] : supplements.get_ids()) {
     for (const SegmentId& id : ids) {
       if (!read_and_repair_copies(reader, nodes, id, verification).empty()) continue;
       verification.failures.push_back(fmt::format(
           "stage {}, interval {}: no reachable archive node has a copy of its supplement",
-          quote_text(range.stage), index));
+          quote_text(get_base_stage(id.key.stage)), index));
     }
   }
-  return {};
 }
 
 struct FetchedSegment {
   SegmentKey key;
   Result<SegmentRecord> record;
   Result<Segment> segment;
+  Segment completed_segment{};  // With what the supplements add.
 };
 
 Status verify_frames(const FetchedSegment& fetched) {
-  const auto& [key, record, segment] = fetched;
+  const auto& [key, record, segment, completed_segment] = fetched;
   VOXCAST_RETURN_IF_ERROR(record);
   VOXCAST_RETURN_IF_ERROR(segment);
   if (!std::ranges::equal(segment->frames, record->frames, {}, compute_frame_hash,
@@ -129,7 +128,7 @@ Status verify_frames(const FetchedSegment& fetched) {
   }
   FrameDecoder decoder;
   PointCloud points;
-  for (const ArchivedFrame& frame : segment->frames)
+  for (const ArchivedFrame& frame : completed_segment.frames)
     VOXCAST_RETURN_IF_ERROR(decoder.decode(make_frame_units(frame, Form::Delta), points));
   return {};
 }
@@ -155,7 +154,8 @@ Result<ArchiveVerification> verify_archive(ArchiveReader& reader,
   ResponsiveNodes nodes(reader);
   ArchiveVerification verification;
   std::vector<FetchedSegment> batch;
-  const auto verify_segment = [&](MediaLossCounter& loss_counter, const SegmentId& id) -> Status {
+  const auto verify_segment = [&](const SupplementIndex& supplements,
+                                  MediaLossCounter& loss_counter, const SegmentId& id) -> Status {
     const auto copies = read_and_repair_copies(reader, nodes, id, verification);
     if (copies.empty() && reader.is_segment_lost(id.key)) {
       const Error error = make_error(ErrorCode::NotFound, "no archive node has a copy");
@@ -164,11 +164,17 @@ Result<ArchiveVerification> verify_archive(ArchiveReader& reader,
       batch.push_back({id.key, reader.read_record(id),
                        copies.empty() ? reader.read_segment(id) : parse_segment(copies[0])});
     }
-    const auto& [key, record, segment] = batch.back();
+    auto& [key, record, segment, completed_segment] = batch.back();
     ++verification.segment_count;
     verification.frame_count += record ? record->frames.size() : 0;
-    verification.audio_packet_count += segment ? segment->audio_packets.size() : 0;
-    if (segment) loss_counter.add_segment(*segment);
+    if (segment) {
+      completed_segment = *segment;
+      // verify_supplements() reports one that cannot be read.
+      std::ignore = supplements.complete_segment(reader, completed_segment);
+      verification.frame_count += completed_segment.frames.size() - segment->frames.size();
+      verification.audio_packet_count += completed_segment.audio_packets.size();
+      loss_counter.add_segment(completed_segment);
+    }
     if (batch.size() == batch_segment_count) verify_batch(batch, verification.failures);
     return {};
   };
@@ -181,11 +187,13 @@ Result<ArchiveVerification> verify_archive(ArchiveReader& reader,
     VOXCAST_RETURN_IF_ERROR(history);
     std::ranges::move(history->remove_ended_intervals(*gaps),
                       std::back_inserter(verification.gaps));
+    const Result<SupplementIndex> supplements = SupplementIndex::fetch(reader, range);
+    VOXCAST_RETURN_IF_ERROR(supplements);
     MediaLossCounter loss_counter(reader, range, *history, true);
-    const Status status =
-        reader.visit_segments(range, std::bind_front(verify_segment, std::ref(loss_counter)));
+    const Status status = reader.visit_segments(
+        range, std::bind_front(verify_segment, std::cref(*supplements), std::ref(loss_counter)));
     if (!status && status.error().code != ErrorCode::NotFound) return status.error();
-    VOXCAST_RETURN_IF_ERROR(verify_supplements(reader, nodes, range, verification));
+    verify_supplements(reader, nodes, *supplements, verification);
     verification.add_loss(loss_counter.compute_loss());
   }
   if (verification.segment_count == 0) {

@@ -11,17 +11,12 @@ constexpr Duration min_dropout_duration = dropout_window / 2;
 // The sound of a recording that stops may end this long before its frames.
 constexpr Duration max_audio_lag = 500ms;
 
-auto make_span(ClusterTime start_time, ClusterTime end_time) {
-  return boost::icl::interval<std::int64_t>::right_open(start_time.time_since_epoch().count(),
-                                                        end_time.time_since_epoch().count());
-}
-
 // Returns the time of period, in which the stage was ended, and the startup of the next show if run
 // spans both.
 auto make_ended_span(const StagePeriod& period, const MissingRun& run) {
   const bool ends_at_startup = run.previous_time < period.end_time &&
                                run.next_time - max_startup_duration <= period.end_time;
-  return make_span(period.start_time, ends_at_startup ? ClusterTime::max() : period.end_time);
+  return make_time_span(period.start_time, ends_at_startup ? ClusterTime::max() : period.end_time);
 }
 
 // Counts the captures of run whose nominal times are in times.
@@ -40,8 +35,8 @@ std::vector<IntervalRange> find_dropouts(const StageName& stage, const auto& mis
   for (const auto& span : missing_time) {
     const ClusterTime start_time{Duration(span.lower())};
     const auto window =
-        missing_time & make_span(start_time, std::max(start_time + dropout_window,
-                                                      ClusterTime(Duration(span.upper()))));
+        missing_time & make_time_span(start_time, std::max(start_time + dropout_window,
+                                                           ClusterTime(Duration(span.upper()))));
     if (Duration(boost::icl::length(window)) < min_dropout_duration) continue;
     dropouts.add_range({stage, get_interval_index(start_time),
                         get_interval_index(ClusterTime(Duration(boost::icl::last(window))))});
@@ -161,29 +156,28 @@ MediaLoss MediaLossCounter::compute_loss() {
   return loss_;
 }
 
-MediaLossCounter::TimeSet MediaLossCounter::find_expected_time(const MissingRun& run,
-                                                               bool is_previous_omitted,
-                                                               bool is_next_omitted) const {
+TimeSet MediaLossCounter::find_expected_time(const MissingRun& run, bool is_previous_omitted,
+                                             bool is_next_omitted) const {
   const std::vector<StagePeriod> periods =
       history_.list_exact_periods(run.previous_time, run.next_time);
   // Where the state is unknown, the marks of the adjacent media decide.
   const bool is_next_state_known = !periods.empty() && periods.back().end_time > run.next_time;
   TimeSet times;
   if (!is_previous_omitted && (!is_next_omitted || is_next_state_known))
-    times += make_span(run.previous_time, run.next_time);
+    times += make_time_span(run.previous_time, run.next_time);
   for (const StagePeriod& period : periods) {
     if (period.state == StageState::Live || includes_off_air_) {
-      times += make_span(period.start_time, period.end_time);
+      times += make_time_span(period.start_time, period.end_time);
     } else {
-      times -= make_span(period.start_time, period.end_time);
+      times -= make_time_span(period.start_time, period.end_time);
     }
   }
   for (const StagePeriod& period : periods) {
     if (period.state == StageState::Ended) times -= make_ended_span(period, run);
   }
   if (const auto& period = history_.get_undated_end()) times -= make_ended_span(*period, run);
-  return times & make_span(std::max(run.previous_time + run.interval, range_.start_time),
-                           std::min(run.next_time, range_.end_time));
+  return times & make_time_span(std::max(run.previous_time + run.interval, range_.start_time),
+                                std::min(run.next_time, range_.end_time));
 }
 
 }  // namespace voxcast

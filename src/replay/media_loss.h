@@ -1,7 +1,6 @@
 #pragma once
 
-#include <boost/icl/interval_set.hpp>
-
+#include "archive/time_set.h"
 #include "replay/archive_reader.h"
 #include "replay/gap_report.h"
 
@@ -33,8 +32,6 @@ class MediaLossCounter {
   MediaLoss compute_loss();
 
  private:
-  using TimeSet = boost::icl::interval_set<std::int64_t>;  // In microseconds.
-
   bool is_omitted(const Segment& segment, ClusterTime capture_time) const {
     return !includes_off_air_ && segment.is_off_air(capture_time);
   }

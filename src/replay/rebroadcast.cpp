@@ -10,8 +10,10 @@
 #include "node/roles/rig_hosting.h"
 #include "operator/cluster_status.h"
 #include "operator/stage_control.h"
+#include "replay/playback_history.h"
 #include "replay/recorded_settings.h"
 #include "replay/staging_directory.h"
+#include "replay/supplement_index.h"
 #include "runtime/clock.h"
 #include "runtime/port_allocator.h"
 
@@ -135,26 +137,26 @@ Error make_off_air_error() {
 // The segments of a range that may have media to play. Only its creation needs etcd.
 struct Playlist {
   StageHistory history;
+  SupplementIndex supplements;
   ReplayRange range;
   bool includes_off_air = false;
   std::vector<SegmentId> ids;
+  std::uint64_t off_air_interval_count = 0;  // Of those that ids omits.
 };
-
-bool is_entirely_off_air(const StageHistory& history, IntervalIndex index) {
-  const ClusterTime start_time = get_interval_start(index);
-  const std::vector<StagePeriod> periods = history.list_exact_periods(start_time, start_time);
-  return !periods.empty() && periods[0].state != StageState::Live &&
-         periods[0].end_time >= start_time + segment_duration;
-}
 
 Result<Playlist> fetch_playlist(ArchiveReader& reader, const ReplayRange& range,
                                 bool includes_off_air) {
-  Result<StageHistory> history = reader.fetch_history(range.stage);
+  Result<StageHistory> history = fetch_playback_history(reader, range);
   VOXCAST_RETURN_IF_ERROR(history);
-  Playlist playlist{std::move(*history), range, includes_off_air};
+  Result<SupplementIndex> supplements = SupplementIndex::fetch(reader, range);
+  VOXCAST_RETURN_IF_ERROR(supplements);
+  Playlist playlist{std::move(*history), std::move(*supplements), range, includes_off_air};
   VOXCAST_RETURN_IF_ERROR(reader.visit_segments(range, [&](const SegmentId& id) {
-    if (includes_off_air || !is_entirely_off_air(playlist.history, id.key.interval_index))
+    if (includes_off_air || !playlist.history.is_interval_off_air(id.key.interval_index)) {
       playlist.ids.push_back(id);
+    } else {
+      ++playlist.off_air_interval_count;
+    }
     return Status();
   }));
   return playlist;
@@ -171,6 +173,7 @@ Result<std::optional<Segment>> read_played_segment(ArchiveReader& reader, const 
                id.key.interval_index);
     return segment;
   }
+  VOXCAST_RETURN_IF_ERROR(playlist.supplements.complete_segment(reader, **segment));
   playlist.history.correct_off_air_times(**segment);
   std::vector<ClusterTime> omitted_times = (*segment)->list_capture_times();
   std::erase_if(omitted_times, [&](ClusterTime time) {
@@ -191,6 +194,9 @@ Result<ReplayRange> trim_off_air_start(OperatorClient& client, const ReplayRange
     VOXCAST_RETURN_IF_ERROR(segment);
     if (!*segment) continue;
     if (SegmentPlayer::is_skipped(**segment)) continue;
+    if (playlist->off_air_interval_count > 0)
+      fmt::print(stderr, "note: omitting {} s that were off air; --include-off-air plays them\n",
+                 playlist->off_air_interval_count);
     return ReplayRange{range.stage,
                        std::max(range.start_time, get_interval_start(id.key.interval_index)),
                        range.end_time};

@@ -113,6 +113,46 @@ TEST(SegmentMerger, NeverKeepsADeltaFormWithoutItsReference) {
   EXPECT_EQ(describe_forms(merged), "KKK KKK K");
 }
 
+TEST(SegmentMerger, AddsOnlyMissingFramesAndOnlyBeforeAKeyForm) {
+  const Segment reported = select_stored_forms(make_recording("00120330", 1));
+  const std::array supplements = {make_recording("33330000", 2, 7ms),
+                                  make_recording("00033333", 3, 3ms)};
+  const Segment completed = add_missing_media(reported, supplements);
+  EXPECT_EQ(describe_forms(completed), "KKK KDD K KK KKK KKK KDD KKK");
+  for (const ArchivedFrame& frame : reported.frames)
+    EXPECT_EQ(std::ranges::count(completed.frames, frame), 1);
+}
+
+TEST(SegmentMerger, InsertsACaptureThatTheEncoderSkippedUnlessThatCutsAReference) {
+  Segment skipping = make_recording("333", 1);
+  for (SharedLayer& layer : skipping.frames[2]) {
+    EncodedLayer later = *layer;
+    later.frame_id.capture_time += test_frame_interval;
+    layer = std::make_shared<EncodedLayer>(later);
+  }
+  const std::array supplements = {make_recording("3333", 2)};
+  EXPECT_EQ(describe_forms(add_missing_media(select_stored_forms(skipping), supplements)),
+            "KKK KDD KKK KKK");
+
+  // Release 0.2.0 stored such a frame in delta form.
+  FormSelector selector;
+  for (ArchivedFrame& frame : skipping.frames) frame = selector.select_forms(frame);
+  ASSERT_EQ(describe_forms(skipping), "KKK KDD KDD");
+  EXPECT_TRUE(add_missing_media(skipping, supplements).frames == skipping.frames);
+}
+
+TEST(SegmentMerger, AddedMediaKeepsItsOffAirMarksAndChangesNoOthers) {
+  const SegmentKey key{"main", 0};
+  Segment supplement = cut_test_segments(key)[0];
+  supplement.off_air_times = supplement.list_capture_times();
+  const Segment completed =
+      add_missing_media(cut_test_segments(key, ClusterTime(500ms))[0], std::array{supplement});
+  EXPECT_TRUE(completed.audio_packets == supplement.audio_packets);
+  ASSERT_EQ(completed.frames.size(), 10U);
+  for (const ClusterTime time : completed.list_capture_times())
+    EXPECT_EQ(completed.is_off_air(time), time < ClusterTime(500ms));
+}
+
 TEST(SegmentSummary, IsIncompleteWithoutAnyOneFrameLayerOrAudioPacket) {
   const auto is_complete = [](const Segment& segment) {
     return summarize_segment(segment).is_complete(test_frame_interval);

@@ -520,7 +520,7 @@ TEST(StageHistory, ARepeatedEndWithoutAClusterTimeKeepsFramesOffAir) {
   };
   ASSERT_TRUE(is_off_air());
   record_estimated_change(record, Ended, ClusterTime(5500ms + 1us), 1);
-  VOXCAST_EXPECT_FAILURE("T23-1", [&] { EXPECT_TRUE(is_off_air()); });
+  EXPECT_TRUE(is_off_air());
 }
 
 TEST(StageHistory, AnEstimatedChangeBetweenOffAirStatesKeepsFramesOffAir) {
@@ -531,11 +531,57 @@ TEST(StageHistory, AnEstimatedChangeBetweenOffAirStatesKeepsFramesOffAir) {
     Segment segment = cut_test_segments({get_stage(), 5})[0];
     const StageHistory history = make_history(record);
     history.correct_off_air_times(segment);
-    VOXCAST_EXPECT_FAILURE("T23-1", [&] { EXPECT_TRUE(segment.is_off_air(ClusterTime(5520ms))); });
-    VOXCAST_EXPECT_FAILURE(
-        "T23-1", [&] { EXPECT_TRUE(history.remove_off_air_intervals(make_range(6, 9)).empty()); });
+    EXPECT_TRUE(segment.is_off_air(ClusterTime(5520ms)));
+    EXPECT_TRUE(history.remove_off_air_intervals(make_range(6, 9)).empty());
     EXPECT_FALSE(history.remove_ended_intervals({make_range(6, 9)}).empty());
   }
+}
+
+// Each digit of sequence is the state of one estimated change. A restore then drops the last
+// lost_count of them from the record, but not from the events, and `stage ended` follows.
+TEST(StageHistory, AHoldLastsExactlyUntilAnEstimatedChangeToLive) {
+  for (int sequence = 0; sequence < 4 * 4 * 4; ++sequence) {
+    for (std::size_t lost_count = 0; lost_count <= 3; ++lost_count) {
+      SCOPED_TRACE(testing::Message() << "sequence " << sequence << ", lost_count " << lost_count);
+      std::vector<StageRecord> records = {make_record(Rehearsal, {{1s, Live}, {3s, Hold}})};
+      const auto add_change = [&](StageRecord record, StageState state) {
+        record_estimated_change(record, state, record.state_change_time + 1us, std::ssize(records));
+        records.push_back(record);
+      };
+      bool has_live_change = false;
+      for (const int shift : {0, 2, 4}) {
+        add_change(records.back(), static_cast<StageState>(sequence >> shift & 3));
+        has_live_change |= records.back().state == Live;
+      }
+      add_change(records[3 - lost_count], Ended);
+      std::set<ShowEvent> events;
+      for (const StageRecord& record : records)
+        std::ranges::move(derive_show_events(record), std::inserter(events, events.end()));
+      // A removed stage has no record, and a record keeps only its latest changes.
+      for (const StageRecord* record : {&records.back(), static_cast<StageRecord*>(nullptr)}) {
+        const StageHistory history(get_stage(), events, record);
+        EXPECT_EQ(history.is_off_air(ClusterTime(5s)), !has_live_change);
+        EXPECT_EQ(history.list_open_off_air_periods().size(), has_live_change ? 1U : 0U);
+        EXPECT_FALSE(history.is_off_air(ClusterTime(2s)));
+      }
+    }
+  }
+}
+
+TEST(StageHistory, AnEstimatedEndHidesNothingAfterAChangeOfAnotherStore) {
+  StageRecord record = make_record(Rehearsal, {{1s, Live}, {3s, Hold}});
+  StageRecord lost_record = record;
+  record_estimated_change(record, Ended, ClusterTime(3s + 1us), 1);
+  record_state_change(lost_record, Live, ClusterTime(20s));
+  std::vector<ShowEvent> events = derive_show_events(record);
+  const StageRecord configured = make_record(Live, {});
+  EXPECT_FALSE(StageHistory(get_stage(), {events.begin(), events.end()}, &configured)
+                   .is_off_air(ClusterTime(20s)));
+
+  events = derive_show_events(lost_record);
+  const StageHistory history(get_stage(), {events.begin(), events.end()}, &record);
+  EXPECT_TRUE(history.is_off_air(ClusterTime(19s)));
+  EXPECT_FALSE(history.is_off_air(ClusterTime(20s)));
 }
 
 TEST(StageHistory, ARepeatedEndInARestoredRecordHidesNoLaterShow) {

@@ -17,6 +17,7 @@
 #include "node/provisioning.h"
 #include "replay/archive_export.h"
 #include "replay/archive_verifier.h"
+#include "replay/frame_listing.h"
 #include "replay/rebroadcast.h"
 #include "replay/staging_directory.h"
 #include "support/expected_failure.h"
@@ -534,31 +535,156 @@ TEST_F(ArchiveReaderTest, EndedTimeBeforeALateRecordingIsNoGap) {
   EXPECT_EQ(summary->missing_frame_count + summary->missing_audio_packet_count, 0U);
 }
 
-TEST_F(ArchiveReaderTest, AnExportWithSupplementsDecodesTheFramesThatArrivedLate) {
-  record_second(2);
-  record_second();
-  MemoryDisk disk(clock);
-  Spool spool(disk, {});
-  const Segment captured = capture_second(0).cut_segments_with_both_forms(0).at(0);
-  for (const ArchivedFrame& frame : captured.frames) {
-    for (const SharedLayer& layer : frame)
-      spool.record_media(clock.now, {stage, get_cluster_time(), true, layer});
+// The recorders missed a hold at 2 s, and recorded until 5 s. Then all nodes stopped.
+class MissedHoldTest : public ArchiveReaderTest {
+ protected:
+  void record_show(StageState estimated_state) {
+    record_seconds(5);
+    record_state_change(membership.stages[0], StageState::Hold, ClusterTime(2s));
+    record_estimated_change(membership.stages[0], estimated_state, ClusterTime(2s + 1us), 1);
+    broadcast_membership();
+    clock.advance_by(5s);
   }
-  clock.machines.push_back(&spool);
-  servers["encoder"] = std::bind_front(&Spool::handle_request, &spool);
-  addresses["encoder"] = addresses["control"];
-  membership.nodes.push_back({.name = "encoder", .role = Role::Encoder, .address = {"encoder"}});
-  broadcast_membership();
-  clock.advance_by(5s);
+};
 
-  EXPECT_FALSE(export_show("show.vxc", false));
-  const auto reported = export_show("show.vxc", true);
-  EXPECT_EQ(reported->frame_count, 12U);
-  EXPECT_EQ(reported->supplemented_interval_count, 1U);
-  const auto merged = export_show("frames", false, {}, {.includes_supplements = true});
-  ASSERT_TRUE(merged) << merged.error().message;
-  EXPECT_EQ(merged->frame_count, 20U);
-  EXPECT_TRUE(verify_shows()->failures.empty());
+TEST_F(MissedHoldTest, AnEstimatedEndAddsNothingToAnExport) {
+  record_show(StageState::Ended);
+  const auto summary = export_show("show.vxc", false);
+  ASSERT_TRUE(summary) << summary.error().message;
+  EXPECT_EQ(summary->frame_count, 20U);
+  EXPECT_EQ(summary->off_air_frame_count, 30U);
+  EXPECT_EQ(summary->unconfirmed_frame_count, 29U);
+  EXPECT_EQ(summary->missing_frame_count, 0U);
+  EXPECT_EQ(export_show("frames", false)->frame_count, 20U);
+  EXPECT_EQ(export_show("show.wav", false)->audio_packet_count, 100U);
+  EXPECT_LT(std::filesystem::file_size(directory.get_path() / "show.wav"), 2 * 192'000U + 1000);
+  EXPECT_EQ(export_show("all.vxc", false, {}, {.includes_off_air = true})->frame_count, 50U);
+}
+
+TEST_F(MissedHoldTest, AnEstimatedEndAddsNothingToARebroadcast) {
+  record_show(StageState::Ended);
+  const Status status = rebroadcast_show(get_client(), {stage, ClusterTime(3s)},
+                                         {.target_stage = "target", .rig_name = "absent"});
+  EXPECT_THAT(status.error().message, HasSubstr("off air"));
+}
+
+TEST_F(MissedHoldTest, AnEstimatedLiveAddsOnlyTheRecordingAfterTheRestart) {
+  record_show(StageState::Live);
+  record_seconds(3);
+  const auto summary = export_show("show.vxc", true);
+  ASSERT_TRUE(summary) << summary.error().message;
+  EXPECT_EQ(summary->frame_count, 50U);
+  EXPECT_EQ(summary->off_air_frame_count, 30U);
+  EXPECT_EQ(export_show("part.vxc", true, {.from_s = 4})->frame_count, 30U);
+}
+
+TEST_F(ArchiveReaderTest, AnEstimatedLiveAfterARecordedHoldNeedsNoRestart) {
+  record_second();
+  record_second(10, mark_all_off_air);
+  record_seconds(2);
+  record_state_change(membership.stages[0], StageState::Hold, ClusterTime(1s));
+  record_estimated_change(membership.stages[0], StageState::Live, ClusterTime(1s + 1us), 1);
+  EXPECT_EQ(export_show("show.vxc", false)->frame_count, 30U);
+}
+
+// Second 0 is reported with 2 frames and 10 audio packets, and an encoder holds all of it.
+class LateSpoolTest : public ArchiveReaderTest {
+ protected:
+  void record_show() {
+    record_second(2, [](Segment& segment) { segment.audio_packets.resize(10); });
+    record_second();
+    const Segment captured = capture_second(0).cut_segments_with_both_forms(0).at(0);
+    for (const ArchivedFrame& frame : captured.frames) {
+      for (const SharedLayer& layer : frame)
+        spool_.record_media(clock.now, {stage, get_cluster_time(), true, layer});
+    }
+    for (const AudioPacket& packet : captured.audio_packets)
+      spool_.record_media(clock.now, {stage, get_cluster_time(), true, packet});
+  }
+
+  void connect_spool() {
+    clock.machines.push_back(&spool_);
+    servers["encoder"] = std::bind_front(&Spool::handle_request, &spool_);
+    addresses["encoder"] = addresses["control"];
+    membership.nodes.push_back({.name = "encoder", .role = Role::Encoder, .address = {"encoder"}});
+    broadcast_membership();
+    clock.advance_by(5s);
+  }
+
+  std::vector<FrameRecord> list_frames(bool is_from_supplement) {
+    std::vector<FrameRecord> records;
+    ArchiveReader reader = make_reader();
+    EXPECT_TRUE(visit_frames(reader, {stage}, [&](const StageName&, const auto& frames) {
+      std::ranges::copy_if(frames, std::back_inserter(records), [&](const ListedFrame& frame) {
+        return frame.is_from_supplement == is_from_supplement;
+      });
+      return Status();
+    }));
+    return records;
+  }
+
+ private:
+  MemoryDisk disk_{clock};
+  Spool spool_{disk_, {}};
+};
+
+TEST_F(LateSpoolTest, EveryExportHasTheMissingFramesAndSound) {
+  record_show();
+  ASSERT_FALSE(export_show("show.vxc", false));
+  const std::vector<FrameRecord> reported_frames = list_frames(false);
+  connect_spool();
+  for (const bool includes_supplements : {false, true}) {
+    for (const std::string name : {"show.vxc", includes_supplements ? "merged" : "frames"}) {
+      const auto summary =
+          export_show(name, false, {}, {.includes_supplements = includes_supplements});
+      ASSERT_TRUE(summary) << summary.error().message;
+      EXPECT_EQ(summary->frame_count, 20U);
+      EXPECT_EQ(summary->supplemented_interval_count, 1U);
+      EXPECT_EQ(summary->extendable_interval_count, 0U);
+    }
+  }
+  EXPECT_EQ(export_show("show.wav", false)->audio_packet_count, 100U);
+  EXPECT_TRUE(list_frames(false) == reported_frames);
+  EXPECT_EQ(list_frames(true).size(), 8U);
+
+  const auto verification = verify_shows();
+  EXPECT_TRUE(verification->failures.empty() && verification->dropouts.empty());
+  EXPECT_EQ(verification->frame_count, 20U);
+  EXPECT_EQ(verification->audio_packet_count, 100U);
+  EXPECT_EQ(verification->missing_frame_count + verification->missing_audio_packet_count, 0U);
+}
+
+TEST_F(LateSpoolTest, AHoldThatTheSpoolMissedStaysOmitted) {
+  record_show();
+  connect_spool();
+  record_state_change(membership.stages[0], StageState::Hold, ClusterTime(500ms));
+  const auto summary = export_show("show.vxc", false);
+  ASSERT_TRUE(summary) << summary.error().message;
+  EXPECT_EQ(summary->frame_count, 5U);
+  EXPECT_EQ(summary->audio_packet_count, 25U);
+}
+
+TEST_F(LateSpoolTest, ARebroadcastPlaysTheMissingFrames) {
+  record_show();
+  connect_spool();
+  // Only the supplement has media in this range. Without it, the error says "off air".
+  const Status status = rebroadcast_show(get_client(), {stage, ClusterTime(500ms), ClusterTime(1s)},
+                                         {.target_stage = "target", .rig_name = "absent"});
+  EXPECT_THAT(status.error().message, HasSubstr("absent"));
+}
+
+TEST_F(LateSpoolTest, AFollowerGetsTheMissingFrames) {
+  record_show();
+  std::multiset<ClusterTime> times;
+  ArchiveReader reader = make_reader();
+  const Status status = follow_frames(reader, {}, 60s, [&](const StageName&, const auto& frames) {
+    if (times.empty()) connect_spool();
+    for (const ListedFrame& frame : frames) times.insert(frame.capture_time);
+    return times.size() < 20 ? Status() : make_error(ErrorCode::Conflict, "has all frames");
+  });
+  ASSERT_FALSE(status);
+  EXPECT_EQ(times.size(), 20U);
+  EXPECT_EQ(std::set(times.begin(), times.end()).size(), 20U);
 }
 
 // Each further request would cost a timeout.

@@ -64,6 +64,9 @@ def test_keeps_the_shows_and_the_revocation_of_release_0_2_0(new_cluster, tmp_pa
         for key in ["frame_count", "audio_packet_count", "supplemented_second_count", "gaps"]:
             assert summary[key] == show["summary"][key], key
         assert hashlib.sha256(path.read_bytes()).hexdigest() == show["sha256"]
+        options.remove("--include-supplements")
+        default_summary = json.loads(cluster.run_command("replay", "export", *options).stdout)
+        assert all(default_summary[key] == summary[key] for key in ["frame_count", "audio_packet_count"])
     # What the rig captures on hold from now on is a third show, unless the release's file is under five minutes old.
     shows = json.loads(cluster.run_command("replay", "list", "--json").stdout)["shows"]
     assert [show["show"] for show in shows[:2]] == [show["show"] for show in expected["shows"]]

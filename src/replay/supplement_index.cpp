@@ -1,0 +1,67 @@
+#include "replay/supplement_index.h"
+
+#include "archive/segment_merger.h"
+
+namespace voxcast {
+namespace {
+
+std::size_t count_layers(const Segment& segment) {
+  std::size_t count = 0;
+  for (const ArchivedFrame& frame : segment.frames) count += frame.size();
+  return count;
+}
+
+}  // namespace
+
+Result<SupplementIndex> SupplementIndex::fetch(ArchiveReader& reader, const ReplayRange& range) {
+  auto ids = reader.list_supplements(range);
+  VOXCAST_RETURN_IF_ERROR(ids);
+  SupplementIndex index;
+  index.ids_ = std::move(*ids);
+  return index;
+}
+
+Result<bool> SupplementIndex::complete_segment(ArchiveReader& reader, Segment& segment,
+                                               SupplementUse use) const {
+  const auto ids = ids_.find(segment.key.interval_index);
+  if (ids == ids_.end()) return false;
+  std::vector<Segment> supplements;
+  Segment merged = segment;
+  for (const SegmentId& id : ids->second) {
+    auto supplement = reader.find_segment(id);
+    VOXCAST_RETURN_IF_ERROR(supplement);
+    if (!*supplement) continue;
+    merged = merge_supplement(merged, **supplement);
+    supplements.push_back(std::move(**supplement));
+  }
+  if (use == SupplementUse::AllLayers) {
+    segment = std::move(merged);
+    return false;
+  }
+  segment = add_missing_media(std::move(segment), supplements);
+  return count_layers(merged) > count_layers(segment);
+}
+
+Result<std::vector<FrameRecord>> SupplementIndex::list_added_frames(ArchiveReader& reader,
+                                                                    const SegmentKey& key) const {
+  std::vector<FrameRecord> records;
+  if (!ids_.contains(key.interval_index)) return records;
+  const ReplayRange interval{key.stage, get_interval_start(key.interval_index),
+                             get_interval_start(key.interval_index + 1)};
+  VOXCAST_RETURN_IF_ERROR(reader.visit_segments(interval, [&](const SegmentId& id) -> Status {
+    const auto reported = reader.find_segment(id);
+    VOXCAST_RETURN_IF_ERROR(reported);
+    if (!*reported) return {};
+    Segment segment = **reported;
+    VOXCAST_RETURN_IF_ERROR(complete_segment(reader, segment));
+    for (const ArchivedFrame& frame : segment.frames) {
+      if (!std::ranges::binary_search((*reported)->frames, get_capture_time(frame), {},
+                                      get_capture_time))
+        records.push_back(make_frame_record(frame, compute_frame_hash(frame)));
+    }
+    return {};
+  }));
+  return records;
+}
+
+}  // namespace voxcast
