@@ -260,7 +260,7 @@ from when they were measured; the current ones are in [docs/performance](../docs
 | [bug-readded-stage-stays-ended](bug-readded-stage-stays-ended.md) | ACCESS-5: viewers stayed `ended` after their stage was added again |
 | [bug-rebroadcast-current-settings](bug-rebroadcast-current-settings.md) | A rebroadcast takes the source's current settings, not the recording's (T27-3) |
 | [bug-rebroadcast-hangup](bug-rebroadcast-hangup.md) | A closed terminal left a rebroadcast's stage live (T29-4) |
-| [bug-rebroadcast-lacks-sound](bug-rebroadcast-lacks-sound.md) | A rebroadcast's recording is said to lack sound (T35-1, open) |
+| [bug-rebroadcast-lacks-sound](bug-rebroadcast-lacks-sound.md) | A rebroadcast's recording is said to lack sound (T35-1) |
 | [bug-rebroadcast-lifecycle](bug-rebroadcast-lifecycle.md) | A rebroadcast aborted, failed to start or left its stage live |
 | [bug-rebroadcast-reads-hold](bug-rebroadcast-reads-hold.md) | A rebroadcast stalled at a long hold |
 | [bug-rebroadcast-sound](bug-rebroadcast-sound.md) | A rebroadcast skipped sound without frames |

@@ -61,6 +61,11 @@ Result<RigImage> SegmentPlayer::read_image(ClusterTime capture_time) {
 }
 
 bool SegmentPlayer::read_block(ClusterTime capture_time, AudioBlock& output) {
+  if (!read_recorded_block(capture_time, output)) output = {};
+  return true;
+}
+
+bool SegmentPlayer::read_recorded_block(ClusterTime capture_time, AudioBlock& output) {
   const auto [decoded, recorded_time] = find_position(capture_time);
   return decoded != nullptr && !decoded->segment.is_off_air(recorded_time) &&
          audio_decoder_.decode_block(decoded->segment, recorded_time, output);

@@ -32,7 +32,10 @@ class SegmentPlayer : public ImageSource, public AudioSource {
   bool is_finished();
 
   Result<RigImage> read_image(ClusterTime capture_time) override;
+  // Gives silence where no sound plays, since frames without sound count as a loss in a recording.
   bool read_block(ClusterTime capture_time, AudioBlock& output) override;
+  // The same, but returns false instead of silence.
+  bool read_recorded_block(ClusterTime capture_time, AudioBlock& output);
 
  private:
   struct DecodedSegment {

@@ -740,7 +740,7 @@ TEST_F(ArchiveReaderTest, ARebroadcastPlaysOnlyTheSelectedPartOfASecond) {
          time += audio_packet_duration) {
       const Result<RigImage> image = player.read_image(time);
       frame_count += time.time_since_epoch() % test_frame_interval == 0s && !image->depths.empty();
-      block_count += player.read_block(time, block);
+      block_count += player.read_recorded_block(time, block);
     }
     EXPECT_TRUE(feeder.get());
     EXPECT_EQ(frame_count, 3);

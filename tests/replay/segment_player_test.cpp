@@ -12,7 +12,6 @@
 #include "codec/frame_encoder.h"
 #include "codec/frame_units.h"
 #include "core/random.h"
-#include "support/expected_failure.h"
 
 namespace voxcast {
 namespace {
@@ -64,9 +63,9 @@ TEST(SegmentPlayer, SendsSoundWithTheFramesOfItsLead) {
   ASSERT_TRUE(player.add_segment(make_recorded_segment()));
   const ClusterTime time = get_interval_start(1000);
   AudioBlock block;
-  VOXCAST_EXPECT_FAILURE("T35-1", [&] {
-    EXPECT_EQ(player.read_block(time, block), static_cast<bool>(player.read_image(time)));
-  });
+  block.fill(1);
+  EXPECT_EQ(player.read_block(time, block), static_cast<bool>(player.read_image(time)));
+  EXPECT_EQ(block, AudioBlock());
 }
 
 TEST(SegmentPlayer, QueuesMoreThanTheTimeoutOfARead) {
@@ -100,7 +99,7 @@ TEST(SegmentPlayer, PlaysEveryFrameAndAudioPacketWithoutDecodingFramesOnTheReadi
   // The segment plays in the first interval that starts after it is decoded.
   ClusterTime start_time = get_interval_start(1000);
   AudioBlock block;
-  for (; !player.read_block(start_time, block); start_time += segment_duration) {
+  for (; !player.read_recorded_block(start_time, block); start_time += segment_duration) {
     ASSERT_FALSE(player.is_finished());
     std::this_thread::sleep_for(1ms);
   }
@@ -117,8 +116,8 @@ TEST(SegmentPlayer, PlaysEveryFrameAndAudioPacketWithoutDecodingFramesOnTheReadi
   EXPECT_LT(read_time.count(), decode_time.count());
   for (Duration offset = audio_packet_duration; offset < segment_duration;
        offset += audio_packet_duration)
-    EXPECT_TRUE(player.read_block(start_time + offset, block)) << offset.count();
-  EXPECT_FALSE(player.read_block(start_time + 2 * segment_duration, block));
+    EXPECT_TRUE(player.read_recorded_block(start_time + offset, block)) << offset.count();
+  EXPECT_FALSE(player.read_recorded_block(start_time + 2 * segment_duration, block));
   EXPECT_TRUE(player.is_finished());
 }
 
