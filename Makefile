@@ -1,8 +1,10 @@
 JOB_COUNT ?= $(shell nproc)
 GATE_SEED ?= $(shell date +%s)
+# ONLY is a regular expression for job names, as in `make system-test ONLY=test_replay`.
+RUN_TESTS = scripts/run_tests.py --core-count $(JOB_COUNT) --only '$(value ONLY)'
 
-.PHONY: build configure demo package check test test-tools lint unit-test system-test web-test \
-        portability-test sanitizer-test gate
+.PHONY: build configure demo package check test test-packages test-tools lint unit-test system-test \
+        web-test portability-test sanitizer-test gate
 # The tests that start clusters need the machine to themselves.
 .NOTPARALLEL:
 
@@ -25,29 +27,19 @@ check: test-tools
 	ctest --preset release -j $(JOB_COUNT) --exclude-regex 'Slow|^simulator[.]'
 	scripts/lint.sh HEAD
 
-test: unit-test system-test web-test portability-test lint sanitizer-test
+test-packages:
+	scripts/install_packages.sh scripts/packages-build.txt scripts/packages-test.txt
 
-test-tools: build
-	scripts/install_packages.sh scripts/packages-test.txt
+test-tools: test-packages build
 
-lint: test-tools
-	scripts/lint.sh
+test: test-packages
+	$(RUN_TESTS)
 
-unit-test: test-tools
-	ctest --preset release -j $(JOB_COUNT)
+lint: test-packages
+	$(RUN_TESTS) lint
 
-system-test: test-tools
-	/usr/bin/python3 -m pytest -rs tests/system
-
-web-test: test-tools
-	npm --prefix web test
-
-portability-test: test-tools
-	scripts/check_portability.sh
-
-sanitizer-test: test-tools
-	scripts/run_sanitizers.sh asan
-	scripts/run_sanitizers.sh tsan
+unit-test system-test web-test portability-test sanitizer-test: %-test: test-packages
+	$(RUN_TESTS) $*
 
 # About four CPU-hours; unit-test runs a part of it. See docs/simulator.md.
 gate: build

@@ -1,7 +1,7 @@
 #!/usr/bin/env bash
-# Usage: check_portability.sh                  The fixtures decode to the committed checksums on every
-#                                              x86-64 SIMD target, in WebAssembly, on arm64 and on
-#                                              Windows. The last two also play a live show.
+# Usage: check_portability.sh                  The fixtures decode to the committed checksums in
+#                                              WebAssembly. `make portability-test` runs this, and
+#                                              checks the other platforms.
 #        check_portability.sh --time FILE.vxc  Prints each frame's decode time with native 128-bit
 #                                              SIMD and in WebAssembly.
 set -euo pipefail
@@ -38,18 +38,3 @@ fi
 
 check_fixtures run_wasm_decoder
 echo "WebAssembly: the checksums match"
-
-cd "$root"
-cmake --build --preset release --target codec_test viewer_probe voxcast -- --quiet
-build/release/bin/codec_test --gtest_filter='*SimdTargetTest.FixtureDecodes*'
-
-build_viewer() {
-  scripts/build_viewer_dependencies.sh "$1"
-  cmake --preset "viewer-$1" -DCMAKE_CXX_COMPILER_LAUNCHER=ccache >/dev/null
-  cmake --build "build/viewer-$1" -- --quiet
-}
-
-build_viewer arm64 &
-build_viewer windows
-wait $!
-/usr/bin/python3 -m pytest tests/portability

@@ -1,6 +1,7 @@
 #!/usr/bin/env bash
 # Checks the module order, formatting, clang-tidy, ESLint and TypeScript. Needs a release build.
 # Given a commit, clang-tidy checks only the sources that are new or changed since then.
+# For scripts/run_tests.py: --without-tidy, --list-tidy-sources and --tidy SOURCE run one step.
 set -euo pipefail
 cd "$(dirname "$0")/.."
 
@@ -13,15 +14,34 @@ list_changed_files() {
   git ls-files --others --exclude-standard
 }
 
-tidy_sources=$(list_sources 'c\|cpp' | sort)
-if (($# > 0)); then
-  tidy_sources=$(list_changed_files "$1" | sort | comm -12 - <(echo "$tidy_sources"))
-fi
+list_tidy_sources() {
+  list_sources 'c\|cpp' | sort
+}
 
-scripts/check_module_order.py
-list_sources 'c\|cpp\|h' | xargs clang-format-19 --dry-run --Werror
-npm --prefix web run --silent lint
-# A file that only other builds compile, such as a fuzzer, borrows the flags of a neighbor.
-echo "$tidy_sources" | xargs -r -P "$(nproc)" -n 1 clang-tidy-19 -p build/release --quiet \
-  --extra-arg=-fno-caret-diagnostics --extra-arg=-Wno-unknown-attributes \
-  --extra-arg="-I$PWD/src" --extra-arg="-I$PWD/tests"
+run_other_linters() {
+  scripts/check_module_order.py
+  list_sources 'c\|cpp\|h' | xargs clang-format-19 --dry-run --Werror
+  npm --prefix web run --silent lint
+}
+
+# Reads paths from standard input. A file that only other builds compile, such as a fuzzer, borrows
+# the flags of a neighbor.
+run_tidy() {
+  xargs -r -P "$(nproc)" -n 1 clang-tidy-19 -p build/release --quiet \
+    --extra-arg=-fno-caret-diagnostics --extra-arg=-Wno-unknown-attributes \
+    --extra-arg="-I$PWD/src" --extra-arg="-I$PWD/tests"
+}
+
+case ${1-} in
+  --without-tidy) run_other_linters ;;
+  --list-tidy-sources) list_tidy_sources ;;
+  --tidy) run_tidy <<<"$2" ;;
+  '')
+    run_other_linters
+    list_tidy_sources | run_tidy
+    ;;
+  *)
+    run_other_linters
+    list_changed_files "$1" | sort | comm -12 - <(list_tidy_sources) | run_tidy
+    ;;
+esac

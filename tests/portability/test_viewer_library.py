@@ -1,4 +1,4 @@
-"""Runs the cross-compiled viewer libraries, which scripts/check_portability.sh builds, in emulators."""
+"""Runs the cross-compiled viewer libraries, which `make portability-test` builds, in emulators."""
 
 import os
 import re

@@ -5,6 +5,10 @@ import pytest
 from local_cluster import SMALL_SCENE, LocalCluster
 
 
+def pytest_configure(config):
+    config.addinivalue_line("markers", "cores(count): the cores that scripts/run_tests.py reserves for the test")
+
+
 def manage_cluster(directory, options):
     cluster = LocalCluster(directory)
     try:

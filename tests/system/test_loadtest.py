@@ -11,6 +11,8 @@ from pathlib import Path
 import pytest
 from local_cluster import PROGRAM, wait_until
 
+pytestmark = pytest.mark.cores(8)
+
 FAULT_SCENARIO = Path(__file__).with_name("load_test_faults.toml")
 BROWSER_SCENARIO = Path(__file__).with_name("load_test_browsers.toml")
 SMALL_SCENARIO = """

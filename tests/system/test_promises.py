@@ -8,6 +8,7 @@ import pytest
 from local_cluster import REPOSITORY
 
 
+@pytest.mark.cores(8)
 def test_keeps_every_promise_through_failovers(tmp_path):
     if subprocess.run(["unshare", "--net", "ip", "link", "add", "type", "veth"]).returncode != 0:
         pytest.skip("creating network namespaces needs root")
