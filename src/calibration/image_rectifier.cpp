@@ -7,11 +7,16 @@
 #include <string>
 
 #include "calibration/camera_geometry.h"
+#include "calibration/camera_validation.h"
 
 namespace voxcast {
 namespace {
 
 constexpr int max_image_size = 8192;
+// 76 degrees from the optical axis. A pinhole image needs ever more pixels toward 90.
+constexpr float max_rectified_slope = 4;
+// Undistortion may multiply the pixels by this, since it repeats those at the edges.
+constexpr double max_pixel_ratio = 1.9;
 constexpr int block_size = 256;
 // A sample is hidden from the color camera if another one in its direction is this much nearer.
 constexpr float min_occlusion_distance_m = 0.05F;
@@ -69,43 +74,89 @@ inline Pixel project_position(const LensCalibration& lens, float max_squared_slo
   return {static_cast<int>(is_inside ? column : -1), static_cast<int>(is_inside ? row : -1)};
 }
 
-CameraCalibration make_pinhole(const LensCalibration& lens, float depth_unit_m,
-                               const std::array<float, 12>& matrix) {
-  return {CameraModel::Pinhole, lens.width,    lens.height,  lens.focal_x, lens.focal_y,
-          lens.center_x,        lens.center_y, depth_unit_m, matrix};
+CameraCalibration make_pinhole(const LensCalibration& lens) {
+  return {CameraModel::Pinhole, lens.width,    lens.height,  lens.focal_x,
+          lens.focal_y,         lens.center_x, lens.center_y};
 }
 
-Status validate_lens(const LensCalibration& lens, float depth_unit_m,
-                     const std::array<float, 12>& matrix) {
+// Returns the pinhole camera that has the lens's pixels and every other direction that it sees, at
+// the same focal length unless that takes over max_pixel_count pixels.
+CameraCalibration fit_pinhole(const LensCalibration& lens, float max_squared_slope,
+                              double max_pixel_count) {
+  constexpr int direction_count = 1440, bisection_count = 20;
+  constexpr float angle_step = 2 * std::numbers::pi_v<float> / direction_count;
+  // The slopes of the outermost pixels' centers.
+  float min_x = -lens.center_x / lens.focal_x, max_x = min_x + (lens.width - 1) / lens.focal_x;
+  float min_y = -lens.center_y / lens.focal_y, max_y = min_y + (lens.height - 1) / lens.focal_y;
+  double pixel_count = 0;
+  for (int direction = 0; direction < direction_count; ++direction) {
+    const float x = std::cos(direction * angle_step), y = std::sin(direction * angle_step);
+    float slope = 0;
+    for (int count = 1; count <= bisection_count; ++count) {
+      const float next = slope + std::ldexp(max_rectified_slope, -count);
+      if (project_position(lens, max_squared_slope, {next * x, next * y, 1}).column >= 0)
+        slope = next;
+    }
+    min_x = std::min(min_x, slope * x), max_x = std::max(max_x, slope * x);
+    min_y = std::min(min_y, slope * y), max_y = std::max(max_y, slope * y);
+    pixel_count += angle_step / 2 * slope * slope * lens.focal_x * lens.focal_y;
+  }
+  CameraCalibration pinhole = make_pinhole(lens);
+  if (lens.distortion == LensCalibration().distortion) return pinhole;
+  const float max_size = std::max((max_x - min_x) * lens.focal_x, (max_y - min_y) * lens.focal_y);
+  const float scale =
+      std::min<float>({1, static_cast<float>(std::sqrt(max_pixel_count / pixel_count)),
+                       2 * max_image_size / max_size});
+  pinhole.focal_x *= scale;
+  pinhole.focal_y *= scale;
+  // Whole pixels are added, so at scale 1 the lens's own pixels keep their directions.
+  pinhole.center_x += std::round(-min_x * pinhole.focal_x - lens.center_x);
+  pinhole.center_y += std::round(-min_y * pinhole.focal_y - lens.center_y);
+  pinhole.width = std::lround(pinhole.center_x + max_x * pinhole.focal_x) + 1;
+  pinhole.height = std::lround(pinhole.center_y + max_y * pinhole.focal_y) + 1;
+  return pinhole;
+}
+
+Status validate_lens(const LensCalibration& lens, const std::string& prefix) {
   if (std::min(lens.width, lens.height) == 0 ||
       std::max(lens.width, lens.height) > max_image_size) {
-    return make_error(ErrorCode::InvalidInput, "width " + std::to_string(lens.width) +
+    return make_error(ErrorCode::InvalidInput, prefix + "width " + std::to_string(lens.width) +
                                                    " and height " + std::to_string(lens.height) +
                                                    " must be from 1 to " +
                                                    std::to_string(max_image_size));
   }
   if (!std::ranges::all_of(lens.distortion, [](float value) { return std::isfinite(value); })) {
-    return make_error(ErrorCode::InvalidInput, "distortion has a non-finite value");
+    return make_error(ErrorCode::InvalidInput, prefix + "distortion has a non-finite value");
   }
-  return validate_calibration(make_pinhole(lens, depth_unit_m, matrix));
+  return validate_intrinsics(make_pinhole(lens), prefix);
 }
 
 }  // namespace
 
 Result<ImageRectifier> ImageRectifier::create(const RawCalibration& calibration) {
-  VOXCAST_RETURN_IF_ERROR(
-      validate_lens(calibration.depth, calibration.depth_unit_m, calibration.depth_to_stage));
-  VOXCAST_RETURN_IF_ERROR(
-      validate_lens(calibration.color, calibration.depth_unit_m, calibration.depth_to_color));
+  VOXCAST_RETURN_IF_ERROR(validate_lens(calibration.depth, "depth."));
+  VOXCAST_RETURN_IF_ERROR(validate_lens(calibration.color, "color."));
+  VOXCAST_RETURN_IF_ERROR(validate_depth_unit(calibration.depth_unit_m));
+  VOXCAST_RETURN_IF_ERROR(validate_stage_pose(calibration.depth_to_stage, "depth_to_stage"));
+  VOXCAST_RETURN_IF_ERROR(validate_color_pose(calibration.depth_to_color));
   ImageRectifier rectifier;
   rectifier.calibration_ = calibration;
   const LensCalibration& lens = calibration.depth;
   const float max_squared_slope = find_max_squared_slope(lens);
-  for (int row = 0; row < lens.height; ++row) {
-    for (int column = 0; column < lens.width; ++column) {
-      const Pixel pixel = project_position(
-          lens, max_squared_slope,
-          {(column - lens.center_x) / lens.focal_x, (row - lens.center_y) / lens.focal_y, 1});
+  // A raw image that is within the limit stays so.
+  const double raw_pixel_count = static_cast<double>(lens.width) * lens.height;
+  const double max_pixel_count =
+      std::min(max_pixel_ratio * raw_pixel_count,
+               std::max(raw_pixel_count, 0.98 * max_rig_image_sample_count));
+  CameraCalibration& pinhole = rectifier.pinhole_;
+  pinhole = fit_pinhole(lens, max_squared_slope, max_pixel_count);
+  pinhole.depth_unit_m = calibration.depth_unit_m;
+  pinhole.camera_to_stage = calibration.depth_to_stage;
+  for (int row = 0; row < pinhole.height; ++row) {
+    for (int column = 0; column < pinhole.width; ++column) {
+      const Pixel pixel = project_position(lens, max_squared_slope,
+                                           {(column - pinhole.center_x) / pinhole.focal_x,
+                                            (row - pinhole.center_y) / pinhole.focal_y, 1});
       rectifier.depth_indices_.push_back(pixel.column < 0 ? -1
                                                           : pixel.row * lens.width + pixel.column);
     }
@@ -113,7 +164,7 @@ Result<ImageRectifier> ImageRectifier::create(const RawCalibration& calibration)
   const LensCalibration& color_lens = calibration.color;
   rectifier.max_squared_color_slope_ = find_max_squared_slope(color_lens);
   const int cell_size = std::clamp<float>(
-      std::ceil(occlusion_cell_size * color_lens.focal_x / lens.focal_x), 1, max_image_size);
+      std::ceil(occlusion_cell_size * color_lens.focal_x / pinhole.focal_x), 1, max_image_size);
   for (int coordinate = 0; coordinate <= std::max(color_lens.width, color_lens.height);
        ++coordinate)
     rectifier.cell_coordinates_.push_back(coordinate / cell_size);
@@ -125,8 +176,8 @@ Result<RigImage> ImageRectifier::rectify_images(std::span<const std::uint16_t> d
   samples_.clear();
   min_depths_m_.assign(get_cell_index(calibration_.color.width, calibration_.color.height) + 1,
                        std::numeric_limits<float>::infinity());
-  for (int row = 0; row < calibration_.depth.height; ++row) {
-    for (int column = 0; column < calibration_.depth.width; column += block_size)
+  for (int row = 0; row < pinhole_.height; ++row) {
+    for (int column = 0; column < pinhole_.width; column += block_size)
       project_block(column, row, depths, colors);
     if (samples_.size() > max_rig_image_sample_count) {
       return make_error(ErrorCode::LimitExceeded, "depths has more than " +
@@ -134,8 +185,7 @@ Result<RigImage> ImageRectifier::rectify_images(std::span<const std::uint16_t> d
                                                       " valid pixels in view of the color camera");
     }
   }
-  RigImage image{
-      make_pinhole(calibration_.depth, calibration_.depth_unit_m, calibration_.depth_to_stage)};
+  RigImage image{pinhole_};
   image.depths.reserve(samples_.size());
   image.colors.reserve(samples_.size());
   for (const Sample& sample : samples_) {
@@ -151,9 +201,9 @@ void ImageRectifier::project_block(int first_column, int row, std::span<const st
   const RawCalibration& cameras = calibration_;
   std::array<int, block_size> columns, valid_depths;
   int count = 0;
-  const int end_column = std::min<int>(first_column + block_size, cameras.depth.width);
+  const int end_column = std::min<int>(first_column + block_size, pinhole_.width);
   for (int column = first_column; column < end_column; ++column) {
-    const int depth_index = depth_indices_[row * cameras.depth.width + column];
+    const int depth_index = depth_indices_[row * pinhole_.width + column];
     const int depth = depth_index < 0 ? 0 : depths[depth_index];
     columns[count] = column;
     valid_depths[count] = depth;
@@ -162,10 +212,10 @@ void ImageRectifier::project_block(int first_column, int row, std::span<const st
 
   std::array<int, block_size> color_columns, color_rows;
   std::array<float, block_size> color_depths_m;
-  const float slope_step = 1 / cameras.depth.focal_x;
-  const float slope_y = (row - cameras.depth.center_y) / cameras.depth.focal_y;
+  const float slope_step = 1 / pinhole_.focal_x;
+  const float slope_y = (row - pinhole_.center_y) / pinhole_.focal_y;
   for (int index = 0; index < count; ++index) {
-    const PixelRay ray{columns[index], row, (columns[index] - cameras.depth.center_x) * slope_step,
+    const PixelRay ray{columns[index], row, (columns[index] - pinhole_.center_x) * slope_step,
                        slope_y};
     const Position3 position = transform_position(
         cameras.depth_to_color, ray.get_position(valid_depths[index] * cameras.depth_unit_m));

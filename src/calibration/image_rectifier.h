@@ -25,7 +25,8 @@ struct RawCalibration {
   bool operator==(const RawCalibration&) const = default;
 };
 
-// Turns the two cameras' images into one undistorted image with aligned colors.
+// Turns the two cameras' images into one undistorted image with aligned colors. It has the
+// depth camera's whole field of view, and is therefore larger after barrel distortion.
 class ImageRectifier {
  public:
   static Result<ImageRectifier> create(const RawCalibration& calibration);
@@ -53,6 +54,7 @@ class ImageRectifier {
   }
 
   RawCalibration calibration_;
+  CameraCalibration pinhole_;  // Of the undistorted image.
   float max_squared_color_slope_ = 0;
   std::vector<int> depth_indices_;     // For each undistorted pixel; -1 outside the raw image.
   std::vector<int> cell_coordinates_;  // For each column or row of the color image.

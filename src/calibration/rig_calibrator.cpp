@@ -136,13 +136,16 @@ class RigCalibrator::Implementation {
     }
     add_matches(views, matches);
 
+    const std::size_t median_sample_count = compute_median_sample_count(images);
     std::map<NodeName, RigCalibration> calibrations;
     for (int index = 0; index < std::ssize(views); ++index) {
       const View& view = views[index];
       RigCorrection correction = propose_correction(view, index, matches);
       if (has_search_stalled(view, distances_m[index])) restart_search(*view.rig, correction);
       correction.version += correction != view.correction;
-      calibrations[view.rig_name] = {correction, distances_m[index]};
+      calibrations[view.rig_name] = {correction, distances_m[index],
+                                     defect_detectors_[view.rig_name].add_frame(
+                                         *view.image, distances_m[index], median_sample_count)};
     }
     return calibrations;
   }
@@ -284,6 +287,7 @@ class RigCalibrator::Implementation {
   }
 
   std::map<NodeName, RigState> rigs_;
+  std::map<NodeName, RigDefectDetector> defect_detectors_;
   PairwiseEstimator geometry_{to_parameters(geometry_prior_deviations), distance_deviation_m};
   PairwiseEstimator color_{Eigen::Vector3d::Constant(log_gain_prior_deviation),
                            log_color_deviation};

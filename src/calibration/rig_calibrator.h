@@ -6,6 +6,7 @@
 #include <span>
 
 #include "calibration/rig_correction.h"
+#include "calibration/rig_defect_detector.h"
 #include "core/identity.h"
 
 namespace voxcast {
@@ -21,6 +22,7 @@ struct RigCalibration {
   RigCorrection correction;
   // The median distance to the other rigs' surfaces. Absent if they overlap too little.
   std::optional<double> surface_distance_m;
+  RigDefect defect = RigDefect::None;
 };
 
 // Estimates each rig's pose error, depth bias and color gains from the surfaces that several rigs

@@ -47,7 +47,7 @@ Status run_calibration(OperatorClient& client, const StageName& name, bool is_st
     fmt::print("{:<16} {:<15} {}\n", rig_name, health,
                distance_m ? fmt::format("{:.1f} mm from the other rigs", 1000 * *distance_m)
                           : "no overlap with other rigs");
-    failure_count += !distance_m || health == "misaligned" || health == "dead";
+    failure_count += !distance_m || health == "misaligned" || health == "empty" || health == "dead";
   }
   if (failure_count == 0) return {};
   return make_error(

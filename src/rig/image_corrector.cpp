@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <cmath>
 
+#include <fmt/format.h>
+
 namespace voxcast {
 namespace {
 
@@ -22,6 +24,33 @@ float measure_pose_shift_m(const CameraCalibration& first, const CameraCalibrati
     shift_m = std::max(shift_m, std::hypot(to[0] - from[0], to[1] - from[1], to[2] - from[2]));
   }
   return shift_m;
+}
+
+// True if camera has a pixel in a direction that background lacks by over a degree.
+bool has_wider_view(const CameraCalibration& camera, const CameraCalibration& background) {
+  constexpr float max_slope_excess = 0.017F;
+  const auto get_edge_slopes = [](const CameraCalibration& view) {
+    return std::array{view.center_x / view.focal_x, (view.width - view.center_x) / view.focal_x,
+                      view.center_y / view.focal_y, (view.height - view.center_y) / view.focal_y};
+  };
+  return !std::ranges::equal(
+      get_edge_slopes(camera), get_edge_slopes(background),
+      [](float slope, float limit) { return slope <= limit + max_slope_excess; });
+}
+
+std::string describe_samples_outside(const RigImage& image, const std::array<double, 3>& volume_m) {
+  if (image.depths.empty())
+    return "the camera's images have no valid depth, or none that the color camera sees";
+  PointCloud points;
+  unproject_rig_image(image, points);
+  const Point& point = points[points.size() / 2];
+  const std::array<float, 12>& pose = image.calibration.camera_to_stage;
+  return fmt::format(
+      "no sample lies within volume_m [{:g}]; the camera is at ({:.2f}, {:.2f}, {:.2f}), faces "
+      "({:.2f}, {:.2f}, {:.2f}), and with depth_unit_m {:g} has a sample at ({:.2f}, {:.2f}, "
+      "{:.2f})",
+      fmt::join(volume_m, ", "), pose[3], pose[7], pose[11], pose[2], pose[6], pose[10],
+      image.calibration.depth_unit_m, point.x, point.y, point.z);
 }
 
 }  // namespace
@@ -63,8 +92,11 @@ const char* ImageCorrector::get_background_state() const {
 
 RigImage ImageCorrector::correct_camera_image(TimePoint now, const RigImage& image) {
   if (empty_stage_images_ && now < capture_deadline_) add_empty_stage_image(image);
-  if (background_)
+  check_view(image);
+  if (background_) {
     pose_shift_m_ = measure_pose_shift_m(background_->get_limits().calibration, image.calibration);
+    is_view_wider_ = has_wider_view(image.calibration, background_->get_limits().calibration);
+  }
   RigImage result = background_ && pose_shift_m_ <= max_usable_shift_m
                         ? background_->remove_background(image)
                         : image;
@@ -73,8 +105,20 @@ RigImage ImageCorrector::correct_camera_image(TimePoint now, const RigImage& ima
   return crop_to_volume(result, *volume_m_, is_background_outdated() ? floor_cut_height_m : 0);
 }
 
+// It precedes the removal of the background, so the floor of an empty stage counts.
+void ImageCorrector::check_view(const RigImage& image) {
+  if (!volume_m_ || image.calibration == calibration_in_view_) return;
+  if (crop_to_volume(image, *volume_m_, -max_usable_shift_m).depths.empty()) {
+    calibration_in_view_.reset();
+    view_error_ = describe_samples_outside(image, *volume_m_);
+  } else {
+    calibration_in_view_ = image.calibration;
+    view_error_.clear();
+  }
+}
+
 bool ImageCorrector::is_background_outdated() const {
-  return is_background_outdated_ || pose_shift_m_ > max_current_shift_m;
+  return is_background_outdated_ || is_view_wider_ || pose_shift_m_ > max_current_shift_m;
 }
 
 void ImageCorrector::add_empty_stage_image(const RigImage& image) {

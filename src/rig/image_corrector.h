@@ -2,6 +2,7 @@
 
 #include <functional>
 #include <optional>
+#include <string>
 
 #include "calibration/background_model.h"
 #include "calibration/rig_correction.h"
@@ -32,13 +33,16 @@ class ImageCorrector {
 
   const RigCorrection& get_correction() const { return correction_; }
   // "none", "incomplete" during or after a failed capture, "current", or "outdated" if the camera
-  // has moved since its capture.
+  // has moved or sees more since its capture.
   const char* get_background_state() const;
+  // Empty, unless no image with the camera's present calibration has had a sample in the volume.
+  const std::string& get_view_error() const { return view_error_; }
 
   RigImage correct_camera_image(TimePoint now, const RigImage& image);
 
  private:
   void add_empty_stage_image(const RigImage& image);
+  void check_view(const RigImage& image);
   bool is_background_outdated() const;
   void save_correction() const;
 
@@ -48,6 +52,9 @@ class ImageCorrector {
   std::optional<BackgroundModel> background_;
   bool is_background_outdated_ = false;  // The encoders have found the camera misaligned.
   float pose_shift_m_ = 0;               // Of the last image, against the background.
+  bool is_view_wider_ = false;           // The same.
+  std::optional<CameraCalibration> calibration_in_view_;
+  std::string view_error_;
   std::optional<std::vector<RigImage>> empty_stage_images_;
   TimePoint capture_deadline_;
 };

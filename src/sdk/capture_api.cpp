@@ -11,6 +11,7 @@
 #include <spdlog/sinks/stdout_sinks.h>
 #include <spdlog/spdlog.h>
 
+#include "calibration/camera_validation.h"
 #include "calibration/image_rectifier.h"
 #include "client/native/atomic_snapshot.h"
 #include "config/config_file.h"
@@ -195,6 +196,7 @@ voxcast_result voxcast_rig_publish_image(voxcast_rig* rig, int64_t capture_time_
                                    .center_y = calibration->center_y,
                                    .depth_unit_m = calibration->depth_unit_m,
                                    .camera_to_stage = std::to_array(calibration->camera_to_stage)};
+    VOXCAST_RETURN_IF_ERROR(validate_camera(camera));
     const std::size_t pixel_count = std::size_t{camera.width} * camera.height;
     auto image = make_rig_image(camera, {depths, pixel_count},
                                 {reinterpret_cast<const Color*>(colors), pixel_count});

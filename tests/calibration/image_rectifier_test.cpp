@@ -60,6 +60,64 @@ TEST_F(ImageRectifierTest, CoincidentCamerasKeepEverySampleOfEachWideImage) {
   }
 }
 
+TEST_F(ImageRectifierTest, KeepsEveryPixelOfALensWithBarrelDistortion) {
+  // Rounded values of a time-of-flight camera, in its narrow and its wide mode.
+  for (const std::uint16_t size : {320, 512}) {
+    const LensCalibration lens{size,
+                               size,
+                               252,
+                               252,
+                               size / 2.0F + 3,
+                               size / 2.0F - 5,
+                               {4.72F, 3.21F, 0, 0, 0.17F, 5.06F, 4.78F, 0.89F}};
+    // The colors show which raw pixel each sample has.
+    std::vector<Color> colors;
+    for (int index = 0; index < size * size; ++index) {
+      colors.push_back({static_cast<std::uint8_t>(index), static_cast<std::uint8_t>(index >> 8),
+                        static_cast<std::uint8_t>(index >> 16)});
+    }
+    const RigImage image =
+        *ImageRectifier::create(
+             {lens, lens, 0.001F, calibration.depth_to_stage, calibration.depth_to_stage})
+             ->rectify_images(std::vector<std::uint16_t>(colors.size(), 1500), colors);
+    std::vector<bool> is_kept(colors.size());
+    for (const Color color : image.colors)
+      is_kept[color.red | color.green << 8 | color.blue << 16] = true;
+    for (int offset = 1; offset < size - 1; ++offset) {
+      // The wide mode's corners lie beyond its lens's image circle.
+      if (size == 512 && std::abs(offset - size / 2) > size / 8) continue;
+      for (const int index :
+           {size + offset, (size - 2) * size + offset, offset * size + 1, offset * size + size - 2})
+        ASSERT_TRUE(is_kept[index]) << "size " << size << ", pixel " << index;
+    }
+    EXPECT_LE(image.depths.size(), 2 * colors.size());
+  }
+}
+
+TEST_F(ImageRectifierTest, NamesAnImplausibleValue) {
+  const auto get_message = [](auto change_calibration) {
+    RawCalibration cameras = calibration;
+    change_calibration(cameras);
+    const Result<ImageRectifier> rectifier = ImageRectifier::create(cameras);
+    return rectifier ? "" : rectifier.error().message;
+  };
+  using testing::HasSubstr;
+  EXPECT_THAT(get_message([](auto& cameras) { cameras.depth_to_color[3] = -32; }),
+              HasSubstr("translation of depth_to_color is 32,"));
+  EXPECT_THAT(get_message([](auto& cameras) {
+                cameras.depth_to_color = {1, 0, 0, 0, 0, -1, 0, 0, 0, 0, -1, 0};
+              }),
+              HasSubstr("optical axes of depth_to_color is 180,"));
+  EXPECT_THAT(get_message([](auto& cameras) { cameras.depth_to_color = {}; }),
+              HasSubstr("depth_to_color is [0, 0,"));
+  EXPECT_THAT(get_message([](auto& cameras) { cameras.depth_to_stage[7] = 1500; }),
+              HasSubstr("depth_to_stage is 1500,"));
+  EXPECT_THAT(get_message([](auto& cameras) { cameras.color.focal_x = 2.3F; }),
+              HasSubstr("color.focal_x is 2.3,"));
+  EXPECT_THAT(get_message([](auto& cameras) { cameras.depth_unit_m = 1; }),
+              HasSubstr("depth_unit_m is 1,"));
+}
+
 TEST_F(ImageRectifierTest, RefusesAnInvalidCalibration) {
   RawCalibration invalid = calibration;
   invalid.color.distortion[7] = NAN;

@@ -4,6 +4,7 @@
 
 #include <gmock/gmock.h>
 
+#include "core/random.h"
 #include "scene/scene_generator.h"
 
 namespace voxcast {
@@ -26,6 +27,7 @@ struct CalibratedStage {
       for (std::uint8_t* value : {&color.red, &color.green, &color.blue})
         *value = std::max(*value, min_color_value);
     }
+    if (rig_index == covered_rig_index) image = {image.calibration};
     apply_correction(bumps[rig_index], image);
     apply_correction(corrections[rig_index], image);
     return image;
@@ -42,8 +44,10 @@ struct CalibratedStage {
         views.push_back({std::to_string(rig), &images[rig], corrections[rig]});
       }
       misaligned_rigs.clear();
+      defects.clear();
       for (const auto& [name, calibration] : calibrator.add_frame(views)) {
         corrections[std::stoi(name)] = calibration.correction;
+        if (calibration.defect != RigDefect::None) defects[std::stoi(name)] = calibration.defect;
         Bytes message;
         ByteWriter writer(message);
         write_correction(writer, calibration.correction);
@@ -79,6 +83,8 @@ struct CalibratedStage {
   RigCalibrator calibrator;
   double time_s = 0;
   std::uint8_t min_color_value = 0;
+  int covered_rig_index = -1;
+  std::map<int, RigDefect> defects;  // In the last frame.
 };
 
 const SceneDescription dance_scene{
@@ -127,8 +133,10 @@ TEST(RigCalibratorTest, RaisesNoAlarmForFourSparseRigsThroughoutTheDemo) {
   description.rig_count = 4;
   description.points_per_frame = 20'000;
   CalibratedStage stage(description);
-  for (int second = 0; second < 120; ++second)
+  for (int second = 0; second < 120; ++second) {
     EXPECT_THAT(stage.calibrate_frames(1, 1), IsEmpty()) << second;
+    EXPECT_THAT(stage.defects, IsEmpty()) << second;
+  }
   for (int rig = 0; rig < 4; ++rig) EXPECT_LT(stage.measure_errors(rig).first, 4);
 }
 
@@ -144,8 +152,10 @@ TEST(RigCalibratorTest, RarelyChangesTheCorrectionsOfASteadyStageSlow) {
   CalibratedStage stage(make_demo_scene(2));
   stage.calibrate_frames(64, 1);
   const std::vector<RigCorrection> settled = stage.corrections;
-  for (int second = 0; second < 64; ++second)
+  for (int second = 0; second < 64; ++second) {
     EXPECT_THAT(stage.calibrate_frames(1, 1), IsEmpty()) << second;
+    EXPECT_THAT(stage.defects, IsEmpty()) << second;
+  }
   for (int rig = 0; rig < 12; ++rig) {
     EXPECT_LE(stage.corrections[rig].version - settled[rig].version, 8U);
     EXPECT_LT(stage.measure_errors(rig).first, 2);
@@ -157,6 +167,32 @@ SceneDescription make_six_rig_scene() {
   description.rig_count = 6;
   description.points_per_frame = 100'000;
   return description;
+}
+
+TEST(RigCalibratorTest, ReportsEveryRigThatKeepsALargeErrorAlthoughNoMajorityAgrees) {
+  for (const auto [shift_m, angle] : {std::pair(0.2F, 0.17F), {0.5F, 0.02F}}) {
+    CalibratedStage stage(make_six_rig_scene());
+    Random random(1);
+    for (RigCorrection& bump : stage.bumps) {
+      for (int axis = 0; axis < 3; ++axis) {
+        bump.geometry[axis] = shift_m * static_cast<float>(random.draw_uniform(-1, 1));
+        bump.geometry[3 + axis] = angle * static_cast<float>(random.draw_uniform(-1, 1));
+      }
+    }
+    stage.calibrate_frames(15);
+    EXPECT_GE(stage.defects.size(), 4U) << shift_m;
+    EXPECT_THAT(stage.defects, testing::Each(testing::Pair(testing::_, RigDefect::Misaligned)));
+  }
+}
+
+TEST(RigCalibratorTest, ReportsACoveredCameraUntilItSeesThePerformers) {
+  CalibratedStage stage(make_six_rig_scene());
+  stage.covered_rig_index = 3;
+  stage.calibrate_frames(10);
+  EXPECT_THAT(stage.defects, ElementsAre(std::pair(3, RigDefect::Empty)));
+  stage.covered_rig_index = -1;
+  stage.calibrate_frames(1);
+  EXPECT_THAT(stage.defects, IsEmpty());
 }
 
 TEST(RigCalibratorTest, FollowsACameraThroughAGrossExposureError) {

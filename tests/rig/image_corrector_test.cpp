@@ -1,6 +1,6 @@
 #include "rig/image_corrector.h"
 
-#include <gtest/gtest.h>
+#include <gmock/gmock.h>
 
 namespace voxcast {
 namespace {
@@ -30,6 +30,26 @@ class ImageCorrectorTest : public testing::Test {
 
   ImageCorrector corrector_;
 };
+
+TEST_F(ImageCorrectorTest, BackgroundOfANarrowerViewIsOutdated) {
+  RigImage wider = make_image(0, 2000);
+  wider.calibration.width = 2;
+  EXPECT_FALSE(is_kept(wider));
+  EXPECT_STREQ(corrector_.get_background_state(), "outdated");
+}
+
+TEST_F(ImageCorrectorTest, ReportsACameraThatHasNeverSeenTheVolume) {
+  corrector_.set_volume({4, 4, 3});
+  is_kept(make_image(30, 1000));
+  EXPECT_THAT(corrector_.get_view_error(),
+              testing::HasSubstr("the camera is at (0.00, 1.00, 30.00)"));
+  is_kept(make_image(0, 2000));
+  EXPECT_EQ(corrector_.get_view_error(), "") << "the background counts";
+  is_kept(make_image(0, 9000));
+  EXPECT_EQ(corrector_.get_view_error(), "") << "the performers may leave";
+  is_kept({make_image(1, 1000).calibration});
+  EXPECT_THAT(corrector_.get_view_error(), testing::HasSubstr("no valid depth"));
+}
 
 TEST_F(ImageCorrectorTest, BackgroundOfAnotherPoseIsOutdatedAndRemovesNothing) {
   for (const RigImage& moved : {make_image(-1, 2500), make_image(0, 2500, 0.1F)}) {

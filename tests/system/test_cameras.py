@@ -18,11 +18,12 @@ BOX_BEFORE_WALL = (struct.pack("<H", 2000) * SIZE**2)[: SIZE**2] + WALL[SIZE**2 
 class MockDriver:
     """Publishes self.depths and sound 30 times a second."""
 
-    def __init__(self, config_path):
+    def __init__(self, config_path, name=b"camera-1", calibration=CALIBRATION):
+        self.calibration = calibration
         self.library = ctypes.CDLL(str(BUILD_DIRECTORY / "lib/libvoxcast.so"))
         self.library.voxcast_get_time_us.restype = ctypes.c_int64
         self.rig = ctypes.c_void_p()
-        assert self.library.voxcast_rig_open(bytes(config_path), b"camera-1", ctypes.byref(self.rig)) == 0
+        assert self.library.voxcast_rig_open(bytes(config_path), name, ctypes.byref(self.rig)) == 0
         self.depths = BOX_BEFORE_WALL
         self.stop_event = threading.Event()
         self.thread = threading.Thread(target=self.publish_frames)
@@ -39,7 +40,7 @@ class MockDriver:
     def publish_frames(self):
         while not self.stop_event.wait(1 / 30):
             time_us = ctypes.c_int64(self.library.voxcast_get_time_us())
-            self.library.voxcast_rig_publish_raw_images(self.rig, time_us, CALIBRATION, self.depths, b"\x80" * 3 * SIZE**2)
+            self.library.voxcast_rig_publish_raw_images(self.rig, time_us, self.calibration, self.depths, b"\x80" * 3 * SIZE**2)
             self.library.voxcast_rig_publish_audio(self.rig, b"\x00\x10" * 3200, 1600)
 
 
@@ -68,6 +69,23 @@ def test_camera_loses_its_background_and_keeps_that_after_a_restart(cluster, tmp
     cluster.run_command("stage", "live", "studio")
     with MockDriver(cluster.config_path):
         assert wait_until(list_displayed_depths) == {0}
+
+
+def test_camera_that_faces_away_raises_an_alarm_and_a_wrong_unit_is_refused(cluster):
+    with cluster.config_path.open("a") as config:
+        config.write("\n[stages.annex]\n[nodes.camera-2]\nrole = 'rig'\nstage = 'annex'\n")
+        config.write(f"images = 'camera'\naudio = 'driver'\nlisten = '{cluster.host}:7851'\n")
+    cluster.run_command("init", "--directory", cluster.directory)
+    cluster.run_command("stage", "add", "annex")
+    away_pose = [1, 0, 0, 0, 0, 1, 0, 1, 0, 0, 1, 2]
+
+    with MockDriver(cluster.config_path, b"camera-2", LENS + LENS + struct.pack("<25f", 0.001, *away_pose, *POSES[12:])) as driver:
+        wait_until(lambda: any("faces (0.00, 0.00, 1.00)" in alarm["message"] for alarm in cluster.get_status()["alarms"]))
+        time_us = ctypes.c_int64(driver.library.voxcast_get_time_us())
+        camera = LENS[:20] + struct.pack("<13f", 1, *POSES[:12])
+        assert driver.library.voxcast_rig_publish_image(driver.rig, time_us, camera, WALL, b"\x80" * 3 * SIZE**2) != 0
+        driver.library.voxcast_get_last_error.restype = ctypes.c_char_p
+        assert b"depth_unit_m is 1," in driver.library.voxcast_get_last_error()
 
 
 def test_calibration_reports_each_rig(new_cluster):

@@ -32,13 +32,22 @@ class ThreadedStagePipeline : public StagePipeline {
   std::shared_ptr<CapturePipeline> pipeline_;
 };
 
+std::string_view describe_rig_health(const RigStatus& rig, RigDefect defect) {
+  // The calibration gets no new images of a dead or unsynchronized rig.
+  if (defect == RigDefect::None || rig.health == RigHealth::Dead ||
+      rig.health == RigHealth::Unsynchronized)
+    return get_rig_health_name(rig.health);
+  return defect == RigDefect::Empty ? "empty" : get_rig_health_name(RigHealth::Misaligned);
+}
+
 Json describe_encoder_stage(const EncoderStageStatus& stage, const CapturePipelineStatus& pipeline,
                             CalibrationStatus calibration) {
   Json rigs = Json::array();
   for (const RigStatus& rig : stage.rigs) {
+    const std::string_view health = describe_rig_health(rig, calibration.rigs[rig.name].defect);
     rigs.push_back({{"name", rig.name},
-                    {"health", get_rig_health_name(rig.health)},
-                    {"is_healthy", rig.health == RigHealth::Healthy},
+                    {"health", health},
+                    {"is_healthy", health == get_rig_health_name(RigHealth::Healthy)},
                     {"latency_seconds", to_seconds(rig.latency)},
                     {"late_images_total", rig.late_image_count},
                     {"correction_version", rig.correction.version}});

@@ -22,7 +22,8 @@ nlohmann::json describe_rig(RigServer& server) {
           {"audio_packets_total", status.audio_packet_count},
           {"skipped_messages_total", status.skipped_message_count},
           {"background", server.get_corrector().get_background_state()},
-          {"error", status.source_error}};
+          {"error", status.source_error.empty() ? server.get_corrector().get_view_error()
+                                                : status.source_error}};
 }
 
 }  // namespace
