@@ -33,7 +33,7 @@ Known L5, found in design reviews of the spool; and a lead suspected from readin
   had displayed, and 0.98 s of sound, and exited 1.
 - **Options.** Making `--include-supplements` the default changes the hashes of reported frames (P4). Adding only what is missing does not.
 - **Fix.** Every reader inserts the missing frames, starting with a key form, and the missing audio packets. `follow` polls the manifest for supplements
-  every 2 s, since no feed has them. Added media keeps its recorder's off-air marks, which the history corrects as usual.
+  every 2 s, since no feed has them. Supplements apply in order, so a later one changes no listed hash. Added media keeps its recorder's off-air marks, which the history corrects as usual.
 - **A frame in the middle of a second** would cut the next reported delta form off its reference. Segments therefore store the first frame after a missing
   one in key form. In a segment of 0.2.0, such a frame is left out, and `export` names `--include-supplements`.
 - **Cost.** One key form for each run of frames that a busy encoder drops; not measured. One more listing for `frames` and `broadcast`.

@@ -30,28 +30,21 @@ std::map<ClusterTime, std::vector<ArchivedFrame>> group_frames(std::span<const S
   return groups;
 }
 
-// Merges the frames of recordings in [start_time, end_time) into frames that decode alone.
-std::vector<ArchivedFrame> merge_frames(std::span<const Segment> recordings, ClusterTime start_time,
-                                        ClusterTime end_time, Duration frame_interval) {
-  std::vector<Segment> parts;
-  for (const Segment& recording : recordings) {
-    Segment& part = parts.emplace_back(Segment{.off_air_times = recording.off_air_times});
-    std::ranges::copy_if(
-        recording.frames, std::back_inserter(part.frames),
-        [&](ClusterTime time) { return start_time <= time && time < end_time; }, get_capture_time);
-  }
-  return merge_segments(parts, frame_interval).frames;
+// The stage's frame rate may have changed since the recording.
+Duration estimate_frame_interval(const Segment& segment, const Segment& supplement) {
+  return std::min(find_min_frame_distance(segment), find_min_frame_distance(supplement));
 }
 
-void add_missing_frames(Segment& segment, std::span<const Segment> supplements) {
-  // The stage's frame rate may have changed since the recording.
-  Duration frame_interval = find_min_frame_distance(segment);
-  for (const Segment& supplement : supplements)
-    frame_interval = std::min(frame_interval, find_min_frame_distance(supplement));
-  const Duration tolerance = get_capture_time_tolerance(frame_interval);
+void add_missing_frames(Segment& segment, const Segment& supplement) {
+  const Duration tolerance =
+      get_capture_time_tolerance(estimate_frame_interval(segment, supplement));
   ClusterTime start_time;
   const auto append_frames_before = [&](ClusterTime end_time) {
-    std::ranges::move(merge_frames(supplements, start_time, end_time, frame_interval),
+    Segment part{.off_air_times = supplement.off_air_times};
+    std::ranges::copy_if(
+        supplement.frames, std::back_inserter(part.frames),
+        [&](ClusterTime time) { return start_time <= time && time < end_time; }, get_capture_time);
+    std::ranges::move(select_stored_forms(std::move(part)).frames,
                       std::back_inserter(segment.frames));
   };
   for (ArchivedFrame& frame : std::exchange(segment.frames, {})) {
@@ -111,9 +104,7 @@ Segment merge_segments(std::span<const Segment> recordings, Duration frame_inter
 }
 
 Segment merge_supplement(const Segment& segment, Segment supplement) {
-  // The stage's frame rate may have changed since the recording.
-  const Duration frame_interval =
-      std::min(find_min_frame_distance(segment), find_min_frame_distance(supplement));
+  const Duration frame_interval = estimate_frame_interval(segment, supplement);
   const SegmentSummary summary = summarize_segment(segment);
   std::array recordings = {segment, std::move(supplement)};
   // An inserted frame cuts the delta forms of segment that follow it off their reference.
@@ -124,16 +115,13 @@ Segment merge_supplement(const Segment& segment, Segment supplement) {
   }
 }
 
-Segment add_missing_media(Segment segment, std::span<const Segment> supplements) {
-  if (supplements.empty()) return segment;
+Segment add_missing_media(Segment segment, const Segment& supplement) {
   const std::vector<ClusterTime> own_times = segment.list_capture_times();
-  add_missing_frames(segment, supplements);
+  add_missing_frames(segment, supplement);
+  add_missing_audio(segment, supplement);
   std::set<ClusterTime> off_air_times(segment.off_air_times.begin(), segment.off_air_times.end());
-  for (const Segment& supplement : supplements) {
-    add_missing_audio(segment, supplement);
-    std::ranges::set_difference(supplement.off_air_times, own_times,
-                                std::inserter(off_air_times, off_air_times.end()));
-  }
+  std::ranges::set_difference(supplement.off_air_times, own_times,
+                              std::inserter(off_air_times, off_air_times.end()));
   const std::vector<ClusterTime> times = segment.list_capture_times();
   segment.off_air_times.clear();
   std::ranges::set_intersection(off_air_times, times, std::back_inserter(segment.off_air_times));

@@ -16,8 +16,8 @@ Segment merge_segments(std::span<const Segment> recordings, Duration frame_inter
 // of segment.
 Segment merge_supplement(const Segment& segment, Segment supplement);
 
-// Returns segment with the frames and audio packets of supplements that it lacks, and with its own
+// Returns segment with the frames and audio packets of supplement that it lacks, and with its own
 // unchanged. No frame is inserted between a delta form of segment and its reference.
-Segment add_missing_media(Segment segment, std::span<const Segment> supplements);
+Segment add_missing_media(Segment segment, const Segment& supplement);
 
 }  // namespace voxcast

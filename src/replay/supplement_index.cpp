@@ -25,20 +25,19 @@ Result<bool> SupplementIndex::complete_segment(ArchiveReader& reader, Segment& s
                                                SupplementUse use) const {
   const auto ids = ids_.find(segment.key.interval_index);
   if (ids == ids_.end()) return false;
-  std::vector<Segment> supplements;
   Segment merged = segment;
   for (const SegmentId& id : ids->second) {
     auto supplement = reader.find_segment(id);
     VOXCAST_RETURN_IF_ERROR(supplement);
     if (!*supplement) continue;
     merged = merge_supplement(merged, **supplement);
-    supplements.push_back(std::move(**supplement));
+    // One at a time, so that a later supplement changes no frame that has been listed.
+    segment = add_missing_media(std::move(segment), **supplement);
   }
   if (use == SupplementUse::AllLayers) {
     segment = std::move(merged);
     return false;
   }
-  segment = add_missing_media(std::move(segment), supplements);
   return count_layers(merged) > count_layers(segment);
 }
 

@@ -115,10 +115,11 @@ TEST(SegmentMerger, NeverKeepsADeltaFormWithoutItsReference) {
 
 TEST(SegmentMerger, AddsOnlyMissingFramesAndOnlyBeforeAKeyForm) {
   const Segment reported = select_stored_forms(make_recording("00120330", 1));
-  const std::array supplements = {make_recording("33330000", 2, 7ms),
-                                  make_recording("00033333", 3, 3ms)};
-  const Segment completed = add_missing_media(reported, supplements);
-  EXPECT_EQ(describe_forms(completed), "KKK KDD K KK KKK KKK KDD KKK");
+  const Segment partial = add_missing_media(reported, make_recording("13330000", 2, 7ms));
+  const Segment completed = add_missing_media(partial, make_recording("33333333", 3, 3ms));
+  EXPECT_EQ(describe_forms(completed), "K KKK K KK KKK KKK KDD KKK");
+  for (const ArchivedFrame& frame : partial.frames)
+    EXPECT_EQ(std::ranges::count(completed.frames, frame), 1);
   for (const ArchivedFrame& frame : reported.frames)
     EXPECT_EQ(std::ranges::count(completed.frames, frame), 1);
 }
@@ -130,15 +131,15 @@ TEST(SegmentMerger, InsertsACaptureThatTheEncoderSkippedUnlessThatCutsAReference
     later.frame_id.capture_time += test_frame_interval;
     layer = std::make_shared<EncodedLayer>(later);
   }
-  const std::array supplements = {make_recording("3333", 2)};
-  EXPECT_EQ(describe_forms(add_missing_media(select_stored_forms(skipping), supplements)),
+  const Segment supplement = make_recording("3333", 2);
+  EXPECT_EQ(describe_forms(add_missing_media(select_stored_forms(skipping), supplement)),
             "KKK KDD KKK KKK");
 
   // Release 0.2.0 stored such a frame in delta form.
   FormSelector selector;
   for (ArchivedFrame& frame : skipping.frames) frame = selector.select_forms(frame);
   ASSERT_EQ(describe_forms(skipping), "KKK KDD KDD");
-  EXPECT_TRUE(add_missing_media(skipping, supplements).frames == skipping.frames);
+  EXPECT_TRUE(add_missing_media(skipping, supplement).frames == skipping.frames);
 }
 
 TEST(SegmentMerger, AddedMediaKeepsItsOffAirMarksAndChangesNoOthers) {
@@ -146,7 +147,7 @@ TEST(SegmentMerger, AddedMediaKeepsItsOffAirMarksAndChangesNoOthers) {
   Segment supplement = cut_test_segments(key)[0];
   supplement.off_air_times = supplement.list_capture_times();
   const Segment completed =
-      add_missing_media(cut_test_segments(key, ClusterTime(500ms))[0], std::array{supplement});
+      add_missing_media(cut_test_segments(key, ClusterTime(500ms))[0], supplement);
   EXPECT_TRUE(completed.audio_packets == supplement.audio_packets);
   ASSERT_EQ(completed.frames.size(), 10U);
   for (const ClusterTime time : completed.list_capture_times())
