@@ -2,11 +2,11 @@
 
 #include <fmt/core.h>
 
-#include "archive/archive_fields.h"
 #include "archive/archive_routes.h"
 #include "archive/report_follower.h"
 #include "archive/storage/sealed_file.h"
 #include "cluster/http_call.h"
+#include "protocol/field_serialization.h"
 
 namespace voxcast {
 namespace {

@@ -2,9 +2,9 @@
 
 #include <algorithm>
 
-#include "archive/archive_fields.h"
 #include "archive/archive_routes.h"
 #include "backbone/media_recorder.h"
+#include "protocol/field_serialization.h"
 
 namespace voxcast {
 

@@ -1,9 +1,9 @@
 #include "archive/archive_service.h"
 
-#include "archive/archive_fields.h"
 #include "archive/archive_routes.h"
 #include "archive/drop_collector.h"
 #include "archive/supplement.h"
+#include "protocol/field_serialization.h"
 
 namespace voxcast {
 namespace {

@@ -1,6 +1,6 @@
 #include "archive/drop_collector.h"
 
-#include "archive/archive_fields.h"
+#include "protocol/field_serialization.h"
 
 namespace voxcast {
 namespace {

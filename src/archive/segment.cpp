@@ -1,8 +1,8 @@
 #include "archive/segment.h"
 
-#include "archive/archive_fields.h"
 #include "archive/storage/sealed_file.h"
 #include "formats/vxc_records.h"
+#include "protocol/field_serialization.h"
 
 namespace voxcast {
 namespace {

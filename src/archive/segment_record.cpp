@@ -1,7 +1,7 @@
 #include "archive/segment_record.h"
 
-#include "archive/archive_fields.h"
 #include "archive/storage/sealed_file.h"
+#include "protocol/field_serialization.h"
 
 namespace voxcast {
 namespace {

@@ -6,7 +6,6 @@
 
 #include <fmt/format.h>
 
-#include "archive/archive_fields.h"
 #include "archive/archive_routes.h"
 #include "archive/replication/archive_peers.h"
 #include "archive/supplement.h"
@@ -14,6 +13,7 @@
 #include "control/membership_json.h"
 #include "operator/cluster_status.h"
 #include "operator/membership_change.h"
+#include "protocol/field_serialization.h"
 #include "replay/gap_report.h"
 #include "runtime/clock.h"
 

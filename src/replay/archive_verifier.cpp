@@ -5,13 +5,13 @@
 #include <fmt/format.h>
 #include <tbb/parallel_for.h>
 
-#include "archive/archive_fields.h"
 #include "archive/archive_routes.h"
 #include "archive/replication/archive_peers.h"
 #include "archive/storage/sealed_file.h"
 #include "archive/supplement.h"
 #include "codec/frame_decoder.h"
 #include "control/membership_json.h"
+#include "protocol/field_serialization.h"
 #include "replay/gap_report.h"
 #include "replay/supplement_index.h"
 #include "runtime/clock.h"

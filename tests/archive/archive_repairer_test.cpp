@@ -1,6 +1,6 @@
-#include "archive/archive_fields.h"
 #include "archive/storage/archive_names.h"
 #include "archive/virtual_archive.h"
+#include "protocol/field_serialization.h"
 
 #include <fmt/core.h>
 

@@ -1,6 +1,6 @@
-#include "archive/archive_fields.h"
 #include "archive/archive_routes.h"
 #include "archive/virtual_archive.h"
+#include "protocol/field_serialization.h"
 
 namespace voxcast::testing_services {
 namespace {

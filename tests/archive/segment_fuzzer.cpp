@@ -1,12 +1,12 @@
 #include <cstdlib>
 
-#include "archive/archive_fields.h"
 #include "archive/report_feed.h"
 #include "archive/segment_summary.h"
 #include "archive/show.h"
 #include "archive/spool/spool_log.h"
 #include "archive/spool/spool_routes.h"
 #include "archive/storage/sealed_file.h"
+#include "protocol/field_serialization.h"
 
 extern "C" int LLVMFuzzerTestOneInput(const std::uint8_t* data, std::size_t size) {
   using namespace voxcast;

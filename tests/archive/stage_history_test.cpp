@@ -1,9 +1,9 @@
 #include "archive/stage_history.h"
 
-#include "archive/archive_fields.h"
 #include "archive/spool/spool.h"
 #include "archive/virtual_archive.h"
 #include "control/stage_record.h"
+#include "protocol/field_serialization.h"
 #include "support/expected_failure.h"
 
 namespace voxcast::testing_services {

@@ -3,11 +3,11 @@
 #include <algorithm>
 #include <ranges>
 
-#include "archive/archive_fields.h"
 #include "archive/archive_routes.h"
 #include "archive/replication/commit_survey.h"
 #include "archive/storage/archive_names.h"
 #include "archive/supplement.h"
+#include "protocol/field_serialization.h"
 
 namespace voxcast {
 namespace {

@@ -4,10 +4,10 @@
 
 #include <fmt/core.h>
 
-#include "archive/archive_fields.h"
 #include "archive/archive_routes.h"
 #include "archive/segment_merger.h"
 #include "archive/supplement.h"
+#include "protocol/field_serialization.h"
 
 namespace voxcast {
 namespace {

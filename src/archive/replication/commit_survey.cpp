@@ -4,8 +4,8 @@
 
 #include <fmt/core.h>
 
-#include "archive/archive_fields.h"
 #include "archive/archive_routes.h"
+#include "protocol/field_serialization.h"
 
 namespace voxcast {
 

@@ -1,7 +1,7 @@
 #include "archive/replication/segment_committer.h"
 
-#include "archive/archive_fields.h"
 #include "archive/archive_routes.h"
+#include "protocol/field_serialization.h"
 
 namespace voxcast {
 namespace {

@@ -4,9 +4,9 @@
 
 #include <fmt/core.h>
 
-#include "archive/archive_fields.h"
 #include "archive/archive_routes.h"
 #include "archive/storage/sealed_file.h"
+#include "protocol/field_serialization.h"
 
 namespace voxcast {
 

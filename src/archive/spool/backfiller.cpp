@@ -2,8 +2,8 @@
 
 #include <fmt/core.h>
 
-#include "archive/archive_fields.h"
 #include "archive/supplement.h"
+#include "protocol/field_serialization.h"
 
 namespace voxcast {
 namespace {

@@ -2,8 +2,8 @@
 
 #include <utility>
 
-#include "archive/archive_fields.h"
 #include "archive/storage/sealed_file.h"
+#include "protocol/field_serialization.h"
 
 namespace voxcast {
 namespace {

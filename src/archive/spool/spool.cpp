@@ -4,9 +4,9 @@
 
 #include <fmt/core.h>
 
-#include "archive/archive_fields.h"
 #include "archive/storage/archive_names.h"
 #include "cluster/http_call.h"
+#include "protocol/field_serialization.h"
 
 namespace voxcast {
 namespace {

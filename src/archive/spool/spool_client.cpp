@@ -2,8 +2,8 @@
 
 #include <algorithm>
 
-#include "archive/archive_fields.h"
 #include "cluster/topology.h"
+#include "protocol/field_serialization.h"
 
 namespace voxcast {
 

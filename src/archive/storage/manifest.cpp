@@ -3,10 +3,10 @@
 #include <algorithm>
 #include <span>
 
-#include "archive/archive_fields.h"
 #include "archive/storage/archive_names.h"
 #include "archive/supplement.h"
 #include "control/control_routes.h"
+#include "protocol/field_serialization.h"
 
 namespace voxcast {
 namespace {

@@ -2,9 +2,9 @@
 
 #include <fmt/core.h>
 
-#include "archive/archive_fields.h"
 #include "archive/storage/archive_names.h"
 #include "archive/storage/sealed_file.h"
+#include "protocol/field_serialization.h"
 
 namespace voxcast {
 namespace {

@@ -1,7 +1,7 @@
-#include "archive/archive_fields.h"
 #include "archive/spool/spool.h"
 #include "archive/virtual_archive.h"
 #include "cluster/outbound/gateway_agent.h"
+#include "protocol/field_serialization.h"
 
 namespace voxcast::testing_services {
 namespace {

@@ -1,12 +1,12 @@
 #include "archive/spool/spool.h"
 
-#include "archive/archive_fields.h"
 #include "archive/archive_routes.h"
 #include "archive/segment_merger.h"
 #include "archive/supplement.h"
 #include "archive/virtual_archive.h"
 #include "cluster/topology.h"
 #include "control/stage_record.h"
+#include "protocol/field_serialization.h"
 #include "support/expected_failure.h"
 
 namespace voxcast::testing_services {
