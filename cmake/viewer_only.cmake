@@ -12,6 +12,8 @@ set(native_sources
     runtime/clock.cpp
     runtime/event_loop.cpp
     runtime/platform.cpp
+    runtime/thread_pool.cpp
+    runtime/worker_pool.cpp
     security/handshake_library.cpp
     security/node_protocol.cpp
     security/openssl.cpp

@@ -43,6 +43,7 @@ from when they were measured; the current ones are in [docs/performance](../docs
 | [codec-compression](codec-compression.md) | The size of key and delta forms |
 | [base-layer-capacity](base-layer-capacity.md) | Base quality for large scenes within the cap |
 | [codec-speed](codec-speed.md) | Roofline, and the decoder's and encoder's optimizations |
+| [decode-threads](decode-threads.md) | Slices and upsampling on several threads, with the output of one |
 | [codec-version-2](codec-version-2.md) | Color tracks on predicted geometry, smooth motion, and the single chain that lost |
 | [codec-color-tiles](codec-color-tiles.md) | Colors in SIMD tiles with static tANS tables; the decode cost model |
 | [geometry-networks](geometry-networks.md) | Integer networks that code and predict occupancy |

@@ -8,11 +8,13 @@
 #include <CLI/CLI.hpp>
 #include <nlohmann/json.hpp>
 
+#include "codec/frame_decoder.h"
 #include "core/enum_names.h"
 #include "core/random.h"
 #include "formats/ply.h"
 #include "formats/ply_sequence_writer.h"
 #include "measurement.h"
+#include "runtime/decode_threads.h"
 #include "runtime/file.h"
 
 namespace voxcast {
@@ -25,7 +27,7 @@ struct Options {
   bool is_noise_free = false;
   std::optional<double> unfused_voxel_size_m;
   std::filesystem::path save_directory;
-  int frame_count = 5, repeat_count = 5, thread_count = 1, simd_bits = 512;
+  int frame_count = 5, repeat_count = 5, thread_count = 1, decode_thread_count = 1, simd_bits = 512;
   int quality = default_quality;
   bool has_prefixes = false, skips_draco = false, is_json = false;
 };
@@ -88,21 +90,27 @@ void run_benchmark(const Options& options) {
       tbb::parallel_for(0, count, task);
     };
   }
+  const DecodeThreads decode_threads(options.decode_thread_count);
+  const Executor& decode_executor = decode_threads.get_executor();
 
-  Metrics voxcast = measure_key_forms(frames, encoder_options, options.repeat_count), draco;
+  Metrics voxcast =
+              measure_key_forms(frames, encoder_options, options.repeat_count, decode_executor),
+          draco;
   if (!options.skips_draco) {
     draco = measure_draco(frames, options.repeat_count);
     FrameEncoderOptions equal_options = encoder_options;
     equal_options.quality = find_quality({frames[0]}, draco.at("luma_psnr_db"));
-    const Metrics equal = measure_key_forms(frames, equal_options, options.repeat_count);
+    const Metrics equal =
+        measure_key_forms(frames, equal_options, options.repeat_count, decode_executor);
     for (const std::string name : {"quality", "luma_psnr_db", "bytes", "encode_ms", "decode_ms"})
       voxcast["equal_luma_" + name] = equal.at(name);
   }
   if (frames.size() > 1)
-    voxcast.merge(measure_delta_chain(frames, encoder_options, options.repeat_count));
+    voxcast.merge(
+        measure_delta_chain(frames, encoder_options, options.repeat_count, decode_executor));
   std::vector<Metrics> prefixes;
   if (options.has_prefixes)
-    prefixes = measure_prefixes(frames, encoder_options, options.repeat_count);
+    prefixes = measure_prefixes(frames, encoder_options, options.repeat_count, decode_executor);
   if (!options.is_json) return print_report(voxcast, draco, prefixes);
   nlohmann::json report{{"voxcast", voxcast}, {"draco", draco}};
   if (options.has_prefixes) report["voxcast"]["prefixes"] = prefixes;
@@ -126,6 +134,8 @@ int main(int argument_count, char** arguments) try {
   app.add_option("--repeats", options.repeat_count, "Report the median of this many runs")
       ->check(CLI::PositiveNumber);
   app.add_option("--threads", options.thread_count, "Encoder threads")->check(CLI::PositiveNumber);
+  app.add_option("--decode-threads", options.decode_thread_count, "Threads of the Voxcast decoder")
+      ->check(CLI::Range(1, voxcast::max_decode_thread_count));
   app.add_option("--simd-bits", options.simd_bits, "The widest vectors to use")
       ->check(CLI::IsMember({128, 256, 512}));
   app.option_defaults()->group("Generated scene");

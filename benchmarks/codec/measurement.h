@@ -86,14 +86,14 @@ int find_quality(const VoxelFrames& frames, double min_luma_psnr_db);
 
 // Intra-only coding: key forms without a reference. Like Draco, it encodes one quality.
 Metrics measure_key_forms(const VoxelFrames& frames, const FrameEncoderOptions& options,
-                          int repeat_count);
+                          int repeat_count, const Executor& decode_executor = {});
 
 // Encodes both forms of every rung and decodes the delta chain. The means omit the first frame.
 Metrics measure_delta_chain(const VoxelFrames& frames, const FrameEncoderOptions& options,
-                            int repeat_count);
+                            int repeat_count, const Executor& decode_executor);
 
 // Returns the rate, distortion and decode time of each prefix of the last frame.
 std::vector<Metrics> measure_prefixes(const VoxelFrames& frames, const FrameEncoderOptions& options,
-                                      int repeat_count);
+                                      int repeat_count, const Executor& decode_executor);
 
 }  // namespace voxcast

@@ -19,7 +19,8 @@ double get_heap_size() {
 // An encoder and a decoder that keep their buffers between frames, as they do in a stream.
 class TimedCodec {
  public:
-  explicit TimedCodec(const FrameEncoderOptions& options) : encoder_(options) {}
+  explicit TimedCodec(const FrameEncoderOptions& options, Executor decode_executor = {})
+      : encoder_(options), decode_executor_(std::move(decode_executor)) {}
 
   // Both return the elapsed milliseconds.
   double encode_frame(const std::vector<Voxel>& voxels, bool key_only,
@@ -38,8 +39,8 @@ class TimedCodec {
     const FrameUnits frame = make_frame_units(layers_, form, layer_limit);
     points_.resize(get_max_point_count(frame));
     const double heap_size = get_heap_size();
-    const double time_ms =
-        measure_milliseconds([&] { throw_on_error(decoder_.decode(frame, points_)); });
+    const double time_ms = measure_milliseconds(
+        [&] { throw_on_error(decoder_.decode(frame, points_, decode_executor_)); });
     decoder_size_ += get_heap_size() - heap_size;
     return time_ms;
   }
@@ -60,6 +61,7 @@ class TimedCodec {
 
  private:
   FrameEncoder encoder_;
+  Executor decode_executor_;
   FrameDecoder decoder_;
   double decoder_size_ = 0;
   ClusterTime capture_time_;
@@ -109,8 +111,8 @@ int find_quality(const VoxelFrames& frames, double min_luma_psnr_db) {
 }
 
 Metrics measure_key_forms(const VoxelFrames& frames, const FrameEncoderOptions& options,
-                          int repeat_count) {
-  TimedCodec codec(options);
+                          int repeat_count, const Executor& decode_executor) {
+  TimedCodec codec(options, decode_executor);
   Metrics metrics{{"quality", options.quality}};
   const double weight = 1.0 / frames.size();
   FrameTimes encode_times, decode_times;
@@ -133,8 +135,8 @@ Metrics measure_key_forms(const VoxelFrames& frames, const FrameEncoderOptions& 
 }
 
 Metrics measure_delta_chain(const VoxelFrames& frames, const FrameEncoderOptions& options,
-                            int repeat_count) {
-  TimedCodec codec(options);
+                            int repeat_count, const Executor& decode_executor) {
+  TimedCodec codec(options, decode_executor);
   Metrics metrics;
   const double weight = 1.0 / (frames.size() - 1);
   FrameTimes encode_times, decode_times;
@@ -159,8 +161,8 @@ Metrics measure_delta_chain(const VoxelFrames& frames, const FrameEncoderOptions
 }
 
 std::vector<Metrics> measure_prefixes(const VoxelFrames& frames, const FrameEncoderOptions& options,
-                                      int repeat_count) {
-  TimedCodec codec(options);
+                                      int repeat_count, const Executor& decode_executor) {
+  TimedCodec codec(options, decode_executor);
   for (const std::vector<Voxel>& voxels : frames) codec.encode_frame(voxels, false);
   std::vector<Metrics> prefixes;
   for (int limit = 1; limit <= std::ssize(codec.get_layers()); ++limit) {

@@ -47,6 +47,8 @@ namespace Voxcast
         [DllImport(Library)]
         public static extern void voxcast_viewer_set_max_point_count(ViewerHandle viewer, uint pointCount);
         [DllImport(Library)]
+        public static extern void voxcast_viewer_set_decode_thread_count(ViewerHandle viewer, uint threadCount);
+        [DllImport(Library)]
         public static extern void voxcast_viewer_get_status(ViewerHandle viewer, out ViewerStatus status);
         [DllImport(Library)] public static extern IntPtr voxcast_viewer_get_refusal_cause(ViewerHandle viewer);
         [DllImport(Library)]

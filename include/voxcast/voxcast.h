@@ -127,7 +127,7 @@ typedef struct voxcast_stage {
   char name[VOXCAST_NAME_CAPACITY];
 } voxcast_stage;
 
-/* Starts a network thread and a decode thread, and returns before the viewer is admitted. The
+/* Starts a network thread and decode threads, and returns before the viewer is admitted. The
  * options are copied. On failure, *viewer is null. */
 VOXCAST_API voxcast_result voxcast_viewer_connect(const voxcast_viewer_options* options,
                                                   voxcast_viewer** viewer);
@@ -164,6 +164,11 @@ VOXCAST_API void voxcast_viewer_set_bandwidth_limit(voxcast_viewer* viewer,
  * limit. Only frames that are already decoded, and the few thousand points of the base layer, may
  * exceed it. */
 VOXCAST_API void voxcast_viewer_set_max_point_count(voxcast_viewer* viewer, uint32_t point_count);
+
+/* Real-time. Sets how many threads decode each frame, from the next one on. 0, the default, means
+ * half of the available cores, from 1 to 3. At most 8 are used. The points do not depend on it. */
+VOXCAST_API void voxcast_viewer_set_decode_thread_count(voxcast_viewer* viewer,
+                                                        uint32_t thread_count);
 
 /* Real-time. */
 VOXCAST_API void voxcast_viewer_get_status(const voxcast_viewer* viewer,

@@ -4,6 +4,7 @@
 
 #include "cli/cluster_options.h"
 #include "client/watch/watch_session.h"
+#include "codec/frame_decoder.h"
 #include "config/config_file.h"
 #include "config/credential_directory.h"
 #include "runtime/file.h"
@@ -83,6 +84,10 @@ CommandRunner add_watch_command(CLI::App& command) {
       ->check(CLI::Range(0.0, 1e6));
   command.add_option("--max-point-count", watch.max_point_count,
                      "Points in a frame; 0 for no limit");
+  command
+      .add_option("--decode-threads", watch.decode_thread_count,
+                  "Threads that decode a frame; 0 for half of the cores, at most 3")
+      ->check(CLI::Range(0, max_decode_thread_count));
   command
       .add_option("--duration", watch.duration_s,
                   "Stop after this many seconds; 0 runs until Ctrl-C or the show's end")

@@ -4,12 +4,16 @@
 #include <span>
 
 #include "codec/encoded_frame.h"
+#include "codec/executor.h"
 #include "codec/frame_units.h"
 #include "codec/limits.h"
 #include "core/points.h"
 #include "core/result.h"
 
 namespace voxcast {
+
+// Each thread has its own working memory, and a frame has at most 15 slices to share among them.
+inline constexpr int max_decode_thread_count = 8;
 
 // Decodes frames of any streams, in any valid mix of forms, prefixes and depths per slice, and
 // keeps the frame decoded last as the reference for delta forms. It allocates only when a frame is
@@ -25,11 +29,13 @@ class FrameDecoder {
   //   NotFound       a unit lacks its lower layer or its reference (see is_unit_decodable)
   //   LimitExceeded  output is too small
   //   Corrupt        a payload is damaged, or belongs to another frame, slice or reference
-  // After an error, output is unspecified and the reference is unchanged.
-  Result<std::size_t> decode(const FrameUnits& frame, std::span<Point> output);
+  // After an error, output is unspecified and the reference is unchanged. The points and the
+  // error do not depend on executor, which may differ from frame to frame.
+  Result<std::size_t> decode(const FrameUnits& frame, std::span<Point> output,
+                             const Executor& executor = {});
 
   // The same, resizing output to the point count.
-  Status decode(const FrameUnits& frame, PointCloud& output);
+  Status decode(const FrameUnits& frame, PointCloud& output, const Executor& executor = {});
 
   // The frame decoded last; no slices before the first.
   const DecodedUnits& get_reference() const;

@@ -5,6 +5,7 @@
 #include <span>
 
 #include "codec/encoded_frame.h"
+#include "codec/executor.h"
 #include "codec/limits.h"
 #include "core/points.h"
 #include "core/result.h"
@@ -14,9 +15,6 @@ namespace voxcast {
 namespace codec {
 struct ContextCounts;
 }
-
-// Calls task(0) to task(task_count - 1), on any threads, and returns when all have finished.
-using ParallelFor = std::function<void(int task_count, const std::function<void(int)>& task)>;
 
 // Called on the thread that passed it, once for each layer of a frame, in order.
 using LayerCallback = std::function<void(SharedLayer)>;

@@ -115,6 +115,10 @@ void voxcast_viewer_set_max_point_count(voxcast_viewer* viewer, uint32_t point_c
   viewer->core->set_max_point_count(point_count);
 }
 
+void voxcast_viewer_set_decode_thread_count(voxcast_viewer* viewer, uint32_t thread_count) {
+  viewer->core->set_decode_thread_count(thread_count);
+}
+
 void voxcast_viewer_get_status(const voxcast_viewer* viewer, voxcast_viewer_status* status) {
   const ViewerStatus current = viewer->core->get_status();
   const ViewerStatistics& statistics = current.statistics;

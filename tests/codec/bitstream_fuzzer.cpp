@@ -5,6 +5,7 @@
 #include "codec/ladder.h"
 #include "codec/test_frames.h"
 #include "codec/unit_mutation.h"
+#include "runtime/decode_threads.h"
 #include "runtime/file.h"
 
 namespace voxcast {
@@ -78,6 +79,7 @@ void run_input(ByteReader input) {
   static const std::array versions = {encode_frames(), read_version1_frames()};
   const std::array<FrameLayers, 2>& frames = versions[input.read<std::uint8_t>() % 4 == 3];
   static FrameDecoder decoder;
+  static const DecodeThreads threads(2);
   static PointCloud points(70'000);
   Random random(input.read<std::uint8_t>());
   MutableFrame first(draw_units(frames[0], {}, random));
@@ -86,7 +88,8 @@ void run_input(ByteReader input) {
 
   MutableFrame second(draw_units(frames[1], decoder.get_reference(), random));
   while (input.get_remaining_size() > 0) apply_edit(input, second);
-  static_cast<void>(decoder.decode(second.recompute_checksums(first.frame), std::span(points)));
+  static_cast<void>(decoder.decode(second.recompute_checksums(first.frame), std::span(points),
+                                   threads.get_executor()));
 }
 
 }  // namespace

@@ -8,8 +8,10 @@
 namespace voxcast {
 namespace {
 
-TEST(ThreadPoolTest, RunsEachTaskOnceForConcurrentCallers) {
-  ThreadPool pool(3);
+class ThreadPoolTest : public testing::TestWithParam<Duration> {};
+
+TEST_P(ThreadPoolTest, RunsEachTaskOnceForConcurrentCallers) {
+  ThreadPool pool(3, GetParam());
   const auto run_batches = [&] {
     for (int task_count = 0; task_count < 100; ++task_count) {
       std::vector<int> call_counts(task_count);
@@ -20,12 +22,16 @@ TEST(ThreadPoolTest, RunsEachTaskOnceForConcurrentCallers) {
   const std::jthread first_caller(run_batches), second_caller(run_batches);
 }
 
-TEST(ThreadPoolTest, RunsTasksConcurrently) {
-  std::latch started_tasks(3);
-  ThreadPool pool(3);
-  pool.run_tasks(3, [&](int) { started_tasks.arrive_and_wait(); });
-  EXPECT_TRUE(started_tasks.try_wait());
+TEST_P(ThreadPoolTest, RunsTasksConcurrently) {
+  ThreadPool pool(3, GetParam());
+  for (int batch = 0; batch < 20; ++batch) {
+    std::latch started_tasks(3);
+    pool.run_tasks(3, [&](int) { started_tasks.arrive_and_wait(); });
+    EXPECT_TRUE(started_tasks.try_wait());
+  }
 }
+
+INSTANTIATE_TEST_SUITE_P(SpinDurations, ThreadPoolTest, testing::Values(0us, 20us, 2000us));
 
 }  // namespace
 }  // namespace voxcast

@@ -54,6 +54,7 @@ static class BindingTest
     static void CheckControls(Viewer viewer)
     {
         WaitUntil(() => viewer.GetFrame(0, out frame) && frame.LayerCount > 1 && frame.PointCount > 10000);
+        viewer.SetDecodeThreadCount(uint.MaxValue);
         viewer.SetMaxPointCount(10000);
         WaitUntil(() => viewer.GetFrame(0, out frame) && frame.PointCount <= 10000);
         viewer.SetBandwidthLimit(0.05);

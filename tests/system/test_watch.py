@@ -24,6 +24,25 @@ def test_plays_over_websocket_with_a_ticket_file_from_a_windows_editor(cluster, 
     assert summary["transport"] == "websocket"
 
 
+def test_decodes_on_the_requested_threads(cluster):
+    def count_threads(decode_thread_count):
+        # The limit makes the decoder upsample, which even a frame of one slice does on several threads.
+        options = ["--bandwidth-limit", "0.6", "--decode-threads", str(decode_thread_count)]
+        watch = cluster.start_command("watch", "--json", *options)
+        try:
+            wait_until(lambda: read_json_lines(watch.stdout.readline())[0]["frame_count"] > 0, interval_s=0)
+            for _ in range(2):
+                assert read_json_lines(watch.stdout.readline())[0]["decode_error_count"] == 0
+                yield len(os.listdir(f"/proc/{watch.pid}/task"))
+        finally:
+            watch.kill()
+
+    serial_count = min(count_threads(1))
+    wait_until(lambda: max(count_threads(2)) == serial_count + 1)
+    result = cluster.run_command("watch", "--decode-threads", "9", check=False)
+    assert result.returncode != 0 and "--decode-threads" in result.stderr
+
+
 def test_prints_a_summary_after_ctrl_c(cluster):
     watch = cluster.start_command("watch", "--json")
     wait_until(lambda: read_json_lines(watch.stdout.readline())[0]["frame_count"] > 0)

@@ -14,6 +14,7 @@
 #include "client/viewer_client.h"
 #include "codec/frame_decoder.h"
 #include "runtime/clock.h"
+#include "runtime/decode_threads.h"
 #include "runtime/platform.h"
 #include "security/access_verifier.h"
 #include "transport/client_network.h"
@@ -63,11 +64,13 @@ ViewerOptions expand_show_address(ViewerOptions options, const ResolvedAddresses
   return options;
 }
 
-Status decode_to_buffer(FrameDecoder& decoder, const FrameUnits& frame, VertexBuffer& buffer) {
+Status decode_to_buffer(FrameDecoder& decoder, const FrameUnits& frame, const Executor& executor,
+                        VertexBuffer& buffer) {
   const Result<VoxelGrid> grid = read_voxel_grid(frame.units.front().payload);
   VOXCAST_RETURN_IF_ERROR(grid);
   buffer.storage.resize(std::max(buffer.storage.size(), get_max_point_count(frame)));
-  const Result<std::size_t> point_count = decoder.decode(frame, std::span(buffer.storage));
+  const Result<std::size_t> point_count =
+      decoder.decode(frame, std::span(buffer.storage), executor);
   VOXCAST_RETURN_IF_ERROR(point_count);
   buffer.point_count = *point_count;
   buffer.voxel_size = static_cast<float>(grid->voxel_size);
@@ -144,6 +147,12 @@ class ThreadedViewer final : public Viewer, EventLoop::Flushable {
     bandwidth_limit_mbps_ = megabits_per_second;
   }
   void set_max_point_count(std::uint32_t point_count) override { max_point_count_ = point_count; }
+  void set_decode_thread_count(std::uint32_t thread_count) override {
+    decode_thread_count_ =
+        thread_count == 0
+            ? default_decode_thread_count_
+            : static_cast<int>(std::min<std::uint32_t>(thread_count, max_decode_thread_count));
+  }
   ViewerStatus get_status() const override { return status_.load(); }
 
   std::vector<StageListEntry> get_stages() const override {
@@ -173,7 +182,7 @@ class ThreadedViewer final : public Viewer, EventLoop::Flushable {
     // The decode thread's wait for a CPU delays the frame as much as the decode itself.
     const TimePoint start_time = get_monotonic_time();
     decode_loop_.post([this, job, start_time, &buffer = frames_.acquire_buffer()](TimePoint) {
-      const bool has_succeeded{decode_to_buffer(decoder_, *job, buffer)};
+      const bool has_succeeded{decode_to_buffer(decoder_, *job, update_decode_threads(), buffer)};
       const Duration duration = get_monotonic_time() - start_time;
       network_loop_.post([this, has_succeeded, duration](TimePoint now) {
         const auto frame = client_->handle_decode_result(now, has_succeeded, duration);
@@ -181,6 +190,14 @@ class ThreadedViewer final : public Viewer, EventLoop::Flushable {
         if (frame) frames_.publish_frame(*frame);
       });
     });
+  }
+
+  // Runs on the decode thread.
+  const Executor& update_decode_threads() {
+    const int thread_count = decode_thread_count_;
+    if (!decode_threads_ || decode_threads_->get_executor().thread_count != thread_count)
+      decode_threads_.emplace(thread_count);
+    return decode_threads_->get_executor();
   }
 
   void apply_controls(TimePoint now) {
@@ -239,6 +256,7 @@ class ThreadedViewer final : public Viewer, EventLoop::Flushable {
   // Decode thread.
   EventLoop decode_loop_;
   FrameDecoder decoder_;
+  std::optional<DecodeThreads> decode_threads_;
 
   // Shared with the application's threads.
   FrameExchange frames_;
@@ -253,6 +271,8 @@ class ThreadedViewer final : public Viewer, EventLoop::Flushable {
   std::atomic<Duration> audio_pull_duration_{};
   std::atomic<double> bandwidth_limit_mbps_ = 0;
   std::atomic<std::uint32_t> max_point_count_ = 0;
+  const int default_decode_thread_count_ = get_default_decode_thread_count();
+  std::atomic<int> decode_thread_count_ = default_decode_thread_count_;
   mutable std::mutex stages_mutex_;
   std::vector<StageListEntry> stages_;
 

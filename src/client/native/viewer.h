@@ -30,7 +30,7 @@ struct ViewerStatus {
   const char* refusal_cause = "";  // A string literal.
 };
 
-// Runs a ViewerClient on real sockets, with a network thread and a decode thread. Only connect(),
+// Runs a ViewerClient on real sockets, with a network thread and decode threads. Only connect(),
 // get_stages() and the destructor block or allocate. Different methods may run concurrently, but
 // only get_status() and get_stages() may run on several threads at once.
 class Viewer {
@@ -53,6 +53,8 @@ class Viewer {
   virtual void set_head_pose(const std::optional<HeadPose>& head_pose) = 0;
   virtual void set_bandwidth_limit(double megabits_per_second) = 0;
   virtual void set_max_point_count(std::uint32_t point_count) = 0;
+  // Applies from the next frame. 0 selects the default; at most max_decode_thread_count are used.
+  virtual void set_decode_thread_count(std::uint32_t thread_count) = 0;
 
   virtual ViewerStatus get_status() const = 0;
   virtual std::vector<StageListEntry> get_stages() const = 0;

@@ -10,9 +10,10 @@ namespace voxcast {
 struct WatchOptions {
   ViewerOptions viewer;
   std::string ca_certificate_pem;
-  double bandwidth_limit_mbps = 0;    // 0: none.
-  std::uint32_t max_point_count = 0;  // 0: no limit.
-  double duration_s = 0;              // 0: until the show ends.
+  double bandwidth_limit_mbps = 0;        // 0: none.
+  std::uint32_t max_point_count = 0;      // 0: no limit.
+  std::uint32_t decode_thread_count = 0;  // 0: the default.
+  double duration_s = 0;                  // 0: until the show ends.
   bool prints_json = false;
   // Where to save the last displayed frame; each may be empty.
   std::string png_path;

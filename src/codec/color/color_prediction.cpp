@@ -56,27 +56,43 @@ NearestRanks find_nearest_ranks() {
   return table;
 }
 
-}  // namespace
-
-void interpolate_child_colors(const TreeLevel& nodes, ColorVector* child_colors) {
+// Writes no color beyond the children of range, which is not empty.
+void interpolate_range(const TreeLevel& nodes, NodeRange range, ColorVector* child_colors) {
   const ColorVector* colors = nodes.colors.data();
   const NeighborTable::View neighbors = nodes.neighbors.get_view();
   const std::uint8_t* occupancy = nodes.children.occupancy.data();
   const std::uint32_t* first_children = nodes.children.first_children.data();
-  for (std::uint32_t node = 0, end = nodes.node_count; node < end; ++node) {
+  const auto interpolate_node = [&](std::uint32_t node,
+                                    ColorVector* output) __attribute__((always_inline)) {
     const Gradient gradient = compute_gradient(colors, neighbors[node]);
     ColorVector corner = colors[node];
     for (int axis = 0; axis < 3; ++axis)
       corner -=
           multiply_high(gradient[axis], std::bit_cast<Int16x4>(centroids[occupancy[node]][axis]));
-    write_children(occupancy[node], child_colors + first_children[node], [&](int slot) {
+    write_children(occupancy[node], output, [&](int slot) {
       ColorVector color = corner;
       for (int axis = 0; axis < 3; ++axis) {
         if ((slot & get_slot_bit(axis)) != 0) color += gradient[axis] >> 2;
       }
       return color;
     });
-  }
+  };
+  const std::uint32_t last = range.end - 1;
+  for (std::uint32_t node = range.begin; node < last; ++node)
+    interpolate_node(node, child_colors + first_children[node]);
+  ColorVector last_colors[slot_count];
+  interpolate_node(last, last_colors);
+  std::copy_n(last_colors, bit_counts[occupancy[last]], child_colors + first_children[last]);
+}
+
+}  // namespace
+
+void interpolate_child_colors(const TreeLevel& nodes, ColorVector* child_colors,
+                              const Executor& executor) {
+  executor.limit_threads(nodes.node_count, min_nodes_per_thread)
+      .process_ranges(nodes.node_count, [&](int, std::uint32_t begin, std::uint32_t end) {
+        interpolate_range(nodes, {begin, end}, child_colors);
+      });
 }
 
 void transfer_child_colors(std::uint32_t node_count, const Refinement& source,

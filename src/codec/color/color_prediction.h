@@ -6,7 +6,8 @@
 // function, nodes has colors, neighbors and children.
 namespace voxcast::codec {
 
-void interpolate_child_colors(const TreeLevel& nodes, ColorVector* child_colors);
+void interpolate_child_colors(const TreeLevel& nodes, ColorVector* child_colors,
+                              const Executor& executor = {});
 
 // Colors one set of children of node_count nodes from another: each child in destination gets the
 // color of the nearest children of the same node in source.

@@ -25,7 +25,8 @@ Result<int> read_bitstream_version(ByteSpan base_layer_payload) {
 
 class FrameDecoder::Implementation {
  public:
-  Result<std::size_t> decode(const FrameUnits& frame, std::span<Point> output) {
+  Result<std::size_t> decode(const FrameUnits& frame, std::span<Point> output,
+                             const Executor& executor) {
     const Result<DecodedUnits> units = check_units(frame);
     VOXCAST_RETURN_IF_ERROR(units);
     const Result<int> version = read_bitstream_version(frame.units[0].payload);
@@ -38,7 +39,7 @@ class FrameDecoder::Implementation {
     std::unique_ptr<VersionDecoder>& decoder = decoders_[*version - 1];
     if (!decoder) decoder = *version == 1 ? make_version1_decoder() : make_version2_decoder();
     std::span<Point> remaining = output.first(std::min(output.size(), max_frame_point_count));
-    VOXCAST_RETURN_IF_ERROR(decoder->decode(frame, remaining));
+    VOXCAST_RETURN_IF_ERROR(decoder->decode(frame, remaining, executor));
     reference_version_ = *version;
     reference_units_ = *units;
     reference_checksum_ = read_stored_checksum(frame.units[0].payload);
@@ -83,13 +84,14 @@ FrameDecoder::FrameDecoder(FrameDecoder&&) noexcept = default;
 FrameDecoder& FrameDecoder::operator=(FrameDecoder&&) noexcept = default;
 FrameDecoder::~FrameDecoder() = default;
 
-Result<std::size_t> FrameDecoder::decode(const FrameUnits& frame, std::span<Point> output) {
-  return implementation_->decode(frame, output);
+Result<std::size_t> FrameDecoder::decode(const FrameUnits& frame, std::span<Point> output,
+                                         const Executor& executor) {
+  return implementation_->decode(frame, output, executor.limit_threads(max_decode_thread_count, 1));
 }
 
-Status FrameDecoder::decode(const FrameUnits& frame, PointCloud& output) {
+Status FrameDecoder::decode(const FrameUnits& frame, PointCloud& output, const Executor& executor) {
   output.resize(get_max_point_count(frame));
-  const Result<std::size_t> point_count = decode(frame, std::span(output));
+  const Result<std::size_t> point_count = decode(frame, std::span(output), executor);
   VOXCAST_RETURN_IF_ERROR(point_count);
   output.resize(*point_count);
   return {};

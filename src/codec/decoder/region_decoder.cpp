@@ -5,7 +5,8 @@
 
 namespace voxcast::codec {
 
-void RegionDecoder::start_trunk(const FrameHeader& header) {
+void RegionDecoder::start_trunk(const FrameHeader& header, const Executor& executor) {
+  executor_ = executor;
   region_.start_trunk(header.root_level, header.get_roots());
   region_.set_upsampler_model(header.upsampler_model_index);
   cell_level_ = header.cell_level;
@@ -68,8 +69,8 @@ bool RegionDecoder::decode_track(const FrameUnit& unit, const TrackReference* re
   if (!has_cells_ || leaf_level > exact_level || leaf_level < exact_level - max_predicted_depth)
     return false;
   for (int level = exact_level; level > leaf_level; --level) {
-    if (region_.predict_children(level) > unit.point_count) return false;
-    region_.get_tree().add_children(level);
+    if (region_.predict_children(level, executor_) > unit.point_count) return false;
+    region_.get_tree().add_children(level, executor_);
   }
   return get_tree()[leaf_level].node_count == unit.point_count &&
          decode_colors(unit, reference, reader);
@@ -136,14 +137,14 @@ void RegionDecoder::store_cells() {
 int RegionDecoder::complete_colors(int min_node_level) {
   const int level = std::max(std::min(color_level_, region_.get_exact_level()),
                              std::min(min_node_level, cell_level_));
-  region_.interpolate_colors(color_level_, level);
+  region_.interpolate_colors(color_level_, level, executor_);
   return level;
 }
 
 bool RegionDecoder::upsample_level(int level, std::size_t max_node_count) {
-  if (region_.predict_children(level) > max_node_count) return false;
-  region_.get_tree().add_children(level);
-  region_.interpolate_colors(level, level - 1);
+  if (region_.predict_children(level, executor_) > max_node_count) return false;
+  region_.get_tree().add_children(level, executor_);
+  region_.interpolate_colors(level, level - 1, executor_);
   return true;
 }
 

@@ -10,7 +10,8 @@ namespace voxcast::codec {
 // and returns false if the unit is invalid.
 class RegionDecoder {
  public:
-  void start_trunk(const FrameHeader& header);
+  // The trunk's levels are predicted on the threads of executor.
+  void start_trunk(const FrameHeader& header, const Executor& executor);
   // Requires trunk.has_cells().
   void start_slice(const RegionDecoder& trunk, const VoxelBox& box);
   // Gives a slice without a color track the trunk's colors. Call before decoding its units.
@@ -22,6 +23,7 @@ class RegionDecoder {
   bool decode_track(const FrameUnit& unit, const TrackReference* reference, ByteReader& reader);
 
   bool has_cells() const { return has_cells_; }
+  NodeTree& get_tree() { return region_.get_tree(); }
   const NodeTree& get_tree() const { return region_.get_tree(); }
 
   // Returns the lowest decoded level from min_node_level up, after giving it colors.
@@ -37,6 +39,7 @@ class RegionDecoder {
   void store_cells();
 
   Region region_;
+  Executor executor_;
   int cell_level_ = 0;
   bool has_cells_ = false;
   int color_level_ = 0;  // The lowest level with colors.

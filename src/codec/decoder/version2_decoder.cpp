@@ -1,8 +1,11 @@
+#include <numeric>
+
 #include "codec/bitstream/isolated_voxels.h"
 #include "codec/bitstream/unit_checksum.h"
 #include "codec/decoder/region_decoder.h"
+#include "codec/decoder/slice_writer.h"
 #include "codec/decoder/version_decoder.h"
-#include "codec/ladder.h"
+#include "codec/frame_decoder.h"
 #include "codec/octree/point_output.h"
 
 namespace voxcast::codec {
@@ -13,13 +16,13 @@ class FrameReferences {
  public:
   void clear() { count_ = 0; }
 
-  TrackReference& add_track(const FrameUnit& unit) {
+  void add_track(const FrameUnit& unit) {
     if (count_ == entries_.size()) entries_.emplace_back();
-    entries_[count_].key = get_key(unit);
-    return entries_[count_++].reference;
+    entries_[count_++].key = get_key(unit);
   }
 
-  const TrackReference* find_track(const FrameUnit& unit) const {
+  // Several threads may call it at once.
+  TrackReference* find_track(const FrameUnit& unit) {
     const auto entries = std::span(entries_).first(count_);
     const auto match = std::ranges::find(entries, get_key(unit), &Entry::key);
     return match == entries.end() ? nullptr : &match->reference;
@@ -39,78 +42,50 @@ class FrameReferences {
   std::size_t count_ = 0;
 };
 
-// Divides a frame's point budget among its slices, which are upsampled one after the other. The
-// coarsest points go first, and of equal ones those of the lowest slice.
-class UpsamplingPlan {
- public:
-  // trunk is the last unsliced unit.
-  UpsamplingPlan(const FrameUnits& frame, const FrameUnit& trunk, int slice_count) {
-    for (int index = 0; index < slice_count; ++index)
-      slices_[index] = describe_unit(trunk, trunk.point_count / slice_count, trunk.point_count);
-    for (const FrameUnit& unit : frame.units) {
-      if (unit.slice_count > 1)
-        slices_[unit.slice_index] = describe_unit(unit, unit.point_count, unit.point_count);
-    }
-    double spare_count = frame.point_budget;
-    for (const Slice& slice : slices_) spare_count -= slice.point_count;
-    for (int level = max_level; level > 0; --level) {
-      for (Slice& slice : slices_) {
-        if (slice.level != level || slice.min_level == level) continue;
-        spare_count -= (typical_upsampling_factor - 1) * slice.point_count;
-        if (spare_count < 0) return;
-        slice.point_count *= typical_upsampling_factor;
-        --slice.level;
-      }
-    }
-  }
+using SliceOrder = std::array<int, max_slice_count>;
 
-  int get_level(int slice_index) const { return slices_[slice_index].level; }
-
-  // Returns an upper bound of the points that the later slices have without upsampling.
-  std::size_t count_later_points(int slice_index) const {
-    std::size_t count = 0;
-    for (const Slice& slice : std::span(slices_).subspan(slice_index + 1))
-      count += slice.max_coded_count;
-    return count;
-  }
-
- private:
-  struct Slice {
-    int level = 0, min_level = 0;
-    double point_count = 0;
-    std::uint32_t max_coded_count = 0;
-  };
-
-  static Slice describe_unit(const FrameUnit& unit, std::uint32_t count, std::uint32_t max_count) {
-    return {unit.role.node_level, unit.role.node_level - unit.role.upsampling_depth,
-            static_cast<double>(count), max_count};
-  }
-
-  std::array<Slice, max_slice_count> slices_;
-};
+// Sorts the first sorted_count slices by falling cost, so that the threads finish close together.
+SliceOrder order_slices(std::span<const FrameUnit> units, int sorted_count) {
+  std::array<double, max_slice_count> costs{};
+  for (const FrameUnit& unit : units) costs[unit.slice_index] += get_decode_cost(unit);
+  SliceOrder order{};
+  std::iota(order.begin(), order.end(), 0);
+  std::ranges::sort(std::span(order).first(sorted_count), std::greater(),
+                    [&](int index) { return costs[index]; });
+  return order;
+}
 
 class Version2Decoder : public VersionDecoder {
  public:
-  Status decode(const FrameUnits& frame, std::span<Point>& output) override {
+  Status decode(const FrameUnits& frame, std::span<Point>& output,
+                const Executor& executor) override {
     frame_ = &frame;
     output_ = output;
-    written_count_ = 0;
-    get_new_references().clear();
     const auto first_sliced = std::ranges::find_if(
         frame.units, [](const FrameUnit& unit) { return unit.slice_count > 1; });
     const std::span<const FrameUnit> trunk_units(frame.units.begin(), first_sliced);
     const std::span<const FrameUnit> sliced_units(first_sliced, frame.units.end());
-    VOXCAST_RETURN_IF_ERROR(decode_trunk(trunk_units));
-    VOXCAST_RETURN_IF_ERROR(
-        sliced_units.empty() ? write_region(trunk_, UpsamplingPlan(frame, trunk_units.back(), 1), 0)
-                             : decode_slices(trunk_units.back(), sliced_units));
+    VOXCAST_RETURN_IF_ERROR(decode_trunk(trunk_units, executor));
+    const int slice_count = sliced_units.empty() ? 1 : header_.partition.slice_count;
+    const UpsamplingPlan plan(frame, trunk_units.back(), slice_count);
+    writer_.start_frame(plan, std::min<std::size_t>(frame.point_budget, get_max_point_count(frame)),
+                        header_.grid, output);
+    if (sliced_units.empty()) {
+      write_region(trunk_, plan, 0, executor);
+    } else {
+      VOXCAST_RETURN_IF_ERROR(decode_slices(sliced_units, plan, executor));
+    }
+    const Result<std::size_t> point_count = writer_.finish_frame();
+    VOXCAST_RETURN_IF_ERROR(point_count);
+    output_ = output.subspan(*point_count);
+    VOXCAST_RETURN_IF_ERROR(decode_isolated_voxels(sliced_units));
     reference_index_ = 1 - reference_index_;
     output = output_;
     return {};
   }
 
  private:
-  Status decode_trunk(std::span<const FrameUnit> units) {
+  Status decode_trunk(std::span<const FrameUnit> units, const Executor& executor) {
     const FrameUnit& base = frame_->units[0];
     for (const FrameUnit& unit : frame_->units) {
       // This bounds the memory. Exact geometry may replace up to eight predicted points with one.
@@ -120,29 +95,45 @@ class Version2Decoder : public VersionDecoder {
     ByteReader reader(base.payload.subspan(sizeof(Checksum)));
     header_ = read_frame_header(reader);
     if (reader.has_failed() || units.empty()) return make_invalid_payload_error(base);
-    trunk_.start_trunk(header_);
+    get_new_references().clear();
+    for (const FrameUnit& unit : frame_->units) {
+      if (unit.role.kind == LayerKind::ColorTrack && unit.layer_index > 0 &&
+          unit.slice_index < header_.partition.slice_count)
+        get_new_references().add_track(unit);
+    }
+    trunk_.start_trunk(header_, executor);
     if (!trunk_.decode_base_layer(base, reader)) return make_invalid_payload_error(base);
     for (const FrameUnit& unit : units.subspan(1))
       VOXCAST_RETURN_IF_ERROR(decode_unit(unit, trunk_));
     return {};
   }
 
-  // Decodes one slice at a time, so that its levels stay in the cache.
-  Status decode_slices(const FrameUnit& trunk_unit, std::span<const FrameUnit> units) {
+  // A thread decodes and writes one slice at a time, so that its levels stay in the cache.
+  Status decode_slices(std::span<const FrameUnit> units, const UpsamplingPlan& plan,
+                       const Executor& executor) {
     for (const FrameUnit& unit : units) {
       if (unit.slice_count != header_.get_slice_count() || !trunk_.has_cells())
         return make_unit_error(ErrorCode::Corrupt, unit, "slice_count differs from the header's");
     }
-    const UpsamplingPlan plan(*frame_, trunk_unit, header_.partition.slice_count);
-    for (int index = 0; index < header_.partition.slice_count; ++index) {
-      slice_.start_slice(trunk_, header_.partition.get_box(index));
-      slice_.inherit_colors(trunk_);
-      for (const FrameUnit& unit : units) {
-        if (unit.slice_index == index) VOXCAST_RETURN_IF_ERROR(decode_unit(unit, slice_));
-      }
-      VOXCAST_RETURN_IF_ERROR(write_region(slice_, plan, index));
+    const SliceOrder order = order_slices(units, writer_.count_allocated_slices());
+    std::array<Status, max_slice_count> statuses;
+    executor.process_items(plan.get_slice_count(), [&](int worker_index, int rank) {
+      const int slice_index = order[rank];
+      RegionDecoder& region = slice_decoders_[worker_index];
+      statuses[slice_index] = decode_slice(units, slice_index, region);
+      if (statuses[slice_index]) write_region(region, plan, slice_index, {});
+    });
+    for (const Status& status : statuses) VOXCAST_RETURN_IF_ERROR(status);
+    return {};
+  }
+
+  Status decode_slice(std::span<const FrameUnit> units, int slice_index, RegionDecoder& region) {
+    region.start_slice(trunk_, header_.partition.get_box(slice_index));
+    region.inherit_colors(trunk_);
+    for (const FrameUnit& unit : units) {
+      if (unit.slice_index == slice_index) VOXCAST_RETURN_IF_ERROR(decode_unit(unit, region));
     }
-    return decode_isolated_voxels(units);
+    return {};
   }
 
   Status decode_unit(const FrameUnit& unit, RegionDecoder& region) {
@@ -155,7 +146,7 @@ class Version2Decoder : public VersionDecoder {
     if (unit.role.kind == LayerKind::Geometry && region.decode_geometry(unit, reader)) return {};
     if (unit.role.kind != LayerKind::ColorTrack || !region.decode_track(unit, reference, reader))
       return make_invalid_payload_error(unit);
-    get_new_references().add_track(unit).assign_leaves(region.get_tree(), unit.role.node_level);
+    get_new_references().find_track(unit)->assign_leaves(region.get_tree(), unit.role.node_level);
     return {};
   }
 
@@ -169,32 +160,30 @@ class Version2Decoder : public VersionDecoder {
           !read_isolated_voxels(unit.payload.subspan(sizeof(Checksum)),
                                 unit.point_count - decoded_count, isolated_voxels_))
         return make_invalid_payload_error(unit);
-      if (frame_->min_node_level == 0) VOXCAST_RETURN_IF_ERROR(write_level(isolated_voxels_, 0));
+      if (frame_->min_node_level == 0) VOXCAST_RETURN_IF_ERROR(write_isolated_voxels());
       decoded_count = unit.point_count;
     }
     return {};
   }
 
-  Status write_region(RegionDecoder& region, const UpsamplingPlan& plan, int slice_index) {
-    const std::size_t budget =
-        std::min<std::size_t>(frame_->point_budget, get_max_point_count(*frame_));
-    const std::size_t max_count =
-        budget - std::min(budget, written_count_ + plan.count_later_points(slice_index));
+  void write_region(RegionDecoder& region, const UpsamplingPlan& plan, int slice_index,
+                    const Executor& executor) {
+    const std::size_t max_count = writer_.get_max_point_count(slice_index);
     const auto get_node_limit = [&](int level) {
       return std::min(max_count,
                       std::size_t{region.get_tree()[level].node_count} * max_upsampling_factor);
     };
-    int level = region.complete_colors(frame_->min_node_level);
+    const int coded_level = region.complete_colors(frame_->min_node_level);
     const int min_level = plan.get_level(slice_index);
+    int level = coded_level;
     while (level > min_level && region.upsample_level(level, get_node_limit(level))) --level;
-    return write_level(region.get_tree()[level], level);
+    writer_.write_slice(slice_index, region.get_tree(), {coded_level, level}, executor);
   }
 
-  Status write_level(const TreeLevel& nodes, int level) {
-    VOXCAST_RETURN_IF_ERROR(check_output_capacity(nodes.node_count, output_));
-    write_points(nodes, {header_.grid, level}, output_.data());
-    output_ = output_.subspan(nodes.node_count);
-    written_count_ += nodes.node_count;
+  Status write_isolated_voxels() {
+    VOXCAST_RETURN_IF_ERROR(check_output_capacity(isolated_voxels_.node_count, output_));
+    write_points(isolated_voxels_, {header_.grid, 0}, output_.data());
+    output_ = output_.subspan(isolated_voxels_.node_count);
     return {};
   }
 
@@ -207,8 +196,9 @@ class Version2Decoder : public VersionDecoder {
   const FrameUnits* frame_ = nullptr;
   FrameHeader header_;
   std::span<Point> output_;  // What remains of it.
-  std::size_t written_count_ = 0;
-  RegionDecoder trunk_, slice_;
+  RegionDecoder trunk_;
+  std::array<RegionDecoder, max_decode_thread_count> slice_decoders_;  // By worker.
+  SliceWriter writer_;
   TreeLevel isolated_voxels_;
 };
 

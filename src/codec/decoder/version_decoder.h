@@ -5,6 +5,7 @@
 #include <string>
 
 #include "codec/encoded_frame.h"
+#include "codec/executor.h"
 #include "core/byte_reader.h"
 #include "core/points.h"
 #include "core/result.h"
@@ -17,7 +18,8 @@ class VersionDecoder {
  public:
   virtual ~VersionDecoder() = default;
   // Removes the points that it writes from the start of output. An error keeps the reference.
-  virtual Status decode(const FrameUnits& frame, std::span<Point>& output) = 0;
+  virtual Status decode(const FrameUnits& frame, std::span<Point>& output,
+                        const Executor& executor) = 0;
 };
 
 std::unique_ptr<VersionDecoder> make_version1_decoder();

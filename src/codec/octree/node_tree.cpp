@@ -81,16 +81,24 @@ void link_children(const TreeLevel& parents, int axis, TreeLevel& children) {
   for (std::uint32_t child = 0; child < child_count; ++child) uppers[lowers[child]] = child;
 }
 
-void write_child_positions(const TreeLevel& parents, Position* children) {
+void write_child_positions(const TreeLevel& parents, NodeRange range, Position* children) {
   constexpr CappedTag<Position, slot_count / 2> u64;
+  const Position* positions = parents.positions.data();
   const std::uint8_t* occupancy = parents.children.occupancy.data();
   const std::uint32_t* first_children = parents.children.first_children.data();
-  for (const Position parent : parents.get_positions()) {
-    const auto corner = Add(Set(u64, parent), Set(u64, parent));
-    const Position* offsets = child_offsets[*occupancy++].data();
-    Position* output = children + *first_children++;
+  // Whole vectors for the last nodes would overwrite the children of the next range.
+  const std::uint32_t vector_end = range.end - std::min<std::uint32_t>(range.size(), slot_count);
+  for (std::uint32_t node = range.begin; node < vector_end; ++node) {
+    const auto corner = Set(u64, 2 * positions[node]);
+    const Position* offsets = child_offsets[occupancy[node]].data();
+    Position* output = children + first_children[node];
     for (std::size_t rank = 0; rank < slot_count; rank += Lanes(u64))
       StoreU(Add(corner, Load(u64, offsets + rank)), u64, output + rank);
+  }
+  for (std::uint32_t node = vector_end; node < range.end; ++node) {
+    for (int rank = 0; rank < bit_counts[occupancy[node]]; ++rank)
+      children[first_children[node] + rank] =
+          2 * positions[node] + child_offsets[occupancy[node]][rank];
   }
 }
 
@@ -151,23 +159,29 @@ std::uint32_t NodeTree::count_children(int level) {
   return first_children[node_count] = child_count;
 }
 
-void NodeTree::add_children(int level) {
+void NodeTree::add_children(int level, const Executor& executor) {
   const TreeLevel& parents = levels_[level];
   reset_level(level - 1, parents.children.first_children[parents.node_count]);
-  HWY_DYNAMIC_DISPATCH(write_child_positions)(parents, levels_[level - 1].positions.data());
+  Position* children = levels_[level - 1].positions.data();
+  executor.limit_threads(parents.node_count, min_nodes_per_thread)
+      .process_ranges(parents.node_count, [&](int, std::uint32_t begin, std::uint32_t end) {
+        HWY_DYNAMIC_DISPATCH(write_child_positions)(parents, {begin, end}, children);
+      });
 }
 
-void NodeTree::link_neighbors(int level) {
+void NodeTree::link_neighbors(int level, const Executor& executor) {
   TreeLevel& nodes = levels_[level];
   if (nodes.has_neighbors) return;
   nodes.has_neighbors = true;
-  if (nodes.node_count > 1) link_neighbors(level + 1);
-  for (int axis = 0; axis < 3; ++axis) {
-    nodes.neighbors.lower[axis].reserve(nodes.node_count);
-    nodes.neighbors.upper[axis].reserve(nodes.node_count);
-    nodes.neighbors.lower[axis][0] = nodes.neighbors.upper[axis][0] = 0;
-    if (nodes.node_count > 1) HWY_DYNAMIC_DISPATCH(link_children)(levels_[level + 1], axis, nodes);
-  }
+  if (nodes.node_count > 1) link_neighbors(level + 1, executor);
+  executor.limit_threads(nodes.node_count, min_nodes_per_thread)
+      .process_items(3, [&](int, int axis) {
+        nodes.neighbors.lower[axis].reserve(nodes.node_count);
+        nodes.neighbors.upper[axis].reserve(nodes.node_count);
+        nodes.neighbors.lower[axis][0] = nodes.neighbors.upper[axis][0] = 0;
+        if (nodes.node_count > 1)
+          HWY_DYNAMIC_DISPATCH(link_children)(levels_[level + 1], axis, nodes);
+      });
 }
 
 NodeRange NodeTree::get_descendants(int level, NodeRange nodes, int descendant_level) const {

@@ -4,9 +4,13 @@
 
 #include "codec/aligned_buffer.h"
 #include "codec/color/color_vector.h"
+#include "codec/executor.h"
 #include "codec/octree/position.h"
 
 namespace voxcast::codec {
+
+// A pass over fewer nodes takes less time than waking a thread.
+inline constexpr std::uint32_t min_nodes_per_thread = 8192;
 
 // By axis, the index of the adjacent node with the smaller or larger coordinate, or else the node's
 // own. A lower neighbor precedes the node in Morton order.
@@ -73,10 +77,10 @@ class NodeTree {
   // Sets first_children from the occupancy of level, and returns the number of children.
   std::uint32_t count_children(int level);
   // Replaces the nodes of level - 1. Call count_children first.
-  void add_children(int level);
+  void add_children(int level, const Executor& executor = {});
 
   // Computes the neighbors of level, unless it has them.
-  void link_neighbors(int level);
+  void link_neighbors(int level, const Executor& executor = {});
 
   TreeLevel& operator[](int level) { return levels_[level]; }
   const TreeLevel& operator[](int level) const { return levels_[level]; }

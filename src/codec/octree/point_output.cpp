@@ -76,12 +76,13 @@ class PointWriter {
 
 }  // namespace
 
-void write_point_groups(const TreeLevel& nodes, const LevelTransform& transform, Point* output) {
+void write_point_groups(const TreeLevel& nodes, NodeRange range, const LevelTransform& transform,
+                        Point* output) {
   const PointWriter writer(transform);
   const Position* positions = nodes.positions.data();
   const ColorVector* colors = nodes.colors.data();
-  const std::size_t rest_count = nodes.node_count % group_size, end = nodes.node_count - rest_count;
-  for (std::size_t node = 0; node < end; node += group_size)
+  const std::size_t rest_count = range.size() % group_size, end = range.end - rest_count;
+  for (std::size_t node = range.begin; node < end; node += group_size)
     writer.write_group(positions + node, colors + node, output + node);
   if (rest_count == 0) return;
   Point rest[group_size];
@@ -97,8 +98,12 @@ namespace voxcast::codec {
 
 HWY_EXPORT(write_point_groups);
 
-void write_points(const TreeLevel& nodes, const LevelTransform& transform, Point* output) {
-  HWY_DYNAMIC_DISPATCH(write_point_groups)(nodes, transform, output);
+void write_points(const TreeLevel& nodes, const LevelTransform& transform, Point* output,
+                  const Executor& executor) {
+  executor.limit_threads(nodes.node_count, 4 * min_nodes_per_thread)
+      .process_ranges(nodes.node_count, [&](int, std::uint32_t begin, std::uint32_t end) {
+        HWY_DYNAMIC_DISPATCH(write_point_groups)(nodes, {begin, end}, transform, output);
+      });
 }
 
 }  // namespace voxcast::codec

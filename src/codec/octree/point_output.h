@@ -20,6 +20,7 @@ struct LevelTransform {
 };
 
 // Writes nodes.node_count points.
-void write_points(const TreeLevel& nodes, const LevelTransform& transform, Point* output);
+void write_points(const TreeLevel& nodes, const LevelTransform& transform, Point* output,
+                  const Executor& executor = {});
 
 }  // namespace voxcast::codec

@@ -65,16 +65,30 @@ LevelNodes Region::get_level_nodes(int level) {
   return {level, tree_[level].get_positions(), surroundings_[level]};
 }
 
-std::uint32_t Region::predict_children(int level) {
-  upsampler_.predict_occupancy(get_level_nodes(level), upsampler_model_index_,
-                               tree_[level].children.occupancy.data());
+std::uint32_t Region::predict_children(int level, const Executor& executor) {
+  constexpr std::uint32_t min_predictions_per_thread = 1024;
+  const LevelNodes nodes = get_level_nodes(level);
+  std::uint8_t* occupancy = tree_[level].children.occupancy.data();
+  const Executor workers =
+      executor.limit_threads(nodes.positions.size(), min_predictions_per_thread);
+  if (workers.thread_count == 1 || !nodes.surroundings.empty()) {
+    upsamplers_[0].predict_occupancy(nodes, upsampler_model_index_, occupancy);
+  } else {
+    upsamplers_.resize(std::max<std::size_t>(upsamplers_.size(), workers.thread_count));
+    workers.process_ranges(
+        nodes.positions.size(), [&](int worker_index, std::uint32_t begin, std::uint32_t end) {
+          upsamplers_[worker_index].predict_occupancy(
+              {level, nodes.positions.subspan(begin, end - begin), nodes.positions},
+              upsampler_model_index_, occupancy + begin);
+        });
+  }
   return tree_.count_children(level);
 }
 
-void Region::interpolate_colors(int source_level, int level) {
+void Region::interpolate_colors(int source_level, int level, const Executor& executor) {
   for (; source_level > level; --source_level) {
-    tree_.link_neighbors(source_level);
-    interpolate_child_colors(tree_[source_level], tree_[source_level - 1].colors.data());
+    tree_.link_neighbors(source_level, executor);
+    interpolate_child_colors(tree_[source_level], tree_[source_level - 1].colors.data(), executor);
   }
 }
 
@@ -97,8 +111,8 @@ void Region::predict_surroundings() {
   std::ranges::copy_if(tree_[level].get_positions(), std::back_inserter(context_),
                        [&](Position node) { return !inner_box.contains(node); });
   occupancy_.resize(positions_.size());
-  upsampler_.predict_occupancy({level, positions_, context_}, upsampler_model_index_,
-                               occupancy_.data());
+  upsamplers_[0].predict_occupancy({level, positions_, context_}, upsampler_model_index_,
+                                   occupancy_.data());
   for (std::size_t node = 0; node < positions_.size(); ++node) {
     for (unsigned slots = occupancy_[node]; slots != 0; slots &= slots - 1)
       surroundings_[level - 1].push_back(2 * positions_[node] +

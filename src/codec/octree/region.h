@@ -35,10 +35,10 @@ class Region {
   // Adds an exact level. The caller has set the occupancy and called NodeTree::count_children.
   void add_exact_level() { tree_.add_children(exact_level_--); }
   // Predicts the occupancy of level and returns the child count, for NodeTree::add_children.
-  std::uint32_t predict_children(int level);
+  std::uint32_t predict_children(int level, const Executor& executor = {});
 
   // Interpolates the colors of the levels from source_level - 1 down to level.
-  void interpolate_colors(int source_level, int level);
+  void interpolate_colors(int source_level, int level, const Executor& executor = {});
   // Call once the trunk's geometry reaches cell_level, while base_level has the base layer's
   // colors.
   void store_cell_colors(int base_level, int cell_level);
@@ -50,7 +50,7 @@ class Region {
   NodeTree tree_;
   int exact_level_ = 0;
   CellColors cells_;
-  Upsampler upsampler_;
+  std::vector<Upsampler> upsamplers_{1};  // By worker.
   int upsampler_model_index_ = 0;
 
   VoxelBox box_;

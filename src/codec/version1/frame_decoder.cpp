@@ -8,7 +8,7 @@ namespace {
 
 class Decoder : public VersionDecoder {
  public:
-  Status decode(const FrameUnits& frame, std::span<Point>& output) override {
+  Status decode(const FrameUnits& frame, std::span<Point>& output, const Executor&) override {
     remaining_output_ = output;
     FrameTree& tree = trees_[1 - reference_tree_index_];
     VOXCAST_RETURN_IF_ERROR(decode_trunk(frame, tree));

@@ -7,7 +7,9 @@
 #include "codec/frame_decoder.h"
 #include "harness/loadtest/harness_thread.h"
 #include "harness/scenario/quality/codec_cost_model.h"
+#include "runtime/clock.h"
 #include "runtime/cpu_time.h"
+#include "runtime/decode_threads.h"
 #include "runtime/thread_heap.h"
 
 namespace voxcast {
@@ -61,17 +63,25 @@ class RealDecoder : public ViewerDecoder {
 
   DecodeOutcome decode_frame(const FrameUnits& frame) {
     points_.resize(std::max(points_.size(), get_max_point_count(frame)));
-    const Duration start_cpu_time = get_thread_cpu_time();
-    const Result<std::size_t> point_count = decoder_.decode(frame, std::span(points_));
-    const Duration cpu_time = get_thread_cpu_time() - start_cpu_time;
-    if (!point_count) return {.has_succeeded = false, .cpu_duration = cpu_time};
-    calibration_.add_measurement(frame, cpu_time, thread_count_);
-    return {.cpu_duration = cpu_time,
+    const Duration start_time = read_decode_clock();
+    const Result<std::size_t> point_count =
+        decoder_.decode(frame, std::span(points_), threads_.get_executor());
+    const Duration duration = read_decode_clock() - start_time;
+    if (!point_count) return {.has_succeeded = false, .cpu_duration = duration};
+    calibration_.add_measurement(frame, duration, thread_count_);
+    return {.cpu_duration = duration,
             .checksum = compute_point_checksum(std::span(points_).first(*point_count))};
   }
 
+  // The CPU time of one thread is its wall time on a core of its own. Several threads also wait for
+  // each other.
+  Duration read_decode_clock() const {
+    return thread_count_ == 1 ? get_thread_cpu_time() : get_monotonic_time().time_since_epoch();
+  }
+
   DecodeCalibration& calibration_;
-  const int thread_count_;  // At most max_decoder_thread_count.
+  const int thread_count_;  // At most max_decode_thread_count.
+  DecodeThreads threads_{thread_count_};
   FrameDecoder decoder_;
   PointCloud points_;
   std::mutex mutex_;

@@ -18,8 +18,12 @@ Duration from_nanoseconds(double nanoseconds) { return from_seconds(nanoseconds 
 }  // namespace
 
 double get_slice_speedup(int slice_count, int thread_count) {
+  // Both are fitted in journal/decode-threads.md. Threads move data between their caches.
+  constexpr double slice_time_ratio = 1.2, unsliced_speedup_per_thread = 0.5;
+  if (thread_count == 1) return 1;
+  if (slice_count <= 1) return 1 + unsliced_speedup_per_thread * (std::min(thread_count, 4) - 1);
   const int round_count = (slice_count + thread_count - 1) / thread_count;
-  return slice_count > 1 ? static_cast<double>(slice_count) / round_count : 1;
+  return slice_count / (slice_time_ratio * round_count);
 }
 
 // The unsliced units are serial. Each slice is decoded and upsampled by one thread.

@@ -2,22 +2,20 @@
 
 #include <algorithm>
 
-#include "codec/encoded_frame.h"
+#include "codec/frame_decoder.h"
 
 // CPU times of fusion and the codec as functions of point counts, for one core of the reference
 // machine (journal/quality-scoring.md). They read no clock, so one seed gives one simulation. The
 // load test scales the decode time by what its decoding viewers measure.
 namespace voxcast {
 
-// The most threads that a FrameDecoder uses. Real decoders, modeled decoders and the operating
-// points all get a viewer's decoder_thread_count only up to this number.
-inline constexpr int max_decoder_thread_count = 1;
-
+// Real decoders, modeled decoders and the operating points all get this many threads.
 inline int count_decode_threads(int decoder_thread_count) {
-  return std::min(decoder_thread_count, max_decoder_thread_count);
+  return std::min(decoder_thread_count, max_decode_thread_count);
 }
 
 // Returns how many times faster thread_count threads decode slice_count equal slices than one does.
+// With one slice, that applies to upsampling only.
 double get_slice_speedup(int slice_count, int thread_count);
 
 // Returns the wall time. Ignores the payloads, which a viewer that does not decode discards.

@@ -1,0 +1,60 @@
+# Decoding on several threads
+
+## Problem
+A headset gives an application three cores, and the decoder used one. With six performers, decoding time limits the level before the
+link does. The points and their order had to stay those of one thread: the load test and the fixtures compare checksums.
+
+Figures are for the trio in key form (303,000 voxels, 8 slices), from `codec_benchmark --decode-threads N --prefixes` on an otherwise
+idle virtual machine with 32 EPYC cores.
+
+## The limit
+0.45 to 0.65 ms of 9.4 are the unsliced layers, which every slice needs first. Eight slices take three rounds on three threads. That gives
+0.5 + 8.9 × 3 / 8 = 3.85 ms, or 2.44 times one thread; with perfect balance, 2.7. Three threads also use 18% more CPU time than one
+(`perf`, shared machine), while three independent processes lose 0 to 4%. So the loss is data that moves between caches, not shared cores.
+
+## A slice does not know its offset
+Its offset in the output, and its share of the point budget, depend on the slices before it, whose counts are known only after upsampling.
+
+| Option | 3 threads, ms |
+|---|---|
+| Decode all slices and keep their levels, then write them in a second pass | 5.7 to 6.6 |
+| `SliceWriter`: a slice whose predecessors are counted writes from its own cache. Any other leaves its levels, and the thread that completes the predecessors writes it. A slice that is not upsampled is counted in advance | 5.4 to 5.8 |
+| With workers that poll for 0.6 ms before they sleep, and a caller that polls for their end | 4.2 to 4.6 |
+| With the slices of known offset sorted by cost (chosen) | Not measured yet |
+
+Not built:
+- **Waiting for the predecessor's count.** One preempted thread would stop all, and the executor would have to run tasks concurrently.
+- **A fixed share of the budget for each slice.** It changes the output, and wastes the slack that slices now pass on.
+- **Tasks smaller than a slice.** Geometry is 42% of a slice and its track 58%, so the best schedule takes 2.84 slice times instead of 3.
+  More slices do the same without new code: nine take 2.67.
+
+One thread takes the same path, and always writes from its own cache.
+
+## Rungs without slices
+I expected these to be too quick to matter. They take 7.4 ms, since they are upsampled to as many points as the top rung. Had only
+slices gained, a viewer whose link dropped would have planned its upsampling with a decoding rate that was twice too high.
+
+Each pass over a level now splits its nodes into ranges: prediction, positions, colors and output; neighbors split by axis. The SIMD loops
+wrote past a node's children, so each range ends with exact stores. The first version gained nothing (8.2 ms). A trace showed why: a frame
+has ten passes of 0.1 to 2 ms, and the guest kernel often woke the third thread on the second's core, where it waited up to 1.5 ms. Polling
+between passes gives 3.5 to 5.3 ms. Four ranges a thread were replaced by one, since each range scans all nodes for its surroundings.
+
+Polling costs up to 0.6 ms of CPU for each worker and pass. The encoder's pools do not poll.
+
+## The harness's model
+Slices take 1.2 times their serial time for each round. Upsampling without slices gains 0.5 for each further thread, up to four.
+Both are fitted to the runs above, whose times with two and four threads vary by 30%.
+
+## The browser, not built yet
+WebAssembly threads need a `SharedArrayBuffer`, and so cross-origin isolation of the top-level page, which an embedded player cannot demand.
+They would also need a second build with atomics. One mechanism works everywhere: several decoder workers that share nothing.
+
+1. Start N instances of today's `decoder_worker.ts`. Slice S always goes to the same worker, so its delta reference stays there. Assign a
+   new slice to the worker with the least cost.
+2. Each worker gets the unsliced units and its slices' units, and a mask of the slices to display. It repeats the unsliced 5%.
+3. Each returns its own buffer, by transfer. The renderer copies them into one vertex buffer with `bufferSubData`.
+4. The client decides every slice's upsampling depth beforehand, as selection by view does anyway. No slice then
+   depends on another's count, and the concatenation in slice order equals the native output.
+5. A worker's failure fails the frame, and resets the references of all.
+
+Rungs without slices would stay serial there, so this pays most once slices start at the first layer.

@@ -1,0 +1,112 @@
+#include "codec/decoder/slice_writer.h"
+
+#include "codec/decoder/version_decoder.h"
+
+namespace voxcast::codec {
+namespace {
+
+class SpinLockGuard {
+ public:
+  explicit SpinLockGuard(std::atomic_flag& is_locked) : is_locked_(is_locked) {
+    while (is_locked_.test_and_set(std::memory_order_acquire)) {
+    }
+  }
+  ~SpinLockGuard() { is_locked_.clear(std::memory_order_release); }
+  SpinLockGuard(const SpinLockGuard&) = delete;
+  SpinLockGuard& operator=(const SpinLockGuard&) = delete;
+
+ private:
+  std::atomic_flag& is_locked_;
+};
+
+}  // namespace
+
+void SliceWriter::start_frame(const UpsamplingPlan& plan, std::size_t point_budget,
+                              const VoxelGrid& grid, std::span<Point> output) {
+  plan_ = &plan;
+  point_budget_ = point_budget;
+  grid_ = grid;
+  output_ = output;
+  allocated_slice_count_ = 0;
+  allocated_point_count_ = 0;
+  status_ = {};
+  for (Slice& slice : slices_) slice.is_stored = false;
+  allocate_known_slices();
+}
+
+std::size_t SliceWriter::get_max_point_count(int slice_index) {
+  const SpinLockGuard lock(is_locked_);
+  return compute_max_point_count(slice_index);
+}
+
+void SliceWriter::write_slice(int slice_index, NodeTree& tree, LevelRange levels,
+                              const Executor& executor) {
+  SliceMask writable_slices = 1U << slice_index;
+  {
+    const SpinLockGuard lock(is_locked_);
+    Slice& slice = slices_[slice_index];
+    slice.levels = levels;
+    if (slice_index > allocated_slice_count_) {
+      slice.is_stored = true;
+      for (int level = levels.bottom; level <= levels.top; ++level) {
+        slice.tree[level].node_count = tree[level].node_count;
+        std::swap(slice.tree[level].positions, tree[level].positions);
+        std::swap(slice.tree[level].colors, tree[level].colors);
+      }
+      return;
+    }
+    if (slice_index == allocated_slice_count_) {
+      if (!allocate_slice(tree)) return;
+      writable_slices |= allocate_known_slices();
+    }
+  }
+  for (; writable_slices != 0; writable_slices &= writable_slices - 1) {
+    const Slice& slice = slices_[std::countr_zero(writable_slices)];
+    const int level = slice.levels.bottom;
+    write_points((slice.is_stored ? slice.tree : tree)[level], {grid_, level},
+                 output_.data() + slice.output_offset, executor);
+  }
+}
+
+Result<std::size_t> SliceWriter::finish_frame() const {
+  VOXCAST_RETURN_IF_ERROR(status_);
+  return allocated_point_count_;
+}
+
+std::size_t SliceWriter::compute_max_point_count(int slice_index) const {
+  const std::size_t other_count = allocated_point_count_ + plan_->count_later_points(slice_index);
+  return point_budget_ - std::min(point_budget_, other_count);
+}
+
+bool SliceWriter::allocate_slice(const NodeTree& tree) {
+  LevelRange& levels = slices_[allocated_slice_count_].levels;
+  const std::size_t max_count = compute_max_point_count(allocated_slice_count_);
+  int level = levels.top;
+  while (level > levels.bottom && tree[level - 1].node_count <= max_count) --level;
+  levels.bottom = level;
+  return allocate_points(tree[level].node_count);
+}
+
+bool SliceWriter::allocate_points(std::size_t point_count) {
+  status_ = check_output_capacity(point_count, output_.subspan(allocated_point_count_));
+  if (!status_) return false;
+  slices_[allocated_slice_count_++].output_offset = allocated_point_count_;
+  allocated_point_count_ += point_count;
+  return true;
+}
+
+SliceMask SliceWriter::allocate_known_slices() {
+  SliceMask stored_slices = 0;
+  for (int index = allocated_slice_count_; index < plan_->get_slice_count(); ++index) {
+    if (slices_[index].is_stored) {
+      if (!allocate_slice(slices_[index].tree)) break;
+      stored_slices |= 1U << index;
+      continue;
+    }
+    const std::optional<std::uint32_t> point_count = plan_->get_exact_point_count(index);
+    if (!point_count || !allocate_points(*point_count)) break;
+  }
+  return stored_slices;
+}
+
+}  // namespace voxcast::codec
