@@ -15,6 +15,7 @@ set(native_sources
     runtime/thread_pool.cpp
     runtime/worker_pool.cpp
     security/handshake_library.cpp
+    security/handshake_proof.cpp
     security/node_protocol.cpp
     security/openssl.cpp
     security/renewed_certificate.cpp
@@ -26,6 +27,7 @@ set(native_sources
     transport/datagram/dtls_acceptor.cpp
     transport/datagram/dtls_connector.cpp
     transport/datagram/dtls_handshake.cpp
+    transport/datagram/hello_extensions.cpp
     transport/datagram/srtp_cipher.cpp
     transport/datagram/srtp_session.cpp
     transport/datagram/udp_socket_portable.cpp

@@ -49,6 +49,7 @@ struct Peer : DatagramSink, ConnectionHandler {
         endpoint->handle_datagram(now, address, datagram);
       }
       endpoint->handle_timeout(now);
+      if (endpoint->get_next_idle_step_time() <= now) endpoint->run_idle_step(now);
     });
   }
 

@@ -168,6 +168,13 @@ void ViewerClient::handle_closed(TimePoint now, ConnectionId id, const Error& re
   update_sessions(now);
 }
 
+void ViewerClient::handle_refused(TimePoint now, ConnectionId id, Duration retry_delay) {
+  RelaySession* session = reconciler_.get_pool().find_session(id);
+  if (!session) return;
+  reconciler_.handle_refused_handshake(now, *session, retry_delay);
+  update_sessions(now);
+}
+
 void ViewerClient::handle_message(TimePoint now, ConnectionId id, ByteSpan message) {
   RelaySession* session = reconciler_.get_pool().find_session(id);
   if (!session) return;

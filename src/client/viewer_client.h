@@ -87,6 +87,7 @@ class ViewerClient : public ConnectionHandler {
   void handle_connected(TimePoint now, ConnectionId id, const PeerInfo& peer) override;
   void handle_message(TimePoint now, ConnectionId id, ByteSpan message) override;
   void handle_closed(TimePoint now, ConnectionId id, const Error& reason) override;
+  void handle_refused(TimePoint now, ConnectionId id, Duration retry_delay) override;
   void handle_timeout(TimePoint now) override;
   TimePoint get_next_timeout() const override;
 

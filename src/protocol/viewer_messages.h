@@ -4,6 +4,7 @@
 
 #include "core/address.h"
 #include "core/identity.h"
+#include "protocol/handshake_claim.h"
 #include "protocol/message_codec.h"
 #include "protocol/playback_timing.h"
 
@@ -11,7 +12,7 @@
 // request until it is answered; the relay never retransmits, but sends a first admission twice.
 namespace voxcast {
 
-inline constexpr std::uint32_t protocol_version = 3;
+inline constexpr std::uint32_t protocol_version = 4;
 
 // A viewer sends a ClockPing on every session, standby or not, at least this often.
 inline constexpr Duration viewer_keepalive_interval = 2s;
@@ -185,9 +186,10 @@ struct JoinResponse {
   std::string resume_token;          // If Admitted. Every relay accepts it, even into its reserve.
   Duration retry_delay{};            // In a temporary refusal.
   std::optional<RelayContact> redirect;
+  std::optional<HandshakePass> pass;  // With resume_token.
   static auto get_fields(auto& self) {
     return std::tie(self.request_id, self.result, self.stage, self.clock, self.status,
-                    self.resume_token, self.retry_delay, self.redirect);
+                    self.resume_token, self.retry_delay, self.redirect, self.pass);
   }
 };
 

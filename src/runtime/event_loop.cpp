@@ -21,6 +21,8 @@ namespace asio = boost::asio;
 
 // Under continuous input, timers and output wait for at most this long plus one I/O handler.
 constexpr Duration max_batch_duration = 250us;
+// An idle step that takes longer, and delays a timeout, counts as busy: the thread lacked a CPU.
+constexpr Duration max_idle_step_duration = 1ms;
 
 class TaskTimers : public StateMachine {
  public:
@@ -91,6 +93,7 @@ struct EventLoop::Implementation {
   bool has_ready_io = false;  // The last batch ended at its time limit.
   bool is_stop_requested = false;
   std::vector<StateMachine*> state_machines{&timers};  // A removed entry is null for an iteration.
+  std::vector<IdleTask*> idle_tasks;                   // The one that ran last is at the end.
   std::vector<Flushable*> flushables;
   TaskTimers timers;
   std::list<SignalHandler> signal_handlers;
@@ -121,14 +124,29 @@ struct EventLoop::Implementation {
     });
   }
 
+  void spend_idle_time(TimePoint now, TimePoint deadline) {
+    TimePoint wait_end_time = deadline;
+    for (auto entry = idle_tasks.begin(); entry != idle_tasks.end(); ++entry) {
+      IdleTask& task = **entry;
+      wait_end_time = std::min(wait_end_time, task.get_next_idle_step_time());
+      if (wait_end_time > now) continue;
+      std::rotate(entry, entry + 1, idle_tasks.end());
+      task.run_idle_step(now);
+      idle_time +=
+          std::min(get_monotonic_time(), std::max(deadline, now + max_idle_step_duration)) - now;
+      return;
+    }
+    set_wake_time(now, wait_end_time);
+    context.run_one();
+    idle_time += std::min(get_monotonic_time(), deadline) - now;
+  }
+
   void handle_io(TimePoint deadline) {
     for (const StateMachine* state_machine : state_machines) {
       if (state_machine) deadline = std::min(deadline, state_machine->get_next_timeout());
     }
     if (const TimePoint now = get_monotonic_time(); deadline > now && !has_ready_io) {
-      set_wake_time(now, deadline);
-      context.run_one();
-      idle_time += std::min(get_monotonic_time(), deadline) - now;
+      spend_idle_time(now, deadline);
     }
     const TimePoint batch_end = get_monotonic_time() + max_batch_duration;
     do {
@@ -197,6 +215,10 @@ void EventLoop::add_state_machine(StateMachine& state_machine) {
 void EventLoop::remove_state_machine(StateMachine& state_machine) {
   std::ranges::replace(implementation_->state_machines, &state_machine, nullptr);
 }
+
+void EventLoop::add_idle_task(IdleTask& task) { implementation_->idle_tasks.push_back(&task); }
+
+void EventLoop::remove_idle_task(IdleTask& task) { std::erase(implementation_->idle_tasks, &task); }
 
 void EventLoop::add_flushable(Flushable& flushable) {
   implementation_->flushables.push_back(&flushable);

@@ -5,6 +5,7 @@
 #include <memory>
 
 #include "core/state_machine.h"
+#include "runtime/idle_task.h"
 
 namespace boost::asio {
 class io_context;  // NOLINT(readability-identifier-naming)
@@ -40,7 +41,7 @@ class EventLoop {
   void stop();
 
   // Returns the total time for which the loop has had work, whether it ran or waited for a CPU.
-  // now must be a time within the current iteration.
+  // That excludes the steps of idle tasks. now must be a time within the current iteration.
   Duration get_busy_time(TimePoint now) const;
 
   // Tasks run in the order of the calls, never during the call.
@@ -56,6 +57,10 @@ class EventLoop {
   // behind one that keeps a timer queue. Both calls are allowed inside a callback.
   void add_state_machine(StateMachine& state_machine);
   void remove_state_machine(StateMachine& state_machine);
+
+  // In place of each sleep, the loop runs one step of a due task, round-robin.
+  void add_idle_task(IdleTask& task);
+  void remove_idle_task(IdleTask& task);
 
   // For socket drivers.
   void add_flushable(Flushable& flushable);

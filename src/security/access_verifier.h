@@ -15,6 +15,7 @@ namespace voxcast {
 
 // A join message, which is one datagram, carries either a ticket or a resume token.
 inline constexpr std::size_t max_token_size = 1024;
+inline constexpr std::size_t derived_secret_size = 16;
 inline constexpr std::uint32_t max_seat_count = 1'000'000;
 inline constexpr std::string_view any_stage = "*";
 
@@ -73,6 +74,8 @@ class AccessVerifier {
   virtual std::string issue_stage_proof(ByteSpan payload) const = 0;
   // Returns the payload.
   virtual Result<std::string> verify_stage_proof(std::string_view token) const = 0;
+  // Returns derived_secret_size bytes that every relay, and no one else, can compute from context.
+  virtual std::string derive_secret(std::string_view context) const = 0;
 };
 
 }  // namespace voxcast

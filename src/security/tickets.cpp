@@ -15,8 +15,9 @@ constexpr std::size_t random_ticket_id_size = 12;
 // A shop that sets nbf to the time of sale may have a clock that is ahead of the relay's.
 constexpr double not_before_leeway_s = 60;
 constexpr double max_lifetime_s = 100 * 365 * 86400.0;  // Keeps any exp within a Duration.
-// No resume token contains a colon, so neither kind of token is valid as the other.
+// No resume token contains a colon, so no signature of one domain is valid in another.
 constexpr std::string_view stage_proof_domain = "stage-proof:";
+constexpr std::string_view derived_secret_domain = "derived-secret:";
 constexpr std::string_view resume_token_domain;
 
 std::string encode_base64url(ByteSpan bytes) {
@@ -121,11 +122,19 @@ class SignatureVerifier : public AccessVerifier {
     return verify_payload(stage_proof_domain, token);
   }
 
+  std::string derive_secret(std::string_view context) const override {
+    const HmacDigest digest = compute_digest(derived_secret_domain, context);
+    return {digest.begin(), digest.begin() + derived_secret_size};
+  }
+
  private:
-  std::string compute_signature(std::string_view domain, std::string_view text) const {
+  HmacDigest compute_digest(std::string_view domain, std::string_view text) const {
     const std::string message = std::string(domain).append(text);
-    return encode_base64url(
-        compute_hmac_sha256(as_byte_span(resume_secret_), as_byte_span(message)));
+    return compute_hmac_sha256(as_byte_span(resume_secret_), as_byte_span(message));
+  }
+
+  std::string compute_signature(std::string_view domain, std::string_view text) const {
+    return encode_base64url(compute_digest(domain, text));
   }
 
   std::string sign_payload(std::string_view domain, ByteSpan payload) const {

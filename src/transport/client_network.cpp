@@ -30,6 +30,13 @@ class SocketClientNetwork final : public ClientNetwork {
                : websockets_->open_connection(now, address, kind, expected_role);
   }
 
+  ConnectionId open_relay_connection(TimePoint now, const Address& address, TransportKind kind,
+                                     const HandshakeClaim& claim) override {
+    return kind == TransportKind::Datagram
+               ? udp_->open_relay_connection(now, address, kind, claim)
+               : websockets_->open_relay_connection(now, address, kind, claim);
+  }
+
   void send_message(ConnectionId connection, std::span<const ByteSpan> parts) override {
     select_transport(connection).send_message(connection, parts);
   }

@@ -10,6 +10,9 @@ namespace voxcast {
 
 inline constexpr Duration transport_handshake_timeout = 5s;
 inline constexpr Duration transport_idle_timeout = 30s;
+// What a server asks of a client whose handshake it refuses, and the most that a client accepts.
+inline constexpr Duration handshake_retry_delay = 500ms;
+inline constexpr Duration max_handshake_retry_delay = 4s;
 // Idle timeouts, keepalives and rate limits are evaluated once per tick.
 inline constexpr Duration transport_tick_interval = 1s;
 // Far below the idle timeout and the 30 s after which some NATs forget a mapping.

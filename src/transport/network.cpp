@@ -44,7 +44,9 @@ class SocketNetwork final : public Network {
 
   ~SocketNetwork() override {
     if (handler_) loop_.remove_state_machine(*handler_);
-    if (webrtc_) loop_.remove_state_machine(*webrtc_);
+    if (!webrtc_) return;
+    loop_.remove_state_machine(*webrtc_);
+    loop_.remove_idle_task(*webrtc_);
   }
 
   Status open_listener(const Address& listen_address) {
@@ -74,12 +76,7 @@ class SocketNetwork final : public Network {
     }
     VOXCAST_RETURN_IF_ERROR(open_web_server({*address}));
     web_address_ = {address->ip, web_server_->get_port()};
-    if (options.webrtc_address) {
-      accept_webrtc_connections();
-      add_web_route(
-          std::string(webrtc_description_path),
-          make_webrtc_description_handler(loop_, *options.webrtc_address, *dtls_context_));
-    }
+    if (options.webrtc_address) accept_webrtc_connections(*options.webrtc_address);
     return web_address_->port;
   }
 
@@ -99,7 +96,7 @@ class SocketNetwork final : public Network {
       VOXCAST_RETURN_IF_ERROR(dtls_context);
       auto shard =
           std::make_unique<SocketNetwork>(loop, credentials_, *dtls_context, tls_, udp_counters_);
-      if (webrtc_) shard->accept_webrtc_connections();
+      if (webrtc_) shard->accept_webrtc_connections(webrtc_address_);
       VOXCAST_RETURN_IF_ERROR(shard->accepted_udp_.bind_socket(listen_address_, socket_options));
       shard->add_web_route("", make_forwarding_handler(loop, loop_, web_router_));
       shard->get_web_context_ = get_web_context_;
@@ -156,6 +153,22 @@ class SocketNetwork final : public Network {
     return outgoing_udp_.open_connection(now, address, kind, expected_role);
   }
 
+  ConnectionId open_relay_connection(TimePoint now, const Address& address, TransportKind kind,
+                                     const HandshakeClaim& claim) override {
+    if (kind == TransportKind::WebSocket) {
+      return websockets_->open_relay_connection(now, address, kind, claim);
+    }
+    return outgoing_udp_.open_relay_connection(now, address, kind, claim);
+  }
+
+  void set_handshake_classifier(HandshakeClassifier& classifier) override {
+    classifier_ = &classifier;
+    accepted_udp_.set_handshake_classifier(classifier);
+    if (webrtc_) webrtc_->set_handshake_classifier(classifier);
+    if (server_) server_->set_handshake_classifier(classifier);
+    if (web_server_) web_server_->set_handshake_classifier(classifier);
+  }
+
   void send_message(ConnectionId connection, std::span<const ByteSpan> parts) override {
     if (is_webrtc_connection(connection)) return webrtc_->send_message(connection, parts);
     select_transport(connection).send_message(connection, parts);
@@ -179,10 +192,15 @@ class SocketNetwork final : public Network {
   }
 
  private:
-  void accept_webrtc_connections() {
+  void accept_webrtc_connections(const Address& address) {
+    webrtc_address_ = address;
     webrtc_ = WebRtcEndpoint::create(dtls_context_, accepted_udp_, first_webrtc_connection);
     if (handler_) webrtc_->set_handler(*handler_);
+    if (classifier_) webrtc_->set_handshake_classifier(*classifier_);
     loop_.add_state_machine(*webrtc_);
+    loop_.add_idle_task(*webrtc_);
+    add_web_route(std::string(webrtc_description_path),
+                  make_webrtc_description_handler(loop_, address, *dtls_context_, *webrtc_));
     accepted_udp_.set_webrtc_receiver(
         std::bind_front(&WebRtcEndpoint::handle_datagram, webrtc_.get()));
   }
@@ -195,6 +213,7 @@ class SocketNetwork final : public Network {
     auto server = HttpServer::open(loop_, options, get_web_context_, web_router_, *websockets_);
     VOXCAST_RETURN_IF_ERROR(server);
     web_server_ = *std::move(server);
+    if (classifier_) web_server_->set_handshake_classifier(*classifier_);
     return {};
   }
 
@@ -205,12 +224,14 @@ class SocketNetwork final : public Network {
 
   EventLoop& loop_;
   ConnectionHandler* handler_ = nullptr;
+  HandshakeClassifier* classifier_ = nullptr;
   Credentials credentials_;
   std::shared_ptr<const DtlsContext> dtls_context_;
   TlsClientSettings tls_;
   std::shared_ptr<UdpCounters> udp_counters_;
   SocketAddress listen_address_;
   std::optional<SocketAddress> web_address_;
+  Address webrtc_address_;
   std::shared_ptr<const CertificateWatcher> certificate_watcher_;
   HttpServer::ContextGetter get_web_context_ = [] { return nullptr; };
   UdpTransport accepted_udp_;

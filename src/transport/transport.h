@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cstdint>
+#include <optional>
 #include <span>
 #include <string_view>
 
@@ -36,6 +37,32 @@ struct PeerInfo {
   Address address;
 };
 
+// Tells a relay, before any public-key work, that the cluster has admitted this viewer. The
+// transport sends text and its signature with key, together the proof, in its first flight.
+struct HandshakeClaim {
+  Bytes text;  // Empty for a viewer that has not been admitted.
+  std::string key;
+};
+
+// In the order of service. See HandshakeScheduler.
+enum class HandshakePriority : std::uint8_t {
+  Urgent,   // A viewer that has no relay with frames, or a node.
+  Started,  // Every later step of a handshake that is not urgent.
+  Standby,  // Any other admitted viewer.
+  Ordinary,
+};
+
+// Ranks the handshakes of viewers by their first flight.
+class HandshakeClassifier {
+ public:
+  virtual ~HandshakeClassifier() = default;
+
+  // Returns nothing to refuse the handshake. proof may be empty, and is unverified. client_hash is
+  // the same for all copies of one flight from one address, and differs for any other.
+  virtual std::optional<HandshakePriority> classify_handshake(TimePoint now, ByteSpan proof,
+                                                              std::uint64_t client_hash) = 0;
+};
+
 // No method calls the ConnectionHandler before it returns. An unknown ConnectionId is ignored.
 class Transport {
  public:
@@ -45,6 +72,14 @@ class Transport {
   // peer's certificate has expected_role.
   virtual ConnectionId open_connection(TimePoint now, const Address& address, TransportKind kind,
                                        Role expected_role) = 0;
+  // For a viewer: the same with Role::Relay. The handshake may also end in handle_refused().
+  virtual ConnectionId open_relay_connection(TimePoint now, const Address& address,
+                                             TransportKind kind, const HandshakeClaim& /*claim*/) {
+    return open_connection(now, address, kind, Role::Relay);
+  }
+  // For a relay. classifier must exist whenever the transport runs. Without one, the handshake of
+  // every viewer is HandshakePriority::Ordinary.
+  virtual void set_handshake_classifier(HandshakeClassifier& /*classifier*/) {}
   // Sends the concatenation of parts as one message; the parts need not outlive the call. There is
   // no pacing or congestion control: a driver flushes, in batches, when the handler returns.
   virtual void send_message(ConnectionId connection, std::span<const ByteSpan> parts) = 0;
@@ -87,6 +122,11 @@ class ConnectionHandler : public StateMachine {
   // A handshake failed, the peer closed, or nothing arrived for 30 s. A peer that crashed or
   // restarted is silent, so handlers detect failure with their own timeouts and reconnect.
   virtual void handle_closed(TimePoint now, ConnectionId connection, const Error& reason) = 0;
+  // The server had no CPU time for the handshake. Anyone on the path can forge this, so it may only
+  // delay new handshakes that are not urgent.
+  virtual void handle_refused(TimePoint now, ConnectionId connection, Duration /*retry_delay*/) {
+    handle_closed(now, connection, make_error(ErrorCode::Unavailable, "the server is too busy"));
+  }
 };
 
 }  // namespace voxcast

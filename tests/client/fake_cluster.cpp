@@ -207,6 +207,18 @@ ConnectionId FakeCluster::open_connection(TimePoint, const Address& address, Tra
   return id;
 }
 
+ConnectionId FakeCluster::open_relay_connection(TimePoint, const Address& address,
+                                                TransportKind kind, const HandshakeClaim& claim) {
+  const ConnectionId id = open_connection(now, address, kind, Role::Relay);
+  if (!get_relay(address.host).is_saturated ||
+      parse_claim(claim.text).value_or(ClaimFields()).is_urgent)
+    return id;
+  close_connection(id);
+  refusal_times.push_back(now);
+  run_after(link.one_way_delay, [this, id] { client->handle_refused(now, id, 500ms); });
+  return id;
+}
+
 void FakeCluster::attempt_handshake(ConnectionId id) {
   const bool is_queued =
       serializes_websockets && std::ranges::any_of(sessions_, [&](const auto& entry) {
@@ -282,7 +294,10 @@ void FakeCluster::handle_join(ConnectionId id, Session& session, const JoinReque
   if (!request.resume_token.empty() && is_resume_token_expired)
     response.result = JoinResult::InvalidTicket;
   if (response.stage == full_stage && !request.is_standby) response.result = JoinResult::Full;
-  if (response.result == JoinResult::Admitted) response.resume_token = "token";
+  if (response.result == JoinResult::Admitted) {
+    response.resume_token = "token";
+    response.pass = HandshakePass{.id = 1, .key = "key"};
+  }
   if (!is_refusal(response.result))
     response.clock = ClockSample{request.send_time, get_cluster_time(), 0us, now};
   send_control_message(*this, id, response);

@@ -22,6 +22,7 @@ struct FakeRelay {
   SessionStatus status;
   std::optional<RelayLoad> trial_load;  // Replaces status.load at a trial, as when a crowd arrives.
   bool is_silent = false;               // Crashed, paused or cut off from the viewer.
+  bool is_saturated = false;            // Refuses each handshake without an urgent claim.
   bool has_source = true;
   Duration source_delay{};
   Duration clock_lead{};  // Of the time in its pongs.
@@ -71,6 +72,8 @@ class FakeCluster : public Transport {
 
   ConnectionId open_connection(TimePoint, const Address& address, TransportKind kind,
                                Role) override;
+  ConnectionId open_relay_connection(TimePoint, const Address& address, TransportKind kind,
+                                     const HandshakeClaim& claim) override;
   void send_message(ConnectionId id, std::span<const ByteSpan> parts) override;
   void close_connection(ConnectionId id) override;
   std::size_t get_queued_size(ConnectionId) const override { return 0; }
@@ -91,7 +94,8 @@ class FakeCluster : public Transport {
   bool is_resume_token_expired = false;
   StageName full_stage;  // Every relay refuses its media as Full.
   int handshake_count = 0;
-  int websocket_count = 0;  // Of those handshakes.
+  int websocket_count = 0;               // Of those handshakes.
+  std::vector<TimePoint> refusal_times;  // Of those handshakes.
   int activation_count = 0;
   int trial_count = 0;  // The activations that asked for only the base layer.
   std::optional<ViewerClient> client;

@@ -14,11 +14,12 @@ const JoinResponse example_response{
     .status = {.sequence_number = 7, .stage_state = StageState::Hold, .directory_version = 9},
     .resume_token = "t",
     .retry_delay = 1ms,
-    .redirect = RelayContact{"n", "r", {"h", 80}, "u"}};
+    .redirect = RelayContact{"n", "r", {"h", 80}, "u"},
+    .pass = HandshakePass{5, ClusterTime(3us), "k"}};
 
-const Bytes example_bytes = {0x04, 0xac, 2, 3,   1, 's', 1, 1,   4,  6, 8,   7,
-                             2,    1,    0, 0,   0, 0,   0, 0,   9,  1, 't', 0xd0,
-                             15,   1,    1, 'n', 1, 'r', 1, 'h', 80, 1, 'u'};
+const Bytes example_bytes = {0x04, 0xac, 2, 3,   1,  's', 1,   1, 4,   6,    8,  7,  2, 1,
+                             0,    0,    0, 0,   0,  0,   9,   1, 't', 0xd0, 15, 1,  1, 'n',
+                             1,    'r',  1, 'h', 80, 1,   'u', 1, 5,   6,    1,  'k'};
 
 TEST(MessageCodec, MatchesTheFixedWireFormat) {
   EXPECT_EQ(serialize_message(example_response), example_bytes);

@@ -29,6 +29,9 @@ class TableVerifier : public AccessVerifier {
   Result<std::string> verify_stage_proof(std::string_view token) const override {
     return find_entry(proofs_, token);
   }
+  std::string derive_secret(std::string_view context) const override {
+    return std::to_string(std::hash<std::string_view>()(context));
+  }
 
   std::map<std::string, Ticket> tickets;
   Duration ticket_lifetime = 24h;  // From each verification.

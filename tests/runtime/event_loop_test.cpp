@@ -27,6 +27,36 @@ struct OneShotMachine : StateMachine, EventLoop::Flushable {
   int flushed_timeout_count = 0;
 };
 
+struct CountingIdleTask : IdleTask {
+  TimePoint get_next_idle_step_time() const override { return TimePoint::min(); }
+  void run_idle_step(TimePoint) override {
+    ++step_count;
+    std::this_thread::sleep_for(100us);
+  }
+  int step_count = 0;
+};
+
+TEST(EventLoopTest, RunsIdleTasksInTurnOnlyWithoutOtherWorkAndNotAsBusyTime) {
+  EventLoop loop;
+  CountingIdleTask first, second;
+  loop.add_idle_task(first);
+  loop.add_idle_task(second);
+  int task_count = 0;
+  EventLoop::Task repost = [&](TimePoint) {
+    EXPECT_LE(first.step_count + second.step_count, 1);
+    if (++task_count < 10'000) loop.post(repost);
+  };
+  loop.post(repost);
+  ASSERT_TRUE(loop.run_until([&] { return task_count == 10'000; }, timeout));
+
+  const TimePoint start_time = get_monotonic_time();
+  const Duration start_busy_time = loop.get_busy_time(start_time);
+  ASSERT_TRUE(loop.run_until([&] { return second.step_count == 100; }, timeout));
+  EXPECT_EQ(first.step_count, 100);
+  const TimePoint end_time = get_monotonic_time();
+  EXPECT_GE(end_time - start_time - (loop.get_busy_time(end_time) - start_busy_time), 190 * 100us);
+}
+
 TEST(EventLoopTest, CountsABlockedTimerTaskAsBusyAndTheWaitForItAsIdle) {
   const TimePoint start_time = get_monotonic_time();
   EventLoop loop;

@@ -4,6 +4,7 @@
 #include <string>
 #include <vector>
 
+#include "security/handshake_proof.h"
 #include "transport/transport.h"
 
 namespace voxcast {
@@ -20,6 +21,9 @@ struct RecordingHandler : ConnectionHandler {
     peers.erase(connection);
     close_reasons.push_back(reason);
   }
+  void handle_refused(TimePoint, ConnectionId, Duration retry_delay) override {
+    retry_delays.push_back(retry_delay);
+  }
   void handle_timeout(TimePoint) override {}
   TimePoint get_next_timeout() const override { return no_timeout; }
 
@@ -27,6 +31,19 @@ struct RecordingHandler : ConnectionHandler {
   ConnectionId last_connection = 0;
   std::vector<std::string> messages;
   std::vector<Error> close_reasons;
+  std::vector<Duration> retry_delays;  // Of refused handshakes.
+};
+
+// Makes the handshakes with a proof of its claim urgent.
+struct ScriptedClassifier : HandshakeClassifier {
+  std::optional<HandshakePriority> classify_handshake(TimePoint, ByteSpan proof,
+                                                      std::uint64_t) override {
+    if (verify_handshake_proof(proof, claim.key)) return HandshakePriority::Urgent;
+    return refuses_others ? std::nullopt : std::optional(HandshakePriority::Ordinary);
+  }
+
+  HandshakeClaim claim{Bytes(40, 7), "key"};
+  bool refuses_others = true;
 };
 
 }  // namespace voxcast

@@ -27,6 +27,7 @@ interface CoreExports {
   handleConnected(id: number): void;
   handleMessage(id: number, message: Pointer, size: number, arrivalTimeMs: number): void;
   handleClosed(id: number): void;
+  handleRefused(id: number, retryDelayMs: number): void;
   handleTimeout(): void;
   handleDecodeResult(hasSucceeded: boolean, durationMs: number): void;
   publishMedia(canDecode: boolean): number;

@@ -79,11 +79,13 @@ export interface StartCommand extends JoinOptions {
 }
 
 export type PeerRequest =
-  { type: "openPeer"; id: number; relayOrigin: string } | { type: "closePeer"; id: number };
+  | { type: "openPeer"; id: number; relayOrigin: string; proof: string }
+  | { type: "closePeer"; id: number };
 
 export type PeerEvent =
   | { type: "attachChannel"; id: number; channel: RTCDataChannel }
   | { type: "offerSrtp"; id: number; payloadType: number }
+  | { type: "peerRefused"; id: number; retryDelayMs: number }
   | { type: "peerFailed"; id: number };
 
 /** The decoder's worker answers each DecodeRequest on port with a DecodeResult. */

@@ -5,7 +5,9 @@
 
 WASM_IMPORT("readClock") double host_read_clock();
 WASM_IMPORT("openConnection")
-void host_open_connection(std::uint32_t id, const char* address, bool is_datagram);
+void host_open_connection(std::uint32_t id, const char* address, bool is_datagram,
+                          const std::uint8_t* claim, std::size_t claim_size, const char* key,
+                          std::size_t key_size);
 WASM_IMPORT("sendMessage")
 void host_send_message(std::uint32_t id, const std::uint8_t* message, std::size_t size);
 WASM_IMPORT("closeConnection") void host_close_connection(std::uint32_t id);
@@ -29,10 +31,16 @@ class BrowserTransport final : public Transport {
  public:
   // The browser verifies the relay's public certificate, which has no role. For both kinds, address
   // is that of the relay's web port.
-  ConnectionId open_connection(TimePoint, const Address& address, TransportKind kind,
+  ConnectionId open_connection(TimePoint now, const Address& address, TransportKind kind,
                                Role) override {
+    return open_relay_connection(now, address, kind, {});
+  }
+
+  ConnectionId open_relay_connection(TimePoint, const Address& address, TransportKind kind,
+                                     const HandshakeClaim& claim) override {
     host_open_connection(++last_id_, format_address(address).c_str(),
-                         kind == TransportKind::Datagram);
+                         kind == TransportKind::Datagram, claim.text.data(), claim.text.size(),
+                         claim.key.data(), claim.key.size());
     return last_id_;
   }
 
@@ -108,6 +116,10 @@ void handle_message(std::uint32_t id, const std::uint8_t* message, std::size_t s
 WASM_EXPORT("handleClosed") void handle_closed(std::uint32_t id) {
   client->handle_closed(read_clock(), id,
                         make_error(ErrorCode::Unavailable, "the connection closed"));
+}
+
+WASM_EXPORT("handleRefused") void handle_refused(std::uint32_t id, double retry_delay_ms) {
+  client->handle_refused(read_clock(), id, from_milliseconds(retry_delay_ms));
 }
 
 WASM_EXPORT("handleTimeout") void handle_timeout() { client->handle_timeout(read_clock()); }

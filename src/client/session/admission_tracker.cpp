@@ -134,6 +134,15 @@ RefusalAction AdmissionTracker::handle_refusal(TimePoint now, const JoinResponse
   return RefusalAction::EndAttempt;
 }
 
+void AdmissionTracker::handle_refused_handshake() {
+  if (statistics_.admission_time || refusal_state_ == ViewerState::Denied ||
+      confirmation_deadline_ != no_timeout) {
+    return;
+  }
+  set_last_refusal(JoinResult::Full);
+  fail_attempt(JoinResult::Full, next_attempt_time_);
+}
+
 void AdmissionTracker::handle_connection_error(const Error& reason) {
   if (refusal_state_) return;
   last_refusal_.reset();

@@ -82,7 +82,9 @@ void ConnectionPlanner::handle_admission(TimePoint now, TimePoint join_start_tim
 KnownRelay* ConnectionPlanner::find_redirect_target(TimePoint now, const RelayContact& contact,
                                                     TransportKind kind) {
   KnownRelay* relay = pool_.directory.add_contact(contact);
-  return relay && relay->retry_time <= now && !has_session(now, *relay, kind) ? relay : nullptr;
+  return relay && pool_.directory.is_available(now, *relay) && !has_session(now, *relay, kind)
+             ? relay
+             : nullptr;
 }
 
 void ConnectionPlanner::follow_redirect(TimePoint now, KnownRelay& relay, TransportKind kind) {
@@ -169,15 +171,18 @@ bool ConnectionPlanner::needs_search() const {
 
 TimePoint ConnectionPlanner::run_search(TimePoint now) {
   const TransportKind kind = ranker_.get_preferred_transport(now);
-  const bool has_answer = pool_.count_sessions([&](const RelaySession& session) {
+  if (now < pool_.directory.get_backoff_end_time()) return pool_.directory.get_backoff_end_time();
+  const bool has_responsive_session = pool_.count_sessions([&](const RelaySession& session) {
     return session.get_kind() == kind && is_responsive(now, session);
   }) > 0;
+  const bool is_refused = pool_.directory.is_refused(now);
+  const bool has_answer = has_responsive_session || is_refused;
   // Relays that are isolated, full or starting pay for each handshake, so such a search slows down.
   const Duration interval =
       search_step_interval *
       std::max((pool_.get_handshake_round_trip_count(kind) + 2) / 3,
-               has_answer ? std::min(search_step_count_ / 2, max_search_width) : 0);
-  if (now >= search_step_time_ + interval || pool_.get_sessions().empty()) {
+               has_responsive_session ? std::min(search_step_count_ / 2, max_search_width) : 0);
+  if (now >= search_step_time_ + interval || (pool_.get_sessions().empty() && !is_refused)) {
     int width = first_standby_time_ ? failover_search_width : join_search_width;
     for (int step = 0; !has_answer && step < search_step_count_ && width < max_search_width;
          ++step) {

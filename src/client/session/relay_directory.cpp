@@ -3,10 +3,14 @@
 #include <algorithm>
 #include <utility>
 
+#include "protocol/handshake_claim.h"
+#include "transport/connection_limits.h"
+
 namespace voxcast {
 namespace {
 
 constexpr std::size_t max_relay_count = 1024;
+constexpr Duration min_backoff = 100ms;
 
 }  // namespace
 
@@ -108,6 +112,17 @@ KnownRelay* RelayDirectory::find_relay(const Address& address) {
   return relay == relays_.end() ? nullptr : &*relay;
 }
 
+void RelayDirectory::start_backoff(TimePoint now, KnownRelay& relay, Duration retry_delay) {
+  // Another handshake of the same step has started it.
+  if (now < get_backoff_end_time()) return;
+  const Duration mean_delay =
+      std::min(std::max(retry_delay, min_backoff) * (1 << std::max(refusal_count_ - 1, 0)),
+               max_handshake_retry_delay);
+  if (mean_delay < max_handshake_retry_delay || refusal_count_ < 2) ++refusal_count_;
+  last_backoff_end_time_ = relay.backoff_end_time =
+      now + from_seconds(to_seconds(mean_delay) * random_.draw_uniform(0.5, 1.5));
+}
+
 void RelayDirectory::add_round_trip_time(const KnownRelay& relay, Duration round_trip_time) {
   if (relay.region_index == 0) return;
   if (round_trip_time < regions_[home_region_index_].round_trip_time.value_or(Duration::max())) {
@@ -118,7 +133,7 @@ void RelayDirectory::add_round_trip_time(const KnownRelay& relay, Duration round
 }
 
 void RelayDirectory::set_identity(KnownRelay& relay, const RelayContact& contact) {
-  relay.name_hash = std::hash<NodeName>()(contact.name) | 1;
+  relay.name_hash = hash_relay_name(contact.name);
   relay.is_listed = true;
   const auto region =
       std::ranges::find(regions_.begin() + 1, regions_.end(), contact.region, &Region::name);

@@ -37,8 +37,9 @@ struct KnownRelay {
   // From a handshake until the viewer closes the session as a surplus one that answers.
   bool needs_retry = false;
   std::uint8_t region_index = 0;  // 0, like name_hash, until a relay has named this address.
-  std::size_t name_hash = 0;
+  std::uint64_t name_hash = 0;
   TimePoint retry_time = TimePoint::min();  // It gets no handshake or request before this time.
+  TimePoint backoff_end_time = TimePoint::min();  // Until then, it gets only urgent handshakes.
   // When a connection was last opened, by TransportKind.
   std::array<TimePoint, 2> attempt_times = {TimePoint::min(), TimePoint::min()};
 };
@@ -61,13 +62,30 @@ class RelayDirectory {
     for (KnownRelay& relay : relays_) relay.retry_time = TimePoint::min();
   }
   KnownRelay* find_relay(const Address& address);
-  // Returns the least recently tried relay that satisfies is_eligible and is not backed off.
+  // Call when relay has refused a handshake. The backoff is jittered, and doubles with each
+  // refusal. From the second refusal on, it applies to all relays.
+  void start_backoff(TimePoint now, KnownRelay& relay, Duration retry_delay);
+  void reset_backoff() { refusal_count_ = 0; }
+  void set_backoff_ignored(bool is_ignored) { ignores_backoff_ = is_ignored; }
+  // Returns until when no relay gets a handshake.
+  TimePoint get_backoff_end_time() const {
+    return ignores_backoff_ || refusal_count_ < 2 ? TimePoint::min() : last_backoff_end_time_;
+  }
+  // True from a refusal until the next handshake is overdue.
+  bool is_refused(TimePoint now) const {
+    return !ignores_backoff_ && refusal_count_ > 0 && now < last_backoff_end_time_ + 1s;
+  }
+  bool is_available(TimePoint now, const KnownRelay& relay) const {
+    return std::max(relay.retry_time, get_backoff_end_time()) <= now &&
+           (ignores_backoff_ || relay.backoff_end_time <= now);
+  }
+  // Returns the least recently tried relay that satisfies is_eligible and is_available().
   KnownRelay* select_relay(TimePoint now, TransportKind kind, auto is_eligible) {
     const auto index = static_cast<std::size_t>(kind);
     KnownRelay* best = nullptr;
     for (KnownRelay& relay : relays_) {
       if (best && best->attempt_times[index] <= relay.attempt_times[index]) continue;
-      if (relay.retry_time <= now && is_eligible(relay)) best = &relay;
+      if (is_available(now, relay) && is_eligible(relay)) best = &relay;
     }
     return best;
   }
@@ -97,10 +115,13 @@ class RelayDirectory {
   std::vector<Region> regions_{1};  // The first stands for an unknown region.
   std::uint8_t home_region_index_ = 0;
   bool uses_web_addresses_;
+  bool ignores_backoff_ = false;
+  int refusal_count_ = 0;  // Of handshakes, since one connected; saturates.
+  TimePoint last_backoff_end_time_ = TimePoint::min();
   Random random_;
   std::optional<std::uint32_t> relay_list_version_;
   std::optional<std::uint32_t> next_relay_index_;  // Absent once that version is complete.
-  std::size_t page_sender_hash_ = 0;  // The name_hash of the relay that sent the last page.
+  std::uint64_t page_sender_hash_ = 0;  // The name_hash of the relay that sent the last page.
   std::optional<std::uint32_t> stage_list_version_;
   std::vector<StageListEntry> stages_;
   StageList partial_stage_list_;

@@ -19,9 +19,10 @@ constexpr Duration sourceless_probe_interval = 750ms;
 }  // namespace
 
 RelaySession::RelaySession(TimePoint now, Transport& transport, const AccessLinkState& link,
-                           const KnownRelay& known_relay, TransportKind kind)
+                           const KnownRelay& known_relay, TransportKind kind,
+                           const HandshakeClaim& claim)
     : relay(known_relay),
-      id_(transport.open_connection(now, relay.get_address(kind), kind, Role::Relay)),
+      id_(transport.open_relay_connection(now, relay.get_address(kind), kind, claim)),
       detector_(link),
       link_(link),
       transport_(transport),

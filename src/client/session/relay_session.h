@@ -40,7 +40,7 @@ enum class SessionState : std::uint8_t {
 class RelaySession {
  public:
   RelaySession(TimePoint now, Transport& transport, const AccessLinkState& link,
-               const KnownRelay& known_relay, TransportKind kind);
+               const KnownRelay& known_relay, TransportKind kind, const HandshakeClaim& claim);
 
   void handle_connected(TimePoint now);
   // Replaces the earlier request. One for media gets a new MediaReceiver.

@@ -64,8 +64,8 @@ void SessionPool::open_port_probes(TimePoint now, Duration timeout) {
 RelaySession& SessionPool::add_session(TimePoint now, KnownRelay relay, TransportKind kind,
                                        bool uses_web_port) {
   relay.prefers_web_port = uses_web_port;
-  return *sessions_.emplace_back(
-      std::make_unique<RelaySession>(now, transport_, link, relay, kind));
+  return *sessions_.emplace_back(std::make_unique<RelaySession>(
+      now, transport_, link, relay, kind, claims.make_claim(now, relay.name_hash)));
 }
 
 int SessionPool::count_port_probes() const {
@@ -75,6 +75,7 @@ int SessionPool::count_port_probes() const {
 void SessionPool::handle_connected(TimePoint now, RelaySession& session) {
   session.handle_connected(now);
   KnownRelay* relay = directory.find_relay(session.relay.address);
+  directory.reset_backoff();
   if (relay && session.get_kind() == TransportKind::WebSocket) relay->failed_websocket_count = 0;
   if (!has_two_ports(session.relay, session.get_kind())) return;
   session.is_port_probe = false;

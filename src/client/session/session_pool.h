@@ -3,6 +3,7 @@
 #include <memory>
 #include <vector>
 
+#include "client/session/claim_writer.h"
 #include "client/session/relay_session.h"
 #include "client/viewer_types.h"
 
@@ -56,6 +57,7 @@ class SessionPool {
   }
 
   RelayDirectory directory;
+  ClaimWriter claims;
   AccessLinkState link;  // Set by SessionRanker.
 
  private:

@@ -10,6 +10,8 @@ using enum SessionState;
 // A relay may carry a trial's base layer and then stall under all layers, as one does whose egress
 // has failed. Its load looks light, since its viewers have left.
 constexpr Duration overlap_duration = 1s;
+// A relay without viewers has no frames until its subscription starts.
+constexpr Duration min_source_loss_duration = 300ms;
 constexpr Duration failed_move_backoff = 10s;
 
 }  // namespace
@@ -22,6 +24,7 @@ SessionReconciler::SessionReconciler(Transport& transport, const ViewerOptions& 
       planner_(pool_, ranker_, options),
       admission_(options, statistics),
       options_(options),
+      clock_(clock),
       playout_(playout),
       statistics_(statistics) {}
 
@@ -41,9 +44,11 @@ void SessionReconciler::reconcile_sessions(TimePoint now) {
     if (session->get_state() == Trial && has_trial_lost(now, *session))
       request_state(now, *session, Standby);
   }
-  if (!get_primary()) admission_.start_attempt(now);
   if (RelaySession* session = select_new_trial(now)) request_state(now, *session, Trial);
+  update_claims(now);
   next_update_time_ = planner_.update_connections(now);
+  if (!get_primary() && !(pool_.get_sessions().empty() && pool_.directory.is_refused(now)))
+    admission_.start_attempt(now);
   if (now < admission_.get_confirmation_deadline())
     next_update_time_ = std::min(next_update_time_, admission_.get_confirmation_deadline());
 
@@ -62,6 +67,19 @@ void SessionReconciler::reconcile_sessions(TimePoint now) {
       ++statistics_.standby_count;
     }
   }
+}
+
+// A primary that answers and is only slow makes no claim urgent: if all relays are overloaded,
+// their viewers' handshakes would add to that.
+void SessionReconciler::update_claims(TimePoint now) {
+  if (!clock_.has_estimate()) return;
+  const RelaySession* primary = get_primary();
+  const bool lacks_frames =
+      !primary || primary->rank.health == SessionHealth::Lost ||
+      (now - ranker_.get_source_loss_time().value_or(now) >= min_source_loss_duration &&
+       !ranker_.is_source_known() && primary->get_status().is_media_allowed);
+  pool_.claims.update_state(now, clock_.get_cluster_time(now), lacks_frames);
+  pool_.directory.set_backoff_ignored(pool_.claims.is_urgent());
 }
 
 bool SessionReconciler::has_trial_won(TimePoint now, const RelaySession& trial) const {
@@ -193,6 +211,7 @@ void SessionReconciler::handle_response(TimePoint now, RelaySession& session,
     planner_.handle_admission(
         now, was_refused ? admission_.get_first_attempt_time() : session.get_open_time(), session);
   }
+  if (response.pass) pool_.claims.set_pass(*response.pass);
   admission_.handle_admission(now, response);
 }
 
@@ -282,6 +301,17 @@ void SessionReconciler::handle_closed(TimePoint now, RelaySession& session, cons
   session.cancel_request(was_established ? now : now + min_retry_delay);
   pool_.close_session(session);
   if (was_established && !get_primary()) planner_.end_search();
+}
+
+void SessionReconciler::handle_refused_handshake(TimePoint now, RelaySession& session,
+                                                 Duration retry_delay) {
+  if (KnownRelay* relay = pool_.directory.find_relay(session.relay.address))
+    pool_.directory.start_backoff(now, *relay, retry_delay);
+  // An urgent viewer ignores the backoff, even of a relay that cannot verify its proof.
+  if (pool_.claims.is_urgent()) session.cancel_request(now + min_retry_delay);
+  pool_.close_session(session);
+  if (!statistics_.first_response_time) statistics_.first_response_time = now;
+  admission_.handle_refused_handshake();
 }
 
 }  // namespace voxcast

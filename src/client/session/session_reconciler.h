@@ -25,6 +25,7 @@ class SessionReconciler {
   void handle_response(TimePoint now, RelaySession& session, const JoinResponse& response);
   void handle_denial(TimePoint now, RelaySession& session, const AccessDenial& denial);
   void handle_closed(TimePoint now, RelaySession& session, const Error& reason);
+  void handle_refused_handshake(TimePoint now, RelaySession& session, Duration retry_delay);
 
   SessionPool& get_pool() { return pool_; }
   const SessionPool& get_pool() const { return pool_; }
@@ -33,6 +34,7 @@ class SessionReconciler {
   const AdmissionTracker& get_admission() const { return admission_; }
 
  private:
+  void update_claims(TimePoint now);
   bool has_trial_won(TimePoint now, const RelaySession& trial) const;
   bool has_trial_lost(TimePoint now, const RelaySession& trial) const;
   RelaySession* select_new_trial(TimePoint now) const;
@@ -50,6 +52,7 @@ class SessionReconciler {
   ConnectionPlanner planner_;
   AdmissionTracker admission_;
   const ViewerOptions& options_;
+  const ViewerClock& clock_;
   const PlayoutBuffer& playout_;
   ViewerStatistics& statistics_;
   bool is_closed_ = false;

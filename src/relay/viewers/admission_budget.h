@@ -10,6 +10,7 @@
 #include "protocol/viewer_messages.h"
 #include "relay/relay_options.h"
 #include "relay/relay_status.h"
+#include "relay/viewers/claim_ledger.h"
 
 namespace voxcast {
 
@@ -80,6 +81,7 @@ class AdmissionBudget {
   AdmissionLoad get_load(bool includes_moved = false) const;
   // Counts spare viewers of the stage with the highest base-layer cap.
   AdmissionStatus get_status() const;
+  ClaimLedger& get_claim_ledger() { return claim_ledger_; }
 
  private:
   struct Reservation {
@@ -121,6 +123,7 @@ class AdmissionBudget {
 
   const AdmissionOptions options_;
   std::atomic<bool> is_cluster_full_ = false;
+  ClaimLedger claim_ledger_;
   mutable std::mutex mutex_;
   ReservationMap reservations_;
   std::map<ReservationId, ReservationMap::iterator> reservations_by_id_;

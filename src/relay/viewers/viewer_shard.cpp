@@ -42,6 +42,8 @@ ViewerShard::ViewerShard(Transport& transport, const AccessVerifier& verifier,
       send_report_(std::move(send_report)),
       join_policy_(verifier, budget, make_random(options, shard_index, "join")),
       directory_(options.name, make_random(options, shard_index, "directory")),
+      handshake_policy_(transport, verifier, budget.get_claim_ledger(), configuration_,
+                        options.name),
       fan_out_(transport),
       overload_(transport, fan_out_, sessions_, make_random(options, shard_index, "order")),
       report_{.shard_index = shard_index} {}
@@ -94,6 +96,7 @@ void ViewerShard::handle_closed(TimePoint now, ConnectionId connection, const Er
 
 void ViewerShard::handle_timeout(TimePoint now) {
   update_cpu_limits(now);
+  handshake_policy_.update_utilization(now);
   last_timeout_time_ = now;
   fan_out_.handle_timeout(now);
   if (now >= maintenance_time_) run_maintenance(now);
@@ -205,7 +208,10 @@ JoinResponse ViewerShard::make_response(TimePoint now, ViewerSession& session,
     response.stage = find_stage_configuration(session.stage_id)->name;
     response.clock = make_clock_sample(now, session, request.send_time);
     response.status = make_status(now, session);
-    if (session.sender) response.resume_token = join_policy_.issue_resume_token(session.access);
+    if (session.sender) {
+      response.resume_token = join_policy_.issue_resume_token(session.access);
+      response.pass = handshake_policy_.issue_pass(*session.access.grant);
+    }
   } else if (!is_permanent_refusal(result)) {
     response.retry_delay = join_policy_.draw_retry_delay(configuration_);
     if (join_policy_.should_redirect(result, request, session.access)) {

@@ -4,6 +4,7 @@
 
 #include "relay/shard_messages.h"
 #include "relay/viewers/fan_out.h"
+#include "relay/viewers/handshake_policy.h"
 #include "relay/viewers/join_policy.h"
 #include "relay/viewers/overload_controller.h"
 #include "relay/viewers/viewer_directory.h"
@@ -74,6 +75,7 @@ class ViewerShard : public ConnectionHandler {
   JoinPolicy join_policy_;
   ViewerDirectory directory_;
   ShardConfiguration configuration_;
+  HandshakePolicy handshake_policy_;
   FanOut fan_out_;
   std::map<StageId, CaptureOffset> capture_offsets_;
   SessionMap sessions_;

@@ -5,6 +5,7 @@
 #include <boost/unordered/unordered_flat_map.hpp>
 
 #include "core/random.h"
+#include "security/handshake_proof.h"
 #include "transport/connection_limits.h"
 #include "transport/datagram/dtls_acceptor.h"
 #include "transport/datagram/dtls_connector.h"
@@ -33,21 +34,19 @@ class DtlsSrtpEndpoint final : public DatagramEndpoint {
 
   void set_handler(ConnectionHandler& handler) override { handler_ = &handler; }
 
+  void set_handshake_classifier(HandshakeClassifier& classifier) override {
+    if (acceptor_) acceptor_->set_classifier(classifier);
+  }
+
   ConnectionId open_connection(TimePoint now, const Address& address, TransportKind kind,
                                Role expected_role) override {
-    const ConnectionId connection = next_connection_++;
-    std::unique_ptr<DtlsConnector>& connector = connectors_[connection];
-    do {
-      connector = std::make_unique<DtlsConnector>(now, *context_, sink_, address, expected_role);
-    } while (!connection_by_session_id_.emplace(connector->get_session_id(), connection).second);
+    return add_connector(now, address, kind, expected_role, {});
+  }
 
-    if (kind != TransportKind::Datagram) {
-      connector->start_handshake(
-          now, make_error(ErrorCode::Unavailable, "this transport does not support WebSocket"));
-    } else if (const std::optional<SocketAddress> destination = to_socket_address(address)) {
-      connector->start_handshake(now, std::vector{*destination});
-    }
-    return connection;
+  ConnectionId open_relay_connection(TimePoint now, const Address& address, TransportKind kind,
+                                     const HandshakeClaim& claim) override {
+    return add_connector(now, address, kind, Role::Relay,
+                         make_handshake_proof(claim.text, claim.key));
   }
 
   void set_resolved_addresses(TimePoint now, ConnectionId connection,
@@ -77,8 +76,10 @@ class DtlsSrtpEndpoint final : public DatagramEndpoint {
     if (!header) return;
     const auto entry = connection_by_session_id_.find(header->session_id);
     if (entry == connection_by_session_id_.end()) {
-      if (acceptor_) acceptor_->handle_datagram(now, source, *header, datagram);
-      return;
+      if (!acceptor_) return;
+      const ProvenHello hello =
+          header->type == DatagramType::Handshake ? detach_proof(datagram) : ProvenHello{datagram};
+      return acceptor_->handle_datagram(now, source, *header, hello.datagram, hello.proof);
     }
 
     const ConnectionId connection = entry->second;
@@ -125,11 +126,37 @@ class DtlsSrtpEndpoint final : public DatagramEndpoint {
     return timeout;
   }
 
+  TimePoint get_next_idle_step_time() const override {
+    return acceptor_ ? acceptor_->get_next_idle_step_time() : no_timeout;
+  }
+
+  void run_idle_step(TimePoint now) override {
+    if (const auto session = acceptor_->run_idle_step(now)) accept_session(now, *session);
+  }
+
  private:
   struct Session {
     SrtpSession srtp;
     std::optional<SourcePrefix> quota_source;  // Of an accepted session.
   };
+
+  ConnectionId add_connector(TimePoint now, const Address& address, TransportKind kind,
+                             Role expected_role, const Bytes& proof) {
+    const ConnectionId connection = next_connection_++;
+    std::unique_ptr<DtlsConnector>& connector = connectors_[connection];
+    do {
+      connector =
+          std::make_unique<DtlsConnector>(now, *context_, sink_, address, expected_role, proof);
+    } while (!connection_by_session_id_.emplace(connector->get_session_id(), connection).second);
+
+    if (kind != TransportKind::Datagram) {
+      connector->start_handshake(
+          now, make_error(ErrorCode::Unavailable, "this transport does not support WebSocket"));
+    } else if (const std::optional<SocketAddress> destination = to_socket_address(address)) {
+      connector->start_handshake(now, std::vector{*destination});
+    }
+    return connection;
+  }
 
   Session* find_session(ConnectionId connection) {
     if (connection != cached_connection_) {
@@ -154,7 +181,9 @@ class DtlsSrtpEndpoint final : public DatagramEndpoint {
     }
     const Result<SrtpSessionParameters> parameters = connector.get_result();
     if (parameters) return add_session(now, connection, *parameters, connector.get_address());
+    const std::optional<Duration> retry_delay = connector.get_retry_delay();
     remove_connection(connection);
+    if (retry_delay) return handler_->handle_refused(now, connection, *retry_delay);
     handler_->handle_closed(now, connection, parameters.error());
   }
 

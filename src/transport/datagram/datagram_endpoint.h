@@ -3,6 +3,7 @@
 #include <memory>
 #include <vector>
 
+#include "runtime/idle_task.h"
 #include "transport/datagram/datagram_sink.h"
 #include "transport/datagram/dtls_context.h"
 #include "transport/transport.h"
@@ -17,8 +18,9 @@ struct DatagramEndpointOptions {
 };
 
 // Any number of DTLS-SRTP sessions over one UDP port, as a state machine without sockets or
-// clocks. It implements only TransportKind::Datagram.
-class DatagramEndpoint : public Transport, public StateMachine {
+// clocks. It implements only TransportKind::Datagram. One that accepts connections needs idle
+// steps.
+class DatagramEndpoint : public Transport, public StateMachine, public IdleTask {
  public:
   static std::unique_ptr<DatagramEndpoint> create(std::shared_ptr<const DtlsContext> context,
                                                   DatagramSink& sink,

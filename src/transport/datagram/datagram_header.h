@@ -9,7 +9,7 @@
 // The first 12 bytes of every datagram, in network byte order:
 //
 //   byte        0     1               2-3              4-7               8-11
-//   handshake   0x01  datagram index  zero             zero              session id
+//   handshake   0x01  datagram index  proof size, zero zero              session id
 //   SRTP        0x80  payload type    sequence number  rollover counter  session id (SSRC)
 //
 // The second form is an RTP header with the rollover counter in the timestamp field, so that the
@@ -18,7 +18,7 @@ namespace voxcast {
 
 // Chosen at random by the client. It identifies a session across address changes.
 using DatagramSessionId = std::uint32_t;
-// Set by a client with a certificate. It only selects the server's thread, and grants nothing.
+// Set by a client with a certificate. It selects the server's thread and the handshake's priority.
 inline constexpr DatagramSessionId node_session_flag = 1U << 31;
 
 inline constexpr std::size_t datagram_header_size = 12;

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "core/bytes.h"
+#include "core/time.h"
 #include "transport/socket_address.h"
 
 namespace voxcast {
@@ -16,6 +17,8 @@ class DatagramSink {
   virtual MutableByteSpan get_send_buffer() { return {}; }
   // True while over a quarter of the send buffer, which all destinations share, is in use.
   virtual bool is_congested() { return false; }
+  // Returns the current time, to measure the duration of work. It is constant in virtual time.
+  virtual TimePoint read_clock() const { return {}; }
 };
 
 }  // namespace voxcast

@@ -1,6 +1,7 @@
 #include "transport/datagram/dtls_acceptor.h"
 
 #include "core/byte_writer.h"
+#include "transport/client_hash.h"
 #include "transport/connection_limits.h"
 
 namespace voxcast {
@@ -9,6 +10,10 @@ namespace {
 // A cookie is valid in the period in which it was issued and in the next one.
 constexpr Duration cookie_period = transport_handshake_timeout;
 constexpr Duration expiry_interval = 500ms;
+
+bool is_padded(ByteSpan hello, ByteSpan proof) {
+  return hello.size() + (is_webrtc_datagram(hello) ? 0 : proof.size()) >= padded_hello_size;
+}
 
 }  // namespace
 
@@ -19,11 +24,12 @@ DtlsAcceptor::DtlsAcceptor(const DtlsContext& context, DatagramSink& sink, DtlsF
       can_skip_cookie_(has_single_datagram_flight(context)) {}
 
 void DtlsAcceptor::handle_datagram(TimePoint now, const SocketAddress& source,
-                                   const DatagramHeader& header, ByteSpan datagram) {
+                                   const DatagramHeader& header, ByteSpan datagram,
+                                   ByteSpan proof) {
   const auto entry = pending_.find(header.session_id);
   const bool is_handshake = header.type == DatagramType::Handshake;
   if (entry == pending_.end()) {
-    if (is_handshake) handle_hello(now, source, header, datagram);
+    if (is_handshake) handle_hello(now, source, header, datagram, proof);
     return;
   }
 
@@ -33,13 +39,13 @@ void DtlsAcceptor::handle_datagram(TimePoint now, const SocketAddress& source,
   // Flights go only to pending.address, so a Finished from any source validates that address.
   if (is_client_hello(datagram) &&
       (source != pending.address || (!pending.has_cookie && header.index == 1))) {
-    return handle_hello(now, source, header, datagram);
+    return handle_hello(now, source, header, datagram, proof);
   }
   const DtlsHandshake::Input input = pending.handshake->queue_datagram(header, datagram);
   if (input == DtlsHandshake::Input::Queued) {
     queue_step(now, pending);
   } else if (input == DtlsHandshake::Input::Duplicate && source == pending.address &&
-             (pending.has_cookie || datagram.size() >= padded_hello_size) &&
+             (pending.has_cookie || is_padded(datagram, proof)) &&
              admit_hello(now, get_source_prefix(source))) {
     pending.handshake->send_flight(sink_, source);
   }
@@ -74,14 +80,38 @@ DtlsHandshake::Cookie DtlsAcceptor::compute_cookie(TimePoint time, const SocketA
   return cookie;
 }
 
+std::optional<HandshakePriority> DtlsAcceptor::classify_hello(TimePoint now,
+                                                              const SocketAddress& source,
+                                                              DatagramSessionId session_id,
+                                                              ByteSpan proof) {
+  if (claims_node(session_id)) return HandshakePriority::Urgent;
+  std::optional priority = HandshakePriority::Ordinary;
+  if (classifier_) {
+    priority = classifier_->classify_handshake(now, proof, hash_client(source, session_id));
+  }
+  if (priority && !steps_.has_room(now, *priority, get_source_prefix(source))) priority.reset();
+  return priority;
+}
+
 void DtlsAcceptor::handle_hello(TimePoint now, const SocketAddress& source,
-                                const DatagramHeader& header, ByteSpan datagram) {
+                                const DatagramHeader& header, ByteSpan datagram, ByteSpan proof) {
   if (!is_client_hello(datagram) || !admit_hello(now, get_source_prefix(source))) return;
-  if (can_skip_cookie_ && header.index == 0 && datagram.size() >= padded_hello_size &&
-      !pending_.contains(header.session_id) && unvalidated_budget_.acquire_slot(now)) {
-    auto handshake = std::make_unique<DtlsHandshake>(context_, std::nullopt, framing_);
-    handshake->queue_datagram(header, datagram);
-    return add_handshake(now, {.handshake = std::move(handshake), .address = source});
+  PendingHandshake pending{.address = source};
+  if (framing_ == DtlsFraming::Native) pending.client_random = read_client_random(datagram);
+  const std::optional<HandshakePriority> priority =
+      classify_hello(now, source, header.session_id, proof);
+  if (!priority) return send_refusal(header.session_id, pending);
+  pending.priority = *priority;
+  pending.has_proof = *priority != HandshakePriority::Ordinary && !claims_node(header.session_id);
+
+  // The classifier limits the rate of each viewer's proofs, so those need no other budget.
+  if (can_skip_cookie_ && header.index == 0 && is_padded(datagram, proof) &&
+      !pending_.contains(header.session_id) &&
+      (pending.has_proof || unvalidated_budget_.acquire_slot(now))) {
+    pending.has_unvalidated_slot = !pending.has_proof;
+    pending.handshake = std::make_unique<DtlsHandshake>(context_, std::nullopt, framing_);
+    pending.handshake->queue_datagram(header, datagram);
+    return add_handshake(now, std::move(pending));
   }
   if (!listener_) listener_ = std::make_unique<DtlsHandshake>(context_, std::nullopt, framing_);
   const std::array cookies = {compute_cookie(now, source, header.session_id),
@@ -89,18 +119,34 @@ void DtlsAcceptor::handle_hello(TimePoint now, const SocketAddress& source,
   if (!listener_->check_cookie(header, datagram, cookies)) {
     return listener_->send_flight(sink_, source);
   }
-  add_handshake(now, {.handshake = std::move(listener_), .address = source, .has_cookie = true});
+  pending.handshake = std::move(listener_);
+  pending.has_cookie = true;
+  add_handshake(now, std::move(pending));
+}
+
+// A browser would take an alert for a failure. It repeats its hello with exponential backoff.
+void DtlsAcceptor::send_refusal(DatagramSessionId session_id, const PendingHandshake& refused) {
+  if (!refused.client_random) return;
+  sink_.send_datagram(refused.address,
+                      make_refusal(session_id, *refused.client_random, handshake_retry_delay));
 }
 
 void DtlsAcceptor::add_handshake(TimePoint now, PendingHandshake handshake) {
   const DatagramSessionId session_id = handshake.handshake->get_session_id();
-  if (!pending_quota_.acquire_slot(get_source_prefix(handshake.address))) {
-    if (!handshake.has_cookie) unvalidated_budget_.release_slot();
+  const SourcePrefix source = get_source_prefix(handshake.address);
+  if (handshake.has_proof && proven_quota_.acquire_slot(source)) {
+    handshake.quota = &proven_quota_;
+  } else if (pending_quota_.acquire_slot(source)) {
+    handshake.quota = &pending_quota_;
+  } else {
+    if (handshake.has_unvalidated_slot) unvalidated_budget_.release_slot();
+    // An urgent client repeats its hello sooner than it would open another connection.
+    if (handshake.priority != HandshakePriority::Urgent) send_refusal(session_id, handshake);
     return;
   }
   // It may replace an earlier handshake of the same session, and takes over its queued step.
   PendingHandshake& pending = pending_[session_id];
-  if (pending.handshake) pending_quota_.release_slot(get_source_prefix(pending.address));
+  if (pending.handshake) pending.quota->release_slot(get_source_prefix(pending.address));
   handshake.is_queued = pending.is_queued;
   pending = std::move(handshake);
   pending.deadline = now + transport_handshake_timeout;
@@ -110,7 +156,8 @@ void DtlsAcceptor::add_handshake(TimePoint now, PendingHandshake handshake) {
 
 void DtlsAcceptor::queue_step(TimePoint now, PendingHandshake& pending) {
   if (std::exchange(pending.is_queued, true)) return;
-  steps_.push_item(now, get_source_prefix(pending.address), pending.handshake->get_session_id());
+  steps_.push_step(now, pending.priority, get_source_prefix(pending.address),
+                   pending.handshake->get_session_id());
 }
 
 std::optional<DtlsAcceptor::AcceptedSession> DtlsAcceptor::run_step(TimePoint now,
@@ -122,25 +169,35 @@ std::optional<DtlsAcceptor::AcceptedSession> DtlsAcceptor::run_step(TimePoint no
     remove_handshake(entry);
     return std::nullopt;
   }
+  pending.priority = std::min(pending.priority, HandshakePriority::Started);
   if (!pending.handshake->is_complete()) return std::nullopt;
   auto parameters = pending.handshake->export_session(pending.address);
   Bytes early_datagram = std::move(pending.early_datagram);
   SslPointer ssl = pending.handshake->release_ssl();
-  if (!pending.has_cookie) unvalidated_budget_.release_slot();
+  if (pending.has_unvalidated_slot) unvalidated_budget_.release_slot();
   remove_handshake(entry);
-  if (!parameters) return std::nullopt;
+  // Only a node may take a node's priority.
+  if (!parameters || (claims_node(session_id) && parameters->peer.role == Role::Viewer))
+    return std::nullopt;
   return AcceptedSession{*std::move(parameters), std::move(early_datagram), std::move(ssl)};
 }
 
 DtlsAcceptor::PendingMap::iterator DtlsAcceptor::remove_handshake(PendingMap::iterator entry) {
-  pending_quota_.release_slot(get_source_prefix(entry->second.address));
+  entry->second.quota->release_slot(get_source_prefix(entry->second.address));
   return pending_.erase(entry);
 }
 
 std::vector<DtlsAcceptor::AcceptedSession> DtlsAcceptor::handle_timeout(TimePoint now) {
   std::vector<AcceptedSession> sessions;
-  while (const std::optional<DatagramSessionId> session_id = steps_.pop_due_item(now)) {
+  while (const std::optional<DatagramSessionId> session_id = steps_.pop_due_step(now)) {
+    const TimePoint start_time = sink_.read_clock();
     if (auto session = run_step(now, *session_id)) sessions.push_back(*std::move(session));
+    steps_.charge_step(sink_.read_clock() - start_time);
+  }
+  while (const std::optional<DatagramSessionId> session_id = steps_.pop_expired_step(now)) {
+    const auto entry = pending_.find(*session_id);
+    send_refusal(*session_id, entry->second);
+    remove_handshake(entry);
   }
   if (now >= next_expiry_time_) {
     for (auto entry = pending_.begin(); entry != pending_.end();) {
@@ -150,6 +207,10 @@ std::vector<DtlsAcceptor::AcceptedSession> DtlsAcceptor::handle_timeout(TimePoin
     next_expiry_time_ = pending_.empty() ? no_timeout : now + expiry_interval;
   }
   return sessions;
+}
+
+std::optional<DtlsAcceptor::AcceptedSession> DtlsAcceptor::run_idle_step(TimePoint now) {
+  return run_step(now, steps_.pop_next_step(now));
 }
 
 TimePoint DtlsAcceptor::get_next_timeout() const {

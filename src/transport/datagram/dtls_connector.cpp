@@ -7,10 +7,11 @@
 namespace voxcast {
 
 DtlsConnector::DtlsConnector(TimePoint now, const DtlsContext& context, DatagramSink& sink,
-                             Address address, Role expected_role)
+                             Address address, Role expected_role, Bytes proof)
     : sink_(sink),
       address_(std::move(address)),
       handshake_(context, expected_role),
+      proof_(std::move(proof)),
       deadline_(now + transport_handshake_timeout) {}
 
 void DtlsConnector::start_handshake(TimePoint now,
@@ -23,21 +24,31 @@ void DtlsConnector::start_handshake(TimePoint now,
   candidates_ = *candidates;
   advance_handshake(now);
   for (const SocketAddress& candidate : std::span(candidates_).subspan(1)) {
-    handshake_.send_flight(sink_, candidate);
+    handshake_.send_flight(*this, candidate);
   }
 }
 
 void DtlsConnector::advance_handshake(TimePoint now) {
-  status_ = handshake_.advance_handshake(sink_, candidates_.front());
+  status_ = handshake_.advance_handshake(*this, candidates_.front());
   flight_start_time_ = send_time_ = now;
+}
+
+void DtlsConnector::send_datagram(const SocketAddress& destination, ByteSpan datagram) {
+  if (!is_client_hello(datagram)) return sink_.send_datagram(destination, datagram);
+  client_random_ = read_client_random(datagram).value_or(client_random_);
+  sink_.send_datagram(destination, attach_proof(datagram, proof_));
 }
 
 void DtlsConnector::handle_datagram(TimePoint now, const SocketAddress& source,
                                     const DatagramHeader& header, ByteSpan datagram) {
-  if (candidates_.empty() || header.type != DatagramType::Handshake ||
-      handshake_.queue_datagram(header, datagram) != DtlsHandshake::Input::Queued) {
+  if (candidates_.empty() || header.type != DatagramType::Handshake) return;
+  if (const auto retry_delay = parse_refusal(datagram, client_random_);
+      retry_delay && !has_keys()) {
+    retry_delay_ = retry_delay;
+    status_ = make_error(ErrorCode::Unavailable, "the server refused the handshake");
     return;
   }
+  if (handshake_.queue_datagram(header, datagram) != DtlsHandshake::Input::Queued) return;
   // A server with several addresses may answer from one that is not a candidate.
   if (std::ranges::count(candidates_, source) > 0) candidates_ = {source};
   advance_handshake(now);
@@ -49,7 +60,7 @@ void DtlsConnector::handle_timeout(TimePoint now, std::size_t handshake_count) {
     status_ = make_error(ErrorCode::Timeout, fmt::format("no DTLS handshake within {} s",
                                                          to_seconds(transport_handshake_timeout)));
   } else if (now >= get_next_timeout(handshake_count)) {
-    for (const SocketAddress& candidate : candidates_) handshake_.send_flight(sink_, candidate);
+    for (const SocketAddress& candidate : candidates_) handshake_.send_flight(*this, candidate);
     send_time_ = now;
   }
 }

@@ -3,22 +3,13 @@
 #include <linux/filter.h>
 #include <netinet/ip.h>
 #include <netinet/ip6.h>
-#include <netinet/udp.h>
 #include <sys/socket.h>
 
-#include <span>
+#include <iterator>
 
 #include "transport/datagram/datagram_header.h"
 
 namespace voxcast {
-namespace {
-
-bool attach_filter(int descriptor, int option, std::span<sock_filter> instructions) {
-  const sock_fprog program{static_cast<std::uint16_t>(instructions.size()), instructions.data()};
-  return setsockopt(descriptor, SOL_SOCKET, option, &program, sizeof(program)) == 0;
-}
-
-}  // namespace
 
 // The filter reads the UDP payload and returns the index of a socket, in the order of binding.
 bool attach_shard_filter(int descriptor, std::uint32_t shard_count) {
@@ -44,21 +35,9 @@ bool attach_shard_filter(int descriptor, std::uint32_t shard_count) {
       BPF_STMT(BPF_ALU | BPF_ADD, 1),
       BPF_STMT(BPF_RET | BPF_A, 0),
   };
-  return attach_filter(descriptor, SO_ATTACH_REUSEPORT_CBPF, instructions);
-}
-
-// The filter reads the UDP header and payload, and returns the number of bytes to keep.
-void attach_handshake_filter(int descriptor) {
-  sock_filter instructions[] = {
-      BPF_STMT(BPF_LD | BPF_B | BPF_ABS, sizeof(udphdr)),
-      BPF_JUMP(BPF_JMP | BPF_JEQ, dtls_handshake_first_byte, 3, 0),
-      BPF_JUMP(BPF_JMP | BPF_JEQ, handshake_first_byte, 0, 3),
-      BPF_STMT(BPF_LD | BPF_W | BPF_ABS, sizeof(udphdr) + datagram_session_id_offset),
-      BPF_JUMP(BPF_JMP | BPF_JSET, node_session_flag, 1, 0),
-      BPF_STMT(BPF_RET, 0),
-      BPF_STMT(BPF_RET, UINT32_MAX),
-  };
-  attach_filter(descriptor, SO_ATTACH_FILTER, instructions);
+  const sock_fprog program{static_cast<std::uint16_t>(std::size(instructions)), instructions};
+  return setsockopt(descriptor, SOL_SOCKET, SO_ATTACH_REUSEPORT_CBPF, &program, sizeof(program)) ==
+         0;
 }
 
 }  // namespace voxcast

@@ -104,11 +104,6 @@ class BatchedUdpSocket final : public UdpSocket, private StateMachine {
 
   void share_port() override { set_socket_option(native_descriptor_, SOL_SOCKET, SO_REUSEPORT, 1); }
 
-  void set_viewer_handshakes_dropped(bool is_dropped) override {
-    if (is_dropped) return attach_handshake_filter(native_descriptor_);
-    set_socket_option(native_descriptor_, SOL_SOCKET, SO_DETACH_FILTER, 0);
-  }
-
   void send_runs(std::span<const DatagramRun> runs) {
     if (backlog_.empty()) {
       runs = runs.subspan(send_datagram_runs(native_descriptor_, runs, counters_.get()));

@@ -40,8 +40,6 @@ class UdpSocket : public DatagramSink {
   virtual SocketAddress get_local_address() const = 0;
   // Separate from open(), which must fail if another process has the port.
   virtual void share_port() = 0;
-  // While set, the kernel drops the handshake datagrams of viewers.
-  virtual void set_viewer_handshakes_dropped(bool is_dropped) = 0;
 };
 
 }  // namespace voxcast

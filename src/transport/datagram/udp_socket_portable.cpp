@@ -78,9 +78,8 @@ class PortableUdpSocket final : public UdpSocket {
                            to_udp_endpoint(destination), 0, error_treated_as_loss);
   }
 
-  // Only a listener calls these.
+  // Only a listener calls this.
   void share_port() override {}
-  void set_viewer_handshakes_dropped(bool) override {}
 
  private:
   std::shared_ptr<SocketState> state_;

@@ -4,20 +4,9 @@
 
 #include "runtime/clock.h"
 #include "transport/datagram/datagram_header.h"
-#include "transport/datagram/dtls_handshake.h"
 #include "transport/resolver.h"
 
 namespace voxcast {
-namespace {
-
-bool is_viewer_handshake(ByteSpan datagram) {
-  if (is_webrtc_datagram(datagram)) return datagram[0] == dtls_handshake_first_byte;
-  const std::optional<DatagramHeader> header = parse_datagram_header(datagram);
-  return header && header->type == DatagramType::Handshake &&
-         (header->session_id & node_session_flag) == 0;
-}
-
-}  // namespace
 
 UdpTransport::UdpTransport(EventLoop& loop, std::shared_ptr<const DtlsContext> context,
                            const DatagramEndpointOptions& options,
@@ -29,17 +18,17 @@ UdpTransport::UdpTransport(EventLoop& loop, std::shared_ptr<const DtlsContext> c
       accepts_connections_(options.accepts_connections),
       endpoint_(DatagramEndpoint::create(std::move(context), *this, options)) {
   loop_.add_state_machine(*endpoint_);
+  if (accepts_connections_) loop_.add_idle_task(*endpoint_);
 }
 
 UdpTransport::~UdpTransport() {
-  if (saturation_timer_) loop_.cancel_timer(*saturation_timer_);
+  loop_.remove_idle_task(*endpoint_);
   loop_.remove_state_machine(*endpoint_);
 }
 
 Status UdpTransport::bind_socket(const SocketAddress& address, UdpSocketOptions options) {
   options.counters = counters_;
   const auto receiver = [this](TimePoint now, const SocketAddress& source, ByteSpan datagram) {
-    if (accepts_connections_ && !admit_datagram(now, datagram)) return;
     if (webrtc_receiver_ && is_webrtc_datagram(datagram)) {
       return webrtc_receiver_(now, source, datagram);
     }
@@ -51,22 +40,6 @@ Status UdpTransport::bind_socket(const SocketAddress& address, UdpSocketOptions 
   return {};
 }
 
-bool UdpTransport::admit_datagram(TimePoint now, ByteSpan datagram) {
-  update_saturation(now);
-  return !is_viewer_handshake(datagram) ||
-         saturation_detector_.admit_handshake(is_client_hello(datagram));
-}
-
-// Even reading the repeated hellos of stalled viewers can take a third of a starved thread's CPU.
-void UdpTransport::update_saturation(TimePoint now) {
-  const bool is_saturated = saturation_detector_.detect_saturation(now, loop_.get_busy_time(now));
-  if (is_saturated == saturation_timer_.has_value()) return;
-  get_bound_socket()->set_viewer_handshakes_dropped(is_saturated);
-  if (!is_saturated) return loop_.cancel_timer(*std::exchange(saturation_timer_, std::nullopt));
-  saturation_timer_ = loop_.start_periodic_timer(
-      SaturationDetector::min_sample_duration, [this](TimePoint time) { update_saturation(time); });
-}
-
 void UdpTransport::set_handler(ConnectionHandler& handler) {
   endpoint_->set_handler(handler);
   has_handler_ = true;
@@ -74,7 +47,15 @@ void UdpTransport::set_handler(ConnectionHandler& handler) {
 
 ConnectionId UdpTransport::open_connection(TimePoint now, const Address& address,
                                            TransportKind kind, Role expected_role) {
-  const ConnectionId connection = endpoint_->open_connection(now, address, kind, expected_role);
+  return start_lookup(endpoint_->open_connection(now, address, kind, expected_role), address);
+}
+
+ConnectionId UdpTransport::open_relay_connection(TimePoint now, const Address& address,
+                                                 TransportKind kind, const HandshakeClaim& claim) {
+  return start_lookup(endpoint_->open_relay_connection(now, address, kind, claim), address);
+}
+
+ConnectionId UdpTransport::start_lookup(ConnectionId connection, const Address& address) {
   if (to_socket_address(address)) return connection;
   resolve_address(loop_, address,
                   [weak_endpoint = std::weak_ptr(endpoint_), connection](const auto& addresses) {
@@ -97,6 +78,8 @@ void UdpTransport::send_datagram(const SocketAddress& destination, ByteSpan data
   }
   socket->send_datagram(destination, datagram);
 }
+
+TimePoint UdpTransport::read_clock() const { return get_monotonic_time(); }
 
 MutableByteSpan UdpTransport::get_send_buffer() {
   UdpSocket* const socket = get_bound_socket();

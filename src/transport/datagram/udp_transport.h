@@ -2,7 +2,6 @@
 
 #include "transport/datagram/datagram_endpoint.h"
 #include "transport/datagram/udp_socket.h"
-#include "transport/utilization_meter.h"
 
 namespace voxcast {
 
@@ -27,9 +26,15 @@ class UdpTransport final : public Transport, public DatagramSink {
   void send_datagram(const SocketAddress& destination, ByteSpan datagram) override;
   MutableByteSpan get_send_buffer() override;
   bool is_congested() override { return get_bound_socket() && get_bound_socket()->is_congested(); }
+  TimePoint read_clock() const override;
 
   ConnectionId open_connection(TimePoint now, const Address& address, TransportKind kind,
                                Role expected_role) override;
+  ConnectionId open_relay_connection(TimePoint now, const Address& address, TransportKind kind,
+                                     const HandshakeClaim& claim) override;
+  void set_handshake_classifier(HandshakeClassifier& classifier) override {
+    endpoint_->set_handshake_classifier(classifier);
+  }
   void send_message(ConnectionId connection, std::span<const ByteSpan> parts) override {
     endpoint_->send_message(connection, parts);
   }
@@ -39,8 +44,8 @@ class UdpTransport final : public Transport, public DatagramSink {
   std::size_t get_queued_size(ConnectionId) const override { return 0; }
 
  private:
-  bool admit_datagram(TimePoint now, ByteSpan datagram);
-  void update_saturation(TimePoint now);
+  // Resolves address if it is a DNS name. Returns connection.
+  ConnectionId start_lookup(ConnectionId connection, const Address& address);
   UdpSocket* get_bound_socket() { return ipv4_socket_ ? ipv4_socket_.get() : ipv6_socket_.get(); }
 
   EventLoop& loop_;
@@ -49,8 +54,6 @@ class UdpTransport final : public Transport, public DatagramSink {
   UdpSocket::Receiver webrtc_receiver_;
   bool accepts_connections_;
   bool has_handler_ = false;
-  SaturationDetector saturation_detector_;
-  std::optional<EventLoop::TimerId> saturation_timer_;  // Set while the thread is saturated.
   std::unique_ptr<UdpSocket> ipv4_socket_;
   std::unique_ptr<UdpSocket> ipv6_socket_;
   std::shared_ptr<DatagramEndpoint> endpoint_;  // DNS lookups hold weak references.

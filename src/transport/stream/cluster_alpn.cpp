@@ -2,6 +2,7 @@
 
 #include "security/node_protocol.h"
 #include "security/tls_context.h"
+#include "transport/proof_text.h"
 
 namespace voxcast {
 namespace {
@@ -28,6 +29,12 @@ Result<SslContextPointer> create_cluster_tls_context(const Credentials& credenti
   SSL_CTX_set_min_proto_version(context->get(), TLS1_2_VERSION);
   negotiate_node_protocol(**context, protocol_list);
   return context;
+}
+
+void offer_proof(SSL& ssl, ByteSpan proof) {
+  const std::string name = std::string(proof_marker) + format_proof(proof);
+  const std::string list = static_cast<char>(name.size()) + name + std::string(protocol_list);
+  SSL_set_alpn_protos(&ssl, as_byte_span(list).data(), static_cast<unsigned>(list.size()));
 }
 
 void accept_cluster_protocol(SSL_CTX& web_context, SSL_CTX& cluster_context) {

@@ -9,8 +9,10 @@
 
 #include "runtime/clock.h"
 #include "runtime/cpu_time.h"
+#include "transport/client_hash.h"
 #include "transport/connection_limits.h"
-#include "transport/paced_fair_queue.h"
+#include "transport/handshake_scheduler.h"
+#include "transport/proof_text.h"
 #include "transport/stream/beast_stream.h"
 #include "transport/stream/http_fields.h"
 #include "transport/stream/stream_limits.h"
@@ -25,7 +27,6 @@ namespace intrusive = boost::intrusive;
 // clients get at most a third of the thread, whatever they send.
 constexpr int anonymous_delay_factor = 3;
 constexpr Duration anonymous_work_interval = 20us;
-constexpr int max_anonymous_work_burst = 4ms / anonymous_work_interval;
 // For work outside a step: a handler on another thread, and the encryption and sending of a chunk.
 constexpr Duration request_delay = 1ms, chunk_delay = 60us;
 // An anonymous client that does not read holds one chunk, and this much in the kernel.
@@ -53,6 +54,9 @@ struct ServerConnection : intrusive::list_base_hook<intrusive::link_mode<intrusi
   std::shared_ptr<const std::string> response_body;
   std::string_view unsent_body;  // The end of response_body.
   bool keeps_alive = false;
+  // Urgent until its first request, or Started. With one queue for all that are not urgent, no
+  // source can delay the new connections of another.
+  HandshakePriority priority = HandshakePriority::Started;
 };
 
 using SharedConnection = std::shared_ptr<ServerConnection>;
@@ -88,7 +92,7 @@ void select_viewer_congestion_control(TcpStream& stream) {
       "detail; run `modprobe tcp_bbr`");
 }
 
-class BeastHttpServer final : public HttpServer, public StateMachine {
+class BeastHttpServer final : public HttpServer, public StateMachine, public IdleTask {
  public:
   BeastHttpServer(EventLoop& loop, ContextGetter get_context, const HttpRouter& router,
                   WebSocketTransport& websockets)
@@ -97,10 +101,12 @@ class BeastHttpServer final : public HttpServer, public StateMachine {
         router_(router),
         websockets_(websockets) {
     loop_.add_state_machine(*this);
+    loop_.add_idle_task(*this);
   }
 
   ~BeastHttpServer() override {
     loop_.remove_state_machine(*this);
+    loop_.remove_idle_task(*this);
     for (const ServerConnection& connection : connections_) connection.stream->close();
   }
 
@@ -109,7 +115,10 @@ class BeastHttpServer final : public HttpServer, public StateMachine {
         TcpListener::open(loop_, options, [this](auto stream, const SocketAddress& peer) {
           const auto connection = std::make_shared<ServerConnection>(std::move(stream), peer);
           connections_.push_back(*connection);
-          queue_step(connection, &BeastHttpServer::start_handshake);
+          connection->stream->set_deadline(transport_handshake_timeout);
+          connection->stream->peek_first_bytes([this, connection](std::string_view bytes) {
+            handle_first_bytes(connection, bytes);
+          });
         });
     VOXCAST_RETURN_IF_ERROR(listener);
     listener_ = *std::move(listener);
@@ -118,31 +127,70 @@ class BeastHttpServer final : public HttpServer, public StateMachine {
 
   std::uint16_t get_port() const override { return listener_->get_port(); }
 
+  void set_handshake_classifier(HandshakeClassifier& classifier) override {
+    classifier_ = &classifier;
+  }
+
   void handle_timeout(TimePoint now) override {
-    while (const auto step = steps_.pop_due_item(now)) {
-      const Duration start_cpu_time = get_thread_cpu_time();
-      (*step)();
-      steps_.add_delay(anonymous_delay_factor * (get_thread_cpu_time() - start_cpu_time));
+    while (const auto step = steps_.pop_due_step(now)) {
+      const TimePoint start_time = get_monotonic_time();
+      run_step(now, *step);
+      steps_.charge_step(get_monotonic_time() - start_time);
     }
   }
 
   TimePoint get_next_timeout() const override { return steps_.get_next_timeout(); }
+  TimePoint get_next_idle_step_time() const override { return steps_.get_next_idle_step_time(); }
+  void run_idle_step(TimePoint now) override { run_step(now, steps_.pop_next_step(now)); }
 
  private:
   using Method = void (BeastHttpServer::*)(const SharedConnection&);
   using Step = std::function<void()>;
+  using Scheduler = HandshakeScheduler<Step>;
 
-  void queue_step(const SocketAddress& address, Step step) {
-    steps_.push_item(get_monotonic_time(), get_source_prefix(address), std::move(step));
+  void run_step(TimePoint now, const Step& step) {
+    const Duration start_cpu_time = get_thread_cpu_time();
+    step();
+    steps_.add_delay(now, anonymous_work_interval +
+                              anonymous_delay_factor * (get_thread_cpu_time() - start_cpu_time));
+  }
+
+  // Only a viewer's WebSocket is ever refused, since a browser does not repeat a page load.
+  void handle_first_bytes(const SharedConnection& connection, std::string_view bytes) {
+    if (const std::size_t offset = bytes.find(proof_marker); classifier_ && offset != bytes.npos) {
+      const TimePoint now = get_monotonic_time();
+      const auto priority = classifier_->classify_handshake(
+          now, parse_proof(bytes.substr(offset + proof_marker.size())),
+          hash_client(connection->address));
+      if (priority == HandshakePriority::Urgent) {
+        connection->priority = *priority;
+      } else if (!priority || steps_.predict_wait(now, connection->priority,
+                                                  get_source_prefix(connection->address)) >
+                                  Scheduler::max_wait) {
+        return connection->stream->refuse_as_server(get_context_() != nullptr);
+      }
+    }
+    queue_step(connection, &BeastHttpServer::start_handshake);
+  }
+
+  void queue_step(const SocketAddress& address, HandshakePriority priority, Step step) {
+    steps_.push_step(get_monotonic_time(), priority, get_source_prefix(address), std::move(step));
   }
 
   void queue_step(const SharedConnection& connection, Method method) {
-    queue_step(connection->address, [this, connection, method] { (this->*method)(connection); });
+    queue_step(connection->address, connection->priority,
+               [this, connection, method] { (this->*method)(connection); });
+  }
+
+  void schedule_reads(const ServerConnection& connection) {
+    connection.stream->set_read_scheduler(
+        [this, address = connection.address, priority = connection.priority](Step step) {
+          queue_step(address, priority, std::move(step));
+        });
   }
 
   void start_handshake(const SharedConnection& connection) {
-    connection->stream->set_read_scheduler(
-        [this, address = connection->address](Step step) { queue_step(address, std::move(step)); });
+    schedule_reads(*connection);
     connection->stream->set_deadline(transport_handshake_timeout);
     connection->stream->accept_as_server(
         get_context_().get(), [this, connection](const Result<CertificateIdentity>& peer) {
@@ -183,7 +231,11 @@ class BeastHttpServer final : public HttpServer, public StateMachine {
   }
 
   void dispatch_request(const SharedConnection& connection) {
-    if (connection->is_anonymous()) steps_.add_delay(request_delay);
+    if (connection->is_anonymous()) {
+      steps_.add_delay(get_monotonic_time(), request_delay);
+      connection->priority = HandshakePriority::Started;
+      schedule_reads(*connection);
+    }
     http::request<http::string_body>& message = connection->parser->get();
     const std::string_view target = message.target();
     if (const Status status = connection->stream->check_protocol(connection->peer, target); !status)
@@ -221,7 +273,7 @@ class BeastHttpServer final : public HttpServer, public StateMachine {
     std::string_view chunk = connection->unsent_body;
     if (connection->is_anonymous()) {
       chunk = chunk.substr(0, response_chunk_size);
-      steps_.add_delay(chunk_delay);
+      steps_.add_delay(get_monotonic_time(), chunk_delay);
     }
     connection->stream->write_bytes(as_byte_span(chunk));
     connection->unsent_body.remove_prefix(chunk.size());
@@ -240,7 +292,8 @@ class BeastHttpServer final : public HttpServer, public StateMachine {
   const HttpRouter& router_;
   WebSocketTransport& websockets_;
   intrusive::list<ServerConnection, intrusive::constant_time_size<false>> connections_;
-  PacedFairQueue<Step> steps_{anonymous_work_interval, max_anonymous_work_burst};
+  HandshakeClassifier* classifier_ = nullptr;
+  Scheduler steps_;
   std::unique_ptr<TcpListener> listener_;
 };
 

@@ -7,7 +7,7 @@
 namespace voxcast {
 
 // Serves HTTP/1.1 on one TCP port, and hands WebSocket upgrades to a WebSocketTransport. TLS
-// handshakes and the requests of clients without a certificate are paced, fairly between sources.
+// handshakes and the requests of clients without a certificate wait in a HandshakeScheduler.
 class HttpServer {
  public:
   // Returns the TLS context for a new connection, or null for plain HTTP.
@@ -20,6 +20,8 @@ class HttpServer {
                                                   WebSocketTransport& websockets);
   virtual ~HttpServer() = default;
 
+  // As in Transport. It applies to clients whose first bytes have a proof_marker.
+  virtual void set_handshake_classifier(HandshakeClassifier& classifier) = 0;
   virtual std::uint16_t get_port() const = 0;
 };
 

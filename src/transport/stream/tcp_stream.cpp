@@ -10,6 +10,7 @@
 #include "transport/http.h"
 #include "transport/resolver.h"
 #include "transport/socket_option.h"
+#include "transport/stream/cluster_alpn.h"
 
 namespace voxcast {
 namespace {
@@ -19,6 +20,12 @@ using boost::system::error_code;
 
 // An address that is silent for this long is tried again after the host's other addresses.
 constexpr Duration first_attempt_timeout = 250ms;
+// Holds the ClientHello of a native client, or a request line.
+constexpr std::size_t max_peeked_size = 2048;
+// TLS has no alert for a busy server; this record is a fatal internal_error.
+constexpr std::string_view tls_refusal("\x15\x03\x03\x00\x02\x02\x50", 7);
+constexpr std::string_view http_refusal =
+    "HTTP/1.1 503 Service Unavailable\r\nRetry-After: 1\r\nContent-Length: 0\r\n\r\n";
 
 struct ScheduledSocket : TcpSocket {
   explicit ScheduledSocket(TcpSocket socket) : TcpSocket(std::move(socket)) {}
@@ -52,6 +59,7 @@ class AsioTcpStream final : public TcpStream, public std::enable_shared_from_thi
     // Some firewalls admit TLS only with a server name.
     if (!to_socket_address(address))
       SSL_set_tlsext_host_name(tls_->native_handle(), address.host.c_str());
+    if (settings.proof) offer_proof(*tls_->native_handle(), *settings.proof);
     source_address_ = settings.source_address;
     expected_role_ = expected_role;
     resolved_event_.async_wait([self = shared_from_this(), callback](error_code) {
@@ -63,6 +71,29 @@ class AsioTcpStream final : public TcpStream, public std::enable_shared_from_thi
       self->short_attempt_count_ = result->size() > 1 ? result->size() : 0;
       self->resolved_event_.cancel();
     });
+  }
+
+  void peek_first_bytes(std::function<void(std::string_view bytes)> callback) override {
+    socket_.async_wait(TcpSocket::wait_read, [self = shared_from_this(),
+                                              callback = std::move(callback)](error_code error) {
+      if (error || self->failure_) return;
+      std::array<char, max_peeked_size> buffer{};
+      self->socket_.non_blocking(true, error);
+      const std::size_t size =
+          self->socket_.receive(asio::buffer(buffer), TcpSocket::message_peek, error);
+      if (error == asio::error::would_block) return self->peek_first_bytes(callback);
+      self->deadline_timer_.expires_at(asio::steady_timer::time_point::max());
+      if (!error) callback({buffer.data(), size});
+    });
+  }
+
+  // Closing a socket with unread bytes would reset the connection, and discard the answer.
+  void refuse_as_server(bool uses_tls) override {
+    std::array<char, max_peeked_size> buffer{};
+    error_code ignored_error;
+    socket_.receive(asio::buffer(buffer), 0, ignored_error);
+    socket_.send(asio::buffer(uses_tls ? tls_refusal : http_refusal), 0, ignored_error);
+    close();
   }
 
   void accept_as_server(SSL_CTX* context, PeerCallback callback) override {
@@ -157,6 +188,8 @@ class AsioTcpStream final : public TcpStream, public std::enable_shared_from_thi
     if (error.category() != asio::error::get_ssl_category()) {
       return make_error(ErrorCode::Unavailable, error.message());
     }
+    if (ERR_GET_REASON(static_cast<unsigned>(error.value())) == SSL_R_TLSV1_ALERT_INTERNAL_ERROR)
+      return make_error(ErrorCode::LimitExceeded, "the server refused the TLS handshake");
     return make_error(ErrorCode::PermissionDenied, "TLS failed: " + error.message());
   }
 

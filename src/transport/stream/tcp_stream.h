@@ -20,6 +20,7 @@ boost::asio::ip::tcp::endpoint to_tcp_endpoint(const SocketAddress& address);
 struct TlsClientSettings {
   std::shared_ptr<SSL_CTX> context;
   std::optional<SocketAddress> source_address;
+  std::optional<Bytes> proof;  // Present, if only empty, for a viewer's WebSocket.
 };
 
 // A TCP connection with optional TLS, a deadline and buffered writes: all the writes of one
@@ -38,6 +39,12 @@ class TcpStream {
   // Neither calls callback after close(). Without a context, the connection stays unencrypted.
   virtual void connect_as_client(const TlsClientSettings& settings, const Address& address,
                                  Role expected_role, PeerCallback callback) = 0;
+  // Before accept_as_server(): calls callback with the first bytes, which remain unread, unless the
+  // connection ends or the deadline passes first. That deadline is then cleared.
+  virtual void peek_first_bytes(std::function<void(std::string_view bytes)> callback) = 0;
+  // In place of accept_as_server(): answers that the server is busy, in TLS or HTTP, and closes. A
+  // TLS client fails with ErrorCode::LimitExceeded.
+  virtual void refuse_as_server(bool uses_tls) = 0;
   virtual void accept_as_server(SSL_CTX* context, PeerCallback callback) = 0;
   // Requires a finished handshake. As check_node_protocol(), but passes for status_route.
   virtual Status check_protocol(const CertificateIdentity& peer, std::string_view target) = 0;

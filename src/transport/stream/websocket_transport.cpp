@@ -7,6 +7,7 @@
 #include <boost/beast/websocket/stream.hpp>
 
 #include "runtime/clock.h"
+#include "security/handshake_proof.h"
 #include "transport/connection_limits.h"
 #include "transport/stream/beast_stream.h"
 #include "transport/stream/stream_limits.h"
@@ -88,18 +89,14 @@ class BeastWebSocketTransport final : public WebSocketTransport {
 
   ConnectionId open_connection(TimePoint, const Address& address, TransportKind,
                                Role expected_role) override {
-    const SharedConnection connection = add_connection(
-        TcpStream::create(loop_), {TransportKind::WebSocket, true, expected_role, {}, address});
-    connection->stream->connect_as_client(
-        settings_, address, expected_role,
-        [this, connection](const Result<CertificateIdentity>& peer) {
-          if (!peer) return report_closed(*connection, peer.error());
-          connection->peer.name = peer->name;
-          connection->socket.async_handshake(format_address(connection->peer.address),
-                                             websocket_path,
-                                             make_handler(connection, &Self::establish_connection));
-        });
-    return connection->id;
+    return start_connection(settings_, address, expected_role);
+  }
+
+  ConnectionId open_relay_connection(TimePoint, const Address& address, TransportKind,
+                                     const HandshakeClaim& claim) override {
+    TlsClientSettings settings = settings_;
+    settings.proof = make_handshake_proof(claim.text, claim.key);
+    return start_connection(settings, address, Role::Relay);
   }
 
   void accept_upgrade(std::shared_ptr<TcpStream> stream, const UpgradeRequest& request,
@@ -159,6 +156,27 @@ class BeastWebSocketTransport final : public WebSocketTransport {
   CompletionHandler make_handler(const SharedConnection& connection,
                                  void (Self::*method)(const SharedConnection&)) {
     return {this, connection, method};
+  }
+
+  ConnectionId start_connection(const TlsClientSettings& settings, const Address& address,
+                                Role expected_role) {
+    const SharedConnection connection = add_connection(
+        TcpStream::create(loop_), {TransportKind::WebSocket, true, expected_role, {}, address});
+    connection->stream->connect_as_client(
+        settings, address, expected_role,
+        [this, connection](const Result<CertificateIdentity>& peer) {
+          if (!peer && peer.error().code == ErrorCode::LimitExceeded) {
+            close_connection(connection->id);
+            return handler_->handle_refused(get_monotonic_time(), connection->id,
+                                            handshake_retry_delay);
+          }
+          if (!peer) return report_closed(*connection, peer.error());
+          connection->peer.name = peer->name;
+          connection->socket.async_handshake(format_address(connection->peer.address),
+                                             websocket_path,
+                                             make_handler(connection, &Self::establish_connection));
+        });
+    return connection->id;
   }
 
   SharedConnection add_connection(std::shared_ptr<TcpStream> stream, const PeerInfo& peer) {

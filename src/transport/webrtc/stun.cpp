@@ -25,23 +25,6 @@ enum AttributeType : std::uint16_t {
   Fingerprint = 0x8028,
 };
 
-bool is_binding_request(ByteSpan request) {
-  ByteReader reader(request);
-  if (read_big_endian<std::uint16_t>(reader) != binding_request_type ||
-      read_big_endian<std::uint16_t>(reader) + header_size != request.size() ||
-      read_big_endian<std::uint32_t>(reader) != magic_cookie) {
-    return false;
-  }
-  for (reader = ByteReader(request.subspan(header_size)); reader.get_remaining_size() > 0;) {
-    const auto type = read_big_endian<std::uint16_t>(reader);
-    const std::string_view value =
-        as_string_view(reader.read_bytes(read_big_endian<std::uint16_t>(reader)));
-    if (type == Username) return value.substr(0, value.find(':')) == ice_username_fragment;
-    reader.read_bytes(get_padding_size(value.size()));
-  }
-  return false;
-}
-
 // Appends an attribute's header and returns the bytes before it. As MESSAGE-INTEGRITY and
 // FINGERPRINT require, their length field already includes the value that the caller appends.
 ByteSpan start_attribute(Bytes& message, AttributeType type, std::size_t value_size) {
@@ -78,8 +61,29 @@ void append_fingerprint(Bytes& message) {
 
 }  // namespace
 
+std::optional<std::string_view> read_username_suffix(ByteSpan request) {
+  ByteReader reader(request);
+  if (read_big_endian<std::uint16_t>(reader) != binding_request_type ||
+      read_big_endian<std::uint16_t>(reader) + header_size != request.size() ||
+      read_big_endian<std::uint32_t>(reader) != magic_cookie) {
+    return std::nullopt;
+  }
+  for (reader = ByteReader(request.subspan(header_size)); reader.get_remaining_size() > 0;) {
+    const auto type = read_big_endian<std::uint16_t>(reader);
+    const std::string_view value =
+        as_string_view(reader.read_bytes(read_big_endian<std::uint16_t>(reader)));
+    if (type == Username) {
+      const std::string_view fragment = value.substr(0, value.find(':'));
+      if (fragment.substr(0, fragment.find('+')) != ice_username_fragment) return std::nullopt;
+      return fragment.substr(std::min(ice_username_fragment.size() + 1, fragment.size()));
+    }
+    reader.read_bytes(get_padding_size(value.size()));
+  }
+  return std::nullopt;
+}
+
 Bytes make_binding_response(ByteSpan request, const SocketAddress& source) {
-  if (!is_binding_request(request)) return {};
+  if (!read_username_suffix(request)) return {};
   Bytes response(request.begin(), request.begin() + header_size);
   boost::endian::store_big_u16(response.data(), binding_response_type);
   append_mapped_address(response, source);

@@ -3,6 +3,7 @@
 #include <nlohmann/json.hpp>
 
 #include "runtime/clock.h"
+#include "transport/connection_limits.h"
 #include "transport/resolver.h"
 #include "transport/webrtc/stun.h"
 #include "transport/webrtc/webrtc_session.h"
@@ -42,16 +43,18 @@ void refresh_hosts(EventLoop& loop, TimePoint now, const Address& address,
 }  // namespace
 
 HttpHandler make_webrtc_description_handler(EventLoop& loop, const Address& udp_address,
-                                            const DtlsContext& context) {
+                                            const DtlsContext& context, WebRtcEndpoint& endpoint) {
   const auto candidates = std::make_shared<CandidateHosts>(CandidateHosts{{udp_address.host}});
   refresh_hosts(loop, get_monotonic_time(), udp_address, candidates);
-  return [&loop, udp_address, candidates, fingerprint = format_certificate_fingerprint(context)](
-             TimePoint now, const HttpRequest&, const HttpResponder& respond) {
+  return [&loop, &endpoint, udp_address, candidates,
+          fingerprint = format_certificate_fingerprint(context)](TimePoint now, const HttpRequest&,
+                                                                 const HttpResponder& respond) {
     refresh_hosts(loop, now, udp_address, candidates);
-    const nlohmann::json description = {
+    nlohmann::json description = {
         {"hosts", candidates->hosts},  {"port", udp_address.port},
         {"fingerprint", fingerprint},  {"iceUsernameFragment", ice_username_fragment},
         {"icePassword", ice_password}, {"ssrc", webrtc_ssrc}};
+    if (endpoint.is_refusing(now)) description["retryDelayMs"] = handshake_retry_delay / 1ms;
     respond({.body = description.dump(-1, ' ', false, nlohmann::json::error_handler_t::replace),
              .headers = {{"Access-Control-Allow-Origin", "*"}, {"Cache-Control", "no-store"}}});
   };

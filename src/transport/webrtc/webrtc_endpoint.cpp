@@ -2,10 +2,10 @@
 
 #include <unordered_map>
 
-#include "core/byte_reader.h"
-#include "core/random.h"
+#include "transport/client_hash.h"
 #include "transport/connection_limits.h"
 #include "transport/datagram/silent_peer_gate.h"
+#include "transport/proof_text.h"
 #include "transport/webrtc/stun.h"
 #include "transport/webrtc/webrtc_session.h"
 
@@ -30,17 +30,22 @@ class IceLiteEndpoint final : public WebRtcEndpoint {
     silent_peer_gate_.update_time(now);
     if (!handler_ || !is_webrtc_datagram(datagram)) return;
     if (datagram[0] == stun_first_byte) {
-      if (!acceptor_.admit_hello(now, get_source_prefix(source))) return;
-      const Bytes response = make_binding_response(datagram, source);
-      if (!response.empty()) sink_.send_datagram(source, response);
+      handle_binding_request(now, source, datagram);
     } else if (const auto entry = connections_.find(source); entry != connections_.end()) {
       handle_session_datagram(now, entry->second, datagram);
     } else if (datagram.size() <= WebRtcSession::max_received_datagram_size) {
+      const auto proof = proofs_.find(source);
       acceptor_.handle_datagram(
           now, source,
-          {DatagramType::Handshake, hash_address(source), get_handshake_message_index(datagram)},
-          datagram);
+          {DatagramType::Handshake, get_session_id(source), get_handshake_message_index(datagram)},
+          datagram, proof == proofs_.end() ? ByteSpan() : proof->second.bytes);
     }
+  }
+
+  bool is_refusing(TimePoint now) override { return !acceptor_.classify_hello(now, {}, 0, {}); }
+
+  void set_handshake_classifier(HandshakeClassifier& classifier) override {
+    acceptor_.set_classifier(classifier);
   }
 
   void send_message(ConnectionId connection, std::span<const ByteSpan> parts) override {
@@ -78,14 +83,35 @@ class IceLiteEndpoint final : public WebRtcEndpoint {
     return std::min({next_tick_time_, next_handshake_time_, acceptor_.get_next_timeout()});
   }
 
+  TimePoint get_next_idle_step_time() const override { return acceptor_.get_next_idle_step_time(); }
+
+  void run_idle_step(TimePoint now) override {
+    if (auto handshake = acceptor_.run_idle_step(now)) accept_session(now, *std::move(handshake));
+  }
+
  private:
-  // Identifies a handshake. The key keeps a client from colliding with another one's on purpose.
-  DatagramSessionId hash_address(const SocketAddress& address) const {
-    std::uint64_t hash = mix_bits(hash_key_ ^ address.port);
-    for (ByteReader reader(address.ip); !reader.is_complete();) {
-      hash = mix_bits(hash ^ reader.read<std::uint64_t>());
-    }
-    return static_cast<DatagramSessionId>(hash);
+  struct StoredProof {
+    Bytes bytes;
+    TimePoint expiry_time;
+  };
+
+  // A proof arrives before the hello that it is for. Only valid ones are kept, which bounds them.
+  void handle_binding_request(TimePoint now, const SocketAddress& source, ByteSpan request) {
+    if (!acceptor_.admit_hello(now, get_source_prefix(source))) return;
+    const Bytes response = make_binding_response(request, source);
+    if (response.empty()) return;
+    sink_.send_datagram(source, response);
+    if (connections_.contains(source) || proofs_.contains(source)) return;
+    Bytes proof = parse_proof(read_username_suffix(request).value_or(""));
+    if (proof.empty()) return;
+    const auto priority = acceptor_.classify_hello(now, source, get_session_id(source), proof);
+    if (!priority || priority == HandshakePriority::Ordinary) return;
+    proofs_[source] = {std::move(proof), now + transport_handshake_timeout};
+    next_tick_time_ = std::min(next_tick_time_, now + transport_tick_interval);
+  }
+
+  static DatagramSessionId get_session_id(const SocketAddress& address) {
+    return static_cast<DatagramSessionId>(hash_client(address));
   }
 
   void accept_session(TimePoint now, DtlsAcceptor::AcceptedSession handshake) {
@@ -114,7 +140,9 @@ class IceLiteEndpoint final : public WebRtcEndpoint {
   }
 
   void tick_sessions(TimePoint now) {
-    next_tick_time_ = sessions_.empty() ? no_timeout : now + transport_tick_interval;
+    std::erase_if(proofs_, [&](const auto& entry) { return now >= entry.second.expiry_time; });
+    next_tick_time_ =
+        sessions_.empty() && proofs_.empty() ? no_timeout : now + transport_tick_interval;
     std::vector<ConnectionId> idle_connections;
     for (auto& [connection, session] : sessions_) {
       session.handle_tick();
@@ -138,10 +166,10 @@ class IceLiteEndpoint final : public WebRtcEndpoint {
   SilentPeerGate silent_peer_gate_{sink_};
   ConnectionHandler* handler_ = nullptr;
   ConnectionId next_connection_;
-  std::uint64_t hash_key_ = generate_random_number<std::uint64_t>();
   DtlsAcceptor acceptor_;
   std::unordered_map<ConnectionId, WebRtcSession> sessions_;
   std::map<SocketAddress, ConnectionId> connections_;
+  std::map<SocketAddress, StoredProof> proofs_;
   std::vector<ConnectionId> opening_connections_;  // Their data channel may not be open yet.
   SourceQuota session_quota_{max_session_count};
   TimePoint next_handshake_time_ = no_timeout;

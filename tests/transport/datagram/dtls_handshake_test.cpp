@@ -336,7 +336,7 @@ TEST_F(DtlsHandshakeTest, JoinStormBehindOneNatIsPacedAndDoesNotDelayAnotherSour
   const Duration elapsed = 6 * one_way_delay + 2ms;
   run_for(elapsed);
   EXPECT_THAT(viewer.peers, SizeIs(1));
-  EXPECT_LT(std::ssize(relay.peers), elapsed / (2 * DtlsAcceptor::step_interval));
+  EXPECT_LT(std::ssize(relay.peers), elapsed / (2 * idle_step_duration));
   run_for(400ms);
   EXPECT_THAT(nat.peers, SizeIs(300));
 }

@@ -89,27 +89,6 @@ TEST_P(UdpSocketTest, SlowReceiverDoesNotDelayTimersUntilTheSocketIsEmpty) {
   EXPECT_LT(count_at_timer, datagram_count);
 }
 
-TEST_P(UdpSocketTest, DropsOnlyTheHandshakesOfViewersOnRequest) {
-  std::vector<DatagramSessionId> session_ids;
-  const auto socket = open_socket([&](TimePoint, const SocketAddress&, ByteSpan datagram) {
-    session_ids.push_back(parse_datagram_header(datagram).value().session_id);
-  });
-  const auto send_datagram = [&](DatagramType type, DatagramSessionId session_id) {
-    Bytes datagram(100 + session_id % 16);  // Increasing sizes prevent GSO.
-    write_datagram_header({type, session_id}, datagram);
-    socket->send_datagram(socket->get_local_address(), datagram);
-  };
-  socket->set_viewer_handshakes_dropped(true);
-  send_datagram(DatagramType::Handshake, 1);
-  send_datagram(DatagramType::Message, 2);
-  send_datagram(DatagramType::Handshake, node_session_flag + 3);
-  ASSERT_TRUE(loop.run_until([&] { return session_ids.size() >= 2; }, 20s));
-  socket->set_viewer_handshakes_dropped(false);
-  send_datagram(DatagramType::Handshake, 4);
-  ASSERT_TRUE(loop.run_until([&] { return session_ids.size() >= 3; }, 20s));
-  EXPECT_EQ(session_ids, (std::vector<DatagramSessionId>{2, node_session_flag + 3, 4}));
-}
-
 TEST_P(UdpSocketTest, ReceiverMayDestroyItsSocket) {
   int received_count = 0;
   std::unique_ptr<UdpSocket> socket = open_socket([&](TimePoint, const SocketAddress&, ByteSpan) {

@@ -13,6 +13,7 @@ namespace voxcast {
 class VirtualUdpNetwork {
  public:
   static constexpr Duration one_way_delay = 10ms;
+  static constexpr Duration idle_step_duration = 250us;
 
   struct Datagram {
     SocketAddress source;
@@ -31,8 +32,12 @@ class VirtualUdpNetwork {
     void send_text(std::string_view text) {
       endpoint->send_bytes(last_connection, as_byte_span(text));
     }
+    TimePoint get_idle_step_time() const {
+      return std::max(idle_time, endpoint->get_next_idle_step_time());
+    }
 
     VirtualUdpNetwork& network;
+    TimePoint idle_time;  // When its thread is next idle.
     SocketAddress address;
     bool has_congested_socket = false;
     std::unique_ptr<DatagramEndpoint> endpoint;
@@ -70,7 +75,8 @@ class VirtualUdpNetwork {
     while (true) {
       TimePoint next_time = in_flight_.empty() ? no_timeout : in_flight_.begin()->first;
       for (const Host& host : hosts_)
-        next_time = std::min(next_time, host.endpoint->get_next_timeout());
+        next_time =
+            std::min({next_time, host.endpoint->get_next_timeout(), host.get_idle_step_time()});
       now = std::clamp(next_time, now, end_time);
       if (next_time > end_time) return;
       while (!in_flight_.empty() && in_flight_.begin()->first <= now) {
@@ -78,6 +84,9 @@ class VirtualUdpNetwork {
       }
       for (Host& host : hosts_) {
         if (host.endpoint->get_next_timeout() <= now) host.endpoint->handle_timeout(now);
+        if (host.get_idle_step_time() > now) continue;
+        host.idle_time = std::max(host.idle_time, now - 1ms) + idle_step_duration;
+        host.endpoint->run_idle_step(now);
       }
     }
   }

@@ -5,6 +5,7 @@
 #include "runtime/file.h"
 #include "security/tls_context.h"
 #include "transport/network_fixture.h"
+#include "transport/proof_text.h"
 #include "transport/socket_address.h"
 
 namespace voxcast {
@@ -93,6 +94,30 @@ TEST_F(AnonymousWorkTest, SlowQueueDoesNotUseUpTheHandshakeTimeout) {
       });
   ASSERT_TRUE(send_request(viewer, relay.get_address(), {.target = "/work"}));
   EXPECT_EQ(receive_bytes(client, 1)[0], SSL3_RT_HANDSHAKE);
+}
+
+TEST_F(AnonymousWorkTest, RefusesOnlyTheWebSocketsOfViewersWithoutAProof) {
+  ScriptedClassifier classifier;
+  relay.network->set_handshake_classifier(classifier);
+  for (const HandshakeClaim& claim : {HandshakeClaim(), classifier.claim}) {
+    viewer.network->open_relay_connection(get_monotonic_time(), relay.get_address(),
+                                          TransportKind::WebSocket, claim);
+  }
+  ASSERT_TRUE(wait_until([&] { return !viewer.peers.empty() && !viewer.retry_delays.empty(); }));
+  EXPECT_THAT(viewer.close_reasons, testing::IsEmpty());
+
+  const auto get_status_line = [&](const std::string& target) {
+    const std::string request =
+        "GET " + target +
+        " HTTP/1.1\r\nHost: relay\r\nConnection: Upgrade\r\nUpgrade: websocket\r\n"
+        "Sec-WebSocket-Version: 13\r\nSec-WebSocket-Key: dGhlIHNhbXBsZSBub25jZQ==\r\n\r\n";
+    return receive_bytes(connect_and_send(web_port, request), 12).substr(0, 12);
+  };
+  const Bytes proof = make_handshake_proof(classifier.claim.text, classifier.claim.key);
+  EXPECT_EQ(get_status_line("/connect?voxcast-proof=" + format_proof(proof)), "HTTP/1.1 101");
+  EXPECT_EQ(get_status_line("/connect?voxcast-proof="), "HTTP/1.1 503");
+  EXPECT_EQ(get_status_line("/connect?voxcast-proof=abc"), "HTTP/1.1 503");
+  EXPECT_EQ(get_status_line("/page"), "HTTP/1.1 404");
 }
 
 TEST_F(AnonymousWorkTest, SendsASharedBodyAsTheClientReadsInsteadOfCopyingIt) {

@@ -4,6 +4,7 @@
 #include <numeric>
 
 #include "transport/connection_limits.h"
+#include "transport/proof_text.h"
 #include "transport/webrtc/webrtc_link.h"
 
 namespace voxcast {
@@ -68,6 +69,22 @@ TEST(WebRtcHandshakeTest, AmplifiesAtMostThreefoldBeforeTheAddressIsValidated) {
     }
     EXPECT_FALSE(link.sent_sizes.empty());
     EXPECT_LE(std::reduce(link.sent_sizes.begin(), link.sent_sizes.end()), 3 * request_size);
+  }
+}
+
+TEST(WebRtcHandshakeTest, RefusingRelayServesOnlyABrowserWithAProofInItsUsername) {
+  ScriptedClassifier classifier;
+  for (const bool has_proof : {false, true}) {
+    WebRtcLink link;
+    link.endpoint->set_handshake_classifier(classifier);
+    EXPECT_TRUE(link.endpoint->is_refusing(link.now));
+    const Bytes proof = make_handshake_proof(classifier.claim.text, has_proof ? "key" : "guess");
+    link.is_dropped = [](ByteSpan datagram) { return datagram[0] < 20; };  // The STUN response.
+    link.endpoint->handle_datagram(
+        link.now, link.browser_address,
+        make_binding_request("voxcast+" + format_proof(proof) + ":abcd", 200));
+    link.run_for(20ms);
+    EXPECT_THAT(link.relay.peers, SizeIs(has_proof ? 1 : 0));
   }
 }
 

@@ -34,6 +34,7 @@ struct WebRtcLink : DatagramSink {
       }
       now = std::clamp(endpoint->get_next_timeout(), now, std::min(now + duration / 10, end_time));
       endpoint->handle_timeout(now);
+      if (endpoint->get_next_idle_step_time() <= now) endpoint->run_idle_step(now);
     }
   }
 

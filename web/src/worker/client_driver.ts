@@ -93,6 +93,11 @@ export class ClientDriver implements ConnectionHandler {
     this.publishMedia();
   }
 
+  handleRefused(id: number, retryDelayMs: number): void {
+    this.core.exports.handleRefused(id, retryDelayMs);
+    this.publishMedia();
+  }
+
   private async startClient(command: StartCommand): Promise<void> {
     const { module, origin, ticket, stage, peerPort } = command;
     alignClock(command.wallClockOffsetMs);
@@ -102,8 +107,11 @@ export class ClientDriver implements ConnectionHandler {
     this.decoderPort.onmessage = ({ data }: MessageEvent<DecodeResult>) => this.finishDecode(data);
     this.core = await CoreModule.instantiate(module, {
       readClock: readClockMs,
-      openConnection: (id, address, isDatagram) =>
-        this.connections.openConnection(id, readText(address), isDatagram === 1),
+      openConnection: (id, address, isDatagram, claim, claimSize, key, keySize) =>
+        this.connections.openConnection(id, readText(address), isDatagram === 1, {
+          text: this.core.viewBytes(claim, claimSize).slice(),
+          key: this.core.viewBytes(key, keySize).slice(),
+        }),
       sendMessage: (id, message, size) =>
         this.connections.findConnection(id)?.sendMessage(this.core.viewBytes(message, size)),
       closeConnection: (id) => this.connections.closeConnection(id),

@@ -9,4 +9,6 @@ export interface ConnectionEvents {
   handleConnected(): void;
   handleMessage(message: Uint8Array, arrivalTimeMs: number): void;
   handleClosed(): void;
+  /** The relay has no CPU time for a handshake without a proof. */
+  handleRefused(retryDelayMs: number): void;
 }

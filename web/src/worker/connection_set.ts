@@ -1,5 +1,6 @@
 import type { PeerEvent } from "../messages";
 import type { Connection } from "./connection";
+import { makeProof, type HandshakeClaim } from "./handshake_proof";
 import { WebRtcConnection } from "./webrtc_connection";
 import { WebSocketConnection } from "./websocket_connection";
 
@@ -7,6 +8,7 @@ export interface ConnectionHandler {
   handleConnected(id: number): void;
   handleMessage(id: number, message: Uint8Array, arrivalTimeMs: number): void;
   handleClosed(id: number): void;
+  handleRefused(id: number, retryDelayMs: number): void;
 }
 
 interface RtcTransformEvent extends Event {
@@ -32,18 +34,24 @@ export class ConnectionSet {
     });
   }
 
-  openConnection(id: number, address: string, isDatagram: boolean): void {
+  openConnection(id: number, address: string, isDatagram: boolean, claim: HandshakeClaim): void {
+    const proof = makeProof(claim);
     const origin = `${this.protocol}//${address}`;
     const events = {
       handleConnected: () => this.handler.handleConnected(id),
       handleMessage: this.handler.handleMessage.bind(this.handler, id),
-      handleClosed: () => this.reportClosed(id),
+      handleClosed: () => {
+        if (this.closeConnection(id)) this.handler.handleClosed(id);
+      },
+      handleRefused: (retryDelayMs: number) => {
+        if (this.closeConnection(id)) this.handler.handleRefused(id, retryDelayMs);
+      },
     };
     this.connections.set(
       id,
       isDatagram && this.peerPort
-        ? new WebRtcConnection(id, origin, this.peerPort, events)
-        : new WebSocketConnection(origin, events),
+        ? new WebRtcConnection(id, origin, proof, this.peerPort, events)
+        : new WebSocketConnection(origin, proof, events),
     );
   }
 
@@ -51,9 +59,10 @@ export class ConnectionSet {
     return this.connections.get(id);
   }
 
-  closeConnection(id: number): void {
+  /** Returns false if it was closed already. */
+  closeConnection(id: number): boolean {
     this.connections.get(id)?.closeConnection();
-    this.connections.delete(id);
+    return this.connections.delete(id);
   }
 
   handlePeerEvent(event: PeerEvent): void {
@@ -63,11 +72,5 @@ export class ConnectionSet {
   private findWebRtcConnection(id: number): WebRtcConnection | undefined {
     const connection = this.connections.get(id);
     return connection instanceof WebRtcConnection ? connection : undefined;
-  }
-
-  private reportClosed(id: number): void {
-    if (!this.connections.has(id)) return;
-    this.closeConnection(id);
-    this.handler.handleClosed(id);
   }
 }

@@ -32,7 +32,8 @@ export class PeerConnections {
     this.servedPort = port1;
     port1.onmessage = ({ data: request }: MessageEvent<PeerRequest>) => {
       if (request.type === "closePeer") return this.closePeer(request.id);
-      this.openPeer(request.id, request.relayOrigin).catch(() => this.reportFailure(request.id));
+      const { id, relayOrigin, proof } = request;
+      this.openPeer(id, relayOrigin, proof).catch(() => this.reportFailure(id));
     };
     // A browser discards a page's connections silently, and the relay would keep its seat for 30 s.
     addEventListener("pagehide", this.closeAllPeers);
@@ -48,11 +49,13 @@ export class PeerConnections {
     for (const id of this.peers.keys()) this.closePeer(id);
   };
 
-  private async openPeer(id: number, origin: string): Promise<void> {
+  private async openPeer(id: number, origin: string, proof: string): Promise<void> {
     const peer: Peer = { request: new AbortController() };
     this.peers.set(id, peer);
-    const relay = await this.takeDescription(origin, peer.request.signal);
+    const { retryDelayMs, ...relay } = await this.takeDescription(origin, peer.request.signal);
     if (peer.request.signal.aborted) return;
+    if (retryDelayMs !== undefined && !proof)
+      return this.postEvent({ type: "peerRefused", id, retryDelayMs }, []);
 
     const connection = new RTCPeerConnection({ bundlePolicy: "max-bundle" });
     peer.connection = connection;
@@ -77,7 +80,8 @@ export class PeerConnections {
     if (canReadSrtp()) {
       this.postEvent({ type: "offerSrtp", id, payloadType: findAudioPayloadType(offer) }, []);
     }
-    await connection.setRemoteDescription({ type: "answer", sdp: writeAnswer(offer, relay) });
+    const sdp = writeAnswer(offer, relay, proof);
+    await connection.setRemoteDescription({ type: "answer", sdp });
   }
 
   private async takeDescription(origin: string, signal: AbortSignal): Promise<RelayDescription> {

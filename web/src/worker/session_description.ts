@@ -1,4 +1,4 @@
-/** What a relay serves at /webrtc. It is the same for every viewer. */
+/** What a relay serves at /webrtc. */
 export interface RelayDescription {
   /** In order of preference. */
   hosts: string[];
@@ -7,6 +7,8 @@ export interface RelayDescription {
   iceUsernameFragment: string;
   icePassword: string;
   ssrc: number;
+  /** Present while the relay refuses handshakes without a proof. */
+  retryDelayMs?: number;
 }
 
 const AUDIO_CODEC = "opus/48000/2";
@@ -39,8 +41,11 @@ function describeMedia(section: string, relay: RelayDescription): [string, ...st
   ];
 }
 
-/** Writes the SDP with which the relay would answer offer, so that no signaling is needed. */
-export function writeAnswer(offer: string, relay: RelayDescription): string {
+/**
+ * Writes the SDP with which the relay would answer offer, so that no signaling is needed. The
+ * browser sends proof, which may be empty, in the username of its STUN requests.
+ */
+export function writeAnswer(offer: string, relay: RelayDescription, proof: string): string {
   const sections = offer.split(/^m=/m).slice(1);
   const mediaIds = sections.map((section) => section.match(/^a=mid:(\S+)/m)?.[1]);
   const candidates = relay.hosts.map(
@@ -55,7 +60,7 @@ export function writeAnswer(offer: string, relay: RelayDescription): string {
       mediaLine,
       "c=IN IP4 0.0.0.0",
       `a=mid:${mediaIds[index]}`,
-      `a=ice-ufrag:${relay.iceUsernameFragment}`,
+      `a=ice-ufrag:${relay.iceUsernameFragment}${proof ? `+${proof}` : ""}`,
       `a=ice-pwd:${relay.icePassword}`,
       `a=fingerprint:${relay.fingerprint}`,
       "a=setup:passive",

@@ -25,15 +25,20 @@ export class WebRtcConnection implements Connection {
   constructor(
     private readonly id: number,
     relayOrigin: string,
+    pendingProof: Promise<string>,
     private readonly peerPort: MessagePort,
     private readonly events: ConnectionEvents,
   ) {
-    peerPort.postMessage({ type: "openPeer", id, relayOrigin } satisfies PeerRequest);
+    void pendingProof.then((proof) => {
+      if (this.isClosed) return;
+      peerPort.postMessage({ type: "openPeer", id, relayOrigin, proof } satisfies PeerRequest);
+    });
   }
 
   handlePeerEvent(event: PeerEvent): void {
     if (event.type === "attachChannel") this.attachChannel(event.channel);
     else if (event.type === "offerSrtp") this.payloadType = event.payloadType;
+    else if (event.type === "peerRefused") this.events.handleRefused(event.retryDelayMs);
     else this.events.handleClosed();
   }
 

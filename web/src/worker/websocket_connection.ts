@@ -3,16 +3,20 @@ import type { Connection, ConnectionEvents } from "./connection";
 
 /** TransportKind::WebSocket. It uses TLS if relayOrigin does. */
 export class WebSocketConnection implements Connection {
-  private readonly socket?: WebSocket;
+  private socket?: WebSocket;
+  private isClosed = false;
 
-  constructor(relayOrigin: string, events: ConnectionEvents) {
-    try {
-      this.socket = new WebSocket(`${relayOrigin.replace("http", "ws")}/connect`);
-    } catch {
+  constructor(relayOrigin: string, pendingProof: Promise<string>, events: ConnectionEvents) {
+    const url = `${relayOrigin.replace("http", "ws")}/connect`;
+    pendingProof
+      .then((proof) => this.openSocket(`${url}?voxcast-proof=${proof}`, events))
       // One relay's malformed web_url must not stop the viewer.
-      queueMicrotask(() => events.handleClosed());
-      return;
-    }
+      .catch(() => events.handleClosed());
+  }
+
+  private openSocket(url: string, events: ConnectionEvents): void {
+    if (this.isClosed) return;
+    this.socket = new WebSocket(url);
     this.socket.binaryType = "arraybuffer";
     this.socket.onopen = () => events.handleConnected();
     this.socket.onmessage = ({ data }: MessageEvent<ArrayBuffer>) =>
@@ -25,6 +29,7 @@ export class WebSocketConnection implements Connection {
   }
 
   closeConnection(): void {
+    this.isClosed = true;
     if (!this.socket) return;
     this.socket.onopen = this.socket.onmessage = this.socket.onclose = null;
     this.socket.close();

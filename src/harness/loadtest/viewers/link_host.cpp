@@ -52,9 +52,14 @@ class LinkHost::Viewer final : public ViewerEndpoint, public DatagramSink {
     return viewer_.finish(audience_.time_zero + end_time);
   }
 
+  // A viewer connects only to relays.
+  ConnectionId open_connection(TimePoint local_time, const Address& address, TransportKind kind,
+                               Role /*expected_role*/) override {
+    return open_relay_connection(local_time, address, kind, {});
+  }
   // The client passes a time on the viewer's skewed clock, but the endpoint runs on the host's.
-  ConnectionId open_connection(TimePoint /*local_time*/, const Address& address, TransportKind kind,
-                               Role expected_role) override {
+  ConnectionId open_relay_connection(TimePoint /*local_time*/, const Address& address,
+                                     TransportKind kind, const HandshakeClaim& claim) override {
     // Certificate validation is the only use of a viewer's wall clock.
     set_verification_time(
         *link_.context_.dtls_context,
@@ -62,12 +67,12 @@ class LinkHost::Viewer final : public ViewerEndpoint, public DatagramSink {
             audience_.plan.viewers[viewer_index_].get_wall_clock_error(link_.viewer_time_));
     // The endpoint takes only numeric addresses.
     const std::optional<int> node_index = audience_.directory.find_by_configured_address(address);
-    return endpoint_->open_connection(
+    return endpoint_->open_relay_connection(
         audience_.time_zero + link_.viewer_time_,
         node_index
             ? to_address(audience_.directory.get_entry(*node_index).advertised_socket_address)
             : address,
-        kind, expected_role);
+        kind, claim);
   }
   void send_message(ConnectionId connection, std::span<const ByteSpan> parts) override {
     endpoint_->send_message(connection, parts);

@@ -59,6 +59,12 @@ void EmulatedSession::handle_closed(RunTime now, ConnectionId connection, const 
   client_.handle_closed(clock_.get_local_time(now), connection, reason);
 }
 
+void EmulatedSession::handle_refused(RunTime now, ConnectionId connection, Duration retry_delay) {
+  advance_playback(now);
+  client_.handle_refused(clock_.get_local_time(now), connection, retry_delay);
+  record_admission(now);
+}
+
 void EmulatedSession::handle_timeout(RunTime now) {
   advance_playback(now);
   const TimePoint local_time = clock_.get_local_time(now);

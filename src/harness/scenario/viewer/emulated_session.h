@@ -22,6 +22,7 @@ class EmulatedSession {
   void handle_connected(RunTime now, ConnectionId connection, const PeerInfo& peer);
   void handle_message(RunTime now, ConnectionId connection, ByteSpan message);
   void handle_closed(RunTime now, ConnectionId connection, const Error& reason);
+  void handle_refused(RunTime now, ConnectionId connection, Duration retry_delay);
   void handle_timeout(RunTime now);
   RunTime get_next_timeout() const;
 

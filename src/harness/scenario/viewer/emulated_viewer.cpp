@@ -60,6 +60,14 @@ void EmulatedViewer::handle_closed(TimePoint now, ConnectionId connection, const
   deferred_inputs_.emplace_back([=, this] { session_->handle_closed(now_, connection, reason); });
 }
 
+void EmulatedViewer::handle_refused(TimePoint now, ConnectionId connection, Duration retry_delay) {
+  advance_to(now);
+  if (!session_) return;
+  const auto deliver = [=, this] { session_->handle_refused(now_, connection, retry_delay); };
+  if (pause_count_ == 0) return deliver();
+  deferred_inputs_.emplace_back(deliver);
+}
+
 void EmulatedViewer::handle_timeout(TimePoint now) {
   advance_to(now);
   if (session_ && pause_count_ == 0) session_->handle_timeout(now_);

@@ -31,6 +31,7 @@ class EmulatedViewer : public ConnectionHandler {
   void handle_connected(TimePoint now, ConnectionId connection, const PeerInfo& peer) override;
   void handle_message(TimePoint now, ConnectionId connection, ByteSpan message) override;
   void handle_closed(TimePoint now, ConnectionId connection, const Error& reason) override;
+  void handle_refused(TimePoint now, ConnectionId connection, Duration retry_delay) override;
   void handle_timeout(TimePoint now) override;
   TimePoint get_next_timeout() const override;
 

@@ -60,6 +60,10 @@ class CpuThrottle {
     return std::chrono::floor<Duration>(busy_time_ - std::max(0ns, busy_until_ - now));
   }
 
+  Duration get_remaining_work(RunTime now) const {
+    return std::chrono::floor<Duration>(std::max(0ns, busy_until_ - now));
+  }
+
  private:
   // These two are CpuLimiter's.
   using CheckInterval = std::chrono::milliseconds;

@@ -36,6 +36,9 @@ class Machine : public Host {
   bool is_stopped() const { return is_paused_ || get_time() < stall_end_time_; }
   // Returns whether the event loop is still occupied with earlier work.
   bool is_busy() const { return throttle_.get_ready_time(get_time()) > get_time(); }
+  bool has_backlog() const { return !backlog_.empty(); }
+  // Returns for how long the work that has been charged keeps the event loop running.
+  Duration get_remaining_work() const { return throttle_.get_remaining_work(get_time()); }
 
   // From now on, operations take their cpu_costs. The event loop stands for thread_count threads
   // that share all work evenly.

@@ -37,10 +37,6 @@ void Packet::execute(std::unique_ptr<Event> self) {
     if (!std::exchange(is_due, false) && !machine.try_advance_to(datagrams[delivered_count].time)) {
       break;
     }
-    if (type == PacketType::HandshakeRequest && destination->get_process() &&
-        destination->get_process()->transport.is_filtered(*this)) {
-      continue;
-    }
     if (!machine.try_deliver_input(*this)) machine.queue_input(std::make_unique<Packet>(*this));
   }
   if (delivered_count == datagrams.size()) return;

@@ -22,6 +22,7 @@ class Input : public Event {
 enum class PacketType : std::uint8_t {
   HandshakeRequest,
   HandshakeResponse,
+  HandshakeRefusal,
   Message,
   Keepalive,
   PathChallenge,
@@ -61,6 +62,7 @@ struct Packet final : Input {
   std::size_t delivered_count = 0;
   boost::container::small_vector<Datagram, max_burst_length> datagrams;  // In order of time.
   SparseBytes messages;
+  Bytes proof;  // Of a viewer's hello.
 };
 
 }  // namespace voxcast::simulation

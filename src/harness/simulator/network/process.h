@@ -23,10 +23,11 @@ class Process {
     for (StateMachine* state_machine : state_machines_) {
       if (state_machine->get_next_timeout() <= now) state_machine->handle_timeout(now);
     }
+    transport.handle_timeout(now);
   }
 
   TimePoint get_next_timeout() const {
-    TimePoint timeout = no_timeout;
+    TimePoint timeout = transport.get_next_timeout();
     for (const StateMachine* state_machine : state_machines_) {
       timeout = std::min(timeout, state_machine->get_next_timeout());
     }

@@ -1,15 +1,11 @@
 #include "harness/simulator/network/simulated_transport.h"
 
 #include "protocol/message_type.h"
+#include "security/handshake_proof.h"
 #include "transport/connection_limits.h"
 
 namespace voxcast::simulation {
 namespace {
-
-// The round trips of DTLS 1.2. A server within its budget answers Hello as if it were CookieHello,
-// and a client is connected once it has sent Finished. TCP, TLS 1.3 and the WebSocket upgrade take
-// all three.
-enum HandshakeStep : std::uint8_t { Hello, CookieHello, Finished, Complete };
 
 struct FlightSizes {
   std::uint32_t request_size;
@@ -38,16 +34,34 @@ void send_reset(Endpoint& endpoint, const Packet& packet) {
 
 SimulatedTransport::SimulatedTransport(Endpoint& endpoint)
     : endpoint_(endpoint), last_id_(ConnectionId{endpoint.get_run_index()} << 32) {
+  if (endpoint.identity.role != Role::Viewer) {
+    acceptor_ = std::make_unique<SimulatedAcceptor>(
+        endpoint, std::bind_front(&SimulatedTransport::answer_handshake_request, this));
+  }
   endpoint_.schedule_task(transport_tick_interval, [this] { handle_tick(); });
 }
 
 ConnectionId SimulatedTransport::open_connection(TimePoint /*now*/, const Address& address,
                                                  TransportKind kind, Role expected_role) {
+  return start_handshake(address, kind, expected_role, {});
+}
+
+ConnectionId SimulatedTransport::open_relay_connection(TimePoint /*now*/, const Address& address,
+                                                       TransportKind kind,
+                                                       const HandshakeClaim& claim) {
+  return start_handshake(address, kind, Role::Relay, make_handshake_proof(claim.text, claim.key));
+}
+
+ConnectionId SimulatedTransport::start_handshake(const Address& address, TransportKind kind,
+                                                 Role expected_role, Bytes proof) {
   const auto listener = endpoint_.fabric.listeners.find(address);
   const bool has_peer = listener != endpoint_.fabric.listeners.end() &&
                         listener->second->identity.role == expected_role;
   const ConnectionId id = ++last_id_;
-  connections_[id] = {.id = id, .peer = has_peer ? listener->second : nullptr, .kind = kind};
+  connections_[id] = {.id = id,
+                      .peer = has_peer ? listener->second : nullptr,
+                      .kind = kind,
+                      .proof = std::move(proof)};
   if (has_peer) send_handshake_request(id, Hello, 0ms);
   endpoint_.schedule_task(transport_handshake_timeout, [this, id] {
     const Connection* connection = find_connection(id);
@@ -209,10 +223,6 @@ void SimulatedTransport::retransmit_stream(ConnectionId id, Duration timeout) {
 void SimulatedTransport::handle_packet(const Packet& packet) {
   if (!handler_ || packet.destination_port != endpoint_.port) return;
   ++endpoint_.counters.received_packet_count;
-  if (endpoint_.identity.role == Role::Relay) {
-    const TimePoint now = endpoint_.machine.get_local_time();
-    is_saturated_ = saturation_detector_.detect_saturation(now, get_busy_time(now));
-  }
   endpoint_.machine.charge_operation(packet.source->identity.role == Role::Viewer
                                          ? CpuOperation::ViewerDatagramReceived
                                          : CpuOperation::NodeDatagramReceived);
@@ -224,6 +234,11 @@ void SimulatedTransport::handle_packet(const Packet& packet) {
     fail_connection(connection->id, ErrorCode::Unavailable, "the peer closed the connection");
   } else if (packet.type == PacketType::HandshakeResponse) {
     handle_handshake_response(*connection, packet);
+  } else if (packet.type == PacketType::HandshakeRefusal) {
+    if (connection->is_connected) return;
+    remove_connection(*connection);
+    handler_->handle_refused(endpoint_.machine.get_local_time(), packet.destination_connection,
+                             handshake_retry_delay);
   } else if (connection->is_connected) {
     handle_session_packet(*connection, packet);
   }
@@ -234,6 +249,7 @@ void SimulatedTransport::send_handshake_request(ConnectionId id, int step, Durat
   if (!connection || connection->handshake_step != step) return;
   std::unique_ptr<Packet> packet = make_packet(*connection, PacketType::HandshakeRequest);
   packet->handshake_step = step;
+  packet->proof = connection->proof;
   packet->datagrams.front().size = flight_sizes[step].request_size;
   endpoint_.send_packet(std::move(packet));
   const std::size_t handshake_count = std::ranges::count_if(
@@ -246,31 +262,30 @@ void SimulatedTransport::send_handshake_request(ConnectionId id, int step, Durat
 }
 
 void SimulatedTransport::handle_handshake_request(const Packet& packet) {
-  const TimePoint now = endpoint_.machine.get_local_time();
-  if (packet.source->identity.role == Role::Viewer &&
-      !saturation_detector_.admit_handshake(packet.handshake_step != Finished)) {
-    return;
+  if (packet.kind == TransportKind::Datagram && !find_destination(packet))
+    return acceptor_->handle_request(endpoint_.machine.get_local_time(), packet);
+  if (packet.kind == TransportKind::WebSocket && packet.handshake_step != Hello &&
+      !find_destination(packet)) {
+    endpoint_.machine.charge_operation(packet.handshake_step == CookieHello
+                                           ? CpuOperation::ServerFlight
+                                           : CpuOperation::HandshakeCompleted);
   }
+  answer_handshake_request(packet, HandshakeAnswer::Regular);
+}
+
+void SimulatedTransport::answer_handshake_request(const Packet& packet, HandshakeAnswer answer) {
+  if (answer == HandshakeAnswer::Refusal)
+    return endpoint_.send_packet(make_reply(packet, PacketType::HandshakeRefusal));
   std::unique_ptr<Packet> reply = make_reply(packet, PacketType::HandshakeResponse);
-  const ClientKey client{packet.source, packet.source_connection};
   reply->handshake_step = packet.handshake_step;
-  if (packet.kind == TransportKind::Datagram && packet.handshake_step == Hello &&
-      (unvalidated_clients_.contains(client) || unvalidated_budget_.acquire_slot(now))) {
-    unvalidated_clients_.insert(client);
-    endpoint_.schedule_task(transport_handshake_timeout,
-                            [this, client] { unvalidated_clients_.erase(client); });
-    reply->skips_cookie = true;
-  }
-  if (reply->skips_cookie || packet.handshake_step == CookieHello)
-    endpoint_.machine.charge_operation(CpuOperation::ServerFlight);
+  reply->skips_cookie = answer == HandshakeAnswer::WithoutCookie;
   reply->datagrams.front().size =
       flight_sizes[reply->skips_cookie ? CookieHello : packet.handshake_step].response_size;
   if (packet.handshake_step != Finished) return endpoint_.send_packet(std::move(reply));
 
-  if (unvalidated_clients_.erase(client) > 0) unvalidated_budget_.release_slot();
+  const ClientKey client{packet.source, packet.source_connection};
   const auto [entry, is_new] = accepted_ids_.try_emplace(client, last_id_ + 1);
   reply->source_connection = entry->second;
-  if (is_new) endpoint_.machine.charge_operation(CpuOperation::HandshakeCompleted);
   endpoint_.send_packet(std::move(reply));
   if (!is_new) return;
   const ConnectionId id = ++last_id_;
@@ -296,6 +311,7 @@ void SimulatedTransport::handle_handshake_response(Connection& connection, const
       connection.kind == TransportKind::Datagram ? Finished : Complete;
   if (connection.handshake_step != connected_step) return;
   connection.is_connected = true;
+  connection.proof = Bytes();
   report_connected(connection, true);
 }
 

@@ -1,13 +1,9 @@
 #pragma once
 
-#include <set>
-
 #include <boost/unordered/unordered_flat_map.hpp>
 
 #include "harness/scenario/viewer/viewer_environment.h"
-#include "harness/simulator/network/endpoint.h"
-#include "transport/unvalidated_handshake_budget.h"
-#include "transport/utilization_meter.h"
+#include "harness/simulator/network/simulated_acceptor.h"
 
 namespace voxcast::simulation {
 
@@ -24,21 +20,29 @@ class SimulatedTransport : public ViewerEndpoint {
   // Without a handler, no connection is accepted.
   void set_handler(ConnectionHandler& handler) { handler_ = &handler; }
   void handle_packet(const Packet& packet);
-  // Returns whether the socket filter of a saturated relay drops a handshake request. Only a
-  // metered machine has one.
-  bool is_filtered(const Packet& request) const {
-    return is_saturated_ && endpoint_.machine.is_metered() &&
-           request.source->identity.role == Role::Viewer;
+  // As in SimulatedAcceptor.
+  void handle_timeout(TimePoint now) {
+    if (get_next_timeout() <= now) acceptor_->handle_timeout(now);
+  }
+  TimePoint get_next_timeout() const {
+    return acceptor_ ? acceptor_->get_next_timeout() : no_timeout;
   }
   // Does what the operating system does for a killed process.
   void reset_streams();
 
   ConnectionId open_connection(TimePoint now, const Address& address, TransportKind kind,
                                Role expected_role) override;
+  ConnectionId open_relay_connection(TimePoint now, const Address& address, TransportKind kind,
+                                     const HandshakeClaim& claim) override;
+  void set_handshake_classifier(HandshakeClassifier& classifier) override {
+    acceptor_->set_classifier(classifier);
+  }
   void send_message(ConnectionId id, std::span<const ByteSpan> parts) override;
   void close_connection(ConnectionId id) override;
   std::size_t get_queued_size(ConnectionId id) const override;
-  Duration get_busy_time(TimePoint) const override { return endpoint_.machine.get_busy_time(); }
+  Duration get_busy_time(TimePoint) const override {
+    return endpoint_.machine.get_busy_time() - (acceptor_ ? acceptor_->get_idle_step_time() : 0us);
+  }
   void discard_connections() override { connections_.clear(); }
   void change_address() override { ++endpoint_.port; }
 
@@ -54,6 +58,7 @@ class SimulatedTransport : public ViewerEndpoint {
     RunTime last_receive_time{};
     RunTime last_send_time{};
     RunTime last_arrival_time = -infinite_run_time;  // Of a stream's packets, at the peer.
+    Bytes proof;                                     // Until it is connected.
   };
 
   using ClientKey = std::pair<Endpoint*, ConnectionId>;
@@ -70,8 +75,11 @@ class SimulatedTransport : public ViewerEndpoint {
   bool is_stream_blocked(const Connection& connection) const;
   void retransmit_stream(ConnectionId id, Duration timeout);
 
+  ConnectionId start_handshake(const Address& address, TransportKind kind, Role expected_role,
+                               Bytes proof);
   void send_handshake_request(ConnectionId id, int step, Duration flight_age);
   void handle_handshake_request(const Packet& packet);
+  void answer_handshake_request(const Packet& packet, HandshakeAnswer answer);
   void handle_handshake_response(Connection& connection, const Packet& packet);
   void report_connected(const Connection& connection, bool is_outgoing);
   void handle_session_packet(Connection& connection, const Packet& packet);
@@ -79,13 +87,10 @@ class SimulatedTransport : public ViewerEndpoint {
   void handle_tick();
 
   Endpoint& endpoint_;
-  SaturationDetector saturation_detector_;
-  bool is_saturated_ = false;
+  std::unique_ptr<SimulatedAcceptor> acceptor_;  // Null for a viewer.
   ConnectionHandler* handler_ = nullptr;
   boost::unordered_flat_map<ConnectionId, Connection> connections_;
   ConnectionId last_id_;  // Identifiers are unique across the endpoint's runs.
-  UnvalidatedHandshakeBudget unvalidated_budget_;
-  std::set<ClientKey> unvalidated_clients_;         // Never iterated.
   std::map<ClientKey, ConnectionId> accepted_ids_;  // Never iterated.
   std::map<ConnectionId, std::vector<std::unique_ptr<Packet>>> stalled_packets_;
 };

@@ -1,5 +1,6 @@
 #include "harness/simulator/roles/unsigned_verifier.h"
 
+#include "core/random.h"
 #include "security/resume_grant_codec.h"
 
 namespace voxcast::simulation {
@@ -47,6 +48,13 @@ std::string UnsignedVerifier::issue_stage_proof(ByteSpan payload) const {
 
 Result<std::string> UnsignedVerifier::verify_stage_proof(std::string_view token) const {
   return std::string(token);
+}
+
+std::string UnsignedVerifier::derive_secret(std::string_view context) const {
+  Random random = Random(0).derive_stream(context);
+  std::string secret(derived_secret_size, 0);
+  for (char& byte : secret) byte = static_cast<char>(random.draw_bits());
+  return secret;
 }
 
 }  // namespace voxcast::simulation

@@ -14,6 +14,7 @@ class UnsignedVerifier : public AccessVerifier {
   Result<ResumeGrant> verify_resume_token(std::string_view token) const override;
   std::string issue_stage_proof(ByteSpan payload) const override;
   Result<std::string> verify_stage_proof(std::string_view token) const override;
+  std::string derive_secret(std::string_view context) const override;
 };
 
 }  // namespace voxcast::simulation

@@ -1,4 +1,4 @@
-#include "transport/utilization_meter.h"
+#include "relay/viewers/saturation_detector.h"
 
 #include <gtest/gtest.h>
 
@@ -10,9 +10,9 @@ TEST(SaturationDetector, AdmitsHellosGraduallyOnceUtilizationIsNormal) {
   TimePoint now;
   Duration busy_time{};
   const auto count_hellos_after = [&](Duration busy_time_per_second) {
-    detector.detect_saturation(now += 1s, busy_time += busy_time_per_second);
+    detector.update_utilization(now += 1s, busy_time += busy_time_per_second);
     int count = 0;
-    while (count < 1000 && detector.admit_handshake(true)) ++count;
+    while (count < 1000 && detector.admit_hello()) ++count;
     return count;
   };
   EXPECT_EQ(count_hellos_after(0ms), 1000);
