@@ -31,6 +31,7 @@ void add_counters(SessionCounters& total, const SessionCounters& part) {
   total.resumed_count += part.resumed_count;
   total.refused_count += part.refused_count;
   total.unauthorized_count += part.unauthorized_count;
+  total.proven_hello_count += part.proven_hello_count;
   total.rate_limited_message_count += part.rate_limited_message_count;
   total.sent_size += part.sent_size;
   total.cut_frame_count += part.cut_frame_count;
@@ -110,10 +111,17 @@ RelayStatus RelayBackbone::get_status() const {
                      .has_started = reserve_tracker_.has_started(),
                      .is_draining = is_draining_,
                      .admission = budget_.get_status()};
+  std::size_t spare_stream_count = 0;
   for (const auto& [shard_index, report] : reports_) {
+    // Beside other shards, the first has almost no viewers.
+    if (shard_index > 0 || reports_.size() == 1) spare_stream_count += report.spare_stream_count;
     status.load.percent = std::max(status.load.percent, report.load.percent);
     status.egress_mbps += report.egress_mbps;
     add_counters(status.sessions, report.sessions);
+  }
+  if (!reports_.empty()) {
+    status.admission.spare_viewer_count =
+        std::min<std::size_t>(status.admission.spare_viewer_count, spare_stream_count);
   }
   for (const auto& [name, stage] : stages_) {
     status.stages.push_back({.name = name,

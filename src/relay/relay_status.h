@@ -46,6 +46,7 @@ struct SessionCounters {
   std::uint64_t resumed_count = 0;
   std::uint64_t refused_count = 0;       // Temporary refusals.
   std::uint64_t unauthorized_count = 0;  // Permanent refusals.
+  std::uint64_t proven_hello_count = 0;  // With a valid proof, including repetitions.
   std::uint64_t rate_limited_message_count = 0;
   std::uint64_t sent_size = 0;  // Media bytes on the wire.
   // As in MediaSenderStatus.

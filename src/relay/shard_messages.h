@@ -63,7 +63,8 @@ struct ShardReport {
   std::vector<std::pair<StageId, ViewerTiming>> viewer_timings;  // Since the last report.
   double egress_mbps = 0;
   RelayLoad load;
-  int layer_limit = max_layer_count;  // As in CpuGovernor.
+  std::size_t spare_stream_count = 0;  // As in CpuCapacity.
+  int layer_limit = max_layer_count;   // As in CpuGovernor.
 };
 
 }  // namespace voxcast

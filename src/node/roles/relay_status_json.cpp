@@ -62,6 +62,7 @@ Json describe_relay(const RelayStatus& status) {
           {"resumptions_total", status.sessions.resumed_count},
           {"refusals_total", status.sessions.refused_count},
           {"unauthorized_joins_total", status.sessions.unauthorized_count},
+          {"proven_hellos_total", status.sessions.proven_hello_count},
           {"rate_limited_messages_total", status.sessions.rate_limited_message_count},
           {"cut_frames_total", status.sessions.cut_frame_count},
           {"skipped_frames_total", status.sessions.skipped_frame_count},

@@ -48,6 +48,7 @@ HandshakePriority HandshakePolicy::verify_proof(TimePoint now, ByteSpan proof,
       !ledger_.redeem_claim(cluster_now, *claim, client_hash)) {
     return HandshakePriority::Ordinary;
   }
+  ++proven_hello_count_;
   return claim->is_urgent ? HandshakePriority::Urgent : HandshakePriority::Standby;
 }
 

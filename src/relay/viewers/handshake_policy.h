@@ -23,6 +23,7 @@ class HandshakePolicy : public HandshakeClassifier {
   HandshakePass issue_pass(const ResumeGrant& grant) const;
   std::optional<HandshakePriority> classify_handshake(TimePoint now, ByteSpan proof,
                                                       std::uint64_t client_hash) override;
+  std::uint64_t get_proven_hello_count() const { return proven_hello_count_; }
 
  private:
   std::string derive_key(std::uint64_t pass_id, ClusterTime expiry_time) const;
@@ -33,6 +34,7 @@ class HandshakePolicy : public HandshakeClassifier {
   ClaimLedger& ledger_;
   const ShardConfiguration& configuration_;
   std::uint64_t relay_name_hash_;
+  std::uint64_t proven_hello_count_ = 0;
   SaturationDetector saturation_;
 };
 

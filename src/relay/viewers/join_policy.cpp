@@ -6,6 +6,10 @@ namespace {
 // Bounds the signature checks that one handshake can cause.
 constexpr int max_failed_verification_count = 4;
 constexpr Duration mean_retry_delay = 1s;
+// A retry costs about one more handshake, so a thread asks a crowd for at most 200 a second. The
+// longest delay ends before the refused session expires.
+constexpr Duration retry_spacing = 5ms;
+constexpr Duration max_retry_delay = 8s;
 // A starting relay is ready within a few round trips, and may be the only one alive.
 constexpr Duration mean_startup_retry_delay = 100ms;
 // A viewer that has not had the answer to a switch may return to its stage, as after a refusal.
@@ -65,7 +69,8 @@ const ShardStage* find_requested_stage(ClusterTime cluster_now,
 }  // namespace
 
 JoinDecision JoinPolicy::decide_join(TimePoint now, const ShardConfiguration& configuration,
-                                     const JoinRequest& request, ViewerAccess& access) {
+                                     const JoinRequest& request, ViewerAccess& access,
+                                     bool has_spare_cpu) {
   // A draining relay still serves its own sessions, which may be returning to standby.
   if (!configuration.clock ||
       (configuration.is_draining && !(request.is_standby && access.reservation_id != 0))) {
@@ -90,6 +95,8 @@ JoinDecision JoinPolicy::decide_join(TimePoint now, const ShardConfiguration& co
   const ShardStage* stage = find_requested_stage(cluster_now, configuration, request.stage, grant);
   if (const auto cause = find_denial_cause(now, configuration, grant, stage)) return {*cause};
   if (stage == nullptr) return {JoinResult::UnknownStage};
+
+  if (!has_spare_cpu && !access.was_admitted && !request.is_standby) return {JoinResult::Full};
 
   std::erase_if(access.stage_end_times,
                 [&](const auto& entry) { return entry.second < now - max_switch_duration; });
@@ -132,8 +139,13 @@ std::string JoinPolicy::issue_resume_token(const ViewerAccess& access) const {
   return verifier_.issue_resume_token(*access.grant);
 }
 
-Duration JoinPolicy::draw_retry_delay(const ShardConfiguration& configuration) {
-  const Duration mean_delay = configuration.clock ? mean_retry_delay : mean_startup_retry_delay;
+Duration JoinPolicy::draw_retry_delay(TimePoint now, const ShardConfiguration& configuration) {
+  Duration mean_delay = mean_startup_retry_delay;
+  if (configuration.clock) {
+    last_retry_time_ =
+        std::min(std::max(last_retry_time_, now) + retry_spacing, now + max_retry_delay);
+    mean_delay = std::max(last_retry_time_ - now, mean_retry_delay);
+  }
   return from_seconds(to_seconds(mean_delay) * random_.draw_uniform(0.75, 1.25));
 }
 

@@ -33,9 +33,11 @@ class JoinPolicy {
   JoinPolicy(const AccessVerifier& verifier, AdmissionBudget& budget, Random random)
       : verifier_(verifier), budget_(budget), random_(random) {}
 
-  // A refusal leaves access.reservation_id as it was.
+  // Without has_spare_cpu, new viewers are refused. A refusal leaves access.reservation_id as it
+  // was.
   JoinDecision decide_join(TimePoint now, const ShardConfiguration& configuration,
-                           const JoinRequest& request, ViewerAccess& access);
+                           const JoinRequest& request, ViewerAccess& access,
+                           bool has_spare_cpu = true);
   // Returns why the holder of grant may no longer watch stage, which is nullptr if unknown.
   std::optional<JoinResult> find_denial_cause(TimePoint now,
                                               const ShardConfiguration& configuration,
@@ -43,8 +45,8 @@ class JoinPolicy {
                                               const ShardStage* stage) const;
   // Requires access.was_admitted.
   std::string issue_resume_token(const ViewerAccess& access) const;
-  // Random, so that refused viewers do not return together.
-  Duration draw_retry_delay(const ShardConfiguration& configuration);
+  // Random, so that refused viewers do not return together, and longer for a crowd.
+  Duration draw_retry_delay(TimePoint now, const ShardConfiguration& configuration);
   // True if a temporary refusal should name another relay.
   bool should_redirect(JoinResult result, const JoinRequest& request,
                        const ViewerAccess& access) const;
@@ -56,6 +58,7 @@ class JoinPolicy {
   const AccessVerifier& verifier_;
   AdmissionBudget& budget_;
   Random random_;
+  TimePoint last_retry_time_ = TimePoint::min();  // Of all refused viewers, at retry_spacing.
 };
 
 }  // namespace voxcast

@@ -16,7 +16,9 @@ constexpr std::size_t min_batched_stream_count = 64;
 bool OverloadController::update_cpu_limits(TimePoint now, int layer_count) {
   const int layer_limit = cpu_.get_layer_limit();
   const double frame_fraction = cpu_.get_frame_fraction();
-  cpu_.update_layer_limit(now, transport_.get_busy_time(now), layer_count);
+  const Duration busy_time = transport_.get_busy_time(now);
+  cpu_.update_layer_limit(now, busy_time, layer_count);
+  capacity_.update_cost(now, busy_time, fan_out_.get_stream_count(), cpu_.get_rate_fraction() < 1);
   const bool has_changed = cpu_.get_layer_limit() != layer_limit;
   if (has_changed || cpu_.get_frame_fraction() != frame_fraction) apply_limits_to_sessions();
   return has_changed;
@@ -72,6 +74,7 @@ double OverloadController::compute_cpu_rate_limit(const ViewerSession& session) 
 void OverloadController::fill_report(ShardReport& report) const {
   report.egress_mbps = egress_.get_egress_mbps();
   report.load = get_load();
+  report.spare_stream_count = count_spare_streams();
   report.layer_limit = cpu_.get_layer_limit();
 }
 

@@ -2,6 +2,7 @@
 
 #include <limits>
 
+#include "relay/viewers/cpu_capacity.h"
 #include "relay/viewers/cpu_governor.h"
 #include "relay/viewers/egress_governor.h"
 #include "relay/viewers/fan_out.h"
@@ -28,6 +29,10 @@ class OverloadController {
   // Includes the viewers that have come and gone since the last measurement, so that those who move
   // here stop once the loads are even.
   RelayLoad get_load(int added_viewer_count = 0) const;
+  // Returns how many more viewers the thread's CPU can serve at full detail.
+  std::size_t count_spare_streams() const {
+    return capacity_.count_spare_streams(fan_out_.get_stream_count());
+  }
   void fill_report(ShardReport& report) const;
 
  private:
@@ -39,6 +44,7 @@ class OverloadController {
   SessionMap& sessions_;
   Random random_;
   CpuGovernor cpu_;
+  CpuCapacity capacity_;
   EgressGovernor egress_;
   double cpu_rate_limit_mbps_ = std::numeric_limits<double>::infinity();
   std::size_t measured_stream_count_ = 0;

@@ -180,8 +180,8 @@ void ViewerShard::handle_join(TimePoint now, ViewerSession& session, const JoinR
   } else if (request.request_id != session.accepted_request_id || session.stage_id == 0) {
     // That includes a trial, which has released what any relay withheld for its viewer.
     if (request.is_standby) withhold_for_moved_viewer(now, session);
-    const JoinDecision decision =
-        join_policy_.decide_join(now, configuration_, request, session.access);
+    const JoinDecision decision = join_policy_.decide_join(
+        now, configuration_, request, session.access, overload_.count_spare_streams() > 0);
     result = decision.result;
     if (!session.sender || is_refusal(result)) count_join(report_.sessions, result, request);
     if (is_refusal(result) && result != JoinResult::Unavailable) session.refusal = result;
@@ -213,7 +213,7 @@ JoinResponse ViewerShard::make_response(TimePoint now, ViewerSession& session,
       response.pass = handshake_policy_.issue_pass(*session.access.grant);
     }
   } else if (!is_permanent_refusal(result)) {
-    response.retry_delay = join_policy_.draw_retry_delay(configuration_);
+    response.retry_delay = join_policy_.draw_retry_delay(now, configuration_);
     if (join_policy_.should_redirect(result, request, session.access)) {
       // A viewer that is refused again may be in a region that is full.
       response.redirect = directory_.draw_redirect(std::exchange(session.was_redirected, true));
@@ -354,6 +354,7 @@ void ViewerShard::update_cpu_limits(TimePoint now) {
 
 void ViewerShard::send_report(TimePoint now) {
   overload_.fill_report(report_);
+  report_.sessions.proven_hello_count = handshake_policy_.get_proven_hello_count();
   // A lack of CPU limits the subscription by layer_limit instead.
   const bool is_egress_limited =
       report_.load.is_overloaded() && report_.layer_limit == max_layer_count;
