@@ -5,9 +5,6 @@
 namespace voxcast {
 namespace {
 
-// A second region covers most of the frames that one relay lacks or takes from another encoder.
-constexpr std::size_t max_region_count = 2;
-
 // A view has only the tap and source_names, which leaves a subscriber no other source.
 Membership make_view(Membership membership, const std::set<NodeName>& source_names) {
   std::erase_if(membership.nodes, [&](const NodeRecord& node) {
@@ -16,8 +13,8 @@ Membership make_view(Membership membership, const std::set<NodeName>& source_nam
   return membership;
 }
 
-// The roots of a region may forward different encoders' streams, so each root is in a group of its
-// own, with the relay that replaces it.
+// The roots may forward different encoders' streams, and one that stalls loses layers that others
+// deliver. So each root of each region is in a group of its own, with the relay that replaces it.
 std::vector<std::set<NodeName>> group_source_relays(const Membership& membership,
                                                     const StageName& stage) {
   std::map<std::string, std::vector<NodeName>> names_by_region;
@@ -25,9 +22,7 @@ std::vector<std::set<NodeName>> group_source_relays(const Membership& membership
     names_by_region[node->region].push_back(node->name);
   }
   std::vector<std::set<NodeName>> groups;
-  std::size_t region_count = 0;
   for (const auto& [region, names] : names_by_region) {
-    if (++region_count > max_region_count) break;
     for (std::size_t index = 0; index < std::min(roots_per_region, names.size()); ++index) {
       groups.push_back({names[index]});
       if (index + roots_per_region < names.size())
