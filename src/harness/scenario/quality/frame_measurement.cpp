@@ -62,22 +62,28 @@ int compute_upsampled_percent(const FrameUnits& frame) {
                           (full_count - coded_count));
 }
 
+// The decoder follows its plan only while the points leave room for those of the later slices.
 UpsamplingDepths plan_upsampling_depths(const FrameUnits& frame) {
+  std::array<const FrameUnit*, max_slice_count> top_units{};
   const FrameUnit* trunk = &frame.units.front();
-  UpsamplingDepths depths{};  // The node levels, until the plan's are subtracted.
-  for (const FrameUnit& unit : frame.units) {
-    if (unit.slice_count > 1) {
-      depths[unit.slice_index] = unit.role.node_level;
-    } else {
-      trunk = &unit;
-      depths.fill(unit.role.node_level);
-    }
-  }
+  for (const FrameUnit& unit : frame.units)
+    (unit.slice_count > 1 ? top_units[unit.slice_index] : trunk) = &unit;
   const int slice_count = frame.units.back().slice_count;
   const codec::UpsamplingPlan plan(frame, *trunk, slice_count);
-  for (int index = 0; index < max_slice_count; ++index)
-    depths[index] -= plan.get_level(std::min(index, slice_count - 1));
-  if (slice_count > 1) std::fill(depths.begin() + slice_count, depths.end(), 0);
+  double spare_count = std::min<double>(frame.point_budget, get_max_point_count(frame));
+  UpsamplingDepths depths{};
+  for (int index = 0; index < slice_count; ++index) {
+    const FrameUnit& unit = top_units[index] ? *top_units[index] : *trunk;
+    double point_count = unit.point_count / (top_units[index] ? 1 : slice_count);
+    while (unit.role.node_level - depths[index] > plan.get_level(index) &&
+           typical_upsampling_factor * point_count + plan.count_later_points(index) <=
+               spare_count) {
+      point_count *= typical_upsampling_factor;
+      ++depths[index];
+    }
+    spare_count -= point_count;
+  }
+  if (slice_count == 1) depths.fill(depths[0]);
   return depths;
 }
 

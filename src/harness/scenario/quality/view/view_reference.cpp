@@ -68,10 +68,18 @@ class ViewReference::PartBuilder {
       const RungCost cost = get_rung_cost(layers_, slices, form);
       for (int depth = 0; depth <= max_depth; ++depth) {
         const double upsampled_count = point_count * std::pow(typical_upsampling_factor, depth);
-        const double time_s = estimate_part_decode_time_s(
-            cost.decode_cost, upsampled_count - point_count, part.kind != PartKind::Slice);
-        const Option option{layer, depth, cost.size * prices.mbps_per_byte[static_cast<int>(form)],
-                            time_s * prices.decode_time_scale, upsampled_count};
+        // Threads share the slices, and the upsampling of an unsliced rung.
+        const bool is_slice = part.kind == PartKind::Slice;
+        const double serial_time_s =
+            is_slice ? 0 : estimate_part_decode_time_s(cost.decode_cost, 0, true);
+        const double parallel_time_s = estimate_part_decode_time_s(
+            is_slice ? cost.decode_cost : 0, upsampled_count - point_count, false);
+        const Option option{layer,
+                            depth,
+                            cost.size * prices.mbps_per_byte[static_cast<int>(form)],
+                            upsampled_count,
+                            serial_time_s * prices.decode_time_scale,
+                            parallel_time_s * prices.decode_time_scale};
         if (std::ranges::count(part.options, option) == 0) part.options.push_back(option);
       }
     }
@@ -127,13 +135,15 @@ void ViewReference::apply_option(const Part& part, const Option& option,
 DisplayedErrors ViewReference::choose_levels(std::span<const PatchWeight> weights,
                                              const ViewerBudget& budget) const {
   const SliceLosses losses = compute_losses(weights);
-  const double speedup = get_slice_speedup(surface_slice_count_, budget.decode_thread_count);
+  const double slice_speedup = get_slice_speedup(surface_slice_count_, budget.decode_thread_count);
+  const double stage_speedup = get_slice_speedup(1, budget.decode_thread_count);
   const auto make_item = [&](const Part& part, const Option& option) {
     const auto& slice_losses = losses[option.layer_index][option.upsampling_depth];
     const bool is_slice = part.kind == PartKind::Slice;
     KnapsackItem item{
         .costs = {option.rate_mbps / std::max(budget.rate_mbps, min_capacity),
-                  option.decode_time_s / (is_slice ? speedup : 1) /
+                  (option.serial_time_s +
+                   option.parallel_time_s / (is_slice ? slice_speedup : stage_speedup)) /
                       std::max(to_seconds(budget.decode_duration), min_capacity),
                   budget.max_point_count > 0 ? option.point_count / budget.max_point_count : 0}};
     if (is_slice) item.loss = slice_losses[part.slice_index];

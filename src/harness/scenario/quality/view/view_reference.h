@@ -28,7 +28,8 @@ class ViewReference {
  private:
   struct Option {
     int layer_index = 0, upsampling_depth = 0;
-    double rate_mbps = 0, decode_time_s = 0, point_count = 0;
+    double rate_mbps = 0, point_count = 0;
+    double serial_time_s = 0, parallel_time_s = 0;  // Of decoding on one thread.
     bool operator==(const Option&) const = default;
   };
   enum class PartKind : std::uint8_t {
