@@ -74,7 +74,7 @@ UpsamplingDepths plan_upsampling_depths(const FrameUnits& frame) {
   UpsamplingDepths depths{};
   for (int index = 0; index < slice_count; ++index) {
     const FrameUnit& unit = top_units[index] ? *top_units[index] : *trunk;
-    double point_count = unit.point_count / (top_units[index] ? 1 : slice_count);
+    double point_count = unit.point_count / (top_units[index] ? 1.0 : slice_count);
     while (unit.role.node_level - depths[index] > plan.get_level(index) &&
            typical_upsampling_factor * point_count + plan.count_later_points(index) <=
                spare_count) {
