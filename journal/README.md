@@ -22,6 +22,7 @@ from when they were measured; the current ones are in [docs/performance](../docs
 | [damaged-state](damaged-state.md) | Checksums, and why no single node's time or version wins |
 | [ticket-seats](ticket-seats.md) | One viewer for each ticket, without a coordinator |
 | [ticket-lifetime](ticket-lifetime.md) | Expiry, revocation, and a hold across a partition |
+| [calibration-verdict](calibration-verdict.md) | Reporting wrong poses, units and empty cameras without a majority |
 | [command-log](command-log.md) | Signed commands ordered by their parents, and which frames were on air |
 | [relay-enrollment](relay-enrollment.md) | Join tokens, an issuer for relays only, and the start of 200 relays |
 | [archive-commit](archive-commit.md) | Choosing one of three recordings, and making it durable |

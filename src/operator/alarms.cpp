@@ -155,7 +155,12 @@ Subjects find_unhealthy_rigs(const Json& status) {
   for (const Json& stage : status["stages"]) {
     if (stage["state"] == "ended") continue;
     for (const Json& rig : stage["rigs"]) {
-      if (!rig["is_healthy"]) subjects.push_back({rig["name"], rig["health"]});
+      if (rig["is_healthy"]) continue;
+      std::string detail = rig["health"];
+      if (detail == "misaligned" && rig.contains("surface_distance_meters"))
+        detail += fmt::format(", {:.0f} mm from the other rigs",
+                              1000 * get_number(rig, "surface_distance_meters"));
+      subjects.push_back({rig["name"], detail});
     }
   }
   return subjects;
@@ -259,7 +264,8 @@ constexpr auto alarm_rules = std::to_array<AlarmRule>({
     {"NodeFaulty", "warning", "Not ready or reporting an error",
      "Read the node's log if this lasts.", find_faulty_nodes},
     {"RigUnhealthy", "warning", "Unhealthy rig",
-     "Dead: restart it. Late: check its link and CPU. Misaligned: measure its pose again. Slow or "
+     "Dead: restart it. Late: check its link and CPU. Misaligned: measure its pose again. Empty: "
+     "check its lens and pose. Slow or "
      "unsynchronized: check its frame rate and genlock.",
      find_unhealthy_rigs},
     {"EncoderOverloaded", "warning", "Encoder omits layers or frames for lack of CPU",
