@@ -83,6 +83,7 @@ from when they were measured; the current ones are in [docs/performance](../docs
 | [strict-checks](strict-checks.md) | Checks that could not fail, and what replaced them |
 | [quality-scoring](quality-scoring.md) | Scoring displayed frames by sampling |
 | [load-test-harness](load-test-harness.md) | Injecting faults and load from outside the nodes |
+| [time-table](time-table.md) | Timing a sample of frames through each phase, in the product |
 | [browser-scoring](browser-scoring.md) | Real Chromium viewers behind emulated links |
 | [simulator](simulator.md) | Deterministic parallel simulation |
 | [random-scenarios](random-scenarios.md) | The defects that generated scenarios found |

@@ -11,6 +11,7 @@
 #include "node/web_assets.h"
 #include "operator/alarms.h"
 #include "operator/stage_control.h"
+#include "runtime/clock.h"
 #include "security/openssl.h"
 
 namespace voxcast {
@@ -54,6 +55,7 @@ Result<std::string> DashboardServer::open_listener(const WebListenerOptions& opt
   add_data_route("/api/stage", Control, "text/plain", &DashboardServer::change_stage_state);
   add_data_route("/metrics", Read, metrics_content_type, &DashboardServer::produce_metrics);
   tasks_.start_task(poll_membership());
+  tasks_.start_task(poll_timings());
   return fmt::format("{}://{}/#token={}", options.certificate_path.empty() ? "http" : "https",
                      format_address({options.listen_address.host, *port}),
                      make_dashboard_token(client_, Control));
@@ -89,8 +91,16 @@ Task<Status> DashboardServer::poll_status() {
     for (nlohmann::json& summary : last_status_["stages"]) {
       const StageRecord* stage = find_stage(membership_, summary["name"].get<StageName>());
       summary["state_change_time"] = stage != nullptr ? stage->state_change_time : ClusterTime();
+      summary["phases"] = phase_monitor_.describe_phases(summary["name"].get<StageName>());
     }
     co_await client_.get_timer().sleep_for(poll_interval);
+  }
+}
+
+Task<Status> DashboardServer::poll_timings() {
+  while (true) {
+    co_await client_.get_timer().sleep_for(poll_interval);
+    phase_monitor_.poll_nodes(get_monotonic_time(), membership_);
   }
 }
 
@@ -120,7 +130,8 @@ Task<Result<std::string>> DashboardServer::produce_status(std::string /*body*/) 
 }
 
 Task<Result<std::string>> DashboardServer::produce_metrics(std::string /*body*/) {
-  co_return format_alarm_metrics(last_status_["alarms"], last_status_["nodes"]);
+  co_return format_alarm_metrics(last_status_["alarms"], last_status_["nodes"]) +
+      phase_monitor_.format_metrics();
 }
 
 Task<Result<std::string>> DashboardServer::change_stage_state(std::string body) {

@@ -4,6 +4,7 @@
 #include <array>
 #include <optional>
 #include <span>
+#include <utility>
 #include <vector>
 
 #include "codec/encoded_frame.h"
@@ -18,12 +19,12 @@ class LayerAgeLog {
  public:
   // Records age for each layer in [layer_begin, layer_end) that has none yet.
   void record_layers(ClusterTime capture_time, int layer_begin, int layer_end, Duration age) {
-    auto frame = std::ranges::find(frames_, capture_time, &Frame::capture_time);
-    if (frame == frames_.end()) {
-      frame = frames_.size() < capacity
-                  ? frames_.emplace(frames_.end())
-                  : std::ranges::min_element(frames_, {}, &Frame::capture_time);
+    Frame* frame = find_frame(capture_time);
+    if (frame == nullptr) {
+      frames_.resize(capacity);
+      frame = &frames_[added_count_++ % capacity];
       *frame = {.capture_time = capture_time};
+      max_capture_time_ = std::max(max_capture_time_, capture_time);
     }
     for (int layer_index = layer_begin; layer_index < layer_end; ++layer_index) {
       std::uint32_t& age_us = frame->ages_us[layer_index];
@@ -32,14 +33,12 @@ class LayerAgeLog {
     }
   }
 
-  // Removes the frame. Returns the greatest age of its first layer_count layers, or nothing unless
-  // the last of those is recorded.
+  // Clears the frame's ages. Returns the greatest age of its first layer_count layers, or nothing
+  // unless the last of those is recorded.
   std::optional<Duration> take_age(ClusterTime capture_time, int layer_count) {
-    const auto frame = std::ranges::find(frames_, capture_time, &Frame::capture_time);
-    if (frame == frames_.end() || layer_count < 1 || layer_count > max_layer_count)
-      return std::nullopt;
-    const auto ages_us = frame->ages_us;
-    frames_.erase(frame);
+    Frame* frame = find_frame(capture_time);
+    if (frame == nullptr || layer_count < 1 || layer_count > max_layer_count) return std::nullopt;
+    const auto ages_us = std::exchange(frame->ages_us, {});
     if (ages_us[layer_count - 1] == 0) return std::nullopt;
     return Duration(std::ranges::max(std::span(ages_us).first(layer_count)));
   }
@@ -53,7 +52,19 @@ class LayerAgeLog {
     std::array<std::uint32_t, max_layer_count> ages_us{};  // 0: not recorded.
   };
 
-  std::vector<Frame> frames_;
+  // On a relay, each entry that is read is a cache miss, so the search starts with the newest.
+  Frame* find_frame(ClusterTime capture_time) {
+    if (capture_time > max_capture_time_) return nullptr;
+    for (std::size_t offset = 1; offset <= std::min(added_count_, capacity); ++offset) {
+      Frame& frame = frames_[(added_count_ - offset) % capacity];
+      if (frame.capture_time == capture_time) return &frame;
+    }
+    return nullptr;
+  }
+
+  std::vector<Frame> frames_;  // A ring. It is not inline, since a sender prefetches its members.
+  std::size_t added_count_ = 0;
+  ClusterTime max_capture_time_ = ClusterTime::min();
 };
 
 }  // namespace voxcast

@@ -152,6 +152,8 @@ def test_parts_on_an_existing_cluster_merge_into_one_report(tmp_path, new_cluste
     assert report["metrics"]["admitted_fraction"] == 1
     assert report["metrics"]["invalid_frame_count"] == 0
     assert report["diagnostics"]["checksum_verified_frame_count"] > 0
+    assert report["time_table"]["roles"]["load_generator"]["process_count"] == 2
+    assert report["time_table"]["cohort_phases"]["viewers"]["total"]["mean_ms"] > 0
 
 
 @pytest.mark.parametrize("transport", ["srtp", "websocket"])

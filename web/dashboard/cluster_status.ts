@@ -27,6 +27,15 @@ export interface StageSummary {
   archive_lag_seconds: number | null;
   archive_gap_seconds: number | null;
   samples: StageSample[];
+  /** Empty while no viewer reports. */
+  phases: FramePhase[];
+}
+
+export interface FramePhase {
+  title: string;
+  mean_seconds: number;
+  p50_seconds: number;
+  p99_seconds: number;
 }
 
 export interface StageSample {

@@ -1,5 +1,6 @@
 import type { NodeStatus, StageSummary } from "./cluster_status";
 import { createBadge, createElement, createTable, patchChildren } from "./elements";
+import { renderFramePhases } from "./frame_phases";
 import { renderPlots } from "./plots";
 import { renderRelayTree } from "./relay_tree";
 import { StageControls } from "./stage_controls";
@@ -47,6 +48,7 @@ export class StagePanel {
   private readonly details = createElement("div", []);
   private readonly tree = createElement("div", [], "tree");
   private readonly plots = createElement("div", [], "plots");
+  private readonly phases = createElement("div", [], "phases");
   private readonly controls: StageControls;
   private isStreaming = false;
   readonly element: HTMLElement;
@@ -58,6 +60,7 @@ export class StagePanel {
       createElement("header", [this.heading, this.controls.element]),
       createElement("div", [this.preview, this.details, tree], "columns"),
       this.plots,
+      this.phases,
     ]);
   }
 
@@ -81,6 +84,7 @@ export class StagePanel {
     );
     this.controls.showState(stage, nodes);
     this.plots.replaceChildren(...renderPlots(stage.samples));
+    this.phases.replaceChildren(...renderFramePhases(stage.phases));
     this.isStreaming = stage.is_streaming;
     patchChildren(this.tree, createElement("div", [renderRelayTree(stage, nodes)]));
   }

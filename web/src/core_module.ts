@@ -34,6 +34,7 @@ interface CoreExports {
   setBandwidthLimit(megabitsPerSecond: number): void;
   setMaxPointCount(pointCount: number): void;
   setDisplayLead(leadMs: number): void;
+  recordDisplay(captureTimeMs: number, ageMs: number): void;
   setAudioOutputDelay(delayMs: number): void;
   setHeadPose(...components: number[]): void;
   reportStatus(): void;

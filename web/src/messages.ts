@@ -109,6 +109,7 @@ export type WorkerCommand =
   | { type: "switchStage"; stage: string }
   | { type: "setBandwidthLimit"; megabitsPerSecond: number }
   | { type: "setMaxPointCount"; pointCount: number }
+  | { type: "recordDisplay"; captureTimeMs: number; ageMs: number }
   | { type: "setHeadPose"; pose: HeadPose }
   | { type: "attachAudio"; port: MessagePort }
   | { type: "setAudioOutputDelay"; delayMs: number }

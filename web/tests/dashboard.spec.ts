@@ -205,6 +205,8 @@ test("reports the same alarms on the page, in `status` and as metrics", async ({
   const listMetricNames = (text: string) => new Set(text.match(/voxcast_\w+/g));
   const alarmMetricNames = listMetricNames(metrics);
   alarmMetricNames.delete("voxcast_region_relay_load_ratio"); // For autoscalers.
+  for (const suffix of ["", "_bucket", "_count", "_sum"])
+    alarmMetricNames.delete(`voxcast_frame_phase_seconds${suffix}`);
   expect(alarmMetricNames).toEqual(
     listMetricNames(readFileSync("../deploy/prometheus/alerts.yml", "utf8")),
   );

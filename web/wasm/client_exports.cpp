@@ -153,6 +153,10 @@ WASM_EXPORT("setDisplayLead") void set_display_lead(double lead_ms) {
   client->set_display_lead(from_milliseconds(lead_ms));
 }
 
+WASM_EXPORT("recordDisplay") void record_display(double capture_time_ms, double age_ms) {
+  client->record_display(to_cluster_time(capture_time_ms), from_milliseconds(age_ms));
+}
+
 WASM_EXPORT("setAudioOutputDelay") void set_audio_output_delay(double delay_ms) {
   client->set_audio_output_delay(from_milliseconds(delay_ms));
 }

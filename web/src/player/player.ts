@@ -85,6 +85,7 @@ export class Player extends THREE.Object3D<PlayerEvents> {
       if (frame.stageSwitchCount < this.minStageSwitchCount) return;
       hasChanged = true;
       this.showFrame(frame, ageMs);
+      this.postCommand({ type: "recordDisplay", captureTimeMs: frame.captureTimeMs, ageMs });
     });
     const drawnPointCount = this.visible && this.splats.visible ? this.pointCount : 0;
     this.pointBudget?.addRefresh(

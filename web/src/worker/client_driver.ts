@@ -59,6 +59,9 @@ export class ClientDriver implements ConnectionHandler {
         this.core.exports.setHeadPose(...position, ...forward, fieldOfViewRad, pixelsPerRadian);
         break;
       }
+      case "recordDisplay":
+        this.core.exports.recordDisplay(command.captureTimeMs, command.ageMs);
+        return;
       case "attachAudio":
         this.audioPort = command.port;
         break;

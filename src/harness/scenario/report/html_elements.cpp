@@ -52,7 +52,7 @@ std::string escape_html(std::string_view text) {
 }
 
 std::string format_legend_entry(std::string_view color, std::string_view title) {
-  return fmt::format(R"(<span style="color:{}">&#9632;</span> {} &ensp;)", color,
+  return fmt::format(R"(<nobr><span style="color:{}">&#9632;</span> {}</nobr> &ensp;)", color,
                      escape_html(title));
 }
 

@@ -72,9 +72,9 @@ std::string format_arrival_plot(const RunContext& context, const TimeTable& tabl
     Duration CompletionTimes::* member;
     std::string_view color, title;
   };
-  constexpr Series all_series[] = {{&CompletionTimes::all, "#d55e00", "All relays"},
+  constexpr Series all_series[] = {{&CompletionTimes::half, "#0072b2", "Half of the relays"},
                                    {&CompletionTimes::ninety_percent, "#e69f00", "90%"},
-                                   {&CompletionTimes::half, "#0072b2", "Half"}};
+                                   {&CompletionTimes::all, "#d55e00", "All"}};
   std::map<std::int64_t, const FrameArrival*> points;
   Duration max_lag = 1ms;
   for (const FrameArrival& arrival : table.arrivals) {
