@@ -11,6 +11,7 @@ from when they were measured; the current ones are in [docs/performance](../docs
 | [baseline](baseline.md) | The commit and figures that later gains are measured against |
 | [release-figures](release-figures.md) | The performance tables of release 6c8a6fd, and superseded ones of later commits |
 | [timebase](timebase.md) | A cluster clock that never steps back |
+| [time-service](time-service.md) | Proving the age of frames far from the stage, with one wrong clock |
 | [transport](transport.md) | DTLS-SRTP as a state machine |
 | [browser-datagrams](browser-datagrams.md) | WebRTC without signaling, against WebSocket |
 | [browser-good-seconds](browser-good-seconds.md) | Display lead, varying decode times, and TCP's retransmission timeout |

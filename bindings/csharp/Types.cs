@@ -6,7 +6,7 @@ namespace Voxcast
 {
     public enum Result { Ok, InvalidArgument, NotFound, PermissionDenied, SystemError }
     public enum Transport { Automatic, Udp, WebSocket }
-    public enum ViewerState { Connecting, Playing, Full, Interrupted, OffAir, Ended, Denied }
+    public enum ViewerState { Connecting, Playing, Full, Interrupted, OffAir, Ended, Denied, TooFar }
     public enum StageState { Rehearsal, Live, Hold, Ended }
 
     public sealed class VoxcastException : Exception

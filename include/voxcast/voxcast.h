@@ -68,7 +68,8 @@ typedef enum voxcast_viewer_state {
   VOXCAST_STATE_INTERRUPTED = 3, /* Frames stopped; recovers by itself. */
   VOXCAST_STATE_OFF_AIR = 4,     /* The stage is in rehearsal or on hold. */
   VOXCAST_STATE_ENDED = 5,
-  VOXCAST_STATE_DENIED = 6 /* The ticket or the stage was rejected; see last_error. */
+  VOXCAST_STATE_DENIED = 6, /* The ticket or the stage was rejected; see last_error. */
+  VOXCAST_STATE_TOO_FAR = 7 /* Refused: frames would arrive too late. Retries by itself. */
 } voxcast_viewer_state;
 
 typedef enum voxcast_stage_state {

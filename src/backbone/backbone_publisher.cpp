@@ -227,7 +227,10 @@ void BackbonePublisher::handle_request(TimePoint now, Subscription& subscription
   if (subscription.peer.role == Role::Relay) {
     send_control_message(transport_, subscription.connection,
                          CaptureClockResponse{.request_sequence_number = request.sequence_number,
-                                              .request_receive_time = now});
+                                              .request_receive_time = now,
+                                              .utc_offset = listener_.find_utc_offset(now),
+                                              .provable_frame_age =
+                                                  listener_.get_provable_frame_age(request.stage)});
   }
   if (stage.missing_rigs.missing_rig_count > 0)
     send_control_message(transport_, subscription.connection, stage.missing_rigs);

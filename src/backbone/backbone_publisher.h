@@ -28,6 +28,9 @@ class BackbonePublisher : public StateMachine {
     virtual bool accept_subscription(const PeerInfo& peer, const SubscribeRequest& request) = 0;
     // get_demand() or get_stage_state() of the stage may have changed.
     virtual void handle_subscription_change(TimePoint now, const StageName& name) = 0;
+    // Both as in CaptureClockResponse.
+    virtual std::optional<OffsetRange> find_utc_offset(TimePoint) const { return std::nullopt; }
+    virtual Duration get_provable_frame_age(const StageName&) const { return 0us; }
   };
 
   // max_fallback_count limits, for each stage and region, the subscribers with a fallback_priority.

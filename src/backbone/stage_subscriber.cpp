@@ -112,7 +112,9 @@ bool StageSubscriber::handle_message(TimePoint now, ConnectionId connection, Byt
         handle_layer(now, *link, layer);
     }
   } else if (const auto response = parse_message<CaptureClockResponse>(message)) {
-    if (!link->get_capture_clock().add_response(now, *response)) encoder_offsets_.clear_bounds();
+    const auto utc_offset = timebase_.get_time_service().find_utc_offset(now);
+    if (!link->get_capture_clock().add_response(now, *response, utc_offset))
+      encoder_offsets_.clear_bounds();
   } else if (const auto report = parse_message<MissingRigReport>(message)) {
     link->handle_missing_rigs(now, *report);
   } else if (const auto count_report = parse_message<RelayCountReport>(message)) {
@@ -161,6 +163,16 @@ TimePoint StageSubscriber::get_next_timeout() const {
 std::optional<AdmissionLoad> StageSubscriber::get_cluster_load(TimePoint now) const {
   const UpstreamLink* link = selector_.get_active_link();
   return link != nullptr ? link->get_cluster_load(now) : std::nullopt;
+}
+
+Duration StageSubscriber::get_provable_frame_age() const {
+  if (UpstreamLink* link = selector_.get_active_link()) {
+    if (const auto age = link->get_capture_clock().get_provable_frame_age()) return *age;
+  }
+  for (const auto& link : links_) {
+    if (const auto age = link->get_capture_clock().get_provable_frame_age()) return *age;
+  }
+  return 0us;
 }
 
 SubscriberStatus StageSubscriber::get_status() const {

@@ -51,6 +51,8 @@ class StageSubscriber : public StateMachine {
   const StageStateVersion& get_stage_state() const { return request_.stage_state; }
   SourceState get_source_state() const { return status_.source_state; }
   std::optional<AdmissionLoad> get_cluster_load(TimePoint now) const;
+  // As in CaptureClockResponse, by the active path, or else by the first one that answers.
+  Duration get_provable_frame_age() const;
   SubscriberStatus get_status() const;
 
  private:

@@ -14,9 +14,10 @@ const char* get_refusal_name(JoinResult result) {
                                 "relay_unavailable",
                                 "session_limit",
                                 "unknown_stage",
+                                "too_far",
                                 "ticket_signature_invalid",
-                                "wrong_stage",
                                 "unsupported_version",
+                                "wrong_stage",
                                 "ticket_malformed",
                                 "ticket_too_long",
                                 "ticket_not_yet_valid",
@@ -39,6 +40,10 @@ std::string describe_refusal(JoinResult result, const StageName& stage) {
     case JoinResult::UnknownStage:
       return (stage.empty() ? "no stage of the ticket exists" : named_stage + " does not exist") +
              "; check the link, or try again closer to the show";
+    case JoinResult::TooFar:
+      return "the round trip to the stage is too long to display frames within " +
+             std::to_string(max_frame_age / 1ms) +
+             " ms of their capture; try a faster connection, or one without a VPN";
     case JoinResult::InvalidTicket:
       return "the ticket is not signed by this venue; ask the seller for a new one";
     case JoinResult::StageNotAllowed:

@@ -21,7 +21,9 @@ void ViewerClock::add_sample(TimePoint now, ConnectionId session, const ClockSam
   if (!relay.monotonic_clock.add_monotonic_sample(now, sample.request_send_time,
                                                   sample.monotonic_time)) {
     encoder_offsets_.clear_bounds();
+    utc_offset_.reset();
   }
+  add_utc_offset(now, relay);
   if (!has_estimate()) source_ = session;
   if (session == source_) estimator_.add_sample(now, sample);
 }
@@ -50,6 +52,14 @@ Duration ViewerClock::get_relay_error(ConnectionId session) const {
   return entry == relay_clocks_.end() ? 0us : entry->second.sample.error_bound;
 }
 
+Duration ViewerClock::get_excluded_request_delay(ConnectionId session) const {
+  const auto entry = relay_clocks_.find(session);
+  if (entry == relay_clocks_.end()) return 0us;
+  const RelayClock& relay = entry->second;
+  const TimePoint time = relay.sample_time;
+  return relay.monotonic_clock.get_max_offset(time) - compute_relay_offset(time, relay).max;
+}
+
 Duration ViewerClock::get_frame_error(TimePoint now, const FrameId& frame_id) const {
   const auto frame = std::ranges::find(frames_, frame_id, &ReceivedFrame::frame_id);
   if (frame == frames_.end()) return max_frame_age;
@@ -62,14 +72,28 @@ Duration ViewerClock::get_error_bound(TimePoint now) const {
   return error ? *error : predict_error(now);
 }
 
+void ViewerClock::add_utc_offset(TimePoint now, const RelayClock& relay) {
+  if (!relay.sample.utc_offset) return;
+  const OffsetRange range =
+      relay.sample.utc_offset->add_drift(now - relay.sample.request_send_time) +
+      relay.monotonic_clock.get_offset_range(now);
+  utc_offset_ = {narrow_offset(range, extrapolate_range(utc_offset_, now)), now};
+}
+
+OffsetRange ViewerClock::compute_relay_offset(TimePoint now, const RelayClock& relay) const {
+  const OffsetRange by_round_trips = relay.monotonic_clock.get_offset_range(now);
+  if (!utc_offset_ || !relay.sample.utc_offset) return by_round_trips;
+  return narrow_offset(
+      by_round_trips, *extrapolate_range(utc_offset_, now) -
+                          relay.sample.utc_offset->add_drift(now - relay.sample.request_send_time));
+}
+
 void ViewerClock::add_frame(TimePoint now, ConnectionId session, const FrameId& frame_id,
                             const CaptureBound& bound) {
   const ReceivedFrame frame{frame_id, bound.earliest_capture_time, now};
-  const auto relay = relay_clocks_.find(session);
-  if (relay != relay_clocks_.end() && relay->second.monotonic_clock.has_estimate()) {
+  if (const auto relay = relay_clocks_.find(session); relay != relay_clocks_.end())
     encoder_offsets_.add_bound(now, frame_id.stream_id, session, bound,
-                               relay->second.monotonic_clock.get_offset_range(now));
-  }
+                               compute_relay_offset(now, relay->second));
   if (session == source_) source_frame_ = frame;
   while (frames_.size() == max_frame_count ||
          (!frames_.empty() && now - frames_.front().arrival_time > max_frame_age)) {

@@ -15,7 +15,8 @@ namespace voxcast {
 // The estimate only schedules playout. It follows the relay that supplies the media, since another
 // may have another time. The error of a frame is how much earlier than estimated its capture can
 // have been, by its own CaptureBound. A round trip cannot show which direction was slow, so that
-// contains the whole delay of the viewer's requests.
+// contains the whole delay of the viewer's requests. If relays state their UTC offsets, it contains
+// only the delay to the nearest of them, even after a failover to a distant one.
 class ViewerClock {
  public:
   void add_sample(TimePoint now, ConnectionId session, const ClockSample& sample);
@@ -32,6 +33,9 @@ class ViewerClock {
   bool has_estimate() const { return estimator_.has_estimate(); }
   // Returns the last ClockSample::error_bound of session, or zero.
   Duration get_relay_error(ConnectionId session) const;
+  // Returns how much of the delay of the requests to session the UTC offsets exclude from the
+  // error.
+  Duration get_excluded_request_delay(ConnectionId session) const;
   // The following require has_estimate(). See ClockEstimator.
   ClusterTime get_cluster_time(TimePoint now) const { return estimator_.get_cluster_time(now); }
   TimePoint get_local_time(ClusterTime time) const { return estimator_.get_local_time(time); }
@@ -56,6 +60,8 @@ class ViewerClock {
     TimePoint arrival_time;
   };
 
+  void add_utc_offset(TimePoint now, const RelayClock& relay);
+  OffsetRange compute_relay_offset(TimePoint now, const RelayClock& relay) const;
   void add_frame(TimePoint now, ConnectionId session, const FrameId& frame_id,
                  const CaptureBound& bound);
   std::optional<Duration> compute_error(TimePoint now, const ReceivedFrame& frame) const;
@@ -67,7 +73,8 @@ class ViewerClock {
   TimePoint source_expiry_time_ = TimePoint::min();  // Advances with media of the stage.
   ClockEstimator estimator_;                         // Of the current and earlier sources.
   EncoderOffsetTable encoder_offsets_;
-  std::vector<ReceivedFrame> frames_;  // By arrival, within max_frame_age of the last.
+  std::optional<OffsetSample> utc_offset_;  // The viewer's own, from the samples of all relays.
+  std::vector<ReceivedFrame> frames_;       // By arrival, within max_frame_age of the last.
   std::optional<ReceivedFrame> source_frame_;
 };
 

@@ -3,8 +3,8 @@
 namespace voxcast {
 
 std::string_view get_viewer_state_name(ViewerState state) {
-  constexpr std::array<std::string_view, 7> names = {
-      "connecting", "playing", "full", "interrupted", "off_air", "ended", "denied"};
+  constexpr std::array<std::string_view, 8> names = {
+      "connecting", "playing", "full", "interrupted", "off_air", "ended", "denied", "too_far"};
   return names[static_cast<std::size_t>(state)];
 }
 

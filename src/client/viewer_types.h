@@ -39,6 +39,7 @@ enum class ViewerState : std::uint8_t {
   OffAir,       // The stage is in rehearsal or on hold.
   Ended,        // The show has ended.
   Denied,       // The ticket or the stage name was rejected.
+  TooFar,       // Refused, since no relay could deliver frames in time; retries by itself.
 };
 
 // Returns the lower-case name that JSON output and the browser use.
@@ -54,7 +55,7 @@ struct ViewerStatistics {
   std::optional<TimePoint> first_response_time;  // First admission or explicit refusal.
   std::optional<TimePoint> admission_time;       // First admission.
   TimePoint join_request_time;                   // Start of the join attempt that was admitted.
-  std::uint32_t refusal_count = 0;               // Times that state Full was entered or confirmed.
+  std::uint32_t refusal_count = 0;               // Entries into Full or TooFar, and their retries.
   std::uint32_t redirect_count = 0;
   std::uint32_t eviction_count = 0;  // Times that an admitted viewer entered Full or Denied.
   std::uint32_t failover_count = 0;

@@ -136,7 +136,10 @@ bool Timebase::Source::is_precise(TimePoint now) const {
 }
 
 Timebase::Timebase(Transport& transport, NodeName node_name, TimebaseOptions options)
-    : transport_(transport), node_name_(std::move(node_name)), options_(options) {
+    : transport_(transport),
+      node_name_(std::move(node_name)),
+      options_(std::move(options)),
+      time_service_(transport, options_.time_service) {
   // Other nodes would reject every message that carries such a time.
   if (options_.persisted_time < ClusterTime() || options_.persisted_time > max_persisted_time)
     options_.persisted_time = ClusterTime();
@@ -150,6 +153,7 @@ void Timebase::set_membership(TimePoint now, const Membership& membership) {
   const auto own_index = static_cast<std::size_t>(self - nodes.begin());
   is_encoder_ = (*self)->role == Role::Encoder;
   is_rig_ = (*self)->role == Role::Rig;
+  time_service_.set_membership(now, membership, **self);
 
   std::vector<Source> old_sources = std::exchange(sources_, {});
   std::erase_if(old_sources, [](const Source& source) { return !source.first_poll_time; });
@@ -167,6 +171,7 @@ void Timebase::set_membership(TimePoint now, const Membership& membership) {
 }
 
 bool Timebase::handle_connected(TimePoint now, ConnectionId connection, const PeerInfo& peer) {
+  if (time_service_.handle_connected(now, connection, peer)) return true;
   if (Source* source = find_source(connection)) {
     if (!transport_.verify_peer_name(connection, peer, source->node.name))
       return handle_closed(now, connection);
@@ -196,19 +201,25 @@ bool Timebase::handle_message(TimePoint now, ConnectionId connection, ByteSpan m
     if (Source* source = find_source(connection)) handle_response(now, *source, *response);
     return true;
   }
-  return false;
+  if (const auto request = parse_message<TimeServiceRequest>(message)) {
+    if (node_connections_.contains(connection))
+      send_control_message(transport_, connection, time_service_.answer_request(now, *request));
+    return true;
+  }
+  return time_service_.handle_response(now, connection, message);
 }
 
 bool Timebase::handle_closed(TimePoint, ConnectionId connection) {
   node_connections_.erase(connection);
   Source* source = find_source(connection);
-  if (source == nullptr) return false;
+  if (source == nullptr) return time_service_.handle_closed(connection);
   source->connection = 0;
   source->is_connected = false;
   return true;
 }
 
 void Timebase::handle_timeout(TimePoint now) {
+  time_service_.handle_timeout(now);
   if (now < next_poll_time_) return;
   if (!clock_) {
     // While a node is paused or isolated, the others' silence does not show that they are down.
@@ -400,7 +411,7 @@ Duration Timebase::estimate_bias(TimePoint now, const Source& source, Duration l
   // A region's relays can share an error, which only another region's source corrects.
   if (!is_rig_ && !is_encoder_ && reference_path_->region != source.node.region) return 0us;
   const Duration round_trip_time = source.shortest_round_trips.front();
-  const Duration drift = ClockEstimator::compute_max_drift(now - reference_path_->sample_time);
+  const Duration drift = compute_max_drift(now - reference_path_->sample_time);
   const Duration bias = lead - std::clamp(lead, -drift, drift);
   const bool is_clock_wrong = std::chrono::abs(lead) > round_trip_time / 2 + step_threshold;
   if (is_clock_wrong || std::chrono::abs(bias) <= max_round_trip_spread) return 0us;

@@ -8,6 +8,7 @@
 
 #include "cluster/membership.h"
 #include "cluster/time_corroboration.h"
+#include "cluster/time_service.h"
 #include "cluster/timebase_clock.h"
 #include "protocol/clock_estimator.h"
 #include "protocol/node_messages.h"
@@ -30,7 +31,8 @@ struct TimebaseOptions {
   Duration wall_clock_offset{};
   // The last result of get_time_to_persist() in an earlier run of this node.
   ClusterTime persisted_time;
-  TimeStore* store = nullptr;  // Gets get_time_to_persist() whenever that has changed enough.
+  TimeStore* store = nullptr;       // Gets get_time_to_persist() whenever that has changed enough.
+  TimeServiceOptions time_service;  // It has no effect on the cluster time.
 };
 
 // One node's copy of the cluster timebase. Nodes form a tree by a fixed rank and each slews to the
@@ -54,7 +56,9 @@ class Timebase : public StateMachine {
   bool handle_message(TimePoint now, ConnectionId connection, ByteSpan message);
   bool handle_closed(TimePoint now, ConnectionId connection);
   void handle_timeout(TimePoint now) override;
-  TimePoint get_next_timeout() const override { return next_poll_time_; }
+  TimePoint get_next_timeout() const override {
+    return std::min(next_poll_time_, time_service_.get_next_timeout());
+  }
 
   // Once true, stays true. Until then the node must not stamp, accept or serve a frame.
   bool is_synchronized() const { return clock_.has_value(); }
@@ -64,6 +68,7 @@ class Timebase : public StateMachine {
     return clock_ ? std::optional(get_cluster_time(now)) : std::nullopt;
   }
   const std::optional<TimebaseClock>& get_clock() const { return clock_; }
+  const TimeService& get_time_service() const { return time_service_; }
   // Returns a time that the clock will not reach before the next write.
   ClusterTime get_time_to_persist(TimePoint now) const;
 
@@ -140,6 +145,7 @@ class Timebase : public StateMachine {
   Transport& transport_;
   NodeName node_name_;
   TimebaseOptions options_;
+  TimeService time_service_;
   bool is_encoder_ = false;
   bool is_rig_ = false;
   ClusterTime saved_time_;                 // The last that options_.store has got.

@@ -55,12 +55,18 @@ struct RelayConfig {
   std::filesystem::path web_private_key;
 };
 
+// A time service with a larger error proves no frame to be in time.
+inline constexpr double max_time_service_error_ms = to_milliseconds(max_frame_age) / 2;
+
 struct NodeConfig {
   NodeName name;
   Role role = Role::Relay;
   std::string region = "main";
   Address listen;
-  std::optional<Address> advertise;  // Defaults to listen.
+  std::optional<Address> advertise;   // Defaults to listen.
+  std::string time_service = "auto";  // "auto" or "none".
+  double time_service_error_ms = 0;   // 0: as the kernel states it.
+  std::string clock_name;             // Defaults to the kernel's boot_id.
   // Only the member that matches role applies.
   ControlConfig control;
   RigConfig rig;

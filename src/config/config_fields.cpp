@@ -92,6 +92,12 @@ void visit_node_fields(ConfigFieldVisitor& visitor, NodeConfig& node) {
   visitor.visit_address("advertise", node.advertise);
   if (is_wildcard_address(node.listen)) visitor.require_key("advertise");
 
+  if (node.role != Role::Control) {
+    visitor.visit_text("time_service", node.time_service, {"auto", "none"});
+    visitor.visit_number("time_service_error_ms", node.time_service_error_ms,
+                         {0, max_time_service_error_ms});
+    visitor.visit_text("clock_name", node.clock_name, {});
+  }
   if (node.role == Role::Control) visit_control_fields(visitor, node.control);
   if (node.role == Role::Rig) visit_rig_fields(visitor, node.rig);
   if (node.role == Role::Encoder) visit_encoder_fields(visitor, node.encoder);

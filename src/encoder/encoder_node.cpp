@@ -81,6 +81,8 @@ void EncoderNode::publish_layer(TimePoint now, const StageName& name, SharedLaye
     EncodedLayer base_layer = *layer;
     base_layer.capture_bound = {.earliest_capture_time =
                                     stage.rigs->get_earliest_capture_time(now, capture_time)};
+    const Duration age = now - base_layer.capture_bound->earliest_capture_time;
+    if (age < max_frame_age) stage.provable_ages.add_sample(age);
     live_layer = std::make_shared<const EncodedLayer>(std::move(base_layer));
   }
   publisher_.publish_layer(now, cluster_now, name, std::move(live_layer));
@@ -175,6 +177,12 @@ bool EncoderNode::accept_subscription(const PeerInfo&, const SubscribeRequest& r
 
 void EncoderNode::handle_subscription_change(TimePoint now, const StageName& name) {
   update_stage(now, *find_stage(membership_, name));
+}
+
+// A low quantile, so that a short overload refuses no viewer.
+Duration EncoderNode::get_provable_frame_age(const StageName& name) const {
+  const auto entry = running_stages_.find(name);
+  return entry == running_stages_.end() ? 0us : entry->second.provable_ages.get_quantile(0.25);
 }
 
 bool EncoderNode::is_assigned(const StageName& name) const {

@@ -7,6 +7,7 @@
 #include "backbone/media_recorder.h"
 #include "cluster/timebase.h"
 #include "codec/frame_encoder.h"
+#include "delivery/sample_window.h"
 #include "encoder/effort_controller.h"
 #include "rig/rig_subscriber.h"
 #include "timing/frame_timing_log.h"
@@ -105,12 +106,17 @@ class EncoderNode : public ConnectionHandler, private BackbonePublisher::Listene
     std::unique_ptr<RigSubscriber> rigs;
     TimePoint stop_time;             // Advances while the stage is assigned or has subscribers.
     bool is_only_recording = false;  // It runs beyond stop_time, for the spool.
-    TimePoint idle_time = TimePoint::min();  // Advances with each frame.
-    EncoderStageStatus status;               // Only the fields that describe frames.
+    TimePoint idle_time = TimePoint::min();      // Advances with each frame.
+    SampleWindow<Duration, 64> provable_ages{};  // Of the base layers when they were published.
+    EncoderStageStatus status;                   // Only the fields that describe frames.
   };
 
   bool accept_subscription(const PeerInfo& peer, const SubscribeRequest& request) override;
   void handle_subscription_change(TimePoint now, const StageName& name) override;
+  std::optional<OffsetRange> find_utc_offset(TimePoint now) const override {
+    return timebase_.get_time_service().find_utc_offset(now);
+  }
+  Duration get_provable_frame_age(const StageName& name) const override;
   bool is_assigned(const StageName& name) const;
   bool encodes_unrequested_layers() const;
   bool is_recording() const { return options_.spool != nullptr && has_archive_node_; }

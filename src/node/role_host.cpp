@@ -6,6 +6,7 @@
 #include "control/json_types.h"
 #include "control/revocations.h"
 #include "node/cache_files.h"
+#include "node/wall_clock.h"
 #include "runtime/clock.h"
 
 namespace voxcast {
@@ -20,9 +21,8 @@ constexpr Duration host_address_check_interval = 1s;
 constexpr Duration drain_timeout = 5s;
 
 TimebaseOptions load_timebase_options(const NodeProcess& process) {
-  const auto wall_time = std::chrono::floor<Duration>(std::chrono::system_clock::now());
-  TimebaseOptions options{.wall_clock_offset = wall_time.time_since_epoch() -
-                                               get_monotonic_time().time_since_epoch()};
+  TimebaseOptions options{.wall_clock_offset = read_wall_clock_offset().min,
+                          .time_service = make_time_service_options(process.get_node())};
   if (const auto file = load_cache_file(process.get_data_directory() / timebase_file_name,
                                         parse_json_value<ClusterTime>))
     options.persisted_time = file->first;
@@ -170,6 +170,10 @@ nlohmann::json RoleHost::get_status(TimePoint now) const {
   if (is_synchronized)
     status["cluster_time_seconds"] =
         to_seconds(role_->timebase.get_cluster_time(now).time_since_epoch());
+  const TimeService& time_service = role_->timebase.get_time_service();
+  status["time_service"] = get_time_service_state_name(time_service.get_state(now));
+  if (const std::optional<OffsetRange> utc_offset = time_service.find_utc_offset(now))
+    status["time_service_error_seconds"] = to_seconds(utc_offset->get_width() / 2);
   if (role_->get_details) status.update(role_->get_details(now));
   return status;
 }

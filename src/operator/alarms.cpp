@@ -198,6 +198,11 @@ Subjects find_nodes_with_late_frames(const Json& status) {
   });
 }
 
+Subjects find_faulty_clocks(const Json& status) {
+  return select_subjects(
+      status["nodes"], [](const Json& node) { return node.value("time_service", "") == "faulty"; });
+}
+
 Subjects find_degraded_archives(const Json& status) {
   return select_subjects(status["nodes"], [&](const Json& node) {
     // Without etcd, no node can compare its disk with the manifest.
@@ -279,6 +284,10 @@ constexpr auto alarm_rules = std::to_array<AlarmRule>({
     {"FramesTooOld", "warning", "Frames arrive too old to be displayed",
      "Check the link to the node's parent, or add a relay nearer to its viewers.",
      find_nodes_with_late_frames},
+    {"WallClockFaulty", "warning", "Wall clock has stepped, or contradicts nearby nodes",
+     "Check the machine's NTP or PTP service. With a second such clock, distant viewers can lose "
+     "their picture.",
+     find_faulty_clocks},
     {"ArchiveDegraded", "warning", "Archive node cannot write or lacks copies",
      "Free or replace its disk if it names a disk error. Otherwise it is catching up.",
      find_degraded_archives},

@@ -114,14 +114,15 @@ std::string format_status_text(const Json& status) {
   if (!status["has_control_quorum"])
     text += "etcd has no quorum; the node list may be outdated.\n\n";
   for (const Json& stage : status["stages"]) text += format_stage(stage);
-  static constexpr std::string_view row_format = "{:<12} {:<8} {:<8} {:<21} {:<9} {:<8} {}\n";
-  text +=
-      fmt::format(row_format, "NODE", "ROLE", "REGION", "ADDRESS", "STATE", "VERSION", "ACTIVITY");
+  static constexpr std::string_view row_format =
+      "{:<12} {:<8} {:<8} {:<21} {:<9} {:<8} {:<12} {}\n";
+  text += fmt::format(row_format, "NODE", "ROLE", "REGION", "ADDRESS", "STATE", "VERSION",
+                      "TIME SERVICE", "ACTIVITY");
   for (const Json& node : status["nodes"]) {
-    text +=
-        fmt::format(row_format, get_text(node, "name"), get_text(node, "role"),
-                    get_text(node, "region"), get_text(node, "address"), get_text(node, "state"),
-                    get_text(node, "version"), get_text(node, "activity"));
+    text += fmt::format(row_format, get_text(node, "name"), get_text(node, "role"),
+                        get_text(node, "region"), get_text(node, "address"),
+                        get_text(node, "state"), get_text(node, "version"),
+                        get_text(node, "time_service"), get_text(node, "activity"));
   }
   return text +
          fmt::format("\nSpare capacity: {} viewers\n", get_number(status, "spare_viewer_count"));

@@ -10,9 +10,9 @@ constexpr std::size_t max_entry_count = 16;
 
 }  // namespace
 
-CaptureClockResponse CaptureClockReporter::answer_request(
-    TimePoint now, std::uint32_t sequence_number, std::optional<Duration> max_capture_offset) {
-  return response_.emplace(sequence_number, now, max_capture_offset);
+OffsetRange narrow_offset(const OffsetRange& by_round_trips,
+                          const std::optional<OffsetRange>& by_utc) {
+  return intersect_ranges(by_round_trips, by_utc.value_or(by_round_trips)).value_or(by_round_trips);
 }
 
 std::optional<CaptureClockResponse> CaptureClockReporter::update_offset(
@@ -30,24 +30,33 @@ void CaptureClockTracker::record_request(TimePoint now, std::uint32_t sequence_n
   requests_.push_back({sequence_number, now});
 }
 
-bool CaptureClockTracker::add_response(TimePoint now, const CaptureClockResponse& response) {
+bool CaptureClockTracker::add_response(TimePoint now, const CaptureClockResponse& response,
+                                       const std::optional<OffsetRange>& utc_offset) {
   capture_offset_ = response.max_capture_offset;
   const auto request =
       std::ranges::find(requests_, response.request_sequence_number, &SentRequest::sequence_number);
   if (request == requests_.end()) return true;
   requests_.erase(requests_.begin(), request);
-  return sender_clock_.add_monotonic_sample(now, requests_.front().time,
-                                            response.request_receive_time);
+  const TimePoint send_time = requests_.front().time;
+  const bool is_consistent =
+      sender_clock_.add_monotonic_sample(now, send_time, response.request_receive_time);
+  offset_by_utc_.reset();
+  if (utc_offset && response.utc_offset)
+    offset_by_utc_ = {*utc_offset - response.utc_offset->add_drift(now - send_time), now};
+  // The lower bound of the round trips is the true offset minus the delay of the fastest response.
+  const Duration hop_delay = get_sender_offset(now)->max - sender_clock_.get_offset_range(now).min;
+  provable_frame_age_ = std::clamp<Duration>(response.provable_frame_age, 0us, 1h) + hop_delay;
+  return is_consistent;
 }
 
 std::optional<OffsetRange> CaptureClockTracker::get_sender_offset(TimePoint now) const {
   if (!sender_clock_.has_estimate()) return std::nullopt;
-  return sender_clock_.get_offset_range(now);
+  return narrow_offset(sender_clock_.get_offset_range(now), extrapolate_range(offset_by_utc_, now));
 }
 
 std::optional<Duration> CaptureClockTracker::get_max_offset(TimePoint now) const {
   if (!capture_offset_ || !sender_clock_.has_estimate()) return std::nullopt;
-  return sender_clock_.get_max_offset(now) + *capture_offset_;
+  return get_sender_offset(now)->max + *capture_offset_;
 }
 
 void EncoderOffsetTable::add_bound(TimePoint now, std::uint64_t stream_id, ConnectionId connection,

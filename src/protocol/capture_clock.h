@@ -11,8 +11,9 @@
 // Translates a frame's CaptureBound from one monotonic clock to the next, from the rigs to the
 // viewer. An offset is a remote clock minus the local monotonic clock.
 //
-// Each hop adds the one-way delay of its requests, so the bound assumes no symmetry. It depends on
-// neither the timebase nor any link that does not carry the stage.
+// A hop adds the one-way delay of its requests, so the bound assumes no symmetry. If both ends have
+// a confirmed UTC offset (cluster/time_service.h), it adds at most their errors instead. The bound
+// does not depend on the timebase.
 namespace voxcast {
 
 // A rig reports a higher offset before the image that has it, if it has risen by more than this.
@@ -35,17 +36,25 @@ struct CaptureClockResponse {
   TimePoint request_receive_time;
   // From a synchronized rig: of the clock that stamps the images that follow on the connection.
   std::optional<Duration> max_capture_offset;
+  std::optional<OffsetRange> utc_offset;  // Confirmed.
+  // From a publisher: the age that it can prove for the stage's frames when it has them, even if it
+  // has no subscription now. Zero if unknown.
+  Duration provable_frame_age{};
   static auto get_fields(auto& self) {
     return std::tie(self.request_sequence_number, self.request_receive_time,
-                    self.max_capture_offset);
+                    self.max_capture_offset, self.utc_offset, self.provable_frame_age);
   }
 };
+
+// Returns the offset of a remote monotonic clock. Round trips need no assumption, so they prevail
+// if by_utc contradicts them.
+OffsetRange narrow_offset(const OffsetRange& by_round_trips,
+                          const std::optional<OffsetRange>& by_utc);
 
 // A rig's side of one connection.
 class CaptureClockReporter {
  public:
-  CaptureClockResponse answer_request(TimePoint now, std::uint32_t sequence_number,
-                                      std::optional<Duration> max_capture_offset);
+  void record_response(const CaptureClockResponse& response) { response_ = response; }
   // Returns a response to send, if the last one understates max_capture_offset.
   std::optional<CaptureClockResponse> update_offset(std::optional<Duration> max_capture_offset);
 
@@ -58,12 +67,15 @@ class CaptureClockTracker {
  public:
   void record_request(TimePoint now, std::uint32_t sequence_number);
   // Takes no round trip from the answer to an unknown request, or to an earlier one than the last
-  // answer. Returns the result of ClockEstimator::add_sample().
-  bool add_response(TimePoint now, const CaptureClockResponse& response);
+  // answer. Returns the result of ClockEstimator::add_sample(). utc_offset is the local one.
+  bool add_response(TimePoint now, const CaptureClockResponse& response,
+                    const std::optional<OffsetRange>& utc_offset);
   // Of the sender's monotonic clock.
   std::optional<OffsetRange> get_sender_offset(TimePoint now) const;
   // Of the clock with which the sender, a rig, stamps its images.
   std::optional<Duration> get_max_offset(TimePoint now) const;
+  // As in CaptureClockResponse, with this hop. It changes only with a response.
+  std::optional<Duration> get_provable_frame_age() const { return provable_frame_age_; }
 
  private:
   struct SentRequest {
@@ -71,9 +83,11 @@ class CaptureClockTracker {
     TimePoint time;
   };
 
-  std::deque<SentRequest> requests_;  // From the last one that was answered on.
-  ClockEstimator sender_clock_;       // The sender's monotonic clock.
+  std::deque<SentRequest> requests_;           // From the last one that was answered on.
+  ClockEstimator sender_clock_;                // The sender's monotonic clock.
+  std::optional<OffsetSample> offset_by_utc_;  // The same clock, by the two UTC offsets.
   std::optional<Duration> capture_offset_;
+  std::optional<Duration> provable_frame_age_;
 };
 
 // A relay's or viewer's upper bounds on the offset of each stream's encoder. A stream has one
@@ -102,7 +116,7 @@ class EncoderOffsetTable {
     Duration max_offset{};
 
     Duration get_max_offset(TimePoint now) const {
-      return max_offset + ClockEstimator::compute_max_drift(now - time);
+      return max_offset + compute_max_drift(now - time);
     }
   };
 

@@ -1,15 +1,9 @@
 #pragma once
 
-#include "core/time.h"
+#include "protocol/offset_range.h"
 #include "protocol/viewer_messages.h"
 
 namespace voxcast {
-
-// Bounds a remote clock minus the local one.
-struct OffsetRange {
-  Duration min{};
-  Duration max{};
-};
 
 // Estimates the cluster timebase from round trips. A remote reading was taken between the request
 // and the response, which bounds the clock offset whatever the delay in each direction. The
@@ -17,13 +11,6 @@ struct OffsetRange {
 // on the link cannot move the estimate.
 class ClockEstimator {
  public:
-  // The largest frequency error between the two clocks for which the bounds hold.
-  static constexpr std::int64_t max_drift_ppm = 500;
-
-  static Duration compute_max_drift(Duration interval) {
-    return std::chrono::abs(interval) / (1'000'000 / max_drift_ppm) + 1us;
-  }
-
   // Ignores a sample whose request_send_time is after now. A sample that contradicts the earlier
   // ones replaces them, since the timebase may step forward; only then is the result false.
   bool add_sample(TimePoint now, const ClockSample& sample);

@@ -34,6 +34,8 @@ enum class MessageType : std::uint8_t {
   MissingRigReport = 0x27,
   CaptureClockRequest = 0x28,
   CaptureClockResponse = 0x29,
+  TimeServiceRequest = 0x2a,
+  TimeServiceResponse = 0x2b,
   RelayCountReport = 0x2f,
   ReverseOffer = 0x30,
   ReverseRequest = 0x31,
@@ -68,7 +70,7 @@ constexpr bool may_request_keyframe(MessageType type) {
   using enum MessageType;
   return type != SubscribeRequest && type != MediaFeedback && type != TimebaseRequest &&
          type != TimebaseResponse && type != SignedStageState && type != RevocationRequest &&
-         type != RelayCountReport;
+         type != RelayCountReport && type != TimeServiceRequest && type != TimeServiceResponse;
 }
 
 constexpr bool is_media_message(MessageType type) {

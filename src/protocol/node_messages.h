@@ -4,6 +4,7 @@
 
 #include "core/identity.h"
 #include "protocol/message_codec.h"
+#include "protocol/offset_range.h"
 
 // Control messages between nodes. A node ignores them from a viewer.
 namespace voxcast {
@@ -42,6 +43,24 @@ struct TimebaseResponse {
   TimePoint request_send_time;
   TimebaseReading reading;
   static auto get_fields(auto& self) { return std::tie(self.request_send_time, self.reading); }
+};
+
+struct TimeServiceRequest {
+  static constexpr MessageType type = MessageType::TimeServiceRequest;
+  TimePoint send_time;
+  static auto get_fields(auto& self) { return std::tie(self.send_time); }
+};
+
+// What the sender's own time service states, unconfirmed. See cluster/time_service.h.
+struct TimeServiceResponse {
+  static constexpr MessageType type = MessageType::TimeServiceResponse;
+  TimePoint request_send_time;
+  TimePoint monotonic_time;
+  std::uint64_t clock_id = 0;
+  std::optional<OffsetRange> utc_offset;
+  static auto get_fields(auto& self) {
+    return std::tie(self.request_send_time, self.monotonic_time, self.clock_id, self.utc_offset);
+  }
 };
 
 // A stage's state and when the operator set it. Of two versions, the later one is current.

@@ -6,6 +6,7 @@
 #include "core/identity.h"
 #include "protocol/handshake_claim.h"
 #include "protocol/message_codec.h"
+#include "protocol/offset_range.h"
 #include "protocol/playback_timing.h"
 
 // Control messages between a viewer and a relay. Each fits one datagram. The viewer repeats a
@@ -30,10 +31,11 @@ struct ClockSample {
   // How far the clocks of the stage's rigs may lead cluster_time. It predicts the CaptureBound of
   // the relay's frames.
   Duration error_bound{};
-  TimePoint monotonic_time;  // The relay's monotonic clock at cluster_time.
+  TimePoint monotonic_time;               // The relay's monotonic clock at cluster_time.
+  std::optional<OffsetRange> utc_offset;  // The relay's, confirmed. See cluster/time_service.h.
   static auto get_fields(auto& self) {
     return std::tie(self.request_send_time, self.cluster_time, self.error_bound,
-                    self.monotonic_time);
+                    self.monotonic_time, self.utc_offset);
   }
 };
 
@@ -70,10 +72,11 @@ struct JoinRequest {
   // Random, and the same in all sessions of one run of a client, which then take one seat of the
   // ticket. 0 stands for the id in resume_token, or for a new one.
   std::uint64_t viewer_id = 0;
+  Duration round_trip_time{};  // The shortest that the viewer has measured on this connection.
   static auto get_fields(auto& self) {
     return std::tie(self.version, self.request_id, self.send_time, self.stage, self.is_standby,
                     self.is_trial, self.allows_redirect, self.ticket, self.resume_token,
-                    self.resume_point, self.viewer_id);
+                    self.resume_point, self.viewer_id, self.round_trip_time);
   }
 };
 
@@ -86,10 +89,11 @@ enum class JoinResult : std::uint8_t {
   Unavailable,   // The relay is starting or draining.
   SessionLimit,  // Many viewers have just joined this relay with the ticket.
   UnknownStage,
+  TooFar,  // A new viewer could display no frame from this relay in time.
   // Permanent refusals.
-  InvalidTicket,  // No trusted key signed the ticket, or the resume token is not valid.
-  StageNotAllowed,
+  InvalidTicket,           // No trusted key signed the ticket, or the resume token is not valid.
   UnsupportedVersion = 9,  // In every version.
+  StageNotAllowed,
   TicketMalformed,
   TicketTooLong,
   TicketNotYetValid,
@@ -174,6 +178,15 @@ struct ClockPong {
   static auto get_fields(auto& self) { return std::tie(self.clock, self.status); }
 };
 
+// The reason for JoinResult::TooFar.
+struct DistanceRefusal {
+  TimePoint request_send_time;
+  Duration provable_frame_age{};  // On the relay. The viewer's round trip adds to it.
+  static auto get_fields(auto& self) {
+    return std::tie(self.request_send_time, self.provable_frame_age);
+  }
+};
+
 // A refusal leaves the session as it was. The first response to valid credentials, even a refusal,
 // is followed by a RelayList and a StageList.
 struct JoinResponse {
@@ -187,9 +200,10 @@ struct JoinResponse {
   Duration retry_delay{};            // In a temporary refusal.
   std::optional<RelayContact> redirect;
   std::optional<HandshakePass> pass;  // With resume_token.
+  std::optional<DistanceRefusal> distance;
   static auto get_fields(auto& self) {
     return std::tie(self.request_id, self.result, self.stage, self.clock, self.status,
-                    self.resume_token, self.retry_delay, self.redirect, self.pass);
+                    self.resume_token, self.retry_delay, self.redirect, self.pass, self.distance);
   }
 };
 

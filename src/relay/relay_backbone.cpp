@@ -276,13 +276,16 @@ void RelayBackbone::update_layer_limit(TimePoint now, Stage& stage, int usable_l
 
 // Passes each stage's state between its subscriber, the publisher and the shards.
 void RelayBackbone::propagate_state(TimePoint now) {
-  ShardConfiguration configuration{
-      .clock = timebase_.get_clock(), .is_draining = is_draining_, .membership = membership_};
+  ShardConfiguration configuration{.clock = timebase_.get_clock(),
+                                   .is_draining = is_draining_,
+                                   .membership = membership_,
+                                   .utc_offset = timebase_.get_time_service().get_utc_sample()};
   for (auto& [name, stage] : stages_) {
     StageSubscriber& subscriber = *stage.subscriber;
     subscriber.merge_stage_state(publisher_.get_stage_state(name));
     publisher_.merge_stage_state(name, subscriber.get_stage_state());
     publisher_.set_source_state(name, subscriber.get_source_state());
+    configuration.provable_frame_ages.push_back(subscriber.get_provable_frame_age());
     configuration.stages.push_back({stage.id, name, subscriber.get_stage_state(),
                                     subscriber.get_source_state(), stage.base_layer_cap_mbps});
   }

@@ -54,6 +54,12 @@ class RelayBackbone : public ConnectionHandler, private BackbonePublisher::Liste
 
   bool accept_subscription(const PeerInfo& peer, const SubscribeRequest& request) override;
   void handle_subscription_change(TimePoint now, const StageName& name) override;
+  std::optional<OffsetRange> find_utc_offset(TimePoint now) const override {
+    return timebase_.get_time_service().find_utc_offset(now);
+  }
+  Duration get_provable_frame_age(const StageName& name) const override {
+    return stages_.at(name).subscriber->get_provable_frame_age();
+  }
   bool is_publisher_connection(ConnectionId connection) const;
   Stage make_stage(TimePoint now, const StageName& name);
   void record_layer_timing(TimePoint now, const StageName& name, const EncodedLayer& layer);

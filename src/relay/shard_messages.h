@@ -32,7 +32,16 @@ struct ShardConfiguration {
   bool is_draining = false;
   std::vector<ShardStage> stages;  // Sorted by name.
   std::shared_ptr<const Membership> membership;
+  std::optional<OffsetSample> utc_offset;  // Confirmed.
+  // For each of stages, as in CaptureClockResponse. Their changes need no check of the sessions.
+  std::vector<Duration> provable_frame_ages;
   bool operator==(const ShardConfiguration&) const = default;
+
+  // stage is an element of stages. Returns zero if the age is unknown.
+  Duration get_provable_frame_age(const ShardStage& stage) const {
+    const auto index = static_cast<std::size_t>(&stage - stages.data());
+    return index < provable_frame_ages.size() ? provable_frame_ages[index] : 0us;
+  }
 };
 
 struct ShardLayer {

@@ -134,9 +134,10 @@ void RigServer::handle_message(TimePoint now, ConnectionId connection, ByteSpan 
     handle_stage_state(connection, *update);
   } else if (const auto request = parse_message<CaptureClockRequest>(message)) {
     if (!encoder_connections_.contains(connection)) return;
-    send_control_message(transport_, connection,
-                         encoder_connections_[connection].answer_request(
-                             now, request->sequence_number, get_capture_offset(now)));
+    const CaptureClockResponse response{request->sequence_number, now, get_capture_offset(now),
+                                        timebase_.get_time_service().find_utc_offset(now)};
+    encoder_connections_[connection].record_response(response);
+    send_control_message(transport_, connection, response);
   } else if (get_message_type(message) != MessageType::RigSubscribe) {
     timebase_.handle_message(now, connection, message);
   } else if (encoder_connections_.contains(connection) && !is_draining_) {

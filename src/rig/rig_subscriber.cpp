@@ -180,7 +180,8 @@ bool RigSubscriber::handle_message(TimePoint now, ConnectionId connection, ByteS
   if (subscription == nullptr) return false;
   subscription->reconnect_time = now + receive_timeout;
   if (const auto response = parse_message<CaptureClockResponse>(message))
-    subscription->capture_clock.add_response(now, *response);
+    subscription->capture_clock.add_response(now, *response,
+                                             timebase_.get_time_service().find_utc_offset(now));
   if (now >= subscription->next_clock_request_time) send_clock_request(now, *subscription);
   if (!timebase_.is_synchronized()) return true;
   const auto type = get_message_type(message);

@@ -15,7 +15,7 @@ static_assert(sizeof(voxcast_point) == sizeof(Point) &&
 static_assert(VOXCAST_NAME_CAPACITY == max_name_size + 1);
 static_assert(VOXCAST_AUDIO_SAMPLE_RATE_HZ == audio_sample_rate_hz);
 static_assert(VOXCAST_AUDIO_CHANNEL_COUNT == audio_channel_count);
-static_assert(VOXCAST_STATE_DENIED == static_cast<int>(ViewerState::Denied));
+static_assert(VOXCAST_STATE_TOO_FAR == static_cast<int>(ViewerState::TooFar));
 static_assert(VOXCAST_STAGE_ENDED == static_cast<int>(StageState::Ended));
 
 struct voxcast_viewer {

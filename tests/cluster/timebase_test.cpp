@@ -1,7 +1,7 @@
 #include "cluster/timebase.h"
 
+#include "cluster/timebase_node.h"
 #include "cluster/topology.h"
-#include "cluster/virtual_network.h"
 #include "core/random.h"
 #include "support/expected_failure.h"
 
@@ -9,24 +9,6 @@ namespace voxcast {
 namespace {
 
 constexpr Duration wall_clock_origin = 500'000h;
-
-struct TimebaseNode : ConnectionHandler {
-  TimebaseNode(VirtualNetwork::Host& host, TimebaseOptions options)
-      : timebase(host, host.record.name, options) {}
-  void handle_connected(TimePoint now, ConnectionId connection, const PeerInfo& peer) override {
-    timebase.handle_connected(now, connection, peer);
-  }
-  void handle_message(TimePoint now, ConnectionId connection, ByteSpan message) override {
-    timebase.handle_message(now, connection, message);
-  }
-  void handle_closed(TimePoint now, ConnectionId connection, const Error&) override {
-    timebase.handle_closed(now, connection);
-  }
-  void handle_timeout(TimePoint now) override { timebase.handle_timeout(now); }
-  TimePoint get_next_timeout() const override { return timebase.get_next_timeout(); }
-
-  Timebase timebase;
-};
 
 // Its writes take write_duration, and a crash loses those that are pending.
 struct DelayedTimeStore : TimeStore {

@@ -78,7 +78,8 @@ TEST_F(ConfigFileTest, AnErrorNamesTheFileKeyValueAndAllowedValues) {
       {relay_table + "thread_count = 1.5",
        ": nodes.edge.thread_count = 1.5 is invalid; expected an integer"},
       {relay_table + "egres = 5",
-       ": nodes.edge.egres = 5 is not a known key here; allowed keys: advertise, egress_mbps"},
+       ": nodes.edge.egres = 5 is not a known key here; allowed keys: advertise, clock_name, "
+       "egress_mbps"},
       {relay_table + "web_certificate = 'a'", ": nodes.edge.web_private_key is required"},
       {relay_table + "[nodes.twin]\nrole = 'archive'\nlisten = '10.0.0.1:7400'",
        ": nodes.twin.listen = '10.0.0.1:7400' is invalid"},

@@ -98,9 +98,26 @@ TEST(CaptureClockTrackerTest, TakesTheOffsetOfEveryResponse) {
   const TimePoint now(1h);
   CaptureClockTracker tracker;
   tracker.record_request(now, 2);
-  tracker.add_response(now, {2, now, 0ms});
-  tracker.add_response(now, {1, now, 90ms});
+  tracker.add_response(now, {2, now, 0ms}, std::nullopt);
+  tracker.add_response(now, {1, now, 90ms}, std::nullopt);
   EXPECT_NEAR(to_milliseconds(tracker.get_max_offset(now).value_or(0ms)), 90, 0.01);
+}
+
+// The sender's clock equals the local one, and each direction takes 140 ms.
+TEST(CaptureClockTrackerTest, ChargesTheRequestsDelayUnlessBothUtcOffsetsFitTheRoundTrip) {
+  const auto measure_age_ms = [](std::optional<OffsetRange> local,
+                                 std::optional<OffsetRange> remote) {
+    const TimePoint time(1h);
+    CaptureClockTracker tracker;
+    tracker.record_request(time, 1);
+    tracker.add_response(time + 280ms, {1, time + 140ms, std::nullopt, remote, 60ms}, local);
+    return to_milliseconds(tracker.get_provable_frame_age().value_or(0ms));
+  };
+  const OffsetRange utc_offset{9s - 2ms, 9s + 2ms};
+  EXPECT_NEAR(measure_age_ms(utc_offset, utc_offset), 60 + 140 + 4, 0.5);
+  EXPECT_NEAR(measure_age_ms(utc_offset, std::nullopt), 60 + 280, 0.5);
+  EXPECT_NEAR(measure_age_ms(std::nullopt, utc_offset), 60 + 280, 0.5);
+  EXPECT_NEAR(measure_age_ms(utc_offset, OffsetRange{10s, 10s}), 60 + 280, 0.5);
 }
 
 }  // namespace

@@ -17,9 +17,9 @@ const JoinResponse example_response{
     .redirect = RelayContact{"n", "r", {"h", 80}, "u"},
     .pass = HandshakePass{5, ClusterTime(3us), "k"}};
 
-const Bytes example_bytes = {0x04, 0xac, 2, 3,   1,  's', 1,   1, 4,   6,    8,  7,  2, 1,
-                             0,    0,    0, 0,   0,  0,   9,   1, 't', 0xd0, 15, 1,  1, 'n',
-                             1,    'r',  1, 'h', 80, 1,   'u', 1, 5,   6,    1,  'k'};
+const Bytes example_bytes = {0x04, 0xac, 2,   3, 1,   's', 1, 1,   4, 6,   8,    0,  7,   2,
+                             1,    0,    0,   0, 0,   0,   0, 9,   1, 't', 0xd0, 15, 1,   1,
+                             'n',  1,    'r', 1, 'h', 80,  1, 'u', 1, 5,   6,    1,  'k', 0};
 
 TEST(MessageCodec, MatchesTheFixedWireFormat) {
   EXPECT_EQ(serialize_message(example_response), example_bytes);

@@ -55,6 +55,7 @@ export interface NodeStatus {
   is_ready: boolean;
   state: string;
   activity: string;
+  time_service?: string;
   /** As last reported, if the node is unreachable. */
   stages?: {
     name: string;

@@ -47,6 +47,7 @@ function renderNodeRow(node: NodeStatus): Content[] {
     node.region,
     node.address,
     createBadge(node.state, severity),
+    node.time_service?.replace("_", " ") ?? "",
     node.activity,
   ];
 }
@@ -85,7 +86,7 @@ function showStatus(status: ClusterStatus): void {
   showContent(
     "#nodes",
     createTable(
-      ["Node", "Role", "Region", "Address", "State", "Activity"],
+      ["Node", "Role", "Region", "Address", "State", "Time service", "Activity"],
       nodes.map(renderNodeRow),
     ),
   );

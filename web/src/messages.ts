@@ -6,7 +6,7 @@ export const POINT_SIZE = 16;
 export type Vector3 = [x: number, y: number, z: number];
 export type StageState = "rehearsal" | "live" | "hold" | "ended";
 export type ViewerState =
-  "connecting" | "playing" | "full" | "interrupted" | "off_air" | "ended" | "denied";
+  "connecting" | "playing" | "full" | "interrupted" | "off_air" | "ended" | "denied" | "too_far";
 
 export interface HeadPose {
   position: Vector3;

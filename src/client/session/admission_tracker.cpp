@@ -77,6 +77,7 @@ bool AdmissionTracker::correct_request(JoinResult result) {
 bool AdmissionTracker::needs_confirmation(JoinResult result) const {
   switch (result) {
     case JoinResult::UnknownStage:
+    case JoinResult::TooFar:
       // An admitted viewer tries other relays after every temporary refusal.
       return !statistics_.admission_time;
     case JoinResult::InvalidTicket:
@@ -96,7 +97,9 @@ RefusalAction AdmissionTracker::handle_unconfirmed_refusal(TimePoint now,
   unconfirmed_refusal_ = response.result;
   confirmation_deadline_ = std::min(confirmation_deadline_, now + confirmation_timeout);
   const int max_refusal_count =
-      refusal_state_ == ViewerState::Denied ? max_first_hop_count : max_resume_hop_count;
+      refusal_state_ == ViewerState::Denied || refusal_state_ == ViewerState::TooFar
+          ? max_first_hop_count
+          : max_resume_hop_count;
   if (has_other_relay && ++refusal_count_ < max_refusal_count) return RefusalAction::TryOtherRelays;
   set_last_refusal(response.result);
   fail_attempt(response.result, now + std::max(get_retry_delay(response), options_.retry_interval));
@@ -173,9 +176,10 @@ int AdmissionTracker::get_max_refusal_count() const {
 
 void AdmissionTracker::fail_attempt(JoinResult result, TimePoint next_attempt_time) {
   const bool is_full = result == JoinResult::Full || result == JoinResult::SessionLimit;
-  if (is_full) ++statistics_.refusal_count;
+  if (is_full || result == JoinResult::TooFar) ++statistics_.refusal_count;
   if (statistics_.admission_time && !refusal_state_) ++statistics_.eviction_count;
   refusal_state_ = is_full ? ViewerState::Full : ViewerState::Denied;
+  if (result == JoinResult::TooFar) refusal_state_ = ViewerState::TooFar;
   next_attempt_time_ = next_attempt_time;
   confirmation_deadline_ = no_timeout;
   is_attempt_running_ = false;

@@ -54,7 +54,7 @@ class AdmissionTracker {
   TimePoint get_next_attempt_time() const { return next_attempt_time_; }
   // no_timeout unless a refusal awaits the answers of other relays.
   TimePoint get_confirmation_deadline() const { return confirmation_deadline_; }
-  // Returns Full or Denied while refusals keep the viewer out.
+  // Returns Full, Denied or TooFar while refusals keep the viewer out.
   std::optional<ViewerState> get_refusal_state() const { return refusal_state_; }
 
  private:

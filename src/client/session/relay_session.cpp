@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "core/display_timing.h"
+
 namespace voxcast {
 namespace {
 
@@ -32,14 +34,17 @@ RelaySession::RelaySession(TimePoint now, Transport& transport, const AccessLink
 
 void RelaySession::handle_connected(TimePoint now) {
   state_ = SessionState::Idle;
-  detector_.record_handshake(now,
-                             (now - open_time_) / transport_.get_handshake_round_trip_count(kind_));
+  const int round_trip_count = transport_.get_handshake_round_trip_count(kind_);
+  detector_.record_handshake(now, (now - open_time_) / round_trip_count);
+  // A count above 2 is only typical. A refusal corrects too high a result, but nothing a low one.
+  shortest_round_trip_time_ = (now - open_time_) / std::min(round_trip_count, 2);
 }
 
 void RelaySession::send_request(TimePoint now, SessionState state, JoinRequest request,
                                 PayloadMode mode) {
   cancel_request(TimePoint::min());
   request.request_id = request_.request_id + 1;
+  request.round_trip_time = shortest_round_trip_time_;
   request_ = std::move(request);
   if (!request_.is_standby) {
     receiver_ = std::make_unique<MediaReceiver>(
@@ -84,6 +89,13 @@ bool RelaySession::handle_response(TimePoint now, const JoinResponse& response) 
     detector_.record_answer(now, std::nullopt);
   }
   return true;
+}
+
+bool RelaySession::correct_round_trip_time(TimePoint now, const DistanceRefusal& refusal) {
+  const Duration round_trip_time = std::max(now - refusal.request_send_time, 0us);
+  if (round_trip_time >= shortest_round_trip_time_) return false;
+  shortest_round_trip_time_ = round_trip_time;
+  return refusal.provable_frame_age <= get_max_ready_age(round_trip_time);
 }
 
 void RelaySession::handle_pong(TimePoint now, const ClockPong& pong) {

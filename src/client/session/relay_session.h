@@ -51,6 +51,9 @@ class RelaySession {
   void cancel_request(TimePoint retry_time);
   // Returns false if response does not answer the pending request.
   bool handle_response(TimePoint now, const JoinResponse& response);
+  // Takes the round trip of a refusal. Returns true if the relay would admit the viewer with it,
+  // since the request overstated it, as after a slow handshake.
+  bool correct_round_trip_time(TimePoint now, const DistanceRefusal& refusal);
   void handle_pong(TimePoint now, const ClockPong& pong);
   void handle_status(const SessionStatus& status);
   void record_media(TimePoint now) { detector_.record_media(now); }
@@ -108,6 +111,7 @@ class RelaySession {
   TimePoint state_time_;
   TimePoint last_send_time_;
   JoinRequest request_;
+  Duration shortest_round_trip_time_{};  // Of the handshake and the refusals, without a cap.
   bool is_request_pending_ = false;
   SessionStatus status_;
   ClusterTime newest_capture_time_ = ClusterTime::min();

@@ -255,7 +255,8 @@ bool SessionRanker::has_newer_frames(const RelaySession& session,
 bool SessionRanker::reports_timely_media(const RelaySession& session) const {
   const SessionStatus& status = session.get_status();
   return has_media(status) && status.newest_capture_time &&
-         status.frame_age + get_path_round_trip_time(session) <=
+         status.frame_age + get_path_round_trip_time(session) -
+                 clock_.get_excluded_request_delay(session.get_id()) <=
              get_max_ready_age(clock_.get_relay_error(session.get_id()));
 }
 

@@ -201,6 +201,8 @@ void SessionReconciler::handle_frame(TimePoint now, const RelaySession& session)
 void SessionReconciler::handle_response(TimePoint now, RelaySession& session,
                                         const JoinResponse& response) {
   if (!session.handle_response(now, response) || response.result == JoinResult::Standby) return;
+  if (response.distance && session.correct_round_trip_time(now, *response.distance))
+    return request_state(now, session, session.get_state());
   const bool was_refused = statistics_.first_response_time.has_value();
   if (!was_refused) statistics_.first_response_time = now;
   if (is_final_refusal(response.result)) return admission_.stop_attempts(response.result);
@@ -262,7 +264,7 @@ void SessionReconciler::confirm_refusal(TimePoint now, RelaySession& session,
   if (response.redirect) pool_.directory.add_contact(*response.redirect);
   // A ticket that no relay has accepted must not cost the whole cluster handshakes.
   const bool was_authenticated =
-      response.result == JoinResult::UnknownStage || !admission_.get_resume_token().empty();
+      !is_permanent_refusal(response.result) || !admission_.get_resume_token().empty();
   const bool has_other_relay =
       planner_.contact_other_relays(now, session.get_kind(), was_authenticated);
   if (admission_.handle_unconfirmed_refusal(now, response, has_other_relay) ==

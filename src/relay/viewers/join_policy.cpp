@@ -1,5 +1,7 @@
 #include "relay/viewers/join_policy.h"
 
+#include "core/display_timing.h"
+
 namespace voxcast {
 namespace {
 
@@ -95,6 +97,11 @@ JoinDecision JoinPolicy::decide_join(TimePoint now, const ShardConfiguration& co
   const ShardStage* stage = find_requested_stage(cluster_now, configuration, request.stage, grant);
   if (const auto cause = find_denial_cause(now, configuration, grant, stage)) return {*cause};
   if (stage == nullptr) return {JoinResult::UnknownStage};
+  const Duration frame_age = configuration.get_provable_frame_age(*stage);
+  if (!access.was_admitted && !request.is_standby && stage->state.state != StageState::Ended &&
+      frame_age > get_max_ready_age(request.round_trip_time)) {
+    return {JoinResult::TooFar, stage->id};
+  }
 
   if (!has_spare_cpu && !access.was_admitted && !request.is_standby) return {JoinResult::Full};
 

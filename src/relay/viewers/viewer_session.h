@@ -44,6 +44,7 @@ struct ViewerSession {
   StageName removed_stage;  // The stage of the accepted request, if it has been removed since.
   std::optional<std::uint32_t> accepted_request_id;
   std::uint32_t newest_request_id = 0;
+  Duration refused_frame_age{};  // As in DistanceRefusal, if that request was refused as TooFar.
   std::optional<JoinResult> refusal;  // Of that request.
   bool is_trial = false;              // As in JoinRequest.
   bool was_redirected = false;

@@ -183,6 +183,9 @@ void ViewerShard::handle_join(TimePoint now, ViewerSession& session, const JoinR
     const JoinDecision decision = join_policy_.decide_join(
         now, configuration_, request, session.access, overload_.count_spare_streams() > 0);
     result = decision.result;
+    if (result == JoinResult::TooFar)
+      session.refused_frame_age =
+          configuration_.get_provable_frame_age(*find_stage_configuration(decision.stage_id));
     if (!session.sender || is_refusal(result)) count_join(report_.sessions, result, request);
     if (is_refusal(result) && result != JoinResult::Unavailable) session.refusal = result;
     if (!is_refusal(result)) attach_session(now, session, request, decision.stage_id);
@@ -213,6 +216,8 @@ JoinResponse ViewerShard::make_response(TimePoint now, ViewerSession& session,
       response.pass = handshake_policy_.issue_pass(*session.access.grant);
     }
   } else if (!is_permanent_refusal(result)) {
+    if (result == JoinResult::TooFar)
+      response.distance = {request.send_time, session.refused_frame_age};
     response.retry_delay = join_policy_.draw_retry_delay(now, configuration_);
     if (join_policy_.should_redirect(result, request, session.access)) {
       // A viewer that is refused again may be in a region that is full.
@@ -282,7 +287,8 @@ Duration ViewerShard::compute_clock_error(TimePoint now, StageId stage_id) const
 ClockSample ViewerShard::make_clock_sample(TimePoint now, const ViewerSession& session,
                                            TimePoint request_send_time) const {
   return {request_send_time, configuration_.clock->get_cluster_time(now),
-          compute_clock_error(now, session.stage_id), now};
+          compute_clock_error(now, session.stage_id), now,
+          extrapolate_range(configuration_.utc_offset, now)};
 }
 
 SessionStatus ViewerShard::make_status(TimePoint now, ViewerSession& session) const {

@@ -1,195 +1,35 @@
-// Measures the true age of displayed frames, with the production classes on every hop.
-#include <gmock/gmock.h>
-
-#include "client/viewer_client.h"
-#include "cluster/topology.h"
-#include "core/random.h"
-#include "encoder/encoder_node.h"
-#include "relay/relay_node.h"
-#include "relay/test_viewer.h"
-#include "rig/rig_server.h"
-#include "support/expected_failure.h"
+// Checks P2 under one-way delays. Every test runs without and with a time service.
+#include "harness/simulator/clock_error_fixture.h"
 
 namespace voxcast {
 namespace {
 
-constexpr Duration encode_latency = 50ms;
-
-// Records the true time of each capture.
-struct RecordingImageSource : ImageSource {
-  explicit RecordingImageSource(const VirtualNetwork& own_network) : network(own_network) {}
-  Result<RigImage> read_image(ClusterTime capture_time) override {
-    capture_times[capture_time] = network.get_time();
-    RigImage image{.calibration = {.width = 1, .height = 1}};
-    image.append_sample(0, 0, 1000, {});
-    return image;
-  }
-
-  const VirtualNetwork& network;
-  std::map<ClusterTime, Duration> capture_times;
+class ClockErrorTest : public ClockErrorFixture, public testing::WithParamInterface<bool> {
+ protected:
+  ClockErrorTest() : ClockErrorFixture(GetParam(), GetParam()) {}
 };
 
-struct CallbackPipeline : StagePipeline {
-  void submit_frame(CapturedFrame frame, const FrameParameters&) override {
-    handle_capture(frame.capture_time);
-  }
-  std::function<void(ClusterTime)> handle_capture;
-};
-
-class ClockErrorTest : public testing::Test {
+template <typename Value>
+class ClockTestWithParam : public ClockErrorFixture,
+                           public testing::WithParamInterface<std::tuple<bool, Value>> {
  protected:
-  ClockErrorTest() {
-    network.get_delay = [this](const NodeRecord& source, const NodeRecord& destination) {
-      const Duration delay = 1ms + extra_delays[{source.name, destination.name}];
-      if (source.role != Role::Rig || !preserves_rig_message_order) return delay;
-      // A rig sends over TCP, so a shorter delay reorders nothing.
-      Duration& arrival_time = arrival_times_[{source.name, destination.name}];
-      arrival_time = std::max(arrival_time, network.get_time() + delay);
-      return arrival_time - network.get_time();
-    };
-  }
-
-  void start_cluster(int rig_count, int encoder_count, int relay_count = 1) {
-    for (const auto& [role, count] : {std::pair(Role::Rig, rig_count),
-                                      {Role::Encoder, encoder_count},
-                                      {Role::Relay, relay_count}}) {
-      for (int index = 0; index < count; ++index) {
-        auto& host = network.add_host(
-            {.name = std::string(get_role_name(role)) + "-" + std::to_string(index),
-             .role = role,
-             .stage = role == Role::Rig ? "main" : ""});
-        host.clock_offset = 1h * membership.nodes.size();
-        host.clock_drift_ppm = clock_drifts_ppm[host.record.name];
-        membership.nodes.push_back(host.record);
-      }
-    }
-    viewer_host_.clock_drift_ppm = clock_drifts_ppm["viewer"];
-    for (const NodeRecord& node : membership.nodes) start_node(network.get_host(node.name));
-    network.run_for(10s);
-    ViewerOptions options{.relay_addresses = {network.get_host("relay-0").record.address},
-                          .ticket = "ticket"};
-    options.payload_mode = PayloadMode::Discard;
-    viewer_host_.set_handler(&client.emplace(viewer_host_, options));
-    client->start(viewer_host_.get_time());
-  }
-
-  // Returns the true ages of the displayed frames, by the captures of rig-0.
-  std::vector<Duration> measure_ages(Duration duration) {
-    std::vector<Duration> ages;
-    for (Duration elapsed{}; elapsed < duration; elapsed += 5ms) {
-      network.run_for(5ms);
-      const TimePoint now = viewer_host_.get_time();
-      while (client->poll_decode_job(now) != nullptr)
-        gate_.add_frame(now, client->handle_decode_result(now, true, 1ms).value());
-      if (const auto frame = gate_.select_frame(now)) {
-        ages.push_back(network.get_time() -
-                       first_source_->capture_times.at(frame->frame_id.capture_time));
-      }
-    }
-    return ages;
-  }
-
-  // Makes encoder-0, and through it every node, step forward.
-  void step_cluster_time(Duration step) {
-    VirtualNetwork::Host& host = network.get_host("encoder-0");
-    const auto& [capture_time, true_time] = *first_source_->capture_times.rbegin();
-    const ClusterTime time = capture_time + (network.get_time() - true_time) + step;
-    constexpr ConnectionId connection = 1'000'000;
-    ConnectionHandler& encoder = *roles_.at("encoder-0");
-    encoder.handle_connected(host.get_time(), connection,
-                             {.role = Role::Archive, .name = "archive"});
-    encoder.handle_message(
-        host.get_time(), connection,
-        serialize_message(TimebaseRequest{{}, {.is_synchronized = true, .time = time}}));
-  }
-
-  void restart_node(const NodeName& name) { start_node(network.get_host(name)); }
-
-  // Returns 0 if no frame is displayed.
-  double measure_max_age_ms(Duration duration) {
-    const std::vector<Duration> ages = measure_ages(duration);
-    return ages.empty() ? 0 : to_milliseconds(std::ranges::max(ages));
-  }
-
-  static constexpr double max_age_ms = (max_frame_age - min_display_lead) / 1.0ms;
-
-  VirtualNetwork network;
-  Membership membership{.stages = {{.name = "main"}}};
-  std::map<std::pair<NodeName, NodeName>, Duration> extra_delays;  // By source and destination.
-  std::map<NodeName, double> clock_drifts_ppm;
-  bool preserves_rig_message_order = false;
-  int capture_count = 0;  // Of all encoders.
-
- private:
-  void start_node(VirtualNetwork::Host& host) {
-    const NodeName& name = host.record.name;
-    const auto start_role = [&](auto role) {
-      host.set_handler(role.get());
-      role->set_membership(host.get_time(), membership);
-      roles_[name] = std::move(role);
-    };
-    if (host.record.role == Role::Rig) {
-      const auto source =
-          name == "rig-0" ? first_source_ : std::make_shared<RecordingImageSource>(network);
-      start_role(std::make_unique<RigServer>(
-          host, RigServerOptions{.node_name = name, .image_source = source}));
-    } else if (host.record.role == Role::Relay) {
-      start_role(std::make_unique<RelayNode>(host, verifier_, RelayOptions{.name = name}));
-    } else {
-      start_role(std::make_unique<EncoderNode>(
-          host, EncoderNodeOptions{.name = name, .timebase = {.wall_clock_offset = 1000h}},
-          [this, &host](const StageRecord&) { return make_pipeline(host); }));
-    }
-  }
-
-  std::unique_ptr<StagePipeline> make_pipeline(VirtualNetwork::Host& host) {
-    auto pipeline = std::make_unique<CallbackPipeline>();
-    pipeline->handle_capture = [this, &host, stream_id = ++stream_count_](ClusterTime time) {
-      ++capture_count;
-      const SharedLayer layer = std::make_shared<EncodedLayer>(
-          EncodedLayer{.frame_id = {stream_id, time},
-                       .layer_count = 1,
-                       .full_layer_count = 1,
-                       .voxel_size = 0.064F,
-                       .slices = {{.key_payload = Bytes(100), .point_count = 100}}});
-      network.post_action(host, encode_latency, [this, &host, layer] {
-        dynamic_cast<EncoderNode&>(*roles_.at(host.record.name))
-            .publish_layer(host.get_time(), "main", layer);
-      });
-    };
-    return pipeline;
-  }
-
-  TableVerifier verifier_ = [] {
-    TableVerifier verifier;
-    verifier.tickets["ticket"] = {"ticket", {"*"}};
-    return verifier;
-  }();
-  std::shared_ptr<RecordingImageSource> first_source_ =
-      std::make_shared<RecordingImageSource>(network);
-  std::map<NodeName, std::unique_ptr<ConnectionHandler>> roles_;
-  std::map<std::pair<NodeName, NodeName>, Duration> arrival_times_;  // Of the last message.
-  StreamId stream_count_ = 0;
-  VirtualNetwork::Host& viewer_host_ = network.add_host({.name = "viewer", .role = Role::Viewer});
-  DisplayGate gate_;
-
- protected:
-  std::optional<ViewerClient> client;
+  ClockTestWithParam()
+      : ClockErrorFixture(std::get<bool>(this->GetParam()), std::get<bool>(this->GetParam())) {}
+  const Value& get_value() const { return std::get<Value>(this->GetParam()); }
 };
 
 // The parameter is the source and destination of the delayed direction of one hop.
-class OneWayDelayTest : public ClockErrorTest,
-                        public testing::WithParamInterface<std::pair<NodeName, NodeName>> {};
+using OneWayDelayTest = ClockTestWithParam<std::pair<NodeName, NodeName>>;
 
 TEST_P(OneWayDelayTest, DisplaysNoLateFrameAndSaysWhy) {
-  extra_delays[GetParam()] = 370ms;
+  extra_delays[get_value()] = 370ms;
   start_cluster(1, 1);
   EXPECT_EQ(measure_ages(10s).size(), 0U);
   EXPECT_THAT(client->get_last_error(), testing::HasSubstr("round trip to the stage"));
 }
 
 TEST_P(OneWayDelayTest, DisplaysFramesThatAreProvablyInTime) {
-  extra_delays[GetParam()] = 250ms;
+  extra_delays[get_value()] = 250ms;
   start_cluster(1, 1);
   const std::vector<Duration> ages = measure_ages(10s);
   EXPECT_GT(ages.size(), 240U);
@@ -197,22 +37,26 @@ TEST_P(OneWayDelayTest, DisplaysFramesThatAreProvablyInTime) {
 }
 
 TEST_P(OneWayDelayTest, DisplaysNoLateFrameWhileAGrowingQueueHidesDrift) {
-  clock_drifts_ppm[GetParam().second] = -400;
+  clock_drifts_ppm[get_value().second] = -400;
   start_cluster(1, 1);
   EXPECT_GT(measure_ages(3s).size(), 60U);
   for (Duration delay = 240ms; delay < 380ms; delay += 1ms) {
-    extra_delays[GetParam()] = delay;
+    extra_delays[get_value()] = delay;
     ASSERT_THAT(measure_ages(1s), testing::Each(testing::Le(max_frame_age - min_display_lead)));
   }
 }
 
 INSTANTIATE_TEST_SUITE_P(Hops, OneWayDelayTest,
-                         testing::Values(std::pair("rig-0", "encoder-0"),
-                                         std::pair("encoder-0", "relay-0"),
-                                         std::pair("relay-0", "viewer")),
-                         [](const auto& test) { return "hop_" + std::to_string(test.index); });
+                         testing::Combine(testing::Bool(),
+                                          testing::Values(std::pair("rig-0", "encoder-0"),
+                                                          std::pair("encoder-0", "relay-0"),
+                                                          std::pair("relay-0", "viewer"))),
+                         [](const auto& test) {
+                           return (std::get<bool>(test.param) ? "time_service_hop_" : "hop_") +
+                                  std::to_string(test.index % 3);
+                         });
 
-TEST_F(ClockErrorTest, SlowLinkOfTheReferenceWidensNoViewersBound) {
+TEST_P(ClockErrorTest, SlowLinkOfTheReferenceWidensNoViewersBound) {
   start_cluster(1, 2);
   const NodeName reference = rank_nodes(membership, Role::Encoder, "timebase").front()->name;
   for (const NodeRecord& node : membership.nodes)
@@ -222,7 +66,7 @@ TEST_F(ClockErrorTest, SlowLinkOfTheReferenceWidensNoViewersBound) {
   EXPECT_GE(measure_ages(2s).size(), 59U);
 }
 
-TEST_F(ClockErrorTest, SlowRequestsToOneRigCostViewersABoundedError) {
+TEST_P(ClockErrorTest, SlowRequestsToOneRigCostViewersABoundedError) {
   start_cluster(3, 1);
   extra_delays[{"encoder-0", "rig-2"}] = 400ms;
   measure_ages(210s);
@@ -230,7 +74,7 @@ TEST_F(ClockErrorTest, SlowRequestsToOneRigCostViewersABoundedError) {
   EXPECT_GE(measure_ages(2s).size(), 59U);
 }
 
-TEST_F(ClockErrorTest, RelayLeavesAnEncoderWhoseBoundIsFarHigher) {
+TEST_P(ClockErrorTest, RelayLeavesAnEncoderWhoseBoundIsFarHigher) {
   for (const char* name : {"encoder-0", "encoder-1"})
     membership.nodes.push_back({.name = name, .role = Role::Encoder});
   const NodeName primary_name = rank_nodes(membership, Role::Encoder, "main").front()->name;
@@ -242,16 +86,17 @@ TEST_F(ClockErrorTest, RelayLeavesAnEncoderWhoseBoundIsFarHigher) {
   EXPECT_GE(measure_ages(2s).size(), 59U);
 }
 
-TEST_F(ClockErrorTest, ViewerLeavesARelayWhoseBoundLeavesNoTime) {
+TEST_P(ClockErrorTest, ViewerLeavesARelayWhoseBoundLeavesNoTime) {
   extra_delays[{"relay-0", "encoder-0"}] = extra_delays[{"relay-0", "relay-1"}] = 330ms;
   extra_delays[{"viewer", "relay-1"}] = extra_delays[{"relay-1", "viewer"}] = 15ms;
   start_cluster(1, 1, 2);
   measure_ages(3s);
-  EXPECT_EQ(client->get_relay_name(), "relay-1");
+  // With a time service, slow requests do not raise the bound.
+  EXPECT_EQ(client->get_relay_name(), GetParam() ? "relay-0" : "relay-1");
   EXPECT_GE(measure_ages(2s).size(), 59U);
 }
 
-TEST_F(ClockErrorTest, ViewerWithASlowUplinkOutlastsRestartsOfItsRelayAndEncoder) {
+TEST_P(ClockErrorTest, ViewerWithASlowUplinkOutlastsRestartsOfItsRelayAndEncoder) {
   start_cluster(1, 1);
   ASSERT_GT(measure_ages(3s).size(), 60U);
   extra_delays[{"viewer", "relay-0"}] = 400ms;
@@ -298,7 +143,7 @@ class ClockChangeTest : public ClockErrorTest {
   }
 };
 
-TEST_F(ClockChangeTest, StepWhileControlMessagesAreLostDisplaysNoLateFrame) {
+TEST_P(ClockChangeTest, StepWhileControlMessagesAreLostDisplaysNoLateFrame) {
   start_behind_slow_downlink(1, 380ms);
   network.should_drop = [](const NodeRecord&, const NodeRecord& destination, ByteSpan message) {
     return destination.name == "viewer" && get_message_type(message) != MessageType::Media;
@@ -309,7 +154,7 @@ TEST_F(ClockChangeTest, StepWhileControlMessagesAreLostDisplaysNoLateFrame) {
   check_ages_and_recovery();
 }
 
-TEST_F(ClockChangeTest, GradualAdvanceDisplaysNoLateFrame) {
+TEST_P(ClockChangeTest, GradualAdvanceDisplaysNoLateFrame) {
   start_behind_slow_downlink(1, 380ms);
   for (int step_index = 0; step_index < 14; ++step_index) {
     step_cluster_time(10500us);
@@ -318,7 +163,7 @@ TEST_F(ClockChangeTest, GradualAdvanceDisplaysNoLateFrame) {
   check_ages_and_recovery();
 }
 
-TEST_F(ClockChangeTest, RigRestartBeforeANewBackboneConnectionDisplaysNoLateFrame) {
+TEST_P(ClockChangeTest, RigRestartBeforeANewBackboneConnectionDisplaysNoLateFrame) {
   start_behind_slow_downlink(1, 170ms);
   network.should_drop = [](const NodeRecord& source, const NodeRecord& destination, ByteSpan) {
     return source.name == "encoder-0" && destination.name == "relay-0";
@@ -329,18 +174,18 @@ TEST_F(ClockChangeTest, RigRestartBeforeANewBackboneConnectionDisplaysNoLateFram
   check_ages_and_recovery();
 }
 
-TEST_F(ClockChangeTest, RigRestartBeforeAChangeOfRelayDisplaysNoLateFrame) {
+TEST_P(ClockChangeTest, RigRestartBeforeAChangeOfRelayDisplaysNoLateFrame) {
   start_behind_slow_downlink(2, 170ms);
   restart_rig_during_delay();
   network.get_host(client->get_relay_name()).set_handler(nullptr);
   check_ages_and_recovery();
 }
 
-class RandomClockFaultTest : public ClockErrorTest, public testing::WithParamInterface<int> {};
+using RandomClockFaultTest = ClockTestWithParam<int>;
 
 TEST_P(RandomClockFaultTest, DisplaysNoLateFrame) {
   preserves_rig_message_order = true;
-  Random random(GetParam());
+  Random random(get_value());
   const std::vector<NodeName> names = {"rig-0",     "relay-0",   "relay-1",
                                        "encoder-0", "encoder-1", "viewer"};
   const auto draw_name = [&](double count) {
@@ -350,6 +195,13 @@ TEST_P(RandomClockFaultTest, DisplaysNoLateFrame) {
     return from_seconds(max_s * random.draw_uniform());
   };
   for (const NodeName& name : names) clock_drifts_ppm[name] = 480 * random.draw_uniform() - 240;
+  // One server's wall clock is wrong from the start, and steps again with each fault.
+  Random clock_random = random.derive_stream("wall_clock");
+  const NodeName& faulty_name = names[get_value() % 5];
+  const auto step_wall_clock = [&] {
+    wall_clock_errors[faulty_name] = from_milliseconds(clock_random.draw_uniform(-150, 150));
+  };
+  step_wall_clock();
   start_cluster(1, 2, 2);
   network.should_drop = [loss = random.derive_stream("loss")](
                             const NodeRecord& source, const NodeRecord&, ByteSpan message) mutable {
@@ -358,6 +210,7 @@ TEST_P(RandomClockFaultTest, DisplaysNoLateFrame) {
   };
   std::size_t frame_count = measure_ages(2s).size();
   for (int fault_index = 0; fault_index < 30; ++fault_index) {
+    step_wall_clock();
     const double choice = random.draw_uniform();
     if (choice < 0.2) {
       step_cluster_time(draw_duration(0.2));
@@ -378,11 +231,12 @@ TEST_P(RandomClockFaultTest, DisplaysNoLateFrame) {
   EXPECT_GT(frame_count, 0U);
 }
 
-INSTANTIATE_TEST_SUITE_P(Slow, RandomClockFaultTest, testing::Range(0, 24));
+INSTANTIATE_TEST_SUITE_P(Slow, RandomClockFaultTest,
+                         testing::Combine(testing::Bool(), testing::Range(0, 24)));
 
 using EncoderChoiceTest = ClockErrorTest;
 
-TEST_F(EncoderChoiceTest, RelayAvoidsAnEncoderWhoseRigsAreLate) {
+TEST_P(EncoderChoiceTest, RelayAvoidsAnEncoderWhoseRigsAreLate) {
   start_cluster(5, 2);
   const NodeName primary_name = rank_nodes(membership, Role::Encoder, "main").front()->name;
   extra_delays[{"rig-3", primary_name}] = extra_delays[{"rig-4", primary_name}] = 150ms;
@@ -400,7 +254,7 @@ TEST_F(EncoderChoiceTest, RelayAvoidsAnEncoderWhoseRigsAreLate) {
 }
 
 // The parameter is the interval between two stalls of a camera.
-class CameraStallTest : public ClockErrorTest, public testing::WithParamInterface<int> {};
+using CameraStallTest = ClockTestWithParam<int>;
 
 TEST_P(CameraStallTest, RelayAvoidsTheEncoderThatIsCutOffFromTheCamera) {
   start_cluster(3, 2);
@@ -412,7 +266,7 @@ TEST_P(CameraStallTest, RelayAvoidsTheEncoderThatIsCutOffFromTheCamera) {
     if (request && request->level == SubscriptionLevel::AllLayers)
       source_names.insert(destination.name);
     const bool is_stalled = get_message_type(message) == MessageType::RigImage &&
-                            network.get_time() % (GetParam() * 1ms) < 110ms;
+                            network.get_time() % (get_value() * 1ms) < 110ms;
     return source.name == "rig-2" && (is_stalled || destination.name == cut_off_name);
   };
   measure_ages(10s);
@@ -422,9 +276,10 @@ TEST_P(CameraStallTest, RelayAvoidsTheEncoderThatIsCutOffFromTheCamera) {
   network.heal_partitions();  // The nodes send as they stop, and should_drop refers to locals.
 }
 
-INSTANTIATE_TEST_SUITE_P(IntervalMs, CameraStallTest, testing::Values(800, 5000));
+INSTANTIATE_TEST_SUITE_P(IntervalMs, CameraStallTest,
+                         testing::Combine(testing::Bool(), testing::Values(800, 5000)));
 
-TEST_F(EncoderChoiceTest, RelayAvoidsAnEncoderWhileItLacksRigs) {
+TEST_P(EncoderChoiceTest, RelayAvoidsAnEncoderWhileItLacksRigs) {
   start_cluster(4, 2);
   const NodeName primary_name = rank_nodes(membership, Role::Encoder, "main").front()->name;
   bool is_cut_off = false;
@@ -447,6 +302,10 @@ TEST_F(EncoderChoiceTest, RelayAvoidsAnEncoderWhileItLacksRigs) {
   }
   network.heal_partitions();  // The nodes send as they stop, and should_drop refers to locals.
 }
+
+INSTANTIATE_TEST_SUITE_P(TimeService, ClockErrorTest, testing::Bool());
+INSTANTIATE_TEST_SUITE_P(TimeService, ClockChangeTest, testing::Bool());
+INSTANTIATE_TEST_SUITE_P(TimeService, EncoderChoiceTest, testing::Bool());
 
 }  // namespace
 }  // namespace voxcast

@@ -27,9 +27,10 @@ export function describeStatus(status: PlayerStatus): Notice {
     case "connecting":
       return { state, title: "Connecting", text: relay ? "Waiting for the stage." : "" };
     case "full":
+    case "too_far":
       return {
         state,
-        title: "Waiting for admission",
+        title: state === "full" ? "Waiting for admission" : "Too far from the stage",
         text: `${formatSentence(lastError)} This page retries automatically.`,
       };
     case "interrupted":

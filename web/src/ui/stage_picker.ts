@@ -29,9 +29,11 @@ export class StagePicker {
       parameters.delete("stage");
       location.replace(`#${parameters}`);
     }
-    // In the states "full" and "denied", the notice gives the reason.
+    // While the viewer is not admitted, the notice gives the reason.
     const isRefused =
-      this.hasUserSelection && Boolean(refusalCause) && state !== "full" && state !== "denied";
+      this.hasUserSelection &&
+      Boolean(refusalCause) &&
+      !["full", "denied", "too_far"].includes(state);
     setText("stage-refusal", isRefused ? formatSentence(`cannot switch: ${lastError}`) : "");
     getElement("stage-refusal", HTMLElement).hidden = !isRefused;
     // After a refused switch, stage is the previous one again.

@@ -53,7 +53,7 @@ void PageRecorder::handle_status(RunTime time, const nlohmann::json& status) {
       plan_.find_node_index(status.at("relay").get<std::string>());
   relay_node_index_ = relay_index.value_or(relay_node_index_);
   if (relay_index || state != "connecting")
-    record_response(time, state != "full" && state != "denied");
+    record_response(time, state != "full" && state != "denied" && state != "too_far");
   if (!status.contains("playoutOffsetMs")) return;
   const double position_ms =
       status["timeMs"].get<double>() + status["playoutOffsetMs"].get<double>();

@@ -37,6 +37,13 @@ NodeConfig make_node_config(const Plan& plan, const NodePlan& node) {
   NodeConfig config{.name = node.name,
                     .role = node.role,
                     .region = plan.scenario.regions[node.region_index].name};
+  // Each node has a wall clock of its own, and must not see this machine's time service.
+  config.clock_name = node.name;
+  if (plan.scenario.time_service_error_ms > max_time_service_error_ms) {
+    config.time_service = "none";
+  } else {
+    config.time_service_error_ms = std::max(plan.scenario.time_service_error_ms, 0.001);
+  }
   config.rig.stage = plan.stages[node.stage_index].name;
   config.rig.images = "camera";
   config.rig.audio = node.has_audio ? "generated" : "none";

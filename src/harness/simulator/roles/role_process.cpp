@@ -3,6 +3,21 @@
 #include "cluster/topology.h"
 
 namespace voxcast::simulation {
+namespace {
+
+// The counterpart of the setting time_service_error_ms.
+TimeServiceOptions make_time_service_options(const SimulatedNode& node) {
+  const double error_ms = node.environment.plan.scenario.time_service_error_ms;
+  if (std::isinf(error_ms)) return {};
+  const auto read_utc_offset = [&node, error = from_milliseconds(error_ms)] {
+    const Duration offset = node.machine.get_time() + node.wall_clock_offset -
+                            node.machine.get_local_time().time_since_epoch();
+    return OffsetRange{offset - error, offset + error};
+  };
+  return {read_utc_offset, node.plan.seed};
+}
+
+}  // namespace
 
 RoleProcess::RoleProcess(SimulatedNode& node)
     : Process(node.endpoint),
@@ -19,7 +34,8 @@ RoleProcess::RoleProcess(SimulatedNode& node)
 TimebaseOptions RoleProcess::get_timebase_options() const {
   const Duration wall_time = std::max(0us, node_.machine.get_time() + node_.wall_clock_offset);
   return {.wall_clock_offset = wall_time - node_.machine.get_local_time().time_since_epoch(),
-          .persisted_time = node_.saved_cluster_time};
+          .persisted_time = node_.saved_cluster_time,
+          .time_service = make_time_service_options(node_)};
 }
 
 std::vector<Address> RoleProcess::get_control_addresses() const {

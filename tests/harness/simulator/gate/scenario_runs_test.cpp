@@ -21,10 +21,6 @@ const std::string recovery_and_frame_rate = recovery + "|" + frame_rate;
 // By file name, without its extension. Each has a row in the README's known issues.
 const std::map<std::string, std::string> expected_file_failures = {
     {"deep_link_near_capacity", frame_rate},
-    {"distant_region", frame_rate + "|good_second_fraction"},
-    {"relays_far_from_stage", frame_rate},
-    {"sweep_5276", frame_rate},
-    {"viewers_far_from_relays", frame_rate},
 };
 
 // Expects the single run of options to meet every required criterion whose metric does not match
@@ -94,7 +90,7 @@ const KnownSeed known_seeds[] = {
     {"", 1799600917, recovery_and_frame_rate},
     {"", 1799600957, recovery},
     {"", 69, frame_rate, ScenarioFamily::StageCommands},
-    {"../tests/promises/scenarios/distant_region", 9, recovery_and_frame_rate},
+    {"../tests/promises/scenarios/distant_region", 9, ""},
     {"../tests/promises/scenarios/sold_out", 1799600004, ""},
     {"../tests/promises/scenarios/split_timebase", 771020, ""},
     {"links/downloads", 771001, ""},
@@ -115,11 +111,11 @@ const KnownSeed known_seeds[] = {
     {"regression/probes_on_starved_relays", 771028, ""},
     {"regression/redundant_trials_fill_link", 771016, ""},
     {"regression/redundant_trials_fill_link", 771027, ""},
-    {"regression/relays_near_distance_limit", 1799600009, "good_second_fraction"},
+    {"regression/relays_near_distance_limit", 1799600009, ""},
     {"regression/search_sustains_its_own_queue", 1799600001, recovery},
     {"regression/saturated_and_starting_relays", 771014, ""},
     {"regression/search_fills_stalled_uplink", 771002, ""},
-    {"regression/viewers_far_from_relays", 771023, frame_rate},
+    {"regression/viewers_far_from_relays", 771023, ""},
 };
 
 using KnownSeeds = testing::TestWithParam<KnownSeed>;
