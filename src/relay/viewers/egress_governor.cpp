@@ -44,6 +44,12 @@ double get_loss_fraction(const StreamSample& stream) {
          std::max({stream.reported_packet_count, stream.lost_packet_count, 1.0});
 }
 
+// Returns the rate of a stream that sends promised_frame_fraction of its base layers.
+double compute_promised_mbps(double base_layer_mbps) {
+  return std::lerp(to_megabits_per_second(fixed_overhead_rate), base_layer_mbps,
+                   promised_frame_fraction);
+}
+
 // Returns whether most streams exceed heavy_loss_fraction, which indicates loss at the relay's
 // egress rather than on access links.
 bool has_shared_loss(std::span<const StreamSample> streams) {
@@ -121,7 +127,7 @@ void EgressGovernor::update_rate_limit(TimePoint now, std::span<const StreamSamp
                                       obsolete_capacity_factor * bottleneck_->capacity_mbps);
   above_capacity_interval_count_ = is_above_capacity ? above_capacity_interval_count_ + 1 : 0;
   const double base_layer_mbps = sum_streams(streams, &StreamSample::base_layer_mbps);
-  if (lossy_interval_count_ >= min_lossy_interval_count) decrease_budget(base_layer_mbps);
+  if (lossy_interval_count_ >= min_lossy_interval_count) decrease_budget(streams);
   if (bottleneck_ && !is_lossy) increase_budget();
 
   const double max_budget_mbps = target_utilization * configured_mbps;
@@ -143,8 +149,7 @@ void EgressGovernor::update_rate_limit(TimePoint now, std::span<const StreamSamp
 }
 
 double EgressGovernor::get_lossless_rate_limit_mbps(double base_layer_mbps) const {
-  const double promised_mbps = std::lerp(to_megabits_per_second(fixed_overhead_rate),
-                                         base_layer_mbps, promised_frame_fraction);
+  const double promised_mbps = compute_promised_mbps(base_layer_mbps);
   return std::max(get_rate_limit_mbps(base_layer_mbps),
                   std::min(promised_mbps, configured_base_layer_factor_ * base_layer_mbps));
 }
@@ -172,7 +177,7 @@ void EgressGovernor::measure_streams(TimePoint now, std::span<const StreamSample
   }
 }
 
-void EgressGovernor::decrease_budget(double base_layer_mbps) {
+void EgressGovernor::decrease_budget(std::span<const StreamSample> streams) {
   if (!bottleneck_) bottleneck_ = Bottleneck{};
   auto& [capacity_mbps, peak_capacity_mbps, budget_mbps, increase_fraction] = *bottleneck_;
   // A budget of 0 would never grow.
@@ -180,9 +185,15 @@ void EgressGovernor::decrease_budget(double base_layer_mbps) {
                             to_megabits_per_second(fixed_overhead_rate)});
   peak_capacity_mbps =
       std::max(capacity_mbps, mean_loss_ > max_random_loss ? 0 : peak_capacity_mbps);
+  const double promised_mbps = sum_streams(streams, [](const StreamSample& stream) {
+    return compute_promised_mbps(stream.base_layer_mbps);
+  });
+  // Headroom may cost frames, but none that P5 promises and the capacity carries.
   const double min_budget_mbps =
-      std::clamp(base_layer_mbps, min_capacity_fraction * peak_capacity_mbps,
-                 target_utilization * peak_capacity_mbps);
+      std::max(std::clamp(sum_streams(streams, &StreamSample::base_layer_mbps),
+                          min_capacity_fraction * peak_capacity_mbps,
+                          target_utilization * peak_capacity_mbps),
+               std::min(promised_mbps, peak_capacity_mbps));
   budget_mbps = std::max(decrease_factor * std::min(budget_mbps, capacity_mbps), min_budget_mbps);
   increase_fraction = initial_increase_fraction;
   lossy_interval_count_ = -1;  // The next interval still reports earlier loss.

@@ -79,7 +79,7 @@ class EgressGovernor {
   };
 
   void measure_streams(TimePoint now, std::span<const StreamSample> streams);
-  void decrease_budget(double base_layer_mbps);
+  void decrease_budget(std::span<const StreamSample> streams);
   void increase_budget();
 
   std::optional<TimePoint> update_time_;

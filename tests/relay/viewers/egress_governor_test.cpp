@@ -153,5 +153,12 @@ TEST_F(EgressGovernorTest, StaysNearAnEgressThatIsBelowTheBaseLayers) {
   }
 }
 
+TEST_F(EgressGovernorTest, HeadroomCostsNoPromisedFramesThatTheEgressCarries) {
+  constexpr double promised_mbps = 70;  // Audio, headers and 60% of the base layers.
+  egress_mbps = 72;
+  run_for(2s);
+  for (int index = 0; index < 100; ++index) EXPECT_GE(run_for(100ms), promised_mbps - 0.01);
+}
+
 }  // namespace
 }  // namespace voxcast
