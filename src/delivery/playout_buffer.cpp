@@ -30,7 +30,9 @@ constexpr double upsampling_growth = 1.04;
 constexpr Duration max_resume_age = 1500ms;
 // After a stall, the layers of several frames arrive within this time.
 constexpr Duration arrival_burst_duration = 2ms;
-// A frame that is ready this long after its expiry time is still displayed at most refreshes.
+// A frame that is ready this long after its expiry time is still displayed at every refresh.
+constexpr Duration safe_expiry_overrun = min_display_delay - display_margin - max_refresh_wait;
+// The same for most phases of the refresh. That phase can be equal for all frames.
 constexpr Duration max_expiry_overrun = 12ms;
 // Covers the error of the capturing rig's own clock estimate.
 constexpr Duration future_tolerance = 50ms;
@@ -119,10 +121,13 @@ void PlayoutBuffer::finish_decode(TimePoint now, bool has_succeeded, Duration de
     decode_probe_.add_frame(
         to_seconds(decode_duration) / to_seconds(frame_interval_.get_interval()),
         job_.frame.units.back().slice_count > 1);
+    const TimePoint capture_time = to_local_time(job_.frame.frame_id.capture_time);
     if (!flash_filter_.is_last_frame_hidden()) {
       last_display_time_ = std::max(now + display_lead_, job_.playout_time);
-      hold_end_time_ = to_local_time(job_.frame.frame_id.capture_time) + max_frame_age;
+      hold_end_time_ = capture_time + max_frame_age;
     }
+    if (now + display_lead_ > capture_time + get_expiry_age() + safe_expiry_overrun)
+      flash_filter_.record_late_decode();
   } else {
     reduced_frame_ = {job_.frame.frame_id.capture_time, 0};
   }

@@ -173,6 +173,38 @@ TEST_F(PlayoutBufferFlashTest, HidesAtMostTwoFramesASecond) {
   EXPECT_EQ(play_frames("44144144144"), "444444144");
 }
 
+// A whole frame takes 40 ms to decode, so the decoder falls behind until frames reach the deadline.
+TEST(PlayoutBuffer, ASlowDecoderNearTheDeadlineFinishesMostFramesInTime) {
+  constexpr Duration clock_error = 40ms;
+  constexpr Duration arrival_age = 280ms;
+  constexpr int frame_count = 96;
+  constexpr std::uint8_t layer_count = 8;
+  constexpr Duration max_finish_age =
+      max_frame_age - clock_error - display_margin - max_refresh_wait;
+  PlayoutBuffer playout;
+  playout.set_timing(test_start_time.time_since_epoch(), clock_error, 30ms);
+  TimePoint now;
+  std::string results;  // One character for each decoded frame: 'L' if it may miss its refresh.
+  for (int index = 0; index < frame_count; ++index) {
+    const TimePoint arrival_time(index * test_frame_interval + arrival_age);
+    for (std::uint8_t layer = 0; layer < layer_count; ++layer) {
+      const FrameUnit unit{.layer_index = layer, .point_count = 1000};
+      playout.add_layer(arrival_time, {.frame_id = {1, get_test_capture_time(index)},
+                                       .layer_index = layer,
+                                       .is_last = layer == layer_count - 1,
+                                       .units = {&unit, 1}});
+    }
+    now = std::max({now, arrival_time, playout.get_next_decode_time()});
+    const DecodeJob* job = playout.start_decode(now);
+    ASSERT_NE(job, nullptr);
+    const Duration duration = 5ms * std::ssize(job->frame.units);
+    playout.finish_decode(now += duration, true, duration);
+    results += now > TimePoint(index * test_frame_interval + max_finish_age) ? 'L' : '.';
+  }
+  EXPECT_EQ(results.find("LLL"), std::string::npos) << results;
+  EXPECT_LE(std::ranges::count(results, 'L'), 9) << results;
+}
+
 TEST_F(PlayoutBufferTest, WaitsForTheRestOfABurstThatEndsAStall) {
   const Duration age = *playout.get_playout_delay() + max_playout_lateness + 5ms;
   add_layers(60, {0}, 1, age);

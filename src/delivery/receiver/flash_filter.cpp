@@ -52,6 +52,7 @@ bool FlashFilter::should_hide_frame(const FrameUnits& frame,
 void FlashFilter::add_frame(const FrameUnits& frame, bool is_hidden, Duration frame_interval) {
   omitted_frame_mask_ = extend_mask(frame.frame_id.capture_time, frame_interval) | is_hidden;
   last_capture_time_ = frame.frame_id.capture_time;
+  is_last_frame_hidden_ = is_hidden;
   if (!is_hidden) displayed_layer_count_ = count_colored_layers(frame);
 }
 

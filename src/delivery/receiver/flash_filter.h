@@ -19,8 +19,10 @@ class FlashFilter {
                          Duration frame_interval, bool is_expiring) const;
   // Call for each decoded frame.
   void add_frame(const FrameUnits& frame, bool is_hidden, Duration frame_interval);
+  // Call if that frame was decoded too late to be displayed for certain. It counts as omitted.
+  void record_late_decode() { omitted_frame_mask_ |= 1; }
 
-  bool is_last_frame_hidden() const { return (omitted_frame_mask_ & 1) != 0; }
+  bool is_last_frame_hidden() const { return is_last_frame_hidden_; }
 
  private:
   bool is_coarse(const FrameUnits& frame) const;
@@ -28,7 +30,9 @@ class FlashFilter {
 
   std::optional<ClusterTime> last_capture_time_;
   int displayed_layer_count_ = 0;
-  std::uint32_t omitted_frame_mask_ = 0;  // Bit N: the Nth frame before the last is not displayed.
+  bool is_last_frame_hidden_ = false;
+  // Bit N: the Nth frame before the last may not be displayed.
+  std::uint32_t omitted_frame_mask_ = 0;
 };
 
 }  // namespace voxcast
