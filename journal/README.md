@@ -84,6 +84,7 @@ from when they were measured; the current ones are in [docs/performance](../docs
 | Entry | Subject |
 |---|---|
 | [simulation-gate](simulation-gate.md) | Judging scenarios by their statistics over many seeds |
+| [marginal-seeds](marginal-seeds.md) | Required simulator runs that pass by chance |
 | [scenario-metrics](scenario-metrics.md) | One set of metrics for both engines |
 | [strict-checks](strict-checks.md) | Checks that could not fail, and what replaced them |
 | [quality-scoring](quality-scoring.md) | Scoring displayed frames by sampling |

@@ -1,0 +1,43 @@
+# Required simulator runs that pass by chance
+
+**Problem.** Runs are deterministic but chaotic. Messages that were 1 to 3 bytes shorter changed the result of 9 of 49 known seeds, so any
+change of the protocol can fail a required run. Each such failure is a real violation of P3 or P5.
+
+**Method.** An uncommitted patch adds up to 3 bytes to each uplink datagram and up to 15 µs to each path. A run that fails under some of these
+perturbations is traced, and a fix is judged on them and on fresh seeds.
+
+| Run | Failures | Cause |
+|---|---|---|
+| Generated 910002 | 1 of 4 perturbations | Late decodes, fixed below |
+| `shallow_link_near_capacity` | 5 of 30 fresh seeds | Headroom, fixed below |
+| `search_sustains_its_own_queue` 1799600001 | 2,013 and 2,054 ms on two commits | The uplink's queue, below. Open |
+| Generated 69 with `--stage-commands` | 1 of 2 perturbations | [COMMANDS-1](bug-shallow-buffer-loses-base-layers.md). Open |
+| `sold_out_starved_failover` 2018 and 1799482201 | 0 of 12 perturbations; 2,036 ms on an earlier commit | Not traced |
+| `download_near_deadline` 1 and 771001 | 0 of 12 perturbations | Its failures depend on the links that a seed draws |
+
+## Late decodes were not counted
+
+The recovery of 2,160 ms in seed 910002 was no failover. Every base layer arrived in time, and one viewer froze for 200 ms when detail returned.
+Its decoder fell behind, and finished whole frames 10 to 12 ms after their expiry time. `PlayoutBuffer` accepts that risk while `FlashFilter`
+allows one more omitted frame, but the filter never learned of these frames, so the risk was taken for all of them. At 30 fps, the phase of a
+refresh of 60, 90 or 120 Hz is the same for every frame: if one misses its refresh, so do the next.
+
+A late decode now counts as an omitted frame. In `ASlowDecoderNearTheDeadlineFinishesMostFramesInTime`, 94 of 96 frames were late before, and
+at most 9 are after. Such a viewer gets less detail instead. Six fresh seeds each of `relays_near_distance_limit`, `distant_region` and
+`download_near_deadline` have equal results before and after.
+
+## Headroom cost promised frames
+
+A congested relay divided at most 92% of the capacity that it had measured. In `shallow_link_near_capacity`, audio and headers are two thirds of
+each stream, so that headroom cost a fifth of the frames, and took viewers under 15 fps on a link that carries 19. Headroom now ends at the rate of 60% of
+the frames, if the capacity carries that. On seeds 101 to 130, 1 run fails instead of 5, and the mean of the lowest frame rate is 18.1 instead of 15.5.
+The longest freeze is unchanged, at a mean of 333 ms.
+
+## A search fills a stalled uplink
+
+In `search_sustains_its_own_queue`, two viewers share an uplink of 0.8 Mbit/s that stalls for 1.2 s. Meanwhile they queue about 55 KB: half of it
+handshakes, and a third repeated join requests. Frames arrive 80 ms after the stall, but none can be displayed for another 0.7 s, since every
+clock sample of the new relay has waited in that queue.
+
+Not built: a faster backoff of join requests would save about 85 ms here, by calculation, and add about as much after an outage that drops packets.
+The fix is one byte budget for all of a viewer's handshakes and requests.
