@@ -25,4 +25,5 @@ The kernel's path is tested only with constructed `timex` values: no machine wit
 
 **Refusal.** A relay without viewers has no frames, and a viewer that it admitted first and refused later would be evicted. So the provable age travels in the
 answers to subscription requests, which idle links send too, and the viewer states its round trip in its request. A slow handshake overstates that; the refusal
-then gives a true sample, and the viewer asks again without reporting anything. Before a stage has frames, only the network's part is known.
+then gives a true sample, and the viewer asks again without reporting anything. Before a stage has frames, the encoder first stated 0, and on 2 of 6 fresh seeds
+of `viewers_far_from_relays` a viewer that joined in the first second was admitted to a black screen. It now states 50 ms: a refused viewer retries, but an admission is final.

@@ -181,8 +181,11 @@ void EncoderNode::handle_subscription_change(TimePoint now, const StageName& nam
 
 // A low quantile, so that a short overload refuses no viewer.
 Duration EncoderNode::get_provable_frame_age(const StageName& name) const {
+  constexpr Duration age_without_frames = 50ms;  // That of fast cameras.
   const auto entry = running_stages_.find(name);
-  return entry == running_stages_.end() ? 0us : entry->second.provable_ages.get_quantile(0.25);
+  if (entry == running_stages_.end() || entry->second.provable_ages.size() == 0)
+    return age_without_frames;
+  return entry->second.provable_ages.get_quantile(0.25);
 }
 
 bool EncoderNode::is_assigned(const StageName& name) const {
