@@ -3,7 +3,7 @@
 
 Each audience host is a subregion of one of the scenario's regions, with its own relays and viewers, so that most
 viewer traffic stays on the host. Each region also has a root host, whose relays only feed subregions.
-The rig host runs the rigs and records the streams.
+The rig hosts share the rigs, and the first also records the streams.
 The server hosts share the encoders, archive nodes and control nodes.
 """
 
@@ -107,7 +107,7 @@ def replace_regions(scenario: str, host_regions: list[HostRegion]) -> str:
 
 
 def format_configuration(
-    scale: dict[str, int], regions: dict[str, HostRegion], server_hosts: list[str], rig_host: str
+    scale: dict[str, int], regions: dict[str, HostRegion], server_hosts: list[str], rig_hosts: list[str]
 ) -> str:
     """regions is keyed by host."""
     relay_hosts = [host for host, region in regions.items() for _ in range(region.relay_count)]
@@ -122,7 +122,7 @@ def format_configuration(
                 peer_port = port + PEER_PORT_OFFSET
                 fields |= {"peer_listen": f"0.0.0.0:{peer_port}", "peer_advertise": f"{host}:{peer_port}"}
             elif role == "rig":
-                host = rig_host
+                host = rig_hosts[index % len(rig_hosts)]
                 fields |= {"stage": "stage-1", "images": "camera", "audio": "generated" if index < 2 else "none"}
             elif role == "relay":
                 host = relay_hosts[index]
@@ -150,7 +150,7 @@ def prepare_directory(arguments: argparse.Namespace) -> int:
         print(f"{host}: {region.name}, {region.relay_count} relays, {region.backbone_delay_ms} ms from the servers")
     arguments.directory.mkdir(parents=True)
     (arguments.directory / "scenario.toml").write_text(replace_regions(scenario_text, host_regions))
-    configuration = format_configuration(scale, regions, arguments.server_hosts, arguments.rig_host)
+    configuration = format_configuration(scale, regions, arguments.server_hosts, arguments.rig_hosts)
     (arguments.directory / "voxcast.toml").write_text(configuration)
     return subprocess.call(["voxcast", "init", "--directory", arguments.directory])
 
@@ -197,21 +197,28 @@ def read_received_sizes() -> dict[str, int]:
     return {row[0]: int(row[1]) for row in rows}
 
 
-def run_load_generator(arguments: argparse.Namespace, host_index: int) -> int:
-    parts = list_parts(len(arguments.audience_hosts))
-    part_index, part_count = parts[host_index]
+def run_load_test(arguments: argparse.Namespace, part_name: str, part_options: dict[str, int]) -> int:
     options = {
         "scale": arguments.scale,
         "cluster": arguments.directory / "voxcast.toml",
         "start-at": arguments.start_at,
+        "rig-part-count": len(arguments.rig_hosts),
+        "output-directory": arguments.directory / f"part-{part_name}",
+    }
+    flags = [f"--{name}={value}" for name, value in (options | part_options).items()]
+    return subprocess.call(["voxcast", "loadtest", arguments.directory / "scenario.toml", "--external-faults", *flags])
+
+
+def run_load_generator(arguments: argparse.Namespace, host_index: int) -> int:
+    parts = list_parts(len(arguments.audience_hosts))
+    part_index, part_count = parts[host_index]
+    options = {
         "part-count": part_count,
         "part-index": part_index,
-        "output-directory": arguments.directory / f"part-{host_index}",
         # These threads have real-time priority, so a full-size part gets only half of the cores.
         "viewer-threads": max(1, len(os.sched_getaffinity(0)) * parts[-1][1] // (2 * part_count)),
     }
-    flags = [f"--{name}={value}" for name, value in options.items()]
-    return subprocess.call(["voxcast", "loadtest", arguments.directory / "scenario.toml", "--external-faults", *flags])
+    return run_load_test(arguments, str(host_index), options)
 
 
 def run_host(arguments: argparse.Namespace) -> int:
@@ -229,7 +236,10 @@ def run_host(arguments: argparse.Namespace) -> int:
             timer.daemon = True
             timer.start()
     try:
-        generator_hosts = [arguments.rig_host, *arguments.audience_hosts]
+        if arguments.host in arguments.rig_hosts[1:]:
+            rig_part_index = arguments.rig_hosts.index(arguments.host)
+            return run_load_test(arguments, f"rigs-{rig_part_index}", {"rig-part-index": rig_part_index})
+        generator_hosts = [arguments.rig_hosts[0], *arguments.audience_hosts]
         if arguments.host not in generator_hosts:
             signal.pause()
         return run_load_generator(arguments, generator_hosts.index(arguments.host))
@@ -244,9 +254,10 @@ def parse_arguments() -> argparse.Namespace:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--directory", type=Path, required=True)
     parser.add_argument("--scale", required=True)
-    parser.add_argument("--rig-host", required=True, help="must not be an audience host")
+    host_list = {"type": lambda text: text.split(","), "required": True}
+    parser.add_argument("--rig-hosts", "--rig-host", **host_list, help="comma-separated; no audience hosts")
     for option in ("--audience-hosts", "--root-hosts", "--server-hosts"):
-        parser.add_argument(option, type=lambda text: text.split(","), required=True, help="comma-separated")
+        parser.add_argument(option, **host_list, help="comma-separated")
     commands = parser.add_subparsers(required=True)
     prepare = commands.add_parser("prepare", help="creates the directory; copy it to every host")
     prepare.add_argument("scenario", type=Path)

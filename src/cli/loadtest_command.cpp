@@ -51,9 +51,9 @@ Result<int> execute_plan(const Plan& plan, const LoadTestArguments& arguments) {
                                    ? temporary_directory->get_path()
                                    : std::filesystem::absolute(arguments.output_directory)};
   VOXCAST_RETURN_IF_ERROR(run_load_test(plan, arguments.run, directory));
-  if (arguments.run.part_count == 1) return score_parts(plan, arguments, {directory.path});
-  spdlog::info("part {} is in {}; score all parts with --merge", arguments.run.part_index,
-               directory.path.string());
+  if (arguments.run.part_count == 1 && arguments.run.rig_share.count == 1)
+    return score_parts(plan, arguments, {directory.path});
+  spdlog::info("this part is in {}; score all parts with --merge", directory.path.string());
   return 0;
 }
 
@@ -70,7 +70,16 @@ void add_cluster_options(CLI::App& command, LoadTestArguments& arguments, CLI::O
   command.add_option("--part-count", run.part_count, "Load generators that share the viewers")
       ->check(CLI::Range(1, 1000))
       ->needs(start, output);
-  command.add_option("--part-index", run.part_index, "This load generator; 0 also runs the rigs");
+  command.add_option("--part-index", run.part_index, "This load generator; 0 also runs rigs");
+  command
+      .add_option("--rig-part-count", run.rig_share.count,
+                  "Machines that share the rigs; the first is part 0")
+      ->check(CLI::Range(1, 1000))
+      ->needs(start, output);
+  command
+      .add_option("--rig-part-index", run.rig_share.index,
+                  "From 1: runs only that share of the rigs, and no viewers")
+      ->excludes("--part-index");
   command
       .add_flag("--external-faults", arguments.has_external_faults,
                 "You inject the scenario's node events at their times")
@@ -80,9 +89,13 @@ void add_cluster_options(CLI::App& command, LoadTestArguments& arguments, CLI::O
                   "Only scores these output directories, part 0 first")
       ->excludes(cluster, output);
   command.parse_complete_callback([&run] {
-    if (run.part_index >= 0 && run.part_index < run.part_count) return;
-    throw CLI::ValidationError(
-        fmt::format("--part-index {} is not between 0 and {}", run.part_index, run.part_count - 1));
+    for (const auto& [name, index, count] :
+         {std::tuple("--part-index", run.part_index, run.part_count),
+          std::tuple("--rig-part-index", run.rig_share.index, run.rig_share.count)}) {
+      if (index < 0 || index >= count)
+        throw CLI::ValidationError(
+            fmt::format("{} {} is not between 0 and {}", name, index, count - 1));
+    }
   });
 }
 

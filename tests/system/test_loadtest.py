@@ -119,7 +119,8 @@ def test_killed_harness_leaves_nothing_behind(tmp_path):
     wait_until(lambda: not find_processes(str(temporary_directory)) and not os.listdir(temporary_directory))
 
 
-def test_parts_on_an_existing_cluster_merge_into_one_report(tmp_path, new_cluster):
+@pytest.mark.parametrize("rig_part_count", [1, 2])
+def test_parts_on_an_existing_cluster_merge_into_one_report(tmp_path, new_cluster, rig_part_count):
     ports = iter(range(random.randint(2000, 20000), 32768))
     configuration = '[stages.stage-1]\ninitial_state = "live"\n'
     names = ["control-1", "control-2", "control-3", "encoder-1", "relay-1", "rig-1", "rig-2"]
@@ -141,19 +142,28 @@ def test_parts_on_an_existing_cluster_merge_into_one_report(tmp_path, new_cluste
     scenario = write_scenario(tmp_path)
     directories = [tmp_path / "part-0", tmp_path / "part-1"]
     options = ["--cluster", new_cluster.config_path, "--part-count", 2, "--start-at", time.time() + 15]
+    options += ["--rig-part-count", rig_part_count]
     parts = [
         new_cluster.start_command("loadtest", scenario, *options, "--part-index", index, "--output-directory", path)
         for index, path in enumerate(directories)
     ]
-    assert [part.wait(120) for part in parts] == [0, 0]
+    if rig_part_count == 2:
+        directories.append(tmp_path / "rigs-1")
+        rig_options = ["--rig-part-index", 1, "--output-directory", directories[2]]
+        parts.append(new_cluster.start_command("loadtest", scenario, *options, *rig_options))
+    assert [part.wait(120) for part in parts] == [0] * len(directories)
+    if rig_part_count == 2:
+        assert "have 1 rigs, expected 2" in run_load_test(scenario, "--merge", *directories[:2]).stderr
 
     assert "expected viewer_count 4" in run_load_test(scenario, "--merge", directories[0]).stderr
     _, report = read_report(scenario, tmp_path, "--merge", *directories)
     assert report["metrics"]["admitted_fraction"] == 1
     assert report["metrics"]["invalid_frame_count"] == 0
     assert report["diagnostics"]["checksum_verified_frame_count"] > 0
-    assert report["time_table"]["roles"]["load_generator"]["process_count"] == 2
+    assert report["time_table"]["roles"]["load_generator"]["process_count"] == len(directories)
     assert report["time_table"]["cohort_phases"]["viewers"]["total"]["mean_ms"] > 0
+    assert report["diagnostics"]["cpu_cores_harness"] > 0
+    assert report["metrics"]["geometry_error_p50_mm"] < 35
 
 
 @pytest.mark.parametrize("transport", ["srtp", "websocket"])

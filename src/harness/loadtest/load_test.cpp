@@ -91,16 +91,11 @@ class LoadTest {
   Status prepare_inputs() {
     if (owns_cluster()) first_timestamp_ = choose_first_timestamp(plan_);
     auto capture = CaptureSource::create(
-        plan_, first_timestamp_ ? *first_timestamp_ - timebase_lead_time : ClusterTime());
+        plan_, first_timestamp_ ? *first_timestamp_ - timebase_lead_time : ClusterTime(),
+        options_.rig_share);
     VOXCAST_RETURN_IF_ERROR(capture);
     capture_ = std::move(*capture);
-    auto audience = Audience::create(
-        config_, nodes_, network_,
-        {options_.part_index, options_.part_count, options_.viewer_thread_count, owns_cluster()});
-    VOXCAST_RETURN_IF_ERROR(audience);
-    audience_ = std::move(*audience);
-    VOXCAST_RETURN_IF_ERROR(browsers_.start_browsers(
-        config_, nodes_, network_, options_.browser_transport, directory_.path / "browsers"));
+    if (runs_viewers()) VOXCAST_RETURN_IF_ERROR(create_viewers());
     if (!runs_rigs()) return {};
     spdlog::info("rendering rig images");
     return capture_->precompute_images(get_available_memory_size() * image_memory_fraction,
@@ -108,8 +103,8 @@ class LoadTest {
   }
 
   Status start_cluster() {
-    auto observer = ClusterObserver::create(plan_, config_, nodes_,
-                                            runs_rigs() ? directory_.get_streams_path() : "");
+    auto observer = ClusterObserver::create(
+        plan_, config_, nodes_, runs_rigs() && runs_viewers() ? directory_.get_streams_path() : "");
     VOXCAST_RETURN_IF_ERROR(observer);
     observer_ = std::move(*observer);
     cluster_.emplace(config_, network_, *capture_,
@@ -135,8 +130,10 @@ class LoadTest {
     time_zero_ = now + (start_time - clock->get_cluster_time(now));
     record_.diagnostics[start_time_diagnostic_name] = to_seconds(start_time.time_since_epoch());
     cluster_->start_timeline(time_zero_);
-    observer_->start_observing(time_zero_, options_.part_index);
-    audience_->start_viewers(time_zero_);
+    observer_->start_observing(
+        time_zero_, runs_viewers() ? fmt::format("load generator {}", options_.part_index)
+                                   : fmt::format("rig host {}", options_.rig_share.index));
+    if (audience_) audience_->start_viewers(time_zero_);
     browsers_.start_viewers(time_zero_);
     if (runs_rigs()) capture_->start_capture(time_zero_);
     spdlog::info("the timeline of {} s starts in {:.1f} s", to_seconds(plan_.duration),
@@ -162,12 +159,14 @@ class LoadTest {
   }
 
   Status write_record() {
-    check_scheduling_delay("viewer", audience_->finish_run(record_), record_);
+    if (audience_) {
+      check_scheduling_delay("viewer", audience_->finish_run(record_), record_);
+      store_decode_time_scales(audience_->get_decode_time_scales(), record_);
+    }
     if (plan_.scale.browser_viewer_count > 0) {
       check_scheduling_delay("browser_link", browsers_.finish_run(record_), record_);
     }
-    store_decode_time_scales(audience_->get_decode_time_scales(), record_);
-    if (runs_rigs()) VOXCAST_RETURN_IF_ERROR(collect_captures());
+    if (runs_rigs()) collect_captures();
     VOXCAST_RETURN_IF_ERROR(observer_->finish_run(record_));
     check_scheduling_delay("backbone", cluster_->finish_run(record_), record_);
     return write_file(directory_.get_record_path(), serialize_run_record(record_),
@@ -177,18 +176,30 @@ class LoadTest {
  private:
   bool owns_cluster() const { return options_.cluster_config_path.empty(); }
   bool runs_rigs() const { return options_.part_index == 0; }
+  bool runs_viewers() const { return options_.rig_share.index == 0; }
 
-  Status collect_captures() {
-    CaptureLog log = read_capture_log(plan_, *capture_, record_.faults);
+  Status create_viewers() {
+    auto audience = Audience::create(
+        config_, nodes_, network_,
+        {options_.part_index, options_.part_count, options_.viewer_thread_count, owns_cluster()});
+    VOXCAST_RETURN_IF_ERROR(audience);
+    audience_ = std::move(*audience);
+    return browsers_.start_browsers(config_, nodes_, network_, options_.browser_transport,
+                                    directory_.path / "browsers");
+  }
+
+  void collect_captures() {
+    record_.rig_images = list_published_images(*capture_);
+    CaptureLog log = make_capture_log(plan_, record_.rig_images, record_.faults);
     record_.captures = std::move(log.captures);
+    record_.diagnostics[rig_count_diagnostic_name] =
+        static_cast<double>(capture_->get_rig_node_indices().size());
     record_.diagnostics["rig_output_delay_p99_ms"] =
         to_milliseconds(log.output_delays.get_percentile(0.99));
     record_.diagnostics["precomputed_image_fraction"] = capture_->get_precomputed_fraction();
     if (const int count = capture_->get_underrun_count(); count > 0) {
       record_.invalid_reasons.push_back(fmt::format("{} frames were not rendered in time", count));
     }
-    return write_file(directory_.get_rig_deliveries_path(), log.deliveries.is_on_time,
-                      {.is_durable = false});
   }
 
   const Plan& plan_;

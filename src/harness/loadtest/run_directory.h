@@ -13,9 +13,8 @@ struct RunDirectory {
   std::filesystem::path path;
 
   std::filesystem::path get_record_path() const { return path / "record.bin"; }
-  // The next two are written only by the part that runs the rigs.
+  // Written only by part 0.
   std::filesystem::path get_streams_path() const { return path / "streams.bin"; }
-  std::filesystem::path get_rig_deliveries_path() const { return path / "rig-deliveries.bin"; }
 };
 
 // A new directory under $TMPDIR that is removed when this object is destroyed or this process is

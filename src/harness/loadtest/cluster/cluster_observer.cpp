@@ -110,7 +110,7 @@ Result<TimebaseClock> ClusterObserver::synchronize_clock() {
   return make_error(ErrorCode::Timeout, "no node of the cluster answered with the cluster time");
 }
 
-void ClusterObserver::start_observing(TimePoint time_zero, int part_index) {
+void ClusterObserver::start_observing(TimePoint time_zero, const std::string& host_name) {
   for (int index = 0; index < std::ssize(plan_.stages); ++index) {
     tap_->set_start_time(plan_.stages[index].name,
                          time_zero + find_first_viewing_time(plan_, index));
@@ -118,8 +118,8 @@ void ClusterObserver::start_observing(TimePoint time_zero, int part_index) {
   tap_thread_.start("stream-tap", ThreadPriority::High);
   EventLoop& loop = auditor_thread_.get_loop();
   loop.add_state_machine(timing_monitor_.emplace(
-      plan_, TimingMonitor::Options{"load generator " + std::to_string(part_index),
-                                    auditor_network_.get(), node_addresses_, time_zero}));
+      plan_,
+      TimingMonitor::Options{host_name, auditor_network_.get(), node_addresses_, time_zero}));
   if (auditor_network_) {
     loop.add_state_machine(
         request_monitor_.emplace(*auditor_network_, encoder_addresses_, time_zero));

@@ -27,7 +27,7 @@ class ClusterObserver {
 
   // Blocks until the tap is synchronized. Call it before start_observing().
   Result<TimebaseClock> synchronize_clock();
-  void start_observing(TimePoint time_zero, int part_index);
+  void start_observing(TimePoint time_zero, const std::string& host_name);
   void start_replay(int reader_count, RunTime end_time, std::uint64_t seed);
 
   // Call after the timeline, with record.captures set and all faults reverted. Blocks during the

@@ -49,7 +49,7 @@ Status ManagedCluster::start_all_nodes(const NodeDirectory& directory) {
 }
 
 Status ManagedCluster::start_rigs() {
-  for (const int index : plan_.get_node_indices(Role::Rig))
+  for (const int index : capture_.get_rig_node_indices())
     VOXCAST_RETURN_IF_ERROR(launch_process(index));
   return {};
 }
@@ -74,7 +74,6 @@ void ManagedCluster::restart_exited_nodes() {
 
 void ManagedCluster::sample_processes() {
   restart_exited_nodes();
-  if (!backbone_) return;
   std::vector<pid_t> group_ids;
   for (const Node& node : nodes_) group_ids.push_back(node.group_id);
   monitor_.add_sample(group_ids);
@@ -88,6 +87,8 @@ DelayHistogram ManagedCluster::finish_run(RunRecord& record) {
   record.diagnostics["unexpected_exit_count"] = exited_nodes_.size();
   record.exited_nodes = exited_nodes_;
   monitor_.add_to_record(record);
+  // The rigs alone say nothing about the memory of an existing cluster.
+  if (!backbone_) record.peak_memory_sizes.clear();
   return backbone_ ? backbone_->stop() : DelayHistogram();
 }
 

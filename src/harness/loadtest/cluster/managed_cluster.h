@@ -24,8 +24,8 @@ class ManagedCluster : public FaultInjector {
 
   // Starts every node of the plan, behind proxies.
   Status start_all_nodes(const NodeDirectory& directory);
-  // Starts only the rigs, for a cluster whose other nodes already run. Events that address the
-  // processes of those nodes are ignored.
+  // Starts only the rigs of capture, for a cluster whose other nodes already run. Events that
+  // address the processes of those nodes are ignored.
   Status start_rigs();
   Status wait_until_ready();
   void start_timeline(TimePoint time_zero);

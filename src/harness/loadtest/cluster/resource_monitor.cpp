@@ -69,6 +69,8 @@ void ResourceMonitor::add_to_record(RunRecord& record) const {
     record.diagnostics[fmt::format("cpu_cores_{}", name)] = to_seconds(cpu_time) / duration_s;
   }
   for (const auto& [role, size] : sent_sizes_) {
+    // The traffic between the nodes of an existing cluster does not pass the harness.
+    if (size == 0) continue;
     record.diagnostics[fmt::format("egress_mbps_{}", get_role_name(role))] =
         (size - startup_sent_sizes_.at(role)) * 8 / duration_s / 1e6;
   }

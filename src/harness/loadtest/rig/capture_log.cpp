@@ -8,11 +8,6 @@ namespace {
 // An image is on time if it is out within this margin of the stage's slowest sensor.
 constexpr Duration on_time_margin = 5ms;
 
-struct PublishedImage {
-  int node_index;
-  const RigFeedFrame* frame;
-};
-
 std::size_t get_delivery_offset(const Plan& plan, int stage_index, std::int64_t frame_index) {
   return (frame_index * plan.stages.size() + stage_index) * plan.scale.rigs_per_stage;
 }
@@ -26,34 +21,36 @@ bool is_rig_partitioned(const Plan& plan, std::span<const FaultRecord> faults, i
   });
 }
 
+// images are those of one frame of one stage.
 void add_capture(CaptureLog& log, const Plan& plan, std::span<const FaultRecord> faults,
-                 std::vector<PublishedImage> images, std::int64_t frame_index,
-                 TimePoint time_zero) {
+                 std::span<RigImageRecord> images) {
   const int stage_index = plan.nodes[images.front().node_index].stage_index;
+  const std::int64_t frame_index = images.front().frame_index;
 
   // A delay that all rigs share makes the frame late, but none of its images.
   Duration common_delay = Duration::max();
-  for (const auto& [node_index, frame] : images) {
-    common_delay = std::min(common_delay, frame->output_delay);
-    log.output_delays.add_sample(frame->output_delay);
+  for (const RigImageRecord& image : images) {
+    common_delay = std::min(common_delay, image.output_delay);
+    log.output_delays.add_sample(image.output_delay);
   }
   // An encoder groups images around their median, and stamps the frame with the earliest that
   // reached it. Frames are matched to the nearest record, so the record lies between those two.
-  std::ranges::sort(images, {}, [](const PublishedImage& image) { return image.frame->timestamp; });
-  const RigFeedFrame& first = *images.front().frame;
-  const RigFeedFrame& median = *images[images.size() / 2].frame;
+  std::ranges::sort(images, {}, &RigImageRecord::timestamp);
+  const RigImageRecord& first = images.front();
+  const RigImageRecord& median = images[images.size() / 2];
   const ClusterTime timestamp = first.timestamp + (median.timestamp - first.timestamp) / 2;
-  const RunTime time = first.capture_time - time_zero;
+  const RunTime time = first.capture_time;
   log.captures[stage_index].push_back({timestamp, time, frame_index});
 
   const Duration max_latency =
       plan.stages[stage_index].sensor_latency + common_delay + on_time_margin;
-  for (const auto& [node_index, frame] : images) {
-    const NodePlan& rig = plan.nodes[node_index];
-    const Duration latency = rig.sensor_latency + frame->output_delay;
+  for (const RigImageRecord& image : images) {
+    const NodePlan& rig = plan.nodes[image.node_index];
+    const Duration latency = rig.sensor_latency + image.output_delay;
     log.deliveries
         .is_on_time[get_delivery_offset(plan, stage_index, frame_index) + rig.role_index] =
-        latency <= max_latency && !is_rig_partitioned(plan, faults, node_index, time + latency);
+        latency <= max_latency &&
+        !is_rig_partitioned(plan, faults, image.node_index, time + latency);
   }
 }
 
@@ -69,24 +66,36 @@ std::vector<int> RigDeliveries::list_on_time_rigs(const Plan& plan, int stage_in
   return rig_indices;
 }
 
-CaptureLog read_capture_log(const Plan& plan, const CaptureSource& source,
+std::vector<RigImageRecord> list_published_images(const CaptureSource& source) {
+  std::vector<RigImageRecord> images;
+  for (const int node_index : source.get_rig_node_indices()) {
+    const RigFeed& feed = source.get_feed(node_index);
+    const TimePoint time_zero = feed.get_control().time_zero;
+    for (std::int64_t frame_index = 0; const RigFeedFrame& frame : feed.get_frames()) {
+      if (frame.is_published)
+        images.push_back({frame_index, node_index, frame.timestamp, frame.capture_time - time_zero,
+                          frame.output_delay});
+      ++frame_index;
+    }
+  }
+  return images;
+}
+
+CaptureLog make_capture_log(const Plan& plan, std::vector<RigImageRecord> images,
                             std::span<const FaultRecord> faults) {
-  const std::vector<int> rig_node_indices = plan.get_node_indices(Role::Rig);
-  const RigFeed& first_feed = source.get_feed(rig_node_indices.front());
-  const std::int64_t frame_count = first_feed.get_settings().frame_count;
+  const auto get_capture_key = [&](const RigImageRecord& image) {
+    return std::pair(image.frame_index, plan.nodes.at(image.node_index).stage_index);
+  };
+  std::ranges::stable_sort(images, {}, get_capture_key);
   CaptureLog log;
   log.captures.resize(plan.stages.size());
-  log.deliveries.is_on_time.resize(get_delivery_offset(plan, 0, frame_count));
-  for (std::int64_t frame_index = 0; frame_index < frame_count; ++frame_index) {
-    std::map<int, std::vector<PublishedImage>> images_by_stage;
-    for (const int node_index : rig_node_indices) {
-      const RigFeedFrame& frame = source.get_feed(node_index).get_frames()[frame_index];
-      if (frame.is_published)
-        images_by_stage[plan.nodes[node_index].stage_index].push_back({node_index, &frame});
-    }
-    for (const auto& [stage_index, images] : images_by_stage) {
-      add_capture(log, plan, faults, images, frame_index, first_feed.get_control().time_zero);
-    }
+  log.deliveries.is_on_time.resize(
+      get_delivery_offset(plan, 0, images.empty() ? 0 : images.back().frame_index + 1));
+  for (auto begin = images.begin(); begin != images.end();) {
+    const auto end =
+        std::ranges::upper_bound(begin, images.end(), get_capture_key(*begin), {}, get_capture_key);
+    add_capture(log, plan, faults, {begin, end});
+    begin = end;
   }
   for (auto& captures : log.captures) std::ranges::sort(captures, {}, &CaptureRecord::timestamp);
   return log;

@@ -21,8 +21,9 @@ struct CaptureLog {
   DelayHistogram output_delays;
 };
 
+std::vector<RigImageRecord> list_published_images(const CaptureSource& source);
 // faults tells which rigs a partition kept from delivering what they published.
-CaptureLog read_capture_log(const Plan& plan, const CaptureSource& source,
+CaptureLog make_capture_log(const Plan& plan, std::vector<RigImageRecord> images,
                             std::span<const FaultRecord> faults);
 
 }  // namespace voxcast

@@ -4,6 +4,7 @@
 #include <cmath>
 #include <deque>
 
+#include <fmt/core.h>
 #include <tbb/parallel_for.h>
 #include <tbb/parallel_for_each.h>
 
@@ -25,11 +26,20 @@ constexpr Duration image_retention = 5s;
 }  // namespace
 
 Result<std::unique_ptr<CaptureSource>> CaptureSource::create(const Plan& plan,
-                                                             ClusterTime min_timebase_start) {
+                                                             ClusterTime min_timebase_start,
+                                                             RigShare share) {
+  if (share.count > plan.scale.rigs_per_stage) {
+    return make_error(ErrorCode::InvalidInput,
+                      fmt::format("--rig-part-count {} exceeds rigs_per_stage {}", share.count,
+                                  plan.scale.rigs_per_stage));
+  }
   auto source = std::make_unique<CaptureSource>(plan);
   std::vector<SceneGenerator> scenes;
   for (const StagePlan& stage : plan.stages) scenes.emplace_back(stage.scene);
   source->rig_node_indices_ = plan.get_node_indices(Role::Rig);
+  std::erase_if(source->rig_node_indices_, [&](int node_index) {
+    return plan.nodes[node_index].role_index % share.count != share.index;
+  });
   source->cameras_.resize(plan.nodes.size());
   tbb::parallel_for_each(source->rig_node_indices_, [&](int node_index) {
     const NodePlan& rig = plan.nodes[node_index];

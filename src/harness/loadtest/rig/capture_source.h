@@ -9,15 +9,23 @@
 
 namespace voxcast {
 
-// Renders the scenes of a plan into one RigFeed for each rig. It renders as much of a cycle before
-// the run as its limits allow, and the rest shortly before each image is due.
+// The rigs whose index within their stage is index, modulo count.
+struct RigShare {
+  int index = 0;
+  int count = 1;
+};
+
+// Renders the scenes of a plan into one RigFeed for each rig of a share. It renders as much of a
+// cycle before the run as its limits allow, and the rest shortly before each image is due.
 class CaptureSource {
  public:
   static Result<std::unique_ptr<CaptureSource>> create(const Plan& plan,
-                                                       ClusterTime min_timebase_start);
+                                                       ClusterTime min_timebase_start,
+                                                       RigShare share = {});
   explicit CaptureSource(const Plan& plan) : plan_(plan) {}
 
-  // node_index must be that of a rig.
+  const std::vector<int>& get_rig_node_indices() const { return rig_node_indices_; }
+  // node_index must be one of those.
   RigFeed& get_feed(int node_index) const { return *feeds_[node_index]; }
 
   Status precompute_images(std::uint64_t max_size, Duration timeout);

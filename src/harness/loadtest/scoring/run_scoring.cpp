@@ -33,7 +33,24 @@ DecodeTimeScales load_decode_time_scales(const RunRecord& record) {
 Result<RunRecord> load_record(const RunDirectory& part) {
   const Result<Bytes> bytes = read_file(part.get_record_path());
   VOXCAST_RETURN_IF_ERROR(bytes);
-  return parse_run_record(*bytes);
+  Result<RunRecord> record = parse_run_record(*bytes);
+  VOXCAST_RETURN_IF_ERROR(record);
+  for (ViewerRecord& viewer : record->viewers)
+    viewer.is_in_invalid_part = !record->invalid_reasons.empty();
+  return record;
+}
+
+// A rig that is in two parts would change what the frames are compared with.
+Status check_rig_images(const Plan& plan, std::span<const RigImageRecord> images) {
+  std::map<int, std::int64_t> last_frame_indices;
+  for (const RigImageRecord& image : images) {
+    const auto [last, is_first] =
+        last_frame_indices.try_emplace(image.node_index, image.frame_index);
+    if (!is_first && std::exchange(last->second, image.frame_index) >= image.frame_index)
+      return make_error(ErrorCode::InvalidInput,
+                        plan.nodes.at(image.node_index).name + " is in two parts");
+  }
+  return {};
 }
 
 Result<RunRecord> merge_parts(const Plan& plan, std::span<const RunDirectory> parts) {
@@ -52,6 +69,8 @@ Result<RunRecord> merge_parts(const Plan& plan, std::span<const RunDirectory> pa
                         fmt::format("{} and {} have different start times",
                                     parts.front().path.string(), part.path.string()));
     }
+    for (std::string& reason : part_record->invalid_reasons)
+      reason.insert(0, part.path.filename().string() + ": ");
     VOXCAST_RETURN_IF_ERROR(merge_run_record(*record, std::move(*part_record)));
   }
   if (record->viewers.size() != plan.viewers.size()) {
@@ -59,6 +78,13 @@ Result<RunRecord> merge_parts(const Plan& plan, std::span<const RunDirectory> pa
                       fmt::format("the parts have {} viewers, expected viewer_count {}",
                                   record->viewers.size(), plan.viewers.size()));
   }
+  if (const double count = record->diagnostics[rig_count_diagnostic_name];
+      count != static_cast<double>(plan.get_node_indices(Role::Rig).size())) {
+    return make_error(ErrorCode::InvalidInput,
+                      fmt::format("the parts have {} rigs, expected {}", count,
+                                  plan.get_node_indices(Role::Rig).size()));
+  }
+  VOXCAST_RETURN_IF_ERROR(check_rig_images(plan, record->rig_images));
   return record;
 }
 
@@ -101,16 +127,15 @@ Result<int> score_run(const Plan& plan, std::span<const RunDirectory> parts,
   tbb::parallel_for_each(record->viewers, [&](ViewerRecord& viewer) {
     if (plan.viewers.at(viewer.viewer_index).is_browser) fill_upsampling(*recording, viewer);
   });
-  Result<Bytes> delivery_flags = read_file(parts.front().get_rig_deliveries_path());
-  VOXCAST_RETURN_IF_ERROR(delivery_flags);
-  const RigDeliveries deliveries{std::move(*delivery_flags)};
+  CaptureLog capture_log = make_capture_log(plan, std::move(record->rig_images), record->faults);
+  record->captures = std::move(capture_log.captures);
 
   ContentSampleCache cache;
   Result<ContentCatalog> catalog = ContentCatalog::create(plan, cache);
   VOXCAST_RETURN_IF_ERROR(catalog);
   catalog->set_decode_time_scales(load_decode_time_scales(*record));
   const Result<RecordedQuality> quality =
-      RecordedQuality::create(plan, *record, *catalog, *recording, deliveries);
+      RecordedQuality::create(plan, *record, *catalog, *recording, capture_log.deliveries);
   VOXCAST_RETURN_IF_ERROR(quality);
   const ChecksumVerifier& verifier = quality->get_checksum_verifier();
   record->diagnostics["checksum_verified_frame_count"] = verifier.get_verified_frame_count();

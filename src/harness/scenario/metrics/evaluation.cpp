@@ -55,14 +55,15 @@ struct GroupAccumulator {
 
 // Returns one accumulator for each cohort, then one for the browser viewers and one for all.
 std::vector<GroupAccumulator> accumulate_viewers(const RunContext& context,
-                                                 const std::vector<IntervalSet>& scopes) {
+                                                 const std::vector<IntervalSet>& scopes,
+                                                 std::span<const ViewerRecord* const> viewers) {
   const std::size_t cohort_count = context.plan.scenario.cohorts.size();
   std::vector<GroupAccumulator> groups(
       cohort_count + 2,
       {std::vector<AudienceMetrics>(scopes.size()), TimeSeries(context.plan.duration)});
   tbb::combinable<std::vector<GroupAccumulator>> thread_groups([&] { return groups; });
-  tbb::parallel_for_each(context.record.viewers, [&](const ViewerRecord& viewer) {
-    const ViewerTimeline timeline(context, viewer);
+  tbb::parallel_for_each(viewers, [&](const ViewerRecord* viewer) {
+    const ViewerTimeline timeline(context, *viewer);
     thread_groups.local()[timeline.plan.cohort_index].add_viewer(timeline, scopes);
     if (timeline.plan.is_browser) thread_groups.local()[cohort_count].add_viewer(timeline, scopes);
   });
@@ -99,20 +100,20 @@ CriterionResult check_criterion(const Criterion& criterion,
   return result;
 }
 
-}  // namespace
-
-Evaluation evaluate_run(const RunContext& context) {
+Evaluation evaluate_viewers(const RunContext& context,
+                            std::span<const ViewerRecord* const> viewers) {
   const Plan& plan = context.plan;
   const int cohort_count = static_cast<int>(plan.scenario.cohorts.size());
   const std::vector<IntervalSet> scopes = collect_scopes(plan);
-  const std::vector<GroupAccumulator> groups = accumulate_viewers(context, scopes);
+  const std::vector<GroupAccumulator> groups = accumulate_viewers(context, scopes, viewers);
   std::vector<MetricValues> cluster_values;
   for (const IntervalSet& windows : scopes) {
     cluster_values.push_back(compute_cluster_metrics(context, windows));
   }
 
   Evaluation evaluation{.audience = groups.back().make_evaluation(cluster_values.front()),
-                        .has_exited_node = !context.record.exited_nodes.empty()};
+                        .has_exited_node = !context.record.exited_nodes.empty(),
+                        .viewer_count = viewers.size()};
   for (int index = 0; index < cohort_count + (plan.scale.browser_viewer_count > 0 ? 1 : 0);
        ++index) {
     evaluation.cohorts.push_back(groups[index].make_evaluation(cluster_values.front()));
@@ -129,7 +130,19 @@ Evaluation evaluate_run(const RunContext& context) {
     }
     evaluation.criteria.push_back(check_criterion(criterion, group_values));
   }
+  return evaluation;
+}
+
+}  // namespace
+
+Evaluation evaluate_run(const RunContext& context) {
+  std::vector<const ViewerRecord*> viewers;
+  for (const ViewerRecord& viewer : context.record.viewers) viewers.push_back(&viewer);
+  Evaluation evaluation = evaluate_viewers(context, viewers);
   evaluation.time_table = compute_time_table(context);
+  if (std::erase_if(viewers, std::mem_fn(&ViewerRecord::is_in_invalid_part)) > 0 &&
+      !viewers.empty())
+    evaluation.valid_parts = std::make_shared<Evaluation>(evaluate_viewers(context, viewers));
   return evaluation;
 }
 

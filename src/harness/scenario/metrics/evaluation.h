@@ -1,5 +1,7 @@
 #pragma once
 
+#include <memory>
+
 #include "harness/scenario/metrics/audience_metrics.h"
 #include "harness/scenario/metrics/time_series.h"
 #include "harness/scenario/metrics/time_table.h"
@@ -33,6 +35,9 @@ struct Evaluation {
   std::vector<CriterionResult> criteria;
   bool has_exited_node = false;
   TimeTable time_table;
+  // The same for the viewers of the valid parts alone, if some parts are invalid and others not.
+  std::shared_ptr<const Evaluation> valid_parts;
+  std::size_t viewer_count = 0;
 
   bool has_passed() const {
     return !has_exited_node && std::ranges::none_of(criteria, &CriterionResult::fails_run);

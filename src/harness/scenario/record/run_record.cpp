@@ -10,7 +10,7 @@
 namespace voxcast {
 namespace {
 
-constexpr std::string_view record_signature = "voxcast run record 3";
+constexpr std::string_view record_signature = "voxcast run record 4";
 
 template <typename Value>
 concept Container = requires(Value value) { value.insert(value.end(), *value.begin()); };
@@ -103,12 +103,14 @@ Result<RunRecord> parse_run_record(ByteSpan bytes) {
 Status merge_run_record(RunRecord& record, RunRecord part) {
   std::ranges::move(part.viewers, std::back_inserter(record.viewers));
   std::ranges::move(part.invalid_reasons, std::back_inserter(record.invalid_reasons));
+  std::ranges::move(part.exited_nodes, std::back_inserter(record.exited_nodes));
+  std::ranges::move(part.rig_images, std::back_inserter(record.rig_images));
   record.timings.merge(part.timings);
   for (const auto& [name, value] : part.diagnostics) {
     const auto [entry, is_new] = record.diagnostics.try_emplace(name, value);
     if (is_new) continue;
-    const bool is_total =
-        name == viewer_delivered_rate_name || name == viewer_socket_drop_count_name;
+    const bool is_total = name.starts_with("cpu_cores_") ||
+                          name.find("_mbps") != std::string::npos || name.ends_with("_count");
     entry->second = is_total ? entry->second + value : std::max(entry->second, value);
   }
   std::ranges::sort(record.viewers, {}, &ViewerRecord::viewer_index);

@@ -30,6 +30,7 @@ struct ViewerRecord {
   DisplayLog frames;
   std::vector<Interval> audio_gaps;           // Runs of concealed or missing audio.
   std::vector<std::uint32_t> received_sizes;  // Bytes on the link in each second of the run.
+  bool is_in_invalid_part = false;            // Its load generator's own run was invalid.
   bool operator==(const ViewerRecord&) const = default;
 };
 
@@ -49,6 +50,16 @@ struct CaptureRecord {
 // captures is in order of timestamp. Returns null if none is within max_distance.
 const CaptureRecord* find_nearest_capture(std::span<const CaptureRecord> captures,
                                           ClusterTime timestamp, Duration max_distance);
+
+// One image that a rig process of a load test has published.
+struct RigImageRecord {
+  std::int64_t frame_index = 0;
+  int node_index = 0;
+  ClusterTime timestamp;
+  RunTime capture_time{};
+  Duration output_delay{};  // Beyond the sensor's latency.
+  bool operator==(const RigImageRecord&) const = default;
+};
 
 struct FaultRecord {
   int event_index = 0;  // In Plan::events.
@@ -94,18 +105,18 @@ struct RunRecord {
   std::map<std::string, double> diagnostics;  // Figures of the engine's own, for the report.
   std::vector<HoldRecord> holds;  // Only the simulator has any, so they are not serialized.
   TimingRecord timings;
+  std::vector<RigImageRecord> rig_images;
   bool operator==(const RunRecord&) const = default;
 };
 
-// The diagnostics that are totals over all viewers.
 constexpr const char* viewer_delivered_rate_name = "viewer_delivered_mbps";
 constexpr const char* viewer_socket_drop_count_name = "viewer_socket_drop_count";
 
 Bytes serialize_run_record(const RunRecord& record);
 Result<RunRecord> parse_run_record(ByteSpan bytes);
-// Adds the viewers, timings and invalid_reasons of part, which ran other viewers of the same plan
-// with the same time 0. Totals are added; of other diagnostics, the larger value is kept. Fails if
-// a viewer is in both.
+// Adds part, which ran other viewers or rigs of the same plan with the same time 0. Diagnostics of
+// traffic, CPU use and counts are added; of the others, the larger value is kept. Fails if a viewer
+// is in both.
 Status merge_run_record(RunRecord& record, RunRecord part);
 
 }  // namespace voxcast

@@ -72,6 +72,24 @@ Json make_event(const RunContext& context, int event_index) {
   return json;
 }
 
+Json make_scores(const Scenario& scenario, const Evaluation& evaluation) {
+  Json json = {{"viewer_count", evaluation.viewer_count},
+               {"metrics", make_metrics(evaluation.audience.metrics)},
+               {"cohorts", Json::object()},
+               {"criteria", Json::array()},
+               {"details", make_details(evaluation.audience)},
+               {"cohort_details", Json::object()}};
+  for (std::size_t index = 0; index < evaluation.cohorts.size(); ++index) {
+    const std::string name = scenario.get_cohort_name(index);
+    json["cohorts"][name] = make_metrics(evaluation.cohorts[index].metrics);
+    json["cohort_details"][name] = make_details(evaluation.cohorts[index]);
+  }
+  for (const CriterionResult& result : evaluation.criteria) {
+    json["criteria"].push_back(make_criterion(scenario, result));
+  }
+  return json;
+}
+
 }  // namespace
 
 std::string format_json_report(const RunContext& context, const Evaluation& evaluation) {
@@ -82,22 +100,12 @@ std::string format_json_report(const RunContext& context, const Evaluation& eval
                {"engine", context.record.engine},
                {"valid", context.record.invalid_reasons.empty()},
                {"invalid_reasons", context.record.invalid_reasons},
-               {"exited_nodes", context.record.exited_nodes},
-               {"metrics", make_metrics(evaluation.audience.metrics)},
-               {"cohorts", Json::object()},
-               {"criteria", Json::array()},
-               {"details", make_details(evaluation.audience)},
-               {"cohort_details", Json::object()},
-               {"events", Json::array()},
-               {"diagnostics", context.record.diagnostics}};
-  for (std::size_t index = 0; index < evaluation.cohorts.size(); ++index) {
-    const std::string name = plan.scenario.get_cohort_name(index);
-    json["cohorts"][name] = make_metrics(evaluation.cohorts[index].metrics);
-    json["cohort_details"][name] = make_details(evaluation.cohorts[index]);
-  }
-  for (const CriterionResult& result : evaluation.criteria) {
-    json["criteria"].push_back(make_criterion(plan.scenario, result));
-  }
+               {"exited_nodes", context.record.exited_nodes}};
+  json.update(make_scores(plan.scenario, evaluation));
+  if (evaluation.valid_parts)
+    json["valid_parts"] = make_scores(plan.scenario, *evaluation.valid_parts);
+  json["events"] = Json::array();
+  json["diagnostics"] = context.record.diagnostics;
   for (int index = 0; index < std::ssize(plan.events); ++index) {
     json["events"].push_back(make_event(context, index));
   }

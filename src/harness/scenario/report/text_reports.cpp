@@ -56,6 +56,13 @@ std::string format_summary(const RunContext& context, const Evaluation& evaluati
     text += format_group_line(scenario.get_cohort_name(index), evaluation.cohorts[index]);
   }
   text += format_group_line("all viewers", evaluation.audience);
+  if (const auto& valid_parts = evaluation.valid_parts) {
+    text += format_group_line("valid parts", valid_parts->audience);
+    text +=
+        fmt::format("the valid parts have {} of {} viewers, and alone {} the required criteria\n",
+                    valid_parts->viewer_count, evaluation.viewer_count,
+                    valid_parts->has_passed() ? "meet" : "fail");
+  }
   for (const std::string& name : context.record.exited_nodes) {
     text += fmt::format("{} exited by itself\n", name);
   }

@@ -44,13 +44,20 @@ TEST_F(CaptureSourceTest, RendersWhatExceedsTheMemoryLimitDuringTheRun) {
             SceneGenerator(plan_.stages[0].scene).render_image(2, frame_index / 30.0));
 }
 
+TEST_F(CaptureSourceTest, SharesDivideTheRigs) {
+  EXPECT_THAT((*CaptureSource::create(plan_, {}, {1, 2}))->get_rig_node_indices(),
+              testing::ElementsAre(rig_node_indices_[1], rig_node_indices_[3]));
+  EXPECT_THAT(CaptureSource::create(plan_, {}, {0, 5}).error().message,
+              testing::HasSubstr("rigs_per_stage 4"));
+}
+
 TEST_F(CaptureSourceTest, LogHasTimestampBetweenEarliestAndMedianAndOnTimeRigs) {
   log_image(0, 0, 0ms);
   log_image(1, 0, 80ms);
   log_image(3, 0, 1ms);
   log_image(0, 2, 80ms);
   log_image(1, 2, 80ms);
-  const CaptureLog log = read_capture_log(plan_, *source_, {});
+  const CaptureLog log = make_capture_log(plan_, list_published_images(*source_), {});
   EXPECT_THAT(log.captures[0], testing::ElementsAre(CaptureRecord{ClusterTime(-2000us), 0ms, 0},
                                                     CaptureRecord{ClusterTime(65500us), 66ms, 2}));
   EXPECT_THAT(log.deliveries.list_on_time_rigs(plan_, 0, 0), testing::ElementsAre(0, 3));

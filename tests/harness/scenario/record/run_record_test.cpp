@@ -54,6 +54,16 @@ TEST(RunRecord, MergesDistinctViewersOnly) {
   EXPECT_FALSE(merge_run_record(record, part));
 }
 
+TEST(RunRecord, MergeAddsCpuUseAndTrafficAndKeepsExitedNodes) {
+  RunRecord record{.diagnostics = {{"cpu_cores_harness", 2}, {"egress_mbps_relay", 100}}};
+  ASSERT_TRUE(merge_run_record(
+      record, {.exited_nodes = {"rig-2"},
+               .diagnostics = {{"cpu_cores_harness", 3}, {"egress_mbps_relay", 50}}}));
+  EXPECT_EQ(record.diagnostics["cpu_cores_harness"], 5);
+  EXPECT_EQ(record.diagnostics["egress_mbps_relay"], 150);
+  EXPECT_EQ(record.exited_nodes.size(), 1);
+}
+
 TEST(RunRecord, MergeAddsTheViewersTotals) {
   RunRecord record{
       .diagnostics = {{"viewer_delivered_mbps", 100}, {"viewer_socket_drop_count", 2}}};

@@ -26,6 +26,24 @@ TEST(Report, ExitStatusFollowsValidityAndRequiredCriteria) {
   }
 }
 
+TEST(Report, AnInvalidRunAlsoScoresItsValidPartsAlone) {
+  IdealRun run("criteria = [{level = 'required', metric = 'freeze_max_ms', max = 100}]");
+  run.frames.erase(run.frames.begin() + 200, run.frames.begin() + 300);
+  run.record.viewers[0].frames = run.make_log();
+  run.record.viewers[0].is_in_invalid_part = true;
+  run.record.invalid_reasons = {"part-1: the harness was late"};
+  const TemporaryDirectory directory;
+  EXPECT_EQ(report_run(run.plan, run.record, run.quality, directory / "report.json"),
+            exit_invalid_run);
+  const auto report = nlohmann::json::parse(*read_text_file(directory / "report.json"));
+  EXPECT_EQ(report["valid"], false);
+  EXPECT_EQ(report["criteria"][0]["status"], "fail");
+  EXPECT_LT(report["metrics"]["good_second_fraction"], 0.95);
+  EXPECT_EQ(report["valid_parts"]["viewer_count"], 1);
+  EXPECT_EQ(report["valid_parts"]["criteria"][0]["status"], "pass");
+  EXPECT_EQ(report["valid_parts"]["metrics"]["good_second_fraction"], 1);
+}
+
 TEST(Report, WritesJsonHtmlAndCsvWithNamesAsText) {
   const IdealRun run(R"(name = '<script>'
     cohorts = [{name = '<script>,"'}]
