@@ -5,6 +5,7 @@
 #include <map>
 
 #include <tbb/parallel_for.h>
+#include <tbb/task_arena.h>
 
 #include "codec/frame_units.h"
 #include "delivery/wire/media_packet.h"
@@ -20,6 +21,8 @@ constexpr double max_span_count = 48;
 // A view error depends on where the performers are. In this part of a span of the least duration,
 // walkers move by one cube in either direction.
 constexpr double walking_span_fraction = 0.25;
+// Computing a sample takes about 370 bytes for each point, so this limits the memory to 30 GB.
+constexpr int max_concurrent_point_count = 80'000'000;
 // A strobe has four groups in each span: lit or dark, after a lit or a dark frame.
 constexpr double strobe_group_count = 4;
 // With CatalogSampling::SegmentKind, the scene time at which the sampled segment starts.
@@ -141,10 +144,15 @@ Result<ContentCatalog> ContentCatalog::create(const Plan& plan, ContentSampleCac
   ContentCatalog catalog(plan);
   for (const StagePlan& stage : plan.stages) catalog.add_stage_groups(stage.scene, sampling);
   // Fills the cache in parallel; the next loop reads the results.
-  tbb::parallel_for(
-      std::size_t{0}, catalog.groups_.size(),
-      [&](std::size_t index) { std::ignore = cache.get_sample(catalog.groups_[index].key); },
-      tbb::simple_partitioner());
+  tbb::task_arena arena(
+      std::min(tbb::this_task_arena::max_concurrency(),
+               max_concurrent_point_count / std::max(plan.scale.points_per_frame, 1)));
+  arena.execute([&] {
+    tbb::parallel_for(
+        std::size_t{0}, catalog.groups_.size(),
+        [&](std::size_t index) { std::ignore = cache.get_sample(catalog.groups_[index].key); },
+        tbb::simple_partitioner());
+  });
   for (FrameGroup& group : catalog.groups_) {
     const Result<SharedContentSample> sample = cache.get_sample(group.key);
     VOXCAST_RETURN_IF_ERROR(sample);
