@@ -82,6 +82,7 @@ from when they were measured; the current ones are in [docs/performance](../docs
 | [scenario-metrics](scenario-metrics.md) | One set of metrics for both engines |
 | [strict-checks](strict-checks.md) | Checks that could not fail, and what replaced them |
 | [quality-scoring](quality-scoring.md) | Scoring displayed frames by sampling |
+| [view-scoring](view-scoring.md) | Scoring what a viewer with a head pose sees |
 | [load-test-harness](load-test-harness.md) | Injecting faults and load from outside the nodes |
 | [time-table](time-table.md) | Timing a sample of frames through each phase, in the product |
 | [browser-scoring](browser-scoring.md) | Real Chromium viewers behind emulated links |
