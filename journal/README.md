@@ -86,6 +86,7 @@ from when they were measured; the current ones are in [docs/performance](../docs
 | [load-test-harness](load-test-harness.md) | Injecting faults and load from outside the nodes |
 | [time-table](time-table.md) | Timing a sample of frames through each phase, in the product |
 | [browser-scoring](browser-scoring.md) | Real Chromium viewers behind emulated links |
+| [simulated-cpu-time](simulated-cpu-time.md) | Measured CPU costs, core counts and stalls in the simulator |
 | [simulator](simulator.md) | Deterministic parallel simulation |
 | [random-scenarios](random-scenarios.md) | The defects that generated scenarios found |
 | [checker-mutations](checker-mutations.md) | Showing that each checker can fail |

@@ -19,8 +19,8 @@ enum class CpuOperation : std::uint8_t {
   TicketCheck,
   SeatReportByte,
   SeatScanByte,
+  MembershipChange,
   MembershipNode,
-  MembershipRevocation,
   SampleReceived,
   SampleFused,
   SampleSubsampled,
@@ -36,28 +36,28 @@ struct CpuCost {
 
 // In the order of CpuOperation.
 inline constexpr CpuCost cpu_costs[] = {
-    {"wakeup", 15'000},
-    {"viewer_datagram_received", 4000},
-    {"node_datagram_received", 2000},
-    {"burst_sent", 8000},
-    {"datagram_sent", 600},
-    {"server_flight", 110'000},
-    {"handshake_completed", 80'000},
-    {"ticket_check", 60'000},
-    {"seat_report_byte", 8},
-    {"seat_scan_byte", 4.8},
-    {"membership_node", 20'000},
-    {"membership_revocation", 4400},
-    {"sample_received", 5},
-    {"sample_fused", 26},
-    {"sample_subsampled", 4.3},
-    {"base_point_encoded", 300},
-    {"key_point_encoded", 22},
-    {"delta_point_encoded", 30},
+    {"wakeup", 53'800},
+    {"viewer_datagram_received", 3240},
+    {"node_datagram_received", 5820},
+    {"burst_sent", 8530},
+    {"datagram_sent", 890},
+    {"server_flight", 154'000},
+    {"handshake_completed", 82'100},
+    {"ticket_check", 79'200},
+    {"seat_report_byte", 5.94},
+    {"seat_scan_byte", 2.54},
+    {"membership_change", 2'220'000},
+    {"membership_node", 19'100},
+    {"sample_received", 7.99},
+    {"sample_fused", 17},
+    {"sample_subsampled", 2.83},
+    {"base_point_encoded", 755},
+    {"key_point_encoded", 55.4},
+    {"delta_point_encoded", 25.7},
 };
 
 // The part of an encoder's step that does not run in parallel.
-inline constexpr double encoder_serial_fraction = 1.0 / 7;
+inline constexpr double encoder_serial_fraction = 0.03;
 
 using OperationCounts = std::array<double, std::size(cpu_costs)>;
 

@@ -21,13 +21,44 @@ const std::string busy_encoder = R"(scale.test.stage_count = 4
     scene = [{point_multiplier = 20}]
     )";
 
-TEST(NodeCpu, AnEncoderSharesItsCoresAmongItsStages) {
+TEST(SlowNodeCpu, AnEncoderSharesItsCoresAmongItsStages) {
   const SmallSimulation starved(busy_encoder + "scale.test.encoder_core_count = 1");
   EXPECT_LT(get_metric(starved, Metric::ArchivedCompleteFraction), 0.5);
   EXPECT_LE(starved.record.diagnostics.at("cpu_cores_encoder"), 1.01);
   const SmallSimulation sufficient(busy_encoder + "scale.test.encoder_core_count = 16");
   EXPECT_GT(get_metric(sufficient, Metric::ArchivedCompleteFraction), 0.99);
   EXPECT_GT(sufficient.record.diagnostics.at("cpu_cores_encoder"), 1.2);
+}
+
+// At 240 frames a second, a few hundred viewers are too many for one core.
+TEST(SlowNodeCpu, ARelaySendsOnlyWhatItsCoresAllow) {
+  const auto simulate_relay = [](int core_count) {
+    const Plan plan = make_plan_from_text(R"(duration_s = 3
+        capture.frame_rate_hz = 240
+        [scale.test]
+        rigs_per_stage = 2
+        points_per_frame = 5000
+        viewer_count = 600
+        relay_count = 1
+        relay_core_count = )" + std::to_string(core_count));
+    ContentSampleCache cache;
+    return run_simulation(plan, *ContentCatalog::create(plan, cache, CatalogSampling::SegmentKind))
+        .diagnostics;
+  };
+  const auto starved = simulate_relay(1), sufficient = simulate_relay(16);
+  EXPECT_LE(starved.at("cpu_cores_relay"), 1.01);
+  EXPECT_GT(sufficient.at("cpu_cores_relay"), 1.2);
+  EXPECT_LT(starved.at("relay_rate_datagram_sent"),
+            0.8 * sufficient.at("relay_rate_datagram_sent"));
+  for (const char* name : {"ticket_check", "server_flight", "viewer_datagram_received"})
+    EXPECT_GE(sufficient.at(std::string("relay_rate_") + name), 200) << name;
+}
+
+TEST(NodeCpu, RelaysPayForSeatsAndMembershipChanges) {
+  const SmallSimulation simulation(R"(scale.test.relay_core_count = 1
+    events = [{at_s = 4, duration_s = 1, kind = 'stage_hold'}])");
+  for (const char* name : {"seat_report_byte", "seat_scan_byte", "membership_change"})
+    EXPECT_GT(simulation.record.diagnostics.at(std::string("relay_rate_") + name), 0) << name;
 }
 
 TEST(NodeCpu, AStallDelaysFramesUntilItIsReverted) {

@@ -30,10 +30,8 @@ std::vector<Address> RoleProcess::get_control_addresses() const {
 }
 
 void RoleProcess::handle_membership_change() {
-  const Membership& membership = follower_.get_membership();
-  node_.machine.charge_operation(CpuOperation::MembershipNode, membership.nodes.size());
-  node_.machine.charge_operation(CpuOperation::MembershipRevocation,
-                                 membership.revoked_tickets.size());
+  node_.machine.charge_operation(CpuOperation::MembershipChange);
+  node_.machine.charge_operation(CpuOperation::MembershipNode, node_.environment.plan.nodes.size());
   apply_membership_();
   if (can_save_files() && follower_.is_confirmed()) node_.saved_membership = follower_.get_cache();
 }
