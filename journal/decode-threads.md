@@ -41,6 +41,16 @@ between passes gives 3.5 to 5.3 ms. Four ranges a thread were replaced by one, s
 
 Polling costs up to 0.6 ms of CPU for each worker and pass. The encoder's pools do not poll.
 
+## Memory
+The peak heap of one decoder, without its output, over 40 passes through every rung, form and mix of slices that gives up to 490,000 points of a frame of 950,000 voxels:
+
+| Threads | 1 | 3 | 6 | 8 |
+|---|---|---|---|---|
+| MiB | 43 | 68 | 89 | 96 |
+
+The limit is 96, so the decoder uses at most six threads. The buffers that slices leave with `SliceWriter` circulate, and each would grow to the largest slice: 73 MB
+for 15 slices of 180,000 voxels (calculated). It releases them above 40 bytes for each point of the budget, which made no difference in this run.
+
 ## The harness's model
 Slices take 1.2 times their serial time for each round. Upsampling without slices gains 0.5 for each further thread, up to four.
 Both are fitted to the runs above, whose times with two and four threads vary by 30%.
@@ -53,7 +63,7 @@ They would also need a second build with atomics. One mechanism works everywhere
    new slice to the worker with the least cost.
 2. Each worker gets the unsliced units and its slices' units, and a mask of the slices to display. It repeats the unsliced 5%.
 3. Each returns its own buffer, by transfer. The renderer copies them into one vertex buffer with `bufferSubData`.
-4. The client decides every slice's upsampling depth beforehand, as selection by view does anyway. No slice then
+4. The client decides every slice's upsampling depth beforehand, as [selection by view](slice-format.md#decoding) does anyway. No slice then
    depends on another's count, and the concatenation in slice order equals the native output.
 5. A worker's failure fails the frame, and resets the references of all.
 

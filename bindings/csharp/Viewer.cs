@@ -118,7 +118,7 @@ namespace Voxcast
         /// <summary>0 removes the limit.</summary>
         public void SetMaxPointCount(uint pointCount) => voxcast_viewer_set_max_point_count(handle, pointCount);
 
-        /// <summary>0 selects the default: half of the cores, from 1 to 3. At most 8 are used.</summary>
+        /// <summary>0 selects the default: half of the cores, from 1 to 3. At most 6 are used.</summary>
         public void SetDecodeThreadCount(uint threadCount) =>
             voxcast_viewer_set_decode_thread_count(handle, threadCount);
 

@@ -167,7 +167,7 @@ VOXCAST_API void voxcast_viewer_set_bandwidth_limit(voxcast_viewer* viewer,
 VOXCAST_API void voxcast_viewer_set_max_point_count(voxcast_viewer* viewer, uint32_t point_count);
 
 /* Real-time. Sets how many threads decode each frame, from the next one on. 0, the default, means
- * half of the available cores, from 1 to 3. At most 8 are used. The points do not depend on it. */
+ * half of the available cores, from 1 to 3. At most 6 are used. The points do not depend on it. */
 VOXCAST_API void voxcast_viewer_set_decode_thread_count(voxcast_viewer* viewer,
                                                         uint32_t thread_count);
 

@@ -23,6 +23,8 @@ class AlignedBuffer {
     lines_ = std::vector<CacheLine>((size + size / 4) / sizeof(CacheLine) + 1);
   }
 
+  std::size_t count_bytes() const { return lines_.size() * sizeof(CacheLine); }
+
   Element* data() { return reinterpret_cast<Element*>(lines_.data()); }
   const Element* data() const { return reinterpret_cast<const Element*>(lines_.data()); }
   Element& operator[](std::size_t index) { return data()[index]; }

@@ -12,8 +12,8 @@
 
 namespace voxcast {
 
-// Each thread has its own working memory, and a frame has at most 15 slices to share among them.
-inline constexpr int max_decode_thread_count = 8;
+// Each thread has its own working memory. With more, 500,000 points could take over 96 MiB.
+inline constexpr int max_decode_thread_count = 6;
 
 // Decodes frames of any streams, in any valid mix of forms, prefixes and depths per slice, and
 // keeps the frame decoded last as the reference for delta forms. It allocates only when a frame is

@@ -30,7 +30,19 @@ void SliceWriter::start_frame(const UpsamplingPlan& plan, std::size_t point_budg
   allocated_slice_count_ = 0;
   allocated_point_count_ = 0;
   status_ = {};
-  for (Slice& slice : slices_) slice.is_stored = false;
+  std::size_t stored_size = 0;
+  for (Slice& slice : slices_) {
+    slice.is_stored = false;
+    for (int level = 0; level <= max_level; ++level)
+      stored_size +=
+          slice.tree[level].positions.count_bytes() + slice.tree[level].colors.count_bytes();
+  }
+  // The buffers circulate among the slices, so each would grow to the largest slice of any frame.
+  // Equal slices need 27 bytes a point.
+  constexpr std::size_t max_bytes_per_point = 40, min_released_size = 1 << 20;
+  if (stored_size > std::max(max_bytes_per_point * point_budget, min_released_size)) {
+    for (Slice& slice : slices_) slice.tree = {};
+  }
   allocate_known_slices();
 }
 
