@@ -34,8 +34,9 @@ constexpr double increase_fraction_growth = 1.15;
 // loss was random. It must outlast a burst of feedback.
 constexpr double obsolete_capacity_factor = 1.15;
 constexpr int min_above_capacity_interval_count = 3;
-// Lower budgets end a congestion within this time. A longer loss has another cause, so the rate
-// that was delivered during it is no capacity.
+// Lower budgets end the heavy loss of a congestion within this time. A longer one has another
+// cause, so the rate that was delivered during it is no capacity. Light loss can last at the
+// capacity.
 constexpr int max_congestion_interval_count = 15;
 constexpr double recovery_increase_fraction = 0.15;
 
@@ -117,12 +118,12 @@ void EgressGovernor::update_rate_limit(TimePoint now, std::span<const StreamSamp
   if (mean_loss_ < min_congestive_loss) {
     ++lossless_interval_count_;
   } else {
-    const bool is_new_loss =
-        std::exchange(lossless_interval_count_, 0) >= min_above_capacity_interval_count;
-    loss_duration_interval_count_ = is_new_loss ? 1 : loss_duration_interval_count_ + 1;
+    if (std::exchange(lossless_interval_count_, 0) >= min_above_capacity_interval_count)
+      heavy_loss_interval_count_ = 0;
+    heavy_loss_interval_count_ += mean_loss_ > heavy_loss_fraction;
   }
   const bool is_above_capacity = bottleneck_ && lossless_interval_count_ > 0 &&
-                                 (loss_duration_interval_count_ > max_congestion_interval_count ||
+                                 (heavy_loss_interval_count_ > max_congestion_interval_count ||
                                   std::min(delivered_mbps_, egress_mbps_) >
                                       obsolete_capacity_factor * bottleneck_->capacity_mbps);
   above_capacity_interval_count_ = is_above_capacity ? above_capacity_interval_count_ + 1 : 0;

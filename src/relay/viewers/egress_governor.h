@@ -91,7 +91,7 @@ class EgressGovernor {
 
   int lossy_interval_count_ = 0;
   int lossless_interval_count_ = 0;
-  int loss_duration_interval_count_ = 0;   // Of the latest loss.
+  int heavy_loss_interval_count_ = 0;      // Of the latest loss.
   int above_capacity_interval_count_ = 0;  // Consecutive, and without loss.
   std::optional<Bottleneck> bottleneck_;
   double base_layer_load_ = 0;

@@ -160,5 +160,13 @@ TEST_F(EgressGovernorTest, HeadroomCostsNoPromisedFramesThatTheEgressCarries) {
   for (int index = 0; index < 100; ++index) EXPECT_GE(run_for(100ms), promised_mbps - 0.01);
 }
 
+TEST_F(EgressGovernorTest, KeepsTheCapacityAfterLongLightLossAtIt) {
+  egress_mbps = 72;
+  min_sender_mbps = 0.77;
+  run_for(4s);
+  min_sender_mbps = 0;
+  for (int index = 0; index < 20; ++index) EXPECT_LT(run_for(100ms), 1.08 * egress_mbps);
+}
+
 }  // namespace
 }  // namespace voxcast
