@@ -9,7 +9,8 @@ perturbations is traced, and a fix is judged on them and on fresh seeds.
 | Run | Failures | Cause |
 |---|---|---|
 | Generated 910002 | 1 of 4 perturbations | Late decodes, fixed below |
-| `shallow_link_near_capacity` | 5 of 30 fresh seeds | Headroom, fixed below |
+| `shallow_link_near_capacity` | 5 of 30 fresh seeds | Headroom and light loss, fixed below |
+| Generated 771619 | A recovery of 3,023 ms on one commit | Repeated requests and a useless trial, fixed below |
 | `search_sustains_its_own_queue` 1799600001 | 2,013 and 2,054 ms on two commits | The uplink's queue, below. Open |
 | Generated 69 with `--stage-commands` | 1 of 2 perturbations | [COMMANDS-1](bug-shallow-buffer-loses-base-layers.md). Open |
 | `sold_out_starved_failover` 2018 and 1799482201 | 0 of 12 perturbations; 2,036 ms on an earlier commit | Not traced |
@@ -33,6 +34,26 @@ each stream, so that headroom cost a fifth of the frames, and took viewers under
 the frames, if the capacity carries that. On seeds 101 to 130, 1 run fails instead of 5, and the mean of the lowest frame rate is 18.1 instead of 15.5.
 The longest freeze is unchanged, at a mean of 333 ms.
 
+At the capacity, light loss then recurred for over 1.5 s. The governor took any loss of that length for random, discarded its capacity, and caused 45% of
+loss within 0.5 s. Only intervals with over 10% count now. Over 20 perturbations each of seeds 1, 4 and 6, the lowest frame rate is 16 instead of 14, and no run fails instead of 2.
+`shallow_shared_link` and `shared_link_dips` are no worse on 10 seeds.
+
+## Repeated requests filled a slow uplink
+
+In seed 771619, half of 18 relays are cut off, and a viewer with an uplink of 0.3 Mbit/s and a round trip of 140 ms searches among them. Each of up to ten sessions
+repeated its request of 280 bytes every 75 ms, which alone fills that uplink. Late answers then made the sessions suspect, and each caused a trial of the next.
+Sessions now share one rate of repeats. Six fresh seeds of each scenario; the mean and the highest `recovery_max_ms`:
+
+| Interval for each other pending request | None | 60 ms (chosen) | 100 ms |
+|---|---|---|---|
+| That partition, of 13 relays, with 60 such viewers | 1,518; 1,998 | 1,410; 1,783 | 1,405; 1,755 |
+| `search_fills_narrow_uplink` | 1,240; 1,376 | 1,152; 1,287 | 1,148; 1,276 |
+| `search_fills_stalled_uplink` | 1,594; 1,611 | 1,594; 1,611 | 1,637; 1,767 |
+| `search_requeues_in_uplink` | 1,556; 1,799 | 1,552; 1,788 | 1,552; 1,788 |
+
+The same viewer twice gave a trial to a second session with its isolated primary. Such a trial always wins, which restarts the stall: for 400 ms the viewer
+ignored a standby with frames, and then closed it. Until that session has a status, it now counts as isolated too. That is rare: it changed none of 16 other runs.
+
 ## A search fills a stalled uplink
 
 In `search_sustains_its_own_queue`, two viewers share an uplink of 0.8 Mbit/s that stalls for 1.2 s. Meanwhile they queue about 55 KB: half of it
@@ -40,4 +61,4 @@ handshakes, and a third repeated join requests. Frames arrive 80 ms after the st
 clock sample of the new relay has waited in that queue.
 
 Not built: a faster backoff of join requests would save about 85 ms here, by calculation, and add about as much after an outage that drops packets.
-The fix is one byte budget for all of a viewer's handshakes and requests.
+The shared rate hardly applies, since only two or three requests are pending. The fix is one byte budget that includes the handshakes.

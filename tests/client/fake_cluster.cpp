@@ -268,7 +268,8 @@ void FakeCluster::handle_viewer_message(ConnectionId id, ByteSpan message) {
     send_control_message(*this, id + 1,
                          ClockPong{{ping->send_time, time, 0us, now}, session.relay->status});
   } else if (const auto request = parse_message<JoinRequest>(message)) {
-    handle_join(id + 1, session, *request);
+    ++join_request_count;
+    if (!ignores_join_requests) handle_join(id + 1, session, *request);
   } else if (parse_message<DirectoryRequest>(message)) {
     send_directory(id + 1, *session.relay);
   } else if (session.sender) {

@@ -96,6 +96,8 @@ class FakeCluster : public Transport {
   int handshake_count = 0;
   int websocket_count = 0;               // Of those handshakes.
   std::vector<TimePoint> refusal_times;  // Of those handshakes.
+  bool ignores_join_requests = false;
+  int join_request_count = 0;
   int activation_count = 0;
   int trial_count = 0;  // The activations that asked for only the base layer.
   std::optional<ViewerClient> client;

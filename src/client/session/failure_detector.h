@@ -21,7 +21,8 @@ struct AccessLinkState {
   TimePoint recovery_time = TimePoint::min();  // The end of the last time without an Alive session.
   // By how much the newest answer exceeded its path's round trip; zero once as long has passed.
   Duration queue_delay{};
-  Duration last_queue_delay{};  // The same, until the next answer.
+  Duration last_queue_delay{};    // The same, until the next answer.
+  int pending_request_count = 0;  // Sessions that repeat an unanswered JoinRequest.
 
   static constexpr Duration max_queue_delay = 150ms;
 

@@ -14,6 +14,9 @@ constexpr Duration max_probe_interval = 250ms;
 // Probes back off slowly, because a loss burst drops a number of packets however far apart they
 // are.
 constexpr int probe_backoff_divisor = 8;
+// A request is five times the size of a ping. Many sessions together repeat about one in this time,
+// which is a sixth of an uplink of 0.3 Mbit/s; see journal/marginal-seeds.md.
+constexpr Duration shared_request_interval = 60ms;
 // A relay reports when it regains frames, so its probes only cover the loss of that report. Faster
 // ones to all sessions of a SourceSearch would queue in a slow uplink.
 constexpr Duration sourceless_probe_interval = 750ms;
@@ -141,8 +144,10 @@ TimePoint RelaySession::get_send_time(std::optional<TimePoint> probe_start_time)
   const Duration wait_duration = last_send_time_ - std::max(start_time, state_time_);
   if (awaits_source && wait_duration >= sourceless_probe_interval)
     return last_send_time_ + sourceless_probe_interval;
+  const int other_request_count = is_request_pending_ ? link_.pending_request_count - 1 : 0;
   const Duration interval =
-      std::clamp(wait_duration / probe_backoff_divisor, min_interval, max_probe_interval);
+      std::max(std::clamp(wait_duration / probe_backoff_divisor, min_interval, max_probe_interval),
+               other_request_count * shared_request_interval);
   return std::min(keepalive_time, std::max(start_time, last_send_time_ + interval));
 }
 

@@ -69,6 +69,7 @@ class RelaySession {
   // When the state was requested or, once is_confirmed(), confirmed.
   TimePoint get_state_time() const { return state_time_; }
   bool is_confirmed() const { return state_ >= SessionState::Standby && !is_request_pending_; }
+  bool is_request_pending() const { return is_request_pending_; }
   // True from a refusal until the next request.
   bool is_refused() const { return state_ == SessionState::Idle && relay.retry_time > open_time_; }
   // Null unless the state is Trial or Primary.

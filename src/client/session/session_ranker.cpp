@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <cmath>
+#include <functional>
 #include <numbers>
 #include <utility>
 
@@ -90,6 +91,7 @@ void SessionRanker::update_link_state(TimePoint now) {
   if (is_link_down_) link.recovery_time = now;
   is_link_down_ = true;
   link.queue_delay = {};
+  link.pending_request_count = pool_.count_sessions(std::mem_fn(&RelaySession::is_request_pending));
   for (const auto& session : pool_.get_sessions()) {
     const FailureDetector& detector = session->get_detector();
     link.answered_send_time = std::max(link.answered_send_time, detector.get_answered_send_time());
@@ -196,7 +198,9 @@ SessionHealth SessionRanker::compute_health(TimePoint now, const RelaySession& s
                                    : has_source(session.get_status()) || !is_source_known_;
     return &session == primary || (session.has_status() && is_equivalent) ? Fresh : Unproven;
   }
-  if (session.get_status().is_isolated) return Lost;
+  // A trial on the primary's relay would replace the primary, and so restart the stall.
+  const bool shares_status = !session.has_status() && session.relay.is_same_relay(primary->relay);
+  if ((shares_status ? *primary : session).get_status().is_isolated) return Lost;
   if (&session == primary) return Overdue;
   if (session.get_state() == SessionState::Standby &&
       session.get_detector().get_receive_time() < *stall_start_time_) {
