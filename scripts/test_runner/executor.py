@@ -30,13 +30,14 @@ def read_test_report(result: Result) -> None:
         result.failures.append(f"the JUnit report is unreadable: {error}")
         return
     for test in tests:
+        name = test.attrib["name"].partition("  # ")[0]  # GoogleTest appends a parameter's value.
         if test.find("failure") is not None or test.find("error") is not None:
-            result.failures.append(test.attrib["name"])
+            result.failures.append(name)
         elif (skip := test.find("skipped")) is not None or test.get("status") == "disabled":
             reason = "disabled" if skip is None else skip.get("message", "")
             # CTest's message names only its mechanism; GoogleTest prints the reason.
             reason = test.findtext("system-out", "").partition(": Skipped\n")[2].partition("\n")[0] or reason
-            result.skips.append(f"{test.attrib['name']}: {reason}")
+            result.skips.append(f"{name}: {reason}")
         else:
             result.passed_count += 1
     if len(tests) != result.job.test_count and not result.failures:

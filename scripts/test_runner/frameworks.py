@@ -12,8 +12,16 @@ from .job import REPOSITORY, Job, get_job_directory, get_report_path
 CLUSTER_CORE_COUNT = 4  # A pytest test changes it with @pytest.mark.cores(N).
 UNIT_TEST_CORE_COUNT = 2
 DEFAULT_CLUSTER_DURATION_S = 30
-DEFAULT_SLOW_TEST_DURATION_S = 5
-VIRTUAL_TIME_PREFIX = "simulator."  # Every other unit test may read the real clock.
+DEFAULT_LONG_TEST_DURATION_S = 10
+MAX_UNIT_TESTS_PER_JOB = 16
+# The modules and long suites that never read the real clock. Every other unit test is a real-time job.
+UNTIMED_TEST_PATTERN = re.compile(
+    r"(backbone|calibration|codec|delivery|protocol|relay|scenario|scene|simulator)\."
+    r"|archive\.(ArchiveService|Seeds/ArchiveFaultTest|SpoolTest)\b"
+    r"|client\.(IsIdle/SourceSearchTest|LoadRankingTest|Phases/FailoverTest|SearchTest|TransportFallbackTest)\b"
+    r"|cluster\.(TimebaseTest|Topology)\b"
+    r"|rig\.FrameMatcher"
+)
 PYTEST = ["/usr/bin/python3", "-m", "pytest", "-p", "no:cacheprovider", f"--rootdir={REPOSITORY}"]
 PLAYWRIGHT = ["npm", "--prefix", "web", "test", "--"]
 
@@ -36,8 +44,12 @@ def create_listing_job(
     return Job(f"list:{part}", suite, command, environment, is_prerequisite=True, create_next_jobs=create_test_jobs)
 
 
+def is_long_test(name: str) -> bool:
+    return "Slow" in name or name.startswith("simulator.")
+
+
 def create_ctest_jobs(part: str, suite: str, preset: str, is_included: Callable[[str], Any] = bool) -> list[Job]:
-    """One job for each test whose name contains "Slow", and one for the rest of each GoogleTest suite."""
+    """One job for each long test, and one for each batch of the other tests of a GoogleTest suite."""
     # Concurrent CTest processes need separate directories, and --preset overrides --test-dir.
     settings = json.loads((REPOSITORY / "CMakePresets.json").read_text())["testPresets"][0]
     input_files = {"CTestTestfile.cmake": f'subdirs("{REPOSITORY}/build/{preset}")\n'}
@@ -47,7 +59,7 @@ def create_ctest_jobs(part: str, suite: str, preset: str, is_included: Callable[
         command = ["ctest", "--test-dir", str(get_job_directory(name)), "--output-on-failure", "--no-tests=error"]
         command += ["--timeout", str(settings["execution"]["timeout"]), "--output-junit", str(get_report_path(name))]
         command += ["--tests-information", ",".join(map(str, [0, 0, 1, *test_numbers]))]
-        is_real_time = not group.startswith(VIRTUAL_TIME_PREFIX)
+        is_real_time = not UNTIMED_TEST_PATTERN.match(group)
         return Job(
             name,
             suite,
@@ -56,7 +68,7 @@ def create_ctest_jobs(part: str, suite: str, preset: str, is_included: Callable[
             input_files,
             core_count=UNIT_TEST_CORE_COUNT if is_real_time else 1,
             is_real_time=is_real_time,
-            default_duration_s=DEFAULT_SLOW_TEST_DURATION_S if "Slow" in group else len(test_numbers) / 10,
+            default_duration_s=DEFAULT_LONG_TEST_DURATION_S if is_long_test(group) else len(test_numbers) / 10,
             test_count=len(test_numbers),
         )
 
@@ -65,8 +77,12 @@ def create_ctest_jobs(part: str, suite: str, preset: str, is_included: Callable[
         for number, test in enumerate(listing["tests"], 1):
             if is_included(test["name"]):
                 name = test["name"].partition(" ")[0]  # A parameter's value may follow.
-                groups[name if "Slow" in name else ".".join(name.split(".")[:2])].append(number)
-        return [create_job(group, test_numbers) for group, test_numbers in groups.items()]
+                groups[name if is_long_test(name) else ".".join(name.split(".")[:2])].append(number)
+        return [
+            create_job(f"{group}+{start}" if start else group, test_numbers[start : start + MAX_UNIT_TESTS_PER_JOB])
+            for group, test_numbers in groups.items()
+            for start in range(0, len(test_numbers), MAX_UNIT_TESTS_PER_JOB)
+        ]
 
     command = ["sh", "-c", 'ctest --preset "$0" --show-only=json-v1 >"$1"', preset, str(get_listing_path(part))]
     return [create_listing_job(part, suite, command, {}, divide_tests)]

@@ -13,15 +13,17 @@ RELEASE_SUITES = SUITES[:-1]
 # Debian's oneTBB is not instrumented, so TSan reports each of its hand-overs as a race. That excludes
 # the modules formats, node, operator, replay, scenario, loadtest and simulator.
 TSAN_MODULES = "archive audio backbone client codec encoder fusion relay rig runtime sdk transport".split()
-TIDY_BYTES_PER_SECOND = 1000
+TIDY_BYTES_PER_SECOND = 2000
+# A heap on huge pages saves Clang 5 to 10% of its CPU time (journal/parallel-tests.md).
+COMPILER_ENVIRONMENT = {"GLIBC_TUNABLES": "glibc.malloc.hugetlb=1"}
 
 
 @dataclass
 class Build:
     name: str
     suite: str
-    # Sets the build's share of the cores; about a sixth of its core-minutes with an empty ccache. That of
-    # the release build is larger, so that lint and simulations can use the cores that the others release.
+    # Sets the build's share of the cores, by its CPU time with an empty ccache. The release build's is
+    # larger than that, because lint and the long simulations wait for it.
     weight: int
     script: str  # Uses $JOB_COUNT cores.
     create_next_jobs: Callable[[], list[Job]] = list
@@ -39,7 +41,8 @@ def create_lint_jobs() -> list[Job]:
     jobs = [Job("lint:all but clang-tidy", "lint", ["scripts/lint.sh", "--without-tidy"], default_duration_s=60)]
     for source in sources.splitlines():
         duration_s = 3 + (REPOSITORY / source).stat().st_size / TIDY_BYTES_PER_SECOND
-        jobs.append(Job(f"lint:{source}", "lint", ["scripts/lint.sh", "--tidy", source], default_duration_s=duration_s))
+        command = ["scripts/lint.sh", "--tidy", source]
+        jobs.append(Job(f"lint:{source}", "lint", command, COMPILER_ENVIRONMENT, default_duration_s=duration_s))
     return jobs
 
 
@@ -114,7 +117,7 @@ def create_initial_jobs(suites: list[str], core_count: int) -> list[Job]:
                 f"build:{build.name}",
                 build.suite,
                 ["sh", "-c", build.script],
-                {"JOB_COUNT": str(job_count), "CMAKE_BUILD_PARALLEL_LEVEL": str(job_count)},
+                {**COMPILER_ENVIRONMENT, "JOB_COUNT": str(job_count), "CMAKE_BUILD_PARALLEL_LEVEL": str(job_count)},
                 core_count=job_count,
                 is_prerequisite=True,
                 default_duration_s=60 * build.weight,

@@ -153,6 +153,7 @@ def test_ctest_runs_each_test_once(tmp_path, monkeypatch):
         "add_test(core.A.Skips false)\n"
         "set_tests_properties(core.A.Skips PROPERTIES SKIP_RETURN_CODE 1)\n"
         "add_test(core.A.SlowIsMissing /no/such/program)\n"
+        "foreach(index RANGE 1 20)\n add_test(codec.C.Case${index} true)\nendforeach()\n"
     )
     for module in ["executor", "frameworks"]:
         monkeypatch.setattr(f"test_runner.{module}.REPOSITORY", tmp_path)
@@ -160,6 +161,8 @@ def test_ctest_runs_each_test_once(tmp_path, monkeypatch):
     outcomes = {result.job.name: (result.job.is_real_time, result.passed_count, bool(result.failures)) for result in results[1:]}
     assert outcomes == {
         "unit:core.A": (True, 1, False),
-        "unit:simulator.B": (False, 0, True),
+        "unit:simulator.B.Fails": (False, 0, True),
         "unit:core.A.SlowIsMissing": (True, 0, True),
+        "unit:codec.C": (False, 16, False),
+        "unit:codec.C+16": (False, 4, False),
     }
