@@ -41,8 +41,10 @@ lint: test-packages
 unit-test system-test web-test portability-test sanitizer-test: %-test: test-packages
 	$(RUN_TESTS) $*
 
-# About four CPU-hours; unit-test runs a part of it. See docs/simulator.md.
+# unit-test runs a part of it. See docs/simulator.md. TCMalloc saves 13 to 22% of the CPU time; the gate
+# does not read glibc's heap statistics (journal/parallel-tests.md).
 gate: build
-	build/release/bin/voxcast simulate-gate scenarios/regression scenarios/links scenarios/marginal \
+	LD_PRELOAD=libtcmalloc_minimal.so.4 \
+	  build/release/bin/voxcast simulate-gate scenarios/regression scenarios/links scenarios/marginal \
 	  tests/promises/scenarios --seed $(GATE_SEED) --generated-count 1000 --file-seeds \
 	  --baseline scenarios/gate_baseline.json --output build/gate.json --threads $(JOB_COUNT)
