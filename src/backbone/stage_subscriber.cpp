@@ -166,13 +166,22 @@ std::optional<AdmissionLoad> StageSubscriber::get_cluster_load(TimePoint now) co
 }
 
 Duration StageSubscriber::get_provable_frame_age() const {
+  std::optional<Duration> age;
   if (UpstreamLink* link = selector_.get_active_link()) {
-    if (const auto age = link->get_capture_clock().get_provable_frame_age()) return *age;
+    age = link->get_capture_clock().get_provable_frame_age();
+    if (age && link->get_health() == LinkHealth::Delivering) return *age;
   }
+  // Without frames, the selector keeps a slow link. With them, it leaves one that lags another by
+  // max_encoder_lag.
   for (const auto& link : links_) {
-    if (const auto age = link->get_capture_clock().get_provable_frame_age()) return *age;
+    const auto link_age = link->get_capture_clock().get_provable_frame_age();
+    if (!age) {
+      age = link_age;
+    } else if (link_age && link->get_health() != LinkHealth::Failed) {
+      age = std::min(*age, *link_age + max_encoder_lag);
+    }
   }
-  return 0us;
+  return age.value_or(0us);
 }
 
 SubscriberStatus StageSubscriber::get_status() const {

@@ -51,7 +51,7 @@ class StageSubscriber : public StateMachine {
   const StageStateVersion& get_stage_state() const { return request_.stage_state; }
   SourceState get_source_state() const { return status_.source_state; }
   std::optional<AdmissionLoad> get_cluster_load(TimePoint now) const;
-  // As in CaptureClockResponse, by the active path, or else by the first one that answers.
+  // As in CaptureClockResponse, by the active path, or by the one that would replace it.
   Duration get_provable_frame_age() const;
   SubscriberStatus get_status() const;
 

@@ -114,6 +114,33 @@ TEST_F(DistantViewerWithoutTimeServiceTest, IsNotRefusedForASlowHandshake) {
   EXPECT_EQ(client->get_statistics().refusal_count, 0U);
 }
 
+// The parameter is the slow direction of a hop of the preferred encoder.
+struct SlowEncoderTest : DistantViewerWithoutTimeServiceTest,
+                         testing::WithParamInterface<std::pair<Role, Role>> {};
+
+TEST_P(SlowEncoderTest, IdleRelaysAdmitANearViewerByTheOtherEncoder) {
+  region_delay = 0ms;
+  const Membership encoders{.nodes = {{.name = "encoder-0", .role = Role::Encoder},
+                                      {.name = "encoder-1", .role = Role::Encoder}}};
+  std::map<Role, std::vector<NodeName>> names = {
+      {Role::Rig, {"rig-0"}},
+      {Role::Encoder, {rank_nodes(encoders, Role::Encoder, "main").front()->name}},
+      {Role::Relay, {"relay-0", "relay-1"}}};
+  for (const NodeName& source : names[GetParam().first]) {
+    for (const NodeName& destination : names[GetParam().second])
+      extra_delays[{source, destination}] = 325ms;
+  }
+  start_cluster(1, 2, 2);
+  measure_ages(3s);
+  EXPECT_EQ(client->get_statistics().refusal_count, 0U);
+  EXPECT_GE(measure_ages(2s).size(), 59U);
+}
+
+INSTANTIATE_TEST_SUITE_P(Hops, SlowEncoderTest,
+                         testing::Values(std::pair(Role::Rig, Role::Encoder),
+                                         std::pair(Role::Encoder, Role::Relay),
+                                         std::pair(Role::Relay, Role::Encoder)));
+
 // The parameters are a node, and the error of its wall clock from the start in milliseconds.
 struct WrongClockTest : DistantViewerTest,
                         testing::WithParamInterface<std::tuple<NodeName, int>> {};
