@@ -116,9 +116,7 @@ bool CutPlanner::is_small_enough(std::span<const Cell> cells) const {
     const bool was_one_box = std::ranges::max(count_by_previous_box(cells)) > 0.75 * cells.size();
     scale = was_one_box ? 4.0 / 3 : 0.75;
   }
-  return cells.size() <= scale * options_.max_cell_count &&
-         std::ranges::max(measure_cells(cells).extents) * options_.cell_size_m <=
-             scale * options_.max_extent_m;
+  return cells.size() <= scale * options_.max_cell_count;
 }
 
 // Returns the face of the head's cube that separates the most cells from it.

@@ -1,6 +1,5 @@
 #pragma once
 
-#include <cmath>
 #include <span>
 #include <vector>
 
@@ -27,7 +26,6 @@ struct CutPlannerOptions {
   double cell_size_m = 0.064;
   // Of a box's cells. The previous plan holds up to a third more.
   int max_cell_count = 400;
-  double max_extent_m = HUGE_VAL;
   bool has_only_vertical_cuts = false;
   // The costs of cutting a surface, and of dividing the cells of a previous box, against that of
   // unequal boxes.

@@ -58,8 +58,8 @@ DesignEncoder::DesignEncoder(SliceDesign design, const Show& show, std::size_t m
       head_level_(show.get_head_level()),
       head_finder_(head_level_),
       planner_({cell_level_, show.get_cell_size_m(),
-                static_cast<int>(design_.max_area_m2 / std::pow(show.get_cell_size_m(), 2)),
-                design_.max_extent_m, false, design_.surface_weight, design_.stability_weight}),
+                static_cast<int>(design_.max_area_m2 / std::pow(show.get_cell_size_m(), 2)), false,
+                design_.surface_weight, design_.stability_weight}),
       encoder_({cell_level_, design_.trunk_depth, is_large_frame(show) && !design_.has_long_ladder,
                 max_base_layer_size, !is_large_frame(show) || design_.has_top_delta}) {}
 

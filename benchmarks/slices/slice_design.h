@@ -17,7 +17,6 @@ struct SliceDesign {
   bool has_version2_cuts = false;  // Instead of those of CutPlanner.
   bool has_head_slices = true;
   double max_area_m2 = 1.6;  // Of one face of each cell. A performer has 2.5.
-  double max_extent_m = 2;
   double surface_weight = 1, stability_weight = 2;
   int trunk_depth = 1;
   bool has_long_ladder = false;  // Even in a frame that production gives the short one.

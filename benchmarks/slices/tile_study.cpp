@@ -120,8 +120,7 @@ RigImage select_samples(const Show& show, const RigImage& image, const VoxelBox&
 
 struct Margin {
   const char* name;
-  double width_m;
-  bool is_coded;  // At every level, and cropped after decoding. Otherwise only in the trunk.
+  double width_m;  // Of the surroundings that the trunk holds.
 };
 
 // One machine's fusion and encoding.
@@ -130,7 +129,6 @@ class TileMachine {
   TileMachine(const Show& show, const VoxelBox& box, const Margin& margin, double cell_share)
       : box(box),
         margin_(static_cast<int>(std::lround(margin.width_m / show.get_grid().voxel_size))),
-        is_margin_coded_(margin.is_coded),
         fuser_({show.get_options().scene.volume_m, show.get_grid().voxel_size}),
         encoder_({}, show, get_tile_cap(cell_share)) {}
 
@@ -145,13 +143,7 @@ class TileMachine {
     sample_count = frame.sample_count;
     const std::vector<Voxel> voxels = select_voxels(
         show.is_generated() ? frame.voxels : show.get_voxels(), enlarge_box(box, margin_));
-    std::vector<PlannedBox> slices = encoder_.plan_slices(voxels, box);
-    for (PlannedBox& slice : slices) {
-      for (int axis = 0; axis < 3 && is_margin_coded_; ++axis) {
-        if (slice.box.min[axis] == box.min[axis]) slice.box.min[axis] = -VoxelBox::unbounded;
-        if (slice.box.max[axis] == box.max[axis]) slice.box.max[axis] = VoxelBox::unbounded;
-      }
-    }
+    const std::vector<PlannedBox> slices = encoder_.plan_slices(voxels, box);
     start_time = get_thread_cpu_time();
     tile = encoder_.encode_frame(voxels, show.get_grid(), slices);
     cpu_time += get_thread_cpu_time() - start_time;
@@ -164,7 +156,6 @@ class TileMachine {
 
  private:
   int margin_;
-  bool is_margin_coded_;
   FrameFuser fuser_;
   DesignEncoder encoder_;
 };
@@ -297,10 +288,8 @@ void compare_failures(const Show& show, const Tiling& tiling, const Tiling& othe
 
 void compare_tiles(Show& show, int tile_count) {
   show.advance_frame();
-  constexpr Margin margins[] = {{"no margin", 0, false},
-                                {"32 mm of context", 0.032, false},
-                                {"64 mm of context", 0.064, false},
-                                {"16 mm coded", 0.016, true}};
+  constexpr Margin margins[] = {
+      {"no margin", 0}, {"32 mm of context", 0.032}, {"64 mm of context", 0.064}};
   std::vector<Tiling> tilings;
   for (const Margin& margin : margins)
     tilings.push_back(make_tiling(show, "Gaps", plan_tiles(show, tile_count), margin));
@@ -329,7 +318,7 @@ void compare_tiles(Show& show, int tile_count) {
     rows[index] = describe_tiling(show, tilings[index], whole, index);
   });
   fmt::print("{}\n", fmt::join(rows, "\n"));
-  compare_failures(show, tilings[6], tilings[2]);
+  compare_failures(show, tilings[5], tilings[2]);
 }
 
 void compare_seams(Show& show) {

@@ -37,35 +37,6 @@ TilePlanner make_box_planner(const Show& show, int max_cell_count, double surfac
   };
 }
 
-// Each floor column belongs to the nearest center, and the centers follow by k-means.
-class PrismPlanner {
- public:
-  explicit PrismPlanner(TilePlan first_plan) : plan_(std::move(first_plan)) {}
-
-  TilePlan operator()(std::span<const Position> cells) {
-    for (int iteration = 0; iteration < 3; ++iteration) {
-      std::map<int, std::array<double, 3>> sums;  // Of x, z and 1, by id.
-      for (const Position cell : cells) {
-        std::array<double, 3>& sum = sums[plan_(cell)];
-        sum = {sum[0] + get_coordinate(cell, 0), sum[1] + get_coordinate(cell, 2), sum[2] + 1};
-      }
-      plan_ = [sums](Position cell) {
-        return std::ranges::min_element(sums, {},
-                                        [cell](const auto& entry) {
-                                          const auto [x, z, count] = entry.second;
-                                          return std::hypot(get_coordinate(cell, 0) - x / count,
-                                                            get_coordinate(cell, 2) - z / count);
-                                        })
-            ->first;
-      };
-    }
-    return plan_;
-  }
-
- private:
-  TilePlan plan_;
-};
-
 void measure_planner(const char* name, const TilePlanner& plan_tiles,
                      std::span<const std::vector<Position>> frames, int plan_interval) {
   constexpr int delay_frame_count = 3;  // For the plan to reach the rigs and the encoders.
@@ -115,8 +86,6 @@ void compare_tile_planners(Show& show, int tile_count, int frame_count) {
   measure_planner("That, every 6 frames", make_box_planner(show, max_cell_count, 1, 2), frames, 6);
   measure_planner("That, never again", make_box_planner(show, max_cell_count, 1, 2), frames,
                   frame_count);
-  measure_planner("Prisms by k-means",
-                  PrismPlanner(make_box_planner(show, max_cell_count, 1, 2)(frames[0])), frames, 1);
 }
 
 }  // namespace voxcast

@@ -429,7 +429,6 @@ void compare_views(Show& show) {
       {.name = "That, 64 mm trunk", .trunk_depth = 0},
       {.name = "That, 0.8 m2", .max_area_m2 = 0.8},
       {.name = "That, 3.2 m2", .max_area_m2 = 3.2},
-      {.name = "That, any extent", .max_extent_m = HUGE_VAL},
       {.name = "That, 12 layers", .has_long_ladder = true}};
   for (int frame = 0; frame < settling_frame_count; ++frame) show.advance_frame();
   FrameEncoder encoder({.base_layer_target_fraction = 0.5,
