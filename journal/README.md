@@ -53,6 +53,11 @@ from when they were measured; the current ones are in [docs/performance](../docs
 | [geometry-speed](geometry-speed.md) | Range coding in SIMD lanes, and motion compensation by parent |
 | [file-bitrate](file-bitrate.md) | Choosing a rung and color steps for a size |
 | [splatting](splatting.md) | Drawing smooth surfaces, and the point budget |
+| [slice-design](slice-design.md) | Detail by view: where to cut, heads, published errors and the selector |
+| [tile-design](tile-design.md) | One stage on many encoders: margins, tracking, missing tiles and the base layer |
+| [repeated-cells](repeated-cells.md) | A tolerant temporal filter, and what geometry deltas can gain |
+| [slice-format](slice-format.md) | The specification of bitstream version 3, its packets, subscriptions and archive |
+| [slice-plan](slice-plan.md) | The steps to implement those, in four tracks |
 | [two-forms-or-keyframes](two-forms-or-keyframes.md) | Two forms of every frame, against periodic keyframes |
 | [audio](audio.md) | The audio clock, and playout in step with the picture |
 

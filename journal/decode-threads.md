@@ -20,7 +20,11 @@ Its offset in the output, and its share of the point budget, depend on the slice
 | Decode all slices and keep their levels, then write them in a second pass | 5.7 to 6.6 |
 | `SliceWriter`: a slice whose predecessors are counted writes from its own cache. Any other leaves its levels, and the thread that completes the predecessors writes it. A slice that is not upsampled is counted in advance | 5.4 to 5.8 |
 | With workers that poll for 0.6 ms before they sleep, and a caller that polls for their end | 4.2 to 4.6 |
-| With the slices of known offset sorted by cost (chosen) | Not measured yet |
+| With the slices of known offset sorted by cost (chosen) | 4.7 to 5.9, on another instance of that machine |
+
+**The aim of 2.2 times one thread is not met reliably.** The third row is 2.10 to 2.22 times, and 8.0 to 8.3 times Draco. The last is 1.6 to 2.0 times, and 6.4 to 7.9 times
+Draco, while its delta form was faster than the third's (6.9 against 7.3 ms). Instances differ by more than sorting can gain, 4% by arithmetic, so its own effect is unknown. One thread takes
+9.48 to 9.66 ms, against 9.37 to 9.66 before. Its rung of four layers was as fast as before on one instance, and 10% slower on the other.
 
 Not built:
 - **Waiting for the predecessor's count.** One preempted thread would stop all, and the executor would have to run tasks concurrently.
