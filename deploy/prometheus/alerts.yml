@@ -1,6 +1,7 @@
 # `voxcast dashboard` derives the alarms; these rules only decide when one is worth a notification.
 groups:
   - name: voxcast
+    interval: 5s # The default of one minute would miss a shorter blackout.
     rules:
       - alert: VoxcastCritical
         expr: max by (alarm, subject) (voxcast_critical_alarm_subject_is_affected)

@@ -35,6 +35,8 @@ def test_metrics_and_alert_rules_pass_promtool(cluster):
         _, metrics = request_route(cluster, node["address"], "/metrics")
         subprocess.run(["promtool", "check", "metrics"], input=metrics, text=True, check=True)
     subprocess.run(["promtool", "test", "rules", Path(__file__).with_name("alerts_test.yml")], check=True)
+    # promtool ignores a group's interval, which Prometheus needs in order to evaluate "for: 5s".
+    assert "\n    interval: 5s" in (Path(__file__).parents[2] / "deploy/prometheus/alerts.yml").read_text()
 
 
 def test_only_health_is_open_to_other_roles(cluster):

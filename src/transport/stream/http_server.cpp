@@ -49,7 +49,7 @@ struct ServerConnection : intrusive::list_base_hook<intrusive::link_mode<intrusi
   CertificateIdentity peer;
   BeastStream beast_stream{stream};
   // Bounded, because Beast buffers a chunk header of any length.
-  boost::beast::flat_buffer read_buffer{http_read_size};
+  boost::beast::flat_buffer read_buffer{max_request_header_size};
   std::optional<http::request_parser<http::string_body>> parser;
   std::shared_ptr<const std::string> response_body;
   std::string_view unsent_body;  // The end of response_body.
@@ -212,6 +212,7 @@ class BeastHttpServer final : public HttpServer, public StateMachine, public Idl
     connection->stream->set_deadline(is_anonymous ? transport_idle_timeout : long_transfer_timeout);
     connection->parser.emplace().body_limit(is_anonymous ? max_viewer_message_size
                                                          : max_http_body_size);
+    connection->parser->header_limit(max_request_header_size);
     http::async_read(connection->beast_stream, connection->read_buffer, *connection->parser,
                      [this, connection](boost::system::error_code error, std::size_t) {
                        if (!connection->stream->is_closed()) handle_read_result(connection, error);

@@ -62,6 +62,23 @@ TEST_F(AnonymousWorkTest, RefusesExpensiveKeyExchangeGroups) {
     EXPECT_EQ(get_record_type(group), SSL3_RT_ALERT) << group;
 }
 
+TEST_F(AnonymousWorkTest, AcceptsLargeCookiesUpToTheHeaderLimit) {
+  relay.network->add_web_route(
+      "/", [](TimePoint, const HttpRequest&, const auto& respond) { respond({.body = "page"}); });
+  const auto get_status_line = [&](const std::string& headers, std::size_t cookie_size) {
+    const std::string request = "GET /connect HTTP/1.1\r\nHost: a\r\n" + headers +
+                                "Cookie: a=" + std::string(cookie_size, 'x') + "\r\n\r\n";
+    return receive_bytes(connect_and_send(web_port, request), 12).substr(0, 12);
+  };
+  EXPECT_EQ(get_status_line("", 30'000), "HTTP/1.1 200");
+  EXPECT_EQ(
+      get_status_line("Connection: upgrade\r\nUpgrade: websocket\r\nSec-WebSocket-Version: 13\r\n"
+                      "Sec-WebSocket-Key: AAAAAAAAAAAAAAAAAAAAAA==\r\n",
+                      30'000),
+      "HTTP/1.1 101");
+  EXPECT_EQ(get_status_line("", 33'000), "HTTP/1.1 400");
+}
+
 TEST_F(AnonymousWorkTest, ExpensiveRequestsGetUnderHalfOfTheThread) {
   constexpr int request_count = 20;
   static constexpr Duration request_cpu_time = 5ms;
