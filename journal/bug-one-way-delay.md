@@ -23,7 +23,7 @@ had no picture: `new_primaries_fill_link` failed 7 of 12 seeds. The earlier boun
 Bad seconds on 12 seeds rose from 14.6% to 19.8% in `download_near_deadline`, from 11.0% to 11.6% in `downloads`, and from 5.5% to 6.5% in `venues`; `downloads` fails 4 seeds instead of 2.
 
 **No fix for distance.** A symmetric round trip of 400 ms and a one-way delay of 400 ms give every node the same observations. In the second case the
-frames are late, so a client that keeps P2 must drop them in both. Only a second time source, such as GPS, could help. `distant_region`,
+frames are late, so a client that keeps P2 must drop them in both. Only a second time source, such as GPS, could help; [the servers now use one](time-service.md). `distant_region`,
 `viewers_far_from_relays` and `relays_far_from_stage` are therefore expected failures of P5, and still check P1 and P2. Generated
 seeds 1100, 5379 and 771619 have viewers at a round trip of 295 to 300 ms, and fail P5; so does `downloads` 771023. [The test review](test-review.md#new-expected-failures) checks that attribution.
 
