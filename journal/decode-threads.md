@@ -26,6 +26,9 @@ Its offset in the output, and its share of the point budget, depend on the slice
 Draco, while its delta form was faster than the third's (6.9 against 7.3 ms). Instances differ by more than sorting can gain, 4% by arithmetic, so its own effect is unknown. One thread takes
 9.48 to 9.66 ms, against 9.37 to 9.66 before. Its rung of four layers was as fast as before on one instance, and 10% slower on the other.
 
+Waking the workers before the unsliced layers, to hide their latency, gained nothing: medians of 7.4 and 7.6 ms against 7.2 and 7.6, alternating on a shared machine
+where one thread took 14.5 and 16.2.
+
 Not built:
 - **Waiting for the predecessor's count.** One preempted thread would stop all, and the executor would have to run tasks concurrently.
 - **A fixed share of the budget for each slice.** It changes the output, and wastes the slack that slices now pass on.
