@@ -11,7 +11,7 @@ and a hold can still leak. Every change also sends the whole membership to every
 - A command is immutable. It has an id (its author's run, and a sequence number), a key such as "state of stage main", and the ids of the commands
   of that key that its author saw: its *parents*.
 - Replicas merge by set union. The *heads* of a key are its commands that are nobody's parent. There is one, unless a store was lost.
-- **A stage is live only if all its heads are.** A ticket is revoked if it has a head.
+- **A stage is live only if all its heads are.** A ticket is revoked if it has a head, and no revocation supersedes another.
 - An encoder stamps each frame with the command in force. The frame is on air if that is a `live`, and no off-air command that `live` did not
   know of has a cutoff at or before the frame.
 
@@ -36,8 +36,8 @@ That entry argues that only wall times tell the two cases apart. It overlooks on
 times agree too. A leak then takes two stores at once and a wrong clock. What remains of the cost is the time until the store has heard of the old
 command, and the cases in which the control node restarted first. `status` must then name the conflict, and `stage live` resolves it.
 
-Parents also settle a stalled dashboard click: it names the heads that the page showed, so it cannot supersede a later hold. It still needs a
-deadline, which only the accepting node checks, for the case without a later command.
+Parents also settle a stalled dashboard click: it names the heads that the page showed, so it cannot supersede a later hold. The store must also
+refuse it (`validate_stage_command`), or [the repetition would](review-first-changes.md) put it over that hold. It still needs a deadline, which only the accepting node checks, for the case without a later command.
 
 The repetition assumes that stage commands go through a store. If an operator may ever hold a stage without one, such a hold must not be overridden.
 

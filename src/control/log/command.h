@@ -35,6 +35,7 @@ struct CommandKey {
 struct Command {
   CommandKey key;
   // The commands of the same key that this one supersedes. Nothing else orders two commands.
+  // A revocation supersedes none, since its parent may expire later.
   std::vector<CommandId> parents;
   Duration wall_time{};  // The author's Unix time, which may be wrong.
   std::string payload;   // Its format depends on key.kind.
@@ -68,15 +69,23 @@ struct RunPrefix {
   static auto get_fields(auto& self) { return std::tie(self.last_id, self.hash); }
 };
 
+// A parent that has not arrived. It is superseded only if it has the key of its child.
+struct MissingParent {
+  CommandId id;
+  CommandKey key;
+  auto operator<=>(const MissingParent&) const = default;
+  static auto get_fields(auto& self) { return std::tie(self.id, self.key); }
+};
+
 // The payload of CommandKind::Checkpoint, which replaces the commands that it covers.
 struct Checkpoint {
   std::vector<RunPrefix> covered_runs;
-  std::vector<LogEntry> retained_entries;  // The covered commands that are still in force.
-  std::vector<CommandId> superseded_ids;   // Parents of covered commands that are not covered.
+  std::vector<LogEntry> retained_entries;      // The covered commands that are still in force.
+  std::vector<MissingParent> missing_parents;  // Of the covered commands.
   // The latest expiry time of a revocation that was dropped, in this or an earlier checkpoint.
   Duration expiry_horizon{};
   static auto get_fields(auto& self) {
-    return std::tie(self.covered_runs, self.retained_entries, self.superseded_ids,
+    return std::tie(self.covered_runs, self.retained_entries, self.missing_parents,
                     self.expiry_horizon);
   }
 };

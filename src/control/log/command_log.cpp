@@ -94,10 +94,11 @@ void CommandLog::add_entry(LogEntry entry) {
   const auto key_heads = heads_.try_emplace(entry.command.key).first;
   std::vector<LogEntry>& heads = key_heads->second;
   for (const CommandId parent : entry.command.parents) {
+    if (entry.command.key.kind == CommandKind::Revocation) break;
     std::erase_if(heads, [&](const LogEntry& head) { return head.id == parent; });
-    if (!contains_command(parent)) missing_parents_.insert(parent);
+    if (!contains_command(parent)) missing_parents_.insert({parent, entry.command.key});
   }
-  if (missing_parents_.erase(entry.id) == 0)
+  if (missing_parents_.erase({entry.id, entry.command.key}) == 0)
     heads.insert(std::ranges::lower_bound(heads, entry.id, {}, &LogEntry::id), std::move(entry));
   if (heads.empty()) heads_.erase(key_heads);
 }
@@ -108,12 +109,13 @@ void CommandLog::apply_checkpoint(const Checkpoint& checkpoint) {
     covered_sequences[prefix.last_id.run] = prefix.last_id.sequence;
   std::set<CommandId> retained_ids;
   for (const LogEntry& entry : checkpoint.retained_entries) retained_ids.insert(entry.id);
-  const std::set superseded_ids(checkpoint.superseded_ids.begin(), checkpoint.superseded_ids.end());
+  const std::set parents(checkpoint.missing_parents.begin(), checkpoint.missing_parents.end());
   const auto is_dropped = [&](const LogEntry& head) {
     const auto covered = covered_sequences.find(head.id.run);
     const bool is_covered =
         covered != covered_sequences.end() && head.id.sequence <= covered->second;
-    return is_covered ? !retained_ids.contains(head.id) : superseded_ids.contains(head.id);
+    return is_covered ? !retained_ids.contains(head.id)
+                      : parents.contains({head.id, head.command.key});
   };
   for (auto& [key, heads] : heads_) std::erase_if(heads, is_dropped);
   std::erase_if(heads_, [](const auto& key_heads) { return key_heads.second.empty(); });
@@ -130,8 +132,9 @@ void CommandLog::apply_checkpoint(const Checkpoint& checkpoint) {
       run.commands.erase(run.commands.begin(), run.commands.end() - static_cast<long>(count));
     }
   }
-  missing_parents_.insert(superseded_ids.begin(), superseded_ids.end());
-  std::erase_if(missing_parents_, [this](CommandId id) { return contains_command(id); });
+  missing_parents_.insert(parents.begin(), parents.end());
+  std::erase_if(missing_parents_,
+                [this](const MissingParent& parent) { return contains_command(parent.id); });
   expiry_horizon_ = std::max(expiry_horizon_, checkpoint.expiry_horizon);
   stored_command_count_ = checkpoint.retained_entries.size();
   for (const auto& [run_id, run] : runs_) stored_command_count_ += run.commands.size();
@@ -183,7 +186,7 @@ bool CommandLog::needs_checkpoint(Duration wall_time) const {
 }
 
 Checkpoint CommandLog::make_checkpoint(Duration wall_time) const {
-  Checkpoint checkpoint{.superseded_ids = {missing_parents_.begin(), missing_parents_.end()},
+  Checkpoint checkpoint{.missing_parents = {missing_parents_.begin(), missing_parents_.end()},
                         .expiry_horizon = expiry_horizon_};
   for (const auto& [run_id, run] : runs_)
     checkpoint.covered_runs.push_back({{run_id, run.last_sequence}, run.hash});

@@ -57,7 +57,7 @@ class CommandLog {
   DocumentSigner signer_;
   std::map<RunId, Run> runs_;
   std::map<CommandKey, std::vector<LogEntry>> heads_;
-  std::set<CommandId> missing_parents_;   // They are superseded when they arrive.
+  std::set<MissingParent> missing_parents_;
   std::size_t stored_command_count_ = 0;  // In runs_, counting the entries of checkpoints.
   Duration expiry_horizon_{};
 };

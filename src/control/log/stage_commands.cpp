@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <set>
 
+#include <fmt/core.h>
+
 namespace voxcast {
 namespace {
 
@@ -35,6 +37,18 @@ const LogEntry* find_command_in_force(std::span<const LogEntry> heads) {
     return std::tuple(!is_live(entry), entry.command.wall_time, entry.id);
   });
   return head == heads.end() ? nullptr : &*head;
+}
+
+Status validate_stage_command(std::span<const LogEntry> heads, const Command& command) {
+  if (parse_stage_command(command).state != StageState::Live) return {};
+  for (const LogEntry& head : heads) {
+    if (is_live(head) || std::ranges::count(command.parents, head.id) > 0) continue;
+    return make_error(ErrorCode::Conflict,
+                      fmt::format("stage {} is off air by command {} of run {}, which is no parent "
+                                  "of this live command",
+                                  command.key.subject, head.id.sequence, head.id.run));
+  }
+  return {};
 }
 
 std::optional<Command> make_repeated_command(std::span<const LogEntry> heads, RunId own_run) {

@@ -30,6 +30,11 @@ StageCommand parse_stage_command(const Command& command);
 // state applies. Any off-air head wins over Live, so no wrong clock can put a held stage on air.
 const LogEntry* find_command_in_force(std::span<const LogEntry> heads);
 
+// For the control node that appends command, in one transaction with the read of its store's heads.
+// Fails with Conflict if command is a Live whose parents lack an off-air head, as after a stalled
+// request. make_repeated_command() would take that head for one of an earlier store.
+Status validate_stage_command(std::span<const LogEntry> heads, const Command& command);
+
 // For a control node whose store has had a quorum during all of own_run. Returns the command that
 // keeps its own Live in force, if the stage's other heads are from earlier stores.
 std::optional<Command> make_repeated_command(std::span<const LogEntry> heads, RunId own_run);

@@ -79,6 +79,30 @@ TEST_F(CommandLogTest, ACheckpointDropsOnlyRevocationsWithAPassedExpiryTime) {
   EXPECT_EQ(peer.get_expiry_horizon(), 10s);
 }
 
+TEST_F(CommandLogTest, ARevocationThatExpiresEarlierSupersedesNoOther) {
+  Command repeated = make_revocation("a", 10s);
+  repeated.parents = {append_command(author, log, make_revocation("a"))};
+  append_command(author, log, repeated);
+  append_checkpoint(20s);
+  EXPECT_TRUE(is_revoked(log, "a"));
+}
+
+TEST_F(CommandLogTest, AParentOfAnotherKeyIsNotSupersededInAnyOrderOfArrival) {
+  const CommandBatch hold = *author.sign_commands({{.key = test_stage_key}});
+  const CommandBatch other = *make_test_author(next_run++)
+                                  .sign_commands({{.key = {CommandKind::StageState, "other"},
+                                                   .parents = {hold.first_id}}});
+  ASSERT_TRUE(log.merge_batch(other));
+  CommandLog without_checkpoint = log;
+  append_checkpoint(0s);
+  ASSERT_TRUE(peer.merge_batch(hold));
+  copy_missing_commands(log, peer);
+  for (CommandLog* replica : {&log, &without_checkpoint, &peer}) {
+    ASSERT_TRUE(replica->merge_batch(hold));
+    EXPECT_THAT(replica->get_heads(test_stage_key), SizeIs(1));
+  }
+}
+
 TEST_F(CommandLogTest, CheckpointsBoundTheLogAndTheirOwnTraffic) {
   constexpr int command_count = 8000, valid_count = 1500;
   std::size_t checkpoint_entry_count = 0;

@@ -58,6 +58,21 @@ TEST_F(StageCommandsTest, AStalledLiveCommandLosesToAHoldThatItDidNotSee) {
   EXPECT_EQ(find_command_in_force(history)->id, hold);
 }
 
+TEST_F(StageCommandsTest, AStoreRefusesAStalledLiveCommandThatItWouldRepeatOverAHold) {
+  const CommandId hold = add_command(make_exact(Hold, 10s), {}, 10s);
+  const std::vector<LogEntry> heads = history;
+  const CommandId stalled_live = add_command({Live}, {}, 20s);
+  ASSERT_TRUE(make_repeated_command(history, stalled_live.run));
+  const Status status = validate_stage_command(heads, history.back().command);
+  ASSERT_FALSE(status);
+  EXPECT_EQ(status.error().code, ErrorCode::Conflict);
+
+  add_command({Live}, {hold}, 20s);
+  EXPECT_TRUE(validate_stage_command(heads, history.back().command));
+  add_command(make_exact(Ended, 20s), {}, 20s);
+  EXPECT_TRUE(validate_stage_command(heads, history.back().command));
+}
+
 TEST_F(StageCommandsTest, ARepetitionPutsTheOriginalsFramesOnAir) {
   add_command(make_exact(Ended, 10s), {}, 10s);
   const CommandId live = add_command({Live}, {}, 20s);
