@@ -54,7 +54,8 @@ class TimeServiceTest : public testing::Test {
     host.clock_offset = from_seconds(random.draw_uniform(0, 1e6));
     TimebaseOptions options;
     if (has_time_service)
-      options.time_service = make_virtual_time_service(network, host, errors[name], name);
+      options.time_service = make_virtual_time_service(
+          network, host, errors[name], clock_names.emplace(name, name).first->second);
     nodes[name] = std::make_unique<TimebaseNode>(host, options);
     host.set_handler(nodes[name].get());
     nodes[name]->set_membership(host.get_time(), membership);
@@ -95,6 +96,7 @@ class TimeServiceTest : public testing::Test {
   VirtualNetwork network;
   Membership membership;
   std::map<NodeName, Duration> errors;
+  std::map<NodeName, std::string> clock_names;  // Default to the nodes' names.
   std::map<NodeName, std::unique_ptr<TimebaseNode>> nodes;
 };
 
@@ -160,6 +162,20 @@ TEST_F(TimeServiceTest, DropsTheClaimsFromBeforeItsMonotonicClockStopped) {
   kill_node("relay-2");
   network.get_host("relay-0").clock_offset -= 60ms;
   network.run_for(550ms);
+  run_for(5s);
+}
+
+// The boot_id, and so the clock_id, changes with the reboot.
+TEST_F(TimeServiceTest, AWrongClockDoesNotConfirmItsClaimFromBeforeAReboot) {
+  errors["relay-1"] = errors["relay-2"] = 100ms;
+  clock_names["relay-1"] = clock_names["relay-2"] = "first boot";
+  start_relays(3);
+  run_for(2s);
+  kill_node("relay-1");
+  kill_node("relay-2");
+  run_for(20s);
+  clock_names["relay-2"] = "second boot";
+  start_node("relay-2");
   run_for(5s);
 }
 
