@@ -88,6 +88,9 @@ class MediaSender {
   // Viewer mode: while set, the base layer of an uncongested stream waits for its detail, for up to
   // a frame interval, so that a frame takes one send instead of two.
   virtual void set_frame_batching(bool /*is_enabled*/) {}
+  // Viewer mode: while set, only congestion postpones that, and not the stream's start or a small
+  // frame.
+  virtual void set_cpu_bound(bool /*is_cpu_bound*/) {}
 
   virtual MediaSenderStatus get_status() const = 0;
   // For a recent timed frame, returns its age when the last byte of its first layer_count layers

@@ -14,10 +14,10 @@ constexpr double min_merged_fragment_count = 3;
 
 void BlockMergePolicy::add_frame(TimePoint now, double frame_size, bool is_congested) {
   const double fragment_count = frame_size / fragment_size;
-  const bool has_mergeable_size =
-      fragment_count >= min_merged_fragment_count &&
-      (merges_large_frames || fragment_count < max_small_block_fragment_count);
-  if (!has_mergeable_size || is_congested || merge_time_ == no_timeout)
+  has_mergeable_size_ = fragment_count >= min_merged_fragment_count &&
+                        (merges_large_frames || fragment_count < max_small_block_fragment_count);
+  if (is_congested) congestion_end_time_ = now + merge_delay;
+  if (!has_mergeable_size_ || is_congested || merge_time_ == no_timeout)
     merge_time_ = now + merge_delay;
 }
 

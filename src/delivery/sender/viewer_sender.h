@@ -22,6 +22,7 @@ class ViewerSender final : public SenderBase {
   void set_frame_batching(bool is_enabled) override {
     merge_policy_.merges_large_frames = is_enabled;
   }
+  void set_cpu_bound(bool is_cpu_bound) override { merge_policy_.is_cpu_bound = is_cpu_bound; }
   int get_awaited_layer_count() const override;
   Duration get_base_layer_wait() const override;
   void prefetch_state() const override;

@@ -10,6 +10,9 @@ namespace {
 
 // From here on, a separate pass for the base layers takes about a millisecond of each frame.
 constexpr std::size_t min_batched_stream_count = 64;
+// From here on, a join storm that doubles the streams would overload the thread with two sends for
+// each.
+constexpr double min_cpu_bound_load = 0.35;
 
 }  // namespace
 
@@ -52,7 +55,10 @@ void OverloadController::update_egress_limits(TimePoint now, const AdmissionBudg
 void OverloadController::apply_limits(const ViewerSession& session) const {
   MediaSender& sender = *session.sender;
   sender.set_layer_limit(session.is_trial ? 1 : cpu_.get_layer_limit());
-  sender.set_frame_batching(fan_out_.get_stream_count() >= min_batched_stream_count);
+  const bool is_batched = fan_out_.get_stream_count() >= min_batched_stream_count;
+  sender.set_frame_batching(is_batched);
+  sender.set_cpu_bound(is_batched && cpu_.get_load() >= min_cpu_bound_load &&
+                       !egress_.is_congested() && !egress_.has_loss());
   const double base_layer_mbps = session.sender_status.base_layer_mbps;
   const double egress_limit_mbps = session.path_loss.is_lossless()
                                        ? egress_.get_lossless_rate_limit_mbps(base_layer_mbps)
