@@ -77,6 +77,32 @@ test("receives media in SRTP by default", async ({ page }) => {
   await viewer.checkRecord();
 });
 
+for (const transport of ["WebRTC", "WebSocket"]) {
+  test(`a relay accepts the proof in a standby's ${transport} handshake`, async ({ page }) => {
+    const countProvenHellos = () =>
+      [...cluster.runCommand("status", "--json").matchAll(/"proven_hellos_total": ?(\d+)/g)].reduce(
+        (sum, match) => sum + Number(match[1]),
+        0,
+      );
+    const earlierCount = countProvenHellos();
+    if (transport === "WebSocket") await page.addInitScript("delete window.RTCPeerConnection");
+    await (await startPlayback(page, transport)).waitForStandby();
+    await expect.poll(countProvenHellos).toBeGreaterThan(earlierCount);
+  });
+}
+
+test("reports a full relay while its description has a retry delay", async ({ page }) => {
+  await page.route("**/webrtc", async (route) => {
+    const response = await route.fetch();
+    await route.fulfill({ response, json: { ...(await response.json()), retryDelayMs: 500 } });
+  });
+  const viewer = new ViewerProbe(page);
+  await viewer.openViewer(cluster.makeViewerUrl());
+  await viewer.expectState("full");
+  await page.unrouteAll({ behavior: "ignoreErrors" });
+  await viewer.waitForFrame();
+});
+
 test("stays on the data channel in a browser without encoded transforms", async ({ page }) => {
   await page.addInitScript("delete window.RTCRtpScriptTransform");
   await expectDataChannelPlayback(page);

@@ -41,6 +41,7 @@ export class ClientDriver implements ConnectionHandler {
         break;
       case "attachChannel":
       case "offerSrtp":
+      case "peerRefused":
       case "peerFailed":
         this.connections.handlePeerEvent(command);
         break;
