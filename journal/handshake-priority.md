@@ -42,8 +42,24 @@ Idle time is not free under a CPU quota, so the saturation rule stays. It now re
 
 - A backoff for each relay seemed enough. With many relays, a refused viewer then walks the whole list at one hello for each round trip. Between backoffs,
   its search also took the silence for blocked UDP and opened WebSockets.
+- The page's worker ignored the refusal, and fell back to WebSocket. Only a test in a real browser showed it.
 
 ## Result
 
-Real processes on a shared machine, one run each: recovery fell from over 8,300 ms to 410 ms, and the lowest frame rate rose from 0 to 28.5. The relays admitted
-1,321 viewers instead of 994. The proof, the idle steps and the backoff were measured only together.
+The proof, the idle steps and the backoff were measured only together. Without [cpu-admission](cpu-admission.md), in one run each on a shared machine, recovery fell
+from over 8,300 ms to 410 ms, the lowest frame rate rose from 0 to 28.5, and the relays admitted 1,321 viewers instead of 994.
+
+With it, in three alternating runs on a 32-core VM. The host withheld up to a sixth of the busy time, most in the second run after the change:
+
+| | Before | After |
+|---|---|---|
+| Relay loss in the storm: recovery, ms | Over 8,300 in all | 0, 0, 383 |
+| Its admitted viewers | 1,189, 1,261, 1,100 | 1,567, 1,171, 1,506 |
+| Three of four relays stop, 2,000 viewers: recovery, ms | 3,889, 9,816, 7,150 | 1,255, invalid, 1,085 |
+| Admissions a second for each relay, over the best 0.4 s of the storm | 490, 508, 404 | 940, 605, 900 |
+| Longest wait for an answer in the storm, ms | 4,483, 3,552, 5,759 | 438, 440, 458 |
+
+The aim of 1,000 admissions a second is missed. While they last, the relay's streams grow from 350 to 800, and take 35% to 65% of the core.
+
+The socket filter is not missed at 0.3 of the CPU in `starved_relays.toml`. In two real runs each, recovery took 1,205 and 1,182 ms without it, and 2,028 and 1,174 with it.
+The simulator, with its first estimates of CPU costs, shows the storm's failure too: over 3,300 ms before, and 335 ms after.
