@@ -138,7 +138,8 @@ RefusalAction AdmissionTracker::handle_refusal(TimePoint now, const JoinResponse
 }
 
 void AdmissionTracker::handle_refused_handshake() {
-  if (statistics_.admission_time || refusal_state_ == ViewerState::Denied ||
+  if (statistics_.admission_time ||
+      refusal_state_.value_or(ViewerState::Full) != ViewerState::Full ||
       confirmation_deadline_ != no_timeout) {
     return;
   }

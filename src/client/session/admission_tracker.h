@@ -39,7 +39,8 @@ class AdmissionTracker {
   void handle_confirmation_timeout(TimePoint now, bool has_live_primary);
   // No attempt follows, so two devices do not take a seat from each other.
   void stop_attempts(JoinResult cause);
-  // Reports the cluster as full to a viewer that it has neither admitted nor denied.
+  // Reports the cluster as full to a viewer that it has neither admitted nor refused for another
+  // cause.
   void handle_refused_handshake();
   void handle_connection_error(const Error& reason);
 
