@@ -17,10 +17,6 @@ constexpr Duration overload_duration_per_layer = 8ms;
 // sixth each time that it passes without one. An isolated overload thus ends quickly, while a CPU
 // quota, which is detectable only when exceeded, is probed slowly.
 constexpr Duration max_increase_interval = 500ms;
-// The work for this many streams is mostly for each frame, so a layer adds little. With the usual
-// threshold, a full thread would never regain the layers that a stall has cost it.
-constexpr std::size_t min_crowded_stream_count = 300;
-constexpr double crowded_utilization = 0.82;
 constexpr double utilization_gain = 0.1;
 constexpr double reduced_frame_fraction = 2.0 / 3;
 
@@ -28,8 +24,7 @@ constexpr double reduced_frame_fraction = 2.0 / 3;
 
 CpuGovernor::CpuGovernor() : meter_(min_sample_duration), increase_interval_(min_sample_duration) {}
 
-void CpuGovernor::update_layer_limit(TimePoint now, Duration busy_time, int layer_count,
-                                     std::size_t stream_count) {
+void CpuGovernor::update_layer_limit(TimePoint now, Duration busy_time, int layer_count) {
   const auto sample = meter_.poll_sample(now, busy_time);
   if (!sample || layer_count == 0) return;
   const auto [duration, utilization] = *sample;
@@ -42,9 +37,7 @@ void CpuGovernor::update_layer_limit(TimePoint now, Duration busy_time, int laye
     overload_duration_ += duration;
   } else {
     overload_duration_ = {};
-    const double restore_utilization =
-        stream_count >= min_crowded_stream_count ? crowded_utilization : normal_utilization;
-    if (mean_utilization_ <= restore_utilization && now >= next_increase_time_) restore_layer(now);
+    if (mean_utilization_ <= normal_utilization && now >= next_increase_time_) restore_layer(now);
   }
   const auto backlog_layer_count = static_cast<int>(
       std::max(overload_duration_ - backlog_threshold, 0us) / overload_duration_per_layer);

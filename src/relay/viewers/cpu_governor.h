@@ -15,8 +15,7 @@ class CpuGovernor {
 
   // Call at least every 100 ms. busy_time is Transport::get_busy_time(), and layer_count is the
   // number of layers at full detail.
-  void update_layer_limit(TimePoint now, Duration busy_time, int layer_count,
-                          std::size_t stream_count = 0);
+  void update_layer_limit(TimePoint now, Duration busy_time, int layer_count);
 
   int get_layer_limit() const { return std::max(level_, 1); }
   // On the scale of RelayLoad.

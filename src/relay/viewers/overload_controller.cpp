@@ -20,7 +20,7 @@ bool OverloadController::update_cpu_limits(TimePoint now, int layer_count) {
   const int layer_limit = cpu_.get_layer_limit();
   const double frame_fraction = cpu_.get_frame_fraction();
   const Duration busy_time = transport_.get_busy_time(now);
-  cpu_.update_layer_limit(now, busy_time, layer_count, fan_out_.get_stream_count());
+  cpu_.update_layer_limit(now, busy_time, layer_count);
   capacity_.update_cost(now, busy_time, fan_out_.get_stream_count(), cpu_.get_rate_fraction() < 1);
   const bool has_changed = cpu_.get_layer_limit() != layer_limit;
   if (has_changed || cpu_.get_frame_fraction() != frame_fraction) apply_limits_to_sessions();

@@ -31,11 +31,10 @@ class CpuGovernorTest : public testing::Test {
   void advance_time(Duration duration, Duration busy_duration) {
     now += duration;
     busy_time += busy_duration;
-    governor.update_layer_limit(now, busy_time, layer_count, stream_count);
+    governor.update_layer_limit(now, busy_time, layer_count);
   }
 
   CpuGovernor governor;
-  std::size_t stream_count = 20;
   TimePoint now;
   Duration busy_time{};
   Duration backlog{};
@@ -75,14 +74,6 @@ TEST_F(CpuGovernorTest, RestoresDetailSoonAfterAnIsolatedOverload) {
   run_frames(4, 0.4);
   EXPECT_EQ(governor.get_layer_limit(), max_layer_count);
   EXPECT_EQ(governor.get_rate_fraction(), 1);
-}
-
-TEST_F(CpuGovernorTest, CrowdedThreadRegainsLayersWhoseLossSavedLittle) {
-  stream_count = 800;
-  for (int index = 0; index < 5; ++index) advance_time(frame_interval, frame_interval);
-  EXPECT_LT(governor.get_layer_limit(), layer_count);
-  for (int index = 0; index < 90; ++index) advance_time(frame_interval, frame_interval * 3 / 4);
-  EXPECT_EQ(governor.get_layer_limit(), max_layer_count);
 }
 
 TEST_F(CpuGovernorTest, KeepsMostLayersInASmallOverload) {
