@@ -108,6 +108,7 @@ from when they were measured; the current ones are in [docs/performance](../docs
 | [soak](soak.md) | Memory and frame age over a long show |
 | [first-use](first-use.md) | The package under systemd, and caveats that were bugs |
 | [design-review](design-review.md) | The code reviews, and a verdict on each changed test |
+| [review-first-changes](review-first-changes.md) | A review of the time service, handshakes, exports and command log, and of the changed tests |
 | [command-log](command-log.md) | Signed commands ordered by their parents, and which frames were on air |
 | [relay-enrollment](relay-enrollment.md) | Join tokens, an issuer for relays only, and the start of 200 relays |
 | [encoder-scaling](encoder-scaling.md) | The encoder's roofline, and two busy encoders on one machine |
