@@ -8,6 +8,7 @@ By a model that wrote none of them. It read the changes up to 79c17a7b, and ran 
 |---|---|---|
 | No relay has a viewer yet, and the preferred encoder, its rig or its link is 325 ms late. Every new viewer was `too_far`, though an admitted one played 30 fps from the other encoder. A relay changes its path only with frames, and gets frames only with a viewer | Fixed | `IdleRelaysAdmitANearViewerByTheOtherEncoder` |
 | A relay's clock is slewed at chrony's default limit of 83,333 ppm, while the delay to a viewer grows. Frames were displayed 589 ms old | Open: SLEW-1 | `ClockSlewTest` |
+| An audience joins during a rehearsal or hold. `CpuCapacity` measures its streams as nearly free, so only the egress limits it, as in 0.2.0. Shown on that class alone, with an assumed cost | Open: CPU-1 | `AnAudienceThatJoinsOffAirFitsOnceTheStageIsLive` |
 | Command log: a ticket is revoked for good, and again with an expiry time. The second command superseded the first, and a checkpoint then dropped it | Fixed: revocations have no effective parents | `ARevocationThatExpiresEarlierSupersedesNoOther` |
 | Command log: a command names a parent of another key. Replicas that got the child first lost the parent, even a hold | Fixed: a missing parent has a key | `AParentOfAnotherKeyIsNotSupersededInAnyOrderOfArrival` |
 | Command log: a stalled `live` reaches one control node after a hold through another. It loses, but its author then repeats it over the hold, with one store and right clocks | The store must refuse it. `validate_stage_command` does, and has no caller yet | `AStoreRefusesAStalledLiveCommandThatItWouldRepeatOverAHold` |
@@ -37,8 +38,7 @@ The deployment page now limits the rate. A fix needs a clock that is not slewed,
 
 ## From reading only
 
-- `CpuCapacity` measures a stream without media as nearly free. An audience that joins during a rehearsal or hold is thus admitted without a CPU limit.
-- A refused handshake turns the state `too_far` into `full`.
+- A refused handshake turns the state `too_far` into `full`. Its author has fixed that.
 - A viewer that is newer than its relay is told to update the application.
 - A proof serves only the first client that presents it to a relay. A copy is good at another relay for 10 s if the viewer knew only an address, and gains only priority.
 - An urgent viewer ignores every backoff, and a node's DTLS handshake is never refused. An operator's TLS handshake shares its queue with anonymous clients, so on a

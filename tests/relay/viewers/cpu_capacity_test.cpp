@@ -2,6 +2,8 @@
 
 #include <gtest/gtest.h>
 
+#include "support/expected_failure.h"
+
 namespace voxcast {
 namespace {
 
@@ -35,6 +37,15 @@ TEST_F(CpuCapacityTest, StormFillsAThreadToItsTargetAtAnyCost) {
     EXPECT_GT(utilization, CpuCapacity::target_utilization - 0.01) << stream_utilization;
     EXPECT_LT(utilization, overload_utilization) << stream_utilization;
   }
+}
+
+// A stream without media costs only its keepalives, here a fortieth of a live one.
+TEST_F(CpuCapacityTest, AnAudienceThatJoinsOffAirFitsOnceTheStageIsLive) {
+  constexpr double live_stream_utilization = 0.0008;
+  run_for(5s, live_stream_utilization / 40);
+  VOXCAST_EXPECT_FAILURE("CPU-1", [&] {
+    EXPECT_LT(live_stream_utilization * static_cast<double>(stream_count), overload_utilization);
+  });
 }
 
 TEST_F(CpuCapacityTest, SheddingMakesNoRoomAndOnePauseTakesLittle) {
