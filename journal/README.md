@@ -89,6 +89,7 @@ from when they were measured; the current ones are in [docs/performance](../docs
 
 | Entry | Subject |
 |---|---|
+| [parallel-tests](parallel-tests.md) | One job pool for builds and tests, and exclusive cores for clusters |
 | [simulation-gate](simulation-gate.md) | Judging scenarios by their statistics over many seeds |
 | [marginal-seeds](marginal-seeds.md) | Required simulator runs that pass by chance |
 | [scenario-metrics](scenario-metrics.md) | One set of metrics for both engines |
