@@ -28,4 +28,4 @@ other seeds instead of 5. A sender that starts behind the queue cannot measure i
 Of the fresh seeds 5001 to 5020, 5 fail, and one of `downloads`. In 5001, a viewer changes its relay behind the queue, and then freezes for 3 s.
 
 **Tests.** `Padding`, `DetailFadesOutAsADownloadsQueueApproachesTheDeadline`, `LostFramesBehindALongQueueCauseNoFailover`, and seeds 771001 and 771023 in `KnownSeeds`.
-Seed 2001 is the expected failure.
+Seed 2001 was the expected failure. It now passes [by chance](marginal-seeds.md#marks).

@@ -6,7 +6,7 @@
   Of 1,000 generated scenarios, seeds 1799600232, 367, 917 and 957 recover in 8,335, 2,022, 2,377 and 3,570 ms, the first and third at 0 and 3 fps. Seed 1799600561 has an eviction.
 - **Cause:** Not traced. b06797da fails the same runs.
 - **Fix:** None attempted.
-- **Test:** `KnownSeeds` has one seed of each. The first two, and the five generated seeds, are expected failures.
+- **Test:** `KnownSeeds` has one seed of each. The first two, and the five generated seeds, were expected failures. [Some pass now](marginal-seeds.md#marks).
 
 ## The gate's files
 

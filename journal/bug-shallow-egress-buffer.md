@@ -22,7 +22,7 @@ With the [faster recovery](bug-slow-egress-recovery.md), the script passes 5 of 
 | Failed seeds | 0 of 20 | 10 of 30; 3 of 6 before | All | All | All |
 
 At 7 Mbit/s the link is full, at about 10 frames a second. At 8 the frames fit, but each probe for more capacity loses some.
-`shallow_link_near_capacity` fails on 8 of 20 seeds, and seed 4 is the expected failure. [A later fix](marginal-seeds.md#headroom-cost-promised-frames) left 1 of 30.
+`shallow_link_near_capacity` fails on 8 of 20 seeds, and seed 4 was the expected failure. After [two later fixes](marginal-seeds.md#headroom-cost-promised-frames), none of 30 fails.
 
 **Cost.** On a congested relay, frames leave up to 30 ms later. `handover_under_egress_limit` has 3.2% bad seconds instead of 2.8%.
 `sold_out_starved_failover` has 52.4% bad seconds instead of 51.0%, and one of 30 seeds, 2018, recovers in 2,140 ms,

@@ -62,3 +62,21 @@ clock sample of the new relay has waited in that queue.
 
 Not built: a faster backoff of join requests would save about 85 ms here, by calculation, and add about as much after an outage that drops packets.
 The shared rate hardly applies, since only two or three requests are pending. The fix is one byte budget that includes the handshakes.
+
+## Marks
+
+These seeds were expected failures, and are required now. Only the first two pass by a known fix, so the README keeps the issues of the others.
+
+| Seed | Result | Why it passes |
+|---|---|---|
+| `shallow_link_near_capacity` 4 | 16 fps | The two fixes of the egress governor |
+| Generated 910046 | 775 ms, 24 fps | The [time service](time-service.md) |
+| Generated 940154 | No freeze, 26 fps | Not traced. It passes since the commits that added the time service and the handshake priorities |
+| Generated 1799600367 | 1,995 ms | Chance: other commits have 1,953 to 2,032 ms |
+| Generated 1799600561 | No eviction | Chance: it first passed when messages became shorter |
+| Generated 69 with `--stage-commands` | 1,976 ms, 16 fps | Chance: other commits and perturbations have 9 fps, or 2,276 ms |
+| `search_sustains_its_own_queue` 1799600001 | 1,662 ms | Not traced. It passes since the time service, and the uplink's queue remains |
+| `sold_out_starved_failover` 2018 | 638 ms | Chance: it first passed when messages became shorter |
+| `download_near_deadline` 2001 | 24 fps | Chance: 2 of 6 fresh seeds still fail |
+
+Seeds 1799600367 and 69 are the likeliest to fail after the next change of a message, followed by 30508 (1,833 ms) and `rate_drop_after_relay_crash` (1,789 to 1,870 ms).
