@@ -63,6 +63,13 @@ clock sample of the new relay has waited in that queue.
 Not built: a faster backoff of join requests would save about 85 ms here, by calculation, and add about as much after an outage that drops packets.
 The shared rate hardly applies, since only two or three requests are pending. The fix is one byte budget that includes the handshakes.
 
+## Other scenarios
+
+The 80 generated scenarios from seed 2800001 all pass, both with only the fix of the headroom and with all five. Their mean recovery (116 and 117 ms) and bad seconds (11.0%) are equal.
+
+On four fresh seeds each of 15 of the gate's files, and 32 generated scenarios, no run fails, and no scenario has significantly more bad seconds than the baseline.
+`slow_decoder` has longer freezes (175 ms, +68), and it, `handover_under_egress_limit` and `sold_out_starved_failover` are worse in some other columns. Release 0.2.0 is worse in the same ones.
+
 ## Marks
 
 These seeds were expected failures, and are required now. Only the first two pass by a known fix, so the README keeps the issues of the others.
