@@ -52,6 +52,7 @@ The deployment page now limits the rate. A fix needs a clock that is not slewed,
 None was restored. The deleted ones covered only peers of 0.1.0, a downgrade to 6c8a6fd, or the deleted socket filter. Two prove less than they seem to:
 
 - `viewers_far_from_relays` was an expected failure, and now passes even if all eight far viewers are refused. It does not show that a viewer at 160 ms can play.
+  The two added near viewers were therefore removed again. The original file passes on its own seed, with three of eight viewers admitted, and its known seed stays an expected failure.
 - `JoinStormBehindOneNatIsPacedAndDoesNotDelayAnotherSource` now compares the rate of handshakes with its fixture's 250 us for each step, which doubles the limit.
   The old 500 us was the fixed pacing, which the redesign deleted. With that value as the cost of a step, only 281 of the 300 handshakes complete in time, so it was not restored.
 

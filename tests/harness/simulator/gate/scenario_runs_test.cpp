@@ -115,7 +115,7 @@ const KnownSeed known_seeds[] = {
     {"regression/search_sustains_its_own_queue", 1799600001, ""},
     {"regression/saturated_and_starting_relays", 771014, ""},
     {"regression/search_fills_stalled_uplink", 771002, ""},
-    {"regression/viewers_far_from_relays", 771023, ""},
+    {"regression/viewers_far_from_relays", 771023, frame_rate},
 };
 
 using KnownSeeds = testing::TestWithParam<KnownSeed>;
