@@ -27,6 +27,10 @@ The limit for a cold run is 470 CPU minutes on 32 cores: 14.7 minutes. In the co
 ASan tests, which wait for their build, and the longest simulations, which started late without recorded durations: a tail of 2.5 minutes.
 Clusters use 2.2 of their 4 or 8 cores, and otherwise wait for real time; that idle share is the price of their timing limits.
 
+With recorded durations, the list of untimed tests and huge pages (below), and 5% more tests, the second run took 31:55: 22:28 of
+computing and 9:27 in real time, which had been 13:40. Huge pages gained less there than on the samples: a clang-tidy run fell from
+6.34 to 6.26 s. Scaled to 32 cores and an empty ccache, that is an estimated 19 minutes, before package installation.
+
 ## Options
 
 **One pool for the builds.** Ninja 1.11 has no jobserver, and two Ninja processes cannot share a build directory. Running the
