@@ -25,7 +25,7 @@ The first complete run, on 16 cores, took 35:22. Only the release build was in c
 
 The limit for a cold run is 470 CPU minutes on 32 cores: 14.7 minutes. In the computing phase the cores were busy until the
 ASan tests, which wait for their build, and the longest simulations, which started late without recorded durations: a tail of 2.5 minutes.
-Clusters use 2.2 of their 4 or 8 cores, and otherwise wait for real time; that idle share is the price of their timing limits.
+Clusters use 1.9 of their 4 or 8 cores, and otherwise wait for real time; that idle share is the price of their timing limits.
 
 With recorded durations, the list of untimed tests and huge pages (below), and 5% more tests, the second run took 31:55: 22:28 of
 computing and 9:27 in real time, which had been 13:40. Huge pages gained less there than on the samples: a clang-tidy run fell from
