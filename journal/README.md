@@ -9,6 +9,7 @@ from when they were measured; the current ones are in [docs/performance](../docs
 |---|---|
 | [architecture](architecture.md) | One implementation for sockets, the browser and the simulator |
 | [baseline](baseline.md) | The commit and figures that later gains are measured against |
+| [baseline-large-shows](baseline-large-shows.md) | A band, an ensemble, a worldwide audience and the arena on 32 cores, and where the time goes |
 | [release-figures](release-figures.md) | The performance tables of release 6c8a6fd, and superseded ones of later commits |
 | [timebase](timebase.md) | A cluster clock that never steps back |
 | [time-service](time-service.md) | Proving the age of frames far from the stage, with one wrong clock |
@@ -97,6 +98,7 @@ from when they were measured; the current ones are in [docs/performance](../docs
 | [quality-scoring](quality-scoring.md) | Scoring displayed frames by sampling |
 | [view-scoring](view-scoring.md) | Scoring what a viewer with a head pose sees |
 | [load-test-harness](load-test-harness.md) | Injecting faults and load from outside the nodes |
+| [load-test-parts](load-test-parts.md) | Valid parts, rigs on several machines, and the generator's cost |
 | [time-table](time-table.md) | Timing a sample of frames through each phase, in the product |
 | [browser-scoring](browser-scoring.md) | Real Chromium viewers behind emulated links |
 | [simulated-cpu-time](simulated-cpu-time.md) | Measured CPU costs, core counts and stalls in the simulator |
