@@ -31,6 +31,9 @@ With recorded durations, the list of untimed tests and huge pages (below), and 5
 computing and 9:27 in real time, which had been 13:40. Huge pages gained less there than on the samples: a clang-tidy run fell from
 6.34 to 6.26 s. Scaled to 32 cores and an empty ccache, that is an estimated 19 minutes, before package installation.
 
+Measured afterwards, in a fresh clone with an empty ccache, on all 32 cores with about 2% steal and the Debian packages installed: **20:41**, for 541 CPU minutes and 5,665 tests.
+Computing took 15:25 with the cores busy, so reaching 15 minutes in all takes less work: the builds have 259 CPU minutes, and clang-tidy 100.
+
 ## Options
 
 **One pool for the builds.** Ninja 1.11 has no jobserver, and two Ninja processes cannot share a build directory. Running the

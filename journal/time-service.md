@@ -61,7 +61,12 @@ on 16 cores of a machine whose load was 60 to 90, every viewer was admitted, no 
 | Encoding the further layers, slowest 1%, ms | Not recorded | 43 | 82 | 84 |
 
 Such a viewer must have a frame decoded at about 344 ms. In run 2, the sensors took 89 ms, the rigs' links and the encoder 35, the backbone 145, the relay and the access link 30, and
-decoding 25. That leaves 20 ms, which every stall of the encoder exceeds. A quiet machine was not measured.
+decoding 25. That leaves 20 ms, which every stall of the encoder exceeds.
+
+At the file's own `cores_32` scale, with 2,000 viewers on 32 otherwise idle cores of a host with 5 to 7% steal, seeds 1 to 3 had **25, 47 and 32%** good seconds 140 ms away, and 58 to 61% in all.
+Every viewer was admitted, and no frame was first displayed late, but seed 1 had a viewer at 14.5 fps. An earlier run of seed 1, with 21% steal, was invalid and had 27% in all.
+In 15 to 17% of all viewer-seconds, a held frame aged past 400 ms, also beside the stage, where the peak age was about 375 ms. Our guess, not tested: the playout margin
+grows up to the deadline, and the round trip's loose bound used to leave it slack. One margin from the measured lateness is the next step.
 
 **What did not help.** In one run with 160 such viewers and a starved encoder, a quarter of the viewers had each variant of the playout buffer. Each includes the one above it:
 
