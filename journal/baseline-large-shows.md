@@ -147,3 +147,65 @@ Means on seed 1, in ms.
 | arena | 89.9 | 3.6 | 30.7 | 24.6 | 6.7 (124) | 40.1 | 84.7 | 23.8 | 6.7 | 311 | 16; 54; 54 |
 
 The totals of seeds 2 and 3 are 263 and 266, 293 and 292, and 310 and 308. Only displayed frames count, so world's omit the viewers without a picture.
+
+## Commit `6b6712dc` against the baseline
+
+That commit adds the [time service](time-service.md), [handshake priorities](handshake-priority.md), admission by CPU cost and
+[decoding threads](decode-threads.md). The two commits alternated, with the same commands, on another virtual machine of the same kind. All runs were valid.
+
+**Its host was crowded from the fourth run on.** The first rows give the share of the time that the virtual CPUs waited for the host; in the runs above
+it was about 0.1% or less. The baseline itself fell from 32-38% to 19-22% good seconds on world. Of the arena's pairs, only seed 1 had equal conditions.
+
+| arena | Baseline | `6b6712dc` |
+|---|---|---|
+| Waiting for the host, % | 0.5, 0.3, **5.8** | 0.4, **8.0**, **3.6** |
+| Failed required criteria | Seed 2: `recovery_max_ms` 2,166 | None |
+| Good seconds, % | 94.7, 89.6, 82.6 | 96.4, 86.9, 88.4 |
+| The same on LTE | 68.4, 68.1, 62.6 | 74.0, 69.0, 69.0 |
+| Seconds with a freeze | 1,695, 1,498, 2,027 | 947, 1,177, 1,324 |
+| Late seconds | 303, 612, 656 | **546, 1,532, 1,166** |
+| Switches a minute, p95 | 76, 122, 162 | 60, 134, 101 |
+| Peak age on broadband, ms | 339, 339, 355 | **353, 370, 365** |
+| The same for the worst other cohort but LTE | 362, 364, 366 | **368, 372, 368** |
+| Playout margin, mean, ms | 85, 81, 83 | **96, 89, 95** |
+| `broadband`: geometry error, mm | 3.56, 3.62, 4.13 | 3.56, 3.73, 4.00 |
+| `broadband`: luma, dB | 32.22, 31.42, 30.92 | 32.22, 31.20, 31.36 |
+| Longest audio gap outside LTE, ms | 400, 440, 380 | 360, 440, 740 |
+| Relays, cores | 2.69, 2.51, 2.47 | 2.78, 2.64, 2.64 |
+| Encoders, cores | 6.2, 6.2, 7.6 | 6.4, 6.5, 7.6 |
+| Delivered to viewers, Gbit/s | 7.8, 6.8, 5.0 | 8.2, 6.2, 6.0 |
+
+On seed 1, no cohort's geometry error rose by over 0.7%, and none lost luma. On seed 2, with 8% of waiting against 0.3%, that of `weak_headset` rose from 4.6 to 6.9 mm.
+
+| world | Baseline | `6b6712dc` |
+|---|---|---|
+| Waiting for the host, % | 4.1, 3.0, 5.4 | 4.4, 4.0, 5.5 |
+| `recovery_max_ms`, required: at most 2,000 | 37,000 on all seeds | 770, 350, 1,010 |
+| `base_layer_fps_min`, required: at least 15 | 0, 0, 0 | **5, 3.5**, 15 |
+| Good seconds, % | 19.2, 22.1, 20.1 | 24.7, 22.8, 25.0 |
+| The same in 0-5 s | 81, 81, 79 | 100, 99, 99 |
+| The same in 25-50 s | 17.2, 17.3, 14.4 | **16.5, 7.9**, 19.1 |
+| The same on the last six relays | 0 | 7-59, 3-43, 17-34 |
+| Seconds with a freeze, % | 15.9, 14.4, 16.5 | 3.4, 2.3, 3.3 |
+| Late seconds, % | 2.8, 1.7, 2.0 | **15.4, 14.9, 14.0** |
+| Seconds waiting for admission, % | 0.3, 0.0, 0.0 | **4.3, 2.5, 4.7** |
+| Seconds below base quality | 3, 2, 1 | **893**, 4, 0 |
+| Longest admission response in 0-12 s, ms | 387, 522, 760 | 356, 282, 1,026 |
+| Switches a minute, p95 | 357, 371, 402 | 471, 360, 407 |
+| Peak age, p50, ms | 369, 356, 369 | **382, 381, 381** |
+| Relays, cores | 3.65, 3.38, 3.70 | 3.80, 3.44, 3.84 |
+| Encoders, cores | 5.8, 5.4, 5.5 | 5.9, 5.7, 5.6 |
+| Delivered to viewers, Gbit/s | 4.0, 4.2, 4.5 | 4.9, 4.5, 5.0 |
+
+- **Gains.** Distant viewers have a picture, and P3 holds in all six runs, against two of the baseline's six. The arena has 21 to 44% fewer seconds with a freeze.
+- **Frames are older.** The arena's playout margin grew by 8 to 13 ms on every seed, and its late seconds by 1.8 to 2.5 times. On world, 14 to 15% of the
+  seconds are late. A likely cause is that the time service's tighter bound lets the margin grow up to the deadline; no run isolated it. World's
+  figures also include the distant viewers, who displayed nothing before.
+- **World's viewers wait longer for admission,** although all are admitted in the end. The 893 seconds below base quality on seed 1 were not traced.
+- **World still fails P5** on two seeds, and most of its bad seconds still lack detail.
+
+These runs do not separate the changes; their own entries do.
+
+One pair ran on band, with seed 2 and 1.9 and 1.5% of waiting. Both met the required criteria. Good seconds went from 49.5 to 51.6%, the view error of
+`front_row` in 24-40 s from 10.09 to 7.51 px, and the peak age from 367 to 374 ms. The face's deficit went from 6.45 to 6.90 dB with the band, and from 1.39 to
+2.38 with the solo. One pair shows no gain, since the baseline had 6.50 px on that seed on the quiet host. A last baseline run, of seed 3, had 56.6% and 7.93 px; time ran out before its pair.
