@@ -80,7 +80,7 @@ the power loss to the end of the run.
 | `recorded_lte` | 69.5, 69.3, 71.4 | 134, 144, 139 | 362, 362, 364 | 4.14, 4.31, 4.55 | 29.80, 29.34, 29.22 | 1,400, 1,360, 1,340 |
 
 Earlier runs of release 0.2.0 on another machine of 32 cores had a peak age of 260 to 269 ms on broadband, and 93.4 to 97.7% good seconds.
-Whether the machine or the harness causes the 70 ms of difference was not tested.
+The harness does not cause the 70 ms of difference: on a third machine, with 8% steal, one cycle with 0.2.0's own program had 343 ms.
 
 ## Where band's time goes
 
