@@ -37,11 +37,6 @@ void BlockTransmitter::add_block(const BlockContent& content, const BlockSchedul
   queues_[content.is_urgent() ? Urgent : Detail].push_back(fragments);
 }
 
-void BlockTransmitter::add_padding(std::uint32_t packet_count) {
-  for (; packet_count > 0; --packet_count)
-    queues_[Detail].push_back({blocks_.get_end_index() - 1, 0, 1, true});
-}
-
 TimePoint BlockTransmitter::send_due_packets(TimePoint now, const Pacing& pacing) {
   const TimePoint next_burst_time = send_queued_bursts(now, pacing, Detail);
   evict_history(now);
@@ -70,9 +65,9 @@ TimePoint BlockTransmitter::send_queued_bursts(TimePoint now, const Pacing& paci
       FragmentRange& pending = queue.front();
       const std::uint32_t count = std::min(pending.count, pacing.burst_packet_count);
       Pacing burst_pacing = pacing;
-      burst_pacing.pads_blocks = pending.is_padding || (pacing.pads_blocks && queue.size() > 1);
-      const std::uint32_t size = send_burst(
-          now, {pending.block_index, pending.first_index, count, pending.is_padding}, burst_pacing);
+      burst_pacing.pads_blocks = pacing.pads_blocks && queue.size() > 1;
+      const std::uint32_t size =
+          send_burst(now, {pending.block_index, pending.first_index, count}, burst_pacing);
       send_time = std::max(send_time, now) + from_seconds(size / pacing.rate);
       pending.first_index += count;
       pending.count -= count;
@@ -205,10 +200,10 @@ bool BlockTransmitter::is_block_live(TimePoint now, std::uint64_t block_index) c
   return now <= entry.schedule.expiry_time && store_->has_content(entry.content);
 }
 
-// Returns the lowest layer that needs the fragments; nothing for audio, parity, padding or an
+// Returns the lowest layer that needs the fragments; nothing for audio, parity or an
 // evicted frame.
 std::optional<AbandonedLayer> BlockTransmitter::find_layer(const FragmentRange& fragments) const {
-  if (fragments.is_padding || !blocks_.contains(fragments.block_index)) return std::nullopt;
+  if (!blocks_.contains(fragments.block_index)) return std::nullopt;
   const BlockContent& content = blocks_[fragments.block_index].content;
   if (!content.frame_index || !store_->has_content(content)) return std::nullopt;
   const OutgoingBlock& block = store_->get_block(content);
@@ -383,7 +378,6 @@ void BlockTransmitter::process_gap(TimePoint now, const SequenceGap& gap) {
     --index;
   for (; bursts_.contains(index) && bursts_[index].first_packet_index < gap_end; ++index) {
     const Burst& burst = bursts_[index];
-    if (burst.fragments.is_padding) continue;
     const std::uint64_t begin = std::max(gap_begin, burst.first_packet_index);
     const std::uint64_t end = std::min(gap_end, burst.get_end_packet_index());
     repair_fragments(now, {burst.fragments.block_index,

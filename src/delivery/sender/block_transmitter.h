@@ -44,8 +44,6 @@ class BlockTransmitter {
 
   // An urgent block is sent first.
   void add_block(const BlockContent& content, const BlockSchedule& schedule);
-  // Repeats the first packet of the newest block packet_count times, at full size.
-  void add_padding(std::uint32_t packet_count);
   // Returns when to call it again.
   TimePoint send_due_packets(TimePoint now, const Pacing& pacing);
   void send_urgent_packets(TimePoint now, const Pacing& pacing) {
@@ -88,7 +86,6 @@ class BlockTransmitter {
     std::uint64_t block_index = 0;
     std::uint32_t first_index = 0;
     std::uint32_t count = 0;
-    bool is_padding = false;  // Its loss needs no repair.
   };
   struct Burst {
     FragmentRange fragments;

@@ -283,14 +283,6 @@ void ViewerSender::start_frame(TimePoint now, std::uint64_t frame_index) {
       is_one_block && merge_policy_.merges_large_frames ? get_target_layer_count(frame) : 0;
   if (!is_one_block) queue_base_layer(frame_index, !has_detail);
   if (has_detail) frames_awaiting_detail_.push_back({frame_index, !is_one_block});
-
-  // Without feedback, the link's state is outdated. TCP would queue padding in its own buffer.
-  const bool allows_padding = !has_detail && backlog.feedback_lateness == 0ms &&
-                              options_.layer_limit > 1 &&
-                              options_.transport_kind != TransportKind::WebSocket;
-  transmitter_.add_padding(overflow_policy_.poll_padding_count(
-      now, transmitter_.get_link(), backlog.max_delay,
-      allows_padding ? limits_.allowance - compute_wire_rate(1) : 0));
 }
 
 void ViewerSender::queue_base_layer(std::uint64_t frame_index, bool is_last) {

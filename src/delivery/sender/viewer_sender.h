@@ -3,7 +3,6 @@
 #include "delivery/sender/block_merge_policy.h"
 #include "delivery/sender/byte_budget.h"
 #include "delivery/sender/level_selector.h"
-#include "delivery/sender/overflow_policy.h"
 #include "delivery/sender/sender_base.h"
 #include "delivery/sender/unit_selector.h"
 
@@ -63,7 +62,6 @@ class ViewerSender final : public SenderBase {
   double next_layer_rate_ = 0;   // See Demand.
   LevelSelector level_selector_;
   BlockMergePolicy merge_policy_;
-  OverflowPolicy overflow_policy_;
   UnitSelector unit_selector_;
   ViewFilter view_filter_;
   ViewerReport report_ = {.deadline_age = max_frame_age};

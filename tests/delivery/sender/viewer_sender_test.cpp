@@ -429,33 +429,5 @@ TEST_F(ViewerSenderTest, KeepsFifteenFramesASecondIfTheyFitTheAllowance) {
   EXPECT_LE(summary.downlink_mbps, limit_mbps);
 }
 
-// A delay of 300 ms appears on a link of 5 Mbit/s, and stays whatever is sent. Returns the seconds
-// after that in which a burst of padding left.
-std::vector<int> find_padding_seconds(const MediaSenderOptions& options, double rate_limit_mbps) {
-  TestSession session(options);
-  session.sender->set_rate_limit(rate_limit_mbps);
-  session.downlink.rate_mbps = 5;
-  session.run_for(3s);
-  session.downlink.delay += 300ms;
-  session.run_for(500ms);
-  std::vector<double> rates_mbps(12);
-  for (double& rate_mbps : rates_mbps) rate_mbps = session.run_for(1s).downlink_mbps;
-  std::vector<int> seconds;
-  for (int second = 0; second < std::ssize(rates_mbps); ++second) {
-    if (rates_mbps[second] > std::ranges::min(rates_mbps) + 0.6) seconds.push_back(second);
-  }
-  return seconds;
-}
-
-TEST(Padding, OverflowsASteadyQueueBeyondTheDeadlineWithBackoff) {
-  EXPECT_EQ(find_padding_seconds({}, 100), (std::vector{0, 2, 6}));
-}
-
-TEST(Padding, IsNotSentOverTcpOrByAnOverloadedRelay) {
-  EXPECT_TRUE(find_padding_seconds({.transport_kind = TransportKind::WebSocket}, 100).empty());
-  EXPECT_TRUE(find_padding_seconds({.layer_limit = 1}, 100).empty());
-  EXPECT_TRUE(find_padding_seconds({}, 0.9).empty());
-}
-
 }  // namespace
 }  // namespace voxcast
