@@ -4,8 +4,10 @@ file(GLOB VOXCAST_CLIENT_CORE_SOURCES CONFIGURE_DEPENDS
      ${src}/audio/playout/*.cpp
      ${src}/client/*.cpp
      ${src}/client/session/*.cpp
+     ${src}/codec/error_model.cpp
      ${src}/codec/frame_units.cpp
      ${src}/codec/ladder.cpp
+     ${src}/codec/slice_summary.cpp
      ${src}/codec/*/*.cpp
      ${src}/core/address.cpp
      ${src}/core/stage_state.cpp

@@ -56,8 +56,7 @@ DisplayRecord Broadcast::make_prefix_record(RunTime display_time, int frame_inde
                                             int layer_count) const {
   DisplayRecord record{.display_time = display_time, .frame_id = get_frame_id(frame_index)};
   for (int index = 0; index < layer_count; ++index) {
-    record.slices[index] =
-        static_cast<SliceMask>((1U << get_layers(frame_index)[index]->slices.size()) - 1);
+    record.slices[index] = get_first_slices(get_layers(frame_index)[index]->slices.size());
   }
   return record;
 }

@@ -56,7 +56,7 @@ class FrameLayout {
       slice.point_count = slice.key_payload.size();
       if (layer.layer_index == 0) continue;
       slice.delta_payload = slice.key_payload;
-      slice.reference_slices = 1U << index;
+      slice.reference_slices = get_slice_bit(index);
     }
     return layer;
   }

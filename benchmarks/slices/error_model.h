@@ -3,6 +3,7 @@
 #include <span>
 
 #include "codec/encoder/ladder_plan.h"
+#include "codec/slice_summary.h"
 #include "core/points.h"
 
 // Predicts the errors of a slice at every level from a few numbers, without decoding it.
@@ -13,10 +14,6 @@ using LumaVariances = std::array<float, 7>;
 
 // voxels is in Morton order.
 LumaVariances measure_luma_variances(std::span<const Voxel> voxels);
-
-struct SliceError {
-  float squared_distance_m2 = 0, squared_luma = 0;
-};
 
 // rung is the base layer or a color track. The decoder displays its nodes, upsampled by
 // upsampling_depth levels, on geometry that is exact down to exact_level.

@@ -25,7 +25,7 @@ ScheduledFrame describe_decode_job(const DecodeJob& job) {
                        .playout_time = job.playout_time};
   for (const FrameUnit& unit : job.frame.units) {
     frame.layer_count = static_cast<std::uint8_t>(unit.layer_index + 1);
-    frame.decoded_slices[unit.layer_index] |= static_cast<SliceMask>(1U << unit.slice_index);
+    frame.decoded_slices[unit.layer_index] |= get_slice_bit(unit.slice_index);
     if (unit.form == Form::Delta) frame.reference_slices[unit.layer_index] |= unit.reference_slices;
   }
   return frame;

@@ -15,7 +15,8 @@
 // The structure of an encoded frame: all that relays, archives and clients know about the codec.
 //
 // A frame is a sequence of layers, and a layer is cut into slices. Coarse layers have one slice;
-// the fine layers of a frame all have the same slices. A unit is one slice of one layer in one
+// the fine layers of a frame all have the same slices. A slice keeps its index from frame to frame,
+// so an index may be unused: that slice has no points. A unit is one slice of one layer in one
 // form. Unit (layer L, slice S) decodes if and only if
 //   1. L is 0, or slice S of L's parent layer (slice 0, if that has only one) was decoded; and
 //   2. in delta form: the frame decoded last has the same stream_id and was captured at
@@ -27,11 +28,23 @@
 namespace voxcast {
 
 inline constexpr int max_layer_count = 16;
-inline constexpr int max_slice_count = 16;
+inline constexpr int max_slice_count = 64;
+inline constexpr int max_upsampling_depth = 3;
 
 using StreamId = std::uint64_t;   // Random for each encoder run.
-using SliceMask = std::uint16_t;  // Bit S stands for slice S.
+using SliceMask = std::uint64_t;  // Bit S stands for slice S.
 using LayerMask = std::uint16_t;  // Bit L stands for layer L.
+
+inline constexpr SliceMask all_slices = ~SliceMask{0};
+constexpr SliceMask get_slice_bit(std::size_t slice_index) { return SliceMask{1} << slice_index; }
+constexpr SliceMask get_first_slices(std::size_t slice_count) {
+  return slice_count < max_slice_count ? get_slice_bit(slice_count) - 1 : all_slices;
+}
+
+// A tile is the part of a stage that one encoder codes, as a stream of its own. The stream with
+// tile id 0 covers the whole stage.
+using TileId = std::uint8_t;
+inline constexpr int max_tile_count = 64;
 
 // The fast form is a key form without entropy coding, for a slow decoder on a fast link.
 enum class Form : std::uint8_t { Key, Delta, Fast };
@@ -91,6 +104,10 @@ struct EncodedLayer {
   std::vector<EncodedSlice> slices;
   LayerRole role = {};
   std::optional<CaptureBound> capture_bound = {};  // Of a live base layer. It is never stored.
+  TileId tile_id = 0;
+  // Of layer 1: what the encoder publishes about the slices. Read it with summarize_slices(). It is
+  // optional, and is not sent to viewers.
+  Bytes slice_table = {};
   bool operator==(const EncodedLayer&) const = default;
 
   // Returns how far the clock that stamped the frame can be ahead of the local monotonic clock.
@@ -116,6 +133,10 @@ struct FrameUnit {
   LayerRole role = {};
 };
 
+// By slice index: the octree levels that a decoder adds below the slice's highest unit, or below
+// the last unsliced unit if the slice has none. A frame without sliced units uses the first entry.
+using UpsamplingDepths = std::array<std::uint8_t, max_slice_count>;
+
 // A decoder's input: some units of one frame, ordered by layer and then by slice. The base layer's
 // payload carries the voxel grid and every coding parameter, so there is no stream header.
 struct FrameUnits {
@@ -128,6 +149,10 @@ struct FrameUnits {
   // The decoder displays no octree level below this one. That gives a coarser picture from a file
   // that stores only a high rung.
   std::uint8_t min_node_level = 0;
+  // Each is limited by the upsampling_depth of the unit's role, and all by point_budget. Without
+  // them, the decoder spends point_budget on the coarsest points first.
+  std::optional<UpsamplingDepths> upsampling_depths = {};
+  TileId tile_id = 0;
 };
 
 // The slices of each layer that were decoded, indexed by layer.

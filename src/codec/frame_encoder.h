@@ -57,6 +57,14 @@ struct FrameEncoderOptions {
   codec::ContextCounts* context_counts = nullptr;
 };
 
+// Raises the priority of the slices whose centers it holds. The encoder cuts slices along its
+// faces.
+struct PriorityBox {
+  Bounds bounds;
+  std::uint8_t priority = 1;  // See SliceSummary::priority.
+  bool operator==(const PriorityBox&) const = default;
+};
+
 struct FrameParameters {
   ClusterTime capture_time;
   int layer_limit = max_layer_count;  // Higher layers are not computed.
@@ -64,6 +72,7 @@ struct FrameParameters {
   // Only the rungs of these layers are computed; other layers may have no payloads. Any bit beyond
   // the top layer stands for that layer.
   LayerMask rung_mask = 0xffff;
+  std::vector<PriorityBox> priority_boxes = {};
 };
 
 // Encodes the frames of one stream. The delta forms of a frame refer to the frame encoded before

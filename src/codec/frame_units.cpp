@@ -13,7 +13,7 @@ constexpr double cost_per_upsampled_point = 2.75;
 // Counts the points of frame if each upsampled level multiplies them by factor. If some fraction of
 // the slices has no fine unit, get_coarse_share(fraction) of the last unsliced layer counts too.
 std::size_t count_points(const FrameUnits& frame, double factor, const auto& get_coarse_share) {
-  PointCounter counter;
+  PointCounter counter(frame.upsampling_depths);
   for (const FrameUnit& unit : frame.units) counter.add_unit(unit);
   const double fraction = counter.get_coarse_fraction();
   const double share = fraction > 0 ? get_coarse_share(fraction) : 0;
@@ -43,7 +43,9 @@ FrameUnit make_frame_unit(const EncodedLayer& layer, int slice_index, Form prefe
 FrameUnits make_frame_units(std::span<const SharedLayer> layers, Form preferred_form,
                             const DecodedSlices& slices) {
   if (layers.empty()) return {};
-  FrameUnits frame{.frame_id = layers[0]->frame_id, .reference_time = layers[0]->reference_time};
+  FrameUnits frame{.frame_id = layers[0]->frame_id,
+                   .reference_time = layers[0]->reference_time,
+                   .tile_id = layers[0]->tile_id};
   visit_units(layers, slices, preferred_form,
               [&](const FrameUnit& unit) { frame.units.push_back(unit); });
   return frame;

@@ -14,7 +14,7 @@ struct DecodedUnits {
 
   // Requires is_unit_decodable(unit, ..., *this, ...).
   void add_unit(const FrameUnit& unit) {
-    slices[unit.layer_index] |= static_cast<SliceMask>(1U << unit.slice_index);
+    slices[unit.layer_index] |= get_slice_bit(unit.slice_index);
     slice_counts[unit.layer_index] = unit.slice_count;
   }
 

@@ -6,14 +6,12 @@
 namespace voxcast {
 namespace {
 
-constexpr SliceMask all_slices = 0xffff;
-
 // In the result, an unsliced layer stands for all slices or none.
 SliceMask find_stored_slices(const EncodedLayer& layer) {
   SliceMask slices = 0;
   for (std::size_t index = 0; index < layer.slices.size(); ++index) {
     const EncodedSlice& slice = layer.slices[index];
-    if (!slice.key_payload.empty() || !slice.delta_payload.empty()) slices |= 1U << index;
+    if (!slice.key_payload.empty() || !slice.delta_payload.empty()) slices |= get_slice_bit(index);
   }
   return layer.slices.size() == 1 && slices != 0 ? all_slices : slices;
 }
@@ -26,12 +24,12 @@ SliceMask select_slices(const EncodedLayer& layer, SliceMask candidates, double 
   for (std::size_t index = 0; index < layer.slices.size(); ++index) {
     if ((candidates >> index & 1) == 0 || (is_useful && !is_useful(layer, layer.slices[index])))
       continue;
-    slices |= 1U << index;
+    slices |= get_slice_bit(index);
     point_count += layer.slices[index].point_count;
   }
   for (const double max_point_count = point_count * fraction; point_count > max_point_count;) {
     const int index = std::bit_width(slices) - 1;
-    slices ^= 1U << index;
+    slices ^= get_slice_bit(index);
     point_count -= layer.slices[index].point_count;
   }
   return slices;
@@ -50,7 +48,7 @@ DecodedSlices select_rung(std::span<const SharedLayer> layers, double level,
     const EncodedLayer& layer = *layers[top];
     const bool is_sliced = layer.slices.size() > 1;
     if (is_sliced && layer.role.kind == LayerKind::Geometry) continue;
-    if (is_sliced) unassigned &= (1U << layer.slices.size()) - 1;
+    if (is_sliced) unassigned &= get_first_slices(layer.slices.size());
     const LayerMask rung = get_rung_layers(top, layer.role);
     SliceMask slices = is_sliced ? unassigned : 1;
     for (LayerMask mask = rung; mask != 0; mask &= mask - 1)
@@ -89,7 +87,7 @@ void PointCounter::add_unit(const FrameUnit& unit) {
     return;
   }
   slices_[unit.slice_index % max_slice_count] = points;
-  fine_slices_ |= 1U << unit.slice_index % max_slice_count;
+  fine_slices_ |= get_slice_bit(unit.slice_index % max_slice_count);
   slice_count_ = unit.slice_count;
 }
 
@@ -98,14 +96,27 @@ double PointCounter::get_coarse_fraction() const {
 }
 
 double PointCounter::count_points(double factor, double coarse_share) const {
-  const auto upsample_points = [factor](const Points& points) {
+  const auto upsample_points = [&](const Points& points, int slice_index) {
     double count = points.count;
-    for (int depth = 0; depth < points.upsampling_depth; ++depth) count *= factor;
+    const int max_depth = depths_ ? (*depths_)[slice_index] : max_upsampling_depth;
+    for (int depth = std::min(points.upsampling_depth, max_depth); depth > 0; --depth)
+      count *= factor;
     return count;
   };
-  double count = coarse_share * upsample_points(unsliced_);
-  for (const Points& points : slices_) count += upsample_points(points);
-  return count;
+  double fine_count = 0, coarse_sum = 0, max_coarse_count = 0;
+  const int slice_count = std::min(slice_count_, max_slice_count);
+  for (int index = 0; index < slice_count; ++index) {
+    if ((fine_slices_ >> index & 1) != 0) {
+      fine_count += upsample_points(slices_[index], index);
+      continue;
+    }
+    const double count = upsample_points(unsliced_, index);
+    coarse_sum += count;
+    max_coarse_count = std::max(max_coarse_count, count);
+  }
+  // The whole unsliced layer may lie in the slice that is upsampled most.
+  if (coarse_share >= 1 || coarse_sum == 0) return fine_count + max_coarse_count;
+  return fine_count + coarse_share * coarse_sum / (slice_count - std::popcount(fine_slices_));
 }
 
 std::uint32_t pack_layer_role(const LayerRole& role) {

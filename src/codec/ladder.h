@@ -34,8 +34,8 @@ DecodedSlices select_rung(std::span<const SharedLayer> layers, double level,
 void visit_units(std::span<const SharedLayer> layers, const DecodedSlices& slices,
                  Form preferred_form, const auto& visit) {
   for (const SharedLayer& layer : layers) {
-    const unsigned all_slices = (1U << layer->slices.size()) - 1;
-    for (unsigned mask = slices[layer->layer_index] & all_slices; mask != 0; mask &= mask - 1)
+    for (SliceMask mask = slices[layer->layer_index] & get_first_slices(layer->slices.size());
+         mask != 0; mask &= mask - 1)
       visit(make_frame_unit(*layer, std::countr_zero(mask), preferred_form));
   }
 }
@@ -53,6 +53,8 @@ RungCost get_rung_cost(std::span<const SharedLayer> layers, const DecodedSlices&
 // Counts the points that units display: each slice shows those of its highest unit.
 class PointCounter {
  public:
+  explicit PointCounter(const std::optional<UpsamplingDepths>& depths = {}) : depths_(depths) {}
+
   // Call in decoding order.
   void add_unit(const FrameUnit& unit);
 
@@ -67,6 +69,7 @@ class PointCounter {
     int upsampling_depth = 0;
   };
 
+  std::optional<UpsamplingDepths> depths_;
   Points unsliced_;
   std::array<Points, max_slice_count> slices_;
   int slice_count_ = 1;

@@ -7,6 +7,9 @@ namespace voxcast {
 // Bounds the memory that a payload can make a decoder allocate.
 inline constexpr std::size_t max_frame_point_count = 16'000'000;
 
+// Bitstream versions 1 and 2 have at most this many slices.
+inline constexpr int max_version2_slice_count = 16;
+
 // Voxel coordinates have 16 bits.
 inline constexpr int max_grid_extent = 65536;
 

@@ -36,7 +36,7 @@ const SliceTotals& StoredFrame::sum_slices(int layer_index, SliceMask slices) co
   SliceTotals& totals = cached_totals[layer_index];
   if (totals.slices == slices) return totals;
   totals = {.slices = slices};
-  for (unsigned mask = slices; mask != 0; mask &= mask - 1) {
+  for (SliceMask mask = slices; mask != 0; mask &= mask - 1) {
     const int slice_index = std::countr_zero(mask);
     totals.point_count += layers[layer_index]->slices[slice_index].point_count;
     for (const Form form : all_forms) {

@@ -26,6 +26,7 @@ Bytes read_payload(ByteReader& reader) {
 // lower_bounds are the bounds of the same slice in the layer below, which are rarely different.
 void write_slice(const EncodedSlice& slice, Bounds& lower_bounds, ByteWriter writer) {
   const bool has_bounds = slice.bounds != lower_bounds;
+  // The last of max_slice_count slices is that of the isolated voxels, and never a reference.
   writer.write_varint(2 * slice.reference_slices + has_bounds);
   writer.write_varint(slice.point_count);
   for (int axis = 0; axis < 3 && has_bounds; ++axis) {
@@ -38,8 +39,8 @@ void write_slice(const EncodedSlice& slice, Bounds& lower_bounds, ByteWriter wri
 }
 
 EncodedSlice read_slice(Bounds& lower_bounds, ByteReader& reader) {
-  const int flags = reader.read_varint<int>((2 << max_slice_count) - 1);
-  EncodedSlice slice{.reference_slices = static_cast<SliceMask>(flags / 2),
+  const std::uint64_t flags = reader.read_varint();
+  EncodedSlice slice{.reference_slices = flags / 2,
                      .point_count = reader.read_varint<std::uint32_t>(max_frame_point_count)};
   for (int axis = 0; axis < 3 && flags % 2 != 0; ++axis) {
     lower_bounds.min[axis] = reader.read<float>();

@@ -82,10 +82,10 @@ class VariantDecoder {
     DecodedSlices slices{1};
     for (int index = 1; index <= variant.top_index; ++index) {
       if (index == variant.track_index || layers[index]->role.kind == LayerKind::Geometry)
-        slices[index] = 0xffff;
+        slices[index] = all_slices;
     }
     if (const int index = variant.fine_slice_index; index >= 0)
-      slices[(*find_fine_layer(layers, index))->layer_index] = static_cast<SliceMask>(1U << index);
+      slices[(*find_fine_layer(layers, index))->layer_index] = get_slice_bit(index);
     FrameUnits frame = make_frame_units(layers, Form::Delta, slices);
     codec::ChecksumChain chain{};
     if (variant.top_index > 0) chain.frame = read_base_checksum(frame_index);

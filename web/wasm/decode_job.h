@@ -9,11 +9,14 @@ namespace voxcast {
 
 // The binding stops compiling when FrameUnits gains a member.
 void visit_scalar_members(auto& frame, auto visit) {
-  auto& [frame_id, reference_time, units, point_budget, min_node_level] = frame;
+  auto& [frame_id, reference_time, units, point_budget, min_node_level, upsampling_depths,
+         tile_id] = frame;
   visit(frame_id);
   visit(reference_time);
   visit(point_budget);
   visit(min_node_level);
+  visit(upsampling_depths);
+  visit(tile_id);
 }
 
 inline void serialize_decode_job(const FrameUnits& frame, Bytes& bytes) {

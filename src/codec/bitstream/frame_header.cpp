@@ -58,7 +58,8 @@ FrameHeader read_frame_header(ByteReader& reader) {
   for (int axis = 0; axis < 3; ++axis)
     header.root_position |= reader.read_varint(0xffff >> header.root_level) << (16 * axis);
   header.cell_level = reader.read_varint<int>(header.root_level);
-  const int cut_count = reader.read_varint<int>(max_slice_count - 1 - header.has_isolated_voxels);
+  const int cut_count =
+      reader.read_varint<int>(max_version2_slice_count - 1 - header.has_isolated_voxels);
   header.partition.slice_count = cut_count + 1;
   for (int index = 0; index < cut_count; ++index) {
     const int cut = reader.read_varint<int>(3 * (max_grid_extent >> header.cell_level) + 2);

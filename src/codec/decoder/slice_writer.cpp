@@ -53,7 +53,7 @@ std::size_t SliceWriter::get_max_point_count(int slice_index) {
 
 void SliceWriter::write_slice(int slice_index, NodeTree& tree, LevelRange levels,
                               const Executor& executor) {
-  SliceMask writable_slices = 1U << slice_index;
+  SliceMask writable_slices = get_slice_bit(slice_index);
   {
     const SpinLockGuard lock(is_locked_);
     Slice& slice = slices_[slice_index];
@@ -112,7 +112,7 @@ SliceMask SliceWriter::allocate_known_slices() {
   for (int index = allocated_slice_count_; index < plan_->get_slice_count(); ++index) {
     if (slices_[index].is_stored) {
       if (!allocate_slice(slices_[index].tree)) break;
-      stored_slices |= 1U << index;
+      stored_slices |= get_slice_bit(index);
       continue;
     }
     const std::optional<std::uint32_t> point_count = plan_->get_exact_point_count(index);

@@ -21,13 +21,17 @@ class UpsamplingPlan {
       slices_[unit.slice_index] = describe_unit(unit, unit.point_count, unit.point_count);
       slices_[unit.slice_index].is_count_exact = frame.min_node_level == 0;
     }
+    for (int index = 0; index < slice_count && frame.upsampling_depths; ++index) {
+      Slice& slice = slices_[index];
+      slice.min_level = std::max(slice.min_level, slice.level - (*frame.upsampling_depths)[index]);
+    }
     double spare_count = frame.point_budget;
     for (const Slice& slice : slices_) spare_count -= slice.point_count;
     for (int level = max_level; level > 0; --level) {
       for (Slice& slice : slices_) {
         if (slice.level != level || slice.min_level == level) continue;
         spare_count -= (typical_upsampling_factor - 1) * slice.point_count;
-        if (spare_count < 0) return;
+        if (spare_count < 0 && !frame.upsampling_depths) return;
         slice.point_count *= typical_upsampling_factor;
         slice.is_count_exact = false;
         --slice.level;

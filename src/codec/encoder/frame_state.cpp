@@ -11,7 +11,7 @@ SharedLayer FrameState::finish_layer(std::size_t layer_index) {
   EncodedLayer& layer = *layers[layer_index];
   for (int slice_index = 0; slice_index < std::ssize(layer.slices); ++slice_index) {
     EncodedSlice& slice = layer.slices[slice_index];
-    if (!slice.delta_payload.empty()) slice.reference_slices = 1U << slice_index;
+    if (!slice.delta_payload.empty()) slice.reference_slices = get_slice_bit(slice_index);
     for (const Form form : all_forms) {
       Bytes& payload = slice.get_payload(form);
       if (payload.empty()) continue;

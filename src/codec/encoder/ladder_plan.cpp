@@ -5,8 +5,6 @@
 namespace voxcast::codec {
 namespace {
 
-// Each further level multiplies the points by 4 and hardly changes the picture.
-constexpr int max_upsampling_depth = 3;
 constexpr double qualities_per_octave = 12;
 // A surface touches this many times more nodes than fusion would give it voxels of their size.
 constexpr double node_count_ratio = 1.3;

@@ -60,7 +60,7 @@ struct SlicePlanner {
 SlicePartition plan_slices(std::span<const Position> cells, int cell_level, double ideal_count,
                            const SlicePartition& previous) {
   // One slice stays free for isolated voxels.
-  ideal_count = std::clamp<double>(ideal_count, 1, max_slice_count - 1);
+  ideal_count = std::clamp<double>(ideal_count, 1, max_version2_slice_count - 1);
   const bool has_previous = std::abs(ideal_count - previous.slice_count) <
                             std::max(max_count_error, max_relative_count_error * ideal_count);
   SlicePlanner planner{

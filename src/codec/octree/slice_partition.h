@@ -46,7 +46,7 @@ struct SlicePartition {
   };
 
   int slice_count = 1;
-  std::array<Cut, max_slice_count - 1> cuts;
+  std::array<Cut, max_version2_slice_count - 1> cuts;
 
   VoxelBox get_box(int slice_index) const {
     VoxelBox box;

@@ -28,10 +28,10 @@ FrameHeader read_frame_header(ByteReader& reader) {
     header.root_position |= reader.read_varint(0xffff >> header.root_level) << (16 * axis);
   }
   header.root_color = reader.read<PackedColor>();
-  header.tree_slice_count = reader.read_varint<int>(max_slice_count);
+  header.tree_slice_count = reader.read_varint<int>(max_version2_slice_count);
   header.has_isolated_voxels = reader.read_varint(1) != 0;
   if (!is_valid_grid(header.grid) || header.root_level <= slice_top_level ||
-      header.tree_slice_count == 0 || header.get_slice_count() > max_slice_count) {
+      header.tree_slice_count == 0 || header.get_slice_count() > max_version2_slice_count) {
     reader.set_failed();
   }
   return header;

@@ -16,7 +16,7 @@ inline constexpr int block_depth = 3;
 
 struct FrameTree {
   Subtree trunk;  // From the root down to slice_top_level.
-  std::array<Subtree, max_slice_count> slices;
+  std::array<Subtree, max_version2_slice_count> slices;
   int slice_count = 0;  // 0 until the trunk has been partitioned.
 };
 
@@ -49,8 +49,8 @@ class SlicePartition {
   void split_blocks(std::size_t begin, std::size_t end, int first_slice, int slice_count);
 
   std::vector<Block> blocks_;  // By slice, then in Morton order.
-  std::array<std::size_t, max_slice_count + 1> first_blocks_{};
-  std::array<std::uint32_t, max_slice_count + 1> first_ranks_{};
+  std::array<std::size_t, max_version2_slice_count + 1> first_blocks_{};
+  std::array<std::uint32_t, max_version2_slice_count + 1> first_ranks_{};
   AlignedBuffer<std::uint32_t> ranks_;  // Each node's index in the order of blocks_.
 };
 

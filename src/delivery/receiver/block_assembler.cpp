@@ -149,7 +149,8 @@ void BlockAssembler::consume_prefix(Block& block, std::size_t prefix_size) {
          .units = units,
          .bounds = bounds,
          .storage = storage,
-         .capture_bound = units.front().layer_index == 0 ? header.capture_bound : std::nullopt});
+         .capture_bound = units.front().layer_index == 0 ? header.capture_bound : std::nullopt,
+         .slice_table = units.front().layer_index == 1 ? header.slice_table : ByteSpan()});
   }
 }
 

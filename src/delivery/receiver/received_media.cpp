@@ -12,7 +12,8 @@ SharedLayer make_shared_layer(const ReceivedLayer& layer, std::optional<CaptureB
                       .voxel_size = layer.voxel_size,
                       .slices = std::vector<EncodedSlice>(layer.bounds.size()),
                       .role = layer.units.front().role,
-                      .capture_bound = local_bound};
+                      .capture_bound = local_bound,
+                      .slice_table = Bytes(layer.slice_table.begin(), layer.slice_table.end())};
   for (const FrameUnit& unit : layer.units) {
     EncodedSlice& slice = result.slices[unit.slice_index];
     slice.get_payload(unit.form).assign(unit.payload.begin(), unit.payload.end());

@@ -23,6 +23,7 @@ struct ReceivedLayer {
   std::span<const Bounds> bounds;    // One per slice from a backbone sender; otherwise empty.
   std::shared_ptr<const std::uint8_t[]> storage;
   std::optional<CaptureBound> capture_bound = {};  // Of a base layer, on the sender's clock.
+  ByteSpan slice_table = {};                       // Of layer 1 from a backbone sender.
 };
 
 // What one packet completed; usually nothing.

@@ -72,7 +72,8 @@ void LevelSelector::update_rung(const StoredFrame& frame, const EncodedLayer& la
                                 const ViewFilter& view_filter, double scale) {
   SliceMask useful_slices = 0;
   for (int slice = 0; slice < std::ssize(layer.slices); ++slice) {
-    if (view_filter.is_slice_useful(layer, layer.slices[slice])) useful_slices |= 1U << slice;
+    if (view_filter.is_slice_useful(layer, layer.slices[slice]))
+      useful_slices |= get_slice_bit(slice);
   }
   const SliceTotals& totals = frame.sum_slices(layer.layer_index, useful_slices);
   const int useful_count = std::popcount(useful_slices);

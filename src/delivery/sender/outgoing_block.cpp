@@ -94,6 +94,7 @@ void OutgoingBlock::add_layer(const EncodedLayer& layer) {
     header_.capture_bound = layer.capture_bound;
   header_.layer_count = layer.layer_count;
   header_.full_layer_count = layer.full_layer_count;
+  if (content_.has_bounds && layer.layer_index == 1) header_.slice_table = layer.slice_table;
   header_.layers.push_back({layer.voxel_size});
   const auto add_unit = [&](int slice_index, Form form, const DecodedSlices& slices) {
     if ((slices[layer.layer_index] >> slice_index & 1) == 0) return;

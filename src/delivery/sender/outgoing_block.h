@@ -19,7 +19,7 @@ struct BlockContent {
     layer_end = unit.layer_index + 1;
     DecodedSlices& slices =
         *std::array{&key_slices, &delta_slices, &fast_slices}[static_cast<int>(unit.form)];
-    slices[unit.layer_index] |= 1U << unit.slice_index;
+    slices[unit.layer_index] |= get_slice_bit(unit.slice_index);
   }
   // True for a base layer and for audio alone.
   bool is_urgent() const { return layer_begin == 0; }

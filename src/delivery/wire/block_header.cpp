@@ -1,5 +1,7 @@
 #include "delivery/wire/block_header.h"
 
+#include <utility>
+
 #include "codec/ladder.h"
 #include "core/audio_packet.h"
 #include "delivery/wire/media_packet.h"
@@ -53,6 +55,39 @@ CaptureBound read_capture_bound(ByteReader& reader) {
   return bound;
 }
 
+// A slice's bounds are rarely different from those in the layer before.
+void write_slice_descriptions(ByteWriter& writer, const BlockHeader& header) {
+  std::array<Bounds, max_slice_count> last_bounds{};
+  auto bounds = header.bounds.begin();
+  std::size_t unit_index = 0;
+  for (const BlockHeader::Layer& layer : header.layers) {
+    for (int index = 0; index < header.units[unit_index].slice_count; ++index, ++bounds) {
+      const bool has_changed = std::exchange(last_bounds[index], *bounds) != *bounds;
+      writer.write_varint(has_changed);
+      if (!has_changed) continue;
+      write_vector3(writer, bounds->min);
+      write_vector3(writer, bounds->max);
+    }
+    unit_index += layer.unit_count;
+  }
+  writer.write_sized_bytes(header.slice_table);
+}
+
+void read_slice_descriptions(ByteReader& reader, BlockHeader& header) {
+  std::array<Bounds, max_slice_count> last_bounds{};
+  std::size_t unit_index = 0;
+  for (const BlockHeader::Layer& layer : header.layers) {
+    for (int index = 0; index < header.units[unit_index].slice_count; ++index) {
+      if (reader.read_varint(1) != 0)
+        last_bounds[index] = {read_vector3(reader), read_vector3(reader)};
+      header.bounds.push_back(last_bounds[index]);
+    }
+    unit_index += layer.unit_count;
+  }
+  const ByteSpan table = reader.read_sized_bytes();
+  header.slice_table.assign(table.begin(), table.end());
+}
+
 void write_layers(ByteWriter& writer, const BlockHeader& header) {
   writer.write<std::uint64_t>(header.frame_id.stream_id);
   write_capture_time(writer, header.frame_id.capture_time);
@@ -74,15 +109,13 @@ void write_layers(ByteWriter& writer, const BlockHeader& header) {
          ++unit_index) {
       const FrameUnit& unit = header.units[unit_index];
       writer.write_varint(get_unit_tag(unit));
-      if (unit.form == Form::Delta) writer.write_varint(unit.reference_slices);
+      if (unit.form == Form::Delta)
+        writer.write_varint(unit.reference_slices ^ get_slice_bit(unit.slice_index));
       writer.write_varint(unit.point_count);
       writer.write_varint(header.payload_sizes[header.audio.size() + unit_index]);
     }
   }
-  for (const Bounds& bounds : header.bounds) {
-    write_vector3(writer, bounds.min);
-    write_vector3(writer, bounds.max);
-  }
+  if (!header.bounds.empty()) write_slice_descriptions(writer, header);
 }
 
 bool read_layer(ByteReader& reader, BlockHeader& header) {
@@ -104,7 +137,8 @@ bool read_layer(ByteReader& reader, BlockHeader& header) {
                    .slice_count = slice_count,
                    .form = all_forms[tag % form_count],
                    .role = *role};
-    if (unit.form == Form::Delta) unit.reference_slices = reader.read_varint<SliceMask>();
+    if (unit.form == Form::Delta)
+      unit.reference_slices = reader.read_varint<SliceMask>() ^ get_slice_bit(unit.slice_index);
     unit.point_count = reader.read_varint<std::uint32_t>();
     unit.payload_size = reader.read_varint<std::uint32_t>(max_fragment_count * fragment_size);
     if (tag <= previous_tag || unit.payload_size == 0) return false;
@@ -129,14 +163,7 @@ bool read_layers(ByteReader& reader, int block_layer_count, BlockHeader& header)
   for (int offset = 0; offset < block_layer_count; ++offset) {
     if (!read_layer(reader, header)) return false;
   }
-  if ((flags & has_bounds_flag) == 0) return true;
-  std::size_t unit_index = 0;
-  for (const BlockHeader::Layer& layer : header.layers) {
-    for (int index = 0; index < header.units[unit_index].slice_count; ++index) {
-      header.bounds.push_back({read_vector3(reader), read_vector3(reader)});
-    }
-    unit_index += layer.unit_count;
-  }
+  if ((flags & has_bounds_flag) != 0) read_slice_descriptions(reader, header);
   return true;
 }
 
@@ -148,6 +175,7 @@ void BlockHeader::clear() {
   capture_bound.reset();
   units.clear();
   bounds.clear();
+  slice_table.clear();
   payload_sizes.clear();
 }
 

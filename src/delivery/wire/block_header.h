@@ -10,7 +10,7 @@
 namespace voxcast {
 
 // With the audio payloads. A backbone block has bounds, and all forms of each slice.
-inline constexpr std::size_t max_block_header_size = 16384;
+inline constexpr std::size_t max_block_header_size = 65535;
 inline constexpr std::size_t max_block_audio_count = 8;
 
 struct BlockHeader {
@@ -38,6 +38,7 @@ struct BlockHeader {
   bool is_last = false;                      // No block with higher layers of this frame follows.
   std::vector<FrameUnit> units;              // Of all layers; the payload field is not serialized.
   std::vector<Bounds> bounds;                // Of every slice of every layer, or empty.
+  Bytes slice_table;                         // Of layer 1. Only a header with bounds has one.
   std::vector<std::uint32_t> payload_sizes;  // Of audio, then of units.
 };
 

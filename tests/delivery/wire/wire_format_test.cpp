@@ -69,13 +69,13 @@ TEST(BlockHeader, TheLargestViewerHeaderFitsAndRoundTrips) {
   for (std::uint8_t layer = 1; layer < max_layer_count; ++layer) {
     header.layers.push_back({0.004F, max_slice_count});
     for (std::uint8_t slice = 0; slice < max_slice_count; ++slice) {
-      header.units.push_back({layer, slice, max_slice_count, Form::Delta, 0xffff, 0xffff'ffff});
+      header.units.push_back({layer, slice, max_slice_count, Form::Delta, all_slices, 0xffff'ffff});
       header.payload_sizes.push_back(9'000'000);
     }
   }
   Bytes bytes;
   serialize_block_header(header, bytes);
-  EXPECT_LE(bytes.size(), max_block_header_size / 4);
+  EXPECT_LE(bytes.size(), max_block_header_size / 3);
   BlockHeader parsed;
   ASSERT_TRUE(parse_block_header(bytes, parsed));
   Bytes reserialized;

@@ -95,7 +95,7 @@ DecodedSlices ReferenceChecker::find_valid_slices(const FrameUnits& frame) const
       if ((slices[parent] >> (is_sliced[parent] ? match->slice_index : 0) & 1) == 0) continue;
     }
     if (match->form == Form::Delta && !has_reference(*delivered, *match)) continue;
-    slices[layer] |= static_cast<SliceMask>(1U << match->slice_index);
+    slices[layer] |= get_slice_bit(match->slice_index);
     is_sliced[layer] = match->slice_count > 1;
   }
   return slices;

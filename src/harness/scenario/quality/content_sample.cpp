@@ -16,7 +16,7 @@ constexpr int warm_up_frame_count = 3;
 // A sample stands for a run of frames, so in a simulation it is also its own reference.
 SharedLayer restrict_reference_slices(const EncodedLayer& layer) {
   auto copy = std::make_shared<EncodedLayer>(layer);
-  const auto own_slices = static_cast<SliceMask>((1U << layer.slices.size()) - 1);
+  const SliceMask own_slices = get_first_slices(layer.slices.size());
   for (EncodedSlice& slice : copy->slices) slice.reference_slices &= own_slices;
   return copy;
 }

@@ -15,15 +15,21 @@ constexpr std::uint8_t audio_flag = 16;
 constexpr std::uint8_t upsampling_changed_flag = 32;
 constexpr std::uint8_t depths_changed_flag = 64;
 
-std::uint32_t pack_depths(const UpsamplingDepths& depths) {
-  std::uint32_t bits = 0;
-  for (int slice = 0; slice < max_slice_count; ++slice) bits |= (depths[slice] & 3U) << 2 * slice;
-  return bits;
+// One mask for each of the two bits of a depth.
+void write_depths(ByteWriter& writer, const UpsamplingDepths& depths) {
+  for (const int bit : {0, 1}) {
+    SliceMask mask = 0;
+    for (int slice = 0; slice < max_slice_count; ++slice)
+      mask |= (depths[slice] >> bit & 1) * get_slice_bit(slice);
+    writer.write_varint(mask);
+  }
 }
 
-UpsamplingDepths unpack_depths(std::uint32_t bits) {
+UpsamplingDepths read_depths(ByteReader& reader) {
+  const SliceMask low_bits = reader.read_varint(), high_bits = reader.read_varint();
   UpsamplingDepths depths;
-  for (int slice = 0; slice < max_slice_count; ++slice) depths[slice] = bits >> 2 * slice & 3;
+  for (int slice = 0; slice < max_slice_count; ++slice)
+    depths[slice] = (low_bits >> slice & 1) + 2 * (high_bits >> slice & 1);
   return depths;
 }
 
@@ -65,8 +71,7 @@ void read_record(ByteReader& reader, DisplayRecord& record) {
   record.point_budget =
       flags & checksum_flag ? reader.read_varint<std::uint32_t>() : max_frame_point_count;
   if (flags & upsampling_changed_flag) record.upsampled_percent = reader.read_varint<int>(100);
-  if (flags & depths_changed_flag)
-    record.upsampling_depths = unpack_depths(reader.read<std::uint32_t>());
+  if (flags & depths_changed_flag) record.upsampling_depths = read_depths(reader);
   if (flags & audio_flag) record.audio_offset = Duration(reader.read_signed_varint());
 }
 
@@ -108,7 +113,7 @@ void DisplayLog::append_record(const DisplayRecord& record) {
   if (record.checksum) writer.write<std::uint64_t>(*record.checksum);
   if (record.checksum) writer.write_varint(record.point_budget);
   if (has_upsampling_changed) writer.write_varint(record.upsampled_percent);
-  if (have_depths_changed) writer.write<std::uint32_t>(pack_depths(record.upsampling_depths));
+  if (have_depths_changed) write_depths(writer, record.upsampling_depths);
   if (record.audio_offset) writer.write_signed_varint(record.audio_offset->count());
   last_record_ = record;
 }

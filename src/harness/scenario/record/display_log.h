@@ -8,10 +8,6 @@
 
 namespace voxcast {
 
-// By slice, the octree levels that the decoder added, up to 3. An unsliced frame has one value for
-// all.
-using UpsamplingDepths = std::array<std::uint8_t, max_slice_count>;
-
 // A frame at the display tick that first showed it.
 struct DisplayRecord {
   RunTime display_time{};

@@ -189,7 +189,7 @@ void EmulatedSession::finish_decode(RunTime now) {
       .upsampled_percent = compute_upsampled_percent(*decode.frame),
       .point_budget = decode.frame->point_budget};
   for (const FrameUnit& unit : decode.frame->units) {
-    record.slices[unit.layer_index] |= 1U << unit.slice_index;
+    record.slices[unit.layer_index] |= get_slice_bit(unit.slice_index);
   }
   if (viewer_.view) record.upsampling_depths = plan_upsampling_depths(*decode.frame);
 

@@ -173,7 +173,7 @@ class CatalogPipeline : public StagePipeline {
     const std::size_t reference_slice_count =
         has_reference ? reference_job_.sample->layers[layer_index]->slices.size() : 0;
     for (EncodedSlice& slice : layer->slices) {
-      slice.reference_slices &= (1U << reference_slice_count) - 1;
+      slice.reference_slices &= get_first_slices(reference_slice_count);
       if (slice.reference_slices == 0) slice.delta_payload.clear();
       std::ranges::fill(slice.key_payload, 0);
       std::ranges::fill(slice.delta_payload, 0);

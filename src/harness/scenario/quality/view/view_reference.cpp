@@ -61,7 +61,7 @@ class ViewReference::PartBuilder {
   void add_options(Part& part, int layer, LayerMask unit_layers, double point_count) const {
     DecodedSlices slices{};
     for (int index = 0; index < max_layer_count; ++index)
-      slices[index] = (unit_layers >> index & 1) << part.slice_index;
+      slices[index] = (unit_layers >> index & 1) * get_slice_bit(part.slice_index);
     const int max_depth = point_count > 0 ? layers_[layer]->role.upsampling_depth : 0;
     const RungPrices& prices = prices_[layer];
     for (const Form form : all_forms) {

@@ -84,7 +84,7 @@ Status decode_level(std::span<const SharedLayer> layers, LayerMask rung_layers,
                     int upsampling_depth, PointCloud& points) {
   DecodedSlices slices{};
   for (int index = 0; index < max_layer_count; ++index)
-    slices[index] = (rung_layers >> index & 1) != 0 ? SliceMask{0xffff} : 0;
+    slices[index] = (rung_layers >> index & 1) != 0 ? all_slices : 0;
   FrameUnits frame = make_frame_units(layers, Form::Key, slices);
   std::vector<Bytes> payloads;
   for (FrameUnit& unit : frame.units) {

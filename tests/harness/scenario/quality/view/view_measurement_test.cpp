@@ -123,8 +123,8 @@ TEST_F(ViewMeasurementTest, ReferenceSpendsEachBudgetWhereTheViewerLooks) {
   const auto get_error_px = [&](const DecodedSlices& slices) {
     return get_quality(get_errors(slices, 0)).error_px;
   };
-  const DecodedSlices all_slices = select_rung(sample_.layers, max_layer_count);
-  const double least_error_px = get_error_px(all_slices);
+  const DecodedSlices top_rung = select_rung(sample_.layers, max_layer_count);
+  const double least_error_px = get_error_px(top_rung);
   EXPECT_NEAR(get_best_quality({1000, 1s}).error_px, least_error_px, 0.02 * least_error_px);
   EXPECT_EQ(get_best_quality({0.001, 1s}).error_px, get_error_px({1}));
 
