@@ -1,5 +1,8 @@
 #include "cli/cluster_options.h"
 
+#include <algorithm>
+#include <optional>
+
 #include "config/config_file.h"
 #include "operator/local/cluster_directory.h"
 #include "operator/operator_client.h"
@@ -12,6 +15,7 @@ struct ClusterDirectoryOptions {
   std::string directory{default_cluster_directory};
   std::string recording_path;
   std::string audio_path;
+  std::optional<int> point_count;
 };
 
 void add_layout_options(CLI::App& group, ClusterDirectoryOptions& options) {
@@ -29,15 +33,28 @@ void add_layout_options(CLI::App& group, ClusterDirectoryOptions& options) {
   group.add_option("--relays", layout.relay_count, "Relays")->check(CLI::Range(1, 300));
   group.add_option("--archives", layout.archive_count, "Archive nodes; 0 records nothing")
       ->check(CLI::Range(0, 0) | CLI::Range(2, 20));
-  group.add_option("--points", layout.rig.points_per_frame, "Samples per generated frame")
-      ->check(CLI::Range(1000, 1'000'000));
+  group
+      .add_option("--points", options.point_count,
+                  "Samples per generated frame; default: 300000, or more for a band and its set")
+      ->check(CLI::Range(1000, max_generated_point_count));
+  CLI::Option* const performers = group
+                                      .add_option("--performers", layout.rig.performer_count,
+                                                  "Generated performers; default: one to three")
+                                      ->default_str("")
+                                      ->check(CLI::Range(1, max_generated_performer_count));
+  CLI::Option* const set_area =
+      group
+          .add_option("--set-area", layout.rig.set_area_m2,
+                      "Surface of the generated risers, drums and amplifiers, in square meters")
+          ->check(CLI::Range(0.0, max_generated_set_area_m2));
   CLI::Option* const recording =
       group
           .add_option(
               "--recording", options.recording_path,
               "Loop a PLY file, a directory of them or a TUM RGB-D directory instead of the "
               "generated scene")
-          ->check(CLI::ExistingPath);
+          ->check(CLI::ExistingPath)
+          ->excludes(performers, set_area);
   RecordingPlacement& placement = layout.rig.recording;
   const std::map<std::string, double> unit_sizes_m = {{"m", 1}, {"cm", 0.01}, {"mm", 0.001}};
   group
@@ -63,8 +80,17 @@ void add_layout_options(CLI::App& group, ClusterDirectoryOptions& options) {
       ->check(CLI::ExistingFile);
 }
 
+// Keeps the density of samples that the default gives three performers.
+int choose_point_count(const RigConfig& rig) {
+  constexpr double points_per_performer = 100'000, points_per_m2 = 40'000;
+  const double count = points_per_performer * rig.performer_count + points_per_m2 * rig.set_area_m2;
+  return static_cast<int>(
+      std::clamp<double>(count, rig.points_per_frame, max_generated_point_count));
+}
+
 LocalClusterLayout make_layout(const ClusterDirectoryOptions& options) {
   LocalClusterLayout layout = options.layout;
+  layout.rig.points_per_frame = options.point_count.value_or(choose_point_count(layout.rig));
   if (!options.recording_path.empty()) {
     layout.rig.images = "recording";
     layout.rig.images_path = std::filesystem::canonical(options.recording_path);

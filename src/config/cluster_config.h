@@ -20,6 +20,11 @@ struct ControlConfig {
   Address get_advertised_address() const { return peer_advertise.value_or(peer_listen); }
 };
 
+// Limits of a generated scene.
+inline constexpr int max_generated_point_count = 5'000'000;
+inline constexpr int max_generated_performer_count = 40;
+inline constexpr double max_generated_set_area_m2 = 100;
+
 struct RigConfig {
   StageName stage;
   std::string images = "generated";  // "generated", "recording", "camera" or "none".
@@ -29,13 +34,15 @@ struct RigConfig {
   int camera_count = 12;
   int points_per_frame = 300'000;  // Of the whole generated scene.
   int scene_seed = 1;
+  int performer_count = 0;  // 0: one to three, by the scene.
+  double set_area_m2 = 0;
   std::string audio = "none";  // "generated", "file", "stdin", "pipe", "driver" or "none".
   std::filesystem::path audio_path;
   double audio_delay_ms = 0;
 };
 
 struct EncoderConfig {
-  int thread_count = 8;
+  int thread_count = 16;
   int spare_stage_count = 1;
   int spool_duration_s = 0;             // 0 leaves only the disk as the limit.
   std::string standby_layers = "auto";  // "auto", "all" or "base".

@@ -24,8 +24,12 @@ void visit_rig_fields(ConfigFieldVisitor& visitor, RigConfig& rig) {
   if (rig.images == "generated") {
     visitor.visit_integer("camera_count", rig.camera_count, {1, 64});
     visitor.visit_integer("camera_index", rig.camera_index, {0, rig.camera_count - 1});
-    visitor.visit_integer("points_per_frame", rig.points_per_frame, {1000, 1'000'000});
+    visitor.visit_integer("points_per_frame", rig.points_per_frame,
+                          {1000, max_generated_point_count});
     visitor.visit_integer("scene_seed", rig.scene_seed, {0, 1'000'000'000});
+    visitor.visit_integer("performer_count", rig.performer_count,
+                          {0, max_generated_performer_count});
+    visitor.visit_number("set_area_m2", rig.set_area_m2, {0, max_generated_set_area_m2});
   } else if (rig.images == "recording") {
     visitor.require_key("images_path");
     visitor.visit_path("images_path", rig.images_path);

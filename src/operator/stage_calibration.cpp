@@ -3,7 +3,9 @@
 #include <fmt/format.h>
 
 #include "cluster/topology.h"
+#include "control/json_types.h"
 #include "node/roles/roles.h"
+#include "node/roles/set_object_json.h"
 #include "operator/cluster_status.h"
 #include "operator/membership_change.h"
 #include "runtime/clock.h"
@@ -34,6 +36,33 @@ std::vector<Result<std::string>> call_each_node(OperatorClient& client,
   return client.run_task(gather_results(client.get_timer(), std::move(calls)));
 }
 
+// Fails, with the node's name, unless every node answers.
+Result<std::vector<std::string>> call_all_nodes(OperatorClient& client,
+                                                const std::vector<NodeRecord>& nodes,
+                                                const HttpCall& call) {
+  std::vector<std::string> bodies;
+  for (const Result<std::string>& answer : call_each_node(client, nodes, call)) {
+    if (!answer)
+      return make_error(answer.error().code,
+                        fmt::format("{}: {}", nodes[bodies.size()].name, answer.error().message));
+    bodies.push_back(*answer);
+  }
+  return bodies;
+}
+
+Result<EmptyStageReport> fetch_empty_stage_report(OperatorClient& client,
+                                                  const std::vector<NodeRecord>& rigs) {
+  const auto bodies = call_all_nodes(client, rigs, {set_objects_route, ""});
+  VOXCAST_RETURN_IF_ERROR(bodies);
+  EmptyStageReport report{.camera_count = rigs.size()};
+  for (const std::string& body : *bodies) {
+    const auto objects = parse_json_value<std::vector<SetObject>>(body);
+    VOXCAST_RETURN_IF_ERROR(objects);
+    for (const SetObject& object : *objects) merge_set_object(object, report.objects);
+  }
+  return report;
+}
+
 std::vector<RigCalibrationReport> make_reports(const Membership& membership, const Json& rigs) {
   std::vector<RigCalibrationReport> reports;
   for (const Json& rig : rigs) {
@@ -48,7 +77,8 @@ std::vector<RigCalibrationReport> make_reports(const Membership& membership, con
 
 }  // namespace
 
-Result<std::size_t> capture_empty_stage(OperatorClient& client, const StageName& name) {
+Result<EmptyStageReport> capture_empty_stage(OperatorClient& client, const StageName& name,
+                                             const std::vector<StageArea>& kept_areas) {
   const Result<Membership> membership = fetch_membership_with_stage(client, name);
   VOXCAST_RETURN_IF_ERROR(membership);
   if (find_stage(*membership, name)->state == StageState::Live) {
@@ -63,13 +93,7 @@ Result<std::size_t> capture_empty_stage(OperatorClient& client, const StageName&
     return node.role != Role::Rig || node.stage != name || !node.has_images ||
            (config && config->rig.images != "camera");
   });
-  const std::vector<Result<std::string>> answers =
-      call_each_node(client, rigs, {background_route, name});
-  for (std::size_t index = 0; index < rigs.size(); ++index) {
-    if (!answers[index])
-      return make_error(answers[index].error().code,
-                        fmt::format("{}: {}", rigs[index].name, answers[index].error().message));
-  }
+  VOXCAST_RETURN_IF_ERROR(call_all_nodes(client, rigs, {background_route, dump_json(kept_areas)}));
   std::vector<NodeName> pending_names;
   for (const TimePoint deadline = get_monotonic_time() + background_timeout;
        get_monotonic_time() < deadline;) {
@@ -78,7 +102,7 @@ Result<std::size_t> capture_empty_stage(OperatorClient& client, const StageName&
     for (const Json& rig : client.run_task(collect_node_statuses(client, rigs))) {
       if (rig.value("background", "") != "current") pending_names.push_back(rig.value("name", ""));
     }
-    if (pending_names.empty()) return rigs.size();
+    if (pending_names.empty()) return fetch_empty_stage_report(client, rigs);
   }
   return make_error(
       ErrorCode::Timeout,

@@ -1,12 +1,19 @@
 #pragma once
 
+#include "calibration/set_finder.h"
 #include "operator/operator_client.h"
 
 namespace voxcast {
 
-// Makes each camera of the stage capture its background, and returns their count. Refuses a live
-// stage.
-Result<std::size_t> capture_empty_stage(OperatorClient& client, const StageName& name);
+struct EmptyStageReport {
+  std::size_t camera_count = 0;
+  std::vector<SetObject> objects;  // Of all cameras together.
+};
+
+// Makes each camera of the stage capture its background, except what stands in kept_areas. Refuses
+// a live stage.
+Result<EmptyStageReport> capture_empty_stage(OperatorClient& client, const StageName& name,
+                                             const std::vector<StageArea>& kept_areas);
 
 struct RigCalibrationReport {
   NodeName name;

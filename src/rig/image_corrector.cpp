@@ -79,7 +79,8 @@ void ImageCorrector::adopt_correction(const RigCorrection& correction) {
   save_correction();
 }
 
-void ImageCorrector::start_background_capture(TimePoint now) {
+void ImageCorrector::start_background_capture(TimePoint now, std::vector<StageArea> kept_areas) {
+  kept_areas_ = std::move(kept_areas);
   empty_stage_images_.emplace();
   capture_deadline_ = now + capture_timeout;
 }
@@ -126,7 +127,11 @@ void ImageCorrector::add_empty_stage_image(const RigImage& image) {
   if (!images.empty() && images.front().calibration != image.calibration) images.clear();
   images.push_back(image);
   if (images.size() < BackgroundModel::recommended_image_count) return;
-  background_ = BackgroundModel::from_empty_stage(images);
+  SeparatedSet set =
+      separate_set(BackgroundModel::from_empty_stage(images).get_limits(), correction_,
+                   volume_m_.value_or(std::array{HUGE_VAL, HUGE_VAL, HUGE_VAL}), kept_areas_);
+  background_.emplace(std::move(set.limits));
+  set_objects_ = std::move(set.objects);
   empty_stage_images_.reset();
   is_background_outdated_ = false;
   Bytes bytes;

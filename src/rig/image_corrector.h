@@ -3,9 +3,11 @@
 #include <functional>
 #include <optional>
 #include <string>
+#include <vector>
 
 #include "calibration/background_model.h"
 #include "calibration/rig_correction.h"
+#include "calibration/set_finder.h"
 #include "core/time.h"
 
 namespace voxcast {
@@ -28,13 +30,16 @@ class ImageCorrector {
   // Ignores a correction whose version is not higher than the current one.
   void adopt_correction(const RigCorrection& correction);
   // The next camera images, which must show the empty stage, replace the background. The capture
-  // fails unless they come within seconds, since performers may be on the stage later.
-  void start_background_capture(TimePoint now);
+  // fails unless they come within seconds, since performers may be on the stage later. What stands
+  // in kept_areas does not become background.
+  void start_background_capture(TimePoint now, std::vector<StageArea> kept_areas = {});
 
   const RigCorrection& get_correction() const { return correction_; }
   // "none", "incomplete" during or after a failed capture, "current", or "outdated" if the camera
   // has moved or sees more since its capture.
   const char* get_background_state() const;
+  // Those of this process's last capture.
+  const std::vector<SetObject>& get_set_objects() const { return set_objects_; }
   // Empty, unless no image with the camera's present calibration has had a sample in the volume.
   const std::string& get_view_error() const { return view_error_; }
 
@@ -57,6 +62,8 @@ class ImageCorrector {
   std::string view_error_;
   std::optional<std::vector<RigImage>> empty_stage_images_;
   TimePoint capture_deadline_;
+  std::vector<StageArea> kept_areas_;
+  std::vector<SetObject> set_objects_;
 };
 
 }  // namespace voxcast

@@ -72,6 +72,8 @@ struct SceneDescription {
 };
 
 // The looping show that a rig plays by default. Each seed gives other performers.
-SceneDescription make_demo_scene(std::uint64_t seed);
+// A performer_count above 0 replaces that of every segment.
+SceneDescription make_demo_scene(std::uint64_t seed, int performer_count = 0,
+                                 double set_area_m2 = 0);
 
 }  // namespace voxcast

@@ -1,6 +1,7 @@
 """Drives a mock camera through the capture API, and calibrates generated rigs."""
 
 import ctypes
+import re
 import struct
 import threading
 
@@ -68,6 +69,19 @@ def test_camera_loses_its_background_and_keeps_that_after_a_restart(cluster, tmp
         assert "1 cameras" in cluster.run_command("stage", "calibrate", "studio", "--empty").stdout
     cluster.run_command("stage", "live", "studio")
     with MockDriver(cluster.config_path):
+        assert wait_until(list_displayed_depths) == {0}
+
+    with MockDriver(cluster.config_path):
+        cluster.run_command("stage", "hold", "studio")
+        calibrate = ["stage", "calibrate", "studio", "--empty"]
+        areas = re.findall(r"Removed .* in the area (\S+)", cluster.run_command(*calibrate).stdout)
+        box_area = max(areas, key=lambda area: float(area.split(",")[1]))
+        assert len(areas) == 2
+        assert "Removed" not in cluster.run_command(*calibrate, "--keep-set").stdout
+        assert cluster.run_command(*calibrate, "--keep-area", "0,1,2", check=False).returncode != 0
+        report = cluster.run_command(*calibrate, "--keep-area", "1,1,2,2", "--keep-area", box_area).stdout
+        assert (report.count("Kept"), report.count("Removed")) == (1, 1)
+        cluster.run_command("stage", "live", "studio")
         assert wait_until(list_displayed_depths) == {0}
 
 

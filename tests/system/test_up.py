@@ -2,6 +2,7 @@ import os
 import re
 import signal
 import socket
+import struct
 import subprocess
 from pathlib import Path
 
@@ -75,3 +76,11 @@ def test_plays_a_recording_in_its_own_unit_and_orientation(new_cluster, tmp_path
     assert "1.60 m tall" in new_cluster.banner
     assert "every point is white" in new_cluster.banner
     wait_until(lambda: new_cluster.watch_stage().get("point_count") == 17)
+
+
+def test_generates_a_band_and_its_set(new_cluster, tmp_path):
+    new_cluster.start_nodes("--performers", 12, "--set-area", 4, "--rigs", 3, "--points", 60000, "--encoders", 1, "--relays", 1, "--archives", 0)
+    path = tmp_path / "frame.ply"
+    wait_until(lambda: new_cluster.watch_stage("--ply", path).get("point_count", 0) > 10_000)
+    points = list(struct.iter_unpack("<3f3B", path.read_bytes().split(b"end_header\n", 1)[1]))
+    assert len({(round(x), round(z)) for x, y, z, *_ in points if y > 1.2}) >= 10

@@ -5,7 +5,9 @@
 #include <spdlog/spdlog.h>
 #include <nlohmann/json.hpp>
 
+#include "control/json_types.h"
 #include "node/roles/roles.h"
+#include "node/roles/set_object_json.h"
 #include "runtime/state_file.h"
 
 namespace voxcast {
@@ -37,10 +39,17 @@ std::unique_ptr<RigServer> make_rig_server(RoleHost& host, RigServerOptions opti
   auto server = std::make_unique<RigServer>(network, std::move(options));
   ImageCorrector& corrector = server->get_corrector();
   persist_calibration(host, corrector);
-  network.add_route(background_route, {Role::Operator},
-                    [&corrector](TimePoint now, const HttpRequest&, const HttpResponder& respond) {
-                      corrector.start_background_capture(now);
-                      respond({});
+  network.add_route(
+      background_route, {Role::Operator},
+      [&corrector](TimePoint now, const HttpRequest& request, const HttpResponder& respond) {
+        const auto kept_areas = parse_json_value<std::vector<StageArea>>(request.body);
+        if (!kept_areas) return respond(make_http_response(kept_areas.error()));
+        corrector.start_background_capture(now, *kept_areas);
+        respond({});
+      });
+  network.add_route(set_objects_route, {Role::Operator},
+                    [&corrector](TimePoint, const HttpRequest&, const HttpResponder& respond) {
+                      respond({.body = dump_json(corrector.get_set_objects())});
                     });
   return server;
 }

@@ -36,7 +36,7 @@ Result<std::shared_ptr<ImageSource>> open_stage_image_source(RoleHost& host, con
 Result<std::unique_ptr<ImageSource>> open_image_source(const RigConfig& rig,
                                                        const StageRecord& stage) {
   if (rig.images == "generated") {
-    SceneDescription scene = make_demo_scene(rig.scene_seed);
+    SceneDescription scene = make_demo_scene(rig.scene_seed, rig.performer_count, rig.set_area_m2);
     scene.rig_count = rig.camera_count;
     scene.points_per_frame = rig.points_per_frame;
     scene.volume_m = stage.volume_m;

@@ -13,6 +13,7 @@ inline constexpr const char* preview_route = "/preview";
 inline constexpr const char* calibration_route = "/calibrate";
 // On a rig, for operators. Body: any. Starts a capture of the empty stage.
 inline constexpr const char* background_route = "/capture-background";
+inline constexpr const char* set_objects_route = "/set-objects";
 
 // Returns null for a rig without images.
 Result<std::unique_ptr<ImageSource>> open_image_source(const RigConfig& rig,

@@ -1,6 +1,7 @@
 #include "operator/local/local_config.h"
 
 #include <algorithm>
+#include <cmath>
 
 #include <fmt/format.h>
 
@@ -20,6 +21,15 @@ constexpr int first_control_port = 7770;
 constexpr int first_etcd_peer_port = 7780;
 constexpr int first_rig_port = 7800;
 constexpr int first_web_port = 8400;
+
+// Enlarges the default floor until each performer and the set have room.
+std::array<double, 3> choose_volume(const RigConfig& rig) {
+  constexpr double floor_area_per_performer_m2 = 2, floor_area_per_set_area = 0.5;
+  const auto [width_m, depth_m, height_m] = StageRecord().volume_m;
+  const double edge_m = std::ceil(std::sqrt(floor_area_per_performer_m2 * rig.performer_count +
+                                            floor_area_per_set_area * rig.set_area_m2));
+  return {std::max(width_m, edge_m), std::max(depth_m, edge_m), height_m};
+}
 
 class LocalConfigBuilder {
  public:
@@ -47,6 +57,7 @@ class LocalConfigBuilder {
       add_node(Role::Rig, first_rig_port).rig = rig;
     }
     config_.stages.push_back({.name = name, .state = layout_.initial_state});
+    config_.stages.back().volume_m = choose_volume(rig);
   }
 
  private:
