@@ -8,8 +8,6 @@
 namespace voxcast {
 namespace {
 
-constexpr double cost_per_upsampled_point = 2.75;
-
 // Counts the points of frame if each upsampled level multiplies them by factor. If some fraction of
 // the slices has no fine unit, get_coarse_share(fraction) of the last unsliced layer counts too.
 std::size_t count_points(const FrameUnits& frame, double factor, const auto& get_coarse_share) {

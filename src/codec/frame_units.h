@@ -62,6 +62,7 @@ std::size_t get_max_point_count(const FrameUnits& frame);
 std::size_t estimate_point_count(const FrameUnits& frame);
 
 // A decode cost is roughly proportional to decoding time. That of a unit excludes upsampling.
+inline constexpr double cost_per_upsampled_point = 2.75;
 double get_decode_cost(const FrameUnit& unit);
 double get_decode_cost(const FrameUnits& frame);
 

@@ -1,7 +1,6 @@
 #include "delivery/frame_store.h"
 
 #include <algorithm>
-#include <bit>
 
 #include "codec/frame_units.h"
 
@@ -32,12 +31,10 @@ bool is_layer_valid(const EncodedLayer& layer) {
 
 }  // namespace
 
-const SliceTotals& StoredFrame::sum_slices(int layer_index, SliceMask slices) const {
+const SliceTotals& StoredFrame::sum_slices(int layer_index) const {
   SliceTotals& totals = cached_totals[layer_index];
-  if (totals.slices == slices) return totals;
-  totals = {.slices = slices};
-  for (SliceMask mask = slices; mask != 0; mask &= mask - 1) {
-    const int slice_index = std::countr_zero(mask);
+  if (totals.sizes[0] > 0) return totals;
+  for (int slice_index = 0; slice_index < std::ssize(layers[layer_index]->slices); ++slice_index) {
     totals.point_count += layers[layer_index]->slices[slice_index].point_count;
     for (const Form form : all_forms) {
       const FrameUnit unit = make_frame_unit(*layers[layer_index], slice_index, form);
@@ -77,6 +74,21 @@ bool FrameStore::add_audio(TimePoint now, ClusterTime cluster_now, AudioPacket p
   evict_expired(audio_, now, 0, max_stored_audio_count);
   audio_.push_back({std::move(packet), now - age, now});
   return true;
+}
+
+const SliceOffer* FrameStore::get_slice_offer(std::uint64_t frame_index) const {
+  const std::span<const SharedLayer> layers = frames_[frame_index].get_prefix();
+  if (layers.empty() || layers.front()->slices.size() > 1 || layers.back()->slices.size() == 1)
+    return nullptr;
+  if (!slice_offer_) slice_offer_ = std::make_unique<SliceOffer>();
+  // The upper layers of the offer's frame may have arrived after its last request.
+  if (slice_offer_->get_frame_id() != frames_[frame_index].frame_id) {
+    for (auto index = frame_index; index-- > frames_.get_begin_index();) {
+      if (slice_offer_->complete_frame(frames_[index].get_prefix())) break;
+    }
+  }
+  slice_offer_->add_layers(layers);
+  return slice_offer_->has_ladder_of(layers) ? slice_offer_.get() : nullptr;
 }
 
 std::uint64_t FrameStore::find_or_add_frame(TimePoint now, Duration age, const FrameId& frame_id) {

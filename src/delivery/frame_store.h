@@ -2,6 +2,7 @@
 
 #include <array>
 #include <cstdint>
+#include <memory>
 #include <span>
 
 #include "codec/encoded_frame.h"
@@ -9,12 +10,12 @@
 #include "delivery/frame_interval_estimator.h"
 #include "delivery/ring_buffer.h"
 #include "delivery/sender/outgoing_block.h"
+#include "delivery/sender/slice_offer.h"
 
 namespace voxcast {
 
-// The sums over some slices of one layer. The arrays are indexed by the preferred Form.
+// The sums over the slices of one layer. The arrays are indexed by the preferred Form.
 struct SliceTotals {
-  SliceMask slices = 0;
   double point_count = 0;
   std::array<double, all_forms.size()> sizes{}, decode_costs{};
 };
@@ -29,11 +30,10 @@ struct StoredFrame {
   std::span<const SharedLayer> get_prefix() const {
     return std::span(layers).first(prefix_layer_count);
   }
-  // Requires the layer. The result is valid until the next call.
-  const SliceTotals& sum_slices(int layer_index, SliceMask slices) const;
+  // Requires the layer.
+  const SliceTotals& sum_slices(int layer_index) const;
 
-  // The last results of sum_slices(), since most viewers use the same slices.
-  mutable std::array<SliceTotals, max_layer_count> cached_totals{};
+  mutable std::array<SliceTotals, max_layer_count> cached_totals{};  // Zero until they are needed.
 };
 
 // One entry of the log of layers in arrival order.
@@ -77,6 +77,9 @@ class FrameStore {
   OutgoingBlock& get_block(const BlockContent& content) const {
     return block_cache_.get_block(*this, content);
   }
+  // Returns the offer of that frame, or of a later one that has been requested. It is null unless
+  // the frame's prefix has a sliced layer of the offer's ladder.
+  const SliceOffer* get_slice_offer(std::uint64_t frame_index) const;
 
  private:
   std::uint64_t find_or_add_frame(TimePoint now, Duration age, const FrameId& frame_id);
@@ -87,6 +90,7 @@ class FrameStore {
   FrameIntervalEstimator frame_interval_;
   Duration clock_error_{};
   mutable BlockCache block_cache_;
+  mutable std::unique_ptr<SliceOffer> slice_offer_;  // Null until a viewer needs it.
 };
 
 // Backbone links carry and repair a frame for longer than max_frame_age, since an archive can still

@@ -24,8 +24,6 @@ constexpr Duration min_decode_allowance = 20ms;
 constexpr Duration min_interruption_gap = 150ms;
 // Upsampling uses what the units leave of this fraction of the frame interval.
 constexpr double upsampling_decode_load = 0.85;
-// Its points grow by at most this factor a frame, so they do not follow the cost of each frame.
-constexpr double upsampling_growth = 1.04;
 // After a longer interruption, the link may have changed.
 constexpr Duration max_resume_age = 1500ms;
 // After a stall, the layers of several frames arrive within this time.
@@ -37,11 +35,6 @@ constexpr Duration max_expiry_overrun = 12ms;
 // Covers the error of the capturing rig's own clock estimate.
 constexpr Duration future_tolerance = 50ms;
 constexpr Duration max_display_lead = 100ms;  // Twice that of a headset's compositor.
-
-double count_points_with(PointCounter counter, const FrameUnit& unit) {
-  counter.add_unit(unit);
-  return counter.count_points(1, counter.get_coarse_fraction() > 0 ? 1 : 0);
-}
 
 }  // namespace
 
@@ -83,6 +76,7 @@ void PlayoutBuffer::add_layer(TimePoint now, const ReceivedLayer& layer) {
   if (layer.storage && (pending->storage.empty() || pending->storage.back() != layer.storage)) {
     pending->storage.push_back(layer.storage);
   }
+  if (pending->hints.empty()) pending->hints.assign(layer.hints.begin(), layer.hints.end());
   pending->layer_mask |= 1U << layer.layer_index;
   if (layer.is_last) pending->sent_layer_count = layer.layer_index + 1;
   if (layer.layer_index == 1) pending->first_detail_time = now;
@@ -116,7 +110,7 @@ void PlayoutBuffer::finish_decode(TimePoint now, bool has_succeeded, Duration de
   is_decoding_ = false;
   job_storage_.clear();
   if (has_succeeded) {
-    reference_ = job_units_;
+    reference_ = job_planner_.get_units();
     decode_time_.add_sample(job_cost_, decode_duration);
     decode_probe_.add_frame(
         to_seconds(decode_duration) / to_seconds(frame_interval_.get_interval()),
@@ -146,7 +140,7 @@ ViewerReport PlayoutBuffer::get_report() const {
   const Duration max_display_age = std::min(
       playout_delay_.get_delay().value_or(max_frame_age) + max_playout_lateness, get_expiry_age());
   const Duration deadline_age =
-      max_display_age - display_lead_ - decode_time_.predict_duration(job_unit_cost_);
+      max_display_age - display_lead_ - decode_time_.predict_duration(job_planner_.get_unit_cost());
   return {.deadline_age = std::clamp(deadline_age, Duration{}, max_frame_age),
           .decode_rate = static_cast<std::uint32_t>(decode_probe_.get_rate_factor() *
                                                     decode_time_.get_decode_rate()),
@@ -351,43 +345,12 @@ void PlayoutBuffer::prepare_job(TimePoint now, PendingFrame& pending) {
   is_decoding_ = true;
 }
 
-// Fills the job with the base layer and the decodable units that fit max_cost. Returns the count of
-// leading layers from which no unit is missing.
+// Fills the job. Returns the count of leading layers from which no unit is missing.
 int PlayoutBuffer::select_units(const PendingFrame& pending, double max_cost) {
-  job_.frame.frame_id = pending.frame.frame_id;
-  job_.frame.reference_time = pending.frame.reference_time;
-  job_.frame.units.clear();
-  job_units_ = {.frame_id = pending.frame.frame_id};
-  job_cost_ = 0;
-  int intact_layer_count = pending.count_prefix_layers();
-  const std::uint32_t point_budget =
-      max_point_count_ > 0 ? std::min<std::uint32_t>(max_point_count_, max_frame_point_count)
-                           : max_frame_point_count;
-  PointCounter points;
-  for (const FrameUnit& unit : pending.frame.units) {
-    if ((job_units_.slices[unit.layer_index] >> unit.slice_index & 1) != 0)
-      continue;  // Other form.
-    const double cost = get_decode_cost(unit);
-    const bool exceeds_limit =
-        job_cost_ + cost > max_cost ||
-        (max_point_count_ > 0 && count_points_with(points, unit) > point_budget);
-    if ((unit.layer_index > 0 && exceeds_limit) ||
-        !is_unit_decodable(unit, pending.frame.reference_time, job_units_, reference_)) {
-      intact_layer_count = std::min<int>(intact_layer_count, unit.layer_index);
-      continue;
-    }
-    job_.frame.units.push_back(unit);
-    job_units_.add_unit(unit);
-    points.add_unit(unit);
-    job_cost_ += cost;
-  }
-  job_unit_cost_ = job_cost_;
-  job_.frame.point_budget = static_cast<std::uint32_t>(
-      std::min<double>(point_budget, upsampling_growth * upsampling_point_budget_));
-  limit_upsampling(decode_time_.get_max_cost(get_upsampling_time_limit()), job_.frame);
-  upsampling_point_budget_ = std::max<double>(job_.frame.point_budget,
-                                              points.count_points(1, points.get_coarse_fraction()));
-  limit_upsampling(max_cost, job_.frame);
+  const JobLimits limits{.max_cost = max_cost,
+                         .sustainable_cost = decode_time_.get_max_cost(get_upsampling_time_limit()),
+                         .max_point_count = max_point_count_};
+  const int intact_layer_count = job_planner_.plan_job(pending, reference_, limits, job_.frame);
   job_cost_ = get_decode_cost(job_.frame);
   return intact_layer_count;
 }

@@ -6,6 +6,7 @@
 #include "delivery/receiver/decode_probe.h"
 #include "delivery/receiver/decode_time_model.h"
 #include "delivery/receiver/flash_filter.h"
+#include "delivery/receiver/job_planner.h"
 #include "delivery/receiver/playout_delay.h"
 #include "delivery/receiver/received_media.h"
 #include "delivery/viewer_report.h"
@@ -82,10 +83,8 @@ class PlayoutBuffer {
   bool is_decoding_ = false;
   DecodeJob job_;
   std::vector<std::shared_ptr<const std::uint8_t[]>> job_storage_;
-  DecodedUnits job_units_;
+  JobPlanner job_planner_;
   double job_cost_ = 0;
-  double upsampling_point_budget_ = max_frame_point_count;
-  double job_unit_cost_ = 0;  // Without upsampling, which is optional.
 
   DecodedUnits reference_;                        // What the decoder holds.
   std::optional<ClusterTime> last_capture_time_;  // Of the last job.

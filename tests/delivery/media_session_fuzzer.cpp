@@ -81,7 +81,8 @@ class FuzzedSession {
     store_.add_audio(now_, cluster_now, {1, cluster_now, Bytes(max_audio_payload_size)});
     for (int index = 0; index < test_layer_count; ++index) {
       if ((layer_mask >> index & 1) != 0)
-        store_.add_layer(now_, cluster_now, make_test_layer(stream_id_, frame_index, index));
+        store_.add_layer(now_, cluster_now,
+                         make_test_layer(stream_id_, frame_index, index, stream_id_ % 2 == 1));
     }
   }
 
@@ -147,6 +148,11 @@ class FuzzedSession {
       case 4:
         head_pose_ = {.position = {input_.ConsumeFloatingPoint<float>(), 0, 1},
                       .forward = {input_.ConsumeFloatingPoint<float>(), 0, 0}};
+        if (input_.ConsumeBool()) {
+          head_pose_->field_of_view_rad = input_.ConsumeFloatingPoint<float>();
+          head_pose_->pixels_per_radian = input_.ConsumeFloatingPoint<float>();
+        }
+        playout_.set_max_point_count(input_.ConsumeIntegral<std::uint16_t>());
         return;
       default:
         sender_->switch_stage(store_, ++channel_);

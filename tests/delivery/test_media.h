@@ -37,16 +37,29 @@ inline ByteSpan get_test_payload(const FrameId& frame_id, int layer_index, int s
   return ByteSpan(noise).subspan(mix_bits(unit_id) % 50'000, static_cast<std::size_t>(size));
 }
 
+// Each layer halves the squared errors of the one below it.
+inline const Bytes& get_test_slice_table() {
+  static const Bytes table = [] {
+    SliceSummary summary{.trunk_point_count = 1000};
+    for (int layer = 0; layer < test_layer_count; ++layer)
+      summary.errors[layer].fill({std::ldexp(1e-2F, -layer), std::ldexp(1000.0F, -layer)});
+    return serialize_slice_table(std::vector(8, summary), test_layer_count, 0.032);
+  }();
+  return table;
+}
+
 // A full frame has 86 KB in key form and 61 KB (15.5 Mbit/s on the wire) in delta form. From layer
 // 4 on it has 8 slices, side by side from x = -4 to 4, and each refers to itself and the one
 // before.
-inline SharedLayer make_test_layer(StreamId stream_id, int frame_index, int layer_index) {
+inline SharedLayer make_test_layer(StreamId stream_id, int frame_index, int layer_index,
+                                   bool has_slice_table = false) {
   EncodedLayer layer{.frame_id = {stream_id, get_test_capture_time(frame_index)},
                      .reference_time = get_test_capture_time(frame_index - 1),
                      .layer_index = static_cast<std::uint8_t>(layer_index),
                      .layer_count = test_layer_count,
                      .full_layer_count = test_layer_count,
                      .voxel_size = layer_index < 4 ? 0.032F : 0.004F};
+  if (has_slice_table && layer_index == 1) layer.slice_table = get_test_slice_table();
   const int slice_count = layer_index < 4 ? 1 : 8;
   for (int index = 0; index < slice_count; ++index) {
     const ByteSpan key = get_test_payload(layer.frame_id, layer_index, index, Form::Key);

@@ -80,8 +80,9 @@ void TestSession::publish_media() {
   if (now < std::min({frame_time_, audio_time_, sender->get_next_timeout()})) return;
   if (now >= frame_time_) {
     for (int layer_index = 0; layer_index < source_layer_count; ++layer_index) {
-      store.add_layer(now, get_cluster_time(),
-                      make_test_layer(stream_id, frame_index_, layer_index));
+      store.add_layer(
+          now, get_cluster_time(),
+          make_test_layer(stream_id, frame_index_, layer_index, mode_ == SenderMode::Viewer));
       sender->send_pending(now);
     }
     frame_index_ += frame_stride;

@@ -4,6 +4,7 @@
 #include <vector>
 
 #include "codec/ladder.h"
+#include "delivery/slice_hint.h"
 
 namespace voxcast {
 
@@ -11,6 +12,7 @@ namespace voxcast {
 struct PendingFrame {
   FrameUnits frame;
   std::vector<std::shared_ptr<const std::uint8_t[]>> storage;
+  std::vector<SliceHint> hints;  // Empty unless the relay chose by a head pose.
   std::uint32_t layer_mask = 0;  // Bit L: layer L has arrived.
   int sent_layer_count = 0;      // 0 until the last layer arrives.
   double decode_cost = 0;        // Without upsampling.

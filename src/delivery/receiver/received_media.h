@@ -6,6 +6,7 @@
 
 #include "codec/encoded_frame.h"
 #include "core/audio_packet.h"
+#include "delivery/slice_hint.h"
 
 namespace voxcast {
 
@@ -24,6 +25,7 @@ struct ReceivedLayer {
   std::shared_ptr<const std::uint8_t[]> storage;
   std::optional<CaptureBound> capture_bound = {};  // Of a base layer, on the sender's clock.
   ByteSpan slice_table = {};                       // Of layer 1 from a backbone sender.
+  std::span<const SliceHint> hints = {};           // Those of its block.
 };
 
 // What one packet completed; usually nothing.

@@ -11,19 +11,12 @@ namespace voxcast {
 namespace {
 
 constexpr std::size_t key_form_index = 1;
-constexpr double cost_smoothing = 0.15;
 
 // The level holds while its cost is within this fraction of the budget.
 constexpr double hold_band = 0.07;
 
 // The upper layers of this many frames may still be on their way.
 constexpr std::uint64_t max_sample_offset = 4;
-// Content whose points change by this factor from one frame to the next is a new scene.
-constexpr double scene_cut_factor = 1.4;
-
-bool is_scene_cut(double left, double right) {
-  return left > scene_cut_factor * right || right > scene_cut_factor * left;
-}
 
 void add_cost(FrameCost& sum, const FrameCost& cost, double scale) {
   sum.size += scale * cost.size;
@@ -56,27 +49,18 @@ CostSample find_cost_sample(const RingBuffer<StoredFrame>& frames, std::uint64_t
   return {sample, point_count / sample_point_count};
 }
 
-void LevelSelector::add_frame(const StoredFrame& frame, const ViewFilter& view_filter,
-                              double scale) {
+void LevelSelector::add_frame(const StoredFrame& frame, double scale) {
   // Another ladder gives the layer indices other meanings.
   const int full_layer_count =
       frame.layers[0] ? frame.layers[0]->full_layer_count : full_layer_count_;
   if (std::exchange(full_layer_count_, full_layer_count) != full_layer_count)
     known_layer_count_ = 0;
-  for (const SharedLayer& layer : frame.get_prefix())
-    update_rung(frame, *layer, view_filter, scale);
+  for (const SharedLayer& layer : frame.get_prefix()) update_rung(frame, *layer, scale);
   known_layer_count_ = std::max(known_layer_count_, frame.prefix_layer_count);
 }
 
-void LevelSelector::update_rung(const StoredFrame& frame, const EncodedLayer& layer,
-                                const ViewFilter& view_filter, double scale) {
-  SliceMask useful_slices = 0;
-  for (int slice = 0; slice < std::ssize(layer.slices); ++slice) {
-    if (view_filter.is_slice_useful(layer, layer.slices[slice]))
-      useful_slices |= get_slice_bit(slice);
-  }
-  const SliceTotals& totals = frame.sum_slices(layer.layer_index, useful_slices);
-  const int useful_count = std::popcount(useful_slices);
+void LevelSelector::update_rung(const StoredFrame& frame, const EncodedLayer& layer, double scale) {
+  const SliceTotals& totals = frame.sum_slices(layer.layer_index);
   const double point_count = scale * totals.point_count;
   FormCosts sample{};
   for (std::size_t index = 0; index < sample.size(); ++index) {
@@ -84,8 +68,8 @@ void LevelSelector::update_rung(const StoredFrame& frame, const EncodedLayer& la
     add_cost(sample[index], {totals.sizes[form], totals.decode_costs[form]}, scale);
   }
   Rung& rung = rungs_[layer.layer_index];
-  rung.slice_count = std::max(useful_count, 1);
-  rung.useful_fraction = static_cast<double>(useful_count) / layer.slices.size();
+  rung.node_size = layer.voxel_size;
+  rung.slice_count = static_cast<int>(layer.slices.size());
   const bool is_new =
       layer.layer_index >= known_layer_count_ || is_scene_cut(point_count, rung.point_count);
   for (std::size_t form = 0; form < sample.size(); ++form) {
@@ -109,20 +93,6 @@ void LevelSelector::update_rung(const StoredFrame& frame, const EncodedLayer& la
       add_cost(rung.costs[form], rungs_[std::countr_zero(mask)].layer_costs[form], 1);
     }
   }
-  // The slices that the view filter holds back keep the track that the others no longer need.
-  if (layer.role.superseded_layers == 0) return;
-  double covered_fraction = rung.useful_fraction;
-  for (int index = layer.layer_index - 1; index > 0; --index) {
-    const Rung& lower = rungs_[index];
-    if ((layer.role.superseded_layers >> index & 1) == 0 ||
-        lower.useful_fraction <= covered_fraction)
-      continue;
-    for (std::size_t form = 0; form < sample.size(); ++form) {
-      add_cost(rung.costs[form], lower.layer_costs[form],
-               1 - covered_fraction / lower.useful_fraction);
-    }
-    covered_fraction = lower.useful_fraction;
-  }
 }
 
 void LevelSelector::update_level(FrameCost budget, bool prefers_key_forms, double preferred_size) {
@@ -136,6 +106,7 @@ void LevelSelector::update_level(FrameCost budget, bool prefers_key_forms, doubl
       first_form_index_ = key_form_index;
     budget.size = std::min(std::max(costs[finest.form_index].size, preferred_size), budget.size);
   }
+  size_budget_ = budget.size;
   const Choice best = find_choice(budget, 1);
   const Choice held = find_choice(budget, 1 + hold_band, level_);
   const Choice& choice = best.level > level_ || held.level < level_ ? best : held;
@@ -150,6 +121,13 @@ double LevelSelector::get_level() const {
              ? level_
              : std::min(level_ + 0.5 / rungs_[static_cast<int>(layer_count)].slice_count,
                         layer_count + 1);
+}
+
+int LevelSelector::count_trunk_layers() const {
+  for (int index = 0; index < known_layer_count_; ++index) {
+    if (rungs_[index].slice_count > 1) return index;
+  }
+  return max_layer_count;
 }
 
 double LevelSelector::get_max_size(double decode_cost) const {
@@ -179,6 +157,8 @@ FrameCost LevelSelector::get_cost(const Choice& choice) const {
 // first form that reaches it.
 LevelSelector::Choice LevelSelector::find_choice(const FrameCost& budget, double scale,
                                                  double max_level) const {
+  for (int count = known_layer_count_; count > 2 && rungs_[count - 1].node_size < min_node_size_;)
+    max_level = std::min<double>(max_level, --count);
   // This limit is strict, so the hold band lies below it.
   const double max_point_count = max_point_count_ * scale / (1 + hold_band);
   for (int count = 1; max_point_count > 0 && count < known_layer_count_; ++count) {

@@ -4,7 +4,6 @@
 #include <limits>
 
 #include "delivery/frame_store.h"
-#include "delivery/sender/view_filter.h"
 
 namespace voxcast {
 
@@ -28,14 +27,20 @@ CostSample find_cost_sample(const RingBuffer<StoredFrame>& frames, std::uint64_t
 class LevelSelector {
  public:
   // Updates the mean cost of each layer in each form, with scale times the costs of frame.
-  void add_frame(const StoredFrame& frame, const ViewFilter& view_filter, double scale);
+  void add_frame(const StoredFrame& frame, double scale);
   // Call once per frame. The two preferences apply as far as they cost no resolution of the points.
   void update_level(FrameCost budget, bool prefers_key_forms,
                     double preferred_size = std::numeric_limits<double>::infinity());
   // Excludes the rungs that code more points. 0: no limit.
   void set_max_point_count(std::uint32_t point_count) { max_point_count_ = point_count; }
+  // Excludes the rungs of smaller nodes, above layer 1.
+  void set_min_node_size(float node_size) { min_node_size_ = node_size; }
 
   double get_level() const;
+  // The bytes that the last update allowed, after its preference.
+  double get_size_budget() const { return size_budget_; }
+  // Returns the index of the first sliced layer; max_layer_count if none is known.
+  int count_trunk_layers() const;
   // A form that decodes faster is larger, so a viewer gets it only if its decoder needs it.
   Form get_preferred_form() const { return preferred_forms[form_index_]; }
   // Returns the mean size of the highest level within decode_cost.
@@ -51,18 +56,17 @@ class LevelSelector {
   struct Rung {
     FormCosts layer_costs;  // Smoothed, of its top layer alone.
     FormCosts costs;
-    double point_count = 0;      // A recent peak.
-    double useful_fraction = 1;  // Of the top layer's slices.
-    int display_level = 0;       // The octree level of its points after upsampling.
-    int slice_count = 1;         // The useful ones.
+    double point_count = 0;  // A recent peak.
+    int display_level = 0;   // The octree level of its points after upsampling.
+    float node_size = 0;
+    int slice_count = 1;
   };
   struct Choice {
     double level = 1;
     std::size_t form_index = 0;
   };
 
-  void update_rung(const StoredFrame& frame, const EncodedLayer& layer,
-                   const ViewFilter& view_filter, double scale);
+  void update_rung(const StoredFrame& frame, const EncodedLayer& layer, double scale);
   FrameCost get_cost(const Choice& choice) const;
   Choice find_choice(const FrameCost& budget, double scale,
                      double max_level = max_layer_count) const;
@@ -72,6 +76,8 @@ class LevelSelector {
   int known_layer_count_ = 0;
   int full_layer_count_ = 0;
   std::uint32_t max_point_count_ = 0;
+  float min_node_size_ = 0;
+  double size_budget_ = 0;
   double level_ = 1;  // A whole number of slices.
   std::size_t form_index_ = 0;
   std::size_t first_form_index_ = 0;

@@ -19,6 +19,7 @@ void OutgoingBlock::assign_content(const FrameStore& store, const BlockContent& 
   content_ = content;
   header_.clear();
   header_.is_last = content.is_last;
+  header_.hints.assign(content.hints.begin(), content.hints.begin() + content.hint_count);
   parts_.assign(1, {.layer_index = content.layer_begin});
   for (std::size_t offset = 0; offset < content.audio_count; ++offset) {
     const AudioPacket& packet = store.get_audio()[content.first_audio_index + offset].packet;

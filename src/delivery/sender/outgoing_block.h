@@ -30,11 +30,13 @@ struct BlockContent {
   bool is_last = false;  // No block with higher layers of this frame follows.
   bool has_bounds = false;
   bool has_capture_bound = false;
+  std::uint8_t hint_count = 0;
   std::uint8_t audio_count = 0;
   std::uint64_t first_audio_index = 0;
   DecodedSlices key_slices{};
   DecodedSlices delta_slices{};
   DecodedSlices fast_slices{};
+  SliceHints hints{};
   bool operator==(const BlockContent&) const = default;
 };
 

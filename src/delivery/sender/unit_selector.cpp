@@ -1,48 +1,111 @@
 #include "delivery/sender/unit_selector.h"
 
 #include <algorithm>
+#include <bit>
 #include <cmath>
 
 #include "codec/ladder.h"
 
 namespace voxcast {
+namespace {
+
+// Returns the units of choice. A slice whose rung is not among the first layer_count layers gets
+// the highest one that is.
+DecodedSlices list_slices(const SliceOffer& offer, const SliceChoice& choice, int layer_count) {
+  const std::span<const SliceOffer::Rung> rungs = offer.get_rungs();
+  int top_index = 0;
+  while (top_index + 1 < std::ssize(rungs) && rungs[top_index + 1].layer_index < layer_count)
+    ++top_index;
+  std::array<SliceMask, max_layer_count> rung_slices{};
+  for (int slice = 0; slice < offer.get_layout().slice_count; ++slice)
+    rung_slices[std::min<int>(choice.options[slice].rung_index, top_index)] |= get_slice_bit(slice);
+  DecodedSlices slices{};
+  const int trunk_index = rungs.front().layer_index;
+  for (int index = 0; index <= top_index; ++index) {
+    const SliceOffer::Rung& rung = rungs[index];
+    for (LayerMask mask = get_rung_layers(rung.layer_index, rung.role); mask != 0;
+         mask &= mask - 1) {
+      const int layer_index = std::countr_zero(mask);
+      slices[layer_index] |= layer_index > trunk_index ? rung_slices[index] : index == 0;
+    }
+  }
+  return slices;
+}
+
+}  // namespace
 
 UnitSelector::Selection UnitSelector::select_units(const StoredFrame& frame,
                                                    const DecodedSlices& slices,
-                                                   const LevelSelector& levels,
+                                                   const auto& get_form,
                                                    const BlockContent& content) const {
   Selection selection{.content = content, .units = {.frame_id = frame.frame_id}};
   add_base_units(frame, selection.units);
-  visit_units(frame.get_prefix().subspan(1), slices, levels.get_preferred_form(),
-              [&](FrameUnit unit) {
-                const EncodedLayer& layer = *frame.layers[unit.layer_index];
-                if (!is_unit_decodable(unit, layer.reference_time, selection.units,
-                                       references_.get_reference()))
-                  unit = make_frame_unit(layer, unit.slice_index, Form::Key);
-                selection.size += unit.payload_size;
-                selection.content.add_unit(unit);
-                selection.units.add_unit(unit);
-                if (unit.form == Form::Delta) selection.delta_layer_mask |= 1U << unit.layer_index;
-              });
+  for (const SharedLayer& layer : frame.get_prefix().subspan(1)) {
+    for (SliceMask mask = slices[layer->layer_index] & get_first_slices(layer->slices.size());
+         mask != 0; mask &= mask - 1) {
+      const int slice_index = std::countr_zero(mask);
+      FrameUnit unit = make_frame_unit(*layer, slice_index, get_form(*layer, slice_index));
+      if (!is_unit_decodable(unit, layer->reference_time, selection.units,
+                             references_.get_reference()))
+        unit = make_frame_unit(*layer, slice_index, Form::Key);
+      selection.size += unit.payload_size;
+      selection.content.add_unit(unit);
+      selection.units.add_unit(unit);
+      if (unit.form == Form::Delta) selection.delta_layer_mask |= 1U << unit.layer_index;
+    }
+  }
   return selection;
 }
 
+void UnitSelector::accept_selection(const Selection& selection, BlockContent& content) {
+  content = selection.content;
+  if (content.layer_end > 0) references_.add_frame(selection.units, selection.delta_layer_mask);
+}
+
 SelectedDetail UnitSelector::add_detail_units(const StoredFrame& frame, const LevelSelector& levels,
-                                              const ViewFilter& view_filter, DetailLimit limit,
+                                              DetailLimit limit, BlockContent& content) {
+  return add_level(frame, std::min<double>(levels.get_level(), limit.layer_count),
+                   levels.get_preferred_form(), limit.size, content);
+}
+
+SelectedDetail UnitSelector::add_detail_units(const StoredFrame& frame, const SliceOffer& offer,
+                                              const SliceSelector& selector, DetailLimit limit,
                                               BlockContent& content) {
+  constexpr int max_reduction_step = 12;
+  const int layer_count = std::min(limit.layer_count, frame.prefix_layer_count);
+  const int trunk_layer_count = offer.get_rungs().front().layer_index + 1;
+  SliceChoice choice = selector.get_choice();
+  const auto get_form = [&](const EncodedLayer& layer, int slice_index) {
+    return layer.slices.size() > 1 ? choice.options[slice_index].form : choice.trunk_form;
+  };
+  for (int step = 0; step < max_reduction_step;) {
+    const Selection selection =
+        select_units(frame, list_slices(offer, choice, layer_count), get_form, content);
+    if (selection.size <= limit.size) {
+      accept_selection(selection, content);
+      if (content.layer_end > trunk_layer_count)
+        content.hint_count =
+            static_cast<std::uint8_t>(frame.layers[trunk_layer_count]->slices.size());
+      std::copy_n(selector.get_hints().begin(), content.hint_count, content.hints.begin());
+      return {selection.size, step > 0};
+    }
+    if (selection.content.layer_end <= trunk_layer_count) break;
+    choice = selector.reduce_choice(offer, ++step);
+  }
+  return {add_level(frame, trunk_layer_count, choice.trunk_form, limit.size, content).size, true};
+}
+
+SelectedDetail UnitSelector::add_level(const StoredFrame& frame, double max_level, Form form,
+                                       double max_size, BlockContent& content) {
   constexpr double level_step = 0.25;
   // The base layer announced layer 1, and the viewer would wait for it.
   constexpr double min_level = 2;
-  const SliceFilter is_useful = [&](const EncodedLayer& layer, const EncodedSlice& slice) {
-    return view_filter.is_slice_useful(layer, slice);
-  };
-  const double max_level = std::min<double>(levels.get_level(), limit.layer_count);
   for (double level = max_level;; level = level_step * (std::ceil(level / level_step) - 1)) {
-    const Selection selection =
-        select_units(frame, select_rung(frame.get_prefix(), level, is_useful), levels, content);
-    if (level > min_level && selection.size > limit.size) continue;
-    content = selection.content;
-    if (content.layer_end > 0) references_.add_frame(selection.units, selection.delta_layer_mask);
+    const Selection selection = select_units(
+        frame, select_rung(frame.get_prefix(), level),
+        [form](const EncodedLayer&, int) { return form; }, content);
+    if (level > min_level && selection.size > max_size) continue;
+    accept_selection(selection, content);
     return {selection.size, level < max_level};
   }
 }

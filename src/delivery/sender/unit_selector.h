@@ -2,6 +2,7 @@
 
 #include "delivery/sender/level_selector.h"
 #include "delivery/sender/reference_tracker.h"
+#include "delivery/sender/slice_selector.h"
 
 namespace voxcast {
 
@@ -23,13 +24,17 @@ struct SelectedDetail {
   bool is_cut = false;  // By DetailLimit::size.
 };
 
-// Chooses the slices of each frame's detail, and for each a form that the viewer can decode.
+// Turns a viewer's level or its choice of rungs into the units of each frame's detail, each in a
+// form that the viewer can decode.
 class UnitSelector {
  public:
-  // Adds the useful units of the current level to content, within limit; those of layer 1 whatever
-  // they cost. Call in capture order, and send content unless it stays empty.
+  // Both add units to content, within limit; those of layer 1 whatever they cost. Call in capture
+  // order, and send content unless it stays empty.
   SelectedDetail add_detail_units(const StoredFrame& frame, const LevelSelector& levels,
-                                  const ViewFilter& view_filter, DetailLimit limit,
+                                  DetailLimit limit, BlockContent& content);
+  // offer is that of the selector's last choice, and has the slices of frame.
+  SelectedDetail add_detail_units(const StoredFrame& frame, const SliceOffer& offer,
+                                  const SliceSelector& selector, DetailLimit limit,
                                   BlockContent& content);
 
   // See ReferenceTracker.
@@ -44,9 +49,13 @@ class UnitSelector {
     double size = 0;  // Without the base layer.
   };
 
-  // Returns content with slices added, each in the best form that the viewer can decode.
+  // Lowers max_level, in steps of a quarter, until its units fit max_size.
+  SelectedDetail add_level(const StoredFrame& frame, double max_level, Form form, double max_size,
+                           BlockContent& content);
+  // Returns content with slices added. get_form(layer, slice index) is the preferred form.
   Selection select_units(const StoredFrame& frame, const DecodedSlices& slices,
-                         const LevelSelector& levels, const BlockContent& content) const;
+                         const auto& get_form, const BlockContent& content) const;
+  void accept_selection(const Selection& selection, BlockContent& content);
 
   ReferenceTracker references_;
 };

@@ -12,6 +12,8 @@ namespace {
 
 // The fraction of the frame interval that the viewer's decoder may use on average.
 constexpr double mean_decode_load = 0.75;
+// The same for its points, which it counts a little differently.
+constexpr float max_point_load = 0.99F;
 
 // Of a frame's budget.
 constexpr double max_parity_fraction = 0.35;
@@ -99,6 +101,7 @@ TimePoint ViewerSender::queue_waiting_frame(TimePoint now) {
   const RingBuffer<StoredFrame>& frames = store_->get_frames();
   if (frames.contains(waiting.index) && is_frame_sendable(now, frames[waiting.index])) {
     const StoredFrame& frame = frames[waiting.index];
+    if (frame.prefix_layer_count >= get_target_layer_count(frame)) choose_slices(waiting);
     if (frame.prefix_layer_count < get_target_layer_count(frame)) {
       if (!waiting.is_base_layer_queued) {
         const TimePoint base_layer_time =
@@ -113,6 +116,7 @@ TimePoint ViewerSender::queue_waiting_frame(TimePoint now) {
           std::max(frame.arrival_time + min_detail_wait,
                    frame.local_capture_time + report_.deadline_age - transit_time);
       if (now < deadline) return deadline;
+      choose_slices(waiting);
     }
     queue_remaining_layers(now, waiting);
   }
@@ -131,7 +135,6 @@ void ViewerSender::apply_feedback(TimePoint now, const MediaFeedback& feedback) 
     unit_selector_.reduce_frame(*report.reduced_frame);
   }
   level_selector_.set_max_point_count(report.max_point_count);
-  view_filter_.set_head_pose(report.head_pose);
   limits_.detail_limit = report.bandwidth_limit_kbps > 0
                              ? to_bytes_per_second(report.bandwidth_limit_kbps / 1000.0)
                              : unlimited_rate;
@@ -192,21 +195,33 @@ Backlog ViewerSender::get_backlog(TimePoint now, const StoredFrame& frame) const
 }
 
 int ViewerSender::get_target_layer_count(const StoredFrame& frame) const {
-  return std::min({static_cast<int>(std::ceil(level_selector_.get_level())), options_.layer_limit,
-                   int{frame.layers[0]->layer_count}});
+  const int layer_count = slice_layer_count_ > 0
+                              ? slice_layer_count_
+                              : static_cast<int>(std::ceil(level_selector_.get_level()));
+  return std::min({layer_count, options_.layer_limit, int{frame.layers[0]->layer_count}});
 }
 
 void ViewerSender::update_level(std::uint64_t frame_index) {
   const CostSample sample = find_cost_sample(store_->get_frames(), frame_index);
   is_detail_arriving_ =
       sample.frame->prefix_layer_count > 1 || !store_->get_frames().contains(frame_index - 1);
-  level_selector_.add_frame(*sample.frame, view_filter_, sample.scale);
+  level_selector_.add_frame(*sample.frame, sample.scale);
+  // A stage of one slice has no other selection by view.
+  level_selector_.set_min_node_size(
+      report_.head_pose && level_selector_.count_trunk_layers() == max_layer_count
+          ? compute_min_node_size(sample.frame->layers[0]->slices[0].bounds, *report_.head_pose)
+          : 0);
   if (resumed_layer_count_ > 0) resume_level(std::exchange(resumed_layer_count_, 0));
   const double decode_cost = make_frame_cost(0).decode_cost;
   const Duration interval = store_->get_frame_interval();
   max_content_rate_ = to_wire_rate(level_selector_.get_max_size(decode_cost), interval);
   next_layer_rate_ =
       to_wire_rate(level_selector_.get_next_size(last_layer_count_, decode_cost), interval);
+  if (slice_layer_count_ > 0) {
+    // Slices raise the rate in small steps.
+    next_layer_rate_ = to_wire_rate(get_selected_size(), interval);
+    max_content_rate_ = (slice_selector_->has_spare_bytes() ? 1.1 : 2) * next_layer_rate_;
+  }
   const TransmitCounters& counters = transmitter_.get_counters();
   budget_.start_frame(interval, level_selector_.get_mean_size(1),
                       counters.sent_size - counters.parity_size, limits_);
@@ -228,22 +243,65 @@ void ViewerSender::divide_budget() {
   const double size = budget_.get_sustainable_size();
   const double preferred_size = size * (1 - std::min(policy.get_parity_fraction(), max_fraction));
   repeats_audio_ = loss_ratio > 1;
-  level_selector_.update_level(make_frame_cost(budget_.get_mean_size()),
-                               loss_ratio > 1 && rate_ratio > 1 && unit_selector_.has_recent_loss(),
+  const bool prefers_key_forms =
+      loss_ratio > 1 && rate_ratio > 1 && unit_selector_.has_recent_loss();
+  level_selector_.update_level(make_frame_cost(budget_.get_mean_size()), prefers_key_forms,
                                preferred_size);
+  update_slice_limits(prefers_key_forms);
   // A level above preferred_size takes the headroom first, and then the parity.
-  const double displaced_size = level_selector_.get_mean_size(level_selector_.get_level()) -
-                                preferred_size - (budget_.get_mean_size() - size);
+  const double displaced_size =
+      get_selected_size() - preferred_size - (budget_.get_mean_size() - size);
   const double parity_size = std::max(max_fraction * size - std::max(displaced_size, 0.0), 0.0);
   transmitter_.set_parity_options(
       {.max_packet_count = parity_size / fragment_size, .defers_base_parity = true});
+}
+
+// A viewer with a head pose gets a rung for each slice as soon as it can afford the trunk.
+void ViewerSender::update_slice_limits(bool prefers_key_forms) {
+  const int trunk_layer_count = level_selector_.count_trunk_layers();
+  if (!report_.head_pose || level_selector_.get_level() < trunk_layer_count ||
+      options_.layer_limit <= trunk_layer_count) {
+    slice_layer_count_ = 0;
+    return;
+  }
+  if (!slice_selector_) slice_selector_ = std::make_unique<SliceSelector>();
+  slice_layer_count_ = std::max(slice_layer_count_, trunk_layer_count + 1);
+  const FrameCost budget = make_frame_cost(level_selector_.get_size_budget());
+  slice_limits_ = {
+      .budget = {static_cast<float>(budget.size), static_cast<float>(budget.decode_cost),
+                 report_.max_point_count > 0 ? max_point_load * report_.max_point_count
+                                             : HUGE_VALF},
+      .allows_deltas = !prefers_key_forms};
+}
+
+// The choice is made as late as possible, from the newest pose and this frame's slices.
+void ViewerSender::choose_slices(WaitingFrame& waiting) {
+  if (slice_layer_count_ == 0 || waiting.has_slice_choice || !report_.head_pose) return;
+  const SliceOffer* offer = store_->get_slice_offer(waiting.index);
+  if (offer == nullptr) return;
+  const StoredFrame& frame = store_->get_frames()[waiting.index];
+  slice_limits_.layer_count = std::min<int>(options_.layer_limit, frame.layers[0]->layer_count);
+  const SliceChoice& choice =
+      slice_selector_->update_choice(*offer, *report_.head_pose, slice_limits_);
+  const std::span options = std::span(choice.options).first(offer->get_layout().slice_count);
+  const int top_rung_index = std::ranges::max(options, {}, &SliceOption::rung_index).rung_index;
+  slice_layer_count_ = offer->get_rungs()[top_rung_index].layer_index + 1;
+  waiting.has_slice_choice = true;
+}
+
+// Returns the mean size of the viewer's frames.
+double ViewerSender::get_selected_size() const {
+  const double level_size = level_selector_.get_mean_size(level_selector_.get_level());
+  const double slice_size =
+      slice_layer_count_ > 0 ? slice_selector_->get_choice().costs[size_resource] : 0;
+  return slice_size > 0 ? slice_size : level_size;
 }
 
 void ViewerSender::resume_level(int layer_count) {
   // One frame may be far from the mean, as under a strobe.
   const RingBuffer<StoredFrame>& frames = store_->get_frames();
   for (auto index = frames.get_begin_index(); index < frames.get_end_index(); ++index)
-    level_selector_.add_frame(frames[index], view_filter_, 1);
+    level_selector_.add_frame(frames[index], 1);
   // The top layer may have had only some of its slices.
   budget_.resume_rate(compute_wire_rate(layer_count - 0.5));
 }
@@ -274,7 +332,7 @@ void ViewerSender::start_frame(TimePoint now, std::uint64_t frame_index) {
       needs_detail && budget_.get_detail_limit(backlog) >=
                           level_selector_.get_mean_size(2) - level_selector_.get_mean_size(1);
   cut_frame_count_ += needs_detail && !has_detail;
-  merge_policy_.add_frame(now, level_selector_.get_mean_size(level_selector_.get_level()),
+  merge_policy_.add_frame(now, get_selected_size(),
                           budget_.get_congestion() > 0 || backlog.feedback_lateness > 0ms ||
                               backlog.max_delay < min_merge_slack);
   const bool is_one_block =
@@ -297,8 +355,11 @@ void ViewerSender::queue_remaining_layers(TimePoint now, const WaitingFrame& wai
   if (!waiting.is_base_layer_queued) add_base_units(frame, content);
   const DetailLimit limit{.layer_count = get_target_layer_count(frame),
                           .size = budget_.get_detail_limit(get_backlog(now, frame))};
+  const SliceOffer* offer =
+      waiting.has_slice_choice ? store_->get_slice_offer(waiting.index) : nullptr;
   const SelectedDetail detail =
-      unit_selector_.add_detail_units(frame, level_selector_, view_filter_, limit, content);
+      offer ? unit_selector_.add_detail_units(frame, *offer, *slice_selector_, limit, content)
+            : unit_selector_.add_detail_units(frame, level_selector_, limit, content);
   budget_.charge_detail(detail.size);
   // A growing backlog removes the parity before any detail.
   ParityOptions parity = transmitter_.get_parity_policy().get_options();

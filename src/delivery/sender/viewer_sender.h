@@ -1,5 +1,7 @@
 #pragma once
 
+#include <memory>
+
 #include "delivery/sender/block_merge_policy.h"
 #include "delivery/sender/byte_budget.h"
 #include "delivery/sender/level_selector.h"
@@ -31,6 +33,7 @@ class ViewerSender final : public SenderBase {
   struct WaitingFrame {
     std::uint64_t index = 0;
     bool is_base_layer_queued = false;
+    bool has_slice_choice = false;
   };
 
   void reset_frames(int resumed_layer_count) override;
@@ -48,6 +51,9 @@ class ViewerSender final : public SenderBase {
   int get_target_layer_count(const StoredFrame& frame) const;
   void update_level(std::uint64_t frame_index);
   void divide_budget();
+  void update_slice_limits(bool prefers_key_forms);
+  void choose_slices(WaitingFrame& waiting);
+  double get_selected_size() const;
   void resume_level(int layer_count);
   double compute_wire_rate(double level) const;
 
@@ -63,7 +69,10 @@ class ViewerSender final : public SenderBase {
   LevelSelector level_selector_;
   BlockMergePolicy merge_policy_;
   UnitSelector unit_selector_;
-  ViewFilter view_filter_;
+  std::unique_ptr<SliceSelector> slice_selector_;  // Null until the viewer sends a head pose.
+  SliceLimits slice_limits_;
+  // The layers that the slices' rungs need. 0 while level_selector_'s level applies to all slices.
+  int slice_layer_count_ = 0;
   ViewerReport report_ = {.deadline_age = max_frame_age};
   ClusterTime newest_capture_time_ = ClusterTime::min();
   int resumed_layer_count_ = 0;           // Until the first frame.

@@ -13,6 +13,7 @@ namespace {
 constexpr std::uint8_t is_last_flag = 1;
 constexpr std::uint8_t has_bounds_flag = 2;
 constexpr std::uint8_t has_capture_bound_flag = 4;
+constexpr std::uint8_t has_hints_flag = 8;
 
 constexpr Duration uncertainty_unit = 100us;
 constexpr std::int64_t unknown_uncertainty = UINT16_MAX;
@@ -53,6 +54,25 @@ CaptureBound read_capture_bound(ByteReader& reader) {
   bound.offset_uncertainty = unit_count == unknown_uncertainty ? Duration(std::int64_t{1} << 56)
                                                                : unit_count * uncertainty_unit;
   return bound;
+}
+
+void write_hints(ByteWriter& writer, std::span<const SliceHint> hints) {
+  writer.write_varint(hints.size());
+  for (const SliceHint& hint : hints) {
+    writer.write<std::uint8_t>(static_cast<std::uint8_t>(hint.rank << 2 | hint.min_level));
+    writer.write<std::uint8_t>(hint.area);
+  }
+}
+
+bool read_hints(ByteReader& reader, std::vector<SliceHint>& hints) {
+  hints.resize(reader.read_varint<std::size_t>(max_slice_count));
+  for (SliceHint& hint : hints) {
+    const auto bits = reader.read<std::uint8_t>();
+    hint.rank = bits >> 2;
+    hint.min_level = bits & 3;
+    hint.area = reader.read<std::uint8_t>();
+  }
+  return hints.size() > 1;
 }
 
 // A slice's bounds are rarely different from those in the layer before.
@@ -96,8 +116,10 @@ void write_layers(ByteWriter& writer, const BlockHeader& header) {
   writer.write_varint(header.full_layer_count);
   writer.write_varint((header.is_last ? is_last_flag : 0) |
                       (header.bounds.empty() ? 0 : has_bounds_flag) |
-                      (header.capture_bound ? has_capture_bound_flag : 0));
+                      (header.capture_bound ? has_capture_bound_flag : 0) |
+                      (header.hints.empty() ? 0 : has_hints_flag));
   if (header.capture_bound) write_capture_bound(writer, *header.capture_bound);
+  if (!header.hints.empty()) write_hints(writer, header.hints);
   std::size_t unit_index = 0;
   for (const BlockHeader::Layer& layer : header.layers) {
     writer.write_varint(header.units[unit_index].layer_index);
@@ -156,10 +178,11 @@ bool read_layers(ByteReader& reader, int block_layer_count, BlockHeader& header)
   header.reference_time = ClusterTime(Duration(reader.read<std::int64_t>()));
   header.layer_count = reader.read_varint<std::uint8_t>(max_layer_count);
   header.full_layer_count = reader.read_varint<std::uint8_t>(max_layer_count);
-  const auto flags =
-      reader.read_varint<std::uint8_t>(is_last_flag | has_bounds_flag | has_capture_bound_flag);
+  const auto flags = reader.read_varint<std::uint8_t>(is_last_flag | has_bounds_flag |
+                                                      has_capture_bound_flag | has_hints_flag);
   header.is_last = (flags & is_last_flag) != 0;
   if ((flags & has_capture_bound_flag) != 0) header.capture_bound = read_capture_bound(reader);
+  if ((flags & has_hints_flag) != 0 && !read_hints(reader, header.hints)) return false;
   for (int offset = 0; offset < block_layer_count; ++offset) {
     if (!read_layer(reader, header)) return false;
   }
@@ -176,6 +199,7 @@ void BlockHeader::clear() {
   units.clear();
   bounds.clear();
   slice_table.clear();
+  hints.clear();
   payload_sizes.clear();
 }
 

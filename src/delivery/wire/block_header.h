@@ -4,6 +4,7 @@
 #include <vector>
 
 #include "codec/encoded_frame.h"
+#include "delivery/slice_hint.h"
 
 // A block is a header followed by the payloads that it lists: audio packets, then the units of
 // some layers of one frame, in order. Any prefix of a block yields the layers that it contains.
@@ -35,10 +36,11 @@ struct BlockHeader {
   std::optional<CaptureBound> capture_bound;
   std::uint8_t layer_count = 0;
   std::uint8_t full_layer_count = 0;
-  bool is_last = false;                      // No block with higher layers of this frame follows.
-  std::vector<FrameUnit> units;              // Of all layers; the payload field is not serialized.
-  std::vector<Bounds> bounds;                // Of every slice of every layer, or empty.
-  Bytes slice_table;                         // Of layer 1. Only a header with bounds has one.
+  bool is_last = false;          // No block with higher layers of this frame follows.
+  std::vector<FrameUnit> units;  // Of all layers; the payload field is not serialized.
+  std::vector<Bounds> bounds;    // Of every slice of every layer, or empty.
+  Bytes slice_table;             // Of layer 1. Only a header with bounds has one.
+  std::vector<SliceHint> hints;  // Of every slice, for a viewer with a head pose; or empty.
   std::vector<std::uint32_t> payload_sizes;  // Of audio, then of units.
 };
 

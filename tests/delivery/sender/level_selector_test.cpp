@@ -9,7 +9,7 @@ namespace {
 
 class LevelSelectorTest : public testing::Test {
  protected:
-  LevelSelectorTest() { selector.add_frame(make_test_frame(0), {}, 1); }
+  LevelSelectorTest() { selector.add_frame(make_test_frame(0), 1); }
 
   // Returns the level after duration.
   double run_with_budget(double size, Duration duration) {
@@ -41,7 +41,7 @@ TEST_F(LevelSelectorTest, FindsARungAboveOneThatExceedsTheBudget) {
   track.slices[0].delta_payload.resize(500);
   frame.layers[3] = std::make_shared<EncodedLayer>(track);
   selector = {};
-  selector.add_frame(frame, {}, 1);
+  selector.add_frame(frame, 1);
   EXPECT_EQ(run_with_budget(5000, 1s), 4);
 }
 
@@ -52,7 +52,7 @@ TEST_F(LevelSelectorTest, KeepsTheBestResolutionAboveThePreferredSize) {
     layer.role = {.node_level = static_cast<std::uint8_t>(5 - index), .upsampling_depth = 1};
     frame.layers[index] = std::make_shared<EncodedLayer>(layer);
   }
-  selector.add_frame(frame, {}, 1);
+  selector.add_frame(frame, 1);
   selector.update_level({1e9, 1e9}, true, 0);
   EXPECT_EQ(selector.get_level(), 5);
   EXPECT_EQ(selector.get_preferred_form(), Form::Delta);
@@ -64,8 +64,15 @@ TEST_F(LevelSelectorTest, ForgetsTheRungsOfAnEarlierLadder) {
   EncodedLayer base_layer = *frame.layers[0];
   base_layer.full_layer_count = 4;
   frame.layers[0] = std::make_shared<EncodedLayer>(base_layer);
-  selector.add_frame(frame, {}, 1);
+  selector.add_frame(frame, 1);
   EXPECT_EQ(run_with_budget(1e6, 1ms), 4);
+}
+
+TEST_F(LevelSelectorTest, OmitsNodesThatAreTooSmallButNotLayerOne) {
+  selector.set_min_node_size(0.01F);
+  EXPECT_EQ(run_with_budget(1e6, 1ms), 4);
+  selector.set_min_node_size(1);
+  EXPECT_EQ(run_with_budget(1e6, 1ms), 2);
 }
 
 TEST(CostSample, ScalesTheLastCompleteFrameByTheBaseLayerAfterASceneCut) {

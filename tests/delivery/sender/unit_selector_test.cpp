@@ -12,13 +12,13 @@ constexpr double unlimited_size = 1e9;
 class UnitSelectorTest : public testing::Test {
  protected:
   UnitSelectorTest() {
-    levels.add_frame(make_test_frame(0), {}, 1);
+    levels.add_frame(make_test_frame(0), 1);
     levels.update_level({1e9, 1e9}, false);
   }
 
   BlockContent select_next_frame(const DetailLimit& limit = {.size = unlimited_size}) {
     BlockContent content;
-    selector.add_detail_units(make_test_frame(frame_index++), levels, {}, limit, content);
+    selector.add_detail_units(make_test_frame(frame_index++), levels, limit, content);
     return content;
   }
 

@@ -400,10 +400,14 @@ TEST_F(ViewerSenderTest, WithholdsFineSlicesOutsideTheViewAndSharpensAfterATurn)
   head_pose = {.position = {0, 0.5F, 1}, .forward = {-1, 0, 0}, .field_of_view_rad = 1};
   run_for(2s);
   EXPECT_EQ(played_frames.back().slices[3], 1);
-  EXPECT_EQ(played_frames.back().slices[7], 0x0f);
+  // The slice just outside the view is near enough to count, and the farthest one hardly does.
+  EXPECT_EQ(played_frames.back().slices[7] & ~0x11, 0x0e);
+  EXPECT_EQ(played_frames.back().slices[6] & ~0x10, 0x0f);
+  EXPECT_EQ(played_frames.back().slices[4] & ~0x10, 0x0f);
   head_pose->forward = {1, 0, 0};
   run_for(250ms);
-  EXPECT_EQ(played_frames.back().slices[7], 0xf0);
+  EXPECT_EQ(played_frames.back().slices[7] & ~0x08, 0xf0);
+  EXPECT_EQ(played_frames.back().slices[4] & ~0x08, 0xf0);
   head_pose = {.position = {0, 0.5F, 30}};
   run_for(250ms);
   EXPECT_EQ(played_frames.back().layer_count, 4);

@@ -73,11 +73,15 @@ TEST(BlockHeader, TheLargestViewerHeaderFitsAndRoundTrips) {
       header.payload_sizes.push_back(9'000'000);
     }
   }
+  for (std::uint8_t slice = 0; slice < max_slice_count; ++slice)
+    header.hints.push_back(
+        {slice, static_cast<std::uint8_t>(slice % 4), static_cast<std::uint8_t>(255 - slice)});
   Bytes bytes;
   serialize_block_header(header, bytes);
   EXPECT_LE(bytes.size(), max_block_header_size / 3);
   BlockHeader parsed;
   ASSERT_TRUE(parse_block_header(bytes, parsed));
+  EXPECT_EQ(parsed.hints, header.hints);
   Bytes reserialized;
   serialize_block_header(parsed, reserialized);
   EXPECT_EQ(reserialized, bytes);
