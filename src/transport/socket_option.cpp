@@ -13,6 +13,7 @@ void disable_inheritance(NativeSocket descriptor) {
 void limit_unsent_size(NativeSocket, int) {}
 bool select_congestion_control(NativeSocket, std::string_view) { return false; }
 void shorten_retransmission_timeout(NativeSocket) {}
+void disable_delayed_acknowledgments(NativeSocket) {}
 void defer_port_selection(NativeSocket) {}
 
 #else
@@ -31,6 +32,10 @@ void shorten_retransmission_timeout(NativeSocket descriptor) {
   constexpr int min_timeout_us = 20'000;  // Is added to the round trip; the default is 200 ms.
   set_socket_option(descriptor, IPPROTO_TCP, tcp_min_timeout_option, min_timeout_us);
   set_socket_option(descriptor, IPPROTO_TCP, TCP_THIN_LINEAR_TIMEOUTS, 1);
+}
+
+void disable_delayed_acknowledgments(NativeSocket descriptor) {
+  set_socket_option(descriptor, IPPROTO_TCP, TCP_QUICKACK, 1);
 }
 
 void defer_port_selection(NativeSocket descriptor) {

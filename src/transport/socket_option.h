@@ -21,6 +21,8 @@ void disable_inheritance(NativeSocket descriptor);
 void limit_unsent_size(NativeSocket descriptor, int size);
 bool select_congestion_control(NativeSocket descriptor, std::string_view name);
 void shorten_retransmission_timeout(NativeSocket descriptor);
+// Holds until the socket next sends data.
+void disable_delayed_acknowledgments(NativeSocket descriptor);
 // Makes bind() to port 0 leave the choice of the port to connect().
 void defer_port_selection(NativeSocket descriptor);
 

@@ -156,6 +156,8 @@ class AsioTcpStream final : public TcpStream, public std::enable_shared_from_thi
     return select_congestion_control(socket_.native_handle(), "bbr");
   }
 
+  void enable_prompt_acknowledgments() override { acknowledges_promptly_ = true; }
+
   void set_max_record_size(int size) override {
     if (!tls_) return;
     SSL_set_max_send_fragment(tls_->native_handle(), size);
@@ -261,6 +263,8 @@ class AsioTcpStream final : public TcpStream, public std::enable_shared_from_thi
       unwritten_bytes_ = write_buffer_;
     }
     if (unwritten_bytes_.empty() || failure_) {
+      if (acknowledges_promptly_ && !failure_)
+        disable_delayed_acknowledgments(socket_.native_handle());
       is_writing_ = false;
       flushed_event_.cancel();
       return;
@@ -295,6 +299,7 @@ class AsioTcpStream final : public TcpStream, public std::enable_shared_from_thi
   ByteSpan unwritten_bytes_;  // The end of write_buffer_.
   bool is_writing_ = false;
   bool is_closed_ = false;
+  bool acknowledges_promptly_ = false;
   std::optional<Error> failure_;
 };
 

@@ -62,6 +62,9 @@ class TcpStream {
   // Shortens the retransmission timeout and selects BBR congestion control. Returns false if the
   // kernel lacks BBR, or denies it to this process.
   virtual bool tune_for_lossy_link() = 0;
+  // Linux delays the acknowledgments of a socket that also sends by 40 ms. That stalls a peer whose
+  // congestion window is small, as BBR's is at times.
+  virtual void enable_prompt_acknowledgments() = 0;
   // Limits each TLS record, of which the peer can read nothing until all of it has arrived.
   virtual void set_max_record_size(int size) = 0;
 

@@ -191,6 +191,7 @@ class BeastWebSocketTransport final : public WebSocketTransport {
     connection->stream->set_kernel_backlog_limit(connection->get_limits().kernel_backlog_size);
     if (connection->peer.role == Role::Viewer)
       connection->stream->set_max_record_size(viewer_record_size);
+    if (connection->peer.role == Role::Rig) connection->stream->enable_prompt_acknowledgments();
     connection->socket.binary(true);
     connection->socket.auto_fragment(false);
     connection->socket.read_message_max(connection->get_limits().message_size);

@@ -8,6 +8,7 @@
 #include "core/bytes.h"
 #include "harness/loadtest/network/proxy.h"
 #include "runtime/clock.h"
+#include "transport/socket_option.h"
 
 namespace voxcast {
 namespace {
@@ -146,6 +147,7 @@ class ProxiedConnection : public std::enable_shared_from_this<ProxiedConnection>
     if (error) {
       return wait_for_path(source, get_monotonic_time() + delay_, [this] { reset_connection(); });
     }
+    disable_delayed_acknowledgments(destination.socket.native_handle());
     source.queued_size -= source.chunks.front().data.size();
     source.chunks.pop_front();
     if (!source.chunks.empty()) write_chunk(source, destination);
