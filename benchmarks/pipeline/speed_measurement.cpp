@@ -13,6 +13,8 @@ namespace {
 
 // The latencies of these frames, in which buffers grow and threads start, are not recorded.
 constexpr std::size_t warmup_frame_count = 10;
+// The images of a frame arrive evenly within this time.
+constexpr Duration sensor_latency_spread = 20ms;
 
 template <typename Action>
 double measure_cpu_ms(Action action) {
@@ -49,7 +51,12 @@ void run_pipeline(std::vector<CapturedFrame>& frames, int thread_count, int laye
     for (const EncodedSlice& slice : layer->slices) result.top_point_count += slice.point_count;
   });
   for (std::size_t index = 0; index < frames.size(); ++index) {
-    std::this_thread::sleep_for(get_due_time(index) - get_time());
+    const std::vector<RigImage>& images = frames[index].images;
+    for (int later_count = std::ssize(images); const RigImage& image : images) {
+      const Duration lead = sensor_latency_spread * --later_count / std::ssize(images);
+      std::this_thread::sleep_for(get_due_time(index) - lead - get_time());
+      pipeline.prepare_image(image);
+    }
     const ClusterTime capture_time = frames[index].capture_time = get_time();
     pipeline.submit_frame(std::move(frames[index]), {capture_time, layer_limit});
   }

@@ -22,7 +22,9 @@ class BoundedQueueWorker {
 
   explicit BoundedQueueWorker(JobHandler process_job) : process_job_(std::move(process_job)) {}
   // Drops the waiting jobs, and waits for the running one.
-  ~BoundedQueueWorker() {
+  ~BoundedQueueWorker() { drop_waiting_jobs(); }
+
+  void drop_waiting_jobs() {
     const std::lock_guard lock(mutex_);
     jobs_.clear();
   }

@@ -51,9 +51,11 @@ Status CaptureEncoder::encode_images(std::span<const RigImage> images,
 }
 
 FusedFrame CaptureEncoder::fuse_images(std::span<const RigImage> images,
-                                       const FrameParameters& parameters) {
-  return parameters.layer_limit <= max_unfused_layer_count ? fuser_.subsample_images(images)
-                                                           : fuser_.fuse_images(images);
+                                       const FrameParameters& parameters,
+                                       std::vector<Voxel> recycled_voxels) {
+  return parameters.layer_limit <= max_unfused_layer_count
+             ? fuser_.subsample_images(images)
+             : fuser_.fuse_images(images, std::move(recycled_voxels));
 }
 
 Status CaptureEncoder::encode_frame(const FusedFrame& frame, const FrameParameters& parameters,

@@ -25,8 +25,11 @@ class CaptureEncoder {
   Result<FrameLayers> encode_images(std::span<const RigImage> images,
                                     const FrameParameters& parameters);
 
+  // See FrameFuser::prepare_image().
+  void prepare_image(RigImage image) { fuser_.prepare_image(std::move(image)); }
   // The two steps of encode_images().
-  FusedFrame fuse_images(std::span<const RigImage> images, const FrameParameters& parameters);
+  FusedFrame fuse_images(std::span<const RigImage> images, const FrameParameters& parameters,
+                         std::vector<Voxel> recycled_voxels = {});
   Status encode_frame(const FusedFrame& frame, const FrameParameters& parameters,
                       const LayerCallback& emit_layer);
   // The first part of encode_frame(); see FrameEncoder::encode_base_layer().

@@ -4,6 +4,7 @@
 #include <atomic>
 #include <mutex>
 
+#include "codec/encoder/object_pool.h"
 #include "encoder/bounded_queue_worker.h"
 #include "encoder/capture_encoder.h"
 #include "encoder/thread_priority.h"
@@ -18,6 +19,7 @@ namespace {
 // would be much of its cost.
 constexpr std::size_t max_inline_sample_count = 20'000;
 constexpr std::size_t max_queued_frame_count = 8;
+constexpr std::size_t max_queued_image_count = 16;
 
 JobOptions choose_job_options(const CapturedFrame& frame, const FrameParameters& parameters) {
   std::size_t sample_count = 0;
@@ -56,9 +58,16 @@ class CapturePipeline::Implementation {
                  std::bind_front(&ThreadPool::run_tasks, &base_threads_)),
         fine_worker_(std::bind_front(&Implementation::encode_fine_layers, this)),
         base_worker_(std::bind_front(&Implementation::encode_base_layer, this)),
-        fusion_worker_(std::bind_front(&Implementation::fuse_frame, this)) {}
+        fusion_worker_(std::bind_front(&Implementation::fuse_frame, this)),
+        image_worker_(std::bind_front(&CaptureEncoder::prepare_image, &encoder_)) {}
+
+  void prepare_image(const RigImage& image) {
+    if (is_fusing_) image_worker_.submit_job(image, {.queue_capacity = max_queued_image_count});
+  }
 
   void submit_frame(CapturedFrame frame, const FrameParameters& parameters) {
+    is_fusing_ = parameters.layer_limit > max_unfused_layer_count;
+    image_worker_.drop_waiting_jobs();
     newest_capture_time_ = parameters.capture_time;
     const JobOptions options = choose_job_options(frame, parameters);
     const std::size_t dropped_count =
@@ -76,10 +85,18 @@ class CapturePipeline::Implementation {
 
   std::shared_ptr<const FusedFrame> get_preview_frame() const {
     const std::lock_guard lock(mutex_);
-    return preview_frame_;
+    if (!preview_frame_) return nullptr;
+    // The result may outlive this object, so it shares the pool, which it releases last.
+    struct Owner {
+      std::shared_ptr<FramePool> pool;
+      std::shared_ptr<const FusedFrame> frame;
+    };
+    return {std::make_shared<Owner>(frames_, preview_frame_), preview_frame_.get()};
   }
 
  private:
+  using FramePool = codec::ObjectPool<FusedFrame>;
+
   struct FusionJob {
     CapturedFrame frame;
     FrameParameters parameters;
@@ -99,8 +116,9 @@ class CapturePipeline::Implementation {
 
   void fuse_frame(FusionJob job) {
     const TimePoint start_time = get_monotonic_time();
-    const auto frame = std::make_shared<const FusedFrame>(
-        encoder_.fuse_images(partition_aligned_images(job.frame), job.parameters));
+    const std::shared_ptr<FusedFrame> frame = frames_->acquire_object();
+    *frame = encoder_.fuse_images(partition_aligned_images(job.frame), job.parameters,
+                                  std::move(frame->voxels));
     handle_fusion_(job.parameters.capture_time);
     const std::size_t dropped_count =
         base_worker_.submit_job({frame, job.parameters, get_monotonic_time() - start_time},
@@ -151,6 +169,8 @@ class CapturePipeline::Implementation {
   CaptureEncoder encoder_;
   CalibrationWorker calibration_worker_;
   std::atomic<ClusterTime> newest_capture_time_;
+  std::atomic<bool> is_fusing_ = false;  // The last frame had more than the unfused layers.
+  std::shared_ptr<FramePool> frames_ = std::make_shared<FramePool>();
 
   mutable std::mutex mutex_;  // Guards the following two.
   CapturePipelineStatus status_;
@@ -160,11 +180,16 @@ class CapturePipeline::Implementation {
   BoundedQueueWorker<FineJob> fine_worker_;
   BoundedQueueWorker<BaseJob> base_worker_;
   BoundedQueueWorker<FusionJob> fusion_worker_;
+  BoundedQueueWorker<RigImage> image_worker_;
 };
 
 CapturePipeline::CapturePipeline(CapturePipelineOptions options, LayerCallback emit_layer)
     : implementation_(std::make_unique<Implementation>(options, std::move(emit_layer))) {}
 CapturePipeline::~CapturePipeline() = default;
+
+void CapturePipeline::prepare_image(const RigImage& image) {
+  implementation_->prepare_image(image);
+}
 
 void CapturePipeline::submit_frame(CapturedFrame frame, const FrameParameters& parameters) {
   implementation_->submit_frame(std::move(frame), parameters);

@@ -41,6 +41,8 @@ class CapturePipeline {
   CapturePipeline(CapturePipelineOptions options, LayerCallback emit_layer);
   ~CapturePipeline();
 
+  // Starts to fuse an image whose frame is not complete yet, if the pipeline has time for that.
+  void prepare_image(const RigImage& image);
   // With parameters.key_only, a frame for only the base layer replaces any that is waiting. Fine
   // layers that have not started within max_fine_layer_lag are never emitted.
   void submit_frame(CapturedFrame frame, const FrameParameters& parameters);

@@ -20,6 +20,8 @@ namespace voxcast {
 class StagePipeline {
  public:
   virtual ~StagePipeline() = default;
+  // Allows work on an image before its frame is complete.
+  virtual void prepare_image(const RigImage& /*image*/) {}
   virtual void submit_frame(CapturedFrame frame, const FrameParameters& parameters) = 0;
   virtual std::map<NodeName, RigCorrection> get_proposed_corrections() const { return {}; }
 };

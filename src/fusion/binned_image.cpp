@@ -38,6 +38,7 @@ std::uint32_t BinnedImage::find_bin(BrickKey key) {
 }
 
 void BinnedImage::assign_samples(const ImageSamples& image) {
+  outside_count_ = image.outside_count;
   bin_indices_.clear();
   bins_.clear();
   const std::span<const SampleRange> ranges = list_ranges(image);

@@ -23,6 +23,7 @@ class BinnedImage {
   void assign_samples(const ImageSamples& image);
 
   const std::vector<Bin>& get_bins() const { return bins_; }
+  std::size_t get_outside_count() const { return outside_count_; }
   // The result is followed by at least simd_padding readable elements.
   std::span<const PackedSample> get_samples(const Bin& bin) const {
     return std::span(samples_).subspan(bin.end_index - bin.sample_count, bin.sample_count);
@@ -44,6 +45,7 @@ class BinnedImage {
   std::vector<SampleRange> ranges_;
   std::vector<std::uint32_t> range_bin_indices_;
   std::vector<PackedSample> samples_;
+  std::size_t outside_count_ = 0;
 };
 
 }  // namespace voxcast::fusion

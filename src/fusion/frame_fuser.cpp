@@ -3,8 +3,8 @@
 #include <algorithm>
 #include <atomic>
 
-#include "fusion/binned_image.h"
 #include "fusion/brick_fuser.h"
+#include "fusion/early_binner.h"
 #include "fusion/temporal_filter.h"
 
 namespace voxcast {
@@ -16,8 +16,11 @@ class FrameFuser::Implementation {
         parallel_for_(std::move(options.parallel_for)),
         workers_(parallel_for_ ? max_worker_count : 1) {}
 
-  FusedFrame fuse_images(std::span<const RigImage> images) {
+  void prepare_image(RigImage image) { binner_.bin_image(std::move(image)); }
+
+  FusedFrame fuse_images(std::span<const RigImage> images, std::vector<Voxel> recycled_voxels) {
     FusedFrame frame = make_empty_frame(images);
+    frame.voxels = std::move(recycled_voxels);
     frame.outside_sample_count = bin_images(images);
     list_bricks();
     run_tasks(brick_order_.size(), [&](Worker& worker, std::size_t index) {
@@ -43,6 +46,7 @@ class FrameFuser::Implementation {
       fusion::write_grid_voxels(brick.output.voxels, fusion::get_margin_origin(brick.key),
                                 frame.voxels.data() + brick.first_voxel_index);
     });
+    binned_images_.clear();
     return frame;
   }
 
@@ -50,7 +54,7 @@ class FrameFuser::Implementation {
     FusedFrame frame = make_empty_frame(images);
     const std::size_t stride = 1 + frame.sample_count / max_subsample_count;
     frame.voxels.reserve(frame.sample_count / stride + images.size());
-    fusion::ImageSamples& samples = workers_.front().image_samples;
+    fusion::ImageSamples& samples = image_samples_;
     for (const RigImage& image : images) {
       samples.assign_image(image, grid_);
       samples.append_subsample(stride, frame.voxels);
@@ -76,7 +80,6 @@ class FrameFuser::Implementation {
 
   // Aligned so that two workers share no cache line.
   struct alignas(64) Worker {
-    fusion::ImageSamples image_samples;
     fusion::BrickFuser fuser;
     fusion::TemporalFilter temporal_filter;
   };
@@ -105,19 +108,19 @@ class FrameFuser::Implementation {
   // Returns the number of samples outside the grid.
   std::size_t bin_images(std::span<const RigImage> images) {
     binned_images_.resize(images.size());
-    std::atomic<std::size_t> outside_count = 0;
-    run_tasks(images.size(), [&](Worker& worker, std::size_t index) {
-      worker.image_samples.assign_image(images[index], grid_);
-      binned_images_[index].assign_samples(worker.image_samples);
-      outside_count += worker.image_samples.outside_count;
+    run_tasks(images.size(), [&](Worker&, std::size_t index) {
+      binned_images_[index] = binner_.take_bins(images[index]);
     });
+    binner_.drop_unused_bins();
+    std::size_t outside_count = 0;
+    for (const auto& image : binned_images_) outside_count += image->get_outside_count();
     return outside_count;
   }
 
   void list_bricks() {
     for (auto& [key, brick] : bricks_) brick.sample_count = brick.group_count = 0;
-    for (const fusion::BinnedImage& image : binned_images_) {
-      for (const auto& bin : image.get_bins()) {
+    for (const auto& image : binned_images_) {
+      for (const auto& bin : image->get_bins()) {
         Brick& brick = bricks_.try_emplace(bin.key, bin.key).first->second;
         brick.sample_count += bin.sample_count;
         ++brick.group_count;
@@ -132,9 +135,9 @@ class FrameFuser::Implementation {
       brick_order_.push_back(&brick);
     }
     sample_groups_.resize(group_count);
-    for (const fusion::BinnedImage& image : binned_images_) {
-      for (const auto& bin : image.get_bins()) {
-        sample_groups_[--bricks_[bin.key].first_group_index] = image.get_samples(bin);
+    for (const auto& image : binned_images_) {
+      for (const auto& bin : image->get_bins()) {
+        sample_groups_[--bricks_[bin.key].first_group_index] = image->get_samples(bin);
       }
     }
 
@@ -149,7 +152,9 @@ class FrameFuser::Implementation {
   fusion::StageGrid grid_;
   ParallelFor parallel_for_;
   std::vector<Worker> workers_;
-  std::vector<fusion::BinnedImage> binned_images_;
+  fusion::ImageSamples image_samples_;
+  fusion::EarlyBinner binner_{grid_};
+  std::vector<std::shared_ptr<const fusion::BinnedImage>> binned_images_;
   boost::unordered_flat_map<fusion::BrickKey, Brick> bricks_;
   std::vector<Brick*> brick_order_;
   std::vector<std::span<const fusion::PackedSample>> sample_groups_;  // One per brick and image.
@@ -161,8 +166,11 @@ FrameFuser::FrameFuser(FrameFuser&&) noexcept = default;
 FrameFuser& FrameFuser::operator=(FrameFuser&&) noexcept = default;
 FrameFuser::~FrameFuser() = default;
 
-FusedFrame FrameFuser::fuse_images(std::span<const RigImage> images) {
-  return implementation_->fuse_images(images);
+void FrameFuser::prepare_image(RigImage image) { implementation_->prepare_image(std::move(image)); }
+
+FusedFrame FrameFuser::fuse_images(std::span<const RigImage> images,
+                                   std::vector<Voxel> recycled_voxels) {
+  return implementation_->fuse_images(images, std::move(recycled_voxels));
 }
 
 FusedFrame FrameFuser::subsample_images(std::span<const RigImage> images) {

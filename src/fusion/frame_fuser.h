@@ -35,7 +35,11 @@ class FrameFuser {
   FrameFuser& operator=(FrameFuser&&) noexcept;
   ~FrameFuser();
 
-  FusedFrame fuse_images(std::span<const RigImage> images);
+  // Does the part of fuse_images() that needs only this image, which then omits it for an equal
+  // image. Another thread may call this at any time.
+  void prepare_image(RigImage image);
+  // The result takes over the memory of recycled_voxels.
+  FusedFrame fuse_images(std::span<const RigImage> images, std::vector<Voxel> recycled_voxels = {});
   // A much cheaper substitute that suffices for the coarse layers: the voxels of a fraction of the
   // samples, without outliers or confetti.
   FusedFrame subsample_images(std::span<const RigImage> images);

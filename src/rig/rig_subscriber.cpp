@@ -363,6 +363,7 @@ void RigSubscriber::handle_image(TimePoint now, Subscription& subscription, Byte
     return;
   }
   status.sample_count = image->depths.size();
+  options_.handle_image(*image);
   if (matcher_.add_image(now, status.name, fields->capture_time, *std::move(image),
                          subscription.next_image_send_time)) {
     subscription.contribution_expiry_time = now + 2 * max_frame_age;

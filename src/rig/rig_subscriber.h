@@ -50,6 +50,8 @@ struct RigSubscriberOptions {
   // No callback may destroy the RigSubscriber.
   std::function<void(TimePoint now, CapturedFrame frame)> handle_frame;
   std::function<void(TimePoint now, AudioPacket packet)> handle_audio;
+  // Called for each image on its arrival, before its frame is known.
+  std::function<void(const RigImage& image)> handle_image = [](const RigImage&) {};
   std::function<void(const StageStateVersion& state)> handle_stage_state;  // Optional.
 };
 

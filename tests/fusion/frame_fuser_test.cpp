@@ -189,5 +189,23 @@ TEST(FrameFuserTest, ThreadsDoNotChangeTheOutput) {
   }
 }
 
+TEST(FrameFuserTest, PreparedImagesAndRecycledMemoryDoNotChangeTheResult) {
+  const SceneGenerator scene({.rig_count = 4, .points_per_frame = 20'000});
+  FrameFuser plain_fuser, fuser;
+  std::vector<Voxel> recycled_voxels(100'000);
+  for (const double time_s : {0.0, 1.0, 2.0}) {
+    const std::vector<RigImage> images = scene.render_all_images(time_s);
+    RigImage recolored = images[0];
+    std::ranges::reverse(recolored.colors);
+    for (const RigImage& image : {recolored, images[3], images[1], scene.render_image(2, 9)})
+      fuser.prepare_image(image);
+    FusedFrame frame = fuser.fuse_images(images, std::move(recycled_voxels));
+    const FusedFrame expected = plain_fuser.fuse_images(images);
+    EXPECT_TRUE(frame.voxels == expected.voxels) << time_s;
+    EXPECT_EQ(frame.outside_sample_count, expected.outside_sample_count);
+    recycled_voxels = std::move(frame.voxels);
+  }
+}
+
 }  // namespace
 }  // namespace voxcast

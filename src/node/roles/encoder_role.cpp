@@ -18,6 +18,7 @@ class ThreadedStagePipeline : public StagePipeline {
   explicit ThreadedStagePipeline(std::shared_ptr<CapturePipeline> pipeline)
       : pipeline_(std::move(pipeline)) {}
 
+  void prepare_image(const RigImage& image) override { pipeline_->prepare_image(image); }
   void submit_frame(CapturedFrame frame, const FrameParameters& parameters) override {
     pipeline_->submit_frame(std::move(frame), parameters);
   }
