@@ -135,6 +135,9 @@ int main(int argument_count, char** arguments) {
     int width, height;
     glfwGetFramebufferSize(window, &width, &height);
     glViewport(0, 0, width, height);
+    /* The shader's camera. The relay sends the most detail where it looks. */
+    const voxcast_head_pose pose = {{0, 1, 3.5f}, {0, 0, -1}, 1.4f, 2.5f * (float)height / 2};
+    voxcast_viewer_set_head_pose(viewer, &pose);
     glUniform1f(glGetUniformLocation(program, "aspect_ratio"), (float)width / (float)height);
     glUniform1f(glGetUniformLocation(program, "voxel_size"), frame.voxel_size_m);
     glClear(GL_COLOR_BUFFER_BIT | GL_DEPTH_BUFFER_BIT);

@@ -1,6 +1,6 @@
 #include <csignal>
 
-#include <fmt/core.h>
+#include <fmt/format.h>
 
 #include "cli/cluster_options.h"
 #include "client/watch/watch_session.h"
@@ -18,6 +18,7 @@ struct WatchArguments {
   std::string ca_certificate_path;
   std::string ticket_path;
   std::string transport = "auto";
+  std::vector<float> position, target = {0, 1.6F, 0};
   WatchOptions watch;
 };
 
@@ -42,7 +43,22 @@ Status apply_local_defaults(WatchArguments& arguments) {
   return {};
 }
 
+Status apply_head_pose(WatchArguments& arguments) {
+  if (arguments.position.empty()) return {};
+  HeadPose& pose = arguments.watch.head_pose.emplace();
+  for (std::size_t axis = 0; axis < pose.position.size(); ++axis) {
+    pose.position[axis] = arguments.position[axis];
+    pose.forward[axis] = arguments.target[axis] - arguments.position[axis];
+  }
+  if (pose.is_valid()) return {};
+  return make_error(
+      ErrorCode::InvalidInput,
+      fmt::format("--position {} and --look-at {} must be finite and differ",
+                  fmt::join(arguments.position, " "), fmt::join(arguments.target, " ")));
+}
+
 Status run_watch_command(WatchArguments& arguments) {
+  VOXCAST_RETURN_IF_ERROR(apply_head_pose(arguments));
   VOXCAST_RETURN_IF_ERROR(apply_local_defaults(arguments));
   ViewerOptions& viewer = arguments.watch.viewer;
   for (const std::string& relay : arguments.relays) {
@@ -88,6 +104,15 @@ CommandRunner add_watch_command(CLI::App& command) {
       .add_option("--decode-threads", watch.decode_thread_count,
                   "Threads that decode a frame; 0 for half of the cores, at most 3")
       ->check(CLI::Range(0, max_decode_thread_count));
+  CLI::Option* position =
+      command
+          .add_option("--position", arguments->position,
+                      "X Y Z of the eyes in meters; detail then follows the view")
+          ->expected(3);
+  command
+      .add_option("--look-at", arguments->target, "X Y Z of the point in the middle of the view")
+      ->expected(3)
+      ->needs(position);
   command
       .add_option("--duration", watch.duration_s,
                   "Stop after this many seconds; 0 runs until Ctrl-C or the show's end")

@@ -16,6 +16,7 @@ struct ScheduledFrame {
   std::uint32_t point_count = 0;         // An upper bound, from get_max_point_count().
   std::uint8_t layer_count = 0;          // Layers with at least one decoded slice.
   DecodedSlices decoded_slices{};
+  std::optional<UpsamplingDepths> upsampling_depths;  // As in FrameUnits.
   ClusterTime reference_time;
   DecodedSlices reference_slices{};  // What the delta forms read from the frame at reference_time.
   // The capture happened within clock_error of local_capture_time.

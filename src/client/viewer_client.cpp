@@ -21,6 +21,7 @@ constexpr double max_bandwidth_limit_kbps = 1e9;
 ScheduledFrame describe_decode_job(const DecodeJob& job) {
   ScheduledFrame frame{.frame_id = job.frame.frame_id,
                        .point_count = static_cast<std::uint32_t>(get_max_point_count(job.frame)),
+                       .upsampling_depths = job.frame.upsampling_depths,
                        .reference_time = job.frame.reference_time,
                        .playout_time = job.playout_time};
   for (const FrameUnit& unit : job.frame.units) {

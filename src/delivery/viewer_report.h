@@ -20,6 +20,10 @@ struct HeadPose {
     return std::isfinite(position[0] + position[1] + position[2] + forward[0] + forward[1] +
                          forward[2] + field_of_view_rad + pixels_per_radian);
   }
+  bool is_valid() const {
+    return is_finite() && forward != std::array<float, 3>{} && field_of_view_rad >= 0 &&
+           pixels_per_radian > 0;
+  }
   bool operator==(const HeadPose&) const = default;
 };
 

@@ -109,6 +109,7 @@ Status run_watch_session(const WatchOptions& options, const std::atomic<bool>& i
   (*viewer)->set_bandwidth_limit(options.bandwidth_limit_mbps);
   (*viewer)->set_max_point_count(options.max_point_count);
   (*viewer)->set_decode_thread_count(options.decode_thread_count);
+  (*viewer)->set_head_pose(options.head_pose);
   WatchSession session(options, **viewer, tick_time);
   while (!is_stop_requested && session.run_tick(tick_time)) {
     const TimePoint now = get_monotonic_time();

@@ -1,9 +1,11 @@
 #pragma once
 
 #include <atomic>
+#include <optional>
 #include <string>
 
 #include "client/viewer_types.h"
+#include "delivery/viewer_report.h"
 
 namespace voxcast {
 
@@ -13,7 +15,8 @@ struct WatchOptions {
   double bandwidth_limit_mbps = 0;        // 0: none.
   std::uint32_t max_point_count = 0;      // 0: no limit.
   std::uint32_t decode_thread_count = 0;  // 0: the default.
-  double duration_s = 0;                  // 0: until the show ends.
+  std::optional<HeadPose> head_pose;
+  double duration_s = 0;  // 0: until the show ends.
   bool prints_json = false;
   // Where to save the last displayed frame; each may be empty.
   std::string png_path;

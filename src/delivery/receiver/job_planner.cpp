@@ -14,6 +14,8 @@ constexpr double upsampling_growth = 1.04;
 // finer level must leave this fraction of the points that upsampling may add.
 constexpr int held_rank_bonus = SliceHint::ranks_per_level / 4;
 constexpr double new_level_margin = 0.05;
+// Upsampling may add this many times the points that were planned.
+constexpr double max_plan_error = 1.25;
 
 std::uint32_t get_point_budget(const JobLimits& limits) {
   return limits.max_point_count > 0
@@ -141,6 +143,13 @@ void JobPlanner::plan_upsampling_by_rank(const JobLimits& limits, FrameUnits& fr
   if (limits.max_cost < limits.sustainable_cost)
     depths = choose_depths(count_spare_points(limits.max_cost));
   frame.upsampling_depths = depths;
+  // The budget also sizes the vertex buffer, so it stays near the plan.
+  double point_count = tally_.count_points();
+  for (const Step& step : steps_) {
+    if (step.depth <= depths[step.slice_index]) point_count += max_plan_error * step.added_count;
+  }
+  frame.point_budget =
+      static_cast<std::uint32_t>(std::min<double>(point_count + 1, frame.point_budget));
   upsampling_point_budget_ = max_frame_point_count;
 }
 

@@ -84,6 +84,7 @@ export class Player extends THREE.Object3D<PlayerEvents> {
     this.frames.presentDueFrame((frame, ageMs) => {
       if (frame.stageSwitchCount < this.minStageSwitchCount) return;
       hasChanged = true;
+      this.needsHeadPose = true;
       this.showFrame(frame, ageMs);
       this.postCommand({ type: "recordDisplay", captureTimeMs: frame.captureTimeMs, ageMs });
     });

@@ -72,7 +72,8 @@ void PageRecorder::handle_display(RunTime time, const nlohmann::json& event) {
                        .slices = frame.decoded_slices,
                        .stage_index = stage_indices_.at(frame.stage_switch_count),
                        .relay_node_index = relay_node_index_,
-                       .has_complete_references = was_decoded};
+                       .has_complete_references = was_decoded,
+                       .requested_depths = frame.upsampling_depths};
   record.point_budget = event.value("pointBudget", record.point_budget);
   if (event.contains("checksum")) record.checksum = event["checksum"].get<std::uint64_t>();
   record_.frames.append_record(record);

@@ -8,11 +8,7 @@
 namespace voxcast {
 namespace {
 
-std::optional<std::uint64_t> compute_expected_checksum(const FrameLayers& layers,
-                                                       const DecodedSlices& slices,
-                                                       std::uint32_t point_budget) {
-  FrameUnits frame = make_frame_units(layers, Form::Key, slices);
-  frame.point_budget = point_budget;
+std::optional<std::uint64_t> compute_expected_checksum(const FrameUnits& frame) {
   thread_local FrameDecoder decoder;
   thread_local PointCloud points;
   if (!decoder.decode(frame, points)) return std::nullopt;
@@ -31,20 +27,23 @@ ChecksumVerifier::ChecksumVerifier(const StreamRecording& recording,
         ++unverified_frame_count_;
         continue;
       }
-      expected_checksums_.try_emplace({frame.frame_id, frame.slices, frame.point_budget});
+      expected_checksums_.try_emplace(make_key(frame));
       ++verified_frame_count_;
     }
   }
   tbb::parallel_for_each(expected_checksums_, [&](auto& entry) {
-    const auto& [frame_id, slices, point_budget] = entry.first;
-    if (const Result<FrameLayers> layers = recording.read_layers(*recording.find_frame(frame_id)))
-      entry.second = compute_expected_checksum(*layers, slices, point_budget);
+    const auto& [frame_id, slices, point_budget, depths] = entry.first;
+    const Result<FrameLayers> layers = recording.read_layers(*recording.find_frame(frame_id));
+    if (!layers) return;
+    FrameUnits frame = make_frame_units(*layers, Form::Key, slices);
+    frame.point_budget = point_budget;
+    frame.upsampling_depths = depths;
+    entry.second = compute_expected_checksum(frame);
   });
 }
 
 bool ChecksumVerifier::is_checksum_correct(const DisplayRecord& frame) const {
-  const auto expected =
-      expected_checksums_.find({frame.frame_id, frame.slices, frame.point_budget});
+  const auto expected = expected_checksums_.find(make_key(frame));
   return expected == expected_checksums_.end() || expected->second == frame.checksum;
 }
 

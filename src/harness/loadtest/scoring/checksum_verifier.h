@@ -20,9 +20,15 @@ class ChecksumVerifier {
   std::size_t get_unverified_frame_count() const { return unverified_frame_count_; }
 
  private:
-  // The key ends with the point budget. The value is absent if the recorded layers do not decode.
-  std::map<std::tuple<FrameId, DecodedSlices, std::uint32_t>, std::optional<std::uint64_t>>
-      expected_checksums_;
+  // A decoder's input: the frame, its slices, the point budget and the upsampling depths.
+  using Key = std::tuple<FrameId, DecodedSlices, std::uint32_t, std::optional<UpsamplingDepths>>;
+
+  static Key make_key(const DisplayRecord& frame) {
+    return {frame.frame_id, frame.slices, frame.point_budget, frame.requested_depths};
+  }
+
+  // A value is absent if the recorded layers do not decode.
+  std::map<Key, std::optional<std::uint64_t>> expected_checksums_;
   std::size_t verified_frame_count_ = 0;
   std::size_t unverified_frame_count_ = 0;
 };

@@ -99,6 +99,7 @@ void fill_upsampling(const StreamRecording& recording, ViewerRecord& browser) {
       if (const Result<FrameLayers> layers = recording.read_layers(*recorded)) {
         FrameUnits units = make_frame_units(*layers, Form::Key, frame.slices);
         units.point_budget = frame.point_budget;
+        units.upsampling_depths = frame.requested_depths;
         percent = compute_upsampled_percent(units);
         depths = plan_upsampling_depths(units);
       }

@@ -14,6 +14,7 @@ constexpr std::uint8_t checksum_flag = 8;
 constexpr std::uint8_t audio_flag = 16;
 constexpr std::uint8_t upsampling_changed_flag = 32;
 constexpr std::uint8_t depths_changed_flag = 64;
+constexpr std::uint8_t requested_depths_flag = 128;
 
 // One mask for each of the two bits of a depth.
 void write_depths(ByteWriter& writer, const UpsamplingDepths& depths) {
@@ -70,6 +71,8 @@ void read_record(ByteReader& reader, DisplayRecord& record) {
   if (flags & checksum_flag) record.checksum = reader.read<std::uint64_t>();
   record.point_budget =
       flags & checksum_flag ? reader.read_varint<std::uint32_t>() : max_frame_point_count;
+  record.requested_depths.reset();
+  if (flags & requested_depths_flag) record.requested_depths = read_depths(reader);
   if (flags & upsampling_changed_flag) record.upsampled_percent = reader.read_varint<int>(100);
   if (flags & depths_changed_flag) record.upsampling_depths = read_depths(reader);
   if (flags & audio_flag) record.audio_offset = Duration(reader.read_signed_varint());
@@ -94,6 +97,7 @@ void DisplayLog::append_record(const DisplayRecord& record) {
   const bool have_slices_changed = record.slices != last.slices;
   const bool has_upsampling_changed = record.upsampled_percent != last.upsampled_percent;
   const bool have_depths_changed = record.upsampling_depths != last.upsampling_depths;
+  const bool has_requested_depths = record.checksum && record.requested_depths;
   ByteWriter writer(bytes_);
   writer.write<std::uint8_t>((has_source_changed ? source_changed_flag : 0) |
                              (have_slices_changed ? slices_changed_flag : 0) |
@@ -101,7 +105,8 @@ void DisplayLog::append_record(const DisplayRecord& record) {
                              (record.checksum ? checksum_flag : 0) |
                              (record.audio_offset ? audio_flag : 0) |
                              (has_upsampling_changed ? upsampling_changed_flag : 0) |
-                             (have_depths_changed ? depths_changed_flag : 0));
+                             (have_depths_changed ? depths_changed_flag : 0) |
+                             (has_requested_depths ? requested_depths_flag : 0));
   writer.write_signed_varint((record.display_time - last.display_time).count());
   writer.write_signed_varint((record.frame_id.capture_time - last.frame_id.capture_time).count());
   if (has_source_changed) {
@@ -112,6 +117,7 @@ void DisplayLog::append_record(const DisplayRecord& record) {
   if (have_slices_changed) write_slice_changes(writer, record.slices, last.slices);
   if (record.checksum) writer.write<std::uint64_t>(*record.checksum);
   if (record.checksum) writer.write_varint(record.point_budget);
+  if (has_requested_depths) write_depths(writer, *record.requested_depths);
   if (has_upsampling_changed) writer.write_varint(record.upsampled_percent);
   if (have_depths_changed) write_depths(writer, record.upsampling_depths);
   if (record.audio_offset) writer.write_signed_varint(record.audio_offset->count());

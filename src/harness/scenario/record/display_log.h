@@ -20,6 +20,7 @@ struct DisplayRecord {
   std::optional<Duration> audio_offset;   // Capture time of the audio playing minus the frame's.
   int upsampled_percent = 100;  // Of the points that upsampling without a budget would add.
   std::uint32_t point_budget = max_frame_point_count;  // Recorded only with a checksum.
+  std::optional<UpsamplingDepths> requested_depths;    // Likewise; see FrameUnits.
   UpsamplingDepths upsampling_depths{};                // Needed only for a viewer with a view.
   bool operator==(const DisplayRecord&) const = default;
 };

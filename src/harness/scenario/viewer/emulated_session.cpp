@@ -187,7 +187,8 @@ void EmulatedSession::finish_decode(RunTime now) {
       .has_complete_references = has_succeeded && reference_checker_.check_decode(*decode.frame),
       .checksum = decode.outcome->checksum,
       .upsampled_percent = compute_upsampled_percent(*decode.frame),
-      .point_budget = decode.frame->point_budget};
+      .point_budget = decode.frame->point_budget,
+      .requested_depths = decode.frame->upsampling_depths};
   for (const FrameUnit& unit : decode.frame->units) {
     record.slices[unit.layer_index] |= get_slice_bit(unit.slice_index);
   }

@@ -14,6 +14,7 @@ TEST(DisplayLog, RoundTripsCompactly) {
                    .relay_node_index = 250,
                    .has_complete_references = false,
                    .checksum = ~0ULL,
+                   .requested_depths = UpsamplingDepths{2, 3},
                    .upsampling_depths = {3, 0, 1, 2}};
   EXPECT_EQ(run.make_log().decode_records(), run.frames);
   EXPECT_LT(run.make_log().get_bytes().size(), 11 * run.frames.size());
