@@ -334,6 +334,7 @@ from when they were measured; the current ones are in [docs/performance](../docs
 | [bug-shared-ticket-sleepers](bug-shared-ticket-sleepers.md) | LIVE-9: suspended viewers of a multi-seat ticket were evicted |
 | [bug-shows-share-a-second](bug-shows-share-a-second.md) | Deleting a show deleted frames of the adjacent one (T29-1) |
 | [bug-silent-name-server](bug-silent-name-server.md) | A silent first name server kept a stage on air (T19-3) |
+| [bug-slewed-clock](bug-slewed-clock.md) | A time service that slewed a clock broke P2 (SLEW-1) |
 | [bug-slow-egress-recovery](bug-slow-egress-recovery.md) | A relay recovered slowly after a short dip or loss (LIVE-4, T18-3) |
 | [bug-slow-name-server](bug-slow-name-server.md) | Slow or silent name servers delayed an enrolled relay (T28-1, T26-5) |
 | [bug-slow-recording-blocks-rig](bug-slow-recording-blocks-rig.md) | A recording that loads slowly stopped its rig (T31-1) |

@@ -20,6 +20,7 @@
 #include "runtime/clock.h"
 #include "runtime/file.h"
 #include "sdk/api_errors.h"
+#include "sdk/capture_time_converter.h"
 
 using namespace voxcast;
 
@@ -83,8 +84,9 @@ struct voxcast_rig {
 
   // An image that the network thread has not sent yet is replaced, so no queue can grow.
   Status publish_image(TimePoint capture_time, RigImage image) {
-    const TimePoint call_time = get_monotonic_time();
     const std::scoped_lock lock(mutex_);
+    const ClockReading clocks = read_clocks();
+    const TimePoint call_time = clocks.system_time;
     VOXCAST_RETURN_IF_ERROR(exit_status_);
     if (capture_time <= newest_capture_time_ || capture_time > call_time) {
       return make_error(ErrorCode::InvalidInput,
@@ -96,6 +98,7 @@ struct voxcast_rig {
     if (!pending_image_) process_->get_loop().post([this](TimePoint) { send_pending_image(); });
     pending_image_ = std::move(image);
     newest_capture_time_ = capture_time;
+    pending_capture_time_ = time_converter_.convert_time(clocks, capture_time);
     return {};
   }
 
@@ -137,7 +140,7 @@ struct voxcast_rig {
   void send_pending_image() {
     std::unique_lock lock(mutex_);
     const std::optional<RigImage> image = std::exchange(pending_image_, std::nullopt);
-    const TimePoint capture_time = newest_capture_time_;
+    const TimePoint capture_time = pending_capture_time_;
     lock.unlock();
     server_->publish_camera_image(get_monotonic_time(), capture_time, *image);
   }
@@ -152,7 +155,9 @@ struct voxcast_rig {
   std::mutex mutex_;
   Status exit_status_;
   std::optional<RigImage> pending_image_;
-  TimePoint newest_capture_time_ = TimePoint::min();
+  TimePoint pending_capture_time_;
+  TimePoint newest_capture_time_ = TimePoint::min();  // On the API's clock.
+  CaptureTimeConverter time_converter_;
   std::thread thread_;
 };
 

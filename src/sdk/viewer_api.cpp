@@ -44,13 +44,16 @@ Result<ViewerOptions> convert_options(const voxcast_viewer_options* input) {
   return options;
 }
 
-TimePoint clamp_to_present(int64_t time_us) {
-  return std::max(get_monotonic_time(), TimePoint(Duration(time_us)));
+// Converts a time of the API's clock to get_monotonic_time(). A time in the past means now.
+TimePoint convert_future_time(int64_t time_us) {
+  const ClockReading now = read_clocks();
+  return std::clamp(TimePoint(Duration(time_us)), now.system_time, now.system_time + 1h) +
+         now.get_offset();
 }
 
 }  // namespace
 
-int64_t voxcast_get_time_us() { return get_monotonic_time().time_since_epoch().count(); }
+int64_t voxcast_get_time_us() { return read_clocks().system_time.time_since_epoch().count(); }
 
 voxcast_result voxcast_viewer_connect(const voxcast_viewer_options* options,
                                       voxcast_viewer** viewer) {
@@ -69,7 +72,7 @@ void voxcast_viewer_close(voxcast_viewer* viewer) { delete viewer; }
 
 int voxcast_viewer_get_frame(voxcast_viewer* viewer, int64_t display_time_us,
                              voxcast_frame* frame) {
-  const TimePoint display_time = clamp_to_present(display_time_us);
+  const TimePoint display_time = convert_future_time(display_time_us);
   const DisplayedFrame* displayed = viewer->core->select_frame(display_time);
   if (!displayed) {
     *frame = {};
@@ -87,7 +90,7 @@ int voxcast_viewer_get_frame(voxcast_viewer* viewer, int64_t display_time_us,
 
 int64_t voxcast_viewer_pull_audio(voxcast_viewer* viewer, int64_t output_time_us, float* samples,
                                   size_t frame_count) {
-  const auto capture_time = viewer->core->pull_audio(clamp_to_present(output_time_us),
+  const auto capture_time = viewer->core->pull_audio(convert_future_time(output_time_us),
                                                      {samples, frame_count * audio_channel_count});
   return capture_time ? capture_time->time_since_epoch().count() : -1;
 }

@@ -1,6 +1,6 @@
-// A time service corrects a wall clock by changing the rate of the monotonic clock too.
+// A time service corrects a wall clock by changing the rate of CLOCK_BOOTTIME too.
 #include "harness/simulator/clock_error_fixture.h"
-#include "support/expected_failure.h"
+#include "runtime/slew_limiter.h"
 
 namespace voxcast {
 namespace {
@@ -17,9 +17,16 @@ struct ClockSlewTest : ClockErrorFixture {
     start_cluster(1, 1);
     measure_ages(3s);
     double highest_age_ms = 0;
+    VirtualNetwork::Host& relay = network.get_host("relay-0");
+    const Duration initial_offset = relay.clock_offset;
+    SlewLimiter limiter;  // As in get_monotonic_time().
     for (int step_index = 0; step_index < step_count; ++step_index) {
       extra_delays[{"relay-0", "viewer"}] = 250ms + step_index * 60us;
-      network.get_host("relay-0").clock_offset += correction;
+      const TimePoint hardware_time(network.get_time() + initial_offset);
+      relay.clock_offset =
+          initial_offset +
+          (limiter.limit_time(hardware_time + step_index * correction, hardware_time) -
+           hardware_time);
       wall_clock_errors["relay-0"] += correction;
       highest_age_ms = std::max(highest_age_ms, measure_max_age_ms(step_interval));
     }
@@ -27,7 +34,7 @@ struct ClockSlewTest : ClockErrorFixture {
   }
 };
 
-TEST_F(ClockSlewTest, TheDocumentedSlewRateDisplaysNoLateFrame) {
+TEST_F(ClockSlewTest, ALowSlewRateDisplaysNoLateFrame) {
   const double age_ms = measure_max_age_ms_during_slew(200);
   EXPECT_GT(age_ms, 350);
   EXPECT_LE(age_ms, max_age_ms);
@@ -35,7 +42,8 @@ TEST_F(ClockSlewTest, TheDocumentedSlewRateDisplaysNoLateFrame) {
 
 TEST_F(ClockSlewTest, TheDefaultSlewRateOfChronyDisplaysNoLateFrame) {
   const double age_ms = measure_max_age_ms_during_slew(83'333);
-  VOXCAST_EXPECT_FAILURE("SLEW-1", [&] { EXPECT_LE(age_ms, max_age_ms); });
+  EXPECT_GT(age_ms, 350);
+  EXPECT_LE(age_ms, max_age_ms);
 }
 
 }  // namespace
