@@ -52,6 +52,8 @@ enum class MessageType : std::uint8_t {
   // 0x40-0x7f: media and its feedback, defined in delivery/.
   Media = 0x40,
   MediaFeedback = 0x41,
+  FrameNotice = 0x42,
+  FrameRequest = 0x43,
 
   // 0x80-0x9f: between rigs and encoders, defined in rig/.
   RigSubscribe = 0x80,
@@ -70,7 +72,7 @@ constexpr bool may_request_keyframe(MessageType type) {
   using enum MessageType;
   return type != SubscribeRequest && type != MediaFeedback && type != TimebaseRequest &&
          type != TimebaseResponse && type != SignedStageState && type != RevocationRequest &&
-         type != RelayCountReport && type != TimeServiceRequest && type != TimeServiceResponse;
+         type != FrameRequest && type != RelayCountReport && type != TimeServiceRequest && type != TimeServiceResponse;
 }
 
 constexpr bool is_media_message(MessageType type) {
