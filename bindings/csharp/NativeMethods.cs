@@ -40,8 +40,8 @@ namespace Voxcast
         public static extern long voxcast_viewer_pull_audio(
             ViewerHandle viewer, long outputTimeUs, [Out] float[] samples, UIntPtr frameCount);
         [DllImport(Library)] public static extern Result voxcast_viewer_switch_stage(ViewerHandle viewer, byte[] stage);
-        [DllImport(Library)] public static extern void voxcast_viewer_set_head_pose(ViewerHandle viewer, ref HeadPose pose);
-        [DllImport(Library)] public static extern void voxcast_viewer_set_head_pose(ViewerHandle viewer, IntPtr pose);
+        [DllImport(Library)] public static extern Result voxcast_viewer_set_head_pose(ViewerHandle viewer, ref HeadPose pose);
+        [DllImport(Library)] public static extern Result voxcast_viewer_set_head_pose(ViewerHandle viewer, IntPtr pose);
         [DllImport(Library)]
         public static extern void voxcast_viewer_set_bandwidth_limit(ViewerHandle viewer, double megabitsPerSecond);
         [DllImport(Library)]

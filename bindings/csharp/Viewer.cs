@@ -106,8 +106,8 @@ namespace Voxcast
 
         public void SwitchStage(string stage) => CheckResult(voxcast_viewer_switch_stage(handle, EncodeText(stage)));
 
-        /// <summary>Lets the relay withhold detail that is out of view or too distant to resolve.</summary>
-        public void SetHeadPose(HeadPose pose) => voxcast_viewer_set_head_pose(handle, ref pose);
+        /// <summary>Moves the detail to where the viewer looks. Returns false for an invalid pose, which counts as none.</summary>
+        public bool SetHeadPose(HeadPose pose) => voxcast_viewer_set_head_pose(handle, ref pose) == Result.Ok;
 
         public void ClearHeadPose() => voxcast_viewer_set_head_pose(handle, IntPtr.Zero);
 

@@ -152,10 +152,12 @@ VOXCAST_API int64_t voxcast_viewer_pull_audio(voxcast_viewer* viewer, int64_t ou
 /* Real-time. If the relay refuses stage, the current stage continues and last_error says why. */
 VOXCAST_API voxcast_result voxcast_viewer_switch_stage(voxcast_viewer* viewer, const char* stage);
 
-/* Real-time. Lets the relay withhold detail that is out of view or too distant to resolve. A null
- * pose, the default, asks for equal detail in every direction. */
-VOXCAST_API void voxcast_viewer_set_head_pose(voxcast_viewer* viewer,
-                                              const voxcast_head_pose* pose);
+/* Real-time. Spends the link, the decoder's time and the point limit where the viewer looks. Call
+ * it for each rendered frame. A null pose, the default, asks for equal detail in every direction.
+ * So does an invalid one, with an error: every value must be finite, forward not zero,
+ * field_of_view_rad at least 0, and pixels_per_radian above 0. */
+VOXCAST_API voxcast_result voxcast_viewer_set_head_pose(voxcast_viewer* viewer,
+                                                        const voxcast_head_pose* pose);
 
 /* Real-time. 0, the default, removes the limit. The base layer and audio flow under any limit. */
 VOXCAST_API void voxcast_viewer_set_bandwidth_limit(voxcast_viewer* viewer,

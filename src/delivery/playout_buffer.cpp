@@ -328,9 +328,9 @@ void PlayoutBuffer::prepare_job(TimePoint now, PendingFrame& pending) {
       later_frames.empty() ||
       now + display_lead_ + predict_decode_duration(later_frames.front()) <= hold_end_time_;
   const bool is_hidden =
-      can_hold && flash_filter_.should_hide_frame(job_.frame, later_frames,
+      can_hold && flash_filter_.should_hide_frame(job_.frame, pending.hints, later_frames,
                                                   frame_interval_.get_interval(), is_expiring);
-  flash_filter_.add_frame(job_.frame, is_hidden, frame_interval_.get_interval());
+  flash_filter_.add_frame(job_.frame, pending.hints, is_hidden, frame_interval_.get_interval());
   if (is_hidden) {
     job_.playout_time = to_local_time(capture_time) + 2 * max_frame_age;
     const bool may_be_reference = later_frames.empty() || !later_frames.front().is_complete() ||

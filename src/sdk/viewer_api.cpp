@@ -104,10 +104,18 @@ voxcast_result voxcast_viewer_switch_stage(voxcast_viewer* viewer, const char* s
   return VOXCAST_OK;
 }
 
-void voxcast_viewer_set_head_pose(voxcast_viewer* viewer, const voxcast_head_pose* pose) {
-  if (!pose) return viewer->core->set_head_pose(std::nullopt);
-  viewer->core->set_head_pose(HeadPose{std::to_array(pose->position), std::to_array(pose->forward),
-                                       pose->field_of_view_rad, pose->pixels_per_radian});
+voxcast_result voxcast_viewer_set_head_pose(voxcast_viewer* viewer, const voxcast_head_pose* pose) {
+  std::optional<HeadPose> head_pose;
+  if (pose) {
+    head_pose = {std::to_array(pose->position), std::to_array(pose->forward),
+                 pose->field_of_view_rad, pose->pixels_per_radian};
+  }
+  const bool is_valid = !head_pose || head_pose->is_valid();
+  viewer->core->set_head_pose(is_valid ? head_pose : std::nullopt);
+  if (is_valid) return VOXCAST_OK;
+  return report_api_error(ErrorCode::InvalidInput,
+                          "pose must have finite values, a forward that is not zero, "
+                          "field_of_view_rad >= 0 and pixels_per_radian > 0");
 }
 
 void voxcast_viewer_set_bandwidth_limit(voxcast_viewer* viewer, double megabits_per_second) {

@@ -69,7 +69,9 @@ static class BindingTest
         float x, y, z;
         pose.Position.ToUnity(out x, out y, out z);
         AssertTrue(x == 1 && y == 2 && z == -3);
-        viewer.SetHeadPose(pose);
+        AssertTrue(viewer.SetHeadPose(pose));
+        pose.PixelsPerRadian = float.NaN;
+        AssertTrue(!viewer.SetHeadPose(pose));
         viewer.ClearHeadPose();
 
         AssertTrue(AssertThrows<VoxcastException>(() => viewer.SwitchStage(null)).Result == Result.InvalidArgument);

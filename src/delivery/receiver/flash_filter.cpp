@@ -1,7 +1,9 @@
 #include "delivery/receiver/flash_filter.h"
 
 #include <algorithm>
+#include <array>
 #include <bit>
+#include <cmath>
 
 namespace voxcast {
 namespace {
@@ -9,6 +11,9 @@ namespace {
 // A coarse frame has at most this fraction of the layers of the displayed one. The upper layers add
 // much less to the picture than the lower ones.
 constexpr double max_coarse_fraction = 0.67;
+// With hints, a few slices may have all layers, so a coarse frame is one with this many times the
+// blur. That is more than one octree level.
+constexpr double min_coarse_blur_ratio = 6;
 // Among the last 32 frames, and in a row: a second keeps 27 frames, at most 100 ms apart.
 constexpr int max_omitted_frame_count = 3;
 constexpr int max_omitted_run_length = 2;
@@ -27,36 +32,59 @@ int count_colored_layers(const FrameUnits& frame) {
   return unit == frame.units.rend() ? 0 : unit->layer_index + 1;
 }
 
+// Returns the mean area of the finest nodes with colors, in squared voxels, by weight in the view.
+double compute_blur(const FrameUnits& frame, std::span<const SliceHint> hints) {
+  std::array<std::uint8_t, max_slice_count> levels{};
+  for (const FrameUnit& unit : frame.units) {
+    if (unit.role.kind == LayerKind::Geometry) continue;
+    if (unit.slice_count == 1) levels.fill(unit.role.node_level);
+    levels[unit.slice_index] = unit.role.node_level;
+  }
+  double blur_sum = 0, weight_sum = 1e-9;
+  for (std::size_t slice = 0; slice < hints.size(); ++slice) {
+    const double weight =
+        hints[slice].area * std::exp2(-4.0 * hints[slice].rank / SliceHint::ranks_per_level);
+    blur_sum += std::ldexp(weight, 2 * levels[slice]);
+    weight_sum += weight;
+  }
+  return blur_sum / weight_sum;
+}
+
 }  // namespace
 
 bool FlashFilter::can_omit_frame(ClusterTime capture_time, Duration frame_interval) const {
   return is_omission_allowed(extend_mask(capture_time, frame_interval) | 1);
 }
 
-bool FlashFilter::should_hide_frame(const FrameUnits& frame,
+bool FlashFilter::should_hide_frame(const FrameUnits& frame, std::span<const SliceHint> hints,
                                     std::span<const PendingFrame> later_frames,
                                     Duration frame_interval, bool is_expiring) const {
   const ClusterTime capture_time = frame.frame_id.capture_time;
-  if (!is_coarse(frame) || !can_omit_frame(capture_time, frame_interval)) return false;
+  if (!is_coarse(frame, hints) || !can_omit_frame(capture_time, frame_interval)) return false;
   for (const PendingFrame& later : later_frames) {
     if (!is_omission_allowed(extend_mask(later.frame.frame_id.capture_time, frame_interval) >> 1,
                              is_expiring))
       break;
-    if (later.is_complete() && !is_coarse(later.frame)) return true;
+    if (later.is_complete() && !is_coarse(later.frame, later.hints)) return true;
   }
   // Directly after a displayed frame, the cause is probably a jitter peak that ends soon.
   return is_expiring && std::ranges::none_of(later_frames, &PendingFrame::is_complete) &&
          (extend_mask(capture_time, frame_interval) >> 1 & 1) == 0;
 }
 
-void FlashFilter::add_frame(const FrameUnits& frame, bool is_hidden, Duration frame_interval) {
+void FlashFilter::add_frame(const FrameUnits& frame, std::span<const SliceHint> hints,
+                            bool is_hidden, Duration frame_interval) {
   omitted_frame_mask_ = extend_mask(frame.frame_id.capture_time, frame_interval) | is_hidden;
   last_capture_time_ = frame.frame_id.capture_time;
   is_last_frame_hidden_ = is_hidden;
-  if (!is_hidden) displayed_layer_count_ = count_colored_layers(frame);
+  if (is_hidden) return;
+  displayed_layer_count_ = count_colored_layers(frame);
+  displayed_blur_ = hints.empty() ? std::nullopt : std::optional(compute_blur(frame, hints));
 }
 
-bool FlashFilter::is_coarse(const FrameUnits& frame) const {
+bool FlashFilter::is_coarse(const FrameUnits& frame, std::span<const SliceHint> hints) const {
+  if (displayed_blur_ && !hints.empty())
+    return compute_blur(frame, hints) >= min_coarse_blur_ratio * *displayed_blur_;
   return count_colored_layers(frame) <= max_coarse_fraction * displayed_layer_count_;
 }
 
