@@ -118,11 +118,10 @@ void measure_tree(int relay_count, const DocumentSigner& signer) {
     registrations.push_back(make_registration(make_relay(index)));
   tree.publish_batch(*author.sign_commands(registrations));
 
-  const Command hold{
-      {CommandKind::StageState, "main"},
-      {{2, 1}},
-      wall_time,
-      serialize_fields(StageCommand{StageState::Hold, ClusterTime(wall_time), true})};
+  const Command hold{{CommandKind::StageState, "main"},
+                     {{2, 1}},
+                     wall_time,
+                     serialize_fields(StageCommand{StageState::Hold, {ClusterTime(wall_time)}})};
   RelayTree::Cost hold_cost;
   const double hold_ms =
       measure_cpu_ms([&] { hold_cost = tree.publish_batch(*author.sign_commands({hold})); });

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "archive/migration/legacy_history.h"
 #include "archive/storage/archive_names.h"
 #include "archive/supplement.h"
 
@@ -83,11 +84,10 @@ Task<Result<std::vector<IntervalRange>>> ArchiveCatalog::list_gaps(Show show) {
 std::uint64_t ArchiveCatalog::count_missing_intervals(const StageName& stage,
                                                       IntervalIndex current_index) const {
   const CoverageIndex& coverage = monitor_.get_coverage();
-  StageHistory history = event_log_.get_history(stage);
   const std::vector<IntervalRange> recorded_ranges = coverage.list_ranges(stage);
+  const StageHistory history = event_log_.get_history(stage, recorded_ranges);
   const std::vector<Show> shows = history.derive_shows(recorded_ranges);
   if (shows.empty()) return 0;
-  history.check_undated_end(recorded_ranges);
   std::vector<IntervalRange> gaps = coverage.list_gaps(shows.back());
   if (!gaps.empty() && gaps.back().last_interval_index == shows.back().last_interval_index &&
       gaps.back().first_interval_index + max_coverage_lag_count > current_index)
@@ -96,10 +96,10 @@ std::uint64_t ArchiveCatalog::count_missing_intervals(const StageName& stage,
 }
 
 Task<Result<StageHistory>> ArchiveCatalog::fetch_resolved_history(StageName stage) {
-  Result<StageHistory> history = co_await event_log_.fetch_history(stage);
-  VOXCAST_CO_RETURN_IF_ERROR(history);
+  Result<StageTimeline> timeline = co_await event_log_.fetch_timeline(stage);
+  VOXCAST_CO_RETURN_IF_ERROR(timeline);
   const std::uint64_t epoch = monitor_.get_epoch();
-  for (const IntervalRange& start : history->list_estimated_starts()) {
+  for (const IntervalRange& start : list_estimated_ranges(*timeline)) {
     // The coverage may lack reported intervals, which list_gaps() adds to it.
     VOXCAST_CO_RETURN_IF_ERROR(co_await list_gaps(start));
     for (IntervalIndex index = start.last_interval_index;;) {
@@ -113,8 +113,8 @@ Task<Result<StageHistory>> ArchiveCatalog::fetch_resolved_history(StageName stag
     }
     if (epoch != monitor_.get_epoch()) co_return make_replacement_error();
   }
-  history->resolve_estimated_starts(monitor_.get_coverage().list_ranges(stage));
-  co_return history;
+  resolve_legacy_estimates(*timeline, monitor_.get_coverage().list_ranges(stage));
+  co_return StageHistory(*std::move(timeline));
 }
 
 Task<Status> ArchiveCatalog::append_shows(StageName stage, std::vector<Show>& shows) {

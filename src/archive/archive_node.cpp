@@ -118,6 +118,7 @@ void ArchiveNode::Recording::record_capture(ClusterTime capture_time) {
   if (!cutter.get_first_open_interval()) first_capture_time = capture_time;
   if (!is_capture_on_air(subscriber->get_stage_state(), capture_time))
     cutter.mark_off_air(capture_time);
+  cutter.add_stamp(subscriber->get_stage_state().make_stamp(capture_time));
 }
 
 void ArchiveNode::start_recording(const StageName& stage) {
@@ -146,6 +147,7 @@ void ArchiveNode::cut_segments(Recording& recording, IntervalIndex last_index) {
 void ArchiveNode::cut_due_segments(TimePoint now) {
   next_cut_time_ = now + segment_cut_delay;
   if (!timebase_.is_synchronized()) return;
+  service_.record_cluster_time(timebase_.get_cluster_time(now));
   const ClusterTime cut_time = timebase_.get_cluster_time(now) - segment_cut_delay;
   if (cut_time < get_interval_start(1)) return;
 

@@ -2,6 +2,7 @@
 
 #include "archive/archive_routes.h"
 #include "archive/drop_collector.h"
+#include "archive/migration/legacy_history.h"
 #include "archive/supplement.h"
 #include "protocol/field_serialization.h"
 
@@ -53,7 +54,7 @@ ArchiveService::ArchiveService(HttpClient& client, KeyValueStore& store, Disk& d
       spools_(client),
       monitor_(manifest_, peers_, timer_),
       event_log_(manifest_, segment_store_, std::move(signer)),
-      replica_(segment_store_, peers_),
+      replica_(segment_store_, peers_, std::bind_front(&ShowEventLog::add_stamps, &event_log_)),
       selector_(replica_, peers_, spools_, timer_),
       committer_(manifest_, replica_, selector_, peers_, timer_,
                  [this](const SegmentRecord& record) { handle_report(record); }),
@@ -84,7 +85,9 @@ void ArchiveService::set_membership(const Membership& membership) {
 }
 
 void ArchiveService::add_segment(const Segment& segment) {
-  event_log_.check_wall_times(segment.key);
+  for (const ShowEvent& event : list_wall_time_overrides(event_log_.get_events(segment.key.stage),
+                                                         segment.key.interval_index))
+    event_log_.add_event(event);
   tasks_.start_task(committer_.commit_candidate(serialize_segment(segment)));
 }
 

@@ -29,6 +29,8 @@ class ArchiveService : public StateMachine {
   void set_membership(const Membership& membership);
   bool is_holder(const StageName& stage) const { return peers_.is_holder(stage); }
   void add_segment(const Segment& segment);
+  // Dates the commands that have no exact time.
+  void record_cluster_time(ClusterTime time) { event_log_.record_cluster_time(time); }
   void handle_request(HttpRequest request, HttpResponder responder);
   ArchiveServiceStatus get_status() const;
   std::uint64_t count_missing_intervals(const StageName& stage,

@@ -14,8 +14,9 @@ std::vector<IntervalRange> list_hidden_losses(const std::vector<IntervalRange>& 
   for (const IntervalRange& range : dropped_ranges) ranges_by_stage[range.stage].push_back(range);
   std::vector<IntervalRange> losses;
   for (const auto& [stage, ranges] : ranges_by_stage) {
+    const std::vector<IntervalRange> recorded_ranges = coverage.list_ranges(stage);
     std::ranges::move(
-        event_log.get_history(stage).list_hidden_losses(coverage.list_ranges(stage), ranges),
+        event_log.get_history(stage, recorded_ranges).list_hidden_losses(recorded_ranges, ranges),
         std::back_inserter(losses));
   }
   return losses;

@@ -10,13 +10,19 @@ constexpr Duration check_interval = 1s;
 // A later backfill still extends the show.
 constexpr std::uint64_t max_startup_interval_count = max_startup_duration / segment_duration;
 
+bool ends_at_estimate(const TimelinePeriod& period, const IntervalRange& range) {
+  return period.has_estimated_limit &&
+         period.end_time <= get_interval_start(range.last_interval_index + 1) + min_live_duration;
+}
+
 // A range of max_intervals_between_segments separates shows even if the cluster was shut down in
 // it. After a command that no node could date, the rigs were not running either.
 bool requires_running_encoder(const StageHistory& history, const IntervalRange& range) {
-  const ClusterTime time = get_interval_start(range.last_interval_index);
+  const TimelinePeriod* period =
+      history.get_timeline().find_period(get_interval_start(range.last_interval_index));
   return range.count_intervals() > max_startup_interval_count &&
-         range.count_intervals() < max_intervals_between_segments &&
-         !history.list_exact_periods(time, time).empty();
+         range.count_intervals() < max_intervals_between_segments && period != nullptr &&
+         !period->is_uncertain && period->has_exact_start && !ends_at_estimate(*period, range);
 }
 
 }  // namespace
@@ -28,9 +34,10 @@ Task<Status> IdleDetector::check_periodically() {
     for (const IntervalRange& range : monitor_.get_coverage().list_ranges())
       stages.insert(range.stage);
     for (const StageName& stage : stages) {
-      const StageHistory history = event_log_.get_history(stage);
-      const std::vector<IntervalRange> candidates =
-          history.list_idle_candidates(monitor_.get_coverage().list_ranges(stage));
+      const std::vector<IntervalRange> recorded_ranges = monitor_.get_coverage().list_ranges(stage);
+      const StageHistory history = event_log_.get_history(stage, recorded_ranges);
+      if (history.get_timeline().has_unobserved_command) continue;
+      const std::vector<IntervalRange> candidates = history.list_idle_candidates(recorded_ranges);
       for (const IntervalRange& range : candidates) {
         if (requires_running_encoder(history, range)) {
           if (co_await had_encoder_outage(range)) continue;

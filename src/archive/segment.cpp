@@ -37,6 +37,17 @@ std::uint64_t Segment::compute_audio_slots() const {
   return slots;
 }
 
+void add_stamp(std::vector<StageStamp>& stamps, const StageStamp& stamp) {
+  if (stamp.command_id == 0) return;
+  const auto known =
+      std::ranges::lower_bound(stamps, stamp.command_id, {}, &StageStamp::command_id);
+  if (known != stamps.end() && known->command_id == stamp.command_id) {
+    known->time = std::min(known->time, stamp.time);
+  } else {
+    stamps.insert(known, stamp);
+  }
+}
+
 FrameRecord make_frame_record(const ArchivedFrame& frame, std::uint64_t hash) {
   return {.capture_time = get_capture_time(frame),
           .hash = hash,
@@ -60,11 +71,14 @@ SerializedSegment serialize_segment(const Segment& segment) {
   writer.write_varint(segment.audio_packets.size());
   for (const AudioPacket& packet : segment.audio_packets) write_audio_record(packet, writer);
   FieldCodec<std::vector<ClusterTime>>::write_field(writer, segment.off_air_times);
+  // A segment of an earlier release keeps its bytes, and so its hash.
+  if (!segment.stamps.empty())
+    FieldCodec<std::vector<StageStamp>>::write_field(writer, segment.stamps);
 
   std::string contents = seal_file(segment_magic, as_string_view(body));
   record.hash = compute_archive_hash(contents);
   record.size = contents.size();
-  return {std::move(record), std::move(contents), segment.compute_audio_slots()};
+  return {std::move(record), std::move(contents), segment.compute_audio_slots(), segment.stamps};
 }
 
 Result<Segment> parse_segment(std::string_view contents) {
@@ -81,6 +95,8 @@ Result<Segment> parse_segment(std::string_view contents) {
     segment.audio_packets.push_back(read_audio_record(reader));
   }
   FieldCodec<std::vector<ClusterTime>>::read_field(reader, segment.off_air_times);
+  if (reader.get_remaining_size() > 0)
+    FieldCodec<std::vector<StageStamp>>::read_field(reader, segment.stamps);
   if (reader.is_complete()) return segment;
   return make_error(ErrorCode::Corrupt,
                     "malformed segment of " + std::to_string(contents.size()) + " bytes");

@@ -6,6 +6,7 @@
 #include "archive/segment_record.h"
 #include "codec/encoded_frame.h"
 #include "core/audio_packet.h"
+#include "core/stage_state.h"
 
 namespace voxcast {
 
@@ -26,6 +27,9 @@ struct Segment {
   std::vector<AudioPacket> audio_packets;
   // The capture times, in order, of the frames and audio packets that the audience did not get.
   std::vector<ClusterTime> off_air_times;
+  // The first capture under each command that was in force, in ascending order of command_id. Empty
+  // in the initial state, and in the recordings of earlier releases.
+  std::vector<StageStamp> stamps{};
 
   bool is_off_air(ClusterTime capture_time) const {
     return std::ranges::binary_search(off_air_times, capture_time);
@@ -36,6 +40,9 @@ struct Segment {
   std::uint64_t compute_audio_slots() const;
 };
 
+// Keeps the earliest time of each command. Ignores a stamp whose command_id is 0.
+void add_stamp(std::vector<StageStamp>& stamps, const StageStamp& stamp);
+
 // XXH3 of the frame's bytes in a segment file.
 std::uint64_t compute_frame_hash(const ArchivedFrame& frame);
 FrameRecord make_frame_record(const ArchivedFrame& frame, std::uint64_t hash);
@@ -44,6 +51,7 @@ struct SerializedSegment {
   SegmentRecord record;
   std::string contents;
   std::uint64_t audio_slots = 0;
+  std::vector<StageStamp> stamps{};
 };
 
 SerializedSegment serialize_segment(const Segment& segment);

@@ -25,12 +25,18 @@ void SegmentCutter::mark_off_air(ClusterTime capture_time) {
   }
 }
 
+void SegmentCutter::add_stamp(const StageStamp& stamp) {
+  if (OpenInterval* interval = find_or_open_interval(stamp.time))
+    voxcast::add_stamp(interval->stamps, stamp);
+}
+
 void SegmentCutter::add_segment(const Segment& segment) {
   for (const ArchivedFrame& frame : segment.frames) {
     for (const SharedLayer& layer : frame) add_layer(layer);
   }
   for (const AudioPacket& packet : segment.audio_packets) add_audio(packet);
   for (const ClusterTime time : segment.off_air_times) mark_off_air(time);
+  for (const StageStamp& stamp : segment.stamps) add_stamp(stamp);
 }
 
 ArchivedFrame SegmentCutter::get_frame(ClusterTime capture_time) const {
@@ -75,7 +81,7 @@ SegmentCutter::OpenInterval* SegmentCutter::find_or_open_interval(ClusterTime ca
 }
 
 Segment SegmentCutter::make_segment(IntervalIndex index, const OpenInterval& interval) const {
-  Segment segment{.key = {stage_, index}};
+  Segment segment{.key = {stage_, index}, .stamps = interval.stamps};
   for (const auto& [capture_time, streams] : interval.frames) {
     ArchivedFrame frame = get_frame(capture_time);
     if (!frame.empty()) segment.frames.push_back(std::move(frame));

@@ -20,6 +20,7 @@ class SegmentCutter {
   void add_layer(const SharedLayer& layer);
   void add_audio(const AudioPacket& packet);
   void mark_off_air(ClusterTime capture_time);
+  void add_stamp(const StageStamp& stamp);
   void add_segment(const Segment& segment);
   // Ignores media of end_index and later intervals from now on.
   void stop_at_interval(IntervalIndex end_index) { end_index_ = end_index; }
@@ -40,6 +41,7 @@ class SegmentCutter {
     std::map<ClusterTime, std::map<StreamId, LayerSlots>> frames;
     std::map<std::pair<ClusterTime, std::uint32_t>, AudioPacket> audio_packets;
     std::set<ClusterTime> off_air_times;
+    std::vector<StageStamp> stamps;
   };
 
   OpenInterval* find_or_open_interval(ClusterTime capture_time);

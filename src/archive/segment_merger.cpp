@@ -97,6 +97,7 @@ Segment merge_segments(std::span<const Segment> recordings, Duration frame_inter
     for (const AudioPacket& packet : recording.audio_packets)
       audio_packets.try_emplace({packet.capture_time, packet.source_id}, packet);
     off_air_times.insert(recording.off_air_times.begin(), recording.off_air_times.end());
+    for (const StageStamp& stamp : recording.stamps) add_stamp(merged.stamps, stamp);
   }
   for (const auto& [key, packet] : audio_packets) merged.audio_packets.push_back(packet);
   merged.off_air_times.assign(off_air_times.begin(), off_air_times.end());
@@ -119,6 +120,7 @@ Segment add_missing_media(Segment segment, const Segment& supplement) {
   const std::vector<ClusterTime> own_times = segment.list_capture_times();
   add_missing_frames(segment, supplement);
   add_missing_audio(segment, supplement);
+  for (const StageStamp& stamp : supplement.stamps) add_stamp(segment.stamps, stamp);
   std::set<ClusterTime> off_air_times(segment.off_air_times.begin(), segment.off_air_times.end());
   std::ranges::set_difference(supplement.off_air_times, own_times,
                               std::inserter(off_air_times, off_air_times.end()));

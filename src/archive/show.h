@@ -5,7 +5,7 @@
 
 namespace voxcast {
 
-// A stage's recording is divided into shows at each ShowEvent::Kind::Start, and wherever segments
+// A stage's recording is divided into shows at each break between shows, and wherever segments
 // and live time are further apart than this.
 inline constexpr IntervalIndex max_intervals_between_segments = 300;
 // Encoders and rigs need up to this long to start.
@@ -32,7 +32,7 @@ using Show = IntervalRange;
 
 // The time between two consecutive state changes of a stage.
 struct StagePeriod {
-  ClusterTime start_time;  // Zero for the configured initial state, or if it is estimated.
+  ClusterTime start_time;  // In an event, zero for the initial state or an estimated change.
   ClusterTime end_time;
   StageState state = StageState::Ended;
   auto operator<=>(const StagePeriod&) const = default;
@@ -45,30 +45,30 @@ struct StagePeriod {
 struct ShowEvent {
   enum class Kind : std::uint8_t {
     Deletion,  // A tombstone for range.
-    Start,     // No show has intervals both before and from range.first_interval_index.
+    // Start, Period and EstimatedStart are of earlier releases. See migration/legacy_history.h.
+    Start,  // No show has intervals both before and from range.first_interval_index.
     // range holds the intervals that period touches. An empty period is a change to its state with
-    // an estimated time, which is stored at once.
+    // an estimated time.
     Period,
     Idle,  // The stage was live in range, but no encoder captured anything.
     // A Start after the recording that contains range.first_interval_index, and after each that
-    // ends before range.last_interval_index, the command's wall time. See remove_wall_time().
+    // ends before range.last_interval_index, the command's wall time.
     EstimatedStart,
     Dropped,  // A spool has dropped range, which is therefore part of a show and never idle.
+    Command,  // body is a StageEntry. These two kinds use only the stage of range.
+    Stamp,    // body is a StageStamp that dates its command.
   };
   IntervalRange range;
   Kind kind = Kind::Deletion;
   StagePeriod period{};  // Only for Kind::Period.
+  std::string body{};
   auto operator<=>(const ShowEvent&) const = default;
-  static auto get_fields(auto& self) { return std::tie(self.range, self.kind, self.period); }
+  static auto get_fields(auto& self) {
+    return std::tie(self.range, self.kind, self.period, self.body);
+  }
 };
 
-constexpr ShowEvent::Kind get_max_value(ShowEvent::Kind) { return ShowEvent::Kind::Dropped; }
-
-// Returns the event that overrides the wall time of an EstimatedStart.
-inline ShowEvent remove_wall_time(ShowEvent event) {
-  event.range.last_interval_index = event.range.first_interval_index;
-  return event;
-}
+constexpr ShowEvent::Kind get_max_value(ShowEvent::Kind) { return ShowEvent::Kind::Stamp; }
 
 // Unique among the events of one stage and kind.
 std::string format_event_name(const ShowEvent& event);

@@ -13,4 +13,8 @@ inline TimeSet::interval_type make_time_span(ClusterTime start_time, ClusterTime
                                             end_time.time_since_epoch().count());
 }
 
+inline bool contains_time(const TimeSet& times, ClusterTime time) {
+  return boost::icl::contains(times, time.time_since_epoch().count());
+}
+
 }  // namespace voxcast

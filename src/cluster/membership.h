@@ -23,6 +23,23 @@ struct NodeRecord {
   bool operator==(const NodeRecord&) const = default;
 };
 
+// In ascending order of precedence, when two copies of a change merge.
+enum class TimeAccuracy : std::uint8_t {
+  Exact,
+  Estimated,   // No node had the cluster time. The change occurred at or after its time.
+  Superseded,  // Estimated, and the change occurred after the entry that follows it.
+};
+
+// One entry of a stage's history. A removal is recorded as Ended.
+struct StageStateChange {
+  ClusterTime time;
+  StageState state = StageState::Ended;
+  bool follows_gap = false;  // Changes that directly precede this one may be missing.
+  TimeAccuracy accuracy = TimeAccuracy::Exact;
+  std::int64_t command_id = 0;  // Distinguishes commands with the same estimated time.
+  bool operator==(const StageStateChange&) const = default;
+};
+
 struct StageRecord {
   StageName name;
   StageState state = StageState::Live;
@@ -45,6 +62,7 @@ struct StageRecord {
   // Of the last commands that set the state and the settings, or 0. See make_command_version().
   std::int64_t state_command_version = 0;
   std::int64_t settings_command_version = 0;
+  SharedStageLog log;  // See apply_stage_commands().
   bool operator==(const StageRecord&) const = default;
 };
 

@@ -7,6 +7,7 @@
 #include <boost/locale/encoding_utf.hpp>
 
 #include "control/json_types.h"
+#include "control/log/stage_log.h"
 
 namespace voxcast {
 
@@ -34,6 +35,19 @@ static void from_json(const nlohmann::json& json, StateSignature& signature) {
   signature.bytes = boost::algorithm::unhex(json.get<std::string>());
 }
 
+// Without the signatures, which only the log itself needs.
+static void to_json(nlohmann::json& json, const SharedStageLog& log) {
+  std::vector<StageEntry> entries = get_stage_log(log).get_entries();
+  for (StageEntry& entry : entries) entry.signature.clear();
+  json = boost::algorithm::hex(serialize_fields(entries));
+}
+static void from_json(const nlohmann::json& json, SharedStageLog& log) {
+  auto entries =
+      parse_fields<std::vector<StageEntry>>(boost::algorithm::unhex(json.get<std::string>()));
+  if (!entries) throw std::invalid_argument(entries.error().message);
+  log = make_stage_log(*std::move(entries));
+}
+
 static void visit_stage_fields(auto& stage, const auto& visit) {
   visit("name", stage.name);
   visit("state", stage.state);
@@ -51,11 +65,13 @@ static void visit_stage_fields(auto& stage, const auto& visit) {
   visit("state_command_version", stage.state_command_version);
   visit("settings_command_version", stage.settings_command_version);
   visit("state_signature", stage.state_signature);
+  visit("commands", stage.log);
 }
 static void to_json(nlohmann::json& json, const StageRecord& stage) {
   visit_stage_fields(stage, [&](const char* key, const auto& value) { json[key] = value; });
   if (!stage.has_estimated_time) json.erase("has_estimated_time");
   if (stage.state_signature.bytes.empty()) json.erase("state_signature");
+  if (!stage.log.pointer) json.erase("commands");
 }
 // Records that earlier releases stored lack the later fields.
 static void from_json(const nlohmann::json& json, StageRecord& stage) {

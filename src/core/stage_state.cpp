@@ -12,15 +12,18 @@ constexpr std::array<std::string_view, 4> state_names = {"rehearsal", "live", "h
 
 }  // namespace
 
+bool is_show_break(StageState previous_state, StageState state) {
+  return state != previous_state && (state == StageState::Rehearsal || state == StageState::Ended ||
+                                     previous_state == StageState::Ended);
+}
+
 void ShowBoundary::record_change(StageState previous_state, StageState state,
                                  ClusterTime change_time) {
-  if (state == previous_state) return;
-  if (state == StageState::Rehearsal || state == StageState::Ended ||
-      previous_state == StageState::Ended) {
+  if (is_show_break(previous_state, state)) {
     end_time = change_time;
     start_time = std::min(start_time, change_time - 1us);  // An estimate may be in the future.
   }
-  if (state == StageState::Live && start_time < end_time)
+  if (state == StageState::Live && previous_state != state && !has_started())
     start_time = std::max(change_time, end_time);
 }
 

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cstdint>
+#include <memory>
 #include <optional>
 #include <string>
 #include <string_view>
@@ -13,41 +14,56 @@ namespace voxcast {
 // The audience receives media only while a stage is Live; the crew in every state but Ended.
 enum class StageState : std::uint8_t { Rehearsal, Live, Hold, Ended };
 
-// In ascending order of precedence, when two copies of a change merge.
-enum class TimeAccuracy : std::uint8_t {
-  Exact,
-  Estimated,   // No node had the cluster time. The change occurred at or after its time.
-  Superseded,  // Estimated, and the change occurred after the entry that follows it.
-};
+// Random, and never 0. Each stage command is the only command of the log's run with this id.
+using StageCommandId = std::uint64_t;
 
-// One entry of a stage's history. A removal is recorded as Ended.
-struct StageStateChange {
+// A command's time can exceed a node's cluster time by the error between two nodes' clocks. One
+// that is further ahead is from another timebase.
+inline constexpr Duration max_command_lead = 2s;
+
+// A recorder's evidence that a command had taken effect when something was captured at time.
+struct StageStamp {
+  StageCommandId command_id = 0;
   ClusterTime time;
-  StageState state = StageState::Ended;
-  bool follows_gap = false;  // Changes that directly precede this one may be missing.
-  TimeAccuracy accuracy = TimeAccuracy::Exact;
-  std::int64_t command_id = 0;  // Distinguishes commands with the same estimated time.
-  bool operator==(const StageStateChange&) const = default;
+  bool operator==(const StageStamp&) const = default;
+  static auto get_fields(auto& self) { return std::tie(self.command_id, self.time); }
 };
 
-// The latest break between two shows of a stage. A hold is part of a show. If no node had the
-// cluster time, both times are extrapolated with a wall clock, as the expiry of tickets is.
+// The latest break between two shows of a stage. A hold is part of a show.
 struct ShowBoundary {
   // When the stage last entered Rehearsal, or entered or left Ended.
   ClusterTime end_time;
   // When it first went Live from end_time on. Before end_time until then.
   ClusterTime start_time;
+  // If the command at end_time had no exact time, its id, which then identifies the show.
+  StageCommandId show_id = 0;
+  // If the command at start_time had no exact time, its Unix time.
+  std::optional<Duration> start_wall_time;
   bool operator==(const ShowBoundary&) const = default;
+
   static auto get_fields(auto& self) { return std::tie(self.end_time, self.start_time); }
 
+  bool has_started() const { return start_time >= end_time; }
   void record_change(StageState previous_state, StageState state, ClusterTime change_time);
 };
+
+// Whether the change ends one show, and begins the preparation of the next.
+bool is_show_break(StageState previous_state, StageState state);
 
 // A control node's signature of a stage's name, state, change time and show boundary. Each control
 // node produces other bytes for the same state, so they take no part in comparisons.
 struct StateSignature {
   std::string bytes;  // Empty if the state is unsigned.
   bool operator==(const StateSignature&) const { return true; }
+};
+
+class StageLog;
+
+// The commands of one stage that a node knows. Copies and comparisons take constant time.
+struct SharedStageLog {
+  std::shared_ptr<const StageLog> pointer;  // Null if there is none.
+  std::uint64_t digest = 0;                 // The sum of their ids.
+  bool operator==(const SharedStageLog& other) const { return digest == other.digest; }
 };
 
 std::string_view get_stage_state_name(StageState state);

@@ -257,11 +257,13 @@ void EncoderNode::start_stage(TimePoint now, const StageRecord& record) {
   };
   stage.rigs = std::make_unique<RigSubscriber>(
       transport_, timebase_,
-      RigSubscriberOptions{.stage = record.name,
-                           .frame_rate_hz = record.frame_rate_hz,
-                           .handle_frame = handle_frame,
-                           .handle_audio = handle_audio,
-                           .handle_stage_state = handle_stage_state});
+      RigSubscriberOptions{
+          .stage = record.name,
+          .frame_rate_hz = record.frame_rate_hz,
+          .handle_frame = handle_frame,
+          .handle_audio = handle_audio,
+          .handle_image = std::bind_front(&StagePipeline::prepare_image, stage.pipeline.get()),
+          .handle_stage_state = handle_stage_state});
   stage.rigs->set_membership(now, membership_);
 }
 

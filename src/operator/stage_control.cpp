@@ -4,7 +4,7 @@
 
 #include <fmt/format.h>
 
-#include "archive/stage_history.h"
+#include "archive/stage_timeline.h"
 #include "cluster/topology.h"
 #include "control/control_routes.h"
 #include "control/json_types.h"

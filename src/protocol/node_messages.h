@@ -68,9 +68,19 @@ struct StageStateVersion {
   StageState state = StageState::Live;
   ClusterTime change_time;
   ShowBoundary show;
-  StateSignature signature;  // Only a SignedStageState transmits it.
+  StateSignature signature;       // Only a SignedStageState transmits it.
+  StageCommandId command_id = 0;  // Of the command in force, if there is one.
   bool operator==(const StageStateVersion&) const = default;
   static auto get_fields(auto& self) { return std::tie(self.state, self.change_time, self.show); }
+
+  // Returns the stamp of a capture, whose command_id is 0 if it precedes the command in force. An
+  // off-air command whose time is from another timebase takes effect at once.
+  StageStamp make_stamp(ClusterTime capture_time) const {
+    const bool is_in_force =
+        capture_time >= change_time ||
+        (state != StageState::Live && change_time > capture_time + max_command_lead);
+    return {is_in_force ? command_id : 0, capture_time};
+  }
 
   // Both adopt a later version and return true on a change. The node's own membership wins a tie.
   bool merge_remote(const StageStateVersion& other) {

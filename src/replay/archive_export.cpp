@@ -11,7 +11,6 @@
 #include "formats/ply_sequence_writer.h"
 #include "formats/vxc_file.h"
 #include "replay/gap_report.h"
-#include "replay/playback_history.h"
 #include "replay/segment_audio_decoder.h"
 #include "replay/staging_directory.h"
 #include "replay/supplement_index.h"
@@ -50,7 +49,7 @@ class Exporter {
     VOXCAST_RETURN_IF_ERROR(check_gaps());
     if (has_waited_) {
       // The seconds that have closed the gaps may extend an off-air period.
-      Result<StageHistory> history = fetch_playback_history(reader_, range_);
+      Result<StageHistory> history = reader_.fetch_history(range_.stage, &range_);
       VOXCAST_RETURN_IF_ERROR(history);
       history_ = std::move(*history);
     }
@@ -162,7 +161,7 @@ class Exporter {
   bool is_missing_sound_omitted(const Segment& segment, ClusterTime time) const {
     if (options_.includes_off_air) return false;
     if (history_.is_off_air(time) || is_near_off_air_media(segment, time)) return true;
-    return history_.list_exact_periods(time, time).empty() &&
+    return history_.list_certain_periods(time, time).empty() &&
            is_adjacent_capture_off_air(segment, time);
   }
 
@@ -186,8 +185,9 @@ class Exporter {
           options_.includes_supplements ? SupplementUse::AllLayers : SupplementUse::MissingMedia);
       VOXCAST_RETURN_IF_ERROR(has_more_layers);
       summary_.extendable_interval_count += *has_more_layers;
-      if (!options_.includes_off_air) count_unconfirmed_frames(segment);
+      const std::vector<ClusterTime> recorded_marks = segment.off_air_times;
       history_.correct_off_air_times(segment);
+      if (!options_.includes_off_air) count_unconfirmed_frames(segment, recorded_marks);
       if (options_.includes_off_air) segment.off_air_times.clear();
       count_frames(segment);
       loss_counter.add_segment(segment);
@@ -213,12 +213,13 @@ class Exporter {
                 : ", and --include-supplements adds what arrived late"));
   }
 
-  // Takes segment with the marks of its recorders.
-  void count_unconfirmed_frames(const Segment& segment) {
+  void count_unconfirmed_frames(const Segment& segment,
+                                const std::vector<ClusterTime>& recorded_marks) {
     for (const ArchivedFrame& frame : segment.frames) {
       const ClusterTime time = get_capture_time(frame);
-      summary_.unconfirmed_frame_count += is_selected(segment, time) && history_.is_off_air(time) &&
-                                          history_.list_exact_periods(time, time).empty();
+      summary_.unconfirmed_frame_count += range_.contains_time(time) && segment.is_off_air(time) &&
+                                          history_.is_unconfirmed(time) &&
+                                          !std::ranges::binary_search(recorded_marks, time);
     }
   }
 
@@ -361,7 +362,7 @@ Result<ExportSummary> export_range(ArchiveReader& reader, ReplayRange range,
   reader.cancel_on_termination_signals();
   if (options.format == ExportFormat::Vxc)
     range.start_time = get_interval_start(get_interval_index(range.start_time));
-  Result<StageHistory> history = fetch_playback_history(reader, range);
+  Result<StageHistory> history = reader.fetch_history(range.stage, &range);
   VOXCAST_RETURN_IF_ERROR(history);
   return Exporter(reader, range, options, std::move(*history)).export_range();
 }

@@ -15,6 +15,7 @@
 #include "operator/membership_change.h"
 #include "protocol/field_serialization.h"
 #include "replay/gap_report.h"
+#include "replay/migration/legacy_recording.h"
 #include "runtime/clock.h"
 
 namespace voxcast {
@@ -84,26 +85,6 @@ IntervalIndex fetch_current_interval(OperatorClient& client, std::vector<NodeRec
   for (const nlohmann::json& node : client.run_task(collect_node_statuses(client, nodes)))
     time_s = std::max(time_s, node.value("cluster_time_seconds", 0.0));
   return get_interval_index(ClusterTime(from_seconds(time_s)));
-}
-
-Status check_undated_end(ArchiveReader& reader, const StageName& stage, StageHistory& history) {
-  const std::optional<StagePeriod> period = history.get_undated_end();
-  if (!period) return {};
-  const IntervalRange range{stage, get_interval_index(period->start_time),
-                            std::min(get_interval_index(period->end_time), max_interval_index - 1)};
-  if (range.first_interval_index > range.last_interval_index) return {};
-  const auto gaps = reader.list_gaps(range);
-  VOXCAST_RETURN_IF_ERROR(gaps);
-  CoverageIndex recorded_intervals;
-  recorded_intervals.add_range(range);
-  for (const IntervalRange& gap : *gaps) recorded_intervals.remove_range(gap);
-  history.check_undated_end(recorded_intervals.list_ranges());
-  // Encoders may record these intervals after a correctly dated end too, but as off air.
-  for (const IntervalIndex offset : {1, 2}) {
-    if (const auto segment = reader.try_read_interval({stage, range.first_interval_index + offset}))
-      history.check_undated_end(*segment);
-  }
-  return {};
 }
 
 }  // namespace
@@ -216,15 +197,17 @@ Result<ShowDescription> ArchiveReader::describe_show(const Show& show) {
       show.count_intervals() - count_intervals(*unrecorded_ranges) + count_intervals(gaps), gaps};
 }
 
-Result<StageHistory> ArchiveReader::fetch_history(const StageName& stage) {
+Result<StageHistory> ArchiveReader::fetch_history(const StageName& stage,
+                                                  const ReplayRange* played_range) {
   const auto events = call_with_retries<std::vector<ShowEvent>>(&ArchiveClient::list_events, stage);
   VOXCAST_RETURN_IF_ERROR(events);
   // The archive node may not have received the latest change yet.
   const Result<Membership> membership = client_.run_task(fetch_membership_with_retries(client_));
   VOXCAST_RETURN_IF_ERROR(membership);
-  StageHistory history(stage, {events->begin(), events->end()}, find_stage(*membership, stage));
-  VOXCAST_RETURN_IF_ERROR(check_undated_end(*this, stage, history));
-  return history;
+  StageTimeline timeline =
+      make_stage_timeline(stage, {events->begin(), events->end()}, find_stage(*membership, stage));
+  VOXCAST_RETURN_IF_ERROR(check_legacy_recording(*this, timeline, played_range));
+  return StageHistory(std::move(timeline));
 }
 
 Result<std::vector<ReplayRange>> ArchiveReader::resolve_selection(

@@ -53,7 +53,9 @@ class ArchiveReader {
   Result<std::vector<IntervalRange>> list_inner_gaps(const IntervalRange& range);
   // Unrecorded time in which the stage was ended is neither a gap nor part of the duration.
   Result<ShowDescription> describe_show(const Show& show);
-  Result<StageHistory> fetch_history(const StageName& stage);
+  // A caller that omits off-air captures must pass the range that it plays.
+  Result<StageHistory> fetch_history(const StageName& stage,
+                                     const ReplayRange* played_range = nullptr);
   // Returns a range for each selected show, oldest first; at least one.
   Result<std::vector<ReplayRange>> resolve_selection(const ReplaySelection& selection);
   // Holds one page of the manifest at a time. Fails with NotFound if the range has no segment.

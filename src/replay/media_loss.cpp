@@ -139,9 +139,10 @@ MediaLoss MediaLossCounter::compute_loss() {
                 is_frame_omitted(*last_frame_time_));
   }
   // Frames were due until the next state change. One that is later than this follows idle time.
-  for (const StagePeriod& period :
-       history_.list_exact_periods(*last_frame_time_, range_.end_time + segment_duration)) {
-    if (period.start_time > *last_frame_time_ && period.state != StageState::Live)
+  for (const TimelinePeriod& period :
+       history_.list_certain_periods(*last_frame_time_, range_.end_time + segment_duration)) {
+    if (period.start_time > *last_frame_time_ && period.state != StageState::Live &&
+        period.has_exact_start)
       frames_.add_frame(period.start_time);
   }
   if (precedes_gap_) frames_.add_frame(range_.end_time + segment_duration);
@@ -158,8 +159,8 @@ MediaLoss MediaLossCounter::compute_loss() {
 
 TimeSet MediaLossCounter::find_expected_time(const MissingRun& run, bool is_previous_omitted,
                                              bool is_next_omitted) const {
-  const std::vector<StagePeriod> periods =
-      history_.list_exact_periods(run.previous_time, run.next_time);
+  const std::vector<TimelinePeriod> periods =
+      history_.list_certain_periods(run.previous_time, run.next_time);
   // Where the state is unknown, the marks of the adjacent media decide.
   const bool is_next_state_known = !periods.empty() && periods.back().end_time > run.next_time;
   TimeSet times;
@@ -175,7 +176,8 @@ TimeSet MediaLossCounter::find_expected_time(const MissingRun& run, bool is_prev
   for (const StagePeriod& period : periods) {
     if (period.state == StageState::Ended) times -= make_ended_span(period, run);
   }
-  if (const auto& period = history_.get_undated_end()) times -= make_ended_span(*period, run);
+  for (const StagePeriod& period : history_.list_idle_periods())
+    times -= make_ended_span(period, run);
   return times & make_time_span(std::max(run.previous_time + run.interval, range_.start_time),
                                 std::min(run.next_time, range_.end_time));
 }

@@ -10,7 +10,6 @@
 #include "node/roles/rig_hosting.h"
 #include "operator/cluster_status.h"
 #include "operator/stage_control.h"
-#include "replay/playback_history.h"
 #include "replay/recorded_settings.h"
 #include "replay/staging_directory.h"
 #include "replay/supplement_index.h"
@@ -146,7 +145,7 @@ struct Playlist {
 
 Result<Playlist> fetch_playlist(ArchiveReader& reader, const ReplayRange& range,
                                 bool includes_off_air) {
-  Result<StageHistory> history = fetch_playback_history(reader, range);
+  Result<StageHistory> history = reader.fetch_history(range.stage, &range);
   VOXCAST_RETURN_IF_ERROR(history);
   Result<SupplementIndex> supplements = SupplementIndex::fetch(reader, range);
   VOXCAST_RETURN_IF_ERROR(supplements);

@@ -13,7 +13,7 @@
 #include "cluster/outbound/gateway_routes.h"
 #include "codec/frame_encoder.h"
 #include "control/control_routes.h"
-#include "control/stage_record.h"
+#include "control/log/test_stage_log.h"
 #include "node/provisioning.h"
 #include "replay/archive_export.h"
 #include "replay/archive_verifier.h"
@@ -324,21 +324,21 @@ TEST_F(ArchiveReaderTest, CamerasThatStartShortlyAfterTheSoundLeaveNoDropout) {
 }
 
 TEST_F(ArchiveReaderTest, OnlyTheOnAirPartOfALateStartOfTheCamerasCounts) {
-  record_state_change(membership.stages[0], StageState::Hold, ClusterTime(10ms));
+  append_stage_command(membership.stages[0], StageState::Hold, ClusterTime(10ms));
   record_seconds(4, 0);
   record_seconds(2);
   const StageRecord held_stage = membership.stages[0];
-  record_state_change(membership.stages[0], StageState::Live, ClusterTime(4s));
+  append_stage_command(membership.stages[0], StageState::Live, ClusterTime(4s));
   EXPECT_TRUE(export_show("show.vxc", false));
   membership.stages[0] = held_stage;
-  record_state_change(membership.stages[0], StageState::Live, ClusterTime(3s));
+  append_stage_command(membership.stages[0], StageState::Live, ClusterTime(3s));
   EXPECT_TRUE(export_show("show.vxc", true)->dropouts == (Ranges{{stage, 3, 3}}));
 }
 
 TEST_F(ArchiveReaderTest, AnAdjacentEarlierShowHidesNoLateStartOfTheCameras) {
   record_seconds(2);
-  record_state_change(membership.stages[0], StageState::Ended, ClusterTime(1500ms));
-  record_state_change(membership.stages[0], StageState::Live, ClusterTime(2s));
+  append_stage_command(membership.stages[0], StageState::Ended, ClusterTime(1500ms));
+  append_stage_command(membership.stages[0], StageState::Live, ClusterTime(2s));
   broadcast_membership();
   record_seconds(3, 0);
   record_seconds(2);
@@ -347,8 +347,8 @@ TEST_F(ArchiveReaderTest, AnAdjacentEarlierShowHidesNoLateStartOfTheCameras) {
 
 TEST_F(ArchiveReaderTest, OnlyTheOnAirPartOfAGapBecomesSilence) {
   record_second();
-  record_state_change(membership.stages[0], StageState::Hold, ClusterTime(1s));
-  record_state_change(membership.stages[0], StageState::Live, ClusterTime(2700ms));
+  append_stage_command(membership.stages[0], StageState::Hold, ClusterTime(1s));
+  append_stage_command(membership.stages[0], StageState::Live, ClusterTime(2700ms));
   clock.advance_by(2s);
   record_second();
   ASSERT_TRUE(export_show("show.wav", true));
@@ -460,7 +460,7 @@ TEST_F(ArchiveReaderTest, ALossNextToASecondWithOnlySoundCounts) {
 TEST_F(ArchiveReaderTest, ALossBeforeTheEndOfTheShowCounts) {
   record_second();
   record_second(2);
-  record_state_change(membership.stages[0], StageState::Ended, ClusterTime(1900ms));
+  append_stage_command(membership.stages[0], StageState::Ended, ClusterTime(1900ms));
   broadcast_membership();
   EXPECT_EQ(export_show("show.vxc", true)->missing_frame_count, 7U);
   EXPECT_FALSE(export_show("show.vxc", false));
@@ -470,7 +470,7 @@ TEST_F(ArchiveReaderTest, AnEarlyEndOfAnEarlierReleaseHidesNoGapOfTheSound) {
   record_seconds(2);
   clock.advance_by(3s);
   record_seconds(2);
-  membership.stages[0] = {stage, StageState::Ended, ClusterTime(500ms)};
+  migrate_stage_record(membership.stages[0], {stage, StageState::Ended, ClusterTime(500ms)});
   broadcast_membership();
   clock.advance_by(5s);
   ASSERT_TRUE(export_show("allowed.wav", true));
@@ -482,7 +482,7 @@ TEST_F(ArchiveReaderTest, AnEarlyEndOfAnEarlierReleaseHidesNoGapThatStartsAtIt) 
   record_second();
   clock.advance_by(5s);
   record_seconds(11);
-  membership.stages[0] = {stage, StageState::Ended, ClusterTime(950ms)};
+  migrate_stage_record(membership.stages[0], {stage, StageState::Ended, ClusterTime(950ms)});
   EXPECT_TRUE(make_reader().describe_show(list_shows()->at(0))->gaps == (Ranges{{stage, 1, 5}}));
 }
 
@@ -491,14 +491,14 @@ TEST_F(ArchiveReaderTest, AnEarlyEndOfAnEarlierReleaseHidesNoGapBeforeAShortReco
   record_second();
   clock.advance_by(5s);
   record_seconds(2);
-  membership.stages[0] = {stage, StageState::Ended, ClusterTime(950ms)};
+  migrate_stage_record(membership.stages[0], {stage, StageState::Ended, ClusterTime(950ms)});
   const Ranges gaps = make_reader().describe_show(list_shows()->at(0))->gaps;
   VOXCAST_EXPECT_FAILURE("T17-6", [&] { EXPECT_FALSE(gaps.empty()); });
 }
 
 TEST_F(ArchiveReaderTest, EndedTimeOfAnEarlierReleaseIsNoDropout) {
   record_seconds(2);
-  membership.stages[0] = {stage, StageState::Ended, ClusterTime(1950ms)};
+  migrate_stage_record(membership.stages[0], {stage, StageState::Ended, ClusterTime(1950ms)});
   broadcast_membership();
   clock.advance_by(5s);
   record_second();
@@ -512,8 +512,8 @@ TEST_F(ArchiveReaderTest, OnlyTheOnAirPartOfALossCounts) {
   record_second();
   record_second(2);
   record_second();
-  record_state_change(membership.stages[0], StageState::Hold, ClusterTime(1350ms));
-  record_state_change(membership.stages[0], StageState::Live, ClusterTime(2500ms));
+  append_stage_command(membership.stages[0], StageState::Hold, ClusterTime(1350ms));
+  append_stage_command(membership.stages[0], StageState::Live, ClusterTime(2500ms));
   const auto summary = export_show("show.vxc", false);
   ASSERT_TRUE(summary) << summary.error().message;
   EXPECT_EQ(summary->missing_frame_count, 2U);
@@ -521,7 +521,7 @@ TEST_F(ArchiveReaderTest, OnlyTheOnAirPartOfALossCounts) {
 
 TEST_F(ArchiveReaderTest, EndedTimeBeforeALateRecordingIsNoGap) {
   record_seconds(2);
-  record_state_change(membership.stages[0], StageState::Ended, ClusterTime(1500ms));
+  append_stage_command(membership.stages[0], StageState::Ended, ClusterTime(1500ms));
   broadcast_membership();
   clock.advance_by(5s);
   record_second();
@@ -535,25 +535,51 @@ TEST_F(ArchiveReaderTest, EndedTimeBeforeALateRecordingIsNoGap) {
   EXPECT_EQ(summary->missing_frame_count + summary->missing_audio_packet_count, 0U);
 }
 
-// The recorders missed a hold at 2 s, and recorded until 5 s. Then all nodes stopped.
-class MissedHoldTest : public ArchiveReaderTest {
+// The recorders missed a hold at 2 s, and recorded until 5 s. Then all nodes stopped. The parameter
+// is true if an earlier release gave the commands.
+class MissedHoldTest : public ArchiveReaderTest, public testing::WithParamInterface<bool> {
  protected:
+  // The second command has no exact time.
+  void give_commands(ClusterTime hold_time, StageState estimated_state) {
+    StageRecord& record = membership.stages[0];
+    if (GetParam()) {
+      LegacyStageRecord legacy_record{.name = stage};
+      record_state_change(legacy_record, StageState::Hold, hold_time);
+      record_estimated_change(legacy_record, estimated_state, hold_time + 1us, 1);
+      return migrate_stage_record(record, legacy_record);
+    }
+    append_stage_command(record, StageState::Hold, hold_time);
+    command_id_ =
+        append_stage_command(record, estimated_state, hold_time + 1us, TimeSource::WallClock);
+  }
+
   void record_show(StageState estimated_state) {
     record_seconds(5);
-    record_state_change(membership.stages[0], StageState::Hold, ClusterTime(2s));
-    record_estimated_change(membership.stages[0], estimated_state, ClusterTime(2s + 1us), 1);
+    give_commands(ClusterTime(2s), estimated_state);
     broadcast_membership();
     clock.advance_by(5s);
   }
-};
 
-TEST_F(MissedHoldTest, AnEstimatedEndAddsNothingToAnExport) {
+  void record_stamped_seconds(int count) {
+    for (int index = 0; index < count; ++index) {
+      record_second(10, [this](Segment& segment) {
+        add_stamp(segment.stamps, {command_id_, get_interval_start(segment.key.interval_index)});
+      });
+    }
+  }
+
+ private:
+  StageCommandId command_id_ = 0;
+};
+INSTANTIATE_TEST_SUITE_P(ArchiveReader, MissedHoldTest, testing::Bool());
+
+TEST_P(MissedHoldTest, AnEstimatedEndAddsNothingToAnExport) {
   record_show(StageState::Ended);
   const auto summary = export_show("show.vxc", false);
   ASSERT_TRUE(summary) << summary.error().message;
   EXPECT_EQ(summary->frame_count, 20U);
   EXPECT_EQ(summary->off_air_frame_count, 30U);
-  EXPECT_EQ(summary->unconfirmed_frame_count, 29U);
+  EXPECT_EQ(summary->unconfirmed_frame_count, GetParam() ? 29U : 0U);
   EXPECT_EQ(summary->missing_frame_count, 0U);
   EXPECT_EQ(export_show("frames", false)->frame_count, 20U);
   EXPECT_EQ(export_show("show.wav", false)->audio_packet_count, 100U);
@@ -561,16 +587,16 @@ TEST_F(MissedHoldTest, AnEstimatedEndAddsNothingToAnExport) {
   EXPECT_EQ(export_show("all.vxc", false, {}, {.includes_off_air = true})->frame_count, 50U);
 }
 
-TEST_F(MissedHoldTest, AnEstimatedEndAddsNothingToARebroadcast) {
+TEST_P(MissedHoldTest, AnEstimatedEndAddsNothingToARebroadcast) {
   record_show(StageState::Ended);
   const Status status = rebroadcast_show(get_client(), {stage, ClusterTime(3s)},
                                          {.target_stage = "target", .rig_name = "absent"});
   EXPECT_THAT(status.error().message, HasSubstr("off air"));
 }
 
-TEST_F(MissedHoldTest, AnEstimatedLiveAddsOnlyTheRecordingAfterTheRestart) {
+TEST_P(MissedHoldTest, AnEstimatedLiveAddsOnlyTheRecordingAfterTheRestart) {
   record_show(StageState::Live);
-  record_seconds(3);
+  record_stamped_seconds(3);
   const auto summary = export_show("show.vxc", true);
   ASSERT_TRUE(summary) << summary.error().message;
   EXPECT_EQ(summary->frame_count, 50U);
@@ -578,12 +604,11 @@ TEST_F(MissedHoldTest, AnEstimatedLiveAddsOnlyTheRecordingAfterTheRestart) {
   EXPECT_EQ(export_show("part.vxc", true, {.from_s = 4})->frame_count, 30U);
 }
 
-TEST_F(ArchiveReaderTest, AnEstimatedLiveAfterARecordedHoldNeedsNoRestart) {
+TEST_P(MissedHoldTest, AnEstimatedLiveAfterARecordedHoldNeedsNoRestart) {
   record_second();
   record_second(10, mark_all_off_air);
-  record_seconds(2);
-  record_state_change(membership.stages[0], StageState::Hold, ClusterTime(1s));
-  record_estimated_change(membership.stages[0], StageState::Live, ClusterTime(1s + 1us), 1);
+  give_commands(ClusterTime(1s), StageState::Live);
+  record_stamped_seconds(2);
   EXPECT_EQ(export_show("show.vxc", false)->frame_count, 30U);
 }
 
@@ -657,7 +682,7 @@ TEST_F(LateSpoolTest, EveryExportHasTheMissingFramesAndSound) {
 TEST_F(LateSpoolTest, AHoldThatTheSpoolMissedStaysOmitted) {
   record_show();
   connect_spool();
-  record_state_change(membership.stages[0], StageState::Hold, ClusterTime(500ms));
+  append_stage_command(membership.stages[0], StageState::Hold, ClusterTime(500ms));
   const auto summary = export_show("show.vxc", false);
   ASSERT_TRUE(summary) << summary.error().message;
   EXPECT_EQ(summary->frame_count, 5U);
@@ -758,8 +783,8 @@ TEST_F(ArchiveReaderTest, ARebroadcastEndsAStageThatAKilledOneWithoutARigRecordL
 }
 
 TEST_F(ArchiveReaderTest, ADeletionKeepsAStoredSecondInWhichTwoShowsWereOnAir) {
-  record_state_change(membership.stages[0], StageState::Ended, ClusterTime(2400ms));
-  record_state_change(membership.stages[0], StageState::Live, ClusterTime(2600ms));
+  append_stage_command(membership.stages[0], StageState::Ended, ClusterTime(2400ms));
+  append_stage_command(membership.stages[0], StageState::Live, ClusterTime(2600ms));
   broadcast_membership();
   record_seconds(5);
   ASSERT_TRUE(make_reader().delete_show(stage, list_shows()->at(1).first_interval_index));
@@ -768,8 +793,8 @@ TEST_F(ArchiveReaderTest, ADeletionKeepsAStoredSecondInWhichTwoShowsWereOnAir) {
 
 TEST_F(ArchiveReaderTest, ARebroadcastReadsOnlySecondsWithOnAirTime) {
   record_seconds(7);
-  record_state_change(membership.stages[0], StageState::Hold, ClusterTime(1050ms));
-  record_state_change(membership.stages[0], StageState::Live, ClusterTime(6500ms));
+  append_stage_command(membership.stages[0], StageState::Hold, ClusterTime(1050ms));
+  append_stage_command(membership.stages[0], StageState::Live, ClusterTime(6500ms));
   EXPECT_EQ(count_reads_while_playing(3), 3);
 }
 

@@ -11,6 +11,7 @@
 namespace voxcast {
 
 void SegmentReplica::add_candidate(SerializedSegment segment) {
+  handle_stamps_(segment.record.key.stage, segment.stamps);
   candidates_[segment.record.key] = {segment.record,
                                      std::make_shared<std::string>(std::move(segment.contents)),
                                      segment.audio_slots};
@@ -118,6 +119,7 @@ Task<Result<SegmentSummary>> SegmentReplica::summarize_file(SegmentId id) {
   VOXCAST_CO_RETURN_IF_ERROR(contents);
   const Result<Segment> segment = parse_segment(**contents);
   VOXCAST_CO_RETURN_IF_ERROR(segment);
+  handle_stamps_(segment->key.stage, segment->stamps);
   const SerializedSegment serialized = serialize_segment(*segment);
   if (serialized.record.get_id() == id)
     co_return SegmentSummary{serialized.record, serialized.audio_slots};

@@ -11,7 +11,11 @@ namespace voxcast {
 // with an old, damaged or empty disk never counts as a copy that it does not have.
 class SegmentReplica {
  public:
-  SegmentReplica(SegmentStore& store, ArchivePeers& peers) : store_(store), peers_(peers) {}
+  using StampCallback = std::function<void(const StageName&, const std::vector<StageStamp>&)>;
+
+  // handle_stamps gets those of each segment before this node commits it.
+  SegmentReplica(SegmentStore& store, ArchivePeers& peers, StampCallback handle_stamps)
+      : store_(store), peers_(peers), handle_stamps_(std::move(handle_stamps)) {}
 
   // A candidate is this node's own or merged recording of an interval that is not yet reported.
   void add_candidate(SerializedSegment segment);
@@ -56,6 +60,7 @@ class SegmentReplica {
 
   SegmentStore& store_;
   ArchivePeers& peers_;
+  StampCallback handle_stamps_;
   std::map<SegmentKey, Candidate> candidates_;
   NodeName last_source_;  // The peer that served the last fetch.
 };

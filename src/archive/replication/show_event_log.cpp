@@ -2,6 +2,9 @@
 
 #include <algorithm>
 
+#include "archive/migration/legacy_history.h"
+#include "archive/supplement.h"
+
 namespace voxcast {
 namespace {
 
@@ -18,16 +21,45 @@ void ShowEventLog::set_membership(const Membership& membership) {
   for (const auto* records : {&membership.stages, &membership.removed_stages}) {
     for (const StageRecord& record : *records) {
       if (std::exchange(stages_[record.name].record, record) == record) continue;
-      for (const ShowEvent& event : derive_show_events(record)) add_event(event);
+      for (const ShowEvent& event : list_command_events(record)) add_event(event);
     }
   }
 }
 
-void ShowEventLog::check_wall_times(const SegmentKey& current_key) {
-  for (const ShowEvent& event : stages_[current_key.stage].events) {
-    if (event.kind == ShowEvent::Kind::EstimatedStart &&
-        event.range.last_interval_index > current_key.interval_index)
-      add_event(remove_wall_time(event));
+void ShowEventLog::add_event(const ShowEvent& event) {
+  Stage& stage = stages_[event.range.stage];
+  if (!stage.events.insert(event).second) return;
+  if (event.kind == ShowEvent::Kind::Stamp) {
+    if (const auto stamp = parse_fields<StageStamp>(event.body)) add_stamp(stage.stamps, *stamp);
+  } else if (event.kind == ShowEvent::Kind::Command) {
+    if (const auto entry = parse_fields<StageEntry>(event.body); entry && entry->has_exact_time())
+      add_stamp(stage.stamps, {entry->id, entry->command.time.time});
+  }
+}
+
+void ShowEventLog::add_stamps(const StageName& stage, const std::vector<StageStamp>& stamps) {
+  const StageName base_stage = get_base_stage(stage);
+  for (const StageStamp& stamp : stamps) {
+    const std::vector<StageStamp>& known_stamps = stages_[base_stage].stamps;
+    const auto known = std::ranges::find(known_stamps, stamp.command_id, &StageStamp::command_id);
+    if (known != known_stamps.end() && known->time <= stamp.time) continue;
+    const ShowEvent event{{base_stage}, ShowEvent::Kind::Stamp, {}, serialize_fields(stamp)};
+    add_event(event);
+    // No later run reads the segment again.
+    tasks_.start_task(save_event(event));
+    tasks_.start_task(publish_event(event));
+  }
+}
+
+void ShowEventLog::record_cluster_time(ClusterTime time) {
+  for (const auto& [name, stage] : stages_) {
+    if (!stage.record) continue;
+    const StageLog& log = get_stage_log(stage.record->log);
+    for (const StageCommandId id : log.get_heads()) {
+      const StageEntry& head = *log.find_entry(id);
+      if (!head.has_exact_time() || head.command.time.time > time + max_command_lead)
+        add_stamps(name, {{id, time}});
+    }
   }
 }
 
@@ -42,13 +74,13 @@ Task<Status> ShowEventLog::synchronize_stage(StageName stage) {
   if (!state.is_loaded) {
     const auto saved_events = co_await store_.list_events(stage);
     VOXCAST_CO_RETURN_IF_ERROR(saved_events);
-    state.events.insert(saved_events->begin(), saved_events->end());
+    for (const ShowEvent& event : *saved_events) add_event(event);
     state.saved_events.insert(saved_events->begin(), saved_events->end());
     state.is_loaded = true;
   }
   const auto listed_events = co_await read_authentic_events(stage);
   VOXCAST_CO_RETURN_IF_ERROR(listed_events);
-  state.events.insert(listed_events->begin(), listed_events->end());
+  for (const ShowEvent& event : *listed_events) add_event(event);
   for (const ShowEvent& event : state.events) {
     if (!listed_events->contains(event)) VOXCAST_CO_RETURN_IF_ERROR(co_await publish_event(event));
     if (!state.saved_events.contains(event)) std::ignore = co_await save_event(event);
@@ -93,8 +125,11 @@ std::set<ShowEvent> ShowEventLog::get_events(const StageName& stage) const {
   return stages_.contains(stage) ? stages_.at(stage).events : std::set<ShowEvent>();
 }
 
-StageHistory ShowEventLog::get_history(const StageName& stage) const {
-  return make_history(stage, get_events(stage));
+StageHistory ShowEventLog::get_history(const StageName& stage,
+                                       const std::vector<IntervalRange>& recorded_ranges) const {
+  StageTimeline timeline = make_timeline(stage, get_events(stage));
+  resolve_legacy_estimates(timeline, recorded_ranges);
+  return StageHistory(std::move(timeline));
 }
 
 Task<Result<std::vector<ShowEvent>>> ShowEventLog::fetch_events(StageName stage) {
@@ -104,10 +139,10 @@ Task<Result<std::vector<ShowEvent>>> ShowEventLog::fetch_events(StageName stage)
   co_return std::vector(events->begin(), events->end());
 }
 
-Task<Result<StageHistory>> ShowEventLog::fetch_history(StageName stage) {
+Task<Result<StageTimeline>> ShowEventLog::fetch_timeline(StageName stage) {
   const auto events = co_await fetch_events(stage);
   VOXCAST_CO_RETURN_IF_ERROR(events);
-  co_return make_history(stage, std::set(events->begin(), events->end()));
+  co_return make_timeline(stage, std::set(events->begin(), events->end()));
 }
 
 std::set<StageName> ShowEventLog::list_stages() const {
@@ -118,11 +153,12 @@ std::set<StageName> ShowEventLog::list_stages() const {
   return names;
 }
 
-StageHistory ShowEventLog::make_history(const StageName& stage, std::set<ShowEvent> events) const {
+StageTimeline ShowEventLog::make_timeline(const StageName& stage,
+                                          const std::set<ShowEvent>& events) const {
   const auto state = stages_.find(stage);
   // Without an encoder, the current state implies no capture.
   const bool has_record = has_encoder_ && state != stages_.end() && state->second.record;
-  return {stage, std::move(events), has_record ? &*state->second.record : nullptr};
+  return make_stage_timeline(stage, events, has_record ? &*state->second.record : nullptr);
 }
 
 Task<Status> ShowEventLog::save_event(ShowEvent event) {

@@ -19,13 +19,14 @@ class ShowEventLog {
   ShowEventLog(Manifest& manifest, SegmentStore& store, DocumentSigner signer)
       : manifest_(manifest), store_(store), signer_(std::move(signer)) {}
 
-  // Adds the events that the records of current and removed stages imply.
+  // Adds the commands of current and removed stages, since a checkpoint of the log drops them.
   void set_membership(const Membership& membership);
   // The next synchronize_stage() stores the event.
-  void add_event(const ShowEvent& event) { stages_[event.range.stage].events.insert(event); }
-  // For an interval that has just ended. A known command with a later wall time was dated by a
-  // clock that is ahead, so that time is overridden.
-  void check_wall_times(const SegmentKey& current_key);
+  void add_event(const ShowEvent& event);
+  // Adds each stamp that dates its command earlier than this node knew.
+  void add_stamps(const StageName& stage, const std::vector<StageStamp>& stamps);
+  // Every command that this node knows has taken effect by the present cluster time.
+  void record_cluster_time(ClusterTime time);
   // Succeeds once the manifest has the event, and this node's disk too. If only the disk fails,
   // the event still takes effect, and synchronize_stage() writes it again.
   Task<Status> commit_event(ShowEvent event);
@@ -37,10 +38,11 @@ class ShowEventLog {
   bool has_deletion(const IntervalRange& range) const;
   // Returns the events that this node has seen, ordered by interval.
   std::set<ShowEvent> get_events(const StageName& stage) const;
-  StageHistory get_history(const StageName& stage) const;
+  StageHistory get_history(const StageName& stage,
+                           const std::vector<IntervalRange>& recorded_ranges) const;
   // The same two, after reading the manifest. They do not wait for the disk.
   Task<Result<std::vector<ShowEvent>>> fetch_events(StageName stage);
-  Task<Result<StageHistory>> fetch_history(StageName stage);
+  Task<Result<StageTimeline>> fetch_timeline(StageName stage);
   // Returns the stages of which this node has seen an event.
   std::set<StageName> list_stages() const;
 
@@ -48,12 +50,13 @@ class ShowEventLog {
   struct Stage {
     std::set<ShowEvent> events;
     std::set<ShowEvent> saved_events;
+    std::vector<StageStamp> stamps;  // From events, including the exact times of commands.
     std::map<Show, std::string> verified_signatures;
     bool is_loaded = false;
     std::optional<StageRecord> record;
   };
 
-  StageHistory make_history(const StageName& stage, std::set<ShowEvent> events) const;
+  StageTimeline make_timeline(const StageName& stage, const std::set<ShowEvent>& events) const;
   // Returns the manifest's events without the deletions that lack a valid signature.
   Task<Result<std::set<ShowEvent>>> read_authentic_events(StageName stage);
   Task<Status> publish_event(ShowEvent event);
@@ -64,6 +67,7 @@ class ShowEventLog {
   DocumentSigner signer_;
   std::map<StageName, Stage> stages_;
   bool has_encoder_ = false;
+  TaskGroup tasks_;
 };
 
 }  // namespace voxcast

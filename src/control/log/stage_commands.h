@@ -1,47 +1,65 @@
 #pragma once
 
-#include <span>
-
 #include "control/log/command.h"
 
-// A stage's state, and which of its frames were on air, as functions of its commands.
+// The commands that set a stage's state. docs/stages.md has the model.
 namespace voxcast {
+
+enum class StageCommandKind : std::uint8_t {
+  Change,
+  // The initial_state of `stage add`. It yields to the commands of a stage that a rebuilt store
+  // merely lacked.
+  Addition,
+  Removal,    // It yields to any command that it does not supersede.
+  Migration,  // The record of an earlier release, which precedes every other command.
+};
+constexpr StageCommandKind get_max_value(StageCommandKind) { return StageCommandKind::Migration; }
+
+enum class TimeSource : std::uint8_t {
+  Node,       // A running node supplied the cluster time, so it is exact.
+  Report,     // An encoder's last report to the store, plus the wall time since then.
+  WallClock,  // The store had no report. The cluster time may lead the wall clock by any amount.
+};
+constexpr TimeSource get_max_value(TimeSource) { return TimeSource::WallClock; }
+
+struct CommandTime {
+  ClusterTime time;
+  TimeSource source = TimeSource::Node;
+  ClusterTime lower_bound = time;  // The audience receives only what was captured from then on.
+  bool operator==(const CommandTime&) const = default;
+  static auto get_fields(auto& self) { return std::tie(self.time, self.source, self.lower_bound); }
+};
 
 // The payload of CommandKind::StageState.
 struct StageCommand {
   StageState state = StageState::Hold;
-  // Off air: a capture time at or before the command, from which the stage was off air. Absent if
-  // none is known.
-  std::optional<ClusterTime> cutoff_time;
-  // True if a running node supplied cutoff_time. Otherwise it is the last capture that an encoder
-  // has reported to the author's store, and ends only the live time that directly precedes this.
-  bool is_cutoff_exact = false;
-  // Live: the parent that this command confirms as later than its other parents.
-  std::optional<CommandId> repeated_id;
+  CommandTime time;
+  StageState previous_state = StageState::Hold;  // As the author saw it.
+  StageCommandKind kind = StageCommandKind::Change;
+  std::string legacy_record;  // Only for Migration. See control/migration/legacy_stage_record.h.
+  bool operator==(const StageCommand&) const = default;
   static auto get_fields(auto& self) {
-    return std::tie(self.state, self.cutoff_time, self.is_cutoff_exact, self.repeated_id);
+    return std::tie(self.state, self.time, self.previous_state, self.kind, self.legacy_record);
   }
 };
 
+// A parsed command of CommandKind::StageState.
+struct StageEntry {
+  StageCommandId id = 0;
+  std::vector<StageCommandId> parents;
+  Duration wall_time{};
+  StageCommand command;
+  std::string signature;  // Of its run. Empty in the archive, and after a checkpoint.
+  static auto get_fields(auto& self) {
+    return std::tie(self.id, self.parents, self.wall_time, self.command, self.signature);
+  }
+
+  bool is_live() const { return command.state == StageState::Live; }
+  bool has_exact_time() const { return command.time.source == TimeSource::Node; }
+};
+
 // A payload that cannot be parsed counts as a hold.
-StageCommand parse_stage_command(const Command& command);
-
-// Returns the head that decides the state, or nullptr if there is none and the configured initial
-// state applies. Any off-air head wins over Live, so no wrong clock can put a held stage on air.
-const LogEntry* find_command_in_force(std::span<const LogEntry> heads);
-
-// For the control node that appends command, in one transaction with the read of its store's heads.
-// Fails with Conflict if command is a Live whose parents lack an off-air head, as after a stalled
-// request. make_repeated_command() would take that head for one of an earlier store.
-Status validate_stage_command(std::span<const LogEntry> heads, const Command& command);
-
-// For a control node whose store has had a quorum during all of own_run. Returns the command that
-// keeps its own Live in force, if the stage's other heads are from earlier stores.
-std::optional<Command> make_repeated_command(std::span<const LogEntry> heads, RunId own_run);
-
-// Returns the capture time from which the frames that an encoder has stamped with stamp were off
-// air: ClusterTime::max() if none was, and ClusterTime::min() if stamp is no known Live command.
-// history has the stage's commands, including the superseded ones.
-ClusterTime compute_off_air_time(std::span<const LogEntry> history, CommandId stamp);
+StageEntry parse_stage_entry(const LogEntry& entry, std::string signature = {});
+CommandBatch make_stage_batch(const StageName& stage, const StageEntry& entry);
 
 }  // namespace voxcast

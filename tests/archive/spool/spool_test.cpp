@@ -5,7 +5,7 @@
 #include "archive/supplement.h"
 #include "archive/virtual_archive.h"
 #include "cluster/topology.h"
-#include "control/stage_record.h"
+#include "control/log/test_stage_log.h"
 #include "protocol/field_serialization.h"
 #include "support/expected_failure.h"
 
@@ -171,7 +171,7 @@ TEST_F(SpoolTest, SlowReleasedSecondsThatARestoredBackupLacksStayAGap) {
   const auto backup_files = nodes[0].disk.files;
   record_for(310s);
   end_capture();
-  record_state_change(membership.stages[0], StageState::Ended, get_cluster_time());
+  append_stage_command(membership.stages[0], StageState::Ended, get_cluster_time());
   clock.advance_by(3s);
   stop_archive();
   store.entries.clear();
@@ -294,7 +294,7 @@ TEST_F(SpoolTest, DropsTheOldestSegmentsOverItsDuration) {
 TEST_F(SpoolTest, DroppedSecondsStayAGapAfterARestart) {
   for (Encoder* encoder : {&primary, &standby}) start_encoder(*encoder, {.max_duration = 10s});
   membership.stages[0].state = StageState::Ended;
-  record_state_change(membership.stages[0], StageState::Live, ClusterTime(1ms));
+  append_stage_command(membership.stages[0], StageState::Live, ClusterTime(1ms));
   stop_archive();
   record_for(14s);
   end_capture();
@@ -340,7 +340,7 @@ TEST_F(SpoolTest, ADroppedStartStaysAGapAfterTheEncodersAreRemoved) {
 TEST_F(SpoolTest, AShortDroppedStartStaysAGapAfterTheEncodersLoseTheirDisks) {
   for (Encoder* encoder : {&primary, &standby}) start_encoder(*encoder, {.max_duration = 10s});
   membership.stages[0].state = StageState::Ended;
-  record_state_change(membership.stages[0], StageState::Live, ClusterTime(1ms));
+  append_stage_command(membership.stages[0], StageState::Live, ClusterTime(1ms));
   stop_archive();
   record_for(11s);
   end_capture();
@@ -365,13 +365,14 @@ TEST_F(SpoolTest, AnEstimatedEndIsAGapUntilTheEncodersReturn) {
   end_capture();
   clock.advance_by(1s);
   for (Encoder* encoder : {&primary, &standby}) stop_encoder(*encoder);
-  record_estimated_change(membership.stages[0], StageState::Ended, ClusterTime(1us), 1);
-  membership.stages[0].state_change_time = {};  // As in a node without the cluster time.
+  append_stage_command(membership.stages[0], StageState::Ended, ClusterTime(1us),
+                       TimeSource::WallClock);
   start_archive();
   clock.advance_by(10s);
   EXPECT_GT(nodes[0].service->count_missing_intervals(stage), 0U);
 
   for (Encoder* encoder : {&primary, &standby}) start_encoder(*encoder);
+  for (Node& node : nodes) node.service->record_cluster_time(get_cluster_time());
   clock.advance_by(15s);
   EXPECT_TRUE(*list_shows() == (std::vector<Show>{{stage, 0, 14}}));
   EXPECT_EQ(nodes[0].service->count_missing_intervals(stage), 0U);
@@ -380,7 +381,7 @@ TEST_F(SpoolTest, AnEstimatedEndIsAGapUntilTheEncodersReturn) {
 TEST_F(SpoolTest, SecondsThatAFullDiskRefusedStayAGapAfterACrash) {
   primary.disk.is_full = standby.disk.is_full = true;
   membership.stages[0].state = StageState::Ended;
-  record_state_change(membership.stages[0], StageState::Live, ClusterTime(1ms));
+  append_stage_command(membership.stages[0], StageState::Live, ClusterTime(1ms));
   stop_archive();
   record_for(10s);
   for (Encoder* encoder : {&primary, &standby}) start_encoder(*encoder);

@@ -1,4 +1,6 @@
-#include "replay/playback_history.h"
+#include "replay/migration/legacy_recording.h"
+
+#include "archive/migration/legacy_history.h"
 
 namespace voxcast {
 namespace {
@@ -29,19 +31,42 @@ Result<ClusterTime> find_end_of_on_air_marks(ArchiveReader& reader, const Replay
   return end_time;
 }
 
+Status check_recording_after_end(ArchiveReader& reader, StageTimeline& timeline) {
+  const std::optional<IntervalRange> range = find_undated_range(timeline);
+  if (!range) return {};
+  const auto gaps = reader.list_gaps(*range);
+  VOXCAST_RETURN_IF_ERROR(gaps);
+  CoverageIndex recorded_intervals;
+  recorded_intervals.add_range(*range);
+  for (const IntervalRange& gap : *gaps) recorded_intervals.remove_range(gap);
+  check_undated_end(timeline, recorded_intervals.list_ranges());
+  // Encoders may record these intervals after a correctly dated end too, but as off air.
+  for (const IntervalIndex offset : {1, 2}) {
+    const SegmentKey key{timeline.stage, range->first_interval_index + offset};
+    if (const auto segment = reader.try_read_interval(key)) check_undated_end(timeline, *segment);
+  }
+  return {};
+}
+
 }  // namespace
 
-Result<StageHistory> fetch_playback_history(ArchiveReader& reader, const ReplayRange& range) {
-  Result<StageHistory> history = reader.fetch_history(range.stage);
-  VOXCAST_RETURN_IF_ERROR(history);
-  for (const auto& [start_time, max_end_time] : history->list_open_off_air_periods()) {
+Status check_legacy_recording(ArchiveReader& reader, StageTimeline& timeline,
+                              const ReplayRange* played_range) {
+  VOXCAST_RETURN_IF_ERROR(check_recording_after_end(reader, timeline));
+  if (played_range == nullptr) return {};
+  const ReplayRange& range = *played_range;
+  for (const auto& [start_time, max_end_time] : timeline.legacy.open_off_air_periods) {
     if (start_time >= range.end_time || max_end_time <= range.start_time) continue;
     const Result<ClusterTime> end_time = find_end_of_on_air_marks(
         reader, {range.stage, start_time, std::min(max_end_time, range.end_time)});
     VOXCAST_RETURN_IF_ERROR(end_time);
-    history->add_off_air_time(start_time, std::min(*end_time, max_end_time));
+    const TimeSet added_time =
+        TimeSet(make_time_span(start_time, std::min(*end_time, max_end_time))) -
+        timeline.off_air_time;
+    timeline.off_air_time += added_time;
+    timeline.unconfirmed_time += added_time;
   }
-  return history;
+  return {};
 }
 
 }  // namespace voxcast

@@ -1,4 +1,4 @@
-#include "archive/state_change_index.h"
+#include "archive/migration/state_change_index.h"
 
 #include <algorithm>
 
