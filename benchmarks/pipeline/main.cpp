@@ -14,6 +14,9 @@ namespace voxcast {
 
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(PrefixRate, key_bytes, delta_bytes, point_count, scene_error_mm,
                                    scene_luma_db, sample_error_mm, sample_luma_db)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(DeltaMeasurement, voxel_count, fusion_ms, encode_ms, key_bytes,
+                                   key_decode_ms, delta_bytes, delta_decode_ms,
+                                   delta_geometry_bytes)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(SpeedMeasurement, render_ms, fusion_ms, pipeline_ms, base_p50_ms,
                                    base_p99_ms, last_p50_ms, last_p99_ms, complete_fps,
                                    top_point_count)
@@ -32,6 +35,7 @@ const std::map<std::string, SceneSegment> scene_segments = {
     {"confetti", {.motion = Motion::SpinWithCloth, .particle_fraction = 0.05}},
     {"crowd", {.motion = Motion::Dance, .performer_count = 8, .point_multiplier = 3.3}},
     {"choir", {.motion = Motion::Dance, .performer_count = 11, .point_multiplier = 3.6}},
+    {"band", {.performer_count = 6, .point_multiplier = 4.8, .set_area_m2 = 18}},
     {"finale", {.motion = Motion::SpinWithCloth, .performer_count = 2, .particle_fraction = 0.4}}};
 
 struct BenchmarkOptions {
@@ -43,6 +47,7 @@ struct BenchmarkOptions {
   int thread_count = 4;
   int layer_limit = max_layer_count;
   std::string baseline_path;
+  bool has_all_deltas = false;
   bool prints_json = false;
 };
 
@@ -65,6 +70,8 @@ Json measure_scene(const BenchmarkOptions& options, const std::string& name) {
   if (options.measurement == "speed") {
     return measure_speed(scene, options.frame_count, options.thread_count, options.layer_limit);
   }
+  if (options.measurement == "delta")
+    return measure_deltas(scene, options.frame_count, options.layer_limit, options.has_all_deltas);
   const RateMeasurement rate = measure_rate(scene, options.cameras, options.frame_count);
   const PrefixRate& all_layers = rate.prefixes.back();
   Json result = all_layers;
@@ -96,9 +103,10 @@ int run_benchmark(int argument_count, char** arguments) {
   BenchmarkOptions options;
   CLI::App app("Measures fusion and encoding on generated scenes with sensor noise");
   app.option_defaults()->always_capture_default();
-  app.add_option("measurement", options.measurement, "Size and error, or time")
+  app.add_option("measurement", options.measurement,
+                 "Size and error; time; or the gain of delta forms")
       ->required()
-      ->check(CLI::IsMember({"rate", "speed"}));
+      ->check(CLI::IsMember({"rate", "speed", "delta"}));
   app.add_option("--scenes", options.scene_names)->check(CLI::IsMember(scene_segments));
   app.add_option("--seed", options.scene.seed);
   app.add_option("--points", options.scene.points_per_frame)->check(CLI::PositiveNumber);
@@ -111,10 +119,12 @@ int run_benchmark(int argument_count, char** arguments) {
   app.add_option("--calibration-frames", options.cameras.calibration_frame_count, "rate only");
   app.add_option("--frames", options.frame_count)->check(CLI::PositiveNumber);
   app.add_option("--threads", options.thread_count, "speed only");
-  app.add_option("--layers", options.layer_limit, "speed only; a standby encodes 1")
+  app.add_option("--layers", options.layer_limit, "Not for rate; a standby encodes 1")
       ->check(CLI::Range(1, max_layer_count));
   app.add_option("--baseline", options.baseline_path, "Another version's output of rate --json")
       ->check(CLI::ExistingFile);
+  app.add_flag("--all-deltas", options.has_all_deltas, "delta only");
+  app.add_option("--volume", options.scene.volume_m, "Width, depth and height in meters");
   app.add_flag("--json", options.prints_json);
   CLI11_PARSE(app, argument_count, arguments);
 

@@ -28,6 +28,18 @@ struct CameraSetup {
 RateMeasurement measure_rate(const SceneGenerator& scene, const CameraSetup& setup,
                              int frame_count);
 
+// Means per frame for one rung, without upsampling. The times are CPU time.
+struct DeltaMeasurement {
+  double voxel_count = 0, fusion_ms = 0, encode_ms = 0;
+  double key_bytes = 0, key_decode_ms = 0;
+  double delta_bytes = 0, delta_decode_ms = 0;  // With key forms for the units that have no other.
+  double delta_geometry_bytes = 0;
+};
+
+// has_all_deltas replaces the live encoder, which omits some delta forms, with that of files.
+DeltaMeasurement measure_deltas(const SceneGenerator& scene, int frame_count, int layer_limit,
+                                bool has_all_deltas);
+
 // Latencies run from the submission of a frame's images; the other times are CPU time per frame.
 struct SpeedMeasurement {
   double render_ms = 0, fusion_ms = 0, pipeline_ms = 0;

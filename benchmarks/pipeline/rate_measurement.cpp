@@ -128,7 +128,7 @@ class CalibratedRigs {
 RateMeasurement measure_rate(const SceneGenerator& scene, const CameraSetup& setup,
                              int frame_count) {
   const CalibratedRigs rigs(scene, setup);
-  CaptureEncoder encoder({}, 1);
+  CaptureEncoder encoder({.volume_m = scene.get_description().volume_m}, 1);
   RateAccumulator accumulator(scene, frame_count);
   for (int index = -warmup_frame_count; index < frame_count; ++index) {
     const double time_s = (index + warmup_frame_count) / benchmark_frame_rate_hz;

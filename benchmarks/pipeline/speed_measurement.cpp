@@ -30,8 +30,8 @@ double select_quantile(std::vector<double> values, double fraction) {
 }
 
 // Submits frames in real time. Their capture times are the times of submission.
-void run_pipeline(std::vector<CapturedFrame>& frames, int thread_count, int layer_limit,
-                  SpeedMeasurement& result) {
+void run_pipeline(const StageRecord& stage, std::vector<CapturedFrame>& frames, int thread_count,
+                  int layer_limit, SpeedMeasurement& result) {
   const auto get_time = [] { return ClusterTime(get_monotonic_time().time_since_epoch()); };
   const auto get_due_time = [start_time = get_time()](std::size_t frame_index) {
     return start_time + from_seconds(frame_index / benchmark_frame_rate_hz);
@@ -39,17 +39,18 @@ void run_pipeline(std::vector<CapturedFrame>& frames, int thread_count, int laye
   std::vector<double> base_latencies_ms, last_latencies_ms;
   int complete_count = 0;
   std::mutex mutex;
-  CapturePipeline pipeline({.thread_count = thread_count}, [&](const SharedLayer& layer) {
-    if (layer->frame_id.capture_time < get_due_time(warmup_frame_count)) return;
-    const double latency_ms = to_milliseconds(get_time() - layer->frame_id.capture_time);
-    const int layer_count = layer->layer_index + 1;
-    const std::lock_guard lock(mutex);
-    if (layer_count == 1) base_latencies_ms.push_back(latency_ms);
-    if (layer_count == layer->layer_count) last_latencies_ms.push_back(latency_ms);
-    if (layer_count != std::min<int>(layer_limit, layer->full_layer_count)) return;
-    ++complete_count;
-    for (const EncodedSlice& slice : layer->slices) result.top_point_count += slice.point_count;
-  });
+  CapturePipeline pipeline(
+      {.stage = stage, .thread_count = thread_count}, [&](const SharedLayer& layer) {
+        if (layer->frame_id.capture_time < get_due_time(warmup_frame_count)) return;
+        const double latency_ms = to_milliseconds(get_time() - layer->frame_id.capture_time);
+        const int layer_count = layer->layer_index + 1;
+        const std::lock_guard lock(mutex);
+        if (layer_count == 1) base_latencies_ms.push_back(latency_ms);
+        if (layer_count == layer->layer_count) last_latencies_ms.push_back(latency_ms);
+        if (layer_count != std::min<int>(layer_limit, layer->full_layer_count)) return;
+        ++complete_count;
+        for (const EncodedSlice& slice : layer->slices) result.top_point_count += slice.point_count;
+      });
   for (std::size_t index = 0; index < frames.size(); ++index) {
     const std::vector<RigImage>& images = frames[index].images;
     for (int later_count = std::ssize(images); const RigImage& image : images) {
@@ -80,6 +81,7 @@ void run_pipeline(std::vector<CapturedFrame>& frames, int thread_count, int laye
 SpeedMeasurement measure_speed(const SceneGenerator& scene, int frame_count, int thread_count,
                                int layer_limit) {
   std::vector<CapturedFrame> frames(warmup_frame_count + frame_count);
+  const StageRecord stage{.volume_m = scene.get_description().volume_m};
   const auto render_frames = [&] {
     for (std::size_t index = 0; index < frames.size(); ++index) {
       frames[index].images = scene.render_all_images(index / benchmark_frame_rate_hz);
@@ -87,11 +89,13 @@ SpeedMeasurement measure_speed(const SceneGenerator& scene, int frame_count, int
     }
   };
   const auto fuse_frames = [&] {
-    FrameFuser fuser;
+    FrameFuser fuser({.volume_m = stage.volume_m});
     for (const CapturedFrame& frame : frames) fuser.fuse_images(frame.images);
   };
   SpeedMeasurement result;
-  const auto encode_frames = [&] { run_pipeline(frames, thread_count, layer_limit, result); };
+  const auto encode_frames = [&] {
+    run_pipeline(stage, frames, thread_count, layer_limit, result);
+  };
   result.render_ms = measure_cpu_ms(render_frames) / frames.size();
   result.fusion_ms = measure_cpu_ms(fuse_frames) / frames.size();
   result.pipeline_ms = measure_cpu_ms(encode_frames) / frames.size();
