@@ -30,12 +30,16 @@ class FrameFuser::Implementation {
       const fusion::FusedBrick fused =
           worker.fuser.fuse_brick(brick.key, groups, images.size(), grid_);
       brick.outlier_count = fused.outlier_count;
-      // Without a previous output, the filter passes every voxel through.
-      if (fused.has_finished_voxels) brick.output.voxels.clear();
-      worker.temporal_filter.filter_brick(brick.key, fused.voxels, brick.output);
+      if (fused.has_finished_voxels) {
+        brick.output.voxels.assign(fused.voxels.begin(), fused.voxels.end());
+      } else {
+        worker.temporal_filter.filter_brick(brick.key, fused.voxels,
+                                            find_neighbor_motion(brick.key), brick.output);
+      }
     });
     std::size_t voxel_count = 0;
     for (Brick* brick : brick_order_) {
+      brick->previous_motion = brick->output.motion;
       brick->first_voxel_index = voxel_count;
       voxel_count += brick->output.voxels.size();
       frame.outlier_sample_count += brick->outlier_count;
@@ -76,6 +80,7 @@ class FrameFuser::Implementation {
     std::size_t first_group_index = 0, group_count = 0;  // In sample_groups_.
     std::size_t first_voxel_index = 0;                   // In the frame.
     fusion::FilteredBrick output;
+    fusion::BrickMotion previous_motion = fusion::BrickMotion::Unknown;  // Other threads read it.
   };
 
   // Aligned so that two workers share no cache line.
@@ -97,6 +102,17 @@ class FrameFuser::Implementation {
     } else {
       run_worker(0);
     }
+  }
+
+  fusion::BrickMotion find_neighbor_motion(fusion::BrickKey key) const {
+    fusion::BrickMotion motion = fusion::BrickMotion::Unknown;
+    for (int axis = 0; axis < 3; ++axis) {
+      for (const int sign : {-1, 1}) {
+        const auto neighbor = bricks_.find(key + sign * (1 << axis * fusion::field_bit_count));
+        if (neighbor != bricks_.end()) motion = std::max(motion, neighbor->second.previous_motion);
+      }
+    }
+    return motion;
   }
 
   FusedFrame make_empty_frame(std::span<const RigImage> images) const {

@@ -1,163 +1,165 @@
 #include "fusion/temporal_filter.h"
 
 #include <algorithm>
+#include <cmath>
+#include <utility>
 
+// journal/repeated-cells.md has the distributions from which the limits come.
 namespace voxcast::fusion {
 namespace {
 
 // A brick without a static block is compared only every third or fourth frame, to save time.
 constexpr int moving_brick_interval = 3;
+// Longer than a dancer stays at a turning point.
+constexpr int min_rest_frame_count = 6;
 // Fewer voxels cannot tell noise from motion.
 constexpr int min_match_count = 8;
-// A surface that moves along its normal by a quarter of a voxel keeps this share of its voxels.
-constexpr float min_match_fraction = 0.75F;
-// Limits on the color differences of matching voxels, in levels. The mean detects a change of
-// lighting, and the root mean square a texture that slides along the surface.
-constexpr float max_mean_color_difference = 1;
+// Of both frames together. A smaller brick follows its neighbors.
+constexpr int min_judged_voxel_count = 400;
+// Noise halves the matches of a plane that lies between two layers of voxels.
+constexpr float min_noisy_match_fraction = 0.3F;
+// In levels. It detects a texture that slides along the surface.
 constexpr float max_rms_color_difference = 5;
 
-unsigned get_block(ColoredVoxel voxel) { return static_cast<unsigned>(voxel.position) >> 24; }
-
-constexpr int edge = CellGrid::voxels_per_edge;
-
-unsigned get_bit_index(LocalVoxel position) {
-  return (get_local_coordinate(position, 0) * edge + get_local_coordinate(position, 1)) * edge +
-         get_local_coordinate(position, 2);
+// Returns the largest mean of term_count terms that noise with this deviation explains.
+float get_noise_limit(float deviation, int term_count) {
+  return deviation / std::sqrt(static_cast<float>(std::max(term_count, 1)));
 }
 
-Int4 unpack_color(std::uint32_t color) {
-  return __builtin_convertvector(__builtin_bit_cast(Uchar4, color), Int4);
+bool has_similar_positions(const BlockDifference& block) {
+  // A surface that moves along its normal by a quarter of a voxel keeps this share of its voxels.
+  constexpr float min_match_fraction = 0.75F;
+  return block.match_count >= min_match_count && block.get_match_fraction() >= min_match_fraction;
 }
 
-// Returns the voxels of blocks, copied to storage. Like the other loops over voxels, it has no
-// branch, since noise would make that unpredictable.
-std::span<const ColoredVoxel> select_voxels(std::span<const ColoredVoxel> voxels,
-                                            std::uint64_t blocks,
-                                            std::vector<ColoredVoxel>& storage) {
-  grow_arrays(voxels.size(), storage);
-  ColoredVoxel* end = storage.data();
-  for (const ColoredVoxel voxel : voxels) {
-    *end = voxel;
-    end += blocks >> get_block(voxel) & 1;
-  }
-  return {storage.data(), end};
+bool has_similar_colors(const BlockDifference& block) {
+  constexpr float max_mean_difference = 1;  // It detects a change of lighting.
+  return block.get_mean_color_difference() <= max_mean_difference &&
+         block.get_rms_color_difference() <= max_rms_color_difference;
+}
+
+// The noise of a texture's edges exceeds max_rms_color_difference.
+bool has_brick_colors_at_rest(const BlockDifference& brick) {
+  constexpr float max_rms_difference = 10, max_mean_difference = 0.5F, sigma_count = 7;
+  const float rms_difference = brick.get_rms_color_difference();
+  return rms_difference <= max_rms_difference &&
+         brick.get_mean_color_difference() <=
+             max_mean_difference + get_noise_limit(sigma_count * rms_difference, brick.match_count);
+}
+
+bool has_brick_shift_at_rest(const BlockDifference& brick) {
+  constexpr float max_shift = 0.03F, shift_deviation = 4;
+  // The noise of a plane between two layers of voxels is correlated.
+  constexpr float shift_per_mismatch = 0.2F;
+  return brick.get_shift() <= max_shift + shift_per_mismatch * (1 - brick.get_match_fraction()) +
+                                  get_noise_limit(shift_deviation, brick.voxel_count);
+}
+
+// was_repeated shows that the block's previous voxels were seen in two frames, so that one which is
+// now missing is a dropout and no particle.
+bool has_block_moved(const BlockDifference& block, bool was_repeated, BrickMotion neighbor_motion) {
+  constexpr float max_shift = 0.3F, shift_deviation = 5;
+  constexpr int max_outlier_count = 3;
+  const int border_count = neighbor_motion == BrickMotion::Moving ? block.border_count : 0;
+  return block.particle_count > 0 || border_count > 0 || block.new_count > max_outlier_count ||
+         block.lost_count > (was_repeated ? max_outlier_count : 0) ||
+         block.get_shift() > max_shift + get_noise_limit(shift_deviation, block.voxel_count);
+}
+
+// The lowest difference counts, so that moving lips do not pass for noise.
+void learn_color_noise(const BlockDifference& block, bool is_learning, float& noise) {
+  constexpr float max_noise = 10, clearly_lower_fraction = 0.6F;
+  if (block.match_count < min_match_count) return;
+  const float rms_difference = std::clamp(block.get_rms_color_difference(), 1.0F, max_noise);
+  if (noise == 0 || rms_difference < (is_learning ? noise : clearly_lower_fraction * noise))
+    noise = rms_difference;
+}
+
+bool has_block_color_changed(const BlockDifference& block, float noise) {
+  constexpr float noise_factor = 1.4F, factor_deviation = 9, mean_sigma_count = 9;
+  const int term_count = block.match_count;
+  if (term_count < min_match_count) return false;
+  const float rms_difference = block.get_rms_color_difference();
+  return block.get_trimmed_rms_color_difference() >
+             std::max(noise * (noise_factor + get_noise_limit(factor_deviation, term_count)),
+                      max_rms_color_difference) ||
+         block.get_mean_color_difference() >
+             1 + get_noise_limit(mean_sigma_count * rms_difference, term_count);
 }
 
 }  // namespace
 
-void TemporalFilter::Occupancy::assign_voxels(Voxels voxels) {
-  words_.fill(0);
-  for (const ColoredVoxel voxel : voxels) {
-    const unsigned index = get_bit_index(voxel.position);
-    words_[index / 64] |= 1ULL << index % 64;
-  }
-}
-
-inline bool TemporalFilter::Occupancy::contains(LocalVoxel position, int index_offset) const {
-  const unsigned index = get_bit_index(position) + index_offset;
-  return (words_[index / 64] >> index % 64 & 1) != 0;
-}
-
-void TemporalFilter::Partition::split_voxels(Voxels voxels, const Occupancy& other_frame) {
-  grow_arrays(voxels.size(), matched_storage, unmatched_storage);
-  ColoredVoxel *matched_end = matched_storage.data(), *unmatched_end = unmatched_storage.data();
-  for (const ColoredVoxel voxel : voxels) {
-    const bool is_matched = other_frame.contains(voxel.position);
-    *matched_end = *unmatched_end = voxel;
-    matched_end += is_matched;
-    unmatched_end += !is_matched;
-  }
-  matched = {matched_storage.data(), matched_end};
-  unmatched = {unmatched_storage.data(), unmatched_end};
-}
-
-// Each test sees only the blocks that passed the cheaper ones.
-void TemporalFilter::filter_brick(BrickKey key, Voxels voxels, FilteredBrick& brick) {
+void TemporalFilter::filter_brick(BrickKey key, ColoredVoxels voxels, BrickMotion neighbor_motion,
+                                  FilteredBrick& brick) {
   std::vector<ColoredVoxel>& output = brick.voxels;
   brick.bypass_frame_count = std::max(brick.bypass_frame_count - 1, 0);
-  if (brick.bypass_frame_count > 0 || std::min(voxels.size(), output.size()) < min_match_count)
-    return output.assign(voxels.begin(), voxels.end());
-  previous_.occupancy.assign_voxels(output);
-  current_.split_voxels(voxels, previous_.occupancy);
-  BlockMask blocks = compare_positions(output);
-  Voxels candidates;
-  if (blocks != 0) {
-    candidates = select_voxels(output, blocks, previous_selection_);
-    blocks &=
-        compare_colors(candidates, select_voxels(current_.matched, blocks, current_selection_));
-  }
-  if (blocks == 0) {
-    brick.bypass_frame_count = moving_brick_interval + key % 2;
+  const bool is_small = voxels.size() + output.size() < min_judged_voxel_count;
+  const bool is_compared =
+      (is_small && neighbor_motion == BrickMotion::AtRest) ||
+      (brick.bypass_frame_count == 0 && std::min(voxels.size(), output.size()) >= min_match_count);
+  brick.motion = is_small ? BrickMotion::Unknown : BrickMotion::Moving;
+  brick.repeated_blocks = is_compared ? compare_brick(voxels, neighbor_motion, brick) : 0;
+  if (brick.repeated_blocks == 0) {
+    if (!is_compared) brick.rest_frame_count = 0;
+    if (is_compared && brick.rest_frame_count == 0)
+      brick.bypass_frame_count = moving_brick_interval + key % 2;
     return output.assign(voxels.begin(), voxels.end());
   }
-  current_.occupancy.assign_voxels(voxels);
-  previous_.split_voxels(candidates, current_.occupancy);
-  blocks &= find_blocks_with_counterparts(
-      select_voxels(previous_.unmatched, blocks, current_selection_), current_.occupancy);
-  blocks &= find_blocks_with_counterparts(
-      select_voxels(current_.unmatched, blocks, current_selection_), previous_.occupancy);
-  output.resize(select_voxels(candidates, blocks, output).size());
-  const Voxels changed = select_voxels(voxels, ~blocks, current_selection_);
+  if (brick.repeated_blocks == ~BlockMask{0}) return;
+  const ColoredVoxels repeated = select_voxels(output, brick.repeated_blocks, selection_);
+  output.assign(repeated.begin(), repeated.end());
+  const ColoredVoxels changed = select_voxels(voxels, ~brick.repeated_blocks, selection_);
   output.insert(output.end(), changed.begin(), changed.end());
 }
 
-TemporalFilter::BlockMask TemporalFilter::compare_positions(Voxels previous_voxels) const {
-  std::array<int, block_count> match_counts{}, other_counts{};
-  for (const ColoredVoxel voxel : current_.matched) ++match_counts[get_block(voxel)];
-  for (const Voxels voxels : {current_.unmatched, previous_voxels}) {
-    for (const ColoredVoxel voxel : voxels) ++other_counts[get_block(voxel)];
-  }
-  BlockMask blocks = 0;
-  for (int block = 0; block < block_count; ++block) {
-    const int count = match_counts[block];
-    const bool is_similar =
-        count >= min_match_count && 2 * count >= min_match_fraction * (count + other_counts[block]);
-    blocks |= BlockMask{is_similar} << block;
-  }
-  return blocks;
-}
-
-TemporalFilter::BlockMask TemporalFilter::compare_colors(Voxels previous_voxels,
-                                                         Voxels matched_voxels) {
-  std::array<Int4, block_count> sums{}, square_sums{};  // The last lanes count the terms.
-  for (const ColoredVoxel voxel : previous_voxels)
-    color_table_[voxel.position % color_table_size] = voxel;
-  for (const ColoredVoxel voxel : matched_voxels) {
-    const ColoredVoxel previous = color_table_[voxel.position % color_table_size];
-    const Int4 difference = (unpack_color(voxel.color | particle_flag) -
-                             unpack_color(previous.color & ~particle_flag)) &
-                            -static_cast<int>(previous.position == voxel.position);
-    sums[get_block(voxel)] += difference;
-    square_sums[get_block(voxel)] += difference * difference;
-  }
-  BlockMask blocks = 0;
-  for (int block = 0; block < block_count; ++block) {
-    const auto count = static_cast<float>(sums[block][3]);
-    if (count == 0) continue;
-    const Float4 mean = to_float4(sums[block]) / count,
-                 mean_square = to_float4(square_sums[block]) / count;
-    const bool is_similar =
-        is_true_in_xyz((mean * mean <= max_mean_color_difference * max_mean_color_difference) &
-                       (mean_square <= max_rms_color_difference * max_rms_color_difference));
-    blocks |= BlockMask{is_similar} << block;
-  }
-  return blocks;
-}
-
-// Noise moves a voxel by at most one step. One with no counterpart that near is a real change,
-// however small, such as a particle.
-TemporalFilter::BlockMask TemporalFilter::find_blocks_with_counterparts(
-    Voxels voxels, const Occupancy& other_frame) {
-  BlockMask changed_blocks = 0;
-  for (const ColoredVoxel voxel : voxels) {
-    bool has_neighbor = false;
-    for (const int step : {1, edge, edge * edge}) {
-      has_neighbor |= other_frame.contains(voxel.position, -step);
-      has_neighbor |= other_frame.contains(voxel.position, step);
+// Each test sees only the blocks that passed the cheaper ones.
+BlockMask TemporalFilter::compare_brick(ColoredVoxels voxels, BrickMotion neighbor_motion,
+                                        FilteredBrick& brick) {
+  const auto& differences = comparison_.get_differences();
+  const auto filter_blocks = [&](BlockMask blocks, const auto& is_kept) {
+    for (int block = 0; block < block_count; ++block) {
+      if ((blocks >> block & 1) != 0 && !is_kept(differences[block]))
+        blocks ^= BlockMask{1} << block;
     }
-    changed_blocks |= BlockMask{!has_neighbor} << get_block(voxel);
+    return blocks;
+  };
+  const auto sum_blocks = [&] {
+    BlockDifference sum;
+    for (const BlockDifference& block : differences) sum.add_difference(block);
+    return sum;
+  };
+  constexpr BlockMask all_blocks = ~BlockMask{0};
+  const bool is_small = brick.motion == BrickMotion::Unknown;
+  const int rest_frame_count = std::exchange(brick.rest_frame_count, 0);
+
+  comparison_.compare_positions(brick.voxels, voxels);
+  bool is_at_rest = is_small ? neighbor_motion == BrickMotion::AtRest
+                             : sum_blocks().get_match_fraction() >= min_noisy_match_fraction;
+  BlockMask blocks = filter_blocks(all_blocks, has_similar_positions);
+  if (blocks == 0 && !is_at_rest) return 0;
+  comparison_.compare_colors(is_at_rest ? all_blocks : blocks);
+  is_at_rest &= has_brick_colors_at_rest(sum_blocks());
+  blocks = filter_blocks(blocks, has_similar_colors);
+  if (blocks == 0 && !is_at_rest) return 0;
+  comparison_.compare_unmatched_voxels(is_at_rest ? all_blocks : blocks);
+  is_at_rest &= is_small || has_brick_shift_at_rest(sum_blocks());
+  const bool is_learning = rest_frame_count < min_rest_frame_count;
+  if (is_at_rest) {
+    brick.rest_frame_count = std::min(rest_frame_count + 1, min_rest_frame_count);
+    if (rest_frame_count == 0) brick.color_noises = {};
+    for (int block = 0; block < block_count; ++block)
+      learn_color_noise(differences[block], is_learning, brick.color_noises[block]);
   }
-  return ~changed_blocks;
+  // Noise moves a voxel by at most one step, except at the edges of holes.
+  if (!is_at_rest || (is_learning && !is_small))
+    return filter_blocks(blocks, [](const auto& block) { return block.displaced_count == 0; });
+
+  if (!is_small) brick.motion = BrickMotion::AtRest;
+  return filter_blocks(all_blocks, [&](const BlockDifference& block) {
+    const std::size_t index = &block - differences.data();
+    return !has_block_moved(block, (brick.repeated_blocks >> index & 1) != 0, neighbor_motion) &&
+           !has_block_color_changed(block, brick.color_noises[index]);
+  });
 }
 
 }  // namespace voxcast::fusion

@@ -2,62 +2,49 @@
 
 #include <array>
 #include <cstdint>
-#include <span>
 #include <vector>
 
-#include "fusion/voxel_colorizer.h"
+#include "fusion/brick_comparison.h"
 
 namespace voxcast::fusion {
 
+// In the order of precedence among the neighbors of a brick.
+enum class BrickMotion : std::uint8_t {
+  Unknown,  // It has too few voxels to tell.
+  AtRest,
+  Moving,
+};
+
 struct FilteredBrick {
   std::vector<ColoredVoxel> voxels;
+  BrickMotion motion = BrickMotion::Unknown;
   int bypass_frame_count = 0;  // Frames until the next comparison.
+  int rest_frame_count = 0;    // Consecutive frames without motion of the whole brick; saturates.
+  BlockMask repeated_blocks = 0;
+  // By block: the lowest RMS color difference at rest, in levels; 0 if unknown.
+  std::array<float, block_count> color_noises{};
 };
 
 // Stops the flicker of surfaces at rest. A block of voxels that differs from the previous output
 // by no more than noise is repeated exactly, which a delta form codes almost for free. Every other
 // block is passed through, so motion is never smeared, and an error cannot accumulate.
+//
+// Noise cancels out over a whole brick, which shows motion of a tenth of a voxel. In a brick that
+// has had none for several frames, a block is repeated unless it clearly differs; elsewhere, only
+// if it clearly does not.
 class TemporalFilter {
  public:
-  // brick holds the previous output, and receives the new one.
-  void filter_brick(BrickKey key, std::span<const ColoredVoxel> voxels, FilteredBrick& brick);
+  // brick holds the previous output, and receives the new one. neighbor_motion is the highest of
+  // the adjacent bricks' in the previous frame.
+  void filter_brick(BrickKey key, ColoredVoxels voxels, BrickMotion neighbor_motion,
+                    FilteredBrick& brick);
 
  private:
-  using Voxels = std::span<const ColoredVoxel>;
-  using BlockMask = std::uint64_t;
-  static constexpr int block_count = blocks_per_edge * blocks_per_edge * blocks_per_edge;
-  // A prime, so that the positions of an axis-aligned surface spread over all entries.
-  static constexpr unsigned color_table_size = 16381;
+  // Returns the blocks to repeat, and sets the brick's motion.
+  BlockMask compare_brick(ColoredVoxels voxels, BrickMotion neighbor_motion, FilteredBrick& brick);
 
-  // One bit for each local voxel.
-  class Occupancy {
-   public:
-    void assign_voxels(Voxels voxels);
-    bool contains(LocalVoxel position, int index_offset = 0) const;
-
-   private:
-    std::array<std::uint64_t, CellGrid::address_count / 8> words_;
-  };
-
-  // The voxels of one frame.
-  struct Partition {
-    Occupancy occupancy;
-    // By whether the other frame has their positions.
-    Voxels matched, unmatched;
-    std::vector<ColoredVoxel> matched_storage, unmatched_storage;
-
-    void split_voxels(Voxels voxels, const Occupancy& other_frame);
-  };
-
-  // Each returns the blocks that pass its test.
-  BlockMask compare_positions(Voxels previous_voxels) const;
-  BlockMask compare_colors(Voxels previous_voxels, Voxels matched_voxels);
-  static BlockMask find_blocks_with_counterparts(Voxels voxels, const Occupancy& other_frame);
-
-  Partition previous_, current_;
-  std::vector<ColoredVoxel> previous_selection_, current_selection_;
-  // The previous voxels, direct-mapped by position. A collision only omits a term from a mean.
-  std::array<ColoredVoxel, color_table_size> color_table_;
+  BrickComparison comparison_;
+  std::vector<ColoredVoxel> selection_;
 };
 
 }  // namespace voxcast::fusion

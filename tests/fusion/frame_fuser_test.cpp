@@ -4,6 +4,7 @@
 #include <cmath>
 #include <set>
 #include <thread>
+#include <utility>
 
 #include "codec/simd_targets.h"
 
@@ -204,6 +205,57 @@ TEST(FrameFuserTest, PreparedImagesAndRecycledMemoryDoNotChangeTheResult) {
     EXPECT_TRUE(frame.voxels == expected.voxels) << time_s;
     EXPECT_EQ(frame.outside_sample_count, expected.outside_sample_count);
     recycled_voxels = std::move(frame.voxels);
+  }
+}
+
+TEST(FrameFuserTest, SetIsRepeatedAlmostEntirely) {
+  const SceneGenerator scene(
+      {.segments = {{.performer_count = 0, .set_area_m2 = 3}}, .points_per_frame = 150'000});
+  FrameFuser fuser;
+  VoxelSet previous, current;
+  for (int index = 0; index < 12; ++index) {
+    previous = std::exchange(current, {});
+    const FusedFrame frame = fuser.fuse_images(scene.render_all_images(index / 30.0));
+    for (const auto [x, y, z, color, is_particle] :
+         std::span(frame.voxels).first(index < 10 ? 0 : frame.voxels.size()))
+      current.insert({x, y, z, color.red, color.green, color.blue});
+  }
+  EXPECT_GT(
+      std::ranges::count_if(current, [&](const auto& voxel) { return previous.contains(voxel); }),
+      0.98 * current.size());
+}
+
+// The mouth is 48 mm wide, 100 levels darker than the face, and opens by 4 mm in each frame.
+TEST(FrameFuserTest, LipsOfAFaceAtRestMoveInEveryFrame) {
+  FrameFuser fuser;
+  for (int index = 0; index < 30; ++index) {
+    RigImage image = capture_wall({.seed = index + 1U});
+    const int row_count = index < 10 ? 0 : 2 * std::abs(index % 6 - 3) + 2;
+    for (int pixel = 0; pixel < 24 * row_count; ++pixel)
+      image.colors[(104 + pixel / 24) * 200 + 104 + pixel % 24].green = 0;
+    const auto count_dark_voxels = [&](FrameFuser& frame_fuser) {
+      return std::ranges::count_if(frame_fuser.fuse_images({&image, 1}).voxels,
+                                   [](const Voxel& voxel) { return voxel.color.green < 50; });
+    };
+    FrameFuser fuser_without_history;
+    // The mouth's last two columns lie in another block, where one row of them passes for noise.
+    EXPECT_NEAR(count_dark_voxels(fuser), count_dark_voxels(fuser_without_history), 2) << index;
+  }
+}
+
+// The wall moves by a twentieth of a voxel in each frame.
+TEST(FrameFuserTest, SlowMotionDoesNotJudder) {
+  const auto get_mean_z = [](const FusedFrame& frame) {
+    double sum = 0;
+    for (const Voxel& voxel : frame.voxels) sum += voxel.z;
+    return sum / frame.voxels.size();
+  };
+  FrameFuser fuser;
+  for (int index = 0; index < 30; ++index) {
+    const RigImage image = capture_wall({.seed = index + 1U, .depth_offset_m = 0.0002 * index});
+    EXPECT_NEAR(get_mean_z(fuser.fuse_images({&image, 1})),
+                get_mean_z(FrameFuser().fuse_images({&image, 1})), 0.2)
+        << index;
   }
 }
 
