@@ -21,6 +21,7 @@ from when they were measured; the current ones are in [docs/performance](../docs
 | [handshake-round-trips](handshake-round-trips.md) | Two round trips from a hello to the first frame |
 | [handshake-priority](handshake-priority.md) | Proofs, idle time and refusals in a join storm |
 | [cpu-admission](cpu-admission.md) | A relay is full while it still sends detail |
+| [shedding-by-lag](shedding-by-lag.md) | A stalled relay sheds nothing; one governor measures utilization and lag |
 | [control-nodes](control-nodes.md) | Authorization in front of etcd, and restarts from old or empty disks |
 | [damaged-state](damaged-state.md) | Checksums, and why no single node's time or version wins |
 | [ticket-seats](ticket-seats.md) | One viewer for each ticket, without a coordinator |

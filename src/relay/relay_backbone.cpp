@@ -93,7 +93,8 @@ void RelayBackbone::handle_report(TimePoint now, const ShardReport& report) {
   // Shard 0 shares this thread.
   if (report.shard_index != 0) return;
   cpu_layer_limit_ = report.layer_limit;
-  publisher_.set_layer_limit(cpu_layer_limit_);
+  forwarded_layer_limit_ = report.forwarded_layer_limit;
+  publisher_.set_layer_limit(forwarded_layer_limit_);
 }
 
 void RelayBackbone::start_drain(TimePoint now) {
@@ -249,11 +250,12 @@ void RelayBackbone::update_level(TimePoint now, const StageName& name, Stage& st
   SubscriptionLevel demand = publisher_.get_demand(name);
   if (audience.standby_count > 0) demand = std::max(demand, SubscriptionLevel::Base);
   if (audience.viewer_count > 0) demand = SubscriptionLevel::AllLayers;
-  update_layer_limit(
-      now, stage,
-      demand == SubscriptionLevel::AllLayers
-          ? std::max(audience.usable_layer_count, publisher_.count_requested_layers(name))
-          : max_layer_count);
+  const int requested_layer_count = publisher_.count_requested_layers(name);
+  update_layer_limit(now, stage,
+                     demand == SubscriptionLevel::AllLayers
+                         ? std::max(audience.usable_layer_count, requested_layer_count)
+                         : max_layer_count,
+                     requested_layer_count > 1);
 
   if (demand < stage.level && now < stage.downgrade_time) {
     stage.downgrade_time = std::min(stage.downgrade_time, now + downgrade_delay);
@@ -265,12 +267,15 @@ void RelayBackbone::update_level(TimePoint now, const StageName& name, Stage& st
   stage.subscriber->set_level(now, demand);
 }
 
-void RelayBackbone::update_layer_limit(TimePoint now, Stage& stage, int usable_layer_count) const {
+void RelayBackbone::update_layer_limit(TimePoint now, Stage& stage, int usable_layer_count,
+                                       bool forwards_detail) const {
   if (usable_layer_count >= stage.needed_layer_count || now >= stage.layer_decrease_time) {
     stage.needed_layer_count = std::max(usable_layer_count, stage.needed_layer_count - 1);
     stage.layer_decrease_time = now + layer_decrease_interval;
   }
-  stage.subscriber->set_layer_limit(now, std::min(stage.needed_layer_count, cpu_layer_limit_));
+  const int cpu_limit =
+      forwards_detail || reports_.size() > 1 ? forwarded_layer_limit_ : cpu_layer_limit_;
+  stage.subscriber->set_layer_limit(now, std::min(stage.needed_layer_count, cpu_limit));
   stage.subscriber->set_cpu_starved(now, cpu_layer_limit_ == 1);
 }
 

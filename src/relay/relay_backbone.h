@@ -64,7 +64,8 @@ class RelayBackbone : public ConnectionHandler, private BackbonePublisher::Liste
   Stage make_stage(TimePoint now, const StageName& name);
   void record_layer_timing(TimePoint now, const StageName& name, const EncodedLayer& layer);
   void update_level(TimePoint now, const StageName& name, Stage& stage);
-  void update_layer_limit(TimePoint now, Stage& stage, int usable_layer_count) const;
+  void update_layer_limit(TimePoint now, Stage& stage, int usable_layer_count,
+                          bool forwards_detail) const;
   void propagate_state(TimePoint now);
   void propagate_load(TimePoint now);
   AudienceStatus sum_audience(StageId stage_id) const;
@@ -84,6 +85,7 @@ class RelayBackbone : public ConnectionHandler, private BackbonePublisher::Liste
   StageId next_stage_id_ = 1;
   std::shared_ptr<const Membership> membership_;
   int cpu_layer_limit_ = max_layer_count;
+  int forwarded_layer_limit_ = max_layer_count;
   bool is_draining_ = false;
   ShardConfiguration sent_configuration_;
   std::map<std::size_t, ShardReport> reports_;

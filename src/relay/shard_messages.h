@@ -72,8 +72,10 @@ struct ShardReport {
   std::vector<std::pair<StageId, ViewerTiming>> viewer_timings;  // Since the last report.
   double egress_mbps = 0;
   RelayLoad load;
-  std::size_t spare_stream_count = 0;  // As in CpuCapacity.
-  int layer_limit = max_layer_count;   // As in CpuGovernor.
+  // These three are as in CpuGovernor.
+  std::size_t spare_stream_count = 0;
+  int layer_limit = max_layer_count;
+  int forwarded_layer_limit = max_layer_count;
 };
 
 }  // namespace voxcast

@@ -13,6 +13,7 @@
 #include <boost/asio/steady_timer.hpp>
 
 #include "runtime/clock.h"
+#include "runtime/cpu_time.h"
 
 namespace voxcast {
 namespace {
@@ -90,6 +91,7 @@ struct EventLoop::Implementation {
   TimePoint wake_time = no_timeout;
   TimePoint start_time = get_monotonic_time();
   Duration idle_time{};
+  Duration idle_step_cpu_time{};
   bool has_ready_io = false;  // The last batch ended at its time limit.
   bool is_stop_requested = false;
   std::vector<StateMachine*> state_machines{&timers};  // A removed entry is null for an iteration.
@@ -131,7 +133,9 @@ struct EventLoop::Implementation {
       wait_end_time = std::min(wait_end_time, task.get_next_idle_step_time());
       if (wait_end_time > now) continue;
       std::rotate(entry, entry + 1, idle_tasks.end());
+      const Duration start_cpu_time = get_thread_cpu_time();
       task.run_idle_step(now);
+      idle_step_cpu_time += get_thread_cpu_time() - start_cpu_time;
       idle_time +=
           std::min(get_monotonic_time(), std::max(deadline, now + max_idle_step_duration)) - now;
       return;
@@ -187,6 +191,10 @@ void EventLoop::stop() {
 
 Duration EventLoop::get_busy_time(TimePoint now) const {
   return now - implementation_->start_time - implementation_->idle_time;
+}
+
+Duration EventLoop::get_cpu_time() const {
+  return get_thread_cpu_time() - implementation_->idle_step_cpu_time;
 }
 
 void EventLoop::post(Task task) {

@@ -43,6 +43,8 @@ class EventLoop {
   // Returns the total time for which the loop has had work, whether it ran or waited for a CPU.
   // That excludes the steps of idle tasks. now must be a time within the current iteration.
   Duration get_busy_time(TimePoint now) const;
+  // Returns the CPU time of the calling thread, which must be the loop's, without idle tasks.
+  Duration get_cpu_time() const;
 
   // Tasks run in the order of the calls, never during the call.
   void post(Task task);

@@ -184,6 +184,7 @@ class SocketNetwork final : public Network {
   }
 
   Duration get_busy_time(TimePoint now) const override { return loop_.get_busy_time(now); }
+  Duration get_cpu_time() const override { return loop_.get_cpu_time(); }
 
   void send_request(const Address& address, Role expected_role, HttpRequest request,
                     Duration timeout, Callback callback) override {

@@ -90,6 +90,8 @@ class Transport {
   // Returns the total time for which the thread that drives this transport has had work, whether it
   // ran or waited for a CPU. Only the transports of nodes measure it.
   virtual Duration get_busy_time(TimePoint /*now*/) const { return {}; }
+  // Returns the CPU time of that work, without the waits. This is a system call.
+  virtual Duration get_cpu_time() const { return {}; }
   // Returns the round trips from open_connection() to handle_connected(), without loss or load.
   virtual int get_handshake_round_trip_count(TransportKind kind) const {
     return kind == TransportKind::WebSocket ? 3 : 1;

@@ -99,6 +99,7 @@ class VirtualNetwork {
     Duration get_busy_time(TimePoint) const override {
       return std::clamp(network_.time_, busy_start_time_, busy_end_time_) - busy_start_time_;
     }
+    Duration get_cpu_time() const override { return get_busy_time({}); }
     bool verify_control_signature(std::string_view text,
                                   std::string_view signature) const override {
       return signature == compute_test_signature(text);

@@ -25,6 +25,7 @@ class ReverseAcceptor : public Transport, public ConnectionHandler {
     return transport_.get_queued_size(connection);
   }
   Duration get_busy_time(TimePoint now) const override { return transport_.get_busy_time(now); }
+  Duration get_cpu_time() const override { return transport_.get_cpu_time(); }
   bool verify_control_signature(std::string_view text, std::string_view signature) const override {
     return transport_.verify_control_signature(text, signature);
   }

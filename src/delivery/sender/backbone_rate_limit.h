@@ -20,6 +20,7 @@ class BackboneRateLimit {
  private:
   std::optional<double> rate_;  // In wire bytes per second.
   TimePoint update_time_;
+  TimePoint queue_start_time_ = no_timeout;  // All feedback since then has shown a queue.
   double uncongested_seconds_ = 0;
   double allowed_size_ = 0;  // The limit on sent_size at allowance_time_.
   TimePoint allowance_time_;

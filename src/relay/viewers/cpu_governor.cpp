@@ -1,62 +1,130 @@
 #include "relay/viewers/cpu_governor.h"
 
 #include <cmath>
+#include <utility>
 
 #include "protocol/viewer_messages.h"
+#include "transport/utilization_meter.h"
 
+// journal/shedding-by-lag.md has the effect of each rule.
 namespace voxcast {
 namespace {
 
-// A frame interval: a relay works in one burst for each frame.
-constexpr Duration min_sample_duration = 33ms;
-// Beyond backlog_threshold, about the viewers' playout delay, one more layer is shed for each
-// overload_duration_per_layer of overload. Only the base layer is left after about 150 ms.
-constexpr Duration backlog_threshold = 70ms;
-constexpr Duration overload_duration_per_layer = 8ms;
+// For each min_sample_duration, up to max_sample_weight of them: one pause of the process is no
+// measure of its capacity.
+constexpr double max_sample_weight = 4;
+constexpr double fast_gain = 0.1;
+constexpr double slow_gain = 0.033;
+constexpr double stall_gain = 0.015;
+constexpr double offer_gain = 0.007;
+
+// One layer is shed for each min_sample_duration of lag, until it is restored. Beyond
+// backlog_threshold, one more is shed for each lag_per_layer while the lag lasts.
+constexpr Duration backlog_threshold = 25ms;
+constexpr Duration lag_per_layer = 8ms;
+// On a host that stalls it for a tenth of the time, a thread may be busy for a tenth of this.
+constexpr Duration stall_tolerance = 2s;
 // The time between restored layers triples with each overload, up to this limit, and shrinks by a
 // sixth each time that it passes without one. An isolated overload thus ends quickly, while a CPU
 // quota, which is detectable only when exceeded, is probed slowly.
 constexpr Duration max_increase_interval = 500ms;
-constexpr double utilization_gain = 0.1;
 constexpr double reduced_frame_fraction = 2.0 / 3;
+constexpr int forwarded_layers_per_viewer_layer = 5;
+
+// A thread's fixed work would make its first streams look expensive, and streams without frames
+// cost almost nothing. So the estimate starts from this many of a typical cost.
+constexpr double prior_stream_count = 200;
+constexpr double prior_stream_work = 0.0007;
+// A thread that is busy with fewer streams has other work, or lacks a CPU. It refuses viewers only
+// once it has shed all detail.
+constexpr double min_capacity = 100;
+
+// The viewers that waited for the end of a lag must not cause the next one together. The interval
+// between their hellos shrinks by hello_interval_factor with each sample.
+constexpr Duration max_hello_interval = 150ms;
+constexpr double hello_interval_factor = 0.62;
 
 }  // namespace
 
-CpuGovernor::CpuGovernor() : meter_(min_sample_duration), increase_interval_(min_sample_duration) {}
-
-void CpuGovernor::update_layer_limit(TimePoint now, Duration busy_time, int layer_count) {
-  const auto sample = meter_.poll_sample(now, busy_time);
-  if (!sample || layer_count == 0) return;
-  const auto [duration, utilization] = *sample;
-  mean_utilization_ = std::lerp(mean_utilization_, utilization, utilization_gain);
-
-  // Layers are shed from the second overloaded sample on, since an isolated stall affects only one.
-  // A long sample is judged by its busy time, since it may include the idle time before a stall.
-  if (utilization >= overload_utilization || utilization * duration >= backlog_threshold) {
-    if (overload_duration_ > 0us) shed_layers(now, duration, layer_count);
-    overload_duration_ += duration;
-  } else {
-    overload_duration_ = {};
-    if (mean_utilization_ <= normal_utilization && now >= next_increase_time_) restore_layer(now);
+void CpuGovernor::add_sample(TimePoint now, const ThreadState& state) {
+  const std::optional<Sample> previous = std::exchange(previous_, Sample{now, state});
+  if (!previous) {
+    idle_sample_ = *previous_;
+    return;
   }
-  const auto backlog_layer_count = static_cast<int>(
-      std::max(overload_duration_ - backlog_threshold, 0us) / overload_duration_per_layer);
-  const int removed_count = shed_layer_count_ + backlog_layer_count;
-  level_ = removed_count == 0 ? max_layer_count : layer_count - removed_count;
-  rate_fraction_ = std::pow(normal_utilization / overload_utilization, removed_count);
+  const Duration duration = now - previous->time;
+  const auto to_fraction = [&](Duration part) {
+    return std::clamp(to_seconds(part) / to_seconds(duration), 0.0, 1.0);
+  };
+  const double busy_fraction = to_fraction(state.busy_time - previous->state.busy_time);
+  const Usage usage{to_fraction(state.cpu_time - previous->state.cpu_time), 1 - busy_fraction,
+                    state.served_stream_count};
+  const double weight =
+      std::min(to_seconds(duration) / to_seconds(min_sample_duration), max_sample_weight);
+  recent_usage_.add_sample(usage, weight * fast_gain);
+  mean_usage_.add_sample(usage, weight * slow_gain);
+  offered_fraction_ = std::lerp(offered_fraction_, usage.work + usage.idle, weight * offer_gain);
+  const double utilization = recent_usage_.get_utilization();
+
+  if (busy_fraction < overload_utilization) {
+    idle_sample_ = *previous_;
+    longest_stall_ = frame_lag_ = answered_lag_ = 0us;
+    mean_stall_fraction_ = std::lerp(mean_stall_fraction_, busy_fraction - usage.work, stall_gain);
+    if (utilization <= full_utilization && now >= next_increase_time_) restore_layer(now);
+  } else {
+    // A host need not report a stall as such, so the whole sample counts as one.
+    longest_stall_ = std::max(longest_stall_, duration);
+  }
+  const Duration lag = measure_lag(now, state);
+  shed_layers(now, lag, state.layer_count);
+
+  const int removed_count =
+      shed_layer_count_ + static_cast<int>(std::max(lag - backlog_threshold, 0us) / lag_per_layer);
+  const bool has_full_detail = removed_count == 0 || state.layer_count == 0;
+  level_ = has_full_detail ? max_layer_count : state.layer_count - removed_count;
+  rate_fraction_ =
+      has_full_detail ? 1 : std::pow(normal_utilization / overload_utilization, removed_count);
   const double shed_fraction =
-      std::min(removed_count, layer_count) / std::max(layer_count - 1.0, 1.0);
-  load_ = removed_count == 0 ? std::min(mean_utilization_ / normal_utilization, 0.99)
-                             : std::lerp(1.0, RelayLoad::base_only_ratio, shed_fraction);
+      std::min(removed_count, state.layer_count) / std::max(state.layer_count - 1.0, 1.0);
+  load_ = has_full_detail ? std::min(utilization / full_utilization, 0.99)
+                          : std::lerp(1.0, RelayLoad::base_only_ratio, shed_fraction);
+
+  if (lag >= min_sample_duration) {
+    hello_interval_.reset();
+  } else if (hello_interval_) {
+    hello_interval_ = std::chrono::floor<Duration>(*hello_interval_ * hello_interval_factor);
+  } else if (busy_fraction < normal_utilization) {
+    hello_interval_ = max_hello_interval;
+  }
 }
 
-double CpuGovernor::get_frame_fraction() const { return level_ < 1 ? reduced_frame_fraction : 1; }
+void CpuGovernor::Usage::add_sample(const Usage& sample, double gain) {
+  work = std::lerp(work, sample.work, gain);
+  idle = std::lerp(idle, sample.idle, gain);
+  stream_count = std::lerp(stream_count, sample.stream_count, gain);
+}
 
-// Sheds one layer for each min_sample_duration in sample_duration. Utilization saturates at 1, so
-// only the duration measures the size of an overload.
-void CpuGovernor::shed_layers(TimePoint now, Duration sample_duration, int layer_count) {
-  const auto frame_count = static_cast<int>(sample_duration / min_sample_duration);
-  shed_layer_count_ = std::min(shed_layer_count_ + frame_count, layer_count - 1);
+Duration CpuGovernor::measure_lag(TimePoint now, const ThreadState& state) {
+  if (now == idle_sample_.time) return 0us;
+  const Duration elapsed = now - idle_sample_.time;
+  const Duration progress = state.newest_capture_time - idle_sample_.state.newest_capture_time;
+  const Duration current_lag = std::max(std::min(elapsed - progress, elapsed), state.send_delay);
+  // Right after a stall, the thread has had no chance to catch up.
+  const Duration frame_lag = std::min(std::exchange(frame_lag_, current_lag), current_lag);
+  // Under a quota, frames show the lag too late. An earlier sign is that a thread has lost its
+  // usual idle time, unless its host also stalls it when it has time to spare.
+  const double usual_idle_fraction =
+      1 - std::min(mean_usage_.get_utilization(), normal_utilization);
+  const auto lost_idle_time = std::chrono::floor<Duration>(
+      usual_idle_fraction * (elapsed - stall_tolerance * std::max(mean_stall_fraction_, 0.0)));
+  return std::max(frame_lag, lost_idle_time) - longest_stall_;
+}
+
+void CpuGovernor::shed_layers(TimePoint now, Duration lag, int layer_count) {
+  const auto count = static_cast<int>((lag - answered_lag_) / min_sample_duration);
+  if (count <= 0 || layer_count == 0) return;
+  answered_lag_ += count * min_sample_duration;
+  shed_layer_count_ = std::min(shed_layer_count_ + count, layer_count - 1);
   increase_interval_ = std::min(3 * increase_interval_, max_increase_interval);
   next_increase_time_ = now + increase_interval_;
 }
@@ -65,6 +133,29 @@ void CpuGovernor::restore_layer(TimePoint now) {
   shed_layer_count_ = std::max(shed_layer_count_ - 1, 0);
   increase_interval_ = std::max(increase_interval_ * 5 / 6, min_sample_duration);
   next_increase_time_ = now + increase_interval_;
+}
+
+int CpuGovernor::get_forwarded_layer_limit() const {
+  return std::min(1 + (get_layer_limit() - 1) * forwarded_layers_per_viewer_layer, max_layer_count);
+}
+
+double CpuGovernor::get_frame_fraction() const { return level_ < 1 ? reduced_frame_fraction : 1; }
+
+std::size_t CpuGovernor::count_spare_streams(std::size_t stream_count) const {
+  const auto [work, idle, served_count] = mean_usage_;
+  const double stream_work =
+      (work + prior_stream_count * prior_stream_work) / (served_count + prior_stream_count);
+  // A crowd would fill whatever one second without stalls offers.
+  const double spare_work = target_utilization * std::min(work + idle, offered_fraction_) - work;
+  const double capacity = served_count + spare_work / stream_work;
+  return static_cast<std::size_t>(
+      std::max(std::max(capacity, min_capacity) - static_cast<double>(stream_count), 0.0));
+}
+
+bool CpuGovernor::admit_hello(TimePoint now) {
+  if (!hello_interval_ || now - *hello_interval_ < last_hello_time_) return false;
+  last_hello_time_ = now;
+  return true;
 }
 
 }  // namespace voxcast

@@ -16,12 +16,15 @@ void FanOut::add_layer(TimePoint now, ClusterTime cluster_now, const ShardLayer&
   Stage& stage = stages_[layer.stage_id];
   if (!stage.store.add_layer(now, cluster_now, layer.layer)) return;
   const LayerArrival& arrival = stage.store.get_layer_arrivals().back();
+  const StoredFrame& frame = stage.store.get_frames()[arrival.frame_index];
   if (arrival.layer_index == 0) {
+    // A stage whose clock is ahead must not hide the progress of the others.
+    last_capture_time_ =
+        std::max(last_capture_time_, std::min(frame.frame_id.capture_time, cluster_now));
     stage.pacing_duration =
         is_paced_ ? std::min(stage.store.get_frame_interval(), max_pacing_duration) : 0us;
     stage.schedule_base_layer(now);
   }
-  const StoredFrame& frame = stage.store.get_frames()[arrival.frame_index];
   const bool is_complete = frame.prefix_layer_count >= layer.layer->layer_count;
   stage.schedule_streams(now, is_complete ? max_layer_count : frame.prefix_layer_count);
 }

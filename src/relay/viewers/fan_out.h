@@ -25,6 +25,8 @@ class FanOut {
   }
   // Returns nothing if the stage has no base layer younger than max_frame_age.
   std::optional<ClusterTime> get_newest_capture_time(TimePoint now, StageId stage_id) const;
+  // Returns the capture time of the newest frame that any stage has had.
+  ClusterTime get_last_capture_time() const { return last_capture_time_; }
   // Returns the value of SessionStatus::frame_age.
   Duration get_arrival_age(TimePoint now, StageId stage_id) const;
   // Requires that the stage has no stream.
@@ -82,6 +84,7 @@ class FanOut {
 
   Transport& transport_;
   bool is_paced_ = false;
+  ClusterTime last_capture_time_{};
   std::map<StageId, Stage> stages_;
   boost::unordered_flat_map<ConnectionId, StreamLocation> locations_;
 };

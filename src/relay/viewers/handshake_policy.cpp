@@ -6,11 +6,12 @@
 namespace voxcast {
 
 HandshakePolicy::HandshakePolicy(Transport& transport, const AccessVerifier& verifier,
-                                 ClaimLedger& ledger, const ShardConfiguration& configuration,
+                                 ClaimLedger& ledger, CpuGovernor& cpu,
+                                 const ShardConfiguration& configuration,
                                  const NodeName& relay_name)
-    : transport_(transport),
-      verifier_(verifier),
+    : verifier_(verifier),
       ledger_(ledger),
+      cpu_(cpu),
       configuration_(configuration),
       relay_name_hash_(hash_relay_name(relay_name)) {
   transport.set_handshake_classifier(*this);
@@ -28,7 +29,7 @@ HandshakePass HandshakePolicy::issue_pass(const ResumeGrant& grant) const {
 std::optional<HandshakePriority> HandshakePolicy::classify_handshake(TimePoint now, ByteSpan proof,
                                                                      std::uint64_t client_hash) {
   const HandshakePriority priority = verify_proof(now, proof, client_hash);
-  if (priority != HandshakePriority::Urgent && !saturation_.admit_hello()) return std::nullopt;
+  if (priority != HandshakePriority::Urgent && !cpu_.admit_hello(now)) return std::nullopt;
   return priority;
 }
 

@@ -2,7 +2,7 @@
 
 #include "relay/shard_messages.h"
 #include "relay/viewers/claim_ledger.h"
-#include "relay/viewers/saturation_detector.h"
+#include "relay/viewers/cpu_governor.h"
 #include "security/access_verifier.h"
 
 namespace voxcast {
@@ -13,12 +13,9 @@ class HandshakePolicy : public HandshakeClassifier {
  public:
   // Becomes the classifier of transport. Reads the current clock from configuration.
   HandshakePolicy(Transport& transport, const AccessVerifier& verifier, ClaimLedger& ledger,
-                  const ShardConfiguration& configuration, const NodeName& relay_name);
+                  CpuGovernor& cpu, const ShardConfiguration& configuration,
+                  const NodeName& relay_name);
 
-  // Call at least every 100 ms.
-  void update_utilization(TimePoint now) {
-    saturation_.update_utilization(now, transport_.get_busy_time(now));
-  }
   // The pass expires with the resume token of grant.
   HandshakePass issue_pass(const ResumeGrant& grant) const;
   std::optional<HandshakePriority> classify_handshake(TimePoint now, ByteSpan proof,
@@ -29,13 +26,12 @@ class HandshakePolicy : public HandshakeClassifier {
   std::string derive_key(std::uint64_t pass_id, ClusterTime expiry_time) const;
   HandshakePriority verify_proof(TimePoint now, ByteSpan proof, std::uint64_t client_hash);
 
-  Transport& transport_;
   const AccessVerifier& verifier_;
   ClaimLedger& ledger_;
+  CpuGovernor& cpu_;
   const ShardConfiguration& configuration_;
   std::uint64_t relay_name_hash_;
   std::uint64_t proven_hello_count_ = 0;
-  SaturationDetector saturation_;
 };
 
 }  // namespace voxcast

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <cmath>
+#include <utility>
 
 #include "delivery/sender/wire_rate.h"
 
@@ -12,16 +13,23 @@ namespace {
 constexpr std::size_t min_batched_stream_count = 64;
 // From here on, a join storm that doubles the streams would overload the thread with two sends for
 // each.
-constexpr double min_cpu_bound_load = 0.35;
+constexpr double min_cpu_bound_load = 0.3;
+// What a stream costs for its frames and feedback, whatever their size, as the rate that takes as
+// much CPU.
+constexpr double fixed_cost_mbps = 5;
 
 }  // namespace
 
 bool OverloadController::update_cpu_limits(TimePoint now, int layer_count) {
+  if (!cpu_.is_sample_due(now)) return false;
   const int layer_limit = cpu_.get_layer_limit();
   const double frame_fraction = cpu_.get_frame_fraction();
-  const Duration busy_time = transport_.get_busy_time(now);
-  cpu_.update_layer_limit(now, busy_time, layer_count);
-  capacity_.update_cost(now, busy_time, fan_out_.get_stream_count(), cpu_.get_rate_fraction() < 1);
+  cpu_.add_sample(now, {.busy_time = transport_.get_busy_time(now),
+                        .cpu_time = transport_.get_cpu_time(),
+                        .newest_capture_time = fan_out_.get_last_capture_time(),
+                        .send_delay = now - std::min(fan_out_.get_next_timeout(), now),
+                        .served_stream_count = served_stream_count_,
+                        .layer_count = layer_count});
   const bool has_changed = cpu_.get_layer_limit() != layer_limit;
   if (has_changed || cpu_.get_frame_fraction() != frame_fraction) apply_limits_to_sessions();
   return has_changed;
@@ -31,17 +39,24 @@ void OverloadController::update_egress_limits(TimePoint now, const AdmissionBudg
                                               SessionCounters& counters) {
   std::vector<StreamSample> streams;
   std::vector<ReservationId> reservation_ids;
+  const double interval_s = to_seconds(now - std::exchange(egress_update_time_, now));
+  served_stream_count_ = 0;
   for (auto& [connection, session] : sessions_) {
     if (!session.sender) continue;
     const MediaSenderStatus previous = session.sender_status;
     reservation_ids.push_back(session.access.reservation_id);
     streams.push_back(session.sample_stream());
     const MediaSenderStatus& status = session.sender_status;
+    if (status.sent_frame_count > previous.sent_frame_count) {
+      served_stream_count_ += (fixed_cost_mbps + streams.back().sent_size * 8e-6 / interval_s) /
+                              (fixed_cost_mbps + status.demand_mbps);
+    }
     counters.sent_size += status.sent_size - previous.sent_size;
     counters.cut_frame_count += status.cut_frame_count - previous.cut_frame_count;
     counters.skipped_frame_count += status.skipped_frame_count - previous.skipped_frame_count;
     counters.repair_packet_count += status.repair_packet_count - previous.repair_packet_count;
   }
+  served_stream_count_ = std::min(served_stream_count_, static_cast<double>(streams.size()));
   egress_.update_rate_limit(now, streams, budget.get_egress_share_mbps(reservation_ids));
   const double cpu_budget_mbps =
       cpu_.get_rate_fraction() * sum_streams(streams, &StreamSample::demand_mbps);
@@ -82,6 +97,7 @@ void OverloadController::fill_report(ShardReport& report) const {
   report.load = get_load();
   report.spare_stream_count = count_spare_streams();
   report.layer_limit = cpu_.get_layer_limit();
+  report.forwarded_layer_limit = cpu_.get_forwarded_layer_limit();
 }
 
 void OverloadController::apply_limits_to_sessions() {

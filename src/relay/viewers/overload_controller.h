@@ -2,7 +2,6 @@
 
 #include <limits>
 
-#include "relay/viewers/cpu_capacity.h"
 #include "relay/viewers/cpu_governor.h"
 #include "relay/viewers/egress_governor.h"
 #include "relay/viewers/fan_out.h"
@@ -31,8 +30,10 @@ class OverloadController {
   RelayLoad get_load(int added_viewer_count = 0) const;
   // Returns how many more viewers the thread's CPU can serve at full detail.
   std::size_t count_spare_streams() const {
-    return capacity_.count_spare_streams(fan_out_.get_stream_count());
+    return cpu_.count_spare_streams(fan_out_.get_stream_count());
   }
+  bool is_egress_limited() const { return egress_.get_load() >= 1; }
+  CpuGovernor& get_cpu_governor() { return cpu_; }
   void fill_report(ShardReport& report) const;
 
  private:
@@ -44,10 +45,11 @@ class OverloadController {
   SessionMap& sessions_;
   Random random_;
   CpuGovernor cpu_;
-  CpuCapacity capacity_;
   EgressGovernor egress_;
   double cpu_rate_limit_mbps_ = std::numeric_limits<double>::infinity();
   std::size_t measured_stream_count_ = 0;
+  double served_stream_count_ = 0;  // As in ThreadState.
+  TimePoint egress_update_time_;
 };
 
 }  // namespace voxcast

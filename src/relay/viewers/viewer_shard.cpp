@@ -42,10 +42,10 @@ ViewerShard::ViewerShard(Transport& transport, const AccessVerifier& verifier,
       send_report_(std::move(send_report)),
       join_policy_(verifier, budget, make_random(options, shard_index, "join")),
       directory_(options.name, make_random(options, shard_index, "directory")),
-      handshake_policy_(transport, verifier, budget.get_claim_ledger(), configuration_,
-                        options.name),
       fan_out_(transport),
       overload_(transport, fan_out_, sessions_, make_random(options, shard_index, "order")),
+      handshake_policy_(transport, verifier, budget.get_claim_ledger(),
+                        overload_.get_cpu_governor(), configuration_, options.name),
       report_{.shard_index = shard_index} {}
 
 void ViewerShard::handle_update(TimePoint now, const ShardUpdate& update) {
@@ -96,7 +96,6 @@ void ViewerShard::handle_closed(TimePoint now, ConnectionId connection, const Er
 
 void ViewerShard::handle_timeout(TimePoint now) {
   update_cpu_limits(now);
-  handshake_policy_.update_utilization(now);
   last_timeout_time_ = now;
   fan_out_.handle_timeout(now);
   if (now >= maintenance_time_) run_maintenance(now);
@@ -362,8 +361,7 @@ void ViewerShard::send_report(TimePoint now) {
   overload_.fill_report(report_);
   report_.sessions.proven_hello_count = handshake_policy_.get_proven_hello_count();
   // A lack of CPU limits the subscription by layer_limit instead.
-  const bool is_egress_limited =
-      report_.load.is_overloaded() && report_.layer_limit == max_layer_count;
+  const bool is_egress_limited = overload_.is_egress_limited();
   for (auto& [stage_id, audience] : report_.audiences) {
     audience = {.freeze_count = audience.freeze_count};
   }

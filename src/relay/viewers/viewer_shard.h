@@ -75,11 +75,11 @@ class ViewerShard : public ConnectionHandler {
   JoinPolicy join_policy_;
   ViewerDirectory directory_;
   ShardConfiguration configuration_;
-  HandshakePolicy handshake_policy_;
   FanOut fan_out_;
   std::map<StageId, CaptureOffset> capture_offsets_;
   SessionMap sessions_;
   OverloadController overload_;
+  HandshakePolicy handshake_policy_;
   int full_layer_count_ = 0;  // Of the last frame.
   TimePoint last_timeout_time_ = TimePoint::min();
   TimePoint maintenance_time_ = no_timeout;

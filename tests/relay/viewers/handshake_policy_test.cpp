@@ -35,13 +35,13 @@ struct HandshakePolicyTest : testing::Test, Transport {
   void send_message(ConnectionId, std::span<const ByteSpan>) override {}
   void close_connection(ConnectionId) override {}
   std::size_t get_queued_size(ConnectionId) const override { return 0; }
-  Duration get_busy_time(TimePoint time) const override { return time.time_since_epoch(); }
 
   TimePoint now{500'000h};
   std::unique_ptr<AccessVerifier> verifier = create_verifier();
   ClaimLedger ledger;
+  CpuGovernor cpu;
   ShardConfiguration configuration{.clock = TimebaseClock()};
-  HandshakePolicy policy{*this, *verifier, ledger, configuration, "relay"};
+  HandshakePolicy policy{*this, *verifier, ledger, cpu, configuration, "relay"};
   ResumeGrant grant{.ticket = {.id = "ticket"},
                     .viewer_id = 5,
                     .admission_time = configuration.clock->get_cluster_time(now)};
@@ -52,8 +52,8 @@ TEST_F(HandshakePolicyTest, SaturatedThreadServesOnlyUrgentProofs) {
   EXPECT_LE(make_proof().size(), max_handshake_proof_size);
   EXPECT_EQ(classify_proof(make_proof(false)), Standby);
   EXPECT_EQ(classify_proof({}), Ordinary);
-  policy.update_utilization(now);
-  policy.update_utilization(now += 1s);
+  for (Duration busy_time = 0ms; busy_time <= 150ms; busy_time += 50ms)
+    cpu.add_sample(now += 50ms, {.busy_time = busy_time, .cpu_time = busy_time});
   EXPECT_EQ(classify_proof(make_proof()), Urgent);
   EXPECT_EQ(classify_proof(make_proof(true, 0)), Urgent);
   EXPECT_EQ(classify_proof(make_proof(false)), std::nullopt);
@@ -63,14 +63,14 @@ TEST_F(HandshakePolicyTest, SaturatedThreadServesOnlyUrgentProofs) {
 TEST_F(HandshakePolicyTest, ReplayGainsNothingAndCostsTheOwnerNothing) {
   const Bytes proof = make_proof();
   EXPECT_EQ(classify_proof(proof), Urgent);
-  HandshakePolicy other_thread(*this, *verifier, ledger, configuration, "relay");
+  HandshakePolicy other_thread(*this, *verifier, ledger, cpu, configuration, "relay");
   for (int count = 0; count < 100; ++count)
     EXPECT_EQ(other_thread.classify_handshake(now, proof, 2), Ordinary);
   EXPECT_EQ(classify_proof(proof), Urgent);
   EXPECT_EQ(classify_proof(make_proof(), 3), Urgent);
 
   ClaimLedger other_ledger;
-  HandshakePolicy other_relay(*this, *verifier, other_ledger, configuration, "other");
+  HandshakePolicy other_relay(*this, *verifier, other_ledger, cpu, configuration, "other");
   EXPECT_EQ(other_relay.classify_handshake(now, proof, 2), Ordinary);
   for (int count = 0; count < 30; ++count) {
     now += 1s;
@@ -92,7 +92,7 @@ TEST_F(HandshakePolicyTest, RejectsEveryChangedBitAndEveryTruncation) {
 
 TEST_F(HandshakePolicyTest, RejectsAnExpiredPassAndOneOfAnotherCluster) {
   const auto other_verifier = create_verifier();
-  HandshakePolicy other_cluster(*this, *other_verifier, ledger, configuration, "relay");
+  HandshakePolicy other_cluster(*this, *other_verifier, ledger, cpu, configuration, "relay");
   EXPECT_EQ(other_cluster.classify_handshake(now, make_proof(), 1), Ordinary);
   now += JoinPolicy::resume_token_lifetime;
   EXPECT_EQ(classify_proof(make_proof()), Ordinary);

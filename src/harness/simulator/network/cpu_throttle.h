@@ -42,6 +42,7 @@ class CpuThrottle {
     if (time_fraction_ == 0) {
       busy_until_ = std::max<Nanoseconds>(now, busy_until_) + cpu_time;
       busy_time_ += cpu_time;
+      cpu_time_ += cpu_time;
     } else {
       spend_budget(now, cpu_time, std::chrono::ceil<Nanoseconds>(cpu_time / time_fraction_));
     }
@@ -58,6 +59,11 @@ class CpuThrottle {
   // Returns the total time for which the process has run, or had work while it was stopped.
   Duration get_busy_time(RunTime now) const {
     return std::chrono::floor<Duration>(busy_time_ - std::max(0ns, busy_until_ - now));
+  }
+
+  // Returns the total time for which the process has run.
+  Duration get_cpu_time(RunTime now) const {
+    return std::chrono::floor<Duration>(cpu_time_ - std::max(0ns, busy_until_ - now));
   }
 
   Duration get_remaining_work(RunTime now) const {
@@ -85,6 +91,7 @@ class CpuThrottle {
       busy_time_ += std::max(0ns, get_resume_time() - std::max(next_check_time_, busy_until_));
     busy_until_ = start_time + cpu_time;
     busy_time_ += cpu_time;
+    cpu_time_ += cpu_time;
     zero_budget_time_ = std::max(zero_budget_time_, start_time - max_carry_over) + budget_cost;
     next_check_time_ = std::chrono::floor<CheckInterval>(start_time) + CheckInterval(1);
     return std::chrono::ceil<RunTime>(busy_until_);
@@ -105,6 +112,7 @@ class CpuThrottle {
   Nanoseconds next_check_time_{};   // The first check after the start of the last packet.
   Nanoseconds zero_budget_time_{};  // The budget is negative before this time.
   Nanoseconds busy_time_{};         // Up to busy_until_.
+  Nanoseconds cpu_time_{};          // The same.
 };
 
 }  // namespace voxcast::simulation

@@ -53,10 +53,11 @@ class Machine : public Host {
   const OperationCounts& get_operation_counts() const { return meter_->counts; }
   void set_core_limit(std::optional<double> core_count);
 
-  // These three are those of CpuThrottle. Packets count when sent and when received.
+  // These four are those of CpuThrottle. Packets count when sent and when received.
   void set_packet_cost(std::chrono::nanoseconds packet_cost);
   RunTime spend_packet_time() { return throttle_.spend_packet_time(get_time()); }
   Duration get_busy_time() const { return throttle_.get_busy_time(get_time()); }
+  Duration get_cpu_time() const { return throttle_.get_cpu_time(get_time()); }
   // Returns when a state machine first kept asking for a timeout that was already due.
   std::optional<RunTime> get_busy_loop_time() const { return busy_loop_time_; }
 

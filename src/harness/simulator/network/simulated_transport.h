@@ -41,7 +41,10 @@ class SimulatedTransport : public ViewerEndpoint {
   void close_connection(ConnectionId id) override;
   std::size_t get_queued_size(ConnectionId id) const override;
   Duration get_busy_time(TimePoint) const override {
-    return endpoint_.machine.get_busy_time() - (acceptor_ ? acceptor_->get_idle_step_time() : 0us);
+    return endpoint_.machine.get_busy_time() - get_idle_step_time();
+  }
+  Duration get_cpu_time() const override {
+    return endpoint_.machine.get_cpu_time() - get_idle_step_time();
   }
   void discard_connections() override { connections_.clear(); }
   void change_address() override { ++endpoint_.port; }
@@ -63,6 +66,7 @@ class SimulatedTransport : public ViewerEndpoint {
 
   using ClientKey = std::pair<Endpoint*, ConnectionId>;
 
+  Duration get_idle_step_time() const { return acceptor_ ? acceptor_->get_idle_step_time() : 0us; }
   Connection* find_connection(ConnectionId id);
   Connection* find_destination(const Packet& packet);
   void remove_connection(const Connection& connection);

@@ -1,0 +1,39 @@
+# Shedding by lag
+
+## Problem
+
+Three classes read one signal, the event loop's busy time: `CpuGovernor` shed layers, `CpuCapacity` admitted viewers, and `SaturationDetector` refused handshakes.
+A stall counts as busy time, so a relay at an eighth of a core shed layers for its viewers and its whole subtree. The signal had been chosen because it also
+shows a CPU quota ([overload](overload.md)), where shedding is the only remedy.
+
+## Design
+
+One governor has two signals. Utilization is CPU time over CPU time and idle time, so stalls leave both terms. Lag is the time since the thread was last idle,
+less the capture time that it has advanced since, or the wait of its next stream; the longest sample is subtracted.
+
+Over a whole busy period, a quota and a stall look alike: the thread gets exactly the CPU that it needs. They differ in the other periods. A crowded host
+also stalls a thread that has time to spare, and a quota does not. So on a quiet host the loss of idle time counts as lag at once, and on a crowded one only after 2 s times the stalled fraction.
+
+A stream counts toward the measured cost by the part of its full cost that it has: (5 Mbit/s + its rate) over (5 Mbit/s + its demand), and nothing without frames.
+That replaces the rule that shedding counts as 70%, and covers new streams and audiences that join off air.
+
+## Steps
+
+Simulated `starved_relays.toml`, in which all relays have 0.4 of their CPU for 8 s; seed 1, and seed 2 where it ran.
+
+| Variant | Good seconds, % | Switches a minute |
+|---|---|---|
+| Busy time, as before | 78.7, 77.2 | 62, 55 |
+| The frames' lag alone | 72.8, 75.2 | 283, 231 |
+| With a threshold of 10 ms instead of 40, and a lower gain | 75.3 | 222 |
+| With early shedding for 3 s after any lag. It would never end on a crowded host | 69.9 | 57 |
+| With lost idle time, but only for the lasting part of the shedding | 70.3, 72.6 | 57, 56 |
+| With lost idle time for both parts (kept) | 76.1 | 53 |
+
+Under a quota, the relay's input waits too, and its viewers start probing long before its frames are late. The frames' lag alone therefore overshoots at every probe.
+
+Wrong guesses:
+
+- The lag of the input and the wait of the next stream seemed to add up. Right after a stall both contain it, so one stall of 141 ms shed eight layers.
+- The governor seemed the only reason for lost layers. A stalled child's receive times also look like a queue to its parent's `BackboneRateLimit`, which then held
+  it at 7 of 12 layers for 2 s. A limit now starts only after 100 ms of such feedback. Delaying every decrease failed the test of narrow links (184 ms of queue against 150).
