@@ -1,4 +1,4 @@
-voxcast_add_module(codec PUBLIC voxcast_core PRIVATE PkgConfig::hwy
+voxcast_add_module(codec PUBLIC voxcast_core PRIVATE PkgConfig::hwy Boost::headers
                    TEST voxcast_formats voxcast_runtime PkgConfig::hwy PkgConfig::xxhash)
 include(compile_options.cmake)
 target_compile_options(voxcast_codec PRIVATE ${VOXCAST_CODEC_OPTIONS})

@@ -13,6 +13,10 @@ namespace voxcast::codec {
 // levels have the last value.
 using LumaVariances = std::array<float, 9>;
 
+// Of performers at 4 mm.
+inline constexpr LumaVariances typical_luma_variances = {0,   40,   120,  250, 430,
+                                                         680, 1000, 1300, 1600};
+
 // The rung of one layer.
 struct RungDescription {
   int node_level = 0;    // Displayed without upsampling.

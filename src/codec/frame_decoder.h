@@ -45,6 +45,9 @@ class FrameDecoder {
   std::unique_ptr<Implementation> implementation_;
 };
 
+// Fails with Corrupt for a version that FrameDecoder does not read.
+Result<int> read_bitstream_version(ByteSpan base_layer_payload);
+
 // Reads the voxel grid from a base layer's payload. A decoded point stands for a cube with an edge
 // of voxel_size * 2^size_log2.
 Result<VoxelGrid> read_voxel_grid(ByteSpan base_layer_payload);

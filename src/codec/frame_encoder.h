@@ -49,8 +49,8 @@ struct FrameEncoderOptions {
   // The base layer's cells have an edge of 2^cell_level voxels; 4 to 15. With 0, each frame gets
   // the lowest such level whose cells are likely to fit max_base_layer_size.
   int cell_level = 0;
-  // Bounds the encoding time: only the lowest tracks, with this many points together, get delta
-  // forms.
+  // Bounds the encoding time: above the tracks on layer 1, only the lowest, with this many points
+  // together, get delta forms. So do all tracks of heads.
   std::size_t max_delta_point_count = max_layer_count * max_frame_point_count;
   bool has_fast_forms = false;
   // If set, receives the statistics that train the color model. Requires an empty parallel_for.
@@ -72,7 +72,9 @@ struct FrameParameters {
   // Only the rungs of these layers are computed; other layers may have no payloads. Any bit beyond
   // the top layer stands for that layer.
   LayerMask rung_mask = 0xffff;
-  std::vector<PriorityBox> priority_boxes = {};
+  std::vector<PriorityBox> priority_boxes = {};  // At most max_priority_box_count.
+  // The voxels are a sparse sample of surfaces, so the base layer may be upsampled nevertheless.
+  bool is_subsample = false;
 };
 
 // Encodes the frames of one stream. The delta forms of a frame refer to the frame encoded before

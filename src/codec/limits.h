@@ -10,6 +10,9 @@ inline constexpr std::size_t max_frame_point_count = 16'000'000;
 // Bitstream versions 1 and 2 have at most this many slices.
 inline constexpr int max_version2_slice_count = 16;
 
+// The operator's boxes on one stage, and the highest factor on the errors within one.
+inline constexpr int max_priority_box_count = 8, max_box_priority = 16;
+
 // Voxel coordinates have 16 bits.
 inline constexpr int max_grid_extent = 65536;
 

@@ -71,8 +71,6 @@ int read_luma_step_code(const EncodedLayer& layer) {
 }
 
 std::array<RungErrors, max_layer_count> estimate_errors(std::span<const SharedLayer> layers) {
-  // Typical of performers at 4 mm.
-  constexpr codec::LumaVariances variances = {0, 40, 120, 250, 430, 680, 1000, 1300, 1600};
   // The roles of bitstream version 1 have no levels. Its base layer counts as this one.
   constexpr int version1_base_level = 4;
   const bool has_levels = layers[0]->role.node_level > 0;
@@ -86,8 +84,9 @@ std::array<RungErrors, max_layer_count> estimate_errors(std::span<const SharedLa
     }
     role.node_level = std::min<std::uint8_t>(role.node_level, 16);
     rungs.push_back(codec::describe_rung(rungs, role, read_luma_step_code(*layer)));
-    errors[rungs.size() - 1] = codec::predict_rung_errors(
-        rungs.back(), variances, std::ldexp(layer->voxel_size, -role.node_level));
+    errors[rungs.size() - 1] =
+        codec::predict_rung_errors(rungs.back(), codec::typical_luma_variances,
+                                   std::ldexp(layer->voxel_size, -role.node_level));
   }
   return errors;
 }
@@ -117,8 +116,13 @@ std::vector<SliceSummary> summarize_slices(std::span<const SharedLayer> layers) 
     SliceSummary& summary = summaries[index];
     summary.bounds = slices[index].bounds;
     summary.area_m2 = summary.trunk_point_count * trunk.voxel_size * trunk.voxel_size;
-    if (summary.trunk_point_count == 0 && index < top.slices.size())
-      summary.area_m2 = top.slices[index].point_count * top.voxel_size * top.voxel_size;
+    if (summary.trunk_point_count > 0 || index >= top.slices.size()) continue;
+    summary.area_m2 = top.slices[index].point_count * top.voxel_size * top.voxel_size;
+    // Isolated voxels are missing from the lower rungs.
+    for (const SharedLayer& layer : layers) {
+      if (layer->slices.size() != slices.size() || layer->slices[index].point_count == 0)
+        summary.errors[layer->layer_index].fill(SliceError(summary.errors[0][0]));
+    }
   }
   return summaries;
 }

@@ -6,6 +6,8 @@
 #include <fmt/format.h>
 #include <xxhash.h>
 
+#include "codec/frame_decoder.h"
+
 namespace voxcast {
 namespace {
 
@@ -25,11 +27,14 @@ VxcRecord parse_record_body(ByteReader& reader) {
   return VxcEnd{};
 }
 
-bool needs_version_2(const VxcRecord& record) {
+// Returns the first .vxc version that can hold record. It equals the bitstream version of a frame.
+std::uint32_t get_min_version(const VxcRecord& record) {
   const auto* layers = std::get_if<std::vector<SharedLayer>>(&record);
-  return layers != nullptr && std::ranges::any_of(*layers, [](const SharedLayer& layer) {
-           return layer->role != LayerRole{};
-         });
+  if (layers == nullptr) return 1;
+  const bool has_roles = std::ranges::any_of(
+      *layers, [](const SharedLayer& layer) { return layer->role != LayerRole{}; });
+  const Result<int> version = read_bitstream_version(layers->front()->slices[0].key_payload);
+  return has_roles ? std::max(version ? *version : 2, 2) : 1;
 }
 
 // A forgotten output name before a glob makes the first input the output.
@@ -132,7 +137,7 @@ Status VxcReader::read_into_buffer(std::size_t size) {
 }
 
 Result<VxcRecord> VxcReader::read_record() {
-  const auto make_corruption_error = [record_offset = offset_](const char* problem) {
+  const auto make_corruption_error = [record_offset = offset_](std::string_view problem) {
     return make_error(ErrorCode::Corrupt,
                       fmt::format("the record at byte {} {}", record_offset, problem));
   };
@@ -147,8 +152,10 @@ Result<VxcRecord> VxcReader::read_record() {
   VxcRecord record = parse_record_body(body);
   if (!body.is_complete()) return make_corruption_error("is invalid");
   // No checksum covers the version, so the records must agree with it.
-  if (version_ == 1 && needs_version_2(record))
-    return make_corruption_error("needs version 2, but the file's header has version 1");
+  if (const std::uint32_t min_version = get_min_version(record); version_ < min_version) {
+    return make_corruption_error(fmt::format(
+        "needs version {}, but the file's header has version {}", min_version, version_));
+  }
   if (std::holds_alternative<VxcEnd>(record) &&
       input_->peek() != std::istream::traits_type::eof()) {
     return make_corruption_error("marks the end, but more bytes follow");

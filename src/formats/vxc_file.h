@@ -14,7 +14,7 @@
 // time.
 namespace voxcast {
 
-inline constexpr std::uint32_t vxc_version = 2;
+inline constexpr std::uint32_t vxc_version = 3;
 
 class VxcWriter {
  public:

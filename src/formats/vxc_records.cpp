@@ -9,6 +9,8 @@ namespace {
 
 // Added to the layer count if the layers have roles. Those of bitstream version 1 have none.
 constexpr int has_roles_flag = 32;
+// Added if the slice table of layer 1 follows that layer.
+constexpr int has_table_flag = 64;
 
 void write_time(ClusterTime time, ByteWriter writer) {
   writer.write_signed_varint(time.time_since_epoch().count());
@@ -98,11 +100,15 @@ void write_frame_record(std::span<const SharedLayer> layers, ByteWriter writer) 
   const bool has_roles = std::ranges::any_of(layers, [](const SharedLayer& layer) {
     return layer->role != LayerRole{} || !std::ranges::all_of(layer->slices, has_payload);
   });
-  writer.write_varint(base.layer_count + (has_roles ? has_roles_flag : 0));
+  const bool has_table = layers.size() > 1 && !layers[1]->slice_table.empty();
+  writer.write_varint(base.layer_count + has_roles * has_roles_flag + has_table * has_table_flag);
   writer.write_varint(base.full_layer_count);
   writer.write_varint(layers.size());
   SliceBounds bounds;
-  for (const SharedLayer& layer : layers) write_layer(*layer, has_roles, bounds, writer);
+  for (const SharedLayer& layer : layers) {
+    write_layer(*layer, has_roles, bounds, writer);
+    if (has_table && &layer == &layers[1]) writer.write_sized_bytes(layer->slice_table);
+  }
 }
 
 std::vector<SharedLayer> read_frame_record(ByteReader& reader) {
@@ -110,16 +116,18 @@ std::vector<SharedLayer> read_frame_record(ByteReader& reader) {
                       .reference_time = read_time(reader),
                       .layer_count = reader.read_varint<std::uint8_t>(),
                       .full_layer_count = reader.read_varint<std::uint8_t>(max_layer_count)};
-  const bool has_roles = common.layer_count >= has_roles_flag;
-  if (has_roles) common.layer_count -= has_roles_flag;
+  const bool has_roles = (common.layer_count & has_roles_flag) != 0;
+  const bool has_table = (common.layer_count & has_table_flag) != 0;
+  common.layer_count &= ~(has_roles_flag | has_table_flag);
   if (common.layer_count > max_layer_count) reader.set_failed();
   std::vector<SharedLayer> layers(reader.read_varint(common.layer_count));
-  if (layers.empty()) reader.set_failed();
+  if (layers.size() < (has_table ? 2U : 1U)) reader.set_failed();
   SliceBounds bounds;
   for (std::size_t layer_index = 0; layer_index < layers.size(); ++layer_index) {
     auto layer = std::make_shared<EncodedLayer>(common);
     layer->layer_index = layer_index;
     read_layer(reader, has_roles, bounds, *layer);
+    if (has_table && layer_index == 1) layer->slice_table = read_payload(reader);
     layers[layer_index] = std::move(layer);
   }
   return layers;

@@ -201,13 +201,27 @@ TEST(FrameDecoderTest, UpsamplesAsFarAsThePointBudgetAllows) {
 }
 
 TEST(FrameDecoderTest, SlicesOpenNoSeamsInPredictedGeometry) {
-  const auto decode_positions = [](std::size_t voxels_per_slice) {
-    auto keys = get_sorted_keys(
-        decode_frame(encode_frame(make_sheet(200), {.voxels_per_slice = voxels_per_slice}), 7));
+  const auto decode_positions = [](std::size_t voxels_per_slice, int layer_limit, int depth) {
+    const FrameLayers layers =
+        encode_frame(make_sheet(200), {.voxels_per_slice = voxels_per_slice});
+    FrameUnits frame = make_frame_units(layers, Form::Key, layer_limit);
+    frame.upsampling_depths.emplace().fill(depth);
+    FrameDecoder decoder;
+    auto keys = get_sorted_keys(decode_frame(decoder, frame));
     for (std::uint64_t& key : keys) key >>= 16;
     return keys;
   };
-  EXPECT_TRUE(decode_positions(3000) == decode_positions(1'000'000));
+  // A slice knows its exact surroundings in the trunk, so two predicted levels below it are equal.
+  EXPECT_TRUE(decode_positions(3000, 4, 1) == decode_positions(1'000'000, 4, 1));
+  // Below that it predicts them, which may move points, but must leave no gap in the sheet.
+  const auto count_holes = [&](std::size_t voxels_per_slice) {
+    std::vector<std::uint64_t> keys = decode_positions(voxels_per_slice, 7, 0);
+    const auto duplicates =
+        std::ranges::unique(keys, {}, [](std::uint64_t key) { return key >> 16; });
+    return 200 * 200 - (keys.size() - duplicates.size());
+  };
+  // Prediction alone misses about as many columns as a crack along the cuts would.
+  EXPECT_LT(count_holes(3000), 1.05 * count_holes(1'000'000));
 }
 
 TEST(FrameDecoderTest, SliceWithoutItsTrackShowsItsGeometryWithCoarseColors) {

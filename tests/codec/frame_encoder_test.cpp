@@ -196,9 +196,11 @@ TEST(FrameEncoderTest, EachRungAddsABoundedShareOfBytes) {
   for (int limit = 2; limit <= std::ssize(layers); ++limit) {
     // Rungs 3 and 6 measure 5.0 and 2.5.
     const double max_ratio = limit == 3 ? 5.2 : limit == 6 ? 2.6 : 1.9;
-    EXPECT_LT(count_bytes(layers, Form::Key, limit),
-              max_ratio * count_bytes(layers, Form::Key, limit - 1))
-        << limit;
+    std::size_t lower_size = count_bytes(layers, Form::Key, limit - 1);
+    // Layer 4 is sliced geometry, and so no rung of its own.
+    for (const EncodedSlice& slice : layers[4]->slices)
+      lower_size += limit == 6 ? slice.key_payload.size() : 0;
+    EXPECT_LT(count_bytes(layers, Form::Key, limit), max_ratio * lower_size) << limit;
   }
 }
 

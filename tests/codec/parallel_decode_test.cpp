@@ -87,7 +87,7 @@ int count_parallel_passes(const FrameUnits& frame) {
 TEST(ExecutorUseTest, SlicesShareOnePassAndUnslicedUpsamplingHasSeveral) {
   const FrameLayers layers = encode_frame(make_sheet(300), {.voxels_per_slice = 8000});
   EXPECT_EQ(count_parallel_passes(make_frame_units(layers, Form::Key)), 1);
-  EXPECT_GE(count_parallel_passes(make_frame_units(layers, Form::Key, 4)), 4);
+  EXPECT_GE(count_parallel_passes(make_frame_units(layers, Form::Key, 2)), 4);
 }
 
 }  // namespace

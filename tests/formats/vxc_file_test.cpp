@@ -73,14 +73,16 @@ TEST(VxcFixtureTest, Version1StaysReadable) {
 }
 
 TEST_F(VxcFileTest, NamesAnUnsupportedVersion) {
-  contents[4] = 3;
+  contents[4] = 4;
   EXPECT_EQ(read_records(contents).error().message,
-            ".vxc version 3 is not supported; this program reads 1 to 2");
+            ".vxc version 4 is not supported; this program reads 1 to 3");
 }
 
 TEST_F(VxcFileTest, RefusesAVersionThatCannotHoldItsFrames) {
-  contents[4] = 1;
-  EXPECT_FALSE(read_records(contents));
+  for (const char version : {1, 2}) {
+    contents[4] = version;
+    EXPECT_FALSE(read_records(contents));
+  }
 }
 
 TEST_F(VxcFileTest, UnfinishedFileHasNoNameThatAKilledWriterWouldLeave) {

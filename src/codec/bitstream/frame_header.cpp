@@ -37,16 +37,11 @@ void write_frame_header(const FrameHeader& header, ByteWriter writer) {
   for (int axis = 0; axis < 3; ++axis)
     writer.write_varint(get_coordinate(header.root_position, axis));
   writer.write_varint(header.cell_level);
-  writer.write_varint(header.partition.slice_count - 1);
-  for (int index = 0; index + 1 < header.partition.slice_count; ++index) {
-    const auto [axis, coordinate] = header.partition.cuts[index];
-    writer.write_varint(3 * (coordinate >> header.cell_level) + axis);
-  }
 }
 
 FrameHeader read_frame_header(ByteReader& reader) {
-  if (reader.read<std::uint8_t>() != bitstream_version) reader.set_failed();
-  FrameHeader header;
+  FrameHeader header{.version = reader.read<std::uint8_t>()};
+  if (header.version < 2 || header.version > bitstream_version) reader.set_failed();
   header.frame_tag = reader.read<std::uint16_t>();
   for (double& origin : header.grid.origin) origin = read_double(reader);
   header.grid.voxel_size = read_double(reader);
@@ -58,12 +53,9 @@ FrameHeader read_frame_header(ByteReader& reader) {
   for (int axis = 0; axis < 3; ++axis)
     header.root_position |= reader.read_varint(0xffff >> header.root_level) << (16 * axis);
   header.cell_level = reader.read_varint<int>(header.root_level);
-  const int cut_count =
-      reader.read_varint<int>(max_version2_slice_count - 1 - header.has_isolated_voxels);
-  header.partition.slice_count = cut_count + 1;
-  for (int index = 0; index < cut_count; ++index) {
-    const int cut = reader.read_varint<int>(3 * (max_grid_extent >> header.cell_level) + 2);
-    header.partition.cuts[index] = {cut % 3, cut / 3 << header.cell_level};
+  if (header.version == 2) {
+    header.version2_slices = read_version2_slices(
+        reader, header.cell_level, max_version2_slice_count - header.has_isolated_voxels);
   }
   if (!is_valid_grid(header.grid)) reader.set_failed();
   return header;

@@ -1,16 +1,17 @@
 #pragma once
 
-#include "codec/octree/slice_partition.h"
+#include "codec/bitstream/slice_tree.h"
 #include "core/byte_reader.h"
 #include "core/byte_writer.h"
 #include "core/points.h"
 
 namespace voxcast::codec {
 
-inline constexpr std::uint8_t bitstream_version = 2;
+inline constexpr std::uint8_t bitstream_version = 3;
 
 // The parameters of a frame, at the start of its base layer.
 struct FrameHeader {
+  int version = bitstream_version;
   std::uint16_t frame_tag = 0;  // Tells apart frames whose base layers are otherwise equal.
   VoxelGrid grid;
   bool has_root = false;  // False if the octree is empty.
@@ -18,10 +19,9 @@ struct FrameHeader {
   Position root_position = 0;
   int cell_level = 0;  // Slices consist of these nodes, whose base colors predict every track.
   int upsampler_model_index = 0;
-  SlicePartition partition;
   bool has_isolated_voxels = false;  // They form one more slice, the last.
+  SliceBoxes version2_slices;
 
-  int get_slice_count() const { return partition.slice_count + has_isolated_voxels; }
   std::span<const Position> get_roots() const { return {&root_position, has_root}; }
 };
 
@@ -29,7 +29,7 @@ struct FrameHeader {
 bool is_valid_grid(const VoxelGrid& grid);
 
 void write_frame_header(const FrameHeader& header, ByteWriter writer);
-// Fails reader if the version or a field is invalid.
+// Reads versions 2 and 3. Fails reader if the version or a field is invalid.
 FrameHeader read_frame_header(ByteReader& reader);
 
 }  // namespace voxcast::codec

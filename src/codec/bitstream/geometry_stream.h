@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "codec/encoded_frame.h"
 #include "codec/geometry/geometry_coder.h"
 #include "codec/octree/region.h"
 #include "core/byte_reader.h"

@@ -9,8 +9,6 @@ namespace voxcast {
 
 using namespace codec;
 
-namespace {
-
 Result<int> read_bitstream_version(ByteSpan base_layer_payload) {
   ByteReader reader(base_layer_payload);
   reader.read<Checksum>();
@@ -20,8 +18,6 @@ Result<int> read_bitstream_version(ByteSpan base_layer_payload) {
                                             std::to_string(version) + "; this decoder reads 1 to " +
                                             std::to_string(bitstream_version));
 }
-
-}  // namespace
 
 class FrameDecoder::Implementation {
  public:
@@ -36,8 +32,8 @@ class FrameDecoder::Implementation {
       if (delta != frame.units.end())
         return make_unit_error(ErrorCode::Corrupt, *delta, "its reference has another version");
     }
-    std::unique_ptr<VersionDecoder>& decoder = decoders_[*version - 1];
-    if (!decoder) decoder = *version == 1 ? make_version1_decoder() : make_version2_decoder();
+    std::unique_ptr<VersionDecoder>& decoder = decoders_[*version > 1];
+    if (!decoder) decoder = *version == 1 ? make_version1_decoder() : make_sliced_decoder();
     std::span<Point> remaining = output.first(std::min(output.size(), max_frame_point_count));
     VOXCAST_RETURN_IF_ERROR(decoder->decode(frame, remaining, executor));
     reference_version_ = *version;
@@ -73,7 +69,7 @@ class FrameDecoder::Implementation {
     return units;
   }
 
-  std::array<std::unique_ptr<VersionDecoder>, bitstream_version> decoders_;
+  std::array<std::unique_ptr<VersionDecoder>, 2> decoders_;
   int reference_version_ = 0;
   DecodedUnits reference_units_;
   Checksum reference_checksum_ = 0;

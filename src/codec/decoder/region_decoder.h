@@ -23,6 +23,7 @@ class RegionDecoder {
   bool decode_track(const FrameUnit& unit, const TrackReference* reference, ByteReader& reader);
 
   bool has_cells() const { return has_cells_; }
+  int get_exact_level() const { return region_.get_exact_level(); }
   NodeTree& get_tree() { return region_.get_tree(); }
   const NodeTree& get_tree() const { return region_.get_tree(); }
 

@@ -31,18 +31,17 @@ void SliceWriter::start_frame(const UpsamplingPlan& plan, std::size_t point_budg
   allocated_point_count_ = 0;
   status_ = {};
   std::size_t stored_size = 0;
-  for (Slice& slice : slices_) {
-    slice.is_stored = false;
+  for (const NodeTree& tree : trees_) {
     for (int level = 0; level <= max_level; ++level)
-      stored_size +=
-          slice.tree[level].positions.count_bytes() + slice.tree[level].colors.count_bytes();
+      stored_size += tree[level].positions.count_bytes() + tree[level].colors.count_bytes();
   }
   // The buffers circulate among the slices, so each would grow to the largest slice of any frame.
   // Equal slices need 27 bytes a point.
   constexpr std::size_t max_bytes_per_point = 40, min_released_size = 1 << 20;
-  if (stored_size > std::max(max_bytes_per_point * point_budget, min_released_size)) {
-    for (Slice& slice : slices_) slice.tree = {};
-  }
+  if (stored_size > std::max(max_bytes_per_point * point_budget, min_released_size)) trees_.clear();
+  slices_.fill({});
+  free_trees_.clear();
+  for (NodeTree& tree : trees_) free_trees_.push_back(&tree);
   allocate_known_slices();
 }
 
@@ -59,11 +58,13 @@ void SliceWriter::write_slice(int slice_index, NodeTree& tree, LevelRange levels
     Slice& slice = slices_[slice_index];
     slice.levels = levels;
     if (slice_index > allocated_slice_count_) {
-      slice.is_stored = true;
+      if (free_trees_.empty()) free_trees_.push_back(&trees_.emplace_back());
+      NodeTree& stored_tree = *(slice.stored_tree = free_trees_.back());
+      free_trees_.pop_back();
       for (int level = levels.bottom; level <= levels.top; ++level) {
-        slice.tree[level].node_count = tree[level].node_count;
-        std::swap(slice.tree[level].positions, tree[level].positions);
-        std::swap(slice.tree[level].colors, tree[level].colors);
+        stored_tree[level].node_count = tree[level].node_count;
+        std::swap(stored_tree[level].positions, tree[level].positions);
+        std::swap(stored_tree[level].colors, tree[level].colors);
       }
       return;
     }
@@ -75,8 +76,11 @@ void SliceWriter::write_slice(int slice_index, NodeTree& tree, LevelRange levels
   for (; writable_slices != 0; writable_slices &= writable_slices - 1) {
     const Slice& slice = slices_[std::countr_zero(writable_slices)];
     const int level = slice.levels.bottom;
-    write_points((slice.is_stored ? slice.tree : tree)[level], {grid_, level},
+    write_points((slice.stored_tree ? *slice.stored_tree : tree)[level], {grid_, level},
                  output_.data() + slice.output_offset, executor);
+    if (!slice.stored_tree) continue;
+    const SpinLockGuard lock(is_locked_);
+    free_trees_.push_back(slice.stored_tree);
   }
 }
 
@@ -110,8 +114,8 @@ bool SliceWriter::allocate_points(std::size_t point_count) {
 SliceMask SliceWriter::allocate_known_slices() {
   SliceMask stored_slices = 0;
   for (int index = allocated_slice_count_; index < plan_->get_slice_count(); ++index) {
-    if (slices_[index].is_stored) {
-      if (!allocate_slice(slices_[index].tree)) break;
+    if (slices_[index].stored_tree) {
+      if (!allocate_slice(*slices_[index].stored_tree)) break;
       stored_slices |= get_slice_bit(index);
       continue;
     }

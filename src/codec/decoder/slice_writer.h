@@ -1,6 +1,9 @@
 #pragma once
 
+#include <array>
 #include <atomic>
+#include <deque>
+#include <vector>
 
 #include "codec/decoder/upsampling_plan.h"
 #include "codec/octree/node_tree.h"
@@ -45,8 +48,7 @@ class SliceWriter {
  private:
   struct Slice {
     LevelRange levels;
-    bool is_stored = false;  // In tree, which has only the positions and colors of levels.
-    NodeTree tree;
+    NodeTree* stored_tree = nullptr;  // Has only the positions and colors of levels.
     std::size_t output_offset = 0;
   };
 
@@ -69,6 +71,9 @@ class SliceWriter {
   std::size_t allocated_point_count_ = 0;
   Status status_;
   std::array<Slice, max_slice_count> slices_;
+  // Few slices are stored at once, so they share their buffers.
+  std::deque<NodeTree> trees_;
+  std::vector<NodeTree*> free_trees_;
 };
 
 }  // namespace voxcast::codec

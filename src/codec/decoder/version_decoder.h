@@ -23,7 +23,8 @@ class VersionDecoder {
 };
 
 std::unique_ptr<VersionDecoder> make_version1_decoder();
-std::unique_ptr<VersionDecoder> make_version2_decoder();
+// For versions 2 and 3, which differ only in how they describe their slices.
+std::unique_ptr<VersionDecoder> make_sliced_decoder();
 
 inline Error make_unit_error(ErrorCode code, const FrameUnit& unit, const char* problem) {
   return make_error(code, "layer " + std::to_string(unit.layer_index) + ", slice " +

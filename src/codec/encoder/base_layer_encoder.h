@@ -19,6 +19,9 @@ class BaseLayerEncoder {
   // in the tree, and returns their level.
   int encode_layer(SourceRegion& trunk, int root_level, const LayerPlan& plan, EncodedSlice& slice);
 
+  // Returns what the last call added to the step codes of its plan.
+  int get_coarseness() const { return coarseness_; }
+
  private:
   bool fit_colors(SourceRegion& trunk, int level, TrackHeader steps, EncodedSlice& slice);
 

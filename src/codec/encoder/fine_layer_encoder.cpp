@@ -1,60 +1,117 @@
 #include "codec/encoder/fine_layer_encoder.h"
 
+#include <algorithm>
+#include <atomic>
+#include <functional>
+#include <numeric>
 #include <utility>
 
 #include "codec/ladder.h"
 
 namespace voxcast::codec {
+namespace {
+
+constexpr std::size_t first_sliced_layer = 2;
+
+bool holds_center(const Bounds& box, const Bounds& bounds) {
+  for (int axis = 0; axis < 3; ++axis) {
+    const float center = (bounds.min[axis] + bounds.max[axis]) / 2;
+    if (center < box.min[axis] || center > box.max[axis]) return false;
+  }
+  return true;
+}
+
+}  // namespace
 
 // One task encodes all layers of a slice: its data stays in the cache, and threads join only once.
 // The tasks read the trunk's tree, and none changes it.
 void FineLayerEncoder::encode_layers(FrameState& frame, const ParallelFor& parallel_for) {
   frame_ = &frame;
+  frame.trunk.load_levels(frame.plans[1].exact_level);
+  plan_ = &planner_.start_frame(frame);
+  const int box_count = frame.layers.size() > first_sliced_layer ? plan_->boxes.count : 0;
+  summaries_.assign(box_count + frame.header.has_isolated_voxels, {});
   needed_layers_ = 0;
+  rungs_ = {describe_rung({}, {.node_level = static_cast<std::uint8_t>(frame.base_level)},
+                          frame.base_step_code)};
   for (std::size_t index = 1; index < frame.layers.size(); ++index) {
     const LayerPlan& plan = frame.plans[index];
-    if (!plan.is_sliced) frame.trunk.load_levels(plan.exact_level);
+    if (plan.is_sliced) frame.layers[index]->slices.assign(summaries_.size(), {});
+    rungs_.push_back(describe_rung(rungs_, plan.role, plan.steps.luma_step_code));
     const unsigned higher_rungs = frame.rung_mask >> index;
     if ((index + 1 == frame.layers.size() ? higher_rungs : higher_rungs & 1) != 0)
       needed_layers_ |= get_rung_layers(static_cast<int>(index), plan.role);
   }
   forms_ = plan_forms(frame.ladder, frame.plans, needed_layers_, *frame.source, options_);
-  const int slice_count = frame.header.partition.slice_count;
-  const int task_count = slice_count + 2 + frame.header.has_isolated_voxels;
-  const auto run_task = [&](int index) {
-    if (index <= slice_count) return encode_region(index < slice_count, index % slice_count);
-    index == slice_count + 1 ? encode_trunk_geometry() : encode_isolated_voxels();
-  };
-  if (parallel_for) return parallel_for(task_count, run_task);
-  for (int index = 0; index < task_count; ++index) run_task(index);
+
+  // The tasks start in the order of their size, whichever indices parallel_for starts with.
+  std::vector<std::function<void()>> tasks = {[&] { planner_.plan_next_frame(frame); },
+                                              [&] { encode_trunk(); }};
+  std::vector<int> order(box_count);
+  std::iota(order.begin(), order.end(), 0);
+  std::ranges::stable_sort(order, {}, [&](int index) { return plan_->slices[index].cell_count; });
+  for (const int index : order) tasks.emplace_back([this, index] { encode_slice(index); });
+  if (frame.header.has_isolated_voxels && box_count > 0)
+    tasks.emplace_back([&] { encode_isolated_voxels(); });
+  std::atomic<std::size_t> remaining_count = tasks.size();
+  const auto run_task = [&](int) { tasks[--remaining_count](); };
+  if (parallel_for) parallel_for(static_cast<int>(tasks.size()), run_task);
+  while (remaining_count > 0) run_task(0);
+
+  if (box_count == 0 || !frame.ladder.is_live) return;
+  if (frame.header.has_isolated_voxels) describe_slice(box_count, typical_luma_variances);
+  frame.layers[1]->slice_table = serialize_slice_table(
+      summaries_, static_cast<int>(frame.layers.size()), frame.header.grid.voxel_size);
 }
 
-void FineLayerEncoder::encode_region(bool is_sliced, int slice_index) {
-  RegionTask task{.box = is_sliced ? frame_->header.partition.get_box(slice_index) : VoxelBox{},
-                  .history = is_sliced ? &slice_histories_[slice_index] : &trunk_history_,
-                  .frame_index = frame_->frame_index};
-  for (int index = 1; index < std::ssize(frame_->layers); ++index) {
-    const LayerPlan& plan = frame_->plans[index];
-    if (plan.is_sliced != is_sliced || (needed_layers_ >> index & 1) == 0 ||
-        (!is_sliced && plan.role.kind == LayerKind::Geometry))
-      continue;
-    task.units.push_back(
-        {index, &plan, &start_unit(index, slice_index), (forms_.delta_layers >> index & 1) != 0});
+void FineLayerEncoder::encode_trunk() const {
+  EncodedSlice& slice = start_unit(1, 0);
+  for (Bytes* payload : {&slice.key_payload, &slice.fast_payload}) {
+    if (!payload->empty()) write_slice_tree(plan_->tree, ByteWriter(*payload));
   }
-  if (task.units.empty()) return;
-  region_encoders_.acquire_object(options_)->encode_region(frame_->trunk, frame_->header.grid,
-                                                           task);
-}
-
-void FineLayerEncoder::encode_trunk_geometry() const {
-  const std::vector<LayerPlan>& plans = frame_->plans;
   int level = frame_->base_level;
-  for (std::size_t index = 1; index < frame_->layers.size() && !plans[index].is_sliced; ++index) {
-    if (plans[index].role.kind != LayerKind::Geometry) continue;
-    EncodedSlice& slice = start_unit(index, 0);
-    for (; level > plans[index].exact_level; --level) frame_->trunk.write_level(level, slice);
-    slice.point_count = frame_->trunk.get_tree()[level].node_count;
+  for (; level > frame_->plans[1].exact_level; --level) frame_->trunk.write_level(level, slice);
+  slice.point_count = frame_->trunk.get_tree()[level].node_count;
+  frame_->write_checksums(*frame_->layers[1], 0);
+}
+
+void FineLayerEncoder::encode_slice(int slice_index) {
+  RegionHistory& history = slice_histories_[slice_index];
+  const SlicePlan::Slice& slice = plan_->slices[slice_index];
+  if (slice.is_new) history = {};
+  RegionTask task{.box = plan_->boxes.boxes[slice_index],
+                  .history = &history,
+                  .frame_index = frame_->frame_index};
+  for (int index = first_sliced_layer; index < std::ssize(frame_->layers); ++index) {
+    if ((needed_layers_ >> index & 1) == 0) continue;
+    const LayerPlan& plan = frame_->plans[index];
+    // A head is small, and the viewers near it get its highest tracks.
+    const bool may_have_delta = (forms_.delta_layers >> index & 1) != 0 ||
+                                (slice.is_head && plan.role.kind == LayerKind::ColorTrack);
+    task.units.push_back({index, &plan, &start_unit(index, slice_index), may_have_delta});
   }
+  region_encoders_.acquire_object(options_)->encode_region(frame_->trunk, frame_->header.grid, task,
+                                                           summaries_[slice_index]);
+  write_checksums(slice_index);
+  describe_slice(slice_index, history.luma_variances.value_or(typical_luma_variances));
+}
+
+void FineLayerEncoder::describe_slice(int slice_index, const LumaVariances& variances) {
+  SliceSummary& summary = summaries_[slice_index];
+  for (const PriorityBox& box : frame_->priority_boxes) {
+    if (summary.trunk_point_count > 0 && holds_center(box.bounds, summary.bounds))
+      summary.priority = std::max(summary.priority, box.priority);
+  }
+  if (slice_index < plan_->boxes.count && plan_->slices[slice_index].is_head)
+    summary.priority *= head_priority;
+  for (std::size_t index = 0; index < rungs_.size(); ++index)
+    summary.errors[index] =
+        predict_rung_errors(rungs_[index], variances, frame_->header.grid.voxel_size);
+}
+
+void FineLayerEncoder::write_checksums(int slice_index) const {
+  for (const auto& layer : std::span(frame_->layers).subspan(first_sliced_layer))
+    frame_->write_checksums(*layer, slice_index);
 }
 
 // The last geometry layer has every second isolated voxel, and each track after it has the others.
@@ -75,6 +132,7 @@ void FineLayerEncoder::encode_isolated_voxels() const {
     write_isolated_voxels(voxels, plans.back().steps.luma_step_code, output.key_payload);
     output.point_count = std::exchange(part, 1) == 0 ? voxels.size() : all_voxels.size();
   }
+  write_checksums(plan_->boxes.count);
 }
 
 EncodedSlice& FineLayerEncoder::start_unit(std::size_t layer_index, int slice_index) const {

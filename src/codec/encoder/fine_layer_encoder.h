@@ -1,10 +1,13 @@
 #pragma once
 
 #include <array>
+#include <vector>
 
 #include "codec/encoder/frame_state.h"
 #include "codec/encoder/object_pool.h"
 #include "codec/encoder/region_encoder.h"
+#include "codec/encoder/slice_planner.h"
+#include "codec/slice_summary.h"
 
 namespace voxcast::codec {
 
@@ -12,26 +15,32 @@ namespace voxcast::codec {
 class FineLayerEncoder {
  public:
   // options must outlive the encoder.
-  explicit FineLayerEncoder(const FrameEncoderOptions& options) : options_(options) {}
+  explicit FineLayerEncoder(const FrameEncoderOptions& options)
+      : options_(options), planner_(options) {}
 
-  // Writes the payloads of frame's layers, except for their checksums. parallel_for may be empty.
+  // Cuts frame's layers into slices, and completes them. parallel_for may be empty.
   void encode_layers(FrameState& frame, const ParallelFor& parallel_for);
 
  private:
-  void encode_region(bool is_sliced, int slice_index);
-  void encode_trunk_geometry() const;
+  void encode_trunk() const;
+  void encode_slice(int slice_index);
   void encode_isolated_voxels() const;
   EncodedSlice& start_unit(std::size_t layer_index, int slice_index) const;
+  void write_checksums(int slice_index) const;
+  void describe_slice(int slice_index, const LumaVariances& variances);
 
   const FrameEncoderOptions& options_;
-  RegionHistory trunk_history_;
-  std::array<RegionHistory, max_slice_count> slice_histories_;
+  SlicePlanner planner_;
+  std::array<RegionHistory, max_box_count> slice_histories_;
   ObjectPool<RegionEncoder> region_encoders_;
 
   // Valid within encode_layers().
   FrameState* frame_ = nullptr;
+  const SlicePlan* plan_ = nullptr;
   LayerMask needed_layers_ = 0;
   FormPlan forms_;
+  std::vector<RungDescription> rungs_;
+  std::vector<SliceSummary> summaries_;
 };
 
 }  // namespace voxcast::codec

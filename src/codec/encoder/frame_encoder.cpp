@@ -7,7 +7,6 @@
 
 #include "codec/encoder/base_layer_encoder.h"
 #include "codec/encoder/fine_layer_encoder.h"
-#include "codec/encoder/slice_planner.h"
 
 namespace voxcast {
 
@@ -36,15 +35,16 @@ class FrameEncoder::Implementation {
     VOXCAST_RETURN_IF_ERROR(check_arguments(voxels.size(), grid, parameters));
     std::shared_ptr<FrameState> frame = frames_.acquire_object();
     start_frame(voxels, grid, parameters, *frame);
-    write_base_layer(*frame);
-    emit_layer(frame->finish_layer(0));
+    write_base_layer(parameters, *frame);
+    frame->write_checksums(*frame->layers[0], 0);
+    emit_layer(std::move(frame->layers[0]));
     base_checksum_ = frame->chain.frame;
     if (frame->layers.size() == 1) return FineLayerJob();
     return FineLayerJob([this, frame = std::move(frame)](const ParallelFor& parallel_for,
                                                          const LayerCallback& emit_fine_layer) {
       fine_encoder_.encode_layers(*frame, parallel_for);
       for (std::size_t index = 1; index < frame->layers.size(); ++index)
-        emit_fine_layer(frame->finish_layer(index));
+        emit_fine_layer(std::move(frame->layers[index]));
     });
   }
 
@@ -65,6 +65,13 @@ class FrameEncoder::Implementation {
     VOXCAST_RETURN_IF_ERROR(check_range("layer_limit", parameters.layer_limit, 1, max_int));
     VOXCAST_RETURN_IF_ERROR(check_range("point count", voxel_count, 0, max_frame_point_count,
                                         ErrorCode::LimitExceeded));
+    VOXCAST_RETURN_IF_ERROR(check_range("priority box count", std::ssize(parameters.priority_boxes),
+                                        0, max_priority_box_count));
+    for (const auto& [bounds, priority] : parameters.priority_boxes) {
+      VOXCAST_RETURN_IF_ERROR(check_range("priority", priority, 1, max_box_priority));
+      if (!std::ranges::equal(bounds.min, bounds.max, std::less()))
+        return make_error(ErrorCode::InvalidInput, "a priority box's min must be below its max");
+    }
     if (is_valid_grid(grid)) return {};
     return make_error(ErrorCode::InvalidInput,
                       "voxel_size " + std::to_string(grid.voxel_size) +
@@ -80,17 +87,15 @@ class FrameEncoder::Implementation {
     const int cell_level = ladder.cell_level;
     const bool has_reference = !parameters.key_only && grid == header_.grid && ladder == ladder_ &&
                                parameters.capture_time > capture_time_;
-    if (cell_level != ladder_.cell_level) header_.partition = {};
     frame.source = &source;
     frame.ladder = ladder_ = ladder;
     frame.plans = plan_ladder(ladder);
     frame.rung_mask = parameters.rung_mask;
+    frame.priority_boxes = parameters.priority_boxes;
     frame.frame_index = frame_index_ += has_reference ? 1 : 2;
     frame.chain = {.reference = base_checksum_};
     frame.trunk.start_trunk(source);
     frame.trunk.load_levels(cell_level);
-    const double ideal_slice_count =
-        static_cast<double>(source.levels[0].node_count) / options_.voxels_per_slice;
     const std::uint64_t tag =
         options_.stream_id + parameters.capture_time.time_since_epoch().count();
     header_ = {.frame_tag = static_cast<std::uint16_t>(tag * 0x9e3779b97f4a7c15 >> 48),
@@ -100,8 +105,6 @@ class FrameEncoder::Implementation {
                .root_position = source.root_position,
                .cell_level = cell_level,
                .upsampler_model_index = header_.upsampler_model_index,
-               .partition =
-                   plan_slices(frame.get_cells(), cell_level, ideal_slice_count, header_.partition),
                .has_isolated_voxels = !source.isolated_voxels.empty()};
     create_layers(parameters, has_reference ? capture_time_ : parameters.capture_time, frame);
     choose_upsampler_model(frame);
@@ -125,7 +128,7 @@ class FrameEncoder::Implementation {
                        .layer_count = static_cast<std::uint8_t>(layer_count),
                        .full_layer_count = static_cast<std::uint8_t>(frame.plans.size()),
                        .voxel_size = get_node_size(plan.role.node_level),
-                       .slices = std::vector(plan.is_sliced ? header_.get_slice_count() : 1, slice),
+                       .slices = {slice},
                        .role = plan.role}));
     }
   }
@@ -141,17 +144,22 @@ class FrameEncoder::Implementation {
     frame.trunk.get_region().set_upsampler_model(header_.upsampler_model_index);
   }
 
-  void write_base_layer(FrameState& frame) {
+  void write_base_layer(const FrameParameters& parameters, FrameState& frame) {
     EncodedLayer& layer = *frame.layers[0];
     EncodedSlice& slice = layer.slices[0];
     slice.key_payload.resize(sizeof(Checksum));
     write_frame_header(header_, ByteWriter(slice.key_payload));
     const int level = frame.base_level =
         base_encoder_.encode_layer(frame.trunk, header_.root_level, frame.plans[0], slice);
+    frame.base_step_code = frame.plans[0].steps.luma_step_code + base_encoder_.get_coarseness();
     slice.point_count = frame.trunk.get_tree()[level].node_count;
     layer.voxel_size = get_node_size(level);
-    set_node_level(level,
-                   ladder_.surface_level < header_.cell_level ? ladder_.surface_level : max_level,
+    // A subsample is dense enough for the upsampler down to this many levels below the cells.
+    constexpr int subsample_depth = 2;
+    const int surface_level =
+        std::min(ladder_.surface_level,
+                 header_.cell_level - (parameters.is_subsample ? subsample_depth : 0));
+    set_node_level(level, surface_level < header_.cell_level ? surface_level : max_level,
                    layer.role);
     frame.trunk.get_region().store_cell_colors(level, header_.cell_level);
   }

@@ -16,8 +16,9 @@ struct FrameState {
   std::span<const Position> get_cells() const {
     return trunk.get_tree()[ladder.cell_level].get_positions();
   }
-  // Writes the checksums of a layer, and moves it out of layers. The base layer must be the first.
-  SharedLayer finish_layer(std::size_t layer_index);
+  // Writes the checksums of one slice of a layer. The base layer must be the first; the others may
+  // follow on any threads.
+  void write_checksums(EncodedLayer& layer, int slice_index);
 
   SourceTreeBuilder source_builder;
   const SourceTree* source = nullptr;  // Owned by source_builder.
@@ -26,8 +27,10 @@ struct FrameState {
   LadderParameters ladder;
   std::vector<LayerPlan> plans;
   LayerMask rung_mask = 0;
+  std::vector<PriorityBox> priority_boxes;
   FrameHeader header;
   int base_level = 0;
+  int base_step_code = 0;  // Of its luma.
   ChecksumChain chain;
   std::vector<std::shared_ptr<EncodedLayer>> layers;
 };

@@ -131,10 +131,12 @@ FormPlan plan_forms(const LadderParameters& parameters, std::span<const LayerPla
     const bool is_track = layer.role.kind == LayerKind::ColorTrack;
     const std::uint32_t point_count = source.levels[layer.role.node_level].node_count;
     if ((needed_layers >> index & 1) == 0) continue;
-    // Few viewers of a large frame are on its lowest track, or can decode its highest.
-    const bool is_popular = layer.is_sliced && layer.exact_level > parameters.cell_level - 4;
+    // Few viewers of a large frame can decode much of its highest track.
+    const bool is_popular = layer.exact_level > parameters.cell_level - 4;
+    // The tracks on the trunk have a quarter of the next one's points, and always get delta forms.
+    const bool is_counted = layer.exact_level < parameters.cell_level - 1;
     if (is_track && (is_popular || !parameters.is_large_live_frame) &&
-        (delta_point_count += point_count) <= options.max_delta_point_count)
+        (delta_point_count += is_counted ? point_count : 0) <= options.max_delta_point_count)
       forms.delta_layers |= 1U << index;
     // Predicting points takes longer than reading their exact geometry in fast form.
     if (options.has_fast_forms && !layer.role.is_predicted && point_count <= max_fast_point_count &&
@@ -156,10 +158,10 @@ std::vector<LayerPlan> plan_ladder(const LadderParameters& parameters) {
   LadderBuilder ladder(parameters);
   ladder.add_base_layer(12, 0.8);
   ladder.add_geometry(cell_level - 1);
+  ladder.start_slices();
   if (parameters.is_large_live_frame) {
     ladder.add_track(1, 24, 0.7);
     ladder.add_geometry(cell_level - 2);
-    ladder.start_slices();
     ladder.add_track(1, 13, 0.9);
     ladder.add_geometry(cell_level - 3);
     ladder.add_track(0, 5.3, 1.25);
@@ -167,7 +169,6 @@ std::vector<LayerPlan> plan_ladder(const LadderParameters& parameters) {
     ladder.add_track(1, 40, 0.7);
     ladder.add_track(1, 20, 0.6);
     ladder.add_geometry(cell_level - 2);
-    ladder.start_slices();
     ladder.add_track(1, 20, 0.6);
     ladder.add_track(2, 19, 0.85);
     ladder.add_geometry(cell_level - 3);

@@ -21,11 +21,12 @@ bool can_try_delta(const RegionTask& task, const UnitTask& unit) {
 }  // namespace
 
 void RegionEncoder::encode_region(const SourceRegion& trunk, const VoxelGrid& grid,
-                                  const RegionTask& task) {
+                                  const RegionTask& task, SliceSummary& summary) {
   source_.start_slice(trunk, task.box);
   const NodeTree& tree = source_.get_tree();
   int level = source_.get_region().get_exact_level();
-  const Bounds bounds = compute_bounds(tree[level].get_positions(), level, grid);
+  summary.trunk_point_count = tree[level].node_count;
+  summary.bounds = compute_bounds(tree[level].get_positions(), level, grid);
   estimate_motion(task);
   for (auto unit = task.units.begin(), end = unit; unit != task.units.end(); unit = end) {
     const int node_level = unit->plan->role.node_level;
@@ -42,9 +43,17 @@ void RegionEncoder::encode_region(const SourceRegion& trunk, const VoxelGrid& gr
       encode_tracks(task, {unit, end}, source_.load_colors(node_level));
     }
   }
-  for (const UnitTask& unit : task.units) {
-    if (unit.plan->is_sliced) unit.output->bounds = bounds;
-  }
+  for (const UnitTask& unit : task.units) unit.output->bounds = summary.bounds;
+  if (summary.trunk_point_count > 0) update_luma_variances(*task.history);
+}
+
+// The noise of one frame's sample would make viewers change their rungs.
+void RegionEncoder::update_luma_variances(RegionHistory& history) const {
+  constexpr float new_weight = 0.125F;
+  const LumaVariances variances = source_.measure_luma_variances();
+  LumaVariances& means = history.luma_variances.emplace(history.luma_variances.value_or(variances));
+  for (std::size_t level = 0; level < means.size(); ++level)
+    means[level] += new_weight * (variances[level] - means[level]);
 }
 
 void RegionEncoder::estimate_motion(const RegionTask& task) {
@@ -54,8 +63,9 @@ void RegionEncoder::estimate_motion(const RegionTask& task) {
   const auto is_due_next = [&](const UnitTask& unit) { return is_delta_due(task, unit, 1); };
   if (std::ranges::none_of(task.units, is_due_next)) return;
   const int cell_level = source_.get_region().get_cell_colors().level;
-  const bool is_sliced = task.units[0].plan->is_sliced;
-  const int finest_level = cell_level - (is_sliced ? 3 : 1);
+  // The tracks on the trunk's geometry alone do not pay for a fine field.
+  const bool is_fine = task.units.back().plan->exact_level < cell_level - 1;
+  const int finest_level = cell_level - (is_fine ? 3 : 1);
   NodeTree& tree = source_.get_tree();
   source_.load_levels(finest_level - 1);
   if (tree[finest_level].node_count <= min_nodes_per_cell * tree[cell_level].node_count) return;
@@ -64,8 +74,9 @@ void RegionEncoder::estimate_motion(const RegionTask& task) {
   motion_estimator_.start_frame(tree, finest_level, cell_level, source_.load_colors(finest_level));
   has_motion_ =
       history.motion_frame_index == task.frame_index - 1 &&
+      std::ssize(history.motion.levels) == cell_level - finest_level + 1 &&
       std::ranges::any_of(task.units, [&](const auto& unit) { return can_try_delta(task, unit); });
-  block_level_ = std::min(cell_level + (is_sliced ? 1 : 2), max_level);
+  block_level_ = std::min(cell_level + (is_fine ? 1 : 2), max_level);
   if (has_motion_) motion_estimator_.estimate_motion(history.motion, block_level_);
   motion_estimator_.finish_frame(history.motion);
   history.motion_frame_index = task.frame_index;

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <optional>
+
 #include "codec/encoder/color_resampling.h"
 #include "codec/encoder/ladder_plan.h"
 #include "codec/encoder/motion_estimator.h"
@@ -8,7 +10,7 @@
 
 namespace voxcast::codec {
 
-// What a region keeps from one frame to the next.
+// What a slice keeps from one frame to the next.
 struct RegionHistory {
   struct Track {
     TrackReference reference;
@@ -20,6 +22,7 @@ struct RegionHistory {
   std::array<Track, max_layer_count> tracks;
   MotionHistory motion;
   std::int64_t motion_frame_index = -1;
+  std::optional<LumaVariances> luma_variances;  // A moving average.
 };
 
 // One unit to encode. Its key form, and its fast form if it gets one, start with room for a
@@ -31,7 +34,7 @@ struct UnitTask {
   bool may_have_delta = false;
 };
 
-// The units of one slice, or the color tracks of the trunk.
+// The units of one slice.
 struct RegionTask {
   VoxelBox box;
   std::vector<UnitTask> units;  // In layer order.
@@ -46,9 +49,12 @@ class RegionEncoder {
   explicit RegionEncoder(const FrameEncoderOptions& options)
       : min_delta_saving_(options.min_delta_saving), track_encoder_(options.context_counts) {}
 
-  void encode_region(const SourceRegion& trunk, const VoxelGrid& grid, const RegionTask& task);
+  // Also sets the bounds and the trunk_point_count of summary.
+  void encode_region(const SourceRegion& trunk, const VoxelGrid& grid, const RegionTask& task,
+                     SliceSummary& summary);
 
  private:
+  void update_luma_variances(RegionHistory& history) const;
   void estimate_motion(const RegionTask& task);
   // Both take consecutive tracks with the same geometry.
   void encode_predicted_tracks(const RegionTask& task, std::span<const UnitTask> units);

@@ -1,74 +1,108 @@
 #include "codec/encoder/slice_planner.h"
 
+#include <algorithm>
 #include <cmath>
 
 namespace voxcast::codec {
 namespace {
 
-// The previous choice holds within these limits.
-constexpr double max_count_error = 0.8, max_relative_count_error = 0.2;
-constexpr double min_axis_extent = 0.5;  // Of the longest axis.
-constexpr double max_share_error = 0.06;
+constexpr std::size_t max_head_count = 24;
+constexpr std::size_t max_planned_count = max_box_count - CutPlanner::max_unused_id_count;
 
-struct SlicePlanner {
-  void cut_cells(std::span<Position> cells, int begin, int end) {
-    if (end - begin == 1) return;
-    const int middle = begin + (end - begin) / 2;
-    SlicePartition::Cut& cut = partition.cuts[middle - 1];
-    const auto is_lower = [&](Position cell) {
-      return get_coordinate(cell, cut.axis) < cut.coordinate >> cell_level;
-    };
-    const std::size_t ideal_count = cells.size() * (middle - begin) / (end - begin);
-    const auto get_error = [&] {
-      return std::abs(static_cast<double>(std::ranges::count_if(cells, is_lower)) - ideal_count);
-    };
-    const int axis = choose_axis(cells, cut.axis);
-    if (!cells.empty() &&
-        (!has_previous || axis != cut.axis || get_error() > max_share_error * cells.size())) {
-      const auto get_key = [axis](Position cell) { return get_coordinate(cell, axis); };
-      std::ranges::nth_element(cells, cells.begin() + ideal_count, {}, get_key);
-      cut = {axis, get_key(cells[ideal_count]) << cell_level};
-      const double error = get_error();
-      cut.coordinate += 1 << cell_level;
-      if (get_error() > error) cut.coordinate -= 1 << cell_level;
-    }
-    const auto lower_count = std::partition(cells.begin(), cells.end(), is_lower) - cells.begin();
-    cut_cells(cells.first(lower_count), begin, middle);
-    cut_cells(cells.subspan(lower_count), middle, end);
+// Returns the cells whose centers bounds holds.
+VoxelBox round_to_cells(const Bounds& bounds, const VoxelGrid& grid, int cell_level) {
+  const auto round_plane = [&](float value, int axis) {
+    const double voxels = (value - grid.origin[axis]) / grid.voxel_size + 0.5;
+    const double cells = std::ldexp(std::clamp<double>(voxels, 0, max_grid_extent), -cell_level);
+    return static_cast<int>(std::lround(cells)) << cell_level;
+  };
+  VoxelBox box;
+  for (int axis = 0; axis < 3; ++axis) {
+    box.min[axis] = round_plane(bounds.min[axis], axis);
+    box.max[axis] = round_plane(bounds.max[axis], axis);
   }
-
-  int choose_axis(std::span<const Position> cells, int previous_axis) const {
-    std::array<int, 3> extents{};
-    for (int axis = 0; axis < 3 && !cells.empty(); ++axis) {
-      const auto get_key = [axis](Position cell) { return get_coordinate(cell, axis); };
-      const auto [min, max] = std::ranges::minmax(cells, {}, get_key);
-      extents[axis] = get_key(max) - get_key(min);
-    }
-    const auto longest = std::ranges::max_element(extents);
-    return has_previous && extents[previous_axis] >= min_axis_extent * *longest
-               ? previous_axis
-               : static_cast<int>(longest - extents.begin());
-  }
-
-  SlicePartition partition;
-  int cell_level;
-  bool has_previous;
-};
+  return box;
+}
 
 }  // namespace
 
-SlicePartition plan_slices(std::span<const Position> cells, int cell_level, double ideal_count,
-                           const SlicePartition& previous) {
-  // One slice stays free for isolated voxels.
-  ideal_count = std::clamp<double>(ideal_count, 1, max_version2_slice_count - 1);
-  const bool has_previous = std::abs(ideal_count - previous.slice_count) <
-                            std::max(max_count_error, max_relative_count_error * ideal_count);
-  SlicePlanner planner{
-      has_previous ? previous : SlicePartition{static_cast<int>(std::lround(ideal_count))},
-      cell_level, has_previous};
-  std::vector<Position> positions(cells.begin(), cells.end());
-  planner.cut_cells(positions, 0, planner.partition.slice_count);
-  return planner.partition;
+const SlicePlan& SlicePlanner::start_frame(const FrameState& frame) {
+  if (frame.header.grid != grid_ || frame.header.cell_level != cell_level_) cuts_ = {};
+  grid_ = frame.header.grid;
+  cell_level_ = frame.header.cell_level;
+  are_cuts_current_ = cuts_.boxes.empty() || !adopt_cuts(frame);
+  if (are_cuts_current_) {
+    plan_cuts(frame);
+    adopt_cuts(frame);
+  }
+  for (PlannedBox& box : cuts_.boxes) box.is_new = false;
+  return plan_;
+}
+
+void SlicePlanner::plan_next_frame(const FrameState& frame) {
+  if (!are_cuts_current_) plan_cuts(frame);
+}
+
+bool SlicePlanner::adopt_cuts(const FrameState& frame) {
+  plan_ = {.tree = cuts_.tree};
+  plan_.boxes.boxes[0] = empty_box;
+  for (const PlannedBox& box : cuts_.boxes) {
+    plan_.boxes.boxes[box.id] = box.box;
+    plan_.boxes.count = std::max(plan_.boxes.count, box.id + 1);
+  }
+  std::array<std::uint32_t, max_box_count> counts{};
+  plan_.boxes.count_nodes(frame.get_cells(), cell_level_, [](std::uint32_t) { return 1; }, counts);
+  bool is_suitable = true;
+  for (const PlannedBox& box : cuts_.boxes) {
+    plan_.slices[box.id] = {counts[box.id], box.is_head, box.is_new};
+    // After a scene cut, one slice might hold most of the frame.
+    constexpr std::uint32_t tolerated_count = 64;
+    is_suitable &= counts[box.id] <= 2 * box.cell_count + tolerated_count;
+  }
+  return is_suitable;
+}
+
+void SlicePlanner::plan_cuts(const FrameState& frame) {
+  const std::span<const Position> cells = frame.get_cells();
+  std::vector<VoxelBox> regions;
+  for (const PriorityBox& box : frame.priority_boxes)
+    regions.push_back(round_to_cells(box.bounds, grid_, cell_level_));
+  const std::span<const VoxelCoordinates> heads = find_heads(frame);
+  const double ideal_count = 1.0 * frame.source->levels[0].node_count / options_.voxels_per_slice;
+  // The planner rounds its count up. A head counts as half a slice, but adds more than one.
+  const auto head_count = static_cast<double>(heads.size());
+  const double body_count =
+      std::clamp(ideal_count - 0.4 - head_count / 2, 1.0, 44 - 1.25 * head_count);
+  CutParameters parameters{.cell_level = cell_level_,
+                           .cell_size_m = std::ldexp(grid_.voxel_size, cell_level_),
+                           .max_cell_count = static_cast<int>(cells.size() / body_count) + 1,
+                           .heads = heads,
+                           .regions = regions};
+  CutPlan cuts = cut_planner_.plan_boxes(cells, parameters, cuts_);
+  // Each attempt has larger boxes, and then fewer heads and regions, so the last has one box.
+  while (cuts.boxes.size() > max_planned_count) {
+    if (parameters.max_cell_count > std::ssize(cells) / 16) {
+      parameters.heads = parameters.heads.first(parameters.heads.size() * 3 / 4);
+      parameters.regions = parameters.regions.first(parameters.regions.size() * 3 / 4);
+    }
+    parameters.max_cell_count += parameters.max_cell_count / 3 + 1;
+    cuts = cut_planner_.plan_boxes(cells, parameters, cuts_);
+  }
+  cuts_ = std::move(cuts);
+}
+
+// Only a live stage is known to be in meters and upright, and only its viewers choose slices.
+std::span<const VoxelCoordinates> SlicePlanner::find_heads(const FrameState& frame) {
+  const int level =
+      std::min(std::ilogb(1.001 * HeadFinder::node_size_m / grid_.voxel_size), cell_level_);
+  if (!frame.ladder.is_live || level < 0) return {};
+  nodes_.clear();
+  for (std::uint32_t cell = 0; const Position position : frame.get_cells()) {
+    frame.source->visit_descendants(cell_level_, cell++, position, level,
+                                    [&](std::uint32_t, Position node) { nodes_.push_back(node); });
+  }
+  const std::span heads = head_finder_.find_heads(nodes_, level, grid_.voxel_size);
+  return heads.first(std::min(heads.size(), max_head_count));
 }
 
 }  // namespace voxcast::codec

@@ -63,21 +63,46 @@ int SourceRegion::choose_upsampler_model() {
   const TreeLevel& cells = get_tree()[cell_level];
   std::vector<Position> positions;
   std::vector<std::uint8_t> occupancy;
-  const auto add_node = [&](const auto& self, int level, std::uint32_t node,
-                            Position position) -> void {
-    const SourceLevel& nodes = source_->levels[level];
-    if (level == 1) {
-      positions.push_back(position);
-      return occupancy.push_back(nodes.occupancy[node]);
-    }
-    std::uint32_t child = nodes.first_children[node];
-    for (unsigned slots = nodes.occupancy[node]; slots != 0; slots &= slots - 1)
-      self(self, level - 1, child++, 2 * position + slot_offsets[std::countr_zero(slots)]);
+  const auto add_node = [&](std::uint32_t node, Position position) {
+    positions.push_back(position);
+    occupancy.push_back(source_->levels[1].occupancy[node]);
   };
   const std::uint32_t count = std::min(cells.node_count, max_cell_count);
   for (std::uint32_t cell = (cells.node_count - count) / 2, end = cell + count; cell < end; ++cell)
-    add_node(add_node, cell_level, cell, cells.positions[cell]);
+    source_->visit_descendants(cell_level, cell, cells.positions[cell], 1, add_node);
   return upsampler_.choose_model({1, positions}, occupancy.data());
+}
+
+LumaVariances SourceRegion::measure_luma_variances() const {
+  constexpr std::uint32_t max_sample_count = 256;  // Of each level.
+  const int cell_level = region_.get_cell_colors().level;
+  const auto get_luma = [&](int level, std::uint32_t node) {
+    return unpack_channels(source_->levels[level].colors[node])[0] / 16.0F;
+  };
+  LumaVariances variances{};
+  float detail_energy = 0;  // That of the cells also stands for the levels above them.
+  for (int level = 1; level < std::ssize(variances); ++level) {
+    const SourceLevel& parents = source_->levels[level];
+    if (level <= cell_level && level >= region_.get_exact_level()) {
+      const std::uint32_t stride = get_tree()[level].node_count / max_sample_count + 1;
+      float sum = 0, count = 0;
+      std::uint32_t offset = 0;
+      for (const NodeRange range : ranges_[level]) {
+        for (; offset < range.size(); offset += stride) {
+          const std::uint32_t parent = range.begin + offset;
+          for (int rank = 0; rank < bit_counts[parents.occupancy[parent]]; ++rank, ++count) {
+            const float difference = get_luma(level - 1, parents.first_children[parent] + rank) -
+                                     get_luma(level, parent);
+            sum += difference * difference;
+          }
+        }
+        offset -= range.size();
+      }
+      detail_energy = sum / std::max(count, 1.0F);
+    }
+    variances[level] = variances[level - 1] + detail_energy;
+  }
+  return variances;
 }
 
 void SourceRegion::write_level(int level, EncodedSlice& slice) {

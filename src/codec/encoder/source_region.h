@@ -2,6 +2,7 @@
 
 #include "codec/bitstream/geometry_stream.h"
 #include "codec/encoder/source_tree.h"
+#include "codec/error_model.h"
 #include "codec/octree/region.h"
 
 namespace voxcast::codec {
@@ -23,6 +24,9 @@ class SourceRegion {
 
   // Returns the upsampler model that suits a sample of a trunk that is loaded down to its cells.
   int choose_upsampler_model();
+
+  // Estimates them from a sample of a slice. The levels that are not loaded count as uniform.
+  LumaVariances measure_luma_variances() const;
 
   // Appends the occupancy of level, whose children are loaded, to each payload that slice has.
   void write_level(int level, EncodedSlice& slice);

@@ -21,6 +21,17 @@ struct SourceLevel {
 
 // The encoder's input as an exact octree, each level in Morton order.
 struct SourceTree {
+  // Calls visit(index, position) for the nodes of descendant_level below one node of level.
+  void visit_descendants(int level, std::uint32_t node, Position position, int descendant_level,
+                         const auto& visit) const {
+    if (level == descendant_level) return visit(node, position);
+    std::uint32_t child = levels[level].first_children[node];
+    for (unsigned slots = levels[level].occupancy[node]; slots != 0; slots &= slots - 1) {
+      visit_descendants(level - 1, child++, 2 * position + slot_offsets[std::countr_zero(slots)],
+                        descendant_level, visit);
+    }
+  }
+
   std::array<SourceLevel, max_level + 1> levels;
   int root_level = 0;  // It has no node if the frame is empty.
   Position root_position = 0;

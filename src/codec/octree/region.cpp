@@ -29,7 +29,9 @@ void Region::start_slice(const Region& trunk, const VoxelBox& box) {
   positions_.clear();
   for (std::vector<Position>& nodes : surroundings_) nodes.clear();
   const TreeLevel& cells = trunk.tree_[cell_level];
-  const NodeBox own_cells = box.get_nodes(cell_level), near_cells = box.get_nodes(cell_level, 1);
+  const int cell_margin = cell_level - exact_level_ == 1 ? (surroundings_width + 1) / 2 : 1;
+  const NodeBox own_cells = box.get_nodes(cell_level),
+                near_cells = box.get_nodes(cell_level, cell_margin);
   const NodeBox near_nodes = box.get_nodes(exact_level_, surroundings_width);
   for (std::uint32_t cell = 0; cell < cells.node_count; ++cell) {
     if (!near_cells.contains(cells.positions[cell])) continue;

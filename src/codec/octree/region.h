@@ -2,7 +2,7 @@
 
 #include "codec/geometry/upsampler.h"
 #include "codec/octree/node_tree.h"
-#include "codec/octree/slice_partition.h"
+#include "codec/octree/voxel_box.h"
 
 namespace voxcast::codec {
 

@@ -1,21 +1,23 @@
-#include "cut_planner.h"
+#include "codec/encoder/cut_planner.h"
 
+#include <algorithm>
 #include <cmath>
-#include <numeric>
+#include <utility>
 
 #include <boost/unordered/unordered_flat_set.hpp>
 
-namespace voxcast {
-
-using namespace codec;
-
+namespace voxcast::codec {
 namespace {
 
 constexpr double head_radius_m = 0.14, head_margin_m = 0.02;
+// These are relative to the cost of cutting a surface as long as the edge of a box.
 constexpr double head_cut_cost = 10, elongation_cost = 0.3, imbalance_cost = 2,
-                 proximity_cost = 0.2;
+                 proximity_cost = 0.2, division_cost = 2, extra_box_cost = 0.5;
 // A smaller surface beside a head, such as two raised arms, stays in its box.
 constexpr double min_separated_area_m2 = 0.5;
+
+// Fewer cells within or beside a region are not worth a box.
+constexpr int min_region_cell_count = 16;
 
 // Returns the empty layers of cells between a plane and the nearest cell. The first and the last of
 // layer_counts are not 0, and the plane lies between the layers plane - 1 and plane.
@@ -43,24 +45,10 @@ CellBounds measure_cells(const auto& cells) {
 
 }  // namespace
 
-bool contains_voxel(const VoxelBox& box, const VoxelCoordinates& voxel) {
-  for (int axis = 0; axis < 3; ++axis) {
-    if (voxel[axis] < box.min[axis] || voxel[axis] >= box.max[axis]) return false;
-  }
-  return true;
-}
-
-VoxelBox enlarge_box(VoxelBox box, int margin) {
-  for (int& coordinate : box.min) coordinate -= margin;
-  for (int& coordinate : box.max) coordinate += margin;
-  return box;
-}
-
-const std::vector<PlannedBox>& CutPlanner::plan_boxes(std::span<const Position> positions,
-                                                      std::span<const VoxelCoordinates> heads,
-                                                      const VoxelBox& outer_box) {
-  heads_ = heads;
-  previous_boxes_ = std::exchange(boxes_, {});
+CutPlan CutPlanner::plan_boxes(std::span<const Position> positions, const CutParameters& parameters,
+                               const CutPlan& previous) {
+  parameters_ = parameters;
+  previous_boxes_ = previous.boxes;
   overlaps_.clear();
   const boost::unordered_flat_set<Position> occupied(positions.begin(), positions.end());
   std::vector<Cell> cells;
@@ -70,53 +58,91 @@ const std::vector<PlannedBox>& CutPlanner::plan_boxes(std::span<const Position> 
     VoxelCoordinates corner{};
     for (int axis = 0; axis < 3; ++axis) {
       cell.coordinates[axis] = get_coordinate(position, axis);
-      corner[axis] = cell.coordinates[axis] << options_.cell_level;
+      corner[axis] = cell.coordinates[axis] << parameters_.cell_level;
       cell.has_lower_neighbor[axis] =
           occupied.contains(position - slot_offsets[get_slot_bit(axis)]);
     }
-    if (!contains_voxel(outer_box, corner)) continue;
+    if (!parameters.outer_box.contains_voxel(corner)) continue;
     // Consecutive cells are usually in one box.
     for (std::size_t count = previous_boxes_.size();
-         count > 0 && !contains_voxel(previous_boxes_[previous_index].box, corner); --count)
+         count > 0 && !previous_boxes_[previous_index].box.contains_voxel(corner); --count)
       previous_index = (previous_index + 1) % static_cast<int>(previous_boxes_.size());
     cell.previous_index = previous_index;
     cells.push_back(cell);
   }
-  divide_box(cells, outer_box);
+  divide_box(cells, parameters.outer_box);
   assign_ids();
-  return boxes_;
+  return std::exchange(plan_, {});
 }
 
 void CutPlanner::divide_box(std::span<Cell> cells, const VoxelBox& box) {
   std::vector<VoxelCoordinates> heads;
-  std::ranges::copy_if(heads_, std::back_inserter(heads),
-                       [&](const VoxelCoordinates& head) { return contains_voxel(box, head); });
-  Cut cut;
-  if (heads.size() == 1) {
-    cut = find_head_cut(cells, heads[0]);
-  } else if (!cells.empty() && (heads.size() > 1 || !is_small_enough(cells))) {
+  std::ranges::copy_if(parameters_.heads, std::back_inserter(heads),
+                       [&](const VoxelCoordinates& head) { return box.contains_voxel(head); });
+  Cut cut = find_region_cut(cells, heads);
+  if (cut.axis < 0 && heads.size() == 1) cut = find_head_cut(cells, heads[0]);
+  if (cut.axis < 0 && heads.size() != 1 && !cells.empty() &&
+      (!heads.empty() || !is_small_enough(cells)))
     cut = find_cheapest_cut(cells, heads);
-  }
+  plan_.tree.push_back({cut.axis, cut.coordinate});
   if (cut.axis < 0) {
-    boxes_.push_back({0, box, static_cast<int>(cells.size()), !heads.empty()});
+    plan_.boxes.push_back({0, box, static_cast<int>(cells.size()), !heads.empty()});
     overlaps_.push_back(count_by_previous_box(cells));
     return;
   }
   const auto upper_cells = std::ranges::partition(
       cells, [&](const Cell& cell) { return cell.coordinates[cut.axis] < cut.coordinate; });
   VoxelBox lower = box, upper = box;
-  lower.max[cut.axis] = upper.min[cut.axis] = cut.coordinate << options_.cell_level;
+  lower.max[cut.axis] = upper.min[cut.axis] = cut.coordinate << parameters_.cell_level;
   divide_box(cells.first(cells.size() - upper_cells.size()), lower);
   divide_box(upper_cells, upper);
 }
 
 bool CutPlanner::is_small_enough(std::span<const Cell> cells) const {
   double scale = 1;
-  if (!previous_boxes_.empty() && options_.stability_weight > 0) {
+  if (!previous_boxes_.empty()) {
     const bool was_one_box = std::ranges::max(count_by_previous_box(cells)) > 0.75 * cells.size();
     scale = was_one_box ? 4.0 / 3 : 0.75;
   }
-  return cells.size() <= scale * options_.max_cell_count;
+  return cells.size() <= scale * parameters_.max_cell_count;
+}
+
+bool CutPlanner::crosses_head(Cut cut, std::span<const VoxelCoordinates> heads) const {
+  const double radius = head_radius_m / parameters_.cell_size_m * (1 << parameters_.cell_level);
+  return std::ranges::any_of(heads, [&](const VoxelCoordinates& head) {
+    return std::abs(head[cut.axis] - (cut.coordinate << parameters_.cell_level)) < radius;
+  });
+}
+
+// Returns the face of a region that separates the most cells from those within it.
+CutPlanner::Cut CutPlanner::find_region_cut(std::span<const Cell> cells,
+                                            std::span<const VoxelCoordinates> heads) const {
+  Cut best;
+  int best_count = min_region_cell_count - 1;
+  for (const VoxelBox& region : parameters_.regions) {
+    std::array<Cut, 6> faces;
+    for (int face = 0; face < std::ssize(faces); ++face)
+      faces[face] = {face / 2,
+                     (face % 2 == 0 ? region.min : region.max)[face / 2] >> parameters_.cell_level};
+    std::array<int, 6> outer_counts{};
+    int inner_count = 0;
+    for (const Cell& cell : cells) {
+      bool is_inside = true;
+      for (int face = 0; face < std::ssize(faces); ++face) {
+        const bool is_beyond =
+            (cell.coordinates[face / 2] < faces[face].coordinate) == (face % 2 == 0);
+        outer_counts[face] += is_beyond;
+        is_inside &= !is_beyond;
+      }
+      inner_count += is_inside;
+    }
+    for (int face = 0; face < std::ssize(faces) && inner_count >= min_region_cell_count; ++face) {
+      if (outer_counts[face] <= best_count || crosses_head(faces[face], heads)) continue;
+      best = faces[face];
+      best_count = outer_counts[face];
+    }
+  }
+  return best;
 }
 
 // Returns the face of the head's cube that separates the most cells from it.
@@ -124,12 +150,12 @@ CutPlanner::Cut CutPlanner::find_head_cut(std::span<const Cell> cells,
                                           const VoxelCoordinates& head) const {
   Cut best;
   auto best_count =
-      static_cast<std::ptrdiff_t>(min_separated_area_m2 / std::pow(options_.cell_size_m, 2));
+      static_cast<std::ptrdiff_t>(min_separated_area_m2 / std::pow(parameters_.cell_size_m, 2));
   for (int axis = 0; axis < 3; ++axis) {
     for (const int side : {-1, 1}) {
       const auto coordinate = static_cast<int>(
-          std::lround(std::ldexp(head[axis], -options_.cell_level) +
-                      side * (head_radius_m + head_margin_m) / options_.cell_size_m));
+          std::lround(std::ldexp(head[axis], -parameters_.cell_level) +
+                      side * (head_radius_m + head_margin_m) / parameters_.cell_size_m));
       const std::ptrdiff_t count = std::ranges::count_if(cells, [&](const Cell& cell) {
         return (cell.coordinates[axis] < coordinate) == (side < 0);
       });
@@ -143,7 +169,10 @@ CutPlanner::Cut CutPlanner::find_head_cut(std::span<const Cell> cells,
 
 CutPlanner::Cut CutPlanner::find_cheapest_cut(std::span<const Cell> cells,
                                               std::span<const VoxelCoordinates> heads) const {
-  const double part_count = std::max(2.0, std::ceil(1.0 * cells.size() / options_.max_cell_count));
+  const auto count_parts = [&](double count) {
+    return std::ceil(count / parameters_.max_cell_count);
+  };
+  const double part_count = std::max(2.0, count_parts(cells.size()));
   const double part_size = cells.size() / part_count;
   const std::vector<int> previous_counts = count_by_previous_box(cells);
   const std::size_t stride = previous_counts.size();
@@ -151,7 +180,7 @@ CutPlanner::Cut CutPlanner::find_cheapest_cut(std::span<const Cell> cells,
   Cut best;
   double best_cost = HUGE_VAL;
   for (int axis = 0; axis < 3; ++axis) {
-    if (axis == 1 && options_.has_only_vertical_cuts) continue;
+    if (axis == 1 && parameters_.has_only_vertical_cuts) continue;
     std::vector<int> layer_counts(extents[axis]), crossing_counts(extents[axis]),
         plane_counts(extents[axis] * stride);
     for (const Cell& cell : cells) {
@@ -172,19 +201,17 @@ CutPlanner::Cut CutPlanner::find_cheapest_cut(std::span<const Cell> cells,
       const double imbalance = parts - std::clamp(std::round(parts), 1.0, part_count - 1);
       double cost = imbalance_cost * imbalance * imbalance +
                     elongation_cost * (1 - 1.0 * extents[axis] / std::ranges::max(extents)) +
-                    options_.surface_weight * crossing_counts[plane] / std::sqrt(part_size);
+                    crossing_counts[plane] / std::sqrt(part_size);
+      cost += extra_box_cost *
+              (count_parts(lower_count) + count_parts(cells.size() - lower_count) - part_count);
       // Otherwise a sliver would be cheaper than a necessary cut through a body.
       cost += std::max(part_size / std::min(lower_count, cells.size() - lower_count) - 2, 0.0);
       // A cut in the middle of a gap stays clear of moving bodies for longest.
-      cost +=
-          options_.surface_weight * proximity_cost / (1 + measure_clearance(layer_counts, plane));
+      cost += proximity_cost / (1 + measure_clearance(layer_counts, plane));
       // A box that has outgrown the limit has no cut to keep.
       if (std::ranges::max(previous_counts) < 0.9 * cells.size())
-        cost += options_.stability_weight * divided_count / part_size;
-      for (const VoxelCoordinates& head : heads) {
-        const double offset = std::ldexp(head[axis], -options_.cell_level) - minimums[axis] - plane;
-        if (std::abs(offset) * options_.cell_size_m < head_radius_m) cost += head_cut_cost;
-      }
+        cost += division_cost * divided_count / part_size;
+      if (crosses_head({axis, minimums[axis] + plane}, heads)) cost += head_cut_cost;
       if (cost >= best_cost) continue;
       best_cost = cost;
       best = {axis, minimums[axis] + plane};
@@ -199,31 +226,35 @@ std::vector<int> CutPlanner::count_by_previous_box(std::span<const Cell> cells) 
   return counts;
 }
 
-// The pairs with the largest overlap keep their ids. A new box gets an id that the previous frame
-// lacked, so nothing refers to an unrelated surface.
+// The pairs with the largest overlap keep their ids, and the other boxes take the lowest free ones.
 void CutPlanner::assign_ids() {
+  std::vector<PlannedBox>& boxes = plan_.boxes;
   std::vector<std::array<int, 3>> pairs;  // The overlap, the box and the previous box.
-  for (int index = 0; index < std::ssize(boxes_); ++index) {
-    boxes_[index].id = -1;
+  for (int index = 0; index < std::ssize(boxes); ++index) {
+    boxes[index].is_new = true;
     for (int previous = 0; previous < std::ssize(previous_boxes_); ++previous) {
       if (overlaps_[index][previous] > 0)
         pairs.push_back({overlaps_[index][previous], index, previous});
     }
   }
   std::ranges::sort(pairs, std::greater());
-  const auto has_id = [](const std::vector<PlannedBox>& boxes, int id) {
-    return std::ranges::find(boxes, id, &PlannedBox::id) != boxes.end();
-  };
+  // A frame with a single id has no sliced layers, which saves bytes.
+  std::vector<bool> is_used(boxes.size() == 1 ? 1 : boxes.size() + max_unused_id_count);
   for (const auto& [overlap, index, previous] : pairs) {
     const int id = previous_boxes_[previous].id;
-    if (boxes_[index].id < 0 && !has_id(boxes_, id)) boxes_[index].id = id;
+    if (!boxes[index].is_new || id >= std::ssize(is_used) || is_used[id]) continue;
+    boxes[index].id = id;
+    boxes[index].is_new = false;
+    is_used[id] = true;
   }
-  int next_id = 0;
-  for (PlannedBox& box : boxes_) {
-    if (box.id >= 0) continue;
-    while (has_id(previous_boxes_, next_id)) ++next_id;
-    box.id = next_id++;
+  auto box = boxes.begin();
+  int free_id = 0;
+  for (SliceTreeNode& node : plan_.tree) {
+    if (node.axis != SliceTreeNode::leaf_axis) continue;
+    while (box->is_new && is_used[free_id]) ++free_id;
+    if (box->is_new) box->id = free_id++;
+    node.value = (box++)->id;
   }
 }
 
-}  // namespace voxcast
+}  // namespace voxcast::codec

@@ -2,6 +2,7 @@
 
 #include "codec/bitstream/isolated_voxels.h"
 #include "codec/bitstream/unit_checksum.h"
+#include "codec/decoder/frame_references.h"
 #include "codec/decoder/region_decoder.h"
 #include "codec/decoder/slice_writer.h"
 #include "codec/decoder/version_decoder.h"
@@ -10,37 +11,6 @@
 
 namespace voxcast::codec {
 namespace {
-
-// The color tracks of one frame. It keeps its memory for the next.
-class FrameReferences {
- public:
-  void clear() { count_ = 0; }
-
-  void add_track(const FrameUnit& unit) {
-    if (count_ == entries_.size()) entries_.emplace_back();
-    entries_[count_++].key = get_key(unit);
-  }
-
-  // Several threads may call it at once.
-  TrackReference* find_track(const FrameUnit& unit) {
-    const auto entries = std::span(entries_).first(count_);
-    const auto match = std::ranges::find(entries, get_key(unit), &Entry::key);
-    return match == entries.end() ? nullptr : &match->reference;
-  }
-
- private:
-  struct Entry {
-    int key = 0;
-    TrackReference reference;
-  };
-
-  static int get_key(const FrameUnit& unit) {
-    return unit.layer_index * max_slice_count + unit.slice_index;
-  }
-
-  std::vector<Entry> entries_;
-  std::size_t count_ = 0;
-};
 
 using SliceOrder = std::array<int, max_slice_count>;
 
@@ -55,7 +25,7 @@ SliceOrder order_slices(std::span<const FrameUnit> units, int sorted_count) {
   return order;
 }
 
-class Version2Decoder : public VersionDecoder {
+class SlicedDecoder : public VersionDecoder {
  public:
   Status decode(const FrameUnits& frame, std::span<Point>& output,
                 const Executor& executor) override {
@@ -66,8 +36,8 @@ class Version2Decoder : public VersionDecoder {
     const std::span<const FrameUnit> trunk_units(frame.units.begin(), first_sliced);
     const std::span<const FrameUnit> sliced_units(first_sliced, frame.units.end());
     VOXCAST_RETURN_IF_ERROR(decode_trunk(trunk_units, executor));
-    const int slice_count = sliced_units.empty() ? 1 : header_.partition.slice_count;
-    const UpsamplingPlan plan(frame, trunk_units.back(), slice_count);
+    VOXCAST_RETURN_IF_ERROR(check_slice_counts(sliced_units));
+    const UpsamplingPlan plan = plan_upsampling(trunk_units.back(), sliced_units);
     writer_.start_frame(plan, std::min<std::size_t>(frame.point_budget, get_max_point_count(frame)),
                         header_.grid, output);
     if (sliced_units.empty()) {
@@ -95,12 +65,9 @@ class Version2Decoder : public VersionDecoder {
     ByteReader reader(base.payload.subspan(sizeof(Checksum)));
     header_ = read_frame_header(reader);
     if (reader.has_failed() || units.empty()) return make_invalid_payload_error(base);
-    get_new_references().clear();
-    for (const FrameUnit& unit : frame_->units) {
-      if (unit.role.kind == LayerKind::ColorTrack && unit.layer_index > 0 &&
-          unit.slice_index < header_.partition.slice_count)
-        get_new_references().add_track(unit);
-    }
+    slices_ = header_.version2_slices;
+    has_slices_ = header_.version == 2;
+    get_new_references().start_frame(frame_->units);
     trunk_.start_trunk(header_, executor);
     if (!trunk_.decode_base_layer(base, reader)) return make_invalid_payload_error(base);
     for (const FrameUnit& unit : units.subspan(1))
@@ -108,13 +75,38 @@ class Version2Decoder : public VersionDecoder {
     return {};
   }
 
+  Status check_slice_counts(std::span<const FrameUnit> units) const {
+    for (const FrameUnit& unit : units) {
+      if (!has_slices_ || !trunk_.has_cells() ||
+          unit.slice_count != slices_.count + header_.has_isolated_voxels)
+        return make_unit_error(ErrorCode::Corrupt, unit, "slice_count differs from the frame's");
+    }
+    return {};
+  }
+
+  UpsamplingPlan plan_upsampling(const FrameUnit& trunk, std::span<const FrameUnit> units) const {
+    if (units.empty()) return {*frame_, trunk, 1};
+    if (header_.version == 2 && !frame_->upsampling_depths) return {*frame_, trunk, slices_.count};
+    SliceMask coarse_slices = get_first_slices(slices_.count);
+    for (const FrameUnit& unit : units) coarse_slices &= ~get_slice_bit(unit.slice_index);
+    std::array<std::uint32_t, max_box_count> counts{};
+    if (coarse_slices != 0) {
+      const NodeTree& tree = trunk_.get_tree();
+      const int cell_level = header_.cell_level;
+      const auto count_descendants = [&](std::uint32_t cell) {
+        return tree.get_descendants(cell_level, {cell, cell + 1}, trunk_.get_exact_level()).size();
+      };
+      slices_.count_nodes(tree[cell_level].get_positions(), cell_level, count_descendants, counts);
+    }
+    // A slice has only the exact levels of the trunk.
+    FrameUnit geometry = trunk;
+    geometry.role.node_level = static_cast<std::uint8_t>(trunk_.get_exact_level());
+    return {*frame_, geometry, std::span(counts).first(slices_.count)};
+  }
+
   // A thread decodes and writes one slice at a time, so that its levels stay in the cache.
   Status decode_slices(std::span<const FrameUnit> units, const UpsamplingPlan& plan,
                        const Executor& executor) {
-    for (const FrameUnit& unit : units) {
-      if (unit.slice_count != header_.get_slice_count() || !trunk_.has_cells())
-        return make_unit_error(ErrorCode::Corrupt, unit, "slice_count differs from the header's");
-    }
     const SliceOrder order = order_slices(units, writer_.count_allocated_slices());
     std::array<Status, max_slice_count> statuses;
     executor.process_items(plan.get_slice_count(), [&](int worker_index, int rank) {
@@ -128,7 +120,7 @@ class Version2Decoder : public VersionDecoder {
   }
 
   Status decode_slice(std::span<const FrameUnit> units, int slice_index, RegionDecoder& region) {
-    region.start_slice(trunk_, header_.partition.get_box(slice_index));
+    region.start_slice(trunk_, slices_.boxes[slice_index]);
     region.inherit_colors(trunk_);
     for (const FrameUnit& unit : units) {
       if (unit.slice_index == slice_index) VOXCAST_RETURN_IF_ERROR(decode_unit(unit, region));
@@ -138,6 +130,11 @@ class Version2Decoder : public VersionDecoder {
 
   Status decode_unit(const FrameUnit& unit, RegionDecoder& region) {
     ByteReader reader(unit.payload.subspan(sizeof(Checksum)));
+    if (unit.layer_index == 1 && !has_slices_) {
+      slices_ = read_slice_tree(reader, header_.cell_level);
+      if (reader.has_failed()) return make_invalid_payload_error(unit);
+      has_slices_ = true;
+    }
     const TrackReference* reference = nullptr;
     if (unit.form == Form::Delta) {
       reference = references_[reference_index_].find_track(unit);
@@ -153,7 +150,7 @@ class Version2Decoder : public VersionDecoder {
   Status decode_isolated_voxels(std::span<const FrameUnit> units) {
     std::uint32_t decoded_count = 0;
     for (const FrameUnit& unit : units) {
-      if (unit.slice_index != header_.partition.slice_count) continue;
+      if (unit.slice_index != slices_.count) continue;
       // Every track with lossless geometry has the same voxels.
       if (unit.point_count == decoded_count && unit.role.kind == LayerKind::ColorTrack) continue;
       if (unit.point_count < decoded_count ||
@@ -195,6 +192,8 @@ class Version2Decoder : public VersionDecoder {
   // The frame being decoded.
   const FrameUnits* frame_ = nullptr;
   FrameHeader header_;
+  SliceBoxes slices_;
+  bool has_slices_ = false;  // Whether slices_ is known.
   std::span<Point> output_;  // What remains of it.
   RegionDecoder trunk_;
   std::array<RegionDecoder, max_decode_thread_count> slice_decoders_;  // By worker.
@@ -204,8 +203,6 @@ class Version2Decoder : public VersionDecoder {
 
 }  // namespace
 
-std::unique_ptr<VersionDecoder> make_version2_decoder() {
-  return std::make_unique<Version2Decoder>();
-}
+std::unique_ptr<VersionDecoder> make_sliced_decoder() { return std::make_unique<SlicedDecoder>(); }
 
 }  // namespace voxcast::codec
