@@ -3,6 +3,7 @@
 #include <functional>
 #include <memory>
 #include <span>
+#include <vector>
 
 #include "codec/encoded_frame.h"
 #include "codec/executor.h"
@@ -25,6 +26,14 @@ using FineLayerJob = std::function<void(const ParallelFor&, const LayerCallback&
 using FrameLayers = std::vector<SharedLayer>;
 
 inline constexpr int max_lossless_luma_offset = 24;
+
+// Raises the priority of the slices whose centers it holds. The encoder cuts slices along its
+// faces.
+struct PriorityBox {
+  Bounds bounds;
+  std::uint8_t priority = 1;  // See SliceSummary::priority.
+  bool operator==(const PriorityBox&) const = default;
+};
 
 struct FrameEncoderOptions {
   StreamId stream_id = 0;
@@ -52,17 +61,11 @@ struct FrameEncoderOptions {
   // Bounds the encoding time: above the tracks on layer 1, only the lowest, with this many points
   // together, get delta forms. So do all tracks of heads.
   std::size_t max_delta_point_count = max_layer_count * max_frame_point_count;
+  // For a live stream, in meters with y up. It also gets slices for heads, and a slice table.
   bool has_fast_forms = false;
+  std::vector<PriorityBox> priority_boxes = {};  // At most max_priority_box_count.
   // If set, receives the statistics that train the color model. Requires an empty parallel_for.
   codec::ContextCounts* context_counts = nullptr;
-};
-
-// Raises the priority of the slices whose centers it holds. The encoder cuts slices along its
-// faces.
-struct PriorityBox {
-  Bounds bounds;
-  std::uint8_t priority = 1;  // See SliceSummary::priority.
-  bool operator==(const PriorityBox&) const = default;
 };
 
 struct FrameParameters {
@@ -72,7 +75,6 @@ struct FrameParameters {
   // Only the rungs of these layers are computed; other layers may have no payloads. Any bit beyond
   // the top layer stands for that layer.
   LayerMask rung_mask = 0xffff;
-  std::vector<PriorityBox> priority_boxes = {};  // At most max_priority_box_count.
   // The voxels are a sparse sample of surfaces, so the base layer may be upsampled nevertheless.
   bool is_subsample = false;
 };

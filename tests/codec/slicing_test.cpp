@@ -98,10 +98,9 @@ TEST_F(SlicedSheetTest, PublishedValuesMatchTheDecodedSlices) {
 }
 
 TEST(SlicingTest, APriorityBoxGetsItsOwnSlices) {
-  FrameEncoder encoder({.has_fast_forms = true});
   const PriorityBox box{{{63.5, 63.5, -1000}, {159.5, 159.5, 1000}}, 5};
   const FrameLayers layers =
-      encode_frame(encoder, make_sheet(sheet_edge), {.priority_boxes = {box}});
+      encode_frame(make_sheet(sheet_edge), {.has_fast_forms = true, .priority_boxes = {box}});
   const std::vector<SliceSummary> summaries = summarize_slices(layers);
   std::uint32_t point_count = 0;
   for (std::size_t index = 0; index < summaries.size(); ++index) {
@@ -109,9 +108,13 @@ TEST(SlicingTest, APriorityBoxGetsItsOwnSlices) {
       point_count += layers.back()->slices[index].point_count;
   }
   EXPECT_EQ(point_count, 96 * 96);
-  EXPECT_FALSE(encoder.encode({}, unit_grid, {.priority_boxes = {{box.bounds, 0}}}));
-  EXPECT_FALSE(encoder.encode({}, unit_grid, {.priority_boxes = {{{{0, 0, NAN}, {1, 1, 1}}, 2}}}));
-  EXPECT_FALSE(encoder.encode({}, unit_grid, {.priority_boxes = std::vector(9, box)}));
+  const auto is_accepted = [](std::vector<PriorityBox> boxes) {
+    return FrameEncoder({.priority_boxes = std::move(boxes)}).encode({}, unit_grid, {}).has_value();
+  };
+  EXPECT_TRUE(is_accepted(std::vector(max_priority_box_count, box)));
+  EXPECT_FALSE(is_accepted(std::vector(max_priority_box_count + 1, box)));
+  EXPECT_FALSE(is_accepted({{box.bounds, 0}}));
+  EXPECT_FALSE(is_accepted({{{{0, 0, NAN}, {1, 1, 1}}, 2}}));
 }
 
 TEST(SlicingTest, ASceneCutGetsBalancedSlicesAtOnce) {

@@ -98,7 +98,7 @@ void FineLayerEncoder::encode_slice(int slice_index) {
 
 void FineLayerEncoder::describe_slice(int slice_index, const LumaVariances& variances) {
   SliceSummary& summary = summaries_[slice_index];
-  for (const PriorityBox& box : frame_->priority_boxes) {
+  for (const PriorityBox& box : options_.priority_boxes) {
     if (summary.trunk_point_count > 0 && holds_center(box.bounds, summary.bounds))
       summary.priority = std::max(summary.priority, box.priority);
   }

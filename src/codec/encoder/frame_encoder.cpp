@@ -65,9 +65,9 @@ class FrameEncoder::Implementation {
     VOXCAST_RETURN_IF_ERROR(check_range("layer_limit", parameters.layer_limit, 1, max_int));
     VOXCAST_RETURN_IF_ERROR(check_range("point count", voxel_count, 0, max_frame_point_count,
                                         ErrorCode::LimitExceeded));
-    VOXCAST_RETURN_IF_ERROR(check_range("priority box count", std::ssize(parameters.priority_boxes),
+    VOXCAST_RETURN_IF_ERROR(check_range("priority box count", std::ssize(options_.priority_boxes),
                                         0, max_priority_box_count));
-    for (const auto& [bounds, priority] : parameters.priority_boxes) {
+    for (const auto& [bounds, priority] : options_.priority_boxes) {
       VOXCAST_RETURN_IF_ERROR(check_range("priority", priority, 1, max_box_priority));
       if (!std::ranges::equal(bounds.min, bounds.max, std::less()))
         return make_error(ErrorCode::InvalidInput, "a priority box's min must be below its max");
@@ -91,7 +91,6 @@ class FrameEncoder::Implementation {
     frame.ladder = ladder_ = ladder;
     frame.plans = plan_ladder(ladder);
     frame.rung_mask = parameters.rung_mask;
-    frame.priority_boxes = parameters.priority_boxes;
     frame.frame_index = frame_index_ += has_reference ? 1 : 2;
     frame.chain = {.reference = base_checksum_};
     frame.trunk.start_trunk(source);

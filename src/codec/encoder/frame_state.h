@@ -27,7 +27,6 @@ struct FrameState {
   LadderParameters ladder;
   std::vector<LayerPlan> plans;
   LayerMask rung_mask = 0;
-  std::vector<PriorityBox> priority_boxes;
   FrameHeader header;
   int base_level = 0;
   int base_step_code = 0;  // Of its luma.

@@ -65,7 +65,7 @@ bool SlicePlanner::adopt_cuts(const FrameState& frame) {
 void SlicePlanner::plan_cuts(const FrameState& frame) {
   const std::span<const Position> cells = frame.get_cells();
   std::vector<VoxelBox> regions;
-  for (const PriorityBox& box : frame.priority_boxes)
+  for (const PriorityBox& box : options_.priority_boxes)
     regions.push_back(round_to_cells(box.bounds, grid_, cell_level_));
   const std::span<const VoxelCoordinates> heads = find_heads(frame);
   const double ideal_count = 1.0 * frame.source->levels[0].node_count / options_.voxels_per_slice;
