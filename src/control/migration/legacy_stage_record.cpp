@@ -1,5 +1,7 @@
 #include "control/migration/legacy_stage_record.h"
 
+#include <algorithm>
+
 #include "control/membership_json.h"
 
 namespace voxcast {
