@@ -1,1 +1,2 @@
-voxcast_add_module(delivery PUBLIC voxcast_codec voxcast_protocol)
+voxcast_add_module(delivery PUBLIC voxcast_codec voxcast_protocol PRIVATE PkgConfig::hwy
+                   TEST PkgConfig::hwy)

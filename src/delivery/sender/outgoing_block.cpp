@@ -1,8 +1,11 @@
 #include "delivery/sender/outgoing_block.h"
 
 #include <algorithm>
+#include <bit>
+#include <cstring>
 
 #include "codec/frame_units.h"
+#include "core/random.h"
 #include "delivery/frame_store.h"
 #include "delivery/wire/erasure_code.h"
 
@@ -12,18 +15,29 @@ namespace {
 // A mixed audience takes about this many variants of a frame. A miss costs a copy of what is sent,
 // and its parity.
 constexpr std::size_t max_cached_block_count = 32;
+// A miss among the blocks with hints costs a serialization of the header.
+constexpr std::size_t view_block_count = 256;
+
+std::uint64_t hash_content(const BlockContent& content) {
+  std::array<std::uint64_t, sizeof(SliceHints) / sizeof(std::uint64_t)> hint_words{};
+  std::memcpy(hint_words.data(), content.hints.data(), sizeof(SliceHints));
+  std::uint64_t hash = content.frame_index.value_or(0);
+  for (const std::uint64_t word : hint_words) hash = std::rotl(hash, 7) + word;
+  for (const SliceMask slices : content.key_slices) hash = std::rotl(hash, 7) + slices;
+  return mix_bits(hash);
+}
 
 }  // namespace
 
 void OutgoingBlock::assign_content(const FrameStore& store, const BlockContent& content) {
   content_ = content;
-  header_.clear();
-  header_.is_last = content.is_last;
-  header_.hints.assign(content.hints.begin(), content.hints.begin() + content.hint_count);
+  buffers_->header.clear();
+  buffers_->header.is_last = content.is_last;
+  buffers_->header.hints.assign(content.hints.begin(), content.hints.begin() + content.hint_count);
   parts_.assign(1, {.layer_index = content.layer_begin});
   for (std::size_t offset = 0; offset < content.audio_count; ++offset) {
     const AudioPacket& packet = store.get_audio()[content.first_audio_index + offset].packet;
-    header_.audio.push_back({packet.source_id, packet.capture_time});
+    buffers_->header.audio.push_back({packet.source_id, packet.capture_time});
     add_payload(packet.payload, content.layer_begin);
   }
   for (int index = content.layer_begin; index < content.layer_end; ++index) {
@@ -31,14 +45,21 @@ void OutgoingBlock::assign_content(const FrameStore& store, const BlockContent& 
       continue;
     add_layer(*store.get_frames()[*content.frame_index].layers[index]);
   }
-  serialize_block_header(header_, serialized_header_);
+  serialize_block_header(buffers_->header, serialized_header_);
   parts_.front().bytes = serialized_header_;
 
   std::size_t size = 0;
   for (Part& part : parts_) part.end_offset = size += part.bytes.size();
-  has_fragment_.assign((size + fragment_size - 1) / fragment_size, false);
-  parity_messages_.clear();
-  messages_.resize(std::max(messages_.size(), has_fragment_.size() * max_downlink_message_size));
+  fragment_count_ = static_cast<std::uint32_t>((size + fragment_size - 1) / fragment_size);
+  if (buffers_->owner == this) buffers_->owner = nullptr;
+}
+
+void OutgoingBlock::acquire_buffers() {
+  buffers_->owner = this;
+  buffers_->has_fragment.assign(fragment_count_, false);
+  for (Bytes& message : buffers_->parity_messages) message.clear();
+  buffers_->messages.resize(
+      std::max(buffers_->messages.size(), fragment_count_ * max_downlink_message_size));
 }
 
 int OutgoingBlock::get_layer_index(std::uint32_t fragment_index) const {
@@ -46,6 +67,7 @@ int OutgoingBlock::get_layer_index(std::uint32_t fragment_index) const {
 }
 
 MutableByteSpan OutgoingBlock::get_message(std::uint32_t fragment_index) {
+  if (buffers_->owner != this) acquire_buffers();
   return fragment_index < get_fragment_count() ? get_data_message(fragment_index)
                                                : get_parity_message(fragment_index);
 }
@@ -53,11 +75,11 @@ MutableByteSpan OutgoingBlock::get_message(std::uint32_t fragment_index) {
 MutableByteSpan OutgoingBlock::get_data_message(std::size_t fragment_index) {
   const std::size_t begin_offset = fragment_index * fragment_size;
   const std::size_t end_offset = std::min(begin_offset + fragment_size, parts_.back().end_offset);
-  const MutableByteSpan message(&messages_[fragment_index * max_downlink_message_size],
+  const MutableByteSpan message(&buffers_->messages[fragment_index * max_downlink_message_size],
                                 media_header_size + end_offset - begin_offset);
-  if (has_fragment_[fragment_index]) return message;
+  if (buffers_->has_fragment[fragment_index]) return message;
 
-  has_fragment_[fragment_index] = true;
+  buffers_->has_fragment[fragment_index] = true;
   std::uint8_t* output = &message[media_header_size];
   auto part = find_part(begin_offset);
   for (std::size_t offset = begin_offset; offset < end_offset; offset = (part++)->end_offset) {
@@ -71,8 +93,9 @@ MutableByteSpan OutgoingBlock::get_data_message(std::size_t fragment_index) {
 MutableByteSpan OutgoingBlock::get_parity_message(std::size_t fragment_index) {
   const std::size_t fragment_count = get_fragment_count();
   const std::size_t parity_index = fragment_index - fragment_count;
-  if (parity_index >= parity_messages_.size()) parity_messages_.resize(parity_index + 1);
-  Bytes& message = parity_messages_[parity_index];
+  if (parity_index >= buffers_->parity_messages.size())
+    buffers_->parity_messages.resize(parity_index + 1);
+  Bytes& message = buffers_->parity_messages[parity_index];
   if (!message.empty()) return message;
 
   const ParityPosition position = locate_parity(fragment_index, fragment_count);
@@ -89,30 +112,36 @@ MutableByteSpan OutgoingBlock::get_parity_message(std::size_t fragment_index) {
 }
 
 void OutgoingBlock::add_layer(const EncodedLayer& layer) {
-  header_.frame_id = layer.frame_id;
-  header_.reference_time = layer.reference_time;
+  buffers_->header.frame_id = layer.frame_id;
+  buffers_->header.reference_time = layer.reference_time;
   if (content_.has_capture_bound && layer.layer_index == 0)
-    header_.capture_bound = layer.capture_bound;
-  header_.layer_count = layer.layer_count;
-  header_.full_layer_count = layer.full_layer_count;
-  if (content_.has_bounds && layer.layer_index == 1) header_.slice_table = layer.slice_table;
-  header_.layers.push_back({layer.voxel_size});
+    buffers_->header.capture_bound = layer.capture_bound;
+  buffers_->header.layer_count = layer.layer_count;
+  buffers_->header.full_layer_count = layer.full_layer_count;
+  if (content_.has_bounds && layer.layer_index == 1)
+    buffers_->header.slice_table = layer.slice_table;
+  buffers_->header.layers.push_back({layer.voxel_size});
   const auto add_unit = [&](int slice_index, Form form, const DecodedSlices& slices) {
     if ((slices[layer.layer_index] >> slice_index & 1) == 0) return;
-    add_payload(header_.units.emplace_back(make_frame_unit(layer, slice_index, form)).payload,
-                layer.layer_index);
-    ++header_.layers.back().unit_count;
+    add_payload(
+        buffers_->header.units.emplace_back(make_frame_unit(layer, slice_index, form)).payload,
+        layer.layer_index);
+    ++buffers_->header.layers.back().unit_count;
   };
-  for (int index = 0; index < std::ssize(layer.slices); ++index) {
-    add_unit(index, Form::Key, content_.key_slices);
-    add_unit(index, Form::Delta, content_.delta_slices);
-    add_unit(index, Form::Fast, content_.fast_slices);
-    if (content_.has_bounds) header_.bounds.push_back(layer.slices[index].bounds);
+  const int layer_index = layer.layer_index;
+  const SliceMask slices = content_.key_slices[layer_index] | content_.delta_slices[layer_index] |
+                           content_.fast_slices[layer_index];
+  for (SliceMask mask = slices; mask != 0; mask &= mask - 1) {
+    add_unit(std::countr_zero(mask), Form::Key, content_.key_slices);
+    add_unit(std::countr_zero(mask), Form::Delta, content_.delta_slices);
+    add_unit(std::countr_zero(mask), Form::Fast, content_.fast_slices);
   }
+  if (!content_.has_bounds) return;
+  for (const EncodedSlice& slice : layer.slices) buffers_->header.bounds.push_back(slice.bounds);
 }
 
 void OutgoingBlock::add_payload(ByteSpan payload, std::uint8_t layer_index) {
-  header_.payload_sizes.push_back(static_cast<std::uint32_t>(payload.size()));
+  buffers_->header.payload_sizes.push_back(static_cast<std::uint32_t>(payload.size()));
   parts_.push_back({.bytes = payload, .layer_index = layer_index});
 }
 
@@ -122,6 +151,7 @@ std::vector<OutgoingBlock::Part>::const_iterator OutgoingBlock::find_part(
 }
 
 OutgoingBlock& BlockCache::get_block(const FrameStore& store, const BlockContent& content) {
+  if (content.hint_count > 0) return get_view_block(store, content);
   auto block = std::ranges::find(blocks_, content, &OutgoingBlock::get_content);
   if (block == blocks_.end()) {
     if (blocks_.size() < max_cached_block_count)
@@ -131,6 +161,17 @@ OutgoingBlock& BlockCache::get_block(const FrameStore& store, const BlockContent
   }
   std::rotate(blocks_.begin(), block, block + 1);
   return *blocks_.front();
+}
+
+OutgoingBlock& BlockCache::get_view_block(const FrameStore& store, const BlockContent& content) {
+  if (!view_buffers_) {
+    view_buffers_ = std::make_shared<BlockBuffers>();
+    view_blocks_.resize(view_block_count);
+  }
+  std::unique_ptr<OutgoingBlock>& block = view_blocks_[hash_content(content) % view_block_count];
+  if (!block) block = std::make_unique<OutgoingBlock>(view_buffers_);
+  if (block->get_content() != content) block->assign_content(store, content);
+  return *block;
 }
 
 }  // namespace voxcast

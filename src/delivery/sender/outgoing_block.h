@@ -40,17 +40,30 @@ struct BlockContent {
   bool operator==(const BlockContent&) const = default;
 };
 
+class OutgoingBlock;
+
+// The copies of one block's bytes, and its header before serialization.
+struct BlockBuffers {
+  const OutgoingBlock* owner = nullptr;
+  BlockHeader header;
+  std::vector<bool> has_fragment;
+  Bytes messages;                      // One for each fragment, max_downlink_message_size apart.
+  std::vector<Bytes> parity_messages;  // An element is empty until it is needed.
+};
+
 // The media messages of one block, for all senders that chose its content. Each fragment is copied
 // from the FrameStore when it is first needed, so the store must still hold the content then.
 class OutgoingBlock {
  public:
+  // Blocks that share buffers make their copies again after another has used them.
+  explicit OutgoingBlock(std::shared_ptr<BlockBuffers> buffers = std::make_shared<BlockBuffers>())
+      : buffers_(std::move(buffers)) {}
+
   // Keeps the allocations of the previous content.
   void assign_content(const FrameStore& store, const BlockContent& content);
 
   const BlockContent& get_content() const { return content_; }
-  std::uint32_t get_fragment_count() const {
-    return static_cast<std::uint32_t>(has_fragment_.size());
-  }
+  std::uint32_t get_fragment_count() const { return fragment_count_; }
   // Returns the lowest layer that a receiver cannot use without this fragment.
   int get_layer_index(std::uint32_t fragment_index) const;
   // The caller overwrites the first media_header_size bytes with its own header. An index from
@@ -64,6 +77,7 @@ class OutgoingBlock {
     std::uint8_t layer_index = 0;
   };
 
+  void acquire_buffers();
   MutableByteSpan get_data_message(std::size_t fragment_index);
   MutableByteSpan get_parity_message(std::size_t fragment_index);
   void add_layer(const EncodedLayer& layer);
@@ -71,22 +85,26 @@ class OutgoingBlock {
   std::vector<Part>::const_iterator find_part(std::size_t offset) const;
 
   BlockContent content_;
-  BlockHeader header_;
   Bytes serialized_header_;
   std::vector<Part> parts_;
-  std::vector<bool> has_fragment_;
-  Bytes messages_;  // One for each fragment, max_downlink_message_size bytes apart.
-  std::vector<Bytes> parity_messages_;  // An element is empty until it is needed.
+  std::uint32_t fragment_count_ = 0;
+  std::shared_ptr<BlockBuffers> buffers_;
 };
 
-// The most recently used blocks of one FrameStore. Most viewers of a frame get one of a few.
+// The most recently used blocks of one FrameStore. Most viewers without a head pose get one of a
+// few. A block with hints is nearly always for one viewer, so it displaces none of those, and all
+// such blocks share one set of buffers, which stays in the processor's cache.
 class BlockCache {
  public:
   // The result is valid until the next call.
   OutgoingBlock& get_block(const FrameStore& store, const BlockContent& content);
 
  private:
-  std::vector<std::unique_ptr<OutgoingBlock>> blocks_;  // The most recently used is first.
+  OutgoingBlock& get_view_block(const FrameStore& store, const BlockContent& content);
+
+  std::vector<std::unique_ptr<OutgoingBlock>> blocks_;       // The most recently used is first.
+  std::vector<std::unique_ptr<OutgoingBlock>> view_blocks_;  // By a hash of the content.
+  std::shared_ptr<BlockBuffers> view_buffers_;
 };
 
 }  // namespace voxcast

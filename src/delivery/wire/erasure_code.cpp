@@ -1,7 +1,45 @@
 #include "delivery/wire/erasure_code.h"
 
+#include "codec/simd_targets.h"
+
+#undef HWY_TARGET_INCLUDE
+#define HWY_TARGET_INCLUDE "delivery/wire/erasure_code.cpp"
+#include <hwy/foreach_target.h>
+#include <hwy/highway.h>
+
+HWY_BEFORE_NAMESPACE();
+namespace voxcast::HWY_NAMESPACE {
+namespace {
+
+namespace hn = hwy::HWY_NAMESPACE;
+
+// Adds a multiple of term to sum. products has that multiple of each low nibble, then of each high
+// nibble, and is aligned to 16 bytes.
+void add_multiple(const std::uint8_t* products, ByteSpan term, std::uint8_t* sum) {
+  const hn::ScalableTag<std::uint8_t> tag;
+  const auto low_products = hn::LoadDup128(tag, products);
+  const auto high_products = hn::LoadDup128(tag, products + 16);
+  std::size_t index = 0;
+  for (; index + hn::Lanes(tag) <= term.size(); index += hn::Lanes(tag)) {
+    const auto bytes = hn::LoadU(tag, term.data() + index);
+    const auto product =
+        hn::Xor(hn::TableLookupBytes(low_products, hn::And(bytes, hn::Set(tag, 15))),
+                hn::TableLookupBytes(high_products, hn::ShiftRight<4>(bytes)));
+    hn::StoreU(hn::Xor(hn::LoadU(tag, sum + index), product), tag, sum + index);
+  }
+  for (; index < term.size(); ++index)
+    sum[index] ^= products[term[index] & 15] ^ products[16 + (term[index] >> 4)];
+}
+
+}  // namespace
+}  // namespace voxcast::HWY_NAMESPACE
+HWY_AFTER_NAMESPACE();
+
+#if HWY_ONCE
 namespace voxcast {
 namespace {
+
+HWY_EXPORT(add_multiple);
 
 constexpr int nonzero_element_count = 255;
 static_assert(max_parity_column_count + max_parity_row_count <= 256);
@@ -27,9 +65,28 @@ constexpr FieldTables field_tables = [] {
   return tables;
 }();
 
-std::uint8_t get_power(int exponent) {
+struct alignas(16) NibbleProducts {
+  std::array<std::uint8_t, 32> bytes{};
+};
+
+// By the logarithm of the factor.
+constexpr std::array<NibbleProducts, nonzero_element_count> nibble_products = [] {
+  std::array<NibbleProducts, nonzero_element_count> tables;
+  for (int exponent = 0; exponent < nonzero_element_count; ++exponent) {
+    for (int nibble = 1; nibble < 16; ++nibble) {
+      for (const int half : {0, 1}) {
+        const int logarithm = exponent + field_tables.logarithms[nibble << 4 * half];
+        tables[exponent].bytes[16 * half + nibble] =
+            field_tables.powers[logarithm % nonzero_element_count];
+      }
+    }
+  }
+  return tables;
+}();
+
+const NibbleProducts& get_products(int exponent) {
   const int remainder = exponent % nonzero_element_count;
-  return field_tables.powers[remainder < 0 ? remainder + nonzero_element_count : remainder];
+  return nibble_products[remainder < 0 ? remainder + nonzero_element_count : remainder];
 }
 
 // Returns the logarithm of left + right; 0 if they are equal, so that a product omits that factor.
@@ -44,19 +101,13 @@ void add_bytes(ByteSpan addend, FragmentBytes& sum) {
   for (std::size_t index = 0; index < addend.size(); ++index) sum[index] ^= addend[index];
 }
 
-// Returns the sum of terms[index] * 2^get_exponent(index). Horner's rule over the bits of the
-// coefficients needs no table lookup for a byte, so the compiler vectorizes it on every target.
+// Returns the sum of terms[index] * 2^get_exponent(index).
 template <typename Terms, typename GetExponent>
 FragmentBytes combine_terms(const Terms& terms, GetExponent get_exponent) {
-  std::array<std::uint8_t, max_parity_column_count> coefficients{};
-  for (std::size_t index = 0; index < terms.size(); ++index)
-    coefficients[index] = get_power(get_exponent(index));
-  FragmentBytes sum{};
-  for (int bit_index = 7; bit_index >= 0; --bit_index) {
-    for (std::uint8_t& byte : sum) byte = double_element(byte);
-    for (std::size_t index = 0; index < terms.size(); ++index) {
-      if ((coefficients[index] >> bit_index & 1) != 0) add_bytes(terms[index], sum);
-    }
+  alignas(64) FragmentBytes sum{};
+  for (std::size_t index = 0; index < terms.size(); ++index) {
+    HWY_DYNAMIC_DISPATCH(add_multiple)
+    (get_products(get_exponent(index)).bytes.data(), terms[index], sum.data());
   }
   return sum;
 }
@@ -107,3 +158,4 @@ std::vector<FragmentBytes> recover_columns(std::span<const ByteSpan> columns,
 }
 
 }  // namespace voxcast
+#endif

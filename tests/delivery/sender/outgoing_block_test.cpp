@@ -91,7 +91,7 @@ TEST(BlockCache, ReturnsTheRequestedUnitsOnHitsAndAfterEvictions) {
                     make_test_layer(1, index / test_layer_count, index % test_layer_count));
   }
   Random random(1);
-  for (int round = 0; round < 200; ++round) {
+  for (int round = 0; round < 600; ++round) {
     BlockContent content{.frame_index = random.draw_index(2)};
     const auto layers =
         std::span(store.get_frames()[*content.frame_index].layers).first(4 + random.draw_index(4));
@@ -101,7 +101,16 @@ TEST(BlockCache, ReturnsTheRequestedUnitsOnHitsAndAfterEvictions) {
       content.add_unit(unit);
       expected.emplace_back(unit.payload.begin(), unit.payload.end());
     }
-    ASSERT_TRUE(read_payloads(store.get_block(content)) == expected) << round;
+    if (random.draw_bernoulli(0.5)) {
+      content.hint_count = 8;
+      content.hints[0].area = static_cast<std::uint8_t>(random.draw_index(8));
+    }
+    // One fragment comes from parity.
+    OutgoingBlock& block = store.get_block(content);
+    ASSERT_TRUE(read_payloads(block, draw_received_indexes(random, block.get_fragment_count(),
+                                                           1)) == expected)
+        << round;
+    ASSERT_TRUE(read_payloads(block) == expected) << round;
   }
 }
 

@@ -4,7 +4,11 @@
 
 #include <gtest/gtest.h>
 
+#include "codec/simd_targets.h"
 #include "core/random.h"
+
+// After codec/simd_targets.h.
+#include <hwy/targets.h>
 
 namespace voxcast {
 namespace {
@@ -26,6 +30,20 @@ std::vector<std::size_t> draw_indexes(Random& random, std::size_t count, std::si
     if (std::ranges::count(indexes, index) == 0) indexes.push_back(index);
   }
   return indexes;
+}
+
+TEST(ErasureCode, MultipliesEveryByteOnEveryTarget) {
+  Bytes column(fragment_size - 1);
+  for (std::size_t index = 0; index < column.size(); ++index) column[index] = index % 256;
+  for (const std::int64_t target : hwy::SupportedAndGeneratedTargets()) {
+    hwy::SetSupportedTargetsForTest(target);
+    const FragmentBytes parity = compute_parity(5, std::array{ByteSpan(column)});
+    for (std::size_t index = 0; index < column.size(); ++index)
+      EXPECT_EQ(multiply_elements(parity[index], 128 + 5), column[index])
+          << hwy::TargetName(target);
+    EXPECT_EQ(parity.back(), 0);
+  }
+  hwy::SetSupportedTargetsForTest(0);
 }
 
 TEST(ErasureCode, HasTheDocumentedMatrix) {

@@ -57,8 +57,10 @@ int compute_upsampled_percent(const FrameUnits& frame) {
   const double coded_count = counter.count_points(1, counter.get_coarse_fraction());
   const double full_count =
       counter.count_points(typical_upsampling_factor, counter.get_coarse_fraction());
-  if (frame.point_budget >= full_count || full_count == coded_count) return 100;
-  return static_cast<int>(100 * std::max(frame.point_budget - coded_count, 0.0) /
+  const double point_count =
+      frame.upsampling_depths ? estimate_point_count(frame) : frame.point_budget;
+  if (point_count >= std::floor(full_count) || full_count == coded_count) return 100;
+  return static_cast<int>(100 * std::max(point_count - coded_count, 0.0) /
                           (full_count - coded_count));
 }
 
