@@ -3,6 +3,7 @@
 #include <utility>
 
 #include "control/signed_stage_state.h"
+#include "delivery/sender/backbone_sender.h"
 #include "protocol/capture_clock.h"
 
 namespace voxcast {
@@ -30,6 +31,8 @@ ClusterTime get_earliest_capture_time(const StageStateVersion& state, Role role,
 BackbonePublisher::BackbonePublisher(Transport& transport, Listener& listener,
                                      std::size_t max_fallback_count)
     : transport_(transport), listener_(listener), max_fallback_count_(max_fallback_count) {}
+
+BackbonePublisher::~BackbonePublisher() = default;
 
 void BackbonePublisher::set_stages(const std::vector<StageRecord>& records) {
   std::erase_if(stages_, [&](const auto& entry) {
@@ -119,6 +122,9 @@ void BackbonePublisher::handle_message(TimePoint now, ConnectionId connection, B
   if (get_message_type(message) == MessageType::MediaFeedback && subscription.sender) {
     subscription.sender->handle_feedback(now, message);
     send_time_ = std::min(send_time_, subscription.sender->get_next_timeout());
+  } else if (const auto frame_request = parse_message<FrameRequest>(message)) {
+    if (subscription.sender) subscription.sender->handle_request(now, *frame_request);
+    send_media(now, subscription);
   } else if (const auto request = parse_message<SubscribeRequest>(message)) {
     handle_request(now, subscription, *request);
   } else if (const auto report = parse_message<RelayCountReport>(message)) {
@@ -306,9 +312,9 @@ void BackbonePublisher::update_subscription(const Stage& stage, Subscription& su
     return;
   }
   if (!subscription.sender) {
-    subscription.sender =
-        make_media_sender(transport_, subscription.connection, stage.store,
-                          {.mode = SenderMode::Backbone,
+    subscription.sender = std::make_unique<BackboneSender>(
+        transport_, subscription.connection, stage.store,
+        MediaSenderOptions{.mode = SenderMode::Backbone,
                            .transport_kind = subscription.peer.kind,
                            .sends_capture_bounds = subscription.peer.role == Role::Relay});
   }
@@ -317,6 +323,10 @@ void BackbonePublisher::update_subscription(const Stage& stage, Subscription& su
   subscription.sender->set_layer_limit(
       gets_all_layers ? std::clamp<int>(subscription.request.layer_limit, 1, max_layer_count)
                       : subscription.get_layer_count());
+  subscription.sender->set_offered_layer_count(subscription.peer.role == Role::Relay &&
+                                                       !subscription.is_base_only
+                                                   ? subscription.request.layer_limit
+                                                   : 0);
   subscription.sender->set_earliest_capture_time(get_earliest_capture_time(
       stage.state, subscription.peer.role, subscription.request.stage_state));
 }

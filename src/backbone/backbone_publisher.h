@@ -10,6 +10,8 @@
 
 namespace voxcast {
 
+class BackboneSender;
+
 // Returns how many layers must be encoded or sent for level. The base layer always is.
 constexpr int get_layer_limit(SubscriptionLevel level) {
   return level == SubscriptionLevel::AllLayers ? max_layer_count : 1;
@@ -35,6 +37,7 @@ class BackbonePublisher : public StateMachine {
 
   // max_fallback_count limits, for each stage and region, the subscribers with a fallback_priority.
   BackbonePublisher(Transport& transport, Listener& listener, std::size_t max_fallback_count);
+  ~BackbonePublisher() override;
 
   // Closes the subscriptions of a stage that is gone. The other methods require a listed stage.
   void set_stages(const std::vector<StageRecord>& records);
@@ -89,7 +92,7 @@ class BackbonePublisher : public StateMachine {
     bool is_base_only = false;
     TimePoint refusal_time = no_timeout;  // The first since it last had a source.
     // Lasts as long as the connection once created, since the receiver's state does.
-    std::unique_ptr<MediaSender> sender;
+    std::unique_ptr<BackboneSender> sender;
 
     SubscriptionLevel get_level() const {
       if (!status.is_accepted) return SubscriptionLevel::None;

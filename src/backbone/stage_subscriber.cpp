@@ -24,6 +24,8 @@ constexpr Duration stall_recovery_delay = 3ms;
 // A standby skips fusion, so its base layers lead those of a busy primary by up to three frames. It
 // would lag as much once it had taken over.
 constexpr Duration max_encoder_lag = 100ms;
+// A parent that has announced a frame within this time is expected to announce the next ones.
+constexpr Duration notice_lifetime = 300ms;
 
 // Exchanges the delivering encoders in links, so that one that lacks fewer rigs is preferred.
 std::vector<UpstreamLink*> rank_encoders_by_rigs(TimePoint now, std::vector<UpstreamLink*> links) {
@@ -99,6 +101,7 @@ bool StageSubscriber::handle_message(TimePoint now, ConnectionId connection, Byt
   if (link == nullptr) return false;
   if (get_message_type(message) == MessageType::Media) {
     const ReceivedMedia& media = link->handle_media(now, message);
+    if (link == selector_.get_active_link()) fetcher_.record_active_packet(now);
     if (link == selector_.get_active_link() && link->is_encoder() && !media.audio_packets.empty())
       merger_.tolerate_lag_until(link->get_media_expiry_time());
     for (const AudioPacket& packet : media.audio_packets) {
@@ -111,6 +114,9 @@ bool StageSubscriber::handle_message(TimePoint now, ConnectionId connection, Byt
       if (const SharedLayer layer = import_layer(now, *link, received))
         handle_layer(now, *link, layer);
     }
+  } else if (const auto notice = parse_message<FrameNotice>(message)) {
+    link->record_notice(now);
+    fetcher_.handle_notice(now, connection, link->get_min_round_trip_time(), *notice);
   } else if (const auto response = parse_message<CaptureClockResponse>(message)) {
     const auto utc_offset = timebase_.get_time_service().find_utc_offset(now);
     if (!link->get_capture_clock().add_response(now, *response, utc_offset))
@@ -147,15 +153,20 @@ void StageSubscriber::handle_timeout(TimePoint now) {
     deferred_timeout_ = now + stall_recovery_delay;
     return;
   }
-  if (merger_.is_active_path_overdue(now)) fail_over(now);
+  if (merger_.is_active_path_overdue(now)) {
+    fail_over(now);
+    fetcher_.retry_deferred_notices(now);
+  }
   if (now >= merger_.get_next_timeout()) merger_.handle_timeout(now);
+  fetcher_.handle_timeout(now);
   if (now >= get_update_time()) update_links(now);
   for (const auto& link : links_) link->handle_timeout(now);
 }
 
 TimePoint StageSubscriber::get_next_timeout() const {
   if (deferred_timeout_) return *deferred_timeout_;
-  TimePoint timeout = std::min(get_update_time(), merger_.get_next_timeout());
+  TimePoint timeout =
+      std::min({get_update_time(), merger_.get_next_timeout(), fetcher_.get_next_timeout()});
   for (const auto& link : links_) timeout = std::min(timeout, link->get_next_timeout());
   return timeout;
 }
@@ -245,6 +256,7 @@ void StageSubscriber::handle_layer(TimePoint now, UpstreamLink& link, const Shar
       !has_uncertain_clock(now, link)) {
     ++score.timely_frame_count;
   }
+  if (!link.is_encoder()) ranker_.add_lag(link.get_candidate().name, lag);
   if (lag < max_path_lag) link.record_fresh_frame(now, frame_interval_);
   if (!status_.newest_frame_id ||
       capture_time > status_.newest_frame_id->capture_time + frame_interval_ / 2) {
@@ -252,6 +264,7 @@ void StageSubscriber::handle_layer(TimePoint now, UpstreamLink& link, const Shar
     status_.frame_age = age;
     ++status_.frame_count;
     frame_time_ = now;
+    for (const auto& other : links_) other->postpone_probes(now, frame_interval_);
   }
 }
 
@@ -293,7 +306,11 @@ void StageSubscriber::fail_over(TimePoint now) {
       active_link->is_delivering(now) &&
       active_link->get_missing_rigs(now) < (*next_link)->get_missing_rigs(now);
   // The PathSelector leaves such an encoder, or a live one, only if its frames stay late.
-  if (has_more_rigs || (active_link != nullptr && active_link->is_live_encoder(now)))
+  // A relay that announces its frames bridges a stall of another, until that counts as failed.
+  const bool is_bridged = active_link != nullptr && next_link != links_.end() &&
+                          !active_link->is_encoder() && !(*next_link)->is_encoder() &&
+                          (*next_link)->get_notice_time() > now - notice_lifetime;
+  if (has_more_rigs || is_bridged || (active_link != nullptr && active_link->is_live_encoder(now)))
     return merger_.release_overdue_frames(now);
   merger_.handle_path_change(now);
   if (next_link == links_.end()) return;
@@ -331,7 +348,7 @@ std::vector<UpstreamLink*> StageSubscriber::search_links(TimePoint now) {
 
   std::vector<UpstreamLink*> needed_links;
   PathSearch search(get_usable_level(), has_frames, now - frame_time_.value_or(now));
-  for (const UpstreamCandidate& candidate : candidates_) {
+  for (const UpstreamCandidate& candidate : ranker_.rank_candidates(now, candidates_)) {
     if (!timebase_.is_synchronized() && needed_links.size() == parent_count) break;
     if (!search.should_try(candidate)) continue;
     needed_links.push_back(&find_or_add_link(now, candidate));

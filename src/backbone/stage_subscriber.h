@@ -5,7 +5,9 @@
 #include <vector>
 
 #include "backbone/backbone_status.h"
+#include "backbone/subscriber/frame_fetcher.h"
 #include "backbone/subscriber/media_merger.h"
+#include "backbone/subscriber/parent_ranker.h"
 #include "backbone/subscriber/path_selector.h"
 #include "cluster/timebase.h"
 #include "cluster/topology.h"
@@ -15,7 +17,8 @@
 namespace voxcast {
 
 // Receives one stage for a relay or archive node: all layers from one upstream node, and the base
-// layer and audio from a second. It replaces a path when its frames stop being fresh.
+// layer and audio from a second, which also supplies the detail that is overdue from the first. It
+// replaces a path when its frames stop being fresh.
 //
 // The callbacks get each layer and audio packet once, one stream for each capture time, and nothing
 // from the future. After packet loss, layers and frames may come out of order, by up to
@@ -82,6 +85,8 @@ class StageSubscriber : public StateMachine {
   std::vector<UpstreamCandidate> candidates_;
   std::vector<std::unique_ptr<UpstreamLink>> links_;
   MediaMerger merger_;
+  FrameFetcher fetcher_{transport_, merger_};
+  ParentRanker ranker_;
   PathSelector selector_;
   SubscriberStatus status_;  // Without its links.
   TimePoint next_update_time_ = no_timeout;

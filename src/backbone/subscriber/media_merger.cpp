@@ -1,6 +1,7 @@
 #include "backbone/subscriber/media_merger.h"
 
 #include <algorithm>
+#include <bit>
 #include <utility>
 
 #include "delivery/frame_store.h"
@@ -46,6 +47,22 @@ void MediaMerger::add_audio(TimePoint now, const AudioPacket& packet) {
   released_audio_.erase(released_audio_.begin(),
                         released_audio_.lower_bound({packet.capture_time - record_lifetime, 0}));
   callbacks_.handle_audio(now, packet);
+}
+
+std::optional<int> MediaMerger::count_prefix_layers(const FrameId& frame_id) const {
+  const auto match = frames_.lower_bound(frame_id.capture_time - capture_time_tolerance_);
+  if (match == frames_.end() || match->first > frame_id.capture_time + capture_time_tolerance_)
+    return std::nullopt;
+  const Frame& frame = match->second;
+  if (frame.chosen_id ? frame.chosen_id != frame_id
+                      : frame_id.stream_id != newest_active_id_.stream_id) {
+    return std::nullopt;
+  }
+  std::bitset<max_layer_count> has_layer = frame.is_released;
+  for (const SharedLayer& layer : frame.held_layers) {
+    if (layer->frame_id == frame_id) has_layer[layer->layer_index] = true;
+  }
+  return std::countr_one(has_layer.to_ulong());
 }
 
 bool MediaMerger::is_active_path_overdue(TimePoint now) const { return now >= get_overdue_time(); }

@@ -32,6 +32,10 @@ class MediaMerger {
   Duration add_layer(TimePoint now, const SharedLayer& layer, bool is_active_path);
   void add_audio(TimePoint now, const AudioPacket& packet);
 
+  // Returns how many of the frame's first layers have arrived, or nothing if a copy from that
+  // stream would not be released, at least for now.
+  std::optional<int> count_prefix_layers(const FrameId& frame_id) const;
+
   // True if the active path has nothing as new as a frame that arrived overdue_delay ago.
   bool is_active_path_overdue(TimePoint now) const;
   // Until end_time, the active path is known to work, so a frame is overdue only if it also lags

@@ -151,6 +151,7 @@ bool UpstreamLink::handle_status(TimePoint now, const PublisherStatus& status) {
   if (first_unanswered_request_ &&
       status.request_sequence_number >= first_unanswered_request_->sequence_number) {
     round_trip_time_ = std::min(now - first_unanswered_request_->time, max_round_trip_time);
+    round_trip_times_.add_sample(round_trip_time_);
     first_unanswered_request_.reset();
     if (status.request_sequence_number < request_.sequence_number) {
       first_unanswered_request_ = {request_.sequence_number, request_time_};
@@ -171,6 +172,10 @@ const ReceivedMedia& UpstreamLink::handle_media(TimePoint now, ByteSpan message)
 void UpstreamLink::record_fresh_frame(TimePoint now, Duration frame_interval) {
   fresh_frame_time_ = now;
   delivery_expiry_time_ = now + missed_frame_limit * frame_interval;
+  postpone_probes(now, frame_interval);
+}
+
+void UpstreamLink::postpone_probes(TimePoint now, Duration frame_interval) {
   // Replacing an encoder starts another one, which a short stall does not justify.
   if (!is_encoder()) probe_start_time_ = now + probe_frame_count * frame_interval;
 }

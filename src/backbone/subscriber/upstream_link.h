@@ -4,6 +4,7 @@
 
 #include "cluster/topology.h"
 #include "delivery/media_receiver.h"
+#include "delivery/sample_window.h"
 #include "protocol/capture_clock.h"
 #include "protocol/node_messages.h"
 
@@ -54,6 +55,9 @@ class UpstreamLink {
   // Requires a connection. The result is valid until the next call.
   const ReceivedMedia& handle_media(TimePoint now, ByteSpan message);
   void record_fresh_frame(TimePoint now, Duration frame_interval);
+  // Call for each new frame from any link: a link is probed only once all have stopped.
+  void postpone_probes(TimePoint now, Duration frame_interval);
+  void record_notice(TimePoint now) { notice_time_ = now; }
   void handle_timeout(TimePoint now);
   TimePoint get_next_timeout() const {
     return receiver_ ? receiver_->get_next_timeout() : no_timeout;
@@ -73,6 +77,11 @@ class UpstreamLink {
   }
   TimePoint get_media_expiry_time() const { return media_time_ + 2 * audio_packet_duration; }
   TimePoint get_fresh_frame_time() const { return fresh_frame_time_; }
+  TimePoint get_notice_time() const { return notice_time_; }  // Of the last FrameNotice.
+  // Of the last few requests, so that a stall at either end does not count.
+  Duration get_min_round_trip_time() const {
+    return round_trip_times_.size() > 0 ? round_trip_times_.get_quantile(0) : handshake_duration_;
+  }
   bool is_responsive(TimePoint now) const { return status_ && now < get_receive_deadline(); }
   // True while a publisher without frames may still be starting the stage.
   bool is_starting(TimePoint now) const { return now < startup_expiry_time_; }
@@ -109,6 +118,7 @@ class UpstreamLink {
   TimePoint reconnect_time_;  // Applies while not connected.
   Duration handshake_duration_{};
   Duration round_trip_time_{};
+  SampleWindow<Duration, 8> round_trip_times_;
   SubscribeRequest request_;
   TimePoint request_time_;
   std::optional<SentRequest> first_unanswered_request_;
@@ -122,6 +132,7 @@ class UpstreamLink {
   TimePoint startup_expiry_time_;
   TimePoint media_time_ = TimePoint::min();
   TimePoint fresh_frame_time_ = TimePoint::min();
+  TimePoint notice_time_ = TimePoint::min();
   TimePoint probe_start_time_ = no_timeout;
   TimePoint delivery_expiry_time_ = TimePoint::min();
   LinkHealth health_ = LinkHealth::Pending;

@@ -31,10 +31,38 @@ double compute_wire_size(const EncodedLayer& layer) {
 
 BackboneSender::BackboneSender(Transport& transport, ConnectionId connection,
                                const FrameStore& store, const MediaSenderOptions& options)
-    : SenderBase(transport, connection, store, options) {
+    : SenderBase(transport, connection, store, options),
+      transport_(transport),
+      connection_(connection) {
   // An archive can use a late repair, but the viewers behind a relay cannot.
   transmitter_.set_parity_options({.max_excess_row_count = max_excess_parity_row_count,
                                    .max_repair_delay = max_playout_lateness});
+}
+
+void BackboneSender::handle_request(TimePoint now, const FrameRequest& request) {
+  const RingBuffer<StoredFrame>& frames = store_->get_frames();
+  for (auto frame_index = frames.get_end_index(); frame_index-- > frames.get_begin_index();) {
+    const StoredFrame& frame = frames[frame_index];
+    if (frame.frame_id != request.frame_id) continue;
+    const int layer_end =
+        std::min<int>({request.layer_end, offered_layer_count_, frame.prefix_layer_count});
+    for (int index = std::max<int>(request.layer_begin, 1); index < layer_end; ++index)
+      add_layer(now, {frame_index, index});
+    if (open_block_) queue_open_block(now);
+    return;
+  }
+}
+
+void BackboneSender::announce_frame(TimePoint now, std::uint64_t frame_index) {
+  const StoredFrame& frame = store_->get_frames()[frame_index];
+  if (frame.prefix_layer_count == 0 || !is_frame_sendable(now, frame)) return;
+  const int layer_count = std::min<int>(frame.layers[0]->layer_count, offered_layer_count_);
+  if (layer_count <= options_.layer_limit || frame.prefix_layer_count < layer_count ||
+      std::exchange(announced_frame_index_, frame_index) == frame_index) {
+    return;
+  }
+  send_control_message(transport_, connection_,
+                       FrameNotice{frame.frame_id, static_cast<std::uint8_t>(layer_count)});
 }
 
 void BackboneSender::reset_frames(int /*resumed_layer_count*/) {
@@ -56,6 +84,7 @@ TimePoint BackboneSender::queue_frames(TimePoint now) {
     }
     if (arrival->layer_index < std::min(applied_layer_limit_, options_.layer_limit))
       add_layer(now, *arrival);
+    announce_frame(now, arrival->frame_index);
   }
   // A raised limit applies to the newest frame too, which shortens a subscriber's failover.
   for (int index = std::max(applied_layer_limit_, 0);

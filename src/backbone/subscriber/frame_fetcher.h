@@ -1,0 +1,47 @@
+#pragma once
+
+#include <vector>
+
+#include "delivery/wire/frame_messages.h"
+
+namespace voxcast {
+
+class MediaMerger;
+
+// Requests a frame's missing layers from a parent that has announced them, if the active path does
+// not deliver them soon afterwards. A stall, a loss or an omission on that path then delays a frame
+// by a few milliseconds, and a frame that is late on every path causes no request.
+class FrameFetcher {
+ public:
+  FrameFetcher(Transport& transport, const MediaMerger& merger)
+      : transport_(transport), merger_(merger) {}
+
+  // round_trip_time is that of connection.
+  void handle_notice(TimePoint now, ConnectionId connection, Duration round_trip_time,
+                     const FrameNotice& notice);
+  // Call for each media packet of the active path.
+  void record_active_packet(TimePoint now) { active_packet_time_ = now; }
+  // Call after the merger has released frames of another stream than the active path's.
+  void retry_deferred_notices(TimePoint now);
+
+  void handle_timeout(TimePoint now);
+  TimePoint get_next_timeout() const;
+
+ private:
+  struct PendingNotice {
+    ConnectionId connection = 0;
+    FrameNotice notice;
+    TimePoint arrival_time;
+    TimePoint check_time;  // no_timeout while the merger prefers another stream.
+  };
+
+  // Returns true if pending needs no further check.
+  bool check_notice(TimePoint now, PendingNotice& pending);
+
+  Transport& transport_;
+  const MediaMerger& merger_;
+  std::vector<PendingNotice> notices_;  // In order of arrival.
+  TimePoint active_packet_time_ = TimePoint::min();
+};
+
+}  // namespace voxcast
