@@ -66,6 +66,9 @@ void StageSubscriber::set_membership(TimePoint now, const Membership& membership
   if (self == nullptr) return;
   request_.region = self->region;
   candidates_ = compute_upstream_candidates(membership, request_.stage, node_name_);
+  ranker_.set_parents(candidates_.size() < parent_count
+                          ? std::array<NodeName, parent_count>{}
+                          : std::array{candidates_[0].name, candidates_[1].name});
   next_update_time_ = now;
 }
 
@@ -256,7 +259,7 @@ void StageSubscriber::handle_layer(TimePoint now, UpstreamLink& link, const Shar
       !has_uncertain_clock(now, link)) {
     ++score.timely_frame_count;
   }
-  if (!link.is_encoder()) ranker_.add_lag(link.get_candidate().name, lag);
+  if (!link.is_encoder()) ranker_.add_lag(now, link.get_candidate().name, lag);
   if (lag < max_path_lag) link.record_fresh_frame(now, frame_interval_);
   if (!status_.newest_frame_id ||
       capture_time > status_.newest_frame_id->capture_time + frame_interval_ / 2) {
@@ -348,7 +351,9 @@ std::vector<UpstreamLink*> StageSubscriber::search_links(TimePoint now) {
 
   std::vector<UpstreamLink*> needed_links;
   PathSearch search(get_usable_level(), has_frames, now - frame_time_.value_or(now));
-  for (const UpstreamCandidate& candidate : ranker_.rank_candidates(now, candidates_)) {
+  for (std::size_t index = 0; index < candidates_.size(); ++index) {
+    const bool is_swapped = index < parent_count && ranker_.prefers_second_parent(now);
+    const UpstreamCandidate& candidate = candidates_[is_swapped ? 1 - index : index];
     if (!timebase_.is_synchronized() && needed_links.size() == parent_count) break;
     if (!search.should_try(candidate)) continue;
     needed_links.push_back(&find_or_add_link(now, candidate));

@@ -1,5 +1,6 @@
 #include <cstdlib>
 
+#include "delivery/wire/frame_messages.h"
 #include "protocol/capture_clock.h"
 #include "protocol/clock_estimator.h"
 #include "protocol/node_messages.h"
@@ -51,6 +52,7 @@ extern "C" int LLVMFuzzerTestOneInput(const std::uint8_t* data, std::size_t size
                     ForwardedResponse, OutboundNodeList, AddressedRequest, SignedPayload>(
       {data, size});
   check_round_trips<RevocationRequest, RevocationPage, RevocationStatus>({data, size});
+  check_round_trips<FrameNotice, FrameRequest>({data, size});
   check_clock_estimator({data, size});
   return 0;
 }

@@ -7,8 +7,6 @@
 namespace voxcast {
 namespace {
 
-// Exceeds the usual difference between two paths, and the interval between a frame's blocks.
-constexpr Duration fetch_delay = 4ms;
 // While the active path's packets arrive, a large frame may still be in transit.
 constexpr Duration max_transfer_duration = 20ms;
 // Covers max_frame_age at 120 frames a second.

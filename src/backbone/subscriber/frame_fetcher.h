@@ -13,6 +13,9 @@ class MediaMerger;
 // by a few milliseconds, and a frame that is late on every path causes no request.
 class FrameFetcher {
  public:
+  // Exceeds the usual difference between two paths, and the interval between a frame's blocks.
+  static constexpr Duration fetch_delay = 4ms;
+
   FrameFetcher(Transport& transport, const MediaMerger& merger)
       : transport_(transport), merger_(merger) {}
 

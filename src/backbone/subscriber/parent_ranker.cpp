@@ -1,49 +1,41 @@
 #include "backbone/subscriber/parent_ranker.h"
 
 #include <algorithm>
+#include <utility>
+
+#include "backbone/subscriber/frame_fetcher.h"
+#include "backbone/subscriber/media_merger.h"
 
 namespace voxcast {
 namespace {
 
-constexpr Duration window_duration = 3s;
-constexpr int min_frame_count = 45;
-constexpr Duration max_excess_lag = 3ms;  // Of the mean in a window.
-constexpr Duration demotion_duration = 60s;
+constexpr int window_frame_count = 60;
+// A parent may be slow only while it forwards detail, so it gets that back at most this often.
+constexpr Duration min_swap_duration = 60s;
 
 }  // namespace
 
-void ParentRanker::add_lag(const NodeName& name, Duration lag) {
-  Parent& parent = parents_[name];
-  parent.total_lag += lag;
-  ++parent.frame_count;
+void ParentRanker::set_parents(const std::array<NodeName, 2>& names) {
+  if (names == names_) return;
+  *this = {};
+  names_ = names;
 }
 
-std::vector<UpstreamCandidate> ParentRanker::rank_candidates(
-    TimePoint now, std::vector<UpstreamCandidate> candidates) {
-  if (now >= window_end_time_) finish_window(now);
-  const auto relay_end = std::ranges::find(candidates, Role::Encoder, &UpstreamCandidate::role);
-  std::ranges::stable_sort(candidates.begin(), relay_end, {}, [&](const UpstreamCandidate& relay) {
-    const auto parent = parents_.find(relay.name);
-    return parent == parents_.end() ? now : std::max(now, parent->second.demotion_end_time);
-  });
-  return candidates;
-}
+void ParentRanker::add_lag(TimePoint now, const NodeName& name, Duration lag) {
+  const auto match = std::ranges::find(names_, name);
+  if (match == names_.end() || lag >= MediaMerger::overdue_delay) return;
+  LagSum& sum = sums_[match - names_.begin()];
+  sum.total_lag += lag;
+  if (++sum.frame_count < window_frame_count) return;
 
-void ParentRanker::finish_window(TimePoint now) {
-  window_end_time_ = now + window_duration;
-  Duration min_lag = max_frame_age;
-  for (const auto& [name, parent] : parents_) {
-    if (parent.frame_count >= min_frame_count)
-      min_lag = std::min(min_lag, parent.total_lag / parent.frame_count);
-  }
-  for (auto& [name, parent] : parents_) {
-    if (parent.frame_count >= min_frame_count &&
-        parent.total_lag / parent.frame_count > min_lag + max_excess_lag) {
-      parent.demotion_end_time = now + demotion_duration;
-    }
-    parent = {.demotion_end_time = parent.demotion_end_time};
-  }
-  std::erase_if(parents_, [&](const auto& entry) { return now >= entry.second.demotion_end_time; });
+  const auto [first, second] = std::exchange(sums_, {});
+  // The PathSelector handles a parent of which many frames are missing or overdue.
+  if (2 * std::min(first.frame_count, second.frame_count) < window_frame_count) return;
+  const Duration excess_lag =
+      first.total_lag / first.frame_count - second.total_lag / second.frame_count;
+  // Beyond this margin, most frames would arrive twice.
+  if (excess_lag > FrameFetcher::fetch_delay) swap_end_time_ = now + min_swap_duration;
+  if (excess_lag < -FrameFetcher::fetch_delay) swap_end_time_ = now;
 }
 
 }  // namespace voxcast

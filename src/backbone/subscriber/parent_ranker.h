@@ -1,33 +1,32 @@
 #pragma once
 
-#include <map>
-#include <span>
+#include <array>
 
-#include "cluster/topology.h"
+#include "core/identity.h"
+#include "core/time.h"
 
 namespace voxcast {
 
-// Orders a relay's candidate parents by measured delay: one whose base layers lag behind another's
-// moves behind the other relays for a while. The candidates stay the same, so no cycle can form.
+// Prefers a relay's second parent while the first one's base layers lag behind it, so that a slow
+// relay forwards no detail. Both keep delivering, so the comparison needs no probe, and the tree
+// gains no edge.
 class ParentRanker {
  public:
-  // lag is the time since any path delivered the same frame.
-  void add_lag(const NodeName& name, Duration lag);
-  // Returns candidates in the new order of preference.
-  std::vector<UpstreamCandidate> rank_candidates(TimePoint now,
-                                                 std::vector<UpstreamCandidate> candidates);
+  // Other names restart the comparison.
+  void set_parents(const std::array<NodeName, 2>& names);
+  // lag is the time since any path delivered the same frame. Ignores other nodes than the parents.
+  void add_lag(TimePoint now, const NodeName& name, Duration lag);
+  bool prefers_second_parent(TimePoint now) const { return now < swap_end_time_; }
 
  private:
-  struct Parent {
-    Duration total_lag{};  // In the current window.
+  struct LagSum {
+    Duration total_lag{};
     int frame_count = 0;
-    TimePoint demotion_end_time = TimePoint::min();
   };
 
-  void finish_window(TimePoint now);
-
-  std::map<NodeName, Parent> parents_;
-  TimePoint window_end_time_ = TimePoint::min();
+  std::array<NodeName, 2> names_;
+  std::array<LagSum, 2> sums_;  // Of the current window.
+  TimePoint swap_end_time_ = TimePoint::min();
 };
 
 }  // namespace voxcast
