@@ -68,6 +68,11 @@ void BackbonePublisher::set_missing_rigs(const StageName& name, const MissingRig
   stages_.at(name).missing_rigs = report;
 }
 
+void BackbonePublisher::set_rig_contact(const StageName& name, RigContact rig_contact) {
+  Stage& stage = stages_.at(name);
+  if (std::exchange(stage.rig_contact, rig_contact) != rig_contact) update_subscriptions(stage);
+}
+
 void BackbonePublisher::set_source_state(const StageName& name, SourceState source_state) {
   Stage& stage = stages_.at(name);
   if (std::exchange(stage.source_state, source_state) != source_state) update_subscriptions(stage);
@@ -179,6 +184,12 @@ bool BackbonePublisher::has_demand() const {
 bool BackbonePublisher::has_subscriber(const StageName& name, Role role) const {
   return std::ranges::any_of(stages_.at(name).subscriptions, [role](const Subscription* entry) {
     return entry->peer.role == role && entry->get_level() != SubscriptionLevel::None;
+  });
+}
+
+bool BackbonePublisher::has_probe(const StageName& name) const {
+  return std::ranges::any_of(stages_.at(name).subscriptions, [](const Subscription* entry) {
+    return entry->request.is_probe && entry->status.is_accepted;
   });
 }
 
@@ -301,7 +312,8 @@ void BackbonePublisher::update_subscription(const Stage& stage, Subscription& su
                          .is_overloaded = layer_limit_ < max_layer_count,
                          .source_state = stage.source_state,
                          .stage_state = stage.state,
-                         .cluster_load = stage.cluster_load};
+                         .cluster_load = stage.cluster_load,
+                         .rig_contact = stage.rig_contact};
   send_later_state(transport_, subscription.connection, subscription.request.stage, stage.state,
                    subscription.request.stage_state.change_time);
   send_control_message(transport_, subscription.connection, subscription.status);

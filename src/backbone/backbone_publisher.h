@@ -46,6 +46,7 @@ class BackbonePublisher : public StateMachine {
   // The same for unverified input, of any stage. Returns true on a change.
   bool merge_signed_state(const SignedStageState& update);
   void set_missing_rigs(const StageName& name, const MissingRigReport& report);
+  void set_rig_contact(const StageName& name, RigContact rig_contact);
   void set_source_state(const StageName& name, SourceState source_state);
   void set_cluster_load(const StageName& name, const std::optional<AdmissionLoad>& load);
   // While true, a relay of the tree that subscribes to the base layer gets all layers up to its
@@ -72,6 +73,8 @@ class BackbonePublisher : public StateMachine {
   int count_requested_layers(const StageName& name) const;
   bool has_demand() const;
   bool has_subscriber(const StageName& name, Role role) const;
+  // True if an accepted request of the stage has is_probe.
+  bool has_probe(const StageName& name) const;
   AdmissionLoad sum_subscriber_load(const StageName& name) const;
   const StageStateVersion& get_stage_state(const StageName& name) const;
   std::map<StageName, StageStateVersion> list_stage_states() const;
@@ -95,7 +98,7 @@ class BackbonePublisher : public StateMachine {
     std::unique_ptr<BackboneSender> sender;
 
     SubscriptionLevel get_level() const {
-      if (!status.is_accepted) return SubscriptionLevel::None;
+      if (!status.is_accepted || request.is_probe) return SubscriptionLevel::None;
       return is_base_only ? std::min(request.level, SubscriptionLevel::Base) : request.level;
     }
     int get_layer_count() const {
@@ -108,6 +111,7 @@ class BackbonePublisher : public StateMachine {
     SourceState source_state = SourceState::Idle;
     std::optional<AdmissionLoad> cluster_load;
     MissingRigReport missing_rigs;
+    RigContact rig_contact = RigContact::Unneeded;
     bool offers_all_layers = false;
     std::vector<Subscription*> subscriptions;
   };

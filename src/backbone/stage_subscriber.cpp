@@ -388,6 +388,7 @@ void StageSubscriber::send_requests(TimePoint now, std::size_t needed_link_count
   // With only the base layer left to shed, the second path is half of the node's input.
   const bool sheds_second_path = is_cpu_starved_ && active_link != nullptr &&
                                  active_link->get_health() == LinkHealth::Delivering;
+  EncoderStartPolicy start_policy(now, links_);
   for (std::size_t index = 0; index < links_.size(); ++index) {
     const std::unique_ptr<UpstreamLink>& link = links_[index];
     SubscribeRequest request = request_;
@@ -403,6 +404,7 @@ void StageSubscriber::send_requests(TimePoint now, std::size_t needed_link_count
       request.level =
           std::min(request.level, is_unused ? SubscriptionLevel::None : SubscriptionLevel::Base);
     }
+    request.is_probe = request.level != SubscriptionLevel::None && start_policy.should_probe(*link);
     link->maintain_subscription(now, std::move(request));
   }
 }

@@ -121,6 +121,7 @@ void EncoderNode::handle_connected(TimePoint now, ConnectionId connection, const
   if (timebase_.handle_connected(now, connection, peer)) return;
   if (peer.role == Role::Viewer) transport_.close_connection(connection);
   for (auto& [name, stage] : running_stages_) stage.rigs->handle_connected(now, connection, peer);
+  rig_probes_.handle_connected(now, connection, peer);
   publisher_.handle_connected(connection, peer);
 }
 
@@ -129,6 +130,7 @@ void EncoderNode::handle_message(TimePoint now, ConnectionId connection, ByteSpa
   for (auto& [name, stage] : running_stages_) {
     if (stage.rigs->handle_message(now, connection, message)) return;
   }
+  if (rig_probes_.handle_message(now, connection, message)) return;
   if (serve_revocation_request(transport_, connection, message, options_.follower,
                                /*is_current=*/true))
     return;
@@ -139,12 +141,14 @@ void EncoderNode::handle_message(TimePoint now, ConnectionId connection, ByteSpa
 void EncoderNode::handle_closed(TimePoint now, ConnectionId connection, const Error&) {
   if (timebase_.handle_closed(now, connection)) return;
   for (auto& [name, stage] : running_stages_) stage.rigs->handle_closed(now, connection);
+  rig_probes_.handle_closed(now, connection);
   publisher_.handle_closed(now, connection);
 }
 
 void EncoderNode::handle_timeout(TimePoint now) {
   timebase_.handle_timeout(now);
   publisher_.handle_timeout(now);
+  rig_probes_.handle_timeout(now);
   if (now >= next_update_time_) {
     next_update_time_ = now + update_interval;
     for (const StageRecord& record : membership_.stages) update_stage(now, record);
@@ -155,8 +159,8 @@ void EncoderNode::handle_timeout(TimePoint now) {
 }
 
 TimePoint EncoderNode::get_next_timeout() const {
-  TimePoint timeout =
-      std::min({next_update_time_, timebase_.get_next_timeout(), publisher_.get_next_timeout()});
+  TimePoint timeout = std::min({next_update_time_, timebase_.get_next_timeout(),
+                                publisher_.get_next_timeout(), rig_probes_.get_next_timeout()});
   for (const auto& [name, stage] : running_stages_) {
     timeout = std::min(timeout, stage.rigs->get_next_timeout());
   }
@@ -220,7 +224,10 @@ void EncoderNode::update_stage(TimePoint now, const StageRecord& record) {
       timebase_.is_synchronized() && publisher_.get_stage_state(name).state != StageState::Ended &&
       (is_assigned(name) || publisher_.get_demand(name) != SubscriptionLevel::None);
   if (is_needed && !running_stages_.contains(name)) start_stage(now, record);
+  if (publisher_.has_probe(name) && !running_stages_.contains(name))
+    rig_probes_.renew_probe(now, membership_, name);
 
+  RigContact rig_contact = rig_probes_.get_rig_contact(name);
   bool is_streaming = false;
   MissingRigReport missing_rigs;
   if (const auto match = running_stages_.find(name); match != running_stages_.end()) {
@@ -230,6 +237,7 @@ void EncoderNode::update_stage(TimePoint now, const StageRecord& record) {
       options_.spool->record_uptime(name, timebase_.get_cluster_time(now));
     is_streaming = stage.status.is_streaming = now < std::min(stage.idle_time, stage.stop_time);
     if (is_streaming) missing_rigs = count_missing_rigs(stage.rigs->get_status());
+    if (rig_contact != RigContact::Present) rig_contact = stage.rigs->get_rig_contact();
     stage.rigs->set_stage_state(publisher_.get_stage_state(name));
     stage.rigs->propose_corrections(now, stage.pipeline->get_proposed_corrections());
     stage.effort_controller.check_backlog(now, stage.rigs->get_socket_delay());
@@ -238,6 +246,7 @@ void EncoderNode::update_stage(TimePoint now, const StageRecord& record) {
     if (now >= stage.stop_time && !stage.is_only_recording) running_stages_.erase(match);
   }
   publisher_.set_missing_rigs(name, missing_rigs);
+  publisher_.set_rig_contact(name, rig_contact);
   publisher_.set_offers_all_layers(name, encodes_unrequested_layers());
   publisher_.set_cluster_load(name, publisher_.sum_subscriber_load(name));
   publisher_.set_source_state(name, is_streaming ? SourceState::Streaming : SourceState::Idle);

@@ -9,6 +9,7 @@
 #include "codec/frame_encoder.h"
 #include "delivery/sample_window.h"
 #include "encoder/effort_controller.h"
+#include "encoder/rig_probes.h"
 #include "rig/rig_subscriber.h"
 #include "timing/frame_timing_log.h"
 
@@ -136,6 +137,7 @@ class EncoderNode : public ConnectionHandler, private BackbonePublisher::Listene
   StagePipelineFactory make_pipeline_;
   Timebase timebase_;
   BackbonePublisher publisher_;
+  RigProbes rig_probes_{transport_, timebase_};
   FrameTimingLog timing_log_;
   Membership membership_;
   std::vector<StageName> assigned_stages_;

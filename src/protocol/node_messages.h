@@ -139,10 +139,12 @@ struct SubscribeRequest {
   // Of the subscriber and the relays below it; zero if another relay is its first parent.
   AdmissionLoad subtree_load;
   std::uint8_t layer_limit = UINT8_MAX;  // Lower while the subscriber cannot use every layer.
+  // To an encoder: send nothing and do not start the stage, but report the RigContact.
+  bool is_probe = false;
   static auto get_fields(auto& self) {
     return std::tie(self.sequence_number, self.stage, self.level, self.stage_state,
                     self.is_only_source, self.fallback_priority, self.region, self.subtree_load,
-                    self.layer_limit);
+                    self.layer_limit, self.is_probe);
   }
 };
 
@@ -157,6 +159,14 @@ constexpr bool is_disconnected(SourceState state) {
   return state == SourceState::Disconnected || state == SourceState::Isolated;
 }
 
+// Whether a publisher is connected to any of the stage's cameras.
+enum class RigContact : std::uint8_t {
+  Unneeded,  // It is a relay, or knows of no camera.
+  Missing,
+  Present,
+};
+constexpr RigContact get_max_value(RigContact) { return RigContact::Present; }
+
 // Answers each SubscribeRequest, and is sent at once when a field changes.
 struct PublisherStatus {
   static constexpr MessageType type = MessageType::PublisherStatus;
@@ -168,10 +178,11 @@ struct PublisherStatus {
   SourceState source_state = SourceState::Disconnected;
   StageStateVersion stage_state;
   std::optional<AdmissionLoad> cluster_load;  // The sum at the encoder.
+  RigContact rig_contact = RigContact::Unneeded;
   static auto get_fields(auto& self) {
     return std::tie(self.sequence_number, self.request_sequence_number, self.is_accepted,
                     self.is_draining, self.is_overloaded, self.source_state, self.stage_state,
-                    self.cluster_load);
+                    self.cluster_load, self.rig_contact);
   }
 };
 

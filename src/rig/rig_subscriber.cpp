@@ -145,6 +145,16 @@ void RigSubscriber::record_capture_bound(TimePoint now, const Subscription& subs
   accepted_images_.push_back({capture_time, TimePoint(capture_time.time_since_epoch() - offset)});
 }
 
+RigContact RigSubscriber::get_rig_contact() const {
+  RigContact contact = RigContact::Unneeded;
+  for (const Subscription& subscription : subscriptions_) {
+    if (!subscription.rig.has_images) continue;
+    if (subscription.connection != 0) return RigContact::Present;
+    contact = RigContact::Missing;
+  }
+  return contact;
+}
+
 std::vector<RigStatus> RigSubscriber::get_status() const {
   std::vector<RigStatus> statuses;
   for (const Subscription& subscription : subscriptions_) {

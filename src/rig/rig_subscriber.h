@@ -80,6 +80,7 @@ class RigSubscriber : public StateMachine {
   Duration get_socket_delay() const { return socket_delay_; }
   // Returns CaptureBound::earliest_capture_time for a frame that may still be forwarded.
   TimePoint get_earliest_capture_time(TimePoint now, ClusterTime frame_time) const;
+  RigContact get_rig_contact() const;
   // Sorted by name.
   std::vector<RigStatus> get_status() const;
 

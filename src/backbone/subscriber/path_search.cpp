@@ -1,9 +1,13 @@
 #include "backbone/subscriber/path_search.h"
 
+#include <algorithm>
+
 namespace voxcast {
 namespace {
 
 constexpr int required_path_count = 2;
+// These start without the round trip of a probe: the assigned ones, and the first to replace one.
+constexpr std::size_t unprobed_encoder_count = encoders_per_stage + 1;
 
 // An encoder without frames may be cut off from rigs that others reach, so several are tried. After
 // the last frame, the limit grows until it has covered a pool of 60, in case most are cut off.
@@ -29,6 +33,8 @@ bool PathSearch::should_try(const UpstreamCandidate& candidate) const {
     // Beyond its parents, a node needs only one link for the stage's state and the load.
     return tried_count_ < required_path_count || path_count_ + pending_count_ == 0;
   }
+  if (candidate.role == Role::Encoder && reading_encoder_count_ >= max_reading_encoder_count)
+    return false;
   // A live relay above this one is searching the pool.
   if (candidate.role == Role::Encoder && has_responsive_relay_ &&
       encoder_count_ >= encoders_per_stage) {
@@ -43,6 +49,7 @@ void PathSearch::add_link(TimePoint now, const UpstreamLink& link) {
   const bool is_encoder = link.is_encoder();
   ++tried_count_;
   encoder_count_ += is_encoder ? 1 : 0;
+  reading_encoder_count_ += link.is_reading_rigs(now) ? 1 : 0;
   has_responsive_relay_ |= !is_encoder && link.is_responsive(now);
   switch (link.get_health()) {
     case LinkHealth::Delivering:
@@ -59,6 +66,23 @@ void PathSearch::add_link(TimePoint now, const UpstreamLink& link) {
     case LinkHealth::Failed:
       ++failed_count_;
   }
+}
+
+EncoderStartPolicy::EncoderStartPolicy(TimePoint now,
+                                       std::span<const std::unique_ptr<UpstreamLink>> links)
+    : now_(now), reading_encoder_count_(std::ranges::count_if(links, [now](const auto& link) {
+        return link->is_reading_rigs(now);
+      })) {}
+
+bool EncoderStartPolicy::should_probe(const UpstreamLink& link) {
+  if (!link.is_encoder() || ++encoder_count_ <= unprobed_encoder_count) return false;
+  // These add no load.
+  if (link.is_delivering(now_) || link.is_source_streaming() || link.is_reading_rigs(now_) ||
+      link.get_rig_contact(now_) == RigContact::Unneeded) {
+    return false;
+  }
+  return link.get_rig_contact(now_) == RigContact::Missing ||
+         ++reading_encoder_count_ > max_reading_encoder_count;
 }
 
 }  // namespace voxcast

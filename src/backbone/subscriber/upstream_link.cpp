@@ -45,11 +45,15 @@ UpstreamLink::UpstreamLink(TimePoint now, Transport& transport, UpstreamCandidat
 
 void UpstreamLink::maintain_subscription(TimePoint now, SubscribeRequest request) {
   maintain_connection(now);
-  if (request_.level == SubscriptionLevel::None && request.level != request_.level && receiver_) {
+  const bool starts_media =
+      (request_.level == SubscriptionLevel::None && request.level != request_.level) ||
+      (request_.is_probe && !request.is_probe);
+  if (starts_media && receiver_) {
     pending_expiry_time_ = now + pending_timeout + handshake_duration_;
     startup_expiry_time_ = now + startup_timeout;
   }
   const bool has_changed = request.level != request_.level ||
+                           request.is_probe != request_.is_probe ||
                            request.stage_state != request_.stage_state ||
                            request.is_only_source != request_.is_only_source ||
                            request.layer_limit != request_.layer_limit;
@@ -115,6 +119,15 @@ bool UpstreamLink::is_delivering(TimePoint now) const {
   return now < delivery_expiry_time_ + (is_cpu_starved_ ? cpu_starved_frame_delay : 0ms);
 }
 
+RigContact UpstreamLink::get_rig_contact(TimePoint now) const {
+  return is_responsive(now) && status_->is_accepted ? status_->rig_contact : RigContact::Missing;
+}
+
+bool UpstreamLink::is_reading_rigs(TimePoint now) const {
+  return request_.level != SubscriptionLevel::None && !request_.is_probe && !is_draining() &&
+         get_rig_contact(now) == RigContact::Present;
+}
+
 void UpstreamLink::handle_connected(TimePoint now) {
   receiver_.emplace(transport_, connection_, MediaChannel{0});
   connect_attempt_count_ = 0;
@@ -161,7 +174,7 @@ bool UpstreamLink::handle_status(TimePoint now, const PublisherStatus& status) {
   const std::optional<PublisherStatus> previous = std::exchange(status_, status);
   return !previous || previous->is_accepted != status.is_accepted ||
          previous->source_state != status.source_state ||
-         previous->stage_state != status.stage_state;
+         previous->rig_contact != status.rig_contact || previous->stage_state != status.stage_state;
 }
 
 const ReceivedMedia& UpstreamLink::handle_media(TimePoint now, ByteSpan message) {

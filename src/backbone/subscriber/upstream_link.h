@@ -87,6 +87,13 @@ class UpstreamLink {
   bool is_starting(TimePoint now) const { return now < startup_expiry_time_; }
   bool is_overloaded() const { return status_ && status_->is_overloaded; }
   bool is_draining() const { return status_ && status_->is_draining; }
+  // Missing unless the publisher answers and accepts the request.
+  RigContact get_rig_contact(TimePoint now) const;
+  // True for an encoder that this link makes read the rigs' images, and that will keep running.
+  bool is_reading_rigs(TimePoint now) const;
+  bool is_source_streaming() const {
+    return status_ && status_->source_state == SourceState::Streaming;
+  }
   std::optional<AdmissionLoad> get_cluster_load(TimePoint now) const;
   void handle_relay_count(TimePoint now, const RelayCountReport& report);
   void handle_missing_rigs(TimePoint now, const MissingRigReport& report);

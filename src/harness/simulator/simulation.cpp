@@ -99,9 +99,22 @@ class Simulation {
         {after.egress_size - before.egress_size,
          *after.keyframe_request_count - *before.keyframe_request_count});
     cluster_.sample_cpu_use();
+    sample_encoder_counts();
     if (options_.measures_memory && plan_.scale.cycle_count > 1) sample_memory(cycle_index);
     collect_timings();
     if (options_.report_progress) options_.report_progress(kernel_.get_time());
+  }
+
+  // An encoder runs a stage for at least a second, so no start is missed.
+  void sample_encoder_counts() {
+    double& max_count = record_.diagnostics["stage_encoder_count_max"];
+    for (const StagePlan& stage : plan_.stages) {
+      const auto count = std::ranges::count_if(cluster_.get_nodes(), [&](const auto& node) {
+        const auto* process = dynamic_cast<const RoleProcess*>(node->endpoint.get_process());
+        return node->plan.role == Role::Encoder && process && process->find_stage_state(stage.name);
+      });
+      max_count = std::max(max_count, static_cast<double>(count));
+    }
   }
 
   // The record would count as the nodes' memory growth.
