@@ -2,7 +2,7 @@
 
 #include <span>
 
-#include "cluster/topology.h"
+#include "cluster/timebase_order.h"
 
 namespace voxcast {
 namespace {
@@ -44,46 +44,6 @@ constexpr int max_start_sample_count = 24;
 constexpr int max_imprecise_source_count = 2;
 // A rig waits this long for its disk before it stamps images anyway.
 constexpr Duration max_write_wait = 1s;
-constexpr std::size_t mean_child_count = 8;
-constexpr std::string_view rank_key = "timebase";
-
-using NodeList = std::vector<const NodeRecord*>;
-
-// Encoders come first, since they start the timebase and are close to the rigs.
-NodeList rank_all_nodes(const Membership& membership) {
-  NodeList nodes;
-  for (const Role role : {Role::Encoder, Role::Rig, Role::Archive, Role::Relay}) {
-    std::ranges::copy(rank_nodes(membership, role, rank_key), std::back_inserter(nodes));
-  }
-  return nodes;
-}
-
-// Returns the indices of the other nodes: the parent, the rest of those above, then those below.
-// A rig is the last choice of nodes outside the venue, which it may not accept.
-std::vector<std::size_t> order_sources(const NodeList& nodes, std::size_t own_index) {
-  const Role own_role = nodes[own_index]->role;
-  const auto is_possible_parent = [own_role](const NodeRecord* node) {
-    return node->role != Role::Rig || own_role == Role::Rig;
-  };
-  const auto own_position = static_cast<std::size_t>(
-      std::ranges::count_if(std::span(nodes).first(own_index), is_possible_parent));
-  std::vector<std::tuple<int, std::uint64_t, std::size_t>> keys;
-  for (std::size_t index = 0, position = 0; index < nodes.size(); ++index) {
-    if (index == own_index) continue;
-    int group = index > own_index ? 3 : 2;
-    if (index < own_index && is_possible_parent(nodes[index])) {
-      const bool is_parent_tier = position >= own_position / (2 * mean_child_count) &&
-                                  position <= own_position / mean_child_count;
-      group = is_parent_tier ? 0 : 1;
-      ++position;
-    }
-    keys.emplace_back(group, compute_rank(nodes[own_index]->name, nodes[index]->name), index);
-  }
-  std::ranges::sort(keys);
-  std::vector<std::size_t> indices;
-  for (const auto& [group, rank, index] : keys) indices.push_back(index);
-  return indices;
-}
 
 // index and count refer to the sources of one role.
 bool is_in_search_group(TimePoint now, std::size_t index, std::size_t count) {
@@ -147,7 +107,7 @@ Timebase::Timebase(Transport& transport, NodeName node_name, TimebaseOptions opt
 }
 
 void Timebase::set_membership(TimePoint now, const Membership& membership) {
-  const NodeList nodes = rank_all_nodes(membership);
+  const std::vector<const NodeRecord*> nodes = rank_timebase_nodes(membership);
   const auto self = std::ranges::find(nodes, node_name_, &NodeRecord::name);
   if (self == nodes.end()) return;
   const auto own_index = static_cast<std::size_t>(self - nodes.begin());
@@ -157,7 +117,7 @@ void Timebase::set_membership(TimePoint now, const Membership& membership) {
 
   std::vector<Source> old_sources = std::exchange(sources_, {});
   std::erase_if(old_sources, [](const Source& source) { return !source.first_poll_time; });
-  for (const std::size_t index : order_sources(nodes, own_index)) {
+  for (const std::size_t index : order_timebase_sources(nodes, own_index)) {
     const auto old = std::ranges::find(old_sources, *nodes[index], &Source::node);
     sources_.push_back(old == old_sources.end() ? Source{.node = *nodes[index]}
                                                 : std::exchange(*old, {}));

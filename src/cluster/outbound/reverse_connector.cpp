@@ -3,7 +3,6 @@
 #include <algorithm>
 #include <set>
 #include <utility>
-#include <vector>
 
 namespace voxcast {
 namespace {
@@ -18,13 +17,17 @@ ReverseConnector::ReverseConnector(Transport& transport, ConnectionHandler& hand
                                    Address advertised_address)
     : transport_(transport),
       handler_(handler),
-      advertised_address_(std::move(advertised_address)) {}
+      advertised_address_(std::move(advertised_address)),
+      targets_(advertised_address_) {}
 
 void ReverseConnector::set_membership(TimePoint now, const Membership& membership) {
+  targets_.set_membership(membership);
+  update_signaling_connections(now);
+}
+
+void ReverseConnector::update_signaling_connections(TimePoint now) {
   std::map<NodeName, const NodeRecord*> new_nodes;
-  for (const NodeRecord& node : membership.nodes) {
-    if (node.role == Role::Relay || node.role == Role::Archive) new_nodes[node.name] = &node;
-  }
+  for (const NodeRecord* node : targets_.list_nodes(now)) new_nodes[node->name] = node;
   std::erase_if(offers_, [&](const auto& entry) {
     const auto& [connection, offer] = entry;
     if (offer.request_id != 0) return false;
@@ -95,7 +98,9 @@ void ReverseConnector::handle_request(TimePoint now, ConnectionId connection,
                                       const ReverseRequest& request) {
   Offer& signaling_offer = offers_.at(connection);
   signaling_offer.deadline = now + offer_timeout;
+  targets_.set_responsive(signaling_offer.node.name, true);
   if (request.request_ids.empty()) return;
+  targets_.record_request(now, signaling_offer.node.name);
   std::set<std::uint64_t> pending_ids;
   for (const auto& [offered_connection, offer] : offers_) {
     if (offer.signaling_connection == connection) pending_ids.insert(offer.request_id);
@@ -108,11 +113,10 @@ void ReverseConnector::handle_request(TimePoint now, ConnectionId connection,
 }
 
 void ReverseConnector::repeat_offers(TimePoint now) {
-  std::vector<NodeRecord> unresponsive_nodes;
   std::erase_if(offers_, [&](const auto& entry) {
     const auto& [connection, offer] = entry;
     if (now < offer.deadline) return false;
-    if (offer.request_id == 0) unresponsive_nodes.push_back(offer.node);
+    if (offer.request_id == 0) targets_.set_responsive(offer.node.name, false);
     transport_.close_connection(connection);
     return true;
   });
@@ -120,7 +124,7 @@ void ReverseConnector::repeat_offers(TimePoint now) {
     if (offer.peer) send_offer(connection, offer);
   }
   next_offer_time_ = offers_.empty() ? no_timeout : now + offer_interval;
-  for (const NodeRecord& node : unresponsive_nodes) open_offer(now, {node});
+  update_signaling_connections(now);
 }
 
 }  // namespace voxcast

@@ -3,14 +3,14 @@
 #include <map>
 #include <optional>
 
-#include "cluster/membership.h"
+#include "cluster/outbound/signaling_targets.h"
 #include "protocol/outbound_messages.h"
 #include "transport/transport.h"
 
 namespace voxcast {
 
 // Runs between an outbound-only encoder's Transport and its handler. It keeps a signaling
-// connection to each relay and archive node, and opens the connections that their ReverseAcceptors
+// connection to each of its SignalingTargets, and opens the connections that their ReverseAcceptors
 // request. The handler sees those as accepted connections.
 class ReverseConnector : public ConnectionHandler {
  public:
@@ -35,6 +35,7 @@ class ReverseConnector : public ConnectionHandler {
     std::optional<PeerInfo> peer;  // Set once connected.
   };
 
+  void update_signaling_connections(TimePoint now);
   void open_offer(TimePoint now, Offer offer);
   void send_offer(ConnectionId connection, const Offer& offer);
   void handle_request(TimePoint now, ConnectionId connection, const ReverseRequest& request);
@@ -43,6 +44,7 @@ class ReverseConnector : public ConnectionHandler {
   Transport& transport_;
   ConnectionHandler& handler_;
   Address advertised_address_;
+  SignalingTargets targets_;
   std::map<ConnectionId, Offer> offers_;
   TimePoint next_offer_time_ = no_timeout;
 };

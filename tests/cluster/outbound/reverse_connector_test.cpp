@@ -1,5 +1,6 @@
 #include "cluster/outbound/reverse_connector.h"
 
+#include <deque>
 #include <map>
 #include <optional>
 #include <string>
@@ -9,6 +10,7 @@
 #include <gmock/gmock.h>
 
 #include "cluster/outbound/reverse_acceptor.h"
+#include "cluster/topology.h"
 #include "cluster/virtual_network.h"
 #include "core/random.h"
 
@@ -51,7 +53,8 @@ struct ReverseConnectorTest : testing::Test {
   }
   void start_encoder() {
     encoder_host.set_handler(&connector.emplace(encoder_host, encoder, address));
-    connector->set_membership(encoder_host.get_time(), {{encoder_host.record, relay_host.record}});
+    connector->set_membership(encoder_host.get_time(),
+                              {{{"encoder", Role::Encoder, "venue", address}, relay_host.record}});
   }
   ConnectionId open_connection() {
     return acceptor->open_connection(relay_host.get_time(), address, TransportKind::Datagram,
@@ -190,6 +193,101 @@ TEST_F(ReverseConnectorTest, AcceptsOffersOnlyFromEncoders) {
   const ConnectionId connection = open_connection();
   network.run_for(6s);
   EXPECT_FALSE(relay.peers.contains(connection));
+}
+
+// One outbound-only encoder, and 60 relays in one region.
+struct SignalingTargetsTest : testing::Test {
+  struct Relay {
+    explicit Relay(VirtualNetwork::Host& own_host) : host(own_host), acceptor(own_host) {
+      acceptor.set_handler(recorder);
+      host.set_handler(&acceptor);
+    }
+
+    VirtualNetwork::Host& host;
+    EventRecorder recorder;
+    ReverseAcceptor acceptor;
+  };
+
+  SignalingTargetsTest() {
+    Membership membership{.nodes = {{"encoder", Role::Encoder, "venue", address}},
+                          .stages = {{.name = "main"}}};
+    for (int index = 0; index < 60; ++index) {
+      membership.nodes.push_back(
+          network.add_host({"relay-" + std::to_string(index), Role::Relay, "cloud"}).record);
+    }
+    for (const NodeRecord* node : rank_nodes(membership, Role::Relay, "main"))
+      relays.emplace_back(network.get_host(node->name));
+    encoder_host.set_handler(&connector);
+    connector.set_membership(encoder_host.get_time(), membership);
+    network.run_for(1s);
+  }
+
+  bool connect_relay(Relay& relay, Duration timeout) {
+    const ConnectionId connection = relay.acceptor.open_connection(
+        relay.host.get_time(), address, TransportKind::Datagram, Role::Encoder);
+    network.run_for(timeout);
+    const bool is_connected = relay.recorder.peers.contains(connection);
+    relay.acceptor.close_connection(connection);
+    return is_connected;
+  }
+
+  Relay& find_unsignaled_relay() {
+    return *std::find_if(relays.rbegin(), relays.rend(),
+                         [](const Relay& relay) { return relay.host.get_connection_count() == 0; });
+  }
+
+  VirtualNetwork network;
+  VirtualNetwork::Host& encoder_host = network.add_host({"encoder", Role::Encoder, "venue"});
+  Address address = network.add_host({"firewall"}).record.address;
+  EventRecorder encoder;
+  ReverseConnector connector{encoder_host, encoder, address};
+  std::deque<Relay> relays;  // In rank order.
+};
+
+TEST_F(SignalingTargetsTest, SignalsOnlyTheUpperRelaysWhileTheyWork) {
+  for (std::size_t index = 0; index < 2 * roots_per_region; ++index)
+    EXPECT_TRUE(connect_relay(relays[index], 161ms));
+  network.run_for(2s);
+  EXPECT_LE(encoder_host.get_connection_count(), 20U);
+}
+
+TEST_F(SignalingTargetsTest, SignalsTheWholeRegionWhileTheUpperRelaysAreUnreachable) {
+  Relay& relay = find_unsignaled_relay();
+  network.should_drop = [&](const NodeRecord&, const NodeRecord& destination, ByteSpan) {
+    return destination.role == Role::Relay && destination.name != relay.host.record.name;
+  };
+  EXPECT_TRUE(connect_relay(relay, 1400ms));
+  network.heal_partitions();
+  network.run_for(3s);
+  EXPECT_LE(encoder_host.get_connection_count(), 20U);
+}
+
+TEST_F(SignalingTargetsTest, SignalsTheWholeRegionForAWhileAfterRelaysBypassTheTree) {
+  Relay& relay = find_unsignaled_relay();
+  for (std::size_t index = 4; index < 8; ++index) connect_relay(relays[index], 0ms);
+  EXPECT_TRUE(connect_relay(relay, 600ms));
+  network.run_for(31s);
+  EXPECT_LE(encoder_host.get_connection_count(), 20U);
+}
+
+TEST(SignalingTargets, GrowsWithStagesAndRegionsButNotWithRelays) {
+  Membership membership;
+  for (int index = 0; index < 8; ++index)
+    membership.stages.push_back({"stage-" + std::to_string(index)});
+  for (int index = 0; index < 40; ++index)
+    membership.nodes.push_back({"encoder-" + std::to_string(index),
+                                Role::Encoder,
+                                "venue",
+                                {"venue", static_cast<std::uint16_t>(index)}});
+  for (int index = 0; index < 2000; ++index) {
+    membership.nodes.push_back(
+        {"relay-" + std::to_string(index), Role::Relay, "region-" + std::to_string(index % 5)});
+  }
+  for (const NodeRecord& node : std::span(membership.nodes).first(40)) {
+    SignalingTargets targets(node.address);
+    targets.set_membership(membership);
+    EXPECT_LE(targets.list_nodes(TimePoint()).size(), 200U) << node.name;
+  }
 }
 
 }  // namespace
