@@ -163,10 +163,14 @@ struct SessionStatus {
   Duration frame_age{};
   // Send a DirectoryRequest unless the RelayList and every StageList of this version have arrived.
   std::uint32_t directory_version = 0;
+  // The 95th percentile of frame_age in the last few seconds, plus an allowance for the loss that
+  // this relay causes. Zero if unknown. It compares the relays of one region.
+  Duration delivery_age{};
   static auto get_fields(auto& self) {
     return std::tie(self.sequence_number, self.stage_state, self.is_media_allowed,
                     self.is_source_idle, self.is_isolated, self.is_draining, self.load,
-                    self.newest_capture_time, self.frame_age, self.directory_version);
+                    self.newest_capture_time, self.frame_age, self.directory_version,
+                    self.delivery_age);
   }
 };
 

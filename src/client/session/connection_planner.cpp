@@ -1,6 +1,7 @@
 #include "client/session/connection_planner.h"
 
 #include <algorithm>
+#include <functional>
 
 #include "client/session/admission_tracker.h"
 
@@ -27,7 +28,7 @@ constexpr int max_handshake_count = 2 * max_search_width;
 constexpr int max_websocket_handshake_count = 8;
 
 // One more relay is tried at this interval while the primary is overloaded or on the fallback
-// transport.
+// transport, and while any session is slow.
 constexpr Duration alternative_interval = 10s;
 // The retransmissions of two handshakes with dead relays take half of an uplink of 0.3 Mbit/s. With
 // a stream's feedback they would fill it, so on a congested link a missing standby waits this long.
@@ -370,7 +371,8 @@ void ConnectionPlanner::try_alternative(TimePoint now, const RelaySession& prima
         std::clamp((now - *stall_start_time) / 4, stall_step_interval, alternative_interval);
     if (now < std::max(*stall_start_time, alternative_time_) + interval) return;
   } else if (now < alternative_time_ + alternative_interval ||
-             !(primary.rank.has_fallback_transport || primary.get_status().load.is_overloaded())) {
+             !(primary.rank.has_fallback_transport || primary.get_status().load.is_overloaded() ||
+               pool_.count_sessions(std::mem_fn(&RelaySession::is_slow)) > 0)) {
     return;
   }
   alternative_time_ = now;

@@ -94,6 +94,8 @@ class RelaySession {
   TimePoint demotion_time = TimePoint::min();  // When it last stopped being Trial or Primary.
   // Until then, a former primary stays a Trial in case its successor cannot carry all layers.
   TimePoint overlap_end_time = TimePoint::min();
+  Duration slow_duration{};  // Both set by SlowRelayDetector.
+  bool is_slow = false;
   bool is_port_probe = false;    // An additional handshake, with a port that may be blocked.
   bool requires_ticket = false;  // The relay has rejected the resume token.
 

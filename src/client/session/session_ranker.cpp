@@ -24,6 +24,8 @@ constexpr Duration cost_hysteresis = 10ms;
 // relay of the same region from a load of about 0.85, and for one 80 ms farther away from 1.5.
 constexpr double light_load = 0.7;
 constexpr Duration full_load_cost = 50ms;
+// Viewers leave a slow relay for one with a load of up to 0.89, and would return only from 1.09.
+constexpr Duration slow_relay_cost = 25ms;
 
 }  // namespace
 
@@ -32,6 +34,7 @@ SessionRanker::SessionRanker(SessionPool& pool, const ViewerClock& clock,
     : pool_(pool),
       clock_(clock),
       options_(options),
+      slow_relay_detector_(Random(options.seed).derive_stream("slow_relays")),
       departure_quantile_(Random(options.seed).derive_stream("balance").draw_uniform()) {}
 
 void SessionRanker::restart_stream(TimePoint now) {
@@ -55,6 +58,7 @@ void SessionRanker::update_ranks(TimePoint now) {
   update_link_state(now);
   RelaySession* primary = pool_.get_primary();
   update_source_state(now, primary);
+  slow_relay_detector_.update_sessions(now, pool_);
   if (primary) {
     update_stall(now, *primary);
     update_departure_load(now, *primary);
@@ -269,7 +273,8 @@ Duration SessionRanker::compute_cost(const RelaySession& session) const {
   const double load =
       std::max(is_primary ? departure_load_ : session.get_status().load.get_ratio(), light_load);
   return get_path_round_trip_time(session) +
-         from_seconds(load * load * to_seconds(full_load_cost)) -
+         from_seconds(load * load * to_seconds(full_load_cost)) +
+         (session.is_slow ? slow_relay_cost : 0us) -
          (session.get_receiver() ? cost_hysteresis : 0us);
 }
 

@@ -2,6 +2,7 @@
 
 #include "client/session/freshness_monitor.h"
 #include "client/session/session_pool.h"
+#include "client/session/slow_relay_detector.h"
 
 namespace voxcast {
 
@@ -64,6 +65,7 @@ class SessionRanker {
   const ViewerClock& clock_;
   const ViewerOptions& options_;
   FreshnessMonitor monitor_;
+  SlowRelayDetector slow_relay_detector_;
   std::optional<TimePoint> stall_start_time_;
   std::optional<TimePoint> source_loss_time_;
   Duration min_idle_round_trip_time_ = Duration::max();  // Of the primary, since that time.

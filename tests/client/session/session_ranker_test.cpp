@@ -44,5 +44,72 @@ TEST(LoadRankingTest, NoViewerMovesAtALightOrNearlyEqualLoad) {
   EXPECT_EQ(count_viewers({750, 735, 800}, 2s)[0], viewer_count);
 }
 
+class SlowRelayTest : public testing::Test {
+ protected:
+  // Starts a viewer on the first of two near relays. The third relay is far.
+  static std::unique_ptr<FakeCluster> start_cluster(std::uint64_t seed) {
+    auto cluster = std::make_unique<FakeCluster>(2, 1, seed);
+    cluster->start_viewer();
+    cluster->run_for(1s);
+    return cluster;
+  }
+
+  static void set_ages(FakeCluster& cluster, const std::array<Duration, 3>& ages) {
+    for (std::size_t index = 0; index < ages.size(); ++index)
+      cluster.relays[index].status.delivery_age = ages[index];
+  }
+
+  // Returns how many of viewer_count viewers have left the first relay after duration.
+  static int count_departures(const std::array<Duration, 3>& ages, std::uint16_t other_percent,
+                              Duration duration) {
+    int departure_count = 0;
+    for (int seed = 0; seed < viewer_count; ++seed) {
+      const auto cluster = start_cluster(seed);
+      set_ages(*cluster, ages);
+      cluster->relays[1].status.load = {other_percent};
+      EXPECT_LE(cluster->measure_freeze(duration), 100ms);
+      departure_count += &cluster->get_primary_relay() != &cluster->relays[0];
+    }
+    return departure_count;
+  }
+};
+
+TEST_F(SlowRelayTest, ViewersLeaveARelayThatStaysSlowButNotAllAtOnce) {
+  const int early_count = count_departures({130ms, 100ms, 100ms}, 30, 9s);
+  EXPECT_GT(early_count, 0);
+  EXPECT_LT(early_count, viewer_count * 3 / 4);
+  EXPECT_EQ(count_departures({130ms, 100ms, 100ms}, 30, 16s), viewer_count);
+}
+
+TEST_F(SlowRelayTest, NoViewerMovesToAFullAnUnknownOrAnotherRegionsRelay) {
+  EXPECT_EQ(count_departures({130ms, 100ms, 130ms}, 95, 16s), 0);
+  EXPECT_EQ(count_departures({130ms, 0ms, 60ms}, 30, 16s), 0);
+}
+
+TEST_F(SlowRelayTest, ShortIncidentsAndSmallDifferencesMoveNoViewer) {
+  const auto cluster = start_cluster(1);
+  for (int incident_index = 0; incident_index < 4; ++incident_index) {
+    set_ages(*cluster, {300ms, 100ms, 100ms});
+    cluster->run_for(5s);
+    set_ages(*cluster, {112ms, 100ms, 100ms});
+    cluster->run_for(6s);
+  }
+  EXPECT_EQ(cluster->trial_count, 0);
+}
+
+TEST_F(SlowRelayTest, MovesBecomeRareIfEachPrimaryTurnsSlow) {
+  const auto cluster = start_cluster(1);
+  int move_count = 0;
+  for (int second = 0; second < 150; ++second) {
+    FakeRelay& primary = cluster->get_primary_relay();
+    set_ages(*cluster, {100ms, 100ms, 100ms});
+    primary.status.delivery_age = 150ms;
+    cluster->run_for(1s);
+    move_count += &cluster->get_primary_relay() != &primary;
+  }
+  EXPECT_GE(move_count, 2);
+  EXPECT_LE(move_count, 4);
+}
+
 }  // namespace
 }  // namespace voxcast
