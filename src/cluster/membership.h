@@ -40,6 +40,13 @@ struct StageStateChange {
   bool operator==(const StageStateChange&) const = default;
 };
 
+// A part of a stage whose detail matters more to every viewer.
+struct StagePriorityBox {
+  std::array<double, 3> from_m{}, to_m{};  // Opposite corners: x, y and z.
+  int priority = 4;                        // A factor on the squared errors within it.
+  bool operator==(const StagePriorityBox&) const = default;
+};
+
 struct StageRecord {
   StageName name;
   StageState state = StageState::Live;
@@ -63,6 +70,7 @@ struct StageRecord {
   std::int64_t state_command_version = 0;
   std::int64_t settings_command_version = 0;
   SharedStageLog log;  // See apply_stage_commands().
+  std::vector<StagePriorityBox> priority_boxes;
   bool operator==(const StageRecord&) const = default;
 };
 

@@ -1,5 +1,7 @@
 #include "config/config_fields.h"
 
+#include "codec/limits.h"
+
 namespace voxcast {
 namespace {
 
@@ -67,6 +69,14 @@ void visit_relay_fields(ConfigFieldVisitor& visitor, RelayConfig& relay) {
   if (!relay.web_private_key.empty()) visitor.require_key("web_certificate");
 }
 
+void visit_priority_box_fields(ConfigFieldVisitor& visitor, StagePriorityBox& box) {
+  visitor.require_key("from_m");
+  visitor.visit_numbers("from_m", box.from_m, {-100, 100});
+  visitor.require_key("to_m");
+  visitor.visit_numbers("to_m", box.to_m, {-100, 100});
+  visitor.visit_integer("priority", box.priority, {1, max_box_priority});
+}
+
 }  // namespace
 
 void visit_cluster_fields(ConfigFieldVisitor& visitor, ClusterConfig& config) {
@@ -84,6 +94,12 @@ void visit_stage_fields(ConfigFieldVisitor& visitor, StageRecord& stage) {
   visitor.visit_number("voxel_size_m", stage.voxel_size_m, {0.001, 0.05});
   visitor.visit_number("base_layer_cap_mbps", stage.base_layer_cap_mbps, {0.25, 20});
   visitor.visit_integer("color_quality", stage.color_quality, {1, 100});
+  std::vector<StagePriorityBox>& boxes = stage.priority_boxes;
+  visitor.visit_table_array("priority_boxes", boxes.size(), max_priority_box_count,
+                            [&](ConfigFieldVisitor& table, std::size_t index) {
+                              if (index == boxes.size()) boxes.emplace_back();
+                              visit_priority_box_fields(table, boxes[index]);
+                            });
 }
 
 void visit_node_fields(ConfigFieldVisitor& visitor, NodeConfig& node) {

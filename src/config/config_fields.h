@@ -1,5 +1,6 @@
 #pragma once
 
+#include <functional>
 #include <span>
 #include <string_view>
 
@@ -31,6 +32,11 @@ class ConfigFieldVisitor {
                           const std::vector<std::string_view>& choices) = 0;
   virtual void visit_path(std::string_view key, std::filesystem::path& value) = 0;
   virtual void visit_address(std::string_view key, std::optional<Address>& value) = 0;
+  // An array of at most max_count tables, of which table_count exist. Calls visit_table(visitor,
+  // index) for each, in order.
+  virtual void visit_table_array(
+      std::string_view key, std::size_t table_count, std::size_t max_count,
+      const std::function<void(ConfigFieldVisitor&, std::size_t)>& visit_table) = 0;
 };
 
 void visit_cluster_fields(ConfigFieldVisitor& visitor, ClusterConfig& config);

@@ -84,6 +84,23 @@ class ConfigTableReader : public ConfigFieldVisitor {
     value = *address;
   }
 
+  void visit_table_array(
+      std::string_view key, std::size_t /*table_count*/, std::size_t max_count,
+      const std::function<void(ConfigFieldVisitor&, std::size_t)>& visit_table) override {
+    const toml::node* node = find_value(key);
+    if (node == nullptr) return;
+    const toml::array* array = node->as_array();
+    if (array == nullptr || array->size() > max_count ||
+        !(array->empty() || array->is_array_of_tables()))
+      return report_problem(key, fmt::format("must be an array of at most {} tables", max_count));
+    for (std::size_t index = 0; index < array->size() && status_; ++index) {
+      ConfigTableReader reader(*(*array)[index].as_table(), file_path_,
+                               fmt::format("{}{}[{}].", key_prefix_, key, index));
+      visit_table(reader, index);
+      status_ = reader.finish_table();
+    }
+  }
+
   // Calls visit_entry(reader, name) for each table [key.NAME].
   template <typename EntryVisitor>
   void visit_tables(std::string_view key, Status (*validate_name)(std::string_view),

@@ -2,6 +2,8 @@
 
 #include <fmt/format.h>
 #include <toml++/toml.h>
+#include <boost/algorithm/string/replace.hpp>
+#include <boost/algorithm/string/trim.hpp>
 
 #include "config/config_fields.h"
 #include "config/config_file.h"
@@ -58,6 +60,21 @@ class ConfigWriter : public ConfigFieldVisitor {
 
   void visit_address(std::string_view key, std::optional<Address>& value) override {
     if (value) write_string(key, format_address(*value));
+  }
+
+  // Inline tables, so that the keys that follow stay in the current table.
+  void visit_table_array(
+      std::string_view key, std::size_t table_count, std::size_t /*max_count*/,
+      const std::function<void(ConfigFieldVisitor&, std::size_t)>& visit_table) override {
+    if (table_count == 0) return;
+    text_ << key << " = [\n";
+    for (std::size_t index = 0; index < table_count; ++index) {
+      ConfigWriter writer(base_directory_);
+      visit_table(writer, index);
+      const std::string lines = boost::algorithm::trim_copy(writer.get_text());
+      text_ << "  { " << boost::algorithm::replace_all_copy(lines, "\n", ", ") << " },\n";
+    }
+    text_ << "]\n";
   }
 
   std::string get_text() const { return text_.str(); }

@@ -48,6 +48,8 @@ static void from_json(const nlohmann::json& json, SharedStageLog& log) {
   log = make_stage_log(*std::move(entries));
 }
 
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(StagePriorityBox, from_m, to_m, priority)
+
 static void visit_stage_fields(auto& stage, const auto& visit) {
   visit("name", stage.name);
   visit("state", stage.state);
@@ -59,6 +61,7 @@ static void visit_stage_fields(auto& stage, const auto& visit) {
   visit("is_removed", stage.is_removed);
   visit("show", stage.show);
   visit("color_quality", stage.color_quality);
+  visit("priority_boxes", stage.priority_boxes);
   visit("state_changes", stage.state_changes);
   visit("settings_change_time", stage.settings_change_time);
   visit("has_estimated_time", stage.has_estimated_time);
@@ -69,6 +72,7 @@ static void visit_stage_fields(auto& stage, const auto& visit) {
 }
 static void to_json(nlohmann::json& json, const StageRecord& stage) {
   visit_stage_fields(stage, [&](const char* key, const auto& value) { json[key] = value; });
+  if (stage.priority_boxes.empty()) json.erase("priority_boxes");
   if (!stage.has_estimated_time) json.erase("has_estimated_time");
   if (stage.state_signature.bytes.empty()) json.erase("state_signature");
   if (!stage.log.pointer) json.erase("commands");

@@ -27,6 +27,21 @@ int compute_cell_level(const StageRecord& stage) {
   return std::clamp(static_cast<int>(std::log2(max_cell_size_m / stage.voxel_size_m)), 4, 15);
 }
 
+// A setting that this release cannot apply must not stop the stage.
+std::vector<PriorityBox> convert_priority_boxes(const StageRecord& stage) {
+  std::vector<PriorityBox> boxes;
+  for (const auto& [from_m, to_m, priority] : stage.priority_boxes) {
+    if (boxes.size() == max_priority_box_count) break;
+    PriorityBox& box = boxes.emplace_back();
+    box.priority = static_cast<std::uint8_t>(std::clamp(priority, 1, max_box_priority));
+    for (int axis = 0; axis < 3; ++axis) {
+      box.bounds.min[axis] = static_cast<float>(std::min(from_m[axis], to_m[axis]));
+      box.bounds.max[axis] = static_cast<float>(std::max(from_m[axis], to_m[axis]));
+    }
+  }
+  return boxes;
+}
+
 }  // namespace
 
 CaptureEncoder::CaptureEncoder(const StageRecord& stage, StreamId stream_id,
@@ -42,7 +57,8 @@ CaptureEncoder::CaptureEncoder(const StageRecord& stage, StreamId stream_id,
                 .parallel_for = parallel_for,
                 .cell_level = compute_cell_level(stage),
                 .max_delta_point_count = max_delta_point_count,
-                .has_fast_forms = true}) {}
+                .has_fast_forms = true,
+                .priority_boxes = convert_priority_boxes(stage)}) {}
 
 Status CaptureEncoder::encode_images(std::span<const RigImage> images,
                                      const FrameParameters& parameters,

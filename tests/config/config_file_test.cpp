@@ -2,6 +2,8 @@
 
 #include <gmock/gmock.h>
 
+#include "control/membership_json.h"
+#include "control/stage_record.h"
 #include "runtime/file.h"
 #include "runtime/temporary_directory.h"
 
@@ -34,6 +36,22 @@ TEST_F(ConfigFileTest, RoundTripsNamesAndPaths) {
   EXPECT_EQ(reloaded->stages[0].volume_m[1], 5.5);
   EXPECT_EQ(reloaded->nodes.at(0).relay.web_certificate, directory / "tls/a.crt");
   EXPECT_EQ(make_node_record(reloaded->nodes[0]).web_url, "https://[::1]:443");
+}
+
+TEST_F(ConfigFileTest, RoundTripsPriorityBoxesThroughTheFileAndTheMembership) {
+  const Result<ClusterConfig> config = load_text(
+      "[stages.main]\npriority_boxes = [{from_m = [1, 2, 3], to_m = [-1, 0, 0.5]},\n"
+      "{from_m = [0, 0, 0], to_m = [1, 1, 1], priority = 9}]\n" +
+      relay_table);
+  ASSERT_TRUE(config) << config.error().message;
+  const std::vector<StagePriorityBox> expected = {{{1, 2, 3}, {-1, 0, 0.5}, 4}, {{}, {1, 1, 1}, 9}};
+  const Result<ClusterConfig> reloaded = load_text(format_config(*config));
+  ASSERT_TRUE(reloaded) << reloaded.error().message;
+  const StageRecord& stage = reloaded->stages.at(0);
+  EXPECT_EQ(stage.priority_boxes, expected);
+  EXPECT_EQ(parse_membership_json<StageRecord>(format_membership_json(stage))->priority_boxes,
+            expected);
+  EXPECT_FALSE(has_same_settings(stage, {}));
 }
 
 TEST_F(ConfigFileTest, WritesAStageNameWithAnyPrintableCharacter) {
@@ -83,6 +101,12 @@ TEST_F(ConfigFileTest, AnErrorNamesTheFileKeyValueAndAllowedValues) {
       {relay_table + "web_certificate = 'a'", ": nodes.edge.web_private_key is required"},
       {relay_table + "[nodes.twin]\nrole = 'archive'\nlisten = '10.0.0.1:7400'",
        ": nodes.twin.listen = '10.0.0.1:7400' is invalid"},
+      {"[stages.a]\npriority_boxes = [1]",
+       ": stages.a.priority_boxes must be an array of at most 8 tables"},
+      {"[[stages.a.priority_boxes]]\nfrom_m = [0, 0, 0]",
+       ": stages.a.priority_boxes[0].to_m is required"},
+      {"[stages.a]\npriority_boxes = [{from_m = [0, 0, 0], to_m = [1, 1, 1], priority = 17}]",
+       ": stages.a.priority_boxes[0].priority = 17 is invalid; expected an integer from 1 to 16"},
       {"[nodes.a]\nrole = 'proxy'",
        ": nodes.a.role = 'proxy' is invalid; expected one of control, rig"},
       {"[nodes.a]\nrole = 'relay'\nlisten = '0.0.0.0:1'", ": nodes.a.advertise is required"},

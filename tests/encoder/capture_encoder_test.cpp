@@ -3,9 +3,12 @@
 #include <gtest/gtest.h>
 
 #include "codec/ladder.h"
+#include "codec/slice_summary.h"
 #include "harness/scenario/metrics/viewer_timeline.h"
 #include "harness/scenario/quality/frame_measurement.h"
+#include "harness/scenario/quality/point_index.h"
 #include "rig/image_subsampling.h"
+#include "scene/head_locator.h"
 
 namespace voxcast {
 namespace {
@@ -42,6 +45,34 @@ TEST(CaptureEncoderTest, BaseLayerHasBaseQualityWhenTheRigsSubsample) {
     for (RigImage& image : images) image = subsample_rig_image(image, sample_count / images.size());
     EXPECT_LE(measure_base_error_mm(scene, images, 1), max_base_quality_error_mm) << sample_count;
   }
+}
+
+// Returns the highest priority of the slices that hold position.
+int find_priority(const FrameLayers& layers, const std::array<float, 3>& position) {
+  int priority = 0;
+  for (const SliceSummary& slice : summarize_slices(layers)) {
+    if (get_squared_distance(slice.bounds, position) == 0)
+      priority = std::max<int>(priority, slice.priority);
+  }
+  return priority;
+}
+
+TEST(CaptureEncoderTest, HeadsAndPriorityBoxesGetSlicesWithTheirPriorities) {
+  const SceneDescription scene{.seed = 5,
+                               .segments = {{.motion = Motion::Dance, .performer_count = 4}},
+                               .points_per_frame = 400'000};
+  const HeadLocator locator(scene);
+  const auto [x, y, z] = locator.locate_head(0, 1);
+  const StageRecord stage{.priority_boxes = {{{x + 0.5, 3, z + 0.5}, {x - 0.5, 1, z - 0.5}, 3}}};
+  const FrameLayers layers =
+      *CaptureEncoder(stage, 1).encode_images(SceneGenerator(scene).render_all_images(1), {});
+  for (int index = 0; index < 4; ++index)
+    EXPECT_EQ(find_priority(layers, locator.locate_head(index, 1)),
+              (index == 0 ? 3 : 1) * head_priority);
+  EXPECT_EQ(find_priority(layers, {x, 1.2F, z}), 3);
+  EXPECT_EQ(find_priority(layers, {x, 0.7F, z}), 1);
+  EXPECT_EQ(std::ranges::count(summarize_slices(layers), head_priority, &SliceSummary::priority),
+            3);
 }
 
 TEST(CaptureEncoderTest, ColorQualityAddsLayersForFastLinks) {

@@ -69,8 +69,8 @@ class FrameEncoder::Implementation {
                                         0, max_priority_box_count));
     for (const auto& [bounds, priority] : options_.priority_boxes) {
       VOXCAST_RETURN_IF_ERROR(check_range("priority", priority, 1, max_box_priority));
-      if (!std::ranges::equal(bounds.min, bounds.max, std::less()))
-        return make_error(ErrorCode::InvalidInput, "a priority box's min must be below its max");
+      if (!std::ranges::equal(bounds.min, bounds.max, std::less_equal()))
+        return make_error(ErrorCode::InvalidInput, "a priority box's min must not exceed its max");
     }
     if (is_valid_grid(grid)) return {};
     return make_error(ErrorCode::InvalidInput,
