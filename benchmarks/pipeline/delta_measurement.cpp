@@ -12,7 +12,7 @@ namespace voxcast {
 namespace {
 
 // Temporal filters and delta chains reach their steady state in these frames.
-constexpr int warmup_frame_count = 10;
+constexpr int warmup_frame_count = 15;
 constexpr int pass_count = 5;
 
 double get_cpu_time_ms() { return 1000.0 * std::clock() / CLOCKS_PER_SEC; }

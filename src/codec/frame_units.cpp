@@ -76,8 +76,13 @@ double get_decode_cost(const FrameUnit& unit) {
   }
   if (unit.role.kind == LayerKind::Geometry) {
     const double coded_cost = unit.slice_count > 1 ? 1.6 : 2.5;
+    if (unit.form == Form::Delta)
+      return 400 + std::min(coded_cost * point_count, 0.15 * point_count + 16 * unit.payload_size);
     return 400 + point_count * (unit.form == Form::Fast ? 0.1 : coded_cost);
   }
+  // A delta form that has only its checksum repeats the reference.
+  if (unit.form == Form::Delta && unit.payload_size == sizeof(std::uint32_t))
+    return 400 + 0.9 * point_count;
   if (unit.form == Form::Fast) return 400 + 2 * point_count + 0.2 * unit.payload_size;
   const double motion_cost = unit.form == Form::Delta ? 3 : 0;
   return 400 + point_count * (motion_cost + (unit.role.is_predicted ? 3.75 : 2.4)) +

@@ -26,6 +26,18 @@ std::array<FrameLayers, 2> encode_frames() {
   return frames;
 }
 
+// Has independent tracks, repeated units and repeated cells.
+std::array<FrameLayers, 2> encode_frames_at_rest() {
+  FrameEncoder encoder({.voxels_per_slice = 3000, .has_fast_forms = true});
+  std::vector<Voxel> voxels = make_sheet(90);
+  std::array<FrameLayers, 2> frames;
+  for (int index = 0; index < 4; ++index) {
+    if (index == 3) voxels[200].z ^= 1;
+    frames[index % 2] = *encoder.encode(voxels, unit_grid, {get_frame_time(index)});
+  }
+  return frames;
+}
+
 // The working directory must be the root of the repository.
 std::array<FrameLayers, 2> read_version1_frames() {
   const FixtureFrames frames = parse_fixture(*read_file("tests/codec/fixtures/version1.vxc"));
@@ -76,8 +88,9 @@ void apply_edit(ByteReader& input, MutableFrame& frame) {
 }
 
 void run_input(ByteReader input) {
-  static const std::array versions = {encode_frames(), read_version1_frames()};
-  const std::array<FrameLayers, 2>& frames = versions[input.read<std::uint8_t>() % 4 == 3];
+  static const std::array versions = {encode_frames(), encode_frames(), encode_frames_at_rest(),
+                                      read_version1_frames()};
+  const std::array<FrameLayers, 2>& frames = versions[input.read<std::uint8_t>() % versions.size()];
   static FrameDecoder decoder;
   static const DecodeThreads threads(2);
   static PointCloud points(70'000);

@@ -17,26 +17,39 @@ class GeometryStream {
   void write_level(Region& region, int level, Form form, ByteWriter writer) {
     const TreeLevel& nodes = region.get_tree()[level];
     const std::uint8_t* occupancy = nodes.children.occupancy.data();
-    if (form == Form::Fast || nodes.node_count <= max_raw_node_count)
-      return writer.write_bytes({occupancy, nodes.node_count});
+    if (form == Form::Fast) return writer.write_bytes({occupancy, nodes.node_count});
+    write_nodes(region.get_level_nodes(level), occupancy, writer);
+  }
+
+  void write_nodes(const LevelNodes& nodes, const std::uint8_t* occupancy, ByteWriter writer) {
+    if (nodes.positions.size() <= max_raw_node_count)
+      return writer.write_bytes({occupancy, nodes.positions.size()});
     stream_.clear();
-    coder_.encode_occupancy(region.get_level_nodes(level), occupancy, stream_);
+    coder_.encode_occupancy(nodes, occupancy, stream_);
     writer.write_sized_bytes(stream_);
   }
 
-  // Returns false, leaving the occupancy unspecified, if the input is invalid.
+  // Both return false, leaving the occupancy unspecified, if the input is invalid.
   bool read_level(Region& region, int level, Form form, ByteReader& reader) {
     TreeLevel& nodes = region.get_tree()[level];
     std::uint8_t* occupancy = nodes.children.occupancy.data();
-    if (form != Form::Fast && nodes.node_count > max_raw_node_count)
-      return coder_.decode_occupancy(region.get_level_nodes(level), reader.read_sized_bytes(),
-                                     occupancy);
-    const ByteSpan bytes = reader.read_bytes(nodes.node_count);
+    return form == Form::Fast ? read_raw_nodes(nodes.node_count, occupancy, reader)
+                              : read_nodes(region.get_level_nodes(level), occupancy, reader);
+  }
+
+  bool read_nodes(const LevelNodes& nodes, std::uint8_t* occupancy, ByteReader& reader) {
+    return nodes.positions.size() <= max_raw_node_count
+               ? read_raw_nodes(nodes.positions.size(), occupancy, reader)
+               : coder_.decode_occupancy(nodes, reader.read_sized_bytes(), occupancy);
+  }
+
+ private:
+  static bool read_raw_nodes(std::size_t node_count, std::uint8_t* occupancy, ByteReader& reader) {
+    const ByteSpan bytes = reader.read_bytes(node_count);
     std::ranges::copy(bytes, occupancy);
     return !reader.has_failed() && std::ranges::count(bytes, 0) == 0;
   }
 
- private:
   static constexpr std::size_t max_raw_node_count = 8;
 
   GeometryCoder coder_;

@@ -13,6 +13,12 @@ namespace voxcast::codec {
 // The leaves of a color track lie at most this many levels below the exact geometry.
 inline constexpr int max_predicted_depth = 2;
 
+// Precedes the header of an independent track, which takes no prediction from the base layer. Its
+// colors therefore stay the same as long as its slice does.
+inline constexpr std::uint8_t independent_track_marker = 255;
+static_assert(independent_track_marker > max_step_code);
+inline const CellColors no_cell_colors;
+
 // One level of a track while it is coded. Its nodes have colors and neighbors.
 struct TrackLevel {
   const LevelShape& shape;

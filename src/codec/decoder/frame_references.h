@@ -4,24 +4,33 @@
 #include <span>
 #include <vector>
 
+#include "codec/bitstream/geometry_delta.h"
+#include "codec/decoder/track_copy.h"
 #include "codec/encoded_frame.h"
 #include "codec/motion/motion_compensation.h"
 
 namespace voxcast::codec {
 
-// The color tracks of one decoded frame. It keeps its memory for the next.
+// What the next frame's delta form may refer to. A unit leaves either geometry or the others.
+struct UnitReference {
+  GeometryReference geometry;
+  TrackReference leaves;
+  TrackCopy copy;
+};
+
+// The units above the base layer of one decoded frame. It keeps its memory for the next.
 class FrameReferences {
  public:
-  // Forgets all tracks, and makes room for those of units.
+  // Forgets all units, and makes room for those of units.
   void start_frame(std::span<const FrameUnit> units);
 
-  // Returns null unless start_frame got a track with the indices of unit. Thread-safe.
-  TrackReference* find_track(const FrameUnit& unit);
+  // Returns null unless start_frame got a unit with the indices of unit. Thread-safe.
+  UnitReference* find_unit(const FrameUnit& unit);
 
  private:
   struct Entry {
     int layer_index = 0;  // 0 if the entry is unused.
-    TrackReference reference;
+    UnitReference reference;
   };
 
   // A slice's size changes little between frames, so its buffers rarely need to grow.

@@ -32,14 +32,34 @@ void RegionDecoder::inherit_colors(const RegionDecoder& trunk) {
 }
 
 bool RegionDecoder::decode_base_layer(const FrameUnit& unit, ByteReader& reader) {
-  if (unit.role.node_level < cell_level_ || !decode_levels(unit, reader) ||
+  if (unit.role.node_level < cell_level_ || !decode_levels(unit, nullptr, reader) ||
       !decode_colors(unit, nullptr, reader))
     return false;
   store_cells();
   return true;
 }
 
-bool RegionDecoder::decode_geometry(const FrameUnit& unit, ByteReader& reader) {
+bool RegionDecoder::decode_unit(const FrameUnit& unit, const UnitReference* reference,
+                                ByteReader& reader, UnitReference& next_reference) {
+  const int level = unit.role.node_level;
+  if (unit.role.kind == LayerKind::Geometry) {
+    const bool may_have_delta = has_cells_ && level + 1 == region_.get_exact_level();
+    if (reference != nullptr && (!may_have_delta || reference->geometry.level != level + 1))
+      return false;
+    if (!decode_geometry(unit, reference != nullptr ? &reference->geometry : nullptr, reader))
+      return false;
+    if (may_have_delta) next_reference.geometry.assign_level(region_, level + 1);
+    return true;
+  }
+  if (unit.role.kind != LayerKind::ColorTrack || !decode_track(unit, reference, reader))
+    return false;
+  next_reference.leaves.assign_leaves(get_tree(), level);
+  if (is_track_independent_) next_reference.copy.assign_levels(region_, level);
+  return true;
+}
+
+bool RegionDecoder::decode_geometry(const FrameUnit& unit, const GeometryReference* reference,
+                                    ByteReader& reader) {
   NodeTree& tree = region_.get_tree();
   const int level = region_.get_exact_level();
   const std::uint32_t node_count = tree[level].node_count;
@@ -53,7 +73,7 @@ bool RegionDecoder::decode_geometry(const FrameUnit& unit, ByteReader& reader) {
                 predicted_children_.occupancy.data());
     std::copy_n(children.colors.data(), children.node_count, predicted_colors_.data());
   }
-  if (!decode_levels(unit, reader) || !reader.is_complete()) return false;
+  if (!decode_levels(unit, reference, reader) || !reader.is_complete()) return false;
   if (has_predicted_colors) {
     transfer_child_colors(node_count, predicted_children_, predicted_colors_.data(),
                           tree[level].children, tree[level - 1].colors.data());
@@ -63,25 +83,33 @@ bool RegionDecoder::decode_geometry(const FrameUnit& unit, ByteReader& reader) {
   return true;
 }
 
-bool RegionDecoder::decode_track(const FrameUnit& unit, const TrackReference* reference,
+bool RegionDecoder::decode_track(const FrameUnit& unit, const UnitReference* reference,
                                  ByteReader& reader) {
   const int leaf_level = unit.role.node_level, exact_level = region_.get_exact_level();
   if (!has_cells_ || leaf_level > exact_level || leaf_level < exact_level - max_predicted_depth)
     return false;
+  is_track_independent_ = reference != nullptr && reader.get_remaining_size() == 0;
+  if (is_track_independent_) {
+    color_level_ = leaf_level;
+    return reference->copy.restore_levels(region_, leaf_level) &&
+           get_tree()[leaf_level].node_count == unit.point_count;
+  }
   for (int level = exact_level; level > leaf_level; --level) {
     if (region_.predict_children(level, executor_) > unit.point_count) return false;
     region_.get_tree().add_children(level, executor_);
   }
   return get_tree()[leaf_level].node_count == unit.point_count &&
-         decode_colors(unit, reference, reader);
+         decode_colors(unit, reference != nullptr ? &reference->leaves : nullptr, reader);
 }
 
-bool RegionDecoder::decode_levels(const FrameUnit& unit, ByteReader& reader) {
+bool RegionDecoder::decode_levels(const FrameUnit& unit, const GeometryReference* reference,
+                                  ByteReader& reader) {
   NodeTree& tree = region_.get_tree();
   for (int level = region_.get_exact_level(); level > unit.role.node_level; --level) {
-    if (!geometry_.read_level(region_, level, unit.form, reader) ||
-        tree.count_children(level) > unit.point_count)
-      return false;
+    const bool is_valid = reference != nullptr
+                              ? geometry_delta_.read_level(region_, *reference, geometry_, reader)
+                              : geometry_.read_level(region_, level, unit.form, reader);
+    if (!is_valid || tree.count_children(level) > unit.point_count) return false;
     region_.add_exact_level();
   }
   return region_.get_exact_level() == unit.role.node_level &&
@@ -92,8 +120,12 @@ bool RegionDecoder::decode_colors(const FrameUnit& unit, const TrackReference* r
                                   ByteReader& reader) {
   const int leaf_level = color_level_ = unit.role.node_level;
   if (get_tree()[leaf_level].node_count == 0) return reader.is_complete();
-  predictor_.assign_geometry(region_.get_tree(), leaf_level, region_.get_cell_colors());
-  const TrackHeader header{reader.read<std::uint8_t>(), reader.read<std::uint8_t>()};
+  const auto first_byte = reader.read<std::uint8_t>();
+  is_track_independent_ = first_byte == independent_track_marker;
+  predictor_.assign_geometry(region_.get_tree(), leaf_level,
+                             is_track_independent_ ? no_cell_colors : region_.get_cell_colors());
+  const TrackHeader header{is_track_independent_ ? reader.read<std::uint8_t>() : first_byte,
+                           reader.read<std::uint8_t>()};
   if (std::max(header.luma_step_code, header.chroma_step_code) > max_step_code) return false;
   predictor_.start_track(header);
   if (unit.form == Form::Fast) return decode_fast_colors(reader);

@@ -3,6 +3,7 @@
 #include "codec/bitstream/frame_header.h"
 #include "codec/bitstream/geometry_stream.h"
 #include "codec/color/track_predictor.h"
+#include "codec/decoder/frame_references.h"
 
 namespace voxcast::codec {
 
@@ -18,9 +19,9 @@ class RegionDecoder {
   void inherit_colors(const RegionDecoder& trunk);
 
   bool decode_base_layer(const FrameUnit& unit, ByteReader& reader);
-  bool decode_geometry(const FrameUnit& unit, ByteReader& reader);
-  // reference is null for the key form.
-  bool decode_track(const FrameUnit& unit, const TrackReference* reference, ByteReader& reader);
+  // reference is null for the key form. next_reference, which is empty, receives the unit.
+  bool decode_unit(const FrameUnit& unit, const UnitReference* reference, ByteReader& reader,
+                   UnitReference& next_reference);
 
   bool has_cells() const { return has_cells_; }
   int get_exact_level() const { return region_.get_exact_level(); }
@@ -33,7 +34,10 @@ class RegionDecoder {
   bool upsample_level(int level, std::size_t max_node_count);
 
  private:
-  bool decode_levels(const FrameUnit& unit, ByteReader& reader);
+  bool decode_geometry(const FrameUnit& unit, const GeometryReference* reference,
+                       ByteReader& reader);
+  bool decode_track(const FrameUnit& unit, const UnitReference* reference, ByteReader& reader);
+  bool decode_levels(const FrameUnit& unit, const GeometryReference* reference, ByteReader& reader);
   bool decode_colors(const FrameUnit& unit, const TrackReference* reference, ByteReader& reader);
   bool decode_fast_colors(ByteReader& reader);
   bool decode_motion(const TrackReference& reference, ByteReader& reader);
@@ -44,8 +48,10 @@ class RegionDecoder {
   int cell_level_ = 0;
   bool has_cells_ = false;
   int color_level_ = 0;  // The lowest level with colors.
+  bool is_track_independent_ = false;
 
   GeometryStream geometry_;
+  GeometryDeltaStream geometry_delta_;
   TrackPredictor predictor_;
   AlignedBuffer<std::uint8_t> symbol_bytes_;
   MotionGrid motion_grid_;

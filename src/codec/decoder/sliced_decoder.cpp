@@ -135,15 +135,13 @@ class SlicedDecoder : public VersionDecoder {
       if (reader.has_failed()) return make_invalid_payload_error(unit);
       has_slices_ = true;
     }
-    const TrackReference* reference = nullptr;
+    const UnitReference* reference = nullptr;
     if (unit.form == Form::Delta) {
-      reference = references_[reference_index_].find_track(unit);
+      reference = references_[reference_index_].find_unit(unit);
       if (reference == nullptr) return make_invalid_payload_error(unit);
     }
-    if (unit.role.kind == LayerKind::Geometry && region.decode_geometry(unit, reader)) return {};
-    if (unit.role.kind != LayerKind::ColorTrack || !region.decode_track(unit, reference, reader))
+    if (!region.decode_unit(unit, reference, reader, *get_new_references().find_unit(unit)))
       return make_invalid_payload_error(unit);
-    get_new_references().find_track(unit)->assign_leaves(region.get_tree(), unit.role.node_level);
     return {};
   }
 

@@ -1,6 +1,10 @@
 #include "codec/encoder/region_encoder.h"
 
+#include <utility>
+
+#include "codec/bitstream/unit_checksum.h"
 #include "codec/color/color_prediction.h"
+#include "codec/ladder.h"
 
 namespace voxcast::codec {
 namespace {
@@ -9,13 +13,44 @@ bool is_track(const UnitTask& unit) { return unit.plan->role.kind == LayerKind::
 
 // True if unit would try a delta form in the frame that is frame_offset after that of task.
 bool is_delta_due(const RegionTask& task, const UnitTask& unit, int frame_offset) {
+  if (task.history->memo.is_at_rest()) return is_track(unit);
   return unit.may_have_delta && task.frame_index + frame_offset >=
-                                    task.history->tracks[unit.layer_index].next_delta_frame_index;
+                                    task.history->units[unit.layer_index].next_delta_frame_index;
 }
 
 bool can_try_delta(const RegionTask& task, const UnitTask& unit) {
-  const RegionHistory::Track& track = task.history->tracks[unit.layer_index];
+  const RegionHistory::Unit& track = task.history->units[unit.layer_index];
   return is_delta_due(task, unit, 0) && track.frame_index == task.frame_index - 1;
+}
+
+// The key form of geometry and the leaves of a predicted track depend on the surroundings.
+bool can_repeat(const SliceMemo& memo, const UnitTask& unit) {
+  return !memo.units.empty() &&
+         (memo.has_same_surroundings() ||
+          (is_track(unit) && unit.plan->role.node_level == unit.plan->exact_level));
+}
+
+// The key and fast forms are those of the memo's frame, and an empty delta form repeats that frame.
+void repeat_unit(const RegionTask& task, const UnitTask& unit) {
+  const SliceMemo& memo = task.history->memo;
+  *unit.output = memo.units[&unit - task.units.data()];
+  RegionHistory::Unit& history = task.history->units[unit.layer_index];
+  const bool has_reference = history.frame_index == memo.frame_index;
+  if (has_reference) history.frame_index = task.frame_index;
+  const bool has_delta = has_reference && memo.frame_index == task.frame_index - 1;
+  unit.output->delta_payload.assign(has_delta ? sizeof(Checksum) : 0, 0);
+}
+
+std::vector<std::uint64_t> list_settings(const Region& region, const RegionTask& task) {
+  std::vector<std::uint64_t> settings;
+  const auto add_values = [&](auto... values) { (settings.push_back(values), ...); };
+  add_values(region.get_upsampler_model(), region.get_cell_colors().level);
+  for (const auto& [layer_index, plan, output, may_have_delta] : task.units) {
+    add_values(layer_index, pack_layer_role(plan->role), plan->exact_level,
+               plan->steps.luma_step_code, plan->steps.chroma_step_code,
+               output->fast_payload.size());
+  }
+  return settings;
 }
 
 }  // namespace
@@ -24,27 +59,56 @@ void RegionEncoder::encode_region(const SourceRegion& trunk, const VoxelGrid& gr
                                   const RegionTask& task, SliceSummary& summary) {
   source_.start_slice(trunk, task.box);
   const NodeTree& tree = source_.get_tree();
-  int level = source_.get_region().get_exact_level();
+  const int level = source_.get_region().get_exact_level();
   summary.trunk_point_count = tree[level].node_count;
   summary.bounds = compute_bounds(tree[level].get_positions(), level, grid);
+  SliceMemo& memo = task.history->memo;
+  memo.start_frame(source_, task.box, list_settings(source_.get_region(), task));
+  const bool has_changed = memo.units.empty();
+  encode_units(task);
+  if (has_changed && summary.trunk_point_count > 0) update_luma_variances(*task.history);
+  memo.units.resize(memo.is_at_rest() ? task.units.size() : 0);
+  for (std::size_t index = 0; index < memo.units.size(); ++index)
+    memo.units[index] = *task.units[index].output;
+  memo.frame_index = task.frame_index;
+  for (const UnitTask& unit : task.units) unit.output->bounds = summary.bounds;
+}
+
+void RegionEncoder::encode_units(const RegionTask& task) {
+  int level = source_.get_region().get_exact_level();
   estimate_motion(task);
   for (auto unit = task.units.begin(), end = unit; unit != task.units.end(); unit = end) {
     const int node_level = unit->plan->role.node_level;
-    source_.load_levels(node_level);
     end = std::find_if(unit + 1, task.units.end(), [&](const UnitTask& other) {
       return !is_track(*unit) || !is_track(other) || other.plan->role.node_level != node_level;
     });
+    if (can_repeat(task.history->memo, *unit)) {
+      for (const UnitTask& repeated : std::span(unit, end)) repeat_unit(task, repeated);
+      continue;
+    }
+    source_.load_levels(node_level);
     if (!is_track(*unit)) {
-      for (; level > node_level; --level) source_.write_level(level, *unit->output);
-      unit->output->point_count = tree[level].node_count;
+      encode_geometry(task, *unit, std::exchange(level, node_level));
     } else if (node_level < unit->plan->exact_level) {
       encode_predicted_tracks(task, {unit, end});
     } else {
       encode_tracks(task, {unit, end}, source_.load_colors(node_level));
     }
   }
-  for (const UnitTask& unit : task.units) unit.output->bounds = summary.bounds;
-  if (summary.trunk_point_count > 0) update_luma_variances(*task.history);
+}
+
+void RegionEncoder::encode_geometry(const RegionTask& task, const UnitTask& unit,
+                                    int parent_level) {
+  const int node_level = unit.plan->role.node_level;
+  for (int level = parent_level; level > node_level; --level)
+    source_.write_level(level, *unit.output);
+  unit.output->point_count = source_.get_tree()[node_level].node_count;
+  if (parent_level != node_level + 1 || unit.output->point_count == 0) return;
+  RegionHistory::Unit& history = task.history->units[unit.layer_index];
+  if (history.frame_index == task.frame_index - 1)
+    source_.write_level_delta(history.geometry, *unit.output);
+  history.geometry.assign_level(source_.get_region(), parent_level);
+  history.frame_index = task.frame_index;
 }
 
 // The noise of one frame's sample would make viewers change their rungs.
@@ -63,6 +127,13 @@ void RegionEncoder::estimate_motion(const RegionTask& task) {
   const auto is_due_next = [&](const UnitTask& unit) { return is_delta_due(task, unit, 1); };
   if (std::ranges::none_of(task.units, is_due_next)) return;
   const int cell_level = source_.get_region().get_cell_colors().level;
+  if (task.history->memo.is_at_rest()) {
+    has_motion_ = true;
+    block_level_ = std::min(cell_level + 3, max_level);
+    rest_grid_.assign_blocks(source_.get_tree(), block_level_);
+    rest_motion_ = {&rest_grid_, std::vector<Int16x4>(rest_grid_.vertices.size())};
+    return;
+  }
   // The tracks on the trunk's geometry alone do not pay for a fine field.
   const bool is_fine = task.units.back().plan->exact_level < cell_level - 1;
   const int finest_level = cell_level - (is_fine ? 3 : 1);
@@ -114,7 +185,8 @@ void RegionEncoder::encode_tracks(const RegionTask& task, std::span<const UnitTa
   const int leaf_level = units[0].plan->role.node_level;
   const std::uint32_t leaf_count = source_.get_tree()[leaf_level].node_count;
   if (leaf_count == 0) return;
-  track_encoder_.assign_colors(source_.get_region(), leaf_level, colors);
+  track_encoder_.assign_colors(source_.get_region(), leaf_level, colors,
+                               task.history->memo.is_at_rest());
   track_encoder_.set_error_bounded(units[0].plan->exact_level == 0);
   for (const UnitTask& unit : units) {
     unit.output->point_count = leaf_count;
@@ -126,8 +198,8 @@ void RegionEncoder::encode_tracks(const RegionTask& task, std::span<const UnitTa
       track_encoder_.encode_track(unit.plan->steps, *unit.output);
     }
     if (!is_delta_due(task, unit, 1)) continue;
-    RegionHistory::Track& track = task.history->tracks[unit.layer_index];
-    track.reference.assign_leaves(source_.get_tree(), leaf_level);
+    RegionHistory::Unit& track = task.history->units[unit.layer_index];
+    track.leaves.assign_leaves(source_.get_tree(), leaf_level);
     track.frame_index = task.frame_index;
   }
 }
@@ -135,12 +207,15 @@ void RegionEncoder::encode_tracks(const RegionTask& task, std::span<const UnitTa
 void RegionEncoder::encode_with_reference(const RegionTask& task, const UnitTask& unit) {
   // One failure may be a scene cut or a flash, so only repeated ones pause the delta forms.
   constexpr int pause_frame_counts[] = {0, 0, 3, 7, 15};
-  RegionHistory::Track& track = task.history->tracks[unit.layer_index];
+  RegionHistory::Unit& track = task.history->units[unit.layer_index];
   EncodedSlice& output = *unit.output;
-  MotionField& motion = motion_estimator_.quantize_motion(
-      task.history->motion, track.reference.level, get_step(unit.plan->steps.luma_step_code));
+  MotionField& motion =
+      task.history->memo.is_at_rest()
+          ? rest_motion_
+          : motion_estimator_.quantize_motion(task.history->motion, track.leaves.level,
+                                              get_step(unit.plan->steps.luma_step_code));
   output.delta_payload = output.key_payload;
-  track_encoder_.encode_track(unit.plan->steps, track.reference, motion, output);
+  track_encoder_.encode_track(unit.plan->steps, track.leaves, motion, output);
   const double saving =
       1 - static_cast<double>(output.delta_payload.size()) / output.key_payload.size();
   if (saving <= 0) output.delta_payload.clear();

@@ -5,6 +5,7 @@
 #include "codec/encoder/color_resampling.h"
 #include "codec/encoder/ladder_plan.h"
 #include "codec/encoder/motion_estimator.h"
+#include "codec/encoder/slice_memo.h"
 #include "codec/encoder/source_region.h"
 #include "codec/encoder/track_encoder.h"
 
@@ -12,14 +13,17 @@ namespace voxcast::codec {
 
 // What a slice keeps from one frame to the next.
 struct RegionHistory {
-  struct Track {
-    TrackReference reference;
-    std::int64_t frame_index = -1;  // Of reference.
+  struct Unit {
+    // A unit has one of these.
+    TrackReference leaves;
+    GeometryReference geometry;
+    std::int64_t frame_index = -1;  // Of the reference.
     int failure_count = 0;          // Of the last delta forms, which saved too little.
     std::int64_t next_delta_frame_index = 0;
   };
 
-  std::array<Track, max_layer_count> tracks;
+  std::array<Unit, max_layer_count> units;
+  SliceMemo memo;
   MotionHistory motion;
   std::int64_t motion_frame_index = -1;
   std::optional<LumaVariances> luma_variances;  // A moving average.
@@ -31,7 +35,7 @@ struct UnitTask {
   int layer_index = 0;
   const LayerPlan* plan = nullptr;
   EncodedSlice* output = nullptr;
-  bool may_have_delta = false;
+  bool may_have_delta = false;  // Of a track in motion.
 };
 
 // The units of one slice.
@@ -54,6 +58,8 @@ class RegionEncoder {
                      SliceSummary& summary);
 
  private:
+  void encode_units(const RegionTask& task);
+  void encode_geometry(const RegionTask& task, const UnitTask& unit, int parent_level);
   void update_luma_variances(RegionHistory& history) const;
   void estimate_motion(const RegionTask& task);
   // Both take consecutive tracks with the same geometry.
@@ -67,6 +73,9 @@ class RegionEncoder {
   MotionEstimator motion_estimator_;
   int block_level_ = 0;  // Of the motion field.
   bool has_motion_ = false;
+  // For a slice at rest.
+  MotionGrid rest_grid_;
+  MotionField rest_motion_;
   // The exact geometry, while the tree holds the predicted one.
   Refinement exact_children_;
   std::array<TreeLevel, max_predicted_depth> exact_levels_;  // From the leaves up.

@@ -1,5 +1,7 @@
 #include "codec/encoder/source_region.h"
 
+#include "codec/bitstream/unit_checksum.h"
+
 namespace voxcast::codec {
 
 void SourceRegion::start_trunk(const SourceTree& source) {
@@ -110,6 +112,14 @@ void SourceRegion::write_level(int level, EncodedSlice& slice) {
     Bytes& payload = slice.get_payload(form);
     if (!payload.empty()) geometry_.write_level(region_, level, form, ByteWriter(payload));
   }
+}
+
+void SourceRegion::write_level_delta(const GeometryReference& reference, EncodedSlice& slice) {
+  constexpr double max_size_ratio = 0.9;
+  slice.delta_payload.resize(sizeof(Checksum));
+  if (!geometry_delta_.write_level(region_, reference, geometry_, slice.delta_payload) ||
+      slice.delta_payload.size() > max_size_ratio * slice.key_payload.size())
+    slice.delta_payload.clear();
 }
 
 Bounds compute_bounds(std::span<const Position> positions, int level, const VoxelGrid& grid) {

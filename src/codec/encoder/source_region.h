@@ -1,6 +1,6 @@
 #pragma once
 
-#include "codec/bitstream/geometry_stream.h"
+#include "codec/bitstream/geometry_delta.h"
 #include "codec/encoder/source_tree.h"
 #include "codec/error_model.h"
 #include "codec/octree/region.h"
@@ -13,6 +13,7 @@ class SourceRegion {
   void start_trunk(const SourceTree& source);
   void start_slice(const SourceRegion& trunk, const VoxelBox& box);
 
+  const SourceTree& get_source() const { return *source_; }
   Region& get_region() { return region_; }
   NodeTree& get_tree() { return region_.get_tree(); }
   const NodeTree& get_tree() const { return region_.get_tree(); }
@@ -30,6 +31,8 @@ class SourceRegion {
 
   // Appends the occupancy of level, whose children are loaded, to each payload that slice has.
   void write_level(int level, EncodedSlice& slice);
+  // Adds a delta form to slice, which has only the reference's level, if that pays.
+  void write_level_delta(const GeometryReference& reference, EncodedSlice& slice);
 
  private:
   void find_child_ranges(int level);
@@ -39,6 +42,7 @@ class SourceRegion {
   std::array<std::vector<NodeRange>, max_level + 1> ranges_;  // By level, in the source.
   AlignedBuffer<ColorVector> colors_;
   GeometryStream geometry_;
+  GeometryDeltaStream geometry_delta_;
   Upsampler upsampler_;
 };
 

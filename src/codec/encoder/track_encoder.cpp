@@ -6,24 +6,28 @@
 namespace voxcast::codec {
 namespace {
 
-void write_track_header(TrackHeader header, EncodedSlice& slice) {
+void write_track_header(TrackHeader header, bool is_independent, EncodedSlice& slice) {
   for (const Form form : all_forms) {
     Bytes& payload = slice.get_payload(form);
-    if (!payload.empty())
-      payload.insert(payload.end(), {header.luma_step_code, header.chroma_step_code});
+    if (payload.empty()) continue;
+    if (is_independent) payload.push_back(independent_track_marker);
+    payload.insert(payload.end(), {header.luma_step_code, header.chroma_step_code});
   }
 }
 
 }  // namespace
 
-void TrackEncoder::assign_colors(Region& region, int leaf_level, ColorVector* colors) {
-  predictor_.assign_geometry(region.get_tree(), leaf_level, region.get_cell_colors());
+void TrackEncoder::assign_colors(Region& region, int leaf_level, ColorVector* colors,
+                                 bool is_independent) {
+  is_independent_ = is_independent;
+  predictor_.assign_geometry(region.get_tree(), leaf_level,
+                             is_independent ? no_cell_colors : region.get_cell_colors());
   predictor_.get_transform().analyze_colors(leaf_level, colors, targets_);
 }
 
 void TrackEncoder::encode_track(TrackHeader header, EncodedSlice& slice) {
   predictor_.start_track(header);
-  write_track_header(header, slice);
+  write_track_header(header, is_independent_, slice);
   encode_levels(false, slice.fast_payload);
   finish_stream(key_encoder_, slice.key_payload);
 }
@@ -36,7 +40,7 @@ void TrackEncoder::encode_track(TrackHeader header, const TrackReference& refere
   motion_writer.finish_stream();
   predictor_.start_track(header);
   predictor_.assign_reference(reference, motion);
-  write_track_header(header, slice);
+  write_track_header(header, is_independent_, slice);
   encode_levels(true, slice.fast_payload);
   finish_stream(key_encoder_, slice.key_payload);
   slice.delta_payload.push_back(motion.grid->block_level);

@@ -12,8 +12,10 @@ class TrackEncoder {
   explicit TrackEncoder(ContextCounts* context_counts) : context_counts_(context_counts) {}
 
   // Prepares for any number of tracks of the nodes of leaf_level, of which there is at least one.
-  // Overwrites colors, which are theirs and lie in an AlignedBuffer.
-  void assign_colors(Region& region, int leaf_level, ColorVector* colors);
+  // Overwrites colors, which are theirs and lie in an AlignedBuffer. See
+  // independent_track_marker.
+  void assign_colors(Region& region, int leaf_level, ColorVector* colors,
+                     bool is_independent = false);
 
   // See LevelTask.
   void set_error_bounded(bool is_bounded) { is_error_bounded_ = is_bounded; }
@@ -31,7 +33,7 @@ class TrackEncoder {
   void finish_stream(SymbolEncoder& encoder, Bytes& payload) const;
 
   ContextCounts* context_counts_;
-  bool is_error_bounded_ = false, are_leaves_needed_ = true;
+  bool is_error_bounded_ = false, are_leaves_needed_ = true, is_independent_ = false;
   TrackPredictor predictor_;
   Coefficients targets_;
   SymbolEncoder key_encoder_, delta_encoder_;

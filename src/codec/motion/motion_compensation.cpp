@@ -187,6 +187,20 @@ class ReferenceWindow {
   std::size_t offsets_[slot_count];  // In samples_.
 };
 
+// Gives the sums of a ReferenceWindow whose origin is the corner of a parent, as at rest.
+HWY_INLINE void copy_slots(NodeLocator::View nodes, const ChildSamples* samples, Position origin,
+                           std::uint64_t* sums) {
+  std::uint32_t key = 0;
+  for (int axis = 0; axis < 3; ++axis)
+    key += *NodeLocator::get_keys(axis, get_coordinate(origin, axis) >> 3);
+  const auto* bytes = reinterpret_cast<const std::uint8_t*>(samples + nodes.find_node(key));
+  constexpr Full128<std::uint64_t> u64;
+  for (std::size_t row = 0; row < 4; ++row) {
+    const RowSums leaves = PromoteTo(i16, Load(Half<decltype(u8)>(), bytes + 8 * row));
+    Store(BitCast(u64, ShiftLeft<6>(leaves)), u64, sums + 2 * row);
+  }
+}
+
 HWY_NOINLINE std::uint64_t sum_window(NodeLocator::View nodes, const ChildSamples* samples,
                                       Position origin) {
   return ReferenceWindow(nodes, samples, origin).sum_all_samples();
@@ -248,11 +262,18 @@ void predict_leaf_colors(const NodeTree& tree, const TrackReference& reference,
     std::size_t leaf_count = 0;
     for (std::size_t index = 0, end = std::min(batch_size, parents.node_count - first); index < end;
          ++index) {
-      const ReferenceWindow window(nodes, samples, to_bits(origins[first + index]));
-      window.interpolate_slots(sums + slot_count * index);
+      const Position origin = to_bits(origins[first + index]);
+      std::size_t mirror_bits = 0;
+      if ((origin & make_position(7, 7, 7)) == 0) {
+        copy_slots(nodes, samples, origin, sums + slot_count * index);
+      } else {
+        const ReferenceWindow window(nodes, samples, origin);
+        window.interpolate_slots(sums + slot_count * index);
+        mirror_bits = window.get_mirror_bits();
+      }
       const std::uint64_t indices =
           std::bit_cast<std::uint64_t>(child_slots[occupancy[first + index]]) ^
-          0x0101'0101'0101'0101 * std::uint64_t{slot_count * index + window.get_mirror_bits()};
+          0x0101'0101'0101'0101 * std::uint64_t{slot_count * index + mirror_bits};
       std::memcpy(leaf_indices + leaf_count, &indices, sizeof(indices));
       leaf_count += bit_counts[occupancy[first + index]];
     }

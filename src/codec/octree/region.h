@@ -20,6 +20,7 @@ class Region {
   // positions is empty for an empty frame.
   void start_trunk(int level, std::span<const Position> positions);
   void set_upsampler_model(int model_index) { upsampler_model_index_ = model_index; }
+  int get_upsampler_model() const { return upsampler_model_index_; }
   // Takes the cells of trunk that lie in box, with their descendants down to trunk's exact level.
   void start_slice(const Region& trunk, const VoxelBox& box);
 
