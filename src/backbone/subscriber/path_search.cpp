@@ -15,7 +15,7 @@ int compute_idle_encoder_limit(Duration time_since_frame) {
   constexpr int default_limit = 6;
   constexpr Duration growth_start = 400ms;
   constexpr Duration growth_end = 2s;
-  constexpr Duration time_per_encoder = 25ms;
+  constexpr Duration time_per_encoder = 12ms;
   if (time_since_frame < growth_start || time_since_frame > growth_end) return default_limit;
   return default_limit + static_cast<int>((time_since_frame - growth_start) / time_per_encoder);
 }
