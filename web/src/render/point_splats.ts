@@ -17,6 +17,7 @@ const vertexShader = /* glsl */ `
   attribute uvec4 point;
   uniform bool isOutputLinear;
   uniform float voxelSize;
+  uniform vec2 spacing; // The level and factor of PointSpacing. voxelSize includes that factor.
   uniform float viewportHeight;
   varying vec4 splatColor;
 
@@ -24,6 +25,7 @@ const vertexShader = /* glsl */ `
     vec3 center = uintBitsToFloat(point.xyz);
     vec4 colorAndSize = vec4((uvec4(point.w) >> uvec4(0, 8, 16, 24)) & 255u);
     float edge = voxelSize * exp2(colorAndSize.w) * length(modelViewMatrix[0].xyz);
+    edge *= clamp(exp2(spacing.x - colorAndSize.w), 1.0 / spacing.y, 1.0);
     vec4 viewPosition = modelViewMatrix * vec4(center, 1.0);
     float edgePixels = 0.5 * edge * viewportHeight * projectionMatrix[1][1] / -viewPosition.z;
     gl_PointSize = max(1.5, float(DIAMETER) * edgePixels);
@@ -76,6 +78,7 @@ function getOutputColorSpace(renderer: THREE.WebGLRenderer): string {
 
 class SplatPass extends THREE.Points<THREE.BufferGeometry, THREE.ShaderMaterial> {
   readonly voxelSize = { value: 0 };
+  readonly spacing = { value: new THREE.Vector2(0, 1) };
   private readonly viewportHeight = { value: 0 };
   private readonly isOutputLinear = { value: false };
   private readonly viewport = new THREE.Vector4();
@@ -84,6 +87,7 @@ class SplatPass extends THREE.Points<THREE.BufferGeometry, THREE.ShaderMaterial>
     super(new THREE.BufferGeometry(), new THREE.ShaderMaterial({ vertexShader, ...parameters }));
     this.material.uniforms = {
       voxelSize: this.voxelSize,
+      spacing: this.spacing,
       viewportHeight: this.viewportHeight,
       isOutputLinear: this.isOutputLinear,
     };
@@ -149,10 +153,12 @@ export class PointSplats extends THREE.Group {
     this.points.clearUpdateRanges();
     this.points.addUpdateRange(0, pointCount * WORDS_PER_POINT);
     this.points.needsUpdate = true;
-    const splatSize = voxelSize * estimatePointSpacing(points);
+    const { level, factor } = estimatePointSpacing(points);
+    const splatSize = voxelSize * factor;
     for (const pass of [this.opaque, this.blend]) {
       pass.geometry.setDrawRange(0, pointCount);
       pass.voxelSize.value = splatSize;
+      pass.spacing.value.set(level, factor);
     }
     if (this.reflection.visible) this.selectReflectionPoints(pointCount, splatSize);
   }
