@@ -77,6 +77,7 @@ from when they were measured; the current ones are in [docs/performance](../docs
 | [cluster-scale](cluster-scale.md) | The whole cluster on real processes |
 | [rate-control](rate-control.md) | Packet trains against a delay gradient; shared links; view-dependent detail |
 | [byte-budget](byte-budget.md) | One law and one budget in place of the special cases; hiding coarse frames |
+| [capacity-forecast](capacity-forecast.md) | Cellular links; frames after a scene cut; the cost of removing padding |
 | [competing-traffic](competing-traffic.md) | Downloads and other viewers on one link |
 | [repair-and-playout](repair-and-playout.md) | Loss repair, the playout delay and resuming after a failover |
 | [parity](parity.md) | Repair without a round trip, and redundant audio |

@@ -146,10 +146,9 @@ Duration BlockTransmitter::predict_delay(TimePoint now, double drain_rate) const
   const LinkState& link = get_link();
   const double seconds_per_byte = 1 / drain_rate;
   const Duration path_delay = link.persistent_delay;
-  TimePoint departure_time =
-      acknowledged_packet_end_ == 0
-          ? TimePoint::min()
-          : acknowledged_send_time_ + std::max(link.last_delay - link.jitter, link.standing_delay);
+  TimePoint departure_time = acknowledged_packet_end_ == 0
+                                 ? TimePoint::min()
+                                 : acknowledged_send_time_ + link.last_queue_delay;
   for (auto index = unacknowledged_burst_index_; index < bursts_.get_end_index(); ++index) {
     const Burst& burst = bursts_[index];
     const std::uint64_t acknowledged_count =

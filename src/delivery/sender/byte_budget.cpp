@@ -9,9 +9,6 @@
 namespace voxcast {
 namespace {
 
-// The trains of a faster link are too short to measure, and no stream needs more.
-constexpr double max_capacity = to_bytes_per_second(200);
-
 // The time in which a congested stream approaches its target.
 constexpr Duration response_time = 130ms;
 // Lower limit of drain_factor, the fraction of achieved_rate that a congested stream keeps.
@@ -38,6 +35,11 @@ constexpr double resumed_slowdown = 2.5;
 // rate_ stops growing at this multiple of send_rate, because a more complex scene raises the demand
 // of every viewer on a link at once.
 constexpr double max_unused_factor = 2;
+// A cut to a more complex scene can quadruple the content's rate, and with it the time that relays,
+// links and decoders need for a frame. So rate_ falls to this multiple of what the content uses,
+// though not below min_forecast_rate, and the frames after a cut grow only as fast as rate_ does.
+constexpr double max_cut_factor = 1.5;
+constexpr Duration unused_decay_time = 500ms;
 
 // A frame may wait for this long, or until it would be late. It shrinks by a factor of e for each
 // further wait of this length.
@@ -70,6 +72,10 @@ double divide_durations(Duration left, Duration right) {
 // Returns the longest standing queue that detail may enter.
 Duration get_max_detail_delay(Duration max_delay) {
   return std::max(max_delay - deadline_margin, max_queue_delay);
+}
+
+double get_max_useful_rate(const Demand& demand) {
+  return std::max(max_cut_factor * demand.usable_rate, min_forecast_rate);
 }
 
 // Moves value down toward target, by the fraction weight of their logarithmic distance.
@@ -112,14 +118,11 @@ void ByteBudget::update_rate(TimePoint now, const LinkState& link, const Demand&
   const double mean_weight = divide_durations(elapsed, acceleration_time);
   mean_share_ =
       std::lerp(mean_share_, std::min(rate_ / get_capacity(), max_link_share), mean_weight);
-  if (link.capacity < max_link_capacity) {
-    const double mean =
+  if (link.capacity < max_link_capacity)
+    mean_capacity_ =
         std::lerp(mean_capacity_.value_or(get_capacity()), get_capacity(), mean_weight);
-    mean_capacity_ = mean;
-    capacity_deviation_ =
-        std::lerp(capacity_deviation_, std::abs(get_capacity() / mean - 1), mean_weight);
-  }
   raise_rate(demand, (1 - congestion_) * to_seconds(elapsed));
+  lower_value(rate_, get_max_useful_rate(demand), divide_durations(elapsed, unused_decay_time));
   rate_ = std::max(std::min(rate_, get_share_rate()), fixed_overhead_rate);
 }
 
@@ -128,7 +131,7 @@ void ByteBudget::update_rate(TimePoint now, const LinkState& link, const Demand&
 void ByteBudget::follow_capacity() {
   if (link_.capacity == max_link_capacity) return;
   const double previous_capacity = std::exchange(
-      rate_capacity_, std::min(get_capacity(), mean_capacity_.value_or(max_capacity)));
+      rate_capacity_, std::min(get_capacity(), mean_capacity_.value_or(max_measurable_capacity)));
   if (rate_capacity_ >= previous_capacity) return;
   rate_ = std::max(rate_ * rate_capacity_ / previous_capacity, std::min(rate_, initial_rate));
 }
@@ -165,8 +168,9 @@ void ByteBudget::raise_rate(const Demand& demand, double seconds) {
                 compute_queue_congestion(link_.persistent_delay, std::max(rate_, initial_rate));
   }
   share_ = std::min(share_ + increase * seconds, max_link_share);
-  if (rate_ < std::max({max_unused_factor * link_.send_rate,
-                        demand.next_layer_rate / min_drain_factor, initial_rate})) {
+  const double max_rate = std::max({max_unused_factor * link_.send_rate,
+                                    demand.next_layer_rate / min_drain_factor, initial_rate});
+  if (rate_ < std::min(max_rate, get_max_useful_rate(demand))) {
     // Streams that resume together overshoot together, until feedback shows the queue. That queue
     // grows with the square of the feedback's delay, and must not exceed max_delay_.
     const double lag_ratio = divide_durations(link_.min_round_trip_time + response_time,
@@ -192,10 +196,9 @@ void ByteBudget::start_frame(Duration frame_interval, double base_size, std::uin
   const double link_rate =
       rate_ - limits.other_stream_count * to_wire_rate(base_size, frame_interval);
   const double detail_rate =
-      std::min({link_rate, limits.allowance, limits.detail_limit, get_deadline_rate()});
+      std::min({link_rate, limits.allowance, limits.detail_limit, get_deadline_rate(),
+                max_link_share * link_.sustainable_rate});
   mean_size_ = to_frame_size(detail_rate - charged_rate, frame_interval);
-  sustainable_size_ =
-      to_frame_size(std::min(detail_rate, get_sustainable_rate()) - charged_rate, frame_interval);
 
   const auto to_fraction = [&](double rate) {
     return to_frame_size(rate, frame_interval) / base_size_;
@@ -250,7 +253,8 @@ double ByteBudget::get_max_share() const {
 // Scaled by safe_capacity / capacity, since a falling capacity slows all flows in proportion.
 double ByteBudget::get_drain_rate() const {
   const double safe_fraction = std::min(link_.safe_capacity / get_capacity(), 1.0);
-  return std::max(safe_fraction * rate_ / max_link_share, fixed_overhead_rate);
+  return std::max(std::min(safe_fraction * rate_ / max_link_share, link_.low_rate),
+                  fixed_overhead_rate);
 }
 
 bool ByteBudget::is_burst_limited() const { return burst_gain_ < max_burst_gain; }
@@ -265,20 +269,7 @@ Pacing ByteBudget::get_pacing() const {
 }
 
 double ByteBudget::get_capacity() const {
-  return std::clamp(link_.capacity, fixed_overhead_rate, max_capacity);
-}
-
-// A jitter peak leaves less of a frame's lifetime for the queue that a fall of the capacity causes.
-// A link that has both gets more headroom, and most while its capacity is above the mean.
-double ByteBudget::get_sustainable_rate() const {
-  const double jitter_fraction = link_.get_jitter_peak() < max_delay_
-                                     ? divide_durations(link_.get_jitter_peak(), max_delay_)
-                                     : 1;
-  const double variation = std::min(capacity_deviation_ / (1 - max_link_share), 1.0);
-  const double mean_capacity = mean_capacity_.value_or(get_capacity());
-  return std::max(
-      max_link_share / (1 / get_capacity() + variation * jitter_fraction / mean_capacity),
-      min_forecast_rate);
+  return std::clamp(link_.capacity, fixed_overhead_rate, max_measurable_capacity);
 }
 
 // Returns the limit on the rate behind a persistent queue that approaches the deadline.

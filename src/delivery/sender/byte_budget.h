@@ -58,8 +58,6 @@ class ByteBudget {
 
   // The mean size that frames may have now, with the base layer.
   double get_mean_size() const { return mean_size_; }
-  // The part of it that a link of varying capacity will probably still carry in time.
-  double get_sustainable_size() const { return sustainable_size_; }
   // Returns the most detail that the current frame may have. A packet in the bottleneck's buffer
   // cannot be cancelled (F2), so this shrinks as the backlog grows.
   double get_detail_limit(const Backlog& backlog) const;
@@ -81,7 +79,6 @@ class ByteBudget {
   double get_capacity() const;
   double get_max_share() const;
   double get_deadline_rate() const;
-  double get_sustainable_rate() const;
   Duration compute_excess_delay(const Backlog& backlog) const;
 
   LinkState link_;
@@ -95,13 +92,11 @@ class ByteBudget {
   bool is_resuming_ = false;        // Until a few seconds without congestion after resume_rate().
   double burst_gain_;               // The pacing rate over rate_.
   std::optional<double> mean_capacity_;
-  double capacity_deviation_ = 0;  // Smoothed, as a fraction of mean_capacity_.
 
   Duration frame_interval_{};
   Duration max_delay_ = max_frame_age;  // Of the last frame; see Backlog.
   double base_size_ = 0;
   double mean_size_ = 0;
-  double sustainable_size_ = 0;
   double frame_fraction_ = 1;  // Of the frames that are sent.
   double frame_credit_;
   double budgeted_size_ = 0;  // Of the frames since start_frame().

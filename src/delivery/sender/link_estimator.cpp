@@ -20,10 +20,6 @@ constexpr int clock_drift_divisor = 2000;
 
 constexpr Duration jitter_per_compression = 250ms;
 
-double compute_rate(double size, double seconds) {
-  return std::clamp(size / std::max(seconds, 1e-9), 1.0, max_link_capacity);
-}
-
 }  // namespace
 
 void LinkEstimator::add_packet(const AcknowledgedPacket& packet) {
@@ -43,9 +39,15 @@ void LinkEstimator::add_packet(const AcknowledgedPacket& packet) {
   }
   Interval& interval = intervals_.back();
   interval.min_transit_time = std::min(interval.min_transit_time, transit_time);
+  const auto size = static_cast<double>(packet.delivered_size - last_packet_.delivered_size);
   if (packet.train_id == last_packet_.train_id) {
-    interval.train_size += static_cast<double>(packet.delivered_size - last_packet_.delivered_size);
+    interval.train_size += size;
     interval.train_seconds += to_seconds(gap);
+    forecast_.add_delivery(size, gap, gap);
+  } else {
+    // A standing queue may be another flow's, so only the wait beyond it counts.
+    forecast_.add_delivery(size, gap,
+                           std::clamp(state_.last_delay - state_.standing_delay, Duration{}, gap));
   }
   // A receiver that was suspended reads its backlog at once, which says nothing about the link.
   if (state_.last_delay > max_frame_age / 2) {
@@ -73,6 +75,17 @@ void LinkEstimator::update_state(Duration round_trip_time, std::uint32_t packet_
   // A paced stream has few trains, so the median may be one that jitter has stretched.
   state_.capacity = std::max(state_.capacity, std::min(state_.send_rate, state_.receive_rate));
   update_safe_capacity(packet_interval_ns);
+  update_forecast();
+}
+
+void LinkEstimator::update_forecast() {
+  forecast_.set_train_capacity(receive_time_, state_.capacity);
+  state_.sustainable_rate = forecast_.get_sustainable_rate();
+  state_.low_rate = forecast_.get_low_rate();
+  // Where the capacity varies, what looks like jitter may be the start of a fade.
+  const Duration jitter =
+      from_seconds(to_seconds(state_.jitter) * (1 - forecast_.get_variability()));
+  state_.last_queue_delay = std::max(state_.last_delay - jitter, state_.standing_delay);
 }
 
 // Returns the last interval that started to arrive at least window ago. In receive time, a jitter

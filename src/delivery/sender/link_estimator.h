@@ -4,6 +4,7 @@
 
 #include "delivery/ring_buffer.h"
 #include "delivery/sample_window.h"
+#include "delivery/sender/capacity_forecast.h"
 #include "delivery/sender/link_state.h"
 
 namespace voxcast {
@@ -45,9 +46,11 @@ class LinkEstimator {
   Duration find_min_delay(std::uint64_t first_index) const;
   void update_capacity();
   void update_rates(std::uint64_t first_index);
+  void update_forecast();
   void update_safe_capacity(std::uint32_t packet_interval_ns);
 
   LinkState state_;
+  CapacityForecast forecast_;
   RingBuffer<Interval> intervals_;
   AcknowledgedPacket last_packet_;
   Duration receive_time_{};  // Of last_packet_, without wraparound.

@@ -5,11 +5,13 @@
 namespace voxcast {
 
 inline constexpr double max_link_capacity = to_bytes_per_second(2000);
+// The trains of a faster link are too short to measure, and no stream needs more.
+inline constexpr double max_measurable_capacity = to_bytes_per_second(200);
 // A stream uses at most this fraction of the capacity. The headroom absorbs frame size variation.
 inline constexpr double max_link_share = 0.85;
 // For this long, a lost frame or a fall of the capacity predicts further ones.
 inline constexpr Duration link_memory = 10s;
-// Neither a forecast nor headroom lowers the capacity below this rate, where detail matters most.
+// Below this rate detail matters most, so a decline is not extrapolated and parity is reduced.
 inline constexpr double min_forecast_rate = to_bytes_per_second(8);
 
 // Congestion rises from 0 at either threshold to 1 at twice the threshold. A faster stream has a
@@ -17,6 +19,10 @@ inline constexpr double min_forecast_rate = to_bytes_per_second(8);
 inline constexpr Duration min_queue_threshold = 8ms;
 inline constexpr double tolerated_queue_size = 6000;
 inline constexpr double congestion_loss_threshold = 0.085;
+
+inline double compute_rate(double size, double seconds) {
+  return std::clamp(size / std::max(seconds, 1e-9), 1.0, max_link_capacity);
+}
 
 inline double compute_queue_congestion(Duration queue_delay, double rate) {
   const double threshold_seconds = to_seconds(min_queue_threshold) + tolerated_queue_size / rate;
@@ -34,6 +40,9 @@ struct LinkState {
   double capacity = max_link_capacity;
   // What the link can carry during the next frame: capacity, less a decline in progress.
   double safe_capacity = max_link_capacity;
+  // See CapacityForecast. Both equal capacity unless that varies.
+  double sustainable_rate = max_link_capacity;
+  double low_rate = max_link_capacity;
 
   // These four cover the same packets: those of the last few frames that arrived.
   double train_rate = max_link_capacity;
@@ -45,6 +54,7 @@ struct LinkState {
   // route.
   Duration persistent_delay{};
   Duration last_delay{};
+  Duration last_queue_delay{};  // The part of last_delay that jitter does not explain.
   Duration jitter{};
   // The fraction of packets that frame after frame has lost, as random loss does not.
   double standing_loss = 0;

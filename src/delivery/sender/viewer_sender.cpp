@@ -228,7 +228,7 @@ void ViewerSender::update_level(std::uint64_t frame_index) {
   divide_budget();
 }
 
-// Divides the mean frame size among the level, parity and headroom.
+// Divides the mean frame size between the level and parity.
 void ViewerSender::divide_budget() {
   // Loss at a policer or an overloaded relay would only grow with more packets.
   const bool allows_redundancy = !budget_.is_burst_limited() && options_.layer_limit > 1 &&
@@ -240,17 +240,15 @@ void ViewerSender::divide_budget() {
   const double rate_ratio = budget_.get_rate() / min_forecast_rate;
   const double max_fraction =
       max_parity_fraction * std::min(loss_ratio, 1.0) * std::min(rate_ratio, 1.0);
-  const double size = budget_.get_sustainable_size();
+  const double size = budget_.get_mean_size();
   const double preferred_size = size * (1 - std::min(policy.get_parity_fraction(), max_fraction));
   repeats_audio_ = loss_ratio > 1;
   const bool prefers_key_forms =
       loss_ratio > 1 && rate_ratio > 1 && unit_selector_.has_recent_loss();
-  level_selector_.update_level(make_frame_cost(budget_.get_mean_size()), prefers_key_forms,
-                               preferred_size);
+  level_selector_.update_level(make_frame_cost(size), prefers_key_forms, preferred_size);
   update_slice_limits(prefers_key_forms);
-  // A level above preferred_size takes the headroom first, and then the parity.
-  const double displaced_size =
-      get_selected_size() - preferred_size - (budget_.get_mean_size() - size);
+  // A level above preferred_size displaces parity.
+  const double displaced_size = get_selected_size() - preferred_size;
   const double parity_size = std::max(max_fraction * size - std::max(displaced_size, 0.0), 0.0);
   transmitter_.set_parity_options(
       {.max_packet_count = parity_size / fragment_size, .defers_base_parity = true});

@@ -209,24 +209,38 @@ TEST(ByteBudget, ChargesExtraPacketsAndOtherStreams) {
   EXPECT_NEAR(to_megabits_per_second(rate + 2 * to_wire_rate(base_size, frame_interval)), 10, 0.1);
 }
 
-// The capacity alternates between 40 Mbit/s and low_capacity_mbps every 500 ms.
-double measure_sustainable_fraction(Duration jitter, double low_capacity_mbps) {
-  ByteBudget budget = make_budget(30);
-  for (int index = 0; index < 300; ++index) {
-    const double capacity = to_bytes_per_second(index / 15 % 2 == 0 ? low_capacity_mbps : 40);
-    budget.update_rate(TimePoint(index * frame_interval),
-                       {.capacity = capacity, .send_rate = budget.get_rate(), .jitter = jitter},
-                       {budget.get_rate()});
+// Runs frame_count frames of content that can use content_mbps, on a steady link of 80 Mbit/s.
+// Returns the last frame's budget in Mbit/s.
+double run_content(ByteBudget& budget, int& frame_index, int frame_count, double content_mbps) {
+  for (const int end_index = frame_index + frame_count; frame_index < end_index; ++frame_index) {
+    const double rate = std::min(budget.get_rate(), to_bytes_per_second(content_mbps));
+    budget.update_rate(TimePoint(frame_index * frame_interval),
+                       {.capacity = to_bytes_per_second(80), .send_rate = rate}, {rate});
     budget.start_frame(frame_interval, base_size, 0, {});
-    budget.admit_frame({.max_delay = 150ms});
   }
-  return budget.get_sustainable_size() / budget.get_mean_size();
+  return to_megabits_per_second(to_wire_rate(budget.get_mean_size(), frame_interval));
 }
 
-TEST(ByteBudget, KeepsMoreHeadroomOnlyWithBothJitterAndAVaryingCapacity) {
-  EXPECT_LT(measure_sustainable_fraction(20ms, 20), 0.6);
-  EXPECT_GT(measure_sustainable_fraction(0ms, 20), 0.99);
-  EXPECT_GT(measure_sustainable_fraction(20ms, 40), 0.99);
+TEST(ByteBudget, FramesGrowGraduallyAfterACutToAMoreComplexScene) {
+  ByteBudget budget = make_budget(10);
+  int frame_index = 0;
+  EXPECT_GT(run_content(budget, frame_index, 150, 40), 40);
+  EXPECT_GT(run_content(budget, frame_index, 90, 10), 12);
+  EXPECT_LT(run_content(budget, frame_index, 1, 40), 18);
+  EXPECT_GT(run_content(budget, frame_index, 20, 40), 40);
+  // An empty stage leaves enough for a detailed first frame.
+  EXPECT_GT(run_content(budget, frame_index, 150, 0.3), 7.9);
+}
+
+TEST(ByteBudget, FollowsTheForecastOfAVaryingLink) {
+  ByteBudget budget = make_budget(8);
+  const double rate = to_bytes_per_second(4);
+  budget.update_rate(
+      {}, {.capacity = 10 * rate, .sustainable_rate = rate, .low_rate = rate / 2, .send_rate = rate},
+      {budget.get_rate()});
+  budget.start_frame(frame_interval, base_size, 0, {});
+  EXPECT_NEAR(to_wire_rate(budget.get_mean_size(), frame_interval), max_link_share * rate, 1);
+  EXPECT_EQ(budget.get_drain_rate(), rate / 2);
 }
 
 TEST(ByteBudget, SkipsFramesEvenlyOnlyForTheRelaysAllowance) {

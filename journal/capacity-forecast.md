@@ -1,0 +1,72 @@
+# A forecast for links whose capacity varies
+
+## Problem
+
+The recorded LTE link has 5% of the arena's viewers and over half of its bad seconds. Simulated, 21% of its seconds were bad. With base layers only,
+7.8% fail on timing, so our own detail in the link's queue caused most of them.
+
+A dump of one viewer's estimates showed why. A cellular link serves packets in bursts. While it fades, the frames shrink to two or three packets, which
+arrive in one burst, and the median train then measured 10 to 2,000 Mbit/s on a link of 1. The budget thus *grew* in a fade. The same bursts gave a jitter
+estimate of 30 to 70 ms, which was subtracted from every queue. And the rule for headroom did not apply below 8 Mbit/s.
+
+All figures are simulated unless stated: the arena's scenes, sensors and regions, with 30 to 40 viewers on `Verizon-LTE-short.down`, and one or two
+seeds for each variant. Half a point is noise.
+
+## The limit
+
+A model of the link and the sender alone, which runs 300 variants a minute, searched a family of controllers on six traces. The best had 3 points more bad seconds than
+base layers alone, at a median of 2.4 Mbit/s. Its form was the same for every kind of feedback: bytes over busy time with a memory of about 200 ms, a mean of 0.7 of that, and a
+limit on bytes in flight that assumes half of it. Feedback for every frame, instead of every 130 ms on a slow stream, gained 8% of rate and no good seconds.
+
+## Options
+
+With bitstream version 2. "Coarse" seconds are the bad ones that only lack detail.
+
+| Change, by itself | Bad, % | Coarse, % | Luma, dB |
+|---|---|---|---|
+| None | 21.2 | 1.2 | 31.36 |
+| Base layers only | 92.5 | 84.7 | 24.32 |
+| A queue limit of 30 ms, not 60 | 19.0 | 1.3 | 31.36 |
+| Feedback for every frame | 20.7 | 1.5 | 31.36 |
+| Skip base layers behind a stall | 21.3 | 1.1 | 31.36 |
+| Scale the mean by the trains' variation | 18.3 | 1.7 | 31.16 |
+| Scale the limit in flight by it | 15.5 | 1.6 | 30.70 |
+| The mean rate of the last trains, not their median | 19.7 | 3.7 | 31.34 |
+| **Bytes over busy time** (the service rate) | **15.0** | 1.0 | 31.34 |
+| With it: no jitter is subtracted | 14.4 | 1.1 | 31.33 |
+| With it: the limit in flight assumes 0.7 of the rate | 13.0 | 1.2 | 31.28 |
+| With it: the mean is 0.8 or 0.65 of the usual share | 13.9, 19.8 | 3.1, 10.9 | 30.79, 29.45 |
+
+So the estimator gains most, and for free; headroom gains the rest and costs detail.
+
+## What failed
+
+- **The service rate on every link** was rejected on paper: it counts jitter as a lack of capacity, which would cost a steady link of 5 Mbit/s a tenth of its rate.
+- **A memory of 150 ms** took busy Wi-Fi from 14 to 22 switches a minute, and from 29.9 to 29.5 fps: one jitter peak halved the forecast. A memory of 2 s gave Wi-Fi 4 switches and
+  LTE 18% bad seconds. Limiting what one long wait counts made 250 ms right for both.
+- **A low quantile of c² / (c + 1.5 Mbit/s),** for noise that is additive, gave 4% coarse seconds. The waits of small frames lower the service rate, which shrinks the frames further. So the
+  quantile is at least 0.7 of the rate.
+- **A linear limit in flight** (what drains within 70 to 90% of the slack) gained nothing on LTE, and gave Wi-Fi 24 to 47 switches.
+- **The trains' variation alone** as the sign of a varying link cost a steady link that delivers in batches of 12 ms a third of its rate. Both rates must vary, and
+  the first 800 ms do not count.
+
+## What it replaces
+
+The rule that gave links with both jitter and a varying capacity more headroom, and the second budget that it needed. Without either, busy Wi-Fi has 1.0% bad seconds
+and 30 switches; with the old rule 0.25% and 11; with the forecast 0.18% and 14.
+
+## Scene cuts
+
+At the arena's cut from one performer to four, the median frame grew from 29 to 116 KB at once, since the rate of the previous heavy scene was still allowed.
+A rate that the content does not use now falls to 1.5 times its use, but not below 8 Mbit/s, and grows again by 9% a frame.
+
+## Padding
+
+`OverflowPolicy` made a download behind the same link lose packets, and is gone. On seeds 41001 to 41008:
+
+| | With padding | Without |
+|---|---|---|
+| `links/downloads`: runs that break P5; bad seconds | 0 of 8; 9.76% | 1 of 8; 9.90% |
+| `marginal/download_near_deadline`: the same | 0 of 8; 11.74% | 1 of 8; 12.02% |
+
+Four known seeds of those files, which had been kept because they once failed that way, failed again.
