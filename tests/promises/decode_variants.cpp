@@ -3,13 +3,11 @@
 
 #include <algorithm>
 #include <cstdint>
-#include <cstring>
 #include <fstream>
 #include <iostream>
 #include <variant>
 #include <vector>
 
-#include "codec/bitstream/unit_checksum.h"
 #include "codec/frame_decoder.h"
 #include "formats/vxc_file.h"
 
@@ -19,7 +17,6 @@ namespace {
 using Layers = std::vector<SharedLayer>;
 using VariantCallback = void (*)(std::int64_t capture_time_us, int layer_count, const Point* points,
                                  int point_count);
-constexpr int max_upsampling_depth = 3;
 
 // All geometry up to top_index, with the colors of the layer at track_index.
 struct Variant {
@@ -87,30 +84,14 @@ class VariantDecoder {
     if (const int index = variant.fine_slice_index; index >= 0)
       slices[(*find_fine_layer(layers, index))->layer_index] = get_slice_bit(index);
     FrameUnits frame = make_frame_units(layers, Form::Delta, slices);
-    codec::ChecksumChain chain{};
-    if (variant.top_index > 0) chain.frame = read_base_checksum(frame_index);
     if (frame_index > 0 && std::ranges::count(frame.units, Form::Delta, &FrameUnit::form) > 0) {
-      chain.reference = read_base_checksum(frame_index - 1);
       const Variant reference{variant.track_index, variant.track_index, 0};
       const Layers& previous = frames_[frame_index - 1];
       if ((is_reference || !has_variant(previous, variant)) && has_variant(previous, reference))
         VOXCAST_RETURN_IF_ERROR(decode_frame(frame_index - 1, reference, true));
     }
-    // Unlike a point budget, the role limits every slice alike. The checksum covers the role.
-    std::vector<Bytes> payloads;
-    for (FrameUnit& unit : frame.units) {
-      if (unit.layer_index != variant.top_index) continue;
-      unit.role.upsampling_depth = static_cast<std::uint8_t>(variant.upsampling_depth);
-      const codec::Checksum checksum = codec::compute_unit_checksum(unit, chain);
-      Bytes& payload = payloads.emplace_back(unit.payload.begin(), unit.payload.end());
-      std::memcpy(payload.data(), &checksum, sizeof(checksum));
-      unit.payload = payload;
-    }
+    frame.upsampling_depths.emplace().fill(static_cast<std::uint8_t>(variant.upsampling_depth));
     return decoder_.decode(frame, points_);
-  }
-
-  codec::Checksum read_base_checksum(std::size_t frame_index) const {
-    return codec::read_stored_checksum(frames_[frame_index][0]->slices[0].key_payload);
   }
 
   std::vector<Layers> frames_;

@@ -154,7 +154,7 @@ void SourceTreeBuilder::build_coarse_levels(int min_root_level) {
 const SourceTree& SourceTreeBuilder::build_tree(std::span<const Voxel> voxels,
                                                 std::size_t max_base_layer_size, int min_root_level,
                                                 const ParallelFor& parallel_for) {
-  constexpr std::size_t max_task_count = 8, min_voxels_per_task = 25'000;
+  constexpr std::size_t max_task_count = 16, min_voxels_per_task = 25'000;
   const std::size_t task_count =
       parallel_for ? std::clamp<std::size_t>(voxels.size() / min_voxels_per_task, 1, max_task_count)
                    : 1;
