@@ -122,15 +122,20 @@ TEST(FrameEncoderTest, OutputIsIndependentOfInputOrderAndThreads) {
     std::vector<std::jthread> threads;
     for (int index = 0; index < task_count; ++index) threads.emplace_back(task, index);
   };
-  FrameEncoder serial({.voxels_per_slice = 9000});
-  FrameEncoder parallel({.voxels_per_slice = 9000, .parallel_for = run_on_threads});
-  for (int frame = 0; frame < 2; ++frame) {
-    std::vector<Voxel> voxels = make_sheet(260, {frame, 0, 0});
-    const FrameLayers expected = encode_frame(serial, voxels, {get_frame_time(frame)});
-    Random(frame).shuffle_range(voxels);
-    const FrameLayers actual = encode_frame(parallel, voxels, {get_frame_time(frame)});
-    for (std::size_t layer = 0; layer < expected.size(); ++layer)
-      EXPECT_TRUE(*actual[layer] == *expected[layer]);
+  // Few slices are divided into further tasks. The last frames are at rest.
+  for (const std::size_t voxels_per_slice : {9000, 3000}) {
+    FrameEncoderOptions options{.voxels_per_slice = voxels_per_slice, .has_fast_forms = true};
+    FrameEncoder serial(options);
+    options.parallel_for = run_on_threads;
+    FrameEncoder parallel(options);
+    for (int frame = 0; frame < 5; ++frame) {
+      std::vector<Voxel> voxels = make_sheet(260, {std::min(frame, 1), 0, 0});
+      const FrameLayers expected = encode_frame(serial, voxels, {get_frame_time(frame)});
+      Random(frame).shuffle_range(voxels);
+      const FrameLayers actual = encode_frame(parallel, voxels, {get_frame_time(frame)});
+      for (std::size_t layer = 0; layer < expected.size(); ++layer)
+        EXPECT_TRUE(*actual[layer] == *expected[layer]) << "frame " << frame << ", layer " << layer;
+    }
   }
 }
 

@@ -1,9 +1,7 @@
 #include "codec/encoder/fine_layer_encoder.h"
 
 #include <algorithm>
-#include <atomic>
-#include <functional>
-#include <numeric>
+#include <cmath>
 #include <utility>
 
 #include "codec/ladder.h"
@@ -12,6 +10,8 @@ namespace voxcast::codec {
 namespace {
 
 constexpr std::size_t first_sliced_layer = 2;
+// More slices keep the threads of a machine busy by themselves.
+constexpr int max_divided_box_count = 12;
 
 bool holds_center(const Bounds& box, const Bounds& bounds) {
   for (int axis = 0; axis < 3; ++axis) {
@@ -23,7 +23,6 @@ bool holds_center(const Bounds& box, const Bounds& bounds) {
 
 }  // namespace
 
-// One task encodes all layers of a slice: its data stays in the cache, and threads join only once.
 // The tasks read the trunk's tree, and none changes it.
 void FineLayerEncoder::encode_layers(FrameState& frame, const ParallelFor& parallel_for) {
   frame_ = &frame;
@@ -44,24 +43,80 @@ void FineLayerEncoder::encode_layers(FrameState& frame, const ParallelFor& paral
   }
   forms_ = plan_forms(frame.ladder, frame.plans, needed_layers_, *frame.source, options_);
 
-  // The tasks start in the order of their size, whichever indices parallel_for starts with.
-  std::vector<std::function<void()>> tasks = {[&] { planner_.plan_next_frame(frame); },
-                                              [&] { encode_trunk(); }};
-  std::vector<int> order(box_count);
-  std::iota(order.begin(), order.end(), 0);
-  std::ranges::stable_sort(order, {}, [&](int index) { return plan_->slices[index].cell_count; });
-  for (const int index : order) tasks.emplace_back([this, index] { encode_slice(index); });
+  slice_tasks_.clear();
+  for (int index = 0; index < box_count; ++index) slice_tasks_.push_back(plan_slice(index));
+  // A cost is in cells of a whole slice.
+  const double cell_count = frame.get_cells().size();
+  std::vector<Task> tasks = {{cell_count / 40, [&] { planner_.plan_next_frame(frame); }},
+                             {cell_count / 200, [&] { encode_trunk(); }}};
   if (frame.header.has_isolated_voxels && box_count > 0)
-    tasks.emplace_back([&] { encode_isolated_voxels(); });
-  std::atomic<std::size_t> remaining_count = tasks.size();
-  const auto run_task = [&](int) { tasks[--remaining_count](); };
-  if (parallel_for) parallel_for(static_cast<int>(tasks.size()), run_task);
-  while (remaining_count > 0) run_task(0);
+    tasks.push_back({cell_count, [&] { encode_isolated_voxels(); }});
+  if (parallel_for && box_count <= max_divided_box_count) {
+    add_group_tasks(parallel_for, tasks);
+  } else {
+    add_slice_tasks(tasks);
+  }
+  run_tasks(std::move(tasks), parallel_for);
 
   if (box_count == 0 || !frame.ladder.is_live) return;
   if (frame.header.has_isolated_voxels) describe_slice(box_count, typical_luma_variances);
   frame.layers[1]->slice_table = serialize_slice_table(
       summaries_, static_cast<int>(frame.layers.size()), frame.header.grid.voxel_size);
+}
+
+// The most costly start first, whichever indices parallel_for starts with.
+void FineLayerEncoder::run_tasks(std::vector<Task> tasks, const ParallelFor& parallel_for) {
+  std::ranges::stable_sort(tasks, std::greater(), &Task::cost);
+  std::atomic<std::size_t> next_index = 0;
+  const auto run_task = [&](int) { tasks[next_index++].run(); };
+  if (parallel_for && tasks.size() > 1) parallel_for(static_cast<int>(tasks.size()), run_task);
+  while (next_index < tasks.size()) run_task(0);
+}
+
+// One task encodes all layers of a slice, whose data then stays in the cache.
+void FineLayerEncoder::add_slice_tasks(std::vector<Task>& tasks) {
+  for (int index = 0; index < std::ssize(slice_tasks_); ++index) {
+    tasks.push_back({1.0 * plan_->slices[index].cell_count, [this, index] {
+                       const RegionTask& task = slice_tasks_[index];
+                       const auto encoder = region_encoders_.acquire_object(options_);
+                       encoder->load_slice(frame_->trunk, task);
+                       encoder->analyze_slice(frame_->header.grid, task, summaries_[index]);
+                       for (const std::span<const UnitTask> units : task.list_groups())
+                         encoder->encode_group(task, units);
+                       finish_slice(index);
+                     }});
+  }
+}
+
+// Each group loads its slice again, which takes more CPU time, but less than half the latency.
+void FineLayerEncoder::add_group_tasks(const ParallelFor& parallel_for, std::vector<Task>& tasks) {
+  std::vector<Task> analysis_tasks;
+  for (int index = 0; index < std::ssize(slice_tasks_); ++index) {
+    const RegionTask& task = slice_tasks_[index];
+    const double cell_count = plan_->slices[index].cell_count;
+    const std::vector<std::span<const UnitTask>> groups = task.list_groups();
+    remaining_group_counts_[index] = groups.size();
+    const auto load_slice = [this, &task] {
+      auto encoder = region_encoders_.acquire_object(options_);
+      encoder->load_slice(frame_->trunk, task);
+      return encoder;
+    };
+    analysis_tasks.push_back({cell_count, [=, this, &task] {
+                                load_slice()->analyze_slice(frame_->header.grid, task,
+                                                            summaries_[index]);
+                              }});
+    for (const std::span<const UnitTask> units : groups) {
+      const LayerRole& role = units.front().plan->role;
+      // A track on the voxels takes about a quarter of a slice, and their geometry half of that.
+      const double share =
+          std::ldexp(role.kind == LayerKind::Geometry ? 0.125 : 0.25, -2 * role.node_level);
+      tasks.push_back({cell_count * share * static_cast<double>(units.size()), [=, this, &task] {
+                         load_slice()->encode_group(task, units);
+                         if (--remaining_group_counts_[index] == 0) finish_slice(index);
+                       }});
+    }
+  }
+  run_tasks(std::move(analysis_tasks), parallel_for);
 }
 
 void FineLayerEncoder::encode_trunk() const {
@@ -75,7 +130,7 @@ void FineLayerEncoder::encode_trunk() const {
   frame_->write_checksums(*frame_->layers[1], 0);
 }
 
-void FineLayerEncoder::encode_slice(int slice_index) {
+RegionTask FineLayerEncoder::plan_slice(int slice_index) {
   RegionHistory& history = slice_histories_[slice_index];
   const SlicePlan::Slice& slice = plan_->slices[slice_index];
   if (slice.is_new) history = {};
@@ -88,12 +143,19 @@ void FineLayerEncoder::encode_slice(int slice_index) {
     // A head is small, and the viewers near it get its highest tracks.
     const bool may_have_delta = (forms_.delta_layers >> index & 1) != 0 ||
                                 (slice.is_head && plan.role.kind == LayerKind::ColorTrack);
-    task.units.push_back({index, &plan, &start_unit(index, slice_index), may_have_delta});
+    task.units.push_back({index, &plan,
+                          frame_->plans[index - plan.role.parent_distance].exact_level,
+                          &start_unit(index, slice_index), may_have_delta});
   }
-  region_encoders_.acquire_object(options_)->encode_region(frame_->trunk, frame_->header.grid, task,
-                                                           summaries_[slice_index]);
+  return task;
+}
+
+void FineLayerEncoder::finish_slice(int slice_index) {
+  const RegionTask& task = slice_tasks_[slice_index];
+  task.store_units();
+  for (const UnitTask& unit : task.units) unit.output->bounds = summaries_[slice_index].bounds;
   write_checksums(slice_index);
-  describe_slice(slice_index, history.luma_variances.value_or(typical_luma_variances));
+  describe_slice(slice_index, task.history->luma_variances.value_or(typical_luma_variances));
 }
 
 void FineLayerEncoder::describe_slice(int slice_index, const LumaVariances& variances) {

@@ -1,6 +1,8 @@
 #pragma once
 
 #include <array>
+#include <atomic>
+#include <functional>
 #include <vector>
 
 #include "codec/encoder/frame_state.h"
@@ -22,8 +24,18 @@ class FineLayerEncoder {
   void encode_layers(FrameState& frame, const ParallelFor& parallel_for);
 
  private:
+  struct Task {
+    double cost;  // Only orders the tasks.
+    std::function<void()> run;
+  };
+
+  static void run_tasks(std::vector<Task> tasks, const ParallelFor& parallel_for);
   void encode_trunk() const;
-  void encode_slice(int slice_index);
+  RegionTask plan_slice(int slice_index);
+  // Both append the tasks that complete every slice.
+  void add_slice_tasks(std::vector<Task>& tasks);
+  void add_group_tasks(const ParallelFor& parallel_for, std::vector<Task>& tasks);
+  void finish_slice(int slice_index);
   void encode_isolated_voxels() const;
   EncodedSlice& start_unit(std::size_t layer_index, int slice_index) const;
   void write_checksums(int slice_index) const;
@@ -41,6 +53,8 @@ class FineLayerEncoder {
   FormPlan forms_;
   std::vector<RungDescription> rungs_;
   std::vector<SliceSummary> summaries_;
+  std::vector<RegionTask> slice_tasks_;
+  std::array<std::atomic<std::size_t>, max_box_count> remaining_group_counts_;
 };
 
 }  // namespace voxcast::codec

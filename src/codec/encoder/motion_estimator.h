@@ -30,6 +30,8 @@ class MotionEstimator {
   // Replaces previous with this frame.
   void finish_frame(MotionHistory& previous) { std::swap(previous, current_); }
 
+  const MotionGrid& get_grid() const { return grid_; }
+
   // Rounds the estimate of the frame finished last, for a track with leaves at leaf_level. The
   // result is valid until the next call.
   MotionField& quantize_motion(const MotionHistory& frame, int leaf_level, int luma_step);

@@ -1,5 +1,6 @@
 #include "codec/encoder/region_encoder.h"
 
+#include <algorithm>
 #include <utility>
 
 #include "codec/bitstream/unit_checksum.h"
@@ -45,7 +46,7 @@ std::vector<std::uint64_t> list_settings(const Region& region, const RegionTask&
   std::vector<std::uint64_t> settings;
   const auto add_values = [&](auto... values) { (settings.push_back(values), ...); };
   add_values(region.get_upsampler_model(), region.get_cell_colors().level);
-  for (const auto& [layer_index, plan, output, may_have_delta] : task.units) {
+  for (const auto& [layer_index, plan, parent_level, output, may_have_delta] : task.units) {
     add_values(layer_index, pack_layer_role(plan->role), plan->exact_level,
                plan->steps.luma_step_code, plan->steps.chroma_step_code,
                output->fast_payload.size());
@@ -55,50 +56,59 @@ std::vector<std::uint64_t> list_settings(const Region& region, const RegionTask&
 
 }  // namespace
 
-void RegionEncoder::encode_region(const SourceRegion& trunk, const VoxelGrid& grid,
-                                  const RegionTask& task, SliceSummary& summary) {
-  source_.start_slice(trunk, task.box);
+std::vector<std::span<const UnitTask>> RegionTask::list_groups() const {
+  std::vector<std::span<const UnitTask>> groups;
+  for (auto unit = units.begin(), end = unit; unit != units.end(); unit = end) {
+    end = std::find_if(unit + 1, units.end(), [&](const UnitTask& other) {
+      return !is_track(*unit) || !is_track(other) ||
+             other.plan->role.node_level != unit->plan->role.node_level;
+    });
+    groups.emplace_back(unit, end);
+  }
+  return groups;
+}
+
+void RegionTask::store_units() const {
+  SliceMemo& memo = history->memo;
+  memo.units.resize(memo.is_at_rest() ? units.size() : 0);
+  for (std::size_t index = 0; index < memo.units.size(); ++index)
+    memo.units[index] = *units[index].output;
+  memo.frame_index = frame_index;
+}
+
+void RegionEncoder::analyze_slice(const VoxelGrid& grid, const RegionTask& task,
+                                  SliceSummary& summary) {
   const NodeTree& tree = source_.get_tree();
   const int level = source_.get_region().get_exact_level();
   summary.trunk_point_count = tree[level].node_count;
   summary.bounds = compute_bounds(tree[level].get_positions(), level, grid);
   SliceMemo& memo = task.history->memo;
   memo.start_frame(source_, task.box, list_settings(source_.get_region(), task));
-  const bool has_changed = memo.units.empty();
-  encode_units(task);
-  if (has_changed && summary.trunk_point_count > 0) update_luma_variances(*task.history);
-  memo.units.resize(memo.is_at_rest() ? task.units.size() : 0);
-  for (std::size_t index = 0; index < memo.units.size(); ++index)
-    memo.units[index] = *task.units[index].output;
-  memo.frame_index = task.frame_index;
-  for (const UnitTask& unit : task.units) unit.output->bounds = summary.bounds;
+  plan_motion(task);
+  if (!memo.units.empty() || summary.trunk_point_count == 0 || task.units.empty()) return;
+  source_.load_levels(task.units.back().plan->role.node_level + 1);
+  update_luma_variances(*task.history);
 }
 
-void RegionEncoder::encode_units(const RegionTask& task) {
-  int level = source_.get_region().get_exact_level();
-  estimate_motion(task);
-  for (auto unit = task.units.begin(), end = unit; unit != task.units.end(); unit = end) {
-    const int node_level = unit->plan->role.node_level;
-    end = std::find_if(unit + 1, task.units.end(), [&](const UnitTask& other) {
-      return !is_track(*unit) || !is_track(other) || other.plan->role.node_level != node_level;
-    });
-    if (can_repeat(task.history->memo, *unit)) {
-      for (const UnitTask& repeated : std::span(unit, end)) repeat_unit(task, repeated);
-      continue;
-    }
-    source_.load_levels(node_level);
-    if (!is_track(*unit)) {
-      encode_geometry(task, *unit, std::exchange(level, node_level));
-    } else if (node_level < unit->plan->exact_level) {
-      encode_predicted_tracks(task, {unit, end});
-    } else {
-      encode_tracks(task, {unit, end}, source_.load_colors(node_level));
-    }
+void RegionEncoder::encode_group(const RegionTask& task, std::span<const UnitTask> units) {
+  const UnitTask& first = units.front();
+  if (can_repeat(task.history->memo, first)) {
+    for (const UnitTask& unit : units) repeat_unit(task, unit);
+    return;
+  }
+  const int node_level = first.plan->role.node_level;
+  source_.load_levels(node_level);
+  if (!is_track(first)) {
+    encode_geometry(task, first);
+  } else if (node_level < first.plan->exact_level) {
+    encode_predicted_tracks(task, units);
+  } else {
+    encode_tracks(task, units, source_.load_colors(node_level));
   }
 }
 
-void RegionEncoder::encode_geometry(const RegionTask& task, const UnitTask& unit,
-                                    int parent_level) {
+void RegionEncoder::encode_geometry(const RegionTask& task, const UnitTask& unit) {
+  const int parent_level = unit.parent_level;
   const int node_level = unit.plan->role.node_level;
   for (int level = parent_level; level > node_level; --level)
     source_.write_level(level, *unit.output);
@@ -120,37 +130,57 @@ void RegionEncoder::update_luma_variances(RegionHistory& history) const {
     means[level] += new_weight * (variances[level] - means[level]);
 }
 
-void RegionEncoder::estimate_motion(const RegionTask& task) {
-  // With fewer of the finest nodes for each cell, the vectors would cost more than they save.
-  constexpr std::uint32_t min_nodes_per_cell = 2;
-  has_motion_ = false;
+void RegionEncoder::plan_motion(const RegionTask& task) {
+  RegionHistory& history = *task.history;
+  for (const UnitTask& unit : task.units) history.units[unit.layer_index].motion.grid = nullptr;
   const auto is_due_next = [&](const UnitTask& unit) { return is_delta_due(task, unit, 1); };
   if (std::ranges::none_of(task.units, is_due_next)) return;
-  const int cell_level = source_.get_region().get_cell_colors().level;
-  if (task.history->memo.is_at_rest()) {
-    has_motion_ = true;
-    block_level_ = std::min(cell_level + 3, max_level);
-    rest_grid_.assign_blocks(source_.get_tree(), block_level_);
-    rest_motion_ = {&rest_grid_, std::vector<Int16x4>(rest_grid_.vertices.size())};
-    return;
+  MotionGrid& grid = history.motion_grid;
+  if (history.memo.is_at_rest()) {
+    const int cell_level = source_.get_region().get_cell_colors().level;
+    grid.assign_blocks(source_.get_tree(), std::min(cell_level + 3, max_level));
+  } else {
+    if (!estimate_motion(task)) return;
+    grid = motion_estimator_.get_grid();
   }
+  for (const UnitTask& unit : task.units) {
+    const int leaf_level = unit.plan->role.node_level;
+    if (!can_try_delta(task, unit) || !is_valid_block_level(grid.block_level, leaf_level)) continue;
+    MotionField& motion = history.units[unit.layer_index].motion;
+    if (history.memo.is_at_rest()) {
+      motion.vectors.assign(grid.vertices.size(), Int16x4{});
+    } else {
+      motion = motion_estimator_.quantize_motion(history.motion, leaf_level,
+                                                 get_step(unit.plan->steps.luma_step_code));
+    }
+    motion.grid = &grid;
+  }
+}
+
+bool RegionEncoder::estimate_motion(const RegionTask& task) {
+  // With fewer of the finest nodes for each cell, the vectors would cost more than they save.
+  constexpr std::uint32_t min_nodes_per_cell = 2;
+  const int cell_level = source_.get_region().get_cell_colors().level;
   // The tracks on the trunk's geometry alone do not pay for a fine field.
   const bool is_fine = task.units.back().plan->exact_level < cell_level - 1;
   const int finest_level = cell_level - (is_fine ? 3 : 1);
   NodeTree& tree = source_.get_tree();
   source_.load_levels(finest_level - 1);
-  if (tree[finest_level].node_count <= min_nodes_per_cell * tree[cell_level].node_count) return;
+  if (tree[finest_level].node_count <= min_nodes_per_cell * tree[cell_level].node_count)
+    return false;
 
   RegionHistory& history = *task.history;
   motion_estimator_.start_frame(tree, finest_level, cell_level, source_.load_colors(finest_level));
-  has_motion_ =
+  const bool has_motion =
       history.motion_frame_index == task.frame_index - 1 &&
       std::ssize(history.motion.levels) == cell_level - finest_level + 1 &&
       std::ranges::any_of(task.units, [&](const auto& unit) { return can_try_delta(task, unit); });
-  block_level_ = std::min(cell_level + (is_fine ? 1 : 2), max_level);
-  if (has_motion_) motion_estimator_.estimate_motion(history.motion, block_level_);
+  if (has_motion)
+    motion_estimator_.estimate_motion(history.motion,
+                                      std::min(cell_level + (is_fine ? 1 : 2), max_level));
   motion_estimator_.finish_frame(history.motion);
   history.motion_frame_index = task.frame_index;
+  return has_motion;
 }
 
 void RegionEncoder::encode_predicted_tracks(const RegionTask& task,
@@ -191,8 +221,7 @@ void RegionEncoder::encode_tracks(const RegionTask& task, std::span<const UnitTa
   for (const UnitTask& unit : units) {
     unit.output->point_count = leaf_count;
     track_encoder_.set_leaves_needed(is_delta_due(task, unit, 1));
-    if (has_motion_ && is_valid_block_level(block_level_, leaf_level) &&
-        can_try_delta(task, unit)) {
+    if (task.history->units[unit.layer_index].motion.grid != nullptr) {
       encode_with_reference(task, unit);
     } else {
       track_encoder_.encode_track(unit.plan->steps, *unit.output);
@@ -209,13 +238,8 @@ void RegionEncoder::encode_with_reference(const RegionTask& task, const UnitTask
   constexpr int pause_frame_counts[] = {0, 0, 3, 7, 15};
   RegionHistory::Unit& track = task.history->units[unit.layer_index];
   EncodedSlice& output = *unit.output;
-  MotionField& motion =
-      task.history->memo.is_at_rest()
-          ? rest_motion_
-          : motion_estimator_.quantize_motion(task.history->motion, track.leaves.level,
-                                              get_step(unit.plan->steps.luma_step_code));
   output.delta_payload = output.key_payload;
-  track_encoder_.encode_track(unit.plan->steps, track.leaves, motion, output);
+  track_encoder_.encode_track(unit.plan->steps, track.leaves, track.motion, output);
   const double saving =
       1 - static_cast<double>(output.delta_payload.size()) / output.key_payload.size();
   if (saving <= 0) output.delta_payload.clear();

@@ -1,6 +1,8 @@
 #pragma once
 
 #include <optional>
+#include <span>
+#include <vector>
 
 #include "codec/encoder/color_resampling.h"
 #include "codec/encoder/ladder_plan.h"
@@ -20,11 +22,13 @@ struct RegionHistory {
     std::int64_t frame_index = -1;  // Of the reference.
     int failure_count = 0;          // Of the last delta forms, which saved too little.
     std::int64_t next_delta_frame_index = 0;
+    MotionField motion;  // On motion_grid. Its grid is null if this frame tries no delta form.
   };
 
   std::array<Unit, max_layer_count> units;
   SliceMemo memo;
   MotionHistory motion;
+  MotionGrid motion_grid;
   std::int64_t motion_frame_index = -1;
   std::optional<LumaVariances> luma_variances;  // A moving average.
 };
@@ -34,12 +38,18 @@ struct RegionHistory {
 struct UnitTask {
   int layer_index = 0;
   const LayerPlan* plan = nullptr;
+  int parent_level = 0;  // The exact level of its parent layer.
   EncodedSlice* output = nullptr;
   bool may_have_delta = false;  // Of a track in motion.
 };
 
 // The units of one slice.
 struct RegionTask {
+  // Returns the runs of units that share work: a geometry unit, or tracks with the same leaves.
+  std::vector<std::span<const UnitTask>> list_groups() const;
+  // Call after the last group.
+  void store_units() const;
+
   VoxelBox box;
   std::vector<UnitTask> units;  // In layer order.
   RegionHistory* history = nullptr;
@@ -53,15 +63,21 @@ class RegionEncoder {
   explicit RegionEncoder(const FrameEncoderOptions& options)
       : min_delta_saving_(options.min_delta_saving), track_encoder_(options.context_counts) {}
 
-  // Also sets the bounds and the trunk_point_count of summary.
-  void encode_region(const SourceRegion& trunk, const VoxelGrid& grid, const RegionTask& task,
-                     SliceSummary& summary);
+  // The following two apply to the slice that was loaded last.
+  void load_slice(const SourceRegion& trunk, const RegionTask& task) {
+    source_.start_slice(trunk, task.box);
+  }
+  // Compares the slice with its history, and sets the bounds and the trunk_point_count of summary.
+  void analyze_slice(const VoxelGrid& grid, const RegionTask& task, SliceSummary& summary);
+  // Requires analyze_slice. Any encoders may encode the groups of a slice at once, in any order.
+  void encode_group(const RegionTask& task, std::span<const UnitTask> units);
 
  private:
-  void encode_units(const RegionTask& task);
-  void encode_geometry(const RegionTask& task, const UnitTask& unit, int parent_level);
+  void encode_geometry(const RegionTask& task, const UnitTask& unit);
   void update_luma_variances(RegionHistory& history) const;
-  void estimate_motion(const RegionTask& task);
+  void plan_motion(const RegionTask& task);
+  // Returns false if there is no estimate.
+  bool estimate_motion(const RegionTask& task);
   // Both take consecutive tracks with the same geometry.
   void encode_predicted_tracks(const RegionTask& task, std::span<const UnitTask> units);
   void encode_tracks(const RegionTask& task, std::span<const UnitTask> units, ColorVector* colors);
@@ -71,11 +87,6 @@ class RegionEncoder {
   SourceRegion source_;
   TrackEncoder track_encoder_;
   MotionEstimator motion_estimator_;
-  int block_level_ = 0;  // Of the motion field.
-  bool has_motion_ = false;
-  // For a slice at rest.
-  MotionGrid rest_grid_;
-  MotionField rest_motion_;
   // The exact geometry, while the tree holds the predicted one.
   Refinement exact_children_;
   std::array<TreeLevel, max_predicted_depth> exact_levels_;  // From the leaves up.
