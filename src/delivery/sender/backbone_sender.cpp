@@ -36,7 +36,8 @@ BackboneSender::BackboneSender(Transport& transport, ConnectionId connection,
       connection_(connection) {
   // An archive can use a late repair, but the viewers behind a relay cannot.
   transmitter_.set_parity_options({.max_excess_row_count = max_excess_parity_row_count,
-                                   .max_repair_delay = max_playout_lateness});
+                                   .max_repair_delay = max_playout_lateness,
+                                   .covers_rare_loss = true});
 }
 
 void BackboneSender::handle_request(TimePoint now, const FrameRequest& request) {

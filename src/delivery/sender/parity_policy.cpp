@@ -14,6 +14,9 @@ namespace {
 constexpr double max_failure_probability = 0.001;
 // The weight of a packet falls by a factor of e over this many later ones.
 constexpr double loss_window_packet_count = 2000;
+// A rare loss is expected again until this many times its mean distance has passed without one.
+constexpr double rare_loss_distance_factor = 8;
+constexpr double max_gap_distance = 30'000, gap_distance_gain = 0.25;
 
 // Returns the fewest losses that are exceeded with at most the given probability, up to max_count.
 // Bursts are a Poisson process, and each continues after a packet with continuation_probability,
@@ -40,6 +43,7 @@ std::uint32_t compute_loss_quantile(double mean_burst_count, double continuation
 void ParityPolicy::add_packets(std::uint64_t packet_count) {
   const double weight = std::exp(-static_cast<double>(packet_count) / loss_window_packet_count);
   packet_count_ = weight * packet_count_ + static_cast<double>(packet_count);
+  packet_count_since_gap_ += static_cast<double>(packet_count);
   lost_packet_count_ *= weight;
   gap_count_ *= weight;
   parity_packet_count_ *= weight;
@@ -52,6 +56,9 @@ void ParityPolicy::add_gap(std::uint64_t packet_count, const LinkState& link) {
     return;
   lost_packet_count_ += static_cast<double>(packet_count);
   ++gap_count_;
+  mean_gap_distance_ = std::lerp(
+      mean_gap_distance_, std::min(std::exchange(packet_count_since_gap_, 0), max_gap_distance),
+      mean_gap_distance_ == 0 ? 1 : gap_distance_gain);
 }
 
 double ParityPolicy::get_loss_fraction() const {
@@ -71,6 +78,15 @@ int ParityPolicy::get_max_burst_length() const {
 
 std::uint32_t ParityPolicy::choose_row_count(std::uint32_t fragment_count, Duration lifetime,
                                              const LinkState& link) const {
+  const bool expects_rare_loss =
+      options_.covers_rare_loss && link.min_round_trip_time > options_.max_repair_delay &&
+      packet_count_since_gap_ < rare_loss_distance_factor * mean_gap_distance_ &&
+      compute_loss_congestion(get_loss_fraction()) < 1;
+  return std::max(compute_row_count(fragment_count, lifetime, link), expects_rare_loss ? 1U : 0U);
+}
+
+std::uint32_t ParityPolicy::compute_row_count(std::uint32_t fragment_count, Duration lifetime,
+                                              const LinkState& link) const {
   const double loss = get_loss_fraction();
   if (loss * fragment_count <= max_failure_probability || compute_loss_congestion(loss) == 1)
     return 0;

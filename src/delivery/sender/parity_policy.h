@@ -16,6 +16,9 @@ struct ParityOptions {
   // A base layer's parity follows the detail, so that one loss burst rarely takes both. It then
   // needs no more packets than the base layer has.
   bool defers_base_parity = false;
+  // If no retransmission fits max_repair_delay, a block gets a row even while losses are too rare
+  // to estimate their rate.
+  bool covers_rare_loss = false;
 };
 
 // Estimates the random loss of a path, and decides how much parity a block gets.
@@ -42,7 +45,12 @@ class ParityPolicy {
   double get_parity_fraction() const;
 
  private:
+  std::uint32_t compute_row_count(std::uint32_t fragment_count, Duration lifetime,
+                                  const LinkState& link) const;
+
   ParityOptions options_;
+  double packet_count_since_gap_ = 0;
+  double mean_gap_distance_ = 0;  // In packets. Zero before the first gap.
   // Sums in which older packets count less.
   double packet_count_ = 0;
   double lost_packet_count_ = 0;

@@ -100,6 +100,24 @@ TEST(Parity, RepairsALongBackboneWithoutRetransmissionsAndEndsWithTheLoss) {
   EXPECT_EQ(session.sender->get_status().parity_size, parity_size);
 }
 
+TEST(ParityPolicy, CoversRareLossOnlyWhereARetransmissionIsTooLate) {
+  ParityPolicy policy;
+  policy.set_options({.max_repair_delay = 40ms, .covers_rare_loss = true});
+  const auto choose_row_count = [&](Duration round_trip_time) {
+    LinkState link;
+    link.min_round_trip_time = round_trip_time;
+    return policy.choose_row_count(20, 500ms, link);
+  };
+  policy.add_packets(20'000);
+  EXPECT_EQ(choose_row_count(280ms), 0U);
+  policy.add_gap(1, {});
+  policy.add_packets(100'000);
+  EXPECT_EQ(choose_row_count(280ms), 1U);
+  EXPECT_EQ(choose_row_count(10ms), 0U);
+  policy.add_packets(100'000);
+  EXPECT_EQ(choose_row_count(280ms), 0U);
+}
+
 TEST(Parity, LossBurstsDoNotMultiplyThePacketsOfABaseOnlySubscription) {
   TestSession session({.mode = SenderMode::Backbone});
   session.downlink.rate_mbps = 1000;
