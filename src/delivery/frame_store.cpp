@@ -76,6 +76,17 @@ bool FrameStore::add_audio(TimePoint now, ClusterTime cluster_now, AudioPacket p
   return true;
 }
 
+bool FrameStore::is_frame_overtaken(std::uint64_t frame_index) const {
+  const StoredFrame& frame = frames_[frame_index];
+  for (auto index = frame_index + 1; index < frames_.get_end_index(); ++index) {
+    const StoredFrame& later = frames_[index];
+    if (later.frame_id.capture_time > frame.frame_id.capture_time &&
+        later.prefix_layer_count >= std::max(frame.prefix_layer_count, 2))
+      return true;
+  }
+  return false;
+}
+
 const SliceOffer* FrameStore::get_slice_offer(std::uint64_t frame_index) const {
   const std::span<const SharedLayer> layers = frames_[frame_index].get_prefix();
   if (layers.empty() || layers.front()->slices.size() > 1 || layers.back()->slices.size() == 1)

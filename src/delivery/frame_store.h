@@ -69,6 +69,10 @@ class FrameStore {
     return std::min<Duration>(frame_interval_.get_interval(), 200ms);
   }
 
+  // True if a later frame has detail, and at least as many layers. An encoder finishes frames in
+  // order, so the layers that this frame lacks were then lost or omitted on the way.
+  bool is_frame_overtaken(std::uint64_t frame_index) const;
+
   bool has_content(const BlockContent& content) const {
     return (!content.frame_index || frames_.contains(*content.frame_index)) &&
            (content.audio_count == 0 || audio_.contains(content.first_audio_index));

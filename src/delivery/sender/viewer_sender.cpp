@@ -26,7 +26,7 @@ constexpr Duration max_base_layer_wait = 4ms;
 // In one block with its detail, a base layer may wait a frame interval for that detail, and another
 // behind the detail of other viewers. A distant viewer's frames would then be late.
 constexpr Duration min_merge_slack = 70ms;
-// Detail waits at least this long for its layers, since a viewer's deadline adapts to their delay.
+// Detail waits at least this long for its layers, which covers a repair on the backbone.
 constexpr Duration min_detail_wait = 60ms;
 
 }  // namespace
@@ -110,11 +110,7 @@ TimePoint ViewerSender::queue_waiting_frame(TimePoint now) {
         queue_base_layer(waiting.index, false);
         waiting.is_base_layer_queued = true;
       }
-      const Duration transit_time =
-          transmitter_.get_link().min_round_trip_time / 2 + store_->get_frame_interval() / 2;
-      const TimePoint deadline =
-          std::max(frame.arrival_time + min_detail_wait,
-                   frame.local_capture_time + report_.deadline_age - transit_time);
+      const TimePoint deadline = get_detail_deadline(now, waiting.index);
       if (now < deadline) return deadline;
       choose_slices(waiting);
     }
@@ -122,6 +118,19 @@ TimePoint ViewerSender::queue_waiting_frame(TimePoint now) {
   }
   frames_awaiting_detail_.pop_front();
   return no_timeout;
+}
+
+// Layers that are only late can still be displayed until the viewer's deadline. A wait for omitted
+// ones would hold back the layers that have arrived, and the detail of all later frames.
+TimePoint ViewerSender::get_detail_deadline(TimePoint now, std::uint64_t frame_index) const {
+  const StoredFrame& frame = store_->get_frames()[frame_index];
+  const TimePoint earliest_time = frame.arrival_time + min_detail_wait;
+  if (now < earliest_time || store_->is_frame_overtaken(frame_index)) return earliest_time;
+  const Duration interval = store_->get_frame_interval();
+  const Duration transit_time = transmitter_.get_link().min_round_trip_time / 2 + interval / 2;
+  // The layers of a later frame do not wake this sender, so it polls for them.
+  return std::min(frame.local_capture_time + report_.deadline_age - transit_time,
+                  now + interval / 4);
 }
 
 void ViewerSender::apply_feedback(TimePoint now, const MediaFeedback& feedback) {

@@ -60,6 +60,7 @@ class ViewerSender final : public SenderBase {
   void start_frame(TimePoint now, std::uint64_t frame_index);
   void queue_base_layer(std::uint64_t frame_index, bool is_last);
   TimePoint queue_waiting_frame(TimePoint now);
+  TimePoint get_detail_deadline(TimePoint now, std::uint64_t frame_index) const;
   void queue_remaining_layers(TimePoint now, const WaitingFrame& waiting);
 
   ByteBudget budget_;

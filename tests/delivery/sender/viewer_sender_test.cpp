@@ -308,6 +308,19 @@ TEST_F(ViewerSenderTest, PlaysOnWhileOnlyBaseLayersReachTheRelay) {
   EXPECT_EQ(played_frames.back().layer_count, test_layer_count);
 }
 
+// The long round trip gives the viewer a margin, and so a distant deadline.
+TEST_F(ViewerSenderTest, DoesNotWaitUntilTheDeadlineForLayersThatWereOmittedUpstream) {
+  downlink.delay = uplink.delay = 70ms;
+  run_for(6s);
+  const Duration steady_age = run_for(1s).max_age;
+  for (int count = 0; count < 20; ++count) {
+    source_layer_count = test_layer_count - 1;
+    run_for(test_frame_interval);
+    source_layer_count = test_layer_count;
+    EXPECT_LE(run_for(10 * test_frame_interval).max_age, steady_age + 1ms);
+  }
+}
+
 TEST_F(ViewerSenderTest, RestoresDetailWithoutAQueueIfTheLinkDroppedWhileItWasMissingUpstream) {
   run_for(3s);
   source_layer_count = 1;
