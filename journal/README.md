@@ -80,6 +80,7 @@ from when they were measured; the current ones are in [docs/performance](../docs
 | [capacity-forecast](capacity-forecast.md) | Cellular links; frames after a scene cut; the cost of removing padding |
 | [competing-traffic](competing-traffic.md) | Downloads and other viewers on one link |
 | [repair-and-playout](repair-and-playout.md) | Loss repair, the playout delay and resuming after a failover |
+| [playout-margin](playout-margin.md) | One margin from the measured lateness, and why frames were late |
 | [parity](parity.md) | Repair without a round trip, and redundant audio |
 | [steady-picture](steady-picture.md) | Causes of quality switches, headroom and hidden frames; ablation and count of the tuning numbers |
 | [distant-viewers](distant-viewers.md) | Telling a long path from a queue, the datagram size, and late sound |

@@ -21,7 +21,7 @@ void AudioDelay::add_packet(Duration arrival_age, std::optional<Duration> pictur
   const Duration steady_delay = std::min(compute_required_delay(age_quantile),
                                          compute_required_delay(0) + max_viewer_audio_wait);
   const Duration target_delay = steady_delay + own_delay_margin;
-  if (picture_delay >= steady_delay + (own_delay_ ? age_margin / 2 : 0us)) {
+  if (picture_delay >= steady_delay - sound_lag + (own_delay_ ? age_margin / 2 : 0us)) {
     own_delay_.reset();
   } else if (!own_delay_ || std::chrono::abs(target_delay - *own_delay_) > age_margin) {
     own_delay_ = target_delay;  // Each change is a cross-fade, so small ones are ignored.
@@ -29,7 +29,7 @@ void AudioDelay::add_packet(Duration arrival_age, std::optional<Duration> pictur
 }
 
 Duration AudioDelay::get_min_picture_delay() const {
-  return output_delay_ ? compute_target_delay() : 0us;
+  return output_delay_ ? compute_target_delay() - sound_lag : 0us;
 }
 
 Duration AudioDelay::compute_required_delay(double quantile) const {

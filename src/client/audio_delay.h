@@ -7,6 +7,10 @@
 
 namespace voxcast {
 
+// Sound trails the playout time by this much. A frame appears up to a refresh after that time, or
+// later after a repair, so the lag centers their offset, and gives audio packets more time.
+inline constexpr Duration sound_lag = 14ms;
+
 // Chooses the time from the capture of sound to the listener. Sound follows the picture's playout
 // delay. While there is no picture, or packets would keep missing that delay, it has its own.
 class AudioDelay {
@@ -20,6 +24,7 @@ class AudioDelay {
   Duration get_min_picture_delay() const;
   // Returns nothing before the first frame or packet.
   std::optional<Duration> get_delay(std::optional<Duration> picture_delay) const {
+    if (picture_delay) *picture_delay += sound_lag;
     return std::max(picture_delay, own_delay_);
   }
 

@@ -12,14 +12,17 @@ constexpr std::size_t max_pending_frame_count = 64;  // max_frame_age at 120 fps
 constexpr Duration max_display_interval = 82ms;
 // A frame displayed at this age is replaced before it is older than max_frame_age.
 constexpr Duration max_playout_delay = 335ms;
-constexpr Duration max_playout_advance = 35ms;     // Keeps the picture within 40 ms of the audio.
-constexpr Duration max_smoothing_lateness = 25ms;  // The same, with the wait for a refresh.
+// An incomplete frame may be displayed this long after its playout time: max_display_interval after
+// its predecessor, at 30 fps.
+constexpr Duration max_repair_lateness = 49ms;
+// A repair that misses that time counts as this much later, since it is never observed.
+constexpr Duration missed_repair_lateness = 20ms;
+// These two keep the picture in sync with the audio.
+constexpr Duration max_playout_advance = 35ms;
+constexpr Duration max_smoothing_lateness = 25ms;
 // Beyond one frame interval and this tolerance, time without a frame delays playout by a multiple.
 constexpr Duration arrival_gap_tolerance = 5ms;
 constexpr int arrival_gap_gain = 2;
-// The playout delay allows for this much decoding even in a light scene, so a cut to a heavy one
-// hardly changes it.
-constexpr Duration min_decode_allowance = 20ms;
 // A longer gap has interrupted the audio too, so the picture need not wait for it.
 constexpr Duration min_interruption_gap = 150ms;
 // Upsampling uses what the units leave of this fraction of the frame interval.
@@ -79,7 +82,6 @@ void PlayoutBuffer::add_layer(TimePoint now, const ReceivedLayer& layer) {
   if (pending->hints.empty()) pending->hints.assign(layer.hints.begin(), layer.hints.end());
   pending->layer_mask |= 1U << layer.layer_index;
   if (layer.is_last) pending->sent_layer_count = layer.layer_index + 1;
-  if (layer.layer_index == 1) pending->first_detail_time = now;
   pending->last_arrival_time = now;
   update_next_decode_time();
 }
@@ -116,6 +118,7 @@ void PlayoutBuffer::finish_decode(TimePoint now, bool has_succeeded, Duration de
         to_seconds(decode_duration) / to_seconds(frame_interval_.get_interval()),
         job_.frame.units.back().slice_count > 1);
     const TimePoint capture_time = to_local_time(job_.frame.frame_id.capture_time);
+    update_playout_delay(capture_time, decode_duration);
     if (!flash_filter_.is_last_frame_hidden()) {
       last_display_time_ = std::max(now + display_lead_, job_.playout_time);
       hold_end_time_ = capture_time + max_frame_age;
@@ -138,7 +141,7 @@ std::optional<Duration> PlayoutBuffer::get_playout_delay() const {
 
 ViewerReport PlayoutBuffer::get_report() const {
   const Duration max_display_age = std::min(
-      playout_delay_.get_delay().value_or(max_frame_age) + max_playout_lateness, get_expiry_age());
+      playout_delay_.get_delay().value_or(max_frame_age) + max_repair_lateness, get_expiry_age());
   const Duration deadline_age =
       max_display_age - display_lead_ - decode_time_.predict_duration(job_planner_.get_unit_cost());
   return {.deadline_age = std::clamp(deadline_age, Duration{}, max_frame_age),
@@ -155,8 +158,8 @@ std::optional<ResumePoint> PlayoutBuffer::get_resume_point(TimePoint arrival_tim
   for (const PendingFrame& pending : pending_frames_) {
     if (pending.has_base_layer()) newest_time = pending.frame.frame_id.capture_time;
   }
-  const Duration missed_duration = arrival_time - to_local_time(newest_time) -
-                                   *playout_delay_.get_delay() - frame_interval_.get_interval();
+  const Duration missed_duration =
+      arrival_time - to_local_time(newest_time) - *playout_delay_.get_delay() - max_repair_lateness;
   return ResumePoint{
       .first_capture_time =
           newest_time + std::max(missed_duration, frame_interval_.get_interval() / 2),
@@ -202,7 +205,7 @@ TimePoint PlayoutBuffer::get_latest_display_time(const PendingFrame& pending) co
   return std::max(
       playout_time,
       std::min({last_display_time_ + max_display_interval, hold_end_time_ - max_refresh_wait,
-                playout_time + max_playout_lateness, get_expiry_time(pending)}));
+                playout_time + max_repair_lateness, get_expiry_time(pending)}));
 }
 
 // While no frames arrive, the buffered ones are displayed late, which shortens the freeze that may
@@ -293,18 +296,22 @@ double PlayoutBuffer::compute_max_decode_cost(TimePoint now, const PendingFrame&
 }
 
 void PlayoutBuffer::record_arrival(TimePoint now, const PendingFrame& pending) {
-  // The missing layers of an incomplete frame would have arrived at some time after now.
-  const TimePoint arrival_time = pending.is_complete() ? pending.last_arrival_time : now;
-  const Duration transfer_time = arrival_time - std::min(pending.first_detail_time, arrival_time);
-  playout_delay_.add_frame(
-      arrival_time - to_local_time(pending.frame.frame_id.capture_time) +
-          std::max(decode_time_.predict_duration(job_cost_), min_decode_allowance),
-      transfer_time, round_trip_time_, std::min(get_expiry_age(), max_playout_delay));
-  // Only a repair that came too late calls for a lasting margin. A frame that is still arriving is
-  // just large, as at a scene cut, and one without any detail was cut off upstream.
-  const bool awaits_repair =
-      pending.count_prefix_layers() > 1 && now - pending.last_arrival_time > round_trip_time_;
-  if (!pending.is_complete() && awaits_repair) playout_delay_.add_missed_deadline();
+  job_arrival_time_ = pending.last_arrival_time;
+  is_job_complete_ = pending.is_complete();
+  // Only a repair that came too late calls for a margin. A frame that is still arriving is just
+  // large, as at a scene cut, and one without any detail was cut off upstream.
+  if (!is_job_complete_ && pending.count_prefix_layers() > 1 &&
+      now - pending.last_arrival_time > round_trip_time_)
+    job_arrival_time_ = now + missed_repair_lateness;
+}
+
+void PlayoutBuffer::update_playout_delay(TimePoint capture_time, Duration decode_duration) {
+  // A decoder that needs over a frame interval gets less detail, not more time.
+  const TimePoint ready_time = std::max(job_arrival_time_, last_ready_time_) +
+                               std::min(decode_duration, frame_interval_.get_interval());
+  if (is_job_complete_) last_ready_time_ = ready_time;
+  playout_delay_.add_frame(ready_time - capture_time, round_trip_time_,
+                           std::min(get_expiry_age(), max_playout_delay));
 }
 
 void PlayoutBuffer::prepare_job(TimePoint now, PendingFrame& pending) {

@@ -68,6 +68,7 @@ class PlayoutBuffer {
   Duration get_upsampling_time_limit() const;
   Duration predict_decode_duration(const PendingFrame& pending) const;
   void record_arrival(TimePoint now, const PendingFrame& pending);
+  void update_playout_delay(TimePoint capture_time, Duration decode_duration);
   void prepare_job(TimePoint now, PendingFrame& pending);
   int select_units(const PendingFrame& pending, double max_cost);
 
@@ -85,6 +86,10 @@ class PlayoutBuffer {
   std::vector<std::shared_ptr<const std::uint8_t[]>> job_storage_;
   JobPlanner job_planner_;
   double job_cost_ = 0;
+  TimePoint job_arrival_time_;  // Of its last layer, or an estimate for a missing one.
+  bool is_job_complete_ = false;
+  // When the last complete frame would have been decoded, if no frame waited for its playout time.
+  TimePoint last_ready_time_ = TimePoint::min();
 
   DecodedUnits reference_;                        // What the decoder holds.
   std::optional<ClusterTime> last_capture_time_;  // Of the last job.

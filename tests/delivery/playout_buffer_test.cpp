@@ -86,9 +86,9 @@ TEST_F(PlayoutBufferTest, DecodesOneDisplayLeadBeforeTheFrameAppears) {
 }
 
 TEST_F(PlayoutBufferTest, DisplaysTheFirstFrameAfterAnInterruptionOnArrival) {
-  add_layers(70, {0, 1}, 1, 20ms);
-  const TimePoint arrival_time(70 * test_frame_interval + 20ms);
-  ASSERT_GT(playout.get_playout_delay(), 90ms);
+  add_layers(70, {0, 1}, 1, 5ms);
+  const TimePoint arrival_time(70 * test_frame_interval + 5ms);
+  ASSERT_GT(playout.get_playout_delay(), 75ms);
   const DecodeJob* job = playout.start_decode(arrival_time);
   ASSERT_NE(job, nullptr);
   EXPECT_EQ(job->playout_time, arrival_time);

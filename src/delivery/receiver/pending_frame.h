@@ -17,7 +17,6 @@ struct PendingFrame {
   int sent_layer_count = 0;      // 0 until the last layer arrives.
   double decode_cost = 0;        // Without upsampling.
   bool has_delta_form = false;
-  TimePoint first_detail_time = no_timeout;
   TimePoint last_arrival_time;
 
   bool has_base_layer() const { return (layer_mask & 1) != 0; }

@@ -7,43 +7,37 @@
 
 namespace voxcast {
 
-// A frame that waits for a repair may be displayed this long after its playout time. The picture
-// then stays within 40 ms of the audio, and the frame interval under 100 ms.
+// The playout delay lets frames be this late without a freeze or a loss of detail.
 inline constexpr Duration max_playout_lateness = 40ms;
 
-// Chooses the time from capture to playout: as short as the link's jitter and repairs allow. All
-// ages are measured from capture.
+// Chooses the time from capture to playout: the median ready age of the last frames, plus a margin
+// from the measured distribution of their lateness. All ages are measured from capture.
 class PlayoutDelay {
  public:
   // Call when a base layer arrives, even one that is too late to decode.
   void add_base_arrival(TimePoint now, Duration age);
-  // Call once per decoded frame, with the age at which all its layers could have been decoded,
-  // and the time that its detail took to arrive.
-  void add_frame(Duration ready_age, Duration transfer_time, Duration round_trip_time,
-                 Duration max_delay);
-
-  // Call when a frame is decoded before all its layers have arrived.
-  void add_missed_deadline();
+  // Call once per decoded frame, with the age at which its decode would have ended without a wait
+  // for playout. The delay then moves toward its target, or toward max_delay if that is lower.
+  void add_frame(Duration ready_age, Duration round_trip_time, Duration max_delay);
 
   void set_min_delay(Duration min_delay) { min_delay_ = min_delay; }
-  // Adds to the delay. Its changes do not count as jitter.
+  // Adds to the delay. Its changes do not count as lateness.
   void set_display_lead(Duration display_lead) { display_lead_ = display_lead; }
 
   // Returns nothing before the first base layer.
   std::optional<Duration> get_delay() const { return delay_; }
 
  private:
-  static constexpr std::size_t window_frame_count = 256;
-
+  void add_ready_age(Duration ready_age);
   Duration compute_target(Duration round_trip_time) const;
 
-  SampleWindow<float, window_frame_count> base_ages_ms_;
-  SampleWindow<float, window_frame_count> base_age_changes_ms_;  // Absolute, from frame to frame.
-  Duration last_base_age_{};
-  SampleWindow<float, 64> ready_ages_ms_;
-  SampleWindow<float, 64> transfer_times_ms_;
-  double extra_margin_ms_ = 0;
-  int frames_since_miss_ = 0;
+  SampleWindow<Duration, 31> ready_ages_;
+  // The highest lateness in each period of half a second, so a burst of late frames counts once.
+  // Lateness is the excess over the median of ready_ages_, so a heavier scene or a longer path
+  // moves that median and leaves this distribution.
+  SampleWindow<Duration, 128> peak_latenesses_;
+  Duration period_max_age_ = Duration::min();
+  int period_frame_count_ = 0;
   std::optional<TimePoint> late_since_;  // Every base layer since then missed its playout time.
   Duration min_delay_{};
   Duration display_lead_{};
