@@ -58,7 +58,9 @@ from when they were measured; the current ones are in [docs/performance](../docs
 | [splatting](splatting.md) | Drawing smooth surfaces, and the point budget |
 | [slice-design](slice-design.md) | Detail by view: where to cut, heads, published errors and the selector |
 | [tile-design](tile-design.md) | One stage on many encoders: margins, tracking, missing tiles and the base layer |
-| [repeated-cells](repeated-cells.md) | A tolerant temporal filter, and what geometry deltas can gain |
+| [repeated-cells](repeated-cells.md) | The temporal filter, geometry deltas and repeated slices |
+| [keeping-the-set](keeping-the-set.md) | The set in `stage calibrate --empty` |
+| [encoder-overlap](encoder-overlap.md) | Binning images on arrival, and their stalls in TCP |
 | [slice-format](slice-format.md) | The specification of bitstream version 3, its packets, subscriptions and archive |
 | [slice-plan](slice-plan.md) | The steps to implement those, in four tracks |
 | [two-forms-or-keyframes](two-forms-or-keyframes.md) | Two forms of every frame, against periodic keyframes |

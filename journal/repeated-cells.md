@@ -1,30 +1,58 @@
 # Repeating the surface at rest
 
 ## Problem
-Geometry has no delta form. The aim is 0.6 of the bytes and of the decoding time of the 4 mm rung, for six swaying performers with 18 m² of set.
+Geometry had no delta form, and fusion repeated only 26% of a stage that was 62% set. The aim is 0.6 of the bytes and of the decoding time of the 4 mm rung, for six
+swaying performers with 18 m² of set.
 
-## Measurements
-`slice_benchmark filters` applies a second filter to fusion's output, for cells of 64 mm, and encodes the twelfth frame. A frame of only the changed cells stands for a
-form that omits the others; it lacks their context, so it overstates the bytes. Cells are KB and modeled decoding time in ms. One seed.
+## The filter
+An earlier study loosened the limits of each block. With 65% of the voxels matching it repeated 59%; without the limit on the RMS color difference it repeated 68%, but faces lost
+0.8 dB and dancers 1.5 dB. The distributions of two consecutive, unfiltered frames show why no limit on one block can work:
 
-| Filter | Repeated | Key form | Color deltas | And repeated geometry omitted | Key form of changed cells only | Source: mm; luma; faces, dB |
-|---|---|---|---|---|---|---|
-| Fusion's alone | 26% | 388, 40.2 | 263, 59.7 | 249, 55.5 | 325, 30.5 | 2.13; 36.8; 31.4 |
-| **65% of the voxels match, luma RMS 5** | 59% | 386, 40.1 | 238, 59.1 | 183, 49.6 | 222, 18.1 | 2.15; 36.7; 31.3 |
-| 65%, any RMS | 68% | 383, 40.1 | 216, 58.7 | 146, 47.7 | 165, 14.1 | 2.16; 35.9; 30.6 |
-| 50%, any RMS | 77% | 383, 40.0 | 206, 58.4 | 115, 45.8 | 123, 10.3 | 2.20; 35.4; 30.7 |
+| Blocks of at least 32 voxels; percentiles 50, 90, 99 | The set | Swaying performers |
+|---|---|---|
+| Share of matching voxels (percentiles 50, 10, 1) | 0.89, 0.77, 0.44 | 0.78, 0.32, 0.08 |
+| RMS color difference, levels | 3.7, 6.9, 9.7 | 3.9, 11.5, 20.1 |
+| Voxels without a counterpart in one step | 0, 2, 12 | 0, 6, 35 |
+| Signed shift along the normal, voxels | 0.04, 0.12, 0.26 | 0.22, 0.75, 1.01 |
 
-- The limit on the RMS difference is what protects texture. Without it, faces lose 0.8 dB, and dancers, of whom only 6% is repeated, lose 1.5 dB overall. With it, both lose 0.1 dB.
-  Judder and lips were not looked at.
-- With that filter, omitting repeated geometry gives 0.70 of the bytes and 0.83 of the time of color deltas. Against what a large live frame sends today on this rung,
-  which is the key form, it is 0.47 of the bytes and 1.23 of the time. **The aim for time is out of reach this way.**
-- The previous frame as context for changed cells was not measured. It needs new networks.
+The signed shift cancels over a brick, so the filter now judges the brick first. In one that has been at rest for six frames, a block is repeated unless it clearly differs.
+A sliver of a surface in the next brick follows its neighbors. Of the set's 5,270 cells, 10 to 17 change in a frame, so 99.7% of its voxels are repeated.
 
-## Held slices
-Time falls only if the colors of repeated cells are copied too. But every form must decode to the points of the key form, and there a cell's colors depend on the base
-layer and on its neighbors, which change. A flag for each cell cannot do that.
+| Attempt | Result |
+|---|---|
+| Tolerant from the first frame at rest | Dancers' turning points left ghosts: 2.24 to 2.30 mm against the scene. Hence the six frames |
+| A block's noise may grow by 10% a frame | A mouth that keeps moving taught the block a noise of 11 levels, and froze. Now the lowest difference counts |
+| The lowest difference, with the plain RMS | 88 cells changed in a frame, mostly for one voxel at a texture's edge. The largest term is now left out twice |
 
-A slice that is repeated *whole* can. A held slice would hold the set, overlap the other slices, and depend on no trunk. Its key form is the same bytes in every frame,
-its delta form is empty, and the decoder keeps its points. One bit for each of its cells hides those that have changed, which the ordinary slices then code.
-The fifth column estimates the result: 0.57 of the bytes and 0.45 of the time of today's key form, and fewer bytes with color deltas. This was not built, and version 3 only reserves its codes.
-Selection by view already spends little on the set, so measure what is left to gain after that.
+The test of moving lips also found an old bug. Colors were compared through a direct-mapped table, and its collisions were regular, not random: on a plane, whole blocks kept
+48 of their 256 terms, and part of the mouth never opened. The comparison is now exact.
+
+`pipeline_benchmark rate`, 15 frames, before and after: a performer at rest loses 0.35 dB of luma against the noisy samples and 0.05 dB against the scene, and a swaying or dancing
+one at most 0.02 dB. No geometry error changes by over 0.01 mm. A wall that moves a twentieth of a voxel in each frame lags by under 0.2 voxels.
+
+## The codec
+A flag for each cell saves bytes, but hardly any time: every form must decode to the points of the key form, and there a cell's colors depend on the base layer and on its
+neighbors. The plan was a *held slice* that overlaps the others, with a mask for its changed cells. It turned out to be unnecessary. Version 3 cuts a band's stage into about
+47 slices, mostly through empty space, so most of the set lies in slices of its own. Such a slice only has to stop depending on the base layer's colors. It is then repeated whole, by an empty delta form.
+
+`pipeline_benchmark delta --scenes band --rigs 24 --depth-noise-mm 2 --calibration-error-mm 0 --volume 10 6 3 --frames 12`, 1,481,000 voxels. The machine was busy, so each time is given as a
+ratio to the key form's in the same run. Before, a live encoder wrote no delta form for this rung; `--all-deltas` is the encoder of files.
+
+| | Live: KB; time | Files: KB; time |
+|---|---|---|
+| Before | 362; 1 | 249; 1.44 |
+| The filter, repeated cells and repeated slices | 153; 1.04 | 109; 1.03 |
+| And exact tracks repeat although the slice's surroundings change; parents without motion are copied, not filtered | **152; 0.73** | **108; 0.72** |
+| Against before | 0.42; **0.73** | 0.43; 0.50 |
+
+The live encoder's CPU time also fell, from about 246 to 158 ms a frame, since it reuses the units of unchanged slices.
+
+**What limits the time.** The performers are 40% of the cells and cost what they did. Of the set's slices, over a third have a few changed cells, from outliers or a performer's shadow, and then decode
+their colors in full. With all of them repeated, the ratio would be about 0.55.
+
+**Not built:** the previous frame as context for changed cells. At 4 mm with 2 mm of noise, the occupancy of a moving surface is mostly noise, which a voxelized reference cannot predict; that is an estimate.
+A change of light also still replaces a block's geometry, although only its colors change.
+
+## Two still recordings
+Alone they took 4.6 and 6.1 Mbit/s, which was their geometry, sent anew in every frame. Together their tracks had more than the 650,000 points for which a live encoder computes delta forms, so the top
+track went in key form. That limit now applies only to surface in motion.
