@@ -42,6 +42,11 @@ std::vector<PriorityBox> convert_priority_boxes(const StageRecord& stage) {
   return boxes;
 }
 
+FrameParameters describe_frame(const FusedFrame& frame, FrameParameters parameters) {
+  parameters.is_subsample = frame.is_subsample;
+  return parameters;
+}
+
 }  // namespace
 
 CaptureEncoder::CaptureEncoder(const StageRecord& stage, StreamId stream_id,
@@ -76,13 +81,14 @@ FusedFrame CaptureEncoder::fuse_images(std::span<const RigImage> images,
 
 Status CaptureEncoder::encode_frame(const FusedFrame& frame, const FrameParameters& parameters,
                                     const LayerCallback& emit_layer) {
-  return encoder_.encode(frame.voxels, frame.grid, parameters, emit_layer);
+  return encoder_.encode(frame.voxels, frame.grid, describe_frame(frame, parameters), emit_layer);
 }
 
 Result<FineLayerJob> CaptureEncoder::encode_base_layer(const FusedFrame& frame,
                                                        const FrameParameters& parameters,
                                                        const LayerCallback& emit_layer) {
-  return encoder_.encode_base_layer(frame.voxels, frame.grid, parameters, emit_layer);
+  return encoder_.encode_base_layer(frame.voxels, frame.grid, describe_frame(frame, parameters),
+                                    emit_layer);
 }
 
 Result<FrameLayers> CaptureEncoder::encode_images(std::span<const RigImage> images,

@@ -56,6 +56,7 @@ class FrameFuser::Implementation {
 
   FusedFrame subsample_images(std::span<const RigImage> images) {
     FusedFrame frame = make_empty_frame(images);
+    frame.is_subsample = true;
     const std::size_t stride = 1 + frame.sample_count / max_subsample_count;
     frame.voxels.reserve(frame.sample_count / stride + images.size());
     fusion::ImageSamples& samples = image_samples_;

@@ -21,6 +21,7 @@ struct FusionOptions {
 struct FusedFrame {
   VoxelGrid grid;             // The same for every frame of one FrameFuser.
   std::vector<Voxel> voxels;  // A position may occur more than once.
+  bool is_subsample = false;  // The voxels are a sparse sample of the surface.
   std::size_t sample_count = 0;
   std::size_t outside_sample_count = 0;  // Dropped because they lie outside the volume.
   std::size_t outlier_sample_count = 0;  // Dropped because no other sample is near them.

@@ -16,7 +16,8 @@ namespace {
 // Returns the geometry error of the base layer against all samples of the scene's first frame.
 double measure_base_error_mm(const SceneGenerator& scene, std::span<const RigImage> images,
                              int layer_limit) {
-  const FrameLayers layers = *CaptureEncoder({}, 1).encode_images(images, {{}, layer_limit});
+  const FrameLayers layers = *CaptureEncoder({.volume_m = scene.get_description().volume_m}, 1)
+                                  .encode_images(images, {{}, layer_limit});
   const std::array rig_indices = {0, 1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11};
   const auto measurement = measure_frame(std::span(layers).first(1), scene, 0, rig_indices);
   return measurement->prefix_qualities.at(0).geometry_error_mm;
@@ -44,6 +45,21 @@ TEST(CaptureEncoderTest, BaseLayerHasBaseQualityWhenTheRigsSubsample) {
     std::vector<RigImage> images = scene.render_all_images(0);
     for (RigImage& image : images) image = subsample_rig_image(image, sample_count / images.size());
     EXPECT_LE(measure_base_error_mm(scene, images, 1), max_base_quality_error_mm) << sample_count;
+  }
+}
+
+TEST(CaptureEncoderTest, BaseLayerHasBaseQualityWith24PerformersAtEveryEffort) {
+  for (const Motion motion : {Motion::Dance, Motion::SpinWithCloth}) {
+    const SceneGenerator scene({.segments = {{.motion = motion, .performer_count = 24}},
+                                .points_per_frame = 1'000'000,
+                                .volume_m = {7, 7, 3}});
+    std::vector<RigImage> images = scene.render_all_images(0);
+    for (const int layer_limit : {max_layer_count, 1})
+      EXPECT_LE(measure_base_error_mm(scene, images, layer_limit), max_base_quality_error_mm)
+          << layer_limit;
+    // Ten samples for each cell of 128 mm.
+    for (RigImage& image : images) image = subsample_rig_image(image, 40'000 / images.size());
+    EXPECT_LE(measure_base_error_mm(scene, images, 1), max_base_quality_error_mm);
   }
 }
 
