@@ -76,6 +76,8 @@ class MediaSender {
   // Viewer mode: starts loading the sender's state into the cache. On a thread with hundreds of
   // senders, the calls above would otherwise miss the cache for one line after another.
   virtual void prefetch_state() const {}
+  // The same for the queues that this state points to. It waits until the state has been loaded.
+  virtual void prefetch_queues() const {}
 
   // Drops all that is unsent, keeps the link's estimates, and continues from store on channel.
   virtual void switch_stage(const FrameStore& store, MediaChannel channel) = 0;

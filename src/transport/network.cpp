@@ -174,6 +174,11 @@ class SocketNetwork final : public Network {
     select_transport(connection).send_message(connection, parts);
   }
 
+  void prefetch_connection(ConnectionId connection) override {
+    if (!is_webrtc_connection(connection))
+      select_transport(connection).prefetch_connection(connection);
+  }
+
   void close_connection(ConnectionId connection) override {
     if (is_webrtc_connection(connection)) return webrtc_->close_connection(connection);
     select_transport(connection).close_connection(connection);

@@ -83,6 +83,8 @@ class Transport {
   // Sends the concatenation of parts as one message; the parts need not outlive the call. There is
   // no pacing or congestion control: a driver flushes, in batches, when the handler returns.
   virtual void send_message(ConnectionId connection, std::span<const ByteSpan> parts) = 0;
+  // Starts loading what send_message() needs for the connection into the cache.
+  virtual void prefetch_connection(ConnectionId /*connection*/) {}
   // Notifies the peer, without a guarantee of delivery. handle_closed() does not follow.
   virtual void close_connection(ConnectionId connection) = 0;
   // Returns the bytes of a WebSocket connection not yet written to its socket; 0 for Datagram.

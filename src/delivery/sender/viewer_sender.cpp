@@ -71,11 +71,6 @@ Duration ViewerSender::get_base_layer_wait() const {
   return batched_layer_count_ > 0 ? store_->get_frame_interval() : 0us;
 }
 
-void ViewerSender::prefetch_state() const {
-  prefetch_object(*this);
-  transmitter_.prefetch_queues();
-}
-
 void ViewerSender::queue_base_layers(TimePoint now) {
   while (const LayerArrival* arrival = poll_layer_arrival()) {
     if (arrival->layer_index != 0) continue;

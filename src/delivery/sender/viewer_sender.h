@@ -2,6 +2,7 @@
 
 #include <memory>
 
+#include "core/prefetch.h"
 #include "delivery/sender/block_merge_policy.h"
 #include "delivery/sender/byte_budget.h"
 #include "delivery/sender/level_selector.h"
@@ -26,7 +27,8 @@ class ViewerSender final : public SenderBase {
   void set_cpu_bound(bool is_cpu_bound) override { merge_policy_.is_cpu_bound = is_cpu_bound; }
   int get_awaited_layer_count() const override;
   Duration get_base_layer_wait() const override;
-  void prefetch_state() const override;
+  void prefetch_state() const override { prefetch_object(*this); }
+  void prefetch_queues() const override { transmitter_.prefetch_queues(); }
   MediaSenderStatus get_status() const override;
 
  private:

@@ -19,14 +19,19 @@ void add_multiple(const std::uint8_t* products, ByteSpan term, std::uint8_t* sum
   const hn::ScalableTag<std::uint8_t> tag;
   const auto low_products = hn::LoadDup128(tag, products);
   const auto high_products = hn::LoadDup128(tag, products + 16);
-  std::size_t index = 0;
-  for (; index + hn::Lanes(tag) <= term.size(); index += hn::Lanes(tag)) {
-    const auto bytes = hn::LoadU(tag, term.data() + index);
+  const std::size_t lane_count = hn::Lanes(tag);
+  // The first done_count bytes at offset have been added already.
+  const auto add_vector = [&](std::size_t offset, std::size_t done_count) HWY_ATTR {
+    const auto bytes =
+        hn::IfThenZeroElse(hn::FirstN(tag, done_count), hn::LoadU(tag, term.data() + offset));
     const auto product =
         hn::Xor(hn::TableLookupBytes(low_products, hn::And(bytes, hn::Set(tag, 15))),
                 hn::TableLookupBytes(high_products, hn::ShiftRight<4>(bytes)));
-    hn::StoreU(hn::Xor(hn::LoadU(tag, sum + index), product), tag, sum + index);
-  }
+    hn::StoreU(hn::Xor(hn::LoadU(tag, sum + offset), product), tag, sum + offset);
+  };
+  std::size_t index = 0;
+  for (; index + lane_count <= term.size(); index += lane_count) add_vector(index, 0);
+  if (index > 0) return add_vector(term.size() - lane_count, index + lane_count - term.size());
   for (; index < term.size(); ++index)
     sum[index] ^= products[term[index] & 15] ^ products[16 + (term[index] >> 4)];
 }

@@ -94,21 +94,17 @@ void FanOut::handle_feedback(TimePoint now, ConnectionId connection, ByteSpan me
   if (location == locations_.end()) return;
   const auto [stage, index] = location->second;
   stage->streams[index].sender->prefetch_state();
+  stage->streams[index].sender->prefetch_queues();
   if (stage->streams[index].sender->handle_feedback(now, message))
     stage->reschedule_stream(stage->streams[index]);
 }
 
 void FanOut::handle_timeout(TimePoint now) {
   for (auto& [stage_id, stage] : stages_) {
-    if (!std::exchange(stage.has_new_base_layer, false)) continue;
-    for (Stream& stream : stage.streams) {
-      if (stream.base_layer_wait > 0us) continue;
-      stream.sender->prefetch_state();
-      stream.sender->send_base_layers(now);
-    }
+    if (std::exchange(stage.has_new_base_layer, false)) stage.send_base_layers(now, transport_);
   }
   for (auto& [stage_id, stage] : stages_) {
-    if (now >= stage.timeout) stage.serve_due_streams(now);
+    if (now >= stage.timeout) stage.serve_due_streams(now, transport_);
   }
 }
 
@@ -158,7 +154,39 @@ void FanOut::Stage::reschedule_stream(Stream& stream) {
   timeout = std::min(timeout, stream.timeout);
 }
 
-void FanOut::Stage::serve_due_streams(TimePoint now) {
+// Call before serving the stream at index. Each of the next ones takes a further step of loading
+// its sender into the cache meanwhile, so that none waits for memory.
+void FanOut::Stage::prefetch_streams(std::size_t index, Transport& transport, auto is_due) {
+  const auto find_due_stream = [&](std::size_t due_index) {
+    return due_index < streams.size() && is_due(streams[due_index]) ? &streams[due_index] : nullptr;
+  };
+  if (std::exchange(prefetched_index, index + 1) != index) streams[index].sender->prefetch_state();
+  if (const Stream* stream = find_due_stream(index + 3)) __builtin_prefetch(stream->sender.get());
+  if (const Stream* stream = find_due_stream(index + 2)) stream->sender->prefetch_state();
+  if (const Stream* stream = find_due_stream(index + 1)) {
+    stream->sender->prefetch_queues();
+    transport.prefetch_connection(stream->connection);
+  }
+}
+
+void FanOut::Stage::send_base_layers(TimePoint now, Transport& transport) {
+  const auto is_due = [](const Stream& stream) { return stream.base_layer_wait == 0us; };
+  // No detail can then delay a base layer, and a second visit would find the cache cold.
+  const bool lacks_detail = store.get_frames().back().prefix_layer_count <= 1;
+  for (std::size_t index = 0; index < streams.size(); ++index) {
+    Stream& stream = streams[index];
+    if (!is_due(stream)) continue;
+    prefetch_streams(index, transport, is_due);
+    if (lacks_detail && stream.awaited_layer_count > max_layer_count) {
+      stream.sender->send_pending(now);
+      reschedule_stream(stream);
+    } else {
+      stream.sender->send_base_layers(now);
+    }
+  }
+}
+
+void FanOut::Stage::serve_due_streams(TimePoint now, Transport& transport) {
   timeout = no_timeout;
   std::size_t served_count = 0;
   for (std::size_t count = 0; count < streams.size(); ++count, ++next_stream_index) {
@@ -169,7 +197,8 @@ void FanOut::Stage::serve_due_streams(TimePoint now) {
         timeout = stream.timeout;
         return;
       }
-      stream.sender->prefetch_state();
+      prefetch_streams(next_stream_index, transport,
+                       [now](const Stream& other) { return other.timeout <= now; });
       stream.sender->send_pending(now);
       reschedule_stream(stream);
     }

@@ -65,7 +65,9 @@ class FanOut {
     void schedule_base_layer(TimePoint now);
     void schedule_stream(Stream& stream, TimePoint time);
     void reschedule_stream(Stream& stream);
-    void serve_due_streams(TimePoint now);
+    void prefetch_streams(std::size_t index, Transport& transport, auto is_due);
+    void send_base_layers(TimePoint now, Transport& transport);
+    void serve_due_streams(TimePoint now, Transport& transport);
 
     FrameStore store;
     std::vector<Stream> streams;
@@ -73,6 +75,7 @@ class FanOut {
     Duration pacing_duration{};      // From the first stream of a frame to the end of the last.
     TimePoint timeout = no_timeout;  // Has expired if that of any stream has.
     std::size_t next_stream_index = 0;
+    std::size_t prefetched_index = 0;  // Follows the stream that was served last.
   };
   struct StreamLocation {
     Stage* stage = nullptr;

@@ -27,6 +27,8 @@ class AesGcm {
   // Writes sealed_text.size() - tag_size bytes, which are valid only if it returns true.
   [[nodiscard]] virtual bool decrypt(const Nonce& nonce, ByteSpan associated_data,
                                      ByteSpan sealed_text, std::uint8_t* plaintext) = 0;
+  // Returns the memory that each call reads, for prefetching. It may be empty.
+  virtual std::span<const std::byte> get_working_set() const { return {}; }
 };
 
 }  // namespace voxcast

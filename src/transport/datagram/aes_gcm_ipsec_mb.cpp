@@ -47,6 +47,10 @@ class IpsecMbAesGcm : public AesGcm {
     return is_equal_in_constant_time(expected_tag, sealed_text.last(tag_size));
   }
 
+  std::span<const std::byte> get_working_set() const override {
+    return std::as_bytes(std::span(this, 1));
+  }
+
  private:
   const IMB_MGR* manager_;
   alignas(64) gcm_key_data expanded_key_;

@@ -4,6 +4,7 @@
 
 #include <boost/unordered/unordered_flat_map.hpp>
 
+#include "core/prefetch.h"
 #include "core/random.h"
 #include "security/handshake_proof.h"
 #include "transport/connection_limits.h"
@@ -61,6 +62,14 @@ class DtlsSrtpEndpoint final : public DatagramEndpoint {
                                               session->srtp.is_peer_viewer())) {
       session->srtp.send_packet(DatagramType::Message, parts);
     }
+  }
+
+  void prefetch_connection(ConnectionId connection) override {
+    const auto entry = sessions_.find(connection);
+    if (entry == sessions_.end()) return;
+    const auto& [session, send_cipher] = entry->second;
+    prefetch_bytes(session.get(), sizeof(Session));
+    prefetch_bytes(send_cipher.data(), send_cipher.size());
   }
 
   void close_connection(ConnectionId connection) override {
@@ -139,6 +148,11 @@ class DtlsSrtpEndpoint final : public DatagramEndpoint {
     SrtpSession srtp;
     std::optional<SourcePrefix> quota_source;  // Of an accepted session.
   };
+  struct SessionEntry {
+    std::unique_ptr<Session> session;
+    std::span<const std::byte>
+        send_cipher;  // Here, so that prefetching it waits for no other load.
+  };
 
   ConnectionId add_connector(TimePoint now, const Address& address, TransportKind kind,
                              Role expected_role, const Bytes& proof) {
@@ -163,7 +177,7 @@ class DtlsSrtpEndpoint final : public DatagramEndpoint {
       const auto entry = sessions_.find(connection);
       if (entry == sessions_.end()) return nullptr;
       cached_connection_ = connection;
-      cached_session_ = entry->second.get();
+      cached_session_ = entry->second.session.get();
     }
     return cached_session_;
   }
@@ -201,7 +215,9 @@ class DtlsSrtpEndpoint final : public DatagramEndpoint {
                    const Address& address) {
     Session session{SrtpSession(now, parameters, sink_)};
     if (!parameters.is_outgoing) session.quota_source = get_source_prefix(parameters.peer_address);
-    sessions_.emplace(connection, std::make_unique<Session>(std::move(session)));
+    const auto send_cipher = session.srtp.get_send_cipher().get_working_set();
+    sessions_.emplace(connection,
+                      SessionEntry{std::make_unique<Session>(std::move(session)), send_cipher});
     connection_by_session_id_[parameters.session_id] = connection;
     next_tick_time_ = std::min(next_tick_time_, now + transport_tick_interval);
     handler_->handle_connected(now, connection,
@@ -219,7 +235,7 @@ class DtlsSrtpEndpoint final : public DatagramEndpoint {
       connection_by_session_id_.erase(connector.mapped()->get_session_id());
     }
     if (const auto entry = sessions_.find(connection); entry != sessions_.end()) {
-      const Session& session = *entry->second;
+      const Session& session = *entry->second.session;
       connection_by_session_id_.erase(session.srtp.get_session_id());
       if (session.quota_source) session_quota_.release_slot(*session.quota_source);
       sessions_.erase(entry);
@@ -229,9 +245,9 @@ class DtlsSrtpEndpoint final : public DatagramEndpoint {
   void tick_sessions(TimePoint now) {
     next_tick_time_ = sessions_.empty() ? no_timeout : now + transport_tick_interval;
     std::vector<ConnectionId> idle_connections;
-    for (auto& [connection, session] : sessions_) {
-      session->srtp.handle_tick();
-      if (now - session->srtp.get_last_receive_time() >= transport_idle_timeout) {
+    for (auto& [connection, entry] : sessions_) {
+      entry.session->srtp.handle_tick();
+      if (now - entry.session->srtp.get_last_receive_time() >= transport_idle_timeout) {
         idle_connections.push_back(connection);
       }
     }
@@ -249,7 +265,7 @@ class DtlsSrtpEndpoint final : public DatagramEndpoint {
   ConnectionId next_connection_;
   std::unique_ptr<DtlsAcceptor> acceptor_;
   std::map<ConnectionId, std::unique_ptr<DtlsConnector>> connectors_;
-  boost::unordered_flat_map<ConnectionId, std::unique_ptr<Session>> sessions_;
+  boost::unordered_flat_map<ConnectionId, SessionEntry> sessions_;
   // The last result of find_session(): packets come in bursts of one session.
   ConnectionId cached_connection_ = 0;
   Session* cached_session_ = nullptr;

@@ -25,6 +25,7 @@ class SrtpCipher {
   // buffer, or nullopt if authentication fails.
   std::optional<ByteSpan> unprotect_packet(const DatagramHeader& header, ByteSpan packet,
                                            MutableByteSpan buffer);
+  std::span<const std::byte> get_working_set() const { return cipher_->get_working_set(); }
 
  private:
   AesGcm::Nonce make_nonce(const DatagramHeader& header) const;

@@ -54,6 +54,7 @@ class SrtpSession {
   void handle_tick();
 
   DatagramSessionId get_session_id() const { return session_id_; }
+  const SrtpCipher& get_send_cipher() const { return send_cipher_; }
   bool is_peer_viewer() const { return is_rate_limited_; }
   TimePoint get_last_receive_time() const { return last_receive_time_; }
 

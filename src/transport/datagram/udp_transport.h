@@ -38,6 +38,9 @@ class UdpTransport final : public Transport, public DatagramSink {
   void send_message(ConnectionId connection, std::span<const ByteSpan> parts) override {
     endpoint_->send_message(connection, parts);
   }
+  void prefetch_connection(ConnectionId connection) override {
+    endpoint_->prefetch_connection(connection);
+  }
   void close_connection(ConnectionId connection) override {
     endpoint_->close_connection(connection);
   }
