@@ -153,7 +153,7 @@ from when they were measured; the current ones are in [docs/performance](../docs
 | [bug-damaged-backup-file](bug-damaged-backup-file.md) | One damaged file in a backup made a show unexportable |
 | [bug-dashboard-loses-go-live](bug-dashboard-loses-go-live.md) | The dashboard lost a Go live that followed its own Hold (T10-5) |
 | [bug-dashboard-refuses-hold](bug-dashboard-refuses-hold.md) | The dashboard refused a Hold after its own Go live (T8-1) |
-| [bug-deep-buffer-near-base-rate](bug-deep-buffer-near-base-rate.md) | No picture behind a deep buffer near the base layers' rate (T24-1, open) |
+| [bug-deep-buffer-near-base-rate](bug-deep-buffer-near-base-rate.md) | No picture behind a deep buffer near the base layers' rate (T24-1) |
 | [bug-deletion-races](bug-deletion-races.md) | A deleted second was reported, and a deletion was not durable |
 | [bug-departed-viewers-stay-withheld](bug-departed-viewers-stay-withheld.md) | While a relay is down, capacity stays withheld for viewers that have left (T25-3, partly open) |
 | [bug-descriptor-exhaustion](bug-descriptor-exhaustion.md) | Web connections could use all descriptors of a relay |
@@ -333,7 +333,7 @@ from when they were measured; the current ones are in [docs/performance](../docs
 | [bug-seat-sharing-limits](bug-seat-sharing-limits.md) | S4: a partition or a modified client lets viewers share a seat |
 | [bug-second-timebase](bug-second-timebase.md) | Nodes that were cut off started a second timebase |
 | [bug-sequence-scan](bug-sequence-scan.md) | Pipes hung `encode`, and the first frame decided the color range |
-| [bug-shallow-buffer-loses-base-layers](bug-shallow-buffer-loses-base-layers.md) | A full shallow buffer drops one viewer's base layers (COMMANDS-1, open) |
+| [bug-shallow-buffer-loses-base-layers](bug-shallow-buffer-loses-base-layers.md) | A full shallow buffer drops one viewer's base layers (COMMANDS-1) |
 | [bug-shallow-egress-buffer](bug-shallow-egress-buffer.md) | A shallow buffer held a relay at 10 frames a second |
 | [bug-shared-link-churn](bug-shared-link-churn.md) | Bad seconds on a slow shared link with churn |
 | [bug-shared-ticket-sleepers](bug-shared-ticket-sleepers.md) | LIVE-9: suspended viewers of a multi-seat ticket were evicted |

@@ -1,4 +1,4 @@
-# No picture behind a deep buffer near the base layers' rate (T24-1, open)
+# No picture behind a deep buffer near the base layers' rate (T24-1)
 
 - **Found by:** An independent tester (a model) of this round's fixes.
 - **Symptom:** Ten viewers on a link with 90% of their base layers' rate and a buffer of 1 s had 0 fps. With 100 ms, they had 22.
@@ -15,6 +15,34 @@
   - **Variants:** With a limit on frames alone, detail refilled the queue every 2.5 s. With no detail until the limit ended, all viewers
     resumed at once, and froze every 6 s. Viewers behind downloads in a deep buffer had 33% bad seconds instead of 23%, until the limit no longer started for a stream
     that recently had four times the share that its base layers need. A first real result of 27 fps was not comparable, since that run had a faster link.
-- **Left to try:** A limit that keeps checking whether the delay follows the stream's own frame rate, or that ends after a fixed time.
-- **Tests:** The expected failures are `deep_link_near_capacity` in `ScenarioFiles`, `BaseLayersThatExceedTheCapacityKeepTheirQueueBelowTheDeadline`
-  and `ARateThatTheLinkDidNotDeliverCausesNoBurst`.
+
+## A window for each stream
+
+`DeadlineWindow` limits frame size times round trip, and moves that window until the queue is 60 ms short of the deadline. The queue is proportional to the sum of the
+windows, so no stream needs to know of the others. The hard part is to tell this queue from a download's, behind which a smaller window only loses detail.
+
+Simulated: 24 viewers whose base layers and audio need about 10 Mbit/s, on one relay. The lowest frame rate in 2 s, from 6 s after the link's drop, on one or two seeds:
+
+| The window applies | 8 Mbit/s | 10 | 12 | `links/downloads`, bad seconds |
+|---|---|---|---|---|
+| Never | 0 | 0 | 13 | 11.4 to 12.3% |
+| Whenever the queue passes the target; time constant 0.5 s, margin 30 ms | 3 | 9.5 | 10 | |
+| The same; 1 s down and 3 s up, margin 60 ms | 20.5 | 26.5 | 26 | |
+| The same with a faster rise, and until the queue has risen for 2 s despite it | 21 | 13.5 | 18.5 | 16.3% |
+| After the queue passes 400 ms abruptly (from 10 s after the drop) | 2.5, 20 | 8, 9.5 | 21.5, 27.5 | 14.9% |
+| After it does so twice in 10 s (the same) | 0 | 7.5, 9 | 17.5, 18 | 11.7% |
+| **If the stream's share of the unqueued link was under 2.5 times its base layer** | **20.5, 21** | **22, 23.5** | **25.5, 27** | **11.5%** |
+
+The queue's own shape did not separate the cases: a download's slow start is as abrupt as a rate drop. The last condition is evaluated for each frame, so a link that
+recovers ends the window at once, which the first attempt's limit did not. Without a pull toward one frame rate, the windows kept the ratios that they started with.
+
+## Why no budget for each address
+
+The design review proposed one budget for the viewers behind an address. It was not built. A venue's viewers are spread over the relays, and over each relay's threads, so a budget
+would see a small part of the link's load; behind a carrier's NAT it would need a test for a shared bottleneck as well. The window needs neither.
+
+## What remains
+
+- **The first 4 s.** The drop fills the buffer before any feedback arrives. Audio is two thirds of that link's rate and is never skipped, so the buffer takes over 2 s to drain.
+  `deep_link_near_capacity` allows 2 s in all, and is still an expected failure.
+- **Tests:** `deep_link_carries_most_base_layers` and `BaseLayersThatExceedTheCapacityKeepTheirQueueBelowTheDeadline` failed before.

@@ -199,6 +199,9 @@ void ByteBudget::start_frame(Duration frame_interval, double base_size, std::uin
       std::min({link_rate, limits.allowance, limits.detail_limit, get_deadline_rate(),
                 max_link_share * link_.sustainable_rate});
   mean_size_ = to_frame_size(detail_rate - charged_rate, frame_interval);
+  deadline_window_.update_limit(link_, frame_interval, max_delay_, base_size_,
+                                to_frame_size(rate_, frame_interval));
+  mean_size_ = std::min(mean_size_, deadline_window_.get_size_limit());
 
   const auto to_fraction = [&](double rate) {
     return to_frame_size(rate, frame_interval) / base_size_;
@@ -222,9 +225,10 @@ bool ByteBudget::admit_frame(const Backlog& backlog) {
   // min_excess_delay_ falls by max_queue_delay per frame, which spreads the key forms of returning
   // detail over several frames.
   min_excess_delay_ = std::min(compute_excess_delay(backlog), max_queue_delay) - max_queue_delay;
-  // Above max_frame_age, the frame rate is inversely proportional to standing_delay.
-  frame_credit_ +=
-      frame_fraction_ / std::max(divide_durations(link_.standing_delay, max_frame_age), 1.0);
+  // Above max_frame_age, the frame rate is at most inversely proportional to standing_delay.
+  frame_credit_ += std::min(
+      frame_fraction_ / std::max(divide_durations(link_.standing_delay, max_frame_age), 1.0),
+      deadline_window_.get_size_limit() / base_size_);
   if (frame_credit_ < 1) return false;
   frame_credit_ -= 1;
   budgeted_size_ += base_size_;

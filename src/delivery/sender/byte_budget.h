@@ -3,6 +3,7 @@
 #include <limits>
 #include <optional>
 
+#include "delivery/sender/deadline_window.h"
 #include "delivery/sender/link_state.h"
 #include "delivery/sender/pacing.h"
 
@@ -93,6 +94,7 @@ class ByteBudget {
   double burst_gain_;               // The pacing rate over rate_.
   std::optional<double> mean_capacity_;
 
+  DeadlineWindow deadline_window_;
   Duration frame_interval_{};
   Duration max_delay_ = max_frame_age;  // Of the last frame; see Backlog.
   double base_size_ = 0;

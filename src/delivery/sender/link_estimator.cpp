@@ -202,7 +202,11 @@ void LinkEstimator::update_loss(std::uint64_t reported_packet_count,
       lost_packet_count - std::exchange(lost_packet_count_, lost_packet_count);
   if (loss_fractions_.size() == 0) loss_fractions_.add_sample(0);
   loss_fractions_.add_sample(static_cast<double>(lost_count) / static_cast<double>(packet_count));
-  state_.standing_loss = loss_fractions_.get_quantile(0);
+  // A full buffer drops the end of each burst, so one sample among them may have no loss at all.
+  const double second_least_loss = loss_fractions_.size() < loss_sample_count
+                                       ? 0
+                                       : loss_fractions_.get_quantile(1.5 / loss_sample_count);
+  state_.standing_loss = std::max(loss_fractions_.get_quantile(0), second_least_loss / 2);
   reported_packet_count_ = reported_packet_count;
   loss_sample_time_ = last_packet_.send_time;
 }

@@ -33,6 +33,8 @@ class LinkEstimator {
   void prefetch_history() const { intervals_.prefetch_ends(intervals_.size()); }
 
  private:
+  static constexpr std::size_t loss_sample_count = 5;
+
   // The packets of about one frame.
   struct Interval {
     AcknowledgedPacket first_packet;
@@ -63,7 +65,7 @@ class LinkEstimator {
   std::uint64_t reported_packet_count_ = 0;  // These three are of the last loss sample.
   std::uint64_t lost_packet_count_ = 0;
   TimePoint loss_sample_time_;
-  SampleWindow<double, 5> loss_fractions_;
+  SampleWindow<double, loss_sample_count> loss_fractions_;
 };
 
 }  // namespace voxcast

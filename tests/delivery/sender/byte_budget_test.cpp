@@ -5,7 +5,6 @@
 #include <gtest/gtest.h>
 
 #include "delivery/sender/link_estimator.h"
-#include "support/expected_failure.h"
 
 namespace voxcast {
 namespace {
@@ -170,22 +169,20 @@ TEST_F(SharedLinkTest, DetailFadesOutAsADownloadsQueueApproachesTheDeadline) {
 }
 
 TEST_F(SharedLinkTest, BaseLayersThatExceedTheCapacityKeepTheirQueueBelowTheDeadline) {
-  VOXCAST_EXPECT_FAILURE("T24-1", [&] {
-    streams.resize(10);
-    const double base_mbps = to_megabits_per_second(to_wire_rate(base_size, frame_interval));
-    for (const double fraction : {0.9, 0.8, 0.7}) {
-      capacity_mbps = 40;
-      run_for(8s);
-      capacity_mbps = fraction * base_mbps * streams.size();
-      run_for(10s);
-      EXPECT_LT(run_for(20s), no_backlog.max_delay) << fraction;
-      expect_fair_shares(0.9);
-    }
+  streams.resize(10);
+  const double base_mbps = to_megabits_per_second(to_wire_rate(base_size, frame_interval));
+  for (const double fraction : {0.9, 0.8, 0.7}) {
     capacity_mbps = 40;
+    run_for(8s);
+    capacity_mbps = fraction * base_mbps * streams.size();
     run_for(10s);
-    run_for(2s);
-    expect_fair_shares(0.7);
-  });
+    EXPECT_LT(run_for(20s), no_backlog.max_delay) << fraction;
+    expect_fair_shares(0.9);
+  }
+  capacity_mbps = 40;
+  run_for(10s);
+  run_for(2s);
+  expect_fair_shares(0.7);
 }
 
 ByteBudget make_budget(double rate_mbps) {
@@ -236,7 +233,8 @@ TEST(ByteBudget, FollowsTheForecastOfAVaryingLink) {
   ByteBudget budget = make_budget(8);
   const double rate = to_bytes_per_second(4);
   budget.update_rate(
-      {}, {.capacity = 10 * rate, .sustainable_rate = rate, .low_rate = rate / 2, .send_rate = rate},
+      {},
+      {.capacity = 10 * rate, .sustainable_rate = rate, .low_rate = rate / 2, .send_rate = rate},
       {budget.get_rate()});
   budget.start_frame(frame_interval, base_size, 0, {});
   EXPECT_NEAR(to_wire_rate(budget.get_mean_size(), frame_interval), max_link_share * rate, 1);

@@ -27,5 +27,23 @@ TEST(LinkEstimator, CountsAQueueButNotAStepOfTheReceiversClock) {
   EXPECT_NEAR(to_milliseconds(measure_standing_delay(100ms, 5s)), 100, 5);
 }
 
+// Each frame has 20 packets, and loses its element of lost_counts.
+double measure_standing_loss(std::initializer_list<std::uint64_t> lost_counts) {
+  LinkEstimator link;
+  std::uint32_t frame_count = 0;
+  std::uint64_t lost_sum = 0;
+  for (const std::uint64_t lost_count : lost_counts) {
+    link.add_packet({TimePoint(++frame_count * 33ms)});
+    link.update_loss(20 * frame_count, lost_sum += lost_count);
+  }
+  return link.get_state().standing_loss;
+}
+
+TEST(LinkEstimator, HeavyLossIsCongestionDespiteOneFrameWithoutAnyButBurstsAreNot) {
+  EXPECT_EQ(compute_loss_congestion(measure_standing_loss({0, 8, 8, 0, 8, 8})), 1);
+  EXPECT_EQ(compute_loss_congestion(measure_standing_loss({0, 3, 3, 0, 3, 3})), 0);
+  EXPECT_EQ(compute_loss_congestion(measure_standing_loss({0, 0, 20, 20, 0, 8})), 0);
+}
+
 }  // namespace
 }  // namespace voxcast
