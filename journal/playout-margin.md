@@ -37,7 +37,7 @@ bound had moved the deadline there. Lowering the delay helps only after a missin
 A frame's *ready age* is when its decode would have ended without any wait for playout. Its *lateness* is the excess over the median of the last second, so a heavier scene moves the median and
 leaves the distribution. Seconds are scored, not frames, so the samples are the peaks of periods of half a second, and a burst counts once. The margin is the larger of two quantiles:
 
-- the peak that 75% of the periods exceed. A second's peak age is that of its latest frame, so a lower margin gains little, and makes every frame's display uneven;
+- the peak that 90% of the periods exceed. A second's peak age is that of its latest frame, so a lower margin gains little, and makes every frame's display uneven;
 - the peak that 3% exceed, less the 40 ms by which a frame may be late without a freeze.
 
 It stops at a delay of 280 ms. An incomplete frame is awaited for 49 ms more, so the deadline for repairs falls only from 350 to 329 ms.
@@ -72,6 +72,7 @@ the link delays. Neither use of it gained in the table, nor on real processes (3
 | Wait for a repair until 5 ms before the held frame is too old, not 17 | Late seconds on world rose from 10.9 to 14.5%, since decodes overrun |
 | No least margin | A move to a path that is 80 ms longer froze for 110 ms. With 15 ms it does not, and real jitter gives more anyway |
 | Count a decode's whole time | A decoder that slowed fourfold raised the delay by 74 ms. It gets less detail instead, so a decode counts for at most a frame interval |
+| Count only decoded frames | A base layer that was repaired after its successor's decode raised no margin. 3 of 24 seeds of `shallow_link_near_capacity` fell below 15 fps; with such frames, 1 of 60 |
 | Count a stream's first frames | The stored frame that starts it set the margin for 17 s |
 
 **Sound** now trails the playout time by 14 ms. A frame appears up to a refresh after that time, or later after a repair, so this centers their offset. It also gives audio packets 14 ms more, and holds the picture

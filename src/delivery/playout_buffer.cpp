@@ -63,7 +63,11 @@ void PlayoutBuffer::add_layer(TimePoint now, const ReceivedLayer& layer) {
     playout_delay_.add_base_arrival(now, age);
     base_arrival_time_ = now;
   }
-  if (last_capture_time_ && capture_time <= *last_capture_time_) return;
+  if (last_capture_time_ && capture_time <= *last_capture_time_) {
+    if (layer.layer_index == 0 && was_frame_skipped(capture_time))
+      playout_delay_.add_missed_frame(age + decode_time_.predict_duration(job_cost_));
+    return;
+  }
   PendingFrame* pending = find_or_add_frame(layer.frame_id);
   if (pending == nullptr || (pending->layer_mask >> layer.layer_index & 1) != 0) return;
 
@@ -222,6 +226,14 @@ TimePoint PlayoutBuffer::get_smoothed_playout_time(TimePoint now,
                     playout_time, playout_time + max_lateness);
 }
 
+// Another stream may stamp the same capture differently.
+bool PlayoutBuffer::was_frame_skipped(ClusterTime capture_time) const {
+  const auto next = std::ranges::lower_bound(recent_capture_times_, capture_time);
+  return next != recent_capture_times_.begin() && next != recent_capture_times_.end() &&
+         std::min(*next - capture_time, capture_time - next[-1]) >
+             frame_interval_.get_interval() / 2;
+}
+
 // Returns null if a frame of another stream with the same capture time has its base layer.
 PendingFrame* PlayoutBuffer::find_or_add_frame(const FrameId& frame_id) {
   if (pending_frames_.size() > max_pending_frame_count) {
@@ -348,6 +360,8 @@ void PlayoutBuffer::prepare_job(TimePoint now, PendingFrame& pending) {
   last_advance_ = get_nominal_playout_time(pending) - job_.playout_time;
   layer_counts_.add_sample(intact_layer_count);
   last_capture_time_ = capture_time;
+  std::shift_left(recent_capture_times_.begin(), recent_capture_times_.end(), 1);
+  recent_capture_times_.back() = capture_time;
   job_storage_ = std::move(pending.storage);
   is_decoding_ = true;
 }

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <array>
 #include <optional>
 
 #include "delivery/frame_interval_estimator.h"
@@ -62,6 +63,7 @@ class PlayoutBuffer {
   TimePoint get_playout_time(const PendingFrame& pending) const;
   TimePoint get_latest_display_time(const PendingFrame& pending) const;
   TimePoint get_smoothed_playout_time(TimePoint now, const PendingFrame& pending) const;
+  bool was_frame_skipped(ClusterTime capture_time) const;
   PendingFrame* find_or_add_frame(const FrameId& frame_id);
   void update_next_decode_time();
   double compute_max_decode_cost(TimePoint now, const PendingFrame& pending) const;
@@ -91,8 +93,9 @@ class PlayoutBuffer {
   // When the last complete frame would have been decoded, if no frame waited for its playout time.
   TimePoint last_ready_time_ = TimePoint::min();
 
-  DecodedUnits reference_;                        // What the decoder holds.
-  std::optional<ClusterTime> last_capture_time_;  // Of the last job.
+  DecodedUnits reference_;                              // What the decoder holds.
+  std::optional<ClusterTime> last_capture_time_;        // Of the last job.
+  std::array<ClusterTime, 12> recent_capture_times_{};  // Of the last jobs, in order.
   TimePoint last_display_time_;
   TimePoint hold_end_time_ = no_timeout;  // When the displayed frame reaches max_frame_age.
   Duration last_advance_{};               // Of the last job, ahead of its nominal playout time.

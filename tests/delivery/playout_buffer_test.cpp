@@ -102,6 +102,21 @@ TEST_F(PlayoutBufferTest, RaisesTheDelayWithinFourFramesOnALongerPath) {
   EXPECT_EQ(playout.get_playout_delay(), 250ms);
 }
 
+TEST_F(PlayoutBufferTest, RaisesTheDelayForASkippedFrameThatArrivesLateButNotForADuplicate) {
+  const Duration initial_delay = *playout.get_playout_delay();
+  const auto play_frames = [&](int first_index) {
+    for (int frame_index = first_index; frame_index < first_index + 40; ++frame_index) {
+      add_layers(frame_index, {0, 1});
+      decode_next_frame();
+      if (frame_index == first_index + 1) add_layers(first_index - 1, {0}, 1, 170ms);
+    }
+  };
+  play_frames(60);
+  EXPECT_EQ(playout.get_playout_delay(), initial_delay);
+  play_frames(101);
+  EXPECT_GT(playout.get_playout_delay(), initial_delay + 30ms);
+}
+
 TEST_F(PlayoutBufferTest, OmitsAndReportsDeltasWhoseReferenceIsMissing) {
   add_layers(61, {0, 1});
   EXPECT_EQ(decode_next_frame(), 1u);

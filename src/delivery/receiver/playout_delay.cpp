@@ -11,7 +11,7 @@ constexpr int frames_per_period = 15;
 constexpr std::size_t ignored_frame_count = 5;
 // The target rates of misses, as fractions of the periods. A frame that is a little late is only
 // displayed a refresh later. Beyond max_playout_lateness, it freezes the picture or loses detail.
-constexpr double late_frame_rate = 0.75;
+constexpr double late_frame_rate = 0.9;
 constexpr double missed_frame_rate = 0.03;
 // Even before the first loss there is time for one repair: a round trip, and this much.
 constexpr Duration repair_overhead = 10ms;

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <optional>
 
 #include "core/time.h"
@@ -19,6 +20,10 @@ class PlayoutDelay {
   // Call once per decoded frame, with the age at which its decode would have ended without a wait
   // for playout. The delay then moves toward its target, or toward max_delay if that is lower.
   void add_frame(Duration ready_age, Duration round_trip_time, Duration max_delay);
+  // Call for a frame that arrives after a later one was decoded.
+  void add_missed_frame(Duration ready_age) {
+    period_max_age_ = std::max(period_max_age_, ready_age);
+  }
 
   void set_min_delay(Duration min_delay) { min_delay_ = min_delay; }
   // Adds to the delay. Its changes do not count as lateness.
