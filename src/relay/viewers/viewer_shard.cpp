@@ -53,6 +53,10 @@ void ViewerShard::handle_update(TimePoint now, const ShardUpdate& update) {
     if (const auto offset = layer->layer->get_max_capture_offset())
       update_capture_offset(now, layer->stage_id, *offset);
     fan_out_.add_layer(now, configuration_.clock->get_cluster_time(now), *layer);
+    if (layer->layer->layer_index == 0) {
+      delivery_monitor_.add_frame(now, layer->stage_id,
+                                  fan_out_.get_arrival_age(now, layer->stage_id));
+    }
     full_layer_count_ = layer->layer->full_layer_count;
   } else if (const auto* audio = std::get_if<ShardAudio>(&update)) {
     fan_out_.add_audio(now, configuration_.clock->get_cluster_time(now), *audio);
@@ -130,6 +134,7 @@ void ViewerShard::apply_configuration(TimePoint now, const ShardConfiguration& c
   for (const ShardStage& stage : previous.stages) {
     if (find_stage_configuration(stage.id) != nullptr) continue;
     fan_out_.remove_stage(stage.id);
+    delivery_monitor_.remove_stage(stage.id);
     capture_offsets_.erase(stage.id);
     report_.audiences.erase(stage.id);
   }
@@ -294,6 +299,7 @@ SessionStatus ViewerShard::make_status(TimePoint now, ViewerSession& session) co
   SessionStatus status = session.make_status(directory_.get_version());
   status.newest_capture_time = fan_out_.get_newest_capture_time(now, session.stage_id);
   status.frame_age = fan_out_.get_arrival_age(now, session.stage_id);
+  status.delivery_age = delivery_monitor_.get_delivery_age(now, session.stage_id);
   status.load = overload_.get_load(session.sender ? 0 : 1);
   return status;
 }
@@ -337,6 +343,7 @@ void ViewerShard::run_maintenance(TimePoint now) {
                                configuration_.is_draining);
   }
   overload_.update_egress_limits(now, budget_, report_.sessions);
+  delivery_monitor_.measure_loss(now, sessions_);
   if (now >= seat_report_time_) {
     seat_report_time_ = now + SeatReport::interval;
     check_access(now);

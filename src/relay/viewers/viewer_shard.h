@@ -3,6 +3,7 @@
 #include <functional>
 
 #include "relay/shard_messages.h"
+#include "relay/viewers/delivery_monitor.h"
 #include "relay/viewers/fan_out.h"
 #include "relay/viewers/handshake_policy.h"
 #include "relay/viewers/join_policy.h"
@@ -78,6 +79,7 @@ class ViewerShard : public ConnectionHandler {
   FanOut fan_out_;
   std::map<StageId, CaptureOffset> capture_offsets_;
   SessionMap sessions_;
+  DeliveryMonitor delivery_monitor_;
   OverloadController overload_;
   HandshakePolicy handshake_policy_;
   int full_layer_count_ = 0;  // Of the last frame.
