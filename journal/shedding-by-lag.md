@@ -37,3 +37,17 @@ Wrong guesses:
 - The lag of the input and the wait of the next stream seemed to add up. Right after a stall both contain it, so one stall of 141 ms shed eight layers.
 - The governor seemed the only reason for lost layers. A stalled child's receive times also look like a queue to its parent's `BackboneRateLimit`, which then held
   it at 7 of 12 layers for 2 s. A limit now starts only after 100 ms of such feedback. Delaying every decrease failed the test of narrow links (184 ms of queue against 150).
+
+## Viewers that fail over on a stall
+
+With the governor fixed, a loaded pair of stalled relays got worse: 224 switches a minute instead of 66. A trace showed 300 viewers leaving within 100 ms, at each stall of over 100 ms.
+They doubled the other relay's load, and started again from a trial's base layer. A move cannot shorten such a stall, since it takes as long.
+
+A relay now reports the jitter of its frames (95th percentile less median), and its viewers wait six times that, up to 140 ms. A failover from a quiet relay is as fast as before.
+The viewer's own estimate could not serve: it includes the access link's jitter, which pings already tell from a relay's failure.
+
+| Simulated, one seed | Without the margin | With it |
+|---|---|---|
+| Two relays at 85% utilization, stalled for 15 to 35%: switches a minute. Other changes lie between the runs | 205 | 51 |
+| Twelve light relays, stalled for 10 to 40%: frames of trials; switches | 249; 26 | 0; 22 |
+| The same with stalled encoders: switches | 50 | 43 |

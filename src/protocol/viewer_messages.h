@@ -166,11 +166,13 @@ struct SessionStatus {
   // The 95th percentile of frame_age in the last few seconds, plus an allowance for the loss that
   // this relay causes. Zero if unknown. It compares the relays of one region.
   Duration delivery_age{};
+  // By how much that percentile exceeds the median. Stalls of this relay and its parents raise it.
+  Duration frame_jitter{};
   static auto get_fields(auto& self) {
     return std::tie(self.sequence_number, self.stage_state, self.is_media_allowed,
                     self.is_source_idle, self.is_isolated, self.is_draining, self.load,
                     self.newest_capture_time, self.frame_age, self.directory_version,
-                    self.delivery_age);
+                    self.delivery_age, self.frame_jitter);
   }
 };
 

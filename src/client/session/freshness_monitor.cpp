@@ -11,8 +11,16 @@ constexpr Duration min_jitter_margin = 25ms;
 constexpr int jitter_decay_divisor = 256;
 // The mean age follows slowly, so that a relay's growing delay is detected before it is absorbed.
 constexpr int age_smoothing_divisor = 32;
+// Stalls are heavy-tailed. A move cannot shorten one, and costs the viewer its detail.
+constexpr int stall_margin_factor = 6;
+constexpr Duration max_stall_margin = 140ms;
 
 }  // namespace
+
+Duration FreshnessMonitor::get_stall_margin() const {
+  return stall_margin_factor *
+         std::clamp(relay_jitter_, 0us, max_stall_margin / stall_margin_factor);
+}
 
 void FreshnessMonitor::restart(TimePoint now, Duration timeout) {
   smoothed_age_.reset();
@@ -34,7 +42,8 @@ void FreshnessMonitor::add_frame(TimePoint now, ClusterTime capture_time,
   }
   const Duration overdue_age =
       std::min(*smoothed_age_ + jitter_margin_, max_frame_age - clock.get_error_bound(now));
-  overdue_time_ = local_capture_time + get_frame_interval() + overdue_age;
+  overdue_time_ = local_capture_time + get_frame_interval() +
+                  std::max(overdue_age, *smoothed_age_ + get_stall_margin());
 }
 
 }  // namespace voxcast

@@ -21,6 +21,11 @@ class FreshnessMonitor {
   // Takes each new base layer. One that is too old to be displayed counts as missing.
   void add_frame(TimePoint now, ClusterTime capture_time, const ViewerClock& clock);
 
+  // Takes the relay's SessionStatus::frame_jitter.
+  void set_relay_jitter(Duration jitter) { relay_jitter_ = jitter; }
+
+  // Returns how long the relay's own stalls may delay a frame or an answer.
+  Duration get_stall_margin() const;
   // Returns when the next frame counts as missing.
   TimePoint get_overdue_time() const { return overdue_time_; }
   Duration get_jitter_margin() const { return jitter_margin_; }
@@ -30,6 +35,7 @@ class FreshnessMonitor {
   TimePoint overdue_time_ = no_timeout;
   std::optional<Duration> smoothed_age_;
   Duration jitter_margin_ = max_jitter_margin;
+  Duration relay_jitter_{};
   FrameIntervalEstimator frame_interval_;
 };
 

@@ -60,6 +60,7 @@ void SessionRanker::update_ranks(TimePoint now) {
   update_source_state(now, primary);
   slow_relay_detector_.update_sessions(now, pool_);
   if (primary) {
+    monitor_.set_relay_jitter(primary->get_status().frame_jitter);
     update_stall(now, *primary);
     update_departure_load(now, *primary);
     primary->rank.health = compute_health(now, *primary, primary);

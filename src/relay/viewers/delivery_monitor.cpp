@@ -52,6 +52,13 @@ void DeliveryMonitor::measure_loss(TimePoint now, const SessionMap& sessions) {
   loss_expiry_time_ = now + loss_lifetime;
 }
 
+Duration DeliveryMonitor::get_frame_jitter(StageId stage_id) const {
+  const auto stage = stages_.find(stage_id);
+  // Among the first frames are those that a parent had stored.
+  if (stage == stages_.end() || stage->second.ages.size() < window_frame_count / 2) return 0us;
+  return stage->second.ages.get_quantile(age_quantile) - stage->second.ages.get_quantile(0.5);
+}
+
 Duration DeliveryMonitor::get_delivery_age(TimePoint now, StageId stage_id) const {
   const auto stage = stages_.find(stage_id);
   if (stage == stages_.end() || now >= stage->second.expiry_time ||

@@ -17,6 +17,8 @@ class DeliveryMonitor {
   // Call at least once a second. Reads each session's sender_status.
   void measure_loss(TimePoint now, const SessionMap& sessions);
   Duration get_delivery_age(TimePoint now, StageId stage_id) const;
+  // Returns the value of SessionStatus::frame_jitter.
+  Duration get_frame_jitter(StageId stage_id) const;
 
  private:
   static constexpr std::size_t window_frame_count = 128;

@@ -299,6 +299,7 @@ SessionStatus ViewerShard::make_status(TimePoint now, ViewerSession& session) co
   SessionStatus status = session.make_status(directory_.get_version());
   status.newest_capture_time = fan_out_.get_newest_capture_time(now, session.stage_id);
   status.frame_age = fan_out_.get_arrival_age(now, session.stage_id);
+  status.frame_jitter = delivery_monitor_.get_frame_jitter(session.stage_id);
   status.delivery_age = delivery_monitor_.get_delivery_age(now, session.stage_id);
   status.load = overload_.get_load(session.sender ? 0 : 1);
   return status;

@@ -44,6 +44,25 @@ TEST(LoadRankingTest, NoViewerMovesAtALightOrNearlyEqualLoad) {
   EXPECT_EQ(count_viewers({750, 735, 800}, 2s)[0], viewer_count);
 }
 
+TEST(StalledRelayTest, AViewerOutwaitsOnlyTheStallsThatItsRelayReportsAsUsual) {
+  const auto count_trials = [](Duration frame_jitter, Duration stall_duration) {
+    FakeCluster cluster(2, 0, 1);
+    cluster.start_viewer();
+    cluster.run_for(1s);
+    FakeRelay& primary = cluster.get_primary_relay();
+    primary.status.frame_jitter = frame_jitter;
+    cluster.run_for(3s);
+    primary.is_silent = true;
+    cluster.run_for(stall_duration);
+    primary.is_silent = false;
+    EXPECT_LE(cluster.measure_freeze(1s), 350ms);
+    return cluster.trial_count;
+  };
+  EXPECT_GT(count_trials(0ms, 130ms), 0);
+  EXPECT_EQ(count_trials(25ms, 130ms), 0);
+  EXPECT_GT(count_trials(10s, 300ms), 0);
+}
+
 class SlowRelayTest : public testing::Test {
  protected:
   // Starts a viewer on the first of two near relays. The third relay is far.

@@ -44,7 +44,9 @@ TEST_F(DeliveryMonitorTest, ReportsNothingWithoutAFullWindowOfRecentFrames) {
 
 TEST_F(DeliveryMonitorTest, CountsFrequentLateFramesButNotRareOnes) {
   EXPECT_EQ(run_frames(200, {}, 50), 100ms);
+  EXPECT_EQ(monitor.get_frame_jitter(stage_id), 0us);
   EXPECT_EQ(run_frames(200, {}, 10), 140ms);
+  EXPECT_EQ(monitor.get_frame_jitter(stage_id), 40ms);
 }
 
 TEST_F(DeliveryMonitorTest, CountsOnlyTheLossThatMostStreamsShare) {
