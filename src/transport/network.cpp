@@ -8,6 +8,7 @@
 #include "transport/stream/forwarding_handler.h"
 #include "transport/stream/http_connection_pool.h"
 #include "transport/stream/http_server.h"
+#include "transport/stream/websocket_threads.h"
 #include "transport/webrtc/webrtc_description.h"
 #include "transport/webrtc/webrtc_endpoint.h"
 
@@ -18,6 +19,7 @@ namespace {
 constexpr ConnectionId first_accepted_udp_connection = 1;
 constexpr ConnectionId first_outgoing_udp_connection = ConnectionId{1} << 60;
 constexpr ConnectionId first_websocket_connection = ConnectionId{2} << 60;
+constexpr ConnectionId first_threaded_connection = ConnectionId{5} << 59;
 constexpr ConnectionId first_webrtc_connection = ConnectionId{3} << 60;
 
 // A free TCP port may be in use for UDP.
@@ -40,6 +42,7 @@ class SocketNetwork final : public Network {
         outgoing_udp_(loop, dtls_context, {false, first_outgoing_udp_connection},
                       tls.source_address, udp_counters),
         websockets_(WebSocketTransport::create(loop, tls, first_websocket_connection)),
+        rig_websockets_(loop, tls, first_threaded_connection),
         http_client_(create_http_connection_pool(loop, tls)) {}
 
   ~SocketNetwork() override {
@@ -116,7 +119,12 @@ class SocketNetwork final : public Network {
     accepted_udp_.set_handler(handler);
     outgoing_udp_.set_handler(handler);
     websockets_->set_handler(handler);
+    rig_websockets_.set_handler(handler);
     if (webrtc_) webrtc_->set_handler(handler);
+  }
+
+  void reserve_rig_threads(int thread_count) override {
+    rig_websockets_.reserve_threads(thread_count);
   }
 
   const UdpCounters& get_udp_counters() const override {
@@ -148,6 +156,8 @@ class SocketNetwork final : public Network {
   ConnectionId open_connection(TimePoint now, const Address& address, TransportKind kind,
                                Role expected_role) override {
     if (kind == TransportKind::WebSocket) {
+      if (expected_role == Role::Rig && rig_websockets_.has_threads())
+        return rig_websockets_.open_connection(now, address, kind, expected_role);
       return websockets_->open_connection(now, address, kind, expected_role);
     }
     return outgoing_udp_.open_connection(now, address, kind, expected_role);
@@ -224,6 +234,7 @@ class SocketNetwork final : public Network {
   }
 
   Transport& select_transport(ConnectionId connection) {
+    if (connection >= first_threaded_connection) return rig_websockets_;
     if (connection >= first_websocket_connection) return *websockets_;
     return connection >= first_outgoing_udp_connection ? outgoing_udp_ : accepted_udp_;
   }
@@ -245,6 +256,7 @@ class SocketNetwork final : public Network {
   UdpTransport outgoing_udp_;
   std::unique_ptr<WebRtcEndpoint> webrtc_;
   std::unique_ptr<WebSocketTransport> websockets_;
+  WebSocketThreads rig_websockets_;
   std::unique_ptr<HttpClient> http_client_;
   HttpRouter router_;
   HttpRouter web_router_;

@@ -63,6 +63,10 @@ class Network : public Transport, public HttpClient {
   virtual std::string get_web_certificate_pem() const = 0;
   virtual void add_web_route(std::string path_prefix, HttpHandler handler) = 0;
 
+  // Later WebSocket connections to rigs are read and decrypted on this many threads, or on more if
+  // an earlier call asked for more. The handler still runs on this Network's loop.
+  virtual void reserve_rig_threads(int thread_count) = 0;
+
   // Returns one Network for each of loops. They take over this one's web connections and its
   // viewers on UDP; web routes still run on this one's loop. Requires a listen_address. Call it
   // once, before any of the loops runs, and run none of them after destroying a shard.

@@ -6,6 +6,7 @@
 #include "node/roles/roles.h"
 #include "node/roles/threaded_spool.h"
 #include "runtime/clock.h"
+#include "runtime/platform.h"
 #include "timing/frame_sampling.h"
 
 namespace voxcast {
@@ -88,6 +89,19 @@ StandbyLayers parse_standby_layers(std::string_view name) {
   return name == "base" ? StandbyLayers::Base : StandbyLayers::Auto;
 }
 
+// The event loop reads about 2 Gbit/s of images at most, and it also publishes. Idle threads cost a
+// starved encoder much, so a small stage has none (journal/rig-reading.md).
+int count_rig_threads(const Membership& membership, const StageName& stage, int max_core_count) {
+  constexpr int max_unthreaded_rig_count = 12, rigs_per_thread = 6;
+  const auto rig_count =
+      static_cast<int>(std::ranges::count_if(membership.nodes, [&](const NodeRecord& node) {
+        return node.role == Role::Rig && node.stage == stage && node.has_images;
+      }));
+  if (rig_count <= max_unthreaded_rig_count) return 0;
+  return std::min(rig_count / rigs_per_thread,
+                  std::min(max_core_count, count_available_cores()) / 2);
+}
+
 class EncoderRole {
  public:
   explicit EncoderRole(RoleHost& host)
@@ -125,6 +139,8 @@ class EncoderRole {
 
  private:
   std::unique_ptr<StagePipeline> make_pipeline(const StageRecord& stage) {
+    process_.get_network().reserve_rig_threads(count_rig_threads(
+        host_.get_membership(), stage.name, process_.get_node().encoder.thread_count));
     const auto emit_layer = [this, name = stage.name](const SharedLayer& layer) {
       process_.get_loop().post(
           [this, name, layer](TimePoint now) { node_.publish_layer(now, name, layer); });
