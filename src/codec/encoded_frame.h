@@ -41,10 +41,19 @@ constexpr SliceMask get_first_slices(std::size_t slice_count) {
   return slice_count < max_slice_count ? get_slice_bit(slice_count) - 1 : all_slices;
 }
 
-// A tile is the part of a stage that one encoder codes, as a stream of its own. The stream with
-// tile id 0 covers the whole stage.
+// A tile is the part of a stage that one encoder codes. It is a stream of its own, with the same
+// structure as the stream with tile id 0, which covers the whole stage.
 using TileId = std::uint8_t;
 inline constexpr int max_tile_count = 64;
+
+// A box of unlimited height. A tile's frame holds every voxel in it.
+struct Tile {
+  TileId id = 1;
+  std::uint64_t plan_number = 0;  // Where tiles overlap, the highest is displayed.
+  // x and z in voxels, on cell boundaries. The ends of the grid stand for no limit.
+  std::array<int, 2> min{}, end{max_grid_extent, max_grid_extent};
+  bool operator==(const Tile&) const = default;
+};
 
 // The fast form is a key form without entropy coding, for a slow decoder on a fast link.
 enum class Form : std::uint8_t { Key, Delta, Fast };
@@ -153,6 +162,9 @@ struct FrameUnits {
   // them, the decoder spends point_budget on the coarsest points first.
   std::optional<UpsamplingDepths> upsampling_depths = {};
   TileId tile_id = 0;
+  // At most max_tile_count, with distinct stream ids, in any order. Each replaces this frame within
+  // its box, unless it lacks layer 1. This frame's point_budget covers them all.
+  std::vector<FrameUnits> tiles = {};
 };
 
 // The slices of each layer that were decoded, indexed by layer.

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <memory>
+#include <optional>
 #include <span>
 
 #include "codec/encoded_frame.h"
@@ -29,6 +30,7 @@ class FrameDecoder {
   //   NotFound       a unit lacks its lower layer or its reference (see is_unit_decodable)
   //   LimitExceeded  output is too small
   //   Corrupt        a payload is damaged, or belongs to another frame, slice or reference
+  //   InvalidInput   frame.tiles has too many tiles, or a stream id twice
   // After an error, output is unspecified and the reference is unchanged. The points and the
   // error do not depend on executor, which may differ from frame to frame.
   Result<std::size_t> decode(const FrameUnits& frame, std::span<Point> output,
@@ -39,11 +41,16 @@ class FrameDecoder {
 
   // The frame decoded last; no slices before the first.
   const DecodedUnits& get_reference() const;
+  // The same for one of its tiles; no slices if it had none with stream_id.
+  DecodedUnits get_tile_reference(StreamId stream_id) const;
 
  private:
   class Implementation;
   std::unique_ptr<Implementation> implementation_;
 };
+
+// Reads the tile from the payload of its layer 0. Returns nothing for a frame of a whole stage.
+Result<std::optional<Tile>> read_tile(ByteSpan base_layer_payload);
 
 // Fails with Corrupt for a version that FrameDecoder does not read.
 Result<int> read_bitstream_version(ByteSpan base_layer_payload);

@@ -2,6 +2,7 @@
 
 #include <functional>
 #include <memory>
+#include <optional>
 #include <span>
 #include <vector>
 
@@ -77,6 +78,9 @@ struct FrameParameters {
   LayerMask rung_mask = 0xffff;
   // The voxels are a sparse sample of surfaces, so the base layer may be upsampled nevertheless.
   bool is_subsample = false;
+  // If set, the frame has only the voxels in this box. To leave no seam, it needs those in the
+  // cells around the box too. Requires a cell_level other than 0.
+  std::optional<Tile> tile = {};
 };
 
 // Encodes the frames of one stream. The delta forms of a frame refer to the frame encoded before

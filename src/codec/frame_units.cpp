@@ -8,16 +8,24 @@
 namespace voxcast {
 namespace {
 
+void visit_streams(const FrameUnits& frame, const auto& visit) {
+  visit(frame);
+  for (const FrameUnits& tile : frame.tiles) visit(tile);
+}
+
 // Counts the points of frame if each upsampled level multiplies them by factor. If some fraction of
 // the slices has no fine unit, get_coarse_share(fraction) of the last unsliced layer counts too.
 std::size_t count_points(const FrameUnits& frame, double factor, const auto& get_coarse_share) {
-  PointCounter counter(frame.upsampling_depths);
-  for (const FrameUnit& unit : frame.units) counter.add_unit(unit);
-  const double fraction = counter.get_coarse_fraction();
-  const double share = fraction > 0 ? get_coarse_share(fraction) : 0;
-  const double count =
-      std::max(counter.count_points(1, share),
-               std::min<double>(counter.count_points(factor, share), frame.point_budget));
+  double coded_count = 0, upsampled_count = 0;
+  visit_streams(frame, [&](const FrameUnits& stream) {
+    PointCounter counter(stream.upsampling_depths);
+    for (const FrameUnit& unit : stream.units) counter.add_unit(unit);
+    const double fraction = counter.get_coarse_fraction();
+    const double share = fraction > 0 ? get_coarse_share(fraction) : 0;
+    coded_count += counter.count_points(1, share);
+    upsampled_count += counter.count_points(factor, share);
+  });
+  const double count = std::max(coded_count, std::min<double>(upsampled_count, frame.point_budget));
   return static_cast<std::size_t>(std::min<double>(count, max_frame_point_count));
 }
 
@@ -58,7 +66,8 @@ std::size_t get_max_point_count(const FrameUnits& frame) {
   // A slice without a fine unit displays its part of the last unsliced layer.
   const std::size_t count = count_points(frame, max_upsampling_factor, [](double) { return 1.0; });
   // Predicted points may outnumber the exact ones that they replace.
-  return frame.min_node_level == 0
+  const auto shows_all_levels = [](const FrameUnits& stream) { return stream.min_node_level == 0; };
+  return shows_all_levels(frame) && std::ranges::all_of(frame.tiles, shows_all_levels)
              ? count
              : std::max(count, std::min<std::size_t>(2 * count, frame.point_budget));
 }
@@ -92,7 +101,9 @@ double get_decode_cost(const FrameUnit& unit) {
 double get_decode_cost(const FrameUnits& frame) {
   const double coded_count = count_points(frame, 1, std::identity());
   double cost = cost_per_upsampled_point * (estimate_point_count(frame) - coded_count);
-  for (const FrameUnit& unit : frame.units) cost += get_decode_cost(unit);
+  visit_streams(frame, [&](const FrameUnits& stream) {
+    for (const FrameUnit& unit : stream.units) cost += get_decode_cost(unit);
+  });
   return cost;
 }
 
@@ -105,7 +116,9 @@ void limit_upsampling(double max_decode_cost, FrameUnits& frame) {
 
 std::size_t count_payload_bytes(const FrameUnits& frame) {
   std::size_t byte_count = 0;
-  for (const FrameUnit& unit : frame.units) byte_count += unit.payload.size();
+  visit_streams(frame, [&](const FrameUnits& stream) {
+    for (const FrameUnit& unit : stream.units) byte_count += unit.payload.size();
+  });
   return byte_count;
 }
 

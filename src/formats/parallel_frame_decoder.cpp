@@ -1,6 +1,7 @@
 #include "formats/parallel_frame_decoder.h"
 
 #include <algorithm>
+#include <iterator>
 
 #include <tbb/parallel_for_each.h>
 #include <tbb/parallel_invoke.h>
@@ -17,6 +18,10 @@ bool lacks_a_unit(const SharedLayer& layer) {
   return std::ranges::any_of(layer->slices, [](const EncodedSlice& slice) {
     return slice.key_payload.empty() && slice.delta_payload.empty();
   });
+}
+
+bool has_delta_unit(const FrameUnits& frame) {
+  return std::ranges::count(frame.units, Form::Delta, &FrameUnit::form) > 0;
 }
 
 // A file that stores one rung lacks the color tracks of the lower ones. Their geometry then takes
@@ -44,13 +49,20 @@ std::pair<FrameUnits, std::optional<FrameUnits>> select_stored_units(
 
 }  // namespace
 
-Status ParallelFrameDecoder::add_frame(std::vector<SharedLayer> layers,
-                                       FrameConsumer consume_frame) {
+Status ParallelFrameDecoder::add_frame(std::vector<SharedLayer> layers, FrameConsumer consume_frame,
+                                       std::vector<std::vector<SharedLayer>> tiles) {
   auto [units, coarse_units] = select_stored_units(layers, layer_limit_);
-  if (chains_.empty() || std::ranges::count(units.units, Form::Delta, &FrameUnit::form) == 0) {
-    chains_.emplace_back();
-  }
+  bool has_delta = has_delta_unit(units);
   batch_size_ += count_payload_bytes(make_frame_units(layers, Form::Delta));
+  for (std::vector<SharedLayer>& tile : tiles) {
+    const FrameUnits& tile_units =
+        units.tiles.emplace_back(select_stored_units(tile, layer_limit_).first);
+    has_delta |= has_delta_unit(tile_units);
+    coarse_units.reset();
+    batch_size_ += count_payload_bytes(make_frame_units(tile, Form::Delta));
+    std::ranges::move(tile, std::back_inserter(layers));
+  }
+  if (chains_.empty() || !has_delta) chains_.emplace_back();
   max_point_count_ = std::max(max_point_count_, get_max_point_count(units));
   chains_.back().frames.push_back(
       {std::move(layers), std::move(units), std::move(coarse_units), std::move(consume_frame)});

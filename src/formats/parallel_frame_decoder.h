@@ -16,14 +16,15 @@ class ParallelFrameDecoder {
   explicit ParallelFrameDecoder(int layer_limit = max_layer_count) : layer_limit_(layer_limit) {}
 
   // Frames must be added in stream order. Calls flush() when the batch is full.
-  Status add_frame(std::vector<SharedLayer> layers, FrameConsumer consume_frame);
+  Status add_frame(std::vector<SharedLayer> layers, FrameConsumer consume_frame,
+                   std::vector<std::vector<SharedLayer>> tiles = {});
 
   // Decodes and consumes the frames added so far. Returns the earliest consumer's error.
   Status flush();
 
  private:
   struct Frame {
-    std::vector<SharedLayer> layers;
+    std::vector<SharedLayer> layers;  // With those of its tiles.
     FrameUnits units;  // Points into layers. The next frame's delta forms refer to these.
     std::optional<FrameUnits> coarse_units;  // If set, these give the points instead.
     FrameConsumer consume_frame;

@@ -201,7 +201,8 @@ std::uint64_t count_frames(const std::filesystem::path& path) {
   while (reader) {
     const Result<VxcRecord> record = reader->read_record();
     if (!record || std::holds_alternative<VxcEnd>(*record)) break;
-    frame_count += std::holds_alternative<FrameLayers>(*record);
+    frame_count += std::holds_alternative<FrameLayers>(*record) ||
+                   std::holds_alternative<VxcTiledFrame>(*record);
   }
   return frame_count;
 }
@@ -229,7 +230,10 @@ Result<std::uint64_t> decode_records(VxcReader& reader, const PlySequenceWriter&
       return frame_count;
     }
     if (const auto* offset = std::get_if<CoordinateOffset>(&*record)) coordinate_offset = *offset;
-    if (!std::holds_alternative<FrameLayers>(*record)) continue;
+    if (auto* layers = std::get_if<FrameLayers>(&*record))
+      *record = VxcTiledFrame{std::move(*layers)};
+    auto* frame = std::get_if<VxcTiledFrame>(&*record);
+    if (frame == nullptr) continue;
     const std::uint64_t size =
         reader.get_offset() - std::exchange(frame_offset, reader.get_offset());
     const auto write_frame = [&, size, coordinate_offset, index = frame_count++](
@@ -241,7 +245,7 @@ Result<std::uint64_t> decode_records(VxcReader& reader, const PlySequenceWriter&
       return {};
     };
     VOXCAST_RETURN_IF_ERROR(
-        decoder.add_frame(std::get<FrameLayers>(*std::move(record)), write_frame));
+        decoder.add_frame(std::move(frame->layers), write_frame, std::move(frame->tiles)));
   }
 }
 

@@ -15,11 +15,20 @@ constexpr std::uint8_t signature[] = {0x89, 'V', 'X', 'C'};
 constexpr std::size_t file_header_size = sizeof(signature) + sizeof(vxc_version);
 
 // The first byte of a record's body.
-constexpr std::uint8_t end_record = 0, frame_record = 1, audio_record = 2, offset_record = 3;
+constexpr std::uint8_t end_record = 0, frame_record = 1, audio_record = 2, offset_record = 3,
+                       tiled_frame_record = 4;
+
+VxcTiledFrame read_tiled_frame(ByteReader& reader) {
+  VxcTiledFrame frame{read_frame_record(reader)};
+  frame.tiles.resize(reader.read_varint<std::size_t>(max_tile_count));
+  for (std::vector<SharedLayer>& tile : frame.tiles) tile = read_frame_record(reader);
+  return frame;
+}
 
 VxcRecord parse_record_body(ByteReader& reader) {
   const auto type = reader.read<std::uint8_t>();
   if (type == frame_record) return read_frame_record(reader);
+  if (type == tiled_frame_record) return read_tiled_frame(reader);
   if (type == audio_record) return read_audio_record(reader);
   if (type == offset_record)
     return CoordinateOffset{reader.read<double>(), reader.read<double>(), reader.read<double>()};
@@ -29,6 +38,7 @@ VxcRecord parse_record_body(ByteReader& reader) {
 
 // Returns the first .vxc version that can hold record. It equals the bitstream version of a frame.
 std::uint32_t get_min_version(const VxcRecord& record) {
+  if (std::holds_alternative<VxcTiledFrame>(record)) return 3;
   const auto* layers = std::get_if<std::vector<SharedLayer>>(&record);
   if (layers == nullptr) return 1;
   const bool has_roles = std::ranges::any_of(
@@ -75,9 +85,12 @@ Status VxcWriter::write_record(ByteSpan body) {
   return file_.write(record);
 }
 
-Status VxcWriter::write_frame(std::span<const SharedLayer> layers) {
-  Bytes body{frame_record};
+Status VxcWriter::write_frame(std::span<const SharedLayer> layers,
+                              std::span<const std::vector<SharedLayer>> tiles) {
+  Bytes body{tiles.empty() ? frame_record : tiled_frame_record};
   write_frame_record(layers, ByteWriter(body));
+  if (!tiles.empty()) ByteWriter(body).write_varint(tiles.size());
+  for (const std::vector<SharedLayer>& tile : tiles) write_frame_record(tile, ByteWriter(body));
   return write_record(body);
 }
 

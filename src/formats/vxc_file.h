@@ -22,7 +22,8 @@ class VxcWriter {
   static Result<VxcWriter> create(const std::filesystem::path& path);
 
   // Writes every payload that is present; a delta form needs its reference earlier in the file.
-  Status write_frame(std::span<const SharedLayer> layers);
+  Status write_frame(std::span<const SharedLayer> layers,
+                     std::span<const std::vector<SharedLayer>> tiles = {});
   Status write_audio(const AudioPacket& packet);
   // Applies to the points of the frames that follow.
   Status write_coordinate_offset(const CoordinateOffset& offset);
@@ -38,8 +39,15 @@ class VxcWriter {
   std::uint64_t checksum_ = 0, size_ = 0;
 };
 
+// The layers of the stream that covers the whole stage, and those of each tile that replaces a
+// part.
+struct VxcTiledFrame {
+  std::vector<SharedLayer> layers;
+  std::vector<std::vector<SharedLayer>> tiles;
+};
 struct VxcEnd {};
-using VxcRecord = std::variant<std::vector<SharedLayer>, AudioPacket, CoordinateOffset, VxcEnd>;
+using VxcRecord =
+    std::variant<std::vector<SharedLayer>, AudioPacket, CoordinateOffset, VxcEnd, VxcTiledFrame>;
 
 class VxcReader {
  public:

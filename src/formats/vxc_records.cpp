@@ -11,6 +11,8 @@ namespace {
 constexpr int has_roles_flag = 32;
 // Added if the slice table of layer 1 follows that layer.
 constexpr int has_table_flag = 64;
+// Added if a tile id follows the counts.
+constexpr int has_tile_flag = 128;
 
 void write_time(ClusterTime time, ByteWriter writer) {
   writer.write_signed_varint(time.time_since_epoch().count());
@@ -101,9 +103,11 @@ void write_frame_record(std::span<const SharedLayer> layers, ByteWriter writer) 
     return layer->role != LayerRole{} || !std::ranges::all_of(layer->slices, has_payload);
   });
   const bool has_table = layers.size() > 1 && !layers[1]->slice_table.empty();
-  writer.write_varint(base.layer_count + has_roles * has_roles_flag + has_table * has_table_flag);
+  writer.write_varint(base.layer_count + has_roles * has_roles_flag + has_table * has_table_flag +
+                      (base.tile_id != 0) * has_tile_flag);
   writer.write_varint(base.full_layer_count);
   writer.write_varint(layers.size());
+  if (base.tile_id != 0) writer.write_varint(base.tile_id);
   SliceBounds bounds;
   for (const SharedLayer& layer : layers) {
     write_layer(*layer, has_roles, bounds, writer);
@@ -118,9 +122,11 @@ std::vector<SharedLayer> read_frame_record(ByteReader& reader) {
                       .full_layer_count = reader.read_varint<std::uint8_t>(max_layer_count)};
   const bool has_roles = (common.layer_count & has_roles_flag) != 0;
   const bool has_table = (common.layer_count & has_table_flag) != 0;
-  common.layer_count &= ~(has_roles_flag | has_table_flag);
+  const bool has_tile = (common.layer_count & has_tile_flag) != 0;
+  common.layer_count %= has_roles_flag;
   if (common.layer_count > max_layer_count) reader.set_failed();
   std::vector<SharedLayer> layers(reader.read_varint(common.layer_count));
+  if (has_tile) common.tile_id = reader.read_varint<TileId>(max_tile_count - 1);
   if (layers.size() < (has_table ? 2U : 1U)) reader.set_failed();
   SliceBounds bounds;
   for (std::size_t layer_index = 0; layer_index < layers.size(); ++layer_index) {

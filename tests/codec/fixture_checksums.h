@@ -14,7 +14,11 @@
 // Uses nothing but the decoder, so that it also compiles for arm64 and WebAssembly.
 namespace voxcast {
 
-using FixtureFrames = std::vector<std::vector<SharedLayer>>;
+struct FixtureFrame {
+  std::vector<SharedLayer> layers;
+  std::vector<std::vector<SharedLayer>> tiles;
+};
+using FixtureFrames = std::vector<FixtureFrame>;
 
 // Extracts the frames of a trusted .vxc file.
 inline FixtureFrames parse_fixture(ByteSpan contents) {
@@ -22,12 +26,17 @@ inline FixtureFrames parse_fixture(ByteSpan contents) {
   for (ByteReader reader(contents.subspan(8)); reader.get_remaining_size() > 0;
        reader.read<std::uint64_t>()) {
     ByteReader body(reader.read_bytes(reader.read<std::uint32_t>()));
-    if (body.read<std::uint8_t>() == 1) frames.push_back(read_frame_record(body));
+    constexpr int frame_type = 1, tiled_frame_type = 4;
+    const int type = body.read<std::uint8_t>();
+    if (type != frame_type && type != tiled_frame_type) continue;
+    FixtureFrame& frame = frames.emplace_back(read_frame_record(body));
+    if (type == tiled_frame_type) frame.tiles.resize(body.read_varint<std::size_t>());
+    for (std::vector<SharedLayer>& tile : frame.tiles) tile = read_frame_record(body);
   }
   return frames;
 }
 
-// These two cover the trained tables of a bitstream version, of which no fixture uses all.
+// These two cover the trained tables, of which no fixture uses all. Version 3 has those of 2.
 inline std::uint32_t hash_version2_tables() {
   std::uint32_t checksum = 0;
   const auto add_table = [&](const auto& table) {
@@ -60,11 +69,13 @@ inline std::string compute_fixture_checksums(const FixtureFrames& frames) {
   std::string lines;
   FrameDecoder decoder;
   PointCloud points;
-  for (int limit = 1; limit <= std::ssize(frames[0]); ++limit) {
+  for (int limit = 1; limit <= std::ssize(frames[0].layers); ++limit) {
     for (const Form form : {Form::Key, Form::Delta}) {
       std::uint32_t checksum = 0;
-      for (const auto& layers : frames) {
-        const Status status = decoder.decode(make_frame_units(layers, form, limit), points);
+      for (const auto& [layers, tiles] : frames) {
+        FrameUnits frame = make_frame_units(layers, form, limit);
+        for (const auto& tile : tiles) frame.tiles.push_back(make_frame_units(tile, form, limit));
+        const Status status = decoder.decode(frame, points);
         if (!status) return status.error().message;
         checksum = XXH32(points.data(), points.size() * sizeof(Point), checksum);
       }
@@ -72,7 +83,7 @@ inline std::string compute_fixture_checksums(const FixtureFrames& frames) {
                std::to_string(checksum) + "\n";
     }
   }
-  const int version = frames[0][0]->slices[0].key_payload[sizeof(std::uint32_t)];
+  const int version = frames[0].layers[0]->slices[0].key_payload[sizeof(std::uint32_t)];
   return lines + "tables " +
          std::to_string(version == 1 ? hash_version1_tables() : hash_version2_tables()) + "\n";
 }

@@ -27,9 +27,12 @@ FrameUnits make_frame(std::uint32_t point_budget) {
 Result<std::size_t> write_slices(const std::array<int, slice_count>& order,
                                  std::uint32_t point_budget, PointCloud& output) {
   const FrameUnits frame = make_frame(point_budget);
-  const UpsamplingPlan plan(frame, frame.units[0], slice_count);
+  UpsamplingPlan plan;
+  plan.add_slices(frame, frame.units[0], std::array<std::uint32_t, slice_count>{});
+  plan.choose_levels(point_budget);
+  const VoxelGrid grid{.voxel_size = 1};
   SliceWriter writer;
-  writer.start_frame(plan, point_budget, {.voxel_size = 1}, output);
+  writer.start_frame(plan, point_budget, output);
   for (const int index : order) {
     std::vector<Position> positions;
     for (int node = 0; node < static_cast<int>(coded_count); ++node)
@@ -44,7 +47,7 @@ Result<std::size_t> write_slices(const std::array<int, slice_count>& order,
       tree.add_children(1);
       levels.bottom = 0;
     }
-    writer.write_slice(index, tree, levels, {});
+    writer.write_slice(index, tree, levels, grid, {});
   }
   return writer.finish_frame();
 }

@@ -48,6 +48,7 @@ inline void add_random_voxels(int count, int extent, Random& random, std::vector
 inline FrameUnits draw_units(const FrameLayers& layers, const DecodedUnits& previous,
                              Random& random) {
   FrameUnits frame{layers[0]->frame_id, layers[0]->reference_time};
+  frame.tile_id = layers[0]->tile_id;
   if (random.draw_bernoulli(0.5)) frame.point_budget = random.draw_index(30'000);
   DecodedUnits current{.frame_id = frame.frame_id};
   const double omission_probability = random.draw_bernoulli(0.5) ? 0 : 0.08;

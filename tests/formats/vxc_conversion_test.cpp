@@ -6,6 +6,7 @@
 #include "codec/round_trip.h"
 #include "formats/ply.h"
 #include "formats/ply_sequence_writer.h"
+#include "formats/vxc_file.h"
 #include "runtime/file.h"
 #include "runtime/temporary_directory.h"
 
@@ -70,6 +71,29 @@ TEST_F(VxcConversionTest, IntegerCoordinatesReturnExactlyAtAnyOffsetAndInNatural
   const PointCloud base_points = decode_output(1)[0];
   EXPECT_NEAR(base_points.size(), clouds[0].size() / 4.0, clouds[0].size() / 20.0);
   for (const Point& point : base_points) EXPECT_EQ(point.x - std::floor(point.x), 0.5F);
+}
+
+TEST_F(VxcConversionTest, AFrameWithTilesDecodesToTheirVoxels) {
+  const Tile boxes[] = {{1, 0, {0, 0}, {32, max_grid_extent}}, {2, 0, {32, 0}}};
+  FrameEncoder base_encoder;
+  std::array encoders = {FrameEncoder({.stream_id = 1, .cell_level = 4}),
+                         FrameEncoder({.stream_id = 2, .cell_level = 4})};
+  VxcWriter writer = *VxcWriter::create(options.output_path);
+  for (int index = 0; index < 3; ++index) {
+    const std::vector<Voxel> voxels = make_sheet(64, {index, 0, 0});
+    std::vector<FrameLayers> tiles;
+    for (const Tile& box : boxes)
+      tiles.push_back(encode_frame(encoders[box.id - 1], voxels,
+                                   {.capture_time = get_frame_time(index), .tile = box}));
+    ASSERT_TRUE(
+        writer.write_frame(encode_frame(base_encoder, voxels, {get_frame_time(index), 1}), tiles));
+  }
+  ASSERT_TRUE(writer.finish());
+  const std::vector<PointCloud> frames = decode_output();
+  ASSERT_EQ(frames.size(), 3U);
+  for (int index = 0; index < 3; ++index)
+    EXPECT_GT(expect_exact_geometry(frames[index], make_sheet(64, {index, 0, 0})), 37);
+  EXPECT_EQ(decode_output(1).size(), 3U);
 }
 
 TEST_F(VxcConversionTest, LayerLimitGivesCoarserGeometryWithTheColorsOfTheStoredTrack) {

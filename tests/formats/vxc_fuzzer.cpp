@@ -1,15 +1,20 @@
 #include <sstream>
 
 #include "codec/frame_decoder.h"
+#include "codec/slice_summary.h"
 #include "formats/vxc_file.h"
 
 namespace voxcast {
 namespace {
 
-void decode_layers(std::span<const SharedLayer> layers) {
+void decode_layers(std::span<const SharedLayer> layers,
+                   std::span<const std::vector<SharedLayer>> tiles = {}) {
   static FrameDecoder decoder;
   static PointCloud points(100'000);
-  static_cast<void>(decoder.decode(make_frame_units(layers, Form::Delta), std::span(points)));
+  FrameUnits frame = make_frame_units(layers, Form::Delta);
+  for (const auto& tile : tiles) frame.tiles.push_back(make_frame_units(tile, Form::Delta));
+  static_cast<void>(decoder.decode(frame, std::span(points)));
+  if (!layers.empty()) summarize_slices(layers);
 }
 
 void read_as_file(ByteSpan bytes) {
@@ -19,6 +24,8 @@ void read_as_file(ByteSpan bytes) {
     if (!record || std::holds_alternative<VxcEnd>(*record)) return;
     if (const auto* layers = std::get_if<std::vector<SharedLayer>>(&*record))
       decode_layers(*layers);
+    if (const auto* frame = std::get_if<VxcTiledFrame>(&*record))
+      decode_layers(frame->layers, frame->tiles);
   }
 }
 

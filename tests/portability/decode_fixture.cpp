@@ -22,7 +22,7 @@ int print_decode_times(const FixtureFrames& frames) {
   std::vector<double> times_ms(frames.size(), HUGE_VAL);
   for (int repetition = 0; repetition < repeat_count; ++repetition) {
     for (std::size_t index = 0; index < frames.size(); ++index) {
-      const FrameUnits frame = make_frame_units(frames[index], Form::Delta);
+      const FrameUnits frame = make_frame_units(frames[index].layers, Form::Delta);
       const auto start = std::chrono::steady_clock::now();
       if (!decoder.decode(frame, points)) return 1;
       const std::chrono::duration<double, std::milli> elapsed =

@@ -14,6 +14,10 @@ namespace voxcast::codec {
 // One index stays free for the isolated voxels.
 inline constexpr int max_box_count = max_slice_count - 1;
 
+// A tile's fine layers have this many slices even if it has one box, since a layer with a single
+// slice would include the cells around the tile.
+inline constexpr int min_tile_box_count = 2;
+
 // The boxes of a frame's slices, by index. They cover the root's box without overlap.
 struct SliceBoxes {
   SliceBoxes() {

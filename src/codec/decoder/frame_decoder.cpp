@@ -1,5 +1,10 @@
 #include "codec/frame_decoder.h"
 
+#include <algorithm>
+#include <array>
+#include <string>
+#include <vector>
+
 #include "codec/bitstream/frame_header.h"
 #include "codec/bitstream/unit_checksum.h"
 #include "codec/decoder/version_decoder.h"
@@ -19,60 +24,102 @@ Result<int> read_bitstream_version(ByteSpan base_layer_payload) {
                                             std::to_string(bitstream_version));
 }
 
+namespace {
+
+// What a decoder remembers of one stream's frame.
+struct StreamReference {
+  int version = 0;
+  DecodedUnits units;
+  Checksum checksum = 0;
+};
+
+// Returns what frame, without its tiles, leaves for the next.
+Result<StreamReference> check_units(const FrameUnits& frame, const StreamReference& reference) {
+  if (frame.units.empty()) return make_error(ErrorCode::NotFound, "the frame has no units");
+  DecodedUnits units{.frame_id = frame.frame_id};
+  ChecksumChain chain{.reference = reference.checksum};
+  int previous_order = -1;
+  for (const FrameUnit& unit : frame.units) {
+    if (!is_unit_decodable(unit, frame.reference_time, units, reference.units))
+      return make_unit_error(ErrorCode::NotFound, unit, "its lower layer or reference is missing");
+    const int order = unit.layer_index * max_slice_count + unit.slice_index;
+    if (order <= previous_order)
+      return make_unit_error(ErrorCode::Corrupt, unit, "the unit is out of order");
+    if (unit.payload.size() < sizeof(Checksum) ||
+        read_stored_checksum(unit.payload) != compute_unit_checksum(unit, chain)) {
+      return make_unit_error(ErrorCode::Corrupt, unit, "the checksum does not match");
+    }
+    previous_order = order;
+    chain.frame = read_stored_checksum(frame.units[0].payload);
+    units.add_unit(unit);
+  }
+  const Result<int> version = read_bitstream_version(frame.units[0].payload);
+  VOXCAST_RETURN_IF_ERROR(version);
+  const auto delta = std::ranges::find(frame.units, Form::Delta, &FrameUnit::form);
+  if (*version != reference.version && delta != frame.units.end())
+    return make_unit_error(ErrorCode::Corrupt, *delta, "its reference has another version");
+  return StreamReference{*version, units, chain.frame};
+}
+
+StreamReference find_reference(std::span<const StreamReference> references, StreamId stream_id) {
+  const auto match = std::ranges::find(references, stream_id, [](const StreamReference& reference) {
+    return reference.units.frame_id.stream_id;
+  });
+  return match != references.end() ? *match : StreamReference();
+}
+
+}  // namespace
+
 class FrameDecoder::Implementation {
  public:
   Result<std::size_t> decode(const FrameUnits& frame, std::span<Point> output,
                              const Executor& executor) {
-    const Result<DecodedUnits> units = check_units(frame);
-    VOXCAST_RETURN_IF_ERROR(units);
-    const Result<int> version = read_bitstream_version(frame.units[0].payload);
-    VOXCAST_RETURN_IF_ERROR(version);
-    if (*version != reference_version_) {
-      const auto delta = std::ranges::find(frame.units, Form::Delta, &FrameUnit::form);
-      if (delta != frame.units.end())
-        return make_unit_error(ErrorCode::Corrupt, *delta, "its reference has another version");
-    }
-    std::unique_ptr<VersionDecoder>& decoder = decoders_[*version > 1];
-    if (!decoder) decoder = *version == 1 ? make_version1_decoder() : make_sliced_decoder();
+    const Result<StreamReference> reference = check_units(frame, reference_);
+    VOXCAST_RETURN_IF_ERROR(reference);
+    const int version = reference->version;
+    VOXCAST_RETURN_IF_ERROR(check_tiles(frame.tiles, version));
+    std::unique_ptr<VersionDecoder>& decoder = decoders_[version > 1];
+    if (!decoder) decoder = version == 1 ? make_version1_decoder() : make_sliced_decoder();
     std::span<Point> remaining = output.first(std::min(output.size(), max_frame_point_count));
     VOXCAST_RETURN_IF_ERROR(decoder->decode(frame, remaining, executor));
-    reference_version_ = *version;
-    reference_units_ = *units;
-    reference_checksum_ = read_stored_checksum(frame.units[0].payload);
+    reference_ = *reference;
+    tile_references_.swap(new_tile_references_);
     return static_cast<std::size_t>(remaining.data() - output.data());
   }
 
-  const DecodedUnits& get_reference() const { return reference_units_; }
+  const DecodedUnits& get_reference() const { return reference_.units; }
+  DecodedUnits get_tile_reference(StreamId stream_id) const {
+    return find_reference(tile_references_, stream_id).units;
+  }
 
  private:
-  Result<DecodedUnits> check_units(const FrameUnits& frame) const {
-    if (frame.units.empty()) return make_error(ErrorCode::NotFound, "the frame has no units");
-    DecodedUnits units{.frame_id = frame.frame_id};
-    ChecksumChain chain{.reference = reference_checksum_};
-    int previous_order = -1;
-    for (const FrameUnit& unit : frame.units) {
-      if (!is_unit_decodable(unit, frame.reference_time, units, reference_units_)) {
-        return make_unit_error(ErrorCode::NotFound, unit,
-                               "its lower layer or reference is missing");
-      }
-      const int order = unit.layer_index * max_slice_count + unit.slice_index;
-      if (order <= previous_order)
-        return make_unit_error(ErrorCode::Corrupt, unit, "the unit is out of order");
-      if (unit.payload.size() < sizeof(Checksum) ||
-          read_stored_checksum(unit.payload) != compute_unit_checksum(unit, chain)) {
-        return make_unit_error(ErrorCode::Corrupt, unit, "the checksum does not match");
-      }
-      previous_order = order;
-      chain.frame = read_stored_checksum(frame.units[0].payload);
-      units.add_unit(unit);
+  Status check_tiles(std::span<const FrameUnits> tiles, int version) {
+    new_tile_references_.clear();
+    if (tiles.size() > (version > 1 ? max_tile_count : 0)) {
+      return make_error(ErrorCode::InvalidInput, "a frame of bitstream version " +
+                                                     std::to_string(version) + " cannot have " +
+                                                     std::to_string(tiles.size()) + " tiles");
     }
-    return units;
+    for (const FrameUnits& tile : tiles) {
+      if (!is_tile_displayed(tile)) continue;
+      const StreamId stream_id = tile.frame_id.stream_id;
+      if (find_reference(new_tile_references_, stream_id).version != 0)
+        return make_error(ErrorCode::InvalidInput,
+                          "two tiles have stream_id " + std::to_string(stream_id));
+      const Result<StreamReference> reference =
+          check_units(tile, find_reference(tile_references_, stream_id));
+      if (!reference) {
+        return make_error(reference.error().code, "tile " + std::to_string(tile.tile_id) + ", " +
+                                                      reference.error().message);
+      }
+      new_tile_references_.push_back(*reference);
+    }
+    return {};
   }
 
   std::array<std::unique_ptr<VersionDecoder>, 2> decoders_;
-  int reference_version_ = 0;
-  DecodedUnits reference_units_;
-  Checksum reference_checksum_ = 0;
+  StreamReference reference_;
+  std::vector<StreamReference> tile_references_, new_tile_references_;
 };
 
 FrameDecoder::FrameDecoder() : implementation_(std::make_unique<Implementation>()) {}
@@ -94,6 +141,20 @@ Status FrameDecoder::decode(const FrameUnits& frame, PointCloud& output, const E
 }
 
 const DecodedUnits& FrameDecoder::get_reference() const { return implementation_->get_reference(); }
+
+DecodedUnits FrameDecoder::get_tile_reference(StreamId stream_id) const {
+  return implementation_->get_tile_reference(stream_id);
+}
+
+Result<std::optional<Tile>> read_tile(ByteSpan base_layer_payload) {
+  const Result<int> version = read_bitstream_version(base_layer_payload);
+  VOXCAST_RETURN_IF_ERROR(version);
+  if (*version == 1) return std::optional<Tile>();
+  ByteReader reader(base_layer_payload.subspan(sizeof(Checksum)));
+  const FrameHeader header = read_frame_header(reader);
+  if (reader.has_failed()) return make_error(ErrorCode::Corrupt, "invalid frame header");
+  return header.tile;
+}
 
 Result<VoxelGrid> read_voxel_grid(ByteSpan base_layer_payload) {
   const Result<int> version = read_bitstream_version(base_layer_payload);

@@ -22,10 +22,9 @@ class SpinLockGuard {
 }  // namespace
 
 void SliceWriter::start_frame(const UpsamplingPlan& plan, std::size_t point_budget,
-                              const VoxelGrid& grid, std::span<Point> output) {
+                              std::span<Point> output) {
   plan_ = &plan;
   point_budget_ = point_budget;
-  grid_ = grid;
   output_ = output;
   allocated_slice_count_ = 0;
   allocated_point_count_ = 0;
@@ -39,7 +38,7 @@ void SliceWriter::start_frame(const UpsamplingPlan& plan, std::size_t point_budg
   // Equal slices need 27 bytes a point.
   constexpr std::size_t max_bytes_per_point = 40, min_released_size = 1 << 20;
   if (stored_size > std::max(max_bytes_per_point * point_budget, min_released_size)) trees_.clear();
-  slices_.fill({});
+  slices_.assign(plan.get_slice_count(), {});
   free_trees_.clear();
   for (NodeTree& tree : trees_) free_trees_.push_back(&tree);
   allocate_known_slices();
@@ -51,12 +50,13 @@ std::size_t SliceWriter::get_max_point_count(int slice_index) {
 }
 
 void SliceWriter::write_slice(int slice_index, NodeTree& tree, LevelRange levels,
-                              const Executor& executor) {
-  SliceMask writable_slices = get_slice_bit(slice_index);
+                              const VoxelGrid& grid, const Executor& executor) {
+  int end_index = slice_index + 1;  // Of the slices that this call allocates.
   {
     const SpinLockGuard lock(is_locked_);
     Slice& slice = slices_[slice_index];
     slice.levels = levels;
+    slice.grid = &grid;
     if (slice_index > allocated_slice_count_) {
       if (free_trees_.empty()) free_trees_.push_back(&trees_.emplace_back());
       NodeTree& stored_tree = *(slice.stored_tree = free_trees_.back());
@@ -70,13 +70,15 @@ void SliceWriter::write_slice(int slice_index, NodeTree& tree, LevelRange levels
     }
     if (slice_index == allocated_slice_count_) {
       if (!allocate_slice(tree)) return;
-      writable_slices |= allocate_known_slices();
+      allocate_known_slices();
+      end_index = allocated_slice_count_;
     }
   }
-  for (; writable_slices != 0; writable_slices &= writable_slices - 1) {
-    const Slice& slice = slices_[std::countr_zero(writable_slices)];
+  for (int index = slice_index; index < end_index; ++index) {
+    const Slice& slice = slices_[index];
+    if (index > slice_index && !slice.stored_tree) continue;  // Its own thread writes it.
     const int level = slice.levels.bottom;
-    write_points((slice.stored_tree ? *slice.stored_tree : tree)[level], {grid_, level},
+    write_points((slice.stored_tree ? *slice.stored_tree : tree)[level], {*slice.grid, level},
                  output_.data() + slice.output_offset, executor);
     if (!slice.stored_tree) continue;
     const SpinLockGuard lock(is_locked_);
@@ -111,18 +113,15 @@ bool SliceWriter::allocate_points(std::size_t point_count) {
   return true;
 }
 
-SliceMask SliceWriter::allocate_known_slices() {
-  SliceMask stored_slices = 0;
+void SliceWriter::allocate_known_slices() {
   for (int index = allocated_slice_count_; index < plan_->get_slice_count(); ++index) {
     if (slices_[index].stored_tree) {
       if (!allocate_slice(*slices_[index].stored_tree)) break;
-      stored_slices |= get_slice_bit(index);
       continue;
     }
     const std::optional<std::uint32_t> point_count = plan_->get_exact_point_count(index);
     if (!point_count || !allocate_points(*point_count)) break;
   }
-  return stored_slices;
 }
 
 }  // namespace voxcast::codec

@@ -1,6 +1,5 @@
 #pragma once
 
-#include <array>
 #include <atomic>
 #include <deque>
 #include <vector>
@@ -27,8 +26,7 @@ struct LevelRange {
 class SliceWriter {
  public:
   // plan must outlive the frame. The upsampled points stay within point_budget.
-  void start_frame(const UpsamplingPlan& plan, std::size_t point_budget, const VoxelGrid& grid,
-                   std::span<Point> output);
+  void start_frame(const UpsamplingPlan& plan, std::size_t point_budget, std::span<Point> output);
 
   // Call before the first slice is written. The slices below the result have known offsets, so
   // their order costs nothing.
@@ -38,8 +36,9 @@ class SliceWriter {
   std::size_t get_max_point_count(int slice_index);
 
   // Call once for each slice, from any thread. May take the positions and colors of levels from
-  // tree.
-  void write_slice(int slice_index, NodeTree& tree, LevelRange levels, const Executor& executor);
+  // tree. grid must outlive the frame.
+  void write_slice(int slice_index, NodeTree& tree, LevelRange levels, const VoxelGrid& grid,
+                   const Executor& executor);
 
   // Returns the number of points written, or the error of the first slice that did not fit.
   // Requires that every slice was passed to write_slice.
@@ -48,6 +47,7 @@ class SliceWriter {
  private:
   struct Slice {
     LevelRange levels;
+    const VoxelGrid* grid = nullptr;
     NodeTree* stored_tree = nullptr;  // Has only the positions and colors of levels.
     std::size_t output_offset = 0;
   };
@@ -56,13 +56,11 @@ class SliceWriter {
   // Chooses the level of the next slice, and returns whether the output has room for it.
   bool allocate_slice(const NodeTree& tree);
   bool allocate_points(std::size_t point_count);
-  // Allocates the following slices as far as their point counts are known, and returns those that
-  // are stored.
-  SliceMask allocate_known_slices();
+  // Allocates the following slices as far as their point counts are known.
+  void allocate_known_slices();
 
   const UpsamplingPlan* plan_ = nullptr;
   std::size_t point_budget_ = 0;
-  VoxelGrid grid_;
   std::span<Point> output_;
 
   // A spin lock, since WASI has no std::mutex. It is held for under a microsecond.
@@ -70,7 +68,7 @@ class SliceWriter {
   int allocated_slice_count_ = 0;
   std::size_t allocated_point_count_ = 0;
   Status status_;
-  std::array<Slice, max_slice_count> slices_;
+  std::vector<Slice> slices_;
   // Few slices are stored at once, so they share their buffers.
   std::deque<NodeTree> trees_;
   std::vector<NodeTree*> free_trees_;

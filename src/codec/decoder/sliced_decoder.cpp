@@ -1,202 +1,178 @@
+#include <algorithm>
+#include <memory>
 #include <numeric>
+#include <utility>
+#include <vector>
 
-#include "codec/bitstream/isolated_voxels.h"
-#include "codec/bitstream/unit_checksum.h"
-#include "codec/decoder/frame_references.h"
-#include "codec/decoder/region_decoder.h"
 #include "codec/decoder/slice_writer.h"
+#include "codec/decoder/stream_decoder.h"
 #include "codec/decoder/version_decoder.h"
 #include "codec/frame_decoder.h"
-#include "codec/octree/point_output.h"
 
 namespace voxcast::codec {
 namespace {
 
-using SliceOrder = std::array<int, max_slice_count>;
-
-// Sorts the first sorted_count slices by falling cost, so that the threads finish close together.
-SliceOrder order_slices(std::span<const FrameUnit> units, int sorted_count) {
-  std::array<double, max_slice_count> costs{};
-  for (const FrameUnit& unit : units) costs[unit.slice_index] += get_decode_cost(unit);
-  SliceOrder order{};
-  std::iota(order.begin(), order.end(), 0);
-  std::ranges::sort(std::span(order).first(sorted_count), std::greater(),
-                    [&](int index) { return costs[index]; });
-  return order;
-}
-
+// Decodes the trunks of a frame's streams in one parallel pass, and all their slices in a second.
 class SlicedDecoder : public VersionDecoder {
  public:
   Status decode(const FrameUnits& frame, std::span<Point>& output,
                 const Executor& executor) override {
-    frame_ = &frame;
-    output_ = output;
-    const auto first_sliced = std::ranges::find_if(
-        frame.units, [](const FrameUnit& unit) { return unit.slice_count > 1; });
-    const std::span<const FrameUnit> trunk_units(frame.units.begin(), first_sliced);
-    const std::span<const FrameUnit> sliced_units(first_sliced, frame.units.end());
-    VOXCAST_RETURN_IF_ERROR(decode_trunk(trunk_units, executor));
-    VOXCAST_RETURN_IF_ERROR(check_slice_counts(sliced_units));
-    const UpsamplingPlan plan = plan_upsampling(trunk_units.back(), sliced_units);
-    writer_.start_frame(plan, std::min<std::size_t>(frame.point_budget, get_max_point_count(frame)),
-                        header_.grid, output);
-    if (sliced_units.empty()) {
-      write_region(trunk_, plan, 0, executor);
-    } else {
-      VOXCAST_RETURN_IF_ERROR(decode_slices(sliced_units, plan, executor));
-    }
+    VOXCAST_RETURN_IF_ERROR(start_streams(frame, output.size()));
+    statuses_.assign(streams_.size(), {});
+    executor.process_items(static_cast<int>(streams_.size()), [&](int, int index) {
+      statuses_[index] =
+          streams_[index]->decode_trunk(streams_.size() == 1 ? executor : Executor());
+    });
+    for (const Status& status : statuses_) VOXCAST_RETURN_IF_ERROR(status);
+    plan_slices(frame);
+    point_budget_ = std::min<std::size_t>(frame.point_budget, get_max_point_count(frame));
+    writer_.start_frame(plan_, point_budget_, output);
+    VOXCAST_RETURN_IF_ERROR(decode_slices(executor));
     const Result<std::size_t> point_count = writer_.finish_frame();
     VOXCAST_RETURN_IF_ERROR(point_count);
-    output_ = output.subspan(*point_count);
-    VOXCAST_RETURN_IF_ERROR(decode_isolated_voxels(sliced_units));
-    reference_index_ = 1 - reference_index_;
-    output = output_;
+    std::span<Point> remaining = output.subspan(*point_count);
+    for (StreamDecoder* stream : streams_)
+      VOXCAST_RETURN_IF_ERROR(stream->decode_isolated_voxels(remaining));
+    commit_streams();
+    output = remaining;
     return {};
   }
 
  private:
-  Status decode_trunk(std::span<const FrameUnit> units, const Executor& executor) {
-    const FrameUnit& base = frame_->units[0];
-    for (const FrameUnit& unit : frame_->units) {
-      // This bounds the memory. Exact geometry may replace up to eight predicted points with one.
-      VOXCAST_RETURN_IF_ERROR(check_output_capacity(unit.point_count / slot_count, output_));
-      if (unit.point_count > max_frame_point_count) return make_invalid_payload_error(unit);
+  struct TileStream {
+    StreamId stream_id = 0;
+    std::unique_ptr<StreamDecoder> decoder;
+  };
+  struct SliceTask {
+    StreamDecoder* stream = nullptr;
+    int slice_index = 0;
+    double cost = 0;
+  };
+
+  StreamDecoder& find_tile_decoder(StreamId stream_id) {
+    const auto match = std::ranges::find(tiles_, stream_id, &TileStream::stream_id);
+    if (match != tiles_.end()) return *match->decoder;
+    return *tiles_.emplace_back(stream_id, std::make_unique<StreamDecoder>()).decoder;
+  }
+
+  // Orders the streams by precedence.
+  Status start_streams(const FrameUnits& frame, std::size_t capacity) {
+    release_tiles();
+    streams_.clear();
+    std::size_t trunk_point_count = 0;
+    for (const FrameUnits& tile : frame.tiles) {
+      if (!is_tile_displayed(tile)) continue;
+      StreamDecoder& stream = *streams_.emplace_back(&find_tile_decoder(tile.frame_id.stream_id));
+      VOXCAST_RETURN_IF_ERROR(stream.start_frame(tile, capacity));
+      if (!stream.get_header().tile)
+        return make_unit_error(ErrorCode::Corrupt, tile.units[0], "the stream is not a tile");
+      trunk_point_count += tile.units[1].point_count;
+      VOXCAST_RETURN_IF_ERROR(check_output_capacity(trunk_point_count / slot_count, capacity));
     }
-    ByteReader reader(base.payload.subspan(sizeof(Checksum)));
-    header_ = read_frame_header(reader);
-    if (reader.has_failed() || units.empty()) return make_invalid_payload_error(base);
-    slices_ = header_.version2_slices;
-    has_slices_ = header_.version == 2;
-    get_new_references().start_frame(frame_->units);
-    trunk_.start_trunk(header_, executor);
-    if (!trunk_.decode_base_layer(base, reader)) return make_invalid_payload_error(base);
-    for (const FrameUnit& unit : units.subspan(1))
-      VOXCAST_RETURN_IF_ERROR(decode_unit(unit, trunk_));
+    std::ranges::sort(streams_, {}, [](const StreamDecoder* stream) {
+      return std::pair(~stream->get_header().tile.value_or(Tile()).plan_number,
+                       stream->get_frame().frame_id.stream_id);
+    });
+    VOXCAST_RETURN_IF_ERROR(streams_.emplace_back(&stage_)->start_frame(frame, capacity));
+    for (std::size_t index = 1; index < streams_.size(); ++index) {
+      for (const StreamDecoder* tile : std::span(streams_).first(index))
+        streams_[index]->get_hidden_boxes().add_tile(tile->get_header(),
+                                                     streams_[index]->get_header().grid);
+    }
     return {};
   }
 
-  Status check_slice_counts(std::span<const FrameUnit> units) const {
-    for (const FrameUnit& unit : units) {
-      if (!has_slices_ || !trunk_.has_cells() ||
-          unit.slice_count != slices_.count + header_.has_isolated_voxels)
-        return make_unit_error(ErrorCode::Corrupt, unit, "slice_count differs from the frame's");
+  void plan_slices(const FrameUnits& frame) {
+    plan_.clear_slices();
+    tasks_.clear();
+    for (StreamDecoder* stream : streams_) {
+      const int first_index = plan_.get_slice_count();
+      stream->plan_slices(plan_);
+      for (int index = first_index; index < plan_.get_slice_count(); ++index)
+        tasks_.push_back({stream, index - first_index});
+      for (const FrameUnit& unit : stream->get_frame().units) {
+        const std::size_t index = first_index + unit.slice_index;
+        if (unit.slice_count > 1 && index < tasks_.size())
+          tasks_[index].cost += get_decode_cost(unit);
+      }
     }
-    return {};
-  }
-
-  UpsamplingPlan plan_upsampling(const FrameUnit& trunk, std::span<const FrameUnit> units) const {
-    if (units.empty()) return {*frame_, trunk, 1};
-    if (header_.version == 2 && !frame_->upsampling_depths) return {*frame_, trunk, slices_.count};
-    SliceMask coarse_slices = get_first_slices(slices_.count);
-    for (const FrameUnit& unit : units) coarse_slices &= ~get_slice_bit(unit.slice_index);
-    std::array<std::uint32_t, max_box_count> counts{};
-    if (coarse_slices != 0) {
-      const NodeTree& tree = trunk_.get_tree();
-      const int cell_level = header_.cell_level;
-      const auto count_descendants = [&](std::uint32_t cell) {
-        return tree.get_descendants(cell_level, {cell, cell + 1}, trunk_.get_exact_level()).size();
-      };
-      slices_.count_nodes(tree[cell_level].get_positions(), cell_level, count_descendants, counts);
-    }
-    // A slice has only the exact levels of the trunk.
-    FrameUnit geometry = trunk;
-    geometry.role.node_level = static_cast<std::uint8_t>(trunk_.get_exact_level());
-    return {*frame_, geometry, std::span(counts).first(slices_.count)};
+    plan_.choose_levels(frame.point_budget);
   }
 
   // A thread decodes and writes one slice at a time, so that its levels stay in the cache.
-  Status decode_slices(std::span<const FrameUnit> units, const UpsamplingPlan& plan,
-                       const Executor& executor) {
-    const SliceOrder order = order_slices(units, writer_.count_allocated_slices());
-    std::array<Status, max_slice_count> statuses;
-    executor.process_items(plan.get_slice_count(), [&](int worker_index, int rank) {
-      const int slice_index = order[rank];
+  Status decode_slices(const Executor& executor) {
+    // Those with known offsets start by falling cost, so that the threads finish close together.
+    order_.resize(tasks_.size());
+    std::iota(order_.begin(), order_.end(), 0);
+    std::ranges::sort(std::span(order_).first(writer_.count_allocated_slices()), std::greater(),
+                      [&](int index) { return tasks_[index].cost; });
+    statuses_.assign(tasks_.size(), {});
+    executor.process_items(plan_.get_slice_count(), [&](int worker_index, int rank) {
+      const int index = order_[rank];
+      StreamDecoder& stream = *tasks_[index].stream;
+      if (!stream.has_slices())
+        return write_region(stream.get_trunk(), index, tasks_.size() == 1 ? executor : Executor());
       RegionDecoder& region = slice_decoders_[worker_index];
-      statuses[slice_index] = decode_slice(units, slice_index, region);
-      if (statuses[slice_index]) write_region(region, plan, slice_index, {});
+      statuses_[index] = stream.decode_slice(tasks_[index].slice_index, region);
+      if (statuses_[index]) write_region(region, index, {});
     });
-    for (const Status& status : statuses) VOXCAST_RETURN_IF_ERROR(status);
+    for (const Status& status : statuses_) VOXCAST_RETURN_IF_ERROR(status);
     return {};
   }
 
-  Status decode_slice(std::span<const FrameUnit> units, int slice_index, RegionDecoder& region) {
-    region.start_slice(trunk_, slices_.boxes[slice_index]);
-    region.inherit_colors(trunk_);
-    for (const FrameUnit& unit : units) {
-      if (unit.slice_index == slice_index) VOXCAST_RETURN_IF_ERROR(decode_unit(unit, region));
-    }
-    return {};
-  }
-
-  Status decode_unit(const FrameUnit& unit, RegionDecoder& region) {
-    ByteReader reader(unit.payload.subspan(sizeof(Checksum)));
-    if (unit.layer_index == 1 && !has_slices_) {
-      slices_ = read_slice_tree(reader, header_.cell_level);
-      if (reader.has_failed()) return make_invalid_payload_error(unit);
-      has_slices_ = true;
-    }
-    const UnitReference* reference = nullptr;
-    if (unit.form == Form::Delta) {
-      reference = references_[reference_index_].find_unit(unit);
-      if (reference == nullptr) return make_invalid_payload_error(unit);
-    }
-    if (!region.decode_unit(unit, reference, reader, *get_new_references().find_unit(unit)))
-      return make_invalid_payload_error(unit);
-    return {};
-  }
-
-  Status decode_isolated_voxels(std::span<const FrameUnit> units) {
-    std::uint32_t decoded_count = 0;
-    for (const FrameUnit& unit : units) {
-      if (unit.slice_index != slices_.count) continue;
-      // Every track with lossless geometry has the same voxels.
-      if (unit.point_count == decoded_count && unit.role.kind == LayerKind::ColorTrack) continue;
-      if (unit.point_count < decoded_count ||
-          !read_isolated_voxels(unit.payload.subspan(sizeof(Checksum)),
-                                unit.point_count - decoded_count, isolated_voxels_))
-        return make_invalid_payload_error(unit);
-      if (frame_->min_node_level == 0) VOXCAST_RETURN_IF_ERROR(write_isolated_voxels());
-      decoded_count = unit.point_count;
-    }
-    return {};
-  }
-
-  void write_region(RegionDecoder& region, const UpsamplingPlan& plan, int slice_index,
-                    const Executor& executor) {
-    const std::size_t max_count = writer_.get_max_point_count(slice_index);
+  void write_region(RegionDecoder& region, int task_index, const Executor& executor) {
+    StreamDecoder& stream = *tasks_[task_index].stream;
+    const bool is_cropped = stream.is_cropped(tasks_[task_index].slice_index);
+    const HiddenBoxes& hidden_boxes = stream.get_hidden_boxes();
+    NodeTree& tree = region.get_tree();
+    const int coded_level = region.complete_colors(stream.get_frame().min_node_level);
+    // The writer's limit applies only to the nodes that remain after cropping.
+    std::size_t max_count = writer_.get_max_point_count(task_index);
+    if (is_cropped)
+      max_count =
+          hidden_boxes.count_visible_nodes(tree[coded_level], coded_level) > 0 ? point_budget_ : 0;
     const auto get_node_limit = [&](int level) {
-      return std::min(max_count,
-                      std::size_t{region.get_tree()[level].node_count} * max_upsampling_factor);
+      return std::min(max_count, std::size_t{tree[level].node_count} * max_upsampling_factor);
     };
-    const int coded_level = region.complete_colors(frame_->min_node_level);
-    const int min_level = plan.get_level(slice_index);
+    const int min_level = plan_.get_level(task_index);
     int level = coded_level;
-    while (level > min_level && region.upsample_level(level, get_node_limit(level))) --level;
-    writer_.write_slice(slice_index, region.get_tree(), {coded_level, level}, executor);
+    while (level > min_level && max_count > 0 &&
+           region.upsample_level(level, get_node_limit(level)))
+      --level;
+    for (int index = level; is_cropped && index <= coded_level; ++index)
+      hidden_boxes.remove_nodes(tree[index], index);
+    writer_.write_slice(task_index, tree, {coded_level, level}, stream.get_header().grid, executor);
   }
 
-  Status write_isolated_voxels() {
-    VOXCAST_RETURN_IF_ERROR(check_output_capacity(isolated_voxels_.node_count, output_));
-    write_points(isolated_voxels_, {header_.grid, 0}, output_.data());
-    output_ = output_.subspan(isolated_voxels_.node_count);
-    return {};
+  void commit_streams() {
+    reference_stream_ids_.clear();
+    for (StreamDecoder* stream : streams_) {
+      stream->commit_frame();
+      if (stream != &stage_)
+        reference_stream_ids_.push_back(stream->get_frame().frame_id.stream_id);
+    }
   }
 
-  FrameReferences& get_new_references() { return references_[1 - reference_index_]; }
+  // Keeps only the tiles of the reference frame.
+  void release_tiles() {
+    std::erase_if(tiles_, [&](const TileStream& tile) {
+      return std::ranges::count(reference_stream_ids_, tile.stream_id) == 0;
+    });
+  }
 
-  std::array<FrameReferences, 2> references_;
-  int reference_index_ = 0;
+  StreamDecoder stage_;
+  std::vector<TileStream> tiles_;
+  std::vector<StreamId> reference_stream_ids_;
 
   // The frame being decoded.
-  const FrameUnits* frame_ = nullptr;
-  FrameHeader header_;
-  SliceBoxes slices_;
-  bool has_slices_ = false;  // Whether slices_ is known.
-  std::span<Point> output_;  // What remains of it.
-  RegionDecoder trunk_;
+  std::vector<StreamDecoder*> streams_;
+  std::vector<SliceTask> tasks_;  // The slices of all streams, in the order of their points.
+  std::vector<int> order_;
+  std::vector<Status> statuses_;
+  UpsamplingPlan plan_;
+  std::size_t point_budget_ = 0;
   std::array<RegionDecoder, max_decode_thread_count> slice_decoders_;  // By worker.
   SliceWriter writer_;
-  TreeLevel isolated_voxels_;
 };
 
 }  // namespace

@@ -6,19 +6,24 @@
 
 namespace voxcast::codec {
 
-UpsamplingPlan::UpsamplingPlan(const FrameUnits& frame, const FrameUnit& trunk,
-                               std::span<const std::uint32_t> trunk_point_counts)
-    : slice_count_(static_cast<int>(trunk_point_counts.size())) {
-  for (int index = 0; index < slice_count_; ++index)
-    slices_[index] = describe_unit(trunk, trunk_point_counts[index], trunk_point_counts[index]);
-  choose_levels(frame);
+void UpsamplingPlan::clear_slices() {
+  slices_.clear();
+  isolated_point_count_ = 0;
 }
 
-UpsamplingPlan::UpsamplingPlan(const FrameUnits& frame, const FrameUnit& trunk, int slice_count)
-    : slice_count_(slice_count) {
-  std::fill_n(slices_.begin(), slice_count,
-              describe_unit(trunk, trunk.point_count / slice_count, trunk.point_count));
-  choose_levels(frame);
+void UpsamplingPlan::add_slices(const FrameUnits& frame, const FrameUnit& trunk,
+                                std::span<const std::uint32_t> trunk_point_counts,
+                                SliceMask cropped_slices) {
+  for (const std::uint32_t count : trunk_point_counts)
+    slices_.push_back(describe_unit(trunk, count, count));
+  apply_units(frame, cropped_slices, std::span(slices_).last(trunk_point_counts.size()));
+}
+
+void UpsamplingPlan::add_version2_slices(const FrameUnits& frame, const FrameUnit& trunk,
+                                         int slice_count) {
+  slices_.insert(slices_.end(), slice_count,
+                 describe_unit(trunk, trunk.point_count / slice_count, trunk.point_count));
+  apply_units(frame, 0, std::span(slices_).last(slice_count));
 }
 
 UpsamplingPlan::Slice UpsamplingPlan::describe_unit(const FrameUnit& unit, std::uint32_t count,
@@ -28,29 +33,45 @@ UpsamplingPlan::Slice UpsamplingPlan::describe_unit(const FrameUnit& unit, std::
           max_count};
 }
 
-void UpsamplingPlan::choose_levels(const FrameUnits& frame) {
+void UpsamplingPlan::apply_units(const FrameUnits& frame, SliceMask cropped_slices,
+                                 std::span<Slice> slices) {
+  std::uint32_t isolated_count = 0;
   for (const FrameUnit& unit : frame.units) {
     if (unit.slice_count == 1) continue;
-    slices_[unit.slice_index] = describe_unit(unit, unit.point_count, unit.point_count);
+    if (unit.slice_index >= slices.size()) {
+      isolated_count = unit.point_count;
+      continue;
+    }
+    Slice& slice = slices[unit.slice_index] =
+        describe_unit(unit, unit.point_count, unit.point_count);
     // Decoding the unit verifies its count.
-    slices_[unit.slice_index].is_count_exact = frame.min_node_level == 0;
+    slice.is_count_exact =
+        frame.min_node_level == 0 && (cropped_slices >> unit.slice_index & 1) == 0;
   }
-  double spare_count = frame.point_budget;
-  std::size_t later_count = 0;
-  for (int index = max_slice_count - 1; index >= 0; --index) {
-    Slice& slice = slices_[index];
-    slice.later_count = later_count;
-    later_count += slice.max_coded_count;
-    spare_count -= slice.point_count;
-    if (frame.upsampling_depths)
-      slice.min_level = std::max(slice.min_level, slice.level - (*frame.upsampling_depths)[index]);
+  isolated_point_count_ += isolated_count;
+  const bool has_sliced_units = frame.units.back().slice_count > 1;
+  for (std::size_t index = 0; index < slices.size() && frame.upsampling_depths; ++index) {
+    const int depth = (*frame.upsampling_depths)[has_sliced_units ? index : 0];
+    slices[index].min_level = std::max(slices[index].min_level, slices[index].level - depth);
+    slices[index].has_explicit_depth = true;
+  }
+}
+
+void UpsamplingPlan::choose_levels(std::uint32_t point_budget) {
+  // The isolated voxels follow all slices.
+  std::size_t later_count = isolated_point_count_;
+  double spare_count = 1.0 * point_budget - static_cast<double>(later_count);
+  for (auto slice = slices_.rbegin(); slice != slices_.rend(); ++slice) {
+    slice->later_count = later_count;
+    later_count += slice->max_coded_count;
+    spare_count -= slice->point_count;
   }
   for (int level = max_level; level > 0; --level) {
-    for (Slice& slice : std::span(slices_).first(slice_count_)) {
+    for (Slice& slice : slices_) {
       if (slice.level != level || slice.min_level == level) continue;
       spare_count -= (typical_upsampling_factor - 1) * slice.point_count;
-      // With explicit depths, only the real counts limit a slice.
-      if (spare_count < 0 && !frame.upsampling_depths) return;
+      // With an explicit depth, only the real counts limit a slice.
+      if (spare_count < 0 && !slice.has_explicit_depth) continue;
       slice.point_count *= typical_upsampling_factor;
       slice.is_count_exact = false;
       --slice.level;

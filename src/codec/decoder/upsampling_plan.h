@@ -1,8 +1,8 @@
 #pragma once
 
-#include <array>
 #include <optional>
 #include <span>
+#include <vector>
 
 #include "codec/ladder.h"
 
@@ -13,15 +13,18 @@ namespace voxcast::codec {
 // the lowest slice.
 class UpsamplingPlan {
  public:
-  // trunk is the last unsliced unit, and trunk_point_counts has its points in each slice. Only the
-  // entries of slices without a unit are read.
-  UpsamplingPlan(const FrameUnits& frame, const FrameUnit& trunk,
-                 std::span<const std::uint32_t> trunk_point_counts);
-  // The plan of bitstream version 2, which expects an equal share of trunk in each slice, and
-  // reserves room for all of it.
-  UpsamplingPlan(const FrameUnits& frame, const FrameUnit& trunk, int slice_count);
+  void clear_slices();
+  // Appends the slices of one stream, without those of frame.tiles. trunk is its last unsliced
+  // unit, and trunk_point_counts has the points of that in each slice; only the entries of slices
+  // without a unit are read. Tiles hide an unknown part of cropped_slices.
+  void add_slices(const FrameUnits& frame, const FrameUnit& trunk,
+                  std::span<const std::uint32_t> trunk_point_counts, SliceMask cropped_slices = 0);
+  // Bitstream version 2 expects an equal share of trunk in each slice, and reserves room for all.
+  void add_version2_slices(const FrameUnits& frame, const FrameUnit& trunk, int slice_count);
+  // Call after the last slice, and before the following.
+  void choose_levels(std::uint32_t point_budget);
 
-  int get_slice_count() const { return slice_count_; }
+  int get_slice_count() const { return static_cast<int>(slices_.size()); }
   int get_level(int slice_index) const { return slices_[slice_index].level; }
 
   // Returns the slice's points if it is known to display the nodes of its last unit.
@@ -38,15 +41,15 @@ class UpsamplingPlan {
     int level = 0, min_level = 0;
     double point_count = 0;
     std::uint32_t max_coded_count = 0;
-    bool is_count_exact = false;
+    bool is_count_exact = false, has_explicit_depth = false;
     std::size_t later_count = 0;
   };
 
   static Slice describe_unit(const FrameUnit& unit, std::uint32_t count, std::uint32_t max_count);
-  void choose_levels(const FrameUnits& frame);
+  void apply_units(const FrameUnits& frame, SliceMask cropped_slices, std::span<Slice> slices);
 
-  int slice_count_;
-  std::array<Slice, max_slice_count> slices_;
+  std::vector<Slice> slices_;
+  std::size_t isolated_point_count_ = 0;
 };
 
 }  // namespace voxcast::codec

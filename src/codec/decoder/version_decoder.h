@@ -35,11 +35,18 @@ inline Error make_invalid_payload_error(const FrameUnit& unit) {
   return make_unit_error(ErrorCode::Corrupt, unit, "the payload is invalid");
 }
 
-inline Status check_output_capacity(std::size_t point_count, std::span<const Point> output) {
-  if (point_count <= output.size()) return {};
+inline Status check_output_capacity(std::size_t point_count, std::size_t capacity) {
+  if (point_count <= capacity) return {};
   return make_error(ErrorCode::LimitExceeded, "point_count " + std::to_string(point_count) +
-                                                  " exceeds the " + std::to_string(output.size()) +
+                                                  " exceeds the " + std::to_string(capacity) +
                                                   " points left in the output");
 }
+
+inline Status check_output_capacity(std::size_t point_count, std::span<const Point> output) {
+  return check_output_capacity(point_count, output.size());
+}
+
+// A tile without layer 1 has no slices, and the streams below it are displayed instead.
+inline bool is_tile_displayed(const FrameUnits& tile) { return tile.units.size() > 1; }
 
 }  // namespace voxcast::codec

@@ -72,6 +72,13 @@ class FrameEncoder::Implementation {
       if (!std::ranges::equal(bounds.min, bounds.max, std::less_equal()))
         return make_error(ErrorCode::InvalidInput, "a priority box's min must not exceed its max");
     }
+    if (parameters.tile &&
+        (options_.cell_level == 0 || !is_valid_tile(*parameters.tile, options_.cell_level))) {
+      return make_error(
+          ErrorCode::InvalidInput,
+          "tile " + std::to_string(parameters.tile->id) +
+              " needs an id from 1 to 63, and a box on the boundaries of a fixed cell_level");
+    }
     if (is_valid_grid(grid)) return {};
     return make_error(ErrorCode::InvalidInput,
                       "voxel_size " + std::to_string(grid.voxel_size) +
@@ -81,8 +88,8 @@ class FrameEncoder::Implementation {
   void start_frame(std::span<const Voxel> voxels, const VoxelGrid& grid,
                    const FrameParameters& parameters, FrameState& frame) {
     const SourceTree& source = frame.source_builder.build_tree(
-        voxels, options_.max_base_layer_size, std::max(options_.cell_level, min_cell_level) + 1,
-        options_.parallel_for);
+        voxels, get_tile_box(parameters.tile), std::max(options_.cell_level, min_cell_level),
+        options_.max_base_layer_size, options_.parallel_for);
     const LadderParameters ladder = choose_ladder_parameters(source, options_, ladder_);
     const int cell_level = ladder.cell_level;
     const bool has_reference = !parameters.key_only && grid == header_.grid && ladder == ladder_ &&
@@ -104,7 +111,8 @@ class FrameEncoder::Implementation {
                .root_position = source.root_position,
                .cell_level = cell_level,
                .upsampler_model_index = header_.upsampler_model_index,
-               .has_isolated_voxels = !source.isolated_voxels.empty()};
+               .has_isolated_voxels = !source.isolated_voxels.empty(),
+               .tile = parameters.tile};
     create_layers(parameters, has_reference ? capture_time_ : parameters.capture_time, frame);
     choose_upsampler_model(frame);
     frame.header = header_;
@@ -128,7 +136,8 @@ class FrameEncoder::Implementation {
                        .full_layer_count = static_cast<std::uint8_t>(frame.plans.size()),
                        .voxel_size = get_node_size(plan.role.node_level),
                        .slices = {slice},
-                       .role = plan.role}));
+                       .role = plan.role,
+                       .tile_id = parameters.tile ? parameters.tile->id : TileId{0}}));
     }
   }
 

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <cmath>
+#include <utility>
 
 namespace voxcast::codec {
 namespace {
@@ -30,7 +31,9 @@ const SlicePlan& SlicePlanner::start_frame(const FrameState& frame) {
   if (frame.header.grid != grid_ || frame.header.cell_level != cell_level_) cuts_ = {};
   grid_ = frame.header.grid;
   cell_level_ = frame.header.cell_level;
-  are_cuts_current_ = cuts_.boxes.empty() || !adopt_cuts(frame);
+  const VoxelBox outer_box = get_tile_box(frame.header.tile);
+  are_cuts_current_ = std::exchange(outer_box_, outer_box) != outer_box || cuts_.boxes.empty() ||
+                      !adopt_cuts(frame);
   if (are_cuts_current_) {
     plan_cuts(frame);
     adopt_cuts(frame);
@@ -46,6 +49,7 @@ void SlicePlanner::plan_next_frame(const FrameState& frame) {
 bool SlicePlanner::adopt_cuts(const FrameState& frame) {
   plan_ = {.tree = cuts_.tree};
   plan_.boxes.boxes[0] = empty_box;
+  if (frame.header.tile) plan_.boxes.count = min_tile_box_count;
   for (const PlannedBox& box : cuts_.boxes) {
     plan_.boxes.boxes[box.id] = box.box;
     plan_.boxes.count = std::max(plan_.boxes.count, box.id + 1);
@@ -76,6 +80,7 @@ void SlicePlanner::plan_cuts(const FrameState& frame) {
   CutParameters parameters{.cell_level = cell_level_,
                            .cell_size_m = std::ldexp(grid_.voxel_size, cell_level_),
                            .max_cell_count = static_cast<int>(cells.size() / body_count) + 1,
+                           .outer_box = outer_box_,
                            .heads = heads,
                            .regions = regions};
   CutPlan cuts = cut_planner_.plan_boxes(cells, parameters, cuts_);

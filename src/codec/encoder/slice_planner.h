@@ -40,8 +40,9 @@ class SlicePlanner {
   std::span<const VoxelCoordinates> find_heads(const FrameState& frame);
 
   const FrameEncoderOptions& options_;
-  VoxelGrid grid_;  // This and cell_level_ are those of cuts_.
+  VoxelGrid grid_;  // This and the next two are those of cuts_.
   int cell_level_ = 0;
+  VoxelBox outer_box_;
   CutPlan cuts_;
   bool are_cuts_current_ = false;  // They were planned from the frame started last.
   SlicePlan plan_;

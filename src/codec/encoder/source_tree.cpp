@@ -82,24 +82,35 @@ void reserve_level(SourceLevel& level, std::size_t node_count) {
 
 HWY_EXPORT(average_children);
 
-void SourceTreeBuilder::extract_isolated_voxels(std::size_t max_base_layer_size) {
-  const std::vector<bool> is_isolated =
-      find_isolated_cells(sorter_.get_cells(), max_base_layer_size);
-  cells_.clear();
+// Divides the cells into those of the octree and those with isolated voxels.
+void SourceTreeBuilder::select_cells(const VoxelBox& box, int cell_level,
+                                     std::size_t max_base_layer_size) {
+  const auto is_inside = [](const Cell& cell, const NodeBox& nodes) {
+    return nodes.contains(from_morton_code(cell.code));
+  };
+  const NodeBox own_cells = box.get_nodes(min_cell_level);
+  const NodeBox near_cells = box.get_nodes(min_cell_level, 1 << (cell_level - min_cell_level));
+  cells_.assign(sorter_.get_cells().begin(), sorter_.get_cells().end());
+  if (box != VoxelBox())
+    std::erase_if(cells_, [&](const Cell& cell) { return !is_inside(cell, near_cells); });
+  const std::vector<bool> is_isolated = find_isolated_cells(cells_, max_base_layer_size);
   tree_.isolated_voxels.clear();
   SortedCell sorted;
   std::array<PackedColor, cell_volume> colors;
-  for (std::size_t cell_index = 0; const Cell& cell : sorter_.get_cells()) {
+  std::size_t octree_cell_count = 0;
+  for (std::size_t cell_index = 0; const Cell cell : cells_) {
     if (!is_isolated[cell_index++]) {
-      cells_.push_back(cell);
+      cells_[octree_cell_count++] = cell;
       continue;
     }
+    if (!is_inside(cell, own_cells)) continue;
     sorter_.sort_cell(cell, sorted, colors.data());
     for (std::size_t index = 0; index < sorted.node_counts[0]; ++index) {
       tree_.isolated_voxels.push_back(
           {cell.code * cell_volume + sorted.codes[index], colors[index]});
     }
   }
+  cells_.resize(octree_cell_count);
 }
 
 void SourceTreeBuilder::complete_nodes(int level, NodeRange nodes, std::uint32_t first_child) {
@@ -151,15 +162,15 @@ void SourceTreeBuilder::build_coarse_levels(int min_root_level) {
   tree_.root_position = codes_.empty() ? 0 : from_morton_code(codes_[0]);
 }
 
-const SourceTree& SourceTreeBuilder::build_tree(std::span<const Voxel> voxels,
-                                                std::size_t max_base_layer_size, int min_root_level,
+const SourceTree& SourceTreeBuilder::build_tree(std::span<const Voxel> voxels, const VoxelBox& box,
+                                                int cell_level, std::size_t max_base_layer_size,
                                                 const ParallelFor& parallel_for) {
   constexpr std::size_t max_task_count = 16, min_voxels_per_task = 25'000;
   const std::size_t task_count =
       parallel_for ? std::clamp<std::size_t>(voxels.size() / min_voxels_per_task, 1, max_task_count)
                    : 1;
   sorter_.assign_voxels(voxels, static_cast<int>(task_count), parallel_for);
-  extract_isolated_voxels(max_base_layer_size);
+  select_cells(box, cell_level, max_base_layer_size);
   tree_.levels[0].colors.reserve(voxels.size());
   for (int level = 1; level <= min_cell_level; ++level)
     reserve_level(tree_.levels[level], voxels.size());
@@ -177,7 +188,7 @@ const SourceTree& SourceTreeBuilder::build_tree(std::span<const Voxel> voxels,
     tree_.levels[level].node_count = 0;
     for (const NodeCounts& counts : node_counts) tree_.levels[level].node_count += counts[level];
   }
-  build_coarse_levels(min_root_level);
+  build_coarse_levels(cell_level + 1);
   return tree_;
 }
 

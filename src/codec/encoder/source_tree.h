@@ -7,6 +7,7 @@
 #include "codec/bitstream/isolated_voxels.h"
 #include "codec/encoder/cell_sorter.h"
 #include "codec/frame_encoder.h"
+#include "codec/octree/voxel_box.h"
 
 namespace voxcast::codec {
 
@@ -42,13 +43,14 @@ struct SourceTree {
 class SourceTreeBuilder {
  public:
   // The result is valid until the next call. An empty parallel_for builds it as one task.
-  const SourceTree& build_tree(std::span<const Voxel> voxels, std::size_t max_base_layer_size,
-                               int min_root_level, const ParallelFor& parallel_for);
+  // It has the voxels within box, and the surfaces in the ring of nodes of cell_level around that.
+  const SourceTree& build_tree(std::span<const Voxel> voxels, const VoxelBox& box, int cell_level,
+                               std::size_t max_base_layer_size, const ParallelFor& parallel_for);
 
  private:
   using NodeCounts = std::array<std::uint32_t, min_cell_level + 1>;
 
-  void extract_isolated_voxels(std::size_t max_base_layer_size);
+  void select_cells(const VoxelBox& box, int cell_level, std::size_t max_base_layer_size);
   // Requires the occupancy of nodes, and the colors of their children from first_child on.
   void complete_nodes(int level, NodeRange nodes, std::uint32_t first_child);
   NodeCounts build_cells(std::size_t first_cell, std::size_t end_cell);

@@ -73,7 +73,9 @@ UpsamplingDepths plan_upsampling_depths(const FrameUnits& frame) {
   const int slice_count = frame.units.back().slice_count;
   std::array<std::uint32_t, max_slice_count> trunk_point_counts{};
   trunk_point_counts.fill(trunk->point_count / slice_count);
-  const codec::UpsamplingPlan plan(frame, *trunk, std::span(trunk_point_counts).first(slice_count));
+  codec::UpsamplingPlan plan;
+  plan.add_slices(frame, *trunk, std::span(trunk_point_counts).first(slice_count));
+  plan.choose_levels(frame.point_budget);
   double spare_count = std::min<double>(frame.point_budget, get_max_point_count(frame));
   UpsamplingDepths depths{};
   for (int index = 0; index < slice_count; ++index) {
