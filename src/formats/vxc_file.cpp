@@ -36,15 +36,18 @@ VxcRecord parse_record_body(ByteReader& reader) {
   return VxcEnd{};
 }
 
-// Returns the first .vxc version that can hold record. It equals the bitstream version of a frame.
+// Both return the first .vxc version that can hold their argument.
+std::uint32_t get_min_version(std::span<const SharedLayer> layers) {
+  const bool has_roles = std::ranges::any_of(
+      layers, [](const SharedLayer& layer) { return layer->role != LayerRole{}; });
+  const Result<int> version = read_bitstream_version(layers.front()->slices[0].key_payload);
+  return has_roles ? std::max(version ? *version : 2, 2) : 1;
+}
+
 std::uint32_t get_min_version(const VxcRecord& record) {
   if (std::holds_alternative<VxcTiledFrame>(record)) return 3;
   const auto* layers = std::get_if<std::vector<SharedLayer>>(&record);
-  if (layers == nullptr) return 1;
-  const bool has_roles = std::ranges::any_of(
-      *layers, [](const SharedLayer& layer) { return layer->role != LayerRole{}; });
-  const Result<int> version = read_bitstream_version(layers->front()->slices[0].key_payload);
-  return has_roles ? std::max(version ? *version : 2, 2) : 1;
+  return layers != nullptr ? get_min_version(std::span(*layers)) : 1;
 }
 
 // A forgotten output name before a glob makes the first input the output.
@@ -87,6 +90,7 @@ Status VxcWriter::write_record(ByteSpan body) {
 
 Status VxcWriter::write_frame(std::span<const SharedLayer> layers,
                               std::span<const std::vector<SharedLayer>> tiles) {
+  min_version_ = std::max(min_version_, tiles.empty() ? get_min_version(layers) : 3);
   Bytes body{tiles.empty() ? frame_record : tiled_frame_record};
   write_frame_record(layers, ByteWriter(body));
   if (!tiles.empty()) ByteWriter(body).write_varint(tiles.size());
@@ -108,6 +112,9 @@ Status VxcWriter::write_coordinate_offset(const CoordinateOffset& offset) {
 
 Status VxcWriter::finish() {
   VOXCAST_RETURN_IF_ERROR(write_record(Bytes{end_record}));
+  Bytes version;
+  ByteWriter(version).write<std::uint32_t>(min_version_);
+  VOXCAST_RETURN_IF_ERROR(file_.overwrite(sizeof(signature), version));
   return file_.commit();
 }
 

@@ -27,6 +27,7 @@ class VxcWriter {
   Status write_audio(const AudioPacket& packet);
   // Applies to the points of the frames that follow.
   Status write_coordinate_offset(const CoordinateOffset& offset);
+  // A regular file without frames of version 3 gets version 2, so that release 0.2.0 reads it.
   Status finish();
 
   std::uint64_t get_size() const { return size_; }
@@ -37,6 +38,7 @@ class VxcWriter {
 
   OutputFile file_;
   std::uint64_t checksum_ = 0, size_ = 0;
+  std::uint32_t min_version_ = 2;  // Of the records so far.
 };
 
 // The layers of the stream that covers the whole stage, and those of each tile that replaces a

@@ -128,6 +128,15 @@ Status OutputFile::write(ByteSpan bytes) {
   return status_;
 }
 
+Status OutputFile::overwrite(std::size_t offset, ByteSpan bytes) {
+  if (!status_ || temporary_path_.empty()) return status_;
+  const ssize_t written_size = TEMP_FAILURE_RETRY(
+      pwrite(descriptor_.get(), bytes.data(), bytes.size(), static_cast<off_t>(offset)));
+  if (written_size != std::ssize(bytes))
+    status_ = make_errno_error("write " + target_path_.string());
+  return status_;
+}
+
 // Syncs first, so that the name exists only briefly.
 Status OutputFile::link_temporary_file() {
   if ((is_durable_ && sync_file(descriptor_.get()) != 0) ||

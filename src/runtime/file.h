@@ -37,6 +37,8 @@ class OutputFile {
 
   // Unbuffered. After a failure, every later call fails with the same error.
   Status write(ByteSpan bytes);
+  // Replaces bytes that were written. Does nothing to a device or a pipe.
+  Status overwrite(std::size_t offset, ByteSpan bytes);
   // Call once, after the last write.
   Status commit();
 

@@ -72,6 +72,19 @@ TEST(VxcFixtureTest, Version1StaysReadable) {
             (AudioPacket{7, get_frame_time(1), {0xfc, 0xff, 0xfe}}));
 }
 
+TEST_F(VxcFileTest, HasVersion3OnlyIfAFrameNeedsIt) {
+  const auto old_records = *read_records(*read_text_file("tests/codec/fixtures/version2.vxc"));
+  for (const bool has_new_frame : {false, true}) {
+    VxcWriter writer = *VxcWriter::create(path);
+    ASSERT_TRUE(writer.write_frame(std::get<FrameLayers>(old_records[0])));
+    if (has_new_frame) ASSERT_TRUE(writer.write_frame(layers));
+    ASSERT_TRUE(writer.finish());
+    contents = *read_text_file(path);
+    EXPECT_EQ(contents[4], has_new_frame ? 3 : 2);
+    EXPECT_TRUE(read_records(contents));
+  }
+}
+
 TEST_F(VxcFileTest, NamesAnUnsupportedVersion) {
   contents[4] = 4;
   EXPECT_EQ(read_records(contents).error().message,
