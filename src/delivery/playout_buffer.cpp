@@ -167,7 +167,8 @@ std::optional<ResumePoint> PlayoutBuffer::get_resume_point(TimePoint arrival_tim
   return ResumePoint{
       .first_capture_time =
           newest_time + std::max(missed_duration, frame_interval_.get_interval() / 2),
-      .layer_count = static_cast<std::uint8_t>(layer_counts_.get_quantile(0.5))};
+      .layer_count = static_cast<std::uint8_t>(layer_counts_.get_quantile(0.5)),
+      .frame_size = view_frame_sizes_.get_quantile(0.5)};
 }
 
 TimePoint PlayoutBuffer::to_local_time(ClusterTime time) const {
@@ -359,6 +360,7 @@ void PlayoutBuffer::prepare_job(TimePoint now, PendingFrame& pending) {
   frame_interval_.add_frame(capture_time);
   last_advance_ = get_nominal_playout_time(pending) - job_.playout_time;
   layer_counts_.add_sample(intact_layer_count);
+  view_frame_sizes_.add_sample(pending.hints.empty() ? 0 : pending.sum_payload_sizes());
   last_capture_time_ = capture_time;
   std::shift_left(recent_capture_times_.begin(), recent_capture_times_.end(), 1);
   recent_capture_times_.back() = capture_time;

@@ -100,6 +100,7 @@ class PlayoutBuffer {
   TimePoint hold_end_time_ = no_timeout;  // When the displayed frame reaches max_frame_age.
   Duration last_advance_{};               // Of the last job, ahead of its nominal playout time.
   SampleWindow<int, 9> layer_counts_;     // Of the last jobs.
+  SampleWindow<std::uint32_t, 9> view_frame_sizes_;  // The same; 0 for a job without hints.
   std::optional<ReducedFrame> reduced_frame_;
   FrameIntervalEstimator frame_interval_;
   DecodeTimeModel decode_time_;

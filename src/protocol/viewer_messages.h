@@ -45,7 +45,12 @@ struct ResumePoint {
   ClusterTime first_capture_time;
   // The relay starts with nearly this many layers, instead of probing upward from the base layer.
   std::uint8_t layer_count = 0;
-  static auto get_fields(auto& self) { return std::tie(self.first_capture_time, self.layer_count); }
+  // Unless 0, it starts with at most this many payload bytes a frame. A viewer with a head pose has
+  // its top layer in only a few slices.
+  std::uint32_t frame_size = 0;
+  static auto get_fields(auto& self) {
+    return std::tie(self.first_capture_time, self.layer_count, self.frame_size);
+  }
 };
 
 // States what a session should be, and is idempotent. It joins, opens a standby session, activates

@@ -28,6 +28,11 @@ struct PendingFrame {
     }
     return 0;
   }
+  std::uint32_t sum_payload_sizes() const {
+    std::uint32_t size = 0;
+    for (const FrameUnit& unit : frame.units) size += unit.payload_size;
+    return size;
+  }
   bool is_complete() const {
     return sent_layer_count > 0 && count_prefix_layers() >= sent_layer_count;
   }

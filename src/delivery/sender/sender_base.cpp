@@ -129,8 +129,7 @@ Duration SenderBase::get_max_age() const {
 
 void SenderBase::restart_stream() {
   needs_restart_ = false;
-  const std::optional<ResumePoint> resume_point =
-      std::exchange(options_.resume_point, std::nullopt);
+  const std::optional<ResumePoint> resume_point = options_.resume_point;
   const RingBuffer<StoredFrame>& frames = store_->get_frames();
   first_frame_index_ = find_first_frame(
       frames, resume_point ? resume_point->first_capture_time : ClusterTime::max());
@@ -148,6 +147,7 @@ void SenderBase::restart_stream() {
          arrivals[arrival_index_].frame_index != first_frame_index_)
     ++arrival_index_;
   reset_frames(resume_point ? resume_point->layer_count : 0);
+  options_.resume_point.reset();
 }
 
 const LayerArrival* SenderBase::poll_layer_arrival() {

@@ -25,7 +25,8 @@ class SenderBase : public MediaSender {
   }
 
  protected:
-  // Discards all state that refers to frames. resumed_layer_count is 0 without a resume point.
+  // Discards all state that refers to frames. resumed_layer_count is 0 without a resume point,
+  // which options_ holds until this returns.
   virtual void reset_frames(int resumed_layer_count) = 0;
   // Passes the units that are due to queue_block(). Returns when to call it again.
   virtual TimePoint queue_frames(TimePoint now) = 0;

@@ -53,6 +53,7 @@ MediaSenderStatus ViewerSender::get_status() const {
 
 void ViewerSender::reset_frames(int resumed_layer_count) {
   resumed_layer_count_ = resumed_layer_count;
+  resumed_frame_size_ = options_.resume_point ? options_.resume_point->frame_size : 0;
   first_detail_index_ = std::max<std::uint64_t>(store_->get_frames().get_end_index(), 1) - 1;
   frames_awaiting_detail_.clear();
   unit_selector_ = {};
@@ -305,7 +306,10 @@ void ViewerSender::resume_level(int layer_count) {
   for (auto index = frames.get_begin_index(); index < frames.get_end_index(); ++index)
     level_selector_.add_frame(frames[index], 1);
   // The top layer may have had only some of its slices.
-  budget_.resume_rate(compute_wire_rate(layer_count - 0.5));
+  const double max_rate = resumed_frame_size_ > 0
+                              ? to_wire_rate(resumed_frame_size_, store_->get_frame_interval())
+                              : unlimited_rate;
+  budget_.resume_rate(std::min(compute_wire_rate(layer_count - 0.5), max_rate));
 }
 
 double ViewerSender::compute_wire_rate(double level) const {

@@ -79,6 +79,7 @@ class ViewerSender final : public SenderBase {
   ViewerReport report_ = {.deadline_age = max_frame_age};
   ClusterTime newest_capture_time_ = ClusterTime::min();
   int resumed_layer_count_ = 0;           // Until the first frame.
+  std::uint32_t resumed_frame_size_ = 0;  // See ResumePoint.
   std::uint64_t first_detail_index_ = 0;  // Earlier frames only fill the gap of a failover.
   int batched_layer_count_ =
       0;  // Of the last frame, if its base layer waited under frame batching.

@@ -289,6 +289,16 @@ TEST_F(ViewerSenderTest, ResumesWithoutAQueueOnALinkThatDroppedDuringTheFailover
   EXPECT_LT(downlink.drain_time - now, 50ms);
 }
 
+TEST_F(ViewerSenderTest, ResumesAViewerWithAPoseAtItsRateAndNotAtThatOfItsTopLayer) {
+  downlink.rate_mbps = 6;
+  head_pose = {.position = {-3.5F, 0.5F, 0.7F}, .field_of_view_rad = 0.3F};
+  run_for(3s);
+  const double previous_mbps = run_for(1s).downlink_mbps;
+  ASSERT_EQ(played_frames.back().layer_count, test_layer_count);
+  replace_sender();
+  EXPECT_NEAR(run_for(100ms).downlink_mbps, previous_mbps, 2);
+}
+
 TEST_F(ViewerSenderTest, KeepsItsLevelThroughAStageSwitch) {
   run_for(2s);
   store = {};
