@@ -35,8 +35,27 @@ Under a quota, the relay's input waits too, and its viewers start probing long b
 Wrong guesses:
 
 - The lag of the input and the wait of the next stream seemed to add up. Right after a stall both contain it, so one stall of 141 ms shed eight layers.
-- The governor seemed the only reason for lost layers. A stalled child's receive times also look like a queue to its parent's `BackboneRateLimit`, which then held
-  it at 7 of 12 layers for 2 s. A limit now starts only after 100 ms of such feedback. Delaying every decrease failed the test of narrow links (184 ms of queue against 150).
+- The governor seemed the only reason for lost layers. See the next section.
+
+## A busy child looks like a queue
+
+A child's receive times include the wait in its own socket. Its parent's `BackboneRateLimit` took that for a queue, cut 61 Mbit/s to 14, and needed 5 s to recover.
+Simulated: one relay that stalls for 25% of the time, whose 440 viewers need more than its core after a scene cut. Each row adds to the last kept one; seeds 1 and 2.
+
+| Variant | Good seconds, % | Switches a minute |
+|---|---|---|
+| The limit starts only after 100 ms of such feedback (commit `172b370d`). Delaying every decrease failed the test of narrow links | 93.7 | 140 |
+| No limit at all, as a bound | 96.5 | 68 |
+| **Feedback carries the time since the child was last idle,** and the parent subtracts it | 96.5, 94.4 | 68, 78 |
+| **The rate limit follows only the lasting part of the shedding,** and the backlog threshold grows by 100 ms times the CPU use | 97.6, 93.7 | 46, 72 |
+| With 200 ms | 97.4, 95.3 | 33, 30 |
+| With 100 ms, and a layer shed from 88% utilization on, before any lag | 97.6, 92.3 | 46, 74 |
+| **The threshold grows only on a host that stalls** | 97.4, 95.3 | 33, 30 |
+
+The last row matters on a quiet host: when one relay takes over 2,000 viewers, recovery took 1,339 ms with 200 ms and 1,913 with 100, and takes 967.
+Kernel receive timestamps would need no bound, but they use the wall clock, and a host that stops the whole machine delays them too.
+
+That relay then tried a second layer every 400 ms at 80% utilization, and fell behind each time. Leaving the base layer only under 55% took it from 170 and 157 switches to 113 and 109.
 
 ## Viewers that fail over on a stall
 

@@ -1,6 +1,7 @@
 #include "delivery/media_receiver.h"
 
 #include <algorithm>
+#include <utility>
 
 namespace voxcast {
 namespace {
@@ -59,7 +60,19 @@ void MediaReceiver::handle_timeout(TimePoint now) {
   if (feedback_time_ <= now) send_feedback(now);
 }
 
+// The socket was empty when the thread was last idle, so no packet has waited longer than the
+// thread has been busy since.
+Duration MediaReceiver::measure_read_delay(TimePoint now) {
+  constexpr Duration min_idle_time = 1ms;  // A clock's drift and rounding are far less.
+  const Duration busy_time = transport_->get_busy_time(now);
+  const std::optional<Duration> previous = std::exchange(last_busy_time_, busy_time);
+  if (!previous || now - last_feedback_time_ >= busy_time - *previous + min_idle_time)
+    busy_time_before_idle_ = previous.value_or(busy_time);
+  return std::clamp<Duration>(busy_time - busy_time_before_idle_, 0us, max_frame_age);
+}
+
 void MediaReceiver::send_feedback(TimePoint now) {
+  feedback_.max_read_delay_us = static_cast<std::uint32_t>(measure_read_delay(now).count());
   last_feedback_time_ = now;
   feedback_time_ = arrival_log_.fill_feedback(now, feedback_);
   if (feedback_.viewer_report)

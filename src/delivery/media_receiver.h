@@ -28,12 +28,16 @@ class MediaReceiver {
 
  private:
   void send_feedback(TimePoint now);
+  Duration measure_read_delay(TimePoint now);
 
   Transport* transport_;
   ConnectionId connection_;
   TimePoint feedback_time_ = no_timeout;
   TimePoint earliest_feedback_time_ = TimePoint::min();  // By a viewer's rate limit.
   TimePoint last_feedback_time_ = TimePoint::min();
+  // Transport::get_busy_time() at the last feedback, and at the last one that idle time followed.
+  std::optional<Duration> last_busy_time_;
+  Duration busy_time_before_idle_{};
   ArrivalLog arrival_log_;
   PacketSizeMonitor size_monitor_;
   BlockAssembler assembler_;

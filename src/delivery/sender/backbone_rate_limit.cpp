@@ -7,9 +7,6 @@ namespace voxcast {
 namespace {
 
 constexpr Duration max_queue_delay = 25ms;
-// A subscriber that was stalled reports a delay too, but only until it has read its socket. So a
-// limit starts only after this time.
-constexpr Duration min_queue_duration = 100ms;
 // The limit, as a fraction of the rate that arrives through a queue.
 constexpr double drain_factor = 0.7;
 // The logarithm of the rate grows by this much in a second, times 1 + uncongested_seconds_^2.
@@ -23,21 +20,18 @@ constexpr double max_burst_seconds = 0.05;
 
 }  // namespace
 
-void BackboneRateLimit::update_rate(TimePoint now, const LinkState& link) {
+void BackboneRateLimit::update_rate(TimePoint now, const LinkState& link, Duration max_read_delay) {
   const double seconds =
       to_seconds(std::min(now - std::exchange(update_time_, now), max_update_interval));
+  // A subscriber that lacks CPU lowers its own subscription, if that helps.
+  const Duration path_delay = std::min(link.standing_delay, link.last_delay - max_read_delay);
   // A delay that outlasts the decrease is a longer route or another flow's queue.
-  if (link.standing_delay - link.persistent_delay - link.jitter > max_queue_delay) {
-    queue_start_time_ = std::min(queue_start_time_, now);
-    if (!rate_ && now - queue_start_time_ < min_queue_duration) return;
+  if (path_delay - link.persistent_delay - link.jitter > max_queue_delay) {
     const double rate = std::max(drain_factor * link.receive_rate, fixed_overhead_rate);
     // Once the limit applies, receive_rate follows it and not the link.
     if (!rate_ || link.receive_rate < link.send_rate) rate_ = std::min(rate_.value_or(rate), rate);
     uncongested_seconds_ = 0;
-    return;
-  }
-  queue_start_time_ = no_timeout;
-  if (rate_) {
+  } else if (rate_) {
     uncongested_seconds_ += seconds;
     *rate_ *=
         std::exp(growth_per_second * (1 + uncongested_seconds_ * uncongested_seconds_) * seconds);

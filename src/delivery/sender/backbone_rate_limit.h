@@ -11,8 +11,8 @@ namespace voxcast {
 // faster while no queue returns.
 class BackboneRateLimit {
  public:
-  // Call after each feedback message with arrivals.
-  void update_rate(TimePoint now, const LinkState& link);
+  // Call after each feedback message with arrivals. max_read_delay is as in MediaFeedback.
+  void update_rate(TimePoint now, const LinkState& link, Duration max_read_delay);
   // Returns whether a layer of size wire bytes fits. sent_size is the total of the wire bytes that
   // have been sent or queued.
   bool admit_detail(TimePoint now, double size, double sent_size);
@@ -20,7 +20,6 @@ class BackboneRateLimit {
  private:
   std::optional<double> rate_;  // In wire bytes per second.
   TimePoint update_time_;
-  TimePoint queue_start_time_ = no_timeout;  // All feedback since then has shown a queue.
   double uncongested_seconds_ = 0;
   double allowed_size_ = 0;  // The limit on sent_size at allowance_time_.
   TimePoint allowance_time_;

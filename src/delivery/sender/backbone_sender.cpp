@@ -98,7 +98,8 @@ TimePoint BackboneSender::queue_frames(TimePoint now) {
 }
 
 void BackboneSender::apply_feedback(TimePoint now, const MediaFeedback& feedback) {
-  if (!feedback.arrivals.empty()) rate_limit_.update_rate(now, transmitter_.get_link());
+  if (!feedback.arrivals.empty())
+    rate_limit_.update_rate(now, transmitter_.get_link(), Duration(feedback.max_read_delay_us));
 }
 
 Pacing BackboneSender::get_pacing() const { return {backbone_pacing_rate}; }

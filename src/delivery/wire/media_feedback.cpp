@@ -11,10 +11,17 @@ namespace {
 constexpr std::uint8_t has_report_flag = 1;
 constexpr std::uint8_t has_reduced_frame_flag = 2;
 constexpr std::uint8_t has_head_pose_flag = 4;
+constexpr std::uint8_t has_read_delay_flag = 8;
+
+int make_flags(const MediaFeedback& feedback) {
+  const std::optional<ViewerReport>& report = feedback.viewer_report;
+  return (report ? has_report_flag : 0) |
+         (report && report->reduced_frame ? has_reduced_frame_flag : 0) |
+         (report && report->head_pose ? has_head_pose_flag : 0) |
+         (feedback.max_read_delay_us > 0 ? has_read_delay_flag : 0);
+}
 
 void write_report(ByteWriter& writer, const ViewerReport& report) {
-  writer.write_varint(has_report_flag | (report.reduced_frame ? has_reduced_frame_flag : 0) |
-                      (report.head_pose ? has_head_pose_flag : 0));
   writer.write_varint(std::clamp(report.deadline_age, Duration{}, max_frame_age).count());
   writer.write_varint(report.decode_rate);
   writer.write_varint(report.bandwidth_limit_kbps);
@@ -32,10 +39,8 @@ void write_report(ByteWriter& writer, const ViewerReport& report) {
   }
 }
 
-std::optional<ViewerReport> read_report(ByteReader& reader) {
-  const auto flags =
-      reader.read_varint(has_report_flag | has_reduced_frame_flag | has_head_pose_flag);
-  if (flags == 0) return std::nullopt;
+std::optional<ViewerReport> read_report(ByteReader& reader, int flags) {
+  if ((flags & ~has_read_delay_flag) == 0) return std::nullopt;
   ViewerReport report;
   report.deadline_age = Duration(reader.read_varint(max_frame_age.count()));
   report.decode_rate = reader.read_varint<std::uint32_t>();
@@ -73,11 +78,9 @@ void serialize_media_feedback(const MediaFeedback& feedback, Bytes& output) {
     writer.write_varint(previous.sequence_number - gap.first_sequence_number);
     writer.write_varint(gap.packet_count);
   }
-  if (feedback.viewer_report) {
-    write_report(writer, *feedback.viewer_report);
-  } else {
-    writer.write_varint(0);
-  }
+  writer.write_varint(make_flags(feedback));
+  if (feedback.viewer_report) write_report(writer, *feedback.viewer_report);
+  if (feedback.max_read_delay_us > 0) writer.write_varint(feedback.max_read_delay_us);
 }
 
 bool parse_media_feedback(ByteSpan message, MediaFeedback& feedback) {
@@ -101,7 +104,11 @@ bool parse_media_feedback(ByteSpan message, MediaFeedback& feedback) {
     gap.first_sequence_number = previous.sequence_number - reader.read_varint<std::uint32_t>();
     gap.packet_count = reader.read_varint<std::uint32_t>();
   }
-  feedback.viewer_report = read_report(reader);
+  const int flags = reader.read_varint(has_report_flag | has_reduced_frame_flag |
+                                       has_head_pose_flag | has_read_delay_flag);
+  feedback.viewer_report = read_report(reader, flags);
+  feedback.max_read_delay_us =
+      (flags & has_read_delay_flag) != 0 ? reader.read_varint<std::uint32_t>() : 0;
   return reader.is_complete();
 }
 

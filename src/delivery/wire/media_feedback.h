@@ -46,6 +46,9 @@ struct MediaFeedback {
   std::vector<PacketArrival> arrivals;
   std::vector<SequenceGap> gaps;  // In sequence order. Repeated, since feedback can be lost.
   std::optional<ViewerReport> viewer_report;
+  // The last of arrivals may have waited this long for a busy receiver to read it. Only a node
+  // measures that.
+  std::uint32_t max_read_delay_us = 0;
   bool operator==(const MediaFeedback&) const = default;
 };
 

@@ -24,10 +24,16 @@ constexpr Duration backlog_threshold = 25ms;
 constexpr Duration lag_per_layer = 8ms;
 // On a host that stalls it for a tenth of the time, a thread may be busy for a tenth of this.
 constexpr Duration stall_tolerance = 2s;
+// A busy thread catches up slowly with a run of stalls, and frames without detail would be worse.
+// Times its CPU use and its stalled fraction, this adds to backlog_threshold.
+constexpr Duration catch_up_tolerance = 1200ms;
 // The time between restored layers triples with each overload, up to this limit, and shrinks by a
 // sixth each time that it passes without one. An isolated overload thus ends quickly, while a CPU
 // quota, which is detectable only when exceeded, is probed slowly.
 constexpr Duration max_increase_interval = 500ms;
+// Any detail takes a second send for each frame, so the first layer needs more room than the
+// others.
+constexpr double max_base_only_utilization = 0.55;
 constexpr double reduced_frame_fraction = 2.0 / 3;
 constexpr int forwarded_layers_per_viewer_layer = 5;
 
@@ -70,7 +76,10 @@ void CpuGovernor::add_sample(TimePoint now, const ThreadState& state) {
     idle_sample_ = *previous_;
     longest_stall_ = frame_lag_ = answered_lag_ = 0us;
     mean_stall_fraction_ = std::lerp(mean_stall_fraction_, busy_fraction - usage.work, stall_gain);
-    if (utilization <= full_utilization && now >= next_increase_time_) restore_layer(now);
+    const bool is_base_only = shed_layer_count_ == state.layer_count - 1;
+    if (utilization <= (is_base_only ? max_base_only_utilization : full_utilization) &&
+        now >= next_increase_time_)
+      restore_layer(now);
   } else {
     // A host need not report a stall as such, so the whole sample counts as one.
     longest_stall_ = std::max(longest_stall_, duration);
@@ -78,12 +87,15 @@ void CpuGovernor::add_sample(TimePoint now, const ThreadState& state) {
   const Duration lag = measure_lag(now, state);
   shed_layers(now, lag, state.layer_count);
 
+  const Duration backlog = lag - backlog_threshold -
+                           std::chrono::floor<Duration>(catch_up_tolerance * mean_usage_.work *
+                                                        std::max(1 - offered_fraction_, 0.0));
   const int removed_count =
-      shed_layer_count_ + static_cast<int>(std::max(lag - backlog_threshold, 0us) / lag_per_layer);
+      shed_layer_count_ + static_cast<int>(std::max(backlog, 0us) / lag_per_layer);
   const bool has_full_detail = removed_count == 0 || state.layer_count == 0;
   level_ = has_full_detail ? max_layer_count : state.layer_count - removed_count;
-  rate_fraction_ =
-      has_full_detail ? 1 : std::pow(normal_utilization / overload_utilization, removed_count);
+  // A sender's level follows its rate limit for longer than a backlog lasts.
+  rate_fraction_ = std::pow(normal_utilization / overload_utilization, shed_layer_count_);
   const double shed_fraction =
       std::min(removed_count, state.layer_count) / std::max(state.layer_count - 1.0, 1.0);
   load_ = has_full_detail ? std::min(utilization / full_utilization, 0.99)

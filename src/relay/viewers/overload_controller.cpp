@@ -82,7 +82,8 @@ void OverloadController::apply_limits(const ViewerSession& session) const {
 }
 
 double OverloadController::compute_cpu_rate_limit(const ViewerSession& session) const {
-  if (cpu_.get_rate_fraction() == 1) return std::numeric_limits<double>::infinity();
+  if (cpu_.get_rate_fraction() == 1 && cpu_.get_frame_fraction() == 1)
+    return std::numeric_limits<double>::infinity();
   const double base_layer_mbps = session.sender->get_status().base_layer_mbps;
   // Twice the base layer's rate covers its repairs, so only get_frame_fraction() skips frames.
   if (cpu_.get_frame_fraction() == 1) return std::max(cpu_rate_limit_mbps_, 2 * base_layer_mbps);

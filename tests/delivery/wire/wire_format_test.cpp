@@ -53,8 +53,9 @@ TEST(MediaFeedback, RoundTripsAcrossWraparoundAndRejectsEveryTruncation) {
       .delay_us = 250,
       .arrivals = {{0xffff'fffe, 0xffff'ff00, 0xffff'f000}, {5, 900, 4000}},
       .gaps = {{0xffff'ffff, 2}},
-      .viewer_report = ViewerReport{200ms, 9000, ReducedFrame{test_start_time, 4}, 300'000, 5000,
-                                    HeadPose{}, 1}};
+      .viewer_report =
+          ViewerReport{200ms, 9000, ReducedFrame{test_start_time, 4}, 300'000, 5000, HeadPose{}, 1},
+      .max_read_delay_us = 70'000};
   Bytes message;
   serialize_media_feedback(feedback, message);
   MediaFeedback parsed;

@@ -142,9 +142,9 @@ TEST_F(CpuGovernorTest, RecoversFromAnOverloadWhileSingleFramesAreBusy) {
 
 TEST_F(CpuGovernorTest, RestoresDetailSoonAfterAnIsolatedOverload) {
   run_for(1s, 0.4);
-  while (governor.get_layer_limit() == max_layer_count) run_for(1ms, 2);
-  EXPECT_NEAR(governor.get_rate_fraction(),
-              std::pow(0.778, layer_count - governor.get_layer_limit()), 0.01);
+  while (governor.get_rate_fraction() == 1) run_for(1ms, 2);
+  EXPECT_NEAR(governor.get_rate_fraction(), 0.78, 0.01);
+  EXPECT_LT(governor.get_layer_limit(), layer_count);
   run_for(1s, 0.4);
   EXPECT_EQ(governor.get_layer_limit(), max_layer_count);
   EXPECT_EQ(governor.get_rate_fraction(), 1);
