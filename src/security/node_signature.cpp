@@ -1,5 +1,7 @@
 #include "security/node_signature.h"
 
+#include <mutex>
+
 #include "security/openssl.h"
 
 namespace voxcast {
@@ -11,6 +13,62 @@ using DigestContextPointer = OpenSslPointer<EVP_MD_CTX, EVP_MD_CTX_free>;
 std::string make_signed_message(std::string_view text) {
   return std::string("Voxcast document\n").append(text);
 }
+
+// Keeps the certificates that it has parsed, which takes longer than to verify their signatures.
+class DocumentVerifier {
+ public:
+  explicit DocumentVerifier(const std::string& ca_certificate_pem)
+      : authorities_(X509_STORE_new()),
+        authority_status_(add_trusted_certificates(*authorities_, ca_certificate_pem)) {}
+
+  Result<CertificateIdentity> verify_text(std::string_view text, std::string_view signature) {
+    const std::lock_guard lock(mutex_);
+    const Signer* signer = find_or_parse_signer(signature);
+    if (signer == nullptr)
+      return make_openssl_error(ErrorCode::InvalidInput, "the signature has no certificate");
+    VOXCAST_RETURN_IF_ERROR(authority_status_);
+    X509& certificate = *signer->certificate;
+    VOXCAST_RETURN_IF_ERROR(verify_signature_and_expiry(certificate, nullptr, *authorities_));
+
+    const ByteSpan der = as_byte_span(signature.substr(signer->der.size()));
+    const std::string message = make_signed_message(text);
+    const DigestContextPointer context(EVP_MD_CTX_new());
+    if (EVP_DigestVerifyInit(context.get(), nullptr, EVP_sha256(), nullptr,
+                             X509_get0_pubkey(&certificate)) != 1 ||
+        EVP_DigestVerify(context.get(), der.data(), der.size(), as_byte_span(message).data(),
+                         message.size()) != 1) {
+      return make_openssl_error(ErrorCode::PermissionDenied, "the document's signature is invalid");
+    }
+    return read_identity(certificate);
+  }
+
+ private:
+  static constexpr std::size_t max_signer_count = 16;
+
+  struct Signer {
+    std::string der;
+    CertificatePointer certificate;
+  };
+
+  const Signer* find_or_parse_signer(std::string_view signature) {
+    for (const Signer& signer : signers_) {
+      if (signature.starts_with(signer.der)) return &signer;
+    }
+    const ByteSpan bytes = as_byte_span(signature);
+    const std::uint8_t* position = bytes.data();
+    CertificatePointer certificate(d2i_X509(nullptr, &position, std::ssize(bytes)));
+    if (!certificate) return nullptr;
+    if (signers_.size() == max_signer_count) signers_.erase(signers_.begin());
+    signers_.push_back(
+        {std::string(signature.substr(0, position - bytes.data())), std::move(certificate)});
+    return &signers_.back();
+  }
+
+  OpenSslPointer<X509_STORE, X509_STORE_free> authorities_;
+  Status authority_status_;
+  std::mutex mutex_;
+  std::vector<Signer> signers_;
+};
 
 }  // namespace
 
@@ -38,25 +96,13 @@ Result<std::string> sign_document(const CertifiedKey& signer, std::string_view t
 
 Result<CertificateIdentity> verify_document(const std::string& ca_certificate_pem,
                                             std::string_view text, std::string_view signature) {
-  const ByteSpan bytes = as_byte_span(signature);
-  const std::uint8_t* position = bytes.data();
-  const CertificatePointer certificate(d2i_X509(nullptr, &position, std::ssize(bytes)));
-  if (!certificate)
-    return make_openssl_error(ErrorCode::InvalidInput, "the signature has no certificate");
-  const OpenSslPointer<X509_STORE, X509_STORE_free> authorities(X509_STORE_new());
-  VOXCAST_RETURN_IF_ERROR(add_trusted_certificates(*authorities, ca_certificate_pem));
-  VOXCAST_RETURN_IF_ERROR(verify_signature_and_expiry(*certificate, nullptr, *authorities));
+  return DocumentVerifier(ca_certificate_pem).verify_text(text, signature);
+}
 
-  const ByteSpan der = bytes.subspan(position - bytes.data());
-  const std::string message = make_signed_message(text);
-  const DigestContextPointer context(EVP_MD_CTX_new());
-  if (EVP_DigestVerifyInit(context.get(), nullptr, EVP_sha256(), nullptr,
-                           X509_get0_pubkey(certificate.get())) != 1 ||
-      EVP_DigestVerify(context.get(), der.data(), der.size(), as_byte_span(message).data(),
-                       message.size()) != 1) {
-    return make_openssl_error(ErrorCode::PermissionDenied, "the document's signature is invalid");
-  }
-  return read_identity(*certificate);
+DocumentSigner make_document_signer(const Credentials& credentials) {
+  return {std::bind_front(sign_document, credentials.own),
+          std::bind_front(&DocumentVerifier::verify_text,
+                          std::make_shared<DocumentVerifier>(credentials.ca_certificate_pem))};
 }
 
 }  // namespace voxcast

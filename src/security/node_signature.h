@@ -24,9 +24,6 @@ struct DocumentSigner {
       };
 };
 
-inline DocumentSigner make_document_signer(const Credentials& credentials) {
-  return {std::bind_front(sign_document, credentials.own),
-          std::bind_front(verify_document, credentials.ca_certificate_pem)};
-}
+DocumentSigner make_document_signer(const Credentials& credentials);
 
 }  // namespace voxcast

@@ -2,7 +2,7 @@
 
 #include <compare>
 #include <cstdint>
-#include <map>
+#include <optional>
 #include <string>
 #include <vector>
 
@@ -21,13 +21,26 @@ struct CommandId {
   static auto get_fields(auto& self) { return std::tie(self.run, self.sequence); }
 };
 
-enum class CommandKind : std::uint8_t { StageState, StageSettings, Node, Revocation, Checkpoint };
-constexpr CommandKind get_max_value(CommandKind) { return CommandKind::Checkpoint; }
+// A StageState command is the only one of its run, so that it can be verified and carried alone.
+// Revocations share no run with other kinds, so that a long list delays nothing else.
+enum class CommandKind : std::uint8_t {
+  StageState,
+  StageSettings,
+  Node,
+  Revocation,
+  Checkpoint,            // Covers runs without revocations.
+  RevocationCheckpoint,  // Covers runs of revocations. Its run first repeats those still in force.
+};
+constexpr CommandKind get_max_value(CommandKind) { return CommandKind::RevocationCheckpoint; }
+
+constexpr bool is_revocation_kind(CommandKind kind) {
+  return kind == CommandKind::Revocation || kind == CommandKind::RevocationCheckpoint;
+}
 
 // What a command sets.
 struct CommandKey {
   CommandKind kind = CommandKind::StageState;
-  std::string subject;  // A stage name, node name or ticket id.
+  std::string subject;  // A stage or node name. Empty for the other kinds.
   auto operator<=>(const CommandKey&) const = default;
   static auto get_fields(auto& self) { return std::tie(self.kind, self.subject); }
 };
@@ -35,7 +48,6 @@ struct CommandKey {
 struct Command {
   CommandKey key;
   // The commands of the same key that this one supersedes. Nothing else orders two commands.
-  // A revocation supersedes none, since its parent may expire later.
   std::vector<CommandId> parents;
   Duration wall_time{};  // The author's Unix time, which may be wrong.
   std::string payload;   // Its format depends on key.kind.
@@ -57,6 +69,9 @@ struct CommandBatch {
   CommandId first_id;
   std::vector<Command> commands;
   std::string signature;  // Of the RunPrefix that ends with the last command.
+  bool operator==(const CommandBatch&) const = default;
+
+  CommandId get_last_id() const { return {first_id.run, first_id.sequence + commands.size() - 1}; }
   static auto get_fields(auto& self) {
     return std::tie(self.first_id, self.commands, self.signature);
   }
@@ -77,11 +92,11 @@ struct MissingParent {
   static auto get_fields(auto& self) { return std::tie(self.id, self.key); }
 };
 
-// The payload of CommandKind::Checkpoint, which replaces the commands that it covers.
+// The payload of both kinds of checkpoint, which replace the commands that they cover.
 struct Checkpoint {
   std::vector<RunPrefix> covered_runs;
-  std::vector<LogEntry> retained_entries;      // The covered commands that are still in force.
-  std::vector<MissingParent> missing_parents;  // Of the covered commands.
+  std::vector<LogEntry> retained_entries;      // The covered heads, and recent stage states.
+  std::vector<MissingParent> missing_parents;  // Of the covered commands, if not covered.
   // The latest expiry time of a revocation that was dropped, in this or an earlier checkpoint.
   Duration expiry_horizon{};
   static auto get_fields(auto& self) {
@@ -90,12 +105,14 @@ struct Checkpoint {
   }
 };
 
-// The payload of CommandKind::Revocation.
+// The payload of CommandKind::Revocation is a vector of these.
 struct Revocation {
+  std::string ticket_id;
   // The Unix time from which neither the ticket nor any resume token of it admits a viewer. Absent
   // if it is unknown, which makes the revocation permanent.
   std::optional<Duration> expiry_time;
-  static auto get_fields(auto& self) { return std::tie(self.expiry_time); }
+  bool operator==(const Revocation&) const = default;
+  static auto get_fields(auto& self) { return std::tie(self.ticket_id, self.expiry_time); }
 };
 
 }  // namespace voxcast

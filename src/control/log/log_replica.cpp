@@ -1,0 +1,56 @@
+#include "control/log/log_replica.h"
+
+#include <algorithm>
+
+namespace voxcast {
+
+Status LogReplica::merge_batch(const CommandBatch& batch) {
+  const Result<std::size_t> count = merge_and_save(batch, BatchTrust::Untrusted);
+  VOXCAST_RETURN_IF_ERROR(count);
+  if (*count > 0) notify_listeners();
+  return {};
+}
+
+Task<std::vector<Result<std::size_t>>> LogReplica::merge_batches(std::vector<CommandBatch> batches,
+                                                                 BatchTrust trust) {
+  // A signature takes as long to verify as this many bytes take to merge.
+  constexpr std::size_t verification_size = 4096;
+  const std::uint64_t change_count = log_.get_change_count();
+  std::vector<Result<std::size_t>> results;
+  std::size_t size = 0;
+  for (const CommandBatch& batch : batches) {
+    if (size >= max_batch_size) {
+      size = 0;
+      co_await timer_.sleep_for(100us);
+    }
+    size += estimate_size(batch) + (trust == BatchTrust::Untrusted ? verification_size : 0);
+    results.push_back(merge_and_save(batch, trust));
+  }
+  if (log_.get_change_count() != change_count) notify_listeners();
+  co_return results;
+}
+
+Result<std::size_t> LogReplica::merge_and_save(const CommandBatch& batch, BatchTrust trust) {
+  Result<std::size_t> count = log_.merge_batch(batch, trust);
+  if (!count || *count == 0 || storage_ == nullptr) return count;
+  storage_->append_batch(batch);
+  if (std::ranges::any_of(batch.commands, is_checkpoint)) {
+    std::vector<CommandId> first_ids;
+    for (const auto& [run_id, run] : log_.get_runs()) {
+      if (!run.batches.empty()) first_ids.push_back(run.batches[0].first_id);
+    }
+    storage_->drop_covered_batches(std::move(first_ids));
+  }
+  return count;
+}
+
+void LogReplica::set_links(const Links& links) {
+  if (std::exchange(links_, links) != links) notify_listeners();
+}
+
+void LogReplica::notify_listeners() {
+  const std::set<CommandKey> keys = log_.take_changed_keys();
+  for (const Listener& listener : listeners_) listener(keys);
+}
+
+}  // namespace voxcast
